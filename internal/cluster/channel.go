@@ -1,0 +1,73 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"time"
+)
+
+// DefaultBudget is the p99 capture-to-playout delay that a channel is allowed.
+const DefaultBudget = 1500 * time.Millisecond
+
+// Channel is the registry's record of a channel. Treat a Channel from a
+// Directory as immutable.
+type Channel struct {
+	ID string `json:"id"`
+	// Revision is the registry revision of the last change, for compare-and-swap.
+	Revision int64 `json:"revision"`
+	// Region is the preferred origin region.
+	Region string `json:"region"`
+	// StreamKeyHash is HashStreamKey of the stream key, or empty if it is revoked.
+	StreamKeyHash string `json:"stream_key_hash"`
+	// Private channels need a playback token.
+	Private bool `json:"private,omitempty"`
+	// Ended channels accept no host and serve no live media.
+	Ended bool `json:"ended,omitempty"`
+	// Deleted marks a tombstone. A channel that is created again under the same
+	// ID starts at the next generation.
+	Deleted  bool          `json:"deleted,omitempty"`
+	Budget   time.Duration `json:"budget"`
+	Priority int           `json:"priority,omitempty"`
+	// ReplicaSet holds the current generation.
+	ReplicaSet
+	// EarlierSets hold the recordings of earlier generations, oldest first.
+	EarlierSets []ReplicaSet `json:"earlier_sets,omitempty"`
+}
+
+// ReplicaSet names the regional nodes that store one generation of a channel.
+type ReplicaSet struct {
+	Generation uint32 `json:"generation"`
+	// ReplicaVersion is 0 for the initial set and increases with each change.
+	ReplicaVersion uint64 `json:"replica_version"`
+	// Replicas are three nodes in three regions, the preferred origin first.
+	Replicas []string `json:"replicas"`
+	// ProposedReplicas is the next set while a change is in progress.
+	ProposedReplicas []string `json:"proposed_replicas,omitempty"`
+	// CreatedAt is the cluster time at which the generation was created.
+	CreatedAt time.Time `json:"created_at"`
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+
+// ValidateName checks a channel ID or the name of a node, site or region.
+// Valid names need no escaping in URLs, playlists, headers or file names.
+func ValidateName(parameter, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s %.80q must be 1 to 63 letters, digits, '-' or '_' and start with a letter or digit", parameter, name)
+	}
+	return nil
+}
+
+// HashStreamKey returns the form in which a stream key is stored.
+func HashStreamKey(streamKey string) string {
+	sum := sha256.Sum256([]byte(streamKey))
+	return hex.EncodeToString(sum[:])
+}
+
+// AcceptsStreamKey reports whether a host with streamKey may publish.
+func (c *Channel) AcceptsStreamKey(streamKey string) bool {
+	return !c.Ended && !c.Deleted && subtle.ConstantTimeCompare([]byte(c.StreamKeyHash), []byte(HashStreamKey(streamKey))) == 1
+}

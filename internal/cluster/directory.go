@@ -1,0 +1,159 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"sync/atomic"
+)
+
+// Update is a set of registry changes. Channels and settings are never
+// removed, only replaced, so updates can be applied in any order and repeatedly.
+type Update struct {
+	// Revision is the registry revision up to which the receiver is complete
+	// after it applies this update.
+	Revision           int64       `json:"revision"`
+	Membership         *Membership `json:"membership,omitempty"`
+	MembershipRevision int64       `json:"membership_revision,omitempty"`
+	Channels           []*Channel  `json:"channels,omitempty"`
+	Settings           []Setting   `json:"settings,omitempty"`
+}
+
+// Setting is an operator's JSON value that every node can read, such as the
+// placement policy.
+type Setting struct {
+	Key      string          `json:"key"`
+	Revision int64           `json:"revision"`
+	Value    json.RawMessage `json:"value"`
+}
+
+// Directory is a node's copy of the registry. Reads never wait for the network.
+type Directory struct {
+	members atomic.Pointer[Members]
+
+	mutex              sync.RWMutex // guards the fields below
+	revision           int64
+	membershipRevision int64
+	channels           map[string]*Channel
+	settings           map[string]Setting
+	changed            chan struct{}
+}
+
+// NewDirectory returns a directory at revision 0 with no channels.
+func NewDirectory(membership Membership) *Directory {
+	directory := &Directory{channels: map[string]*Channel{}, settings: map[string]Setting{}, changed: make(chan struct{})}
+	directory.members.Store(NewMembers(membership))
+	return directory
+}
+
+// Members returns the current members.
+func (d *Directory) Members() *Members { return d.members.Load() }
+
+// FindChannel returns the channel called id, unless it is unknown or deleted.
+func (d *Directory) FindChannel(id string) (*Channel, bool) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if channel := d.channels[id]; channel != nil && !channel.Deleted {
+		return channel, true
+	}
+	return nil, false
+}
+
+// FindSetting returns the setting called key, or the zero Setting.
+func (d *Directory) FindSetting(key string) Setting {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.settings[key]
+}
+
+// Revision returns the registry revision that the directory is complete up to.
+// It is 0 until the node has heard from the registry or loaded a saved copy.
+func (d *Directory) Revision() int64 {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.revision
+}
+
+// Changed returns a channel that is closed at the next change.
+func (d *Directory) Changed() <-chan struct{} {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.changed
+}
+
+// ChangesSince returns everything newer than revision, tombstones included.
+// ChangesSince(0) is the whole directory.
+func (d *Directory) ChangesSince(revision int64) Update {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	update := Update{Revision: d.revision}
+	if d.membershipRevision > revision {
+		update.Membership, update.MembershipRevision = &d.Members().Membership, d.membershipRevision
+	}
+	for _, channel := range d.channels {
+		if channel.Revision > revision {
+			update.Channels = append(update.Channels, channel)
+		}
+	}
+	for _, setting := range d.settings {
+		if setting.Revision > revision {
+			update.Settings = append(update.Settings, setting)
+		}
+	}
+	return update
+}
+
+// Apply stores each element of update that is newer than the directory's.
+func (d *Directory) Apply(update Update) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.revision = max(d.revision, update.Revision)
+	if update.Membership != nil && update.MembershipRevision > d.membershipRevision {
+		d.membershipRevision = update.MembershipRevision
+		d.members.Store(NewMembers(*update.Membership))
+	}
+	for _, channel := range update.Channels {
+		if current := d.channels[channel.ID]; current == nil || channel.Revision > current.Revision {
+			d.channels[channel.ID] = channel
+		}
+	}
+	for _, setting := range update.Settings {
+		if setting.Revision > d.settings[setting.Key].Revision {
+			d.settings[setting.Key] = setting
+		}
+	}
+	close(d.changed)
+	d.changed = make(chan struct{})
+}
+
+// WaitUntil blocks until condition holds, evaluating it after each change, and
+// reports whether it held before ctx ended.
+func (d *Directory) WaitUntil(ctx context.Context, condition func() bool) bool {
+	for {
+		changed := d.Changed()
+		if condition() {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// Watch calls onUpdate with the whole directory and then with each later
+// change, until ctx ends. An element may be reported more than once.
+func (d *Directory) Watch(ctx context.Context, onUpdate func(Update)) {
+	for revision := int64(0); ; {
+		changed := d.Changed()
+		update := d.ChangesSince(revision)
+		revision = update.Revision
+		onUpdate(update)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

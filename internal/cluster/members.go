@@ -1,0 +1,109 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// unknownRoundTrip is assumed between regions that the membership does not list.
+const unknownRoundTrip = 100 * time.Millisecond
+
+// Members is an immutable, indexed Membership. Callers must not modify the
+// slices that its methods return.
+type Members struct {
+	Membership
+	byName     map[string]Node
+	byRegion   map[roleKey][]Node
+	bySite     map[roleKey][]Node
+	regions    []string
+	roundTrips map[[2]string]time.Duration
+}
+
+type roleKey struct {
+	role     Role
+	location string
+}
+
+// NewMembers indexes membership.
+func NewMembers(membership Membership) *Members {
+	membership.Nodes = slices.SortedFunc(slices.Values(membership.Nodes), func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	members := &Members{
+		Membership: membership,
+		byName:     make(map[string]Node, len(membership.Nodes)),
+		byRegion:   map[roleKey][]Node{},
+		bySite:     map[roleKey][]Node{},
+		roundTrips: map[[2]string]time.Duration{},
+	}
+	for _, node := range membership.Nodes {
+		members.byName[node.Name] = node
+		for _, key := range []roleKey{{node.Role, node.Region}, {node.Role, ""}} {
+			members.byRegion[key] = append(members.byRegion[key], node)
+		}
+		site := roleKey{node.Role, node.Site}
+		members.bySite[site] = append(members.bySite[site], node)
+		if !slices.Contains(members.regions, node.Region) {
+			members.regions = append(members.regions, node.Region)
+		}
+	}
+	slices.Sort(members.regions)
+	for _, roundTrip := range membership.RoundTrips {
+		duration := time.Duration(roundTrip.Milliseconds * float64(time.Millisecond))
+		members.roundTrips[[2]string{roundTrip.From, roundTrip.To}] = duration
+		members.roundTrips[[2]string{roundTrip.To, roundTrip.From}] = duration
+	}
+	return members
+}
+
+// FindNode returns the member called name.
+func (m *Members) FindNode(name string) (Node, bool) {
+	node, found := m.byName[name]
+	return node, found
+}
+
+// WithRole returns every member with role, ordered by name.
+func (m *Members) WithRole(role Role) []Node { return m.byRegion[roleKey{role, ""}] }
+
+// InRegion returns the members of region with role, ordered by name.
+func (m *Members) InRegion(role Role, region string) []Node { return m.byRegion[roleKey{role, region}] }
+
+// InSite returns the members of site with role, ordered by name.
+func (m *Members) InSite(role Role, site string) []Node { return m.bySite[roleKey{role, site}] }
+
+// Regions returns the names of all regions in alphabetical order.
+func (m *Members) Regions() []string { return m.regions }
+
+// RoundTrip returns the nominal round-trip time between two regions.
+func (m *Members) RoundTrip(from, to string) time.Duration {
+	if from == to {
+		return 0
+	}
+	if duration, found := m.roundTrips[[2]string{from, to}]; found {
+		return duration
+	}
+	return unknownRoundTrip
+}
+
+// RegionsByDistance returns all regions, nearest to region first.
+func (m *Members) RegionsByDistance(region string) []string {
+	return slices.SortedStableFunc(slices.Values(m.regions), func(a, b string) int {
+		return cmp.Compare(m.RoundTrip(region, a), m.RoundTrip(region, b))
+	})
+}
+
+// RankNodes returns a copy of nodes in rendezvous hash order for key, with
+// draining nodes last. Removing a node changes only the keys that it ranked first for.
+func RankNodes(key string, nodes []Node) []Node {
+	keyHash := xxhash.Sum64String(key)
+	score := func(node Node) uint64 {
+		mixed := (keyHash ^ xxhash.Sum64String(node.Name)) * 0x9e3779b97f4a7c15
+		mixed = (mixed ^ mixed>>32) * 0xbf58476d1ce4e5b9 >> 1
+		if node.Draining {
+			return mixed | 1<<63
+		}
+		return mixed
+	}
+	return slices.SortedFunc(slices.Values(nodes), func(a, b Node) int { return cmp.Compare(score(a), score(b)) })
+}

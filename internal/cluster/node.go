@@ -1,0 +1,64 @@
+// Package cluster describes the members and channels of a cluster, and keeps
+// each node's local copy of them.
+package cluster
+
+// Role is the job of a node.
+type Role string
+
+// The roles of a node.
+const (
+	RoleRegional   Role = "regional"
+	RoleEdge       Role = "edge"
+	RoleController Role = "controller"
+	RoleRegistry   Role = "registry"
+)
+
+// Node is a member of the cluster, with the addresses at which others reach it.
+// A region's regional, controller and registry nodes share one site.
+type Node struct {
+	// Name is unique, and is the DNS name in the node's certificate.
+	Name   string `json:"name"`
+	Role   Role   `json:"role"`
+	Region string `json:"region"`
+	Site   string `json:"site"`
+	// PeerAddress is the host:port of the mutual TLS listener for other nodes.
+	PeerAddress string `json:"peer_address"`
+	// RaftAddress is the host:port of a registry node's etcd peer listener.
+	RaftAddress string `json:"raft_address,omitempty"`
+	// APIURL is set on every node except edges.
+	APIURL string `json:"api_url,omitempty"`
+	// RTMPURL, RTMPSURL and PublishURL (the native protocol, livedge://host:port)
+	// are set on regional nodes and have no path.
+	RTMPURL    string `json:"rtmp_url,omitempty"`
+	RTMPSURL   string `json:"rtmps_url,omitempty"`
+	PublishURL string `json:"publish_url,omitempty"`
+	// HTTPURL and HTTPSURL are set on edge nodes and have no path.
+	HTTPURL  string   `json:"http_url,omitempty"`
+	HTTPSURL string   `json:"https_url,omitempty"`
+	Capacity Capacity `json:"capacity,omitzero"`
+	// Draining nodes get no new work and hand over what they have.
+	Draining bool `json:"draining,omitempty"`
+}
+
+// Capacity is what one node may use. Zero means no stated limit.
+type Capacity struct {
+	CPUCores              float64 `json:"cpu_cores,omitempty"`
+	MemoryBytes           int64   `json:"memory_bytes,omitempty"`
+	BackhaulBitsPerSecond int64   `json:"backhaul_bits_per_second,omitempty"`
+	EgressBitsPerSecond   int64   `json:"egress_bits_per_second,omitempty"`
+	Viewers               int     `json:"viewers,omitempty"`
+}
+
+// RoundTrip is the nominal round-trip time between two regions. It orders
+// regions by distance before links are measured.
+type RoundTrip struct {
+	From         string  `json:"from"`
+	To           string  `json:"to"`
+	Milliseconds float64 `json:"ms"`
+}
+
+// Membership is the content of a members file.
+type Membership struct {
+	Nodes      []Node      `json:"nodes"`
+	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
+}

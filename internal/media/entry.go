@@ -1,0 +1,96 @@
+package media
+
+import "time"
+
+// MaxPartDuration is the PART-TARGET of every playlist. No track of a part is longer.
+const MaxPartDuration = 214 * time.Millisecond
+
+// IndexEntry describes one cut of a channel's timeline. All tracks are cut at
+// the same instants, to the nearest frame.
+type IndexEntry struct {
+	Index uint64
+	// Segment is the media sequence number, and PartInSegment counts from 0 in it.
+	Segment       uint64
+	PartInSegment int
+	// DiscontinuitySequence increases only at the first part of a segment.
+	DiscontinuitySequence uint64
+	// Start is the position on the timeline. Within a generation, each entry
+	// starts where the previous one ended.
+	Start    time.Duration
+	Duration time.Duration
+	// CaptureTime is the cluster time at which the host captured Start.
+	CaptureTime time.Time
+	// CutDelay runs from the capture of the entry's end until the origin wrote
+	// the entry: the encoder and the host's uplink.
+	CutDelay time.Duration
+	// Hold marks an entry that the origin wrote while the host was silent.
+	Hold bool
+	// EndOfShow marks the last entry of a show. It also ends its segment.
+	EndOfShow bool
+	// Tracks has one element for each track that the host has declared, in
+	// ascending order: audio, then video from the top rendition down.
+	Tracks []TrackEntry
+	// Configs has the configuration of each of Tracks when PartInSegment is 0,
+	// so a reader can start at any segment. Otherwise it is empty.
+	Configs []TrackConfig
+	Events  []Event
+}
+
+// TrackEntry describes one track of an IndexEntry. The time range is always
+// set, so filler can replace the media without a gap or an overlap.
+type TrackEntry struct {
+	Track         Track
+	Timescale     uint32
+	StartTicks    int64
+	DurationTicks int64
+	// InitVersion is TrackConfig.Version. It changes only at a discontinuity.
+	InitVersion uint32
+	// Present is true if the media was at the origin in time and is decodable
+	// after the preceding present parts. Otherwise live viewers get filler, and
+	// the slot may still be saved later, for the recording.
+	Present bool
+	// Keyframe is true if the part starts with a keyframe.
+	Keyframe bool
+}
+
+// Event is a timed event, such as a bid or a question.
+type Event struct {
+	// ID is unique in the channel.
+	ID   string
+	Type string
+	// Time is the position on the timeline, inside the entry that carries the event.
+	Time time.Duration
+	// Data is JSON.
+	Data []byte
+}
+
+// End returns the position on the timeline at which the next entry starts.
+func (e *IndexEntry) End() time.Duration { return e.Start + e.Duration }
+
+// FindTrack returns the element of Tracks for track.
+func (e *IndexEntry) FindTrack(track Track) (TrackEntry, bool) {
+	for _, trackEntry := range e.Tracks {
+		if trackEntry.Track == track {
+			return trackEntry, true
+		}
+	}
+	return TrackEntry{}, false
+}
+
+// Start returns the track's position on the timeline.
+func (t TrackEntry) Start() time.Duration { return TicksToDuration(t.StartTicks, t.Timescale) }
+
+// Duration returns the length of the track's part.
+func (t TrackEntry) Duration() time.Duration { return TicksToDuration(t.DurationTicks, t.Timescale) }
+
+// TicksToDuration converts ticks of timescale without overflow, rounding toward zero.
+func TicksToDuration(ticks int64, timescale uint32) time.Duration {
+	scale := int64(timescale)
+	return time.Duration(ticks/scale)*time.Second + time.Duration(ticks%scale*int64(time.Second)/scale)
+}
+
+// DurationToTicks converts duration to the nearest tick of timescale without overflow.
+func DurationToTicks(duration time.Duration, timescale uint32) int64 {
+	scale := time.Duration(timescale)
+	return int64(duration/time.Second*scale + (duration%time.Second*scale).Round(time.Second)/time.Second)
+}

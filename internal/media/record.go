@@ -1,0 +1,114 @@
+package media
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const entryFormatVersion = 1
+
+// IndexRecord is the payload of a part on TrackIndex.
+type IndexRecord struct {
+	Entry IndexEntry
+	// OriginState is what a new origin needs to continue the timeline after
+	// this entry. Only the origin interprets it.
+	OriginState []byte
+	// Audio is the entry's encoded audio frames, or empty if audio is not present.
+	Audio []byte
+}
+
+// Encode returns the payload of r.
+func (r *IndexRecord) Encode() []byte {
+	payload := r.Entry.AppendTo(make([]byte, 0, 256+len(r.OriginState)+len(r.Audio)))
+	return append(wire.AppendBytes(payload, r.OriginState), r.Audio...)
+}
+
+// DecodeIndexRecord is the inverse of IndexRecord.Encode. The result aliases payload.
+func DecodeIndexRecord(payload []byte) (*IndexRecord, error) {
+	reader := wire.NewReader(payload)
+	record := &IndexRecord{Entry: ReadIndexEntry(&reader), OriginState: reader.ReadBytes(), Audio: reader.ReadRemaining()}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode a %d-byte index record: %w", len(payload), err)
+	}
+	return record, nil
+}
+
+// AppendTo appends the encoding of e. CaptureTime and CutDelay keep microseconds.
+func (e *IndexEntry) AppendTo(buffer []byte) []byte {
+	buffer = append(buffer, entryFormatVersion, packFlags(e.Hold, e.EndOfShow))
+	for _, value := range [...]uint64{e.Index, e.Segment, uint64(e.PartInSegment), e.DiscontinuitySequence} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	for _, value := range [...]int64{int64(e.Start), int64(e.Duration), e.CaptureTime.UnixMicro(), e.CutDelay.Microseconds()} {
+		buffer = binary.AppendVarint(buffer, value)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(e.Tracks)))
+	for _, track := range e.Tracks {
+		buffer = append(buffer, byte(track.Track), packFlags(track.Present, track.Keyframe))
+		buffer = binary.AppendUvarint(buffer, uint64(track.Timescale))
+		buffer = binary.AppendVarint(buffer, track.StartTicks)
+		buffer = binary.AppendVarint(buffer, track.DurationTicks)
+		buffer = binary.AppendUvarint(buffer, uint64(track.InitVersion))
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(e.Configs)))
+	for _, config := range e.Configs {
+		buffer = config.AppendTo(buffer)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(e.Events)))
+	for _, event := range e.Events {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, event.ID), event.Type)
+		buffer = wire.AppendBytes(binary.AppendVarint(buffer, int64(event.Time)), event.Data)
+	}
+	return buffer
+}
+
+// ReadIndexEntry is the inverse of IndexEntry.AppendTo.
+func ReadIndexEntry(reader *wire.Reader) IndexEntry {
+	if version := reader.ReadUint8(); version != entryFormatVersion {
+		reader.Fail(fmt.Errorf("index entry format version %d is not supported, expected %d", version, entryFormatVersion))
+	}
+	var entry IndexEntry
+	entry.Hold, entry.EndOfShow = unpackFlags(reader.ReadUint8())
+	entry.Index, entry.Segment = reader.ReadUvarint(), reader.ReadUvarint()
+	entry.PartInSegment, entry.DiscontinuitySequence = int(reader.ReadUvarint()), reader.ReadUvarint()
+	entry.Start, entry.Duration = time.Duration(reader.ReadVarint()), time.Duration(reader.ReadVarint())
+	entry.CaptureTime = time.UnixMicro(reader.ReadVarint())
+	entry.CutDelay = time.Duration(reader.ReadVarint()) * time.Microsecond
+	entry.Tracks = make([]TrackEntry, reader.ReadCount(TrackCount))
+	for index := range entry.Tracks {
+		track := &entry.Tracks[index]
+		track.Track = ReadTrack(reader)
+		track.Present, track.Keyframe = unpackFlags(reader.ReadUint8())
+		if track.Timescale = uint32(reader.ReadUvarint()); track.Timescale == 0 {
+			reader.Fail(errors.New("track timescale 0 must be positive"))
+		}
+		track.StartTicks, track.DurationTicks = reader.ReadVarint(), reader.ReadVarint()
+		track.InitVersion = uint32(reader.ReadUvarint())
+	}
+	for range reader.ReadCount(TrackCount) {
+		entry.Configs = append(entry.Configs, ReadTrackConfig(reader))
+	}
+	for range reader.ReadCount(math.MaxUint16) {
+		entry.Events = append(entry.Events, Event{
+			ID: reader.ReadString(), Type: reader.ReadString(), Time: time.Duration(reader.ReadVarint()), Data: reader.ReadBytes(),
+		})
+	}
+	return entry
+}
+
+func packFlags(bit0, bit1 bool) (flags byte) {
+	if bit0 {
+		flags |= 1
+	}
+	if bit1 {
+		flags |= 2
+	}
+	return flags
+}
+
+func unpackFlags(flags byte) (bit0, bit1 bool) { return flags&1 != 0, flags&2 != 0 }
