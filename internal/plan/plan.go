@@ -1,0 +1,125 @@
+// Package plan defines what a placement controller and its nodes exchange: the
+// plan that the controller sends and the reports that the nodes return.
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// Stage is one step of the processing chain.
+type Stage uint8
+
+// The stages, in the order of the chain.
+const (
+	StageFilter Stage = iota
+	StageAudio
+	StagePackage
+	StageManifest
+
+	// StageCount bounds every Stage value.
+	StageCount = 4
+)
+
+// String returns the name that the API uses.
+func (s Stage) String() string {
+	return [StageCount]string{"filtering", "audio_extraction", "packaging", "manifest"}[s]
+}
+
+// Cut is the number of stages that run on the regional node. The others run at
+// the edge site.
+type Cut uint8
+
+// The cuts, named for the last stage that runs on the regional node.
+const (
+	CutAllEdge Cut = iota
+	CutAfterFilter
+	CutAfterAudio
+	CutAfterPackage
+	CutAllRegional
+
+	// CutCount bounds every Cut value.
+	CutCount = 5
+	// DefaultCut applies to a channel that no plan lists.
+	DefaultCut = CutAfterAudio
+)
+
+// IsRegional reports whether stage runs on the regional node.
+func (c Cut) IsRegional(stage Stage) bool { return uint8(stage) < uint8(c) }
+
+// AudioOnly is the RenditionCap that allows no video.
+const AudioOnly = media.MaxRenditions
+
+// Assignment is the placement of one channel at one site.
+type Assignment struct {
+	Cut Cut `json:"cut"`
+	// RenditionCap is the best rendition that may cross the backhaul: 0 allows
+	// all, 1 excludes the top rendition, and AudioOnly excludes all video. Any
+	// other value allows at least the channel's lowest rendition.
+	RenditionCap uint8 `json:"rendition_cap"`
+}
+
+// Validate checks that Cut and RenditionCap are in range.
+func (a Assignment) Validate() error {
+	if a.Cut >= CutCount {
+		return fmt.Errorf("cut %d must be from 0 to %d", a.Cut, CutCount-1)
+	}
+	if a.RenditionCap > AudioOnly {
+		return fmt.Errorf("rendition_cap %d must be from 0 to %d", a.RenditionCap, AudioOnly)
+	}
+	return nil
+}
+
+// Allows reports whether track may cross the backhaul, in a channel with
+// renditionCount renditions.
+func (a Assignment) Allows(track media.Track, renditionCount int) bool {
+	return !track.IsVideo() || a.RenditionCap < AudioOnly && track.Rendition() >= min(int(a.RenditionCap), renditionCount-1)
+}
+
+// ChannelPlan is the placement of one channel in one region.
+type ChannelPlan struct {
+	Assignment
+	// Overrides replace Assignment at the sites that they name.
+	Overrides map[string]Assignment `json:"overrides,omitempty"`
+	// JoinSites, unless empty, are the sites that new viewers should join.
+	JoinSites []string `json:"join_sites,omitempty"`
+	// Pinned marks an operator's choice, to which no dwell time applies.
+	Pinned bool `json:"pinned,omitempty"`
+}
+
+// AtSite returns the assignment at site.
+func (c ChannelPlan) AtSite(site string) Assignment {
+	if assignment, found := c.Overrides[site]; found {
+		return assignment
+	}
+	return c.Assignment
+}
+
+// Plan is the placement of one region's channels. A published Plan is immutable.
+type Plan struct {
+	// Version increases with each change, across controllers.
+	Version  uint64                 `json:"version"`
+	Channels map[string]ChannelPlan `json:"channels"`
+}
+
+// FindChannel returns the placement of channel, or the default placement.
+func (p *Plan) FindChannel(channel string) ChannelPlan {
+	if channelPlan, found := p.Channels[channel]; found {
+		return channelPlan
+	}
+	return ChannelPlan{Assignment: Assignment{Cut: DefaultCut}}
+}
+
+// Lookup returns the assignment of channel at site.
+func (p *Plan) Lookup(channel, site string) Assignment { return p.FindChannel(channel).AtSite(site) }
+
+// FindJoinSites returns the sites that a new viewer of channel should join in
+// preference to site, or nil if site is as good.
+func (p *Plan) FindJoinSites(channel, site string) []string {
+	if sites := p.Channels[channel].JoinSites; !slices.Contains(sites, site) {
+		return sites
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// Report is what one node measured since its previous report.
+type Report struct {
+	// Interval is the length of the measurement. It is set before sources run.
+	Interval time.Duration
+	// CPUTime and MemoryBytes are those of the whole process.
+	CPUTime     time.Duration
+	MemoryBytes int64
+	// Degraded is the state that an edge node signals to its viewers.
+	Degraded bool
+	// Links are an edge node's links from the regional nodes that feed it.
+	Links    []LinkReport
+	Channels map[string]*ChannelReport
+}
+
+// Channel returns the report of the channel called id, and adds it if needed.
+func (r *Report) Channel(id string) *ChannelReport {
+	report := r.Channels[id]
+	if report == nil {
+		if r.Channels == nil {
+			r.Channels = map[string]*ChannelReport{}
+		}
+		report = &ChannelReport{}
+		r.Channels[id] = report
+	}
+	return report
+}
+
+// LinkReport describes the link with a node of another site.
+type LinkReport struct {
+	Peer                    string
+	RoundTrip, MinRoundTrip time.Duration
+	// Congested and VideoBitsPerSecond are the state of this node's rate
+	// controller for what it sends to Peer.
+	Congested          bool
+	VideoBitsPerSecond int64
+}
+
+// ChannelReport is what one node measured for one channel. A source sets the
+// fields that it knows.
+type ChannelReport struct {
+	// Viewers counts an edge node's viewers by the track that they play: a video
+	// track, TrackAudio or TrackSlate for audio only, TrackIndex for hold.
+	Viewers [media.TrackCount]int
+	// HLSViewers counts those of Viewers that use LL-HLS.
+	HLSViewers        int
+	LastMileRoundTrip time.Duration
+	// PlayerBuffer is the mean buffer length that players report, or 0.
+	PlayerBuffer time.Duration
+
+	// Upstream is the regional node from which this edge node receives the
+	// channel. It is empty on a node that is fed from inside its site.
+	Upstream string
+	// Active is the assignment in effect, and Moving is true during the warm-up
+	// of the next one. Both are valid if Upstream is set.
+	Active Assignment
+	Moving bool
+	// BackhaulBytes were received from Upstream. MoveBytes counts those of them
+	// that only a move caused.
+	BackhaulBytes, MoveBytes int64
+	// Bitrates has the rate of each track in bit/s, whether it is received or not.
+	Bitrates [media.TrackCount]int
+	// StageTime is the processing time of each stage on this node.
+	StageTime [StageCount]time.Duration
+	// MemoryBytes is the media that this node holds for the channel.
+	MemoryBytes int64
+
+	// Uplink is media.IndexEntry.CutDelay. It and the ages below start at the
+	// capture of a part's end, in cluster time, and leave out back-filled parts.
+	Uplink Delay
+	// SavedAge ends when the part is saved, if the node knows that time.
+	SavedAge Delay
+	// RelayAge ends when the regional node has the part and its save notice.
+	RelayAge Delay
+	// ReadyAge ends when the edge node can serve a watched video part, or audio
+	// if no video is watched.
+	ReadyAge Delay
+	// PlaylistAge ends when the edge node has the playlist that lists the part.
+	PlaylistAge Delay
+}
+
+// Delay summarizes the delays of one interval.
+type Delay struct {
+	Count    int
+	Sum, Max time.Duration
+}
+
+// Observe adds one sample.
+func (d *Delay) Observe(sample time.Duration) {
+	d.Merge(Delay{Count: 1, Sum: max(sample, 0), Max: sample})
+}
+
+// Merge adds the samples of other.
+func (d *Delay) Merge(other Delay) {
+	d.Count += other.Count
+	d.Sum += other.Sum
+	d.Max = max(d.Max, other.Max)
+}
+
+// Mean returns the mean, or 0 without samples.
+func (d Delay) Mean() time.Duration { return d.Sum / time.Duration(max(d.Count, 1)) }
