@@ -1,0 +1,52 @@
+// Package service defines what the services of a node share.
+package service
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+// Environment is passed to the constructor of every service.
+type Environment struct {
+	Config config.Node
+	// Self is this node's entry in the membership at start.
+	Self    cluster.Node
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// Admin serves Config.AdminAddress.
+	Admin     *http.ServeMux
+	Directory *cluster.Directory
+	Transport *transport.Transport
+	// PublicTLS is for listeners that serve hosts and viewers. Clone it before changing it.
+	PublicTLS *tls.Config
+	// Ready adds a check that must return nil for /readyz to succeed.
+	Ready func(name string, check func() error)
+}
+
+// Listen binds the port of addressOrURL, a host:port or a URL, on Config.ListenHost.
+func (e *Environment) Listen(addressOrURL string) (net.Listener, error) {
+	address := addressOrURL
+	if strings.Contains(address, "://") {
+		parsed, err := url.Parse(address)
+		if err != nil {
+			return nil, err
+		}
+		address = parsed.Host
+	}
+	_, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %q: %w", addressOrURL, err)
+	}
+	return net.Listen("tcp", net.JoinHostPort(e.Config.ListenHost, port))
+}
