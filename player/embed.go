@@ -1,0 +1,22 @@
+// Package player embeds the built browser player and its watch page.
+package player
+
+import (
+	"embed"
+	"io/fs"
+	"net/http"
+)
+
+//go:embed dist
+var embedded embed.FS
+
+// Handler serves the watch page at /watch/{channel} and its assets at /player/.
+func Handler() http.Handler {
+	assets, _ := fs.Sub(embedded, "dist") // Fails only for an invalid path.
+	mux := http.NewServeMux()
+	mux.Handle("GET /player/", http.StripPrefix("/player/", http.FileServerFS(assets)))
+	mux.HandleFunc("GET /watch/{channel}", func(writer http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(writer, request, assets, "watch.html")
+	})
+	return mux
+}
