@@ -42,7 +42,7 @@ const (
 
 	// CutCount bounds every Cut value.
 	CutCount = 5
-	// DefaultCut applies to a channel that no plan lists.
+	// DefaultCut applies until a controller has chosen a cut.
 	DefaultCut = CutAfterAudio
 )
 
@@ -102,12 +102,17 @@ type Plan struct {
 	// Version increases with each change, across controllers.
 	Version  uint64                 `json:"version"`
 	Channels map[string]ChannelPlan `json:"channels"`
+	// Default applies to channels that Channels does not list. Nil means DefaultCut.
+	Default *Assignment `json:"default,omitempty"`
 }
 
 // FindChannel returns the placement of channel, or the default placement.
 func (p *Plan) FindChannel(channel string) ChannelPlan {
 	if channelPlan, found := p.Channels[channel]; found {
 		return channelPlan
+	}
+	if p.Default != nil {
+		return ChannelPlan{Assignment: *p.Default}
 	}
 	return ChannelPlan{Assignment: Assignment{Cut: DefaultCut}}
 }

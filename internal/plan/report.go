@@ -8,6 +8,8 @@ import (
 
 // Report is what one node measured since its previous report.
 type Report struct {
+	// PlanVersion is the version of the plan that the node holds.
+	PlanVersion uint64
 	// Interval is the length of the measurement. It is set before sources run.
 	Interval time.Duration
 	// CPUTime and MemoryBytes are those of the whole process.
@@ -15,7 +17,7 @@ type Report struct {
 	MemoryBytes int64
 	// Degraded is the state that an edge node signals to its viewers.
 	Degraded bool
-	// Links are an edge node's links from the regional nodes that feed it.
+	// Links are the node's links with regional and edge nodes of other sites.
 	Links    []LinkReport
 	Channels map[string]*ChannelReport
 }

@@ -1,0 +1,155 @@
+package plan
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const (
+	// formatVersion is the first byte of an encoded report or update.
+	formatVersion = 1
+	// maxMessageBytes limits a message after decompression.
+	maxMessageBytes = 32 << 20
+	// maxListLength limits the links and the channels of a report.
+	maxListLength = 1 << 16
+)
+
+func compressMessage(content []byte) []byte {
+	return append([]byte{formatVersion}, s2.Encode(nil, content)...)
+}
+
+func decompressMessage(message []byte) ([]byte, error) {
+	if len(message) == 0 || message[0] != formatVersion {
+		return nil, fmt.Errorf("message does not have format version %d", formatVersion)
+	}
+	if size, err := s2.DecodedLen(message[1:]); err != nil || size > maxMessageBytes {
+		return nil, fmt.Errorf("message length is invalid or exceeds %d bytes", maxMessageBytes)
+	}
+	return s2.Decode(nil, message[1:])
+}
+
+// Encode returns the wire form of r. Durations are truncated to microseconds.
+func (r *Report) Encode() []byte {
+	var encoder fieldCodec
+	encoder.visitReport(r)
+	encoder.buffer = binary.AppendUvarint(encoder.buffer, uint64(len(r.Links)))
+	for index := range r.Links {
+		encoder.visitLink(&r.Links[index])
+	}
+	encoder.buffer = binary.AppendUvarint(encoder.buffer, uint64(len(r.Channels)))
+	for id, channel := range r.Channels {
+		encoder.visitString(&id)
+		encoder.visitChannel(channel)
+	}
+	return compressMessage(encoder.buffer)
+}
+
+// DecodeReport is the inverse of Report.Encode.
+func DecodeReport(message []byte) (*Report, error) {
+	content, err := decompressMessage(message)
+	if err != nil {
+		return nil, fmt.Errorf("decode report: %w", err)
+	}
+	reader := wire.NewReader(content)
+	decoder := fieldCodec{reader: &reader}
+	report := &Report{}
+	decoder.visitReport(report)
+	for range reader.ReadCount(maxListLength) {
+		var link LinkReport
+		decoder.visitLink(&link)
+		report.Links = append(report.Links, link)
+	}
+	for range reader.ReadCount(maxListLength) {
+		channel := report.Channel(reader.ReadString())
+		decoder.visitChannel(channel)
+		if err := channel.Active.Validate(); err != nil {
+			reader.Fail(err)
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode report: %w", err)
+	}
+	return report, nil
+}
+
+// fieldCodec reads each visited field from reader, or appends it to buffer if
+// reader is nil, so that the order of the fields is written once.
+type fieldCodec struct {
+	reader *wire.Reader
+	buffer []byte
+}
+
+func (c *fieldCodec) visitReport(report *Report) {
+	visitIntegers(c, &report.PlanVersion)
+	visitIntegers(c, &report.MemoryBytes)
+	c.visitDurations(&report.Interval, &report.CPUTime)
+	c.visitBool(&report.Degraded)
+}
+
+func (c *fieldCodec) visitLink(link *LinkReport) {
+	c.visitString(&link.Peer)
+	c.visitDurations(&link.RoundTrip, &link.MinRoundTrip)
+	c.visitBool(&link.Congested)
+	visitIntegers(c, &link.VideoBitsPerSecond)
+}
+
+func (c *fieldCodec) visitChannel(channel *ChannelReport) {
+	c.visitString(&channel.Upstream)
+	c.visitBool(&channel.Moving)
+	visitIntegers(c, &channel.Active.Cut)
+	visitIntegers(c, &channel.Active.RenditionCap)
+	visitIntegers(c, &channel.HLSViewers)
+	visitIntegers(c, &channel.BackhaulBytes, &channel.MoveBytes, &channel.MemoryBytes)
+	c.visitDurations(&channel.LastMileRoundTrip, &channel.PlayerBuffer)
+	for track := range channel.Viewers {
+		visitIntegers(c, &channel.Viewers[track], &channel.Bitrates[track])
+	}
+	for stage := range channel.StageTime {
+		c.visitDurations(&channel.StageTime[stage])
+	}
+	for _, delay := range []*Delay{&channel.Uplink, &channel.SavedAge, &channel.RelayAge, &channel.ReadyAge, &channel.PlaylistAge} {
+		visitIntegers(c, &delay.Count)
+		c.visitDurations(&delay.Sum, &delay.Max)
+	}
+}
+
+// visitIntegers encodes a negative value as 0.
+func visitIntegers[T ~uint8 | ~int | ~int64 | ~uint64](c *fieldCodec, fields ...*T) {
+	for _, field := range fields {
+		if c.reader != nil {
+			*field = T(c.reader.ReadUvarint())
+		} else {
+			c.buffer = binary.AppendUvarint(c.buffer, uint64(max(*field, 0)))
+		}
+	}
+}
+
+func (c *fieldCodec) visitDurations(fields ...*time.Duration) {
+	for _, field := range fields {
+		microseconds := field.Microseconds()
+		if visitIntegers(c, &microseconds); c.reader != nil {
+			*field = time.Duration(microseconds) * time.Microsecond
+		}
+	}
+}
+
+func (c *fieldCodec) visitBool(field *bool) {
+	if c.reader != nil {
+		*field = c.reader.ReadBool()
+	} else {
+		c.buffer = wire.AppendBool(c.buffer, *field)
+	}
+}
+
+func (c *fieldCodec) visitString(field *string) {
+	if c.reader != nil {
+		*field = c.reader.ReadString()
+	} else {
+		c.buffer = wire.AppendBytes(c.buffer, *field)
+	}
+}
