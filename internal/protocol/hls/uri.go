@@ -1,0 +1,55 @@
+// Package hls renders Low-Latency HLS playlists. A media playlist is a pure
+// function of index entries, so its text is the same on every node. Section
+// numbers refer to draft-pantos-hls-rfc8216bis-22.
+package hls
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// File names. The first three are in a channel's directory, and the others in
+// the directory of each of its tracks.
+const (
+	MultivariantName = "index.m3u8"
+	AudioOnlyName    = "audio.m3u8"
+	SteeringName     = "steering.json"
+
+	MediaPlaylistName = "playlist.m3u8"
+	// A part is {index}MediaSuffix and a segment is SegmentPrefix{number}MediaSuffix.
+	MediaSuffix   = ".m4s"
+	SegmentPrefix = "s"
+	// An initialization section is InitPrefix{version in hexadecimal}InitSuffix.
+	InitPrefix = "init-"
+	InitSuffix = ".mp4"
+	// FallbackQuery allows the slate in place of video that the site lacks.
+	FallbackQuery = "fallback=slate"
+)
+
+// MediaPlaylistURI returns the URI of track's playlist, relative to the channel.
+func MediaPlaylistURI(track media.Track) string { return track.String() + "/" + MediaPlaylistName }
+
+// PartURI returns the canonical URI of a part, relative to the channel.
+func PartURI(track media.Track, index uint64) string {
+	return track.String() + "/" + strconv.FormatUint(index, 10) + MediaSuffix
+}
+
+// InitURI returns the URI of an initialization section, relative to the channel.
+func InitURI(track media.Track, version uint32) string {
+	return track.String() + "/" + formatInitName(version)
+}
+
+func formatInitName(version uint32) string {
+	return fmt.Sprintf("%s%08x%s", InitPrefix, version, InitSuffix)
+}
+
+// appendMediaName appends the listed URI of a part or a segment of track.
+func appendMediaName(text []byte, track media.Track, prefix string, number uint64) []byte {
+	text = append(strconv.AppendUint(append(text, prefix...), number, 10), MediaSuffix...)
+	if track.IsVideo() {
+		text = append(text, "?"+FallbackQuery...)
+	}
+	return text
+}

@@ -1,0 +1,190 @@
+// Package push defines what livedge's own players exchange with an edge: the
+// session document, the push request and the messages of the push stream.
+// docs/protocols.md is the specification.
+package push
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const (
+	// Version is the protocol version in the session document and in ContentType.
+	Version = 1
+	// ContentType is the media type of a push response.
+	ContentType = "application/vnd.livedge.push.v1"
+	// HeartbeatInterval is the longest time for which an edge sends nothing on a
+	// push response that is being read.
+	HeartbeatInterval = 400 * time.Millisecond
+	// MaxMessageSize bounds the body of a message.
+	MaxMessageSize = 16 << 20
+)
+
+// Type is the first byte of a message. Readers skip types that they do not know.
+type Type uint8
+
+// The message types.
+const (
+	TypeStatus Type = 1 + iota
+	TypeEntry
+	TypeInit
+	TypePart
+	TypeGap
+	TypeMove
+	TypeEnd
+)
+
+// Message is one of Status, Entry, Init, Part, Gap, Move and End.
+type Message interface {
+	// AppendTo appends the framed message.
+	AppendTo(buffer []byte) []byte
+}
+
+// Status is the first message of a response. It is repeated at each segment,
+// when a field other than a time changes, and as the heartbeat.
+type Status struct {
+	// ServerTime is the cluster time at which the edge wrote the message. Only
+	// the first Status of a response is certain not to have waited in a queue.
+	ServerTime time.Time
+	Degraded   bool
+	// ContentAge is the time since the end of the newest entry was captured.
+	ContentAge time.Duration
+	// Available has the tracks that the site can deliver now.
+	Available media.TrackSet
+}
+
+// Entry is one index entry. It precedes the parts with its index.
+type Entry struct{ *media.IndexEntry }
+
+// Init is the initialization section of the following parts of Track.
+type Init struct {
+	Track   media.Track
+	Version uint32
+	// Codec is an RFC 6381 codec string.
+	Codec string
+	Data  []byte
+}
+
+// Part is the fMP4 fragment that the part's URL also returns.
+type Part struct {
+	Track media.Track
+	Index uint64
+	Data  []byte
+}
+
+// Gap states that this response omits indexes [From, To) of Track. A gap on
+// media.TrackIndex omits the entries and the parts of all tracks.
+type Gap struct {
+	Track    media.Track
+	From, To uint64
+	Cause    Cause
+}
+
+// Move asks the viewer to continue at another edge. The response goes on until
+// the viewer closes it or the edge stops.
+type Move struct {
+	// URL is the base URL of a suggested edge. It may be empty.
+	URL string
+}
+
+// End is the last message of a response.
+type End struct{ Reason EndReason }
+
+// Cause is the reason for a Gap.
+type Cause uint8
+
+const (
+	// CauseHost means that the media did not reach the origin in time.
+	CauseHost Cause = 1 + iota
+	// CauseUpstream means that the media did not reach the site in time.
+	CauseUpstream
+	// CauseSlowReader means that the viewer did not read the response in time.
+	CauseSlowReader
+	// CauseExpired means that the requested position is older than the live window.
+	CauseExpired
+	// CauseNewGeneration means that the channel continues under a new stream identity.
+	CauseNewGeneration
+	// CauseKeyframe means that the request asked to start video at a keyframe.
+	CauseKeyframe
+)
+
+func (c Cause) String() string {
+	return findName(uint8(c), "host", "upstream", "slow_reader", "expired", "new_generation", "keyframe")
+}
+
+// EndReason is the reason for an End.
+type EndReason uint8
+
+const (
+	// EndOfShow follows the parts of a show's last entry.
+	EndOfShow EndReason = 1 + iota
+	// EndChannelClosed means that an operator ended or deleted the channel.
+	EndChannelClosed
+	// EndUnauthorized means that the playback token expired or became necessary.
+	EndUnauthorized
+	// EndShutdown means that the edge is stopping. Another edge can continue.
+	EndShutdown
+)
+
+func (r EndReason) String() string {
+	return findName(uint8(r), "end_of_show", "channel_closed", "unauthorized", "shutdown")
+}
+
+// findName returns the name of value in an enumeration that starts at 1.
+func findName(value uint8, names ...string) string {
+	if value == 0 || int(value) > len(names) {
+		return "unknown"
+	}
+	return names[value-1]
+}
+
+func appendFrame(buffer []byte, messageType Type, body []byte) []byte {
+	return wire.AppendBytes(append(buffer, byte(messageType)), body)
+}
+
+// AppendTo implements Message.
+func (s Status) AppendTo(buffer []byte) []byte {
+	body := binary.AppendUvarint(make([]byte, 0, 24), uint64(s.ServerTime.UnixMicro()))
+	body = binary.AppendUvarint(body, uint64(max(0, s.ContentAge.Milliseconds())))
+	return appendFrame(buffer, TypeStatus, append(wire.AppendBool(body, s.Degraded), byte(s.Available)))
+}
+
+// AppendTo implements Message.
+func (e Entry) AppendTo(buffer []byte) []byte {
+	return appendFrame(buffer, TypeEntry, e.IndexEntry.AppendTo(make([]byte, 0, 512)))
+}
+
+// AppendTo implements Message.
+func (i Init) AppendTo(buffer []byte) []byte {
+	body := wire.AppendBytes(binary.AppendUvarint([]byte{byte(i.Track)}, uint64(i.Version)), i.Codec)
+	return appendFrame(buffer, TypeInit, append(body, i.Data...))
+}
+
+// AppendTo implements Message.
+func (p Part) AppendTo(buffer []byte) []byte { return append(p.AppendHeader(buffer), p.Data...) }
+
+// AppendHeader appends everything that precedes Data, so Data need not be copied.
+func (p Part) AppendHeader(buffer []byte) []byte {
+	fields := binary.AppendUvarint(append(make([]byte, 0, 16), byte(p.Track)), p.Index)
+	buffer = binary.AppendUvarint(append(buffer, byte(TypePart)), uint64(len(fields)+len(p.Data)))
+	return append(buffer, fields...)
+}
+
+// AppendTo implements Message.
+func (g Gap) AppendTo(buffer []byte) []byte {
+	body := append(make([]byte, 0, 24), byte(g.Track), byte(g.Cause))
+	return appendFrame(buffer, TypeGap, binary.AppendUvarint(binary.AppendUvarint(body, g.From), g.To))
+}
+
+// AppendTo implements Message.
+func (m Move) AppendTo(buffer []byte) []byte {
+	return appendFrame(buffer, TypeMove, wire.AppendBytes(nil, m.URL))
+}
+
+// AppendTo implements Message.
+func (e End) AppendTo(buffer []byte) []byte {
+	return appendFrame(buffer, TypeEnd, []byte{byte(e.Reason)})
+}

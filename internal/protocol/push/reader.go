@@ -1,0 +1,102 @@
+package push
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+// Reader decodes the body of a push response.
+type Reader struct {
+	// ReuseBuffer makes Part.Data valid only until the next ReadMessage, which
+	// saves one allocation per part.
+	ReuseBuffer bool
+
+	source *bufio.Reader
+	buffer []byte
+}
+
+// NewReader returns a Reader at the start of a response body.
+func NewReader(body io.Reader) *Reader { return &Reader{source: bufio.NewReaderSize(body, 512)} }
+
+// ReadMessage returns the next message of a known type. The error is io.EOF
+// only if the body ends between two messages.
+func (r *Reader) ReadMessage() (Message, error) {
+	for {
+		messageType, err := r.source.ReadByte()
+		if err != nil {
+			return nil, err
+		}
+		body, err := r.readBody(Type(messageType))
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read push message of type %d: %w", messageType, err)
+		}
+		if message, err := DecodeMessage(Type(messageType), body); message != nil || err != nil {
+			return message, err
+		}
+	}
+}
+
+func (r *Reader) readBody(messageType Type) ([]byte, error) {
+	size, err := binary.ReadUvarint(r.source)
+	if err != nil {
+		return nil, err
+	}
+	if size > MaxMessageSize {
+		return nil, fmt.Errorf("size %d exceeds the limit %d", size, MaxMessageSize)
+	}
+	var body []byte
+	if r.ReuseBuffer && messageType == TypePart {
+		r.buffer = slices.Grow(r.buffer[:0], int(size))
+		body = r.buffer[:size]
+	} else {
+		body = make([]byte, size)
+	}
+	_, err = io.ReadFull(r.source, body)
+	return body, err
+}
+
+// DecodeMessage decodes the body of one message. The result aliases body, and
+// is nil for an unknown type.
+func DecodeMessage(messageType Type, body []byte) (Message, error) {
+	var message Message
+	reader := wire.NewReader(body)
+	switch messageType {
+	case TypeStatus:
+		message = Status{
+			ServerTime: time.UnixMicro(int64(reader.ReadUvarint())),
+			ContentAge: time.Duration(reader.ReadUvarint()) * time.Millisecond,
+			Degraded:   reader.ReadBool(),
+			Available:  media.TrackSet(reader.ReadUint8()),
+		}
+	case TypeEntry:
+		entry := media.ReadIndexEntry(&reader)
+		message = Entry{&entry}
+	case TypeInit:
+		message = Init{
+			Track: media.ReadTrack(&reader), Version: uint32(reader.ReadUvarint()), Codec: reader.ReadString(), Data: reader.ReadRemaining(),
+		}
+	case TypePart:
+		message = Part{Track: media.ReadTrack(&reader), Index: reader.ReadUvarint(), Data: reader.ReadRemaining()}
+	case TypeGap:
+		message = Gap{Track: media.ReadTrack(&reader), Cause: Cause(reader.ReadUint8()), From: reader.ReadUvarint(), To: reader.ReadUvarint()}
+	case TypeMove:
+		message = Move{URL: reader.ReadString()}
+	case TypeEnd:
+		message = End{Reason: EndReason(reader.ReadUint8())}
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode a %d-byte push message of type %d: %w", len(body), messageType, err)
+	}
+	return message, nil
+}

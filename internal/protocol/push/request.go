@@ -1,0 +1,103 @@
+package push
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// Request is the query of a push URL.
+type Request struct {
+	// Tracks has audio, one video track (a rendition or the slate), both or
+	// neither. Every response carries the entries.
+	Tracks media.TrackSet
+	// Resume makes the response start at From. Without it the request is a new
+	// join, which an edge may redirect or refuse.
+	Resume bool
+	From   uint64
+	// VideoFrom is the first video index if Resume is set and VideoFrom is not
+	// zero. The default is From. It may be less than From.
+	VideoFrom uint64
+	// AlignToKeyframe omits video until the first keyframe at or after VideoFrom.
+	AlignToKeyframe bool
+	// Delay applies to a new join, which starts at the last keyframe that was
+	// captured at least Delay ago.
+	Delay time.Duration
+}
+
+// VideoTrack returns the rendition or slate in Tracks.
+func (r Request) VideoTrack() (media.Track, bool) {
+	for track := range r.Tracks.Without(media.TrackAudio).All() {
+		return track, true
+	}
+	return 0, false
+}
+
+// Encode returns the query without a leading question mark.
+func (r Request) Encode() string {
+	var names []string
+	for track := range r.Tracks.All() {
+		names = append(names, track.String())
+	}
+	query := "tracks=" + strings.Join(names, ",")
+	if !r.Resume {
+		return query + "&delay=" + strconv.FormatInt(r.Delay.Milliseconds(), 10)
+	}
+	query += "&from=" + strconv.FormatUint(r.From, 10)
+	if r.VideoFrom != 0 {
+		query += "&video_from=" + strconv.FormatUint(r.VideoFrom, 10)
+	}
+	if r.AlignToKeyframe {
+		query += "&align=keyframe"
+	}
+	return query
+}
+
+// ParseRequest is the inverse of Request.Encode. It ignores unknown parameters.
+func ParseRequest(query url.Values) (Request, error) {
+	request := Request{Resume: query.Has("from"), AlignToKeyframe: query.Get("align") == "keyframe"}
+	if !query.Has("tracks") {
+		return request, errors.New("parameter tracks is required, for example tracks=audio,v0")
+	}
+	for name := range strings.FieldsFuncSeq(query.Get("tracks"), func(character rune) bool { return character == ',' }) {
+		track, err := media.ParseTrack(name)
+		if err != nil {
+			return request, err
+		}
+		if _, hasVideo := request.VideoTrack(); track == media.TrackIndex || hasVideo && track != media.TrackAudio {
+			return request, fmt.Errorf("tracks %.80q may list audio and at most one video track", query.Get("tracks"))
+		}
+		request.Tracks = request.Tracks.With(track)
+	}
+	var delayMilliseconds uint64
+	for _, field := range [...]struct {
+		name    string
+		value   *uint64
+		bitSize int
+	}{{"from", &request.From, 53}, {"video_from", &request.VideoFrom, 53}, {"delay", &delayMilliseconds, 24}} {
+		if !query.Has(field.name) {
+			continue
+		}
+		var err error
+		if *field.value, err = strconv.ParseUint(query.Get(field.name), 10, field.bitSize); err != nil {
+			return request, fmt.Errorf("%s %.40q must be an integer from 0 to 2^%d-1", field.name, query.Get(field.name), field.bitSize)
+		}
+	}
+	request.Delay = time.Duration(delayMilliseconds) * time.Millisecond
+	return request, nil
+}
+
+// ChannelURL returns the URL, with a trailing slash, under which the edge at
+// baseURL serves channel. A playback token is part of the path, so relative
+// URLs in playlists inherit it. token is empty for a public channel.
+func ChannelURL(baseURL, channel, token string) string {
+	if token != "" {
+		return baseURL + "/live/" + channel + "/token/" + token + "/"
+	}
+	return baseURL + "/live/" + channel + "/"
+}

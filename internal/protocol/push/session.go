@@ -1,0 +1,73 @@
+package push
+
+import "github.com/sobel-market/livedge/internal/media"
+
+// Response headers and their values.
+const (
+	// HeaderState is StateHealthy or StateDegraded on every live response.
+	HeaderState = "Livedge-State"
+	// HeaderFallback is "slate" on a response in which the slate replaces video.
+	HeaderFallback = "Livedge-Fallback"
+	// HeaderRefusal is set on a redirected or refused join: "full", "unhealthy",
+	// "draining" or, on a redirect only, "steered".
+	HeaderRefusal = "Livedge-Refusal"
+
+	StateHealthy  = "healthy"
+	StateDegraded = "degraded"
+)
+
+// Session is the body of GET /live/{channel}/session.
+type Session struct {
+	Version int    `json:"version"`
+	Channel string `json:"channel"`
+	// Edge is the node that answered.
+	Edge  Edge   `json:"edge"`
+	State string `json:"state"`
+	// ServerTimeMicroseconds is the cluster time at which the response was written.
+	ServerTimeMicroseconds int64 `json:"server_time_us"`
+	// HeldMicroseconds is the time between the request's arrival and ServerTimeMicroseconds.
+	HeldMicroseconds   int64 `json:"held_us"`
+	BudgetMilliseconds int64 `json:"budget_ms"`
+	// Position is nil, and Tracks is empty, while the edge has no live media.
+	Position *Position `json:"position"`
+	// Tracks lists audio, then video from the top rendition down, then the slate.
+	Tracks []Track `json:"tracks"`
+	// PushURL has no query. HLSURL is the multivariant playlist.
+	PushURL string `json:"push_url"`
+	HLSURL  string `json:"hls_url"`
+	// Alternates are the edges at which to continue, in order of preference.
+	Alternates []Edge `json:"alternates"`
+}
+
+// Edge describes an edge node.
+type Edge struct {
+	Node   string `json:"node"`
+	Site   string `json:"site"`
+	Region string `json:"region"`
+	// URL has the scheme of the request, and no path.
+	URL string `json:"url"`
+}
+
+// Position is the newest entry at the edge.
+type Position struct {
+	Index                   uint64 `json:"index"`
+	Segment                 uint64 `json:"segment"`
+	PartInSegment           int    `json:"part"`
+	CaptureTimeMicroseconds int64  `json:"capture_time_us"`
+	// KeyframeIndex is the newest index at which video can start.
+	KeyframeIndex uint64 `json:"keyframe_index"`
+}
+
+// Track describes one track of a channel.
+type Track struct {
+	Name  media.Track `json:"name"`
+	Codec string      `json:"codec"`
+	// Bitrate is in bit/s.
+	Bitrate    int `json:"bitrate"`
+	Width      int `json:"width,omitempty"`
+	Height     int `json:"height,omitempty"`
+	SampleRate int `json:"sample_rate,omitempty"`
+	Channels   int `json:"channels,omitempty"`
+	// Available is false while the site cannot deliver the track.
+	Available bool `json:"available"`
+}
