@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sobel-market/livedge/internal/provision"
+	"github.com/sobel-market/livedge/internal/topology"
+)
+
+func init() {
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "init TOPOLOGY",
+		Short: "Write node configurations and certificates for real machines",
+		Long: `Write one directory for each node of a topology file whose regions and sites list
+their hosts. Copy a node's directory to its host and run
+"livedge node --config DIRECTORY/node.yaml" there. Run again on the same output
+directory, init keeps the certificate authority and the secrets.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			layout, err := topology.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			deployment, err := provision.Write(provision.Options{
+				Directory: outputDirectory, Nodes: layout.ListNodes(), RoundTrips: layout.RoundTrips,
+				AssignPort: provision.NewFixedPorts(), SelfContained: true,
+			})
+			if err != nil {
+				return err
+			}
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "NODE\tPEER ADDRESS\tDIRECTORY")
+			for _, node := range deployment.Nodes {
+				fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, node.PeerAddress, filepath.Dir(node.ConfigFile))
+			}
+			fmt.Fprintf(table, "\nThe API token is in %s. Keep %s off the nodes.\n",
+				filepath.Join(outputDirectory, provision.APITokenFile), filepath.Join(outputDirectory, provision.CAKeyFile))
+			return table.Flush()
+		},
+	}
+	command.Flags().StringVar(&outputDirectory, "output-dir", "livedge-cluster", "directory to write to")
+	rootCommand.AddCommand(command)
+}

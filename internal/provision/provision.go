@@ -1,0 +1,173 @@
+// Package provision turns a topology into the files that its nodes start from:
+// the members file, configurations, certificates and secrets.
+package provision
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/goccy/go-yaml"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/pki"
+	"github.com/sobel-market/livedge/internal/topology"
+)
+
+// The names of the files in the output directory.
+const (
+	MembersFile     = "members.json"
+	CAFile          = "ca.pem"
+	CAKeyFile       = "ca-key.pem"
+	APITokenFile    = "api-token"
+	PlaybackKeyFile = "playback-key"
+)
+
+// Options configures Write.
+type Options struct {
+	Directory string
+	// Nodes must each have a Host.
+	Nodes      []topology.Node
+	RoundTrips []cluster.RoundTrip
+	AssignPort PortAssigner
+	// SelfContained copies the shared files into each node's directory, so that
+	// the directory can be moved to another machine.
+	SelfContained bool
+	// ConfigureNode, if set, may change a node's configuration before it is written.
+	ConfigureNode func(cluster.Node, *config.Node)
+}
+
+// Deployment describes what Write wrote.
+type Deployment struct {
+	APIToken string
+	Nodes    []Node
+}
+
+// Node is a member and its files.
+type Node struct {
+	cluster.Node
+	ConfigFile    string
+	DataDirectory string
+	AdminAddress  string
+}
+
+// Write creates or updates options.Directory. It keeps the certificate
+// authority, the secrets and the data that an earlier call left there.
+func Write(options Options) (*Deployment, error) {
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	authority, err := loadOrCreateAuthority(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	deployment := &Deployment{}
+	if deployment.APIToken, err = loadOrCreateSecret(filepath.Join(options.Directory, APITokenFile)); err != nil {
+		return nil, err
+	}
+	if _, err := loadOrCreateSecret(filepath.Join(options.Directory, PlaybackKeyFile)); err != nil {
+		return nil, err
+	}
+	membership := cluster.Membership{RoundTrips: options.RoundTrips}
+	for _, topologyNode := range options.Nodes {
+		if topologyNode.Host == "" {
+			return nil, fmt.Errorf("site %q has no hosts", topologyNode.Site)
+		}
+		node := assignAddresses(topologyNode, options.AssignPort)
+		deployment.Nodes = append(deployment.Nodes, node)
+		membership.Nodes = append(membership.Nodes, node.Node)
+	}
+	content, err := json.MarshalIndent(membership, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(options.Directory, MembersFile), content, 0o644); err != nil {
+		return nil, err
+	}
+	for index := range deployment.Nodes {
+		node := &deployment.Nodes[index]
+		if err := writeNode(options, authority, node, options.Nodes[index].Host); err != nil {
+			return nil, fmt.Errorf("write the files of node %q: %w", node.Name, err)
+		}
+	}
+	return deployment, nil
+}
+
+// writeNode writes the directory of node and sets its paths.
+func writeNode(options Options, authority *pki.Authority, node *Node, host string) error {
+	directory := filepath.Join(options.Directory, "nodes", node.Name)
+	settings := config.Default()
+	settings.Name, settings.AdminAddress, settings.DataDirectory = node.Name, node.AdminAddress, "data"
+	settings.CertificateFile, settings.KeyFile = "certificate.pem", "key.pem"
+	node.ConfigFile, node.DataDirectory = filepath.Join(directory, "node.yaml"), filepath.Join(directory, settings.DataDirectory)
+	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	shared := map[string]*string{MembersFile: &settings.MembersFile, CAFile: &settings.CAFile, PlaybackKeyFile: &settings.PlaybackKeyFile}
+	if node.APIURL != "" {
+		shared[APITokenFile] = &settings.APITokenFile
+	}
+	for name, path := range shared {
+		*path = filepath.Join("..", "..", name)
+		if options.SelfContained {
+			*path = name
+			if err := copyFile(filepath.Join(options.Directory, name), filepath.Join(directory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	pair, err := authority.Issue(node.Name, host)
+	if err != nil {
+		return err
+	}
+	if options.ConfigureNode != nil {
+		options.ConfigureNode(node.Node, &settings)
+	}
+	content, err := yaml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.WriteFile(filepath.Join(directory, "certificate.pem"), pair.CertificatePEM, 0o644),
+		os.WriteFile(filepath.Join(directory, "key.pem"), pair.KeyPEM, 0o600),
+		os.WriteFile(node.ConfigFile, content, 0o644))
+}
+
+func copyFile(source, destination string) error {
+	content, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(destination, content, 0o600)
+}
+
+func loadOrCreateAuthority(directory string) (*pki.Authority, error) {
+	certificateFile, keyFile := filepath.Join(directory, CAFile), filepath.Join(directory, CAKeyFile)
+	if _, err := os.Stat(certificateFile); !errors.Is(err, fs.ErrNotExist) {
+		return pki.LoadAuthority(certificateFile, keyFile)
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return authority, authority.Save(certificateFile, keyFile)
+}
+
+// loadOrCreateSecret returns the first secret in the file at path.
+func loadOrCreateSecret(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	if secrets := strings.Fields(string(content)); len(secrets) > 0 {
+		return secrets[0], nil
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	secret := rand.Text() + rand.Text()
+	return secret, os.WriteFile(path, []byte(secret+"\n"), 0o600)
+}
