@@ -1,0 +1,61 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+	"github.com/sobel-market/livedge/internal/topology"
+)
+
+func init() {
+	var options launcher.Options
+	var topologyFile string
+	var noDemo bool
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Start a whole cluster on loopback",
+		Long: `Start a cluster on loopback, one process a node, with emulated link delays and a
+few synthetic channels and viewers. SIGINT or SIGTERM stops every process. A node
+that ends is not restarted.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if topologyFile != "" {
+				if options.Topology, err = topology.Load(topologyFile); err != nil {
+					return err
+				}
+			}
+			if options.StateDirectory == "" {
+				if options.StateDirectory, err = os.MkdirTemp("", "livedge-"); err != nil {
+					return err
+				}
+				defer os.RemoveAll(options.StateDirectory)
+			}
+			command.PrintErrln("Starting the cluster in", options.StateDirectory)
+			running, err := launcher.Start(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			defer running.Stop()
+			printClusterURLs(command.OutOrStdout(), running)
+			<-command.Context().Done()
+			return nil
+		},
+	}
+	command.Flags().StringVar(&topologyFile, "topology", "", "topology file (default 3 regions and 6 edge sites)")
+	command.Flags().StringVar(&options.StateDirectory, "state-dir", "", "directory for data, logs and cluster.json, kept for the next start (default a temporary one)")
+	command.Flags().BoolVar(&noDemo, "no-demo", false, "start no synthetic channels or viewers")
+	rootCommand.AddCommand(command)
+}
+
+func printClusterURLs(output io.Writer, running *launcher.Cluster) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintf(table, "Console\t%s\n", running.ConsoleURL)
+	fmt.Fprintf(table, "Player\t%s/watch/CHANNEL\n", running.WithRole(cluster.RoleEdge)[0].HTTPURL)
+}

@@ -1,0 +1,23 @@
+package launcher
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+
+	"github.com/sobel-market/livedge/internal/provision"
+)
+
+func (c *Cluster) startEmulator(ctx context.Context, binary string) (err error) {
+	topologyFile := filepath.Join(c.StateDirectory, "topology.json")
+	if err := writeJSON(topologyFile, c.Topology); err != nil {
+		return err
+	}
+	c.owner.emulator, err = startProcess("the link emulator", filepath.Join(c.StateDirectory, "emulator.log"), nil, binary, "emulate",
+		"--topology", topologyFile, "--members", filepath.Join(c.StateDirectory, provision.MembersFile),
+		"--proxy", c.ProxyAddress, "--control", strings.TrimPrefix(c.EmulatorURL, "http://"))
+	if err != nil {
+		return err
+	}
+	return c.owner.emulator.waitUntilReady(ctx, c.EmulatorURL+"/readyz")
+}

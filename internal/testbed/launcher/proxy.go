@@ -1,0 +1,107 @@
+package launcher
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+	"sync/atomic"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+// maxRequestBytes limits a request body, which the proxy keeps for a second attempt.
+const maxRequestBytes = 4 << 20
+
+// newAPIHandler serves Description.APIURL: the testbed's own routes, and
+// everything else from a node that works.
+func (c *Cluster) newAPIHandler() http.Handler {
+	failover := &failoverTransport{}
+	// Registry nodes come first, since they carry no media.
+	for _, role := range []cluster.Role{cluster.RoleRegistry, cluster.RoleController, cluster.RoleRegional} {
+		for _, node := range c.WithRole(role) {
+			failover.nodes = append(failover.nodes, c.owner.nodes[node.Name])
+		}
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", &httputil.ReverseProxy{
+		Rewrite:       func(request *httputil.ProxyRequest) { request.Out.URL.Scheme = "http" },
+		Transport:     failover,
+		FlushInterval: -1,
+		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
+			http.Error(writer, err.Error(), http.StatusBadGateway)
+		},
+	})
+	mux.HandleFunc("POST "+NodeFaultPath, func(writer http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+c.APIToken)) != 1 {
+			http.Error(writer, "the Authorization header must have the API token", http.StatusUnauthorized)
+			return
+		}
+		var fault NodeFault
+		err := json.NewDecoder(request.Body).Decode(&fault)
+		if err == nil {
+			err = c.ApplyFault(request.Context(), fault)
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+		}
+	})
+	return http.MaxBytesHandler(mux, maxRequestBytes)
+}
+
+// failoverTransport sends each request to the node that answered last, and to
+// the next ones if that fails.
+type failoverTransport struct {
+	nodes   []*runningNode
+	current atomic.Int64
+}
+
+// RoundTrip repeats a request at another node if it was not sent or was
+// answered with 503, and a GET after any failure.
+func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	var body []byte
+	if request.Body != nil {
+		var err error
+		if body, err = io.ReadAll(request.Body); err != nil {
+			return nil, err
+		}
+	}
+	// maxUnavailable bounds the attempts when every node answers 503.
+	const maxUnavailable = 3
+	unavailableCount := 0
+	lastErr := errors.New("every node that serves the API is paused")
+	for offset, first := 0, int(t.current.Load()); offset < len(t.nodes) && request.Context().Err() == nil; offset++ {
+		index := (first + offset) % len(t.nodes)
+		if t.nodes[index].paused.Load() {
+			continue
+		}
+		attempt := request.Clone(request.Context())
+		attempt.URL.Host = strings.TrimPrefix(t.nodes[index].APIURL, "http://")
+		if len(body) > 0 {
+			attempt.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		response, err := httpClient.Transport.RoundTrip(attempt)
+		if err != nil {
+			if dialErr, isNetwork := errors.AsType[*net.OpError](err); request.Method != http.MethodGet && (!isNetwork || dialErr.Op != "dial") {
+				return nil, err
+			}
+			lastErr = err
+			continue
+		}
+		if response.StatusCode == http.StatusServiceUnavailable {
+			if unavailableCount++; unavailableCount < maxUnavailable {
+				response.Body.Close()
+				lastErr = errors.New(response.Status)
+				continue
+			}
+		}
+		t.current.Store(int64(index))
+		return response, nil
+	}
+	return nil, lastErr
+}
