@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -95,15 +96,25 @@ func (m *Members) RegionsByDistance(region string) []string {
 
 // RankNodes returns a copy of nodes in rendezvous hash order for key, with
 // draining nodes last. Removing a node changes only the keys that it ranked first for.
+//
+// A name that ends in a number is hashed by that number, so node 3 of one site
+// ranks first for the same keys as node 3 of another. Connections between two
+// sites then grow with their size, not with the product of their sizes.
 func RankNodes(key string, nodes []Node) []Node {
 	keyHash := xxhash.Sum64String(key)
 	score := func(node Node) uint64 {
-		mixed := (keyHash ^ xxhash.Sum64String(node.Name)) * 0x9e3779b97f4a7c15
+		ordinal := node.Name[len(strings.TrimRight(node.Name, "0123456789")):]
+		mixed := (keyHash ^ xxhash.Sum64String(cmp.Or(ordinal, node.Name))) * 0x9e3779b97f4a7c15
 		mixed = (mixed ^ mixed>>32) * 0xbf58476d1ce4e5b9 >> 1
 		if node.Draining {
 			return mixed | 1<<63
 		}
 		return mixed
 	}
-	return slices.SortedFunc(slices.Values(nodes), func(a, b Node) int { return cmp.Compare(score(a), score(b)) })
+	return slices.SortedFunc(slices.Values(nodes), func(a, b Node) int {
+		if order := cmp.Compare(score(a), score(b)); order != 0 {
+			return order
+		}
+		return cmp.Compare(xxhash.Sum64String(a.Name)^keyHash, xxhash.Sum64String(b.Name)^keyHash)
+	})
 }
