@@ -1,0 +1,307 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	defaultMaxBacklogBytes = 32 << 20
+	maxStreamKeyLength     = 512
+)
+
+// TrackConfig is the decoder configuration of a track: an
+// AVCDecoderConfigurationRecord with 4-byte NAL unit lengths, or an
+// AudioSpecificConfig. Bitrate may be 0, in which case the origin measures it.
+type TrackConfig = media.TrackConfig
+
+// Acknowledgement is the final outcome of consecutive frames of one track.
+// Frames are numbered on each track from 0, in the order of WriteFrame. Saved
+// is true if they are on disk in two regions as the part at PartIndex, whose
+// payload has the XXH64 Hash, and false if they were discarded.
+type Acknowledgement = publish.Acknowledgement
+
+// The errors that stop a Publisher. Test for them with errors.Is.
+var (
+	ErrUnauthorized    error = publish.Refusal{Code: publish.CodeUnauthorized, Reason: "the stream key is not accepted"}
+	ErrUnknownChannel  error = publish.Refusal{Code: publish.CodeUnknownChannel, Reason: "the channel does not exist"}
+	ErrReplaced        error = publish.Refusal{Code: publish.CodeReplaced, Reason: "a newer publisher replaced this one"}
+	ErrInvalidMedia    error = publish.Refusal{Code: publish.CodeInvalidMedia, Reason: "the media is unsupported or malformed"}
+	ErrPublisherClosed       = errors.New("the publisher is closed")
+)
+
+// PublisherOptions configure a Publisher. URLs, Channel and StreamKey are required.
+type PublisherOptions struct {
+	// URLs are livedge://host:port URLs of any regional nodes, the preferred one
+	// first. The publisher learns the channel's replicas from the first that answers.
+	URLs      []string
+	Channel   string
+	StreamKey string
+	// TLSConfig verifies the nodes. The default trusts the system's authorities.
+	TLSConfig *tls.Config
+	// Dial opens a TCP connection. The default is a net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Connect replaces Dial and TLS for each address for which it returns a connection.
+	Connect func(address string) net.Conn
+	// Now is the clock of HostFrame.CaptureTime. The default is time.Now. It
+	// need not agree with the cluster's clock.
+	Now func() time.Time
+	// MaxBacklogBytes limits the unacknowledged media, 32 MiB by default. Beyond
+	// it, the oldest frames of the top rendition are discarded first. Frames
+	// older than one minute are always discarded.
+	MaxBacklogBytes int
+
+	// OnAcknowledgement reports each frame once. Callbacks are serialised and must not block.
+	OnAcknowledgement func(Acknowledgement)
+	// OnOrigin reports the URL of each origin to which the publisher starts sending.
+	OnOrigin func(url string)
+	// OnConnectionError reports a failed connection. The publisher connects again.
+	OnConnectionError func(url string, err error)
+}
+
+// HostFrame is one H.264 access unit, with 4-byte NAL unit lengths, or one raw AAC frame.
+type HostFrame struct {
+	Track Track
+	// DecodeTime is on a media clock that all tracks share, with any starting point.
+	DecodeTime time.Duration
+	// CompositionOffset is the presentation time minus DecodeTime.
+	CompositionOffset time.Duration
+	// Keyframe is true for an IDR access unit.
+	Keyframe bool
+	// CaptureTime is when the media at DecodeTime was captured. The default is now.
+	CaptureTime time.Time
+	// Data is retained until it is acknowledged, and must not be modified.
+	Data []byte
+}
+
+// PublisherStats are a Publisher's counters. Frame counts are indexed by Track.
+type PublisherStats struct {
+	// OriginURL is empty while the publisher has no origin.
+	OriginURL                                   string
+	RoundTrip                                   time.Duration
+	BacklogBytes                                int
+	WrittenFrames, SavedFrames, DiscardedFrames [media.TrackCount]uint64
+}
+
+// Publisher sends one host's media to a channel's origin. It keeps connections
+// to every replica of the channel, follows the origin across failovers and
+// resends each frame until it is saved. Its methods are safe for concurrent use.
+type Publisher struct {
+	options   PublisherOptions
+	startTime time.Time
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	workers   sync.WaitGroup
+	// drained is closed when Finish has nothing left to wait for.
+	drained       chan struct{}
+	callbackMutex sync.Mutex
+
+	mutex   sync.Mutex // guards the fields below and all links
+	backlog backlog
+	clock   clockEstimator
+	// session is zero until the first clock sample.
+	session        uint64
+	finish         *publish.Finish
+	isFinishEchoed bool
+	links          []*nodeLink
+	// active is the link to the origin, or nil.
+	active *nodeLink
+	// originHeardAt is when an origin was last heard, or startTime.
+	originHeardAt time.Time
+	replicaURLs   []string
+	seedCount     int
+}
+
+// NewPublisher starts connecting and returns at once. The caller must call Finish or Close.
+func NewPublisher(options PublisherOptions) (*Publisher, error) {
+	if err := cluster.ValidateName("channel", options.Channel); err != nil {
+		return nil, err
+	}
+	if length := len(options.StreamKey); length == 0 || length > maxStreamKeyLength {
+		return nil, fmt.Errorf("stream key length %d must be 1 to %d", length, maxStreamKeyLength)
+	}
+	if len(options.URLs) == 0 {
+		return nil, errors.New("at least one publish URL is required")
+	}
+	for _, url := range options.URLs {
+		if _, err := parsePublishURL(url); err != nil {
+			return nil, err
+		}
+	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
+	}
+	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{})}
+	p.originHeardAt = p.startTime
+	p.backlog.maxBytes = cmp.Or(options.MaxBacklogBytes, defaultMaxBacklogBytes)
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	p.workers.Go(p.maintainLinks)
+	return p, nil
+}
+
+// Configure declares a track, or changes its configuration from its next frame
+// on. Declare all tracks before the first frame, so that the show starts with them.
+func (p *Publisher) Configure(config TrackConfig) error {
+	if config.Track != media.TrackAudio && (!config.Track.IsVideo() || int(config.Track) >= media.TrackCount) {
+		return fmt.Errorf("track %s must be audio or v0 to v%d", config.Track, media.MaxRenditions-1)
+	}
+	if size := len(config.Data); size == 0 || size > publish.MaxConfigSize {
+		return fmt.Errorf("configuration size %d of track %s must be 1 to %d", size, config.Track, publish.MaxConfigSize)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.backlog.tracks[config.Track].config = &config
+	return p.Err()
+}
+
+// WriteFrame queues frame and never blocks. Write each track's frames in decode order.
+func (p *Publisher) WriteFrame(frame HostFrame) error {
+	if err := validateFrame(frame); err != nil {
+		return err
+	}
+	now := time.Now()
+	queued := queuedFrame{HostFrame: frame, writtenAt: now.Sub(p.startTime)}
+	queued.capturedAt = queued.writtenAt
+	if !frame.CaptureTime.IsZero() {
+		queued.capturedAt -= p.options.Now().Sub(frame.CaptureTime)
+	}
+	p.mutex.Lock()
+	discarded, err := p.queueFrame(queued)
+	p.mutex.Unlock()
+	p.reportAcknowledgements(discarded)
+	return err
+}
+
+func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, err error) {
+	switch {
+	case p.ctx.Err() != nil:
+		return nil, p.Err()
+	case p.finish != nil:
+		return nil, ErrPublisherClosed
+	case p.backlog.tracks[frame.Track].config == nil:
+		return nil, fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
+	}
+	p.backlog.add(frame)
+	if p.active != nil {
+		p.active.wake(publish.LaneControl)
+		if frame.Track.IsVideo() {
+			p.active.wake(publish.LaneVideo)
+		}
+	}
+	return p.backlog.enforceLimits(frame.writtenAt), nil
+}
+
+func validateFrame(frame HostFrame) error {
+	maxSize := publish.MaxAudioFrameSize
+	if frame.Track.IsVideo() {
+		maxSize = publish.MaxVideoFrameSize
+	}
+	switch {
+	case int(frame.Track) >= media.TrackCount:
+		return fmt.Errorf("track %d must be less than %d", frame.Track, media.TrackCount)
+	case len(frame.Data) == 0 || len(frame.Data) > maxSize:
+		return fmt.Errorf("frame size %d on track %s must be 1 to %d", len(frame.Data), frame.Track, maxSize)
+	case frame.DecodeTime.Abs() > publish.MaxTimestamp:
+		return fmt.Errorf("decode time %s exceeds the limit %s", frame.DecodeTime, publish.MaxTimestamp)
+	case frame.CompositionOffset.Abs() > publish.MaxCompositionOffset:
+		return fmt.Errorf("composition offset %s exceeds the limit %s", frame.CompositionOffset, publish.MaxCompositionOffset)
+	}
+	return nil
+}
+
+// Finish waits until every written frame is acknowledged, then closes p. If
+// endShow is false, viewers hold for the reconnect window before the show ends.
+func (p *Publisher) Finish(ctx context.Context, endShow bool) error {
+	defer p.Close()
+	p.mutex.Lock()
+	p.finish = &publish.Finish{EndShow: endShow}
+	p.isFinishEchoed = p.isFinishEchoed || !endShow && p.backlog.bytes == 0
+	p.signalIfDrained()
+	if p.active != nil {
+		p.active.wake(publish.LaneControl)
+	}
+	p.mutex.Unlock()
+	select {
+	case <-p.drained:
+		return nil
+	case <-p.ctx.Done():
+		return p.Err()
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the acknowledgement of %d bytes: %w", p.Stats().BacklogBytes, ctx.Err())
+	}
+}
+
+func (p *Publisher) signalIfDrained() {
+	if p.isFinishEchoed && p.backlog.bytes == 0 {
+		select {
+		case <-p.drained:
+		default:
+			close(p.drained)
+		}
+	}
+}
+
+// Close disconnects at once and abandons unacknowledged frames. No callback runs after it returns.
+func (p *Publisher) Close() {
+	p.cancel(ErrPublisherClosed)
+	p.workers.Wait()
+}
+
+// Reconnect closes every connection, as an application does after a change of
+// network. The session continues on new connections and loses no frame.
+func (p *Publisher) Reconnect() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, link := range p.links {
+		link.disconnect(errReconnect)
+	}
+}
+
+// Done is closed when p has stopped: it was closed, or the cluster refused it.
+func (p *Publisher) Done() <-chan struct{} { return p.ctx.Done() }
+
+// Err returns why p has stopped, or nil.
+func (p *Publisher) Err() error { return context.Cause(p.ctx) }
+
+// Stats returns the current counters.
+func (p *Publisher) Stats() PublisherStats {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	stats := PublisherStats{BacklogBytes: p.backlog.bytes}
+	for track := range p.backlog.tracks {
+		queue := &p.backlog.tracks[track]
+		stats.WrittenFrames[track], stats.SavedFrames[track], stats.DiscardedFrames[track] = queue.end(), queue.savedCount, queue.discardedCount
+	}
+	if p.active != nil {
+		stats.OriginURL, stats.RoundTrip = p.active.url, p.active.roundTrip
+	}
+	return stats
+}
+
+func (p *Publisher) reportAcknowledgements(acknowledgements []Acknowledgement) {
+	if p.options.OnAcknowledgement == nil {
+		return
+	}
+	for _, acknowledgement := range acknowledgements {
+		p.runCallback(func() { p.options.OnAcknowledgement(acknowledgement) })
+	}
+}
+
+func (p *Publisher) runCallback(callback func()) {
+	p.callbackMutex.Lock()
+	defer p.callbackMutex.Unlock()
+	callback()
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// maxBacklogAge is how long a frame waits for its acknowledgement. An origin
+// keeps unfilled slots for as long.
+const maxBacklogAge = time.Minute
+
+// queuedFrame is a frame in the backlog. Times are relative to the Publisher's start.
+type queuedFrame struct {
+	// HostFrame.Data is nil once the frame is acknowledged.
+	HostFrame
+	config     *TrackConfig
+	writtenAt  time.Duration
+	capturedAt time.Duration
+	// order counts frames across all tracks.
+	order uint64
+	// sentInStream is the videoSender.stream that last sent the frame's data.
+	sentInStream uint64
+}
+
+// trackQueue holds one track's frames from the oldest unacknowledged one on.
+type trackQueue struct {
+	config *TrackConfig
+	// first is the number of frames[0].
+	first                      uint64
+	frames                     []queuedFrame
+	lastKeyframe               uint64
+	savedCount, discardedCount uint64
+}
+
+// end returns the number of the next frame to be written.
+func (q *trackQueue) end() uint64 { return q.first + uint64(len(q.frames)) }
+
+// findUnacknowledged returns the first unacknowledged frame whose number is at
+// least from, or nil and end(). The pointer is valid until the queue changes.
+func (q *trackQueue) findUnacknowledged(from uint64) (*queuedFrame, uint64) {
+	for number := max(from, q.first); number < q.end(); number++ {
+		if frame := &q.frames[number-q.first]; frame.Data != nil {
+			return frame, number
+		}
+	}
+	return nil, q.end()
+}
+
+// backlog holds the frames that the origin has not acknowledged.
+type backlog struct {
+	tracks          [media.TrackCount]trackQueue
+	bytes, maxBytes int
+	frameCount      uint64
+}
+
+func (b *backlog) add(frame queuedFrame) {
+	queue := &b.tracks[frame.Track]
+	frame.config, frame.order = queue.config, b.frameCount
+	if frame.Keyframe {
+		queue.lastKeyframe = queue.end()
+	}
+	queue.frames = append(queue.frames, frame)
+	b.frameCount++
+	b.bytes += len(frame.Data)
+}
+
+// acknowledge releases the frames of acknowledgement and appends each run of
+// frames that had no outcome yet to reports.
+func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowledgement) []Acknowledgement {
+	queue := &b.tracks[acknowledgement.Track]
+	end := acknowledgement.FirstFrame + uint64(acknowledgement.FrameCount)
+	initialCount := len(reports)
+	for frame, number := queue.findUnacknowledged(acknowledgement.FirstFrame); frame != nil && number < end; frame, number = queue.findUnacknowledged(number) {
+		b.bytes -= len(frame.Data)
+		frame.Data = nil
+		if acknowledgement.Saved {
+			queue.savedCount++
+		} else {
+			queue.discardedCount++
+		}
+		if last := len(reports) - 1; last >= initialCount && reports[last].FirstFrame+uint64(reports[last].FrameCount) == number {
+			reports[last].FrameCount++
+		} else {
+			acknowledgement.FirstFrame, acknowledgement.FrameCount = number, 1
+			reports = append(reports, acknowledgement)
+		}
+	}
+	_, first := queue.findUnacknowledged(queue.first)
+	queue.frames, queue.first = queue.frames[first-queue.first:], first
+	return reports
+}
+
+// enforceLimits discards expired frames, and then the oldest frames of the top
+// rendition, the next rendition and so on, and audio last, until the rest fits.
+func (b *backlog) enforceLimits(now time.Duration) (discarded []Acknowledgement) {
+	for step := range media.TrackCount {
+		track := (media.TrackVideo0 + media.Track(step)) % media.Track(media.TrackCount)
+		queue := &b.tracks[track]
+		count, excess := 0, b.bytes-b.maxBytes
+		for count < len(queue.frames) && (excess > 0 || now-queue.frames[count].writtenAt > maxBacklogAge) {
+			excess -= len(queue.frames[count].Data)
+			count++
+		}
+		if count > 0 {
+			discarded = b.acknowledge(discarded, Acknowledgement{Track: track, FirstFrame: queue.first, FrameCount: count})
+		}
+	}
+	return discarded
+}

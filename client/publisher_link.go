@@ -1,0 +1,266 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	connectTimeout    = 5 * time.Second
+	minReconnectDelay = 50 * time.Millisecond
+	maxReconnectDelay = time.Second
+)
+
+var errReconnect = errors.New("the application requested a reconnect")
+
+// nodeLink is the publisher's connection to one regional node, across reconnects.
+type nodeLink struct {
+	url, address string
+	// stop ends the link for good.
+	stop context.CancelFunc
+	linkState
+}
+
+// linkState is reset at each reconnect.
+type linkState struct {
+	// connection is nil while the link is down.
+	connection  *linkConnection
+	route       publish.Route
+	startedTerm publish.Term
+	hasClaimed  bool
+	control     controlSender
+	video       videoSender
+	window      videoWindow
+
+	roundTrip, minRoundTrip time.Duration
+	pingedAt, videoPingedAt time.Time
+	// awaitingSince is the time of the first ping since the node was last heard, or zero.
+	awaitingSince time.Time
+}
+
+// linkConnection is one connection for each publish.Lane.
+type linkConnection struct {
+	cancel context.CancelCauseFunc
+	queues [2][]byte
+	wakeup [2]chan struct{}
+}
+
+func parsePublishURL(text string) (address string, err error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Scheme != publish.Scheme || parsed.Hostname() == "" || parsed.Port() == "" {
+		return "", fmt.Errorf("publish URL %q must have the form %s://host:port", text, publish.Scheme)
+	}
+	return parsed.Host, nil
+}
+
+func (l *nodeLink) enqueue(lane publish.Lane, message publish.Message) {
+	if l.connection != nil {
+		l.connection.queues[lane] = publish.Append(l.connection.queues[lane], message)
+		l.wake(lane)
+	}
+}
+
+func (l *nodeLink) wake(lane publish.Lane) {
+	select {
+	case l.connection.wakeup[lane] <- struct{}{}:
+	default:
+	}
+}
+
+func (l *nodeLink) disconnect(cause error) {
+	if l.connection != nil {
+		l.connection.cancel(cause)
+	}
+}
+
+// startLink adds a link that connects, and reconnects with backoff, until it is stopped.
+func (p *Publisher) startLink(url, address string) {
+	ctx, stop := context.WithCancel(p.ctx)
+	link := &nodeLink{url: url, address: address, stop: stop}
+	p.links = append(p.links, link)
+	p.workers.Go(func() {
+		defer stop()
+		for delay := minReconnectDelay; ctx.Err() == nil; delay = min(2*delay, maxReconnectDelay) {
+			startedAt := time.Now()
+			err := p.runLink(ctx, link)
+			p.mutex.Lock()
+			link.linkState = linkState{}
+			p.selectOrigin()
+			p.mutex.Unlock()
+			if ctx.Err() == nil && p.options.OnConnectionError != nil {
+				p.runCallback(func() { p.options.OnConnectionError(url, err) })
+			}
+			if time.Since(startedAt) > maxReconnectDelay {
+				delay = minReconnectDelay
+			}
+			select {
+			case <-time.After(delay/2 + rand.N(delay/2)):
+			case <-ctx.Done():
+			}
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.links = slices.DeleteFunc(p.links, func(other *nodeLink) bool { return other == link })
+	})
+}
+
+// runLink serves both lanes until either fails.
+func (p *Publisher) runLink(ctx context.Context, link *nodeLink) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var conns [2]net.Conn
+	var group errgroup.Group
+	for lane := range conns {
+		group.Go(func() (err error) {
+			conns[lane], err = p.connect(ctx, link.address)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	link.connection = &linkConnection{cancel: cancel, wakeup: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
+	link.window.size = initialVideoWindow
+	for index, conn := range conns {
+		lane := publish.Lane(index)
+		link.enqueue(lane, publish.Hello{Lane: lane, Channel: p.options.Channel, StreamKey: p.options.StreamKey})
+		group.Go(func() error { cancel(p.readLane(link, lane, conn)); return nil })
+		// After a write error the reader still gets a pending Refusal, and then fails.
+		group.Go(func() error { return p.writeLane(ctx, link, lane, conn) })
+	}
+	p.sendPing(link, time.Now())
+	p.mutex.Unlock()
+	_ = group.Wait()
+	return context.Cause(ctx)
+}
+
+// connect returns a connection that is closed when ctx ends.
+func (p *Publisher) connect(ctx context.Context, address string) (net.Conn, error) {
+	if p.options.Connect != nil {
+		if conn := p.options.Connect(address); conn != nil {
+			context.AfterFunc(ctx, func() { conn.Close() })
+			return conn, nil
+		}
+	}
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := p.options.Dial(connectContext, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	config := &tls.Config{}
+	if p.options.TLSConfig != nil {
+		config = p.options.TLSConfig.Clone()
+	}
+	config.NextProtos, config.MinVersion, config.DynamicRecordSizingDisabled = []string{publish.ALPN}, tls.VersionTLS13, true
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	secure := tls.Client(conn, config)
+	if err := secure.HandshakeContext(connectContext); err != nil {
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	return secure, nil
+}
+
+func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.Lane, conn net.Conn) error {
+	var buffer []byte
+	for {
+		p.mutex.Lock()
+		connection := link.connection
+		buffer = append(buffer[:0], connection.queues[lane]...)
+		connection.queues[lane] = connection.queues[lane][:0]
+		if link == p.active {
+			buffer = p.appendMedia(buffer, link, lane)
+		}
+		p.mutex.Unlock()
+		if len(buffer) > 0 {
+			if _, err := conn.Write(buffer); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-connection.wakeup[lane]:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane) []byte {
+	if lane == publish.LaneControl {
+		return link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), p.finish)
+	}
+	window, initialSize := &link.window, len(buffer)
+	buffer = link.video.appendMessages(buffer, &p.backlog, time.Since(p.startTime), min(maxBatchSize, window.size-window.inFlight()))
+	if window.sent += uint64(len(buffer) - initialSize); int(window.sent-window.probed) >= window.size/4 {
+		window.probed = window.sent
+		buffer = publish.Append(buffer, publish.Ping{Value: window.sent})
+	}
+	return buffer
+}
+
+func (p *Publisher) readLane(link *nodeLink, lane publish.Lane, conn net.Conn) error {
+	reader := publish.NewReader(conn)
+	var reports []Acknowledgement
+	for {
+		message, err := reader.Read()
+		if err != nil {
+			return err
+		}
+		p.mutex.Lock()
+		reports, err = p.handleMessage(reports[:0], link, lane, message)
+		p.mutex.Unlock()
+		p.reportAcknowledgements(reports)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// handleMessage appends the acknowledgements that message settles to reports.
+func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lane publish.Lane, message publish.Message) ([]Acknowledgement, error) {
+	now := time.Now()
+	if lane == publish.LaneControl {
+		if link.awaitingSince = (time.Time{}); link == p.active {
+			p.originHeardAt = now
+		}
+	}
+	switch message := message.(type) {
+	case publish.Refusal:
+		p.handleRefusal(link, message)
+		return reports, message
+	case publish.Route:
+		p.handleRoute(link, message)
+	case publish.Pong:
+		if lane == publish.LaneControl {
+			p.handlePong(link, message, now)
+		} else {
+			link.window.delivered = min(max(link.window.delivered, message.Value), link.window.sent)
+		}
+		link.wake(publish.LaneVideo)
+	case publish.Acknowledgement:
+		// Only the current origin may discard: an earlier one lacks the latest entries.
+		if message.Saved || link == p.active {
+			reports = p.backlog.acknowledge(reports, message)
+		}
+	case publish.Finish:
+		p.isFinishEchoed = p.finish != nil
+	}
+	p.signalIfDrained()
+	return reports, nil
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	// maintenanceInterval is also the ping interval of the link to the origin.
+	maintenanceInterval = 250 * time.Millisecond
+	standbyPingInterval = 2 * time.Second
+	// claimAllDelay is how long an origin is silent or absent before the
+	// publisher asks the other replicas to take over.
+	claimAllDelay = 750 * time.Millisecond
+	// pongTimeout is how long a ping may be unanswered, with nothing else heard, before the link is replaced.
+	pongTimeout = 3 * time.Second
+	// maxSeedLinks bounds the connections to PublisherOptions.URLs that are not replicas.
+	maxSeedLinks = 6
+)
+
+var errPongTimeout = errors.New("the node did not answer within " + pongTimeout.String())
+
+// maintainLinks pings, replaces silent links and looks for an origin, until p stops.
+func (p *Publisher) maintainLinks() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		p.mutex.Lock()
+		now := time.Now()
+		isOriginMissing := now.Sub(p.originHeardAt) > claimAllDelay+p.findOriginRoundTrip()
+		for _, link := range p.links {
+			p.maintainLink(link, now, isOriginMissing)
+		}
+		if len(p.links) == 0 || (isOriginMissing || len(p.replicaURLs) == 0) && len(p.links) < maxSeedLinks {
+			p.addLink(p.options.URLs[p.seedCount%len(p.options.URLs)])
+			p.seedCount++
+		}
+		discarded := p.backlog.enforceLimits(now.Sub(p.startTime))
+		p.signalIfDrained()
+		p.mutex.Unlock()
+		p.reportAcknowledgements(discarded)
+		select {
+		case <-ticker.C:
+		case <-p.ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *Publisher) findOriginRoundTrip() time.Duration {
+	if p.active == nil {
+		return 0
+	}
+	return p.active.minRoundTrip
+}
+
+func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing bool) {
+	isReplica := slices.Contains(p.replicaURLs, link.url) || slices.Contains(p.replicaURLs, link.route.SelfURL)
+	switch {
+	case !isReplica && link != p.active && (p.active != nil && !isOriginMissing || len(p.links) >= maxSeedLinks && link.connection == nil):
+		link.stop()
+	case link.connection == nil:
+	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout:
+		link.disconnect(errPongTimeout)
+	case link == p.active || now.Sub(link.pingedAt) >= standbyPingInterval:
+		p.sendPing(link, now)
+	}
+	if isOriginMissing && isReplica && link != p.active {
+		link.enqueue(publish.LaneControl, publish.Claim{OriginUnreachable: true})
+	}
+}
+
+func (p *Publisher) sendPing(link *nodeLink, now time.Time) {
+	link.enqueue(publish.LaneControl, publish.Ping{Value: uint64(now.Sub(p.startTime))})
+	if now.Sub(link.videoPingedAt) >= standbyPingInterval {
+		link.videoPingedAt = now
+		link.enqueue(publish.LaneVideo, publish.Ping{Value: link.window.sent})
+	}
+	if link.pingedAt = now; link.awaitingSince.IsZero() {
+		link.awaitingSince = now
+	}
+}
+
+// addLink starts a link to url unless one exists.
+func (p *Publisher) addLink(url string) {
+	if slices.ContainsFunc(p.links, func(link *nodeLink) bool { return link.url == url || link.route.SelfURL == url }) {
+		return
+	}
+	if address, err := parsePublishURL(url); err == nil {
+		p.startLink(url, address)
+	}
+}
+
+func (p *Publisher) handleRoute(link *nodeLink, route publish.Route) {
+	link.route = route
+	p.selectOrigin()
+	if p.active == nil || link == p.active {
+		p.replicaURLs = route.URLs
+		for _, url := range route.URLs {
+			p.addLink(url)
+		}
+	}
+	if p.active == nil && !link.hasClaimed && len(route.URLs) > 0 && route.URLs[0] == route.SelfURL {
+		link.hasClaimed = true
+		link.enqueue(publish.LaneControl, publish.Claim{})
+	}
+}
+
+// selectOrigin makes the origin with the latest term active, and restarts
+// sending from the oldest unacknowledged frames if that is a change.
+func (p *Publisher) selectOrigin() {
+	var origin *nodeLink
+	for _, link := range p.links {
+		if link.route.IsOrigin && (origin == nil || link.route.Term.After(origin.route.Term)) {
+			origin = link
+		}
+	}
+	if p.session == 0 || origin == nil {
+		p.active = nil
+		return
+	}
+	if origin == p.active && origin.startedTerm == origin.route.Term {
+		return
+	}
+	p.active, origin.startedTerm, p.originHeardAt = origin, origin.route.Term, time.Now()
+	start := publish.Start{Term: origin.route.Term, Session: p.session}
+	for track := range p.backlog.tracks {
+		start.FirstUnacknowledged[track] = p.backlog.tracks[track].first
+	}
+	origin.control, origin.video = controlSender{}, videoSender{stream: uint64(time.Since(p.startTime))}
+	origin.enqueue(publish.LaneControl, start)
+	origin.enqueue(publish.LaneVideo, start)
+	if p.options.OnOrigin != nil {
+		p.workers.Go(func() { p.runCallback(func() { p.options.OnOrigin(origin.url) }) })
+	}
+}
+
+func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time) {
+	sentAt, receivedAt := time.Duration(pong.Value), now.Sub(p.startTime)
+	if sentAt < 0 || sentAt > receivedAt {
+		return
+	}
+	if link.roundTrip = receivedAt - sentAt; link.minRoundTrip == 0 || link.roundTrip < link.minRoundTrip {
+		link.minRoundTrip = link.roundTrip
+	}
+	// The minimum rises slowly, so that it follows a change of route.
+	link.minRoundTrip += time.Millisecond / 2
+	if link == p.active || p.active == nil {
+		p.clock.addSample(sentAt, receivedAt, pong.Time)
+	}
+	if link == p.active {
+		link.window.adjust(link.roundTrip-link.minRoundTrip, sentAt, receivedAt)
+	}
+	if p.session == 0 {
+		p.session = uint64(p.clock.start.UnixMicro())
+		p.selectOrigin()
+	}
+}
+
+// handleRefusal stops p, unless the refusal may come from a node whose copy of
+// the registry lags behind the origin's.
+func (p *Publisher) handleRefusal(link *nodeLink, refusal publish.Refusal) {
+	isLocal := refusal.Code == publish.CodeUnauthorized || refusal.Code == publish.CodeUnknownChannel
+	if !isLocal || link == p.active || p.active == nil && (len(p.replicaURLs) == 0 || time.Since(p.originHeardAt) > pongTimeout) {
+		p.cancel(refusal)
+	}
+}

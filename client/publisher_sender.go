@@ -1,0 +1,151 @@
+package client
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	// maxBatchSize is the size at which a sender stops adding messages to one write.
+	maxBatchSize = 32 << 10
+	// maxLiveLag is how far a rendition may fall behind before its newest
+	// keyframe is sent ahead of the older frames.
+	maxLiveLag = 2 * time.Second
+
+	minVideoWindow     = 4 << 10
+	initialVideoWindow = 1 << 20
+	maxVideoWindow     = 4 << 20
+	// maxQueueDelay is the rise in the control lane's round-trip time at which
+	// video is taken to be delaying audio.
+	maxQueueDelay = 150 * time.Millisecond
+)
+
+// controlSender sends audio frames and the headers of video frames, in the
+// order in which they were written.
+type controlSender struct {
+	next         [media.TrackCount]uint64
+	sentConfigs  [media.TrackCount]*TrackConfig
+	isFinishSent bool
+}
+
+// appendMessages appends unsent frames to buffer. captureBase is the
+// publisher's start minus the session's start, in cluster time.
+func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBase time.Duration, finish *publish.Finish) []byte {
+	for len(buffer) < maxBatchSize {
+		var oldest *queuedFrame
+		for track := range frames.tracks {
+			queue := &frames.tracks[track]
+			frame, number := queue.findUnacknowledged(s.next[track])
+			s.next[track] = number
+			config := queue.config
+			if frame != nil {
+				config = frame.config
+				if oldest == nil || frame.order < oldest.order {
+					oldest = frame
+				}
+			}
+			if config != s.sentConfigs[track] {
+				s.sentConfigs[track] = config
+				buffer = publish.Append(buffer, publish.Config(*config))
+			}
+		}
+		if oldest == nil {
+			if finish != nil && !s.isFinishSent {
+				s.isFinishSent = true
+				buffer = publish.Append(buffer, *finish)
+			}
+			break
+		}
+		message := publish.Frame{
+			Track: oldest.Track, Keyframe: oldest.Keyframe, Number: s.next[oldest.Track],
+			DecodeTime: oldest.DecodeTime, CompositionOffset: oldest.CompositionOffset,
+			CaptureOffset: captureBase + oldest.capturedAt - oldest.DecodeTime, Size: len(oldest.Data),
+		}
+		if !oldest.Track.IsVideo() {
+			message.Data = oldest.Data
+		}
+		buffer = publish.Append(buffer, message)
+		s.next[oldest.Track]++
+	}
+	return buffer
+}
+
+// videoSender sends the data of video frames: live frames before older ones,
+// and lower renditions before higher ones.
+type videoSender struct {
+	// stream is unique to each Start of the publisher.
+	stream uint64
+	// nextLive and nextOld are cursors. Frames before nextLive that are still
+	// unsent were skipped, and nextOld finds them.
+	nextLive, nextOld [media.TrackCount]uint64
+	// partial holds each track's frame in progress, with Data cut to what is unsent.
+	partial [media.TrackCount]publish.Fragment
+}
+
+// appendMessages appends fragments until buffer has at least limit bytes or nothing is unsent.
+func (s *videoSender) appendMessages(buffer []byte, frames *backlog, now time.Duration, limit int) []byte {
+	for len(buffer) < limit {
+		partial := s.selectFrame(frames, now)
+		if partial == nil {
+			break
+		}
+		fragment := *partial
+		fragment.Data = partial.Data[:min(len(partial.Data), publish.MaxFragmentSize, max(limit, minVideoWindow/2))]
+		buffer = publish.Append(buffer, fragment)
+		partial.Data, partial.Offset = partial.Data[len(fragment.Data):], partial.Offset+len(fragment.Data)
+	}
+	return buffer
+}
+
+func (s *videoSender) selectFrame(frames *backlog, now time.Duration) *publish.Fragment {
+	for _, cursors := range [...]*[media.TrackCount]uint64{&s.nextLive, &s.nextOld} {
+		for track := media.Track(media.TrackCount - 1); track.IsVideo(); track-- {
+			partial, queue := &s.partial[track], &frames.tracks[track]
+			if len(partial.Data) > 0 {
+				return partial
+			}
+			frame, number := s.findUnsent(queue, cursors[track])
+			if cursors == &s.nextLive && frame != nil && now-frame.writtenAt > maxLiveLag && queue.lastKeyframe > number {
+				frame, number = s.findUnsent(queue, queue.lastKeyframe)
+			}
+			if cursors[track] = number; frame != nil {
+				frame.sentInStream = s.stream
+				*partial = publish.Fragment{Track: track, Number: number, Size: len(frame.Data), Data: frame.Data}
+				return partial
+			}
+		}
+	}
+	return nil
+}
+
+func (s *videoSender) findUnsent(queue *trackQueue, from uint64) (*queuedFrame, uint64) {
+	frame, number := queue.findUnacknowledged(from)
+	for frame != nil && frame.sentInStream == s.stream {
+		frame, number = queue.findUnacknowledged(number + 1)
+	}
+	return frame, number
+}
+
+// videoWindow limits the video bytes in flight, so that they cannot build a
+// queue on the uplink in which audio would wait. The video lane's pings carry
+// byte counts, and their pongs confirm delivery.
+type videoWindow struct {
+	size                    int
+	sent, probed, delivered uint64
+	// reducedAt is when size was last reduced. Earlier pings do not reflect that.
+	reducedAt time.Duration
+}
+
+func (w *videoWindow) inFlight() int { return int(w.sent - w.delivered) }
+
+// adjust takes the queueing delay of the control lane's ping that was sent at sentAt.
+func (w *videoWindow) adjust(queueDelay, sentAt, now time.Duration) {
+	switch {
+	case queueDelay < maxQueueDelay/2:
+		w.size = min(w.size+w.size/4+minVideoWindow/2, maxVideoWindow)
+	case queueDelay > maxQueueDelay && sentAt > w.reducedAt:
+		w.size, w.reducedAt = max(int(float64(w.size)*min(0.7, float64(maxQueueDelay)/float64(queueDelay))), minVideoWindow), now
+	}
+}

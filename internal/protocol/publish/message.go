@@ -1,0 +1,317 @@
+// Package publish encodes the native publish protocol, which
+// docs/publish-protocol.md specifies.
+package publish
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const (
+	// Scheme is the scheme of a regional node's publish URL.
+	Scheme = "livedge"
+	// ALPN is the TLS application protocol. It carries the protocol version.
+	ALPN = "livedge-publish/1"
+
+	// MaxVideoFrameSize is the size limit of one access unit.
+	MaxVideoFrameSize = 4 << 20
+	// MaxAudioFrameSize is the size limit of one AAC frame: 768 bytes for each of 8 channels.
+	MaxAudioFrameSize = 6144
+	// MaxConfigSize is the size limit of a decoder configuration.
+	MaxConfigSize = 2048
+	// MaxFragmentSize is the size limit of the data in one video fragment.
+	MaxFragmentSize = 16000
+	// MaxTimestamp bounds decode times, so that sums of times cannot overflow.
+	MaxTimestamp = 20 * 365 * 24 * time.Hour
+	// MaxCompositionOffset bounds the magnitude of a composition offset.
+	MaxCompositionOffset = 10 * time.Second
+
+	maxRouteURLs = 16
+)
+
+type messageType uint8
+
+const (
+	typeHello messageType = iota + 1
+	typeRoute
+	typeRefusal
+	typePing
+	typePong
+	typeClaim
+	typeStart
+	typeConfig
+	typeFrame
+	typeFragment
+	typeAcknowledgement
+	typeFinish
+)
+
+// Message is one of the message types of this package, by value.
+type Message interface {
+	appendBody(buffer []byte) ([]byte, messageType)
+}
+
+// Lane is the purpose of a connection. A host has one of each to a node.
+type Lane uint8
+
+const (
+	// LaneControl carries audio, the headers of video frames and all control messages.
+	LaneControl Lane = iota
+	// LaneVideo carries the data of video frames.
+	LaneVideo
+)
+
+// Hello is the host's first message on each connection.
+type Hello struct {
+	Lane      Lane
+	Channel   string
+	StreamKey string
+}
+
+func (m Hello) appendBody(buffer []byte) ([]byte, messageType) {
+	return wire.AppendBytes(wire.AppendBytes(append(buffer, byte(m.Lane)), m.Channel), m.StreamKey), typeHello
+}
+
+// Term orders the origins of a channel.
+type Term struct {
+	Generation uint32
+	Epoch      uint64
+}
+
+// After reports whether t is later than other.
+func (t Term) After(other Term) bool {
+	return t.Generation > other.Generation || t.Generation == other.Generation && t.Epoch > other.Epoch
+}
+
+func (t Term) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(t.Generation)), t.Epoch)
+}
+
+func readTerm(reader *wire.Reader) Term {
+	return Term{Generation: uint32(reader.ReadUvarint()), Epoch: reader.ReadUvarint()}
+}
+
+// Route tells the host whether the sender is the origin and which nodes may become it.
+type Route struct {
+	IsOrigin bool
+	// Term is set if IsOrigin is true.
+	Term Term
+	// SelfURL is the sender's publish URL.
+	SelfURL string
+	// URLs are the publish URLs of the channel's replicas, the likeliest origin first.
+	URLs []string
+}
+
+func (m Route) appendBody(buffer []byte) ([]byte, messageType) {
+	buffer = wire.AppendBytes(m.Term.appendTo(wire.AppendBool(buffer, m.IsOrigin)), m.SelfURL)
+	buffer = binary.AppendUvarint(buffer, uint64(len(m.URLs)))
+	for _, url := range m.URLs {
+		buffer = wire.AppendBytes(buffer, url)
+	}
+	return buffer, typeRoute
+}
+
+// RefusalCode is the reason for a Refusal.
+type RefusalCode uint8
+
+// A host must not retry after a Refusal, except as documented for CodeUnknownChannel.
+const (
+	// CodeUnauthorized: the stream key is wrong, rotated or revoked, or the channel has ended.
+	CodeUnauthorized RefusalCode = iota + 1
+	// CodeReplaced: a newer session publishes the channel.
+	CodeReplaced
+	// CodeInvalidMedia: a configuration or a frame is unsupported or malformed.
+	CodeInvalidMedia
+	// CodeUnknownChannel: this node does not know the channel. Another node may.
+	CodeUnknownChannel
+)
+
+// Refusal is the node's last message on a connection.
+type Refusal struct {
+	Code   RefusalCode
+	Reason string
+}
+
+func (m Refusal) appendBody(buffer []byte) ([]byte, messageType) {
+	return wire.AppendBytes(append(buffer, byte(m.Code)), m.Reason), typeRefusal
+}
+
+func (m Refusal) Error() string { return m.Reason }
+
+// Is matches any Refusal with the same Code.
+func (m Refusal) Is(target error) bool {
+	other, isRefusal := target.(Refusal)
+	return isRefusal && other.Code == m.Code
+}
+
+// Ping requests a Pong on the same connection.
+type Ping struct{ Value uint64 }
+
+func (m Ping) appendBody(buffer []byte) ([]byte, messageType) {
+	return binary.AppendUvarint(buffer, m.Value), typePing
+}
+
+// Pong echoes the Value of a Ping and adds the cluster time.
+type Pong struct {
+	Value uint64
+	Time  time.Time
+}
+
+func (m Pong) appendBody(buffer []byte) ([]byte, messageType) {
+	return binary.AppendVarint(binary.AppendUvarint(buffer, m.Value), m.Time.UnixMicro()), typePong
+}
+
+// Claim asks the node to become the origin if no other node is.
+type Claim struct {
+	// OriginUnreachable also asks for a handover from an origin that does not hear the host.
+	OriginUnreachable bool
+}
+
+func (m Claim) appendBody(buffer []byte) ([]byte, messageType) {
+	return wire.AppendBool(buffer, m.OriginUnreachable), typeClaim
+}
+
+// Start precedes media on both lanes. Every unacknowledged frame follows it.
+type Start struct {
+	Term Term
+	// Session is the cluster time at which the host started, in microseconds
+	// since 1970. The largest session publishes.
+	Session uint64
+	// FirstUnacknowledged is each track's lowest unacknowledged frame number.
+	FirstUnacknowledged [media.TrackCount]uint64
+}
+
+func (m Start) appendBody(buffer []byte) ([]byte, messageType) {
+	buffer = binary.AppendUvarint(m.Term.appendTo(buffer), m.Session)
+	for _, number := range m.FirstUnacknowledged {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return buffer, typeStart
+}
+
+// Config declares a track and applies to its following frames.
+type Config media.TrackConfig
+
+func (m Config) appendBody(buffer []byte) ([]byte, messageType) {
+	return media.TrackConfig(m).AppendTo(buffer), typeConfig
+}
+
+// Frame is an audio frame, or a video frame without its data.
+type Frame struct {
+	Track    media.Track
+	Keyframe bool
+	// Number counts the frames of Track in the session from 0.
+	Number uint64
+	// DecodeTime is on the host's media clock, which all tracks share.
+	DecodeTime        time.Duration
+	CompositionOffset time.Duration
+	// CaptureOffset is the cluster time of capture minus the session's start minus DecodeTime.
+	CaptureOffset time.Duration
+	// Size is the length of the frame's data.
+	Size int
+	// Data is empty for video.
+	Data []byte
+}
+
+func (m Frame) appendBody(buffer []byte) ([]byte, messageType) {
+	buffer = binary.AppendUvarint(wire.AppendBool(append(buffer, byte(m.Track)), m.Keyframe), m.Number)
+	for _, value := range [...]time.Duration{m.DecodeTime, m.CompositionOffset, m.CaptureOffset} {
+		buffer = binary.AppendVarint(buffer, value.Microseconds())
+	}
+	return append(binary.AppendUvarint(buffer, uint64(m.Size)), m.Data...), typeFrame
+}
+
+func readFrame(reader *wire.Reader) Frame {
+	frame := Frame{
+		Track: readMediaTrack(reader), Keyframe: reader.ReadBool(), Number: reader.ReadUvarint(),
+		DecodeTime:        readDuration(reader, "decode time", MaxTimestamp),
+		CompositionOffset: readDuration(reader, "composition offset", MaxCompositionOffset),
+		CaptureOffset:     readDuration(reader, "capture offset", 2*MaxTimestamp),
+	}
+	if frame.Track.IsVideo() {
+		frame.Size = readSize(reader, MaxVideoFrameSize)
+	} else {
+		frame.Size = readSize(reader, MaxAudioFrameSize)
+		frame.Data = reader.ReadFixed(uint64(frame.Size))
+	}
+	return frame
+}
+
+// Fragment is a range of a video frame's data. The fragments of one track's
+// frame are sent in order, and those of different tracks may interleave.
+// Reader reassembles them and returns only complete frames.
+type Fragment struct {
+	Track  media.Track
+	Number uint64
+	// Size is the length of the whole frame, and Offset the position of Data in it.
+	Size, Offset int
+	Data         []byte
+}
+
+func (m Fragment) appendBody(buffer []byte) ([]byte, messageType) {
+	buffer = binary.AppendUvarint(append(buffer, byte(m.Track)), m.Number)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(m.Size)), uint64(m.Offset))
+	return append(buffer, m.Data...), typeFragment
+}
+
+// Acknowledgement gives the final outcome of consecutive frames of one track.
+type Acknowledgement struct {
+	Track media.Track
+	// FirstFrame and FrameCount are the range of frame numbers.
+	FirstFrame uint64
+	FrameCount int
+	// Saved is true if the frames are flushed to disk in two regions. Otherwise
+	// they were discarded, and PartIndex and Hash are zero.
+	Saved bool
+	// PartIndex is the index of the part that holds the frames.
+	PartIndex uint64
+	// Hash is the XXH64 of the saved part's payload.
+	Hash uint64
+}
+
+func (m Acknowledgement) appendBody(buffer []byte) ([]byte, messageType) {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(m.Track)), m.FirstFrame), uint64(m.FrameCount))
+	buffer = binary.AppendUvarint(wire.AppendBool(buffer, m.Saved), m.PartIndex)
+	return binary.BigEndian.AppendUint64(buffer, m.Hash), typeAcknowledgement
+}
+
+// Finish follows the session's last frame, and makes the origin cut what it
+// holds. The origin echoes it when the resulting entries are saved.
+type Finish struct {
+	// EndShow ends the show at once instead of after the reconnect window.
+	EndShow bool
+}
+
+func (m Finish) appendBody(buffer []byte) ([]byte, messageType) {
+	return wire.AppendBool(buffer, m.EndShow), typeFinish
+}
+
+func readMediaTrack(reader *wire.Reader) media.Track {
+	track := media.ReadTrack(reader)
+	if track != media.TrackAudio && !track.IsVideo() {
+		reader.Fail(fmt.Errorf("track %s must be audio or a video rendition", track))
+	}
+	return track
+}
+
+func readDuration(reader *wire.Reader, name string, limit time.Duration) time.Duration {
+	microseconds := reader.ReadVarint()
+	if microseconds > limit.Microseconds() || microseconds < -limit.Microseconds() {
+		reader.Fail(fmt.Errorf("%s %d µs exceeds the limit %s", name, microseconds, limit))
+		return 0
+	}
+	return time.Duration(microseconds) * time.Microsecond
+}
+
+func readSize(reader *wire.Reader, limit int) int {
+	size := reader.ReadUvarint()
+	if size > uint64(limit) {
+		reader.Fail(fmt.Errorf("size %d exceeds the limit %d", size, limit))
+		return 0
+	}
+	return int(size)
+}

@@ -1,0 +1,173 @@
+package publish
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const (
+	// headerSize covers a message's type and its 16-bit body length.
+	headerSize = 3
+	// maxBodySize is the body size limit of every message.
+	maxBodySize = MaxFragmentSize + 64
+	// initialBufferSize holds every message that an idle connection receives.
+	initialBufferSize = 512
+)
+
+// Append appends the encoding of message to buffer.
+func Append[M Message](buffer []byte, message M) []byte {
+	start := len(buffer)
+	buffer, kind := message.appendBody(append(buffer, 0, 0, 0))
+	buffer[start] = byte(kind)
+	binary.BigEndian.PutUint16(buffer[start+1:], uint16(len(buffer)-start-headerSize))
+	return buffer
+}
+
+// Reader decodes the messages of one connection.
+type Reader struct {
+	source *bufio.Reader
+	// partial holds each track's incomplete video frame.
+	partial [media.TrackCount]Fragment
+}
+
+// NewReader returns a Reader of source.
+func NewReader(source io.Reader) *Reader {
+	return &Reader{source: bufio.NewReaderSize(source, initialBufferSize)}
+}
+
+// ReadHello reads the first message of a connection. It reads no other message
+// type, so an unauthenticated peer cannot start a frame.
+func (r *Reader) ReadHello() (Hello, error) {
+	kind, body, err := r.readBody()
+	if err != nil {
+		return Hello{}, err
+	}
+	if kind != typeHello {
+		return Hello{}, fmt.Errorf("first message has type %d, expected Hello", kind)
+	}
+	reader := wire.NewReader(body)
+	hello := Hello{Lane: Lane(reader.ReadUint8()), Channel: reader.ReadString(), StreamKey: reader.ReadString()}
+	if hello.Lane > LaneVideo {
+		reader.Fail(fmt.Errorf("lane %d must be 0 or 1", hello.Lane))
+	}
+	return hello, reader.Err()
+}
+
+// Read returns the next message, which the caller may retain. It skips unknown
+// message types and trailing fields, which later versions may add.
+func (r *Reader) Read() (Message, error) {
+	for {
+		kind, body, err := r.readBody()
+		if err != nil {
+			return nil, err
+		}
+		reader := wire.NewReader(body)
+		message := r.decode(kind, &reader)
+		if err := reader.Err(); err != nil {
+			return nil, fmt.Errorf("decode a message of type %d: %w", kind, err)
+		}
+		if message != nil {
+			return message, nil
+		}
+	}
+}
+
+// readBody returns a body that is valid until the next call.
+func (r *Reader) readBody() (messageType, []byte, error) {
+	header, err := r.source.Peek(headerSize)
+	if err != nil {
+		return 0, nil, err
+	}
+	kind, size := messageType(header[0]), int(binary.BigEndian.Uint16(header[1:]))
+	if size > maxBodySize {
+		return 0, nil, fmt.Errorf("message body size %d exceeds the limit %d", size, maxBodySize)
+	}
+	if headerSize+size > r.source.Size() {
+		// The small reader stays below the large one, and is bypassed once it is empty.
+		r.source = bufio.NewReaderSize(r.source, 2*(headerSize+maxBodySize))
+	}
+	message, err := r.source.Peek(headerSize + size)
+	if err != nil {
+		return 0, nil, err
+	}
+	_, err = r.source.Discard(len(message))
+	return kind, message[headerSize:], err
+}
+
+func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
+	switch kind {
+	case typeRoute:
+		route := Route{IsOrigin: reader.ReadBool(), Term: readTerm(reader), SelfURL: reader.ReadString()}
+		for range reader.ReadCount(maxRouteURLs) {
+			route.URLs = append(route.URLs, reader.ReadString())
+		}
+		return route
+	case typeRefusal:
+		return Refusal{Code: RefusalCode(reader.ReadUint8()), Reason: reader.ReadString()}
+	case typePing:
+		return Ping{Value: reader.ReadUvarint()}
+	case typePong:
+		return Pong{Value: reader.ReadUvarint(), Time: time.UnixMicro(reader.ReadVarint())}
+	case typeClaim:
+		return Claim{OriginUnreachable: reader.ReadBool()}
+	case typeStart:
+		start := Start{Term: readTerm(reader), Session: reader.ReadUvarint()}
+		for track := range start.FirstUnacknowledged {
+			start.FirstUnacknowledged[track] = reader.ReadUvarint()
+		}
+		return start
+	case typeConfig:
+		return Config{
+			Track: readMediaTrack(reader), Data: bytes.Clone(reader.ReadFixed(uint64(readSize(reader, MaxConfigSize)))),
+			Bitrate: readSize(reader, math.MaxInt32),
+		}
+	case typeFrame:
+		frame := readFrame(reader)
+		frame.Data = bytes.Clone(frame.Data)
+		return frame
+	case typeFragment:
+		return r.assembleFrame(reader)
+	case typeAcknowledgement:
+		return Acknowledgement{
+			Track: readMediaTrack(reader), FirstFrame: reader.ReadUvarint(), FrameCount: readSize(reader, math.MaxInt32),
+			Saved: reader.ReadBool(), PartIndex: reader.ReadUvarint(), Hash: reader.ReadUint64(),
+		}
+	case typeFinish:
+		return Finish{EndShow: reader.ReadBool()}
+	}
+	return nil
+}
+
+// assembleFrame returns nil until a fragment completes its frame.
+func (r *Reader) assembleFrame(reader *wire.Reader) Message {
+	fragment := Fragment{
+		Track: readMediaTrack(reader), Number: reader.ReadUvarint(),
+		Size: readSize(reader, MaxVideoFrameSize), Offset: readSize(reader, MaxVideoFrameSize), Data: reader.ReadRemaining(),
+	}
+	frame := &r.partial[fragment.Track]
+	if fragment.Offset == 0 {
+		*frame = Fragment{Track: fragment.Track, Number: fragment.Number, Size: fragment.Size}
+	}
+	if !fragment.Track.IsVideo() || fragment.Number != frame.Number || fragment.Offset != len(frame.Data) ||
+		fragment.Offset+len(fragment.Data) > frame.Size {
+		reader.Fail(fmt.Errorf("fragment at offset %d does not continue frame %d of track %s", fragment.Offset, fragment.Number, fragment.Track))
+		return nil
+	}
+	if frame.Data == nil && len(fragment.Data) < frame.Size {
+		frame.Data = make([]byte, 0, frame.Size)
+	}
+	if frame.Data = append(frame.Data, fragment.Data...); len(frame.Data) < frame.Size {
+		return nil
+	}
+	complete := *frame
+	*frame = Fragment{}
+	return complete
+}
