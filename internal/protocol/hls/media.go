@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/filler"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	TargetDuration = time.Second
 	// partWindow is how far from the end of a playlist parts stay listed (§6.2.2).
 	partWindow = 3 * TargetDuration
-	// SlateInitVersion names the slate's initialization section, which never changes.
-	SlateInitVersion uint32 = 1
 
 	mediaPlaylistHeader = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n" +
 		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.65\n#EXT-X-PART-INF:PART-TARGET=0.214\n"
@@ -64,11 +63,7 @@ func FindTrack(entry *media.IndexEntry, track media.Track) (media.TrackEntry, bo
 	if track != media.TrackSlate {
 		return entry.FindTrack(track)
 	}
-	start := media.DurationToTicks(entry.Start, media.VideoTimescale)
-	return media.TrackEntry{
-		Track: track, Timescale: media.VideoTimescale, InitVersion: SlateInitVersion, Present: true, Keyframe: true,
-		StartTicks: start, DurationTicks: media.DurationToTicks(entry.End(), media.VideoTimescale) - start,
-	}, true
+	return filler.SlateEntry(entry, track), true
 }
 
 // Render returns track's playlist for window, a result of SelectWindow or a

@@ -1,0 +1,137 @@
+// Package httpserver serves HTTP/1.1 and HTTP/2 to many clients that wait for
+// the same data.
+//
+// A handler never blocks. The server polls an Exchange, which either produces
+// output from immutable, shared buffers or names the Signal that it waits for.
+// One broadcast then serves all waiting requests in a batch, with no goroutine,
+// timer or copy for each of them.
+package httpserver
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strings"
+
+	"golang.org/x/net/http2/hpack"
+)
+
+// Request is the part of a request that handlers use. Its slices are valid only
+// during Exchange.Start. The server discards request bodies.
+type Request struct {
+	Method []byte
+	// Path and Query are not unescaped. Query has no question mark.
+	Path, Query []byte
+	Host        []byte
+	// CMCD joins the CMCD-Request and CMCD-Status headers with a comma.
+	CMCD        []byte
+	AcceptsGzip bool
+	IsTLS       bool
+}
+
+// Clone returns a copy of r that stays valid.
+func (r *Request) Clone() *Request {
+	clone := *r
+	for _, field := range []*[]byte{&clone.Method, &clone.Path, &clone.Query, &clone.Host, &clone.CMCD} {
+		*field = bytes.Clone(*field)
+	}
+	return &clone
+}
+
+// Exchange serves one request at a time. The server reuses it for later
+// requests of the same connection, and never calls it concurrently.
+type Exchange interface {
+	// Start begins a request. Poll follows.
+	Start(request *Request)
+	// Poll adds to the response. It is called again once the socket has taken
+	// all earlier output and, if Poll called Output.Wait, after the broadcast.
+	// It may also be called spuriously.
+	Poll(output *Output)
+	// Finish ends the request, whether it was completed or cancelled.
+	Finish()
+}
+
+// Output collects the result of one Exchange.Poll.
+type Output struct {
+	status   int
+	fields   []*Field
+	chunks   [][]byte
+	size     int
+	isUrgent bool
+	isDone   bool
+	signal   *Signal
+	topic    Topic
+}
+
+// Respond starts the response. It must precede Write and Close, once per request.
+func (o *Output) Respond(status int, fields ...*Field) {
+	o.status = status
+	o.AddFields(fields...)
+}
+
+// AddFields adds header fields in the same Poll as Respond.
+func (o *Output) AddFields(fields ...*Field) { o.fields = append(o.fields, fields...) }
+
+// SetUrgent, in the same Poll as Respond, sends this response's body before
+// those of other responses on the same HTTP/2 connection.
+func (o *Output) SetUrgent() { o.isUrgent = true }
+
+// Write appends chunk to the body. chunk is not copied and must never change.
+func (o *Output) Write(chunk []byte) {
+	if len(chunk) > 0 {
+		o.chunks = append(o.chunks, chunk)
+		o.size += len(chunk)
+	}
+}
+
+// Size returns the number of bytes written in this Poll.
+func (o *Output) Size() int { return o.size }
+
+// Close ends the response. In the same Poll as Respond, it adds Content-Length.
+func (o *Output) Close() { o.isDone = true }
+
+// Wait defers the next Poll until topic is broadcast on signal. A Poll that
+// writes nothing must call Wait or Close.
+func (o *Output) Wait(signal *Signal, topic Topic) { o.signal, o.topic = signal, topic }
+
+func (o *Output) reset() {
+	clear(o.chunks)
+	*o = Output{fields: o.fields[:0], chunks: o.chunks[:0]}
+}
+
+// Field is an immutable response header field with its encodings.
+type Field struct {
+	name, value string
+	// line is the HTTP/1.1 form.
+	line []byte
+	// literal is the HPACK form without its first byte (RFC 7541 §6.2).
+	literal    []byte
+	isConstant bool
+}
+
+// NewField returns a field. name and value must not contain a line break.
+func NewField(name, value string) *Field {
+	return &Field{
+		name: name, value: value,
+		line:    []byte(name + ": " + value + "\r\n"),
+		literal: appendHPACKString(appendHPACKString(nil, strings.ToLower(name)), value),
+	}
+}
+
+// NewConstantField is NewField for a field that lives as long as the process.
+// After its first use on an HTTP/2 connection it takes one byte.
+func NewConstantField(name, value string) *Field {
+	field := NewField(name, value)
+	field.isConstant = true
+	return field
+}
+
+// appendHPACKString appends a Huffman-coded string literal (RFC 7541 §5.2).
+func appendHPACKString(buffer []byte, value string) []byte {
+	const huffmanFlag, prefixLimit = 0x80, 0x7f
+	length := hpack.HuffmanEncodeLength(value)
+	buffer = append(buffer, huffmanFlag|byte(min(length, prefixLimit)))
+	if length >= prefixLimit {
+		buffer = binary.AppendUvarint(buffer, length-prefixLimit)
+	}
+	return hpack.AppendHuffmanString(buffer, value)
+}

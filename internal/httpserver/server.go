@@ -1,0 +1,48 @@
+package httpserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"time"
+)
+
+const (
+	// maxHeaderBytes limits a request's target and header fields together.
+	maxHeaderBytes = 16 << 10
+	// maxConcurrentStreams limits the requests in progress on an HTTP/2 connection.
+	maxConcurrentStreams = 100
+	// unsentLowWatermark is TCP_NOTSENT_LOWAT. Bytes in the kernel can be neither
+	// dropped nor overtaken, so a slow reader's backlog stays in the Exchange.
+	unsentLowWatermark = 16 << 10
+)
+
+// Listener is a TCP listener. With TLS set, it serves HTTPS.
+type Listener struct {
+	net.Listener
+	TLS *tls.Config
+}
+
+// Options configures Serve.
+type Options struct {
+	NewExchange func() Exchange
+	Logger      *slog.Logger
+	// HeaderTimeout limits a TLS handshake and the arrival of a connection's
+	// first request. The default is 10 s.
+	HeaderTimeout time.Duration
+	// IdleTimeout closes a connection with no request in progress. The default is 60 s.
+	IdleTimeout time.Duration
+	// WriteTimeout closes a connection that accepts no output. The default is 10 s.
+	WriteTimeout time.Duration
+}
+
+// Serve serves listeners until ctx ends, then closes them and all connections.
+func Serve(ctx context.Context, options Options, listeners ...Listener) error {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.HeaderTimeout = cmp.Or(options.HeaderTimeout, 10*time.Second)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
+	options.WriteTimeout = cmp.Or(options.WriteTimeout, 10*time.Second)
+	return serveStandard(ctx, options, listeners)
+}

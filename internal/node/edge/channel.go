@@ -1,0 +1,321 @@
+package edge
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+const (
+	// videoTimeout is how long after its entry missing video becomes a fallback.
+	// It is below the 650 ms that a stock player holds back.
+	videoTimeout = 400 * time.Millisecond
+	// backfillTimeout replaces videoTimeout for parts that must first be requested upstream.
+	backfillTimeout = time.Second
+	// playlistTimeout is how long after its entry a playlist that the manifest
+	// stage has not delivered is rendered on demand.
+	playlistTimeout = 100 * time.Millisecond
+	// heartbeatInterval leaves a margin below push.HeartbeatInterval. It is also
+	// the resolution of request timeouts while no media arrives.
+	heartbeatInterval = 300 * time.Millisecond
+	// A window is warm when its lag is below warmLag, or warmTimeout after its first entry.
+	warmLag     = 600 * time.Millisecond
+	warmTimeout = 300 * time.Millisecond
+	// minMeanPartDuration bounds the number of slots if capture times do not advance.
+	minMeanPartDuration = 20 * time.Millisecond
+)
+
+// channel holds the live window of one channel. It is the feed's Sink.
+type channel struct {
+	id      string
+	service *Service
+	// signal has one topic for each track. TrackIndex is for entries alone.
+	signal httpserver.Signal
+	view   atomic.Pointer[view]
+	usage  usage
+	// renderMutex lets one exchange at a time render a playlist.
+	renderMutex sync.Mutex
+
+	mutex        sync.Mutex // guards the fields below
+	subscription subscription
+	// next becomes the view at the next publish.
+	next view
+	// changed has the topics to broadcast at the next publish.
+	changed httpserver.TopicSet
+	// requestTime is when each video track was first requested from the feed.
+	requestTime    [media.TrackCount]time.Time
+	firstEntryTime time.Time
+	listingTime    time.Time
+	viewerCount    int
+	timer          *time.Timer
+	isRetired      bool
+	delays         channelDelays
+}
+
+func newChannel(service *Service, record *cluster.Channel) *channel {
+	c := &channel{id: record.ID, service: service}
+	for track := range c.next.requestedFrom {
+		c.next.requestedFrom[track] = noIndex
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.timer = time.AfterFunc(heartbeatInterval, c.refresh)
+	c.subscription = service.source.subscribe(record.ID, c)
+	c.applyRecord(record)
+	c.publish(service.now())
+	return c
+}
+
+// PutEntry implements feed.Sink.
+func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
+	now := c.service.now()
+	added := &slot{entry: entry, arrivalTime: now, entryMessage: push.Entry{IndexEntry: entry}.AppendTo(nil), formats: &formats{}}
+	if audio != nil {
+		added.tracks[media.TrackAudio].part.Store(newPart(media.TrackAudio, entry.Index, audio))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if newest := c.next.newest(); newest == nil {
+		c.firstEntryTime = now
+	} else if entry.Index > newest.entry.Index {
+		added.formats = newest.formats
+	} else {
+		return
+	}
+	if entry.PartInSegment == 0 {
+		var err error
+		if added.formats, err = newFormats(entry.Configs, added.formats); err != nil {
+			c.service.env.Logger.Warn("omitting a track", "channel", c.id, "error", err)
+		}
+	}
+	for track := range c.next.demandedTracks.All() {
+		if entry.Index >= c.next.requestedFrom[track] {
+			added.tracks[track].deadline.Store(max(now.Add(videoTimeout).UnixNano(), c.requestTime[track].Add(backfillTimeout).UnixNano()))
+		}
+	}
+	c.next.window = append(slices.Clip(c.trimWindow(now)), added)
+	c.next.available = c.subscription.Available().With(media.TrackAudio).With(media.TrackSlate)
+	if c.next.demandedTracks == 0 {
+		c.observeReady(added, now)
+	}
+	c.delays.entryCount++
+	c.service.lastEntryTime.Store(now.UnixNano())
+	c.changed = httpserver.AllTopics
+	c.publish(now)
+}
+
+// trimWindow returns the window without its expired slots, except the newest.
+func (c *channel) trimWindow(now time.Time) window {
+	slots, limit := c.next.window, c.service.limits.maxContentAge
+	for len(slots) > 1 && (slots[0].age(now) > limit || len(slots) > int(limit/minMeanPartDuration)) {
+		slots = slots[1:]
+	}
+	return slots
+}
+
+// PutVideo implements feed.Sink.
+func (c *channel) PutVideo(track media.Track, index uint64, data []byte) {
+	now := c.service.now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slot := c.next.find(index); slot != nil {
+		slot.tracks[track].part.Store(newPart(track, index, data))
+		if slot.arrivalTime.Sub(c.requestTime[track]) > backfillTimeout {
+			c.observeReady(slot, now)
+		}
+		c.changed |= 1 << track
+		c.publish(now)
+	}
+}
+
+// PutPlaylist implements feed.Sink.
+func (c *channel) PutPlaylist(track media.Track, index uint64, playlist hls.Playlist) {
+	now := c.service.now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if first, last := c.next.find(playlist.FirstIndex), c.next.find(index); first != nil && last != nil {
+		last.tracks[track].playlist.CompareAndSwap(nil, newPlaylistVersion(playlist, first))
+		c.delays.playlistAge.Observe(last.age(now) - last.entry.Duration)
+		c.publish(now)
+	}
+}
+
+// refresh publishes what has changed with time or in the node's state.
+func (c *channel) refresh() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.publish(c.service.now())
+}
+
+// setRecord applies a change in the registry.
+func (c *channel) setRecord(record *cluster.Channel) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.applyRecord(record)
+	c.changed = httpserver.AllTopics
+	c.publish(c.service.now())
+}
+
+func (c *channel) applyRecord(record *cluster.Channel) {
+	c.next.isClosed, c.next.isPrivate, c.next.budget = record.Ended || record.Deleted, record.Private, record.Budget
+	if record.Budget <= 0 {
+		c.next.budget = cluster.DefaultBudget
+	}
+}
+
+// retire ends the subscription of a channel that no request refers to.
+func (c *channel) retire() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRetired = true
+	c.timer.Stop()
+	c.subscription.Close()
+}
+
+// alarm is the earliest of several times.
+type alarm struct{ time time.Time }
+
+// isDue reports whether deadline has passed, and otherwise includes it in a.
+func (a *alarm) isDue(deadline, now time.Time) bool {
+	if !deadline.After(now) {
+		return true
+	}
+	if deadline.Before(a.time) {
+		a.time = deadline
+	}
+	return false
+}
+
+// publish brings the next view up to date, replaces the view and wakes the
+// exchanges that the change affects.
+func (c *channel) publish(now time.Time) {
+	if c.isRetired {
+		return
+	}
+	wakeup := alarm{now.Add(heartbeatInterval)}
+	if !c.next.isWarm && len(c.next.window) > 0 && (c.next.lag(now) < warmLag || wakeup.isDue(c.firstEntryTime.Add(warmTimeout), now)) {
+		c.next.isWarm, c.changed = true, httpserver.AllTopics
+	}
+	for track := range c.next.demandedTracks.All() {
+		c.decideOutcomes(track, now, &wakeup)
+	}
+	if !c.service.cachesPlaylists || now.Sub(c.listingTime) >= time.Second {
+		c.listingTime = now
+		for track := range c.next.demandedPlaylists.All() {
+			c.advanceListing(track, now, &wakeup)
+		}
+	}
+	c.updateStatus(now, &wakeup)
+	published := c.next
+	c.view.Store(&published)
+	if c.changed != 0 {
+		c.signal.Broadcast(c.changed)
+		c.changed = 0
+	}
+	c.timer.Reset(wakeup.time.Sub(now))
+}
+
+// decideOutcomes chooses between video and slate for the requested slots of
+// track. After a slate, video resumes only at a keyframe.
+func (c *channel) decideOutcomes(track media.Track, now time.Time, wakeup *alarm) {
+	for position, slot := range c.next.window {
+		state := &slot.tracks[track]
+		if state.outcome.Load() != outcomePending || state.deadline.Load() == 0 {
+			continue
+		}
+		trackEntry, _ := slot.entry.FindTrack(track)
+		reference := uint32(outcomeVideo)
+		if !trackEntry.Keyframe && c.next.continuesAt(position) {
+			reference = c.next.window[position-1].tracks[track].outcome.Load()
+		}
+		hasPart := state.part.Load() != nil
+		switch {
+		case hasPart && reference == outcomeVideo:
+			state.outcome.Store(outcomeVideo)
+		case reference == outcomeSlate || !trackEntry.Present,
+			!hasPart && (!c.next.available.Contains(track) || wakeup.isDue(time.Unix(0, state.deadline.Load()), now)):
+			state.outcome.Store(outcomeSlate)
+		default:
+			continue
+		}
+		c.changed |= 1 << track
+	}
+}
+
+// advanceListing lists the newest slot of track that can be served.
+func (c *channel) advanceListing(track media.Track, now time.Time, wakeup *alarm) {
+	for _, slot := range slices.Backward(c.next.window) {
+		if listed := c.next.listed[track]; listed != nil && listed.entry.Index >= slot.entry.Index {
+			return
+		}
+		state := &slot.tracks[track]
+		if track.IsVideo() && state.outcome.Load() == outcomePending {
+			continue
+		}
+		if state.playlist.Load() != nil || wakeup.isDue(slot.arrivalTime.Add(playlistTimeout), now) {
+			c.next.listed[track] = slot
+			c.changed |= 1 << track
+			return
+		}
+	}
+}
+
+// updateStatus renews the status on a change, at each segment and as the heartbeat.
+func (c *channel) updateStatus(now time.Time, wakeup *alarm) {
+	health, contentAge := c.service.health.Load(), c.next.contentAge(now)
+	isDegraded := health.isUnhealthy() || contentAge > c.next.budget
+	if previous := c.next.status; previous != nil {
+		isDue, lastSendTime := false, previous.time
+		if newest := c.next.newest(); newest != nil && newest.arrivalTime.After(previous.time) {
+			isDue, lastSendTime = newest.entry.PartInSegment == 0, newest.arrivalTime
+		}
+		hasChanged := previous.isDegraded != isDegraded || previous.isMoving != health.isDraining || previous.available != c.next.available
+		if !isDue && !hasChanged && !wakeup.isDue(lastSendTime.Add(heartbeatInterval), now) {
+			return
+		}
+	}
+	next := &status{time: now, isDegraded: isDegraded, isMoving: health.isDraining, available: c.next.available}
+	next.pushMessage = c.next.appendStatus(nil, isDegraded, now)
+	next.stateField, next.cmsdField = c.service.selectStateFields(isDegraded)
+	c.next.status, c.changed = next, httpserver.AllTopics
+}
+
+func (v *view) appendStatus(buffer []byte, isDegraded bool, now time.Time) []byte {
+	return push.Status{ServerTime: now, Degraded: isDegraded, ContentAge: v.contentAge(now), Available: v.available}.AppendTo(buffer)
+}
+
+// loadPlaylist returns the playlist of track that ends at last, a slot of
+// current. It renders one if the manifest stage has not, or if the oldest
+// segment must be unlisted. It returns nil if nothing can be listed.
+func (c *channel) loadPlaylist(current *view, track media.Track, last *slot, now time.Time) *playlistVersion {
+	earliest := now.Add(-c.service.limits.unlist)
+	cached := &last.tracks[track].playlist
+	if version := cached.Load(); version != nil && (version.oldestCaptureTime.After(earliest) || c.service.cachesPlaylists) {
+		return version
+	}
+	c.renderMutex.Lock()
+	defer c.renderMutex.Unlock()
+	if version := cached.Load(); version != nil && version.oldestCaptureTime.After(earliest) {
+		return version
+	}
+	var entries []*media.IndexEntry
+	for _, slot := range current.window {
+		if slot.entry.Index <= last.entry.Index && slot.entry.CaptureTime.After(earliest) {
+			entries = append(entries, slot.entry)
+		}
+	}
+	playlist, isListable := hls.Render(track, hls.SelectWindow(entries, c.service.limits.maxContentAge))
+	if !isListable || entries[len(entries)-1] != last.entry {
+		return nil
+	}
+	version := newPlaylistVersion(playlist, current.find(playlist.FirstIndex))
+	cached.Store(version)
+	return version
+}

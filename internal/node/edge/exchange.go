@@ -1,0 +1,255 @@
+package edge
+
+import (
+	"bytes"
+	"net/http"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/auth"
+	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
+)
+
+const (
+	livePrefix = "/live/"
+	// requestTimeout is how long a request waits for media (§6.2.5.2 of the HLS draft).
+	requestTimeout = 3 * hls.TargetDuration
+	// directoryTimeout is how long a request waits for a channel that may just have been created.
+	directoryTimeout = 500 * time.Millisecond
+)
+
+// exchange serves the requests of one connection, one at a time. Requests for
+// playlists and parts do not allocate.
+type exchange struct {
+	service *Service
+	// channel and grant outlive a request, because the next one usually has the same.
+	channel *channel
+	grant   grant
+	requestState
+}
+
+// grant is a playback token of channel.
+type grant struct {
+	token string
+	// expiry is zero unless the token is valid. It is checked again after
+	// verifyTime, so the removal of a key takes effect.
+	expiry, verifyTime time.Time
+}
+
+const grantVerifyInterval = 5 * time.Second
+
+// requestState is reset for each request.
+type requestState struct {
+	startTime   time.Time
+	resource    resource
+	track       media.Track
+	number      uint64
+	acceptsGzip bool
+	// allowsSlate is fallback=slate.
+	allowsSlate bool
+	reload      reloadPosition
+	// join is set on entry points and the steering manifest.
+	join *joinRequest
+	push *pushStream
+	// respond, if set, replaces the resource's response.
+	respond func(*httpserver.Output)
+	failure *failure
+	// deferred is a request for a channel that the directory does not have yet.
+	deferred *httpserver.Request
+}
+
+// Start implements httpserver.Exchange.
+func (e *exchange) Start(request *httpserver.Request) {
+	e.startTime, e.acceptsGzip = e.service.now(), request.AcceptsGzip
+	livePath, isLive := bytes.CutPrefix(request.Path, []byte(livePrefix))
+	switch method := request.Method; {
+	case string(method) == http.MethodOptions:
+		e.respond = respondToPreflight
+	case string(method) != http.MethodGet && string(method) != http.MethodHead:
+		e.failure = failureMethod
+	case isLive:
+		if e.failure = e.startLive(request, parseRoute(livePath)); e.failure == failureUnknownChannel {
+			e.deferred = request.Clone()
+		}
+	case string(request.Path) == "/time":
+		e.respond = e.service.respondWithTime
+	default:
+		e.respond = e.service.assets.newResponder(request)
+	}
+}
+
+func (e *exchange) startLive(request *httpserver.Request, route route) *failure {
+	if route.resource == resourceUnknown {
+		return failureUnknownPath
+	}
+	e.resource, e.track, e.number = route.resource, route.track, route.number
+	if e.channel == nil || e.channel.id != string(route.channel) {
+		e.channel, e.grant = nil, grant{}
+	}
+	if route.token == nil {
+		route.token, _ = findParameter(request.Query, auth.TokenParameter)
+	}
+	if e.grant.token != string(route.token) {
+		e.grant = grant{token: string(route.token)}
+	}
+	if e.resource <= resourceSteering {
+		e.join = &joinRequest{host: string(request.Host), isTLS: request.IsTLS}
+	}
+	if e.resource.isEntryPoint() || e.channel == nil || !e.channel.usage.channel.renew(e.startTime) {
+		if failure := e.openChannel(request, string(route.channel)); failure != nil {
+			return failure
+		}
+	}
+	e.service.metrics.recordCMCD(request, &e.channel.usage)
+	switch e.resource {
+	case resourcePush:
+		return e.startPush(request.Query)
+	case resourcePlaylist:
+		return e.reload.parse(request.Query)
+	case resourcePart, resourceSegment:
+		fallback, _ := findParameter(request.Query, "fallback")
+		e.allowsSlate = string(fallback) == "slate"
+	}
+	return nil
+}
+
+// openChannel sets e.channel. A request that is not allowed causes no subscription.
+func (e *exchange) openChannel(request *httpserver.Request, id string) *failure {
+	e.channel = nil
+	record, found := e.service.env.Directory.FindChannel(id)
+	switch {
+	case !found && e.service.env.Directory.Revision() == 0:
+		return failureBehind
+	case !found:
+		return failureUnknownChannel
+	case record.Private && !e.isAuthorized(id, e.startTime):
+		return failureUnauthorized
+	case record.Ended:
+		return failureClosed
+	}
+	if e.resource.isEntryPoint() {
+		if failure := e.service.admission.checkJoin(request, id); failure != nil {
+			return failure
+		}
+	}
+	e.channel = e.service.openChannel(record, e.startTime)
+	return nil
+}
+
+func (e *exchange) isAuthorized(channel string, now time.Time) bool {
+	if now.After(e.grant.verifyTime) {
+		e.grant.verifyTime, e.grant.expiry = now.Add(grantVerifyInterval), time.Time{}
+		if expiry, err := e.service.playbackKeys.VerifyPlaybackToken(e.grant.token, channel, now); err == nil {
+			e.grant.expiry = expiry
+		}
+	}
+	return now.Before(e.grant.expiry)
+}
+
+// Poll implements httpserver.Exchange.
+func (e *exchange) Poll(output *httpserver.Output) {
+	if e.respond != nil {
+		e.respond(output)
+		return
+	}
+	if e.failure == failureUnknownChannel {
+		e.failure = e.startLive(e.deferred, parseRoute(e.deferred.Path[len(livePrefix):]))
+		if e.failure == failureUnknownChannel && e.service.now().Sub(e.startTime) < directoryTimeout {
+			output.Wait(&e.service.directorySignal, 0)
+			return
+		}
+	}
+	if e.failure == nil {
+		e.failure = e.pollLive(output, e.channel.view.Load(), e.service.now())
+	}
+	if e.failure != nil {
+		e.service.metrics.countFailure(e.failure.status)
+		e.sendHeader(output, e.failure.status, e.failure.fields...)
+		output.Write(e.failure.body)
+		output.Close()
+	}
+	if output.Size() > 0 {
+		e.service.metrics.sentBytes.Add(uint64(output.Size()))
+	}
+}
+
+// pollLive responds, waits or returns a failure.
+func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.Time) *failure {
+	var denial *failure
+	if current.isClosed {
+		denial = failureClosed
+	} else if current.isPrivate && !e.isAuthorized(e.channel.id, now) {
+		denial = failureUnauthorized
+	}
+	switch {
+	case e.push != nil && (denial == nil || e.push.hasStarted):
+		e.pollPush(output, current, denial, now)
+		return nil
+	case denial != nil:
+		return denial
+	}
+	switch e.resource {
+	case resourcePlaylist:
+		return e.pollPlaylist(output, current, now)
+	case resourcePart:
+		return e.pollPart(output, current, now)
+	case resourceSegment:
+		return e.pollSegment(output, current, now)
+	case resourceInit:
+		return e.pollInit(output, current, now)
+	case resourceSession:
+		e.pollSession(output, current, now)
+		return nil
+	case resourceSteering:
+		e.sendSteering(output, current)
+		return nil
+	default:
+		return e.pollMultivariant(output, current, now)
+	}
+}
+
+// Finish implements httpserver.Exchange.
+func (e *exchange) Finish() {
+	if e.push != nil {
+		e.countPushResponse(-1)
+	}
+	e.requestState = requestState{}
+}
+
+// waitOrFail waits for the next change of e.track, or returns onTimeout after requestTimeout.
+func (e *exchange) waitOrFail(output *httpserver.Output, now time.Time, onTimeout *failure) *failure {
+	if now.Sub(e.startTime) >= requestTimeout {
+		return onTimeout
+	}
+	output.Wait(&e.channel.signal, httpserver.Topic(e.track))
+	return nil
+}
+
+// sendHeader starts a response with the fields that every live response has.
+func (e *exchange) sendHeader(output *httpserver.Output, statusCode int, fields ...*httpserver.Field) {
+	output.Respond(statusCode, fields...)
+	output.AddFields(fieldAllowOrigin, fieldExposeHeaders)
+	if e.channel != nil {
+		status := e.channel.view.Load().status
+		output.AddFields(status.stateField, status.cmsdField)
+	} else {
+		output.AddFields(e.service.selectStateFields(e.service.health.Load().isUnhealthy()))
+	}
+}
+
+// sendBody sends a complete, successful response.
+func (e *exchange) sendBody(output *httpserver.Output, body []byte, contentType, cacheControl *httpserver.Field) {
+	e.sendHeader(output, http.StatusOK, contentType, cacheControl)
+	if contentType != typeVideo {
+		output.SetUrgent()
+	}
+	output.Write(body)
+	output.Close()
+}
+
+func respondToPreflight(output *httpserver.Output) {
+	output.Respond(http.StatusOK, preflightFields...)
+	output.AddFields(fieldAllowOrigin)
+	output.Close()
+}

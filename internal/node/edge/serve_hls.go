@@ -1,0 +1,233 @@
+package edge
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// maxSegmentsAhead and maxPartsAhead limit how far beyond the newest entry a
+	// request may wait (§6.2.5.2 of the HLS draft).
+	maxSegmentsAhead = 2
+	maxPartsAhead    = 14
+	// currentLag is the lag below which a request beyond those limits is the
+	// viewer's error rather than this node's.
+	currentLag = time.Second
+)
+
+// reloadPosition is the position that a blocking playlist request waits for.
+type reloadPosition struct {
+	hasSegment, hasPart bool
+	segment, part       uint64
+}
+
+func (p *reloadPosition) parse(query []byte) *failure {
+	segment, hasSegment := findParameter(query, "_HLS_msn")
+	part, hasPart := findParameter(query, "_HLS_part")
+	var isSegmentValid, isPartValid bool
+	p.hasSegment, p.hasPart = hasSegment, hasPart
+	p.segment, isSegmentValid = parseNumber(segment, 10)
+	p.part, isPartValid = parseNumber(part, 10)
+	if hasSegment && !isSegmentValid || hasPart && (!isPartValid || !hasSegment) {
+		return failureInvalidReload
+	}
+	return nil
+}
+
+// isReachedBy reports whether a playlist that ends at entry answers the request.
+func (p reloadPosition) isReachedBy(entry *media.IndexEntry) bool {
+	if entry.EndOfShow {
+		// A later position belongs to a show that this node has not seen yet.
+		return p.segment <= entry.Segment || p.segment == entry.Segment+1 && p.part == 0
+	}
+	return p.segment < entry.Segment || p.segment == entry.Segment && p.hasPart && p.part <= uint64(entry.PartInSegment)
+}
+
+func (p reloadPosition) isFarBeyond(entry *media.IndexEntry) bool {
+	return p.segment > entry.Segment+maxSegmentsAhead || p.segment >= entry.Segment && p.part > uint64(entry.PartInSegment)+maxPartsAhead
+}
+
+// isCurrent reports whether no node can be far ahead of v at number, a part
+// index or a segment number.
+func (v *view) isCurrent(number uint64, now time.Time) bool {
+	return v.isWarm && v.lag(now) < currentLag && media.GenerationOf(number) != media.GenerationOf(v.newest().entry.Index)+1
+}
+
+func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now time.Time) *failure {
+	if current.isWarm && current.newest().formats[e.track] == nil {
+		return failureUnknownMedia
+	}
+	current = e.channel.requirePlaylist(current, e.track, now)
+	last := current.listed[e.track]
+	if e.reload.hasSegment && current.isCurrent(e.reload.segment, now) && e.reload.isFarBeyond(current.newest().entry) {
+		return failureDistantReload
+	}
+	if last == nil || !current.isWarm || !e.isAnsweredBy(current, last) {
+		if len(current.window) == 0 && !e.reload.hasSegment {
+			return e.waitOrFail(output, now, current.explainNoShow())
+		}
+		return e.waitOrFail(output, now, failureBehind)
+	}
+	version := e.channel.loadPlaylist(current, e.track, last, now)
+	if version == nil && last.entry.EndOfShow {
+		return failureExpired
+	}
+	if version == nil {
+		return e.waitOrFail(output, now, failureBehind)
+	}
+	body, cacheControl := version.Gzip, fieldNoStore
+	if e.reload.hasSegment {
+		cacheControl = fieldCacheBriefly
+	}
+	if !e.acceptsGzip {
+		var err error
+		if body, err = version.loadText(); err != nil {
+			return newFailure(http.StatusBadGateway, err.Error())
+		}
+	}
+	e.sendBody(output, body, typePlaylist, cacheControl)
+	output.AddFields(fieldVary)
+	if e.acceptsGzip {
+		output.AddFields(fieldGzip)
+	}
+	return nil
+}
+
+// isAnsweredBy reports whether the playlist that ends at last may be the response.
+//
+// A request without a position may come from a viewer that has just left
+// another node or rendition. All that it has seen was cut before the request
+// arrived, so it gets the first version that was cut later. That version must
+// have a complete segment, because ffmpeg gives up on a playlist without one.
+func (e *exchange) isAnsweredBy(current *view, last *slot) bool {
+	switch {
+	case e.reload.hasSegment:
+		return e.reload.isReachedBy(last.entry)
+	case last.entry.EndOfShow || e.service.cachesPlaylists:
+		return true
+	}
+	segmentStart, found := current.search(last.entry.Index - uint64(last.entry.PartInSegment))
+	return found && current.continuesAt(segmentStart) && !last.cutTime().Before(e.startTime)
+}
+
+// explainNoShow returns the failure for a channel of which the node has no live media.
+func (v *view) explainNoShow() *failure {
+	if v.status.isDegraded {
+		return failureBehind
+	}
+	return failureNoShow
+}
+
+// waitForNewer handles a request for e.number, which is beyond the window.
+// isNear is whether a viewer can know that number from a current playlist.
+func (e *exchange) waitForNewer(output *httpserver.Output, current *view, isNear bool, now time.Time) *failure {
+	if current.isCurrent(e.number, now) && (!isNear || current.newest().entry.EndOfShow) {
+		return failureUnknownMedia
+	}
+	if e.track.IsVideo() {
+		e.channel.requireVideo(current, e.track, noIndex, now)
+	}
+	return e.waitOrFail(output, now, failureBehind)
+}
+
+func (e *exchange) pollPart(output *httpserver.Output, current *view, now time.Time) *failure {
+	position, found := current.search(e.number)
+	switch {
+	case position == len(current.window):
+		return e.waitForNewer(output, current, position > 0 && e.number <= current.newest().entry.Index+maxPartsAhead, now)
+	case !found:
+		return failureExpired
+	}
+	return e.pollSlots(output, current, current.window[position:position+1], now)
+}
+
+func (e *exchange) pollSegment(output *httpserver.Output, current *view, now time.Time) *failure {
+	search := func(number uint64) (int, bool) {
+		return slices.BinarySearchFunc(current.window, number, func(slot *slot, number uint64) int { return cmp.Compare(slot.entry.Segment, number) })
+	}
+	start, found := search(e.number)
+	end, _ := search(e.number + 1)
+	switch {
+	case end == len(current.window) && (!found || !current.newest().entry.EndOfShow):
+		return e.waitForNewer(output, current, end > 0 && e.number <= current.newest().entry.Segment+maxSegmentsAhead, now)
+	case !found || current.window[start].entry.PartInSegment != 0 || !current.window[end-1].entry.EndOfShow && !current.continuesAt(end):
+		return failureExpired
+	}
+	return e.pollSlots(output, current, current.window[start:end], now)
+}
+
+// pollSlots responds with the parts of e.track in slots, once all can be sent.
+func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots window, now time.Time) *failure {
+	if slots[0].age(now) >= e.service.limits.expire {
+		return failureExpired
+	}
+	if slots[0].formats[e.track] == nil {
+		return failureUnknownMedia
+	}
+	e.channel.requireVideo(current, e.track, slots[0].entry.Index, now)
+	hasSlate := false
+	for _, slot := range slots {
+		part, isSlate := e.selectPart(slot)
+		if part == nil {
+			if trackEntry, _ := slot.entry.FindTrack(e.track); !trackEntry.Present && !e.allowsSlate {
+				return failureUnknownMedia
+			}
+			return e.waitOrFail(output, now, failureBehind)
+		}
+		hasSlate = hasSlate || isSlate
+	}
+	servedTrack := e.track
+	if hasSlate {
+		servedTrack = media.TrackSlate
+		e.sendBody(output, nil, typeVideo, fieldNoStore)
+		output.AddFields(fieldFallback)
+		e.service.metrics.fallbacks.Inc()
+	} else {
+		e.sendBody(output, nil, selectMediaType(e.track), fieldCacheBriefly)
+	}
+	for _, slot := range slots {
+		part, _ := e.selectPart(slot)
+		output.Write(part.data)
+	}
+	e.channel.usage.servedParts[servedTrack].Add(int32(len(slots)))
+	return nil
+}
+
+// selectPart returns what the request gets for slot, or nil if that is not known yet.
+func (e *exchange) selectPart(slot *slot) (selected *part, isSlate bool) {
+	if e.allowsSlate && e.track.IsVideo() {
+		switch slot.tracks[e.track].outcome.Load() {
+		case outcomePending:
+			return nil, false
+		case outcomeSlate:
+			return slot.loadSlate(e.track), true
+		}
+	}
+	return slot.loadPart(e.track), false
+}
+
+func (e *exchange) pollInit(output *httpserver.Output, current *view, now time.Time) *failure {
+	for _, slot := range slices.Backward(current.window) {
+		if format := slot.formats[e.track]; format != nil && uint64(format.version) == e.number {
+			e.sendBody(output, format.data, selectMediaType(e.track), fieldImmutable)
+			return nil
+		}
+	}
+	// Another node may have listed a version that this one is about to receive.
+	if current.isWarm && !current.newest().cutTime().Before(e.startTime) {
+		return failureUnknownMedia
+	}
+	return e.waitOrFail(output, now, current.explainNoShow())
+}
+
+func selectMediaType(track media.Track) *httpserver.Field {
+	if track == media.TrackAudio {
+		return typeAudio
+	}
+	return typeVideo
+}

@@ -1,0 +1,179 @@
+package edge
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// sessionTimeout is how long a session request waits for a cold channel. The
+// next heartbeat ends the wait.
+const sessionTimeout = 800 * time.Millisecond
+
+// joinRequest is what a response with absolute URLs needs of its request.
+type joinRequest struct {
+	host  string
+	isTLS bool
+}
+
+// baseURL returns the URL at which the viewer reaches this node, which may be a proxy's.
+func (j *joinRequest) baseURL() string {
+	if j.isTLS {
+		return "https://" + j.host
+	}
+	return "http://" + j.host
+}
+
+// selectURL returns the base URL of node, with TLS if isTLS is set or node has no other.
+func selectURL(node cluster.Node, isTLS bool) string {
+	if node.HTTPSURL != "" && (isTLS || node.HTTPURL == "") {
+		return node.HTTPSURL
+	}
+	return node.HTTPURL
+}
+
+// selectToken returns the token that URLs in the response carry.
+func (e *exchange) selectToken(current *view) string {
+	if current.isPrivate {
+		return e.grant.token
+	}
+	return ""
+}
+
+// listTracks returns audio, the video renditions and the slate, as far as f has them.
+func (f *formats) listTracks() []media.Track {
+	tracks := make([]media.Track, 0, media.TrackCount)
+	for track := range media.Track(media.TrackCount) {
+		if f[track] != nil && track != media.TrackSlate {
+			tracks = append(tracks, track)
+		}
+	}
+	if len(tracks) > 1 && tracks[0] == media.TrackAudio {
+		tracks = append(tracks, media.TrackSlate)
+	}
+	return tracks
+}
+
+func (e *exchange) pollSession(output *httpserver.Output, current *view, now time.Time) {
+	if !current.isWarm && now.Sub(e.startTime) < sessionTimeout {
+		output.Wait(&e.channel.signal, httpserver.Topic(media.TrackIndex))
+		return
+	}
+	self := e.service.env.Self
+	channelURL := push.ChannelURL(e.join.baseURL(), e.channel.id, e.selectToken(current))
+	session := push.Session{
+		Version: push.Version, Channel: e.channel.id, State: push.StateHealthy,
+		Edge:                   push.Edge{Node: self.Name, Site: self.Site, Region: self.Region, URL: e.join.baseURL()},
+		ServerTimeMicroseconds: now.UnixMicro(), HeldMicroseconds: now.Sub(e.startTime).Microseconds(),
+		BudgetMilliseconds: current.budget.Milliseconds(),
+		PushURL:            channelURL + "push", HLSURL: channelURL + hls.MultivariantName,
+		Tracks: []push.Track{}, Alternates: []push.Edge{},
+	}
+	if current.status.isDegraded {
+		session.State = push.StateDegraded
+	}
+	for _, node := range e.service.admission.listAlternates() {
+		session.Alternates = append(session.Alternates, push.Edge{Node: node.Name, Site: node.Site, Region: node.Region, URL: selectURL(node, e.join.isTLS)})
+	}
+	if current.isLive(now, e.service.limits) {
+		e.describeMedia(&session, current, now)
+	}
+	e.sendJSON(output, session)
+}
+
+func (e *exchange) describeMedia(session *push.Session, current *view, now time.Time) {
+	newest := current.newest()
+	leadingTrack := media.TrackAudio
+	for _, track := range newest.formats.listTracks() {
+		format := newest.formats[track]
+		session.Tracks = append(session.Tracks, push.Track{
+			Name: track, Codec: format.description.Codec, Bitrate: format.bitrate, Available: current.available.Contains(track),
+			Width: format.description.Width, Height: format.description.Height,
+			SampleRate: format.description.SampleRate, Channels: format.description.Channels,
+		})
+		if track.IsVideo() {
+			leadingTrack = track
+		}
+	}
+	session.Position = &push.Position{
+		Index: newest.entry.Index, Segment: newest.entry.Segment, PartInSegment: newest.entry.PartInSegment,
+		CaptureTimeMicroseconds: newest.entry.CaptureTime.UnixMicro(),
+		KeyframeIndex:           current.findJoinSlot(leadingTrack, now.Add(-e.service.limits.unlist), now).entry.Index,
+	}
+}
+
+func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, now time.Time) *failure {
+	if !current.isLive(now, e.service.limits) {
+		return e.waitOrFail(output, now, current.explainNoShow())
+	}
+	formats := current.newest().formats
+	var renditions []hls.Rendition
+	tracks := formats.listTracks()
+	for position, track := range tracks {
+		// A player cannot tell a shed rendition from a fast one. The lowest is
+		// always listed, so that video can return.
+		isLowest := position+1 == len(tracks) || !tracks[position+1].IsVideo()
+		if e.resource == resourceAudioOnly && track != media.TrackAudio || !current.available.Contains(track) && !isLowest {
+			continue
+		}
+		description := formats[track].description
+		renditions = append(renditions, hls.Rendition{
+			Track: track, Codec: description.Codec, Bitrate: formats[track].bitrate,
+			Width: description.Width, Height: description.Height, Channels: description.Channels,
+		})
+	}
+	if len(renditions) == 0 {
+		return failureUnknownMedia
+	}
+	prefix := ""
+	if token := e.selectToken(current); token != "" {
+		prefix = push.ChannelURL("", e.channel.id, token)
+	}
+	e.sendBody(output, hls.RenderMultivariant(renditions, prefix, e.service.admission.hasNeighbors()), typePlaylist, fieldNoStore)
+	return nil
+}
+
+// sendSteering ranks this node first, unless its viewers should leave it. Every
+// response defines the same pathways for a channel, because a player keeps the
+// first definition of each and needs the one that it is using.
+func (e *exchange) sendSteering(output *httpserver.Output, current *view) {
+	var tracks media.TrackSet
+	if newest := current.newest(); newest != nil {
+		for _, track := range newest.formats.listTracks() {
+			tracks = tracks.With(track)
+		}
+	}
+	manifest := hls.NewSteeringManifest()
+	for _, node := range e.service.admission.listStableAlternates(e.channel.id) {
+		manifest.AddPathway("node-"+node.Name, push.ChannelURL(selectURL(node, e.join.isTLS), e.channel.id, e.selectToken(current)), tracks)
+	}
+	position := 0
+	if health := e.service.health.Load(); health.isDraining || health.isIsolated {
+		position = len(manifest.Priority)
+	}
+	manifest.Priority = slices.Insert(manifest.Priority, position, hls.LocalPathway)
+	e.sendJSON(output, manifest)
+}
+
+func (e *exchange) sendJSON(output *httpserver.Output, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", value, err))
+	}
+	e.sendBody(output, body, typeJSON, fieldNoStore)
+}
+
+func (s *Service) respondWithTime(output *httpserver.Output) {
+	output.Respond(http.StatusOK, typeJSON, fieldNoStore, fieldAllowOrigin)
+	output.SetUrgent()
+	output.Write(fmt.Appendf(nil, `{"server_time_us":%d}`, s.now().UnixMicro()))
+	output.Close()
+}

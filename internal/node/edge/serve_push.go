@@ -1,0 +1,266 @@
+package edge
+
+import (
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+const (
+	// pushGracePeriod extends a part's deadline. A player with its own ladder
+	// can use video that comes too late for a playlist.
+	pushGracePeriod = 300 * time.Millisecond
+	// maxVideoBacklog is how long video may wait for a viewer before it becomes a gap.
+	maxVideoBacklog = 2 * time.Second
+	// maxAudioBacklog is how long audio may wait for a viewer before the
+	// response omits the video that has accumulated.
+	maxAudioBacklog = 500 * time.Millisecond
+	// maxPushBatchBytes ends a Poll, so that new audio precedes the remaining video.
+	maxPushBatchBytes = 32 << 10
+)
+
+// pushStream is the position of one push response. It holds no media.
+type pushStream struct {
+	request push.Request
+	// hasStarted is true once the header is sent, and isPositioned once
+	// nextEntry and nextVideo are valid.
+	hasStarted, isPositioned      bool
+	hasSentMove, hasSentLastEntry bool
+	// gapCause is set while video waits for a keyframe.
+	gapCause             push.Cause
+	nextEntry, nextVideo uint64
+	// shedBefore is the index before which video is omitted to let audio catch up.
+	shedBefore           uint64
+	sentStatus           *status
+	audioInit, videoInit *initSection
+}
+
+func (e *exchange) startPush(query []byte) *failure {
+	values, _ := url.ParseQuery(string(query)) // The valid parameters are kept.
+	request, err := push.ParseRequest(values)
+	if err != nil {
+		return newFailure(http.StatusBadRequest, err.Error())
+	}
+	e.push = &pushStream{request: request, isPositioned: request.Resume, nextEntry: request.From, nextVideo: request.From}
+	if request.VideoFrom != 0 {
+		e.push.nextVideo = request.VideoFrom
+	}
+	if request.AlignToKeyframe || !request.Resume {
+		e.push.gapCause = push.CauseKeyframe
+	}
+	e.track, _ = request.VideoTrack()
+	e.countPushResponse(1)
+	return nil
+}
+
+func (e *exchange) countPushResponse(change int32) {
+	for track := range e.push.request.Tracks.With(media.TrackIndex).All() {
+		e.channel.usage.pushResponses[track].Add(change)
+	}
+	e.service.pushResponses.Add(int64(change))
+	if e.push.request.Tracks.Contains(media.TrackAudio) {
+		e.service.pushViewers.Add(int64(change))
+	}
+}
+
+// pollPush writes what the viewer has not received. e.track is its video track,
+// or TrackIndex if it has none.
+func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *failure, now time.Time) {
+	stream := e.push
+	if reason := e.findEndReason(denial); reason != 0 && stream.hasStarted {
+		endPush(output, reason)
+		return
+	}
+	e.writeStatus(output, current, now)
+	if !stream.isPositioned && current.isLive(now, e.service.limits) {
+		leadingTrack := max(e.track, media.TrackAudio)
+		index := current.findJoinSlot(leadingTrack, now.Add(-e.service.limits.unlist), now.Add(-stream.request.Delay)).entry.Index
+		stream.isPositioned, stream.nextEntry, stream.nextVideo = true, index, index
+	}
+	if !stream.isPositioned || len(current.window) == 0 {
+		e.channel.requireVideo(current, e.track, noIndex, now)
+		output.Wait(&e.channel.signal, httpserver.Topic(e.track))
+		return
+	}
+	e.writeEntries(output, current, now)
+	if e.track != media.TrackIndex {
+		// An index beyond the window is requested when its entry arrives.
+		if stream.nextVideo <= current.newest().entry.Index {
+			current = e.channel.requireVideo(current, e.track, stream.nextVideo, now)
+		} else {
+			e.channel.requireVideo(current, e.track, noIndex, now)
+		}
+		if isBatchFull := e.writeVideo(output, current, now); isBatchFull {
+			return
+		}
+	}
+	if stream.hasSentLastEntry && (e.track == media.TrackIndex || stream.nextVideo >= stream.nextEntry) {
+		endPush(output, push.EndOfShow)
+		return
+	}
+	output.Wait(&e.channel.signal, httpserver.Topic(e.track))
+}
+
+func (e *exchange) findEndReason(denial *failure) push.EndReason {
+	switch {
+	case denial == failureClosed:
+		return push.EndChannelClosed
+	case denial != nil:
+		return push.EndUnauthorized
+	case e.service.isStopping.Load():
+		return push.EndShutdown
+	}
+	return 0
+}
+
+func endPush(output *httpserver.Output, reason push.EndReason) {
+	output.Write(push.End{Reason: reason}.AppendTo(nil))
+	output.Close()
+}
+
+func (e *exchange) writeStatus(output *httpserver.Output, current *view, now time.Time) {
+	stream := e.push
+	if !stream.hasStarted {
+		e.sendHeader(output, http.StatusOK, typePush, fieldNoStore)
+		if !e.track.IsVideo() {
+			output.SetUrgent()
+		}
+		output.Write(current.appendStatus(nil, current.status.isDegraded, now))
+	} else if stream.sentStatus != current.status {
+		output.Write(current.status.pushMessage)
+	}
+	stream.hasStarted, stream.sentStatus = true, current.status
+	if current.status.isMoving && !stream.hasSentMove {
+		var move push.Move
+		if alternates := e.service.admission.listAlternates(); len(alternates) > 0 {
+			move.URL = selectURL(alternates[0], e.join.isTLS)
+		}
+		output.Write(move.AppendTo(nil))
+		stream.hasSentMove = true
+	}
+}
+
+// findUnexpired returns the position of the first slot at or after index that may be sent.
+func (e *exchange) findUnexpired(current *view, index uint64, now time.Time) int {
+	position, _ := current.search(index)
+	for position < len(current.window) && current.window[position].age(now) >= e.service.limits.expire {
+		position++
+	}
+	return position
+}
+
+// explainJump returns the cause of a jump from index to first.
+func (e *exchange) explainJump(index uint64, first *slot, now time.Time) push.Cause {
+	switch {
+	case media.GenerationOf(index) != media.GenerationOf(first.entry.Index):
+		return push.CauseNewGeneration
+	case index == e.push.request.From || index == e.push.request.VideoFrom:
+		return push.CauseExpired
+	case e.measureBacklog(first, now) < maxVideoBacklog:
+		return push.CauseUpstream
+	}
+	return push.CauseSlowReader
+}
+
+func (e *exchange) writeGap(output *httpserver.Output, gap push.Gap) {
+	output.Write(gap.AppendTo(nil))
+	e.service.metrics.gaps[gap.Cause].Inc()
+}
+
+// measureBacklog returns how long slot has waited for this response.
+func (e *exchange) measureBacklog(slot *slot, now time.Time) time.Duration {
+	return min(now.Sub(slot.arrivalTime), now.Sub(e.startTime))
+}
+
+func (e *exchange) writeEntries(output *httpserver.Output, current *view, now time.Time) {
+	stream := e.push
+	hasAudio := stream.request.Tracks.Contains(media.TrackAudio)
+	for position := e.findUnexpired(current, stream.nextEntry, now); position < len(current.window) && !stream.hasSentLastEntry; position++ {
+		slot := current.window[position]
+		if slot.entry.Index != stream.nextEntry {
+			cause := e.explainJump(stream.nextEntry, slot, now)
+			e.writeGap(output, push.Gap{Track: media.TrackIndex, From: stream.nextEntry, To: slot.entry.Index, Cause: cause})
+			if stream.nextVideo >= stream.nextEntry && stream.nextVideo < slot.entry.Index {
+				stream.nextVideo, stream.gapCause = slot.entry.Index, cause
+			}
+		}
+		output.Write(slot.entryMessage)
+		if part := slot.loadPart(media.TrackAudio); hasAudio && part != nil && slot.formats[media.TrackAudio] != nil {
+			writePart(output, part, slot.formats[media.TrackAudio], &stream.audioInit)
+			if e.measureBacklog(slot, now) > maxAudioBacklog && e.track.IsVideo() {
+				stream.shedBefore = current.newest().entry.Index + 1
+			}
+		}
+		stream.nextEntry, stream.hasSentLastEntry = slot.entry.Index+1, slot.entry.EndOfShow
+	}
+}
+
+func writePart(output *httpserver.Output, part *part, format *format, sentInit **initSection) {
+	if *sentInit != format.initSection {
+		output.Write(format.pushMessage)
+		*sentInit = format.initSection
+	}
+	output.Write(part.pushHeader)
+	output.Write(part.data)
+}
+
+// writeVideo writes a part or a gap for each sent entry, until a part must be
+// awaited or the batch is full.
+func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time.Time) (isBatchFull bool) {
+	stream := e.push
+	for stream.nextVideo < stream.nextEntry {
+		position := e.findUnexpired(current, stream.nextVideo, now)
+		if position == len(current.window) || current.window[position].entry.Index >= stream.nextEntry && !stream.hasSentLastEntry {
+			return false
+		}
+		if output.Size() >= maxPushBatchBytes {
+			return true
+		}
+		slot := current.window[position]
+		if slot.entry.Index != stream.nextVideo {
+			e.omitVideo(output, min(slot.entry.Index, stream.nextEntry), e.explainJump(stream.nextVideo, slot, now))
+			continue
+		}
+		part, cause := e.selectVideo(current, slot, now)
+		switch {
+		case cause != 0:
+			e.omitVideo(output, stream.nextVideo+1, cause)
+		case part == nil:
+			return false
+		default:
+			writePart(output, part, slot.formats[e.track], &stream.videoInit)
+			stream.nextVideo, stream.gapCause = stream.nextVideo+1, 0
+		}
+	}
+	return false
+}
+
+func (e *exchange) omitVideo(output *httpserver.Output, end uint64, cause push.Cause) {
+	e.writeGap(output, push.Gap{Track: e.track, From: e.push.nextVideo, To: end, Cause: cause})
+	e.push.nextVideo, e.push.gapCause = end, cause
+}
+
+// selectVideo returns the part to send for slot, or the cause for omitting it,
+// or neither if the part may still arrive.
+func (e *exchange) selectVideo(current *view, slot *slot, now time.Time) (*part, push.Cause) {
+	if e.track == media.TrackSlate {
+		return slot.loadPart(e.track), 0
+	}
+	trackEntry, _ := slot.entry.FindTrack(e.track)
+	part := slot.loadPart(e.track)
+	switch {
+	case !trackEntry.Present || slot.formats[e.track] == nil:
+		return nil, push.CauseHost
+	case e.push.gapCause != 0 && !trackEntry.Keyframe:
+		return nil, e.push.gapCause
+	case part == nil && (!current.available.Contains(e.track) || now.UnixNano() > slot.tracks[e.track].deadline.Load()+int64(pushGracePeriod)):
+		return nil, push.CauseUpstream
+	case slot.entry.Index < e.push.shedBefore || e.measureBacklog(slot, now) > maxVideoBacklog:
+		return nil, push.CauseSlowReader
+	}
+	return part, 0
+}

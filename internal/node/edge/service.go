@@ -1,0 +1,274 @@
+// Package edge serves channels to viewers, as LL-HLS and as push streams.
+//
+// Each watched channel keeps a window of recent parts in memory and publishes
+// an immutable view of it. A request reads the view without a lock, and either
+// responds with shared buffers or waits for the channel's next broadcast.
+package edge
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/auth"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/feed"
+	"github.com/sobel-market/livedge/internal/node/planclient"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/player"
+)
+
+const (
+	// SafeguardPlaylistFreshness names the rule that a playlist is never cached
+	// by time. Without it, a playlist is renewed once a second and never expires.
+	SafeguardPlaylistFreshness = "playlist_freshness"
+
+	// drainTimeout is how long Drain lets push viewers move by themselves.
+	drainTimeout = 3 * time.Second
+)
+
+// source is the part of feed.Service that the edge uses.
+type source interface {
+	subscribe(channel string, sink feed.Sink) subscription
+	IsUpstreamReachable() bool
+}
+
+// subscription is the part of feed.Subscription that the edge uses.
+type subscription interface {
+	SetDemand(feed.Demand)
+	Backfill(track media.Track, fromIndex uint64)
+	Available() media.TrackSet
+	Close()
+}
+
+type feedSource struct{ *feed.Service }
+
+func (f feedSource) subscribe(channel string, sink feed.Sink) subscription {
+	return f.Subscribe(channel, sink)
+}
+
+// Service is the viewer-facing side of an edge node.
+type Service struct {
+	env          *service.Environment
+	source       source
+	plans        *planclient.Client
+	now          func() time.Time
+	limits       ageLimits
+	playbackKeys *auth.Secrets
+	listeners    []httpserver.Listener
+	metrics      *metrics
+	admission    *admission
+	assets       assets
+	// healthyCMSD and degradedCMSD are the values of CMSD-Dynamic (CTA-5006).
+	healthyCMSD, degradedCMSD *httpserver.Field
+	// cachesPlaylists is true if SafeguardPlaylistFreshness is disabled.
+	cachesPlaylists bool
+
+	// directorySignal is broadcast when the directory changes, and every healthInterval.
+	directorySignal httpserver.Signal
+
+	health atomic.Pointer[health]
+	census atomic.Pointer[nodeCensus]
+	// lastEntryTime is in Unix nanoseconds.
+	lastEntryTime, cpuMillicores atomic.Int64
+	// pushViewers counts those of pushResponses that carry audio.
+	pushResponses, pushViewers atomic.Int64
+	// isLeaving asks push viewers to move, and isStopping ends their responses.
+	isLeaving, isStopping atomic.Bool
+
+	healthMutex        sync.Mutex // guards lastUnimpairedTime and changes of health
+	lastUnimpairedTime time.Time
+
+	mutex    sync.RWMutex // guards channels
+	channels map[string]*channel
+}
+
+// New binds the node's HTTP and HTTPS ports.
+func New(env *service.Environment, feeds *feed.Service, plans *planclient.Client) (*Service, error) {
+	s, err := newService(env, feedSource{feeds}, plans)
+	if err != nil {
+		return nil, err
+	}
+	for _, endpoint := range []struct {
+		url string
+		tls *tls.Config
+	}{{env.Self.HTTPURL, nil}, {env.Self.HTTPSURL, env.PublicTLS}} {
+		if endpoint.url == "" {
+			continue
+		}
+		listener, err := env.Listen(endpoint.url)
+		if err != nil {
+			for _, opened := range s.listeners {
+				err = errors.Join(err, opened.Close())
+			}
+			return nil, err
+		}
+		s.listeners = append(s.listeners, httpserver.Listener{Listener: listener, TLS: endpoint.tls})
+	}
+	return s, nil
+}
+
+func newService(env *service.Environment, source source, plans *planclient.Client) (*Service, error) {
+	playbackKeys, err := auth.LoadSecrets(env.Config.PlaybackKeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("playback_key_file: %w", err)
+	}
+	s := &Service{
+		env: env, source: source, plans: plans, now: env.Transport.Now, playbackKeys: playbackKeys,
+		limits:          newAgeLimits(env.Config.MaxContentAge),
+		metrics:         newMetrics(env.Metrics),
+		assets:          assets{handler: player.Handler()},
+		healthyCMSD:     httpserver.NewConstantField("CMSD-Dynamic", fmt.Sprintf("%q", env.Self.Site)),
+		degradedCMSD:    httpserver.NewConstantField("CMSD-Dynamic", fmt.Sprintf("%q;du", env.Self.Site)),
+		cachesPlaylists: env.Config.Testing.IsDisabled(SafeguardPlaylistFreshness),
+		channels:        map[string]*channel{},
+	}
+	s.health.Store(&health{})
+	s.census.Store(&nodeCensus{})
+	s.lastEntryTime.Store(s.now().UnixNano())
+	s.admission = newAdmission(s)
+	plans.AddSource(s.fillReport)
+	env.Ready("edge", s.checkReadiness)
+	return s, nil
+}
+
+// Run serves viewers until ctx ends. Call Drain first to let them move.
+func (s *Service) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.env.Directory.Watch(ctx, s.applyUpdate) })
+	tasks.Go(func() {
+		repeatUntilDone(ctx, healthInterval, func() {
+			s.updateHealth(s.now())
+			s.directorySignal.Broadcast(httpserver.AllTopics)
+		})
+	})
+	tasks.Go(func() { repeatUntilDone(ctx, censusInterval, func() { s.takeCensus(s.now()) }) })
+	tasks.Go(func() { repeatUntilDone(ctx, vacancyInterval, func() { s.admission.surveyNeighbors(ctx) }) })
+	err := httpserver.Serve(ctx, httpserver.Options{
+		NewExchange: func() httpserver.Exchange { return &exchange{service: s} },
+		Logger:      s.env.Logger,
+	}, s.listeners...)
+	cancel()
+	tasks.Wait()
+	for _, channel := range s.listChannels() {
+		channel.retire()
+	}
+	return err
+}
+
+func repeatUntilDone(ctx context.Context, interval time.Duration, task func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			task()
+		}
+	}
+}
+
+// Drain sends new viewers elsewhere and asks push viewers to move. It returns
+// when they have left, after a few seconds at most, or when ctx ends. The feed
+// must keep running until then.
+func (s *Service) Drain(ctx context.Context) {
+	s.isLeaving.Store(true)
+	s.updateHealth(s.now())
+	if s.admission.hasNeighbors() {
+		s.waitForPushResponses(ctx, drainTimeout)
+	}
+	s.isStopping.Store(true)
+	for _, channel := range s.listChannels() {
+		channel.signal.Broadcast(httpserver.AllTopics)
+	}
+	s.waitForPushResponses(ctx, heartbeatInterval)
+}
+
+func (s *Service) waitForPushResponses(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	repeatUntilDone(ctx, 20*time.Millisecond, func() {
+		if s.pushResponses.Load() == 0 {
+			cancel()
+		}
+	})
+}
+
+func (s *Service) applyUpdate(update cluster.Update) {
+	for _, record := range update.Channels {
+		if channel := s.findChannel(record.ID); channel != nil {
+			channel.setRecord(record)
+		}
+	}
+	s.directorySignal.Broadcast(httpserver.AllTopics)
+}
+
+func (s *Service) findChannel(id string) *channel {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.channels[id]
+}
+
+func (s *Service) listChannels() []*channel {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.AppendSeq(make([]*channel, 0, len(s.channels)), maps.Values(s.channels))
+}
+
+// openChannel returns the channel of record, and subscribes to it if necessary.
+// The channel stays subscribed for channelIdleTimeout.
+func (s *Service) openChannel(record *cluster.Channel, now time.Time) *channel {
+	if channel := s.findChannel(record.ID); channel != nil && channel.usage.channel.renew(now) {
+		return channel
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	channel := s.channels[record.ID]
+	if channel == nil {
+		// applyUpdate may have passed this channel since the caller read record.
+		latest, found := s.env.Directory.FindChannel(record.ID)
+		if !found {
+			latest = &cluster.Channel{ID: record.ID, Deleted: true}
+		}
+		channel = newChannel(s, latest)
+		s.channels[record.ID] = channel
+	}
+	channel.usage.channel.renew(now)
+	return channel
+}
+
+// retireIfIdle unsubscribes from channel if no viewer uses it.
+func (s *Service) retireIfIdle(channel *channel, now time.Time) bool {
+	if channel.usage.pushResponses[media.TrackIndex].Load() > 0 {
+		channel.usage.channel.renew(now)
+	}
+	if !channel.usage.channel.isIdle(now, channelIdleTimeout) {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !channel.usage.channel.retireIfIdle(now, channelIdleTimeout) {
+		return false
+	}
+	delete(s.channels, channel.id)
+	channel.retire()
+	return true
+}
+
+// selectStateFields returns the Livedge-State and CMSD-Dynamic fields.
+func (s *Service) selectStateFields(isDegraded bool) (state, cmsd *httpserver.Field) {
+	if isDegraded {
+		return fieldDegraded, s.degradedCMSD
+	}
+	return fieldHealthy, s.healthyCMSD
+}
