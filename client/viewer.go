@@ -1,15 +1,83 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/client/internal/httpconn"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/ladder"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playout"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+var (
+	// ErrViewerUnauthorized means that the playback token is missing, invalid or expired.
+	ErrViewerUnauthorized = errors.New("playback token is missing, invalid or expired")
+	// ErrViewerUnknownChannel means that the edges do not know the channel.
+	ErrViewerUnknownChannel = errors.New("unknown channel")
+
+	errShowEnded = errors.New("show ended")
+)
+
+const (
+	// idleTickInterval bounds the delay of OnPlayed while nothing arrives, and
+	// busyTickInterval the delay of a start, a timed event or the end of a show.
+	idleTickInterval = 260 * time.Millisecond
+	busyTickInterval = 25 * time.Millisecond
 )
 
 // Viewer plays one channel without decoding it: it keeps a playout buffer and
 // clock, follows the ladder and fails over between edges. To switch channels,
 // stop the Viewer and create another.
+//
+// A Viewer has one goroutine for each connection and one timer, which fires only
+// when a part is late. It retains no payload.
 type Viewer struct {
 	options ViewerOptions
+	dialer  httpconn.Dialer
+	// channelPath is the path under which edges serve the channel.
+	channelPath string
+	// origin is the zero of every time that is a time.Duration.
+	origin time.Time
+	// receivedBytes counts the bytes of all connections, which share the last mile.
+	receivedBytes atomic.Int64
+	goroutines    sync.WaitGroup
+
+	// mutex guards the remaining fields, and serialises the callbacks.
+	mutex sync.Mutex
+	// ctx is nil until the join has succeeded. stop ends Run with its cause.
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	timer *time.Timer
+
+	clock  playout.Clock
+	buffer playout.Buffer
+	ladder ladder.Ladder
+	viewerRoute
+	viewerPosition
+	streams []*viewerStream
+	// bitrates are in bit/s by track, and available has the tracks that the serving edge can deliver.
+	bitrates  [media.TrackCount]int
+	available media.TrackSet
+	events    []pendingEvent
+	// seenEvents has the capture time of each recent event, by ID. Only playlists repeat events.
+	seenEvents map[string]time.Duration
+	// showEnded is true once the last part has arrived.
+	showEnded bool
+}
+
+type pendingEvent struct {
+	TimedEvent
+	captured time.Duration
 }
 
 // NewViewer validates options and returns a Viewer that has not joined yet.
@@ -17,19 +85,136 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	if len(options.EdgeURLs) == 0 {
 		return nil, errors.New("EdgeURLs must not be empty")
 	}
-	return &Viewer{options: options}, nil
+	if err := cluster.ValidateName("Channel", options.Channel); err != nil {
+		return nil, err
+	}
+	if options.Protocol > ProtocolHLS {
+		return nil, fmt.Errorf("unknown Protocol %d", options.Protocol)
+	}
+	for _, edgeURL := range options.EdgeURLs {
+		if _, err := httpconn.ParseBaseURL(edgeURL); err != nil {
+			return nil, err
+		}
+	}
+	viewer := &Viewer{
+		options:     options,
+		dialer:      httpconn.Dialer{DialContext: options.Dial, TLSConfig: options.TLSConfig},
+		channelPath: push.ChannelURL("", options.Channel, url.PathEscape(options.Token)),
+		origin:      time.Now(),
+		ladder:      ladder.New(options.InitialBandwidth),
+	}
+	viewer.buffer = playout.New((*viewerOutput)(viewer), cmp.Or(options.MinDelay, ladder.DefaultMinDelay))
+	return viewer, nil
 }
 
 // Run joins the channel and plays it until ctx is done or the show ends, and
 // then returns nil. It retries refusals and network errors, and returns an error
-// only if the edge rejects the channel or the token. No callback follows its return.
-func (v *Viewer) Run(ctx context.Context) error {
+// only if the edge rejects the channel or the token. No callback follows its
+// return. It may be called once.
+func (v *Viewer) Run(parent context.Context) error {
+	ctx, stop := context.WithCancelCause(parent)
+	defer stop(nil)
+	v.stop = stop
+	// The join runs on its own goroutine, so that this one keeps a minimal stack.
+	v.goroutines.Go(func() {
+		if err := v.join(ctx); err != nil {
+			stop(err)
+		}
+	})
 	<-ctx.Done()
+	v.mutex.Lock()
+	if v.ctx != nil {
+		v.timer.Stop()
+		v.buffer.Close(v.readClock())
+	}
+	v.mutex.Unlock()
+	v.goroutines.Wait()
+	if err := context.Cause(ctx); parent.Err() == nil && !errors.Is(err, errShowEnded) {
+		return fmt.Errorf("watch channel %s: %w", v.options.Channel, err)
+	}
 	return nil
 }
 
 // Reconnect closes the viewer's connections. It continues from its last part on new ones.
-func (v *Viewer) Reconnect() {}
+func (v *Viewer) Reconnect() {
+	v.update(nil, func(time.Duration) { v.closeStreams(func(*viewerStream) bool { return true }) })
+}
 
 // Status returns the current state of the viewer.
-func (v *Viewer) Status() ViewerStatus { return ViewerStatus{} }
+func (v *Viewer) Status() ViewerStatus {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return ViewerStatus{
+		EdgeURL: v.edge.URL, Rung: Rung(v.buffer.Rung()), Degraded: v.degraded,
+		Delay: v.buffer.Delay(), TargetDelay: v.buffer.Pacer.Target(), Bandwidth: v.ladder.Bandwidth(),
+	}
+}
+
+func (v *Viewer) readClock() time.Duration { return time.Since(v.origin) }
+
+// update runs change under the mutex and then acts on the new state. It does
+// nothing unless the viewer is playing and stream, if not nil, is open.
+func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.ctx == nil || v.ctx.Err() != nil || stream != nil && stream.closed {
+		return
+	}
+	now := v.readClock()
+	change(now)
+	v.buffer.Advance(now)
+	v.releaseEvents(now)
+	next := now + idleTickInterval
+	switch {
+	case v.showEnded && v.buffer.IsEmpty():
+		v.stop(errShowEnded)
+		return
+	case !v.showEnded:
+		v.checkLiveness(now)
+		v.reconcileStreams(now)
+		v.startBackgroundRequests(now)
+		next = min(next, v.findNextCheck(now))
+	}
+	if v.buffer.IsWaiting() || len(v.events) > 0 {
+		next = min(next, now+busyTickInterval)
+	}
+	v.timer.Reset(next - now)
+}
+
+func (v *Viewer) releaseEvents(now time.Duration) {
+	for len(v.events) > 0 && v.events[0].captured <= v.buffer.FindCaptureTime(now) {
+		v.options.Trace.OnTimedEvent(v.events[0].TimedEvent)
+		v.events = v.events[1:]
+	}
+}
+
+func (v *Viewer) reportGap(gap ViewerGap) {
+	if v.options.Trace.OnGap != nil {
+		v.options.Trace.OnGap(gap)
+	}
+}
+
+// addJitter returns a random duration from duration to 1.5 times duration.
+func addJitter(duration time.Duration) time.Duration { return duration + rand.N(duration/2+1) }
+
+// viewerOutput passes what the buffer plays to the callbacks.
+type viewerOutput Viewer
+
+func (o *viewerOutput) Play(span playout.Span) {
+	if o.options.Trace.OnPlayed != nil && span.Track != media.TrackIndex {
+		o.options.Trace.OnPlayed(ViewerPlayed{
+			Track: span.Track, Index: span.Index, Start: o.origin.Add(span.Start), End: o.origin.Add(span.End),
+			MediaStart: span.MediaStart, MediaEnd: span.MediaEnd, Delay: span.Delay,
+		})
+	}
+}
+
+func (o *viewerOutput) Skip(first, last uint64) {
+	(*Viewer)(o).reportGap(ViewerGap{Track: media.TrackIndex, From: first, To: last, Cause: ViewerGapCatchUp})
+}
+
+func (o *viewerOutput) SetRung(rung int, at time.Duration) {
+	if o.options.Trace.OnRung != nil {
+		o.options.Trace.OnRung(Rung(rung), o.origin.Add(at))
+	}
+}

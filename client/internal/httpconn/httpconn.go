@@ -1,0 +1,132 @@
+// Package httpconn is a pipelining HTTP/1.1 client for one connection.
+//
+// net/http's Transport costs two more goroutines per connection, does not
+// pipeline, and hides the timing of socket reads, from which a viewer measures
+// its throughput.
+package httpconn
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+)
+
+// readBufferSize holds a response header, or an entry with its audio part.
+// Larger reads bypass the buffer.
+const readBufferSize = 4096
+
+// Dialer opens connections. Its zero value uses net.Dialer and the system's roots.
+type Dialer struct {
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	TLSConfig   *tls.Config
+}
+
+// Conn is one connection. Only one goroutine may use it.
+type Conn struct {
+	// OnRead, if set, is called after each read from the socket.
+	OnRead func(byteCount int)
+
+	socket   net.Conn
+	reader   *bufio.Reader
+	host     string
+	requests []byte
+	stop     func() bool
+}
+
+// ParseBaseURL checks that baseURL is an http or https URL with a host.
+func ParseBaseURL(baseURL string) (*url.URL, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("edge URL %.200q must be http://HOST[:PORT] or https://HOST[:PORT]", baseURL)
+	}
+	return parsed, nil
+}
+
+// Dial connects to the server of baseURL. The connection closes when ctx is done.
+func (d Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
+	parsed, err := ParseBaseURL(baseURL)
+	if err != nil {
+		return nil, err
+	}
+	address := parsed.Host
+	if parsed.Port() == "" {
+		address = net.JoinHostPort(parsed.Hostname(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
+	}
+	dial := d.DialContext
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	socket, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := &Conn{socket: socket, host: parsed.Host, stop: context.AfterFunc(ctx, func() { socket.Close() })}
+	if parsed.Scheme == "https" {
+		config := new(tls.Config)
+		if d.TLSConfig != nil {
+			config = d.TLSConfig.Clone()
+		}
+		if config.NextProtos = []string{"http/1.1"}; config.ServerName == "" {
+			config.ServerName = parsed.Hostname()
+		}
+		conn.socket = tls.Client(socket, config)
+	}
+	conn.reader = bufio.NewReaderSize((*socketReader)(conn), readBufferSize)
+	return conn, nil
+}
+
+// Rebind makes the connection close when ctx is done, instead of with its earlier context.
+func (c *Conn) Rebind(ctx context.Context) {
+	c.stop()
+	c.stop = context.AfterFunc(ctx, c.closeSocket)
+}
+
+// Close closes the connection.
+func (c *Conn) Close() {
+	c.stop()
+	c.closeSocket()
+}
+
+func (c *Conn) closeSocket() {
+	if encrypted, ok := c.socket.(*tls.Conn); ok {
+		encrypted.NetConn().Close() // A close_notify alert could block.
+		return
+	}
+	c.socket.Close()
+}
+
+// QueueGet queues a request for the concatenation of target. It accepts gzip.
+func (c *Conn) QueueGet(target ...string) {
+	c.requests = append(c.requests, "GET "...)
+	for _, piece := range target {
+		c.requests = append(c.requests, piece...)
+	}
+	c.requests = append(append(c.requests, " HTTP/1.1\r\nHost: "...), c.host...)
+	c.requests = append(c.requests, "\r\nAccept-Encoding: gzip\r\n\r\n"...)
+}
+
+// ReadResponse sends the queued requests and returns the next response. The
+// caller reads its body to the end before the next call, or closes the connection.
+func (c *Conn) ReadResponse() (*http.Response, error) {
+	if len(c.requests) > 0 {
+		_, err := c.socket.Write(c.requests)
+		if c.requests = c.requests[:0]; err != nil {
+			return nil, err
+		}
+	}
+	return http.ReadResponse(c.reader, nil)
+}
+
+type socketReader Conn
+
+func (r *socketReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.socket.Read(buffer)
+	if byteCount > 0 && r.OnRead != nil {
+		r.OnRead(byteCount)
+	}
+	return byteCount, err
+}

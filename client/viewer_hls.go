@@ -1,0 +1,278 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/sobel-market/livedge/client/internal/httpconn"
+	"github.com/sobel-market/livedge/client/internal/scan"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+const (
+	// eventMemory is longer than any playlist lists an event.
+	eventMemory = time.Minute
+	// maxUnlistedParts is how far before a playlist's first part a join's keyframe may be.
+	maxUnlistedParts = 8
+)
+
+// playlistPosition is the value of _HLS_msn and _HLS_part.
+type playlistPosition struct {
+	segment uint64
+	part    int
+}
+
+func (p playlistPosition) isBefore(other playlistPosition) bool {
+	return p.segment < other.segment || p.segment == other.segment && p.part < other.part
+}
+
+// hlsReader follows one media playlist on one connection. After each playlist it
+// pipelines the requests for the listed parts that it lacks, the next blocking
+// reload and the hinted part, so it keeps up at any round-trip time.
+type hlsReader struct {
+	viewer *Viewer
+	stream *viewerStream
+	conn   *httpconn.Conn
+	track  Track
+	// pending has the requests whose responses are outstanding, oldest first.
+	pending  []hlsRequest
+	playlist scan.Playlist
+	// position is the end of the last playlist, or at first the viewer's position.
+	position playlistPosition
+	// nextPart is the first part that has not been requested.
+	nextPart      uint64
+	needsKeyframe bool
+	// initVersion is the last requested initialization section, if hasInit.
+	hasInit                bool
+	initVersion, timescale uint32
+}
+
+type hlsRequest struct {
+	kind   ViewerRequestKind
+	index  uint64
+	hinted bool
+	// isSuperseded marks a part that is requested again after its initialization section.
+	isSuperseded bool
+	requested    time.Time
+	// captureTime is zero for a part that was not listed when it was requested.
+	captureTime time.Time
+}
+
+// playlistDecoder is pooled, since a gzip reader holds a 32 kB window.
+type playlistDecoder struct {
+	source bytes.Reader
+	reader gzip.Reader
+	text   bytes.Buffer
+}
+
+var playlistDecoders = sync.Pool{New: func() any { return new(playlistDecoder) }}
+
+// run returns errShowEnded after the last part of a show.
+func (r *hlsReader) run(ctx context.Context) error {
+	r.nextPart, r.timescale = r.stream.request.From, media.VideoTimescale
+	if r.track.IsVideo() {
+		r.nextPart, r.needsKeyframe = r.stream.request.VideoFrom, r.stream.request.AlignToKeyframe
+	}
+	r.requestPlaylist(r.position)
+	for len(r.pending) > 0 {
+		request := r.pending[0]
+		r.pending = slices.Delete(r.pending, 0, 1)
+		report := ViewerResponse{
+			EdgeURL: r.stream.edge.URL, Kind: request.kind, Track: r.track, Index: request.index, Hinted: request.hinted, Requested: request.requested,
+		}
+		response, err := r.viewer.readResponse(ctx, r.conn, &report) //nolint:bodyclose // The connection owns the body.
+		if err != nil {
+			return err
+		}
+		if request.kind == ViewerRequestPart && r.track.IsVideo() {
+			r.stream.meter.begin()
+		}
+		consume := func(body []byte) error { return r.handleResponse(request, response.Header, body) }
+		if response.ContentLength >= 0 {
+			err = readBody(response.Body, uint64(response.ContentLength), consume)
+		} else {
+			var body []byte
+			if body, err = io.ReadAll(io.LimitReader(response.Body, push.MaxMessageSize)); err == nil {
+				err = consume(body)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errShowEnded
+}
+
+func (r *hlsReader) queueRequest(request hlsRequest, target ...string) {
+	request.requested = time.Now()
+	r.pending = append(r.pending, request)
+	r.conn.QueueGet(append([]string{r.viewer.channelPath}, target...)...)
+}
+
+func (r *hlsReader) requestPlaylist(position playlistPosition) {
+	r.queueRequest(hlsRequest{kind: ViewerRequestPlaylist},
+		hls.MediaPlaylistURI(r.track), "?_HLS_msn=", strconv.FormatUint(position.segment, 10), "&_HLS_part=", strconv.Itoa(position.part))
+}
+
+func (r *hlsReader) requestNextPart(hinted bool, captureTime time.Time) {
+	query := ""
+	if r.track.IsVideo() {
+		query = "?" + hls.FallbackQuery
+	}
+	r.queueRequest(hlsRequest{kind: ViewerRequestPart, index: r.nextPart, hinted: hinted, captureTime: captureTime}, hls.PartURI(r.track, r.nextPart), query)
+	r.nextPart++
+}
+
+func (r *hlsReader) handleResponse(request hlsRequest, header http.Header, body []byte) (err error) {
+	switch request.kind {
+	case ViewerRequestInit:
+		r.viewer.reportInit(r.stream, r.track, body)
+		r.timescale, err = scan.ReadTimescale(body)
+		return err
+	case ViewerRequestPart:
+		if request.isSuperseded {
+			r.stream.meter.finish(len(body))
+			return nil
+		}
+		return r.handlePart(request, header, body)
+	}
+	if header.Get("Content-Encoding") == "gzip" {
+		decoder := playlistDecoders.Get().(*playlistDecoder)
+		defer playlistDecoders.Put(decoder)
+		decoder.source.Reset(body)
+		decoder.text.Reset()
+		if err = decoder.reader.Reset(&decoder.source); err == nil {
+			_, err = decoder.text.ReadFrom(io.LimitReader(&decoder.reader, push.MaxMessageSize))
+		}
+		if err != nil {
+			return fmt.Errorf("decompress the playlist of track %s: %w", r.track, err)
+		}
+		body = decoder.text.Bytes()
+	}
+	if err := r.playlist.Parse(body); err != nil {
+		return err
+	}
+	gap := r.requestParts()
+	r.viewer.update(r.stream, func(now time.Duration) {
+		r.handlePlaylist(now, body)
+		if gap.Cause != "" {
+			r.viewer.reportGap(gap)
+		}
+		r.stream.answered, r.stream.degraded = true, header.Get(push.HeaderState) == push.StateDegraded
+		r.stream.available = r.viewer.findDeclaredVideo()
+		r.viewer.applyState(now, r.stream)
+	})
+	return nil
+}
+
+// requestParts queues the requests that follow from the playlist. It returns a gap with a cause if it omits parts.
+func (r *hlsReader) requestParts() (gap ViewerGap) {
+	first, last, from := r.playlist.Parts[0], r.playlist.Parts[len(r.playlist.Parts)-1], r.nextPart
+	if hinted, ok := r.playlist.Find(r.nextPart - 1); ok && len(r.pending) > 0 && hinted.InitVersion != r.initVersion {
+		// The hinted part is already requested, and needs another initialization section first.
+		r.nextPart--
+		r.pending[0].isSuperseded = true
+	}
+	cause := ViewerGapLadderStep
+	switch {
+	case r.nextPart >= first.Index:
+	case r.needsKeyframe && r.nextPart+maxUnlistedParts >= first.Index:
+		// Only a join asks for a keyframe this old, and the session named it.
+		r.needsKeyframe = false
+	default:
+		r.nextPart, r.needsKeyframe, cause = first.Index, r.track.IsVideo(), ViewerGapViewerOutage
+	}
+	for ; r.needsKeyframe && r.nextPart <= last.Index; r.nextPart++ {
+		if part, _ := r.playlist.Find(r.nextPart); part.Independent {
+			r.needsKeyframe = false
+			break
+		}
+	}
+	if r.nextPart > from {
+		gap = ViewerGap{Track: r.track, From: from, To: r.nextPart - 1, Cause: cause}
+	}
+	for r.nextPart <= last.Index {
+		part, isListed := r.playlist.Find(r.nextPart)
+		if !isListed {
+			part = first
+		}
+		if !r.hasInit || part.InitVersion != r.initVersion {
+			r.hasInit, r.initVersion = true, part.InitVersion
+			r.queueRequest(hlsRequest{kind: ViewerRequestInit}, hls.InitURI(r.track, part.InitVersion))
+		}
+		r.requestNextPart(false, part.CaptureTime)
+	}
+	if !r.playlist.Ended {
+		r.requestPlaylist(playlistPosition{last.Segment, last.PartInSegment + 1})
+		if r.hasInit && !r.needsKeyframe && r.nextPart == last.Index+1 {
+			r.requestNextPart(true, time.Time{})
+		}
+	}
+	return gap
+}
+
+func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
+	viewer, stream, last := r.viewer, r.stream, r.playlist.Parts[len(r.playlist.Parts)-1]
+	nextListed := &viewer.nextListed[min(stream.video, 1)]
+	// A playlist that trails another stream's is reported only if it goes backward on its own connection.
+	position := playlistPosition{last.Segment, last.PartInSegment}
+	if viewer.options.Trace.OnPlaylist != nil && (last.Index+1 >= *nextListed || position.isBefore(r.position)) {
+		viewer.options.Trace.OnPlaylist(stream.edge.URL, r.track, text)
+	}
+	r.position, *nextListed = position, max(*nextListed, last.Index+1)
+	if viewer.listedPosition.isBefore(position) {
+		viewer.listedPosition = position
+	}
+	if !stream.audio || viewer.lastAudio.End == 0 {
+		return
+	}
+	for _, event := range r.playlist.Events {
+		if _, isSeen := viewer.seenEvents[event.ID]; isSeen {
+			continue
+		}
+		if viewer.seenEvents == nil {
+			viewer.seenEvents = map[string]time.Duration{}
+		}
+		maps.DeleteFunc(viewer.seenEvents, func(_ string, captured time.Duration) bool { return now-captured > eventMemory })
+		captured := viewer.clock.ToLocal(event.CaptureTime)
+		viewer.seenEvents[event.ID] = captured
+		eventTime := viewer.lastAudio.Start + captured - viewer.lastAudio.Captured
+		viewer.queueEvent(TimedEvent{ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, captured)
+	}
+}
+
+func (r *hlsReader) handlePart(request hlsRequest, header http.Header, body []byte) error {
+	viewer, stream := r.viewer, r.stream
+	part := receivedPart{Part: push.Part{Track: r.track, Index: request.index, Data: body}, isFallback: header.Get(push.HeaderFallback) != ""}
+	if err := part.readTiming(r.timescale); err != nil {
+		return err
+	}
+	if r.track.IsVideo() {
+		part.transfer = stream.meter.finish(len(body))
+		viewer.update(stream, func(now time.Duration) { viewer.handleVideo(now, stream, &part) })
+		return nil
+	}
+	if listed, ok := r.playlist.Find(request.index); ok {
+		request.captureTime = listed.CaptureTime
+	} else if request.hinted {
+		return fmt.Errorf("hinted audio part %d is not in the playlist that followed the hint", request.index)
+	}
+	part.started = time.Duration(stream.meter.readTime.Load())
+	viewer.update(stream, func(now time.Duration) {
+		part.timing.Captured = viewer.clock.ToLocal(request.captureTime)
+		viewer.handleAudio(now, stream, &part)
+	})
+	return nil
+}

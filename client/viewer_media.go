@@ -1,0 +1,228 @@
+package client
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/client/internal/scan"
+	"github.com/sobel-market/livedge/internal/ladder"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playout"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+const (
+	// nominalPartDuration converts between durations and index differences.
+	nominalPartDuration = 200 * time.Millisecond
+	// minLiveIdle is the wait before a part that shows that it is not part of a backlog.
+	minLiveIdle = 30 * time.Millisecond
+	// maxResumeParts is the longest video backlog that is decoded instead of skipped.
+	maxResumeParts = 4
+)
+
+// viewerPosition is how far the viewer has received each kind of item, from any stream.
+type viewerPosition struct {
+	nextEntry, nextAudio uint64
+	// nextVideo continues videoTrack, which is noVideo before the first keyframe.
+	nextVideo  uint64
+	videoTrack Track
+	// keyframeIndex is the newest known keyframe before playout starts.
+	keyframeIndex uint64
+	// lastAudio arrived at audioTime, audioAge after its capture. Audio has arrived
+	// without a silenceTimeout since audioResumeTime.
+	lastAudio                            playout.Part
+	audioTime, audioAge, audioResumeTime time.Duration
+	// listedPosition is the newest part in any playlist, and nextListed follows
+	// the newest index in the audio playlists and in the video playlists.
+	listedPosition playlistPosition
+	nextListed     [2]uint64
+}
+
+func (v *Viewer) setStartPosition(now time.Duration, position *push.Position) {
+	// Audio needs no keyframe, but it must reach back to the playout point.
+	v.keyframeIndex, v.nextVideo = position.KeyframeIndex, position.KeyframeIndex
+	v.nextAudio = max(position.KeyframeIndex, max(position.Index, maxResumeParts)-maxResumeParts)
+	v.nextEntry, v.audioTime, v.audioResumeTime = v.nextAudio, now+2*v.clock.RoundTrip(), now
+	v.listedPosition = playlistPosition{position.Segment, position.PartInSegment}
+}
+
+// buildRequest returns the request that continues tracks from the viewer's position.
+func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Request {
+	request := push.Request{Resume: true, From: v.nextAudio}
+	if tracks.audio {
+		request.Tracks = request.Tracks.With(media.TrackAudio)
+	}
+	if tracks.video == noVideo {
+		return request
+	}
+	request.Tracks = request.Tracks.With(tracks.video)
+	// dueIndex is the part that plays next, or that would without a stall.
+	dueIndex, isPlaying := v.buffer.FindPlayingIndex()
+	if dueIndex++; !isPlaying {
+		dueIndex = v.nextAudio + uint64(max(0, now-v.lastAudio.Captured-ladder.MaxDelay)/nominalPartDuration)
+	}
+	isFed := v.findStream(func(stream *viewerStream) bool { return stream.video == v.videoTrack }) != nil
+	switch {
+	case tracks.video == v.videoTrack && (v.nextVideo+maxResumeParts >= dueIndex || !v.buffer.HasStarted()):
+		request.VideoFrom = v.nextVideo
+	case !v.buffer.HasStarted():
+		request.VideoFrom, request.AlignToKeyframe = v.keyframeIndex, true
+	default:
+		request.VideoFrom, request.AlignToKeyframe = max(v.nextVideo, dueIndex), true
+		if isFed && tracks.video < v.videoTrack {
+			// A step up leaves the site time to subscribe to the rendition.
+			request.VideoFrom = max(request.VideoFrom, v.nextAudio+1)
+		} else if request.VideoFrom > v.nextVideo {
+			gap := ViewerGap{Track: tracks.video, From: v.nextVideo, To: request.VideoFrom - 1, Cause: ViewerGapLadderStep}
+			if tracks.video == v.videoTrack && !isPlaying {
+				gap.Cause = ViewerGapViewerOutage
+			}
+			v.reportGap(gap)
+		}
+	}
+	return request
+}
+
+// findDeclaredVideo returns the renditions that the host has declared.
+func (v *Viewer) findDeclaredVideo() (tracks media.TrackSet) {
+	for rendition := range media.MaxRenditions {
+		if track := media.VideoTrack(rendition); v.bitrates[track] > 0 {
+			tracks = tracks.With(track)
+		}
+	}
+	return tracks
+}
+
+func (v *Viewer) updateRenditions(now time.Duration) {
+	var renditions [media.MaxRenditions]ladder.Rendition
+	for track := range v.findDeclaredVideo().All() {
+		renditions[track.Rendition()] = ladder.Rendition{Bitrate: v.bitrates[track] + v.bitrates[media.TrackAudio], Available: v.available.Contains(track)}
+	}
+	v.ladder.SetRenditions(now, renditions[:])
+}
+
+// applyState adopts the last state of stream if that is the serving edge's audio stream.
+func (v *Viewer) applyState(now time.Duration, stream *viewerStream) {
+	if stream.role != roleActive || !stream.audio {
+		return
+	}
+	v.setDegraded(stream.degraded)
+	// A cold edge reports no track, not even audio, until its first entry.
+	if v.options.Protocol != ProtocolHLS && stream.available != v.available && stream.nextEntry > 0 {
+		v.available = stream.available
+		v.updateRenditions(now)
+	}
+}
+
+// isOverlap reports whether index is in order on its own stream, but another
+// stream has delivered it. Such a copy is the viewer's doing and is not reported.
+func isOverlap(index, streamFrom, streamNext, viewerNext uint64) bool {
+	return index >= max(streamFrom, streamNext) && index < viewerNext
+}
+
+// receivedPart is a part with what its stream knows about it.
+type receivedPart struct {
+	push.Part
+	transfer
+	timing     playout.Part
+	keyframe   bool
+	isFallback bool
+}
+
+// readTiming fills in the position of part on the timeline from its bytes.
+func (part *receivedPart) readTiming(timescale uint32) error {
+	fragment, err := scan.ReadFragment(part.Data)
+	if err != nil {
+		return fmt.Errorf("read part %d of track %s: %w", part.Index, part.Track, err)
+	}
+	part.timing.Track, part.timing.Index, part.keyframe = part.Track, part.Index, fragment.Keyframe
+	part.timing.Start = media.TicksToDuration(fragment.DecodeTime, timescale)
+	part.timing.End = media.TicksToDuration(fragment.DecodeTime+fragment.Duration, timescale)
+	return nil
+}
+
+func (v *Viewer) reportPart(now time.Duration, stream *viewerStream, part *receivedPart) {
+	if v.options.Trace.OnPart != nil && part.Data != nil {
+		v.options.Trace.OnPart(ViewerPart{
+			EdgeURL: stream.edge.URL, Track: part.Track, Index: part.Index, Data: part.Data, Fallback: part.isFallback,
+			Started: v.origin.Add(part.started), Finished: v.origin.Add(now),
+		})
+	}
+}
+
+// handleAudio takes the next part of the master clock. It has no Data if the channel has no audio.
+func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *receivedPart) {
+	if !isOverlap(part.Index, stream.request.From, stream.nextAudio, v.nextAudio) {
+		v.reportPart(now, stream, part)
+	}
+	stream.isLive = stream.isLive || stream.nextAudio > 0 && now-stream.messageTime >= minLiveIdle
+	stream.nextAudio, stream.messageTime = max(stream.nextAudio, part.Index+1), now
+	isFirstCopy := part.Index >= v.nextAudio
+	v.observeAudio(now, stream, isFirstCopy)
+	if !isFirstCopy {
+		return
+	}
+	if now-v.audioTime >= silenceTimeout {
+		v.audioResumeTime = now
+	}
+	v.nextAudio, v.lastAudio, v.audioTime, v.audioAge = part.Index+1, part.timing, now, now-part.timing.Captured
+	if stream.isLive {
+		v.buffer.Pacer.ObserveArrival(now, v.audioAge)
+		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo
+	}
+	v.buffer.AddAudio(now, part.timing)
+	// A video stream that is silent while audio arrives has stalled.
+	if video := v.findStream(func(other *viewerStream) bool { return other.role == roleActive && !other.audio }); video != nil {
+		if lag := now - max(time.Duration(video.meter.readTime.Load()), v.audioResumeTime); video.answered || lag >= answerTimeout {
+			v.observeBacklog(now, video, lag, transfer{})
+		}
+	}
+}
+
+func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
+	isSameTrack := part.Track == v.videoTrack
+	isSwitch := !isSameTrack && part.keyframe && !part.isFallback && part.Track == v.selectVideo()
+	if isSwitch && v.videoTrack != noVideo {
+		v.reportGap(ViewerGap{Track: v.videoTrack, From: min(v.nextVideo, part.Index), To: math.MaxUint64, Cause: ViewerGapLadderStep})
+	}
+	if !isSameTrack || !isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, v.nextVideo) {
+		v.reportPart(now, stream, part)
+	}
+	isRecent := part.Index+maxResumeParts > v.nextAudio
+	stream.isLive = stream.isLive || stream.nextVideo > 0 && part.idle >= minLiveIdle && isRecent
+	stream.nextVideo, stream.messageTime, v.videoFailureCount = max(stream.nextVideo, part.Index+1), now, 0
+	if part.isFallback {
+		v.fallbackTime, v.buffer.IsLive = now, v.buffer.IsLive || stream.isLive
+		return
+	}
+	if isSwitch || isSameTrack && (part.Index == v.nextVideo || part.Index > v.nextVideo && part.keyframe) {
+		v.videoTrack, v.nextVideo = part.Track, part.Index+1
+		if part.keyframe {
+			v.keyframeIndex = part.Index
+		}
+		if stream.isLive && v.lastAudio.End > 0 && media.GenerationOf(part.Index) == media.GenerationOf(v.lastAudio.Index) {
+			v.buffer.Pacer.ObserveArrival(now, now-v.lastAudio.Captured-(part.timing.Start-v.lastAudio.Start))
+			v.buffer.IsLive = true
+		}
+		v.buffer.AddVideo(now, part.timing)
+	}
+	if playing, ok := v.buffer.FindPlayingIndex(); ok && part.Index < playing && part.idle < minLiveIdle {
+		v.observeBacklog(now, stream, time.Duration(v.nextAudio-part.Index)*nominalPartDuration, part.transfer)
+	}
+	if !stream.closed {
+		v.ladder.ObserveTransfer(now, part.byteCount, part.duration)
+	}
+}
+
+// handleGap takes the indexes [gap.From, gap.To) that stream omits.
+func (v *Viewer) handleGap(stream *viewerStream, gap push.Gap) {
+	if gap.To <= gap.From || gap.Track == media.TrackIndex && !stream.audio {
+		return
+	}
+	if gap.Track.IsVideo() && gap.Cause != push.CauseKeyframe {
+		stream.nextVideo = max(stream.nextVideo, gap.To)
+		v.buffer.IsLive = v.buffer.IsLive || gap.To >= v.nextAudio && v.audioAge > 0 && v.readClock()-v.audioResumeTime > 2*nominalPartDuration
+	}
+	v.reportGap(ViewerGap{Track: gap.Track, From: gap.From, To: gap.To - 1, Cause: gap.Cause.String(), FromEdge: true})
+}

@@ -1,0 +1,179 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/sobel-market/livedge/client/internal/httpconn"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playout"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// pushReader reads one push response. Unlike push.Reader, it times each video
+// part and holds no buffer between messages.
+type pushReader struct {
+	viewer *Viewer
+	stream *viewerStream
+	body   io.Reader
+	// entry is the last entry, which describes the audio part that follows it.
+	entry  *media.IndexEntry
+	header [1]byte
+}
+
+func (v *Viewer) readPush(ctx context.Context, stream *viewerStream, conn *httpconn.Conn, report ViewerResponse) error {
+	conn.QueueGet(v.channelPath, "push?", stream.request.Encode())
+	response, err := v.readResponse(ctx, conn, &report) //nolint:bodyclose // The connection owns the body.
+	if err != nil {
+		return err
+	}
+	reader := pushReader{viewer: v, stream: stream, body: response.Body}
+	for err == nil {
+		err = reader.readMessage()
+	}
+	return err
+}
+
+// ReadByte implements io.ByteReader.
+func (r *pushReader) ReadByte() (byte, error) {
+	_, err := io.ReadFull(r.body, r.header[:])
+	return r.header[0], err
+}
+
+func (r *pushReader) readMessage() error {
+	typeByte, err := r.ReadByte()
+	if err != nil {
+		return err
+	}
+	size, err := binary.ReadUvarint(r)
+	if err != nil {
+		return err
+	}
+	messageType := push.Type(typeByte)
+	if messageType == push.TypePart && r.stream.video != noVideo {
+		r.stream.meter.begin()
+	}
+	return readBody(r.body, size, func(body []byte) error {
+		if messageType == push.TypeEntry {
+			if !r.stream.audio {
+				return nil
+			}
+			body = bytes.Clone(body) // The entry outlives the buffer.
+		}
+		message, err := push.DecodeMessage(messageType, body)
+		if err != nil {
+			return err
+		}
+		return r.handleMessage(message)
+	})
+}
+
+func (r *pushReader) handleMessage(message push.Message) error {
+	viewer, stream := r.viewer, r.stream
+	switch message := message.(type) {
+	case push.Status:
+		viewer.update(stream, func(now time.Duration) {
+			viewer.clock.ObserveServerTime(now, message.ServerTime)
+			stream.answered, stream.degraded, stream.available = true, message.Degraded, message.Available
+			viewer.applyState(now, stream)
+		})
+	case push.Entry:
+		r.entry = message.IndexEntry
+		viewer.update(stream, r.handleEntry)
+	case push.Init:
+		viewer.reportInit(stream, message.Track, message.Data)
+	case push.Part:
+		return r.handlePart(message)
+	case push.Gap:
+		viewer.update(stream, func(time.Duration) { viewer.handleGap(stream, message) })
+	case push.Move:
+		viewer.update(stream, func(time.Duration) { viewer.handleMove(stream, message.URL) })
+	case push.End:
+		switch message.Reason {
+		case push.EndOfShow, push.EndChannelClosed:
+			return errShowEnded
+		case push.EndUnauthorized:
+			return ErrViewerUnauthorized
+		}
+		return fmt.Errorf("push response ended with reason %s", message.Reason)
+	}
+	return nil
+}
+
+func (v *Viewer) reportInit(stream *viewerStream, track Track, data []byte) {
+	if v.options.Trace.OnInit != nil {
+		v.update(stream, func(time.Duration) { v.options.Trace.OnInit(track, data) })
+	}
+}
+
+func (r *pushReader) handleEntry(now time.Duration) {
+	viewer, stream, entry := r.viewer, r.stream, r.entry
+	if trace := viewer.options.Trace.OnEntry; trace != nil && !isOverlap(entry.Index, stream.request.From, stream.nextEntry, viewer.nextEntry) {
+		trace(stream.edge.URL, entry)
+	}
+	stream.nextEntry = max(stream.nextEntry, entry.Index+1)
+	captured := viewer.clock.ToLocal(entry.CaptureTime)
+	if entry.Index >= viewer.nextEntry {
+		viewer.nextEntry = entry.Index + 1
+		if len(entry.Configs) > 0 {
+			viewer.bitrates = [media.TrackCount]int{}
+			for _, config := range entry.Configs {
+				viewer.bitrates[config.Track] = max(config.Bitrate, 1)
+			}
+			viewer.updateRenditions(now)
+		}
+		for _, event := range entry.Events {
+			viewer.queueEvent(event, captured+event.Time-entry.Start)
+		}
+	}
+	if _, hasAudio := entry.FindTrack(media.TrackAudio); !hasAudio {
+		viewer.handleAudio(now, stream, &receivedPart{
+			Part:   push.Part{Index: entry.Index},
+			timing: playout.Part{Hold: entry.Hold, Index: entry.Index, Start: entry.Start, End: entry.End(), Captured: captured},
+		})
+	}
+}
+
+func (v *Viewer) queueEvent(event TimedEvent, captured time.Duration) {
+	if v.options.Trace.OnTimedEvent != nil {
+		v.events = append(v.events, pendingEvent{event, captured})
+	}
+}
+
+func (r *pushReader) handlePart(message push.Part) error {
+	viewer, stream := r.viewer, r.stream
+	part := receivedPart{Part: message}
+	if message.Track != media.TrackAudio {
+		if message.Track != stream.video || message.Track == noVideo {
+			return fmt.Errorf("push response has a part of track %s, which was not requested", message.Track)
+		}
+		part.transfer = stream.meter.finish(len(message.Data))
+		if err := part.readTiming(media.VideoTimescale); err != nil {
+			return err
+		}
+		viewer.update(stream, func(now time.Duration) { viewer.handleVideo(now, stream, &part) })
+		return nil
+	}
+	stream.meter.isActive, part.started = false, time.Duration(stream.meter.readTime.Load())
+	if r.entry == nil || r.entry.Index != message.Index {
+		return fmt.Errorf("audio part %d does not follow its entry", message.Index)
+	}
+	trackEntry, ok := r.entry.FindTrack(media.TrackAudio)
+	if !ok {
+		return errors.New("audio part follows an entry without an audio track")
+	}
+	if err := part.readTiming(trackEntry.Timescale); err != nil {
+		return err
+	}
+	viewer.update(stream, func(now time.Duration) {
+		part.timing.Hold = r.entry.Hold
+		part.timing.Captured = viewer.clock.ToLocal(r.entry.CaptureTime) + trackEntry.Start() - r.entry.Start
+		viewer.handleAudio(now, stream, &part)
+	})
+	return nil
+}

@@ -1,0 +1,72 @@
+package ladder
+
+import "time"
+
+const (
+	// DefaultMinDelay is the lowest playout target unless the caller sets another.
+	DefaultMinDelay = 720 * time.Millisecond
+	// MaxDelay is the delay above which a player skips to its target, if it has
+	// newer audio. It is below the 2 s limit on the age of played audio.
+	MaxDelay = 1800 * time.Millisecond
+
+	// maxTarget leaves room for the rate controller's error within a 1.5 s budget.
+	maxTarget = 1380 * time.Millisecond
+	// arrivalMargin is the buffer that is left when the slowest recent part arrives.
+	arrivalMargin = 100 * time.Millisecond
+	// The target covers the arrivals of the current and the previous bucketDuration.
+	bucketDuration = 8 * time.Second
+)
+
+// Pacer adapts the playout target to the age at which parts arrive, and steers
+// the delay to that target with the playback rate.
+type Pacer struct {
+	minDelay    time.Duration
+	bucketStart time.Duration
+	// buckets are the current and the previous range of ages. Zero means no sample.
+	buckets [2]struct{ lowest, highest time.Duration }
+	rate    float64
+}
+
+// NewPacer returns a pacer whose target is at least minDelay.
+func NewPacer(minDelay time.Duration) Pacer { return Pacer{minDelay: minDelay, rate: 1} }
+
+// ObserveArrival records that a live part arrived age after the capture of its first sample.
+func (p *Pacer) ObserveArrival(now, age time.Duration) {
+	age = max(age, time.Millisecond)
+	current := &p.buckets[0]
+	if current.highest == 0 || now-p.bucketStart >= bucketDuration {
+		p.buckets[1], p.bucketStart = *current, now
+		current.lowest, current.highest = age, age
+	}
+	current.lowest, current.highest = min(current.lowest, age), max(current.highest, age)
+}
+
+// Target returns the delay from capture at which to play.
+func (p *Pacer) Target() time.Duration {
+	lowest, highest := p.buckets[0].lowest, p.buckets[0].highest
+	if previous := p.buckets[1]; previous.highest != 0 {
+		lowest, highest = min(lowest, previous.lowest), max(highest, previous.highest)
+	}
+	// A wide range predicts arrivals beyond it. A path that is always slower than
+	// maxTarget is played late instead of with constant stalls.
+	target := min(highest+arrivalMargin+(highest-lowest)/4, maxTarget)
+	return max(target, p.buckets[0].lowest+arrivalMargin, p.minDelay).Truncate(time.Millisecond)
+}
+
+// UpdateRate returns the playback rate for the current delay. A correction starts
+// outside a dead band around the target and continues to the middle of it.
+func (p *Pacer) UpdateRate(delay time.Duration) float64 {
+	switch excess := delay - p.Target(); {
+	case excess > 200*time.Millisecond:
+		p.rate = 1.25
+	case excess > 50*time.Millisecond, excess > 10*time.Millisecond && p.rate > 1:
+		p.rate = 1.08
+	case excess < -120*time.Millisecond:
+		p.rate = 0.85
+	case excess < -40*time.Millisecond, excess < -10*time.Millisecond && p.rate < 1:
+		p.rate = 0.94
+	default:
+		p.rate = 1
+	}
+	return p.rate
+}
