@@ -31,10 +31,12 @@ func LoadIdentity(caFile, certificateFile, keyFile string) (*Identity, error) {
 // Certificate returns the node's current certificate.
 func (i *Identity) Certificate() *x509.Certificate { return i.certificate.Get().Leaf }
 
-// ServerConfig returns a mutual TLS configuration for a listener.
-func (i *Identity) ServerConfig() *tls.Config {
+// ServerConfig returns a mutual TLS configuration for a listener that offers
+// protocols by ALPN.
+func (i *Identity) ServerConfig(protocols ...string) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		config := i.newConfig()
+		config.NextProtos = protocols
 		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, i.authorities.Get()
 		return config, nil
 	}}

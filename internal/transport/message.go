@@ -38,8 +38,9 @@ type Message struct {
 	Deadline time.Time
 	// ShedRank orders Video messages: a higher rank is shed first.
 	ShedRank uint8
-	// OnDrop, if set, is called when the message is dropped before it is
-	// written. It runs on another goroutine than Send, and must not block.
+	// OnDrop, if set, is called when the message is dropped from a queue, or
+	// when a Video or Bulk message is unacknowledged as its connection closes.
+	// It runs on another goroutine than Send, and must not block.
 	OnDrop func()
 }
 

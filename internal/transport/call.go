@@ -1,0 +1,265 @@
+package transport
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const (
+	// maxCallDuration bounds a call whose context has no earlier deadline.
+	maxCallDuration = 2 * time.Minute
+	// callSilenceTimeout fails a call whose peer is silent for this long.
+	callSilenceTimeout = 1500 * time.Millisecond
+	// maxControlCallBytes is the largest JSON body that may delay audio. Larger ones travel as Bulk.
+	maxControlCallBytes = 16 << 10
+	// maxRunningCalls limits the handlers that run at once on a node.
+	maxRunningCalls = 16384
+)
+
+// The outcomes in the header of a response.
+const (
+	outcomeSuccess = iota
+	outcomeError
+	outcomeDropped
+)
+
+// ErrUnreachable reports a call whose peer is silent or whose connection
+// failed. The peer may or may not have run the handler.
+var ErrUnreachable = errors.New("peer is unreachable")
+
+// RemoteError is the error that a call's handler returned.
+type RemoteError struct{ Message string }
+
+func (e *RemoteError) Error() string { return e.Message }
+
+// Call sends request as JSON to the handler of method on peer and returns its
+// response. The handler runs at most once. Its context ends when ctx does.
+func Call[Request, Response any](ctx context.Context, t *Transport, peer, method string, request Request) (Response, error) {
+	var response Response
+	body, err := json.Marshal(request)
+	if err != nil {
+		return response, fmt.Errorf("encode the request of %s: %w", method, err)
+	}
+	if body, err = t.call(ctx, peer, method, body, Control); err != nil {
+		return response, err
+	}
+	if err := json.Unmarshal(body, &response); err != nil {
+		return response, fmt.Errorf("decode the response of %s from %s: %w", method, peer, err)
+	}
+	return response, nil
+}
+
+// Serve sets the handler of method. Each call runs on its own goroutine.
+func Serve[Request, Response any](t *Transport, method string, handler func(ctx context.Context, from string, request Request) (Response, error)) {
+	t.server.methods.Store(method, methodHandler{Control, func(ctx context.Context, from string, body []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			return nil, fmt.Errorf("decode the request of %s: %w", method, err)
+		}
+		response, err := handler(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(response)
+	}})
+}
+
+// CallBytes is Call for raw payloads. A request or response of more than 1 KiB travels as Bulk.
+func CallBytes(ctx context.Context, t *Transport, peer, method string, request []byte) ([]byte, error) {
+	return t.call(ctx, peer, method, request, Bulk)
+}
+
+// ServeBytes is Serve for CallBytes.
+func ServeBytes(t *Transport, method string, handler func(ctx context.Context, from string, request []byte) ([]byte, error)) {
+	t.server.methods.Store(method, methodHandler{Bulk, handler})
+}
+
+// classifyBody returns the class for a body of a method whose class is preferred.
+func classifyBody(preferred Class, body []byte) Class {
+	if len(body) > maxControlCallBytes || preferred == Bulk && len(body) > 1<<10 {
+		return Bulk
+	}
+	return Control
+}
+
+type callResult struct {
+	body []byte
+	err  error
+}
+
+type pendingCall struct {
+	startedAt time.Duration
+	result    chan callResult
+}
+
+// finish sets the result unless one is set.
+func (p *pendingCall) finish(result callResult) {
+	select {
+	case p.result <- result:
+	default:
+	}
+}
+
+func (t *Transport) call(ctx context.Context, peer, method string, body []byte, preferred Class) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	// The incarnation keeps the ID from matching a response to this node's previous process.
+	id := t.incarnation>>32 + t.sequence.Add(1)
+	pending := &pendingCall{startedAt: t.clock.Monotonic(), result: make(chan callResult, 1)}
+	request := t.newItem(Message{
+		Kind: kindRequest, Class: classifyBody(preferred, body), Payload: body,
+		Header: wire.AppendBytes(encodeFields(id, encodeDuration(max(time.Until(deadline), 0))), method),
+		OnDrop: func() { pending.finish(callResult{err: ErrUnreachable}) },
+	})
+	request.call = ctx
+	l := t.lockLink(peer)
+	l.calls[id] = pending
+	l.enqueue(request)
+	l.mutex.Unlock()
+	var result callResult
+	select {
+	case result = <-pending.result:
+	case <-ctx.Done():
+		result.err = ctx.Err()
+	}
+	l.mutex.Lock()
+	delete(l.calls, id)
+	if errors.Is(ctx.Err(), context.Canceled) && (l.control != nil || l == t.loopback) {
+		l.enqueue(t.newItem(Message{Kind: kindCancel, Header: encodeFields(id), Deadline: t.Now().Add(time.Second)}))
+	}
+	l.mutex.Unlock()
+	if errors.Is(result.err, ErrUnreachable) && ctx.Err() != nil {
+		result.err = ctx.Err()
+	}
+	if _, isRemote := errors.AsType[*RemoteError](result.err); result.err != nil && !isRemote {
+		return nil, fmt.Errorf("call %s on %s: %w", method, peer, result.err)
+	}
+	return result.body, result.err
+}
+
+// failCalls requires l.mutex.
+func (l *link) failCalls() {
+	for _, pending := range l.calls {
+		pending.finish(callResult{err: ErrUnreachable})
+	}
+}
+
+// expireCalls requires l.mutex.
+func (l *link) expireCalls(now time.Duration) {
+	if !l.detector.silent {
+		return
+	}
+	for _, pending := range l.calls {
+		if now-pending.startedAt > callSilenceTimeout && (now-l.detector.heardAt > callSilenceTimeout || l.pings.measureUnanswered(now) > pongTimeout) {
+			pending.finish(callResult{err: ErrUnreachable})
+		}
+	}
+}
+
+type methodHandler struct {
+	class Class
+	run   func(ctx context.Context, from string, request []byte) ([]byte, error)
+}
+
+type callKey struct {
+	peer string
+	id   uint64
+}
+
+// callServer holds the handlers of methods and the calls that they are running.
+type callServer struct {
+	methods sync.Map // of string to methodHandler
+
+	mutex   sync.Mutex // guards running
+	running map[callKey]context.CancelFunc
+}
+
+func (t *Transport) registerCallHandlers() {
+	t.server.running = map[callKey]context.CancelFunc{}
+	t.Handle(kindRequest, t.handleRequest)
+	t.Handle(kindResponse, t.handleResponse)
+	t.Handle(kindCancel, func(from string, header, _ []byte) {
+		fields := wire.NewReader(header)
+		t.server.endCall(callKey{from, fields.ReadUvarint()})
+	})
+}
+
+func (s *callServer) startCall(key callKey, cancel context.CancelFunc) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.running) >= maxRunningCalls {
+		return false
+	}
+	s.running[key] = cancel
+	return true
+}
+
+func (s *callServer) endCall(key callKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cancel := s.running[key]; cancel != nil {
+		cancel()
+		delete(s.running, key)
+	}
+}
+
+func (t *Transport) handleRequest(from string, header, body []byte) {
+	fields := wire.NewReader(header)
+	id, timeout, method := fields.ReadUvarint(), readDuration(&fields), fields.ReadString()
+	if fields.Err() != nil {
+		return
+	}
+	stored, found := t.server.methods.Load(method)
+	if !found {
+		t.respond(from, id, Control, nil, fmt.Errorf("node %s does not serve method %q", t.self.Name, method))
+		return
+	}
+	handler, key := stored.(methodHandler), callKey{from, id}
+	ctx, cancel := context.WithTimeout(t.lifetime, min(timeout, maxCallDuration))
+	if !t.server.startCall(key, cancel) {
+		cancel()
+		t.respond(from, id, Control, nil, fmt.Errorf("node %s is running the limit of %d calls", t.self.Name, maxRunningCalls))
+		return
+	}
+	go func() {
+		defer t.server.endCall(key)
+		// A caller whose context has ended reports that itself.
+		if response, err := handler.run(ctx, from, body); ctx.Err() == nil {
+			t.respond(from, id, handler.class, response, err)
+		}
+	}()
+}
+
+func (t *Transport) respond(peer string, id uint64, preferred Class, body []byte, err error) {
+	outcome := uint64(outcomeSuccess)
+	if err != nil {
+		outcome, body = outcomeError, []byte(err.Error())
+	}
+	t.Send(peer, Message{
+		Kind: kindResponse, Class: classifyBody(preferred, body), Header: encodeFields(id, outcome), Payload: body,
+		OnDrop: func() { t.Send(peer, Message{Kind: kindResponse, Header: encodeFields(id, outcomeDropped)}) },
+	})
+}
+
+func (t *Transport) handleResponse(from string, header, body []byte) {
+	fields := wire.NewReader(header)
+	id, outcome := fields.ReadUvarint(), fields.ReadUvarint()
+	l := t.lockLink(from)
+	defer l.mutex.Unlock()
+	switch pending := l.calls[id]; {
+	case pending == nil || fields.Err() != nil:
+	case outcome == outcomeSuccess:
+		pending.finish(callResult{body: body})
+	case outcome == outcomeError:
+		pending.finish(callResult{err: &RemoteError{string(body)}})
+	default:
+		pending.finish(callResult{err: ErrUnreachable})
+	}
+}

@@ -1,0 +1,153 @@
+// Package clock keeps cluster time: the local monotonic clock plus an offset
+// that follows the majority of the wall clocks of this node and its references.
+package clock
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// slewRate is the fraction by which cluster time runs fast or slow to correct an error.
+	slewRate = 0.05
+	// stepThreshold is the error above which cluster time steps instead.
+	stepThreshold = time.Second
+	// sampleLifetime is how long a reference's measurement votes.
+	sampleLifetime = 8 * time.Second
+	// tolerance is the disagreement between wall clocks that counts as none.
+	tolerance = 2 * time.Millisecond
+)
+
+// sample is one wall clock minus the local oscillator, known to within ±uncertainty.
+type sample struct {
+	offset, uncertainty time.Duration
+	measuredAt          time.Duration
+}
+
+// line is a clock that advances at 1+slope times the monotonic rate from start
+// to end, and at the monotonic rate afterwards.
+type line struct {
+	start, end, offset time.Duration
+	slope              float64
+}
+
+func (l *line) evaluate(now time.Duration) time.Duration {
+	return now + l.offset + time.Duration(l.slope*float64(min(now, l.end)-l.start))
+}
+
+// Clock is safe for concurrent use.
+type Clock struct {
+	start time.Time
+	// oscillator maps the monotonic clock to itself unless a drift is injected.
+	oscillator atomic.Pointer[line]
+	// correction maps the oscillator to nanoseconds since the Unix epoch.
+	correction atomic.Pointer[line]
+	wallStep   atomic.Int64
+
+	mutex        sync.Mutex // guards the fields below and stores to the pointers above
+	samples      map[string]sample
+	synchronized bool
+}
+
+// New returns a clock that starts at the local wall time.
+func New() *Clock {
+	clock := &Clock{start: time.Now(), samples: map[string]sample{}}
+	clock.oscillator.Store(&line{})
+	clock.correction.Store(&line{offset: time.Duration(clock.start.UnixNano())})
+	return clock
+}
+
+// Monotonic returns the time since New, which no correction or fault affects.
+func (c *Clock) Monotonic() time.Duration { return time.Since(c.start) }
+
+// Now returns cluster time.
+func (c *Clock) Now() time.Time { return c.ToClusterTime(c.Monotonic()) }
+
+// ToClusterTime converts a recent value of Monotonic.
+func (c *Clock) ToClusterTime(monotonic time.Duration) time.Time {
+	return time.Unix(0, int64(c.correction.Load().evaluate(c.oscillator.Load().evaluate(monotonic))))
+}
+
+// Wall returns the node's uncorrected wall clock, with any injected fault.
+func (c *Clock) Wall() time.Time {
+	now := time.Now()
+	monotonic := now.Sub(c.start)
+	return now.Round(0).Add(c.oscillator.Load().evaluate(monotonic) - monotonic + time.Duration(c.wallStep.Load()))
+}
+
+// InjectFault steps the wall clock by step, and makes both local clocks gain
+// driftPPM parts per million from now on.
+func (c *Clock) InjectFault(step time.Duration, driftPPM float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.Monotonic()
+	c.wallStep.Add(int64(step))
+	c.oscillator.Store(&line{start: now, end: 1 << 62, offset: c.oscillator.Load().evaluate(now) - now, slope: driftPPM / 1e6})
+}
+
+// AddSample records that the wall clock of reference read wall during a round
+// trip that has just ended.
+func (c *Clock) AddSample(reference string, wall time.Time, roundTrip time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.oscillator.Load().evaluate(c.Monotonic())
+	next := sample{offset: time.Duration(wall.UnixNano()) - (now - roundTrip/2), uncertainty: roundTrip / 2, measuredAt: now}
+	// A sample that a queue delayed does not replace a recent, more precise one.
+	if previous, found := c.samples[reference]; !found || next.uncertainty < 2*previous.uncertainty || now-previous.measuredAt > sampleLifetime/2 {
+		c.samples[reference] = next
+	}
+}
+
+// Synchronize corrects cluster time if at least minimumSamples references have
+// recent samples. Otherwise cluster time stays on the local oscillator.
+func (c *Clock) Synchronize(minimumSamples int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.oscillator.Load().evaluate(c.Monotonic())
+	var samples []sample
+	for reference, sample := range c.samples {
+		if now-sample.measuredAt > sampleLifetime {
+			delete(c.samples, reference)
+		} else {
+			samples = append(samples, sample)
+		}
+	}
+	if len(samples) < minimumSamples {
+		return
+	}
+	current := c.correction.Load().evaluate(now) - now
+	target := selectOffset(append(samples, sample{offset: time.Duration(c.Wall().UnixNano()) - now}), current)
+	next := &line{start: now, end: now, offset: current}
+	switch difference := target - current; {
+	case difference.Abs() > stepThreshold, !c.synchronized && difference.Abs() > tolerance:
+		next.offset = target
+	case difference > 0:
+		next.slope, next.end = slewRate, now+time.Duration(float64(difference)/slewRate)
+	default:
+		next.slope, next.end = -slewRate, now-time.Duration(float64(difference)/slewRate)
+	}
+	c.synchronized = true
+	c.correction.Store(next)
+}
+
+// selectOffset returns the offset of the most precise sample that agrees with a
+// majority, or else the median that is nearest to current.
+func selectOffset(samples []sample, current time.Duration) time.Duration {
+	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.uncertainty, b.uncertainty) })
+	for _, candidate := range samples {
+		votes := 0
+		for _, other := range samples {
+			if (candidate.offset - other.offset).Abs() <= candidate.uncertainty+other.uncertainty+tolerance {
+				votes++
+			}
+		}
+		if 2*votes > len(samples) {
+			return candidate.offset
+		}
+	}
+	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.offset, b.offset) })
+	return min(max(current, samples[(len(samples)-1)/2].offset), samples[len(samples)/2].offset)
+}

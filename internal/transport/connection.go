@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxBatchBytes is the size at which a writer stops adding messages to one system call.
+	maxBatchBytes = 256 << 10
+	// dataReadBufferBytes lets one read system call return several TLS records.
+	dataReadBufferBytes = 64 << 10
+	// recordBytes is the most plaintext that a TLS record holds.
+	recordBytes = 16 << 10
+)
+
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// socket is the layer below TLS. It gathers the records of a batch into one write.
+type socket struct {
+	*net.TCPConn
+	// readBuffer is set only on connections that receive video or bulk.
+	readBuffer *bufio.Reader
+
+	mutex    sync.Mutex // guards gathered; TLS also writes from the reading goroutine
+	gathered *[]byte
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.readBuffer != nil {
+		return s.readBuffer.Read(buffer)
+	}
+	return s.TCPConn.Read(buffer)
+}
+
+func (s *socket) Write(record []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.gathered == nil {
+		return s.TCPConn.Write(record)
+	}
+	*s.gathered = append(*s.gathered, record...)
+	return len(record), nil
+}
+
+// gather sends everything that write produces in one system call.
+func (s *socket) gather(write func() error) error {
+	buffer := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffer)
+	*buffer = (*buffer)[:0]
+	s.mutex.Lock()
+	s.gathered = buffer
+	s.mutex.Unlock()
+	err := write()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.gathered = nil
+	if err == nil {
+		_, err = s.TCPConn.Write(*buffer)
+	}
+	return err
+}
+
+// connection is one TLS connection of a link.
+type connection struct {
+	socket *socket
+	tls    *tls.Conn
+	reader *bufio.Reader
+	// id is random and chosen by the dialer.
+	id     uint64
+	lane   lane
+	dialed bool
+	// link is set before the reader's goroutine starts.
+	link *link
+	// receivedBytes counts plaintext from the start, incomplete frames included.
+	receivedBytes atomic.Int64
+	heardAt       atomic.Int64
+
+	// deliveryMutex serializes the frames of laneControl with their duplicates.
+	deliveryMutex   sync.Mutex
+	deliveredFrames uint64
+
+	// The link's mutex guards the fields below.
+	closed        bool
+	establishedAt time.Duration
+	writtenFrames uint64
+	// reportedBytes is the value of receivedBytes in the last pong.
+	reportedBytes int64
+	flight        flight
+	// remainder is the unwritten end of the current video or bulk message, or nil.
+	remainder []byte
+	// duplicates holds the batches that wait for a laneDuplicate connection.
+	duplicates []byte
+}
+
+func newConnection(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) *connection {
+	created := &connection{socket: &socket{TCPConn: tcp}}
+	created.tls = secure(created.socket)
+	created.reader = bufio.NewReaderSize(created, 512)
+	return created
+}
+
+// Read counts any plaintext as a sign of life, so that a large frame on a slow
+// link is not taken for silence.
+func (c *connection) Read(buffer []byte) (int, error) {
+	size, err := c.tls.Read(buffer)
+	c.receivedBytes.Add(int64(size))
+	if size > 0 && c.link != nil {
+		now := int64(c.link.transport.clock.Monotonic())
+		c.heardAt.Store(now)
+		c.link.heardAt.Store(now)
+	}
+	return size, err
+}
+
+// write sends pieces in one system call. It merges small pieces into one
+// record, and passes large ones to TLS without a copy.
+func (c *connection) write(pieces ...[]byte) error {
+	if len(pieces) == 1 && len(pieces[0]) <= recordBytes {
+		_, err := c.tls.Write(pieces[0])
+		return err
+	}
+	merged := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(merged)
+	*merged = (*merged)[:0]
+	return c.socket.gather(func() error {
+		for _, piece := range pieces {
+			if len(piece) < recordBytes/4 {
+				*merged = append(*merged, piece...)
+				continue
+			}
+			if _, err := c.tls.Write(*merged); err != nil {
+				return err
+			}
+			*merged = (*merged)[:0]
+			if _, err := c.tls.Write(piece); err != nil {
+				return err
+			}
+		}
+		_, err := c.tls.Write(*merged)
+		return err
+	})
+}
+
+// abort closes the connection with a reset, which discards its unsent bytes.
+func (c *connection) abort() {
+	_ = c.socket.SetLinger(0)
+	_ = c.socket.Close()
+}

@@ -1,0 +1,251 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/transport/congestion"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const (
+	// A link is pinged at the first interval whose condition holds.
+	busyPingInterval      = 100 * time.Millisecond // busyBytes or more are unacknowledged
+	activePingInterval    = 250 * time.Millisecond // any are, or the link is congested
+	watchPingInterval     = time.Second            // it is watched or carries messages
+	referencePingInterval = 2 * time.Second        // the peer is a reference of the clock
+	busyBytes             = 8 << 10
+
+	maxPendingPings = 64
+	maxUrgentFrames = 64
+	// maxDuplicateBytes limits the copies that wait for a stalled laneDuplicate connection.
+	maxDuplicateBytes = 256 << 10
+)
+
+// The flags of a ping.
+const (
+	pingWantsHeartbeats = 1 << iota
+	pingWantsWallClock
+)
+
+// pingState is a link's side of the ping exchange.
+type pingState struct {
+	// due asks the control writer for a ping, and discontinuity for a frame
+	// that tells the peer of dropped messages.
+	due, discontinuity bool
+	// urgent frames are written before the queue.
+	urgent []frame
+	// pending has the sender's half of the feedback for each unanswered ping.
+	pending     []congestion.Feedback
+	sentAt      time.Duration
+	smoothedRTT time.Duration
+	// heartbeatsUntil is the end of the peer's watch.
+	heartbeatsUntil time.Duration
+	// writtenAt is the last write on laneControl, and messageAt the last with a message.
+	writtenAt, messageAt time.Duration
+	writtenBytes         int64
+}
+
+// measureUnanswered returns the age of the oldest unanswered ping, or 0.
+func (p *pingState) measureUnanswered(now time.Duration) time.Duration {
+	if len(p.pending) == 0 {
+		return 0
+	}
+	return now - p.pending[0].SentAt
+}
+
+// writeFrames writes the hello and then the lane's frames until open closes.
+func (l *link) writeFrames(open *connection) error {
+	greeting := hello{open.lane, open.id, l.transport.incarnation, l.transport.self.PeerAddress}.encode()
+	l.mutex.Lock()
+	open.flight.skip(greeting.size())
+	l.mutex.Unlock()
+	if err := open.write(greeting.appendTo(nil)); err != nil {
+		return err
+	}
+	if open.lane >= laneVideo {
+		return l.writeData(open)
+	}
+	for {
+		buffer := l.waitForControlBatch(open)
+		if buffer == nil {
+			return nil
+		}
+		l.countSent(open.lane, len(*buffer))
+		err := open.write(*buffer)
+		bufferPool.Put(buffer)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) countSent(sentLane lane, size int) {
+	l.sentBytes.Add(uint64(size))
+	l.transport.metrics.sentBytes[sentLane].Add(uint64(size))
+}
+
+// waitForControlBatch returns a pooled buffer of frames for a laneControl or
+// laneDuplicate connection, or nil when it is closed.
+func (l *link) waitForControlBatch(open *connection) *[]byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for ; !open.closed; l.ready[open.lane].Wait() {
+		hasFrames := l.pings.due || len(l.pings.urgent) > 0 || !l.queues[laneControl].isEmpty()
+		if len(open.duplicates) == 0 && (open != l.control || !hasFrames) {
+			continue
+		}
+		buffer := bufferPool.Get().(*[]byte)
+		if open == l.control {
+			*buffer = l.appendControlBatch((*buffer)[:0])
+		} else {
+			*buffer, open.duplicates = append((*buffer)[:0], open.duplicates...), open.duplicates[:0]
+		}
+		return buffer
+	}
+	return nil
+}
+
+// The methods below require l.mutex.
+
+func (l *link) appendControlBatch(buffer []byte) []byte {
+	now := l.transport.clock.Monotonic()
+	firstIndex := l.control.writtenFrames
+	add := func(next frame) {
+		buffer = next.appendTo(buffer)
+		l.control.writtenFrames++
+	}
+	for _, urgent := range l.pings.urgent {
+		add(urgent)
+	}
+	l.pings.urgent = l.pings.urgent[:0]
+	if l.pings.discontinuity {
+		l.pings.discontinuity = false
+		add(frame{kind: kindDiscontinuity})
+	}
+	// A ping that is nearly due shares this write and saves one of its own.
+	if l.pings.due || l.isPingDue(now+tickInterval/2) {
+		add(l.createPing(now))
+	}
+	for waiting := &l.queues[laneControl]; !waiting.isEmpty() && len(buffer) < maxBatchBytes; {
+		if next := waiting.pop(); next.isExpired(now) {
+			l.drop(&next, dropExpired)
+		} else {
+			add(next.frame)
+			l.pings.messageAt = now
+		}
+	}
+	l.pings.writtenAt = now
+	l.pings.writtenBytes += int64(len(buffer))
+	for _, open := range l.connections {
+		if open.lane == laneDuplicate && open.dialed && len(open.duplicates)+len(buffer) < maxDuplicateBytes {
+			open.duplicates = frame{kindDuplicate, encodeFields(l.control.id, firstIndex), buffer}.appendTo(open.duplicates)
+			l.ready[laneDuplicate].Signal()
+		}
+	}
+	return buffer
+}
+
+func (l *link) requestPing() {
+	l.pings.due = true
+	l.ready[laneControl].Broadcast()
+}
+
+func (l *link) sendUrgent(urgent frame) {
+	if len(l.pings.urgent) < maxUrgentFrames {
+		l.pings.urgent = append(l.pings.urgent, urgent)
+	}
+	l.ready[laneControl].Broadcast()
+}
+
+func (l *link) isPingDue(now time.Duration) bool {
+	elapsed := now - l.pings.sentAt + tickInterval/4
+	switch unacknowledged := l.scheduler.countUnacknowledged(); {
+	case l.detector.silent:
+		return elapsed >= watchPingInterval
+	case unacknowledged >= busyBytes:
+		return elapsed >= busyPingInterval
+	case unacknowledged > 0 || l.controller.Congested():
+		return elapsed >= activePingInterval
+	case l.detector.isWatched(now) || l.pings.messageAt > l.pings.sentAt || len(l.calls) > 0:
+		return elapsed >= watchPingInterval
+	}
+	return now < l.referenceUntil && elapsed >= referencePingInterval
+}
+
+func (l *link) schedulePings(now time.Duration) {
+	switch {
+	case l.isPingDue(now):
+		l.requestPing()
+	case now < l.pings.heartbeatsUntil && now-l.pings.writtenAt >= heartbeatInterval-tickInterval/4 && len(l.pings.urgent) == 0:
+		l.sendUrgent(frame{kind: kindHeartbeat})
+	}
+}
+
+func (l *link) createPing(now time.Duration) frame {
+	now = now.Truncate(time.Microsecond)
+	l.pings.due, l.pings.sentAt = false, now
+	if len(l.pings.pending) == maxPendingPings {
+		l.pings.pending = slices.Delete(l.pings.pending, 1, 2)
+	}
+	l.pings.pending = append(l.pings.pending, congestion.Feedback{
+		SentAt: now, AudioBytes: l.pings.writtenBytes, DataBytes: l.scheduler.writtenBytes, VideoBytes: l.scheduler.videoBytes,
+	})
+	var flags uint64
+	if l.detector.isWatched(now) {
+		flags |= pingWantsHeartbeats
+	}
+	if now < l.referenceUntil {
+		flags |= pingWantsWallClock
+	}
+	return frame{kind: kindPing, header: encodeFields(encodeDuration(now), flags)}
+}
+
+// handlePing answers with the time of arrival and the bytes received on each
+// data connection that has advanced since the last answer.
+func (l *link) handlePing(fields *wire.Reader, now time.Duration) {
+	sentAt, flags := fields.ReadUvarint(), fields.ReadUvarint()
+	if flags&pingWantsHeartbeats != 0 {
+		l.pings.heartbeatsUntil = now + watchDuration
+	}
+	var wallClock uint64
+	if flags&pingWantsWallClock != 0 {
+		wallClock = uint64(l.transport.clock.Wall().UnixMicro())
+	}
+	l.usedAt.Store(int64(now))
+	if len(l.pings.urgent) == maxUrgentFrames {
+		return
+	}
+	header := encodeFields(sentAt, encodeDuration(now), wallClock)
+	for _, open := range l.connections {
+		if received := open.receivedBytes.Load(); open.lane >= laneVideo && received != open.reportedBytes {
+			open.reportedBytes = received
+			header = binary.AppendUvarint(binary.AppendUvarint(header, open.id), uint64(received))
+		}
+	}
+	l.sendUrgent(frame{kind: kindPong, header: header})
+}
+
+func (l *link) handlePong(fields *wire.Reader, now time.Duration) {
+	sentAt, receivedAt, wallClock := readDuration(fields), readDuration(fields), fields.ReadUvarint()
+	for fields.Len() > 0 {
+		l.acknowledge(fields.ReadUvarint(), int64(fields.ReadUvarint()), now)
+	}
+	index := slices.IndexFunc(l.pings.pending, func(ping congestion.Feedback) bool { return ping.SentAt == sentAt })
+	if index < 0 || fields.Err() != nil {
+		return
+	}
+	feedback := l.pings.pending[index]
+	l.pings.pending = slices.Delete(l.pings.pending, 0, index+1)
+	feedback.ReceivedAt, feedback.RoundTrip = receivedAt, max(now-sentAt, time.Microsecond)
+	if l.pings.smoothedRTT == 0 {
+		l.pings.smoothedRTT = feedback.RoundTrip
+	}
+	// A pong that waited out a partition says nothing about the path.
+	l.pings.smoothedRTT += (min(feedback.RoundTrip, l.pings.smoothedRTT+maxSilence/2) - l.pings.smoothedRTT) / 4
+	if wallClock != 0 {
+		l.transport.clock.AddSample(l.name, time.UnixMicro(int64(wallClock)), feedback.RoundTrip)
+	}
+	l.applyFeedback(feedback, now)
+}

@@ -1,0 +1,172 @@
+package transport
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// pacingQuantum is the size of a write on a congested link, as time at its rate.
+	pacingQuantum = 10 * time.Millisecond
+	// minWriteBytes keeps the overhead of paced writes low.
+	minWriteBytes = 1000
+	// bulkWaitLimit is how long bulk yields to video on a congested link before it sends one write.
+	bulkWaitLimit = 200 * time.Millisecond
+)
+
+// writeData writes the messages of a video or bulk connection until it closes.
+func (l *link) writeData(open *connection) error {
+	var pieces [][]byte
+	for {
+		if pieces = l.waitForData(open, pieces[:0]); len(pieces) == 0 {
+			return nil
+		}
+		if err := open.write(pieces...); err != nil {
+			return err
+		}
+		clear(pieces)
+	}
+}
+
+// waitForData appends the next write of open to pieces, or nothing when open is closed.
+func (l *link) waitForData(open *connection, pieces [][]byte) [][]byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for !open.closed {
+		now := l.transport.clock.Monotonic()
+		budget, delay := l.computeBudget(open, now)
+		if budget > 0 {
+			if pieces = l.takeData(open, pieces, budget, now); len(pieces) > 0 {
+				return pieces
+			}
+		}
+		if delay == 0 {
+			l.ready[open.lane].Wait()
+			continue
+		}
+		timer := time.AfterFunc(delay, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.ready[open.lane].Broadcast()
+		})
+		l.ready[open.lane].Wait()
+		timer.Stop()
+	}
+	return nil
+}
+
+// The methods below require l.mutex.
+
+// canTakeMessages reports whether open may start a message. A paced link uses
+// one video connection, because several would share the rate and slow every part.
+func (l *link) canTakeMessages(open *connection) bool {
+	switch {
+	case open.lane == laneBulk || l.countWriters(laneVideo) == 1:
+		return true
+	case l.isRateLimited():
+		return open == l.findVideoWriter(slices.All(l.connections))
+	}
+	return !l.scheduler.shrinking || open != l.findVideoWriter(slices.Backward(l.connections))
+}
+
+// computeBudget returns how many bytes open may write now. If none, delay is
+// the time until that changes, or 0 if only a message or a pong changes it.
+func (l *link) computeBudget(open *connection, now time.Duration) (budget int, delay time.Duration) {
+	probeDue := open.lane == laneVideo && l.scheduler.probeBytes > 0
+	if open.remainder == nil && (l.queues[open.lane].isEmpty() && !probeDue || !l.canTakeMessages(open)) || l.isFeedbackLate(now) {
+		return 0, 0
+	}
+	budget = maxBatchBytes
+	if open.lane == laneBulk {
+		if budget = min(budget, int(l.controller.BulkWindow()-open.flight.countUnacknowledged())); budget <= 0 {
+			if !l.scheduler.bulkLimited {
+				l.scheduler.bulkLimited = true
+				l.requestPing()
+			}
+			return 0, 0
+		}
+	}
+	if !l.isRateLimited() || probeDue && open.remainder == nil {
+		return budget, 0
+	}
+	if wait := l.scheduler.pacedUntil - now; wait > 0 {
+		return 0, wait
+	}
+	if open.lane == laneBulk && now-open.flight.writtenAt < bulkWaitLimit && l.isVideoWaiting() {
+		return 0, pacingQuantum
+	}
+	return min(budget, max(int(l.controller.Rate()*pacingQuantum.Seconds()), minWriteBytes)), 0
+}
+
+func (l *link) isVideoWaiting() bool {
+	return !l.queues[laneVideo].isEmpty() ||
+		slices.ContainsFunc(l.connections, func(open *connection) bool { return open.lane == laneVideo && open.remainder != nil })
+}
+
+// takeData appends up to budget bytes of the current message and of further
+// ones to pieces, or a whole probe, and records them as written.
+func (l *link) takeData(open *connection, pieces [][]byte, budget int, now time.Duration) [][]byte {
+	size := 0
+	if open.lane == laneVideo && l.scheduler.probeBytes > 0 && open.remainder == nil {
+		probe := frame{kindProbe, encodeFields(encodeDuration(now)), padding[:l.scheduler.probeBytes]}
+		l.scheduler.probeBytes = 0
+		pieces, size = append(pieces, probe.appendPrefix(nil), probe.payload), probe.size()
+	} else {
+		for size < budget {
+			if open.remainder == nil {
+				prefix := l.startMessage(open, size, now)
+				if prefix == nil {
+					break
+				}
+				pieces, size = append(pieces, prefix), size+len(prefix)
+			}
+			piece := open.remainder[:min(len(open.remainder), max(budget-size, 0))]
+			if open.remainder = open.remainder[len(piece):]; len(open.remainder) == 0 {
+				open.remainder = nil
+			}
+			pieces, size = append(pieces, piece), size+len(piece)
+		}
+		if open.lane == laneVideo {
+			l.scheduler.videoBytes += int64(size)
+		}
+		if l.isRateLimited() {
+			l.scheduler.pacedUntil = max(l.scheduler.pacedUntil, now-pacingQuantum) + l.computeSendTime(size)
+		}
+	}
+	if size > 0 {
+		open.flight.addWrite(size, now)
+		l.scheduler.writtenBytes += int64(size)
+		l.countSent(open.lane, size)
+	}
+	if !l.queues[open.lane].isEmpty() {
+		l.wakeWriter(open.lane)
+	}
+	return pieces
+}
+
+func (l *link) computeSendTime(size int) time.Duration {
+	if !l.isRateLimited() {
+		return 0
+	}
+	return time.Duration(float64(size) / l.controller.Rate() * float64(time.Second))
+}
+
+// startMessage takes the first message that can still meet its deadline, sets
+// open.remainder to its payload and returns the bytes before that, or nil.
+// batchBytes is what the current write holds so far.
+func (l *link) startMessage(open *connection, batchBytes int, now time.Duration) []byte {
+	for waiting := &l.queues[open.lane]; !waiting.isEmpty() && l.canTakeMessages(open); {
+		next := waiting.pop()
+		if next.isExpired(now + l.computeSendTime(next.size())) {
+			l.drop(&next, dropExpired)
+			continue
+		}
+		if next.onDrop != nil {
+			end := open.flight.writtenBytes + int64(batchBytes+next.size())
+			open.flight.messages = append(open.flight.messages, flightMessage{end, next.onDrop})
+		}
+		open.remainder = next.payload
+		return next.appendPrefix(make([]byte, 0, len(next.header)+11))
+	}
+	return nil
+}

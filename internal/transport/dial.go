@@ -1,0 +1,229 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"time"
+
+	"golang.org/x/net/proxy"
+
+	"github.com/sobel-market/livedge/internal/pki"
+)
+
+const (
+	// connectTimeout is short because a new SYN finds a healed path sooner than
+	// the kernel's exponential backoff does.
+	connectTimeout   = time.Second
+	handshakeTimeout = 5 * time.Second
+	minRedialDelay   = 25 * time.Millisecond
+	maxRedialDelay   = 400 * time.Millisecond
+	// After slowRedialFailures consecutive failures the delay is slowRedialDelay.
+	slowRedialFailures = 60
+	slowRedialDelay    = 2 * time.Second
+	// maxPendingHandshakes bounds the memory that unauthenticated clients can hold.
+	maxPendingHandshakes = 1024
+)
+
+// proxySettings is a parsed dial_proxy.
+type proxySettings struct {
+	address string
+	auth    proxy.Auth
+	// directInSite exempts peers of the same site.
+	directInSite bool
+}
+
+// parseProxy parses socks5://[user[:password]@]host:port[?direct=site]. The user defaults to name.
+func parseProxy(rawURL, name string) (*proxySettings, error) {
+	parsed, err := url.Parse(rawURL)
+	if err != nil || parsed.Scheme != "socks5" || parsed.Port() == "" {
+		return nil, errors.New("dial_proxy must have the form socks5://host:port")
+	}
+	settings := &proxySettings{address: parsed.Host, auth: proxy.Auth{User: name}, directInSite: parsed.Query().Get("direct") == "site"}
+	if parsed.User != nil {
+		settings.auth.User = parsed.User.Username()
+		settings.auth.Password, _ = parsed.User.Password()
+	}
+	return settings, nil
+}
+
+// establishedDialer hands an open connection to the SOCKS client, whose own
+// result hides the *net.TCPConn.
+type establishedDialer struct{ net.Conn }
+
+func (d establishedDialer) Dial(_, _ string) (net.Conn, error) { return d.Conn, nil }
+
+func (t *Transport) connect(address string, sameSite bool, timeout time.Duration) (*net.TCPConn, error) {
+	ctx, cancel := context.WithTimeout(t.lifetime, timeout)
+	defer cancel()
+	firstHop := address
+	if t.proxy != nil && (!sameSite || !t.proxy.directInSite) {
+		firstHop = t.proxy.address
+	}
+	opened, err := new(net.Dialer).DialContext(ctx, "tcp", firstHop)
+	if err != nil {
+		return nil, err
+	}
+	if firstHop != address {
+		client, err := proxy.SOCKS5("tcp", firstHop, &t.proxy.auth, establishedDialer{opened})
+		if err == nil {
+			_, err = client.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+		}
+		if err != nil {
+			opened.Close()
+			return nil, err
+		}
+	}
+	return opened.(*net.TCPConn), nil
+}
+
+// handshake secures tcp, or closes it and returns an error.
+func (t *Transport) handshake(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) (*connection, error) {
+	// Loopback loses nothing, and BBR's pacing there costs CPU and delay.
+	if err := tuneSocket(tcp, !tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
+		t.warnOnce.Do(func() {
+			t.logger.Warn("BBR is unavailable, so 1% packet loss limits a link to about 2 Mbit/s; load the tcp_bbr module and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
+		})
+	}
+	opened := newConnection(tcp, secure)
+	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
+	defer cancel()
+	err := opened.tls.HandshakeContext(ctx)
+	if err == nil && opened.tls.ConnectionState().NegotiatedProtocol != protocolName {
+		err = fmt.Errorf("peer does not speak %s", protocolName)
+	}
+	if err != nil {
+		opened.abort()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	return opened, nil
+}
+
+// dialState is the retry state of one lane of a link.
+type dialState struct {
+	active    bool
+	failures  int
+	notBefore time.Duration
+}
+
+// fail schedules the next attempt with exponential backoff and jitter.
+func (d *dialState) fail(now time.Duration) {
+	delay := min(minRedialDelay<<min(d.failures, 8), maxRedialDelay)
+	if d.failures++; d.failures > slowRedialFailures {
+		delay = slowRedialDelay
+	}
+	d.notBefore = now + delay/2 + rand.N(delay/2)
+}
+
+// startDial opens a connection for dialLane unless an attempt is running or
+// backing off. The caller holds l.mutex.
+func (l *link) startDial(dialLane lane, now time.Duration) {
+	state := &l.dials[dialLane]
+	if state.active || now < state.notBefore || l.closed {
+		return
+	}
+	state.active = true
+	address, timeout := l.announcedAddress, connectTimeout+2*l.estimateRoundTrip()
+	l.transport.goroutines.Go(func() {
+		opened, err := l.transport.dial(l.name, address, timeout)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		state.active = false
+		now := l.transport.clock.Monotonic()
+		switch {
+		case err != nil:
+			state.fail(now)
+			if dialLane == laneControl {
+				l.handleDialFailure(err, now)
+			}
+		case l.closed, dialLane == laneControl && !l.needsNewControl(now):
+			opened.abort()
+		default:
+			opened.id, opened.lane, opened.dialed = uint64(rand.Uint32()), dialLane, true
+			l.addConnection(opened, now)
+		}
+	})
+}
+
+// dial connects to peer at its address in the membership, or else at announcedAddress.
+func (t *Transport) dial(peer, announcedAddress string, timeout time.Duration) (*connection, error) {
+	node, found := t.directory.Members().FindNode(peer)
+	if !found {
+		if node.PeerAddress = announcedAddress; announcedAddress == "" {
+			return nil, fmt.Errorf("node %q is not a member", peer)
+		}
+	}
+	tcp, err := t.connect(node.PeerAddress, node.Site == t.self.Site, timeout)
+	if err != nil {
+		return nil, err
+	}
+	config := t.identity.ClientConfig(peer)
+	config.NextProtos = []string{protocolName}
+	return t.handshake(tcp, func(below net.Conn) *tls.Conn { return tls.Client(below, config) })
+}
+
+// acceptConnections returns when the listener is closed.
+func (t *Transport) acceptConnections() {
+	config := t.identity.ServerConfig(protocolName)
+	pending := make(chan struct{}, maxPendingHandshakes)
+	for {
+		accepted, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			t.logger.Warn("accept a peer connection", "error", err)
+			time.Sleep(maxRedialDelay)
+			continue
+		}
+		pending <- struct{}{}
+		t.goroutines.Go(func() {
+			defer func() { <-pending }()
+			if err := t.admit(accepted.(*net.TCPConn), config); err != nil {
+				t.logger.Debug("peer connection rejected", "address", accepted.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+// admit authenticates an accepted connection and adds it to its peer's link.
+func (t *Transport) admit(tcp *net.TCPConn, config *tls.Config) error {
+	opened, err := t.handshake(tcp, func(below net.Conn) *tls.Conn { return tls.Server(below, config) })
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
+	defer cancel()
+	stopAbort := context.AfterFunc(ctx, opened.abort)
+	first, err := readFrame(opened.reader)
+	if err != nil {
+		return err
+	}
+	greeting, err := decodeHello(first)
+	if err != nil {
+		return err
+	}
+	peer := pki.PeerName(opened.tls.ConnectionState())
+	if peer == "" || peer == t.self.Name {
+		return fmt.Errorf("certificate name %q is not a peer's", peer)
+	}
+	stopAbort()
+	opened.id, opened.lane = greeting.connectionID, greeting.lane
+	if opened.lane >= laneVideo {
+		opened.socket.readBuffer = bufio.NewReaderSize(tcp, dataReadBufferBytes)
+	}
+	l := t.lockLink(peer)
+	defer l.mutex.Unlock()
+	if l.closed {
+		opened.abort()
+		return net.ErrClosed
+	}
+	now := t.clock.Monotonic()
+	l.handleHello(opened, greeting, now)
+	l.addConnection(opened, now)
+	return nil
+}

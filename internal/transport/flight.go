@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"slices"
+	"time"
+)
+
+// flight tracks the bytes of a video or bulk connection until the peer acknowledges them.
+type flight struct {
+	writtenBytes, acknowledgedBytes int64
+	// writes are the unacknowledged writes, oldest first.
+	writes []write
+	// messages are the unacknowledged messages that have an OnDrop, oldest first.
+	messages []flightMessage
+	// advancedAt is when acknowledgedBytes last grew.
+	advancedAt time.Duration
+	// writtenAt is the time of the last write.
+	writtenAt time.Duration
+}
+
+type write struct {
+	end       int64
+	writtenAt time.Duration
+}
+
+type flightMessage struct {
+	end    int64
+	onDrop func()
+}
+
+func (f *flight) countUnacknowledged() int64 { return f.writtenBytes - f.acknowledgedBytes }
+
+// skip accounts for size bytes that need no acknowledgement.
+func (f *flight) skip(size int) {
+	f.writtenBytes += int64(size)
+	f.acknowledgedBytes += int64(size)
+}
+
+func (f *flight) addWrite(size int, now time.Duration) {
+	f.writtenBytes += int64(size)
+	f.writtenAt = now
+	f.writes = append(f.writes, write{f.writtenBytes, now})
+}
+
+// acknowledge applies the peer's count of received bytes and returns its increase.
+func (f *flight) acknowledge(receivedBytes int64, now time.Duration) int64 {
+	increase := min(receivedBytes, f.writtenBytes) - f.acknowledgedBytes
+	if increase <= 0 {
+		return 0
+	}
+	f.acknowledgedBytes += increase
+	f.advancedAt = now
+	f.writes = slices.DeleteFunc(f.writes, func(w write) bool { return w.end <= f.acknowledgedBytes })
+	f.messages = slices.DeleteFunc(f.messages, func(m flightMessage) bool { return m.end <= f.acknowledgedBytes })
+	return increase
+}
+
+// measureLag returns how long before instant the oldest unacknowledged byte was written.
+func (f *flight) measureLag(instant time.Duration) time.Duration {
+	if len(f.writes) == 0 {
+		return 0
+	}
+	return max(instant-f.writes[0].writtenAt, 0)
+}

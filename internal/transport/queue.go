@@ -1,0 +1,102 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// maxQueueTime is how long a message of each class may wait for its connection.
+var maxQueueTime = [...]time.Duration{Control: 5 * time.Second, Audio: 5 * time.Second, Video: 5 * time.Second, Bulk: 30 * time.Second}
+
+// maxQueueBytes limits each of a link's queues. An empty queue accepts any message.
+const maxQueueBytes = 64 << 20
+
+// item is a queued Message. Its times are monotonic.
+type item struct {
+	frame
+	class    Class
+	shedRank uint8
+	queuedAt time.Duration
+	deadline time.Duration
+	// hasDeadline distinguishes the sender's deadline from maxQueueTime.
+	hasDeadline bool
+	onDrop      func()
+	// call, if set, is the context of the call that the message belongs to.
+	call context.Context
+}
+
+func (i *item) isExpired(now time.Duration) bool {
+	return now > i.deadline || i.call != nil && i.call.Err() != nil
+}
+
+// queue is a list of items that knows their total size.
+type queue struct {
+	items []item
+	head  int
+	bytes int
+}
+
+func (q *queue) isEmpty() bool { return q.head == len(q.items) }
+
+func (q *queue) peek() *item { return &q.items[q.head] }
+
+func (q *queue) hasRoom(next *item) bool { return q.isEmpty() || q.bytes+next.size() <= maxQueueBytes }
+
+func (q *queue) push(next item) {
+	q.items = append(q.items, next)
+	q.bytes += next.size()
+}
+
+// insertByDeadline keeps a queue in deadline order, and equal deadlines in arrival order.
+func (q *queue) insertByDeadline(next item) {
+	index := len(q.items)
+	for index > q.head && q.items[index-1].deadline > next.deadline {
+		index--
+	}
+	q.items = slices.Insert(q.items, index, next)
+	q.bytes += next.size()
+}
+
+func (q *queue) pop() item {
+	first := q.items[q.head]
+	q.items[q.head] = item{}
+	q.head++
+	q.bytes -= first.size()
+	if 2*q.head >= len(q.items) {
+		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
+	}
+	return first
+}
+
+// removeIf passes each item, first to last, to remove and removes those for which it returns true.
+func (q *queue) removeIf(remove func(*item) bool) {
+	kept := 0
+	for index := q.head; index < len(q.items); index++ {
+		if candidate := &q.items[index]; remove(candidate) {
+			q.bytes -= candidate.size()
+		} else {
+			q.items[kept] = *candidate
+			kept++
+		}
+	}
+	clear(q.items[kept:])
+	q.items, q.head = q.items[:kept], 0
+}
+
+// shed drops the highest ranks, earliest deadline first, until limit bytes or one item remain.
+func (q *queue) shed(limit int, drop func(*item)) {
+	for q.bytes > limit && len(q.items)-q.head > 1 {
+		rank := slices.MaxFunc(q.items[q.head:], func(a, b item) int { return cmp.Compare(a.shedRank, b.shedRank) }).shedRank
+		remaining := len(q.items) - q.head
+		q.removeIf(func(candidate *item) bool {
+			if candidate.shedRank != rank || q.bytes <= limit || remaining == 1 {
+				return false
+			}
+			remaining--
+			drop(candidate)
+			return true
+		})
+	}
+}

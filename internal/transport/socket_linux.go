@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// Options of Linux 6.15 and later. Older kernels refuse them and keep their defaults.
+const (
+	optionMaxRTOMilliseconds = 44
+	optionMinRTOMicroseconds = 45
+)
+
+// tuneSocket selects BBR, keeps unsent data in the link's queues where deadlines
+// apply, and shortens retransmission timeouts. It fails if BBR is unavailable.
+func tuneSocket(tcp *net.TCPConn, useBBR bool) error {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var bbrErr error
+	err = raw.Control(func(descriptor uintptr) {
+		for option, value := range map[int]int{unix.TCP_NOTSENT_LOWAT: 64 << 10, optionMaxRTOMilliseconds: 1000, optionMinRTOMicroseconds: 50_000} {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
+		}
+		if useBBR {
+			bbrErr = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		}
+	})
+	if err = errors.Join(err, bbrErr); err != nil {
+		return fmt.Errorf("set TCP_CONGESTION to bbr: %w", err)
+	}
+	return nil
+}
