@@ -59,6 +59,24 @@ func (d *Directory) FindChannel(id string) (*Channel, bool) {
 	return nil, false
 }
 
+// GetChannelRecord returns a shallow copy of the record of id, even a
+// tombstone. The record of an unknown channel has Revision 0.
+func (d *Directory) GetChannelRecord(id string) Channel {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if channel := d.channels[id]; channel != nil {
+		return *channel
+	}
+	return Channel{ID: id}
+}
+
+// GetMembership returns the membership and the revision of its last change.
+func (d *Directory) GetMembership() (Membership, int64) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.Members().Membership, d.membershipRevision
+}
+
 // FindSetting returns the setting called key, or the zero Setting.
 func (d *Directory) FindSetting(key string) Setting {
 	d.mutex.RLock()

@@ -94,6 +94,15 @@ func (m *Members) RegionsByDistance(region string) []string {
 	})
 }
 
+// ByDistance returns every member with role, nearest to region first, and
+// within a region in the order of RankNodes for key.
+func (m *Members) ByDistance(role Role, region, key string) (nodes []Node) {
+	for _, candidate := range m.RegionsByDistance(region) {
+		nodes = append(nodes, RankNodes(key, m.InRegion(role, candidate))...)
+	}
+	return nodes
+}
+
 // RankNodes returns a copy of nodes in rendezvous hash order for key, with
 // draining nodes last. Removing a node changes only the keys that it ranked first for.
 //

@@ -1,0 +1,172 @@
+// Package directory keeps a node's cluster.Directory up to date. Changes flow
+// from the registry to regional nodes and controllers, and from regional nodes
+// to edges, so a node can also start while the registry is down.
+package directory
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	methodPoll = "directory.poll"
+	// pollTimeout is how long a source holds a poll when nothing changes.
+	pollTimeout = 2 * time.Second
+	// transferTimeout allows for a whole directory on a slow link.
+	transferTimeout = 30 * time.Second
+	// minPollInterval batches a burst of changes.
+	minPollInterval = 50 * time.Millisecond
+	saveInterval    = time.Second
+	// preferredSourceInterval is how often a node tries its nearest source again.
+	preferredSourceInterval = 30 * time.Second
+	fileName                = "directory.v1.json"
+)
+
+type pollResponse struct {
+	Update cluster.Update `json:"update,omitzero"`
+	// Connected reports that the source itself gets changes from a registry quorum.
+	Connected bool `json:"connected,omitempty"`
+}
+
+// Service follows a source and is the source of other nodes.
+type Service struct {
+	env *service.Environment
+	// checkRegistry is set on registry nodes, which need no source.
+	checkRegistry func() error
+	connected     atomic.Bool
+}
+
+// New loads a regional node's saved copy. On a registry node, checkRegistry
+// reports whether the member has a quorum; elsewhere it is nil.
+func New(env *service.Environment, checkRegistry func() error) (*Service, error) {
+	s := &Service{env: env, checkRegistry: checkRegistry}
+	if env.Self.Role == cluster.RoleRegional {
+		var saved cluster.Update
+		switch content, err := os.ReadFile(s.getPath()); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, err
+		case json.Unmarshal(content, &saved) != nil:
+			env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath())
+		default:
+			env.Directory.Apply(saved)
+		}
+	}
+	transport.Serve(env.Transport, methodPoll, s.handlePoll)
+	env.Ready("directory", func() error {
+		if env.Directory.Revision() == 0 {
+			return errors.New("no copy of the registry has arrived")
+		}
+		return nil
+	})
+	return s, nil
+}
+
+// Run works until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var group errgroup.Group
+	if s.env.Self.Role == cluster.RoleRegional {
+		group.Go(func() error { s.saveChanges(ctx); return nil })
+	}
+	if s.checkRegistry == nil {
+		s.followSources(ctx)
+	}
+	<-ctx.Done()
+	return group.Wait()
+}
+
+// WaitForRevision returns when the directory of node has revision, or ctx ends.
+func WaitForRevision(ctx context.Context, env *service.Environment, node string, revision int64) error {
+	_, err := transport.Call[int64, pollResponse](ctx, env.Transport, node, methodPoll, revision-1)
+	return err
+}
+
+func (s *Service) handlePoll(ctx context.Context, _ string, revision int64) (pollResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var response pollResponse
+	if s.env.Directory.WaitUntil(ctx, func() bool { return s.env.Directory.Revision() > revision }) {
+		response.Update = s.env.Directory.ChangesSince(revision)
+	}
+	response.Connected = s.connected.Load() || s.checkRegistry != nil && s.checkRegistry() == nil
+	return response, nil
+}
+
+func (s *Service) followSources(ctx context.Context) {
+	sourceIndex, switchedAt := 0, time.Now()
+	for limiter := rate.NewLimiter(rate.Every(minPollInterval), 1); limiter.Wait(ctx) == nil; {
+		sources := s.listSources()
+		if len(sources) == 0 {
+			continue
+		}
+		if time.Since(switchedAt) > preferredSourceInterval {
+			sourceIndex = 0
+		}
+		source := sources[sourceIndex%len(sources)]
+		callCtx, cancel := context.WithTimeout(ctx, transferTimeout)
+		response, err := transport.Call[int64, pollResponse](callCtx, s.env.Transport, source.Name, methodPoll, s.env.Directory.Revision())
+		cancel()
+		if response.Update.Revision > 0 {
+			s.env.Directory.Apply(response.Update)
+		}
+		// Only a registry counts, so that regional nodes cannot confirm each other.
+		s.connected.Store(response.Connected && source.Role == cluster.RoleRegistry)
+		if err != nil || !response.Connected && response.Update.Revision == 0 {
+			sourceIndex, switchedAt = sourceIndex+1, time.Now()
+		}
+	}
+}
+
+// listSources returns one regional node of each region, nearest first. Nodes
+// other than edges try every registry member before those.
+func (s *Service) listSources() (sources []cluster.Node) {
+	members, self := s.env.Directory.Members(), s.env.Self
+	if self.Role != cluster.RoleEdge {
+		sources = members.ByDistance(cluster.RoleRegistry, self.Region, self.Name)
+	}
+	for _, region := range members.RegionsByDistance(self.Region) {
+		if ranked := cluster.RankNodes(self.Name, members.InRegion(cluster.RoleRegional, region)); len(ranked) > 0 && ranked[0].Name != self.Name {
+			sources = append(sources, ranked[0])
+		}
+	}
+	return sources
+}
+
+func (s *Service) saveChanges(ctx context.Context) {
+	savedRevision := s.env.Directory.Revision()
+	for ticker := time.NewTicker(saveInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+		if s.env.Directory.Revision() == savedRevision {
+			continue
+		}
+		update := s.env.Directory.ChangesSince(0)
+		content, err := json.Marshal(update)
+		if err == nil {
+			err = renameio.WriteFile(s.getPath(), content, 0o600)
+		}
+		if err != nil {
+			s.env.Logger.Warn("cannot save the directory", "error", err)
+			continue
+		}
+		savedRevision = update.Revision
+	}
+}
+
+func (s *Service) getPath() string { return filepath.Join(s.env.Config.DataDirectory, fileName) }

@@ -1,0 +1,143 @@
+package registry
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	// operationTimeout covers a few elections.
+	operationTimeout = 8 * time.Second
+	retryInterval    = 100 * time.Millisecond
+)
+
+var (
+	// ErrUnavailable reports that no member could reach a quorum. A change may
+	// or may not have been committed.
+	ErrUnavailable = errors.New("registry has no quorum")
+	// ErrUnknownChannel reports a channel that does not exist or is deleted.
+	ErrUnknownChannel = errors.New("channel does not exist")
+)
+
+// Client reads and changes the registry from any node. After a call returns,
+// the node's directory has its result. A change function may run several times.
+type Client struct {
+	env *service.Environment
+	// failures selects the member to call, in order of distance.
+	failures atomic.Uint32
+}
+
+// NewClient returns a client that calls the nearest member that answers.
+func NewClient(env *service.Environment) *Client { return &Client{env: env} }
+
+// GetRevision brings the node's directory up to date and returns its revision.
+func (c *Client) GetRevision(ctx context.Context) (int64, error) {
+	update, err := callMember[cluster.Update](ctx, c, methodRead, c.env.Directory.Revision())
+	if err != nil {
+		return 0, err
+	}
+	c.env.Directory.Apply(update)
+	return update.Revision, nil
+}
+
+// PutChannel applies change to the record of id, which may be a tombstone, or
+// empty apart from its ID.
+func (c *Client) PutChannel(ctx context.Context, id string, change func(*cluster.Channel) error) (*cluster.Channel, error) {
+	err := c.commit(ctx, func() (command, error) {
+		channel := c.env.Directory.GetChannelRecord(id)
+		channel.Replicas, channel.ProposedReplicas = slices.Clone(channel.Replicas), slices.Clone(channel.ProposedReplicas)
+		channel.EarlierSets = slices.Clone(channel.EarlierSets)
+		return command{Channel: &channel}, change(&channel)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return new(c.env.Directory.GetChannelRecord(id)), nil
+}
+
+// UpdateChannel applies change to an existing channel.
+func (c *Client) UpdateChannel(ctx context.Context, id string, change func(*cluster.Channel) error) (*cluster.Channel, error) {
+	return c.PutChannel(ctx, id, func(channel *cluster.Channel) error {
+		if channel.Revision == 0 || channel.Deleted {
+			return fmt.Errorf("%w: %q", ErrUnknownChannel, id)
+		}
+		return change(channel)
+	})
+}
+
+// UpdateSetting replaces the value of key, which is nil at first, with the result of change.
+func (c *Client) UpdateSetting(ctx context.Context, key string, change func(json.RawMessage) (json.RawMessage, error)) error {
+	return c.commit(ctx, func() (command, error) {
+		current := c.env.Directory.FindSetting(key)
+		value, err := change(current.Value)
+		return command{Setting: &cluster.Setting{Key: key, Revision: current.Revision, Value: value}}, err
+	})
+}
+
+// UpdateMembership applies change to the membership.
+func (c *Client) UpdateMembership(ctx context.Context, change func(*cluster.Membership) error) error {
+	return c.commit(ctx, func() (command, error) {
+		membership, revision := c.env.Directory.GetMembership()
+		membership.Nodes, membership.RoundTrips = slices.Clone(membership.Nodes), slices.Clone(membership.RoundTrips)
+		return command{Membership: &membership, MembershipRevision: revision}, change(&membership)
+	})
+}
+
+// commit builds a command from the node's directory until one commits. It
+// reports an error from build only if the directory was up to date.
+func (c *Client) commit(ctx context.Context, build func() (command, error)) error {
+	for isCurrent := false; ; isCurrent = true {
+		revision := c.env.Directory.Revision()
+		change, err := build()
+		if err != nil {
+			if isCurrent {
+				return err
+			}
+			if _, err := c.GetRevision(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		response, err := callMember[commitResponse](ctx, c, methodCommit, commitRequest{Command: change, Revision: revision})
+		if err != nil {
+			return err
+		}
+		c.env.Directory.Apply(response.Update)
+		if response.Committed {
+			return nil
+		}
+	}
+}
+
+func callMember[Response, Request any](ctx context.Context, c *Client, method string, request Request) (response Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	for {
+		members := c.env.Directory.Members().ByDistance(cluster.RoleRegistry, c.env.Self.Region, c.env.Self.Name)
+		if len(members) == 0 {
+			return response, fmt.Errorf("%w: the membership has no registry node", ErrUnavailable)
+		}
+		failures := c.failures.Load()
+		callCtx, cancelCall := context.WithTimeout(ctx, 2*requestTimeout)
+		response, err = transport.Call[Request, Response](callCtx, c.env.Transport, members[int(failures)%len(members)].Name, method, request)
+		cancelCall()
+		if err == nil {
+			return response, nil
+		}
+		c.failures.CompareAndSwap(failures, failures+1)
+		select {
+		case <-ctx.Done():
+			return response, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		case <-time.After(retryInterval):
+		}
+	}
+}

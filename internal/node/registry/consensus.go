@@ -1,0 +1,193 @@
+package registry
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+// The methods in this file need Service.mutex.
+
+const (
+	kindRaft transport.Kind = 128
+	// electionTicks gives an election timeout of 1 to 2 s, three times the longest round trip or more.
+	electionTicks = 10
+	// compactionEntries is the number of applied entries that causes a snapshot.
+	compactionEntries = 2000
+)
+
+// getRaftID avoids 0 and the largest values, which Raft reserves.
+func getRaftID(name string) uint64 { return xxhash.Sum64String(name)>>1 | 1 }
+
+// newInitialImage returns the log of a new cluster, which is the same on every member.
+func newInitialImage(members *cluster.Members) (*raftpb.Message, error) {
+	voters := &raftpb.ConfState{}
+	for _, node := range members.WithRole(cluster.RoleRegistry) {
+		voters.Voters = append(voters.Voters, getRaftID(node.Name))
+	}
+	state, err := json.Marshal(cluster.Update{Revision: 1, Membership: &members.Membership, MembershipRevision: 1})
+	one := new(uint64(1))
+	return &raftpb.Message{
+		Term: one, Commit: one,
+		Snapshot: &raftpb.Snapshot{Data: state, Metadata: &raftpb.SnapshotMetadata{ConfState: voters, Index: one, Term: one}},
+	}, err
+}
+
+func (s *Service) startRaft() (err error) {
+	if err := s.applySnapshot(s.log.getImage().GetSnapshot()); err != nil {
+		return err
+	}
+	s.raft, err = raft.NewRawNode(&raft.Config{
+		ID: s.id, Storage: s.log.MemoryStorage, Applied: s.appliedIndex,
+		ElectionTick: electionTicks, HeartbeatTick: 2, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 256, MaxUncommittedEntriesSize: 16 << 20,
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(s.env.Logger.Handler(), slog.LevelDebug)},
+	})
+	if err != nil {
+		return err
+	}
+	// The fence has deposed any leader, so waiting for an election timeout gains nothing.
+	if err := s.processReady(); err != nil {
+		return err
+	}
+	return s.raft.Campaign()
+}
+
+// processReady saves, sends and applies Raft's pending work, in that order. An
+// error is final, because the state on disk is then unknown.
+func (s *Service) processReady() error {
+	for s.failure == nil && s.raft.HasReady() {
+		ready := s.raft.Ready()
+		if s.failure = s.handleReady(ready); s.failure != nil {
+			break
+		}
+		s.raft.Advance(ready)
+		for _, message := range ready.Messages {
+			if message.GetType() == raftpb.MsgSnap {
+				// If the snapshot is lost, the follower rejects the next append and gets another.
+				s.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+			}
+		}
+	}
+	return s.failure
+}
+
+func (s *Service) handleReady(ready raft.Ready) error {
+	record := &raftpb.Message{Snapshot: ready.Snapshot, Entries: ready.Entries}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		record.Term, record.Vote, record.Commit = ready.Term, ready.Vote, ready.Commit
+	}
+	if proto.Size(record) > 0 {
+		if err := s.log.save(record); err != nil {
+			return fmt.Errorf("save the registry log: %w", err)
+		}
+	}
+	for _, message := range ready.Messages {
+		s.sendRaftMessage(message)
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		if err := s.applySnapshot(ready.Snapshot); err != nil {
+			return err
+		}
+	}
+	for _, entry := range ready.CommittedEntries {
+		if err := s.applyEntry(entry); err != nil {
+			return fmt.Errorf("apply registry entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	s.reads = slices.DeleteFunc(append(s.reads, ready.ReadStates...), func(read raft.ReadState) bool {
+		if read.Index <= s.appliedIndex {
+			s.complete(binary.BigEndian.Uint64(read.RequestCtx), true)
+		}
+		return read.Index <= s.appliedIndex
+	})
+	if firstIndex, _ := s.log.FirstIndex(); s.appliedIndex < firstIndex+compactionEntries {
+		return nil
+	}
+	state, err := json.Marshal(s.state.ChangesSince(0))
+	if err != nil {
+		return err
+	}
+	return s.log.compact(s.appliedIndex, s.voters, state)
+}
+
+func (s *Service) sendRaftMessage(message *raftpb.Message) {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(err) // Raft's own messages always encode.
+	}
+	for _, node := range s.getMembers().WithRole(cluster.RoleRegistry) {
+		if getRaftID(node.Name) == message.GetTo() {
+			s.env.Transport.Send(node.Name, transport.Message{Kind: kindRaft, Class: transport.Control, Payload: encoded})
+		}
+	}
+}
+
+// getMembers returns the newest membership that this node knows.
+func (s *Service) getMembers() *cluster.Members {
+	if s.state.Revision() > s.env.Directory.Revision() {
+		return s.state.Members()
+	}
+	return s.env.Directory.Members()
+}
+
+func (s *Service) applySnapshot(snapshot *raftpb.Snapshot) error {
+	var update cluster.Update
+	if err := json.Unmarshal(snapshot.GetData(), &update); err != nil {
+		return fmt.Errorf("decode the registry snapshot: %w", err)
+	}
+	s.state.Apply(update)
+	s.appliedIndex, s.voters = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetConfState()
+	return nil
+}
+
+func (s *Service) applyEntry(entry *raftpb.Entry) error {
+	s.appliedIndex = entry.GetIndex()
+	switch {
+	case entry.GetType() == raftpb.EntryConfChange:
+		change := &raftpb.ConfChange{}
+		if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+			return err
+		}
+		s.voters = s.raft.ApplyConfChange(change)
+	case len(entry.GetData()) > 0:
+		var change command
+		if err := json.Unmarshal(entry.GetData(), &change); err != nil {
+			return err
+		}
+		s.complete(change.ID, change.apply(s.state, int64(entry.GetIndex())))
+	}
+	return nil
+}
+
+// reconcileVoters makes the leader propose one step toward a voter set that
+// equals the registry nodes of the membership. Raft ignores the proposal while
+// an earlier one is pending.
+func (s *Service) reconcileVoters() {
+	if s.raft.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	extraVoters := slices.Clone(s.voters.GetVoters())
+	for _, node := range s.state.Members().WithRole(cluster.RoleRegistry) {
+		id := getRaftID(node.Name)
+		if index := slices.Index(extraVoters, id); index >= 0 {
+			extraVoters = slices.Delete(extraVoters, index, index+1)
+		} else if s.env.Transport.Peer(node.Name).Alive {
+			_ = s.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+			return
+		}
+	}
+	if len(extraVoters) > 0 && len(s.voters.GetVoters()) > 1 {
+		_ = s.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &extraVoters[0]})
+	}
+}

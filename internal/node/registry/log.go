@@ -1,0 +1,163 @@
+package registry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const (
+	logMagic  = "livedge registry "
+	logHeader = logMagic + "1\n"
+)
+
+// raftLog is the Raft state in memory and in one file. The file is logHeader
+// and then records: a length-prefixed raftpb.Message and its CRC-32 as a varint.
+// The first record is an image: a snapshot, the entries after it and the hard
+// state. Later records add entries and replace the hard state.
+type raftLog struct {
+	*raft.MemoryStorage
+	path string
+	file *os.File
+}
+
+// openLog reads the file at path up to its first damaged record. A shortened
+// log is no different from an old disk, which recovery handles. Without a
+// readable image, the log starts from initial.
+func openLog(path string, initial *raftpb.Message) (*raftLog, error) {
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	records, isCurrentVersion := bytes.CutPrefix(content, []byte(logHeader))
+	if !isCurrentVersion && bytes.HasPrefix(content, []byte(logMagic)) {
+		return nil, fmt.Errorf("%s has an unsupported format version, expected %q", path, logHeader)
+	}
+	log := &raftLog{MemoryStorage: raft.NewMemoryStorage(), path: path}
+	if err := log.load(initial); err != nil {
+		return nil, err
+	}
+	for reader := wire.NewReader(records); reader.Len() > 0; {
+		encoded, record := reader.ReadBytes(), &raftpb.Message{}
+		if reader.ReadUvarint() != uint64(crc32.ChecksumIEEE(encoded)) || len(encoded) == 0 || proto.Unmarshal(encoded, record) != nil {
+			break
+		}
+		if err := log.load(record); err != nil {
+			return nil, fmt.Errorf("replay %s: %w", path, err)
+		}
+	}
+	return log, log.rewrite()
+}
+
+// load applies record to memory.
+func (l *raftLog) load(record *raftpb.Message) error {
+	if !raft.IsEmptySnap(record.GetSnapshot()) {
+		if err := l.ApplySnapshot(record.GetSnapshot()); err != nil && !errors.Is(err, raft.ErrSnapOutOfDate) {
+			return err
+		}
+	}
+	if record.GetTerm() > 0 {
+		if err := l.SetHardState(&raftpb.HardState{Term: record.Term, Vote: record.Vote, Commit: record.Commit}); err != nil {
+			return err
+		}
+	}
+	return l.Append(record.GetEntries())
+}
+
+// save applies record and flushes it.
+func (l *raftLog) save(record *raftpb.Message) error {
+	if err := l.load(record); err != nil {
+		return err
+	}
+	if !raft.IsEmptySnap(record.GetSnapshot()) {
+		return l.rewrite()
+	}
+	encoded, err := appendRecord(nil, record)
+	if err != nil {
+		return err
+	}
+	if _, err := l.file.Write(encoded); err != nil {
+		return err
+	}
+	return l.file.Sync()
+}
+
+// replace discards the log and flushes image in its place.
+func (l *raftLog) replace(image *raftpb.Message) error {
+	l.MemoryStorage = raft.NewMemoryStorage()
+	return l.save(image)
+}
+
+// compact replaces the entries up to index with a snapshot of state.
+func (l *raftLog) compact(index uint64, voters *raftpb.ConfState, state []byte) error {
+	if _, err := l.CreateSnapshot(index, voters, state); err != nil {
+		return err
+	}
+	if err := l.Compact(index); err != nil {
+		return err
+	}
+	return l.rewrite()
+}
+
+// getImage returns the whole state. LogTerm and Index describe its last entry.
+func (l *raftLog) getImage() *raftpb.Message {
+	// MemoryStorage fails only for indexes outside the range that it reports.
+	hardState, _, _ := l.InitialState()
+	snapshot, _ := l.Snapshot()
+	firstIndex, _ := l.FirstIndex()
+	lastIndex, _ := l.LastIndex()
+	lastTerm, _ := l.Term(lastIndex)
+	image := &raftpb.Message{
+		Term: hardState.Term, Vote: hardState.Vote, Commit: hardState.Commit,
+		Snapshot: snapshot, LogTerm: &lastTerm, Index: &lastIndex,
+	}
+	if lastIndex >= firstIndex {
+		image.Entries, _ = l.Entries(firstIndex, lastIndex+1, math.MaxUint64)
+	}
+	return image
+}
+
+func (l *raftLog) rewrite() error {
+	content, err := appendRecord([]byte(logHeader), l.getImage())
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(l.path, content, 0o600); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(l.path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := directory.Sync(); err != nil {
+		return err
+	}
+	l.close()
+	l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0)
+	return err
+}
+
+func (l *raftLog) close() {
+	if l.file != nil {
+		l.file.Close()
+	}
+}
+
+func appendRecord(buffer []byte, record *raftpb.Message) ([]byte, error) {
+	encoded, err := proto.Marshal(record)
+	return binary.AppendUvarint(wire.AppendBytes(buffer, encoded), uint64(crc32.ChecksumIEEE(encoded))), err
+}
