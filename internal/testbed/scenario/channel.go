@@ -49,8 +49,11 @@ func (c Channel) IsInGroups(groups []string) bool {
 	return len(groups) == 0 || slices.Contains(groups, c.Group.Name)
 }
 
-// LowestKbps returns the bitrate of the lowest rendition with its audio.
-func (g *ChannelGroup) LowestKbps() float64 { return g.LadderKbps[len(g.LadderKbps)-1] + g.AudioKbps }
+// GetKbps returns the bitrate of rendition with its audio. A rendition beyond
+// the ladder means the lowest one.
+func (g *ChannelGroup) GetKbps(rendition int) float64 {
+	return g.LadderKbps[min(rendition, len(g.LadderKbps)-1)] + g.AudioKbps
+}
 
 // Suspends reports whether e stops track.
 func (e HostEvent) Suspends(track media.Track) bool {

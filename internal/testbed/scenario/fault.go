@@ -40,6 +40,9 @@ const (
 	DiskEarlier = "earlier"
 )
 
+// Never is later than any time of a run, and still safe to add to.
+const Never = 1000 * 24 * time.Hour
+
 // Fault is a timed fault.
 type Fault struct {
 	At time.Duration `json:"at"`
@@ -80,12 +83,27 @@ type Fault struct {
 	ClockDrift float64 `json:"clock_drift_ppm,omitempty"`
 }
 
+// End returns the time at which f is removed, or Never.
+func (f Fault) End() time.Duration {
+	if f.For == 0 {
+		return Never
+	}
+	return f.At + f.For
+}
+
 // IsLinkFault reports whether f acts on links and not on processes.
 func (f Fault) IsLinkFault() bool { return f.Kind == FaultDegrade || f.Kind == FaultPartition }
 
 // StopsNodes reports whether the target's processes do no work during f.
 func (f Fault) StopsNodes() bool {
 	return f.Kind == FaultKill || f.Kind == FaultRestart || f.Kind == FaultPause
+}
+
+// IsStopped reports whether the schedule has node stopped at any time from from to to.
+func (s *Scenario) IsStopped(node cluster.Node, from, to time.Duration) bool {
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool {
+		return fault.StopsNodes() && fault.At <= to && from < fault.End() && fault.Target.Contains(node)
+	})
 }
 
 // Target is "KIND/NAME", where KIND is one of the Target constants.

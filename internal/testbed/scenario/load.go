@@ -159,15 +159,17 @@ func (s *Scenario) scaleTopology() {
 }
 
 func (s *Scenario) scaleLoad() {
+	// The stamps of a track's frames need this bitrate.
+	const minKbps = 16
 	payload := s.Scale.Payload
 	for index := range s.Channels {
 		group := &s.Channels[index]
 		group.Count = scaleCount(group.Count, s.Scale.Channels)
 		group.LadderKbps = slices.Clone(group.LadderKbps)
 		for rendition := range group.LadderKbps {
-			group.LadderKbps[rendition] *= payload
+			group.LadderKbps[rendition] = max(group.LadderKbps[rendition]*payload, minKbps)
 		}
-		group.AudioKbps *= payload
+		group.AudioKbps = max(group.AudioKbps*payload, minKbps)
 		group.Network.Kbps *= payload
 		group.Network.MinKbps *= payload
 	}

@@ -151,8 +151,10 @@ type Cohort struct {
 	Channels   []string   `json:"channels,omitempty"`
 	Popularity Popularity `json:"popularity"`
 	// Sites are the names of edge sites or regions. The default is every site.
-	Sites   []string `json:"sites,omitempty"`
-	Network Network  `json:"network"`
+	Sites []string `json:"sites,omitempty"`
+	// SingleSite keeps each viewer from reaching any site but its own.
+	SingleSite bool    `json:"single_site"`
+	Network    Network `json:"network"`
 	// StallShare of the sessions stop reading for StallFor at a random time.
 	StallShare float64       `json:"stall_share"`
 	StallFor   time.Duration `json:"stall_for"`

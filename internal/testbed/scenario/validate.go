@@ -148,7 +148,7 @@ func (s *Scenario) validateGroup(v validator, group ChannelGroup) {
 	requireEachOf(v, "regions", group.Regions, s.RegionNames()...)
 	v.require(len(group.LadderKbps) >= 1 && len(group.LadderKbps) <= media.MaxRenditions, "ladder_kbps",
 		"has %d renditions and must have 1 to %d", len(group.LadderKbps), media.MaxRenditions)
-	limit, trackNames := 1e5, []string{"audio", "video"}
+	limit, trackNames := 5e4, []string{"audio", "video"}
 	for index, kbps := range group.LadderKbps {
 		requireRange(v, fmt.Sprintf("ladder_kbps[%d]", index), kbps, 1, limit)
 		limit, trackNames = kbps, append(trackNames, media.VideoTrack(index).String())
@@ -157,7 +157,7 @@ func (s *Scenario) validateGroup(v validator, group ChannelGroup) {
 	v.require(group.AudioSampleRate == 44100 || group.AudioSampleRate == 48000, "audio_sample_rate", "%d must be 44100 or 48000", group.AudioSampleRate)
 	requireRange(v, "frame_rate", group.FrameRate, 5, 120)
 	requireRange(v, "keyframe_interval", group.KeyframeInterval, 200*time.Millisecond, 10*time.Second)
-	requireRange(v, "keyframe_size", group.KeyframeSize, 1, 100)
+	requireRange(v, "keyframe_size", group.KeyframeSize, 1, 30)
 	requireRange(v, "bitrate_variation", group.BitrateVariation, 0, 0.9)
 	requireRange(v, "start", group.Start, 0, s.Duration)
 	v.require(group.End == 0 || group.End > group.Start, "end", "%s must be after start %s", group.End, group.Start)

@@ -1,0 +1,103 @@
+package checker
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/history"
+)
+
+const (
+	// ringSize parts are 12.8 s, twice the age up to which a part is served.
+	ringSize = 64
+	// digestSampling is the share of parts, 1 in this many, whose hash the result
+	// keeps for the comparison with the read-back and with other shards.
+	digestSampling = 61
+)
+
+// witness is the first observation of a part or an entry.
+type witness struct {
+	index, hash uint64
+	node        int
+}
+
+type witnessRing [ringSize]witness
+
+// The kinds of things that have one content.
+const (
+	subjectPart = iota
+	subjectEntry
+	subjectSegment
+	subjectCount
+)
+
+// channelContents remembers the recent parts and entries of one channel, across viewers.
+type channelContents struct {
+	mutex sync.Mutex
+	rings [subjectCount][media.TrackCount]*witnessRing
+}
+
+// findWitness returns the first observation of event's index, which is event
+// itself if isNew.
+func (c *channelContents) findWitness(subject int, event *history.Event) (first witness, isNew bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	ring := &c.rings[subject][event.Track]
+	if *ring == nil {
+		*ring = new(witnessRing)
+	}
+	slot := &(*ring)[event.Index%ringSize]
+	if slot.hash != 0 && slot.index == event.Index {
+		return *slot, false
+	}
+	first = witness{event.Index, event.Hash, event.Node}
+	if slot.index <= event.Index {
+		*slot = first
+	}
+	return first, true
+}
+
+func (c *Checker) checkEntry(event *history.Event) {
+	subject, name := subjectEntry, "part"
+	if event.Flags.Has(history.FlagSegment) {
+		subject, name = subjectSegment, "segment"
+	}
+	if first, _ := c.contents[event.Channel].findWitness(subject, event); first.hash != event.Hash {
+		c.report(RuleEntryChanged, event, "the listing of %s %s/%d differs from the one that %s sent", name, event.Track, event.Index, c.getNodeName(first.node))
+	}
+}
+
+// checkContent checks the bytes of a part from an edge.
+func (c *Checker) checkContent(event *history.Event) {
+	if event.Frames.Defect != "" {
+		c.report(RuleOneContent, event, "part %s/%d %s", event.Track, event.Index, event.Frames.Defect)
+		return
+	}
+	if event.Flags.Has(history.FlagFallback) {
+		return
+	}
+	switch first, isNew := c.contents[event.Channel].findWitness(subjectPart, event); {
+	case isNew:
+		c.checkDigest(event)
+	case first.hash != event.Hash:
+		c.report(RuleOneContent, event, "part %s/%d has hash %x (%d bytes, %d host frames), and had %x at %s",
+			event.Track, event.Index, event.Hash, event.Size, event.Frames.Count, first.hash, c.getNodeName(first.node))
+	}
+}
+
+func (c *Checker) checkDigest(event *history.Event) {
+	if (event.Index+uint64(event.Channel))%digestSampling != 0 {
+		return
+	}
+	key := fmt.Sprintf("%s/%s/%d", c.channels[event.Channel].ID, event.Track, event.Index)
+	c.mutex.Lock()
+	first, found := c.result.Digests[key]
+	if !found {
+		c.result.Digests[key] = event.Hash
+	}
+	c.mutex.Unlock()
+	if found && first != event.Hash {
+		c.report(RuleOneContent, event, "part %s has hash %x, and had %x earlier", key, event.Hash, first)
+	}
+}

@@ -1,0 +1,274 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
+	"github.com/sobel-market/livedge/internal/topology"
+)
+
+// path is what the scenario's schedule says about the way from a host to a viewer.
+type path struct {
+	// unhealthy is when a fault is on the path, or the path recovers from one.
+	unhealthy intervals
+	// noVideo is when the lowest rendition has no path, and noAudio when twice
+	// the audio bitrate has none.
+	noVideo, noAudio intervals
+	limits           []renditionLimit
+}
+
+// renditionLimit is the best rendition that a capped link has room for.
+type renditionLimit struct {
+	interval
+	rendition int
+}
+
+// The rendition limits below the lowest rendition.
+const (
+	limitAudioOnly = media.MaxRenditions + iota
+	limitNothing
+)
+
+func (p *path) addLimit(during interval, rendition int) {
+	if rendition >= limitAudioOnly {
+		p.noVideo = p.noVideo.with(during)
+	}
+	if rendition == limitNothing {
+		p.noAudio = p.noAudio.with(during)
+	}
+	if rendition > 0 {
+		p.limits = append(slices.Clip(p.limits), renditionLimit{during, rendition})
+	}
+}
+
+// findBestRendition returns the best rendition that the path has room for at a time.
+func (p *path) findBestRendition(at time.Duration) (rendition int) {
+	for _, limit := range p.limits {
+		if limit.from <= at && at < limit.to {
+			rendition = max(rendition, limit.rendition)
+		}
+	}
+	return rendition
+}
+
+// findLimit returns the best rendition that fits in kbps. getTotal returns the
+// traffic of the link if each channel of a group needs getKbps.
+func findLimit(kbps float64, getTotal func(getKbps func(*scenario.ChannelGroup) float64) float64) int {
+	for rendition := range media.MaxRenditions {
+		if getTotal(func(group *scenario.ChannelGroup) float64 { return group.GetKbps(rendition) }) <= kbps {
+			return rendition
+		}
+	}
+	if 2*getTotal(func(group *scenario.ChannelGroup) float64 { return group.AudioKbps }) <= kbps {
+		return limitAudioOnly
+	}
+	return limitNothing
+}
+
+func findOwnLimit(kbps float64, group *scenario.ChannelGroup) int {
+	return findLimit(kbps, func(getKbps func(*scenario.ChannelGroup) float64) float64 { return getKbps(group) })
+}
+
+// health derives paths from the scenario alone, never from the system's reports.
+type health struct {
+	scenario *scenario.Scenario
+	nodes    []topology.Node
+	faults   []locatedFault
+	sites    []siteHealth
+	// nodeDown is when each node does not answer viewers.
+	nodeDown []intervals
+	// multipleLoss is when two regional sites are lost at once.
+	multipleLoss intervals
+}
+
+type locatedFault struct {
+	scenario.Fault
+	interval
+	// sites and peerSites are the sites with a regional or edge node in Target and Peer.
+	sites, peerSites map[string]bool
+	// limit is the result of findLimit for a capped link.
+	limit int
+}
+
+type siteHealth struct {
+	// unhealthy is when a fault is on the site or on its region's regional site.
+	unhealthy intervals
+	// limit is the result of findLimit for the site's backhaul and egress.
+	limit int
+	// mayBeFull is true if the offered load can reach one of the site's limits.
+	mayBeFull bool
+}
+
+func newHealth(s *scenario.Scenario) *health {
+	h := &health{scenario: s, nodes: s.Topology.ListNodes()}
+	h.nodeDown = make([]intervals, len(h.nodes))
+	traffic := s.EstimateTraffic()
+	for _, fault := range s.Faults {
+		h.addFault(fault, traffic)
+	}
+	for index, site := range s.Topology.Sites {
+		h.sites = append(h.sites, h.describeSite(site, traffic, traffic.SiteViewers[index]))
+	}
+	return h
+}
+
+func (h *health) addFault(fault scenario.Fault, traffic *scenario.Traffic) {
+	if fault.Kind == scenario.FaultClock {
+		return
+	}
+	located := locatedFault{Fault: fault, interval: interval{fault.At, fault.End()}, sites: h.findSites(fault.Target), peerSites: h.findSites(fault.Peer)}
+	if kbps := traffic.GetCapKbps(fault); kbps > 0 {
+		located.limit = findLimit(kbps, func(getKbps func(*scenario.ChannelGroup) float64) float64 {
+			return traffic.EstimateKbps(fault, getKbps)
+		})
+	}
+	for index, node := range h.nodes {
+		if fault.StopsNodes() && fault.Target.Contains(node.Node) {
+			h.nodeDown[index] = h.nodeDown[index].with(interval{fault.At, fault.End() + recoveryTime})
+		}
+	}
+	for _, earlier := range h.faults {
+		overlap := interval{max(earlier.from, located.from), min(earlier.to, located.to)}
+		if overlap.from < overlap.to && h.countLostRegions(earlier, located) > 1 {
+			h.multipleLoss = h.multipleLoss.with(overlap)
+		}
+	}
+	if h.countLostRegions(located) > 1 {
+		h.multipleLoss = h.multipleLoss.with(located.interval)
+	}
+	h.faults = append(h.faults, located)
+}
+
+// isLoss reports whether the target is unreachable, as opposed to slow.
+func (f locatedFault) isLoss() bool {
+	return f.StopsNodes() || f.Kind == scenario.FaultPartition && f.Peer == ""
+}
+
+// countLostRegions counts a regional site as lost if any of its regional nodes is.
+func (h *health) countLostRegions(faults ...locatedFault) (count int) {
+	for _, region := range h.scenario.Topology.Regions {
+		if slices.ContainsFunc(faults, func(fault locatedFault) bool { return fault.isLoss() && fault.sites[region.Name] }) {
+			count++
+		}
+	}
+	return count
+}
+
+// findSites leaves out controllers and registry nodes: their loss excuses nothing.
+func (h *health) findSites(target scenario.Target) map[string]bool {
+	sites := map[string]bool{}
+	for _, node := range h.nodes {
+		if (node.Role == cluster.RoleRegional || node.Role == cluster.RoleEdge) && target.Contains(node.Node) {
+			sites[node.Site] = true
+		}
+	}
+	if kind, id := target.Split(); kind == scenario.TargetOrigin {
+		for _, channel := range h.scenario.ListChannels() {
+			sites[channel.Region] = sites[channel.Region] || channel.ID == id
+		}
+	}
+	return sites
+}
+
+func (h *health) describeSite(site topology.Site, traffic *scenario.Traffic, viewersByGroup []float64) siteHealth {
+	var described siteHealth
+	for _, fault := range h.faults {
+		if fault.sites[site.Name] || fault.sites[site.Region] || fault.peerSites[site.Name] || fault.peerSites[site.Region] {
+			described.unhealthy = described.unhealthy.with(interval{fault.from, fault.to + recoveryTime})
+		}
+	}
+	getEgress := func(getKbps func(*scenario.ChannelGroup) float64) (kbps float64) {
+		for group, viewers := range viewersByGroup {
+			kbps += viewers * getKbps(&h.scenario.Channels[group])
+		}
+		return kbps
+	}
+	if site.BackhaulMbps > 0 {
+		backhaul := scenario.Fault{Target: scenario.NewTarget(scenario.TargetSite, site.Name)}
+		described.limit = findLimit(site.BackhaulMbps*1000, func(getKbps func(*scenario.ChannelGroup) float64) float64 {
+			return traffic.EstimateKbps(backhaul, getKbps)
+		})
+	}
+	if site.EgressMbps > 0 {
+		described.limit = max(described.limit, findLimit(site.EgressMbps*1000, getEgress))
+	}
+	// A site also takes the viewers of a lost or full neighbour, up to as many again.
+	viewers := 2 * getEgress(func(*scenario.ChannelGroup) float64 { return 1 })
+	topKbps := 2 * getEgress(func(group *scenario.ChannelGroup) float64 { return group.GetKbps(0) })
+	described.mayBeFull = site.CPUCores > 0 || site.MemoryMB > 0 || described.limit > 0 ||
+		site.MaxViewers > 0 && viewers >= float64(site.MaxViewers*site.Nodes) || site.EgressMbps > 0 && topKbps >= site.EgressMbps*1000
+	return described
+}
+
+// derivePath returns the path from channel's host to the edge site at siteIndex.
+// A viewer that is not singleSite has a path while any other site works.
+func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite bool) *path {
+	site, p := h.scenario.Topology.Sites[siteIndex], &path{}
+	always := interval{-scenario.Never, scenario.Never}
+	p.addLimit(always, h.sites[siteIndex].limit)
+	origins := []string{channel.Region}
+	for _, fault := range h.faults {
+		isAtViewer := fault.sites[site.Name] || fault.sites[site.Region]
+		isAtOrigin := slices.ContainsFunc(origins, func(region string) bool { return fault.sites[region] })
+		if fault.Peer != "" {
+			ends := slices.Concat([]string{site.Name, site.Region}, origins, h.scenario.ListFollowerRegions(channel.Region))
+			if !slices.ContainsFunc(ends, func(end string) bool { return fault.peerSites[end] }) {
+				continue
+			}
+		}
+		switch {
+		case !isAtViewer && !isAtOrigin:
+			continue
+		case isAtViewer || !fault.isLoss():
+			p.unhealthy = p.unhealthy.with(interval{fault.from, fault.to + recoveryTime})
+		default:
+			// Another replica takes over, and may hand back when the origin returns.
+			p.unhealthy = p.unhealthy.with(interval{fault.from, fault.from + recoveryTime}, interval{fault.to, fault.to + recoveryTime})
+		}
+		if isAtOrigin && len(origins) == 1 {
+			origins = append(origins, h.scenario.ListFollowerRegions(channel.Region)...)
+		}
+		p.addLimit(fault.interval, h.findFaultLimit(fault, site, channel, singleSite))
+	}
+	for _, during := range h.multipleLoss {
+		p.unhealthy = p.unhealthy.with(interval{during.from, during.to + recoveryTime})
+		p.addLimit(during, limitNothing)
+	}
+	addHostEvents(p, channel.Group)
+	return p
+}
+
+// findFaultLimit returns the rendition limit that a fault on the path imposes.
+func (h *health) findFaultLimit(fault locatedFault, site topology.Site, channel scenario.Channel, singleSite bool) int {
+	kind, name := fault.Target.Split()
+	// Hosts and viewers are inside their region, and so behind its links.
+	isRegionCutOff := fault.Kind == scenario.FaultPartition && kind == scenario.TargetRegion && (name == site.Region || name == channel.Region)
+	isSiteCutOff := fault.sites[site.Name] && (singleSite || len(h.scenario.Topology.Sites) == 1 || kind == scenario.TargetRole) &&
+		(kind != scenario.TargetNode || site.Nodes == 1)
+	if fault.isLoss() && (isRegionCutOff || isSiteCutOff) {
+		return limitNothing
+	}
+	return fault.limit
+}
+
+func addHostEvents(p *path, group *scenario.ChannelGroup) {
+	if group.Network.Kbps > 0 {
+		p.addLimit(interval{-scenario.Never, scenario.Never}, findOwnLimit(group.Network.Kbps, group))
+	}
+	for _, event := range group.Events {
+		during, limit := interval{event.At, event.At + event.For + 1}, limitNothing
+		if event.Action == scenario.HostSuspend && !event.Suspends(media.TrackAudio) {
+			limit = limitAudioOnly
+			for rendition := range slices.Backward(group.LadderKbps) {
+				if !event.Suspends(media.VideoTrack(rendition)) {
+					limit = rendition
+				}
+			}
+		}
+		p.addLimit(during, limit)
+		p.unhealthy = p.unhealthy.with(interval{during.from, during.to + recoveryTime})
+	}
+}

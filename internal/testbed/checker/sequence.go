@@ -1,0 +1,203 @@
+package checker
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/history"
+)
+
+const (
+	// reorderTime is how long a missing part may take to arrive after a later
+	// one, or its gap to be signalled.
+	reorderTime = 3 * time.Second
+	// maxSignalCount bounds the gap signals that a session remembers.
+	maxSignalCount = 16
+)
+
+// sequence is the state of the P3 checks of one session.
+type sequence struct {
+	parts [media.TrackCount]*[ringSize]receivedPart
+	// next is the index after the highest received one, or 0 before the first.
+	next    [laneCount]uint64
+	holes   []hole
+	signals []gapSignal
+}
+
+// receivedPart is what later checks need of a part. Filler has no frames.
+type receivedPart struct {
+	index                 uint64
+	firstFrame, nextFrame uint64
+	// captureOffset is the capture time minus the position on the timeline.
+	captureOffset        time.Duration
+	mediaStart, mediaEnd time.Duration
+}
+
+func (p *receivedPart) hasFrames() bool { return p != nil && p.nextFrame > p.firstFrame }
+
+// hole is a range of indexes that a lane has skipped so far.
+type hole struct {
+	lane        int
+	first, last uint64
+	at          time.Duration
+}
+
+type gapSignal struct {
+	track       media.Track
+	first, last uint64
+}
+
+func (q *sequence) findPart(track media.Track, index uint64) *receivedPart {
+	// A slot holds its index plus 1, so that an unused slot matches nothing.
+	if ring := q.parts[track]; ring != nil && ring[index%ringSize].index == index+1 {
+		return &ring[index%ringSize]
+	}
+	return nil
+}
+
+func (s *session) checkPart(event *history.Event) {
+	c, q, frames := s.checker, &s.sequence, event.Frames
+	s.checkCount[promiseSequence]++
+	s.pending[countParts]++
+	s.pending[countBytes] += int64(event.Size)
+	s.useNode(event.Node)
+	c.checkContent(event)
+	if age := s.findResponseStart(event) - frames.Capture; frames.Count > 0 && age > maxContentAge {
+		c.report(RuleContentAge, event, "part %s/%d is served at age %s", event.Track, event.Index, round(age))
+	}
+	if q.findPart(event.Track, event.Index) != nil {
+		c.report(RuleDuplicate, event, "part %s/%d arrived twice", event.Track, event.Index)
+		return
+	}
+	if q.parts[event.Track] == nil {
+		q.parts[event.Track] = new([ringSize]receivedPart)
+	}
+	part := &q.parts[event.Track][event.Index%ringSize]
+	*part = receivedPart{index: event.Index + 1}
+	if frames.Count > 0 {
+		*part = receivedPart{event.Index + 1, frames.First, frames.Last + 1, frames.Capture - frames.MediaStart, frames.MediaStart, frames.MediaEnd}
+		s.checkFrames(event, frames.First+uint64(frames.Count), frames.Last+1, "inside")
+		if previous := q.findPart(event.Track, event.Index-1); previous.hasFrames() {
+			s.checkFrames(event, previous.nextFrame, part.firstFrame, "before")
+		}
+		if following := q.findPart(event.Track, event.Index+1); following.hasFrames() {
+			s.checkFrames(event, part.nextFrame, following.firstFrame, "after")
+		}
+	}
+	lane := getLane(event.Track)
+	if next := q.next[lane]; next != 0 && event.Index > next {
+		q.holes = append(q.holes, hole{lane, next, event.Index - 1, event.Time})
+	}
+	q.next[lane] = max(q.next[lane], event.Index+1)
+	s.resolveHoles(event, event.Time)
+	q.endOpenSignals(event)
+}
+
+// checkFrames compares the host's frame indexes on both sides of a boundary.
+func (s *session) checkFrames(event *history.Event, expected, actual uint64, position string) {
+	switch {
+	case actual == expected:
+	case s.hasHostEvent(event.Frames.Capture):
+		// The host left frames out, or a second publisher counts from 0.
+	case actual < expected:
+		s.checker.report(RuleDuplicate, event, "%d host frames repeat %s part %s/%d, which starts at frame %d",
+			expected-actual, position, event.Track, event.Index, event.Frames.First)
+	default:
+		s.checker.report(RuleSkip, event, "%d host frames are missing %s part %s/%d, which starts at frame %d, with no filler and no signal",
+			actual-expected, position, event.Track, event.Index, event.Frames.First)
+	}
+}
+
+func (s *session) hasHostEvent(capture time.Duration) bool {
+	for _, event := range s.channel.Group.Events {
+		if event.At-time.Second <= capture && capture <= event.At+event.For+recoveryTime {
+			return true
+		}
+	}
+	return false
+}
+
+// endOpenSignals ends a gap "until further notice" when its lane has a later part.
+func (q *sequence) endOpenSignals(event *history.Event) {
+	for index := range q.signals {
+		signal := &q.signals[index]
+		if signal.last == math.MaxUint64 && getLane(signal.track) == getLane(event.Track) && event.Index >= signal.first {
+			signal.last = event.Index - 1
+		}
+	}
+}
+
+// resolveHoles drops the holes that parts or signals cover, and reports those
+// that are older than reorderTime.
+func (s *session) resolveHoles(event *history.Event, now time.Duration) {
+	q := &s.sequence
+	q.holes = slices.DeleteFunc(q.holes, func(open hole) bool {
+		missing, isMissing := q.findMissing(open)
+		if isMissing && now-open.at >= reorderTime {
+			s.checker.report(RuleSkip, s.locate(event, open.at), "%s parts %d to %d were skipped, and no signal covers part %d",
+				[laneCount]string{"audio", "video"}[open.lane], open.first, open.last, missing)
+			return true
+		}
+		return !isMissing
+	})
+}
+
+func (q *sequence) findMissing(open hole) (index uint64, isMissing bool) {
+	for index = open.first; index <= open.last; {
+		coveredUntil := index
+		for _, signal := range q.signals {
+			// A gap in the entries is a gap in every track.
+			if (signal.track == media.TrackIndex || getLane(signal.track) == open.lane) && signal.first <= index && index <= signal.last {
+				coveredUntil = max(coveredUntil, min(signal.last, open.last)+1)
+			}
+		}
+		for track := range media.Track(media.TrackCount) {
+			if getLane(track) == open.lane && q.findPart(track, index) != nil {
+				coveredUntil = max(coveredUntil, index+1)
+			}
+		}
+		if coveredUntil == index {
+			return index, true
+		}
+		index = coveredUntil
+	}
+	return 0, false
+}
+
+// checkGap accepts a ladder step at any time, because its samples count as
+// infinite. Any other cause needs a fault in the schedule.
+func (s *session) checkGap(event *history.Event) {
+	q := &s.sequence
+	if len(q.signals) == maxSignalCount {
+		q.signals = slices.Delete(q.signals, 0, 1)
+	}
+	q.signals = append(q.signals, gapSignal{event.Track, event.Index, event.LastIndex})
+	s.resolveHoles(event, event.Time)
+	c := s.checker
+	c.mutex.Lock()
+	c.result.GapCauses[event.Text]++
+	c.mutex.Unlock()
+	s.pending[countGaps]++
+	from := event.Time - maxContentAge
+	isExplained := s.path.unhealthy.overlaps(from, event.Time) || !s.isLastMileClean(from, event.Time) ||
+		s.path.findBestRendition(event.Time) > 0 || s.channel.Group.Network.Loss+s.channel.Group.Network.Kbps > 0
+	switch event.Text {
+	case "keyframe":
+		// The viewer asked to start a track at a keyframe.
+	case "ladder-step", "upstream", "slow_reader":
+		if !isExplained {
+			s.pending[countHealthyGaps]++
+		}
+	case "host", "expired", "new_generation", "catch-up", "viewer-outage":
+		if !isExplained {
+			s.pending[countHealthyGaps]++
+			c.report(RuleGapCause, s.locate(event, event.Time), "the gap %s/%d to %d has cause %q, but the schedule has no fault on this path",
+				event.Track, event.Index, event.LastIndex, event.Text)
+		}
+	default:
+		c.report(RuleGapCause, s.locate(event, event.Time), "the gap %s/%d to %d has cause %q, which is not a permitted cause",
+			event.Track, event.Index, event.LastIndex, event.Text)
+	}
+}
