@@ -71,6 +71,8 @@ type Viewer struct {
 	events    []pendingEvent
 	// seenEvents has the capture time of each recent event, by ID. Only playlists repeat events.
 	seenEvents map[string]time.Duration
+	// audioDrift is the error that DisableAudioClock has accumulated.
+	audioDrift time.Duration
 	// showEnded is true once the last part has arrived.
 	showEnded bool
 }
@@ -201,6 +203,9 @@ func addJitter(duration time.Duration) time.Duration { return duration + rand.N(
 type viewerOutput Viewer
 
 func (o *viewerOutput) Play(span playout.Span) {
+	if span.Track.IsVideo() {
+		span.MediaStart, span.MediaEnd = span.MediaStart-o.audioDrift, span.MediaEnd-o.audioDrift
+	}
 	if o.options.Trace.OnPlayed != nil && span.Track != media.TrackIndex {
 		o.options.Trace.OnPlayed(ViewerPlayed{
 			Track: span.Track, Index: span.Index, Start: o.origin.Add(span.Start), End: o.origin.Add(span.End),

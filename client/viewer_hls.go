@@ -90,7 +90,8 @@ func (r *hlsReader) run(ctx context.Context) error {
 		request := r.pending[0]
 		r.pending = slices.Delete(r.pending, 0, 1)
 		report := ViewerResponse{
-			EdgeURL: r.stream.edge.URL, Kind: request.kind, Track: r.track, Index: request.index, Hinted: request.hinted, Requested: request.requested,
+			EdgeURL: r.stream.edge.URL, Kind: request.kind, Track: r.track, Index: request.index,
+			Hinted: request.hinted, Reconnect: true, Requested: request.requested,
 		}
 		response, err := r.viewer.readResponse(ctx, r.conn, &report) //nolint:bodyclose // The connection owns the body.
 		if err != nil {

@@ -172,6 +172,10 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo
 	}
 	v.buffer.AddAudio(now, part.timing)
+	if v.options.DisableAudioClock && v.buffer.Rung() == ladder.AudioOnly {
+		const countedDuration = 9 * media.AudioFrameSamples * time.Second / 48000
+		v.audioDrift += part.timing.End - part.timing.Start - countedDuration
+	}
 	// A video stream that is silent while audio arrives has stalled.
 	if video := v.findStream(func(other *viewerStream) bool { return other.role == roleActive && !other.audio }); video != nil {
 		if lag := now - max(time.Duration(video.meter.readTime.Load()), v.audioResumeTime); video.answered || lag >= answerTimeout {
@@ -205,6 +209,7 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 			v.buffer.Pacer.ObserveArrival(now, now-v.lastAudio.Captured-(part.timing.Start-v.lastAudio.Start))
 			v.buffer.IsLive = true
 		}
+		part.timing.Start, part.timing.End = part.timing.Start+v.audioDrift, part.timing.End+v.audioDrift
 		v.buffer.AddVideo(now, part.timing)
 	}
 	if playing, ok := v.buffer.FindPlayingIndex(); ok && part.Index < playing && part.idle < minLiveIdle {

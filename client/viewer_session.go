@@ -76,6 +76,7 @@ func (v *Viewer) readResponse(ctx context.Context, conn *httpconn.Conn, report *
 	if err == nil && report.Status != http.StatusOK {
 		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
 		report.Location, report.RetryAfter = response.Header.Get("Location"), time.Duration(seconds)*time.Second
+		report.Refusal = response.Header.Get(push.HeaderRefusal)
 		err = &statusError{*report}
 	}
 	report.Started = time.Now()
@@ -99,7 +100,7 @@ func (v *Viewer) reportResponse(ctx context.Context, report ViewerResponse) {
 func (v *Viewer) fetchSession(ctx context.Context, edgeURL, target string) (*push.Session, *httpconn.Conn, error) {
 	requestContext, cancel := context.WithTimeout(ctx, sessionTimeout)
 	defer cancel()
-	report := ViewerResponse{EdgeURL: edgeURL, Kind: ViewerRequestSession, Requested: time.Now()}
+	report := ViewerResponse{EdgeURL: edgeURL, Kind: ViewerRequestSession, Reconnect: strings.Contains(target, "?from="), Requested: time.Now()}
 	conn, err := v.dial(requestContext, report)
 	if err != nil {
 		return nil, nil, err
@@ -132,6 +133,9 @@ func (v *Viewer) fetchSession(ctx context.Context, edgeURL, target string) (*pus
 // requestAdmission asks edgeURL to admit a new viewer, and follows redirects.
 func (v *Viewer) requestAdmission(ctx context.Context, edgeURL string) (*push.Session, *httpconn.Conn, error) {
 	target := v.channelPath + "session"
+	if v.options.AcceptSteering {
+		target += "?steer=1"
+	}
 	for redirectCount := 0; ; redirectCount++ {
 		session, conn, err := v.fetchSession(ctx, edgeURL, target)
 		status, isStatus := errors.AsType[*statusError](err)
@@ -246,7 +250,7 @@ func (v *Viewer) probe(edgeURL string, track Track, index uint64, timeout time.D
 	defer cancel()
 	defer time.AfterFunc(timeout, cancel).Stop()
 	meter := transferMeter{viewer: v}
-	report := ViewerResponse{EdgeURL: edgeURL, Kind: ViewerRequestProbe, Track: track, Index: index, Requested: time.Now()}
+	report := ViewerResponse{EdgeURL: edgeURL, Kind: ViewerRequestProbe, Reconnect: true, Track: track, Index: index, Requested: time.Now()}
 	conn, err := v.dial(ctx, report)
 	var result transfer
 	if err == nil {

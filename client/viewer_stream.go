@@ -153,7 +153,9 @@ func (v *Viewer) openStream(now time.Duration, edge push.Edge, tracks streamTrac
 }
 
 func (v *Viewer) runStream(ctx context.Context, stream *viewerStream, conn *httpconn.Conn, position playlistPosition) (err error) {
-	report := ViewerResponse{EdgeURL: stream.edge.URL, Kind: ViewerRequestPush, Track: stream.video, Index: stream.request.From, Requested: time.Now()}
+	report := ViewerResponse{
+		EdgeURL: stream.edge.URL, Kind: ViewerRequestPush, Track: stream.video, Index: stream.request.From, Reconnect: true, Requested: time.Now(),
+	}
 	if stream.video == noVideo {
 		report.Track = media.TrackAudio
 	}

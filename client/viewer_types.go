@@ -73,9 +73,12 @@ type ViewerOptions struct {
 	InitialBandwidth int
 	// MinDelay is the lowest playout target, from capture. The default is 700 ms.
 	MinDelay time.Duration
-	// DisableAudioClock makes the viewer derive the audio position from the
-	// number of parts played instead of from their timestamps. It exists only so
-	// that tests can show audio drifting from video (journal/audio-clock.md).
+	// AcceptSteering lets a healthy edge redirect the join to a site that already
+	// carries the channel, which saves backhaul for channels with few viewers.
+	AcceptSteering bool
+	// DisableAudioClock makes audio-only playout count nine AAC frames a part
+	// instead of following timestamps, so video rejoins out of sync. It gains
+	// nothing: set it only to reproduce that failure (journal/audio-clock.md).
 	DisableAudioClock bool
 	Trace             ViewerTrace
 }
@@ -139,7 +142,11 @@ type ViewerResponse struct {
 	Status int
 	Err    error
 	// State is the Livedge-State header.
-	State      string
+	State string
+	// Reconnect is true if the request continued from a position, and so was not a new join.
+	Reconnect bool
+	// Refusal is the Livedge-Refusal header.
+	Refusal    string
 	Location   string
 	RetryAfter time.Duration
 }

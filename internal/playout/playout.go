@@ -6,6 +6,7 @@
 package playout
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -242,20 +243,22 @@ func (b *Buffer) playUntil(end time.Duration) {
 	rung := ladder.AudioOnly
 	finishedCount := 0
 	for _, video := range b.video {
-		if video.Index > audio.Index+1 {
+		// Each generation has its own timeline.
+		order := cmp.Compare(media.GenerationOf(video.Index), media.GenerationOf(audio.Index))
+		if order > 0 || order == 0 && video.Start >= end {
 			break
 		}
-		if video.Index < audio.Index || video.Index == audio.Index && video.End <= end {
+		if order < 0 || video.End <= end {
 			finishedCount++
 		}
 		mediaStart, mediaEnd := max(video.Start, b.position), min(video.End, end)
 		if video.arrived > b.toWallTime(mediaStart) {
 			mediaStart = b.position + time.Duration(float64(video.arrived-b.clock)*b.rate)
 		}
-		if mediaStart >= mediaEnd || video.Index+1 < audio.Index {
+		if order < 0 || mediaStart >= mediaEnd {
 			continue
 		}
-		if video.Index == audio.Index {
+		if video.Index == audio.Index || 2*(mediaEnd-mediaStart) > audio.End-audio.Start {
 			rung = video.Track.Rendition()
 		}
 		b.playVideo(video, mediaStart, mediaEnd)
