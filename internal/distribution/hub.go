@@ -1,0 +1,325 @@
+package distribution
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	// tickInterval is the period of failure detection. Streams are maintained
+	// at every second tick, and at once when a peer fails.
+	tickInterval = 50 * time.Millisecond
+	// refreshInterval is the period at which subscriptions are repeated.
+	refreshInterval = time.Second
+	// subscriberTimeout ends a subscription that is not repeated.
+	subscriberTimeout = 3500 * time.Millisecond
+)
+
+// Tier is a hub's position in the distribution tree.
+type Tier string
+
+// The tiers, in the order in which a part passes them.
+const (
+	// TierReplica has no upstream: its parts come from the node's replica.
+	TierReplica Tier = "replica"
+	// TierRelay subscribes at replicas and serves edge sites.
+	TierRelay Tier = "relay"
+	// TierEdge subscribes at a relay or inside its site, and serves a Sink and its site.
+	TierEdge Tier = "edge"
+)
+
+// kinds are the message kinds of one hop. A regional node runs two hubs, so the
+// hop between them has its own.
+type kinds struct{ request, item transport.Kind }
+
+var replicaKinds, relayKinds = kinds{64, 65}, kinds{66, 67}
+
+func (t Tier) getUpstreamKinds() kinds {
+	if t == TierRelay {
+		return replicaKinds
+	}
+	return relayKinds
+}
+
+func (t Tier) getDownstreamKinds() kinds {
+	if t == TierReplica {
+		return replicaKinds
+	}
+	return relayKinds
+}
+
+// Network is the part of transport.Transport that a hub uses.
+type Network interface {
+	Send(peer string, message transport.Message)
+	Handle(kind transport.Kind, handler transport.Handler)
+	Peer(name string) transport.PeerStatus
+	Now() time.Time
+}
+
+// Options are the dependencies of a Hub.
+type Options struct {
+	Tier      Tier
+	Self      cluster.Node
+	Config    config.Node
+	Network   Network
+	Directory *cluster.Directory
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+	// GetPlan returns the placements in force. Only TierEdge calls it.
+	GetPlan func() *plan.Plan
+}
+
+// NewOptions returns the options of a hub of tier on the node of env.
+func NewOptions(env *service.Environment, tier Tier) Options {
+	return Options{
+		Tier: tier, Self: env.Self, Config: env.Config, Network: env.Transport,
+		Directory: env.Directory, Logger: env.Logger, Metrics: env.Metrics,
+	}
+}
+
+// Hub is one tier of the distribution tree on one node.
+type Hub struct {
+	Options
+	metrics     *metrics
+	router      router
+	fetchBudget fetchBudget
+	// routeLimiter limits the route changes that no failure forces.
+	routeLimiter *rate.Limiter
+	// warmUpCount is the number of placement moves in progress.
+	warmUpCount       atomic.Int64
+	tickCount         atomic.Int64
+	subscriptionCount atomic.Int64
+	isDraining        atomic.Bool
+	flushSignal       chan struct{}
+	peers             sync.Map // node name to *peer
+
+	mutex   sync.RWMutex // guards streams
+	streams map[string]*stream
+}
+
+// NewHub returns a hub that handles its messages on options.Network.
+func NewHub(options Options) (*Hub, error) {
+	hub := &Hub{
+		Options:      options,
+		routeLimiter: rate.NewLimiter(minRouteChangeRate, minRouteChangeRate),
+		flushSignal:  make(chan struct{}, 1),
+		streams:      map[string]*stream{},
+	}
+	hub.router = router{tier: options.Tier, self: options.Self, directory: options.Directory}
+	var err error
+	if hub.metrics, err = newMetrics(options.Metrics, options.Tier); err != nil {
+		return nil, err
+	}
+	options.Network.Handle(options.Tier.getDownstreamKinds().request, hub.handleBatch)
+	if options.Tier != TierReplica {
+		options.Network.Handle(options.Tier.getUpstreamKinds().item, hub.handleItem)
+	}
+	return hub, nil
+}
+
+// Run maintains subscriptions, routes and repairs until ctx ends.
+func (h *Hub) Run(ctx context.Context) error {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-h.flushSignal:
+			h.flushBatches()
+		case <-ticker.C:
+			h.runTick(time.Now())
+		}
+	}
+}
+
+func (h *Hub) runTick(now time.Time) {
+	tick := h.tickCount.Add(1)
+	isRefresh := tick%int64(refreshInterval/tickInterval) == 2
+	if isRefresh {
+		for _, name := range h.router.listStandbys() {
+			h.getPeer(name)
+		}
+	}
+	if hasPeerChanged := h.pollPeers(now); !hasPeerChanged && tick%2 != 0 {
+		return
+	}
+	streams := h.listStreams()
+	for _, s := range streams {
+		s.mutex.Lock()
+		s.maintain(now, isRefresh)
+		s.mutex.Unlock()
+	}
+	for _, value := range h.peers.Range {
+		h.allocateLink(value.(*peer))
+	}
+	if isRefresh {
+		h.metrics.streams.Set(float64(len(streams)))
+		h.routeLimiter.SetLimit(max(minRouteChangeRate, routeChangeShare*rate.Limit(len(streams))))
+	}
+}
+
+// Drain asks every subscriber to move to another node, and serves it until it
+// has. It returns when no subscriber is left or when ctx ends.
+func (h *Hub) Drain(ctx context.Context) {
+	h.isDraining.Store(true)
+	ticker := time.NewTicker(2 * tickInterval)
+	defer ticker.Stop()
+	for {
+		isNeeded := false
+		for _, s := range h.listStreams() {
+			s.mutex.Lock()
+			for _, sub := range s.subscribers {
+				isNeeded = isNeeded || sub.mode == modeFull
+				s.sendRedirect(sub, "")
+			}
+			s.mutex.Unlock()
+		}
+		if !isNeeded {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// IsUpstreamReachable reports whether some regional node that the hub watches is not silent.
+func (h *Hub) IsUpstreamReachable() bool {
+	tick, members := h.tickCount.Load(), h.Directory.Members()
+	for _, value := range h.peers.Range {
+		p := value.(*peer)
+		if node, _ := members.FindNode(p.name); node.Role == cluster.RoleRegional && !isIdle(p.usedAt.Load(), tick) {
+			if state := p.state.Load(); !state.Silent || h.Network.Now().Sub(state.LastHeard) < time.Second {
+				return true
+			}
+		}
+	}
+	return tick < 2
+}
+
+func (h *Hub) listStreams() []*stream {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return slices.AppendSeq(make([]*stream, 0, len(h.streams)), maps.Values(h.streams))
+}
+
+// lockStream returns the stream of channel, locked. If there is none, it
+// creates one if shouldCreate is set, and otherwise returns nil.
+func (h *Hub) lockStream(channel string, shouldCreate bool) *stream {
+	for {
+		h.mutex.RLock()
+		s := h.streams[channel]
+		h.mutex.RUnlock()
+		if s == nil {
+			if !shouldCreate {
+				return nil
+			}
+			h.mutex.Lock()
+			if s = h.streams[channel]; s == nil {
+				s = newStream(h, channel)
+				h.streams[channel] = s
+			}
+			h.mutex.Unlock()
+		}
+		if s.mutex.Lock(); !s.isRemoved {
+			return s
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (h *Hub) handleItem(from string, header, payload []byte) {
+	received, err := decodeItem(header)
+	if err != nil {
+		h.reportInvalid(from, err)
+		return
+	}
+	if s := h.lockStream(received.Channel, false); s != nil {
+		defer s.mutex.Unlock()
+		s.receiveItem(from, &received, payload, len(header)+len(payload))
+	}
+}
+
+func (h *Hub) handleBatch(from string, _, batch []byte) {
+	p := h.getPeer(from)
+	err := decodeBatch(batch, func(r *request) {
+		if s := h.lockStream(r.channel, r.mode != modeClosed); s != nil {
+			defer s.mutex.Unlock()
+			s.receiveRequest(p, r)
+		}
+	}, func(f *fetch) {
+		if s := h.lockStream(f.Channel, false); s != nil {
+			defer s.mutex.Unlock()
+			s.answerFetch(p, f)
+		}
+	})
+	if err != nil {
+		h.reportInvalid(from, err)
+	}
+}
+
+// reportInvalid counts a message or a part that cannot be processed.
+func (h *Hub) reportInvalid(origin string, err error) {
+	h.metrics.invalid.Inc()
+	h.metrics.invalidLog.Do(func() {
+		h.Logger.Warn("dropped invalid distribution data", "tier", h.Tier, "from", origin, "error", err)
+	})
+}
+
+// OnPrefix implements replica.Observer for TierReplica.
+func (h *Hub) OnPrefix(key media.PartKey, epoch uint64, prefix []byte) {
+	if len(prefix) < minChunkBytes {
+		return
+	}
+	h.updateRow(key, func(s *stream, r *row) {
+		if partial := r.ensureSlot(key.Track).ensureAssembly(epoch); partial != nil {
+			partial.bytes = prefix
+			s.publishPrefix(r, key.Track)
+		}
+	})
+}
+
+// OnPart implements replica.Observer for TierReplica.
+func (h *Hub) OnPart(part media.Part, epoch uint64) {
+	received := item{PartKey: part.PartKey, hash: media.HashPayload(part.Payload), epoch: epoch}
+	h.updateRow(part.PartKey, func(s *stream, r *row) { s.putPart(r, &received, part.Payload) })
+}
+
+// OnSaved implements replica.Observer for TierReplica.
+func (h *Hub) OnSaved(notice media.SaveNotice) {
+	h.updateRow(notice.PartKey, func(s *stream, r *row) {
+		r.ensureSlot(notice.Track).putNotice(notice.Hash, nil)
+		s.settleSlot(r, notice.Track, false)
+	})
+}
+
+// updateRow calls update unless key is not for live viewers: late audio, or a
+// part that has left the window.
+func (h *Hub) updateRow(key media.PartKey, update func(*stream, *row)) {
+	if key.Track != media.TrackIndex && !key.Track.IsVideo() {
+		return
+	}
+	s := h.lockStream(key.Channel, true)
+	defer s.mutex.Unlock()
+	if r := s.ensureRow(key.Index); r != nil {
+		update(s, r)
+	}
+}

@@ -1,0 +1,148 @@
+package distribution
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	// peerIdleTimeout ends the polling of a peer that nothing uses.
+	peerIdleTimeout = 5 * time.Second
+	// A peer that has failed must stay alive for minReturnDelay before channels
+	// return to it. Each failure within failureMemory doubles the delay.
+	minReturnDelay = 3 * time.Second
+	maxReturnDelay = time.Minute
+	failureMemory  = 2 * time.Minute
+	// maxBatchBytes is the size at which a batch of requests is sent at once.
+	maxBatchBytes = 8 << 10
+)
+
+// peer is another node, upstream or downstream. A hub never removes one.
+type peer struct {
+	name  string
+	state atomic.Pointer[peerState]
+	// usedAt is the tick count at the last use.
+	usedAt atomic.Int64
+	// isShedding is set while some subscriber on the link loses demanded video.
+	isShedding atomic.Bool
+	// isAllocated is set while subscribers are limited to a rate. Only Hub.Run uses it.
+	isAllocated bool
+
+	mutex       sync.Mutex // guards the fields below
+	batch       []byte
+	subscribers map[*subscriber]struct{}
+}
+
+// peerState is an immutable snapshot of a peer's link.
+type peerState struct {
+	transport.PeerStatus
+	failedAt    time.Time
+	returnDelay time.Duration
+}
+
+// isStable reports whether channels that work elsewhere may move to the peer.
+func (s *peerState) isStable(now time.Time) bool {
+	return !s.Silent && now.Sub(s.failedAt) >= s.returnDelay
+}
+
+// update stores status and reports whether subscriptions through the peer need attention.
+func (p *peer) update(status transport.PeerStatus, now time.Time) bool {
+	previous := p.state.Load()
+	next := *previous
+	next.PeerStatus = status
+	// A peer that was never heard has not started yet, which is no failure.
+	if status.Silent && !status.LastHeard.IsZero() {
+		if !previous.Silent {
+			next.returnDelay = min(max(2*previous.returnDelay, minReturnDelay), maxReturnDelay)
+			if now.Sub(previous.failedAt) > failureMemory {
+				next.returnDelay = minReturnDelay
+			}
+		}
+		next.failedAt = now
+	}
+	p.state.Store(&next)
+	return status.Silent != previous.Silent || status.Session != previous.Session
+}
+
+// getPeer returns the peer called name, and keeps its link watched.
+func (h *Hub) getPeer(name string) *peer {
+	value, found := h.peers.Load(name)
+	if !found {
+		created := &peer{name: name, subscribers: map[*subscriber]struct{}{}}
+		created.state.Store(&peerState{PeerStatus: h.getPeerStatus(name)})
+		created.usedAt.Store(h.tickCount.Load())
+		value, _ = h.peers.LoadOrStore(name, created)
+	}
+	result := value.(*peer)
+	h.touchPeer(result)
+	return result
+}
+
+func (h *Hub) touchPeer(p *peer) {
+	tick := h.tickCount.Load()
+	if usedAt := p.usedAt.Load(); usedAt != tick {
+		p.usedAt.Store(tick)
+		if isIdle(usedAt, tick) {
+			p.update(h.getPeerStatus(p.name), time.Now())
+		}
+	}
+}
+
+func isIdle(usedAt, tick int64) bool { return tick-usedAt > int64(peerIdleTimeout/tickInterval) }
+
+func (h *Hub) getPeerStatus(name string) transport.PeerStatus {
+	if name == h.Self.Name {
+		return transport.PeerStatus{Name: name, Alive: true}
+	}
+	return h.Network.Peer(name)
+}
+
+// pollPeers refreshes the peers in use and reports whether any has changed.
+func (h *Hub) pollPeers(now time.Time) (hasChanged bool) {
+	tick := h.tickCount.Load()
+	for _, value := range h.peers.Range {
+		if p := value.(*peer); !isIdle(p.usedAt.Load(), tick) {
+			hasChanged = p.update(h.getPeerStatus(p.name), now) || hasChanged
+		}
+	}
+	return hasChanged
+}
+
+// queueRecord adds a request or a fetch to the next batch for p.
+func (h *Hub) queueRecord(p *peer, record interface{ appendTo([]byte) []byte }) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.batch == nil {
+		p.batch = []byte{formatVersion}
+		select {
+		case h.flushSignal <- struct{}{}:
+		default:
+		}
+	}
+	if p.batch = record.appendTo(p.batch); len(p.batch) >= maxBatchBytes {
+		h.sendBatch(p)
+	}
+}
+
+// sendBatch requires p.mutex.
+func (h *Hub) sendBatch(p *peer) {
+	if p.batch != nil {
+		h.Network.Send(p.name, transport.Message{
+			Kind: h.Tier.getUpstreamKinds().request, Class: transport.Control, Payload: p.batch,
+			Deadline: h.Network.Now().Add(refreshInterval),
+		})
+		p.batch = nil
+	}
+}
+
+func (h *Hub) flushBatches() {
+	for _, value := range h.peers.Range {
+		p := value.(*peer)
+		p.mutex.Lock()
+		h.sendBatch(p)
+		p.mutex.Unlock()
+	}
+}

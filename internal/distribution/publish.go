@@ -1,0 +1,195 @@
+package distribution
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/stage"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	// minChunkBytes is the smallest prefix worth a message of its own.
+	minChunkBytes = 16 << 10
+	// The transport drops an item that it has not sent within its lifetime. It
+	// sends video in deadline order, so backfill yields to live parts.
+	audioLifetime    = 2 * time.Second
+	videoLifetime    = time.Second
+	backfillLifetime = 1500 * time.Millisecond
+	// lateRowCount is how far behind a subscriber's reported position a part is
+	// still forwarded. The position of an optional track does not wait for it.
+	lateRowCount = 5
+)
+
+// covers reports whether the subscription includes the part of track at index.
+func (sub *subscriber) covers(track media.Track, index uint64) bool {
+	if track == media.TrackIndex && sub.mode == modeFull && sub.floors[track] == 0 {
+		return false
+	}
+	return sub.getTracks().Contains(track) && index >= sub.floors[track] && index+lateRowCount >= sub.ranges[track].from
+}
+
+// carries reports whether the subscriber gets the payload of the slot. Inside a
+// site, where a hop takes no time, a part travels only once it is saved.
+func (sub *subscriber) carries(r *row, track media.Track) bool {
+	switch {
+	case sub.depth > 0 && !r.isSaved(track):
+		return false
+	case track == media.TrackIndex:
+		return sub.mode >= modeRecords
+	}
+	return sub.mode == modeFull && !sub.suspended.Contains(track) && (sub.demanded.Contains(track) || !sub.isOptionalShed)
+}
+
+// publishSlot forwards a slot that has a new part, has become saved, or both.
+func (s *stream) publishSlot(r *row, track media.Track, isNewPart bool) {
+	current := r.slots[track]
+	for _, sub := range s.subscribers {
+		if track == media.TrackIndex && sub.suspended&^sub.linkShed != 0 {
+			s.resumeTracks(sub, r)
+		}
+		switch {
+		case !sub.covers(track, r.index):
+		case sub.carries(r, track) && (isNewPart || sub.depth > 0):
+			s.sendPart(sub, r, track, 0)
+		case sub.depth > 0 && !current.isSaved:
+		case track == media.TrackIndex, current.isSaved && (sub.mode != modeFull || sub.carries(r, track)):
+			s.send(sub.peer, s.newSubscriberItem(sub, itemNotice, r, track), nil)
+		}
+	}
+}
+
+func (s *stream) newItem(itemType itemType, r *row, track media.Track, cut plan.Cut) item {
+	current := r.slots[track]
+	result := item{
+		PartKey:  media.PartKey{Channel: s.channel, Track: track, Index: r.index},
+		itemType: itemType, cut: cut, hash: current.hash, epoch: current.epoch, newest: s.newestSaved,
+	}
+	if current.isSaved {
+		result.flags |= flagSaved
+	}
+	if current.isBackfill {
+		result.flags |= flagBackfill
+	}
+	return result
+}
+
+func (s *stream) newSubscriberItem(sub *subscriber, itemType itemType, r *row, track media.Track) item {
+	result := s.newItem(itemType, r, track, sub.getCut(r.index))
+	if track != media.TrackIndex {
+		return result
+	}
+	if sub.mode == modeFull {
+		result.oldest = max(s.getWindowStart(s.hub.Config.MaxContentAge+windowMargin), sub.windowStart)
+		result.shed = s.getShed() | sub.suspended
+	}
+	if sub.mode == modeFull && sub.linkShed&sub.demanded != 0 || sub.mode != modeFull && sub.peer.state.Load().Congested {
+		result.flags |= flagCongested
+	}
+	return result
+}
+
+// sendPart sends a slot's payload, without the prefix that sub already has.
+func (s *stream) sendPart(sub *subscriber, r *row, track media.Track, flags itemFlags) {
+	outgoing := s.newSubscriberItem(sub, itemPart, r, track)
+	outgoing.flags |= flags
+	current, form := r.slots[track], stage.GetForm(outgoing.cut, track)
+	payload, err := current.part.Encode(form, &s.stageTimes)
+	if err != nil {
+		s.hub.reportInvalid(s.channel, err)
+		return
+	}
+	if partial := current.prefix; partial != nil && form == stage.FormSaved && partial.epoch == current.epoch {
+		if size := partial.sentSizes[sub]; bytes.HasPrefix(payload, partial.bytes[:min(size, len(partial.bytes))]) && size <= len(payload) {
+			outgoing.offset = uint64(size)
+		}
+	}
+	s.send(sub.peer, outgoing, payload[outgoing.offset:])
+}
+
+// publishPrefix forwards the start of an open part to the subscribers that
+// package it themselves, so that only its end is left to send when it is cut.
+func (s *stream) publishPrefix(r *row, track media.Track) {
+	partial := r.slots[track].prefix
+	for _, sub := range s.subscribers {
+		cut, offset := sub.getCut(r.index), partial.sentSizes[sub]
+		if len(partial.bytes)-offset < minChunkBytes || stage.GetForm(cut, track) != stage.FormSaved ||
+			!sub.covers(track, r.index) || !sub.carries(r, track) {
+			continue
+		}
+		if partial.sentSizes == nil {
+			partial.sentSizes = map[*subscriber]int{}
+		}
+		partial.sentSizes[sub] = len(partial.bytes)
+		s.send(sub.peer, item{
+			PartKey:  media.PartKey{Channel: s.channel, Track: track, Index: r.index},
+			itemType: itemPrefix, cut: cut, epoch: partial.epoch, offset: uint64(offset),
+		}, partial.bytes[offset:])
+	}
+}
+
+// publishPlaylists runs the manifest stage for a row that was just released.
+func (s *stream) publishPlaylists(r *row) {
+	if r.index+livePartCount <= s.newestSaved {
+		r.playlists = nil
+		return
+	}
+	var needed media.TrackSet
+	if s.local != nil {
+		needed = s.local.demand.Playlists
+	}
+	for _, sub := range s.subscribers {
+		needed |= sub.getPlaylists(r.index)
+	}
+	for track := range needed.All() {
+		playlist, found := s.manifest.Render(track, r.ensurePlaylists()[track], &s.stageTimes)
+		if r.playlists[track] = playlist; !found {
+			continue
+		}
+		for _, sub := range s.subscribers {
+			if sub.getPlaylists(r.index).Contains(track) {
+				s.send(sub.peer, item{
+					PartKey:  media.PartKey{Channel: s.channel, Track: track, Index: r.index},
+					itemType: itemPlaylist, cut: plan.CutAllRegional, oldest: playlist.FirstIndex, newest: r.index,
+				}, playlist.Gzip)
+			}
+		}
+	}
+	if s.local == nil {
+		r.playlists = nil
+	}
+}
+
+// getPlaylists returns the playlists that sub gets for index. A subscriber
+// renders any that it does not get, so they never compete with audio for a
+// congested link.
+func (sub *subscriber) getPlaylists(index uint64) media.TrackSet {
+	if sub.mode != modeFull || !sub.getCut(index).IsRegional(plan.StageManifest) || sub.peer.isShedding.Load() {
+		return 0
+	}
+	return sub.playlists
+}
+
+func (s *stream) sendRedirect(sub *subscriber, target string) {
+	s.send(sub.peer, item{PartKey: media.PartKey{Channel: s.channel}, itemType: itemRedirect}, []byte(target))
+}
+
+func (s *stream) send(p *peer, outgoing item, payload []byte) {
+	now := s.hub.Network.Now()
+	outgoing.sentAt = uint32(now.UnixMicro())
+	message := transport.Message{
+		Kind: s.hub.Tier.getDownstreamKinds().item, Class: transport.Audio,
+		Header: outgoing.encode(), Payload: payload, Deadline: now.Add(audioLifetime),
+	}
+	if outgoing.Track.IsVideo() && outgoing.itemType <= itemPrefix {
+		message.Class, message.Deadline = transport.Video, now.Add(videoLifetime)
+		message.ShedRank = uint8(media.MaxRenditions - outgoing.Track.Rendition())
+		if outgoing.has(flagBackfill) {
+			message.Deadline = now.Add(backfillLifetime)
+		}
+	}
+	s.hub.metrics.sentBytes[outgoing.itemType].Add(float64(len(message.Header) + len(payload)))
+	s.hub.Network.Send(p.name, message)
+}

@@ -1,0 +1,179 @@
+package distribution
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/stage"
+)
+
+const (
+	// A missing part is fetched after its timeout, and again after one round
+	// trip and twice the previous timeout. TCP loses a part only with a
+	// connection or a deadline, so the timeouts allow for retransmission.
+	indexFetchTimeout = 60 * time.Millisecond
+	videoFetchTimeout = 300 * time.Millisecond
+	maxVideoFetches   = 3
+	// maxIndexFetchSpan limits the records that are fetched at one time.
+	maxIndexFetchSpan = 40
+	// holeTimeout is how long later entries wait for one that no node supplies.
+	// Waiting longer would make their audio too old to play.
+	holeTimeout = 1500 * time.Millisecond
+
+	// A video fetch costs fetchCost, and each part that arrives earns 1, so
+	// repair adds at most a tenth to a hub's traffic after a burst of maxFetchDebt.
+	fetchCost    = 10
+	maxFetchDebt = 100 * fetchCost
+)
+
+// fetchBudget is a hub's retry budget for video.
+type fetchBudget struct{ debt atomic.Int64 }
+
+func (b *fetchBudget) deposit() {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-1)
+	}
+}
+
+func (b *fetchBudget) withdraw() bool {
+	if b.debt.Load() >= maxFetchDebt {
+		return false
+	}
+	b.debt.Add(fetchCost)
+	return true
+}
+
+// skipLostRows continues at a later segment if row next is still missing after holeTimeout.
+func (s *stream) skipLostRows(now time.Time) {
+	if s.next == 0 || s.newestSaved < s.next {
+		return
+	}
+	if s.blockedAt.IsZero() {
+		s.blockedAt = now
+	}
+	if now.Sub(s.blockedAt) < holeTimeout {
+		return
+	}
+	for _, r := range s.rows.getRowsFrom(s.next) {
+		if entry := r.getSavedEntry(); entry != nil && entry.PartInSegment == 0 {
+			s.jumpTo(r.index)
+			return
+		}
+	}
+}
+
+// repairIndex fetches the index records that are saved and have not arrived.
+func (s *stream) repairIndex(now time.Time) {
+	if s.next == 0 || s.primary == nil {
+		return
+	}
+	for index := s.next; index <= min(s.newestSaved, s.next+maxIndexFetchSpan); index++ {
+		r := s.ensureRow(index)
+		timeout := indexFetchTimeout
+		if !s.isWarm || s.previous != nil {
+			// The backfill of a new subscription is still on its way.
+			timeout = videoFetchTimeout
+		}
+		if current := r.ensureSlot(media.TrackIndex); !current.isSaved && s.isFetchDue(current, timeout, now) {
+			s.sendFetch(r, media.TrackIndex)
+		}
+	}
+}
+
+// repairVideo advances the cursors and fetches the demanded video that is overdue.
+func (s *stream) repairVideo(now time.Time) {
+	if !s.isWarm || s.primary == nil {
+		return
+	}
+	for track := range s.demanded.All() {
+		cursor := s.next
+		for _, r := range s.rows.getRowsFrom(s.cursors[track]) {
+			if r.entry == nil || !r.lacks(track) {
+				continue
+			}
+			cursor = min(cursor, r.index)
+			current, timeout := r.ensureSlot(track), videoFetchTimeout
+			if r.index+livePartCount < s.next || s.previous != nil {
+				timeout *= 2 // Backfill takes a round trip and yields to live parts.
+			}
+			if !s.isFetchDue(current, timeout, now) || current.fetchCount > maxVideoFetches {
+				continue
+			}
+			if current.fetchCount == 1 && r.index+2*livePartCount >= s.next {
+				s.observeMiss(current, now)
+			}
+			if current.part != nil || s.hub.Config.Testing.IsDisabled("retry_budget") || s.hub.fetchBudget.withdraw() {
+				s.sendFetch(r, track)
+			} else {
+				s.hub.metrics.deniedFetches.Inc()
+			}
+		}
+		s.cursors[track] = max(s.cursors[track], cursor)
+	}
+}
+
+// isFetchDue runs the timer of a missing slot, and counts an attempt when it expires.
+func (s *stream) isFetchDue(missing *slot, timeout time.Duration, now time.Time) bool {
+	if missing.fetchAt.IsZero() {
+		missing.fetchAt = now.Add(timeout)
+	}
+	if now.Before(missing.fetchAt) {
+		return false
+	}
+	missing.fetchAt = now.Add(s.primary.peer.state.Load().RTT + timeout<<min(missing.fetchCount, 3))
+	missing.fetchCount++
+	return true
+}
+
+// sendFetch asks the node that is known to hold the part, or else the primary
+// source. A relay's later attempts go to each replica in turn.
+func (s *stream) sendFetch(r *row, track media.Track) {
+	missing := r.slots[track]
+	holder, cut := s.primary.peer, s.primary.sent.getCut(r.index)
+	if s.hub.Tier == TierRelay {
+		if missing.notifier != nil && missing.fetchCount == 1 {
+			holder = missing.notifier
+		} else if other := s.findOtherReplica(missing.fetchCount); other != nil && (missing.fetchCount > 1 || holder.name == s.hub.Self.Name) {
+			holder = other
+		}
+	} else if notifier := missing.notifier; notifier != nil && notifier != holder && !notifier.state.Load().Silent && missing.fetchCount%2 == 1 {
+		holder, cut = notifier, plan.CutAfterPackage
+	}
+	s.hub.metrics.fetches.Inc()
+	s.hub.queueRecord(holder, &fetch{PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index}, cut: cut, heldHash: missing.hash})
+}
+
+// findOtherReplica returns the remote replica whose turn attempt is, or nil if all are silent.
+func (s *stream) findOtherReplica(attempt int) *peer {
+	for offset := range s.candidates {
+		name := s.candidates[(attempt-1+offset)%len(s.candidates)].name
+		if p := s.hub.getPeer(name); name != s.hub.Self.Name && !p.state.Load().Silent {
+			return p
+		}
+	}
+	return nil
+}
+
+// answerFetch sends a saved part, or only its notice if p holds the payload.
+// It sends no video into a link that is shedding.
+func (s *stream) answerFetch(p *peer, f *fetch) {
+	r := s.rows.findRow(f.Index)
+	if r == nil || !r.isSaved(f.Track) {
+		return
+	}
+	if f.heldHash == r.slots[f.Track].hash {
+		s.send(p, s.newItem(itemNotice, r, f.Track, f.cut), nil)
+		return
+	}
+	if f.Track.IsVideo() && p.isShedding.Load() {
+		return
+	}
+	payload, err := r.slots[f.Track].part.Encode(stage.GetForm(f.cut, f.Track), &s.stageTimes)
+	if err != nil {
+		s.hub.reportInvalid(p.name, err)
+		return
+	}
+	s.send(p, s.newItem(itemPart, r, f.Track, f.cut), payload)
+}

@@ -1,0 +1,291 @@
+package distribution
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// A source replaces a working primary if its cost is lower by switchMargin
+	// after minLagSamples parts.
+	switchMargin      = 40 * time.Millisecond
+	minLagSamples     = 5
+	impairmentPenalty = 400 * time.Millisecond
+	// The time between two such changes doubles from minRouteDwell to maxRouteDwell.
+	minRouteDwell = 5 * time.Second
+	maxRouteDwell = time.Minute
+	// A hub starts at most routeChangeShare of its channels' optional probes and
+	// changes in a second, or minRouteChangeRate.
+	routeChangeShare   = 0.1
+	minRouteChangeRate = 10
+
+	// maxLag is how far the primary may trail another source before it is
+	// replaced regardless of dwell time, at most once in minPrimaryAge.
+	maxLag        = 400 * time.Millisecond
+	minPrimaryAge = time.Second
+	// handoverTimeout limits the overlap of the old and the new primary.
+	handoverTimeout = 2 * time.Second
+	// avoidDuration is how long a node that has sent a redirect is avoided.
+	avoidDuration = 3 * time.Second
+
+	// An edge probes one other route for probeDuration when its link is slower
+	// than slowLinkDelay or impaired, or when no entry has come for edgeStallTimeout.
+	probeDuration    = 2500 * time.Millisecond
+	probeInterval    = 5 * time.Second
+	slowLinkDelay    = 150 * time.Millisecond
+	edgeStallTimeout = time.Second
+	// A relay that is fed by its own replica watches the others for watchDuration
+	// after entries have taken longer than slowTransit, or none has come for relayStallTimeout.
+	watchDuration     = 10 * time.Second
+	slowTransit       = 300 * time.Millisecond
+	relayStallTimeout = 450 * time.Millisecond
+)
+
+// upstream is a stream's route.
+type upstream struct {
+	// candidates are the nodes that may feed the stream, most preferred first.
+	candidates []candidate
+	revision   int64
+	// parent is the node that the site's owner has named in its place.
+	parent string
+	// avoided has the time until which a node that has sent a redirect is avoided.
+	avoided map[string]time.Time
+
+	sources []*source
+	// primary delivers the video. previous is the primary before it, which
+	// continues until primary delivers. secondary delivers index records too.
+	primary, previous, secondary *source
+	upstreamShed                 media.TrackSet
+
+	switchedAt, nextProbeAt time.Time
+	dwell                   time.Duration
+	probeCount              int
+	// linkDelay is the smoothed one-way delay from the primary, and transit that
+	// of index records from the origin.
+	linkDelay, transit time.Duration
+	// missedAt, congestedAt and isolatedAt are the last times of those conditions.
+	missedAt, congestedAt, isolatedAt time.Time
+}
+
+// updateRoute replaces a failed or inferior primary, and opens and closes probes.
+func (s *stream) updateRoute(now time.Time, isRefresh bool) {
+	if isRefresh && s.revision != s.hub.Directory.Revision() {
+		s.updateCandidates()
+	}
+	if s.ensurePrimary(now); s.primary == nil {
+		return
+	}
+	if len(s.sources) > 1 {
+		s.compareSources(now)
+	}
+	if s.hub.Tier == TierRelay {
+		s.watchReplicas(now)
+	} else {
+		s.probeAlternative(now)
+	}
+	if s.previous != nil {
+		needsVideo := s.demanded&s.renditions&^s.getShed() != 0
+		isDelivering := s.primary.hasRecord && (s.primary.hasVideo || !needsVideo)
+		if isDelivering || s.previous.peer.state.Load().Silent || now.Sub(s.switchedAt) > handoverTimeout {
+			s.previous = nil
+		}
+	}
+	for _, src := range slices.Backward(s.sources) {
+		if src != s.primary && src != s.previous && now.After(src.expiresAt) {
+			s.closeSource(src)
+		}
+	}
+}
+
+func (s *stream) updateCandidates() {
+	s.revision = s.hub.Directory.Revision()
+	s.candidates = s.hub.router.listCandidates(s.channel, s.parent)
+	for _, src := range s.sources {
+		position := slices.IndexFunc(s.candidates, func(c candidate) bool { return c.name == src.name })
+		if src.isObsolete = position < 0; !src.isObsolete {
+			src.candidate = s.candidates[position]
+		}
+	}
+}
+
+// isUsable reports whether c is allowed and not known to have failed.
+func (s *stream) isUsable(c candidate, p *peer, now time.Time) bool {
+	return !c.isObsolete && c.depth <= s.maxDepth && !p.state.Load().Silent && !now.Before(s.avoided[c.name])
+}
+
+// ensurePrimary chooses a primary if there is no usable one. In a failover it
+// prefers a node that is known to be alive to one that is still being dialed.
+func (s *stream) ensurePrimary(now time.Time) {
+	if s.primary != nil && s.isUsable(s.primary.candidate, s.primary.peer, now) {
+		return
+	}
+	if len(s.candidates) == 0 {
+		s.updateCandidates()
+	}
+	var dialing *candidate
+	for position, c := range s.candidates {
+		switch p := s.hub.getPeer(c.name); {
+		case !s.isUsable(c, p, now):
+		case p.state.Load().Alive || position == 0:
+			s.switchPrimary(c, "failure", now)
+			return
+		case dialing == nil:
+			dialing = &s.candidates[position]
+		}
+	}
+	if dialing != nil {
+		s.switchPrimary(*dialing, "failure", now)
+	}
+}
+
+// switchPrimary makes c the primary. The old primary continues until c delivers.
+func (s *stream) switchPrimary(c candidate, reason string, now time.Time) {
+	if s.primary != nil {
+		s.hub.metrics.routeChanges.WithLabelValues(reason).Inc()
+		s.hub.Logger.Debug("changed upstream", "channel", s.channel, "from", s.primary.name, "to", c.name, "reason", reason)
+		if s.previous == nil || s.primary.hasRecord {
+			s.previous = s.primary
+		}
+	}
+	s.primary, s.switchedAt, s.linkDelay = s.ensureSource(c), now, 0
+	s.primary.hasRecord, s.primary.hasVideo, s.primary.missRate = false, false, 0
+	if s.previous == s.primary {
+		s.previous = nil
+	}
+}
+
+// compareSources switches to a source that is far ahead of the primary, or that
+// has had a lower cost for some time.
+func (s *stream) compareSources(now time.Time) {
+	age := now.Sub(s.switchedAt)
+	if age < minPrimaryAge {
+		return
+	}
+	isLagging := slices.ContainsFunc(s.rows.getRowsFrom(s.primary.newest+1), func(r *row) bool {
+		return !r.announcedAt.IsZero() && now.Sub(r.announcedAt) > maxLag
+	})
+	var best *source
+	for _, src := range s.sources {
+		isCurrent := src.newest >= s.primary.newest && src.sampleCount >= minLagSamples && src.peer.state.Load().isStable(now)
+		if isLagging {
+			isCurrent = src.newest > s.primary.newest && !(src.isCongested && s.primary.isCongested)
+		}
+		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && (best == nil || src.getCost() < best.getCost()) {
+			best = src
+		}
+	}
+	switch {
+	case best == nil:
+	case isLagging:
+		s.switchPrimary(best.candidate, "lag", now)
+	case best.getCost()+switchMargin < s.primary.getCost() && age >= s.dwell && s.hub.routeLimiter.AllowN(now, 1):
+		if age > 2*maxRouteDwell {
+			s.dwell = 0
+		}
+		s.dwell = min(max(2*s.dwell, minRouteDwell), maxRouteDwell)
+		s.switchPrimary(best.candidate, "cost", now)
+	}
+}
+
+// isStalled reports whether a live channel has had no entry for timeout.
+func (s *stream) isStalled(timeout time.Duration, now time.Time) bool {
+	last := s.manifest.Last()
+	return last != nil && !last.EndOfShow && now.Sub(s.releasedAt) > timeout
+}
+
+// watchReplicas keeps a subscription at every replica, unless this node's own
+// replica feeds the stream well.
+func (s *stream) watchReplicas(now time.Time) {
+	isLocal := s.primary.name == s.hub.Self.Name
+	hasNothing := s.manifest.Last() == nil && now.Sub(s.switchedAt) > 2*tickInterval
+	if !isLocal || hasNothing || s.isStalled(relayStallTimeout, now) || !s.blockedAt.IsZero() ||
+		s.transit > slowTransit || now.Sub(s.missedAt) < refreshInterval {
+		for _, c := range s.candidates {
+			s.ensureSource(c).expiresAt = now.Add(watchDuration)
+		}
+	}
+	if s.transit > slowTransit || slices.ContainsFunc(s.sources, func(src *source) bool { return src.isCongested }) {
+		s.congestedAt = now
+	}
+	if isLocal || now.Sub(s.congestedAt) < watchDuration {
+		s.secondary = nil
+		return
+	}
+	if s.secondary != nil && (s.secondary == s.primary || !s.isUsable(s.secondary.candidate, s.secondary.peer, now)) {
+		s.secondary = nil
+	}
+	for _, src := range s.sources {
+		if src != s.primary && s.isUsable(src.candidate, src.peer, now) && (s.secondary == nil || src.lag+switchMargin < s.secondary.lag) {
+			s.secondary = src
+		}
+	}
+}
+
+// probeAlternative opens a probe of a preferred node that is usable again, or
+// of another region if the link from the relay is bad. Video that the relay
+// itself lacks is no reason: every site would then pull its own copy of the
+// channel over the links that the relay finds too narrow.
+func (s *stream) probeAlternative(now time.Time) {
+	if now.Before(s.nextProbeAt) {
+		return
+	}
+	isFromRelay := s.primary.depth == 0
+	isStalled := isFromRelay && s.isStalled(edgeStallTimeout, now)
+	isBad := isFromRelay && (s.primary.isImpaired() || s.linkDelay > slowLinkDelay)
+	if !isStalled && (!isBad && s.primary.name == s.candidates[0].name || now.Sub(s.switchedAt) < s.dwell || s.manifest.Last() == nil) {
+		return
+	}
+	var choices []candidate
+	for _, c := range s.candidates {
+		isPreferred := c.bias+switchMargin < s.primary.bias
+		if c.name == s.primary.name || !isPreferred && (!isStalled && !isBad || c.region == s.primary.region) {
+			continue
+		}
+		if p := s.hub.getPeer(c.name); s.isUsable(c, p, now) && p.state.Load().isStable(now) {
+			if choices = append(choices, c); isPreferred {
+				break
+			}
+		}
+	}
+	if len(choices) > 0 && (isStalled || s.hub.routeLimiter.AllowN(now, 1)) {
+		s.ensureSource(choices[s.probeCount%len(choices)]).expiresAt = now.Add(probeDuration)
+		s.nextProbeAt = now.Add(probeInterval)
+		s.probeCount++
+	}
+}
+
+func (s *stream) receiveRedirect(from, target string) {
+	now := time.Now()
+	if target == "" {
+		if s.avoided == nil {
+			s.avoided = map[string]time.Time{}
+		}
+		s.avoided[from] = now.Add(avoidDuration)
+	} else if target != s.parent {
+		s.parent = target
+		s.updateCandidates()
+	}
+	s.applyNeed()
+}
+
+// redirectIfIsolated sends a relay's subscribers elsewhere while it gets no
+// entries and most of the channel's replicas are silent.
+func (s *stream) redirectIfIsolated(now time.Time) {
+	if s.hub.Tier != TierRelay || now.Sub(s.releasedAt) < relayStallTimeout || now.Sub(s.isolatedAt) < refreshInterval {
+		return
+	}
+	silentCount := 0
+	for _, c := range s.candidates {
+		if s.hub.getPeer(c.name).state.Load().Silent {
+			silentCount++
+		}
+	}
+	if 2*silentCount > len(s.candidates) {
+		s.isolatedAt = now
+		for _, sub := range s.subscribers {
+			s.sendRedirect(sub, "")
+		}
+	}
+}

@@ -1,0 +1,244 @@
+package distribution
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+const (
+	// maxSiteDepth is the depth of a node that an owner's child feeds.
+	maxSiteDepth = 2
+	// bucketsPerEdgeNode is the least mean number of buckets that an edge node owns.
+	bucketsPerEdgeNode = 4
+	// detourRegionCount is the number of other regions that may feed a site.
+	detourRegionCount = 2
+
+	// Biases are added to a source's measured lag. Each step exceeds
+	// switchMargin, so a stream returns to the node that is preferred.
+	biasStep = 60 * time.Millisecond
+	// detourBias is the cost of a second copy on the links between regions.
+	detourBias = 2 * biasStep
+	// ownerBias makes a node prefer any owner in its site to the backhaul.
+	ownerBias = time.Second
+)
+
+// candidate is a node that may feed a stream.
+type candidate struct {
+	name, region string
+	// depth is the depth that the stream has in its site's tree if this node feeds it.
+	depth uint8
+	bias  time.Duration
+	// isObsolete marks a source that is no longer a candidate.
+	isObsolete bool
+}
+
+// router maps channels to nodes, from the directory alone. Every node computes
+// the same order, and the first node in it that is alive does the job.
+type router struct {
+	tier      Tier
+	self      cluster.Node
+	directory *cluster.Directory
+
+	mutex   sync.Mutex // guards the fields below
+	members *cluster.Members
+	// owners has the edge nodes of this site in their order for each bucket.
+	owners      map[string][]cluster.Node
+	bucketCount uint64
+
+	// standbys are cached for standbyRevision. Only Hub.Run uses them.
+	standbys        []string
+	standbyRevision int64
+}
+
+// listCandidates returns the nodes that may feed channel to this one. parent,
+// unless empty, is a node of the site that the owner has named.
+func (r *router) listCandidates(channel, parent string) []candidate {
+	members := r.directory.Members()
+	var replicas []string
+	if record, found := r.directory.FindChannel(channel); found {
+		replicas = record.Replicas
+	}
+	if r.tier == TierRelay {
+		return r.listReplicas(members, replicas)
+	}
+	relays := r.listRelays(members, channel, replicas)
+	if len(relays) == 0 {
+		return nil
+	}
+	var candidates []candidate
+	if parent != "" && parent != r.self.Name {
+		candidates = append(candidates, candidate{name: parent, region: r.self.Region, depth: maxSiteDepth})
+	}
+	for _, node := range r.rankOwners(members, channel, relays[0].name) {
+		if node.Name == r.self.Name {
+			break
+		}
+		bias := time.Duration(len(candidates)) * biasStep
+		candidates = append(candidates, candidate{name: node.Name, region: node.Region, depth: 1, bias: bias})
+	}
+	bias := time.Duration(len(candidates))*biasStep + ownerBias
+	for _, relay := range relays {
+		relay.bias += bias
+		candidates = append(candidates, relay)
+	}
+	return candidates
+}
+
+// listReplicas puts a replica of this region first: replication has already
+// brought the parts to it.
+func (r *router) listReplicas(members *cluster.Members, replicas []string) (candidates []candidate) {
+	for _, name := range replicas {
+		if node, _ := members.FindNode(name); node.Region == r.self.Region {
+			candidates = slices.Insert(candidates, 0, candidate{name: name, region: node.Region})
+		} else {
+			candidates = append(candidates, candidate{name: name, region: node.Region, bias: detourBias})
+		}
+	}
+	return candidates
+}
+
+// listRelays returns two relays of this node's region and one of each of the
+// nearest other regions. A draining node is listed only if all are draining.
+func (r *router) listRelays(members *cluster.Members, channel string, replicas []string) []candidate {
+	var relays, draining []candidate
+	detourCount := 0
+	for _, region := range members.RegionsByDistance(r.self.Region) {
+		nodes := rankRelays(members, region, channel, replicas)
+		count, bias := 2, time.Duration(0)
+		if region != r.self.Region {
+			count, bias = 1, detourBias
+		}
+		for position, node := range nodes[:min(count, len(nodes))] {
+			relay := candidate{name: node.Name, region: region, bias: bias + time.Duration(position)*biasStep}
+			if node.Draining {
+				draining = append(draining, relay)
+				continue
+			}
+			if relays = append(relays, relay); region != r.self.Region {
+				detourCount++
+			}
+		}
+		if detourCount == detourRegionCount {
+			break
+		}
+	}
+	if len(relays) == 0 {
+		return draining
+	}
+	return relays
+}
+
+// rankRelays returns the regional nodes of region in their order for channel.
+// A replica comes first. The others follow in an order that depends only on the
+// first, so that an edge node needs few standby connections.
+func rankRelays(members *cluster.Members, region, channel string, replicas []string) []cluster.Node {
+	nodes := members.InRegion(cluster.RoleRegional, region)
+	if len(nodes) < 2 {
+		return nodes
+	}
+	position := slices.IndexFunc(nodes, func(node cluster.Node) bool { return !node.Draining && slices.Contains(replicas, node.Name) })
+	var home cluster.Node
+	if position >= 0 {
+		home = nodes[position]
+	} else {
+		home = cluster.RankNodes(channel, nodes)[0]
+	}
+	return moveToFront(cluster.RankNodes(home.Name, nodes), home.Name)
+}
+
+func moveToFront(nodes []cluster.Node, name string) []cluster.Node {
+	position := slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.Name == name })
+	front := nodes[position]
+	copy(nodes[1:], nodes[:position])
+	nodes[0] = front
+	return nodes
+}
+
+// rankOwners returns the edge nodes of this site in their order for channel.
+// Each relay's channels fall into a few buckets, and buckets, not channels, are
+// assigned to edge nodes. So the connections between a site and its region grow
+// with the sum of their node counts and not with the product.
+func (r *router) rankOwners(members *cluster.Members, channel, relay string) []cluster.Node {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.members != members {
+		r.members = members
+		r.assignBuckets(members.InRegion(cluster.RoleRegional, r.self.Region), members.InSite(cluster.RoleEdge, r.self.Site))
+	}
+	// The high bits are independent of the choice of relay.
+	bucket := formatBucket(relay, xxhash.Sum64String("bucket/"+channel)>>32%r.bucketCount)
+	if owners, found := r.owners[bucket]; found {
+		return owners
+	}
+	return cluster.RankNodes(bucket, members.InSite(cluster.RoleEdge, r.self.Site))
+}
+
+func formatBucket(relay string, number uint64) string {
+	return relay + "/" + strconv.FormatUint(number, 10)
+}
+
+// assignBuckets is rendezvous hashing with bounded load: a bucket goes to the
+// first node in its order that holds fewer than the mean, rounded up.
+func (r *router) assignBuckets(relays, edges []cluster.Node) {
+	// A power of two keeps the buckets when a node is added, most of the time.
+	for r.bucketCount = 1; r.bucketCount*uint64(max(len(relays), 1)) < bucketsPerEdgeNode*uint64(len(edges)); {
+		r.bucketCount *= 2
+	}
+	r.owners = map[string][]cluster.Node{}
+	activeCount := len(slices.DeleteFunc(slices.Clone(edges), func(node cluster.Node) bool { return node.Draining }))
+	if activeCount == 0 {
+		return
+	}
+	limit := (len(relays)*int(r.bucketCount) + activeCount - 1) / activeCount
+	loads := map[string]int{}
+	for _, relay := range relays {
+		for number := range r.bucketCount {
+			bucket := formatBucket(relay.Name, number)
+			ranked := cluster.RankNodes(bucket, edges)
+			owner := ranked[slices.IndexFunc(ranked, func(node cluster.Node) bool { return loads[node.Name] < limit })].Name
+			loads[owner]++
+			r.owners[bucket] = moveToFront(ranked, owner)
+		}
+	}
+}
+
+// listStandbys returns the nodes whose links stay open and watched, so that
+// neither a cold join nor a failover waits for a handshake.
+func (r *router) listStandbys() []string {
+	revision := r.directory.Revision()
+	if r.tier == TierReplica || r.standbys != nil && revision == r.standbyRevision {
+		return r.standbys
+	}
+	names := map[string]bool{}
+	members := r.directory.Members()
+	if r.tier == TierEdge {
+		// Any node needs one relay to tell whether its site is cut off.
+		for _, relay := range r.listRelays(members, r.self.Name, nil) {
+			names[relay.name] = true
+		}
+	}
+	for _, channel := range r.directory.ChangesSince(0).Channels {
+		if channel.Deleted || channel.Ended {
+			continue
+		}
+		if r.tier == TierRelay && rankRelays(members, r.self.Region, channel.ID, channel.Replicas)[0].Name != r.self.Name {
+			continue
+		}
+		candidates := r.listCandidates(channel.ID, "")
+		if len(candidates) > 0 && candidates[0].depth > 0 {
+			candidates = candidates[:1]
+		}
+		for _, c := range candidates {
+			names[c.name] = true
+		}
+	}
+	r.standbys, r.standbyRevision = slices.AppendSeq([]string{}, maps.Keys(names)), revision
+	return r.standbys
+}

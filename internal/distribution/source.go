@@ -1,0 +1,143 @@
+package distribution
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// source is a stream's subscription at an upstream node.
+type source struct {
+	candidate
+	peer *peer
+	// sent is the last request, and session the peer's at that time.
+	sent    request
+	session uint64
+	// expiresAt ends a source that is neither the primary nor the previous one.
+	expiresAt time.Time
+
+	// newest is the newest index record that the source has announced.
+	newest uint64
+	// lag is the smoothed time by which its announcements trail the earliest source's.
+	lag         time.Duration
+	sampleCount int
+	isCongested bool
+	// missRate is the smoothed share of saved video parts that were overdue.
+	missRate float64
+	// hasRecord and hasVideo are set when it has delivered one as the primary.
+	hasRecord, hasVideo bool
+}
+
+// smoothing is the weight of a new sample in a moving average, as a divisor.
+const smoothing = 4
+
+func smooth(average *time.Duration, sample time.Duration) {
+	*average += (sample - *average) / smoothing
+}
+
+// newSubscriptionID returns a nonzero id that takes at most 5 bytes on the wire.
+func newSubscriptionID() uint64 { return uint64(rand.Uint32()) + 1 }
+
+func (s *stream) findSource(name string) *source {
+	for _, src := range s.sources {
+		if src.name == name {
+			return src
+		}
+	}
+	return nil
+}
+
+// ensureSource returns the source for c. sendRequests subscribes a new one.
+func (s *stream) ensureSource(c candidate) *source {
+	src := s.findSource(c.name)
+	if src == nil {
+		src = &source{peer: s.hub.getPeer(c.name), sent: request{channel: s.channel, id: newSubscriptionID()}}
+		src.session = src.peer.state.Load().Session
+		s.sources = append(s.sources, src)
+	}
+	src.candidate = c
+	return src
+}
+
+func (s *stream) closeSource(src *source) {
+	s.sources = slices.DeleteFunc(s.sources, func(other *source) bool { return other == src })
+	src.sent.interest = interest{mode: modeClosed}
+	src.sent.sequence++
+	s.hub.queueRecord(src.peer, &src.sent)
+}
+
+// getMode returns how much the stream takes from src. A relay that is fed over
+// a link between regions takes index records from a second replica too, so that
+// a retransmission on one link does not delay audio, unless a link is congested.
+func (s *stream) getMode(src *source) mode {
+	switch {
+	case src == s.primary || src == s.previous:
+		return modeFull
+	case src == s.secondary:
+		return modeRecords
+	}
+	return modeNotices
+}
+
+// observeSource updates the measurements of src, which may be nil, and the row's shed tracks.
+func (s *stream) observeSource(src *source, r *row, received *item) {
+	isPrimary := src != nil && src == s.primary
+	if isPrimary && received.itemType == itemPart && !received.has(flagBackfill) {
+		delay := received.getDelay(s.hub.Network.Now())
+		smooth(&s.linkDelay, delay)
+		s.hub.metrics.observeLinkDelay(received.Track, delay)
+	}
+	if received.Track != media.TrackIndex {
+		if isPrimary && received.itemType == itemPart {
+			src.hasVideo = true
+			src.missRate -= src.missRate / (2 * smoothing)
+		}
+		return
+	}
+	now := time.Now()
+	if r.announcedAt.IsZero() {
+		r.announcedAt, r.shed = now, s.getShed()
+	}
+	if src == nil {
+		return
+	}
+	if isPrimary && received.oldest != 0 {
+		r.shed, src.hasRecord = s.getShed(), true
+		s.observeCut(received)
+	}
+	if r.index > src.newest {
+		src.newest, src.isCongested = r.index, received.has(flagCongested)
+		if !received.has(flagBackfill) {
+			smooth(&src.lag, now.Sub(r.announcedAt))
+			src.sampleCount++
+		}
+	}
+}
+
+// observeMiss records that a live video part is overdue. It counts against the
+// primary source only if the part is known to be saved.
+func (s *stream) observeMiss(missing *slot, now time.Time) {
+	if missing.part != nil {
+		return
+	}
+	s.missedAt = now
+	if missing.hasNotice {
+		s.primary.missRate += (1 - s.primary.missRate) / smoothing
+	}
+}
+
+// isImpaired reports whether the source fails to deliver the demanded video.
+func (src *source) isImpaired() bool { return src.isCongested || src.missRate > 0.5 }
+
+// getCost returns the figure that route selection minimizes.
+func (src *source) getCost() time.Duration {
+	if src.isImpaired() {
+		return src.bias + src.lag + impairmentPenalty
+	}
+	return src.bias + src.lag
+}
+
+// getShed returns the video tracks that do not reach this node at present.
+func (s *stream) getShed() media.TrackSet { return s.upstreamShed | s.getCapped() }

@@ -1,0 +1,184 @@
+package distribution
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/stage"
+)
+
+const (
+	// windowMargin and retentionMargin are added to max_content_age. A new
+	// subscriber gets the entries within the first, and rows stay for the second.
+	windowMargin    = 500 * time.Millisecond
+	retentionMargin = 1500 * time.Millisecond
+	// joinMargin is how far behind the newest entry a joining viewer may play.
+	joinMargin = 800 * time.Millisecond
+	// outageThreshold is the pause after which viewers rejoin at the live edge,
+	// so the video of the pause is no longer needed.
+	outageThreshold = 2500 * time.Millisecond
+	// livePartCount is how far behind the newest index a part still gets a playlist.
+	livePartCount = 4
+)
+
+// stream is the state of one channel in one hub.
+type stream struct {
+	hub     *Hub
+	channel string
+
+	mutex     sync.Mutex // guards all other fields, and everything they point to
+	isRemoved bool
+
+	rows     window
+	manifest stage.Manifest
+	// next is the index of the first row that is not released, or 0 before the start.
+	next uint64
+	// newestSaved is the newest saved index record that the node knows of.
+	newestSaved uint64
+	// isWarm is set once the released rows have caught up with the upstream's,
+	// so that they show where the last keyframe is.
+	isWarm      bool
+	releasedAt  time.Time
+	audioConfig *media.TrackConfig
+	renditions  media.TrackSet
+	// blockedAt is when a later saved row first had to wait for row next.
+	blockedAt time.Time
+
+	subscribers []*subscriber
+	local       *localState
+	need
+	upstream
+	placement
+	measurements
+}
+
+func newStream(hub *Hub, channel string) *stream {
+	s := &stream{hub: hub, channel: channel, manifest: stage.Manifest{MaxContentAge: hub.Config.MaxContentAge}}
+	s.releasedAt = time.Now()
+	s.initPlacement()
+	return s
+}
+
+// maintain runs the stream's timers.
+func (s *stream) maintain(now time.Time, isRefresh bool) {
+	if s.isRemoved {
+		return
+	}
+	if isRefresh {
+		s.evictRows(now)
+		s.expireSubscribers(now)
+	}
+	if len(s.subscribers) == 0 && s.local == nil && (s.hub.Tier != TierReplica || len(s.rows) == 0) {
+		s.remove()
+		return
+	}
+	s.skipLostRows(now)
+	if s.hub.Tier == TierReplica {
+		return
+	}
+	if s.isWarm && now.Sub(s.releasedAt) > outageThreshold {
+		s.isWarm, s.joining, s.cursors = false, s.demanded, [media.TrackCount]uint64{}
+	}
+	s.updatePlacement(now)
+	s.updateRoute(now, isRefresh)
+	s.repairIndex(now)
+	s.repairVideo(now)
+	s.sendRequests(isRefresh)
+	s.redirectIfIsolated(now)
+}
+
+func (s *stream) remove() {
+	s.finishMove()
+	for len(s.sources) > 0 {
+		s.closeSource(s.sources[0])
+	}
+	s.isRemoved = true
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	delete(s.hub.streams, s.channel)
+}
+
+// ensureRow returns the row at index, or nil if it has left the window.
+func (s *stream) ensureRow(index uint64) *row {
+	position, found := s.rows.search(index)
+	if !found {
+		if index < s.next {
+			return nil
+		}
+		s.rows = slices.Insert(s.rows, position, &row{index: index, createdAt: time.Now()})
+	}
+	return s.rows[position]
+}
+
+func (s *stream) evictRows(now time.Time) {
+	oldest := now.Add(-s.hub.Config.MaxContentAge - retentionMargin)
+	var lastExpired uint64
+	for _, r := range s.rows {
+		if r.entry != nil && r.createdAt.Before(oldest) {
+			lastExpired = r.index
+		}
+	}
+	s.manifest.DropThrough(lastExpired)
+	s.rows = slices.DeleteFunc(s.rows, func(r *row) bool { return r.index <= lastExpired || r.createdAt.Before(oldest) })
+}
+
+// releaseRows releases the saved rows that follow the released ones, and sends
+// their playlists. The caller then calls deliverRows.
+func (s *stream) releaseRows() {
+	for _, r := range s.rows.getRowsFrom(s.next) {
+		entry := r.getSavedEntry()
+		if r.index != s.next || entry == nil {
+			break
+		}
+		for position, config := range entry.Configs {
+			if config.Track == media.TrackAudio {
+				s.audioConfig = &entry.Configs[position]
+			}
+		}
+		r.entry, r.audioConfig = entry, s.audioConfig
+		s.next, s.renditions = r.index+1, stage.ListRenditions(entry)
+		s.releasedAt, s.blockedAt = time.Now(), time.Time{}
+		s.manifest.Append(entry)
+		s.publishPlaylists(r)
+		s.measureRelease(r)
+	}
+	if s.next > s.newestSaved && s.manifest.Last() != nil && !s.isWarm && time.Since(s.releasedAt) < outageThreshold {
+		s.finishJoins()
+	}
+}
+
+// jumpTo continues the stream at index, a segment start.
+func (s *stream) jumpTo(index uint64) {
+	isStart := s.next == 0
+	if !isStart && media.GenerationOf(index) == media.GenerationOf(s.next) {
+		s.hub.metrics.skippedEntries.Add(float64(index - s.next))
+	}
+	s.next, s.blockedAt, s.releasedAt = index, time.Time{}, time.Now()
+	s.manifest.DropThrough(index)
+	if isStart {
+		for _, sub := range s.subscribers {
+			s.startIndexTrack(sub)
+		}
+	}
+	s.releaseRows()
+	s.deliverRows()
+}
+
+// getWindowStart returns the index at which a subscriber starts that gets span
+// of the past, or 0 if the stream has no segment start to offer.
+func (s *stream) getWindowStart(span time.Duration) uint64 {
+	if s.manifest.Last() == nil && s.hub.Tier != TierReplica && time.Since(s.releasedAt) < outageThreshold {
+		return s.next
+	}
+	return s.manifest.FindSegmentStart(span)
+}
+
+// getJoinIndex returns the part of track at which a joining viewer starts.
+func (s *stream) getJoinIndex(track media.Track) uint64 {
+	if index := s.manifest.FindKeyframe(track, joinMargin); index != 0 {
+		return index
+	}
+	return s.next
+}

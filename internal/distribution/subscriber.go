@@ -1,0 +1,212 @@
+package distribution
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// maxFanOut is the number of nodes of its site that an owner feeds directly.
+	maxFanOut = 8
+	// congestedWindow and congestedBackfill limit what a new subscription gets
+	// of the past on a congested link: entries by time, and video in parts.
+	congestedWindow   = 1500 * time.Millisecond
+	congestedBackfill = 3
+)
+
+// subscriber is another node's subscription to a stream.
+type subscriber struct {
+	request
+	stream      *stream
+	peer        *peer
+	refreshedAt time.Time
+	// floors has the first index of each track that is forwarded. The floor of
+	// media.TrackIndex is 0 until the stream can offer a start.
+	floors [media.TrackCount]uint64
+	// windowStart is where a subscriber without a position was told to start.
+	windowStart uint64
+	// linkShed are the video tracks for which the link has no room. They stay
+	// suspended until the first keyframe after it has room again.
+	linkShed, suspended media.TrackSet
+	// isOptionalShed is set if the link has no room for optional tracks.
+	isOptionalShed bool
+}
+
+// receiveRequest creates, updates or ends the subscription of p.
+func (s *stream) receiveRequest(p *peer, next *request) {
+	position := slices.IndexFunc(s.subscribers, func(sub *subscriber) bool { return sub.peer == p })
+	if position < 0 {
+		if next.mode == modeClosed {
+			return
+		}
+		position = len(s.subscribers)
+		s.subscribers = append(s.subscribers, &subscriber{stream: s, peer: p})
+		p.mutex.Lock()
+		p.subscribers[s.subscribers[position]] = struct{}{}
+		p.mutex.Unlock()
+	}
+	sub := s.subscribers[position]
+	previous := sub.request
+	switch isSame := previous.id == next.id; {
+	case isSame && next.sequence <= previous.sequence, !isSame && next.mode == modeClosed:
+		return
+	case next.mode == modeClosed:
+		s.removeSubscribers(func(other *subscriber) bool { return other == sub })
+		return
+	case !isSame || next.mode != previous.mode:
+		previous, sub.floors, sub.windowStart = request{}, [media.TrackCount]uint64{}, 0
+	}
+	sub.request, sub.refreshedAt = *next, time.Now()
+	if previous.interest != next.interest {
+		s.updateNeed()
+	}
+	if previous.mode != modeFull {
+		s.initShedding(sub)
+		s.startIndexTrack(sub)
+	} else {
+		s.resendLastRecord(sub)
+	}
+	for track := range (next.demanded | next.optional).All() {
+		s.startVideoTrack(sub, track, &previous)
+	}
+	if s.hub.isDraining.Load() {
+		s.sendRedirect(sub, "")
+	} else if parent := s.findOverflowParent(sub); parent != nil {
+		s.sendRedirect(sub, parent.name)
+	}
+	s.applyNeed()
+}
+
+// startIndexTrack sends the index records that a new subscriber lacks.
+func (s *stream) startIndexTrack(sub *subscriber) {
+	if sub.mode != modeFull || sub.floors[media.TrackIndex] != 0 {
+		return
+	}
+	lacking := sub.ranges[media.TrackIndex]
+	if lacking.from == 0 {
+		if sub.peer.state.Load().Congested {
+			sub.windowStart = s.getWindowStart(congestedWindow)
+		}
+		if sub.windowStart == 0 {
+			sub.windowStart = s.getWindowStart(s.hub.Config.MaxContentAge + windowMargin)
+		}
+		if lacking.from = sub.windowStart; lacking.from == 0 {
+			return
+		}
+	}
+	sub.floors[media.TrackIndex] = lacking.from
+	s.sendRange(sub, media.TrackIndex, lacking, ^uint64(0))
+}
+
+// resendLastRecord repairs the loss of the last record before a pause, which
+// no later record would reveal to the subscriber.
+func (s *stream) resendLastRecord(sub *subscriber) {
+	lacking := sub.ranges[media.TrackIndex]
+	if sub.floors[media.TrackIndex] == 0 {
+		s.startIndexTrack(sub)
+	} else if lacking.from < s.next && time.Since(s.releasedAt) > refreshInterval {
+		s.sendRange(sub, media.TrackIndex, trackRange{from: s.next - 1}, s.next)
+	}
+}
+
+// startVideoTrack sends the parts of track that the subscriber needs and did
+// not need according to its previous request.
+func (s *stream) startVideoTrack(sub *subscriber, track media.Track, previous *request) {
+	lacking := sub.ranges[track]
+	isNew := !previous.getTracks().Contains(track)
+	isJoin := sub.joining.Contains(track) && !previous.joining.Contains(track)
+	end := previous.ranges[track].from
+	if isNew {
+		end = ^uint64(0)
+	} else if end == 0 {
+		end = sub.floors[track]
+	}
+	if isJoin && s.isWarm {
+		if joinIndex := s.getJoinIndex(track); lacking.from == 0 || joinIndex < lacking.from {
+			lacking = trackRange{from: joinIndex}
+		}
+	}
+	isDemanded := sub.demanded.Contains(track)
+	if isNew || lacking.from != 0 && lacking.from < end {
+		if isNew || lacking.from < sub.floors[track] {
+			sub.floors[track] = lacking.from
+		}
+		if sub.mode == modeFull && lacking.from != 0 {
+			s.backfillVideo(sub, track, lacking, end)
+		}
+	} else if !isJoin && isDemanded == previous.demanded.Contains(track) {
+		return
+	}
+	if sub.mode == modeFull && isDemanded {
+		s.requireTrack(track, lacking.from, isJoin && !s.isWarm)
+	}
+}
+
+// backfillVideo sends the parts of lacking that precede end. On a congested
+// link it sends only a keyframe that is close to the live edge, with what follows it.
+func (s *stream) backfillVideo(sub *subscriber, track media.Track, lacking trackRange, end uint64) {
+	if sub.peer.state.Load().Congested && lacking.from+congestedBackfill < s.next {
+		keyframe := s.manifest.FindKeyframe(track, 0)
+		if keyframe+congestedBackfill < s.next {
+			if end == ^uint64(0) {
+				sub.suspended = sub.suspended.With(track)
+			}
+			return
+		}
+		lacking, sub.floors[track] = trackRange{from: keyframe}, keyframe
+	}
+	s.sendRange(sub, track, lacking, end)
+}
+
+func (s *stream) sendRange(sub *subscriber, track media.Track, lacking trackRange, end uint64) {
+	for _, r := range s.rows.getRowsFrom(lacking.from) {
+		current := r.slots[track]
+		if r.index < end && current != nil && current.part != nil && !lacking.skips(r.index) && sub.carries(r, track) {
+			s.sendPart(sub, r, track, flagBackfill)
+		}
+	}
+}
+
+// findOverflowParent returns the node that should feed sub in place of this
+// site owner, or nil if sub is one of the first maxFanOut.
+func (s *stream) findOverflowParent(sub *subscriber) *peer {
+	if sub.depth != 1 || sub.mode != modeFull || len(s.subscribers) <= maxFanOut {
+		return nil
+	}
+	parents := make([]*peer, 0, maxFanOut)
+	for _, other := range s.subscribers {
+		if other == sub {
+			break
+		}
+		if other.depth == 1 && other.mode == modeFull && !other.peer.state.Load().Silent {
+			if parents = append(parents, other.peer); len(parents) == maxFanOut {
+				return parents[xxhash.Sum64String(s.channel+sub.peer.name)%maxFanOut]
+			}
+		}
+	}
+	return nil
+}
+
+func (s *stream) expireSubscribers(now time.Time) {
+	s.removeSubscribers(func(sub *subscriber) bool { return now.Sub(sub.refreshedAt) > subscriberTimeout })
+}
+
+func (s *stream) removeSubscribers(shouldRemove func(*subscriber) bool) {
+	count := len(s.subscribers)
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub *subscriber) bool {
+		if !shouldRemove(sub) {
+			return false
+		}
+		sub.peer.mutex.Lock()
+		defer sub.peer.mutex.Unlock()
+		delete(sub.peer.subscribers, sub)
+		return true
+	})
+	if len(s.subscribers) != count {
+		s.updateNeed()
+	}
+}

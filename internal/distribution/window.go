@@ -1,0 +1,142 @@
+package distribution
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
+	"github.com/sobel-market/livedge/internal/stage"
+)
+
+// slot is what a node knows about one part.
+type slot struct {
+	// part is the content that the node holds, and hash that of its saved form.
+	part        *stage.Part
+	hash, epoch uint64
+	// size is that of the payload as it arrived.
+	size int
+	// savedHash is from the save notice, if hasNotice is set.
+	savedHash uint64
+	hasNotice bool
+	// isSaved is set when part matches the notice. The slot then never changes.
+	isSaved    bool
+	isBackfill bool
+	// notifier is the peer that sent the notice, and so holds the part.
+	notifier *peer
+	prefix   *assembly
+
+	fetchCount int
+	fetchAt    time.Time
+}
+
+// row holds the slots of one index.
+type row struct {
+	index     uint64
+	createdAt time.Time
+	// announcedAt is when the first source showed that it has the index record.
+	announcedAt time.Time
+	// noticeDelay is the time that the first save notice of the index record took to arrive.
+	noticeDelay time.Duration
+	slots       [media.TrackCount]*slot
+	// entry is set when the row is released: it is saved and so are its predecessors.
+	entry       *media.IndexEntry
+	audioConfig *media.TrackConfig
+	// shed are the video tracks that will not arrive for this index.
+	shed media.TrackSet
+	// delivered are the tracks that the Sink has received.
+	delivered media.TrackSet
+	// playlists are held from their arrival or rendering until their delivery.
+	playlists *[media.TrackCount]hls.Playlist
+}
+
+func (r *row) ensureSlot(track media.Track) *slot {
+	if r.slots[track] == nil {
+		r.slots[track] = &slot{}
+	}
+	return r.slots[track]
+}
+
+func (r *row) ensurePlaylists() *[media.TrackCount]hls.Playlist {
+	if r.playlists == nil {
+		r.playlists = new([media.TrackCount]hls.Playlist)
+	}
+	return r.playlists
+}
+
+func (r *row) isSaved(track media.Track) bool { return r.slots[track] != nil && r.slots[track].isSaved }
+
+// getSavedEntry returns the row's entry if it is saved, released or not.
+func (r *row) getSavedEntry() *media.IndexEntry {
+	if !r.isSaved(media.TrackIndex) {
+		return nil
+	}
+	return r.slots[media.TrackIndex].part.Entry()
+}
+
+// lacks reports whether the part of track may still arrive.
+func (r *row) lacks(track media.Track) bool {
+	if r.isSaved(track) {
+		return false
+	}
+	if track == media.TrackIndex || r.entry == nil {
+		return true
+	}
+	trackEntry, _ := r.entry.FindTrack(track)
+	isAbandoned := r.slots[track] != nil && r.slots[track].fetchCount > maxVideoFetches
+	return trackEntry.Present && !r.shed.Contains(track) && !isAbandoned
+}
+
+// window holds a stream's rows in index order.
+type window []*row
+
+func (w window) search(index uint64) (int, bool) {
+	if last := len(w) - 1; last >= 0 && w[last].index == index {
+		return last, true
+	}
+	return slices.BinarySearchFunc(w, index, func(r *row, index uint64) int { return cmp.Compare(r.index, index) })
+}
+
+// findRow returns the row at index, or nil.
+func (w window) findRow(index uint64) *row {
+	if position, found := w.search(index); found {
+		return w[position]
+	}
+	return nil
+}
+
+// getRowsFrom returns the rows at and after index.
+func (w window) getRowsFrom(index uint64) window {
+	position, _ := w.search(index)
+	return w[position:]
+}
+
+// assembly is a video part that arrives in chunks, in any order.
+type assembly struct {
+	epoch uint64
+	// bytes is the contiguous start of the part.
+	bytes   []byte
+	pending []chunk
+	// last is the item that ends the part, at size bytes.
+	last *item
+	size int
+	// sentSizes has the length of the prefix that each subscriber was sent.
+	sentSizes map[*subscriber]int
+}
+
+type chunk struct {
+	offset int
+	bytes  []byte
+}
+
+// addChunk merges a chunk, which may overlap others.
+func (a *assembly) addChunk(offset int, bytes []byte) {
+	a.pending = append(a.pending, chunk{offset, bytes})
+	slices.SortFunc(a.pending, func(x, y chunk) int { return cmp.Compare(x.offset, y.offset) })
+	for len(a.pending) > 0 && a.pending[0].offset <= len(a.bytes) {
+		next := a.pending[0]
+		a.bytes = append(a.bytes, next.bytes[min(len(a.bytes)-next.offset, len(next.bytes)):]...)
+		a.pending = a.pending[1:]
+	}
+}
