@@ -2,6 +2,15 @@
 // each node's local copy of them.
 package cluster
 
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+)
+
 // Role is the job of a node.
 type Role string
 
@@ -38,6 +47,35 @@ type Node struct {
 	Capacity Capacity `json:"capacity,omitzero"`
 	// Draining nodes get no new work and hand over what they have.
 	Draining bool `json:"draining,omitempty"`
+}
+
+// Validate checks the names, and the addresses that the node's role needs.
+func (n Node) Validate() error {
+	failures := []error{ValidateName("name", n.Name), ValidateName("region", n.Region), ValidateName("site", n.Site)}
+	if _, _, err := net.SplitHostPort(n.PeerAddress); err != nil {
+		failures = append(failures, fmt.Errorf("peer_address %.80q must be host:port", n.PeerAddress))
+	}
+	checkURL := func(parameter, value string, schemes ...string) {
+		parsed, err := url.Parse(value)
+		if err != nil || !slices.Contains(schemes, parsed.Scheme) || parsed.Port() == "" || value != parsed.Scheme+"://"+parsed.Host || strings.ContainsAny(value, `"<>,`) {
+			failures = append(failures, fmt.Errorf("%s %.80q must be %s://host:port", parameter, value, schemes[0]))
+		}
+	}
+	switch n.Role {
+	case RoleEdge:
+		checkURL("http_url", n.HTTPURL, "http")
+		checkURL("https_url", n.HTTPSURL, "https")
+	case RoleRegional:
+		checkURL("rtmp_url", n.RTMPURL, "rtmp")
+		checkURL("rtmps_url", n.RTMPSURL, "rtmps")
+		checkURL("publish_url", n.PublishURL, "livedge")
+		fallthrough
+	case RoleController, RoleRegistry:
+		checkURL("api_url", n.APIURL, "https", "http")
+	default:
+		failures = append(failures, fmt.Errorf("role %.80q must be regional, edge, controller or registry", n.Role))
+	}
+	return errors.Join(failures...)
 }
 
 // Capacity is what one node may use. Zero means no stated limit.

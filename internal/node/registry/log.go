@@ -47,9 +47,6 @@ func openLog(path string, initial *raftpb.Message) (*raftLog, error) {
 		return nil, fmt.Errorf("%s has an unsupported format version, expected %q", path, logHeader)
 	}
 	log := &raftLog{MemoryStorage: raft.NewMemoryStorage(), path: path}
-	if err := log.load(initial); err != nil {
-		return nil, err
-	}
 	for reader := wire.NewReader(records); reader.Len() > 0; {
 		encoded, record := reader.ReadBytes(), &raftpb.Message{}
 		if reader.ReadUvarint() != uint64(crc32.ChecksumIEEE(encoded)) || len(encoded) == 0 || proto.Unmarshal(encoded, record) != nil {
@@ -58,6 +55,9 @@ func openLog(path string, initial *raftpb.Message) (*raftLog, error) {
 		if err := log.load(record); err != nil {
 			return nil, fmt.Errorf("replay %s: %w", path, err)
 		}
+	}
+	if lastIndex, _ := log.LastIndex(); lastIndex == 0 {
+		return log, log.replace(initial)
 	}
 	return log, log.rewrite()
 }

@@ -35,7 +35,12 @@ func EncodePart(index uint64, payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return AppendFragment(nil, uint32(index)+1, 1, frames), nil
+	return AppendPart(nil, index, frames), nil
+}
+
+// AppendPart is EncodePart for decoded frames.
+func AppendPart(buffer []byte, index uint64, frames []media.Frame) []byte {
+	return AppendFragment(buffer, uint32(index)+1, 1, frames)
 }
 
 // AppendFragment appends a moof and an mdat box for consecutive frames of one

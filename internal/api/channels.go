@@ -1,0 +1,255 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
+	"github.com/sobel-market/livedge/internal/node/registry"
+)
+
+const (
+	replicaCount = 3
+	// propagationTimeout bounds the wait for a change to reach a channel's replicas.
+	propagationTimeout = time.Second
+	// refreshTimeout bounds the wait for the registry in requests that can do without it.
+	refreshTimeout = 2 * time.Second
+	minBudget      = 300 * time.Millisecond
+	maxBudget      = 5 * time.Second
+	maxPriority    = 100
+)
+
+// channelSettings are the fields that an operator can change. Nil means unchanged.
+type channelSettings struct {
+	Private            *bool `json:"private"`
+	Ended              *bool `json:"ended"`
+	BudgetMilliseconds *int  `json:"budget_ms"`
+	Priority           *int  `json:"priority"`
+}
+
+func (c channelSettings) applyTo(channel *cluster.Channel) error {
+	channel.Private, channel.Ended = *cmp.Or(c.Private, &channel.Private), *cmp.Or(c.Ended, &channel.Ended)
+	if channel.Priority = *cmp.Or(c.Priority, &channel.Priority); channel.Priority < 0 || channel.Priority > maxPriority {
+		return httpjson.Errorf(http.StatusBadRequest, "priority %d must be from 0 to %d", channel.Priority, maxPriority)
+	}
+	if budget := c.BudgetMilliseconds; budget != nil {
+		if int64(*budget) < minBudget.Milliseconds() || int64(*budget) > maxBudget.Milliseconds() {
+			return httpjson.Errorf(http.StatusBadRequest, "budget_ms %d must be from %d to %d", *budget, minBudget.Milliseconds(), maxBudget.Milliseconds())
+		}
+		channel.Budget = time.Duration(*budget) * time.Millisecond
+	}
+	return nil
+}
+
+type channelResponse struct {
+	ID string `json:"id"`
+	// StreamKey is only in the response that sets it.
+	StreamKey          string   `json:"stream_key,omitempty"`
+	HasStreamKey       bool     `json:"has_stream_key"`
+	Region             string   `json:"region"`
+	Private            bool     `json:"private"`
+	Ended              bool     `json:"ended"`
+	BudgetMilliseconds int64    `json:"budget_ms"`
+	Priority           int      `json:"priority"`
+	Generation         uint32   `json:"generation"`
+	Replicas           []string `json:"replicas"`
+	RTMPURLs           []string `json:"rtmp_urls"`
+	RTMPSURLs          []string `json:"rtmps_urls"`
+	PublishURLs        []string `json:"publish_urls"`
+	WatchURL           string   `json:"watch_url,omitempty"`
+}
+
+func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) channelResponse {
+	response := channelResponse{
+		ID: channel.ID, StreamKey: streamKey, HasStreamKey: channel.StreamKeyHash != "", Region: channel.Region,
+		Private: channel.Private, Ended: channel.Ended, BudgetMilliseconds: channel.Budget.Milliseconds(),
+		Priority: channel.Priority, Generation: channel.Generation, Replicas: channel.Replicas,
+	}
+	path := "/live/" + channel.ID
+	if streamKey != "" {
+		path += "?key=" + streamKey
+	}
+	members := s.env.Directory.Members()
+	for _, name := range channel.Replicas {
+		if node, found := members.FindNode(name); found {
+			response.RTMPURLs, response.RTMPSURLs = append(response.RTMPURLs, node.RTMPURL+path), append(response.RTMPSURLs, node.RTMPSURL+path)
+			response.PublishURLs = append(response.PublishURLs, node.PublishURL)
+		}
+	}
+	for _, region := range members.RegionsByDistance(channel.Region) {
+		if edges := members.InRegion(cluster.RoleEdge, region); len(edges) > 0 {
+			response.WatchURL = edges[0].HTTPURL + "/watch/" + channel.ID
+			break
+		}
+	}
+	return response
+}
+
+func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
+	var request struct {
+		ID        string  `json:"id"`
+		StreamKey *string `json:"stream_key"`
+		Region    string  `json:"region"`
+		channelSettings
+	}
+	if err := httpjson.Read(w, r, &request); err != nil {
+		return err
+	}
+	if err := cluster.ValidateName("id", request.ID); err != nil {
+		return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
+	}
+	streamKey, err := chooseStreamKey(request.StreamKey)
+	if err != nil {
+		return err
+	}
+	region, replicas, err := s.chooseReplicas(request.ID, request.Region)
+	if err != nil {
+		return err
+	}
+	channel, err := s.registry.PutChannel(r.Context(), request.ID, func(channel *cluster.Channel) error {
+		if channel.Revision > 0 && !channel.Deleted {
+			return httpjson.Errorf(http.StatusConflict, "channel %q already exists", request.ID)
+		}
+		replicaSet := cluster.ReplicaSet{Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC()}
+		if channel.Deleted {
+			replicaSet.Generation = channel.Generation + 1
+		}
+		*channel = cluster.Channel{
+			ID: request.ID, Revision: channel.Revision, Region: region, StreamKeyHash: cluster.HashStreamKey(streamKey),
+			Budget: cluster.DefaultBudget, ReplicaSet: replicaSet,
+		}
+		return request.applyTo(channel)
+	})
+	if err != nil {
+		return err
+	}
+	s.waitForReplicas(r.Context(), channel)
+	return httpjson.Write(w, http.StatusCreated, s.describeChannel(channel, streamKey))
+}
+
+// chooseReplicas picks one node in each of the three regions nearest to region.
+// It uses draining and silent nodes only if there are too few others.
+func (s *Server) chooseReplicas(id, region string) (chosenRegion string, replicas []string, err error) {
+	members := s.env.Directory.Members()
+	regions := slices.DeleteFunc(slices.Clone(members.Regions()), func(name string) bool {
+		return len(members.InRegion(cluster.RoleRegional, name)) == 0
+	})
+	switch {
+	case len(regions) < replicaCount:
+		return "", nil, httpjson.Errorf(http.StatusConflict, "a channel needs regional nodes in %d regions, and the cluster has them in %d", replicaCount, len(regions))
+	case region == "":
+		region = regions[xxhash.Sum64String(id)%uint64(len(regions))]
+	case !slices.Contains(regions, region):
+		return "", nil, httpjson.Errorf(http.StatusBadRequest, "region %.80q must be one of %q", region, regions)
+	}
+	usedRegions := map[string]bool{}
+	for _, requireAvailable := range []bool{true, false} {
+		for _, node := range members.ByDistance(cluster.RoleRegional, region, id) {
+			if len(replicas) == replicaCount || usedRegions[node.Region] || requireAvailable && (node.Draining || s.env.Transport.Peer(node.Name).Silent) {
+				continue
+			}
+			usedRegions[node.Region], replicas = true, append(replicas, node.Name)
+		}
+	}
+	return region, replicas, nil
+}
+
+// waitForReplicas lets a caller use a change as soon as the response arrives.
+// A replica that does not confirm in time gets the change later.
+func (s *Server) waitForReplicas(ctx context.Context, channel *cluster.Channel) {
+	ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, name := range channel.Replicas {
+		group.Go(func() { _ = directory.WaitForRevision(ctx, s.env, name, channel.Revision) })
+	}
+	group.Wait()
+}
+
+// refreshDirectory makes this node see every committed change. Without a
+// registry quorum, requests are answered from the node's copy.
+func (s *Server) refreshDirectory(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	_, err := s.registry.GetRevision(ctx)
+	return err
+}
+
+// findChannel returns the channel of the request's path. It asks the registry
+// only if the channel is unknown here.
+func (s *Server) findChannel(r *http.Request) (*cluster.Channel, error) {
+	id := r.PathValue("id")
+	if channel, found := s.env.Directory.FindChannel(id); found {
+		return channel, nil
+	}
+	if err := s.refreshDirectory(r.Context()); err != nil {
+		return nil, err
+	}
+	if channel, found := s.env.Directory.FindChannel(id); found {
+		return channel, nil
+	}
+	return nil, addStatus(fmt.Errorf("%w: %.80q", registry.ErrUnknownChannel, id))
+}
+
+func (s *Server) listChannels(w http.ResponseWriter, r *http.Request) error {
+	_ = s.refreshDirectory(r.Context())
+	channels := []channelResponse{}
+	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
+		if !channel.Deleted {
+			channels = append(channels, s.describeChannel(channel, ""))
+		}
+	}
+	slices.SortFunc(channels, func(a, b channelResponse) int { return cmp.Compare(a.ID, b.ID) })
+	return httpjson.Write(w, http.StatusOK, map[string]any{"channels": channels})
+}
+
+func (s *Server) getChannel(w http.ResponseWriter, r *http.Request) error {
+	_ = s.refreshDirectory(r.Context())
+	channel, err := s.findChannel(r)
+	if err != nil {
+		return err
+	}
+	return httpjson.Write(w, http.StatusOK, s.describeChannel(channel, ""))
+}
+
+// changeChannel commits change to the channel of the request's path and writes the result.
+func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey string, change func(*cluster.Channel) error) error {
+	channel, err := s.registry.UpdateChannel(r.Context(), r.PathValue("id"), change)
+	if err != nil {
+		return addStatus(err)
+	}
+	s.waitForReplicas(r.Context(), channel)
+	if channel.Deleted {
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	return httpjson.Write(w, http.StatusOK, s.describeChannel(channel, streamKey))
+}
+
+func (s *Server) updateChannel(w http.ResponseWriter, r *http.Request) error {
+	var settings channelSettings
+	if err := httpjson.Read(w, r, &settings); err != nil {
+		return err
+	}
+	return s.changeChannel(w, r, "", settings.applyTo)
+}
+
+func (s *Server) endChannel(w http.ResponseWriter, r *http.Request) error {
+	return s.changeChannel(w, r, "", channelSettings{Ended: new(true)}.applyTo)
+}
+
+func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
+	return s.changeChannel(w, r, "", func(channel *cluster.Channel) error {
+		channel.Deleted, channel.StreamKeyHash = true, ""
+		return nil
+	})
+}

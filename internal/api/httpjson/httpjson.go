@@ -1,0 +1,92 @@
+// Package httpjson has the request and response conventions of the management API.
+package httpjson
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// MaxBodyBytes limits a request body.
+const MaxBodyBytes = 64 << 10
+
+// Error is an error with an HTTP status.
+type Error struct {
+	Status int
+	Err    error
+}
+
+func (e *Error) Error() string { return e.Err.Error() }
+func (e *Error) Unwrap() error { return e.Err }
+
+// Errorf returns an Error with status.
+func Errorf(status int, format string, arguments ...any) error {
+	return &Error{Status: status, Err: fmt.Errorf(format, arguments...)}
+}
+
+// HandlerFunc is a handler that reports a failure by returning it, before it
+// has written anything. An error without a status is a failure of another node: 503.
+type HandlerFunc func(http.ResponseWriter, *http.Request) error
+
+func (h HandlerFunc) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	err := h(w, r)
+	if err == nil {
+		return
+	}
+	status := http.StatusServiceUnavailable
+	if statusError, found := errors.AsType[*Error](err); found {
+		status = statusError.Status
+	}
+	_ = Write(w, status, map[string]string{"error": err.Error()})
+}
+
+// Write sends value as JSON.
+func Write(w http.ResponseWriter, status int, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_, _ = w.Write(append(body, '\n')) // The client has gone if this fails.
+	return nil
+}
+
+// Read decodes the request's body into target and rejects unknown keys. An
+// empty body leaves target unchanged.
+func Read(w http.ResponseWriter, r *http.Request, target any) error {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxBodyBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return Errorf(http.StatusRequestEntityTooLarge, "request body exceeds %d bytes", MaxBodyBytes)
+	} else if err != nil {
+		return Errorf(http.StatusBadRequest, "read request body: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
+		return Errorf(http.StatusBadRequest, "decode request body: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return Errorf(http.StatusBadRequest, "request body has content after its JSON value")
+	}
+	return nil
+}
+
+// ReadTime returns the RFC 3339 query parameter name, or the zero time if it is empty.
+func ReadTime(r *http.Request, name string) (time.Time, error) {
+	value := r.URL.Query().Get(name)
+	if value == "" {
+		return time.Time{}, nil
+	}
+	// An unescaped "+" in a UTC offset arrives as a space.
+	parsed, err := time.Parse(time.RFC3339Nano, strings.ReplaceAll(value, " ", "+"))
+	if err != nil {
+		return time.Time{}, Errorf(http.StatusBadRequest, "%s %.80q must be an RFC 3339 time such as 2027-01-08T15:04:05Z", name, value)
+	}
+	return parsed, nil
+}

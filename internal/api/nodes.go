@@ -1,0 +1,136 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/health"
+)
+
+const healthTimeout = 2 * time.Second
+
+// NodeStatus is an element of the response of GET /v1/nodes.
+type NodeStatus struct {
+	cluster.Node
+	health.Status
+	// State is "ready", "not_ready" or "unreachable".
+	State string `json:"state"`
+	// ReplicaCount is the number of channels whose current generation the node stores.
+	ReplicaCount int `json:"replica_count"`
+}
+
+func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), healthTimeout)
+	defer cancel()
+	replicaCounts := s.countReplicas()
+	nodes := s.env.Directory.Members().Nodes
+	statuses := make([]NodeStatus, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() {
+			status, err := health.GetStatus(ctx, s.env.Transport, node.Name)
+			state := "ready"
+			if err != nil {
+				state = "unreachable"
+			} else if len(status.Problems) > 0 {
+				state = "not_ready"
+			}
+			statuses[index] = NodeStatus{Node: node, Status: status, State: state, ReplicaCount: replicaCounts[node.Name]}
+		})
+	}
+	group.Wait()
+	return httpjson.Write(w, http.StatusOK, map[string]any{"nodes": statuses})
+}
+
+func (s *Server) countReplicas() map[string]int {
+	counts := map[string]int{}
+	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
+		if !channel.Deleted {
+			for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.Replicas, channel.ProposedReplicas)))) {
+				counts[name]++
+			}
+		}
+	}
+	return counts
+}
+
+func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
+	var node cluster.Node
+	if err := httpjson.Read(w, r, &node); err != nil {
+		return err
+	}
+	if node.Name = cmp.Or(node.Name, r.PathValue("name")); node.Name != r.PathValue("name") {
+		return httpjson.Errorf(http.StatusBadRequest, "name %.80q in the body differs from %.80q in the path", node.Name, r.PathValue("name"))
+	}
+	if err := node.Validate(); err != nil {
+		return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
+	}
+	if err := s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
+		index := slices.IndexFunc(membership.Nodes, func(member cluster.Node) bool { return member.Name == node.Name })
+		if index < 0 {
+			membership.Nodes = append(membership.Nodes, node)
+			return nil
+		}
+		// Replica sets rely on a node's region to put their copies in different regions.
+		if current := membership.Nodes[index]; current.Role != node.Role || current.Region != node.Region || current.Site != node.Site {
+			return httpjson.Errorf(http.StatusConflict, "node %q is %s in site %q of region %q, and that cannot change", node.Name, current.Role, current.Site, current.Region)
+		}
+		membership.Nodes[index] = node
+		return nil
+	}); err != nil {
+		return err
+	}
+	return httpjson.Write(w, http.StatusOK, node)
+}
+
+// changeNodes commits change for the node or site of the request's path.
+func (s *Server) changeNodes(w http.ResponseWriter, r *http.Request, change func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error) error {
+	name, site := r.PathValue("name"), r.PathValue("site")
+	isSelected := func(node cluster.Node) bool { return node.Name == name || node.Site == site }
+	if err := s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
+		if !slices.ContainsFunc(membership.Nodes, isSelected) {
+			return httpjson.Errorf(http.StatusNotFound, "no node or site is called %.80q", cmp.Or(name, site))
+		}
+		return change(membership, isSelected)
+	}); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (s *Server) setDraining(w http.ResponseWriter, r *http.Request) error {
+	return s.changeNodes(w, r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
+		for index, node := range membership.Nodes {
+			if isSelected(node) {
+				membership.Nodes[index].Draining = r.Method == http.MethodPut
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
+	if err := s.refreshDirectory(r.Context()); err != nil {
+		return err
+	}
+	return s.changeNodes(w, r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
+		replicaCounts := s.countReplicas()
+		for _, node := range membership.Nodes {
+			if isSelected(node) && replicaCounts[node.Name] > 0 {
+				return httpjson.Errorf(http.StatusConflict, "node %q stores %d channels: drain it and wait until its replica_count is 0", node.Name, replicaCounts[node.Name])
+			}
+		}
+		membership.Nodes = slices.DeleteFunc(membership.Nodes, isSelected)
+		if !slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool { return node.Role == cluster.RoleRegistry }) {
+			return httpjson.Errorf(http.StatusConflict, "the last registry node cannot be removed")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/recording"
+)
+
+// parseSavedTrack accepts the names of the tracks that are saved.
+func parseSavedTrack(parameter, name string) (media.Track, error) {
+	track, err := media.ParseTrack(name)
+	if err != nil || track != media.TrackAudio && !track.IsVideo() {
+		return 0, httpjson.Errorf(http.StatusBadRequest, "%s %.80q must be audio or v0 to v%d", parameter, name, media.MaxRenditions-1)
+	}
+	return track, nil
+}
+
+func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
+	channel, err := s.findChannel(r)
+	if err != nil {
+		return err
+	}
+	key := media.PartKey{Channel: channel.ID}
+	if key.Track, err = parseSavedTrack("track", r.PathValue("track")); err != nil {
+		return err
+	}
+	if key.Index, err = strconv.ParseUint(r.PathValue("index"), 10, 64); err != nil {
+		return httpjson.Errorf(http.StatusBadRequest, "index %.80q must be a non-negative integer", r.PathValue("index"))
+	}
+	payload, err := s.parts.ReadPart(r.Context(), key)
+	if err != nil {
+		return addStatus(fmt.Errorf("read part %s: %w", key, err))
+	}
+	part, err := fmp4.EncodePart(key.Index, payload)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "video/iso.segment")
+	w.Header().Set("Content-Length", strconv.Itoa(len(part)))
+	_, _ = w.Write(part)
+	return nil
+}
+
+func (s *Server) readRecordingRange(r *http.Request) (recording.Range, error) {
+	channel, err := s.findChannel(r)
+	if err != nil {
+		return recording.Range{}, err
+	}
+	selection := recording.Range{Channel: channel.ID, Rendition: media.TrackVideo0}
+	if selection.From, err = httpjson.ReadTime(r, "from"); err != nil {
+		return selection, err
+	}
+	if selection.To, err = httpjson.ReadTime(r, "to"); err != nil {
+		return selection, err
+	}
+	if !selection.To.IsZero() && !selection.From.Before(selection.To) {
+		return selection, httpjson.Errorf(http.StatusBadRequest, "from %s must be before to %s", r.FormValue("from"), r.FormValue("to"))
+	}
+	// The export of a live channel ends at the time of the request.
+	if now := s.env.Transport.Now(); selection.To.IsZero() || selection.To.After(now) {
+		selection.To = now
+	}
+	if name := r.URL.Query().Get("rendition"); name != "" {
+		selection.Rendition, err = parseSavedTrack("rendition", name)
+	}
+	return selection, err
+}
+
+// planRecording reports every error that can be known before the first byte.
+func (s *Server) planRecording(r *http.Request) (*recording.Export, error) {
+	selection, err := s.readRecordingRange(r)
+	if err != nil {
+		return nil, err
+	}
+	export, err := recording.Plan(r.Context(), s.parts, selection)
+	switch {
+	case errors.Is(err, recording.ErrEmpty):
+		err = &httpjson.Error{Status: http.StatusNotFound, Err: err}
+	case errors.Is(err, recording.ErrAudioFormatChange):
+		err = &httpjson.Error{Status: http.StatusConflict, Err: err}
+	}
+	return export, err
+}
+
+func (s *Server) getRecording(w http.ResponseWriter, r *http.Request) error {
+	export, err := s.planRecording(r)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "video/mp4")
+	w.Header().Set("Content-Disposition", `attachment; filename="`+r.PathValue("id")+`.mp4"`)
+	if _, err := export.Write(r.Context(), w); err != nil {
+		s.env.Logger.Warn("recording export failed", "channel", r.PathValue("id"), "error", err)
+		// Break the connection, so that the client cannot mistake the file for a complete one.
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) error {
+	export, err := s.planRecording(r)
+	if err != nil {
+		return err
+	}
+	checksum := sha256.New()
+	manifest, err := export.Write(r.Context(), checksum)
+	if err != nil {
+		return err
+	}
+	manifest.SHA256 = hex.EncodeToString(checksum.Sum(nil))
+	return httpjson.Write(w, http.StatusOK, manifest)
+}

@@ -1,0 +1,105 @@
+// Package api serves the management API and the console on every node except edges.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+
+	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/auth"
+	"github.com/sobel-market/livedge/internal/node/registry"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/node/service"
+)
+
+// Server is the management API of one node. It keeps no state of its own.
+type Server struct {
+	env          *service.Environment
+	registry     *registry.Client
+	parts        *replica.Reader
+	apiTokens    *auth.Secrets
+	playbackKeys *auth.Secrets
+	listener     net.Listener
+}
+
+// New binds the node's APIURL.
+func New(env *service.Environment, registryClient *registry.Client) (*Server, error) {
+	s := &Server{env: env, registry: registryClient, parts: replica.NewReader(env)}
+	var err error
+	if s.apiTokens, err = auth.LoadSecrets(env.Config.APITokenFile); err != nil {
+		return nil, fmt.Errorf("api_token_file: %w", err)
+	}
+	if s.playbackKeys, err = auth.LoadSecrets(env.Config.PlaybackKeyFile); err != nil {
+		return nil, fmt.Errorf("playback_key_file: %w", err)
+	}
+	if s.listener, err = env.Listen(env.Self.APIURL); err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(env.Self.APIURL, "https:") {
+		s.listener = tls.NewListener(s.listener, env.PublicTLS)
+	}
+	return s, nil
+}
+
+// Run serves until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	routes := http.NewServeMux()
+	for pattern, handler := range s.listRoutes() {
+		routes.Handle(pattern, handler)
+	}
+	root := http.NewServeMux()
+	root.Handle("/v1/", s.requireToken(routes))
+	return s.env.ServeHTTP(ctx, s.listener, root)
+}
+
+func (s *Server) listRoutes() map[string]httpjson.HandlerFunc {
+	return map[string]httpjson.HandlerFunc{
+		"POST /v1/channels":                           s.createChannel,
+		"GET /v1/channels":                            s.listChannels,
+		"GET /v1/channels/{id}":                       s.getChannel,
+		"PATCH /v1/channels/{id}":                     s.updateChannel,
+		"DELETE /v1/channels/{id}":                    s.deleteChannel,
+		"POST /v1/channels/{id}/end":                  s.endChannel,
+		"POST /v1/channels/{id}/stream-key":           s.rotateStreamKey,
+		"DELETE /v1/channels/{id}/stream-key":         s.revokeStreamKey,
+		"POST /v1/channels/{id}/playback-tokens":      s.createPlaybackToken,
+		"GET /v1/channels/{id}/parts/{track}/{index}": s.getPart,
+		"GET /v1/channels/{id}/recording.mp4":         s.getRecording,
+		"GET /v1/channels/{id}/recording.json":        s.getRecordingManifest,
+		"GET /v1/nodes":                               s.listNodes,
+		"PUT /v1/nodes/{name}":                        s.putNode,
+		"DELETE /v1/nodes/{name}":                     s.removeNodes,
+		"PUT /v1/nodes/{name}/drain":                  s.setDraining,
+		"DELETE /v1/nodes/{name}/drain":               s.setDraining,
+		"DELETE /v1/sites/{site}":                     s.removeNodes,
+		"PUT /v1/sites/{site}/drain":                  s.setDraining,
+		"DELETE /v1/sites/{site}/drain":               s.setDraining,
+	}
+}
+
+func (s *Server) requireToken(next http.Handler) httpjson.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") || !s.apiTokens.Contains(strings.TrimSpace(token)) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			return httpjson.Errorf(http.StatusUnauthorized, "the Authorization header must be \"Bearer\" and a valid API token")
+		}
+		next.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// addStatus gives the errors of other packages their HTTP status.
+func addStatus(err error) error {
+	if errors.Is(err, registry.ErrUnknownChannel) || errors.Is(err, replica.ErrAbsent) {
+		return &httpjson.Error{Status: http.StatusNotFound, Err: err}
+	}
+	return err
+}

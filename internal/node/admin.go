@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/sobel-market/livedge/internal/node/health"
+	"github.com/sobel-market/livedge/internal/node/service"
+)
+
+// adminServer serves metrics, health and profiles.
+type adminServer struct {
+	env      *service.Environment
+	listener net.Listener
+	// checks maps a name to a func() error.
+	checks           sync.Map
+	stopping         atomic.Bool
+	isRegistryLeader func() bool
+}
+
+// GetVersion returns the module version that the go command recorded in the binary.
+func GetVersion() string {
+	if info, found := debug.ReadBuildInfo(); found {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
+// newAdminServer binds the admin address and sets env.Ready.
+func newAdminServer(env *service.Environment, metrics *prometheus.Registry) (*adminServer, error) {
+	listener, err := net.Listen("tcp", env.Config.AdminAddress)
+	if err != nil {
+		return nil, fmt.Errorf("admin_address: %w", err)
+	}
+	a := &adminServer{env: env, listener: listener, isRegistryLeader: func() bool { return false }}
+	env.Ready = func(name string, check func() error) { a.checks.Store(name, check) }
+	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "livedge_node_ready", Help: "1 if every readiness check passes.",
+		ConstLabels: prometheus.Labels{"role": string(env.Self.Role), "region": env.Self.Region, "site": env.Self.Site, "version": GetVersion()},
+	}, func() float64 { return float64(1 - min(1, len(a.getStatus().Problems))) }))
+	env.Admin.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	env.Admin.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	env.Admin.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		status := a.getStatus()
+		w.Header().Set("Content-Type", "application/json")
+		if len(status.Problems) > 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_ = json.NewEncoder(w).Encode(status)
+	})
+	env.Admin.HandleFunc("GET /debug/pprof/", pprof.Index)
+	env.Admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	env.Admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return a, nil
+}
+
+func (a *adminServer) run(ctx context.Context) error {
+	return a.env.ServeHTTP(ctx, a.listener, a.env.Admin)
+}
+
+func (a *adminServer) getStatus() health.Status {
+	status := health.Status{Problems: map[string]string{}, RegistryLeader: a.isRegistryLeader(), Version: GetVersion()}
+	if a.stopping.Load() {
+		status.Problems["node"] = "node is stopping"
+	}
+	for name, check := range a.checks.Range {
+		if err := check.(func() error)(); err != nil {
+			status.Problems[name.(string)] = err.Error()
+		}
+	}
+	return status
+}

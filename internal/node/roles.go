@@ -1,0 +1,101 @@
+package node
+
+import (
+	"github.com/sobel-market/livedge/internal/api"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
+	"github.com/sobel-market/livedge/internal/node/edge"
+	"github.com/sobel-market/livedge/internal/node/feed"
+	"github.com/sobel-market/livedge/internal/node/planclient"
+	"github.com/sobel-market/livedge/internal/node/registry"
+	"github.com/sobel-market/livedge/internal/node/relay"
+	"github.com/sobel-market/livedge/internal/node/replica"
+)
+
+func (n *node) addRoleServices() error {
+	if n.env.Self.Role == cluster.RoleRegistry {
+		return n.addRegistryServices()
+	}
+	// The directory comes first, because it loads a regional node's saved channels.
+	if err := n.addDirectory(nil); err != nil {
+		return err
+	}
+	switch n.env.Self.Role {
+	case cluster.RoleEdge:
+		return n.addEdgeServices()
+	case cluster.RoleRegional:
+		return n.addRegionalServices()
+	default:
+		return n.addControllerServices()
+	}
+}
+
+func (n *node) addDirectory(checkRegistry func() error) error {
+	follower, err := directory.New(n.env, checkRegistry)
+	if err != nil {
+		return err
+	}
+	n.services = append(n.services, follower.Run)
+	return nil
+}
+
+func (n *node) addAPI() error {
+	server, err := api.New(n.env, registry.NewClient(n.env))
+	if err != nil {
+		return err
+	}
+	n.services = append(n.services, server.Run)
+	return nil
+}
+
+func (n *node) addRegistryServices() error {
+	member, err := registry.New(n.env)
+	if err != nil {
+		return err
+	}
+	n.services, n.admin.isRegistryLeader = append(n.services, member.Run), member.IsLeader
+	if err := n.addDirectory(member.CheckLeader); err != nil {
+		return err
+	}
+	return n.addAPI()
+}
+
+func (n *node) addControllerServices() error {
+	return n.addAPI()
+}
+
+func (n *node) addRegionalServices() error {
+	plans, err := planclient.New(n.env)
+	if err != nil {
+		return err
+	}
+	replicas, err := replica.New(n.env, registry.NewClient(n.env))
+	if err != nil {
+		return err
+	}
+	relays, err := relay.New(n.env, plans, replicas)
+	if err != nil {
+		return err
+	}
+	n.services = append(n.services, plans.Run, replicas.Run, relays.Run)
+	n.drainSteps = append(n.drainSteps, replicas.HandOverAll, relays.Drain)
+	return n.addAPI()
+}
+
+func (n *node) addEdgeServices() error {
+	plans, err := planclient.New(n.env)
+	if err != nil {
+		return err
+	}
+	feeds, err := feed.New(n.env, plans)
+	if err != nil {
+		return err
+	}
+	viewers, err := edge.New(n.env, feeds, plans)
+	if err != nil {
+		return err
+	}
+	n.services = append(n.services, plans.Run, feeds.Run, viewers.Run)
+	n.drainSteps = append(n.drainSteps, viewers.Drain, feeds.Drain)
+	return nil
+}

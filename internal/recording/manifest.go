@@ -1,0 +1,60 @@
+package recording
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// Manifest describes an exported file. Offsets are seconds from its start.
+type Manifest struct {
+	Channel string    `json:"channel"`
+	From    time.Time `json:"from"`
+	To      time.Time `json:"to"`
+	Size    int64     `json:"size"`
+	// SHA256 is the checksum of the file. The caller of Export.Write sets it.
+	SHA256 string  `json:"sha256"`
+	Events []Event `json:"events"`
+	Gaps   []Gap   `json:"gaps"`
+	Parts  []Part  `json:"parts"`
+}
+
+// Event is a timed event at its program time.
+type Event struct {
+	ID     string          `json:"id"`
+	Type   string          `json:"type"`
+	Time   time.Time       `json:"time"`
+	Offset float64         `json:"offset"`
+	Data   json.RawMessage `json:"data,omitempty"`
+}
+
+// The causes of a Gap.
+const (
+	// CauseHostOutage means that the host sent nothing.
+	CauseHostOutage = "host_outage"
+	// CauseNotSaved means that the track's media is not saved.
+	CauseNotSaved = "not_saved"
+	// CauseNoKeyframe means that saved video depends on a part that is not.
+	CauseNoKeyframe = "no_keyframe"
+	// CauseOffAir is the time between two shows, which the file leaves out.
+	CauseOffAir = "off_air"
+)
+
+// Gap is a range in which a track has filler.
+type Gap struct {
+	Track  media.Track `json:"track"`
+	From   time.Time   `json:"from"`
+	To     time.Time   `json:"to"`
+	Offset float64     `json:"offset"`
+	Cause  string      `json:"cause"`
+}
+
+// Part is a saved part, with the checksum of its canonical bytes.
+type Part struct {
+	Track  media.Track `json:"track"`
+	Index  uint64      `json:"index"`
+	Time   time.Time   `json:"time"`
+	Offset float64     `json:"offset"`
+	SHA256 string      `json:"sha256"`
+}
