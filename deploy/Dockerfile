@@ -1,0 +1,14 @@
+# From the repository root:
+#   docker build -f deploy/Dockerfile -t livedge .
+#   docker run --network host --user "$(id -u)" -v "$PWD/livedge-cluster/NODE:/node" livedge
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /livedge ./cmd/livedge
+
+FROM gcr.io/distroless/static-debian12:nonroot
+COPY --from=build /livedge /usr/local/bin/livedge
+ENTRYPOINT ["/usr/local/bin/livedge"]
+CMD ["node", "--config", "/node/node.yaml"]

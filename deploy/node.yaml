@@ -1,0 +1,39 @@
+# Every key of a node's configuration, with its default. "livedge init" writes
+# one such file for each node. Relative paths are relative to this file.
+
+# Required. Selects the node's role, region, site and addresses in members_file.
+name: us-east-regional-0
+# Required. The members at first start. After that, the registry's list applies.
+members_file: members.json
+# Required. Regional and registry nodes keep their logs here.
+data_dir: data
+
+# The interface on which the ports of the node's addresses are bound.
+listen_host: 0.0.0.0
+# Serves /metrics, /healthz, /readyz and /debug without authentication.
+admin_address: 127.0.0.1:9090
+# A socks5:// URL through which the node connects to other nodes.
+dial_proxy: ""
+# debug, info, warn or error. Logs are JSON lines on standard error.
+log_level: info
+
+# Required. The node's identity for mutual TLS.
+ca_file: ca.pem
+certificate_file: node.pem
+key_file: node-key.pem
+# The certificate for hosts, viewers and API clients. The default is the node's own.
+public_certificate_file: ""
+public_key_file: ""
+# One secret per line. Every line is accepted and the first one signs.
+# api_token_file is required except on edges, and playback_key_file everywhere.
+api_token_file: api-token
+playback_key_file: playback-key
+
+# How long a regional node keeps saved parts.
+retention: 1h
+# Limits the part log. 0 means the size of the file system.
+max_disk_bytes: 0
+# How long a show holds for a host that has disconnected.
+reconnect_window: 30s
+# The age at which live URLs answer 410. At least 6s.
+max_content_age: 6s

@@ -1,0 +1,52 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func loadText(t *testing.T, text string) (Node, string, error) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	node, err := Load(path)
+	return node, filepath.Dir(path), err
+}
+
+func readExample(t *testing.T) string {
+	content, err := os.ReadFile("../../deploy/node.yaml")
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestExampleShowsTheDefaults(t *testing.T) {
+	for name, text := range map[string]string{
+		"plain":   readExample(t),
+		"windows": "\ufeff" + strings.ReplaceAll(readExample(t), "\n", "\r\n"),
+	} {
+		node, directory, err := loadText(t, text)
+		require.NoError(t, err, name)
+		expected := Default()
+		expected.Name, expected.MembersFile, expected.DataDirectory = "us-east-regional-0", directory+"/members.json", directory+"/data"
+		expected.CAFile, expected.CertificateFile, expected.KeyFile = directory+"/ca.pem", directory+"/node.pem", directory+"/node-key.pem"
+		expected.PublicCertificateFile, expected.PublicKeyFile = expected.CertificateFile, expected.KeyFile
+		expected.APITokenFile, expected.PlaybackKeyFile = directory+"/api-token", directory+"/playback-key"
+		require.Equal(t, expected, node, name)
+	}
+}
+
+func TestInvalidFileNamesTheCause(t *testing.T) {
+	for _, test := range []struct{ old, replacement, expected string }{
+		{"retention: 1h", "retension: 1h", `unknown field "retension"`},
+		{"retention: 1h", "retention: 1s", "retention 1s must be at least 10s"},
+		{"max_content_age: 6s", "max_content_age: 2s", "max_content_age 2s must be at least 6s"},
+		{"ca_file: ca.pem", "", "ca_file is required"},
+		{"name: us-east-regional-0", "name: a/b", `name "a/b" must be`},
+	} {
+		_, _, err := loadText(t, strings.Replace(readExample(t), test.old, test.replacement, 1))
+		require.ErrorContains(t, err, test.expected)
+	}
+}
