@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/sobel-market/livedge/internal/api"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/edge"
 	"github.com/sobel-market/livedge/internal/node/feed"
@@ -61,6 +62,11 @@ func (n *node) addRegistryServices() error {
 }
 
 func (n *node) addControllerServices() error {
+	planners, err := controller.New(n.env)
+	if err != nil {
+		return err
+	}
+	n.services = append(n.services, planners.Run)
 	return n.addAPI()
 }
 

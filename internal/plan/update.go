@@ -32,6 +32,9 @@ func Diff(base, next *Plan) Update {
 	return update
 }
 
+// IsEmpty reports whether u changes no channel.
+func (u Update) IsEmpty() bool { return len(u.Channels) == 0 && len(u.Removed) == 0 }
+
 func (c ChannelPlan) equal(other ChannelPlan) bool {
 	return c.Assignment == other.Assignment && c.Pinned == other.Pinned &&
 		maps.Equal(c.Overrides, other.Overrides) && slices.Equal(c.JoinSites, other.JoinSites)

@@ -14,7 +14,6 @@ type Listener int
 // The listeners of a node.
 const (
 	ListenerRTMP    Listener = 1935
-	ListenerRaft    Listener = 2380
 	ListenerRTMPS   Listener = 4935
 	ListenerPublish Listener = 5935
 	ListenerPeer    Listener = 7000
@@ -65,8 +64,6 @@ func assignAddresses(topologyNode topology.Node, assignPort PortAssigner) Node {
 		node.APIURL = "http://" + assignAddress(ListenerAPI)
 	}
 	switch node.Role {
-	case cluster.RoleRegistry:
-		node.RaftAddress = assignAddress(ListenerRaft)
 	case cluster.RoleRegional:
 		node.RTMPURL = "rtmp://" + assignAddress(ListenerRTMP)
 		node.RTMPSURL = "rtmps://" + assignAddress(ListenerRTMPS)

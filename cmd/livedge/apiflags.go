@@ -1,0 +1,47 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+)
+
+// apiFlags select the management API of a running cluster.
+type apiFlags struct {
+	stateDirectory, url, tokenFile string
+}
+
+func (f *apiFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&f.stateDirectory, "state-dir", "", `state directory of "livedge up" (default $LIVEDGE_STATE_DIR)`)
+	command.Flags().StringVar(&f.url, "api-url", "", "URL of the management API (default $LIVEDGE_API_URL)")
+	command.Flags().StringVar(&f.tokenFile, "api-token-file", "", "file with the API token (default the token in $LIVEDGE_API_TOKEN)")
+	command.MarkFlagsMutuallyExclusive("state-dir", "api-url")
+}
+
+// connect returns a description whose CallAPI reaches the selected cluster.
+func (f *apiFlags) connect() (*launcher.Description, error) {
+	if directory := cmp.Or(f.stateDirectory, os.Getenv("LIVEDGE_STATE_DIR")); directory != "" && f.url == "" {
+		attached, err := launcher.Attach(directory)
+		if err != nil {
+			return nil, err
+		}
+		return &attached.Description, nil
+	}
+	url, token := cmp.Or(f.url, os.Getenv("LIVEDGE_API_URL")), os.Getenv("LIVEDGE_API_TOKEN")
+	if f.tokenFile != "" {
+		content, err := os.ReadFile(f.tokenFile)
+		if err != nil {
+			return nil, err
+		}
+		token, _, _ = strings.Cut(strings.TrimSpace(string(content)), "\n")
+	}
+	if url == "" || token == "" {
+		return nil, errors.New("set --state-dir, or --api-url and --api-token-file")
+	}
+	return &launcher.Description{APIURL: strings.TrimSuffix(url, "/"), APIToken: strings.TrimSpace(token)}, nil
+}

@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+// regionLabel is the region that is planned, which after a takeover is not the node's own.
+const regionLabel = "planned_region"
+
+type metrics struct {
+	moves, channelMoves, reversals, backhaulBytes, moveBytes *prometheus.CounterVec
+
+	active, channels, movedShare, moveTrafficShare, pendingMoves, braking *prometheus.GaugeVec
+	roundTime, solverGap, predictionError, forecastError, lateViewers     *prometheus.GaugeVec
+	gauges                                                                []*prometheus.GaugeVec
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory, m := promauto.With(registerer), &metrics{}
+	newCounter := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: "livedge_placement_" + name, Help: help}, append([]string{regionLabel}, labels...))
+	}
+	newGauge := func(name, help string) *prometheus.GaugeVec {
+		gauge := factory.NewGaugeVec(prometheus.GaugeOpts{Name: "livedge_placement_" + name, Help: help}, []string{regionLabel})
+		m.gauges = append(m.gauges, gauge)
+		return gauge
+	}
+	m.moves = newCounter("moves_total", "Changes of one channel's assignment at one site that the controller ordered.", "reason")
+	m.channelMoves = newCounter("channel_moves_total", "Channels for which a site reported a new assignment, counted once a round.")
+	m.reversals = newCounter("reversals_total", "Returns of a site to an assignment that it left less than 30 s earlier, apart from pins.")
+	m.backhaulBytes = newCounter("backhaul_bytes_total", "Bytes that edge sites received from regional nodes.")
+	m.moveBytes = newCounter("move_bytes_total", "Bytes that edge sites received only because of a move.")
+	m.active = newGauge("active", "1 while this controller plans the region.")
+	m.channels = newGauge("channels", "Channels that the region's sites receive.")
+	m.movedShare = newGauge("moved_channels_ratio", "Share of the region's channels for which a site reported a new assignment in the last round.")
+	m.moveTrafficShare = newGauge("move_traffic_ratio", "Traffic that moves caused in the last round, over the other traffic to the region's sites.")
+	m.pendingMoves = newGauge("pending_moves", "Channels that wait for the move rate limit.")
+	m.braking = newGauge("braking", "1 while optional moves are stopped because most sites are unhealthy.")
+	m.roundTime = newGauge("round_seconds", "Duration of the last round: estimation, solver and plan.")
+	m.solverGap = newGauge("solver_gap_ratio", "Upper bound on the last solution's distance from the optimum.")
+	m.predictionError = newGauge("prediction_error_seconds", "Mean absolute error of the predicted p99 delay for the cuts in use.")
+	m.forecastError = newGauge("forecast_error_seconds", "Mean absolute error of the p99 delay that was predicted for a cut before a move to it.")
+	m.lateViewers = newGauge("late_viewers", "Viewers whose channel exceeds its budget at their site.")
+	return m
+}
+
+func (m *metrics) recordReport(region string, report *plan.Report) {
+	backhaulBytes, moveBytes := countTraffic(report)
+	m.backhaulBytes.WithLabelValues(region).Add(backhaulBytes)
+	m.moveBytes.WithLabelValues(region).Add(moveBytes)
+}
+
+func countTraffic(report *plan.Report) (backhaulBytes, moveBytes float64) {
+	for _, channel := range report.Channels {
+		backhaulBytes += float64(max(channel.BackhaulBytes, 0))
+		moveBytes += float64(max(channel.MoveBytes, 0))
+	}
+	return backhaulBytes, moveBytes
+}
+
+// recordRound requires the mutex of planned.
+func (m *metrics) recordRound(planned *region, status placement.RegionStatus) {
+	round := planned.lastRound
+	for _, move := range round.Moves {
+		m.moves.WithLabelValues(planned.name, string(move.Reason)).Inc()
+	}
+	m.channelMoves.WithLabelValues(planned.name).Add(float64(round.ObservedMoves))
+	m.reversals.WithLabelValues(planned.name).Add(float64(round.ObservedReversals))
+	var backhaulBytes, moveBytes, braking float64
+	for _, node := range planned.followers {
+		nodeBackhaulBytes, nodeMoveBytes := countTraffic(node.report)
+		backhaulBytes, moveBytes = backhaulBytes+nodeBackhaulBytes, moveBytes+nodeMoveBytes
+	}
+	if status.Braking {
+		braking = 1
+	}
+	const millisecondsPerSecond = 1000
+	for gauge, value := range map[*prometheus.GaugeVec]float64{
+		m.active:           1,
+		m.channels:         float64(round.ChannelCount),
+		m.movedShare:       float64(round.ObservedMoves) / float64(max(round.ChannelCount, 1)),
+		m.moveTrafficShare: moveBytes / max(backhaulBytes-moveBytes, 1),
+		m.pendingMoves:     float64(round.PendingMoves),
+		m.braking:          braking,
+		m.roundTime:        planned.roundTime.Seconds(),
+		m.solverGap:        status.SolverGap,
+		m.predictionError:  status.PredictionError / millisecondsPerSecond,
+		m.forecastError:    status.ForecastError / millisecondsPerSecond,
+		m.lateViewers:      float64(summarizeDelay(time.Time{}, status).LateViewers),
+	} {
+		gauge.WithLabelValues(planned.name).Set(value)
+	}
+}
+
+func (m *metrics) forgetRegion(region string) {
+	for _, gauge := range m.gauges {
+		gauge.DeleteLabelValues(region)
+	}
+}

@@ -1,0 +1,147 @@
+package controller
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/placement"
+)
+
+// recentMoveCount is the number of moves in an Overview or a ChannelPlacement.
+const recentMoveCount = 50
+
+// Overview is the answer of GET /v1/overview.
+type Overview struct {
+	Time time.Time `json:"time"`
+	// Budget is the default budget of a channel.
+	Budget  int64            `json:"budget_ms"`
+	Policy  placement.Policy `json:"policy"`
+	Regions []RegionOverview `json:"regions"`
+	Links   []LinkOverview   `json:"links"`
+	Moves   []placement.Move `json:"moves"`
+}
+
+// RegionOverview is the state of one region.
+type RegionOverview struct {
+	Name string `json:"name"`
+	// Controller is the active controller, or empty if none answers.
+	Controller string `json:"controller"`
+	// State is that of the regional site: healthy, degraded if only some of its
+	// nodes report, unreachable if none does, or unknown without a controller.
+	State        string  `json:"state"`
+	ChannelCount int     `json:"channel_count"`
+	PendingMoves int     `json:"pending_moves"`
+	RoundTime    float64 `json:"round_ms"`
+	placement.RegionStatus
+	// History has one sample for each recent round, oldest first.
+	History []DelaySample `json:"history"`
+}
+
+// DelaySample is the delay of a region's worst site at one time.
+type DelaySample struct {
+	Time        time.Time `json:"time"`
+	Delay       float64   `json:"delay_ms"`
+	Viewers     int       `json:"viewers"`
+	LateViewers int       `json:"late_viewers"`
+}
+
+// LinkOverview is a working link from a regional site to another site.
+type LinkOverview struct {
+	From      string  `json:"from"`
+	To        string  `json:"to"`
+	RoundTrip float64 `json:"round_trip_ms"`
+	Congested bool    `json:"congested"`
+}
+
+// ChannelPlacement is the answer of GET /v1/channels/{id}/placement.
+type ChannelPlacement struct {
+	Channel  string            `json:"channel"`
+	Budget   int64             `json:"budget_ms"`
+	Priority int               `json:"priority"`
+	Pin      *placement.Pin    `json:"pin,omitempty"`
+	Regions  []RegionPlacement `json:"regions"`
+	Moves    []placement.Move  `json:"moves"`
+}
+
+// RegionPlacement is the placement of a channel in one region.
+type RegionPlacement struct {
+	Name       string `json:"name"`
+	Controller string `json:"controller"`
+	placement.ChannelStatus
+}
+
+func summarizeDelay(now time.Time, status placement.RegionStatus) DelaySample {
+	sample := DelaySample{Time: now.Truncate(time.Millisecond)}
+	for _, site := range status.Sites {
+		sample.Delay = max(sample.Delay, site.Delay)
+		sample.LateViewers += site.LateViewers
+		for _, count := range site.Viewers {
+			sample.Viewers += count
+		}
+	}
+	return sample
+}
+
+// buildOverview requires mutex.
+func (r *region) buildOverview() RegionOverview {
+	overview := RegionOverview{
+		Name: r.name, Controller: r.env.Self.Name, State: "degraded", ChannelCount: r.lastRound.ChannelCount, PendingMoves: r.lastRound.PendingMoves,
+		RoundTime: float64(r.roundTime.Microseconds()) / 1000, RegionStatus: r.planner.DescribeRegion(), History: slices.Clone(r.history),
+	}
+	nodes := r.env.Directory.Members().InRegion(cluster.RoleRegional, r.name)
+	reportingCount := 0
+	for _, node := range nodes {
+		if r.followers[node.Name] != nil {
+			reportingCount++
+		}
+	}
+	switch reportingCount {
+	case 0:
+		overview.State = "unreachable"
+	case len(nodes):
+		overview.State = "healthy"
+	}
+	return overview
+}
+
+func (a *routes) getOverview(writer http.ResponseWriter, request *http.Request) error {
+	answers := queryControllers(request.Context(), a.env, query{Overview: true, MoveLimit: recentMoveCount})
+	overview := Overview{
+		Time: a.env.Transport.Now(), Budget: cluster.DefaultBudget.Milliseconds(), Policy: readSetting[placement.Policy](a.env, policyKey),
+		Links: []LinkOverview{}, Moves: mergeMoves(answers, recentMoveCount),
+	}
+	for _, name := range a.env.Directory.Members().Regions() {
+		answer, found := answers[name]
+		if !found {
+			answer.Overview = RegionOverview{Name: name, State: "unknown", History: []DelaySample{}}
+			answer.Overview.Sites = []placement.SiteStatus{}
+		}
+		overview.Regions, overview.Links = append(overview.Regions, answer.Overview), append(overview.Links, answer.Links...)
+	}
+	return httpjson.Write(writer, http.StatusOK, overview)
+}
+
+func (a *routes) getChannelPlacement(writer http.ResponseWriter, request *http.Request) error {
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return err
+	}
+	answers := queryControllers(request.Context(), a.env, query{Channel: channel.ID, MoveLimit: recentMoveCount})
+	result := ChannelPlacement{
+		Channel: channel.ID, Budget: cmp.Or(channel.Budget, cluster.DefaultBudget).Milliseconds(), Priority: channel.Priority,
+		Pin:   cmp.Or(readSetting[*placement.Pin](a.env, formatPinKey(channel.ID)), readSetting[placement.Policy](a.env, policyKey).Pin),
+		Moves: mergeMoves(answers, recentMoveCount),
+	}
+	for _, name := range a.env.Directory.Members().Regions() {
+		region := RegionPlacement{Name: name, Controller: answers[name].Controller, ChannelStatus: answers[name].Channel}
+		if region.Sites == nil {
+			region.Sites = []placement.FeedStatus{}
+		}
+		result.Regions = append(result.Regions, region)
+	}
+	return httpjson.Write(writer, http.StatusOK, result)
+}

@@ -1,0 +1,141 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/planclient"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	methodQuery = "placement.query"
+	// queryTimeout limits the wait for a controller that is neither silent nor answers.
+	queryTimeout = 2 * time.Second
+)
+
+// query selects what each active controller returns for its regions.
+type query struct {
+	Overview bool `json:"overview,omitempty"`
+	// Channel, if set, selects that channel's status and restricts the moves to it.
+	Channel string `json:"channel,omitempty"`
+	// MoveLimit is the number of newest moves after MovesSince.
+	MoveLimit  int       `json:"move_limit,omitempty"`
+	MovesSince time.Time `json:"moves_since,omitzero"`
+	// Losses has a hypothetical loss for each region that it affects.
+	Losses map[string]placement.Loss `json:"losses,omitempty"`
+}
+
+// regionAnswer is a controller's answer for one region.
+type regionAnswer struct {
+	Controller string                  `json:"controller"`
+	NodeCount  int                     `json:"node_count"`
+	Overview   RegionOverview          `json:"overview,omitzero"`
+	Links      []LinkOverview          `json:"links,omitempty"`
+	Channel    placement.ChannelStatus `json:"channel,omitzero"`
+	Moves      []placement.Move        `json:"moves,omitempty"`
+	WhatIf     placement.WhatIf        `json:"what_if,omitzero"`
+	Error      string                  `json:"error,omitempty"`
+}
+
+// queryControllers asks every controller, and returns for each region the answer
+// of the one that most of its nodes report to.
+func queryControllers(ctx context.Context, env *service.Environment, request query) map[string]regionAnswer {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	controllers := planclient.ListControllers(env.Directory.Members(), env.Self.Region)
+	responses := make([]map[string]regionAnswer, len(controllers))
+	var group sync.WaitGroup
+	for index, name := range controllers {
+		group.Go(func() {
+			// The regions of a controller that does not answer are shown without one.
+			responses[index], _ = transport.Call[query, map[string]regionAnswer](ctx, env.Transport, name, methodQuery, request)
+		})
+	}
+	group.Wait()
+	answers := map[string]regionAnswer{}
+	for _, response := range responses {
+		for name, answer := range response {
+			if answer.NodeCount > answers[name].NodeCount {
+				answers[name] = answer
+			}
+		}
+	}
+	return answers
+}
+
+// mergeMoves returns the newest limit moves of all answers, newest first.
+func mergeMoves(answers map[string]regionAnswer, limit int) []placement.Move {
+	moves := []placement.Move{}
+	for _, name := range slices.Sorted(maps.Keys(answers)) {
+		moves = append(moves, answers[name].Moves...)
+	}
+	slices.SortStableFunc(moves, func(a, b placement.Move) int { return b.Time.Compare(a.Time) })
+	return moves[:min(len(moves), limit)]
+}
+
+func (s *Service) answerQuery(_ context.Context, _ string, request query) (map[string]regionAnswer, error) {
+	answers := map[string]regionAnswer{}
+	for _, active := range s.listRegions() {
+		answers[active.name] = active.answerQuery(request)
+	}
+	return answers, nil
+}
+
+func (r *region) answerQuery(request query) regionAnswer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.planner == nil {
+		return regionAnswer{}
+	}
+	answer := regionAnswer{Controller: r.env.Self.Name, NodeCount: len(r.followers)}
+	if request.Overview {
+		answer.Overview, answer.Links = r.buildOverview(), r.listLinks()
+	}
+	if request.Channel != "" {
+		answer.Channel = r.planner.DescribeChannel(request.Channel)
+	}
+	for _, move := range slices.Backward(r.moves) {
+		if len(answer.Moves) >= request.MoveLimit || !move.Time.After(request.MovesSince) {
+			break
+		}
+		if move.Channel == cmp.Or(request.Channel, move.Channel) {
+			answer.Moves = append(answer.Moves, move)
+		}
+	}
+	if loss, found := request.Losses[r.name]; found {
+		var err error
+		if answer.WhatIf, err = r.planner.PredictLoss(loss); err != nil {
+			answer.Error = err.Error()
+		}
+	}
+	return answer
+}
+
+// listLinks returns the worst link from the region's regional nodes to each
+// other regional site and to each edge site. It requires mutex.
+func (r *region) listLinks() []LinkOverview {
+	members := r.env.Directory.Members()
+	links := map[string]LinkOverview{}
+	for name, sender := range r.followers {
+		if node, _ := members.FindNode(name); node.Role != cluster.RoleRegional {
+			continue
+		}
+		for _, measured := range sender.report.Links {
+			if peer, found := members.FindNode(measured.Peer); found {
+				link := links[peer.Site]
+				link.From, link.To, link.Congested = r.name, peer.Site, link.Congested || measured.Congested
+				link.RoundTrip = max(link.RoundTrip, float64(measured.RoundTrip.Microseconds()/100)/10)
+				links[peer.Site] = link
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(links), func(a, b LinkOverview) int { return cmp.Compare(a.To, b.To) })
+}

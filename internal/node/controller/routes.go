@@ -1,0 +1,173 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+// maxReservationCount bounds the size of the policy, which every node holds.
+const maxReservationCount = 1000
+
+// SettingsWriter stores settings in the registry.
+type SettingsWriter interface {
+	UpdateSetting(ctx context.Context, key string, change func(json.RawMessage) (json.RawMessage, error)) error
+}
+
+type routes struct {
+	env         *service.Environment
+	settings    SettingsWriter
+	findChannel func(*http.Request) (*cluster.Channel, error)
+}
+
+// ListRoutes returns the placement routes of the management API by pattern. They
+// work on any node. findChannel returns the channel of a request's {id}.
+func ListRoutes(env *service.Environment, settings SettingsWriter, findChannel func(*http.Request) (*cluster.Channel, error)) map[string]httpjson.HandlerFunc {
+	a := &routes{env: env, settings: settings, findChannel: findChannel}
+	return map[string]httpjson.HandlerFunc{
+		"GET /v1/overview":                               a.getOverview,
+		"GET /v1/channels/{id}/placement":                a.getChannelPlacement,
+		"PUT /v1/channels/{id}/placement/pin":            a.setChannelPin,
+		"DELETE /v1/channels/{id}/placement/pin":         a.setChannelPin,
+		"PUT /v1/channels/{id}/placement/reservation":    a.setReservation,
+		"DELETE /v1/channels/{id}/placement/reservation": a.setReservation,
+		"GET /v1/placement":                              a.getPolicy,
+		"PUT /v1/placement/pin":                          a.setClusterPin,
+		"DELETE /v1/placement/pin":                       a.setClusterPin,
+		"PUT /v1/placement/freeze":                       a.setFrozen,
+		"GET /v1/placement/moves":                        a.listMoves,
+		"GET /v1/placement/what-if":                      a.predictLoss,
+	}
+}
+
+// readPin returns the pin of a PUT, or nil for a DELETE.
+func (a *routes) readPin(writer http.ResponseWriter, request *http.Request) (pin *placement.Pin, err error) {
+	if request.Method == http.MethodDelete {
+		return nil, nil
+	}
+	var body struct {
+		placement.Pin
+		Cut *plan.Cut `json:"cut"`
+	}
+	if err := httpjson.Read(writer, request, &body); err != nil {
+		return nil, err
+	}
+	if body.Cut == nil {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "cut is required")
+	}
+	body.Pin.Cut = *body.Cut
+	if err := body.Validate(); err != nil {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	return &body.Pin, a.validateSites(body.Sites)
+}
+
+func (a *routes) validateSites(sites []string) error {
+	for _, site := range sites {
+		if site == "" || len(a.env.Directory.Members().InSite(cluster.RoleEdge, site)) == 0 {
+			return httpjson.Errorf(http.StatusBadRequest, "sites: %.80q is not an edge site", site)
+		}
+	}
+	return nil
+}
+
+func (a *routes) setChannelPin(writer http.ResponseWriter, request *http.Request) error {
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return err
+	}
+	pin, err := a.readPin(writer, request)
+	if err != nil {
+		return err
+	}
+	err = a.settings.UpdateSetting(request.Context(), formatPinKey(channel.ID), func(json.RawMessage) (json.RawMessage, error) { return json.Marshal(pin) })
+	if err != nil {
+		return err
+	}
+	return httpjson.Write(writer, http.StatusOK, map[string]any{"pin": pin})
+}
+
+// updatePolicy stores the result of change and answers with it.
+func (a *routes) updatePolicy(writer http.ResponseWriter, request *http.Request, change func(*placement.Policy)) error {
+	var policy placement.Policy
+	err := a.settings.UpdateSetting(request.Context(), policyKey, func(previous json.RawMessage) (content json.RawMessage, err error) {
+		if policy, err = decodeSetting[placement.Policy](policyKey, previous); err != nil {
+			return nil, err
+		}
+		policy.Reservations = slices.DeleteFunc(policy.Reservations, func(reservation placement.Reservation) bool { return reservation.End.Before(time.Now()) })
+		if change(&policy); len(policy.Reservations) > maxReservationCount {
+			return nil, httpjson.Errorf(http.StatusConflict, "at most %d reservations can exist", maxReservationCount)
+		}
+		return json.Marshal(policy)
+	})
+	if err != nil {
+		return err
+	}
+	return httpjson.Write(writer, http.StatusOK, policy)
+}
+
+func (a *routes) getPolicy(writer http.ResponseWriter, _ *http.Request) error {
+	return httpjson.Write(writer, http.StatusOK, readSetting[placement.Policy](a.env, policyKey))
+}
+
+func (a *routes) setClusterPin(writer http.ResponseWriter, request *http.Request) error {
+	pin, err := a.readPin(writer, request)
+	if err != nil {
+		return err
+	}
+	return a.updatePolicy(writer, request, func(policy *placement.Policy) { policy.Pin = pin })
+}
+
+func (a *routes) setFrozen(writer http.ResponseWriter, request *http.Request) error {
+	var body struct {
+		Frozen *bool `json:"frozen"`
+	}
+	if err := httpjson.Read(writer, request, &body); err != nil {
+		return err
+	}
+	if body.Frozen == nil {
+		return httpjson.Errorf(http.StatusBadRequest, "frozen is required")
+	}
+	return a.updatePolicy(writer, request, func(policy *placement.Policy) { policy.Frozen = *body.Frozen })
+}
+
+func (a *routes) setReservation(writer http.ResponseWriter, request *http.Request) error {
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return err
+	}
+	var added []placement.Reservation
+	if request.Method == http.MethodPut {
+		var reservation placement.Reservation
+		if err := httpjson.Read(writer, request, &reservation); err != nil {
+			return err
+		}
+		reservation.Channel = channel.ID
+		if err := errors.Join(reservation.Validate(), a.validateSites(reservation.Sites)); err != nil {
+			return httpjson.Errorf(http.StatusBadRequest, "%w", err)
+		}
+		added = append(added, reservation)
+	}
+	return a.updatePolicy(writer, request, func(policy *placement.Policy) {
+		others := slices.DeleteFunc(policy.Reservations, func(reservation placement.Reservation) bool { return reservation.Channel == channel.ID })
+		policy.Reservations = append(others, added...)
+	})
+}
+
+func (a *routes) listMoves(writer http.ResponseWriter, request *http.Request) error {
+	since, err := httpjson.ReadTime(request, "since")
+	if err != nil {
+		return err
+	}
+	answers := queryControllers(request.Context(), a.env, query{MoveLimit: maxMoveCount, MovesSince: since})
+	return httpjson.Write(writer, http.StatusOK, map[string]any{"moves": mergeMoves(answers, maxMoveCount)})
+}

@@ -1,0 +1,267 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+const (
+	// reportLifetime is how long a node's last report counts as current.
+	reportLifetime = 2500 * time.Millisecond
+	// feedLifetime is how long a feed keeps its placement after its last viewer.
+	feedLifetime = 60 * time.Second
+	// smoothingWeight is the weight of one round in each average.
+	smoothingWeight = 0.2
+	// forecastHorizon is the time from a move until its forecast is checked.
+	forecastHorizon = 15 * time.Second
+)
+
+type receivedReport struct {
+	*plan.Report
+	time time.Time
+}
+
+// Observe stores a node's report for the next round.
+func (p *Planner) Observe(now time.Time, node string, report *plan.Report) {
+	if report.Interval > 0 {
+		p.reports[node] = receivedReport{report, now}
+	}
+}
+
+// measure updates every estimate from the current reports and sets p.snapshot.
+func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
+	weight := smoothingWeight
+	if p.testing.IsDisabled(SafeguardSmoothing) {
+		weight = 1
+	}
+	regionalCPU := p.collectSamples(now, inputs.Members)
+	p.applyReservations(now, inputs)
+	for _, site := range p.sites {
+		site.feeds = nil
+		if site.isReporting() {
+			site.updateLink(now, weight, !p.testing.IsDisabled(SafeguardLinkDamping))
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.channels)) {
+		p.updateChannel(now, p.channels[id], inputs, weight, result)
+	}
+
+	snapshot := &Snapshot{StageCosts: p.updateStageCosts(weight)}
+	p.regionalCPU.update(regionalCPU.Used, weight)
+	regionalCPU.Used, regionalCPU.Base = p.regionalCPU.value, p.regionalCPU.value
+	p.plannedSites = nil
+	var predictionError ratio
+	for _, name := range slices.Sorted(maps.Keys(p.sites)) {
+		site := p.sites[name]
+		if !site.isReporting() {
+			continue
+		}
+		site.updateTransit(weight)
+		site.Feeds = make([]Feed, len(site.feeds))
+		for index, feed := range site.feeds {
+			feed.describe(&site.Site)
+			site.Feeds[index] = feed.Feed
+			p.checkPrediction(now, site, feed, &predictionError)
+		}
+		regionalCPU.Base = max(regionalCPU.Base-site.calibrate(snapshot, weight), 0)
+		snapshot.Sites, p.plannedSites = append(snapshot.Sites, site.Site), append(p.plannedSites, site)
+	}
+	p.predictionError.update(predictionError.get(), weight)
+	snapshot.RegionalCPU = regionalCPU
+	p.snapshot = snapshot
+}
+
+// collectSamples merges the current reports into the samples of sites, channels
+// and feeds, and returns the regional nodes' CPU.
+func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regionalCPU Resource) {
+	maps.DeleteFunc(p.reports, func(_ string, report receivedReport) bool { return now.Sub(report.time) > reportLifetime })
+	for _, site := range p.sites {
+		site.sample = siteSample{}
+	}
+	for _, channel := range p.channels {
+		channel.sample = plan.ChannelReport{}
+		for _, feed := range channel.feeds {
+			feed.sample, feed.reservedViewers = plan.ChannelReport{}, 0
+		}
+	}
+	for _, node := range members.InRegion(cluster.RoleEdge, p.region) {
+		site := p.sites[node.Site]
+		if site == nil {
+			site = &siteState{Site: Site{Name: node.Site}, backhaulFactor: average{value: 1, hasSample: true}}
+			p.sites[node.Site] = site
+		}
+		site.sample.nodeCount++
+		// The backhaul is the site's, so it does not shrink with a lost node.
+		site.sample.limits[dimensionBackhaul] += float64(node.Capacity.BackhaulBitsPerSecond)
+		if report, found := p.reports[node.Name]; found {
+			p.collectEdgeReport(now, site, node, report.Report)
+		}
+	}
+	maps.DeleteFunc(p.sites, func(_ string, site *siteState) bool { return site.sample.nodeCount == 0 })
+	for _, node := range members.InRegion(cluster.RoleRegional, p.region) {
+		report, found := p.reports[node.Name]
+		if !found {
+			continue
+		}
+		regionalCPU.Limit += node.Capacity.CPUCores
+		regionalCPU.Used += report.CPUTime.Seconds() / report.Interval.Seconds()
+		for _, link := range report.Links {
+			if peer, _ := members.FindNode(link.Peer); link.Congested && p.sites[peer.Site] != nil {
+				p.sites[peer.Site].sample.congested = true
+			}
+		}
+		for id, channelReport := range report.Channels {
+			if channel := p.channels[id]; channel != nil {
+				mergeReport(&channel.sample, channelReport)
+				addStageTime(&channel.sample, channelReport, report.Interval)
+			}
+		}
+	}
+	return regionalCPU
+}
+
+func (p *Planner) collectEdgeReport(now time.Time, site *siteState, node cluster.Node, report *plan.Report) {
+	sample, seconds := &site.sample, report.Interval.Seconds()
+	sample.reportCount++
+	sample.degraded = sample.degraded || report.Degraded
+	sample.limits[dimensionCPU] += node.Capacity.CPUCores
+	sample.limits[dimensionMemory] += float64(node.Capacity.MemoryBytes)
+	sample.used[dimensionCPU] += report.CPUTime.Seconds() / seconds
+	sample.used[dimensionMemory] += float64(report.MemoryBytes)
+	feedCounts := map[string]float64{}
+	for id, channelReport := range report.Channels {
+		feed := p.ensureFeed(id, site.Name)
+		feed.reportedAt = now
+		mergeReport(&feed.sample, channelReport)
+		mergeReport(&feed.channel.sample, channelReport)
+		addStageTime(&feed.sample, channelReport, report.Interval)
+		sample.used[dimensionBackhaul] += float64(channelReport.BackhaulBytes) * 8 / seconds
+		feedCounts[channelReport.Upstream]++
+	}
+	for _, link := range report.Links {
+		// A link without feeds has a small weight, which counts only at an idle site.
+		linkWeight := feedCounts[link.Peer] + 1e-3
+		sample.roundTrip.add(linkWeight*toMilliseconds(link.RoundTrip), linkWeight)
+	}
+}
+
+// ensureFeed returns the state of a feed, which starts at what the plan says.
+func (p *Planner) ensureFeed(id, site string) *feedState {
+	channel := p.channels[id]
+	if channel == nil {
+		channel = &channelState{Channel: Channel{ID: id}, feeds: map[string]*feedState{}, joinSites: p.plan.Channels[id].JoinSites}
+		p.channels[id] = channel
+	}
+	feed := channel.feeds[site]
+	if feed == nil {
+		feed = &feedState{channel: channel, Feed: Feed{Channel: &channel.Channel, Current: p.plan.Lookup(id, site)}}
+		channel.feeds[site] = feed
+	}
+	return feed
+}
+
+func (p *Planner) applyReservations(now time.Time, inputs Inputs) {
+	for _, reservation := range inputs.Policy.Reservations {
+		if !reservation.isInEffect(now) {
+			continue
+		}
+		sites := reservation.Sites
+		if len(sites) == 0 {
+			for _, node := range inputs.Members.WithRole(cluster.RoleEdge) {
+				sites = append(sites, node.Site)
+			}
+			slices.Sort(sites)
+			sites = slices.Compact(sites)
+		}
+		for _, site := range sites {
+			if p.sites[site] == nil {
+				continue
+			}
+			feed := p.ensureFeed(reservation.Channel, site)
+			feed.reservedViewers, feed.reportedAt = float64(reservation.Viewers)/float64(len(sites)), now
+			if feed.Channel.Ladder == nil {
+				feed.Channel.Ladder = buildLadder(reservation.LadderKbps)
+			}
+		}
+	}
+}
+
+// updateChannel updates channel and its feeds, adds the live feeds to their
+// sites, and forgets what has expired.
+func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inputs, weight float64, result *RoundResult) {
+	channel.update(weight)
+	record, pin := inputs.FindChannel(channel.ID)
+	channel.Budget, channel.pin, channel.SiteCount = toMilliseconds(cluster.DefaultBudget), cmp.Or(pin, inputs.Policy.Pin), 0
+	if record != nil {
+		channel.Budget, channel.Priority = toMilliseconds(cmp.Or(record.Budget, cluster.DefaultBudget)), record.Priority
+	}
+	hasMoved := false
+	for name, feed := range channel.feeds {
+		switch site := p.sites[name]; {
+		case site == nil, site.isReporting() && now.Sub(feed.reportedAt) > feedLifetime:
+			delete(channel.feeds, name)
+		case site.isReporting() && feed.reportedAt.Equal(now):
+			feed.update(weight, site.sample.congested)
+			site.feeds = append(site.feeds, feed)
+			channel.SiteCount++
+			moved, reversed := feed.observeActive(now)
+			hasMoved = hasMoved || moved
+			if reversed && !channel.pin.appliesTo(name) {
+				result.ObservedReversals++
+			}
+		default:
+			feed.audience, feed.active = average{}, nil
+		}
+	}
+	if hasMoved {
+		result.ObservedMoves++
+	}
+	if channel.SiteCount > 0 {
+		result.ChannelCount++
+	}
+	if len(channel.feeds) == 0 {
+		delete(p.channels, channel.ID)
+	}
+}
+
+// updateStageCosts learns each stage's CPU per track from the sites that run it.
+func (p *Planner) updateStageCosts(weight float64) (costs [plan.StageCount]float64) {
+	var measured [plan.StageCount]ratio
+	for _, site := range p.sites {
+		for _, feed := range site.feeds {
+			for stage, tracks := range feed.countStageTracks(feed.computeDemand(feed.Current.RenditionCap)) {
+				if duration := feed.sample.StageTime[stage]; duration > 0 && tracks >= 1 {
+					measured[stage].add(duration.Seconds(), tracks)
+				}
+			}
+		}
+	}
+	for stage := range costs {
+		if measured[stage].denominator > 0 {
+			p.stageCosts[stage].update(measured[stage].get(), weight/2)
+		}
+		costs[stage] = cmp.Or(p.stageCosts[stage].value, defaultStageCosts[stage])
+	}
+	return costs
+}
+
+// checkPrediction adds the error of the model for the feed's current cut to
+// total, and checks the forecast that led to its last move once that is due.
+func (p *Planner) checkPrediction(now time.Time, site *siteState, feed *feedState, total *ratio) {
+	if feed.sample.ReadyAge.Count == 0 {
+		return
+	}
+	measured := feed.readyAge.estimateP99()
+	total.add(math.Abs(feed.Upstream+site.Transit[feed.Current.Cut]-measured), 1)
+	if feed.forecast > 0 && now.Sub(feed.movedAt) >= forecastHorizon {
+		const forecastWeight = 0.02
+		p.forecastError.update(math.Abs(feed.forecast-measured), forecastWeight)
+		feed.forecast = 0
+	}
+}

@@ -1,0 +1,210 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/placement/solver"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+// The delay model, in milliseconds.
+const (
+	partDuration = 200
+	// defaultPlayerBuffer applies to push viewers that report none.
+	defaultPlayerBuffer = 100
+	// hlsHoldBack is PART-HOLD-BACK, which includes the part itself.
+	hlsHoldBack = 650
+)
+
+// The resource model. journal/placement-cuts.md has the measurements.
+const (
+	// streamedTrackCPU and wholePartTrackCPU are the cores that receiving or
+	// sending one track takes, as frames or as packaged parts.
+	streamedTrackCPU  = 0.0004
+	wholePartTrackCPU = 0.0002
+	// bitCPU is the further cost of one bit/s.
+	bitCPU = 2e-10
+	// trackOverheadBitrate covers a track's headers, entries and save notices.
+	trackOverheadBitrate = 4000
+	// playlistBitrate is the traffic of one playlist rendered on the regional node.
+	playlistBitrate = 16000
+	// windowSeconds is how much media a site holds.
+	windowSeconds = 7
+)
+
+// defaultStageCosts apply until a stage has been measured.
+var defaultStageCosts = [plan.StageCount]float64{2e-6, 1e-5, 5e-5, 2e-4}
+
+// The objective, in milliseconds for each viewer.
+const (
+	// latePenalty makes any video within the budget better than late video.
+	latePenalty = 4000
+	// audioOnlyPenalty makes late video better than none.
+	audioOnlyPenalty = 10000
+	// qualityPenalty is charged in proportion to the bitrate that a cap removes.
+	qualityPenalty = 400
+	// switchWeight is the share of the upstream round trip that is charged when
+	// a switch to another rendition has to wait for it.
+	switchWeight = 0.15
+	// minViewerWeight keeps a feed without viewers from being free to shed.
+	minViewerWeight = 0.1
+	// congestedWastePenalty is charged for each bit/s that nobody watches on a
+	// congested link. It equals one viewer's video at 500 kbit/s.
+	congestedWastePenalty = audioOnlyPenalty / 500e3
+)
+
+// floorPrices make a feed take the leaner option when gains are negligible.
+var floorPrices = solver.Vector{dimensionCPU: 2000, dimensionBackhaul: 2e-6, dimensionRegionalCPU: 1000}
+
+// demand is what a feed's viewers receive under one rendition cap.
+type demand struct {
+	// watched are the renditions with viewers, and allowed all within the cap.
+	// Counts are fractional because audiences are smoothed.
+	watchedCount, watchedBitrate float64
+	allowedCount, allowedBitrate float64
+	// lostQuality is the sum, over viewers, of the share of bitrate that they lose.
+	lostQuality float64
+}
+
+func (f *Feed) computeDemand(renditionCap uint8) (result demand) {
+	ladder := f.Channel.Ladder
+	if renditionCap == plan.AudioOnly || len(ladder) == 0 {
+		return result
+	}
+	best := min(int(renditionCap), len(ladder)-1)
+	var viewers [media.MaxRenditions]float64
+	for rendition, count := range &f.Viewers {
+		wanted := min(rendition, len(ladder)-1)
+		viewers[max(wanted, best)] += count
+		if wanted < best {
+			result.lostQuality += count * max(1-ladder[best]/ladder[wanted], 0)
+		}
+	}
+	for rendition := best; rendition < len(ladder); rendition++ {
+		watchedShare := min(viewers[rendition], 1)
+		result.watchedCount += watchedShare
+		result.watchedBitrate += watchedShare * ladder[rendition]
+		result.allowedCount++
+		result.allowedBitrate += ladder[rendition]
+	}
+	return result
+}
+
+// getReceived returns the number and the bitrate of the renditions that cross the backhaul.
+func (d demand) getReceived(cut plan.Cut) (count, bitrate float64) {
+	if cut.IsRegional(plan.StageFilter) {
+		return d.watchedCount, d.watchedBitrate
+	}
+	return d.allowedCount, d.allowedBitrate
+}
+
+// countStageTracks returns the number of tracks that each stage processes.
+func (f *Feed) countStageTracks(served demand) (tracks [plan.StageCount]float64) {
+	tracks[plan.StageFilter], tracks[plan.StageAudio] = served.allowedCount, 1
+	tracks[plan.StagePackage] = served.watchedCount + 1
+	tracks[plan.StageManifest] = min(f.HLSShare*f.countViewers(), 1) * (served.watchedCount + 1)
+	return tracks
+}
+
+// predictUse returns the resources that feed needs for served under cut.
+func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, cut plan.Cut) (use solver.Vector) {
+	videoCount, videoBitrate := served.getReceived(cut)
+	bitrate := videoBitrate + feed.Channel.AudioBitrate
+	heldBitrate := bitrate
+	linkCPU := (videoCount+1)*wholePartTrackCPU + bitrate*bitCPU
+	if !cut.IsRegional(plan.StagePackage) {
+		heldBitrate += served.watchedBitrate + feed.Channel.AudioBitrate
+		linkCPU += videoCount * (streamedTrackCPU - wholePartTrackCPU)
+	}
+	use[dimensionCPU], use[dimensionRegionalCPU] = linkCPU, linkCPU
+	tracks := feed.countStageTracks(served)
+	for stage, count := range tracks {
+		if cut.IsRegional(plan.Stage(stage)) {
+			use[dimensionRegionalCPU] += count * s.StageCosts[stage] / float64(max(feed.Channel.SiteCount, 1))
+		} else {
+			use[dimensionCPU] += count * s.StageCosts[stage]
+		}
+	}
+	bitrate += (videoCount + 1) * trackOverheadBitrate
+	if cut.IsRegional(plan.StageManifest) {
+		bitrate += tracks[plan.StageManifest] * playlistBitrate
+	}
+	use[dimensionMemory] = heldBitrate / 8 * windowSeconds
+	use[dimensionBackhaul] = bitrate * site.BackhaulFactor
+	return use
+}
+
+// predictCurrentUse returns the resources that the feeds of site need now.
+func (s *Snapshot) predictCurrentUse(site *Site) (total solver.Vector) {
+	for index := range site.Feeds {
+		feed := &site.Feeds[index]
+		for dimension, use := range s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), feed.Current.Cut) {
+			total[dimension] += use
+		}
+	}
+	return total
+}
+
+// predictDelays returns the p99 capture-to-playout delay of push and of LL-HLS viewers.
+func (f *Feed) predictDelays(site *Site, cut plan.Cut) (push, hls float64) {
+	arrival := f.Upstream + site.Transit[cut] + f.LastMileRoundTrip/2
+	return arrival + partDuration + cmp.Or(f.PlayerBuffer, defaultPlayerBuffer), arrival + hlsHoldBack + partDuration
+}
+
+// predictDelay returns the p99 delay over all viewers of the feed.
+func (f *Feed) predictDelay(site *Site, cut plan.Cut) float64 {
+	push, hls := f.predictDelays(site, cut)
+	if f.HLSShare > 0.01 {
+		return max(push, hls)
+	}
+	return push
+}
+
+// computeLateShare returns the fraction of viewers whose delay under cut exceeds budget.
+func (f *Feed) computeLateShare(site *Site, cut plan.Cut, budget float64) (share float64) {
+	push, hls := f.predictDelays(site, cut)
+	if push > budget {
+		share += 1 - f.HLSShare
+	}
+	if hls > budget {
+		share += f.HLSShare
+	}
+	return share
+}
+
+// getWeight returns the feed's audience, doubled for each step of priority.
+func (f *Feed) getWeight() float64 {
+	const maxPriority = 16
+	return math.Ldexp(max(f.countViewers(), minViewerWeight), min(max(f.Channel.Priority, -maxPriority), maxPriority))
+}
+
+// evaluateOption returns the cost and the resources of assignment, whose
+// rendition cap results in served. Delay that no cut changes is left out of the cost.
+func (s *Snapshot) evaluateOption(site *Site, feed *Feed, served demand, assignment plan.Assignment) solver.Option {
+	option := solver.Option{Use: s.predictUse(site, feed, served, assignment.Cut)}
+	weight := feed.getWeight()
+	budget := feed.Channel.Budget
+	if assignment.Cut != feed.Current.Cut {
+		budget -= s.EntryBand
+	}
+	viewerCost := site.Transit[assignment.Cut]
+	if assignment.RenditionCap == plan.AudioOnly {
+		viewerCost += audioOnlyPenalty
+	} else {
+		viewerCost += latePenalty * feed.computeLateShare(site, assignment.Cut, budget)
+		viewerCost += qualityPenalty * served.lostQuality / max(feed.countViewers(), minViewerWeight)
+	}
+	if assignment.Cut.IsRegional(plan.StageFilter) && served.allowedCount > 1 {
+		viewerCost += switchWeight * site.RoundTrip * min((served.allowedCount-served.watchedCount)/(served.allowedCount-1), 1)
+	}
+	option.Cost = weight*viewerCost + option.Use.Dot(&floorPrices)
+	if _, bitrate := served.getReceived(assignment.Cut); site.Congested {
+		option.Cost += congestedWastePenalty * (bitrate - served.watchedBitrate)
+	}
+	if assignment != feed.Current {
+		option.Cost += s.MoveCost * (weight + 1)
+	}
+	return option
+}

@@ -1,0 +1,146 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/placement/solver"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+const (
+	// usableShare of each limit is planned. The rest is for moves and bursts.
+	usableShare = 0.9
+	// floorSlack keeps a limit above the least use that it must allow.
+	floorSlack = 1.01
+)
+
+// Decision is the best assignment of every feed of a Snapshot.
+type Decision struct {
+	// Problem has one group for each site and one item for each feed. An item's
+	// first option is the feed's current assignment.
+	Problem  *solver.Problem
+	Solution *solver.Solution
+	// assignments has the meaning of each option, by site and feed.
+	assignments [][][]plan.Assignment
+}
+
+// GetTarget returns the best assignment of a feed, by its indexes in the snapshot.
+func (d *Decision) GetTarget(site, feed int) plan.Assignment {
+	return d.assignments[site][feed][d.Solution.Choices[site][feed]]
+}
+
+// getPrices returns the prices of the resources that a site's feeds use.
+func (d *Decision) getPrices(site int) solver.Vector {
+	return d.Problem.Groups[site].Select(d.Solution.Prices)
+}
+
+// Optimize returns the assignments with the least cost within the limits.
+func Optimize(snapshot *Snapshot) *Decision {
+	decision := buildProblem(snapshot)
+	decision.Solution = solver.Solve(decision.Problem)
+	return decision
+}
+
+// buildProblem returns a decision without a solution.
+func buildProblem(snapshot *Snapshot) *Decision {
+	problem := &solver.Problem{}
+	decision := &Decision{Problem: problem}
+	regionalResource := len(snapshot.Sites) * siteDimensionCount
+	regionalFloor := 0.0
+	for siteIndex := range snapshot.Sites {
+		site := &snapshot.Sites[siteIndex]
+		first := len(problem.Limits)
+		group := solver.Group{Resources: [...]int{first, first + 1, first + 2, regionalResource}, Items: make([][]solver.Option, len(site.Feeds))}
+		siteAssignments := make([][]plan.Assignment, len(site.Feeds))
+		// All of a site's options share one array, which the solver scans in order.
+		const typicalOptionCount = 12
+		list := optionList{options: make([]solver.Option, 0, typicalOptionCount*len(site.Feeds))}
+		var floors solver.Vector
+		for index := range site.Feeds {
+			start := len(list.options)
+			list.appendFeed(snapshot, site, &site.Feeds[index])
+			group.Items[index], siteAssignments[index] = list.options[start:], list.assignments[start:]
+			for dimension, floor := range computeFloors(group.Items[index], siteAssignments[index]) {
+				floors[dimension] += floor
+			}
+		}
+		for dimension, resource := range site.Resources {
+			problem.Limits = append(problem.Limits, resource.computePlannedLimit(floors[dimension]))
+		}
+		regionalFloor += floors[dimensionRegionalCPU]
+		problem.Groups, decision.assignments = append(problem.Groups, group), append(decision.assignments, siteAssignments)
+	}
+	problem.Limits = append(problem.Limits, snapshot.RegionalCPU.computePlannedLimit(regionalFloor))
+	return decision
+}
+
+// computePlannedLimit returns what feeds may use, which is at least floor.
+func (r Resource) computePlannedLimit(floor float64) float64 {
+	if r.Limit == 0 || floor == 0 {
+		return solver.Unlimited
+	}
+	return max(r.Limit*usableShare-r.Base, floor*floorSlack)
+}
+
+// computeFloors returns the least that a feed is granted of each resource.
+// Backhaul may shed video and memory may lower it. CPU does neither, because
+// serving viewers takes most of it, and admission limits those.
+func computeFloors(options []solver.Option, assignments []plan.Assignment) solver.Vector {
+	lowestCap := uint8(plan.AudioOnly)
+	for _, assignment := range assignments {
+		lowestCap = min(lowestCap, assignment.RenditionCap)
+	}
+	floors := solver.Vector{math.Inf(1), math.Inf(1), math.Inf(1), 0}
+	for index := range options {
+		use, renditionCap := &options[index].Use, assignments[index].RenditionCap
+		floors[dimensionBackhaul] = min(floors[dimensionBackhaul], use[dimensionBackhaul])
+		if renditionCap < plan.AudioOnly || renditionCap == lowestCap {
+			floors[dimensionMemory] = min(floors[dimensionMemory], use[dimensionMemory])
+		}
+		// The option that spares the edge also sets the regional floor, so that
+		// both floors can be met at once.
+		if renditionCap == lowestCap && use[dimensionCPU] < floors[dimensionCPU] {
+			floors[dimensionCPU], floors[dimensionRegionalCPU] = use[dimensionCPU], use[dimensionRegionalCPU]
+		}
+	}
+	return floors
+}
+
+// optionList has the options of consecutive feeds, and the assignment of each.
+type optionList struct {
+	options     []solver.Option
+	assignments []plan.Assignment
+}
+
+// appendFeed appends the current assignment of feed, and then each other one
+// that could be chosen.
+func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed) {
+	l.options = append(l.options, snapshot.evaluateOption(site, feed, feed.computeDemand(feed.Current.RenditionCap), feed.Current))
+	l.assignments = append(l.assignments, feed.Current)
+	mayShed := site.Resources[dimensionBackhaul].Limit > 0 || site.Resources[dimensionMemory].Limit > 0
+	for renditionCap := range uint8(plan.AudioOnly + 1) {
+		switch {
+		case feed.KeepCap && renditionCap != feed.Current.RenditionCap:
+			continue
+		case !feed.KeepCap && renditionCap > 0 && (!mayShed || renditionCap < plan.AudioOnly && int(renditionCap) >= len(feed.Channel.Ladder)):
+			continue
+		}
+		served, start := feed.computeDemand(renditionCap), len(l.options)
+		for cut := range plan.Cut(plan.CutCount) {
+			assignment := plan.Assignment{Cut: plan.CutCount - 1 - cut, RenditionCap: renditionCap}
+			if assignment == feed.Current || feed.KeepCut && assignment.Cut != feed.Current.Cut {
+				continue
+			}
+			option := snapshot.evaluateOption(site, feed, served, assignment)
+			if !slices.ContainsFunc(l.options[start:], func(other solver.Option) bool { return dominates(&other, &option) }) {
+				l.options, l.assignments = append(l.options, option), append(l.assignments, assignment)
+			}
+		}
+	}
+}
+
+// dominates reports whether a is at least as good as b in every respect.
+func dominates(a, b *solver.Option) bool {
+	return a.Cost <= b.Cost && a.Use[0] <= b.Use[0] && a.Use[1] <= b.Use[1] && a.Use[2] <= b.Use[2] && a.Use[3] <= b.Use[3]
+}
