@@ -1,0 +1,154 @@
+package recording
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+const partDuration = 200 * time.Millisecond
+
+var showStart = time.Date(2027, 1, 2, 12, 0, 0, 0, time.UTC)
+
+// memoryStore has a show of 4 s with a keyframe every five parts.
+type memoryStore struct {
+	records []*media.IndexRecord
+	video   map[uint64][]byte
+	// unknownIndex is a slot for which too few replicas answer, or 0.
+	unknownIndex uint64
+}
+
+func newMemoryStore(t *testing.T) *memoryStore {
+	source, err := synthetic.NewSource(synthetic.Options{Channel: "ch0", VideoBitrates: []int{50_000}, AudioBitrate: 32_000, StartTime: showStart})
+	require.NoError(t, err)
+	store := &memoryStore{video: map[uint64][]byte{}}
+	frameTicks, nextTicks := [2]int64{1024, 3000}, [2]int64{}
+	for index := range uint64(20) {
+		start := time.Duration(index) * partDuration
+		record := &media.IndexRecord{Entry: media.IndexEntry{Index: index, Start: start, Duration: partDuration, CaptureTime: showStart.Add(start)}}
+		var payloads [2][]byte
+		startTicks := nextTicks
+		for source.NextTime() < start+partDuration {
+			frame := source.Next()
+			slot := min(int(frame.Track-media.TrackAudio), 1)
+			payloads[slot] = media.Frame{DecodeTime: nextTicks[slot], Duration: frameTicks[slot], Keyframe: frame.Keyframe, Data: frame.Data}.AppendTo(payloads[slot])
+			nextTicks[slot] += frameTicks[slot]
+		}
+		for slot, config := range source.Configs() {
+			record.Entry.Tracks = append(record.Entry.Tracks, media.TrackEntry{
+				Track: config.Track, Timescale: [2]uint32{48000, 90000}[slot], StartTicks: startTicks[slot], DurationTicks: nextTicks[slot] - startTicks[slot],
+				InitVersion: config.Version(), Present: true, Keyframe: slot == 0 || index%5 == 0,
+			})
+		}
+		if index%5 == 0 {
+			record.Entry.Configs = source.Configs()
+		}
+		record.Audio, store.video[index] = payloads[0], payloads[1]
+		store.records = append(store.records, record)
+	}
+	return store
+}
+
+func (s *memoryStore) ReadPart(_ context.Context, key media.PartKey) ([]byte, error) {
+	switch payload := s.video[key.Index]; {
+	case key.Index > 0 && key.Index == s.unknownIndex:
+		return nil, replica.ErrUnknown
+	case key.Track == media.TrackVideo0 && payload != nil:
+		return payload, nil
+	}
+	return nil, replica.ErrAbsent
+}
+
+func (s *memoryStore) ScanIndex(_ context.Context, _ string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
+	return func(yield func(*media.IndexRecord, error) bool) {
+		for _, record := range s.records {
+			if at := record.Entry.CaptureTime; !at.Before(from) && (to.IsZero() || at.Before(to)) && !yield(record, nil) {
+				return
+			}
+		}
+	}
+}
+
+// exportVideo returns the host's frame index of each video sample, or -1 for the slate.
+func exportVideo(t *testing.T, store Store, selection Range) (frameIndexes []int, manifest *Manifest) {
+	export, err := Plan(t.Context(), store, selection)
+	require.NoError(t, err)
+	var file bytes.Buffer
+	manifest, err = export.Write(t.Context(), &file)
+	require.NoError(t, err)
+	require.EqualValues(t, file.Len(), manifest.Size)
+	var parts fmp4.Parts
+	require.NoError(t, parts.Unmarshal(file.Bytes()))
+	for _, part := range parts {
+		if track := part.Tracks[0]; track.ID == 1 {
+			require.InDelta(t, len(frameIndexes)*3000, track.BaseTime, 1)
+			for _, sample := range track.Samples {
+				index := -1
+				if stamp, found := synthetic.ReadVideoStamp(sample.Payload); found {
+					index = int(stamp.Index)
+				}
+				frameIndexes = append(frameIndexes, index)
+			}
+		}
+	}
+	return frameIndexes, manifest
+}
+
+func TestExportStartsAtKeyframeAndCarriesEvents(t *testing.T) {
+	store := newMemoryStore(t)
+	store.records[8].Entry.Events = []media.Event{{ID: "b1", Type: "bid", Time: 1650 * time.Millisecond, Data: []byte(`{"amount":5}`)}}
+	frameIndexes, manifest := exportVideo(t, store, Range{From: showStart.Add(1500 * time.Millisecond), To: showStart.Add(3 * time.Second), Rendition: media.TrackVideo0})
+	require.Len(t, frameIndexes, 60)
+	for offset, index := range frameIndexes {
+		require.Equal(t, 30+offset, index)
+	}
+	require.Empty(t, manifest.Gaps)
+	require.Len(t, manifest.Parts, 20)
+	require.Equal(t, []Event{{ID: "b1", Type: "bid", Time: showStart.Add(1650 * time.Millisecond), Offset: 0.65, Data: []byte(`{"amount":5}`)}}, manifest.Events)
+}
+
+func TestMissingVideoIsSlateUntilNextKeyframe(t *testing.T) {
+	store := newMemoryStore(t)
+	delete(store.video, 7)
+	frameIndexes, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
+	require.Len(t, frameIndexes, 120)
+	for offset, index := range frameIndexes {
+		if offset >= 42 && offset < 60 {
+			offset = -1
+		}
+		require.Equal(t, offset, index)
+	}
+	require.Equal(t, []Gap{
+		{Track: media.TrackVideo0, From: showStart.Add(7 * partDuration), To: showStart.Add(8 * partDuration), Offset: 1.4, Cause: CauseNotSaved},
+		{Track: media.TrackVideo0, From: showStart.Add(8 * partDuration), To: showStart.Add(10 * partDuration), Offset: 1.6, Cause: CauseNoKeyframe},
+	}, manifest.Gaps)
+}
+
+func TestExportFailsRatherThanGuess(t *testing.T) {
+	store := newMemoryStore(t)
+	_, err := Plan(t.Context(), store, Range{From: showStart.Add(5 * time.Second), Rendition: media.TrackVideo0})
+	require.ErrorIs(t, err, ErrEmpty)
+	_, err = Plan(t.Context(), store, Range{Rendition: media.VideoTrack(1)})
+	require.ErrorIs(t, err, ErrEmpty)
+
+	store.unknownIndex = 3
+	export, err := Plan(t.Context(), store, Range{Rendition: media.TrackVideo0})
+	require.NoError(t, err)
+	_, err = export.Write(t.Context(), &bytes.Buffer{})
+	require.ErrorIs(t, err, replica.ErrUnknown)
+
+	stereo := media.TrackConfig{Track: media.TrackAudio, Data: []byte{0x11, 0x90}}
+	store.records[10].Entry.Configs, store.records[10].Entry.Tracks[0].InitVersion = []media.TrackConfig{stereo}, stereo.Version()
+	_, err = Plan(t.Context(), store, Range{Rendition: media.TrackVideo0})
+	require.ErrorIs(t, err, ErrAudioFormatChange)
+	require.ErrorContains(t, err, "2027-01-02T12:00:02Z")
+}
