@@ -1,0 +1,232 @@
+package edge
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+const reloadPath = "%s/playlist.m3u8?_HLS_msn=%d&_HLS_part=%d"
+
+var listedURIPattern = regexp.MustCompile(`(?m)^(?:#EXT-X-(?:PART|MAP):.*URI="([^"]+)".*|([^#].*))$`)
+
+func listURIs(playlist string) (uris []string) {
+	for _, match := range listedURIPattern.FindAllStringSubmatch(playlist, -1) {
+		uris = append(uris, match[1]+match[2])
+	}
+	return uris
+}
+
+func assertEndsAt(t *testing.T, response result, entry *media.IndexEntry) {
+	t.Helper()
+	require.Equal(t, http.StatusOK, response.status, response.body)
+	assert.Contains(t, response.body, fmt.Sprintf(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="%d.m4s`, entry.Index+1))
+}
+
+func TestEveryListedURIIsFetchable(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	last := f.putParts(42)
+	playlists := listURIs(f.get("index.m3u8").body)
+	require.Equal(t, []string{"v0/playlist.m3u8", "v1/playlist.m3u8", "slate/playlist.m3u8"}, playlists)
+	require.Equal(t, []string{"audio/playlist.m3u8"}, listURIs(f.get("audio.m3u8").body))
+	for _, playlist := range append(playlists, "audio/playlist.m3u8") {
+		track, _, _ := strings.Cut(playlist, "/")
+		response := f.get(reloadPath, track, last.Segment, last.PartInSegment)
+		assertEndsAt(t, response, last)
+		assert.Equal(t, push.StateHealthy, response.header.Get(push.HeaderState))
+		assert.Equal(t, "*", response.header.Get("Access-Control-Allow-Origin"))
+		for _, uri := range listURIs(response.body) {
+			fetched := f.get("%s/%s", track, uri)
+			assert.Equal(t, http.StatusOK, fetched.status, "%s/%s", track, uri)
+			assert.Empty(t, fetched.header.Get(push.HeaderFallback))
+		}
+	}
+	var segment []byte
+	for index := last.Index - 6; index <= last.Index-2; index++ {
+		segment = append(segment, f.makePart(topTrack, index)...)
+	}
+	assert.Equal(t, string(segment), f.get("v0/s%d.m4s", last.Segment-1).body)
+}
+
+func TestBlockingRequests(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	last := f.putParts(13)
+	nextPart := f.startGet(reloadPath, "v0", last.Segment, 3)
+	hintedPart := f.startGet("v0/%d.m4s?fallback=slate", last.Index+1)
+	beyondSegment := f.startGet(reloadPath, "audio", last.Segment, 5)
+	wholeSegment := f.startGet("audio/playlist.m3u8?_HLS_msn=%d", last.Segment)
+
+	next := f.putParts(1)
+	assertEndsAt(t, <-nextPart, next)
+	assert.Equal(t, string(f.makePart(topTrack, next.Index)), (<-hintedPart).body)
+	next = f.putParts(2)
+	assertEndsAt(t, <-beyondSegment, next)
+	assertEndsAt(t, <-wholeSegment, next)
+	assertEndsAt(t, f.get(reloadPath, "audio", 0, 0), next)
+}
+
+func TestInvalidRequests(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	last := f.putParts(13)
+	for path, expected := range map[string]int{
+		"v0/playlist.m3u8?_HLS_part=1":                      http.StatusBadRequest,
+		"v0/playlist.m3u8?_HLS_msn=-1":                      http.StatusBadRequest,
+		fmt.Sprintf(reloadPath, "v0", last.Segment+3, 0):    http.StatusBadRequest,
+		fmt.Sprintf(reloadPath, "v0", last.Segment, 17):     http.StatusBadRequest,
+		"push?tracks=v0,v1":                                 http.StatusBadRequest,
+		"v4/playlist.m3u8":                                  http.StatusNotFound,
+		"index/playlist.m3u8":                               http.StatusNotFound,
+		"v0/99999999999999999999.m4s":                       http.StatusNotFound,
+		fmt.Sprintf("v0/%d.m4s", last.Index+15):             http.StatusNotFound,
+		fmt.Sprintf("v4/%d.m4s?fallback=slate", last.Index): http.StatusNotFound,
+		"v0/7.m4s": http.StatusGone,
+	} {
+		response := f.get("%s", path)
+		assert.Equal(t, expected, response.status, path)
+		assert.Equal(t, "no-store", response.header.Get("Cache-Control"), path)
+	}
+}
+
+// A viewer that has seen a newer playlist elsewhere must not get an older one here.
+func TestLaggingNodeNeverGoesBackward(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	last := f.putParts(13)
+	f.advanceClock(3 * time.Second)
+	positioned := f.startGet(reloadPath, "audio", last.Segment+3, 0)
+	unpositioned := f.startGet("audio/playlist.m3u8?")
+	last = f.putParts(13)
+	assertEndsAt(t, <-positioned, last)
+	last = f.putParts(3)
+	assertEndsAt(t, <-unpositioned, last)
+
+	timedOut := f.startGet(reloadPath, "audio", last.Segment+1, 0)
+	f.advanceClock(requestTimeout)
+	response := <-timedOut
+	assert.Equal(t, http.StatusServiceUnavailable, response.status)
+	assert.Equal(t, push.StateDegraded, response.header.Get(push.HeaderState))
+	assert.Equal(t, `"west";du`, response.header.Get("CMSD-Dynamic"))
+}
+
+func TestAgeLimits(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	last := f.putParts(20)
+	for range 30 {
+		now := f.service.now()
+		for _, entry := range f.timeline.Entries {
+			age, status := now.Sub(entry.CaptureTime), f.get("audio/%d.m4s", entry.Index).status
+			assert.False(t, age <= 5500*time.Millisecond && status != http.StatusOK, "status %d at age %s", status, age)
+			assert.False(t, age >= 6*time.Second && status != http.StatusGone, "status %d at age %s", status, age)
+		}
+		if now.Sub(f.timeline.Entries[15].CaptureTime) < f.service.limits.unlist {
+			playlist := f.get(reloadPath, "audio", last.Segment, 0)
+			assertEndsAt(t, playlist, last)
+			oldest, err := time.Parse(time.RFC3339, regexp.MustCompile(`PROGRAM-DATE-TIME:(.*)`).FindStringSubmatch(playlist.body)[1])
+			require.NoError(t, err)
+			assert.Less(t, now.Sub(oldest), 5*time.Second)
+		}
+		f.advanceClock(200 * time.Millisecond)
+	}
+	playlist := f.startGet(reloadPath, "audio", last.Segment, 0)
+	f.advanceClock(requestTimeout)
+	assert.Equal(t, http.StatusServiceUnavailable, (<-playlist).status)
+}
+
+func TestDisabledSafeguardListsExpiredParts(t *testing.T) {
+	f := newFixture(t, servicetest.Options{Configure: func(node *config.Node) {
+		node.Testing.DisabledSafeguards = []string{SafeguardPlaylistFreshness}
+	}})
+	f.putParts(20)
+	pending := f.startGet("audio/playlist.m3u8?")
+	f.advanceClock(time.Second)
+	<-pending
+	f.advanceClock(2 * time.Second)
+	assert.Equal(t, http.StatusGone, f.get("audio/%s", listURIs(f.get("audio/playlist.m3u8").body)[1]).status)
+}
+
+func TestSlateReplacesLateVideoUntilTheNextKeyframe(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	last := f.putParts(5)
+	assertEndsAt(t, f.get(reloadPath, "v0", last.Segment, last.PartInSegment), last)
+	f.putParts(6)
+
+	late := f.putEntry(f.timeline.Next())
+	assertEndsAt(t, f.get(reloadPath, "audio", late.Segment, late.PartInSegment), late)
+	assertEndsAt(t, f.get(reloadPath, "v0", late.Segment, 0), f.timeline.Entries[10])
+	f.advanceClock(videoTimeout)
+	assertEndsAt(t, f.get(reloadPath, "v0", late.Segment, late.PartInSegment), late)
+	f.putVideo(late)
+	keyframe := f.putParts(4)
+
+	for index := late.Index; index < keyframe.Index; index++ {
+		response := f.get("v0/%d.m4s?fallback=slate", index)
+		assert.Equal(t, "slate", response.header.Get(push.HeaderFallback))
+		assert.Equal(t, "no-store", response.header.Get("Cache-Control"))
+		assert.Equal(t, "moof", response.body[4:8])
+		assert.Equal(t, string(f.makePart(topTrack, index)), f.get("v0/%d.m4s", index).body, "the canonical URL never has a slate")
+	}
+	assert.Equal(t, "slate", f.get("v0/s%d.m4s?fallback=slate", late.Segment).header.Get(push.HeaderFallback))
+	assert.Equal(t, string(f.makePart(topTrack, keyframe.Index)), f.get("v0/%d.m4s?fallback=slate", keyframe.Index).body)
+}
+
+func TestUnwatchedRenditionIsBackfilledFromItsKeyframe(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	for range 20 {
+		f.putEntry(f.timeline.Next())
+	}
+	entries := f.timeline.Entries[5:8]
+	pending := f.startGet("v1/%d.m4s?fallback=slate", entries[2].Index)
+	f.waitUntil("the feed is asked for the keyframe", func() (isRequested bool) {
+		f.source.withLock(func() {
+			isRequested = f.source.demand.Tracks.Contains(lowTrack) && f.source.backfill[lowTrack] == entries[0].Index
+		})
+		return isRequested
+	})
+	for _, position := range []int{2, 0, 1} {
+		f.putVideo(entries[position])
+	}
+	assert.Equal(t, string(f.makePart(lowTrack, entries[2].Index)), (<-pending).body)
+
+	f.advanceClock(trackIdleTimeout + time.Second)
+	f.service.takeCensus(f.service.now())
+	f.source.withLock(func() { assert.Zero(t, f.source.demand.Tracks) })
+	f.advanceClock(channelIdleTimeout)
+	f.service.takeCensus(f.service.now())
+	f.source.withLock(func() { assert.True(t, f.source.isClosed) })
+}
+
+func TestShedRenditionFallsBackAtOnce(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(10)
+	f.source.shedTracks.Store(1 << topTrack)
+	entry := f.putEntry(f.timeline.Next())
+	assertEndsAt(t, f.get(reloadPath, "v0", entry.Segment, 0), entry)
+	assert.Equal(t, "slate", f.get("v0/%d.m4s?fallback=slate", entry.Index).header.Get(push.HeaderFallback))
+	assert.Equal(t, []string{"v1/playlist.m3u8", "slate/playlist.m3u8"}, listURIs(f.get("index.m3u8").body))
+}
+
+func TestEndOfShow(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	previous := f.putParts(12)
+	pending := f.startGet(reloadPath, "audio", previous.Segment+1, 0)
+	last := f.timeline.Next()
+	last.EndOfShow = true
+	f.putVideo(f.putEntry(last))
+	assert.True(t, strings.HasSuffix((<-pending).body, "#EXT-X-ENDLIST\n"))
+	assert.Equal(t, http.StatusOK, f.get("audio/s%d.m4s", last.Segment).status)
+	assert.Equal(t, http.StatusNotFound, f.get("audio/%d.m4s", last.Index+1).status)
+	f.advanceClock(5 * time.Second)
+	response := f.get("audio/playlist.m3u8")
+	assert.Equal(t, http.StatusGone, response.status)
+	assert.Equal(t, push.StateHealthy, response.header.Get(push.HeaderState))
+}

@@ -1,0 +1,139 @@
+package edge
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+func TestPushJoinStartsAtAKeyframe(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	early := f.openPush("push?tracks=audio")
+	f.putParts(1)
+	early.expect("entry 0", "init audio", "audio 0")
+	f.putParts(11)
+
+	client := f.openPush("push?tracks=audio,v1")
+	client.expect("entry 10", "init audio", "audio 10", "entry 11", "audio 11", "init v1", "v1 10", "v1 11")
+	f.openPush("push?tracks=v0&delay=800").expect("entry 5", "entry 6")
+
+	entry := f.putEntry(f.timeline.Next())
+	client.expect("entry 12", "audio 12")
+	f.putVideo(entry)
+	client.expect("v1 12")
+}
+
+func TestPushResume(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	first := media.FirstIndex(1)
+	f.putParts(41)
+	f.openPush("push?tracks=audio,v0&from=%d", first+39).expect("entry 39", "init audio", "audio 39", "entry 40", "audio 40", "init v0", "v0 39", "v0 40")
+	f.openPush("push?tracks=v0&from=%d&align=keyframe", first+39).expect("entry 39", "entry 40", "gap v0 39-40 keyframe", "init v0", "v0 40")
+	f.openPush("push?tracks=v0&from=%d&video_from=%d", first+41, first+39).expect("init v0", "v0 39", "v0 40")
+	f.openPush("push?tracks=&from=%d", first+2).expect("gap index 2-14 expired", "entry 14")
+	f.openPush("push?tracks=&from=2").expect("gap index 2-14 new_generation", "entry 14")
+
+	ahead := f.openPush("push?tracks=v0&from=%d", first+43)
+	f.putParts(3)
+	ahead.expect("entry 43", "init v0", "v0 43")
+}
+
+func TestPushGapsHaveCauses(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(3)
+	client := f.openPush("push?tracks=v0&from=%d", media.FirstIndex(1)+2)
+	client.expect("entry 2", "init v0", "v0 2")
+
+	absent := f.timeline.Next()
+	absent.Tracks[1].Present = false
+	f.putEntry(absent)
+	client.expect("entry 3", "gap v0 3-4 host")
+	f.putParts(1)
+	client.expect("entry 4", "gap v0 4-5 host")
+
+	f.putEntry(f.timeline.Next())
+	client.expect("entry 5")
+	f.advanceClock(backfillTimeout + pushGracePeriod)
+	client.expect("gap v0 5-6 upstream")
+
+	for range 4 {
+		f.timeline.Next()
+	}
+	f.putParts(1)
+	client.expect("gap index 6-10 upstream", "entry 10", "v0 10")
+
+	last := f.timeline.Next()
+	last.EndOfShow = true
+	f.putVideo(f.putEntry(last))
+	client.expect("entry 11", "v0 11", "end end_of_show")
+}
+
+func TestSlowReaderLosesVideoAndKeepsAudio(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.partPadding = 2 << 20
+	f.putParts(1)
+	client := f.openPush("push?tracks=audio,v0")
+	last := f.putParts(22)
+
+	nextAudio, nextVideo, gapCount := media.FirstIndex(1), media.FirstIndex(1), 0
+	for isInGap := false; nextVideo <= last.Index; {
+		switch message := client.readMessage().(type) {
+		case push.Part:
+			if message.Track == media.TrackAudio {
+				require.Equal(t, nextAudio, message.Index)
+				nextAudio++
+				continue
+			}
+			require.Equal(t, nextVideo, message.Index)
+			require.True(t, !isInGap || uint32(message.Index)%5 == 0, "video must resume at a keyframe")
+			nextVideo, isInGap = nextVideo+1, false
+		case push.Gap:
+			require.Equal(t, push.Gap{Track: topTrack, From: nextVideo, To: message.To, Cause: push.CauseSlowReader}, message)
+			nextVideo, isInGap, gapCount = message.To, true, gapCount+1
+		}
+	}
+	assert.Equal(t, last.Index+1, nextAudio)
+	assert.Positive(t, gapCount)
+
+	f.partPadding = 0
+	for index := 23; index < 25; index++ {
+		f.putParts(1)
+		client.expect(fmt.Sprint("entry ", index), fmt.Sprint("audio ", index), fmt.Sprintf("gap v0 %d-%d slow_reader", index, index+1))
+	}
+	f.putParts(1)
+	client.expect("entry 25", "audio 25", "v0 25")
+}
+
+func TestPushSignalsDegradedStateWithoutMedia(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(1)
+	client := f.openPush("push?tracks=")
+	client.expect("entry 0")
+	for step := 1; step <= 5; step++ {
+		f.advanceClock(heartbeatInterval)
+		status := client.readMessage().(push.Status)
+		assert.Equal(t, pipelineDelay+time.Duration(step)*heartbeatInterval, status.ContentAge)
+		assert.Equal(t, step == 5, status.Degraded)
+	}
+}
+
+func TestViewersAreCountedByRung(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(5)
+	var clients []pushClient
+	for _, tracks := range []string{"audio,v0", "audio", "v1", "audio"} {
+		clients = append(clients, f.openPush("push?tracks=%s", tracks))
+	}
+	assert.Equal(t, viewerCounts{media.TrackAudio: 1, media.TrackVideo0: 1, media.TrackVideo0 + 1: 1}, f.openChannel().takeCensus().pushViewers)
+	for _, client := range clients {
+		client.close()
+	}
+	f.waitUntil("the responses end", func() bool { return f.service.pushResponses.Load() == 0 })
+}
