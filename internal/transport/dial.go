@@ -11,9 +11,8 @@ import (
 	"net/url"
 	"time"
 
-	"golang.org/x/net/proxy"
-
 	"github.com/sobel-market/livedge/internal/pki"
+	"github.com/sobel-market/livedge/internal/socks"
 )
 
 const (
@@ -32,8 +31,7 @@ const (
 
 // proxySettings is a parsed dial_proxy.
 type proxySettings struct {
-	address string
-	auth    proxy.Auth
+	address, user, password string
 	// directInSite exempts peers of the same site.
 	directInSite bool
 }
@@ -44,42 +42,21 @@ func parseProxy(rawURL, name string) (*proxySettings, error) {
 	if err != nil || parsed.Scheme != "socks5" || parsed.Port() == "" {
 		return nil, errors.New("dial_proxy must have the form socks5://host:port")
 	}
-	settings := &proxySettings{address: parsed.Host, auth: proxy.Auth{User: name}, directInSite: parsed.Query().Get("direct") == "site"}
+	settings := &proxySettings{address: parsed.Host, user: name, directInSite: parsed.Query().Get("direct") == "site"}
 	if parsed.User != nil {
-		settings.auth.User = parsed.User.Username()
-		settings.auth.Password, _ = parsed.User.Password()
+		settings.user = parsed.User.Username()
+		settings.password, _ = parsed.User.Password()
 	}
 	return settings, nil
 }
 
-// establishedDialer hands an open connection to the SOCKS client, whose own
-// result hides the *net.TCPConn.
-type establishedDialer struct{ net.Conn }
-
-func (d establishedDialer) Dial(_, _ string) (net.Conn, error) { return d.Conn, nil }
-
-func (t *Transport) connect(address string, sameSite bool, timeout time.Duration) (*net.TCPConn, error) {
+func (t *Transport) connect(address string, sameSite bool, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(t.lifetime, timeout)
 	defer cancel()
-	firstHop := address
-	if t.proxy != nil && (!sameSite || !t.proxy.directInSite) {
-		firstHop = t.proxy.address
+	if t.proxy == nil || sameSite && t.proxy.directInSite {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	opened, err := new(net.Dialer).DialContext(ctx, "tcp", firstHop)
-	if err != nil {
-		return nil, err
-	}
-	if firstHop != address {
-		client, err := proxy.SOCKS5("tcp", firstHop, &t.proxy.auth, establishedDialer{opened})
-		if err == nil {
-			_, err = client.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
-		}
-		if err != nil {
-			opened.Close()
-			return nil, err
-		}
-	}
-	return opened.(*net.TCPConn), nil
+	return socks.Dial(ctx, t.proxy.address, t.proxy.user, t.proxy.password, address)
 }
 
 // handshake secures tcp, or closes it and returns an error.
@@ -164,7 +141,7 @@ func (t *Transport) dial(peer, announcedAddress string, timeout time.Duration) (
 	}
 	config := t.identity.ClientConfig(peer)
 	config.NextProtos = []string{protocolName}
-	return t.handshake(tcp, func(below net.Conn) *tls.Conn { return tls.Client(below, config) })
+	return t.handshake(tcp.(*net.TCPConn), func(below net.Conn) *tls.Conn { return tls.Client(below, config) })
 }
 
 // acceptConnections returns when the listener is closed.

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/topology"
+)
+
+func init() {
+	var options emulator.Options
+	var topologyFile, membersFile string
+	command := &cobra.Command{
+		Use:   "emulate",
+		Short: "Run the link emulator, as up and bench do",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if topologyFile == "" || membersFile == "" {
+				return errors.New("--topology and --members are required")
+			}
+			if options.Topology, err = topology.Load(topologyFile); err != nil {
+				return err
+			}
+			var membership cluster.Membership
+			if err := config.DecodeFile(membersFile, &membership); err != nil {
+				return err
+			}
+			binary, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			options.Nodes, options.WorkerCommand = membership.Nodes, []string{binary, "emulate", "worker"}
+			server, err := emulator.Start(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			command.Printf("SOCKS5 on %s, control API at %s\n", server.ProxyAddress, server.ControlURL)
+			<-command.Context().Done()
+			return nil
+		},
+	}
+	command.Flags().StringVar(&topologyFile, "topology", "", "topology file, for delays and backhaul caps")
+	command.Flags().StringVar(&membersFile, "members", "", "members file, for the nodes' addresses")
+	command.Flags().StringVar(&options.ProxyAddress, "proxy", "127.0.0.1:0", "address of the SOCKS5 listener, which does not authenticate")
+	command.Flags().StringVar(&options.ControlAddress, "control", "127.0.0.1:0", "address of the control API, which does not authenticate")
+	command.AddCommand(&cobra.Command{
+		Use:    "worker",
+		Hidden: true,
+		RunE:   func(command *cobra.Command, _ []string) error { return emulator.RunWorker(command.Context()) },
+	})
+	rootCommand.AddCommand(command)
+}
