@@ -15,11 +15,17 @@ import (
 
 const healthTimeout = 2 * time.Second
 
+// The values of NodeStatus.State.
+const (
+	StateReady       = "ready"
+	StateNotReady    = "not_ready"
+	StateUnreachable = "unreachable"
+)
+
 // NodeStatus is an element of the response of GET /v1/nodes.
 type NodeStatus struct {
 	cluster.Node
 	health.Status
-	// State is "ready", "not_ready" or "unreachable".
 	State string `json:"state"`
 	// ReplicaCount is the number of channels whose current generation the node stores.
 	ReplicaCount int `json:"replica_count"`
@@ -35,11 +41,11 @@ func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
 	for index, node := range nodes {
 		group.Go(func() {
 			status, err := health.GetStatus(ctx, s.env.Transport, node.Name)
-			state := "ready"
+			state := StateReady
 			if err != nil {
-				state = "unreachable"
+				state = StateUnreachable
 			} else if len(status.Problems) > 0 {
-				state = "not_ready"
+				state = StateNotReady
 			}
 			statuses[index] = NodeStatus{Node: node, Status: status, State: state, ReplicaCount: replicaCounts[node.Name]}
 		})

@@ -6,12 +6,15 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
 
+	"github.com/sobel-market/livedge/console"
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/auth"
+	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
@@ -54,11 +57,13 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	root := http.NewServeMux()
 	root.Handle("/v1/", s.requireToken(routes))
+	root.Handle("GET /console/", console.Handler())
+	root.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	return s.env.ServeHTTP(ctx, s.listener, root)
 }
 
 func (s *Server) listRoutes() map[string]httpjson.HandlerFunc {
-	return map[string]httpjson.HandlerFunc{
+	routes := map[string]httpjson.HandlerFunc{
 		"POST /v1/channels":                           s.createChannel,
 		"GET /v1/channels":                            s.listChannels,
 		"GET /v1/channels/{id}":                       s.getChannel,
@@ -83,6 +88,8 @@ func (s *Server) listRoutes() map[string]httpjson.HandlerFunc {
 		"PUT /v1/sites/{site}/drain":                  s.setDraining,
 		"DELETE /v1/sites/{site}/drain":               s.setDraining,
 	}
+	maps.Copy(routes, controller.ListRoutes(s.env, s.registry, s.findChannel))
+	return routes
 }
 
 func (s *Server) requireToken(next http.Handler) httpjson.HandlerFunc {
