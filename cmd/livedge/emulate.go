@@ -53,5 +53,16 @@ func init() {
 		Hidden: true,
 		RunE:   func(command *cobra.Command, _ []string) error { return emulator.RunWorker(command.Context()) },
 	})
+	command.AddCommand(&cobra.Command{
+		Use:   "packets -- COMMAND [ARGUMENT...]",
+		Short: "Run a command whose cluster loses real packets (requires root)",
+		Long: `Run COMMAND, such as "livedge bench", in a new network namespace. There the emulator
+forwards the nodes' packets through a TUN device, so that the kernel's TCP meets
+real loss and real queues. The cluster is reachable only from that namespace.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return emulator.RunWithPackets(command.Context(), arguments[0], arguments[1:]...)
+		},
+	})
 	rootCommand.AddCommand(command)
 }

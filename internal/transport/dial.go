@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/url"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/pki"
-	"github.com/sobel-market/livedge/internal/socks"
 )
 
 const (
@@ -28,36 +26,6 @@ const (
 	// maxPendingHandshakes bounds the memory that unauthenticated clients can hold.
 	maxPendingHandshakes = 1024
 )
-
-// proxySettings is a parsed dial_proxy.
-type proxySettings struct {
-	address, user, password string
-	// directInSite exempts peers of the same site.
-	directInSite bool
-}
-
-// parseProxy parses socks5://[user[:password]@]host:port[?direct=site]. The user defaults to name.
-func parseProxy(rawURL, name string) (*proxySettings, error) {
-	parsed, err := url.Parse(rawURL)
-	if err != nil || parsed.Scheme != "socks5" || parsed.Port() == "" {
-		return nil, errors.New("dial_proxy must have the form socks5://host:port")
-	}
-	settings := &proxySettings{address: parsed.Host, user: name, directInSite: parsed.Query().Get("direct") == "site"}
-	if parsed.User != nil {
-		settings.user = parsed.User.Username()
-		settings.password, _ = parsed.User.Password()
-	}
-	return settings, nil
-}
-
-func (t *Transport) connect(address string, sameSite bool, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(t.lifetime, timeout)
-	defer cancel()
-	if t.proxy == nil || sameSite && t.proxy.directInSite {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}
-	return socks.Dial(ctx, t.proxy.address, t.proxy.user, t.proxy.password, address)
-}
 
 // handshake secures tcp, or closes it and returns an error.
 func (t *Transport) handshake(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) (*connection, error) {
@@ -135,7 +103,9 @@ func (t *Transport) dial(peer, announcedAddress string, timeout time.Duration) (
 			return nil, fmt.Errorf("node %q is not a member", peer)
 		}
 	}
-	tcp, err := t.connect(node.PeerAddress, node.Site == t.self.Site, timeout)
+	ctx, cancel := context.WithTimeout(t.lifetime, timeout)
+	defer cancel()
+	tcp, err := t.proxy.connect(ctx, node.PeerAddress, node.Site == t.self.Site)
 	if err != nil {
 		return nil, err
 	}

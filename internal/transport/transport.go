@@ -41,8 +41,9 @@ type Options struct {
 	Identity  *pki.Identity
 	// Listener is a TCP listener on the port of Self.PeerAddress. Run closes it.
 	Listener net.Listener
-	// DialProxy is empty or socks5://[user@]host:port. The user defaults to
-	// Self.Name. With ?direct=site, peers in the same site are dialed directly.
+	// DialProxy is empty, socks5://[user[:password]@]host:port or gateway://host.
+	// The user defaults to Self.Name. A gateway is dialed on the peer's port.
+	// With ?direct=site, peers in the same site are dialed directly.
 	DialProxy string
 	Testing   config.Testing
 	Logger    *slog.Logger
@@ -55,7 +56,7 @@ type Transport struct {
 	directory   *cluster.Directory
 	identity    *pki.Identity
 	listener    net.Listener
-	proxy       *proxySettings
+	proxy       proxySettings
 	testing     config.Testing
 	logger      *slog.Logger
 	metrics     *metrics
@@ -86,11 +87,9 @@ func New(options Options) (*Transport, error) {
 		testing: options.Testing, logger: options.Logger, clock: clock.New(), incarnation: rand.Uint64() | 1,
 		links: map[string]*link{},
 	}
-	if options.DialProxy != "" {
-		var err error
-		if t.proxy, err = parseProxy(options.DialProxy, t.self.Name); err != nil {
-			return nil, err
-		}
+	var err error
+	if t.proxy, err = parseProxy(options.DialProxy, t.self.Name); err != nil {
+		return nil, err
 	}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
 	t.metrics = newMetrics(t, options.Metrics)

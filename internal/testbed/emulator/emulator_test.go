@@ -113,7 +113,7 @@ func TestCapIsSharedAcrossProcesses(t *testing.T) {
 	}
 	options.WorkerCommand = []string{os.Args[0], "worker"}
 	f := startFixture(t, options)
-	first, second := f.dial(t, f.ProxyAddress), f.dial(t, SelectProxyAddress(f.ProxyAddress, 1, len(options.Nodes)))
+	first, second := f.dial(t, f.ProxyAddress), f.dial(t, getProxyAddress(f.ProxyAddress, 1))
 	require.NotEqual(t, first.RemoteAddr(), second.RemoteAddr())
 	require.NoError(t, f.SetFault(Fault{ID: "cap", Target: "region/east", Direction: Outbound, Conditions: Conditions{Mbps: 8}}))
 	require.GreaterOrEqual(t, measureEcho(t, 250_000, first, second), 500*time.Millisecond)

@@ -43,6 +43,10 @@ func (b bottleneck) reserve(now time.Duration, size int) time.Duration {
 	}
 }
 
+func (b bottleneck) isFull(now time.Duration) bool {
+	return time.Duration(b.busyUntil.Load())-now > b.queue
+}
+
 // path is the combined conditions of one direction between two endpoints.
 type path struct {
 	blocked       bool

@@ -25,7 +25,7 @@ type Options struct {
 	// ProxyAddress is the SOCKS5 listener and ControlAddress the HTTP API's. Neither authenticates.
 	ProxyAddress, ControlAddress string
 	// WorkerCommand starts a process that calls RunWorker. If it is set, a
-	// large cluster is spread over several processes; see SelectProxyAddress.
+	// large cluster is spread over several processes; see AssignDialProxies.
 	WorkerCommand []string
 }
 
@@ -71,6 +71,11 @@ func Start(ctx context.Context, options Options) (_ *Server, err error) {
 	options.ProxyAddress = s.ProxyAddress
 	if err := s.startNetwork(options); err != nil {
 		return nil, err
+	}
+	if IsPacketMode() {
+		if err := s.network.routePackets(ctx, options.Nodes); err != nil {
+			return nil, err
+		}
 	}
 	go s.network.serveProxy(ctx, proxyListener)
 	control := &http.Server{Handler: s.newControlHandler(), ReadHeaderTimeout: connectTimeout}

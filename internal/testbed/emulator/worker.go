@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -21,16 +22,31 @@ const nodesPerProcess = 125
 
 func countProcesses(nodeCount int) int { return 1 + (nodeCount-1)/nodesPerProcess }
 
-// SelectProxyAddress returns the SOCKS5 address for the node at nodeIndex of
-// nodeCount. Process N of an emulator listens on 127.0.0.(N+1), on the port of
-// proxyAddress, which also multiplies the ephemeral ports that nodes can use.
-func SelectProxyAddress(proxyAddress string, nodeIndex, nodeCount int) string {
-	process := nodeIndex % countProcesses(nodeCount)
+// getProxyAddress returns the SOCKS5 address of one of an emulator's processes.
+// Process N listens on 127.0.0.(N+1), on the port of proxyAddress, which also
+// multiplies the ephemeral ports that nodes can use.
+func getProxyAddress(proxyAddress string, process int) string {
 	if process == 0 {
 		return proxyAddress
 	}
 	_, port, _ := net.SplitHostPort(proxyAddress)
 	return net.JoinHostPort(fmt.Sprintf("127.0.0.%d", process+1), port)
+}
+
+// AssignDialProxies returns the dial_proxy of each of a cluster's nodes, by
+// name, for the emulator at proxyAddress. In a cluster that needs several
+// emulator processes, traffic inside a site bypasses them.
+func AssignDialProxies(proxyAddress string, names []string) map[string]string {
+	proxies, processCount := map[string]string{}, countProcesses(len(names))
+	for index, name := range slices.Sorted(slices.Values(names)) {
+		if proxies[name] = "socks5://" + getProxyAddress(proxyAddress, index%processCount); IsPacketMode() {
+			proxies[name] = "gateway://" + getGateway(index).String()
+		}
+		if processCount > 1 {
+			proxies[name] += "?direct=site"
+		}
+	}
+	return proxies
 }
 
 // worker is a further process of an emulator. It reads Options and then lists of
@@ -80,7 +96,7 @@ func (s *Server) startNetwork(options Options) (err error) {
 		return err
 	}
 	for index := 1; index < processCount; index++ {
-		options.ProxyAddress = SelectProxyAddress(s.ProxyAddress, index, len(options.Nodes))
+		options.ProxyAddress = getProxyAddress(s.ProxyAddress, index)
 		if err := s.startWorker(options, file); err != nil {
 			return fmt.Errorf("start the emulator process for %s: %w", options.ProxyAddress, err)
 		}

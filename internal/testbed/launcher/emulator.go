@@ -6,7 +6,17 @@ import (
 	"strings"
 
 	"github.com/sobel-market/livedge/internal/provision"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/topology"
 )
+
+func (c *Cluster) assignDialProxies(nodes []topology.Node) map[string]string {
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return emulator.AssignDialProxies(c.ProxyAddress, names)
+}
 
 func (c *Cluster) startEmulator(ctx context.Context, binary string) (err error) {
 	topologyFile := filepath.Join(c.StateDirectory, "topology.json")

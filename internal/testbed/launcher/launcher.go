@@ -152,12 +152,13 @@ func (c *Cluster) prepare(options Options) error {
 	for index := range nodes {
 		nodes[index].Host = loopbackHost
 	}
+	dialProxies := c.assignDialProxies(nodes)
 	deployment, err := provision.Write(provision.Options{
 		Directory: c.StateDirectory, Nodes: nodes, RoundTrips: c.Topology.RoundTrips,
 		AssignPort: func(string, provision.Listener) int { return ports.takePort() },
 		ConfigureNode: func(node cluster.Node, settings *config.Node) {
 			settings.ListenHost = loopbackHost
-			settings.DialProxy = "socks5://" + node.Name + "@" + c.ProxyAddress
+			settings.DialProxy = dialProxies[node.Name]
 			settings.Testing.FaultInjection = true
 			if options.ConfigureNode != nil {
 				options.ConfigureNode(node, settings)

@@ -196,8 +196,6 @@ func assignAddresses(test testing.TB, node cluster.Node) cluster.Node {
 		return node
 	case cluster.RoleRegional:
 		node.RTMPURL, node.RTMPSURL, node.PublishURL = "rtmp://"+ReserveAddress(test), "rtmps://"+ReserveAddress(test), "livedge://"+ReserveAddress(test)
-	case cluster.RoleRegistry:
-		node.RaftAddress = ReserveAddress(test)
 	}
 	node.APIURL = "http://" + ReserveAddress(test)
 	return node

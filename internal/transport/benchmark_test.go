@@ -1,0 +1,78 @@
+package transport_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+// BenchmarkDegradedLink measures delays and rates through a fault and the
+// recovery from it. Run it with -benchtime 1x. DISABLE lists safeguards to switch off.
+func BenchmarkDegradedLink(b *testing.B) {
+	const warmUp, faultDuration, onset, recoveryTimeout = 3 * time.Second, 12 * time.Second, 3 * time.Second, 8 * time.Second
+	const millisecond = emulator.Duration(time.Millisecond)
+	for _, scenario := range []struct {
+		name                      string
+		senderCount, channelCount int
+		roundTrip                 time.Duration
+		conditions                emulator.Conditions
+	}{
+		{"healthy", 1, 20, 80 * time.Millisecond, emulator.Conditions{}},
+		{"delay", 1, 20, 80 * time.Millisecond, emulator.Conditions{Delay: 150 * millisecond, Jitter: 30 * millisecond}},
+		{"loss", 1, 20, 80 * time.Millisecond, emulator.Conditions{Loss: 0.03}},
+		{"loss-far", 1, 20, 200 * time.Millisecond, emulator.Conditions{Loss: 0.03}},
+		{"cap-30%", 1, 20, 80 * time.Millisecond, emulator.Conditions{Mbps: 15}},
+		{"cap-30%-loss-delay", 1, 20, 80 * time.Millisecond, emulator.Conditions{Mbps: 15, Loss: 0.03, Delay: 50 * millisecond}},
+		{"cap-30%-shared", 10, 2, 80 * time.Millisecond, emulator.Conditions{Mbps: 15}},
+		{"audio-only", 1, 20, 80 * time.Millisecond, emulator.Conditions{Mbps: 2 * 20 * audioMbps}},
+		{"audio-only-loss-delay", 1, 20, 80 * time.Millisecond, emulator.Conditions{Mbps: 2 * 20 * audioMbps, Loss: 0.03, Delay: 50 * millisecond}},
+		{"audio-only-shared", 10, 2, 80 * time.Millisecond, emulator.Conditions{Mbps: 2 * 20 * audioMbps}},
+		{"audio-only-one-channel", 1, 1, 20 * time.Millisecond, emulator.Conditions{Mbps: 0.15}},
+	} {
+		b.Run(scenario.name, func(b *testing.B) {
+			links := startEmulatedLinks(b, scenario.senderCount, scenario.roundTrip, strings.Split(os.Getenv("DISABLE"), ",")...)
+			load := startWorkload(b, links, scenario.channelCount)
+			time.Sleep(warmUp)
+			start := time.Now()
+			links.setFault(b, "", scenario.conditions)
+			silentCount, sampleCount := 0, 0
+			for ; time.Since(start) < faultDuration; sampleCount++ {
+				if links.Node(receiverName).Transport.Peer(links.senders[0]).Silent || links.Node(links.senders[0]).Transport.Peer(receiverName).Silent {
+					silentCount++
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+			links.emulator.RemoveFault("")
+			end := time.Now()
+			// The link has recovered when every channel may send its lowest rendition.
+			for _, name := range links.senders {
+				for links.Node(name).Transport.Peer(receiverName).VideoBitsPerSecond < int64(scenario.channelCount)*renditionBitrates[2] && time.Since(end) < recoveryTimeout {
+					time.Sleep(pollPeriod)
+				}
+			}
+			b.ReportMetric(time.Since(end).Seconds(), "recovery-s")
+			for links.Node(links.senders[0]).Transport.Peer(receiverName).Congested && time.Since(end) < recoveryTimeout {
+				time.Sleep(pollPeriod)
+			}
+			b.ReportMetric(time.Since(end).Seconds(), "uncongested-s")
+			time.Sleep(videoDeadline)
+			audio, video := load.summarize(transport.Audio, start.Add(onset), end), load.summarize(transport.Video, start.Add(onset), end)
+			wholeAudio := load.summarize(transport.Audio, start, end)
+			for unit, value := range map[string]float64{
+				"ns/op": 0, "silent-%": 100 * float64(silentCount) / float64(sampleCount),
+				"audio-max-ms": toMilliseconds(wholeAudio.getPercentile(100)), "audio-missing": float64(wholeAudio.missingCount),
+				"audio-p50-ms": toMilliseconds(audio.getPercentile(50)), "audio-p99-ms": toMilliseconds(audio.getPercentile(99)),
+				"video-p50-ms": toMilliseconds(video.getPercentile(50)), "video-p99-ms": toMilliseconds(video.getPercentile(99)),
+				"video-Mbit/s": video.mbps, "video-missing": float64(video.missingCount),
+			} {
+				b.ReportMetric(value, unit)
+			}
+		})
+	}
+}
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Milliseconds()) }
