@@ -186,7 +186,7 @@ func (h *Hub) Drain(ctx context.Context) {
 			s.mutex.Lock()
 			for _, sub := range s.subscribers {
 				isNeeded = isNeeded || sub.mode == modeFull
-				s.sendRedirect(sub, "")
+				s.sendRedirect(sub, "", 0)
 			}
 			s.mutex.Unlock()
 		}

@@ -46,6 +46,8 @@ const (
 	flagBackfill
 	// flagCongested reports that the link has no room for the receiver's video.
 	flagCongested
+	// flagIsolated extends a redirect to the sender's whole region.
+	flagIsolated
 )
 
 // item is the header of a message that travels downstream.

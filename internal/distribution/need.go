@@ -60,6 +60,11 @@ func (s *stream) finishJoins() {
 		if s.joining.Contains(track) || s.cursors[track] == 0 {
 			s.requireTrack(track, s.getJoinIndex(track), false)
 		}
+		for _, sub := range s.subscribers {
+			if sub.floors[track] == 0 {
+				sub.floors[track] = s.cursors[track]
+			}
+		}
 	}
 	s.joining = 0
 }

@@ -25,9 +25,6 @@ const (
 
 // covers reports whether the subscription includes the part of track at index.
 func (sub *subscriber) covers(track media.Track, index uint64) bool {
-	if track == media.TrackIndex && sub.mode == modeFull && sub.floors[track] == 0 {
-		return false
-	}
 	return sub.getTracks().Contains(track) && index >= sub.floors[track] && index+lateRowCount >= sub.ranges[track].from
 }
 
@@ -51,6 +48,8 @@ func (s *stream) publishSlot(r *row, track media.Track, isNewPart bool) {
 			s.resumeTracks(sub, r)
 		}
 		switch {
+		case track == media.TrackIndex && sub.mode == modeFull && sub.floors[track] == 0:
+			s.startIndexTrack(sub)
 		case !sub.covers(track, r.index):
 		case sub.carries(r, track) && (isNewPart || sub.depth > 0):
 			s.sendPart(sub, r, track, 0)
@@ -172,8 +171,8 @@ func (sub *subscriber) getPlaylists(index uint64) media.TrackSet {
 	return sub.playlists
 }
 
-func (s *stream) sendRedirect(sub *subscriber, target string) {
-	s.send(sub.peer, item{PartKey: media.PartKey{Channel: s.channel}, itemType: itemRedirect}, []byte(target))
+func (s *stream) sendRedirect(sub *subscriber, target string, flags itemFlags) {
+	s.send(sub.peer, item{PartKey: media.PartKey{Channel: s.channel}, itemType: itemRedirect, flags: flags}, []byte(target))
 }
 
 func (s *stream) send(p *peer, outgoing item, payload []byte) {

@@ -16,7 +16,7 @@ func (s *stream) receiveItem(from string, received *item, payload []byte, size i
 	s.measureArrival(received, size)
 	switch {
 	case received.itemType == itemRedirect:
-		s.receiveRedirect(from, string(payload))
+		s.receiveRedirect(from, string(payload), received.has(flagIsolated))
 		return
 	case received.itemType == itemPlaylist:
 		if r := s.ensureRow(received.Index); r != nil && r.entry == nil {

@@ -256,13 +256,18 @@ func (s *stream) probeAlternative(now time.Time) {
 	}
 }
 
-func (s *stream) receiveRedirect(from, target string) {
+func (s *stream) receiveRedirect(from, target string, isIsolated bool) {
 	now := time.Now()
 	if target == "" {
 		if s.avoided == nil {
 			s.avoided = map[string]time.Time{}
 		}
-		s.avoided[from] = now.Add(avoidDuration)
+		sender, _ := s.hub.Directory.Members().FindNode(from)
+		for _, c := range s.candidates {
+			if c.name == from || isIsolated && c.depth == 0 && c.region == sender.Region {
+				s.avoided[c.name] = now.Add(avoidDuration)
+			}
+		}
 	} else if target != s.parent {
 		s.parent = target
 		s.updateCandidates()
@@ -285,7 +290,7 @@ func (s *stream) redirectIfIsolated(now time.Time) {
 	if 2*silentCount > len(s.candidates) {
 		s.isolatedAt = now
 		for _, sub := range s.subscribers {
-			s.sendRedirect(sub, "")
+			s.sendRedirect(sub, "", flagIsolated)
 		}
 	}
 }

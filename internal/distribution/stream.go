@@ -151,17 +151,11 @@ func (s *stream) releaseRows() {
 
 // jumpTo continues the stream at index, a segment start.
 func (s *stream) jumpTo(index uint64) {
-	isStart := s.next == 0
-	if !isStart && media.GenerationOf(index) == media.GenerationOf(s.next) {
+	if s.next != 0 && media.GenerationOf(index) == media.GenerationOf(s.next) {
 		s.hub.metrics.skippedEntries.Add(float64(index - s.next))
 	}
 	s.next, s.blockedAt, s.releasedAt = index, time.Time{}, time.Now()
 	s.manifest.DropThrough(index)
-	if isStart {
-		for _, sub := range s.subscribers {
-			s.startIndexTrack(sub)
-		}
-	}
 	s.releaseRows()
 	s.deliverRows()
 }
@@ -169,7 +163,7 @@ func (s *stream) jumpTo(index uint64) {
 // getWindowStart returns the index at which a subscriber starts that gets span
 // of the past, or 0 if the stream has no segment start to offer.
 func (s *stream) getWindowStart(span time.Duration) uint64 {
-	if s.manifest.Last() == nil && s.hub.Tier != TierReplica && time.Since(s.releasedAt) < outageThreshold {
+	if s.manifest.Last() == nil && time.Since(s.releasedAt) < outageThreshold {
 		return s.next
 	}
 	return s.manifest.FindSegmentStart(span)

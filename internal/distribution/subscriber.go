@@ -74,9 +74,9 @@ func (s *stream) receiveRequest(p *peer, next *request) {
 		s.startVideoTrack(sub, track, &previous)
 	}
 	if s.hub.isDraining.Load() {
-		s.sendRedirect(sub, "")
+		s.sendRedirect(sub, "", 0)
 	} else if parent := s.findOverflowParent(sub); parent != nil {
-		s.sendRedirect(sub, parent.name)
+		s.sendRedirect(sub, parent.name, 0)
 	}
 	s.applyNeed()
 }

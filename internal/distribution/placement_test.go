@@ -1,0 +1,88 @@
+package distribution
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+func TestMovesBetweenAllCutsSkipAndRepeatNothing(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("d-edge-0", testChannel, topDemand)
+		time.Sleep(time.Second)
+		first := h.newest.Load()
+		for from := range plan.Cut(plan.CutCount) {
+			for to := range plan.Cut(plan.CutCount) {
+				for _, cut := range []plan.Cut{from, to} {
+					s.setAssignment(plan.Assignment{Cut: cut}, true)
+					time.Sleep(730 * time.Millisecond)
+					require.Equal(t, cut, s.getReport(TierEdge, "d-edge-0").Channels[testChannel].Active.Cut)
+				}
+			}
+		}
+		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+		require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+time.Millisecond)
+		require.Len(t, v.playlists, len(v.entries))
+		metrics := s.hubs[TierEdge]["d-edge-0"].metrics
+		require.Zero(t, testutil.ToFloat64(metrics.duplicateBytes))
+		require.Zero(t, testutil.ToFloat64(metrics.fetches))
+	})
+}
+
+func TestEdgeEnforcesDwellTimeAndWarmUpLimit(t *testing.T) {
+	const channelCount = 3 * maxWarmUps
+	simulate(t, 1, func(s *simulation) {
+		for number := range channelCount {
+			s.startHost(fmt.Sprint("ch", number))
+			s.startViewer("b-edge-0", fmt.Sprint("ch", number), Demand{})
+		}
+		countChannels := func(matches func(*plan.ChannelReport) bool) (count int) {
+			for _, report := range s.getReport(TierEdge, "b-edge-0").Channels {
+				if matches(report) {
+					count++
+				}
+			}
+			return count
+		}
+		isRegional := func(report *plan.ChannelReport) bool { return report.Active.Cut == plan.CutAllRegional }
+		time.Sleep(time.Second)
+		s.setAssignment(plan.Assignment{Cut: plan.CutAllRegional}, false)
+		for range 40 {
+			time.Sleep(tickInterval)
+			require.LessOrEqual(t, countChannels(func(report *plan.ChannelReport) bool { return report.Moving }), maxWarmUps)
+		}
+		require.Equal(t, channelCount, countChannels(isRegional))
+		s.setAssignment(plan.Assignment{Cut: plan.DefaultCut}, false)
+		time.Sleep(placementDwell - 3*time.Second)
+		require.Equal(t, channelCount, countChannels(isRegional))
+		time.Sleep(5 * time.Second)
+		require.Zero(t, countChannels(isRegional))
+	})
+}
+
+func TestRenditionCapKeepsTracksOffTheBackhaul(t *testing.T) {
+	simulate(t, 2, func(s *simulation) {
+		h := s.startHost(testChannel)
+		_, other := s.findOwner("b")
+		v := s.startViewer(other, testChannel, Demand{Tracks: allTracks})
+		time.Sleep(2 * time.Second)
+		s.setAssignment(plan.Assignment{Cut: plan.CutAllEdge, RenditionCap: 1}, false)
+		time.Sleep(time.Second)
+		first := h.newest.Load()
+		time.Sleep(2 * time.Second)
+		require.Equal(t, newTrackSet(middleTrack, lowTrack), v.Available())
+		require.Len(t, v.listMissing(topTrack, first, first+8), 9)
+		s.setAssignment(plan.Assignment{Cut: plan.CutAllEdge}, false)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, allTracks, v.Available())
+		v.requireComplete(middleTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
+	})
+}

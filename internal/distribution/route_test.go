@@ -1,0 +1,199 @@
+package distribution
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// failoverPause is a part, the detection of silence, and a cold subscription through another region.
+const failoverPause = partDuration + silenceTimeout + tickInterval + 4*regionDelay
+
+func TestSilentFailuresLoseNoPart(t *testing.T) {
+	listLost := map[string]func(*simulation, string) []string{
+		"site owner":    func(s *simulation, owner string) []string { return []string{owner} },
+		"relay node":    func(s *simulation, owner string) []string { return []string{s.getPrimary(TierEdge, owner)} },
+		"regional site": func(*simulation, string) []string { return []string{"d-0", "d-1"} },
+	}
+	for name, list := range listLost {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(s *simulation) {
+				h := s.startHost(testChannel)
+				owner, other := s.findOwner("d")
+				v := s.startViewer(other, testChannel, topDemand)
+				time.Sleep(8 * time.Second)
+				relay, lost := s.getPrimary(TierEdge, owner), list(s, owner)
+				s.setIsolated(true, lost...)
+				time.Sleep(5 * time.Second)
+				v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, failoverPause)
+
+				s.setIsolated(false, lost...)
+				time.Sleep(20 * time.Second)
+				v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, failoverPause)
+				require.Equal(t, owner, s.getPrimary(TierEdge, other), "the route returns")
+				require.Equal(t, relay, s.getPrimary(TierEdge, owner), "the route returns")
+			})
+		})
+	}
+}
+
+// findOwner returns the owner of testChannel in the site of region, and another node of that site.
+func (s *simulation) findOwner(region string) (owner, other string) {
+	for _, node := range s.members.InSite(cluster.RoleEdge, region+"-edge") {
+		if s.hubs[TierEdge][node.Name].router.listCandidates(testChannel, "")[0].depth == 0 {
+			owner = node.Name
+		} else {
+			other = node.Name
+		}
+	}
+	return owner, other
+}
+
+func TestOriginLossNeedsNoResubscription(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		viewers := []*viewer{s.startViewer("d-edge-0", testChannel, topDemand), s.startViewer("c-edge-0", testChannel, topDemand)}
+		time.Sleep(5*time.Second + partDuration/4)
+		s.setIsolated(true, "a-0", "a-1")
+		h.origin.Store(1)
+		time.Sleep(5 * time.Second)
+		for _, v := range viewers {
+			v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+		}
+	})
+}
+
+func TestRelayLeavesAFollowerThatIsCutOffFromTheOrigin(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(15 * time.Second)
+		require.Equal(t, "b-0", s.getPrimary(TierRelay, "b-0"))
+		s.setCut(true, "a-0", "b-0")
+		time.Sleep(5 * time.Second)
+		require.Equal(t, "c-0", s.getPrimary(TierRelay, "b-0"))
+		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, time.Second)
+		s.setCut(false, "a-0", "b-0")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "b-0", s.getPrimary(TierRelay, "b-0"))
+	})
+}
+
+func TestEdgeLeavesARegionThatIsCutOffFromTheReplicas(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("d-edge-0", testChannel, topDemand)
+		time.Sleep(5 * time.Second)
+		s.setCut(true, "d-0", replicaNames...)
+		s.setCut(true, "d-1", replicaNames...)
+		time.Sleep(10 * time.Second)
+		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, time.Second)
+	})
+}
+
+func TestSlowOrNarrowLinksAreBypassed(t *testing.T) {
+	impairments := map[string]func(*simulatedLink){
+		"slow":   func(link *simulatedLink) { link.delay = 300 * time.Millisecond },
+		"narrow": func(link *simulatedLink) { link.videoBitsPerSecond = 200_000 },
+	}
+	for name, impair := range impairments {
+		for _, tier := range []Tier{TierRelay, TierEdge} {
+			t.Run(fmt.Sprint(name, " link to the ", tier), func(t *testing.T) {
+				simulate(t, 1, func(s *simulation) {
+					h := s.startHost(testChannel)
+					v := s.startViewer("d-edge-0", testChannel, topDemand)
+					time.Sleep(5 * time.Second)
+					receiver := map[Tier]string{TierEdge: "d-edge-0", TierRelay: s.getPrimary(TierEdge, "d-edge-0")}[tier]
+					sender := s.getPrimary(tier, receiver)
+					s.updateLink(sender, receiver, impair)
+					time.Sleep(4 * time.Second)
+					require.NotEqual(t, sender, s.getPrimary(tier, receiver))
+					first := h.newest.Load()
+					time.Sleep(30 * time.Second)
+					v.requireComplete(topTrack, first, h.newest.Load()-1, partDuration+300*time.Millisecond)
+					require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+regionDelay)
+				})
+			})
+		}
+	}
+}
+
+func TestDrainHandsOverWithoutDelay(t *testing.T) {
+	for _, tier := range []Tier{TierReplica, TierRelay, TierEdge} {
+		t.Run(string(tier), func(t *testing.T) {
+			simulate(t, 3, func(s *simulation) {
+				h := s.startHost(testChannel)
+				owner, other := s.findOwner("d")
+				v := s.startViewer(other, testChannel, topDemand)
+				time.Sleep(5 * time.Second)
+				first, relay := h.newest.Load(), s.getPrimary(TierEdge, owner)
+				leaving := map[Tier]string{TierEdge: owner, TierRelay: relay, TierReplica: s.getPrimary(TierRelay, relay)}[tier]
+				h.origin.Store(1)
+				time.Sleep(partDuration)
+				ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+				defer cancel()
+				s.hubs[tier][leaving].Drain(ctx)
+				require.NoError(t, ctx.Err())
+				s.setIsolated(true, leaving)
+				time.Sleep(3 * time.Second)
+				v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+				require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+regionDelay)
+			})
+		})
+	}
+}
+
+func TestOutageResumesAtTheLiveEdge(t *testing.T) {
+	for _, outage := range []time.Duration{4 * time.Second, 20 * time.Second} {
+		simulate(t, 1, func(s *simulation) {
+			h := s.startHost(testChannel)
+			v := s.startViewer("d-edge-0", testChannel, topDemand)
+			time.Sleep(5 * time.Second)
+			require.True(t, s.hubs[TierEdge]["d-edge-0"].IsUpstreamReachable())
+			s.setIsolated(true, "d-edge-0")
+			time.Sleep(outage)
+			require.False(t, s.hubs[TierEdge]["d-edge-0"].IsUpstreamReachable())
+			newest := h.newest.Load()
+			s.setIsolated(false, "d-edge-0")
+			time.Sleep(500 * time.Millisecond)
+			require.Empty(t, v.listMissing(topTrack, newest-2, newest))
+			require.Len(t, v.listMissing(topTrack, newest-15, newest-11), 5, "video of the outage is not sent")
+			require.Equal(t, outage > 6*time.Second, v.gapCount > 0)
+		})
+	}
+}
+
+func TestConnectionsGrowWithTheSumOfTheTiers(t *testing.T) {
+	const relayCount, edgeCount, channelCount = 25, 20, 2000
+	var membership cluster.Membership
+	for number := range relayCount {
+		membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint("a-", number), Role: cluster.RoleRegional, Region: "a", Site: "a"})
+	}
+	for number := range edgeCount {
+		membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint("edge-", number), Role: cluster.RoleEdge, Region: "a", Site: "edge"})
+	}
+	directory := cluster.NewDirectory(membership)
+	pairs, loads := map[[2]string]bool{}, map[string]int{}
+	for _, node := range directory.Members().WithRole(cluster.RoleEdge) {
+		r := router{tier: TierEdge, self: node, directory: directory}
+		for number := range channelCount {
+			if first := r.listCandidates(fmt.Sprint("ch", number), "")[0]; first.depth == 0 {
+				pairs[[2]string{first.name, node.Name}] = true
+				loads[node.Name]++
+			}
+		}
+	}
+	total := 0
+	for name, load := range loads {
+		total += load
+		require.LessOrEqual(t, load, channelCount/edgeCount*13/10, name)
+	}
+	require.Equal(t, channelCount, total, "each channel has one owner")
+	require.LessOrEqual(t, len(pairs), relayCount+2*bucketsPerEdgeNode*edgeCount)
+}

@@ -1,0 +1,74 @@
+package distribution
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+func TestAllocateRenditions(t *testing.T) {
+	low, lowAndMiddle := newTrackSet(lowTrack), newTrackSet(lowTrack, middleTrack)
+	for _, test := range []struct {
+		name                  string
+		bitsPerSecond         int64
+		carried               media.TrackSet
+		expectedHot, expected media.TrackSet
+	}{
+		{"everything fits", 5000, allTracks, allTracks, allTracks},
+		{"the smaller audience steps down first", 4000, allTracks, allTracks, lowAndMiddle},
+		{"both keep video before one gets more", 1500, allTracks, low, low},
+		{"room for one lowest rendition", 600, allTracks, low, 0},
+		{"audio alone", 0, allTracks, 0, 0},
+		{"a step up needs headroom", 5000, lowAndMiddle, allTracks, lowAndMiddle},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			claim := linkClaim{renditions: allTracks, demanded: newTrackSet(topTrack), carried: test.carried}
+			claim.bitrates[topTrack], claim.bitrates[middleTrack], claim.bitrates[lowTrack] = 2500, 1200, 500
+			claims := []linkClaim{claim, claim}
+			claims[1].rank = 10
+			allocateRenditions(claims, test.bitsPerSecond)
+			require.Equal(t, 10, claims[0].rank)
+			require.Equal(t, []media.TrackSet{test.expectedHot, test.expected}, []media.TrackSet{claims[0].carried, claims[1].carried})
+		})
+	}
+}
+
+func TestCappedBackhaulShedsFromTheTopAndResumesAtAKeyframe(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		setCap := func(bitsPerSecond int64) {
+			for _, node := range s.members.WithRole(cluster.RoleRegional) {
+				s.updateLink(node.Name, "b-edge-0", func(link *simulatedLink) { link.videoBitsPerSecond = bitsPerSecond })
+			}
+		}
+		h := s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, Demand{Tracks: allTracks})
+		time.Sleep(3 * time.Second)
+
+		setCap(600_000)
+		time.Sleep(time.Second)
+		before := s.getLinkSnapshot("b-0", "b-edge-0").videoBytes
+		time.Sleep(10 * time.Second)
+		require.Equal(t, newTrackSet(middleTrack, lowTrack), v.Available())
+		require.LessOrEqual(t, 8*(s.getLinkSnapshot("b-0", "b-edge-0").videoBytes-before), 10*600_000)
+		v.requireComplete(middleTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+
+		setCap(1)
+		time.Sleep(2*time.Second + 2*partDuration)
+		require.Zero(t, v.Available())
+		require.Equal(t, "b-0", s.getPrimary(TierEdge, "b-edge-0"), "a detour is no better")
+
+		liftedAt := h.newest.Load()
+		setCap(0)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, allTracks, v.Available())
+		missing := v.listMissing(topTrack, liftedAt, h.newest.Load()-1)
+		resumedAt := media.FirstIndex(1) + missing[len(missing)-1] + 1
+		require.Zero(t, newEntry(resumedAt).PartInSegment)
+		require.LessOrEqual(t, resumedAt, liftedAt+partsPerSegment)
+		v.requireComplete(lowTrack, resumedAt, h.newest.Load()-1, steadyPause)
+	})
+}
