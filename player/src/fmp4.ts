@@ -1,0 +1,126 @@
+// Reads the timing of fMP4 data, and writes filler video (ISO/IEC 14496-12).
+import { type Bytes, VIDEO_TIMESCALE } from "./protocol.js";
+
+/** An initialization section and its RFC 6381 codec. */
+export interface Init {
+  codec: string;
+  data: Bytes;
+}
+
+/** The range of a part on the timeline, in ms. */
+export interface Timing {
+  start: number;
+  end: number;
+  keyframe: boolean;
+}
+
+const SAMPLE_IS_NOT_SYNC = 0x10000;
+
+/** Returns a function that reads the 32-bit fields of the box at path, or fallback for a field that is absent. */
+function openBox(data: Bytes, ...path: string[]): (isPresent?: unknown, fallback?: number) => number {
+  const view = new DataView(data.buffer, data.byteOffset, data.length);
+  let offset = 0;
+  for (const type of path) {
+    while (String.fromCharCode(...data.subarray(offset + 4, offset + 8)) !== type) offset += Math.max(view.getUint32(offset), 8);
+    offset += 8;
+  }
+  return (isPresent = true, fallback = 0) => {
+    if (!isPresent) return fallback;
+    offset += 4;
+    return view.getUint32(offset - 4);
+  };
+}
+
+/** Returns the timescale of an initialization section. Throws RangeError if it is malformed. */
+export function readTimescale(init: Bytes): number {
+  const read = openBox(init, "moov", "trak", "mdia", "mdhd");
+  for (let skipped = read() >>> 24 === 1 ? 4 : 2; skipped > 0; skipped--) read();
+  return read();
+}
+
+/** Returns the timing of a part. Throws RangeError if it is malformed. */
+export function readTiming(part: Bytes, timescale: number): Timing {
+  const readHeader = openBox(part, "moof", "traf", "tfhd");
+  const headerFlags = readHeader();
+  for (const isPresent of [true, headerFlags & 1, headerFlags & 1, headerFlags & 2]) readHeader(isPresent);
+  const [defaultDuration, _size, defaultFlags] = [
+    readHeader(headerFlags & 8),
+    readHeader(headerFlags & 0x10),
+    readHeader(headerFlags & 0x20),
+  ];
+
+  const readTime = openBox(part, "moof", "traf", "tfdt");
+  const start = readTime(readTime() >>> 24 === 1) * 2 ** 32 + readTime();
+
+  const readRun = openBox(part, "moof", "traf", "trun");
+  const [flags, sampleCount] = [readRun(), readRun()];
+  readRun(flags & 1);
+  let firstFlags = readRun(flags & 4, defaultFlags);
+  let end = start;
+  for (let sample = 0; sample < Math.min(sampleCount, part.length); sample++) {
+    end += readRun(flags & 0x100, defaultDuration);
+    readRun(flags & 0x200);
+    const sampleFlags = readRun(flags & 0x400, firstFlags);
+    if (sample === 0) firstFlags = sampleFlags;
+    readRun(flags & 0x800);
+  }
+  return { start: (start * 1000) / timescale, end: (end * 1000) / timescale, keyframe: (firstFlags & SAMPLE_IS_NOT_SYNC) === 0 };
+}
+
+export function decodeBase64(text: string): Bytes {
+  return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+}
+
+/** Returns a box whose body is 32-bit fields and bytes. */
+function encodeBox(type: string, ...items: (number | Bytes)[]): Bytes {
+  const box = new Uint8Array(items.reduce<number>((size, item) => size + (typeof item === "number" ? 4 : item.length), 8));
+  const view = new DataView(box.buffer);
+  let offset = 0;
+  for (const item of [box.length, new TextEncoder().encode(type), ...items]) {
+    if (typeof item === "number") view.setUint32(offset, item);
+    else box.set(item, offset);
+    offset += typeof item === "number" ? 4 : item.length;
+  }
+  return box;
+}
+
+/** The filler is the 64x36 slate of internal/media/filler: a keyframe and skip frames. */
+export const FILLER_INIT: Init = {
+  codec: "avc1.42c01f",
+  data: decodeBase64(
+    "AAAAIGZ0eXBtcDQyAAAAAW1wNDFtcDQyaXNvbWhsc2YAAAJ/bW9vdgAAAGxtdmhkAAAAAAAAAAAAAAAAAAAD6AAAAAAAAQAAAQAAAAAAAAAAAAAAAAEAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA/////wAAAeN0cmFrAAAAXHRraGQAAAADAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAEAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAABAAAAAAEAAAAAkAAAAAAF/bWRpYQAAACBtZGhkAAAAAAAAAAAAAAAAAAFfkAAAAABVxAAAAAAALWhkbHIAAAAAAAAAAHZpZGUAAAAAAAAAAAAAAABWaWRlb0hhbmRsZXIAAAABKm1pbmYAAAAUdm1oZAAAAAEAAAAAAAAAAAAAACRkaW5mAAAAHGRyZWYAAAAAAAAAAQAAAAx1cmwgAAAAAQAAAOpzdGJsAAAAnnN0c2QAAAAAAAAAAQAAAI5hdmMxAAAAAAAAAAEAAAAAAAAAAAAAAAAAAAAAAEAAJABIAAAASAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAGP//AAAAJGF2Y0MBQsAf/+EADWdCwB+NaEf54B4kTUABAARozjyAAAAAFGJ0cnQAAAAAAA9CQAAPQkAAAAAQc3R0cwAAAAAAAAAAAAAAEHN0c2MAAAAAAAAAAAAAABRzdHN6AAAAAAAAAAAAAAAAAAAAEHN0Y28AAAAAAAAAAAAAAChtdmV4AAAAIHRyZXgAAAAAAAAAAQAAAAEAAAAAAAAAAAAAAAA=",
+  ),
+};
+const FILLER_FRAMES = [
+  "AAAADWdCwB+NaEf54B4kTUAAAAAEaM48gAAAABJliIAASidra2tPa2trT2tra4A=",
+  "AAAABkGaAAIobA==",
+  "AAAABkGaAAQobA==",
+  "AAAABkGaAAYobA==",
+].map(decodeBase64);
+
+/** The longest filler fragment that has frames of ordinary length, in ms. */
+export const MAX_FILLER_DURATION = 130;
+
+/** Returns one fragment of filler from start to end on the timeline, in ms. */
+export function encodeFiller(start: number, end: number): Bytes {
+  const toTicks = (time: number) => Math.round((time * VIDEO_TIMESCALE) / 1000);
+  const frames = FILLER_FRAMES.slice(0, Math.ceil((end - start) / 33.4));
+  const findFrameTime = (index: number) => toTicks(start + ((end - start) * index) / frames.length);
+  const samples = frames.flatMap((frame, index) => [
+    findFrameTime(index + 1) - findFrameTime(index),
+    frame.length,
+    index === 0 ? 0 : SAMPLE_IS_NOT_SYNC,
+  ]);
+  const encodeHeader = (dataOffset: number) =>
+    encodeBox(
+      "moof",
+      encodeBox("mfhd", 0, 1),
+      encodeBox(
+        "traf",
+        encodeBox("tfhd", 0x020000, 1),
+        encodeBox("tfdt", 1 << 24, Math.floor(toTicks(start) / 2 ** 32), toTicks(start) % 2 ** 32),
+        encodeBox("trun", 0x701, frames.length, dataOffset, ...samples),
+      ),
+    );
+  return new Uint8Array([...encodeHeader(encodeHeader(0).length + 8), ...encodeBox("mdat", ...frames)]);
+}

@@ -1,0 +1,112 @@
+// LL-HLS for networks that buffer a long response, such as some proxies.
+import { decodeBase64, type Init, readTimescale, readTiming } from "./fmp4.js";
+import { decodeEventData, type TimedEvent, TRACK_AUDIO, TRACK_NAMES } from "./protocol.js";
+import { fetchOk, type PlaylistPosition, StatusError, type Stream, type StreamSink } from "./stream.js";
+
+/** How far before a playlist's first part a join's keyframe may be. */
+const MAX_UNLISTED_PARTS = 8;
+/** Parts that are requested ahead of the one being read. HTTP/1.1 allows a browser six connections. */
+const MAX_PREFETCHED_PARTS = 2;
+
+export interface ListedPart extends PlaylistPosition {
+  index: number;
+  initName: string;
+  independent: boolean;
+  captureTime: number;
+}
+
+/** Parses a livedge media playlist. Its parts have consecutive indexes. */
+export function parsePlaylist(text: string): { parts: ListedPart[]; events: TimedEvent[]; ended: boolean } {
+  const parts: ListedPart[] = [];
+  const events: TimedEvent[] = [];
+  const next = { segment: 0, part: 0, initName: "", captureTime: 0 };
+  for (const [, tag, value = ""] of text.matchAll(/^#(EXT[A-Z-]+):(.*)$/gm)) {
+    const getAttribute = (name: string) => value.match(`(?:^|,)${name}="?([^",]*)`)?.[1] ?? "";
+    if (tag === "EXT-X-MEDIA-SEQUENCE") next.segment = Number(value);
+    else if (tag === "EXT-X-MAP") next.initName = getAttribute("URI");
+    else if (tag === "EXT-X-PROGRAM-DATE-TIME") next.captureTime = Date.parse(value);
+    else if (tag === "EXTINF") [next.segment, next.part] = [next.segment + 1, 0];
+    else if (tag === "EXT-X-PART") {
+      parts.push({
+        ...next,
+        index: Number.parseInt(getAttribute("URI"), 10),
+        independent: getAttribute("INDEPENDENT") === "YES",
+      });
+      next.part++;
+      next.captureTime += Number(getAttribute("DURATION")) * 1000;
+    } else if (tag === "EXT-X-DATERANGE") {
+      events.push({
+        id: decodeURIComponent(getAttribute("ID")),
+        type: decodeURIComponent(getAttribute("X-TYPE")),
+        programTime: Date.parse(getAttribute("START-DATE")),
+        data: decodeEventData(decodeBase64(getAttribute("X-DATA"))),
+      });
+    }
+  }
+  return { parts, events, ended: text.includes("#EXT-X-ENDLIST") };
+}
+
+/** Follows one media playlist with blocking reloads and preload hints. The end of the show is a StatusError of 410. */
+export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
+  const { meter, start, video } = stream;
+  const track = video || TRACK_AUDIO;
+  const request = (name: string) => {
+    const response = fetchOk(`${stream.channelUrl}${TRACK_NAMES[track]}/${name}`, stream.controller.signal);
+    response.catch(() => {}); // A prefetched response may never be awaited.
+    return response;
+  };
+  const requestPlaylist = ({ segment, part }: PlaylistPosition) => request(`playlist.m3u8?_HLS_msn=${segment}&_HLS_part=${part}`);
+  const responses = new Map<number, Promise<Response>>();
+  const requestPart = (index: number) => {
+    const response = responses.get(index) ?? request(`${index}.m4s${video ? "?fallback=slate" : ""}`);
+    responses.set(index, response);
+    return response;
+  };
+  let init: (Init & { name: string; timescale: number }) | undefined;
+
+  const readPart = async (index: number, { initName, captureTime }: ListedPart) => {
+    if (init?.name !== initName) {
+      const data = new Uint8Array(await (await request(initName)).arrayBuffer());
+      init = { name: initName, data, codec: sink.findCodec(track), timescale: readTimescale(data) };
+    }
+    const response = await requestPart(index).catch((error) => {
+      throw error instanceof StatusError && error.status === 410 ? new Error(`part ${index} has expired`) : error;
+    });
+    responses.delete(index);
+    const { data, transfer } = await meter.readTransfer(response);
+    stream.controller.signal.throwIfAborted();
+    const part = { ...readTiming(data, init.timescale), track, index, data, init };
+    if (!video) sink.onAudio({ ...part, captureTime, hold: false });
+    else if (response.headers.has("Livedge-Fallback")) sink.onVideoGap(index + 1);
+    else sink.onVideo(part, transfer);
+  };
+
+  let next = video ? start.videoFrom : start.from;
+  let needsKeyframe = video > 0 && start.alignToKeyframe;
+  for (let reload = requestPlaylist(start.listed); ;) {
+    const response = await reload;
+    const { parts, events, ended } = parsePlaylist(await response.text());
+    const [first, last] = [parts[0], parts.at(-1)];
+    if (!first || !last) throw new Error(`playlist of track ${TRACK_NAMES[track]} lists no part`);
+    if (!ended) reload = requestPlaylist({ segment: last.segment, part: last.part + 1 });
+    meter.readTime = performance.now();
+    sink.onState(response.headers.get("Livedge-State") === "degraded");
+    sink.onListed(last);
+    if (!video) events.forEach(sink.onEvent);
+    if (next < first.index) {
+      // Only a join asks for a keyframe this old, and the session named it.
+      const isJoin = needsKeyframe && next + MAX_UNLISTED_PARTS >= first.index;
+      [next, needsKeyframe] = isJoin ? [next, false] : [first.index, video > 0];
+    }
+    if (needsKeyframe) {
+      const keyframe = parts.find(({ index, independent }) => index >= next && independent);
+      [next, needsKeyframe] = keyframe ? [keyframe.index, false] : [Math.max(next, last.index + 1), true];
+    }
+    for (; next <= last.index; next++) {
+      const prefetchEnd = Math.min(next + MAX_PREFETCHED_PARTS, ended ? last.index + 1 : last.index + 2);
+      for (let index = next; index < prefetchEnd; index++) requestPart(index);
+      await readPart(next, parts[next - first.index] ?? first);
+    }
+    if (ended) throw new StatusError(410);
+  }
+}

@@ -1,0 +1,56 @@
+// The playout target and rate. internal/ladder/pacer.go is the same state machine
+// and explains each constant; both pass internal/ladder/testdata. Times are in ms.
+
+export const DEFAULT_MIN_DELAY = 720;
+/** The delay above which a player skips to its target, if it has newer audio. */
+export const MAX_DELAY = 1800;
+
+const MAX_TARGET = 1380;
+const ARRIVAL_MARGIN = 100;
+const BUCKET_DURATION = 8000;
+
+interface AgeRange {
+  lowest: number;
+  highest: number;
+}
+
+/** Adapts the playout target to the age at which parts arrive, and steers the delay to it. */
+export class Pacer {
+  #bucketStart = 0;
+  #current: AgeRange | undefined;
+  #previous: AgeRange | undefined;
+  #rate = 1;
+
+  constructor(readonly minDelay: number) {}
+
+  /** The delay from capture at which to play. */
+  get target(): number {
+    const current = this.#current ?? { lowest: 0, highest: 0 };
+    const lowest = Math.min(current.lowest, this.#previous?.lowest ?? Infinity);
+    const highest = Math.max(current.highest, this.#previous?.highest ?? 0);
+    const target = Math.min(highest + ARRIVAL_MARGIN + (highest - lowest) / 4, MAX_TARGET);
+    return Math.floor(Math.max(target, current.lowest + ARRIVAL_MARGIN, this.minDelay));
+  }
+
+  /** Records that a live part arrived age after the capture of its first sample. */
+  observeArrival(now: number, measuredAge: number): void {
+    const age = Math.max(measuredAge, 1);
+    if (!this.#current || now - this.#bucketStart >= BUCKET_DURATION) {
+      this.#previous = this.#current;
+      this.#current = { lowest: age, highest: age };
+      this.#bucketStart = now;
+    }
+    this.#current = { lowest: Math.min(this.#current.lowest, age), highest: Math.max(this.#current.highest, age) };
+  }
+
+  /** Returns the playback rate for the current delay. */
+  updateRate(delay: number): number {
+    const excess = delay - this.target;
+    if (excess > 200) this.#rate = 1.25;
+    else if (excess > 50 || (excess > 10 && this.#rate > 1)) this.#rate = 1.08;
+    else if (excess < -120) this.#rate = 0.85;
+    else if (excess < -40 || (excess < -10 && this.#rate < 1)) this.#rate = 0.94;
+    else this.#rate = 1;
+    return this.#rate;
+  }
+}

@@ -1,0 +1,282 @@
+// The public API of the livedge browser player. docs/players.md describes it.
+import { ClusterClock } from "./clock.js";
+import { DEFAULT_MIN_DELAY } from "./pacer.js";
+import { isSupported, Playout } from "./playout.js";
+import { type Session, type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
+import { addJitter, type ChannelSource, joinChannel, sleep } from "./session.js";
+import { StatusError } from "./stream.js";
+import { type Protocol, Viewer } from "./viewer.js";
+
+export type { Protocol, TimedEvent };
+export { isSupported };
+
+const TICK_INTERVAL = 25;
+const PROGRESS_INTERVAL = 250;
+/** Longer than any playlist lists an event, or any reconnect repeats one. */
+const EVENT_MEMORY = 60_000;
+/** A rejoin waits this long if the previous viewing lasted less, so a permanent error cannot cause a busy loop. */
+const MIN_REJOIN_INTERVAL = 1000;
+
+export interface PlayerOptions {
+  /** Base URLs of edge nodes, such as "https://edge.example". The player joins at the first one that answers. */
+  edgeUrls: string[];
+  /** The default, "auto", is push with LL-HLS as the fallback. */
+  protocol?: Protocol | "auto";
+  /** The lowest playout target in ms from capture. The default is 720. */
+  minDelay?: number;
+  /** Lets a healthy edge redirect a join to a site that already carries the channel. */
+  acceptSteering?: boolean;
+}
+
+/**
+ * - joining: waiting for the first frame.
+ * - offline: the channel has no live show. The player keeps trying.
+ * - refused: the edges are full or unhealthy. The player keeps trying.
+ * - playing: audio is playing; see rung for the video.
+ * - hold: audio from the host is missing. The player resumes by itself.
+ * - failed: the channel or the token was rejected.
+ */
+export type PlayerState = "idle" | "joining" | "offline" | "refused" | "playing" | "hold" | "failed";
+
+export interface PlayerStatus {
+  state: PlayerState;
+  /** A rendition from "v0", the top one, to "v4"; "audio-only"; or "hold". */
+  rung: string;
+  /** True while the serving site reports that it cannot keep its delay budget. */
+  degraded: boolean;
+  /** The time from capture to playout in ms, and the value to which the player steers it. */
+  delay: number | undefined;
+  targetDelay: number | undefined;
+  /** The capture time of what is playing, in ms since 1970 on the cluster's clock. Attach it to a bid. */
+  programTime: number | undefined;
+  /** The rung's declared bitrate and the estimated throughput in bit/s, or 0. */
+  bitrate: number;
+  bandwidth: number;
+  edgeUrl: string | undefined;
+  protocol: Protocol | undefined;
+}
+
+export interface PlayerEvents {
+  /** The state, the rung, the degraded flag or the edge changed. */
+  statechange: PlayerStatus;
+  /** Four times a second, for the delay and the program time. */
+  progress: PlayerStatus;
+  /** Playout reached a timed event. Each is emitted once, in order. */
+  timedevent: TimedEvent;
+  /** The player has stopped in the state "failed". */
+  error: Error;
+}
+
+/** Plays livedge channels on a media element. */
+export class Player {
+  readonly #element: HTMLMediaElement;
+  readonly #options: PlayerOptions;
+  readonly #clock = new ClusterClock();
+  readonly #emitter = new EventTarget();
+  readonly #sessionId = Math.random().toString(36).slice(2);
+  #controller = new AbortController();
+  #state: PlayerState = "idle";
+  #viewer: Viewer | undefined;
+  #playout: Playout | undefined;
+  /** What the next channel inherits from the last one. */
+  #bandwidth = 0;
+  #edgeUrls: string[];
+  #pendingEvents: TimedEvent[] = [];
+  /** The program time of each recent event, by ID. */
+  #seenEvents = new Map<string, number>();
+  #reportedState = "";
+  #progressTime = 0;
+  #hasStarved = false;
+
+  constructor(element: HTMLMediaElement, options: PlayerOptions) {
+    if (options.edgeUrls.length === 0) throw new RangeError("edgeUrls must not be empty");
+    this.#element = element;
+    this.#options = options;
+    this.#edgeUrls = options.edgeUrls.map((url) => url.replace(/\/$/, ""));
+  }
+
+  /** Adds a listener, and returns a function that removes it. */
+  on<Name extends keyof PlayerEvents>(name: Name, listener: (detail: PlayerEvents[Name]) => void): () => void {
+    const handleEvent = (event: Event) => listener((event as CustomEvent).detail);
+    this.#emitter.addEventListener(name, handleEvent);
+    return () => this.#emitter.removeEventListener(name, handleEvent);
+  }
+
+  /** Plays channel, in place of the current one. token is the playback token of a private channel. */
+  load(channel: string, token?: string): void {
+    this.#closeChannel();
+    this.#state = "joining";
+    const { signal } = this.#controller;
+    const timer = setInterval(() => this.#update(), TICK_INTERVAL);
+    signal.addEventListener("abort", () => clearInterval(timer));
+    this.#playChannel({ channel, token, clock: this.#clock, signal }).catch((error: Error) => {
+      if (signal.aborted) return;
+      this.#closeChannel();
+      this.#state = "failed";
+      this.#update();
+      const messages: Record<number, string> = {
+        401: "playback token is missing, invalid or expired",
+        404: `unknown channel ${channel}`,
+      };
+      this.#emit("error", new Error((error instanceof StatusError && messages[error.status]) || error.message, { cause: error }));
+    });
+  }
+
+  /** Stops playing, and releases the connections and the element. */
+  stop(): void {
+    this.#closeChannel();
+    this.#state = "idle";
+    this.#element.removeAttribute("src");
+    this.#element.load();
+    this.#update();
+  }
+
+  get status(): PlayerStatus {
+    const [viewer, playout] = [this.#viewer, this.#playout];
+    const programTime = playout?.programTime;
+    let state = this.#state;
+    if (playout?.hasStarted) state = playout.isPlaying && !playout.currentAudio?.hold ? "playing" : "hold";
+    const track = playout?.videoTrack ?? 0;
+    const trackName = track >= TRACK_VIDEO_0 ? TRACK_NAMES[track] : undefined;
+    return {
+      state,
+      rung: state === "playing" ? (trackName ?? "audio-only") : "hold",
+      degraded: viewer?.degraded ?? false,
+      delay: programTime && this.#clock.measureAge(performance.now(), programTime),
+      targetDelay: playout?.pacer.target,
+      programTime,
+      bitrate: viewer?.tracks.find(({ name }) => name === (trackName ?? "audio"))?.bitrate ?? 0,
+      bandwidth: viewer?.ladder.bandwidth ?? 0,
+      edgeUrl: viewer?.router.edge.url,
+      protocol: viewer?.protocol,
+    };
+  }
+
+  /** Joins again after each show, new timeline and decode error. */
+  async #playChannel(source: ChannelSource): Promise<never> {
+    if (!isSupported()) throw new Error("this browser cannot play H.264 and AAC through Media Source Extensions");
+    for (let isReconnect = false; ;) {
+      const joinTime = performance.now();
+      const admission = isReconnect ? "from=0&" : this.#options.acceptSteering ? "steer=1&" : "";
+      const session = await joinChannel(source, this.#edgeUrls, admission + this.#formatCmcd(source.channel), (reason) => {
+        this.#state = reason;
+      });
+      source.signal.throwIfAborted();
+      const reason = await this.#playSession(source, session);
+      if (reason instanceof StatusError && reason.status === 401) throw reason;
+      isReconnect = !(reason instanceof StatusError);
+      // The end of a show plays out first.
+      if (!isReconnect) await sleep(this.#playout?.bufferLength ?? 0);
+      source.signal.throwIfAborted();
+      this.#closeSession();
+      this.#state = isReconnect ? "hold" : "offline";
+      if (performance.now() - joinTime < MIN_REJOIN_INTERVAL) await sleep(addJitter(MIN_REJOIN_INTERVAL));
+    }
+  }
+
+  /** Resolves with the reason for which the session cannot go on. */
+  #playSession(source: ChannelSource, session: Session): Promise<unknown> {
+    return new Promise((resolve) => {
+      const onEnd = (reason: unknown) => {
+        viewer.close();
+        resolve(reason);
+      };
+      const playout = new Playout({
+        element: this.#element,
+        clock: this.#clock,
+        minDelay: this.#options.minDelay ?? DEFAULT_MIN_DELAY,
+        audioCodec: session.tracks?.find(({ name }) => name === "audio")?.codec,
+        hasVideo: session.tracks?.some(({ name }) => name.startsWith("v")) ?? false,
+        onError: onEnd,
+      });
+      const viewer = new Viewer({
+        source,
+        session,
+        playout,
+        protocol: this.#options.protocol ?? "auto",
+        initialBandwidth: this.#bandwidth,
+        formatCmcd: () => this.#formatCmcd(source.channel),
+        onEvent: (event) => this.#queueEvent(event),
+        onEnd,
+      });
+      [this.#viewer, this.#playout, this.#state] = [viewer, playout, "joining"];
+      this.#update();
+    });
+  }
+
+  #closeSession(): void {
+    if (this.#viewer) {
+      const { ladder, router } = this.#viewer;
+      this.#bandwidth = ladder.bandwidth;
+      const urls = [router.edge.url, ...this.#options.edgeUrls, ...router.alternates.map(({ url }) => url)];
+      this.#edgeUrls = [...new Set(urls.map((url) => url.replace(/\/$/, "")))];
+    }
+    this.#viewer?.close();
+    this.#playout?.close();
+    this.#viewer = this.#playout = undefined;
+  }
+
+  #closeChannel(): void {
+    this.#closeSession();
+    this.#controller.abort();
+    this.#controller = new AbortController();
+    this.#pendingEvents = [];
+    this.#seenEvents.clear();
+  }
+
+  #queueEvent(event: TimedEvent): void {
+    if (this.#seenEvents.has(event.id)) return;
+    for (const [id, programTime] of this.#seenEvents) {
+      if (event.programTime - programTime > EVENT_MEMORY) this.#seenEvents.delete(id);
+    }
+    this.#seenEvents.set(event.id, event.programTime);
+    this.#pendingEvents.push(event);
+  }
+
+  #update(): void {
+    const now = performance.now();
+    this.#viewer?.update(now);
+    const status = this.status;
+    this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;
+    const stateKey = [status.state, status.rung, status.degraded, status.edgeUrl].join();
+    if (stateKey !== this.#reportedState) {
+      this.#reportedState = stateKey;
+      this.#emit("statechange", status);
+    }
+    if (now - this.#progressTime >= PROGRESS_INTERVAL) {
+      this.#progressTime = now;
+      this.#emit("progress", status);
+    }
+    for (
+      let event = this.#pendingEvents[0];
+      event && event.programTime <= (status.programTime ?? 0);
+      event = this.#pendingEvents[0]
+    ) {
+      this.#pendingEvents.shift();
+      this.#emit("timedevent", event);
+    }
+  }
+
+  /** Returns the CMCD query parameter (CTA-5004). Keys are in alphabetical order, and sizes in the specified units. */
+  #formatCmcd(channel: string): string {
+    const { delay, bandwidth, bitrate } = this.status;
+    const roundToHundreds = (value: number) => Math.round(value / 100) * 100;
+    const fields = [
+      this.#playout?.hasStarted && `bl=${roundToHundreds(this.#playout.bufferLength)}`,
+      bitrate > 0 && `br=${Math.round(bitrate / 1000)}`,
+      this.#hasStarved && "bs",
+      `cid=${JSON.stringify(channel)}`,
+      delay !== undefined && `ltc=${Math.round(delay)}`,
+      bandwidth > 0 && `mtp=${roundToHundreds(bandwidth / 1000)}`,
+      `sid="${this.#sessionId}"`,
+      "st=l",
+      !this.#playout?.hasStarted && "su",
+    ];
+    this.#hasStarved = false;
+    return `CMCD=${encodeURIComponent(fields.filter(Boolean).join())}`;
+  }
+
+  #emit<Name extends keyof PlayerEvents>(name: Name, detail: PlayerEvents[Name]): void {
+    this.#emitter.dispatchEvent(new CustomEvent(name, { detail }));
+  }
+}

@@ -1,0 +1,316 @@
+// Plays parts on a media element. Audio is the master clock and is never re-timed.
+// Missing video is replaced by filler on the same timeline, so it cannot stop the audio.
+import type { ClusterClock } from "./clock.js";
+import { encodeFiller, FILLER_INIT, type Init, MAX_FILLER_DURATION, type Timing } from "./fmp4.js";
+import { MAX_DELAY, Pacer } from "./pacer.js";
+import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
+import { TrackBuffer } from "./track-buffer.js";
+
+/** What the browser buffers between a SourceBuffer and its output, in ms. */
+const RENDER_LEAD = 110;
+/** How far filler reaches ahead of the playhead. */
+const FILLER_LEAD = 170;
+/** How long a late video part is awaited while the audio goes on. */
+const VIDEO_GRACE = 400;
+/** The audio that must be buffered ahead to leave a stall. */
+const RESUME_BUFFER = 230;
+const JOIN_TIMEOUT = 1400;
+/** How long stale audio waits for fresher audio behind it. */
+const BACKLOG_TIMEOUT = 400;
+const MIN_SKIP = 300;
+/** The media that is kept behind the playhead. It exceeds any keyframe interval. */
+const BACK_BUFFER = 20_000;
+/** Rounding error between timelines in different timescales. */
+const TOLERANCE = 1;
+
+/** One part. Its track is TRACK_ENTRIES, and it has no data, in the clock of a channel without audio. */
+export interface Part extends Timing {
+  track: number;
+  index: number;
+  init: Init;
+  data: Bytes;
+}
+
+/** A part of the master clock. */
+export interface AudioPart extends Part {
+  captureTime: number;
+  /** True if the origin wrote it while the host was silent. */
+  hold: boolean;
+}
+
+type AudioRange = Pick<AudioPart, "index" | "start" | "end" | "captureTime" | "hold">;
+
+export interface PlayoutOptions {
+  element: HTMLMediaElement;
+  clock: ClusterClock;
+  minDelay: number;
+  audioCodec: string | undefined;
+  hasVideo: boolean;
+  onError: (error: unknown) => void;
+}
+
+function findMediaSource(): typeof MediaSource | undefined {
+  const scope = globalThis as { MediaSource?: typeof MediaSource; ManagedMediaSource?: typeof MediaSource };
+  return scope.MediaSource ?? scope.ManagedMediaSource;
+}
+
+/** Reports whether this browser can play H.264 and AAC through Media Source Extensions. */
+export function isSupported(): boolean {
+  return findMediaSource()?.isTypeSupported('video/mp4; codecs="avc1.42c01f,mp4a.40.2"') ?? false;
+}
+
+/** The playout buffer and clock of one timeline. Times are in ms. */
+export class Playout {
+  readonly pacer: Pacer;
+  /** Set by the caller once the join's backlog has arrived. */
+  isLive = false;
+  /** Set by the caller while it knows that the next video part is not coming. */
+  isVideoInterrupted = false;
+  /** True from the first play until a stall, and again after it. */
+  isPlaying = false;
+  hasStarted = false;
+
+  readonly #options: PlayoutOptions;
+  readonly #listeners = new AbortController();
+  readonly #sourceUrl: string;
+  #audioBuffer: TrackBuffer | undefined;
+  #videoBuffer: TrackBuffer | undefined;
+  #isOpen = false;
+  #audio: AudioRange[] = [];
+  #pendingAudio: AudioPart[] = [];
+  /** Decodable video that is not appended yet, and the time from which it may be. */
+  #pendingVideo: { part: Part; isProvisional: boolean }[] = [];
+  /** The track of each appended range. Filler is TRACK_ENTRIES. */
+  #video: { start: number; end: number; track: number; index: number }[] = [];
+  #isPositioned = false;
+  #isStarved = false;
+  #waitingSince = Infinity;
+  #waitingAge = Infinity;
+  #removedUntil = 0;
+
+  constructor(options: PlayoutOptions) {
+    this.#options = options;
+    this.pacer = new Pacer(options.minDelay);
+    const Source = findMediaSource();
+    if (!Source) throw new Error("this browser has neither MediaSource nor ManagedMediaSource");
+    const source = new Source();
+    const { element, audioCodec, hasVideo, onError } = options;
+    const { signal } = this.#listeners;
+    const openBuffers = () => {
+      if (audioCodec) this.#audioBuffer = new TrackBuffer(source, "audio", audioCodec, onError);
+      if (hasVideo) this.#videoBuffer = new TrackBuffer(source, "video", FILLER_INIT.codec, onError);
+      this.#isOpen = true;
+    };
+    source.addEventListener("sourceopen", openBuffers, { signal, once: true });
+    element.addEventListener("error", () => onError(new Error(`media element failed: ${element.error?.message}`)), { signal });
+    element.addEventListener("waiting", () => (this.#isStarved = this.isPlaying && !element.seeking), { signal });
+    element.addEventListener("playing", () => (this.#isStarved = false), { signal });
+    // ManagedMediaSource opens only on an element that cannot be played remotely.
+    if (!("MediaSource" in globalThis)) element.disableRemotePlayback = true;
+    this.#sourceUrl = URL.createObjectURL(source);
+    element.src = this.#sourceUrl;
+  }
+
+  /** The playhead on the timeline. */
+  get position(): number {
+    return this.#options.element.currentTime * 1000;
+  }
+
+  /** The audio part at the playhead. */
+  get currentAudio(): AudioRange | undefined {
+    const position = this.position;
+    return this.hasStarted ? this.#audio.findLast(({ start }) => start <= position + TOLERANCE) : undefined;
+  }
+
+  /** The capture time of the playhead, on the cluster's clock. */
+  get programTime(): number | undefined {
+    const audio = this.currentAudio;
+    return audio && audio.captureTime + this.position - audio.start;
+  }
+
+  /** The video track on screen, or TRACK_ENTRIES for filler. */
+  get videoTrack(): number {
+    const position = this.position;
+    return this.#video.findLast(({ start }) => start <= position + TOLERANCE)?.track ?? TRACK_ENTRIES;
+  }
+
+  /** The audio that is buffered ahead of the playhead. */
+  get bufferLength(): number {
+    return Math.max(0, (this.#audio.at(-1)?.end ?? 0) - this.position);
+  }
+
+  /** Reports whether the source buffers can take a channel with these tracks. */
+  accepts(hasAudio: boolean, hasVideo: boolean): boolean {
+    return hasAudio === (this.#options.audioCodec !== undefined) && hasVideo === this.#options.hasVideo;
+  }
+
+  /** Reports whether a video part can still be appended in order. */
+  canAppendVideo(part: Part): boolean {
+    const last = this.#video.at(-1);
+    return !last || part.start >= last.end - TOLERANCE || (part.index > last.index && last.track !== TRACK_ENTRIES);
+  }
+
+  /** Records the age at which a live part arrived. */
+  observeArrival(now: number, captureTime: number): void {
+    this.pacer.observeArrival(now, this.#options.clock.measureAge(now, captureTime) + RENDER_LEAD);
+  }
+
+  addAudio(now: number, part: AudioPart): void {
+    const age = this.#options.clock.measureAge(now, part.captureTime);
+    if (this.#waitingSince === Infinity || (this.hasStarted && age < this.#waitingAge - MIN_SKIP / 3)) {
+      [this.#waitingSince, this.#waitingAge] = [now, age];
+    }
+    const { index, start, end, captureTime, hold } = part;
+    this.#audio.push({ index, start, end, captureTime, hold });
+    if (part.track === TRACK_AUDIO) this.#pendingAudio.push(part);
+  }
+
+  /**
+   * Adds a decodable part, which replaces pending parts from its index on. A provisional
+   * part is appended as late as possible, since another rendition may replace it.
+   */
+  addVideo(part: Part, isProvisional: boolean): void {
+    this.#pendingVideo = [...this.#pendingVideo.filter((pending) => pending.part.index < part.index), { part, isProvisional }];
+  }
+
+  /** Appends what is due and steers the element. The caller runs it after each change, and every few tens of ms. */
+  update(now: number): void {
+    const newest = this.#audio.at(-1);
+    if (!this.#isOpen || !newest) return;
+    for (const part of this.#pendingAudio.splice(0)) this.#audioBuffer?.append(part.init, part.data);
+    this.#appendVideo();
+    if (this.isPlaying) this.#steer(now, newest);
+    else this.#tryStart(now, newest);
+    if (this.hasStarted) this.#fillVideo(newest);
+    this.#trimBuffers(newest);
+  }
+
+  close(): void {
+    this.#listeners.abort();
+    this.#audioBuffer?.close();
+    this.#videoBuffer?.close();
+    this.#isOpen = false;
+    URL.revokeObjectURL(this.#sourceUrl);
+  }
+
+  #appendVideo(): void {
+    for (let next = this.#pendingVideo[0]; next; next = this.#pendingVideo[0]) {
+      const { part, isProvisional } = next;
+      if (isProvisional && this.isPlaying && part.start - this.position > FILLER_LEAD) return;
+      this.#pendingVideo.shift();
+      if (part.keyframe && this.#video.length > 0) this.#appendFiller(part.start);
+      this.#videoBuffer?.append(part.init, part.data);
+      this.#video.push({ start: part.start, end: part.end, track: part.track, index: part.index });
+    }
+  }
+
+  #appendFiller(end: number): void {
+    // Filler far behind the playhead would never be shown.
+    let start = Math.max(this.#video.at(-1)?.end ?? 0, Math.min(end, this.position) - 2 * VIDEO_GRACE);
+    if (end - start <= TOLERANCE || end - start > BACK_BUFFER) return;
+    this.#video.push({ start, end, track: TRACK_ENTRIES, index: 0 });
+    for (let count = Math.ceil((end - start) / MAX_FILLER_DURATION); count > 0; count--) {
+      const fragmentEnd = start + (end - start) / count;
+      this.#videoBuffer?.append(FILLER_INIT, encodeFiller(start, fragmentEnd));
+      start = fragmentEnd;
+    }
+  }
+
+  /** Filler ends the decodable sequence until the next keyframe, so a part that is merely late is awaited first. */
+  #fillVideo(newest: AudioRange): void {
+    const [position, last] = [this.position, this.#video.at(-1)];
+    const videoLead = (last?.end ?? -Infinity) - position;
+    if (!this.#videoBuffer || this.#pendingVideo.length > 0 || videoLead >= FILLER_LEAD) return;
+    const blocksAudio = (this.#isStarved || this.#options.element.seeking) && this.isPlaying && this.bufferLength > RESUME_BUFFER;
+    if (this.isVideoInterrupted || last?.track === TRACK_ENTRIES || videoLead < -VIDEO_GRACE || blocksAudio) {
+      // Ending at a part boundary lets a keyframe in the next part follow.
+      const covering = this.#audio.find(({ end }) => end > position + FILLER_LEAD) ?? newest;
+      this.#appendFiller(Math.min(covering.end - 25, position + FILLER_LEAD + 70));
+    }
+  }
+
+  #steer(now: number, newest: AudioRange): void {
+    const { element, clock } = this.#options;
+    const [current, programTime] = [this.currentAudio, this.programTime];
+    if (!current || programTime === undefined || element.seeking || element.paused) return;
+    const next = this.#audio[this.#audio.indexOf(current) + 1];
+    const isAtHole = next !== undefined && next.start > current.end + 4 * RENDER_LEAD && this.#isStarved;
+    if (isAtHole || (this.#isStarved && this.bufferLength < RESUME_BUFFER)) {
+      this.isPlaying = false;
+      this.#waitingSince = isAtHole ? now : Infinity;
+      return;
+    }
+    const delay = clock.measureAge(now, programTime);
+    const targetPosition = this.#findTargetPosition(now, newest);
+    if (delay > MAX_DELAY && targetPosition - this.position >= MIN_SKIP) {
+      element.currentTime = targetPosition / 1000;
+    } else if (this.#isStarved && now - this.#waitingSince > JOIN_TIMEOUT) {
+      // The element is stuck at a hole that is too small to see in the parts' ranges.
+      this.#waitingSince = now;
+      element.currentTime = Math.max(targetPosition, this.position + RENDER_LEAD) / 1000;
+    } else if (!this.#isStarved) {
+      this.#waitingSince = now;
+    }
+    const rate = this.pacer.updateRate(delay);
+    if (rate !== element.playbackRate) element.playbackRate = rate;
+  }
+
+  /** Returns the point that was captured the target ago, with enough audio after it to play. */
+  #findTargetPosition(now: number, newest: AudioRange): number {
+    const position = newest.start + this.#options.clock.measureAge(now, newest.captureTime) - this.pacer.target;
+    const latest = Math.min(position, newest.end - RESUME_BUFFER);
+    return Math.max(latest, this.#audio.find(({ end }) => end > latest)?.start ?? latest);
+  }
+
+  #tryStart(now: number, newest: AudioRange): void {
+    const { element, clock } = this.#options;
+    const waited = now - this.#waitingSince;
+    if (element.readyState < element.HAVE_METADATA && this.#video.length > 0) return;
+    if (waited < 0 || (clock.measureAge(now, newest.captureTime) > MAX_DELAY && waited < BACKLOG_TIMEOUT)) return;
+    let position = this.#findTargetPosition(now, newest);
+    if (this.hasStarted) {
+      if (this.bufferLength < RESUME_BUFFER) return;
+      const isHole = !this.#audio.some(
+        ({ start, end }) => start <= this.position + RESUME_BUFFER && this.position + RESUME_BUFFER <= end,
+      );
+      const isLate = clock.measureAge(now, this.programTime ?? 0) > MAX_DELAY;
+      // The seek is needed in either case: it resets the buffer threshold that Chromium doubles at each stall.
+      position = isHole || isLate ? Math.max(position, this.position) : this.position;
+    } else {
+      const first = Math.max(this.#audio[0]?.start ?? 0, this.#video[0]?.start ?? 0) + TOLERANCE;
+      if (!this.#isPositioned && this.#video.length > 0 && first < newest.end) {
+        // The keyframe is on screen while the rest of the backlog arrives.
+        this.#isPositioned = true;
+        element.currentTime = first / 1000;
+      }
+      if (waited < JOIN_TIMEOUT && (!this.isLive || position <= first)) return;
+      if (position - first < MIN_SKIP / 3) position = first;
+    }
+    if (this.hasStarted || !this.#isPositioned || position > this.position + TOLERANCE) element.currentTime = position / 1000;
+    const isFirstStart = !this.hasStarted;
+    [this.isPlaying, this.hasStarted, this.#isStarved, this.#waitingSince] = [true, true, false, now];
+    if (isFirstStart) this.#play();
+  }
+
+  #play(): void {
+    const { element } = this.#options;
+    element.play().catch((error: DOMException) => {
+      // Browsers allow autoplay without a user gesture only when muted.
+      if (error.name !== "NotAllowedError" || element.muted) return;
+      element.muted = true;
+      this.#play();
+    });
+  }
+
+  #trimBuffers(newest: AudioRange): void {
+    // A paused element keeps a bounded buffer too, and resumes at the live point.
+    const end = newest.end - BACK_BUFFER;
+    if (!this.hasStarted || end < this.#removedUntil + BACK_BUFFER / 2) return;
+    if (this.position < end + BACK_BUFFER / 2) this.#options.element.currentTime = newest.start / 1000;
+    this.#removedUntil = end;
+    this.#audioBuffer?.removeBefore(end);
+    this.#videoBuffer?.removeBefore(end);
+    this.#audio = this.#audio.filter((range) => range.end > end);
+    this.#video = this.#video.filter((range, index, ranges) => range.end > end || index === ranges.length - 1);
+  }
+}

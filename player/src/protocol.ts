@@ -1,0 +1,228 @@
+// The session document and the push stream, as docs/protocols.md specifies them.
+// Decoded times are in ms.
+
+export const TRACK_ENTRIES = 0;
+export const TRACK_AUDIO = 1;
+export const TRACK_VIDEO_0 = 3;
+export const TRACK_NAMES = ["index", "audio", "slate", "v0", "v1", "v2", "v3", "v4"];
+export const VIDEO_TIMESCALE = 90_000;
+export const END_UNAUTHORIZED = 3;
+export const END_SHUTDOWN = 4;
+export const CAUSE_KEYFRAME = 6;
+const MAX_MESSAGE_SIZE = 16 << 20;
+
+export interface Edge {
+  url: string;
+  site: string;
+}
+
+export interface SessionTrack {
+  name: string;
+  codec: string;
+  bitrate: number;
+  width?: number;
+  height?: number;
+  available: boolean;
+}
+
+export interface Session {
+  edge: Edge;
+  state: string;
+  server_time_us: number;
+  held_us: number;
+  position: { index: number; segment: number; part: number; keyframe_index: number } | null;
+  tracks: SessionTrack[] | null;
+  alternates: Edge[] | null;
+}
+
+/** An event on the channel's timeline, such as a bid. */
+export interface TimedEvent {
+  id: string;
+  type: string;
+  /** The capture time of the event's position, in ms since 1970 on the cluster's clock. */
+  programTime: number;
+  data: unknown;
+}
+
+export interface Entry {
+  index: number;
+  hold: boolean;
+  start: number;
+  duration: number;
+  captureTime: number;
+  tracks: { track: number; timescale: number; start: number }[];
+  /** In bit/s by track. Empty unless the entry starts a segment. */
+  bitrates: Map<number, number>;
+  events: TimedEvent[];
+}
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+export type Message =
+  | { type: "status"; serverTime: number; degraded: boolean; available: number }
+  | { type: "entry"; entry: Entry }
+  | { type: "init"; track: number; codec: string; data: Bytes }
+  | { type: "part"; track: number; index: number; data: Bytes }
+  | { type: "gap"; track: number; cause: number; from: number; to: number }
+  | { type: "move"; url: string }
+  | { type: "end"; reason: number };
+
+/** Returns the URL, with a trailing slash, under which an edge serves a channel. */
+export function formatChannelUrl(edgeUrl: string, channel: string, token?: string): string {
+  return `${edgeUrl}/live/${encodeURIComponent(channel)}/${token ? `token/${encodeURIComponent(token)}/` : ""}`;
+}
+
+/** Decodes the JSON data of a timed event. */
+export function decodeEventData(data: Uint8Array): unknown {
+  return data.length > 0 ? JSON.parse(new TextDecoder().decode(data)) : null;
+}
+
+class FieldReader {
+  offset = 0;
+
+  constructor(readonly data: Bytes) {}
+
+  readByte(): number {
+    const value = this.data[this.offset++];
+    if (value === undefined) throw new RangeError(`push message of ${this.data.length} bytes is truncated`);
+    return value;
+  }
+
+  readVarint(): number {
+    for (let value = 0, scale = 1; ; scale *= 128) {
+      const byte = this.readByte();
+      value += (byte & 127) * scale;
+      if (byte < 128) return value;
+    }
+  }
+
+  readSignedVarint(): number {
+    // The sign is read from the first byte, since a double loses the low bit above 2^53.
+    const isNegative = ((this.data[this.offset] ?? 0) & 1) === 1;
+    const value = this.readVarint();
+    return isNegative ? -(value + 1) / 2 : value / 2;
+  }
+
+  readBytes(): Bytes {
+    const size = this.readVarint();
+    this.offset += size;
+    if (this.offset > this.data.length) throw new RangeError(`field of ${size} bytes exceeds its push message`);
+    return this.data.subarray(this.offset - size, this.offset);
+  }
+
+  readString(): string {
+    return new TextDecoder().decode(this.readBytes());
+  }
+
+  readRemaining(): Bytes {
+    return this.data.subarray(this.offset);
+  }
+
+  readList<Item>(readItem: () => Item): Item[] {
+    const items: Item[] = [];
+    for (let count = this.readVarint(); count > 0; count--) items.push(readItem());
+    return items;
+  }
+}
+
+function readEntry(reader: FieldReader): Entry {
+  const version = reader.readByte();
+  if (version !== 1) throw new RangeError(`entry format version ${version} is not supported, expected 1`);
+  const hold = (reader.readByte() & 1) === 1;
+  const index = reader.readVarint();
+  for (let skipped = 0; skipped < 3; skipped++) reader.readVarint(); // Segment, part in segment, discontinuity.
+  const start = reader.readSignedVarint() / 1e6;
+  const duration = reader.readSignedVarint() / 1e6;
+  const captureTime = reader.readSignedVarint() / 1e3;
+  reader.readSignedVarint(); // Cut delay.
+  const tracks = reader.readList(() => {
+    const [track, _flags, timescale, ticks] = [
+      reader.readByte(),
+      reader.readByte(),
+      reader.readVarint(),
+      reader.readSignedVarint(),
+    ];
+    reader.readSignedVarint(); // Duration.
+    reader.readVarint(); // Init version.
+    return { track, timescale, start: (ticks * 1000) / timescale };
+  });
+  const configs = reader.readList((): [number, number] => {
+    const [track, _data, bitrate] = [reader.readByte(), reader.readBytes(), reader.readVarint()];
+    return [track, bitrate];
+  });
+  const events = reader.readList(() => ({
+    id: reader.readString(),
+    type: reader.readString(),
+    programTime: captureTime + reader.readSignedVarint() / 1e6 - start,
+    data: decodeEventData(reader.readBytes()),
+  }));
+  return { index, hold, start, duration, captureTime, tracks, bitrates: new Map(configs), events };
+}
+
+function decodeMessage(type: number, body: Bytes): Message | undefined {
+  const reader = new FieldReader(body);
+  switch (type) {
+    case 1: {
+      const [serverTime, _contentAge] = [reader.readVarint() / 1e3, reader.readVarint()];
+      return { type: "status", serverTime, degraded: reader.readByte() !== 0, available: reader.readByte() };
+    }
+    case 2:
+      return { type: "entry", entry: readEntry(reader) };
+    case 3: {
+      const [track, _version] = [reader.readByte(), reader.readVarint()];
+      return { type: "init", track, codec: reader.readString(), data: reader.readRemaining() };
+    }
+    case 4:
+      return { type: "part", track: reader.readByte(), index: reader.readVarint(), data: reader.readRemaining() };
+    case 5:
+      return {
+        type: "gap",
+        track: reader.readByte(),
+        cause: reader.readByte(),
+        from: reader.readVarint(),
+        to: reader.readVarint(),
+      };
+    case 6:
+      return { type: "move", url: reader.readString() };
+    case 7:
+      return { type: "end", reason: reader.readByte() };
+    default:
+      return undefined;
+  }
+}
+
+/** Splits the chunks of a push response into messages. Each byte is copied once. */
+export class PushDecoder {
+  #header: number[] = [];
+  #body: Bytes | undefined;
+  #filled = 0;
+
+  /** onPartStart is called when the header of a part message is complete. */
+  constructor(readonly onPartStart: () => void) {}
+
+  *decode(chunk: Uint8Array): Generator<Message> {
+    for (let offset = 0; offset < chunk.length;) {
+      if (this.#body) {
+        const piece = chunk.subarray(offset, offset + this.#body.length - this.#filled);
+        this.#body.set(piece, this.#filled);
+        this.#filled += piece.length;
+        offset += piece.length;
+      } else {
+        this.#readHeaderByte(chunk[offset++] ?? 0);
+      }
+      if (this.#body?.length === this.#filled) {
+        const message = decodeMessage(this.#header[0] ?? 0, this.#body);
+        [this.#header, this.#body, this.#filled] = [[], undefined, 0];
+        if (message) yield message;
+      }
+    }
+  }
+
+  #readHeaderByte(byte: number): void {
+    if (this.#header.push(byte) === 1 || (byte >= 128 && this.#header.length < 6)) return;
+    const size = new FieldReader(new Uint8Array(this.#header.slice(1))).readVarint();
+    if (size > MAX_MESSAGE_SIZE) throw new RangeError(`push message size ${size} exceeds the limit ${MAX_MESSAGE_SIZE}`);
+    this.#body = new Uint8Array(size);
+    if (this.#header[0] === 4) this.onPartStart();
+  }
+}

@@ -1,0 +1,78 @@
+import { readTiming } from "./fmp4.js";
+import {
+  CAUSE_KEYFRAME,
+  END_SHUTDOWN,
+  END_UNAUTHORIZED,
+  type Entry,
+  type Message,
+  PushDecoder,
+  TRACK_AUDIO,
+  TRACK_ENTRIES,
+  TRACK_NAMES,
+  VIDEO_TIMESCALE,
+} from "./protocol.js";
+import { EMPTY_INIT, fetchOk, StatusError, type Stream, type StreamSink } from "./stream.js";
+
+function formatQuery({ hasAudio, video, start }: Stream): string {
+  const tracks = [hasAudio && "audio", video && TRACK_NAMES[video]].filter(Boolean);
+  const videoQuery = video ? `&video_from=${start.videoFrom}${start.alignToKeyframe ? "&align=keyframe" : ""}` : "";
+  return `tracks=${tracks}&from=${start.from}${videoQuery}`;
+}
+
+/** Reads a push response until it ends. The end of the show is a StatusError of 410. */
+export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: string): Promise<void> {
+  const { meter, controller } = stream;
+  const inits = { audio: EMPTY_INIT, video: EMPTY_INIT };
+  let entry: Entry | undefined;
+
+  const handleEntry = ({ index, hold, start, duration, captureTime, tracks, bitrates, events }: Entry) => {
+    if (bitrates.size > 0) sink.onBitrates(bitrates);
+    for (const event of events) sink.onEvent(event);
+    if (!tracks.some(({ track }) => track === TRACK_AUDIO)) {
+      const timing = { start, end: start + duration, keyframe: true };
+      sink.onAudio({ ...timing, track: TRACK_ENTRIES, index, hold, captureTime, init: EMPTY_INIT, data: EMPTY_INIT.data });
+    }
+  };
+
+  const handlePart = ({ track, index, data }: Extract<Message, { type: "part" }>) => {
+    if (track !== TRACK_AUDIO) {
+      sink.onVideo({ ...readTiming(data, VIDEO_TIMESCALE), track, index, data, init: inits.video }, meter.finish(data.length));
+      return;
+    }
+    meter.cancel();
+    const audio = entry?.tracks.find((candidate) => candidate.track === TRACK_AUDIO);
+    if (!audio || entry?.index !== index) throw new Error(`audio part ${index} does not follow its entry`);
+    const captureTime = entry.captureTime + audio.start - entry.start;
+    sink.onAudio({ ...readTiming(data, audio.timescale), track, index, data, init: inits.audio, captureTime, hold: entry.hold });
+  };
+
+  const handleMessage = (message: Message) => {
+    switch (message.type) {
+      case "status":
+        return sink.onState(message.degraded, message.available, message.serverTime);
+      case "entry":
+        entry = message.entry;
+        return stream.hasAudio && handleEntry(entry);
+      case "init":
+        inits[message.track === TRACK_AUDIO ? "audio" : "video"] = message;
+        return;
+      case "part":
+        return handlePart(message);
+      case "gap":
+        return message.track === stream.video && message.cause !== CAUSE_KEYFRAME && stream.video && sink.onVideoGap(message.to);
+      case "move":
+        return sink.onMove(message.url);
+      case "end":
+        throw new StatusError({ [END_UNAUTHORIZED]: 401, [END_SHUTDOWN]: 503 }[message.reason] ?? 410);
+    }
+  };
+
+  const decoder = new PushDecoder(() => stream.video && meter.begin());
+  const response = await fetchOk(`${stream.channelUrl}push?${formatQuery(stream)}&${cmcdQuery}`, controller.signal);
+  await meter.readBody(response, (chunk) => {
+    for (const message of decoder.decode(chunk)) {
+      controller.signal.throwIfAborted();
+      handleMessage(message);
+    }
+  });
+}

@@ -1,0 +1,196 @@
+// Decides which streams are open at which edges. client/viewer_route.go and
+// client/viewer_stream.go follow the same rules and explain each timeout. Times are in ms.
+import type { Edge } from "./protocol.js";
+import { addJitter } from "./session.js";
+import type { Stream } from "./stream.js";
+
+export const SILENCE_TIMEOUT = 460;
+export const ANSWER_TIMEOUT = 1500;
+const UPSTREAM_TIMEOUT = 800;
+const HEDGE_INTERVAL = 350;
+const MAX_HEDGES = 3;
+const HEDGE_TIMEOUT = 3000;
+const MIN_SEARCH_INTERVAL = 2000;
+const MAX_SEARCH_INTERVAL = 32_000;
+const LATE_AUDIO_AGE = 1400;
+const MIN_RETRY_DELAY = 100;
+const MAX_RETIRED_DURATION = 5000;
+
+export type StreamTracks = Pick<Stream, "hasAudio" | "video">;
+
+/** What the router reads from, and asks of, the viewer. */
+export interface RouterHost {
+  readonly nextAudio: number;
+  readonly nextVideo: number;
+  readonly videoTrack: number;
+  /** When the last audio part arrived, and its age then. */
+  readonly audioTime: number;
+  readonly audioAge: number;
+  /** One bit for each track: the host's renditions, and those that the serving edge can deliver. */
+  readonly declaredVideo: number;
+  readonly available: number;
+  readonly degraded: boolean;
+  openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream;
+}
+
+export class Router {
+  streams: Stream[] = [];
+  /** Active audio streams that timed out without an answer, since the last audio part. */
+  unansweredCount = 0;
+  #failureCount = 0;
+  #videoFailureCount = 0;
+  #retryTime = 0;
+  #hedgeTime = 0;
+  #searchTime = 0;
+  #searchInterval = MIN_SEARCH_INTERVAL;
+
+  /** edge is the serving edge, and alternates are the others in the order in which to try them. */
+  constructor(
+    readonly host: RouterHost,
+    public edge: Edge,
+    public alternates: Edge[],
+  ) {}
+
+  closeStreams(matches: (stream: Stream) => boolean): void {
+    const closed = this.streams.filter(matches);
+    this.streams = this.streams.filter((stream) => !closed.includes(stream));
+    for (const stream of closed) stream.controller.abort();
+  }
+
+  /** Opens the required streams at the serving edge, and closes the others once they are replaced. */
+  reconcile(now: number, required: StreamTracks[]): void {
+    const { host } = this;
+    const carries = (stream: Stream, tracks: StreamTracks) =>
+      stream.hasAudio === tracks.hasAudio && stream.video === tracks.video && stream.edge.url === this.edge.url;
+    for (const stream of this.streams) {
+      if (stream.role === "active" && !required.some((tracks) => carries(stream, tracks)))
+        [stream.role, stream.roleTime] = ["retired", now];
+    }
+    let hasAudio = false;
+    let hasVideo = required.every(({ video }) => !video);
+    for (const tracks of required) {
+      const isReusable = (stream: Stream) =>
+        stream.role === "retired" && stream.video === host.videoTrack && now - stream.meter.readTime < SILENCE_TIMEOUT / 2;
+      const candidates = this.streams.filter((stream) => carries(stream, tracks));
+      let stream = candidates.find(({ role }) => role === "active") ?? candidates.find(isReusable);
+      if (!stream && now < this.#retryTime) continue;
+      stream ??= this.#open(now, this.edge, tracks, "active");
+      stream.role = "active";
+      hasAudio ||= tracks.hasAudio && stream.nextAudio >= host.nextAudio;
+      hasVideo ||= tracks.video > 0 && tracks.video === host.videoTrack && stream.nextVideo >= host.nextVideo;
+    }
+    this.closeStreams((stream) => {
+      const isReplaced = (hasAudio || !stream.hasAudio) && (hasVideo || !stream.video);
+      return stream.role === "retired" && (isReplaced || now - stream.roleTime > MAX_RETIRED_DURATION);
+    });
+  }
+
+  /** Opens hedges while audio is missing or the edge serves poorly. The serving edge's streams stay open. */
+  checkLiveness(now: number): void {
+    const active = this.streams.filter(({ role }) => role === "active");
+    const audio = active.find(({ hasAudio }) => hasAudio);
+    const audioSilence = now - (audio?.meter.readTime ?? now);
+    if (audio && !audio.state && audioSilence >= ANSWER_TIMEOUT) {
+      this.unansweredCount++;
+      this.handleFailure(now, audio);
+      return;
+    }
+    this.closeStreams(
+      ({ role, roleTime, state }) => role === "hedge" && now - roleTime >= (state ? HEDGE_TIMEOUT : ANSWER_TIMEOUT),
+    );
+    if (!this.host.degraded) [this.#searchTime, this.#searchInterval] = [now + MIN_SEARCH_INTERVAL / 2, MIN_SEARCH_INTERVAL];
+    const hedgeCount = this.streams.filter(({ role }) => role === "hedge").length;
+    if (now < this.#hedgeTime || hedgeCount >= MAX_HEDGES) return;
+    const missing = now - this.host.audioTime;
+    let edge = this.edge;
+    if (missing >= SILENCE_TIMEOUT && audioSilence >= SILENCE_TIMEOUT) {
+      const isEdgeSilent = active.every(({ meter }) => now - meter.readTime >= SILENCE_TIMEOUT - 100);
+      if (isEdgeSilent || hedgeCount > 0) edge = this.#takeAlternate(false);
+    } else if (hedgeCount === 0 && (missing >= UPSTREAM_TIMEOUT || (this.#isPoorlyServed() && now >= this.#searchTime))) {
+      this.#searchInterval = Math.min(2 * this.#searchInterval, MAX_SEARCH_INTERVAL);
+      this.#searchTime = now + addJitter(this.#searchInterval);
+      edge = this.#takeAlternate(true);
+      if (edge === this.edge) return;
+    } else {
+      return;
+    }
+    this.#hedgeTime = now + HEDGE_INTERVAL;
+    this.#open(now, edge, { hasAudio: true, video: 0 }, "hedge");
+  }
+
+  /** Takes note of an audio part. isFirstCopy is false if another stream has delivered it already. */
+  observeAudio(now: number, stream: Stream, isFirstCopy: boolean): void {
+    const { host } = this;
+    if (stream.role === "active" && isFirstCopy) {
+      [this.#failureCount, this.unansweredCount] = [0, 0];
+      if (!this.#isPoorlyServed()) this.closeStreams(({ role }) => role === "hedge");
+    }
+    if (stream.role !== "hedge") return;
+    const offersMore = host.audioAge >= LATE_AUDIO_AGE || ((stream.state?.available ?? -1) & host.declaredVideo) !== 0;
+    const isBetter = stream.nextAudio >= host.nextAudio && !stream.state?.degraded && this.#isPoorlyServed() && offersMore;
+    if (!isBetter && !(isFirstCopy && now - host.audioTime >= SILENCE_TIMEOUT)) return;
+    for (const other of this.streams) {
+      if (other.role === "active" && other.hasAudio) [other.role, other.roleTime] = ["retired", now];
+    }
+    stream.role = "active";
+    this.closeStreams((other) => other.role === "hedge" || (other !== stream && now - other.meter.readTime >= SILENCE_TIMEOUT));
+    this.#moveTo(stream.edge);
+  }
+
+  observeVideo(): void {
+    this.#videoFailureCount = 0;
+  }
+
+  /** Leaves a draining edge for suggestedUrl, or for an alternate if it is empty. */
+  handleMove(stream: Stream, suggestedUrl: string): void {
+    if (stream.role === "hedge") {
+      this.closeStreams((other) => other === stream);
+    } else if (stream.edge.url === this.edge.url) {
+      const suggested = this.alternates.find(({ url }) => url === suggestedUrl) ?? { url: suggestedUrl, site: "" };
+      this.#moveTo(suggestedUrl ? suggested : this.#takeAlternate(false));
+    }
+  }
+
+  /** Continues at the next edge after an audio stream fails: at once, and with a backoff after each has failed. */
+  handleFailure(now: number, stream: Stream): void {
+    this.closeStreams((other) => other === stream);
+    if (stream.role !== "active") return;
+    if (!stream.hasAudio) {
+      this.#retryTime = now + addJitter(MIN_RETRY_DELAY << Math.min(this.#videoFailureCount++, 3));
+      return;
+    }
+    this.#moveTo(this.#takeAlternate(false));
+    const excess = ++this.#failureCount - this.alternates.length - 2;
+    if (excess >= 0) this.#retryTime = now + addJitter(MIN_RETRY_DELAY << Math.min(excess, 2));
+  }
+
+  #open(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream {
+    const stream = this.host.openStream(now, edge, tracks, role);
+    this.streams.push(stream);
+    return stream;
+  }
+
+  #isPoorlyServed(): boolean {
+    const { degraded, audioAge, declaredVideo, available } = this.host;
+    return degraded && (audioAge >= LATE_AUDIO_AGE || (declaredVideo !== 0 && (declaredVideo & available) === 0));
+  }
+
+  /** Returns the first alternate without a hedge and moves it to the end, or else the serving edge. */
+  #takeAlternate(mustBeOtherSite: boolean): Edge {
+    const edge = this.alternates.find(
+      ({ url, site }) =>
+        !(mustBeOtherSite && site === this.edge.site) &&
+        !this.streams.some((stream) => stream.role === "hedge" && stream.edge.url === url),
+    );
+    if (edge) this.alternates = [...this.alternates.filter((other) => other !== edge), edge];
+    return edge ?? this.edge;
+  }
+
+  #moveTo(edge: Edge): void {
+    if (edge.url !== this.edge.url) {
+      this.alternates = [...this.alternates.filter(({ url }) => url !== edge.url), this.edge];
+      this.edge = edge;
+    }
+    [this.#retryTime, this.#videoFailureCount] = [0, 0];
+  }
+}

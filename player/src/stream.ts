@@ -1,0 +1,148 @@
+import type { Init } from "./fmp4.js";
+import { MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
+import type { AudioPart, Part } from "./playout.js";
+import type { Edge, TimedEvent } from "./protocol.js";
+
+/** Caps each wait for bytes in a transfer's duration. A longer wait is a retransmission or an outage. */
+const MAX_READ_GAP = 120;
+
+/** The data of a part that has none. */
+export const EMPTY_INIT: Init = { codec: "", data: new Uint8Array() };
+
+/** A response whose status is not 200, or the end of a push response with the same meaning. */
+export class StatusError extends Error {
+  constructor(
+    readonly status: number,
+    /** Retry-After, in ms. */
+    readonly retryAfter = 0,
+  ) {
+    super(`edge answered with status ${status}`);
+  }
+}
+
+/** Fetches url, and throws StatusError unless the status is 200. */
+export async function fetchOk(url: string, signal: AbortSignal): Promise<Response> {
+  // Without no-store, a request can wait for the cache's lock on an equal URL.
+  const response = await fetch(url, { signal, cache: "no-store" });
+  if (!response.ok) throw new StatusError(response.status, Number(response.headers.get("Retry-After")) * 1000 || 0);
+  return response;
+}
+
+/** Times the reads of one response. Bytes are counted over all responses, which share the last mile. */
+export class TransferMeter {
+  readTime = performance.now();
+  /** The wait before the first byte of the current transfer. */
+  idle = 0;
+  #current: Transfer | undefined;
+  #baseBytes = 0;
+  #finishTime = Infinity;
+
+  constructor(
+    readonly total: { receivedBytes: number },
+    readonly onBacklog: (progress: Transfer) => void = () => {},
+  ) {}
+
+  begin(): void {
+    this.idle = this.readTime - this.#finishTime;
+    this.#current = { byteCount: 0, duration: 0 };
+    this.#baseBytes = this.total.receivedBytes;
+  }
+
+  /** Ends a transfer of size bytes. */
+  finish(size: number): Transfer {
+    const { byteCount, duration } = this.#current ?? { byteCount: 0, duration: 0 };
+    [this.#current, this.#finishTime] = [undefined, this.readTime];
+    // Most of a very short transfer arrived with its first read.
+    return { byteCount: duration < 5 ? size : byteCount, duration };
+  }
+
+  /** Drops the current transfer. */
+  cancel(): void {
+    this.#current = undefined;
+  }
+
+  /** Passes each chunk of response to consume, and times its arrival. */
+  async readBody(response: Response, consume: (chunk: Uint8Array) => void): Promise<void> {
+    const reader = response.body?.getReader();
+    for (let result = await reader?.read(); result && !result.done; result = await reader?.read()) {
+      const now = performance.now();
+      this.total.receivedBytes += result.value.length;
+      if (this.#current) {
+        const duration = this.#current.duration + Math.min(now - this.readTime, MAX_READ_GAP);
+        this.#current = { byteCount: this.total.receivedBytes - this.#baseBytes, duration };
+      }
+      this.readTime = now;
+      consume(result.value);
+      if (this.#current && this.#current.duration >= MIN_BACKLOG_DURATION) this.onBacklog(this.#current);
+    }
+  }
+
+  /** Reads all of response as one transfer. */
+  async readTransfer(response: Response): Promise<{ data: Uint8Array<ArrayBuffer>; transfer: Transfer }> {
+    const chunks: Uint8Array[] = [];
+    await this.readBody(response, (chunk) => {
+      if (chunks.push(chunk) === 1) this.begin();
+    });
+    const data = new Uint8Array(chunks.reduce((size, chunk) => size + chunk.length, 0));
+    chunks.reduce((offset, chunk) => {
+      data.set(chunk, offset);
+      return offset + chunk.length;
+    }, 0);
+    return { data, transfer: this.finish(data.length) };
+  }
+}
+
+/** The value of _HLS_msn and _HLS_part. */
+export interface PlaylistPosition {
+  segment: number;
+  part: number;
+}
+
+/** Where a stream starts. */
+export interface StreamStart {
+  from: number;
+  videoFrom: number;
+  alignToKeyframe: boolean;
+  listed: PlaylistPosition;
+}
+
+/**
+ * One push response, or one track of LL-HLS. Streams overlap and the first copy of a
+ * part is played, so every change of streams is make-before-break.
+ */
+export interface Stream {
+  readonly edge: Edge;
+  readonly channelUrl: string;
+  readonly hasAudio: boolean;
+  /** The video track, or 0. */
+  readonly video: number;
+  readonly start: StreamStart;
+  readonly meter: TransferMeter;
+  readonly controller: AbortController;
+  /** An active stream is selected; a hedge may replace the serving edge; a retired one awaits its replacement. */
+  role: "active" | "hedge" | "retired";
+  roleTime: number;
+  audioTime: number;
+  /** The last state that the edge sent. available has one bit for each track. */
+  state?: { degraded: boolean; available: number | undefined };
+  /** One more than the last index of each kind on this stream, or 0. */
+  nextAudio: number;
+  nextVideo: number;
+  /** True once the stream has waited for a part, so its backlog has arrived. */
+  isLive: boolean;
+}
+
+/** What the reader of a stream delivers. */
+export interface StreamSink {
+  /** Returns the codec of a track according to the session. */
+  findCodec(track: number): string;
+  onState(degraded: boolean, available?: number, serverTime?: number): void;
+  onBitrates(bitrates: Map<number, number>): void;
+  onListed(position: PlaylistPosition): void;
+  onEvent(event: TimedEvent): void;
+  onAudio(part: AudioPart): void;
+  onVideo(part: Part, transfer: Transfer): void;
+  /** The stream omits video up to the index to. */
+  onVideoGap(to: number): void;
+  onMove(url: string): void;
+}

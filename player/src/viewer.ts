@@ -1,0 +1,324 @@
+// One viewing of one timeline: takes parts from the router's streams, feeds the
+// ladder and passes decodable media to the playout. Times are in ms.
+import { readHls } from "./hls-reader.js";
+import { AUDIO_ONLY, Ladder, MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
+import { MAX_DELAY } from "./pacer.js";
+import type { AudioPart, Part, Playout } from "./playout.js";
+import {
+  type Edge,
+  formatChannelUrl,
+  type Session,
+  type SessionTrack,
+  type TimedEvent,
+  TRACK_AUDIO,
+  TRACK_NAMES,
+  TRACK_VIDEO_0,
+} from "./protocol.js";
+import { readPush } from "./push-reader.js";
+import { ANSWER_TIMEOUT, Router, type RouterHost, SILENCE_TIMEOUT, type StreamTracks } from "./router.js";
+import { type ChannelSource, fetchSession, limitSignal } from "./session.js";
+import {
+  fetchOk,
+  type PlaylistPosition,
+  StatusError,
+  type Stream,
+  type StreamSink,
+  type StreamStart,
+  TransferMeter,
+} from "./stream.js";
+
+const PART_DURATION = 200;
+/** The wait before a part that shows that it is not part of a backlog. */
+const MIN_LIVE_IDLE = 30;
+/** The longest video backlog that is decoded instead of skipped. */
+const MAX_RESUME_PARTS = 4;
+/** With two round trips, this limits the share of a slow link that a probe takes from audio. */
+const PROBE_TIMEOUT = 330;
+/** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
+const SESSION_REFRESH_INTERVAL = 30_000;
+const AVAILABILITY_REFRESH_INTERVAL = 1500;
+/** The unanswered push requests after which the viewer tries the other protocol. */
+const MAX_UNANSWERED_REQUESTS = 2;
+const GENERATION_SIZE = 2 ** 32;
+const NO_TRANSFER: Transfer = { byteCount: 0, duration: 0 };
+
+/** "push" uses one response for audio and one for video, and "push-single" one for both. */
+export type Protocol = "push" | "push-single" | "hls";
+
+export interface ViewerOptions {
+  source: ChannelSource;
+  session: Session;
+  playout: Playout;
+  protocol: Protocol | "auto";
+  initialBandwidth: number;
+  formatCmcd: () => string;
+  onEvent: (event: TimedEvent) => void;
+  /** The viewer cannot go on: the show ended (410), the token failed (401), or a new timeline needs a new join. */
+  onEnd: (reason: unknown) => void;
+}
+
+export class Viewer implements RouterHost {
+  readonly ladder: Ladder;
+  readonly router: Router;
+  protocol: Protocol;
+  tracks: SessionTrack[] = [];
+  receivedBytes = 0;
+  nextAudio: number;
+  nextVideo: number;
+  videoTrack = 0;
+  audioTime: number;
+  audioAge = 0;
+  available = 0;
+  degraded = false;
+
+  readonly #options: ViewerOptions;
+  #bitrates = new Map<number, number>();
+  #keyframeIndex: number;
+  #listed: PlaylistPosition;
+  #lastAudio: AudioPart | undefined;
+  /** Audio has arrived without a SILENCE_TIMEOUT since this time. */
+  #audioResumeTime: number;
+  #sessionTime = 0;
+  #gapTime = -Infinity;
+  /** True from a gap in the video until the next keyframe. */
+  #hasVideoGap = false;
+  #isClosed = false;
+
+  constructor(options: ViewerOptions) {
+    const { session, source, protocol } = options;
+    const { index, keyframe_index, segment, part } = session.position ?? { index: 0, keyframe_index: 0, segment: 0, part: 0 };
+    this.#options = options;
+    this.protocol = protocol === "auto" ? "push" : protocol;
+    this.ladder = new Ladder(options.initialBandwidth);
+    this.router = new Router(this, session.edge, []);
+    this.nextAudio = this.nextVideo = this.#keyframeIndex = Math.min(keyframe_index, index);
+    this.#listed = { segment, part };
+    this.#audioResumeTime = performance.now();
+    this.audioTime = this.#audioResumeTime + 2 * source.clock.roundTrip;
+    this.#applySession(session);
+  }
+
+  get declaredVideo(): number {
+    return [...this.#bitrates.keys()].reduce((bits, track) => (track >= TRACK_VIDEO_0 ? bits | (1 << track) : bits), 0);
+  }
+
+  /** The track that the ladder requests, or 0. */
+  get #selectedVideo(): number {
+    return this.ladder.rendition === AUDIO_ONLY ? 0 : TRACK_VIDEO_0 + this.ladder.rendition;
+  }
+
+  /** Acts on the current state. The caller runs it every few tens of ms. */
+  update(now: number): void {
+    const { playout, protocol } = this.#options;
+    if (!this.#isClosed) {
+      if (protocol === "auto" && this.router.unansweredCount >= MAX_UNANSWERED_REQUESTS) {
+        [this.protocol, this.router.unansweredCount] = [this.protocol === "hls" ? "push" : "hls", 0];
+        this.router.closeStreams(() => true);
+      }
+      const video = this.#selectedVideo;
+      const isCombined = !video || this.protocol === "push-single";
+      const separate = [
+        { hasAudio: false, video },
+        { hasAudio: true, video: 0 },
+      ];
+      this.router.checkLiveness(now);
+      this.router.reconcile(now, isCombined ? [{ hasAudio: true, video }] : separate);
+      this.#startBackgroundRequests(now);
+    }
+    const isFed = this.router.streams.some(({ video }) => video > 0 && video === this.videoTrack);
+    playout.isVideoInterrupted = this.#hasVideoGap || !isFed;
+    playout.update(now);
+  }
+
+  /** Closes all streams. Buffered media plays on. */
+  close(): void {
+    this.#isClosed = true;
+    this.router.closeStreams(() => true);
+  }
+
+  openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream {
+    const { source, formatCmcd } = this.#options;
+    const stream: Stream = {
+      ...tracks,
+      edge,
+      role,
+      channelUrl: formatChannelUrl(edge.url, source.channel, source.token),
+      start: this.#findStart(now, tracks.video),
+      meter: new TransferMeter(this, (progress) => stream.video && this.#observeBacklog(performance.now(), stream, 0, progress)),
+      controller: new AbortController(),
+      roleTime: now,
+      audioTime: now,
+      nextAudio: 0,
+      nextVideo: 0,
+      isLive: false,
+    };
+    const handleEnd = (reason: unknown) => {
+      if (stream.controller.signal.aborted) return;
+      const status = reason instanceof StatusError ? reason.status : 0;
+      if (status === 401 || (status === 410 && stream.hasAudio && stream.role === "active")) this.#options.onEnd(reason);
+      else this.router.handleFailure(performance.now(), stream);
+    };
+    const sink = this.#createSink(stream);
+    (this.protocol === "hls" ? readHls(stream, sink) : readPush(stream, sink, formatCmcd())).then(handleEnd, handleEnd);
+    return stream;
+  }
+
+  #findStart(now: number, video: number): StreamStart {
+    const { playout, source } = this.#options;
+    const start = { from: this.nextAudio, videoFrom: this.nextVideo, alignToKeyframe: false, listed: this.#listed };
+    const isSameTrack = video === this.videoTrack && !this.#hasVideoGap;
+    if (!playout.hasStarted) return isSameTrack ? start : { ...start, videoFrom: this.#keyframeIndex, alignToKeyframe: true };
+    // dueIndex is the part that plays next, or that would without a stall.
+    const excessAge = source.clock.measureAge(now, this.#lastAudio?.captureTime ?? 0) - MAX_DELAY;
+    const playing = playout.isPlaying ? playout.currentAudio : undefined;
+    const dueIndex = playing ? playing.index + 1 : this.nextAudio + Math.floor(Math.max(0, excessAge) / PART_DURATION);
+    if (isSameTrack && this.nextVideo + MAX_RESUME_PARTS >= dueIndex) return start;
+    // A step up leaves the site time to subscribe to the rendition.
+    const isStepUp = video < this.videoTrack && !playout.isVideoInterrupted;
+    return { ...start, videoFrom: Math.max(this.nextVideo, dueIndex, isStepUp ? this.nextAudio + 1 : 0), alignToKeyframe: true };
+  }
+
+  #createSink(stream: Stream): StreamSink {
+    const { source, playout, onEvent } = this.#options;
+    return {
+      findCodec: (track) => this.tracks.find(({ name }) => name === TRACK_NAMES[track])?.codec ?? "",
+      onState: (degraded, available, serverTime) => {
+        if (serverTime) source.clock.observeServerTime(performance.now(), serverTime);
+        stream.state = { degraded, available };
+        this.#applyState(stream);
+      },
+      onBitrates: (bitrates) => {
+        this.#bitrates = bitrates;
+        this.#updateRenditions();
+        if (!playout.accepts(bitrates.has(TRACK_AUDIO), this.declaredVideo !== 0))
+          this.#options.onEnd(new Error("tracks changed"));
+      },
+      onListed: ({ segment, part }) => {
+        if ((segment - this.#listed.segment || part - this.#listed.part) > 0) this.#listed = { segment, part };
+      },
+      onEvent,
+      onAudio: (part) => this.#handleAudio(performance.now(), stream, part),
+      onVideo: (part, transfer) => this.#handleVideo(performance.now(), stream, part, transfer),
+      onVideoGap: (to) => {
+        [stream.nextVideo, this.#gapTime] = [to, performance.now()];
+        this.#hasVideoGap ||= stream.video === this.videoTrack && to > this.nextVideo;
+        playout.isLive ||= to >= this.nextAudio && this.#gapTime - this.#audioResumeTime > 2 * PART_DURATION;
+      },
+      onMove: (url) => this.router.handleMove(stream, url),
+    };
+  }
+
+  #handleAudio(now: number, stream: Stream, part: AudioPart): void {
+    const { playout, source, onEnd } = this.#options;
+    const isFirstCopy = part.index >= this.nextAudio;
+    stream.isLive ||= stream.nextAudio > 0 && now - stream.audioTime >= MIN_LIVE_IDLE;
+    [stream.nextAudio, stream.audioTime] = [part.index + 1, now];
+    this.router.observeAudio(now, stream, isFirstCopy);
+    this.#applyState(stream);
+    if (!isFirstCopy) return;
+    if (Math.floor(part.index / GENERATION_SIZE) !== Math.floor(this.nextAudio / GENERATION_SIZE)) {
+      onEnd(new Error("the channel continues on a new timeline"));
+      return;
+    }
+    if (now - this.audioTime >= SILENCE_TIMEOUT) this.#audioResumeTime = now;
+    [this.nextAudio, this.#lastAudio, this.audioTime] = [part.index + 1, part, now];
+    this.audioAge = source.clock.measureAge(now, part.captureTime);
+    if (stream.isLive) {
+      playout.observeArrival(now, part.captureTime);
+      playout.isLive ||= (this.available & this.declaredVideo) === 0 || !this.#selectedVideo;
+    }
+    playout.addAudio(now, part);
+    // A video stream that is silent while audio arrives has stalled.
+    const video = this.router.streams.find(({ role, hasAudio }) => role === "active" && !hasAudio);
+    const lag = now - Math.max(video?.meter.readTime ?? now, this.#audioResumeTime);
+    if (video && (video.state || lag >= ANSWER_TIMEOUT)) this.#observeBacklog(now, video, lag, NO_TRANSFER);
+    this.update(now);
+  }
+
+  #handleVideo(now: number, stream: Stream, part: Part, transfer: Transfer): void {
+    const { playout } = this.#options;
+    const hasWaited = stream.meter.idle >= MIN_LIVE_IDLE;
+    stream.isLive ||= stream.nextVideo > 0 && hasWaited && part.index + MAX_RESUME_PARTS > this.nextAudio;
+    stream.nextVideo = part.index + 1;
+    this.router.observeVideo();
+    const isSameTrack = part.track === this.videoTrack;
+    const isNext = isSameTrack ? part.index === this.nextVideo || (part.index > this.nextVideo && part.keyframe) : false;
+    const isSwitch = !isSameTrack && part.keyframe && part.track === this.#selectedVideo;
+    if (stream.isLive && this.#lastAudio && (isSameTrack || isSwitch)) {
+      playout.observeArrival(now, this.#lastAudio.captureTime + part.start - this.#lastAudio.start);
+      playout.isLive = true;
+    }
+    if ((isNext || isSwitch) && playout.canAppendVideo(part)) {
+      [this.videoTrack, this.nextVideo, this.#hasVideoGap] = [part.track, part.index + 1, false];
+      if (part.keyframe) this.#keyframeIndex = part.index;
+      playout.addVideo(part, part.keyframe && part.track !== this.#selectedVideo);
+    } else if (isNext) {
+      this.#hasVideoGap = true;
+    }
+    if (playout.isPlaying && part.end < playout.position && !hasWaited) {
+      this.#observeBacklog(now, stream, (this.nextAudio - part.index) * PART_DURATION, transfer);
+    }
+    if (!stream.controller.signal.aborted) this.ladder.observeTransfer(now, transfer);
+    this.update(now);
+  }
+
+  /** Steps down if the video of stream is too slow, and abandons it. */
+  #observeBacklog(now: number, stream: Stream, lag: number, progress: Transfer): void {
+    const selected = this.#selectedVideo;
+    const isSlowPredecessor = (!selected || stream.video < selected) && progress.duration >= 2 * MIN_BACKLOG_DURATION;
+    if (stream.video === selected ? this.ladder.observeBacklog(now, lag, progress) : isSlowPredecessor) {
+      this.router.closeStreams(({ video }) => video === stream.video);
+    }
+  }
+
+  #applyState({ role, hasAudio, state, nextAudio }: Stream): void {
+    if (role !== "active" || !hasAudio || !state) return;
+    this.degraded = state.degraded;
+    // A cold edge reports no track until its first entry.
+    if (state.available !== undefined && state.available !== this.available && nextAudio > 0) {
+      this.available = state.available;
+      this.#updateRenditions();
+    }
+  }
+
+  #applySession({ tracks, alternates, state }: Session): void {
+    [this.#sessionTime, this.router.alternates, this.degraded] = [performance.now(), alternates ?? [], state === "degraded"];
+    if (!tracks?.length) return;
+    this.tracks = tracks;
+    this.#bitrates = new Map(tracks.map(({ name, bitrate }) => [TRACK_NAMES.indexOf(name), bitrate]));
+    this.available = tracks.reduce((bits, { name, available }) => bits | (Number(available) << TRACK_NAMES.indexOf(name)), 0);
+    this.#updateRenditions();
+  }
+
+  #updateRenditions(): void {
+    const renditions = TRACK_NAMES.map((_, track) => ({
+      bitrate: this.#bitrates.has(track)
+        ? Math.max(this.#bitrates.get(track) ?? 0, 1) + (this.#bitrates.get(TRACK_AUDIO) ?? 0)
+        : 0,
+      available: (this.available & (1 << track)) !== 0,
+    }));
+    this.ladder.setRenditions(performance.now(), renditions.slice(TRACK_VIDEO_0));
+  }
+
+  #startBackgroundRequests(now: number): void {
+    const { source, formatCmcd } = this.#options;
+    const { url } = this.router.edge;
+    const lacksTrack =
+      this.protocol === "hls" && (this.#gapTime > this.#sessionTime || (this.declaredVideo & ~this.available) !== 0);
+    if (now - this.#sessionTime >= (lacksTrack ? AVAILABILITY_REFRESH_INTERVAL : SESSION_REFRESH_INTERVAL)) {
+      this.#sessionTime = now;
+      fetchSession(source, url, `from=${this.nextAudio}&${formatCmcd()}`).then(
+        (session) => url === this.router.edge.url && this.#applySession(session),
+        () => {}, // The streams detect a failed edge.
+      );
+    }
+    if (now - this.audioTime < SILENCE_TIMEOUT / 2 && this.ladder.startProbe(now)) {
+      // The newest video may still be on its way to the site.
+      const partUrl = `${formatChannelUrl(url, source.channel, source.token)}v${this.ladder.lowest}/${this.nextAudio - 2}.m4s`;
+      fetchOk(partUrl, limitSignal(source.signal, PROBE_TIMEOUT + 2 * source.clock.roundTrip))
+        .then(async (response) => (await new TransferMeter(this).readTransfer(response)).transfer)
+        .catch(() => NO_TRANSFER)
+        .then((transfer) => this.ladder.observeProbe(performance.now(), transfer));
+    }
+  }
+}
