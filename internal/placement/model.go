@@ -48,6 +48,9 @@ const (
 	// switchWeight is the share of the upstream round trip that is charged when
 	// a switch to another rendition has to wait for it.
 	switchWeight = 0.15
+	// capChangeShare of a change in the cap's penalty is added to the move cost, so
+	// that two feeds trade their caps only if one has 1.5 times the other's audience.
+	capChangeShare = 0.2
 	// minViewerWeight keeps a feed without viewers from being free to shed.
 	minViewerWeight = 0.1
 	// congestedWastePenalty is charged for each bit/s that nobody watches on a
@@ -64,22 +67,25 @@ type demand struct {
 	// Counts are fractional because audiences are smoothed.
 	watchedCount, watchedBitrate float64
 	allowedCount, allowedBitrate float64
-	// lostQuality is the sum, over viewers, of the share of bitrate that they lose.
-	lostQuality float64
+	// capPenalty is the mean cost, for one viewer, of what the cap removes.
+	capPenalty float64
 }
 
 func (f *Feed) computeDemand(renditionCap uint8) (result demand) {
 	ladder := f.Channel.Ladder
-	if renditionCap == plan.AudioOnly || len(ladder) == 0 {
+	if renditionCap == plan.AudioOnly {
+		return demand{capPenalty: audioOnlyPenalty}
+	}
+	if len(ladder) == 0 {
 		return result
 	}
 	best := min(int(renditionCap), len(ladder)-1)
 	var viewers [media.MaxRenditions]float64
 	for rendition, count := range &f.Viewers {
-		wanted := min(rendition, len(ladder)-1)
-		viewers[max(wanted, best)] += count
-		if wanted < best {
-			result.lostQuality += count * max(1-ladder[best]/ladder[wanted], 0)
+		chosen := min(rendition, len(ladder)-1)
+		viewers[max(chosen, best)] += count
+		if chosen < best {
+			result.capPenalty += qualityPenalty * max(1-ladder[best]/ladder[chosen], 0) * count / max(f.countViewers(), minViewerWeight)
 		}
 	}
 	for rendition := best; rendition < len(ladder); rendition++ {
@@ -181,20 +187,18 @@ func (f *Feed) getWeight() float64 {
 }
 
 // evaluateOption returns the cost and the resources of assignment, whose
-// rendition cap results in served. Delay that no cut changes is left out of the cost.
-func (s *Snapshot) evaluateOption(site *Site, feed *Feed, served demand, assignment plan.Assignment) solver.Option {
+// rendition cap results in served instead of current. Delay that no cut changes
+// is left out of the cost.
+func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand, assignment plan.Assignment) solver.Option {
 	option := solver.Option{Use: s.predictUse(site, feed, served, assignment.Cut)}
 	weight := feed.getWeight()
 	budget := feed.Channel.Budget
 	if assignment.Cut != feed.Current.Cut {
 		budget -= s.EntryBand
 	}
-	viewerCost := site.Transit[assignment.Cut]
-	if assignment.RenditionCap == plan.AudioOnly {
-		viewerCost += audioOnlyPenalty
-	} else {
+	viewerCost := site.Transit[assignment.Cut] + served.capPenalty
+	if assignment.RenditionCap < plan.AudioOnly {
 		viewerCost += latePenalty * feed.computeLateShare(site, assignment.Cut, budget)
-		viewerCost += qualityPenalty * served.lostQuality / max(feed.countViewers(), minViewerWeight)
 	}
 	if assignment.Cut.IsRegional(plan.StageFilter) && served.allowedCount > 1 {
 		viewerCost += switchWeight * site.RoundTrip * min((served.allowedCount-served.watchedCount)/(served.allowedCount-1), 1)
@@ -203,8 +207,8 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, served demand, assignm
 	if _, bitrate := served.getReceived(assignment.Cut); site.Congested {
 		option.Cost += congestedWastePenalty * (bitrate - served.watchedBitrate)
 	}
-	if assignment != feed.Current {
-		option.Cost += s.MoveCost * (weight + 1)
+	if assignment != feed.Current && s.MoveCost > 0 {
+		option.Cost += s.MoveCost*(weight+1) + capChangeShare*weight*math.Abs(served.capPenalty-current.capPenalty)
 	}
 	return option
 }

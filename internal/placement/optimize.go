@@ -47,7 +47,7 @@ func buildProblem(snapshot *Snapshot) *Decision {
 	problem := &solver.Problem{}
 	decision := &Decision{Problem: problem}
 	regionalResource := len(snapshot.Sites) * siteDimensionCount
-	regionalFloor := 0.0
+	var regionalFloor, regionalUse float64
 	for siteIndex := range snapshot.Sites {
 		site := &snapshot.Sites[siteIndex]
 		first := len(problem.Limits)
@@ -56,31 +56,36 @@ func buildProblem(snapshot *Snapshot) *Decision {
 		// All of a site's options share one array, which the solver scans in order.
 		const typicalOptionCount = 12
 		list := optionList{options: make([]solver.Option, 0, typicalOptionCount*len(site.Feeds))}
-		var floors solver.Vector
+		var floors, current solver.Vector
 		for index := range site.Feeds {
 			start := len(list.options)
 			list.appendFeed(snapshot, site, &site.Feeds[index])
 			group.Items[index], siteAssignments[index] = list.options[start:], list.assignments[start:]
 			for dimension, floor := range computeFloors(group.Items[index], siteAssignments[index]) {
 				floors[dimension] += floor
+				current[dimension] += group.Items[index][0].Use[dimension]
 			}
 		}
 		for dimension, resource := range site.Resources {
-			problem.Limits = append(problem.Limits, resource.computePlannedLimit(floors[dimension]))
+			problem.Limits = append(problem.Limits, resource.computePlannedLimit(floors[dimension], current[dimension], snapshot.CapacityBand))
 		}
 		regionalFloor += floors[dimensionRegionalCPU]
+		regionalUse += current[dimensionRegionalCPU]
 		problem.Groups, decision.assignments = append(problem.Groups, group), append(decision.assignments, siteAssignments)
 	}
-	problem.Limits = append(problem.Limits, snapshot.RegionalCPU.computePlannedLimit(regionalFloor))
+	problem.Limits = append(problem.Limits, snapshot.RegionalCPU.computePlannedLimit(regionalFloor, regionalUse, snapshot.CapacityBand))
 	return decision
 }
 
-// computePlannedLimit returns what feeds may use, which is at least floor.
-func (r Resource) computePlannedLimit(floor float64) float64 {
+// computePlannedLimit returns what feeds may use, which is at least floor. Within
+// band of the usable share, it is their current use, so that drift moves nothing.
+func (r Resource) computePlannedLimit(floor, current, band float64) float64 {
 	if r.Limit == 0 || floor == 0 {
 		return solver.Unlimited
 	}
-	return max(r.Limit*usableShare-r.Base, floor*floorSlack)
+	const roundingSlack = 1 + 1e-9
+	usable := r.Limit*usableShare - r.Base
+	return max(min(current*roundingSlack, usable+band*r.Limit), usable-band*r.Limit, floor*floorSlack)
 }
 
 // computeFloors returns the least that a feed is granted of each resource.
@@ -116,7 +121,8 @@ type optionList struct {
 // appendFeed appends the current assignment of feed, and then each other one
 // that could be chosen.
 func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed) {
-	l.options = append(l.options, snapshot.evaluateOption(site, feed, feed.computeDemand(feed.Current.RenditionCap), feed.Current))
+	current := feed.computeDemand(feed.Current.RenditionCap)
+	l.options = append(l.options, snapshot.evaluateOption(site, feed, current, current, feed.Current))
 	l.assignments = append(l.assignments, feed.Current)
 	mayShed := site.Resources[dimensionBackhaul].Limit > 0 || site.Resources[dimensionMemory].Limit > 0
 	for renditionCap := range uint8(plan.AudioOnly + 1) {
@@ -132,7 +138,7 @@ func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed) {
 			if assignment == feed.Current || feed.KeepCut && assignment.Cut != feed.Current.Cut {
 				continue
 			}
-			option := snapshot.evaluateOption(site, feed, served, assignment)
+			option := snapshot.evaluateOption(site, feed, current, served, assignment)
 			if !slices.ContainsFunc(l.options[start:], func(other solver.Option) bool { return dominates(&other, &option) }) {
 				l.options, l.assignments = append(l.options, option), append(l.assignments, assignment)
 			}

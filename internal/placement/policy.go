@@ -76,7 +76,8 @@ type Inputs struct {
 const (
 	// SafeguardSmoothing averages measurements over several rounds.
 	SafeguardSmoothing = "placement_smoothing"
-	// SafeguardEntryBand requires a margin below the budget to enter an option.
+	// SafeguardEntryBand requires a margin below the budget to enter an option,
+	// and lets the use of a resource drift within a band.
 	SafeguardEntryBand = "placement_entry_band"
 	// SafeguardMoveCost charges each move in the objective.
 	SafeguardMoveCost = "placement_move_cost"

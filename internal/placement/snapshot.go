@@ -23,6 +23,8 @@ type Snapshot struct {
 	StageCosts [plan.StageCount]float64
 	// EntryBand is the margin below its budget that a feed needs to enter an option.
 	EntryBand float64
+	// CapacityBand is the share of a limit by which use may drift before feeds move.
+	CapacityBand float64
 	// MoveCost is charged for each viewer of a feed that moves, and once more.
 	MoveCost float64
 }

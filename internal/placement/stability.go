@@ -13,6 +13,8 @@ const (
 	// entryBand and moveCost set the fields of Snapshot, in milliseconds.
 	entryBand = 75
 	moveCost  = 10
+	// capacityBand sets Snapshot.CapacityBand.
+	capacityBand = 0.03
 	// reversalWindow is how long a feed must not return to an assignment, as its
 	// site sees it. dwellTime adds the time that a move may take.
 	reversalWindow = 30 * time.Second
@@ -96,7 +98,7 @@ func (p *Planner) applyPins(now time.Time, result *RoundResult) {
 // restrictOptions applies pins, dwell time and the safeguards' margins to p.snapshot.
 func (p *Planner) restrictOptions(now time.Time) {
 	if !p.testing.IsDisabled(SafeguardEntryBand) {
-		p.snapshot.EntryBand = entryBand
+		p.snapshot.EntryBand, p.snapshot.CapacityBand = entryBand, capacityBand
 	}
 	if !p.testing.IsDisabled(SafeguardMoveCost) {
 		p.snapshot.MoveCost = moveCost

@@ -1,0 +1,189 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/topology"
+)
+
+var stabilitySafeguards = []string{SafeguardSmoothing, SafeguardEntryBand, SafeguardMoveCost, SafeguardDwell, SafeguardMoveLimit, SafeguardBrake, SafeguardLinkDamping}
+
+// scarceBackhaul carries the lowest rendition of 80 of 100 channels.
+var scarceBackhaul = cluster.Capacity{BackhaulBitsPerSecond: 52e6}
+
+func TestNoiseCausesNoMoves(t *testing.T) {
+	s := newSimulation(t, 500, cluster.Capacity{}, config.Testing{})
+	s.run(60)
+	s.moves = nil
+	settled := s.plan
+	s.run(120)
+	require.Empty(t, s.moves)
+	require.Same(t, settled, s.plan)
+	require.Less(t, s.planner.DescribeRegion().PredictionError, 20.0)
+}
+
+func TestFlappingLinkStaysWithinTheMoveLimits(t *testing.T) {
+	s := newSimulation(t, 500, cluster.Capacity{}, config.Testing{})
+	s.run(10)
+	s.runFlappingLink(8)
+	require.LessOrEqual(t, s.peakMoves, 500/100)
+	require.Zero(t, s.reversals)
+}
+
+func TestFlappingLinkWithoutSafeguardsMovesEveryChannel(t *testing.T) {
+	s := newSimulation(t, 500, cluster.Capacity{}, config.Testing{DisabledSafeguards: stabilitySafeguards})
+	s.run(10)
+	s.runFlappingLink(8)
+	require.Greater(t, s.peakMoves, 500/2)
+	require.Greater(t, s.reversals, 500)
+}
+
+func TestScarceBackhaulShedsTheSmallestAudiences(t *testing.T) {
+	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
+	s.run(240)
+	require.Less(t, s.measureBackhaul("a"), float64(scarceBackhaul.BackhaulBitsPerSecond))
+	require.Less(t, s.plan.Lookup("ch0", "a").RenditionCap, uint8(plan.AudioOnly))
+	require.EqualValues(t, plan.AudioOnly, s.plan.Lookup("ch99", "a").RenditionCap)
+	require.Equal(t, Reason("backhaul"), s.planner.DescribeChannel("ch99").Sites[0].Reason)
+	require.Zero(t, s.reversals)
+}
+
+func TestCongestionNeverCapsARendition(t *testing.T) {
+	s := newSimulation(t, 100, cluster.Capacity{BackhaulBitsPerSecond: 1e9}, config.Testing{})
+	s.congested = true
+	s.run(120)
+	for _, site := range s.planner.DescribeRegion().Sites {
+		require.Zero(t, site.CappedFeeds)
+	}
+}
+
+func TestFlashCrowdLiftsACapWithinTheDwellTime(t *testing.T) {
+	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
+	var capped string
+	for capped == "" {
+		if s.run(1); len(s.moves) > 0 && s.moves[0].To.RenditionCap > 0 {
+			capped = s.moves[0].Channel
+		}
+	}
+	s.viewers[capped] = 5000
+	s.run(3)
+	require.Zero(t, s.plan.Lookup(capped, "a").RenditionCap)
+}
+
+func TestSmallChannelsAreSteeredWhileBackhaulIsScarce(t *testing.T) {
+	s := newSimulation(t, 400, scarceBackhaul, config.Testing{})
+	s.run(10)
+	require.Empty(t, s.plan.Channels["ch0"].JoinSites)
+	require.Len(t, s.plan.Channels["ch399"].JoinSites, 1)
+
+	s.roundTrip = 500 * time.Millisecond
+	s.run(20)
+	require.Empty(t, s.plan.Channels["ch399"].JoinSites, "another site is too far for the budget")
+
+	ample := newSimulation(t, 400, cluster.Capacity{BackhaulBitsPerSecond: 1e10}, config.Testing{})
+	ample.run(10)
+	require.Empty(t, ample.plan.Channels["ch399"].JoinSites)
+}
+
+func TestNewPlannerKeepsTheInheritedPlan(t *testing.T) {
+	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
+	s.run(300)
+	inherited := s.plan
+	s.replacePlanner(config.Testing{})
+	s.moves = nil
+	s.run(30)
+	require.Same(t, inherited, s.plan)
+	s.run(60)
+	require.Less(t, len(s.moves), 10)
+}
+
+func TestSilentSiteKeepsItsPlacement(t *testing.T) {
+	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
+	s.run(240)
+	s.silentSite = "b"
+	s.run(3)
+	before := s.plan
+	s.run(120)
+	require.Equal(t, "unreachable", s.planner.DescribeRegion().Sites[1].State)
+	for id := range before.Channels {
+		require.Equal(t, before.Lookup(id, "b"), s.plan.Lookup(id, "b"))
+	}
+}
+
+func TestFreezeStopsEverythingExceptPins(t *testing.T) {
+	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
+	s.inputs.Policy.Frozen = true
+	s.run(20)
+	require.Empty(t, s.moves)
+
+	pinned := plan.Assignment{Cut: plan.CutAllEdge, RenditionCap: 1}
+	s.pins["ch7"] = &Pin{Assignment: pinned, Sites: []string{"b"}}
+	s.run(1)
+	require.Len(t, s.moves, 1)
+	require.Equal(t, pinned, s.plan.Lookup("ch7", "b"))
+
+	s.inputs.Policy.Frozen = false
+	s.run(200)
+	require.Equal(t, pinned, s.plan.Lookup("ch7", "b"))
+}
+
+func TestReservationClearsBackhaulBeforeTheShow(t *testing.T) {
+	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
+	s.run(240)
+	before := s.measureBackhaul("a")
+	start := s.now.Add(reservationLead)
+	s.inputs.Policy.Reservations = []Reservation{{Channel: "show", Start: start, End: start.Add(time.Hour), Viewers: 100000}}
+	s.run(int(reservationLead / RoundInterval))
+	require.Less(t, s.measureBackhaul("a"), before-3.5e6)
+	require.Zero(t, s.plan.Lookup("show", "a").RenditionCap)
+}
+
+func TestPredictLossMovesViewersAndChangesNothing(t *testing.T) {
+	s := newSimulation(t, 100, cluster.Capacity{}, config.Testing{})
+	s.run(20)
+	lostSite, err := s.planner.PredictLoss(Loss{Site: "a"})
+	require.NoError(t, err)
+	require.InDelta(t, lostSite.Before[0].Viewers+lostSite.Before[1].Viewers, lostSite.After[0].Viewers, 2)
+
+	detour, err := s.planner.PredictLoss(Loss{DetouredSites: []string{"b"}, DetourRoundTrip: 2000})
+	require.NoError(t, err)
+	require.Equal(t, lostSite.Before, detour.Before)
+	require.Zero(t, detour.After[0].LateViewers)
+	require.Equal(t, detour.After[1].Viewers, detour.After[1].LateViewers)
+}
+
+func TestWaterfallAddsUpToTheDelay(t *testing.T) {
+	s := newSimulation(t, 3, cluster.Capacity{}, config.Testing{})
+	s.run(20)
+	feed := s.planner.DescribeChannel("ch1").Sites[0]
+	total := 0.0
+	for _, hop := range feed.Waterfall {
+		total += hop.Delay
+	}
+	require.InDelta(t, feed.Delay, total, 0.5)
+	require.InDelta(t, 211+partDuration+hlsHoldBack, feed.Delay, 40)
+}
+
+func TestPopularFirstFillsTheEdgeInOrderOfAudience(t *testing.T) {
+	s := newSimulation(t, 100, cluster.Capacity{BackhaulBitsPerSecond: 320e6}, config.Testing{PlacementStrategy: StrategyPopularFirst})
+	s.run(300)
+	require.Equal(t, plan.Assignment{Cut: plan.CutAllEdge}, s.plan.Lookup("ch0", "a"))
+	require.Equal(t, plan.Assignment{Cut: plan.CutAllRegional}, s.plan.Lookup("ch99", "a"))
+}
+
+func TestSizeTopologyKeepsTheBackhaulLimit(t *testing.T) {
+	layout := topology.Default()
+	layout.Sites[0].BackhaulMbps = 2000
+	sizings, err := SizeTopology(layout, DefaultWorkload())
+	require.NoError(t, err)
+	limited, unlimited := sizings[0].Sites[0], sizings[0].Sites[1]
+	require.LessOrEqual(t, limited.Resources["backhaul"].Used, 2000e6)
+	require.Positive(t, limited.CappedViewers)
+	require.Zero(t, unlimited.CappedViewers)
+}

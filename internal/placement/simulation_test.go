@@ -1,0 +1,148 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+const (
+	testRegion   = "east"
+	regionalNode = "east-regional-0"
+)
+
+var testSites = []string{"a", "b"}
+
+// simulation is a region whose sites follow the plan at once and report noisy
+// measurements. Channel N has 300/(N+1) viewers at each site, and at least one.
+type simulation struct {
+	t            *testing.T
+	random       *rand.Rand
+	now          time.Time
+	planner      *Planner
+	plan         *plan.Plan
+	inputs       Inputs
+	channelCount int
+	pins         map[string]*Pin
+	viewers      map[string]int
+
+	// The conditions of the links to all sites.
+	roundTrip time.Duration
+	congested bool
+	// burstDelay is the transit time that packaging on the regional node adds.
+	burstDelay time.Duration
+	// silentSite does not report.
+	silentSite string
+
+	moves []Move
+	// peakMoves is the most channels that moved in one round.
+	peakMoves, reversals int
+}
+
+func newSimulation(t *testing.T, channelCount int, capacity cluster.Capacity, settings config.Testing) *simulation {
+	s := &simulation{
+		t: t, random: rand.New(rand.NewPCG(1, 1)), now: time.Unix(1e9, 0), plan: &plan.Plan{}, channelCount: channelCount,
+		pins: map[string]*Pin{}, viewers: map[string]int{}, roundTrip: 20 * time.Millisecond,
+	}
+	nodes := []cluster.Node{{Name: regionalNode, Role: cluster.RoleRegional, Region: testRegion, Site: testRegion}}
+	for _, site := range testSites {
+		nodes = append(nodes, cluster.Node{Name: site, Role: cluster.RoleEdge, Region: testRegion, Site: site, Capacity: capacity})
+	}
+	s.inputs = Inputs{
+		Members:     cluster.NewMembers(cluster.Membership{Nodes: nodes}),
+		FindChannel: func(id string) (*cluster.Channel, *Pin) { return nil, s.pins[id] },
+	}
+	s.replacePlanner(settings)
+	return s
+}
+
+func (s *simulation) replacePlanner(settings config.Testing) {
+	var err error
+	s.planner, err = NewPlanner(s.now, testRegion, s.plan, settings)
+	require.NoError(s.t, err)
+}
+
+func formatChannel(index int) string { return fmt.Sprint("ch", index) }
+
+func (s *simulation) drawDelay(mean time.Duration) plan.Delay {
+	sample := time.Duration(float64(mean) * (1 + 0.05*s.random.NormFloat64()))
+	return plan.Delay{Count: 5, Sum: 5 * sample, Max: sample}
+}
+
+func (s *simulation) buildEdgeReport(site string) *plan.Report {
+	roundTrip := s.drawDelay(s.roundTrip).Max
+	report := &plan.Report{Interval: time.Second, Links: []plan.LinkReport{{Peer: regionalNode, RoundTrip: roundTrip}}}
+	ladder := buildLadder(nil)
+	for index := range s.channelCount {
+		id := formatChannel(index)
+		channel := report.Channel(id)
+		channel.Upstream, channel.Active = regionalNode, s.plan.Lookup(id, site)
+		viewerCount := max(int(math.Round(300/float64(index+1)*(1+0.05*s.random.NormFloat64()))), 1, s.viewers[id])
+		watched := media.VideoTrack(min(int(channel.Active.RenditionCap), len(ladder)-1))
+		if channel.Active.RenditionCap == plan.AudioOnly {
+			watched = media.TrackAudio
+		}
+		channel.Viewers[watched], channel.HLSViewers = viewerCount, viewerCount
+		channel.Bitrates[media.TrackAudio], channel.BackhaulBytes = 64000, 64000/8
+		for rendition, bitrate := range ladder {
+			track := media.VideoTrack(rendition)
+			channel.Bitrates[track] = int(bitrate)
+			if track == watched || channel.Active.Cut == plan.CutAllEdge && channel.Active.Allows(track, len(ladder)) {
+				channel.BackhaulBytes += int64(bitrate / 8)
+			}
+		}
+		relayAge := time.Duration(200+index%200) * time.Millisecond
+		transit := s.roundTrip / 2
+		if channel.Active.Cut.IsRegional(plan.StagePackage) {
+			transit += s.burstDelay
+		}
+		channel.RelayAge, channel.ReadyAge = s.drawDelay(relayAge), s.drawDelay(relayAge+transit)
+	}
+	return report
+}
+
+func (s *simulation) run(roundCount int) {
+	for range roundCount {
+		s.now = s.now.Add(RoundInterval)
+		regional := &plan.Report{Interval: time.Second}
+		for _, site := range testSites {
+			regional.Links = append(regional.Links, plan.LinkReport{Peer: site, Congested: s.congested})
+			if site != s.silentSite {
+				s.planner.Observe(s.now, site, s.buildEdgeReport(site))
+			}
+		}
+		s.planner.Observe(s.now, regionalNode, regional)
+		result := s.planner.RunRound(s.now, s.inputs)
+		s.plan, s.moves = result.Plan, append(s.moves, result.Moves...)
+		s.peakMoves, s.reversals = max(s.peakMoves, result.ObservedMoves), s.reversals+result.ObservedReversals
+	}
+}
+
+// runFlappingLink alternates 5 s of a slow link, 5 s of a congested one and 5 s
+// of a healthy one.
+func (s *simulation) runFlappingLink(cycleCount int) {
+	for range cycleCount {
+		s.roundTrip, s.burstDelay = 500*time.Millisecond, 100*time.Millisecond
+		s.run(5)
+		s.congested = true
+		s.run(5)
+		s.roundTrip, s.burstDelay, s.congested = 20*time.Millisecond, 0, false
+		s.run(5)
+	}
+}
+
+func (s *simulation) measureBackhaul(site string) (bitrate float64) {
+	for _, channel := range s.buildEdgeReport(site).Channels {
+		bitrate += 8 * float64(channel.BackhaulBytes)
+	}
+	return bitrate
+}

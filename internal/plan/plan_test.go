@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+func newTestReport() *Report {
+	report := &Report{
+		PlanVersion: 7, Interval: time.Second, CPUTime: time.Millisecond, MemoryBytes: 9, Degraded: true,
+		Links: []LinkReport{{Peer: "p", RoundTrip: 2 * time.Millisecond, MinRoundTrip: time.Millisecond, Congested: true, VideoBitsPerSecond: 5}},
+	}
+	channel := report.Channel("c")
+	*channel = ChannelReport{
+		Viewers: [media.TrackCount]int{1, 2, 3, 4}, HLSViewers: 5, LastMileRoundTrip: time.Second, PlayerBuffer: 2 * time.Second,
+		Upstream: "p", Active: Assignment{Cut: 3, RenditionCap: 1}, Moving: true, BackhaulBytes: 6, MoveBytes: 7,
+		Bitrates: [media.TrackCount]int{8, 9}, StageTime: [StageCount]time.Duration{time.Microsecond, time.Second}, MemoryBytes: 10,
+	}
+	for index, delay := range []*Delay{&channel.Uplink, &channel.SavedAge, &channel.RelayAge, &channel.ReadyAge, &channel.PlaylistAge} {
+		delay.Observe(time.Duration(index) * time.Millisecond)
+		delay.Observe(time.Second)
+	}
+	return report
+}
+
+func TestReportRoundTrip(t *testing.T) {
+	decoded, err := DecodeReport(newTestReport().Encode())
+	require.NoError(t, err)
+	require.Equal(t, newTestReport(), decoded)
+}
+
+func TestUpdateAppliesOnlyToItsBase(t *testing.T) {
+	base := &Plan{Version: 1, Channels: map[string]ChannelPlan{"kept": {}, "changed": {}, "removed": {}}}
+	next := &Plan{Version: 2, Default: &Assignment{Cut: 4}, Channels: map[string]ChannelPlan{
+		"kept": {}, "changed": {Overrides: map[string]Assignment{"site": {Cut: 1}}}, "added": {JoinSites: []string{"site"}},
+	}}
+	update, err := DecodeUpdate(Diff(base, next).Encode())
+	require.NoError(t, err)
+	require.NotContains(t, update.Channels, "kept")
+	applied, _ := update.Apply(base)
+	require.Equal(t, next, applied)
+	_, applies := update.Apply(next)
+	require.False(t, applies)
+}
+
+func TestCapAllowsTheLowestRendition(t *testing.T) {
+	require.False(t, Assignment{RenditionCap: 4}.Allows(media.VideoTrack(0), 2))
+	require.True(t, Assignment{RenditionCap: 4}.Allows(media.VideoTrack(1), 2))
+	require.False(t, Assignment{RenditionCap: AudioOnly}.Allows(media.VideoTrack(1), 2))
+	require.True(t, Assignment{RenditionCap: AudioOnly}.Allows(media.TrackAudio, 2))
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, message := range [][]byte{newTestReport().Encode(), Update{Plan: Plan{Default: &Assignment{}}}.Encode()} {
+		content, err := decompressMessage(message)
+		require.NoError(f, err)
+		f.Add(content)
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if report, err := DecodeReport(compressMessage(content)); err == nil {
+			_, err = DecodeReport(report.Encode())
+			require.NoError(t, err)
+		}
+		if update, err := DecodeUpdate(compressMessage(content)); err == nil {
+			require.NoError(t, update.Validate())
+		}
+	})
+}
