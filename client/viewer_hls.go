@@ -97,7 +97,7 @@ func (r *hlsReader) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if request.kind == ViewerRequestPart && r.track.IsVideo() {
+		if request.kind == ViewerRequestPart {
 			r.stream.meter.begin()
 		}
 		consume := func(body []byte) error { return r.handleResponse(request, response.Header, body) }
@@ -257,11 +257,11 @@ func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
 func (r *hlsReader) handlePart(request hlsRequest, header http.Header, body []byte) error {
 	viewer, stream := r.viewer, r.stream
 	part := receivedPart{Part: push.Part{Track: r.track, Index: request.index, Data: body}, isFallback: header.Get(push.HeaderFallback) != ""}
+	part.transfer = stream.meter.finish(len(body))
 	if err := part.readTiming(r.timescale); err != nil {
 		return err
 	}
 	if r.track.IsVideo() {
-		part.transfer = stream.meter.finish(len(body))
 		viewer.update(stream, func(now time.Duration) { viewer.handleVideo(now, stream, &part) })
 		return nil
 	}
@@ -270,7 +270,6 @@ func (r *hlsReader) handlePart(request hlsRequest, header http.Header, body []by
 	} else if request.hinted {
 		return fmt.Errorf("hinted audio part %d is not in the playlist that followed the hint", request.index)
 	}
-	part.started = time.Duration(stream.meter.readTime.Load())
 	viewer.update(stream, func(now time.Duration) {
 		part.timing.Captured = viewer.clock.ToLocal(request.captureTime)
 		viewer.handleAudio(now, stream, &part)

@@ -171,6 +171,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 		v.buffer.Pacer.ObserveArrival(now, v.audioAge)
 		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo
 	}
+	v.ladder.ObserveAudio(part.byteCount, part.duration)
 	v.buffer.AddAudio(now, part.timing)
 	if v.options.DisableAudioClock && v.buffer.Rung() == ladder.AudioOnly {
 		const countedDuration = 9 * media.AudioFrameSamples * time.Second / 48000

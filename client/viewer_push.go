@@ -55,7 +55,7 @@ func (r *pushReader) readMessage() error {
 		return err
 	}
 	messageType := push.Type(typeByte)
-	if messageType == push.TypePart && r.stream.video != noVideo {
+	if messageType == push.TypePart {
 		r.stream.meter.begin()
 	}
 	return readBody(r.body, size, func(body []byte) error {
@@ -133,8 +133,9 @@ func (r *pushReader) handleEntry(now time.Duration) {
 	}
 	if _, hasAudio := entry.FindTrack(media.TrackAudio); !hasAudio {
 		viewer.handleAudio(now, stream, &receivedPart{
-			Part:   push.Part{Index: entry.Index},
-			timing: playout.Part{Hold: entry.Hold, Index: entry.Index, Start: entry.Start, End: entry.End(), Captured: captured},
+			Part:     push.Part{Index: entry.Index},
+			transfer: transfer{byteCount: push.MaxMessageSize}, // An entry is too small to limit a probe.
+			timing:   playout.Part{Hold: entry.Hold, Index: entry.Index, Start: entry.Start, End: entry.End(), Captured: captured},
 		})
 	}
 }
@@ -147,19 +148,17 @@ func (v *Viewer) queueEvent(event TimedEvent, captured time.Duration) {
 
 func (r *pushReader) handlePart(message push.Part) error {
 	viewer, stream := r.viewer, r.stream
-	part := receivedPart{Part: message}
+	part := receivedPart{Part: message, transfer: stream.meter.finish(len(message.Data))}
 	if message.Track != media.TrackAudio {
 		if message.Track != stream.video || message.Track == noVideo {
 			return fmt.Errorf("push response has a part of track %s, which was not requested", message.Track)
 		}
-		part.transfer = stream.meter.finish(len(message.Data))
 		if err := part.readTiming(media.VideoTimescale); err != nil {
 			return err
 		}
 		viewer.update(stream, func(now time.Duration) { viewer.handleVideo(now, stream, &part) })
 		return nil
 	}
-	stream.meter.isActive, part.started = false, time.Duration(stream.meter.readTime.Load())
 	if r.entry == nil || r.entry.Index != message.Index {
 		return fmt.Errorf("audio part %d does not follow its entry", message.Index)
 	}

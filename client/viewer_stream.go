@@ -246,7 +246,7 @@ func (m *transferMeter) observeRead(byteCount int) {
 	}
 	m.current.byteCount = int(total - m.baseBytes)
 	m.current.duration += min(gap, maxReadGap)
-	if m.stream != nil && m.current.duration >= max(ladder.MinBacklogDuration, m.checkedDuration+busyTickInterval) {
+	if m.stream != nil && m.stream.video != noVideo && m.current.duration >= max(ladder.MinBacklogDuration, m.checkedDuration+busyTickInterval) {
 		m.checkedDuration = m.current.duration
 		m.viewer.update(m.stream, func(now time.Duration) { m.viewer.observeBacklog(now, m.stream, 0, m.current) })
 	}

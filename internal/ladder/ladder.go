@@ -8,6 +8,7 @@ package ladder
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -64,6 +65,8 @@ type Ladder struct {
 	switchTimes   [switchBudget]time.Duration // Newest first.
 	probeInterval time.Duration
 	nextProbe     time.Duration
+	// audioRates are the rates in bit/s at which the last audio parts arrived, newest first.
+	audioRates [3]float64
 }
 
 // New returns a ladder that selects its first rendition for initialBandwidth in
@@ -161,10 +164,19 @@ func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration 
 	return true
 }
 
+// ObserveAudio records that byteCount bytes of an audio part arrived in duration,
+// after its first packet. A probe on a slow link would queue ahead of the audio,
+// so none starts while every recent audio part shows that the link is too slow.
+func (l *Ladder) ObserveAudio(byteCount int, duration time.Duration) {
+	copy(l.audioRates[1:], l.audioRates[:])
+	l.audioRates[0] = computeRate(byteCount, duration)
+}
+
 // StartProbe reports whether the caller should now fetch a recent part of the
 // Lowest rendition. The caller passes the outcome to ObserveProbe.
 func (l *Ladder) StartProbe(now time.Duration) bool {
-	if l.current != AudioOnly || now < l.nextProbe || l.findLowest(true) == AudioOnly {
+	if l.current != AudioOnly || now < l.nextProbe || l.findLowest(true) == AudioOnly ||
+		slices.Max(l.audioRates[:]) < float64(l.renditions[l.Lowest()].Bitrate) {
 		return false
 	}
 	l.nextProbe = now + maxProbeInterval

@@ -76,7 +76,7 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     const { data, transfer } = await meter.readTransfer(response);
     stream.controller.signal.throwIfAborted();
     const part = { ...readTiming(data, init.timescale), track, index, data, init };
-    if (!video) sink.onAudio({ ...part, captureTime, hold: false });
+    if (!video) sink.onAudio({ ...part, captureTime, hold: false }, transfer);
     else if (response.headers.has("Livedge-Fallback")) sink.onVideoGap(index + 1);
     else sink.onVideo(part, transfer);
   };

@@ -21,6 +21,7 @@ const MIN_PROBE_INTERVAL = 600;
 const MAX_PROBE_INTERVAL = 2400;
 const FAST_SAMPLE_COUNT = 4;
 const SLOW_SAMPLE_COUNT = 10;
+const AUDIO_SAMPLE_COUNT = 3;
 
 /** One video rendition. Index 0 is the top rendition. */
 export interface Rendition {
@@ -53,6 +54,7 @@ export class Ladder {
   #switchTimes: number[] = [];
   #probeInterval = MIN_PROBE_INTERVAL;
   #nextProbe = 0;
+  #audioRates: number[] = [];
 
   /** With an initialBandwidth of 0 the ladder starts at the top. */
   constructor(initialBandwidth: number) {
@@ -119,9 +121,15 @@ export class Ladder {
     return true;
   }
 
+  /** Records the transfer of an audio part. No probe starts while the last ones all show a slow link. */
+  observeAudio(transfer: Transfer): void {
+    this.#audioRates = [computeRate(transfer), ...this.#audioRates.slice(0, AUDIO_SAMPLE_COUNT - 1)];
+  }
+
   /** Returns true if the caller should now fetch a recent part of the lowest rendition. */
   startProbe(now: number): boolean {
     if (this.rendition !== AUDIO_ONLY || now < this.#nextProbe || this.#findLowest(true) === AUDIO_ONLY) return false;
+    if (Math.max(0, ...this.#audioRates) < this.#getBitrate(this.lowest)) return false;
     this.#nextProbe = now + MAX_PROBE_INTERVAL;
     return true;
   }

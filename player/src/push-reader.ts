@@ -35,15 +35,18 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   };
 
   const handlePart = ({ track, index, data }: Extract<Message, { type: "part" }>) => {
+    const transfer = meter.finish(data.length);
     if (track !== TRACK_AUDIO) {
-      sink.onVideo({ ...readTiming(data, VIDEO_TIMESCALE), track, index, data, init: inits.video }, meter.finish(data.length));
+      sink.onVideo({ ...readTiming(data, VIDEO_TIMESCALE), track, index, data, init: inits.video }, transfer);
       return;
     }
-    meter.cancel();
     const audio = entry?.tracks.find((candidate) => candidate.track === TRACK_AUDIO);
     if (!audio || entry?.index !== index) throw new Error(`audio part ${index} does not follow its entry`);
     const captureTime = entry.captureTime + audio.start - entry.start;
-    sink.onAudio({ ...readTiming(data, audio.timescale), track, index, data, init: inits.audio, captureTime, hold: entry.hold });
+    sink.onAudio(
+      { ...readTiming(data, audio.timescale), track, index, data, init: inits.audio, captureTime, hold: entry.hold },
+      transfer,
+    );
   };
 
   const handleMessage = (message: Message) => {
@@ -67,7 +70,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
     }
   };
 
-  const decoder = new PushDecoder(() => stream.video && meter.begin());
+  const decoder = new PushDecoder(() => meter.begin());
   const response = await fetchOk(`${stream.channelUrl}push?${formatQuery(stream)}&${cmcdQuery}`, controller.signal);
   await meter.readBody(response, (chunk) => {
     for (const message of decoder.decode(chunk)) {

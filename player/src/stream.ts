@@ -56,11 +56,6 @@ export class TransferMeter {
     return { byteCount: duration < 5 ? size : byteCount, duration };
   }
 
-  /** Drops the current transfer. */
-  cancel(): void {
-    this.#current = undefined;
-  }
-
   /** Passes each chunk of response to consume, and times its arrival. */
   async readBody(response: Response, consume: (chunk: Uint8Array) => void): Promise<void> {
     const reader = response.body?.getReader();
@@ -140,7 +135,8 @@ export interface StreamSink {
   onBitrates(bitrates: Map<number, number>): void;
   onListed(position: PlaylistPosition): void;
   onEvent(event: TimedEvent): void;
-  onAudio(part: AudioPart): void;
+  /** transfer is absent for the entry of a channel without audio. */
+  onAudio(part: AudioPart, transfer?: Transfer): void;
   onVideo(part: Part, transfer: Transfer): void;
   /** The stream omits video up to the index to. */
   onVideoGap(to: number): void;

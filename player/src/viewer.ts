@@ -197,7 +197,10 @@ export class Viewer implements RouterHost {
         if ((segment - this.#listed.segment || part - this.#listed.part) > 0) this.#listed = { segment, part };
       },
       onEvent,
-      onAudio: (part) => this.#handleAudio(performance.now(), stream, part),
+      onAudio: (part, transfer = { byteCount: Infinity, duration: 0 }) => {
+        this.ladder.observeAudio(transfer);
+        this.#handleAudio(performance.now(), stream, part);
+      },
       onVideo: (part, transfer) => this.#handleVideo(performance.now(), stream, part, transfer),
       onVideoGap: (to) => {
         [stream.nextVideo, this.#gapTime] = [to, performance.now()];
