@@ -116,7 +116,7 @@ type Publisher struct {
 	links          []*nodeLink
 	// active is the link to the origin, or nil.
 	active *nodeLink
-	// originHeardAt is when an origin was last heard, or startTime.
+	// originHeardAt is when an origin was last heard, or is first expected.
 	originHeardAt time.Time
 	replicaURLs   []string
 	seedCount     int
@@ -145,7 +145,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 		options.Dial = new(net.Dialer).DialContext
 	}
 	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{})}
-	p.originHeardAt = p.startTime
+	p.originHeardAt = p.startTime.Add(firstOriginDelay)
 	p.backlog.maxBytes = cmp.Or(options.MaxBacklogBytes, defaultMaxBacklogBytes)
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.workers.Go(p.maintainLinks)

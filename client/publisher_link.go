@@ -35,16 +35,17 @@ type nodeLink struct {
 // linkState is reset at each reconnect.
 type linkState struct {
 	// connection is nil while the link is down.
-	connection  *linkConnection
-	route       publish.Route
-	startedTerm publish.Term
-	hasClaimed  bool
-	control     controlSender
-	video       videoSender
-	window      videoWindow
+	connection       *linkConnection
+	route            publish.Route
+	startedTerm      publish.Term
+	hasClaimed       bool
+	control          controlSender
+	video            videoSender
+	window           videoWindow
+	reportedStandbys []string
 
-	roundTrip, minRoundTrip time.Duration
-	pingedAt, videoPingedAt time.Time
+	roundTrip, minRoundTrip          time.Duration
+	pingedAt, videoPingedAt, heardAt time.Time
 	// awaitingSince is the time of the first ping since the node was last heard, or zero.
 	awaitingSince time.Time
 }
@@ -236,7 +237,7 @@ func (p *Publisher) readLane(link *nodeLink, lane publish.Lane, conn net.Conn) e
 func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lane publish.Lane, message publish.Message) ([]Acknowledgement, error) {
 	now := time.Now()
 	if lane == publish.LaneControl {
-		if link.awaitingSince = (time.Time{}); link == p.active {
+		if link.heardAt, link.awaitingSince = now, (time.Time{}); link == p.active {
 			p.originHeardAt = now
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	// claimAllDelay is how long an origin is silent or absent before the
 	// publisher asks the other replicas to take over.
 	claimAllDelay = 750 * time.Millisecond
+	// firstOriginDelay is the extra time that the preferred origin has at the start.
+	firstOriginDelay = 1500 * time.Millisecond
 	// pongTimeout is how long a ping may be unanswered, with nothing else heard, before the link is replaced.
 	pongTimeout = 3 * time.Second
 	// maxSeedLinks bounds the connections to PublisherOptions.URLs that are not replicas.
@@ -34,6 +36,7 @@ func (p *Publisher) maintainLinks() {
 		for _, link := range p.links {
 			p.maintainLink(link, now, isOriginMissing)
 		}
+		p.reportStandbys()
 		if len(p.links) == 0 || (isOriginMissing || len(p.replicaURLs) == 0) && len(p.links) < maxSeedLinks {
 			p.addLink(p.options.URLs[p.seedCount%len(p.options.URLs)])
 			p.seedCount++
@@ -65,11 +68,26 @@ func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing 
 	case link.connection == nil:
 	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout:
 		link.disconnect(errPongTimeout)
-	case link == p.active || now.Sub(link.pingedAt) >= standbyPingInterval:
+	case link == p.active || isOriginMissing || now.Sub(link.pingedAt) >= standbyPingInterval:
 		p.sendPing(link, now)
 	}
-	if isOriginMissing && isReplica && link != p.active {
+	// A replica that is silent too suggests an outage of the host's own network.
+	if isOriginMissing && isReplica && link != p.active && now.Sub(link.heardAt) < 2*maintenanceInterval {
 		link.enqueue(publish.LaneControl, publish.Claim{OriginUnreachable: true})
+	}
+}
+
+// reportStandbys tells the origin where it could hand over to, when that changes.
+func (p *Publisher) reportStandbys() {
+	var urls []string
+	for _, link := range p.links {
+		if link != p.active && link.route.SelfURL != "" && link.roundTrip-link.minRoundTrip < maxQueueDelay {
+			urls = append(urls, link.route.SelfURL)
+		}
+	}
+	if p.active != nil && !slices.Equal(urls, p.active.reportedStandbys) {
+		p.active.reportedStandbys = urls
+		p.active.enqueue(publish.LaneControl, publish.Standbys{URLs: urls})
 	}
 }
 
@@ -131,6 +149,7 @@ func (p *Publisher) selectOrigin() {
 		start.FirstUnacknowledged[track] = p.backlog.tracks[track].first
 	}
 	origin.control, origin.video = controlSender{}, videoSender{stream: uint64(time.Since(p.startTime))}
+	origin.reportedStandbys = nil
 	origin.enqueue(publish.LaneControl, start)
 	origin.enqueue(publish.LaneVideo, start)
 	if p.options.OnOrigin != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/edge"
 	"github.com/sobel-market/livedge/internal/node/feed"
+	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/relay"
@@ -83,7 +84,11 @@ func (n *node) addRegionalServices() error {
 	if err != nil {
 		return err
 	}
-	n.services = append(n.services, plans.Run, replicas.Run, relays.Run)
+	hosts, err := ingest.New(n.env, replicas)
+	if err != nil {
+		return err
+	}
+	n.services = append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run)
 	n.drainSteps = append(n.drainSteps, replicas.HandOverAll, relays.Drain)
 	return n.addAPI()
 }

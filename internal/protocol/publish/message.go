@@ -48,6 +48,7 @@ const (
 	typeFragment
 	typeAcknowledgement
 	typeFinish
+	typeStandbys
 )
 
 // Message is one of the message types of this package, by value.
@@ -108,11 +109,29 @@ type Route struct {
 
 func (m Route) appendBody(buffer []byte) ([]byte, messageType) {
 	buffer = wire.AppendBytes(m.Term.appendTo(wire.AppendBool(buffer, m.IsOrigin)), m.SelfURL)
-	buffer = binary.AppendUvarint(buffer, uint64(len(m.URLs)))
-	for _, url := range m.URLs {
+	return appendURLs(buffer, m.URLs), typeRoute
+}
+
+// Standbys tells the origin which other replicas the host reaches without delay.
+type Standbys struct{ URLs []string }
+
+func (m Standbys) appendBody(buffer []byte) ([]byte, messageType) {
+	return appendURLs(buffer, m.URLs), typeStandbys
+}
+
+func appendURLs(buffer []byte, urls []string) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(urls)))
+	for _, url := range urls {
 		buffer = wire.AppendBytes(buffer, url)
 	}
-	return buffer, typeRoute
+	return buffer
+}
+
+func readURLs(reader *wire.Reader) (urls []string) {
+	for range reader.ReadCount(maxRouteURLs) {
+		urls = append(urls, reader.ReadString())
+	}
+	return urls
 }
 
 // RefusalCode is the reason for a Refusal.

@@ -105,11 +105,9 @@ func (r *Reader) readBody() (messageType, []byte, error) {
 func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 	switch kind {
 	case typeRoute:
-		route := Route{IsOrigin: reader.ReadBool(), Term: readTerm(reader), SelfURL: reader.ReadString()}
-		for range reader.ReadCount(maxRouteURLs) {
-			route.URLs = append(route.URLs, reader.ReadString())
-		}
-		return route
+		return Route{IsOrigin: reader.ReadBool(), Term: readTerm(reader), SelfURL: reader.ReadString(), URLs: readURLs(reader)}
+	case typeStandbys:
+		return Standbys{URLs: readURLs(reader)}
 	case typeRefusal:
 		return Refusal{Code: RefusalCode(reader.ReadUint8()), Reason: reader.ReadString()}
 	case typePing:

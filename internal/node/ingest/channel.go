@@ -1,0 +1,224 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	claimTimeout = 3 * time.Second
+	// maxClockError is how far in the future a host's session may seem to start.
+	maxClockError = 5 * time.Second
+)
+
+// channel is a channel that has a host connected to this node, or its origin here.
+type channel struct {
+	service        *Service
+	id             string
+	referenceCount int
+
+	mutex       sync.Mutex // guards the fields below
+	connections map[*connection]struct{}
+	// show is nil unless this node is the origin.
+	show *show
+}
+
+func (c *channel) addConnection(host *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.connections[host] = struct{}{}
+	// The key may have changed since it was checked.
+	record, _ := c.service.env.Directory.FindChannel(c.id)
+	if c.checkConnection(host, record) {
+		c.sendRoute(host)
+	}
+}
+
+func (c *channel) removeConnection(host *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.detachConnection(host)
+}
+
+func (c *channel) detachConnection(host *connection) {
+	delete(c.connections, host)
+	if c.show != nil && c.show.host == host {
+		c.show.host = nil
+	}
+}
+
+// checkConnection refuses host unless record accepts its key.
+func (c *channel) checkConnection(host *connection, record *cluster.Channel) bool {
+	var refusal publish.Refusal
+	if errors.As(checkStreamKey(record, host.hello.StreamKey), &refusal) {
+		c.detachConnection(host)
+		host.refuse(refusal)
+		return false
+	}
+	return true
+}
+
+// applyRecord disconnects hosts whose key is no longer accepted, and tells the others the replicas.
+func (c *channel) applyRecord(record *cluster.Channel) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for host := range c.connections {
+		if c.checkConnection(host, record) {
+			c.sendRoute(host)
+		}
+	}
+}
+
+func (c *channel) sendRoute(host *connection) {
+	if host.hello.Lane != publish.LaneControl {
+		return
+	}
+	route, origin := publish.Route{SelfURL: c.service.env.Self.PublishURL}, c.service.env.Self.Name
+	if c.show != nil {
+		route.IsOrigin, route.Term = true, c.show.term
+	} else {
+		origin, _ = c.service.replicas.FindOrigin(c.id)
+	}
+	route.URLs = c.service.listPublishURLs(c.id, origin)
+	host.send(route, 0)
+}
+
+func (c *channel) startOrigin(origin *replica.Origin) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// The callback waits for the mutex, so no notice is lost while the tail is read.
+	origin.OnSaved(func(notice media.SaveNotice) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.show != nil && c.show.origin == origin {
+			c.show.handleSaved(notice)
+		}
+	})
+	started, err := newShow(c.service, origin)
+	if err != nil {
+		c.service.env.Logger.Error("cannot continue the channel's timeline", "channel", c.id, "error", err)
+		go origin.Release()
+		return
+	}
+	c.replaceShow(started)
+}
+
+func (c *channel) stopOrigin(origin *replica.Origin) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.show != nil && c.show.origin == origin {
+		c.replaceShow(nil)
+	}
+}
+
+func (c *channel) replaceShow(replacement *show) {
+	if c.show != nil {
+		c.show.close()
+	}
+	c.show = replacement
+	for host := range c.connections {
+		c.sendRoute(host)
+	}
+}
+
+func (c *channel) tick() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.show != nil && c.show.tick() {
+		go c.show.origin.Release()
+		c.replaceShow(nil)
+	}
+}
+
+// handleMessage returns a publish.Refusal if the host must stop.
+func (c *channel) handleMessage(ctx context.Context, host *connection, message publish.Message) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, isAttached := c.connections[host]; !isAttached {
+		return nil
+	}
+	switch message := message.(type) {
+	case publish.Claim:
+		if c.show == nil && !host.isClaiming {
+			host.isClaiming = true
+			go c.claimOrigin(ctx, host, message)
+		}
+		return nil
+	case publish.Start:
+		host.start = message
+		return c.startSession(host)
+	}
+	if c.show == nil || host.start.Term != c.show.term || host.start.Session == 0 || host.start.Session != c.show.cutter.Session() {
+		return nil
+	}
+	if err := c.show.handleMessage(host, message); err != nil {
+		return publish.Refusal{Code: publish.CodeInvalidMedia, Reason: err.Error()}
+	}
+	return nil
+}
+
+// startSession handles a Start on either lane, since either may arrive first.
+func (c *channel) startSession(host *connection) error {
+	show, now := c.show, c.service.env.Transport.Now()
+	if show == nil || host.start.Term != show.term {
+		return nil
+	}
+	if host.start.Session == 0 || host.start.Session > uint64(now.Add(maxClockError).UnixMicro()) {
+		return publish.Refusal{Code: publish.CodeInvalidMedia, Reason: "the session's start time is zero or in the future"}
+	}
+	if host.start.Session < show.cutter.Session() {
+		return client.ErrReplaced
+	}
+	if previous := show.host; previous != nil && previous.start.Session < host.start.Session {
+		c.service.env.Logger.Info("a newer publisher replaced the current one", "channel", c.id)
+		c.detachConnection(previous)
+		previous.refuse(publish.Refusal{Code: publish.CodeReplaced, Reason: client.ErrReplaced.Error()})
+	}
+	if host.hello.Lane == publish.LaneControl {
+		show.host, show.hostHeardAt, show.finish = host, now, nil
+	} else if host.start.Session == show.cutter.Session() {
+		return nil
+	}
+	show.cutter.Start(host.start, now)
+	return nil
+}
+
+// claimOrigin makes this node the origin, or sends the host to the node that is.
+func (c *channel) claimOrigin(ctx context.Context, host *connection, claim publish.Claim) {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	_, err := c.service.replicas.Acquire(ctx, c.id)
+	var notOrigin replica.NotOriginError
+	if errors.As(err, &notOrigin) && claim.OriginUnreachable && notOrigin.Origin != "" {
+		_, err = transport.Call[string, struct{}](ctx, c.service.env.Transport, notOrigin.Origin, methodRequestHandover, c.id)
+	}
+	if err != nil {
+		c.service.env.Logger.Debug("claim of the origin failed", "channel", c.id, "error", err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	host.isClaiming = false
+	if notOrigin.Origin != "" && c.show == nil {
+		host.send(publish.Route{SelfURL: c.service.env.Self.PublishURL, URLs: c.service.listPublishURLs(c.id, notOrigin.Origin)}, 0)
+	}
+}
+
+// findNodeNames returns the regional nodes that have one of urls as their publish URL.
+func findNodeNames(members *cluster.Members, urls []string) (names []string) {
+	for _, node := range members.WithRole(cluster.RoleRegional) {
+		if slices.Contains(urls, node.PublishURL) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,151 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	// idleTimeout is how long a native connection may be silent. Hosts ping every 2 s.
+	idleTimeout = 15 * time.Second
+	// refusalTimeout is how long a refused host has to read the reason.
+	refusalTimeout = 2 * time.Second
+	// acknowledgementDelay gathers the acknowledgements of one entry's tracks into one write.
+	acknowledgementDelay = 25 * time.Millisecond
+	// maxOutboxBytes limits what is queued for a host that does not read.
+	maxOutboxBytes = 256 << 10
+)
+
+var errNotReady = errors.New("this node has not loaded the list of channels yet")
+
+// connection is one lane of a host, by the native protocol.
+type connection struct {
+	conn  net.Conn
+	hello publish.Hello
+	// start is the host's latest Start, and isClaiming is true during a claim. channel.mutex guards both.
+	start      publish.Start
+	isClaiming bool
+
+	mutex  sync.Mutex // guards the fields below
+	outbox []byte
+	// flushTimer runs flush if outbox is not empty and isWriting is false.
+	flushTimer           *time.Timer
+	isWriting, isRefused bool
+}
+
+func (s *Service) serveNative(ctx context.Context, conn net.Conn, markAuthenticated func()) {
+	reader := publish.NewReader(conn)
+	hello, err := reader.ReadHello()
+	if err != nil {
+		s.env.Logger.Debug("publish connection ended before its Hello", "remote_address", conn.RemoteAddr().String(), "error", err)
+		return
+	}
+	host := &connection{conn: conn, hello: hello}
+	host.flushTimer = time.AfterFunc(idleTimeout, host.flush)
+	defer host.flushTimer.Stop()
+	if err = s.authenticate(ctx, hello.Channel, hello.StreamKey); err == nil {
+		markAuthenticated()
+		err = s.readMessages(ctx, host, reader)
+	}
+	var refusal publish.Refusal
+	if !errors.As(err, &refusal) {
+		return
+	}
+	if hello.Lane == publish.LaneControl || refusal.Code == publish.CodeInvalidMedia {
+		s.metrics.refusals.WithLabelValues("native").Inc()
+		s.env.Logger.Warn("host refused", "remote_address", conn.RemoteAddr().String(), "error", refusal)
+	}
+	host.refuse(refusal)
+	// Closing with unread input resets the connection, and the host would not see the reason.
+	_, _ = io.Copy(io.Discard, conn)
+}
+
+func (s *Service) readMessages(ctx context.Context, host *connection, reader *publish.Reader) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	channel := s.retainChannel(host.hello.Channel)
+	defer s.releaseChannel(channel)
+	defer channel.removeConnection(host)
+	s.metrics.connections.Inc()
+	defer s.metrics.connections.Dec()
+	channel.addConnection(host)
+	for extendedAt := (time.Time{}); ; {
+		if time.Since(extendedAt) > time.Second {
+			extendedAt = time.Now()
+			host.extendDeadline()
+		}
+		message, err := reader.Read()
+		if err != nil {
+			return err
+		}
+		if ping, isPing := message.(publish.Ping); isPing {
+			host.send(publish.Pong{Value: ping.Value, Time: s.env.Transport.Now()}, 0)
+		}
+		if err := channel.handleMessage(ctx, host, message); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) extendDeadline() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isRefused {
+		_ = c.conn.SetDeadline(time.Now().Add(idleTimeout)) // A failure shows in the next read.
+	}
+}
+
+// send queues message to be written within delay. It never blocks.
+func (c *connection) send(message publish.Message, delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.enqueue(message, delay)
+}
+
+func (c *connection) enqueue(message publish.Message, delay time.Duration) {
+	switch {
+	case c.isRefused:
+	case len(c.outbox) > maxOutboxBytes:
+		c.isRefused = true
+		_ = c.conn.SetDeadline(time.Now()) // This ends the connection without blocking.
+	default:
+		if !c.isWriting && (delay == 0 || len(c.outbox) == 0) {
+			c.flushTimer.Reset(delay)
+		}
+		c.outbox = publish.Append(c.outbox, message)
+	}
+}
+
+// refuse makes refusal the last message, and ends the connection after refusalTimeout.
+func (c *connection) refuse(refusal publish.Refusal) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isRefused {
+		_ = c.conn.SetDeadline(time.Now().Add(refusalTimeout)) // A failure shows in the next read.
+	}
+	c.enqueue(refusal, 0)
+	c.isRefused = true
+}
+
+func (c *connection) flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for !c.isWriting && len(c.outbox) > 0 {
+		buffer := c.outbox
+		c.outbox, c.isWriting = nil, true
+		c.mutex.Unlock()
+		if _, err := c.conn.Write(buffer); err != nil {
+			c.conn.Close()
+		}
+		c.mutex.Lock()
+		if c.isWriting = false; c.outbox == nil {
+			c.outbox = buffer[:0]
+		}
+	}
+}

@@ -1,0 +1,253 @@
+// Package ingest accepts hosts on a regional node, by RTMP, RTMPS and the
+// native publish protocol, and cuts the timeline of each channel whose origin
+// the node is.
+package ingest
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/gateway"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/pki"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// directoryLag is how long a new channel or key may take to reach this node.
+	directoryLag = 700 * time.Millisecond
+)
+
+// Service is the ingest of one regional node.
+type Service struct {
+	env      *service.Environment
+	replicas *replica.Service
+	reader   *replica.Reader
+	metrics  *metrics
+	// authorities verify other nodes' publish listeners.
+	authorities *pki.Reloader[*x509.CertPool]
+	listeners   []boundListener
+	onShowEvent func(ShowEvent)
+
+	mutex    sync.Mutex // guards channels and their referenceCount
+	channels map[string]*channel
+}
+
+type boundListener struct {
+	net.Listener
+	handler gateway.Handler
+}
+
+// New binds the node's publish listeners.
+func New(env *service.Environment, replicas *replica.Service) (*Service, error) {
+	s := &Service{
+		env: env, replicas: replicas, reader: replica.NewReader(env), metrics: newMetrics(env.Metrics),
+		onShowEvent: func(ShowEvent) {}, channels: map[string]*channel{},
+	}
+	var err error
+	if s.authorities, err = pki.NewReloader(parseAuthorities, env.Config.CAFile); err != nil {
+		return nil, err
+	}
+	nativeTLS := env.PublicTLS.Clone()
+	nativeTLS.NextProtos, nativeTLS.MinVersion, nativeTLS.SessionTicketsDisabled = []string{publish.ALPN}, tls.VersionTLS13, true
+	for _, endpoint := range []struct {
+		url     string
+		tls     *tls.Config
+		handler gateway.Handler
+	}{
+		{env.Self.PublishURL, nativeTLS, s.serveNative},
+		{env.Self.RTMPURL, nil, s.serveRTMP},
+		{env.Self.RTMPSURL, env.PublicTLS, s.serveRTMP},
+	} {
+		if endpoint.url == "" {
+			continue
+		}
+		listener, err := env.Listen(endpoint.url)
+		if err != nil {
+			for _, bound := range s.listeners {
+				bound.Close()
+			}
+			return nil, err
+		}
+		if endpoint.tls != nil {
+			listener = tls.NewListener(listener, endpoint.tls)
+		}
+		s.listeners = append(s.listeners, boundListener{listener, endpoint.handler})
+	}
+	replicas.OnOrigin(s.adoptOrigin)
+	transport.Serve(env.Transport, methodGetShowStatus, s.serveGetShowStatus)
+	transport.Serve(env.Transport, methodAppendEvent, s.serveAppendEvent)
+	transport.Serve(env.Transport, methodRequestHandover, s.serveRequestHandover)
+	return s, nil
+}
+
+// parseAuthorities trusts the cluster's authorities and the system's, because
+// a publish listener may present a public certificate.
+func parseAuthorities(contents [][]byte) (*x509.CertPool, error) {
+	pool, err := x509.SystemCertPool()
+	if err != nil {
+		pool = x509.NewCertPool()
+	}
+	if !pool.AppendCertsFromPEM(contents[0]) {
+		return nil, errors.New("ca_file has no PEM certificate")
+	}
+	return pool, nil
+}
+
+// OnShowEvent sets the function that is told when a show whose origin is this
+// node changes state. Call it before Run. callback must not block.
+func (s *Service) OnShowEvent(callback func(ShowEvent)) { s.onShowEvent = callback }
+
+// Run serves hosts until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, bound := range s.listeners {
+		workers.Go(func() { gateway.Serve(ctx, bound, bound.handler) })
+	}
+	workers.Go(func() { s.env.Directory.Watch(ctx, s.applyDirectoryUpdate) })
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			for _, channel := range s.listChannels() {
+				channel.tick()
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *Service) applyDirectoryUpdate(update cluster.Update) {
+	for _, record := range update.Channels {
+		if channel := s.findChannel(record.ID); channel != nil {
+			channel.applyRecord(record)
+		}
+	}
+}
+
+func (s *Service) listChannels() []*channel {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.channels))
+}
+
+func (s *Service) findChannel(id string) *channel {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.channels[id]
+}
+
+// retainChannel returns the state of the channel called id, which lasts until each caller calls releaseChannel.
+func (s *Service) retainChannel(id string) *channel {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.channels[id] == nil {
+		s.channels[id] = &channel{service: s, id: id, connections: map[*connection]struct{}{}}
+	}
+	s.channels[id].referenceCount++
+	return s.channels[id]
+}
+
+func (s *Service) releaseChannel(released *channel) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if released.referenceCount--; released.referenceCount == 0 {
+		delete(s.channels, released.id)
+	}
+}
+
+func (s *Service) adoptOrigin(origin *replica.Origin) {
+	channel := s.retainChannel(origin.Channel())
+	channel.startOrigin(origin)
+	go func() {
+		<-origin.Done()
+		channel.stopOrigin(origin)
+		s.releaseChannel(channel)
+	}()
+}
+
+// authenticate waits briefly for the directory before it returns a publish.Refusal.
+func (s *Service) authenticate(ctx context.Context, channel, streamKey string) error {
+	ctx, cancel := context.WithTimeout(ctx, directoryLag)
+	defer cancel()
+	var refusal error
+	s.env.Directory.WaitUntil(ctx, func() bool {
+		record, _ := s.env.Directory.FindChannel(channel)
+		refusal = checkStreamKey(record, streamKey)
+		return refusal == nil
+	})
+	if refusal != nil && s.env.Directory.Revision() == 0 {
+		return errNotReady
+	}
+	return refusal
+}
+
+// checkStreamKey returns a publish.Refusal unless record, which may be nil, accepts streamKey.
+func checkStreamKey(record *cluster.Channel, streamKey string) error {
+	switch {
+	case record == nil || record.Deleted:
+		return client.ErrUnknownChannel
+	case record.Ended:
+		return publish.Refusal{Code: publish.CodeUnauthorized, Reason: "the channel has ended"}
+	case !record.AcceptsStreamKey(streamKey):
+		return client.ErrUnauthorized
+	}
+	return nil
+}
+
+// listPublishURLs returns the URLs of the channel's replicas, the likeliest origin first.
+func (s *Service) listPublishURLs(id, origin string) (urls []string) {
+	names := []string{origin}
+	if record, found := s.env.Directory.FindChannel(id); found {
+		names = slices.Concat(names, record.Replicas, record.ProposedReplicas)
+	}
+	for _, name := range names {
+		if node, found := s.env.Directory.Members().FindNode(name); found && node.PublishURL != "" && !slices.Contains(urls, node.PublishURL) {
+			urls = append(urls, node.PublishURL)
+		}
+	}
+	return urls
+}
+
+// serveRTMP runs a gateway whose publisher reaches this node in memory and other nodes over TLS.
+func (s *Service) serveRTMP(ctx context.Context, conn net.Conn, markAuthenticated func()) {
+	var localConnections sync.WaitGroup
+	defer localConnections.Wait()
+	connectLocally := func(address string) net.Conn {
+		if address != strings.TrimPrefix(s.env.Self.PublishURL, publish.Scheme+"://") {
+			return nil
+		}
+		hostSide, nodeSide := net.Pipe()
+		localConnections.Go(func() {
+			defer nodeSide.Close()
+			s.serveNative(ctx, nodeSide, func() {})
+		})
+		return hostSide
+	}
+	relay := gateway.Gateway{
+		Logger: s.env.Logger, OnRefused: func(error) { s.metrics.refusals.WithLabelValues("rtmp").Inc() },
+		Authorize: func(ctx context.Context, channel, streamKey string) (client.PublisherOptions, error) {
+			return client.PublisherOptions{
+				URLs: []string{s.env.Self.PublishURL}, Channel: channel, StreamKey: streamKey,
+				TLSConfig: &tls.Config{RootCAs: s.authorities.Get()}, Dial: s.env.Transport.DialContext, Connect: connectLocally,
+			}, s.authenticate(ctx, channel, streamKey)
+		},
+	}
+	relay.ServeConn(ctx, conn, markAuthenticated)
+}

@@ -1,0 +1,297 @@
+// Package rtmp implements the publishing side of RTMP 1.0 and Enhanced RTMP v2
+// for H.264 and AAC: a server connection, and a client for synthetic hosts.
+package rtmp
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+// Message types (RTMP 1.0, sections 5.4 and 7.1).
+const (
+	typeSetChunkSize    = 1
+	typeAbort           = 2
+	typeAcknowledgement = 3
+	typeUserControl     = 4
+	typeWindowSize      = 5
+	typePeerBandwidth   = 6
+	typeAudio           = 8
+	typeVideo           = 9
+	typeCommandAMF3     = 17
+	typeCommand         = 20
+	typeAggregate       = 22
+)
+
+const (
+	// maxCommandSize limits every message other than media, and every message before authentication.
+	maxCommandSize = 16 << 10
+	// maxMediaSize limits one media message, and half of all incomplete messages together.
+	maxMediaSize    = 4<<20 + 64
+	maxChunkStreams = 32
+
+	defaultChunkSize  = 128
+	outgoingChunkSize = 65536
+	extendedTimestamp = 0xffffff
+	// Chunk streams of outgoing messages.
+	controlChunkStream = 2
+	commandChunkStream = 3
+	mediaChunkStream   = 4
+	// publishStreamID is the one message stream of a connection.
+	publishStreamID = 1
+
+	userControlPingRequest  = 6
+	userControlPingResponse = 7
+)
+
+type message struct {
+	kind      uint8
+	streamID  uint32
+	timestamp uint32
+	body      []byte
+}
+
+// chunkStream is the state that chunk headers are compressed against (section 5.3.1.2).
+type chunkStream struct {
+	// message.body is nil between messages.
+	message
+	size           int
+	timestampField uint32
+	isExtended     bool
+}
+
+// chunkConn exchanges messages and handles the protocol control messages.
+type chunkConn struct {
+	reader *bufio.Reader
+	// isMediaAllowed raises the size limit of media messages.
+	isMediaAllowed bool
+	chunkSize      int
+	streams        map[uint32]*chunkStream
+	bufferedBytes  int
+	// Byte counts are modulo 2^32, like the sequence number of an acknowledgement.
+	receivedBytes, acknowledgedBytes, windowSize uint32
+
+	writeMutex  sync.Mutex // guards the fields below
+	writer      io.Writer
+	writeBuffer []byte
+}
+
+func newChunkConn(conn io.ReadWriter) *chunkConn {
+	return &chunkConn{reader: bufio.NewReader(conn), writer: conn, chunkSize: defaultChunkSize, streams: map[uint32]*chunkStream{}}
+}
+
+// readMessage returns the next message that is not a protocol control message.
+func (c *chunkConn) readMessage() (message, error) {
+	for {
+		received, err := c.readChunk()
+		if err != nil {
+			return message{}, err
+		}
+		if c.windowSize > 0 && c.receivedBytes-c.acknowledgedBytes >= c.windowSize {
+			c.acknowledgedBytes = c.receivedBytes
+			if err := c.writeControl(typeAcknowledgement, c.receivedBytes); err != nil {
+				return message{}, err
+			}
+		}
+		if received.kind > typePeerBandwidth {
+			return received, nil
+		}
+		if err := c.handleControl(received); err != nil {
+			return message{}, err
+		}
+	}
+}
+
+func (c *chunkConn) handleControl(received message) error {
+	reader := wire.NewReader(received.body)
+	switch received.kind {
+	case typeSetChunkSize:
+		if c.chunkSize = int(readBigEndian(&reader, 4) & 0x7fffffff); c.chunkSize == 0 {
+			return fmt.Errorf("chunk size %d must be positive", c.chunkSize)
+		}
+	case typeAbort:
+		if stream := c.streams[readBigEndian(&reader, 4)]; stream != nil {
+			c.takeMessage(stream)
+		}
+	case typeWindowSize:
+		c.windowSize = readBigEndian(&reader, 4)
+	case typeUserControl:
+		if readBigEndian(&reader, 2) == userControlPingRequest {
+			return c.writeMessage(message{kind: typeUserControl, body: append([]byte{0, userControlPingResponse}, reader.ReadFixed(4)...)})
+		}
+	}
+	return nil
+}
+
+// readChunk returns a message of kind 0 unless the chunk completes its message.
+func (c *chunkConn) readChunk() (message, error) {
+	stream, err := c.readChunkHeader()
+	if err != nil {
+		return message{}, err
+	}
+	start := len(stream.body)
+	stream.body = stream.body[:start+min(c.chunkSize, stream.size-start)]
+	if _, err := io.ReadFull(c.reader, stream.body[start:]); err != nil {
+		return message{}, err
+	}
+	if c.receivedBytes += uint32(len(stream.body) - start); len(stream.body) < stream.size {
+		return message{}, nil
+	}
+	return c.takeMessage(stream), nil
+}
+
+func (c *chunkConn) takeMessage(stream *chunkStream) message {
+	taken := stream.message
+	c.bufferedBytes -= cap(stream.body)
+	stream.body = nil
+	return taken
+}
+
+// readField returns a reader of the next size bytes, valid until the next read.
+func (c *chunkConn) readField(size int) (wire.Reader, error) {
+	field, err := c.reader.Peek(size)
+	if err == nil {
+		_, err = c.reader.Discard(size)
+	}
+	c.receivedBytes += uint32(size)
+	return wire.NewReader(field), err
+}
+
+func (c *chunkConn) readChunkHeader() (*chunkStream, error) {
+	field, err := c.readField(1)
+	if err != nil {
+		return nil, err
+	}
+	basicHeader := field.ReadUint8()
+	format, id := basicHeader>>6, uint32(basicHeader&0x3f)
+	extraSize := 0
+	if id < 2 {
+		extraSize = int(id) + 1
+	}
+	if field, err = c.readField(extraSize + [...]int{11, 7, 3, 0}[format]); err != nil {
+		return nil, err
+	}
+	if extraSize > 0 {
+		if id = 64 + uint32(field.ReadUint8()); extraSize == 2 {
+			id += uint32(field.ReadUint8()) << 8
+		}
+	}
+	stream := c.streams[id]
+	if stream == nil {
+		if len(c.streams) == maxChunkStreams {
+			return nil, fmt.Errorf("chunk stream %d exceeds the limit of %d chunk streams", id, maxChunkStreams)
+		}
+		stream = &chunkStream{}
+		c.streams[id] = stream
+	}
+	if stream.body != nil {
+		if format != 3 {
+			return nil, fmt.Errorf("chunk of format %d interrupts a message on chunk stream %d", format, id)
+		}
+		return stream, c.skipRepeatedTimestamp(stream)
+	}
+	return stream, c.startMessage(stream, format, field)
+}
+
+// skipRepeatedTimestamp consumes the extended timestamp of a continuation
+// chunk. Section 5.3.1.3 requires it, but librtmp omits it.
+func (c *chunkConn) skipRepeatedTimestamp(stream *chunkStream) error {
+	if !stream.isExtended {
+		return nil
+	}
+	field, err := c.reader.Peek(4)
+	if err == nil && (binary.BigEndian.Uint32(field) == stream.timestampField || binary.BigEndian.Uint32(field) == stream.timestamp) {
+		_, err = c.readField(4)
+	}
+	return err
+}
+
+func (c *chunkConn) startMessage(stream *chunkStream, format uint8, header wire.Reader) error {
+	if format <= 2 {
+		stream.timestampField = readBigEndian(&header, 3)
+		stream.isExtended = stream.timestampField == extendedTimestamp
+	}
+	if format <= 1 {
+		stream.size, stream.kind = int(readBigEndian(&header, 3)), header.ReadUint8()
+	}
+	if format == 0 {
+		stream.streamID, stream.timestamp = binary.LittleEndian.Uint32(header.ReadFixed(4)), 0
+	}
+	if stream.isExtended {
+		field, err := c.readField(4)
+		if err != nil {
+			return err
+		}
+		stream.timestampField = readBigEndian(&field, 4)
+	}
+	stream.timestamp += stream.timestampField
+
+	sizeLimit, bufferLimit := maxCommandSize, 2*maxCommandSize
+	if c.isMediaAllowed {
+		if bufferLimit = 2 * maxMediaSize; stream.kind == typeAudio || stream.kind == typeVideo || stream.kind == typeAggregate {
+			sizeLimit = maxMediaSize
+		}
+	}
+	if stream.size > sizeLimit {
+		return fmt.Errorf("size %d of a message of type %d exceeds the limit %d", stream.size, stream.kind, sizeLimit)
+	}
+	if c.bufferedBytes += stream.size; c.bufferedBytes > bufferLimit {
+		return fmt.Errorf("%d bytes of incomplete messages exceed the limit %d", c.bufferedBytes, bufferLimit)
+	}
+	stream.body = make([]byte, 0, stream.size)
+	return nil
+}
+
+// writeMessage writes with outgoingChunkSize, which must be announced first.
+func (c *chunkConn) writeMessage(sent message) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	chunkStreamID := byte(mediaChunkStream)
+	if sent.kind <= typePeerBandwidth {
+		chunkStreamID = controlChunkStream
+	} else if sent.kind == typeCommand {
+		chunkStreamID = commandChunkStream
+	}
+	buffer := appendUint24(append(c.writeBuffer[:0], chunkStreamID), min(sent.timestamp, extendedTimestamp))
+	buffer = binary.LittleEndian.AppendUint32(append(appendUint24(buffer, uint32(len(sent.body))), sent.kind), sent.streamID)
+	for body := sent.body; ; buffer = append(buffer, 0xc0|chunkStreamID) {
+		if sent.timestamp >= extendedTimestamp {
+			buffer = binary.BigEndian.AppendUint32(buffer, sent.timestamp)
+		}
+		size := min(len(body), outgoingChunkSize)
+		if buffer, body = append(buffer, body[:size]...), body[size:]; len(body) == 0 {
+			break
+		}
+	}
+	c.writeBuffer = buffer
+	_, err := c.writer.Write(buffer)
+	return err
+}
+
+func (c *chunkConn) writeControl(kind uint8, value uint32, suffix ...byte) error {
+	return c.writeMessage(message{kind: kind, body: append(binary.BigEndian.AppendUint32(nil, value), suffix...)})
+}
+
+func (c *chunkConn) writeCommand(streamID uint32, values ...any) error {
+	return c.writeMessage(message{kind: typeCommand, streamID: streamID, body: appendAMF(nil, values...)})
+}
+
+func appendUint24(buffer []byte, value uint32) []byte {
+	return append(buffer, byte(value>>16), byte(value>>8), byte(value))
+}
+
+// decodeCommand returns the name, transaction ID and arguments of a command, or nil for another message.
+func decodeCommand(received message) ([]any, error) {
+	switch {
+	case received.kind == typeCommand:
+		return decodeAMF(received.body)
+	case received.kind == typeCommandAMF3 && len(received.body) > 0:
+		// The body is a format selector followed by AMF0.
+		return decodeAMF(received.body[1:])
+	}
+	return nil, nil
+}

@@ -1,0 +1,189 @@
+package rtmp
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+)
+
+const (
+	protocolVersion = 3
+	handshakeSize   = 1536
+	// maxSetupBytes limits what a client sends before it is authenticated.
+	maxSetupBytes         = 64 << 10
+	acknowledgementWindow = 2_500_000
+	mediaBufferSize       = 32 << 10
+	// application is the first element of every publish URL's path.
+	application = "live"
+	// capabilityMultitrackAndModEx is the capsEx of Enhanced RTMP v2.
+	capabilityMultitrackAndModEx = 0x02 | 0x04
+)
+
+var errBadStreamName = errors.New("the URL must have the form rtmp://host/" + application + "/{channel}?key={stream_key}")
+
+// ServerConn is the server side of one encoder's connection. The caller sets
+// deadlines on the underlying connection.
+type ServerConn struct {
+	chunks *chunkConn
+	// source limits the bytes that are read before Accept.
+	source  *io.LimitedReader
+	packets []Packet
+}
+
+// NewServerConn returns a ServerConn that has not read from conn.
+func NewServerConn(conn io.ReadWriter) *ServerConn {
+	source := &io.LimitedReader{R: conn, N: maxSetupBytes}
+	return &ServerConn{source: source, chunks: newChunkConn(struct {
+		io.Reader
+		io.Writer
+	}{source, conn})}
+}
+
+// ReadRequest performs the handshake and answers commands until the client
+// asks to publish. The caller then calls Accept or Refuse.
+func (s *ServerConn) ReadRequest() (channel, streamKey string, err error) {
+	channel, streamKey, err = s.readRequest()
+	if err != nil && s.source.N <= 0 {
+		err = fmt.Errorf("the client sent %d bytes without a publish command", maxSetupBytes)
+	}
+	return channel, streamKey, err
+}
+
+func (s *ServerConn) readRequest() (channel, streamKey string, err error) {
+	if err := s.shakeHands(); err != nil {
+		return "", "", fmt.Errorf("RTMP handshake: %w", err)
+	}
+	for path := ""; err == nil; {
+		var command []any
+		if command, err = s.chunks.readCommand(); err != nil {
+			break
+		}
+		switch transaction := getValue[float64](command, 1); getValue[string](command, 0) {
+		case "connect":
+			path, _ = getValue[object](command, 2)["app"].(string)
+			err = s.answerConnect(transaction)
+		case "createStream":
+			err = s.chunks.writeCommand(0, "_result", transaction, nil, publishStreamID)
+		case "releaseStream", "FCPublish":
+			err = s.chunks.writeCommand(0, "_result", transaction, nil, nil)
+		case "play":
+			err = errors.New("RTMP playback is not supported: use LL-HLS from an edge site")
+			s.Refuse(err)
+		case "publish":
+			if channel, streamKey, err = parseStreamPath(strings.Trim(path, "/") + "/" + getValue[string](command, 3)); err == nil {
+				return channel, streamKey, nil
+			}
+			s.Refuse(err)
+		}
+	}
+	return "", "", err
+}
+
+// parseStreamPath parses live/{channel}?key={stream_key}. Its error never quotes path.
+func parseStreamPath(path string) (channel, streamKey string, err error) {
+	path, query, _ := strings.Cut(strings.Trim(path, "/ "), "?")
+	channel, hasApplication := strings.CutPrefix(path, application+"/")
+	for parameter := range strings.SplitSeq(query, "&") {
+		if value, isKey := strings.CutPrefix(parameter, "key="); isKey && hasApplication {
+			// A key that is not validly escaped is taken literally.
+			unescaped, _ := url.PathUnescape(value)
+			return channel, cmp.Or(unescaped, value), nil
+		}
+	}
+	return "", "", errBadStreamName
+}
+
+// shakeHands performs the handshake of RTMP 1.0, section 5.2. Its S1 has
+// version 0, so clients do not expect a digest.
+func (s *ServerConn) shakeHands() error {
+	version, err := s.chunks.reader.ReadByte()
+	if err != nil {
+		return err
+	}
+	if version != protocolVersion {
+		return fmt.Errorf("version %d is not supported, expected %d", version, protocolVersion)
+	}
+	response := make([]byte, 1+2*handshakeSize)
+	response[0] = protocolVersion
+	if _, err := io.ReadFull(s.chunks.reader, response[1+handshakeSize:]); err != nil {
+		return err
+	}
+	if _, err := s.chunks.writer.Write(response); err != nil {
+		return err
+	}
+	if _, err := s.chunks.reader.Discard(handshakeSize); err != nil {
+		return err
+	}
+	return s.chunks.writeControl(typeSetChunkSize, outgoingChunkSize)
+}
+
+func (s *ServerConn) answerConnect(transaction float64) error {
+	const dynamicLimit = 2
+	s.chunks.windowSize = cmp.Or(s.chunks.windowSize, acknowledgementWindow)
+	return cmp.Or(
+		s.chunks.writeControl(typeWindowSize, acknowledgementWindow),
+		s.chunks.writeControl(typePeerBandwidth, acknowledgementWindow, dynamicLimit),
+		s.chunks.writeCommand(0, "_result", transaction,
+			object{"fmsVer": "FMS/3,0,1,123", "capabilities": 31, "capsEx": capabilityMultitrackAndModEx},
+			object{"level": "status", "code": "NetConnection.Connect.Success", "description": "Connection succeeded.", "objectEncoding": 0}),
+	)
+}
+
+// Accept lets the client send media.
+func (s *ServerConn) Accept() error {
+	s.source.N, s.chunks.isMediaAllowed = 1<<63-1, true
+	s.chunks.reader = bufio.NewReaderSize(s.chunks.reader, mediaBufferSize)
+	return s.writeStatus("status", "NetStream.Publish.Start", "Publishing.")
+}
+
+// Refuse tells the client why it cannot publish, or cannot go on. It may be
+// called concurrently with ReadPacket.
+func (s *ServerConn) Refuse(reason error) {
+	// The connection is closed next, whether or not the client is told.
+	_ = s.writeStatus("error", "NetStream.Publish.Failed", reason.Error())
+}
+
+func (s *ServerConn) writeStatus(level, code, description string) error {
+	return s.chunks.writeCommand(publishStreamID, "onStatus", 0, nil, object{"level": level, "code": code, "description": description})
+}
+
+// ReadPacket returns the next packet, whose Data the caller may retain, or
+// io.EOF once the client stops publishing.
+func (s *ServerConn) ReadPacket() (Packet, error) {
+	for len(s.packets) == 0 {
+		received, err := s.chunks.readMessage()
+		if err != nil {
+			return Packet{}, err
+		}
+		command, err := decodeCommand(received)
+		if err != nil {
+			return Packet{}, err
+		}
+		if name := getValue[string](command, 0); name == "deleteStream" || name == "closeStream" {
+			return Packet{}, io.EOF
+		}
+		if s.packets, err = appendPackets(s.packets, received); err != nil {
+			return Packet{}, err
+		}
+	}
+	packet := s.packets[0]
+	s.packets = s.packets[1:]
+	return packet, nil
+}
+
+// readCommand skips messages until a command arrives.
+func (c *chunkConn) readCommand() ([]any, error) {
+	for {
+		received, err := c.readMessage()
+		if err != nil {
+			return nil, err
+		}
+		if command, err := decodeCommand(received); err != nil || command != nil {
+			return command, err
+		}
+	}
+}

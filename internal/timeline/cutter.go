@@ -1,0 +1,224 @@
+// Package timeline turns a host's frames into a channel's index entries and
+// parts. It performs no I/O: the caller passes in messages and the time.
+//
+// A Cutter decides each cut from audio frames and the headers of video frames,
+// which arrive in order. Video data arrives separately and fills slots that
+// are already decided, so audio never waits for it.
+package timeline
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	// HoldDelay is how long a host is silent before hold entries start.
+	HoldDelay = 2 * time.Second
+	// holdMargin keeps hold entries behind the position at which a host would resume.
+	holdMargin = 200 * time.Millisecond
+	// maxLiveLateness is how far behind the timeline a host may be for hold entries to stop.
+	maxLiveLateness = time.Second
+	// slotLifetime is how long a slot waits for its media, and how long its
+	// acknowledgement can be repeated.
+	slotLifetime = time.Minute
+	// initialPosition leaves room for negative composition offsets and audio priming.
+	initialPosition = time.Second
+)
+
+// Log is where a Cutter saves parts. *replica.Origin implements it.
+type Log interface {
+	// Append starts to save part. The Cutter expects a call of HandleSaved.
+	Append(part media.Part)
+	// AppendPrefix offers the start of a video part. The part that is appended
+	// later begins with prefix, unless the cut comes earlier than predicted.
+	AppendPrefix(key media.PartKey, prefix []byte)
+	FindSaved(track media.Track, index uint64) (media.SaveNotice, bool)
+}
+
+// Options configure a Cutter.
+type Options struct {
+	Channel string
+	Log     Log
+	// NextIndex is the index of the first entry to write.
+	NextIndex uint64
+	// Tail is the saved records before NextIndex, oldest first.
+	Tail []*media.IndexRecord
+	// ReconnectWindow is how long a show holds for a silent host.
+	ReconnectWindow time.Duration
+	// Acknowledge passes an outcome to the current session's host.
+	Acknowledge func(publish.Acknowledgement)
+	// OnEntrySaved reports each entry that this Cutter wrote, in order.
+	OnEntrySaved func(*media.IndexEntry)
+}
+
+// Cutter owns a channel's timeline during one epoch. It is not safe for concurrent use.
+type Cutter struct {
+	options   Options
+	nextIndex uint64
+	// last is the latest entry, or nil if the generation has none.
+	last         *media.IndexEntry
+	segmentStart time.Duration
+	// layout has the format of each track of the current segment.
+	layout [media.TrackCount]*format
+	// audioStart is the position of the next audio part, in samples.
+	audioStart int64
+	// unsaved is the entries that are not yet saved, in order.
+	unsaved []*media.IndexEntry
+	events  []queuedEvent
+	// session is nil until a host connects or the tail names one.
+	session *session
+
+	// progressAt is when the host last sent a frame near the end of the
+	// timeline, and progressPosition is how far its frames reached then.
+	progressAt       time.Time
+	progressPosition time.Duration
+	// heardAt is when the host last sent any frame.
+	heardAt time.Time
+}
+
+// NewCutter returns a Cutter that continues after options.Tail.
+func NewCutter(options Options, now time.Time) (*Cutter, error) {
+	cutter := &Cutter{options: options, nextIndex: options.NextIndex, progressAt: now, heardAt: now}
+	if len(options.Tail) > 0 {
+		if err := cutter.recoverTail(options.Tail, now); err != nil {
+			return nil, fmt.Errorf("continue channel %s at index %d: %w", options.Channel, options.NextIndex, err)
+		}
+	}
+	cutter.options.Tail = nil
+	return cutter, nil
+}
+
+// Session returns the current session's identifier, or 0.
+func (c *Cutter) Session() uint64 {
+	if c.session == nil {
+		return 0
+	}
+	return c.session.id
+}
+
+// IsLive reports whether a show has started and not ended.
+func (c *Cutter) IsLive() bool { return c.last != nil && !c.last.EndOfShow }
+
+// IsSettled reports whether every written entry is saved.
+func (c *Cutter) IsSettled() bool { return len(c.unsaved) == 0 }
+
+// Start begins a session that is newer than Session, or resumes that one and
+// repeats the acknowledgements that its host lacks.
+func (c *Cutter) Start(start publish.Start, now time.Time) {
+	if start.Session > c.Session() {
+		if c.session != nil {
+			c.session.isReplaced = true
+			c.session.dropIncompleteFrames()
+			c.flush(now, false)
+		}
+		c.session = &session{id: start.Session, startedAt: now}
+	}
+	for _, saved := range c.session.savedSlots {
+		if saved.end() > start.FirstUnacknowledged[saved.track] {
+			c.acknowledgeSlot(saved)
+		}
+	}
+}
+
+// Finish cuts every frame that the session has sent. If endShow is true, the
+// last entry ends the show.
+func (c *Cutter) Finish(endShow bool, now time.Time) {
+	c.flush(now, endShow)
+	if endShow && c.IsLive() {
+		c.writeEntry(cut{end: c.findHead() + targetPartDuration, isHold: true, endsShow: true}, now)
+	}
+	if endShow && c.session != nil {
+		c.session.isAnchored = false
+	}
+}
+
+// Tick writes the hold entries that are due, ends the show after the reconnect
+// window and expires slots. Call it at least every 100 ms.
+func (c *Cutter) Tick(now time.Time) {
+	if c.session != nil {
+		c.expireSlots(now)
+	}
+	if now.Sub(c.progressAt) < HoldDelay {
+		return
+	}
+	c.cutPendingFrames(now, false)
+	if !c.IsLive() {
+		return
+	}
+	if now.Sub(c.heardAt) > c.options.ReconnectWindow {
+		c.Finish(true, now)
+		return
+	}
+	target := c.progressPosition + now.Sub(c.progressAt) - holdMargin
+	for c.findHead()+targetPartDuration <= target {
+		c.writeEntry(cut{end: min(c.findHead()+targetPartDuration, c.findLatestEnd()), isHold: true}, now)
+	}
+}
+
+// HandleSaved acknowledges the frames of a slot that became saved.
+func (c *Cutter) HandleSaved(notice media.SaveNotice) {
+	if c.session != nil {
+		c.settleSlot(notice)
+	}
+	for notice.Track == media.TrackIndex && len(c.unsaved) > 0 && c.unsaved[0].Index <= notice.Index {
+		entry := c.unsaved[0]
+		c.unsaved = c.unsaved[1:]
+		c.options.OnEntrySaved(entry)
+	}
+}
+
+// findHead returns the position at which the next entry starts.
+func (c *Cutter) findHead() time.Duration {
+	if c.last == nil {
+		return initialPosition
+	}
+	return c.last.End()
+}
+
+// TrackStatus describes one track of the current show.
+type TrackStatus struct {
+	Track      media.Track `json:"track"`
+	Codec      string      `json:"codec"`
+	Width      int         `json:"width,omitempty"`
+	Height     int         `json:"height,omitempty"`
+	SampleRate int         `json:"sample_rate,omitempty"`
+	Channels   int         `json:"channels,omitempty"`
+	// Bitrate is measured, in bit/s.
+	Bitrate                 int     `json:"bitrate"`
+	FrameRate               float64 `json:"frame_rate,omitempty"`
+	KeyframeIntervalSeconds float64 `json:"keyframe_interval_seconds,omitempty"`
+	// Present is false if the latest entry has filler on this track.
+	Present bool `json:"present"`
+}
+
+// DescribeTracks returns the tracks of the latest entry of a live show.
+func (c *Cutter) DescribeTracks() (tracks []TrackStatus) {
+	if !c.IsLive() {
+		return nil
+	}
+	for _, trackEntry := range c.last.Tracks {
+		description := c.layout[trackEntry.Track].description
+		status := TrackStatus{
+			Track: trackEntry.Track, Codec: description.Codec, Width: description.Width, Height: description.Height,
+			SampleRate: description.SampleRate, Channels: description.Channels, Present: trackEntry.Present,
+		}
+		if input := c.findInput(trackEntry.Track); input != nil {
+			status.Bitrate, status.KeyframeIntervalSeconds = input.measureBitrate(), input.keyframeInterval.Seconds()
+			if input.frameInterval > 0 {
+				status.FrameRate = float64(time.Second) / float64(input.frameInterval)
+			}
+		}
+		tracks = append(tracks, status)
+	}
+	return tracks
+}
+
+func (c *Cutter) findInput(track media.Track) *input {
+	if c.session == nil {
+		return nil
+	}
+	return c.session.inputs[track]
+}

@@ -1,0 +1,200 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// A segment ends at the first keyframe after minSegmentDuration, and
+	// without one after maxSegmentDuration. Either way it rounds to at most 1 s.
+	minSegmentDuration = 500 * time.Millisecond
+	maxSegmentDuration = 950 * time.Millisecond
+	// maxDataDelay is how long a video frame's data may follow its header
+	// before the track is no longer present for live viewers.
+	maxDataDelay = time.Second
+	// bitrateDecay gives measured bitrates a time constant of 50 parts.
+	bitrateDecay = 0.98
+)
+
+// writeEntry appends the entry that next describes, and every slot that is complete.
+func (c *Cutter) writeEntry(next cut, now time.Time) {
+	record := &media.IndexRecord{Entry: media.IndexEntry{Index: c.nextIndex, Start: c.findHead(), Hold: next.isHold}}
+	entry := &record.Entry
+	entry.Duration = next.end - entry.Start
+	entry.CaptureTime = c.findCaptureTime(entry).Truncate(time.Microsecond)
+	entry.CutDelay = now.Sub(entry.CaptureTime.Add(entry.Duration)).Truncate(time.Microsecond)
+
+	isAnchored := c.session != nil && c.session.isAnchored
+	layout, state := c.layout, originState{session: c.Session(), isAnchored: isAnchored}
+	if isAnchored {
+		layout, state.offset = c.selectLayout(next.end), c.session.offset
+		c.session.cutDuration += entry.Duration
+	}
+	for track, format := range layout {
+		if format == nil {
+			continue
+		}
+		trackEntry := c.measureTrack(media.Track(track), format, entry)
+		if isAnchored {
+			state.ranges = append(state.ranges, c.cutTrack(c.session.getInput(trackEntry.Track), &trackEntry, record, now))
+		}
+		if trackEntry.Track == media.TrackAudio {
+			c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks
+		}
+		entry.Tracks = append(entry.Tracks, trackEntry)
+	}
+	entry.EndOfShow = next.endsShow && (c.session == nil || !c.session.hasPendingFrames())
+	c.placeInSegment(entry, layout)
+	c.attachEvents(entry)
+	record.OriginState = state.encode()
+
+	c.last, c.layout, c.unsaved = entry, layout, append(c.unsaved, entry)
+	c.nextIndex++
+	c.options.Log.Append(media.Part{
+		PartKey: media.PartKey{Channel: c.options.Channel, Track: media.TrackIndex, Index: entry.Index}, Payload: record.Encode(),
+	})
+	if isAnchored {
+		c.session.isDiscontinuous = false
+		// The lowest rendition goes first: it is the one that every viewer can use.
+		for _, input := range slices.Backward(c.session.inputs[:]) {
+			if input != nil {
+				c.saveCompleteSlots(input)
+			}
+		}
+	}
+}
+
+// findCaptureTime follows the host's capture clock, and never moves backward.
+func (c *Cutter) findCaptureTime(entry *media.IndexEntry) time.Time {
+	if entry.Hold {
+		return c.last.CaptureTime.Add(c.last.Duration)
+	}
+	captureTime := time.UnixMicro(int64(c.session.id)).Add(entry.Start - c.session.offset + c.session.captureOffset)
+	if c.last != nil {
+		if earliest := c.last.CaptureTime.Add(c.last.Duration / 4); captureTime.Before(earliest) {
+			return earliest
+		}
+	}
+	return captureTime
+}
+
+// selectLayout returns the format of each track in the entry that ends at end.
+func (c *Cutter) selectLayout(end time.Duration) (layout [media.TrackCount]*format) {
+	if !c.session.isDiscontinuous {
+		layout = c.layout
+	}
+	for input := range c.session.listInputs() {
+		switch {
+		case !input.track.IsVideo():
+		case c.countVideoFrames(input, end) > 0:
+			layout[input.track] = input.pending[0].format
+		case layout[input.track] == nil:
+			layout[input.track] = input.format
+		}
+	}
+	layout[media.TrackAudio] = c.session.audioFormat
+	return layout
+}
+
+// countVideoFrames returns how many pending frames the part that ends at end takes.
+func (c *Cutter) countVideoFrames(input *input, end time.Duration) int {
+	for index, pending := range input.pending {
+		position := pending.DecodeTime + c.session.offset
+		if index == 0 && c.wasPresent(input.track) && position < end+targetPartDuration {
+			// An empty part would put viewers on the slate until the next keyframe.
+			continue
+		}
+		if position >= end-timestampTolerance || index == maxVideoFramesPerSlot || index > 0 && !pending.follows(input.pending[index-1]) {
+			return index
+		}
+	}
+	return len(input.pending)
+}
+
+// measureTrack returns the time range of track in entry.
+func (c *Cutter) measureTrack(track media.Track, format *format, entry *media.IndexEntry) media.TrackEntry {
+	trackEntry := media.TrackEntry{Track: track, Timescale: format.description.Timescale, InitVersion: format.version}
+	if track.IsVideo() {
+		trackEntry.StartTicks = toVideoTicks(entry.Start)
+		trackEntry.DurationTicks = toVideoTicks(entry.End()) - trackEntry.StartTicks
+		return trackEntry
+	}
+	trackEntry.StartTicks, trackEntry.DurationTicks = c.audioStart, c.countAudioFrames(entry.End())*media.AudioFrameSamples
+	if audio := c.findInput(track); audio != nil && c.session.isAnchored && len(audio.pending) > 0 {
+		trackEntry.DurationTicks = max(min(trackEntry.DurationTicks, audio.aligner.nextTicks-c.audioStart), media.AudioFrameSamples)
+	}
+	return trackEntry
+}
+
+// cutTrack creates the track's slot in record and moves pending frames into it.
+func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *media.IndexRecord, now time.Time) frameRange {
+	target := newSlot(&record.Entry, *trackEntry, c.session.offset, now)
+	count := 0
+	if input.track.IsVideo() {
+		count = c.countVideoFrames(input, record.Entry.End())
+	} else {
+		for count < min(len(input.pending), maxAudioFramesPerSlot) && input.pending[count].audioTicks < target.endTicks &&
+			(count == 0 || input.pending[count].follows(input.pending[count-1])) {
+			count++
+		}
+	}
+	if count == 0 {
+		target.first = input.nextUnassigned
+		input.addSlot(target)
+		return target.frameRange
+	}
+	trackEntry.Present = !input.track.IsVideo() || c.isDecodable(input) && !input.isStarved(now)
+	trackEntry.Keyframe = trackEntry.Present && (!input.track.IsVideo() || input.pending[0].Keyframe)
+	target.frames, target.prefix = input.pending[:count:count], input.prefix
+	target.first, target.count = target.frames[0].Number, count
+	input.pending, input.prefix, input.nextUnassigned = input.pending[count:], videoEncoder{}, target.end()
+	input.recentBits, input.recentSeconds = input.recentBits*bitrateDecay, input.recentSeconds*bitrateDecay+trackEntry.Duration().Seconds()
+	for _, source := range target.frames {
+		input.recentBits += float64(8 * source.Size)
+	}
+	input.addSlot(target)
+	if !input.track.IsVideo() {
+		record.Audio = encodeAudio(target)
+		target.frames, target.hash = nil, media.HashPayload(record.Audio)
+		c.session.unsavedSlots = append(c.session.unsavedSlots, target)
+	}
+	return target.frameRange
+}
+
+// isStarved reports whether the host announces frames whose data it cannot deliver.
+func (i *input) isStarved(now time.Time) bool {
+	awaited := i.held[i.nextData]
+	return awaited != nil && now.Sub(awaited.arrivedAt) > maxDataDelay
+}
+
+// placeInSegment sets the entry's segment, discontinuity sequence and configurations.
+func (c *Cutter) placeInSegment(entry *media.IndexEntry, layout [media.TrackCount]*format) {
+	// No earlier segment of the generation has a number as large as its first unused index.
+	entry.Segment = entry.Index
+	if last := c.last; last != nil {
+		isDiscontinuity := last.EndOfShow || c.session != nil && c.session.isDiscontinuous || !slices.EqualFunc(layout[:], c.layout[:], (*format).isSame)
+		hasKeyframe := slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return track.Track.IsVideo() && track.Keyframe })
+		segmentDuration := entry.Start - c.segmentStart
+		entry.Segment, entry.DiscontinuitySequence = last.Segment, last.DiscontinuitySequence
+		if !isDiscontinuity && last.Duration >= minPartDuration && segmentDuration < maxSegmentDuration && (!hasKeyframe || segmentDuration < minSegmentDuration) {
+			entry.PartInSegment = last.PartInSegment + 1
+			return
+		}
+		entry.Segment++
+		if isDiscontinuity {
+			entry.DiscontinuitySequence++
+		}
+	}
+	c.segmentStart = entry.Start
+	for _, trackEntry := range entry.Tracks {
+		config := layout[trackEntry.Track].config
+		if input := c.findInput(trackEntry.Track); input != nil {
+			config.Bitrate = cmp.Or(config.Bitrate, input.measureBitrate())
+		}
+		entry.Configs = append(entry.Configs, config)
+	}
+}

@@ -1,0 +1,140 @@
+package timeline
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const originStateVersion = 1
+
+// originState is the content of media.IndexRecord.OriginState.
+type originState struct {
+	session uint64
+	// offset and ranges are set if isAnchored is true.
+	isAnchored bool
+	offset     time.Duration
+	// ranges has one element for each track of the entry. A count of 0 is a late slot.
+	ranges []frameRange
+}
+
+func (s originState) encode() []byte {
+	buffer := append(make([]byte, 0, 48), originStateVersion)
+	buffer = wire.AppendBool(binary.AppendUvarint(buffer, s.session), s.isAnchored)
+	if !s.isAnchored {
+		return buffer
+	}
+	buffer = binary.AppendVarint(buffer, s.offset.Microseconds())
+	for _, frames := range s.ranges {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, frames.first), uint64(frames.count))
+	}
+	// Only audio, which is the first track, skips frames.
+	return binary.AppendUvarint(buffer, s.ranges[0].skippedMask)
+}
+
+func decodeOriginState(record *media.IndexRecord) (originState, error) {
+	reader := wire.NewReader(record.OriginState)
+	if version := reader.ReadUint8(); version != originStateVersion {
+		reader.Fail(fmt.Errorf("version %d is not supported, expected %d", version, originStateVersion))
+	}
+	state := originState{session: reader.ReadUvarint(), isAnchored: reader.ReadBool()}
+	if state.isAnchored && len(record.Entry.Tracks) > 0 {
+		state.offset = time.Duration(reader.ReadVarint()) * time.Microsecond
+		for range record.Entry.Tracks {
+			state.ranges = append(state.ranges, frameRange{first: reader.ReadUvarint(), count: int(reader.ReadUvarint())})
+		}
+		state.ranges[0].skippedMask = reader.ReadUvarint()
+	}
+	if err := reader.Err(); err != nil {
+		return state, fmt.Errorf("decode the origin state of entry %d: %w", record.Entry.Index, err)
+	}
+	return state, nil
+}
+
+// recoverTail restores the timeline and the last session's slots, so that the
+// host's resent frames continue them as they would have on the earlier origin.
+func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
+	c.heardAt = findWriteTime(&tail[0].Entry)
+	var segmentStart *media.IndexEntry
+	for _, record := range tail {
+		state, err := decodeOriginState(record)
+		if err != nil {
+			return err
+		}
+		if c.last = &record.Entry; !c.last.Hold {
+			c.heardAt = findWriteTime(c.last)
+		}
+		if c.last.PartInSegment == 0 {
+			segmentStart = c.last
+		}
+		c.recoverSlots(record, state, now)
+	}
+	if segmentStart == nil {
+		return errors.New("the tail has no start of a segment")
+	}
+	c.segmentStart = segmentStart.Start
+	for _, config := range segmentStart.Configs {
+		format, err := newFormat(config)
+		if err != nil {
+			return err
+		}
+		c.layout[config.Track] = format
+	}
+	c.progressPosition = c.last.End() + min(now.Sub(findWriteTime(c.last)), c.options.ReconnectWindow)
+
+	session := c.session
+	session.audioFormat, session.hasFrames = c.layout[media.TrackAudio], session.isAnchored
+	session.lead = c.last.End() - session.offset
+	session.captureOffset = c.last.CaptureTime.Sub(time.UnixMicro(int64(session.id))) - (c.last.Start - session.offset)
+	if trackEntry, found := c.last.FindTrack(media.TrackAudio); found {
+		c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks
+		audio := session.getInput(media.TrackAudio)
+		audio.aligner = audioAligner{nextTicks: c.audioStart, nextNumber: audio.nextUnassigned, isContinuous: trackEntry.Present}
+	}
+	if session.isAnchored {
+		// The first cut waits for each track that was present, as for one that lags.
+		for _, trackEntry := range c.last.Tracks {
+			input := session.getInput(trackEntry.Track)
+			input.format, input.lag = c.layout[trackEntry.Track], maxTrackLag/4
+			if trackEntry.Present {
+				input.hasFrames, input.lastDecodeTime = true, session.lead-maxEdgeMismatch
+				input.lastKeyframeAt = input.lastDecodeTime
+			}
+		}
+	}
+	return nil
+}
+
+func findWriteTime(entry *media.IndexEntry) time.Time {
+	return entry.CaptureTime.Add(entry.Duration + entry.CutDelay)
+}
+
+func (c *Cutter) recoverSlots(record *media.IndexRecord, state originState, now time.Time) {
+	if c.session == nil || c.session.id != state.session {
+		c.session = &session{id: state.session, startedAt: now}
+	}
+	session, entry := c.session, &record.Entry
+	for _, input := range session.inputs {
+		if input != nil && (!session.isAnchored || session.offset != state.offset) {
+			input.closeSlotsBefore(entry.Index)
+		}
+	}
+	session.isAnchored, session.offset = state.isAnchored && !entry.EndOfShow, state.offset
+	for position, frames := range state.ranges {
+		input := session.getInput(entry.Tracks[position].Track)
+		recovered := newSlot(entry, entry.Tracks[position], state.offset, now)
+		recovered.frameRange, input.nextUnassigned = frames, frames.end()
+		input.addSlot(recovered)
+		if recovered.findSavedTrack() == media.TrackIndex {
+			recovered.hash = media.HashPayload(record.Audio)
+			session.savedSlots = append(session.savedSlots, recovered)
+		} else if notice, isSaved := c.options.Log.FindSaved(recovered.track, entry.Index); isSaved && !recovered.isLate {
+			recovered.hash, input.slots = notice.Hash, input.slots[:len(input.slots)-1]
+			session.savedSlots = append(session.savedSlots, recovered)
+		}
+	}
+}

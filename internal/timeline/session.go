@@ -1,0 +1,346 @@
+package timeline
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	// maxClockStep is the change between a host's media clock and its capture
+	// clock that counts as a break in its timestamps.
+	maxClockStep = 1500 * time.Millisecond
+	// maxBackwardStep is the decrease in a track's decode time that counts as a break.
+	maxBackwardStep = 100 * time.Millisecond
+	// maxTrackLag is the longest that a cut waits for a track, in media time.
+	maxTrackLag = 700 * time.Millisecond
+	// trackLagMargin is how long a cut waits for a track beyond its usual lag.
+	trackLagMargin = 150 * time.Millisecond
+
+	maxHeldFrames = 1 << 15
+	maxHeldBytes  = 96 << 20
+)
+
+// session is one host's continuous sequence of frames, across connections and origins.
+type session struct {
+	id     uint64
+	inputs [media.TrackCount]*input
+	// isAnchored is true if offset maps decode times to timeline positions.
+	isAnchored bool
+	offset     time.Duration
+	// isReplaced suppresses acknowledgements, which would reach the next session's host.
+	isReplaced bool
+	// isDiscontinuous is true from anchoring until the next entry.
+	isDiscontinuous bool
+	// audioFormat is the format of the audio since anchoring.
+	audioFormat *format
+	// lead is the largest decode time, and captureOffset belongs to the latest
+	// frame. Both are valid if hasFrames is true.
+	hasFrames           bool
+	lead, captureOffset time.Duration
+	// startedAt and cutDuration bound how fast the session may advance the timeline.
+	startedAt   time.Time
+	cutDuration time.Duration
+	heldBytes   int
+	// unsavedSlots wait for a save notice. savedSlots are kept to repeat their acknowledgements.
+	unsavedSlots []*slot
+	savedSlots   []*slot
+}
+
+// frame is a host's frame from its arrival until it is encoded into a part.
+type frame struct {
+	publish.Frame
+	// format is nil while only the data of a video frame has arrived.
+	format    *format
+	arrivedAt time.Time
+	// audioTicks is an audio frame's position. isSkipped marks one that has none.
+	audioTicks int64
+	isSkipped  bool
+}
+
+// input is the state of one track of a session.
+type input struct {
+	track media.Track
+	// format applies to the next frame. It is nil until the host sends a configuration.
+	format *format
+	// nextHeader is the number after the last header received, and
+	// nextUnassigned the number after the last frame that has a slot.
+	nextHeader, nextUnassigned uint64
+	// pending is the frames after the end of the timeline.
+	pending []*frame
+	// slots is the slots that still lack frames or data, in index order.
+	slots []*slot
+	// held has the video frames that are not yet encoded, by number.
+	held map[uint64]*frame
+	// nextData is the number after the newest frame whose data has arrived.
+	nextData uint64
+	prefix   videoEncoder
+	aligner  audioAligner
+
+	// lastDecodeTime is valid if hasFrames is true.
+	hasFrames      bool
+	lastDecodeTime time.Duration
+	// frameInterval is the mean of the last regularCount intervals, which were about equal.
+	frameInterval time.Duration
+	regularCount  int
+	// lag is a decaying maximum of how far other tracks lead this one.
+	lag                              time.Duration
+	lastKeyframeAt, keyframeInterval time.Duration
+	// recentBits and recentSeconds are decaying sums over the track's parts.
+	recentBits, recentSeconds float64
+}
+
+// listInputs iterates over the tracks that have a configuration, in ascending order.
+func (s *session) listInputs() iter.Seq[*input] {
+	return func(yield func(*input) bool) {
+		for _, input := range s.inputs {
+			if input != nil && input.format != nil && !yield(input) {
+				return
+			}
+		}
+	}
+}
+
+func (s *session) getInput(track media.Track) *input {
+	if s.inputs[track] == nil {
+		s.inputs[track] = &input{track: track, held: map[uint64]*frame{}}
+	}
+	return s.inputs[track]
+}
+
+func (s *session) hasPendingFrames() bool {
+	return slices.ContainsFunc(s.inputs[:], func(input *input) bool { return input != nil && len(input.pending) > 0 })
+}
+
+// dropIncompleteFrames removes the pending video that a replaced host will never complete.
+func (s *session) dropIncompleteFrames() {
+	for input := range s.listInputs() {
+		if index := slices.IndexFunc(input.pending, func(frame *frame) bool { return frame.Data == nil }); index >= 0 {
+			input.pending = input.pending[:index]
+		}
+	}
+}
+
+// Configure declares a track of the current session or changes its configuration.
+func (c *Cutter) Configure(config media.TrackConfig) error {
+	format, err := newFormat(config)
+	if err == nil {
+		c.session.getInput(config.Track).format = format
+	}
+	return err
+}
+
+// AddFrame takes an audio frame or a video frame's header of the current
+// session, and writes the entries that it completes. It ignores duplicates.
+func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
+	session := c.session
+	input := session.getInput(header.Track)
+	switch {
+	case header.Number < input.nextHeader:
+		return nil
+	case input.format == nil:
+		return fmt.Errorf("frame %d of track %s precedes the track's configuration", header.Number, header.Track)
+	case header.Size == 0:
+		return fmt.Errorf("frame %d of track %s is empty", header.Number, header.Track)
+	case len(input.pending)+len(input.held) > maxHeldFrames:
+		return fmt.Errorf("track %s has more than %d frames that are not in a part", header.Track, maxHeldFrames)
+	case session.cutDuration > 2*(slotLifetime+now.Sub(session.startedAt)):
+		return fmt.Errorf("%s of media in %s is faster than real time", session.cutDuration, now.Sub(session.startedAt))
+	}
+	// A capture time in the future is an error of the host's clock estimate.
+	header.CaptureOffset = min(header.CaptureOffset, now.Sub(time.UnixMicro(int64(session.id)))-header.DecodeTime)
+	added := session.registerFrame(input, header, now)
+	c.heardAt = now
+	if added.Number < input.nextUnassigned {
+		c.refillSlot(input, added)
+		return nil
+	}
+	if c.isBreak(input, added) {
+		c.flush(now, false)
+		session.resetAnchor()
+	}
+	session.measureFrame(input, added)
+	if session.isAnchored {
+		c.assignFrame(input, added)
+	} else if input.pending = append(input.pending, added); session.canAnchor() {
+		c.anchorSession()
+	}
+	switch {
+	case !session.isAnchored:
+		c.progressAt, c.progressPosition = now, c.findHead()
+	case session.lead+session.offset > c.findHead()-maxLiveLateness:
+		c.progressAt, c.progressPosition = now, session.lead+session.offset
+		for next, isReady := c.planCut(false); isReady; next, isReady = c.planCut(false) {
+			c.writeEntry(next, now)
+		}
+		c.extendPrefix(input)
+	}
+	return nil
+}
+
+// AddVideoData takes the data of a video frame of the current session, before or after its header.
+func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) error {
+	input := c.session.getInput(track)
+	held := input.held[number]
+	switch {
+	case held == nil && number < input.nextHeader, held != nil && held.Data != nil:
+		return nil
+	case len(data) == 0:
+		return fmt.Errorf("frame %d of track %s is empty", number, track)
+	case c.session.heldBytes+len(data) > maxHeldBytes || len(input.held) > maxHeldFrames:
+		return fmt.Errorf("video that is not in a part exceeds %d bytes or %d frames", maxHeldBytes, maxHeldFrames)
+	case held == nil:
+		held = &frame{}
+		input.held[number] = held
+	}
+	held.Data = data
+	c.session.heldBytes += len(data)
+	input.nextData = max(input.nextData, number+1)
+	if held.format != nil {
+		c.saveCompleteSlots(input)
+		c.extendPrefix(input)
+	}
+	return nil
+}
+
+// registerFrame joins header with video data that arrived before it.
+func (s *session) registerFrame(input *input, header publish.Frame, now time.Time) *frame {
+	if header.Number > input.nextHeader {
+		maps.DeleteFunc(input.held, func(number uint64, held *frame) bool {
+			isOrphan := held.format == nil && number < header.Number
+			if isOrphan {
+				s.heldBytes -= len(held.Data)
+			}
+			return isOrphan
+		})
+		input.nextData = max(input.nextData, header.Number)
+	}
+	input.nextHeader = header.Number + 1
+	added := &frame{Frame: header, format: input.format, arrivedAt: now}
+	if header.Track.IsVideo() {
+		if early := input.held[header.Number]; early != nil {
+			added.Data = early.Data
+		}
+		input.held[header.Number] = added
+	}
+	return added
+}
+
+func (s *session) releaseFrames(input *input, frames ...*frame) {
+	for _, released := range frames {
+		if input.held[released.Number] != nil {
+			s.heldBytes -= len(released.Data)
+			delete(input.held, released.Number)
+		}
+	}
+}
+
+// isBreak reports whether added cannot continue the session's mapping to the timeline.
+func (c *Cutter) isBreak(input *input, added *frame) bool {
+	session := c.session
+	if input.track == media.TrackAudio {
+		if session.isAnchored && !added.format.isSame(session.audioFormat) || len(input.pending) > 0 && !added.format.isSame(input.pending[0].format) {
+			return true
+		}
+	}
+	return session.hasFrames && ((added.CaptureOffset-session.captureOffset).Abs() > maxClockStep ||
+		added.DecodeTime-session.lead > 2*slotLifetime ||
+		input.hasFrames && added.DecodeTime < input.lastDecodeTime-maxBackwardStep)
+}
+
+func (s *session) resetAnchor() {
+	s.isAnchored, s.hasFrames = false, false
+	for input := range s.listInputs() {
+		input.hasFrames, input.regularCount = false, 0
+	}
+}
+
+func (s *session) measureFrame(input *input, added *frame) {
+	if !s.hasFrames || added.DecodeTime > s.lead {
+		s.lead = added.DecodeTime
+	}
+	s.hasFrames, s.captureOffset = true, added.CaptureOffset
+	if !input.hasFrames {
+		input.hasFrames, input.lastDecodeTime, input.lastKeyframeAt = true, added.DecodeTime, added.DecodeTime
+	}
+	if lag := s.lead - input.lastDecodeTime; lag < 2*maxTrackLag {
+		input.lag = min(max(lag, input.lag-time.Millisecond), maxTrackLag-trackLagMargin)
+	}
+	interval := added.DecodeTime - input.lastDecodeTime
+	if interval <= 0 {
+		return
+	}
+	if (interval - input.frameInterval).Abs() > timestampTolerance {
+		input.regularCount = 0
+	}
+	input.regularCount = min(input.regularCount+1, 32)
+	input.frameInterval += (interval - input.frameInterval) / time.Duration(input.regularCount)
+	input.lastDecodeTime = added.DecodeTime
+	if sinceKeyframe := added.DecodeTime - input.lastKeyframeAt; input.track.IsVideo() && added.Keyframe {
+		input.keyframeInterval, input.lastKeyframeAt = sinceKeyframe, added.DecodeTime
+	} else if input.track.IsVideo() {
+		input.keyframeInterval = max(input.keyframeInterval, sinceKeyframe)
+	}
+}
+
+// canAnchor reports whether every declared track has a frame or has had time to send one.
+func (s *session) canAnchor() bool {
+	for input := range s.listInputs() {
+		if len(input.pending) == 0 {
+			return s.lead-s.findFirstDecodeTime() > maxTrackLag
+		}
+	}
+	return true
+}
+
+func (s *session) findFirstDecodeTime() time.Duration {
+	first := s.lead
+	for input := range s.listInputs() {
+		if len(input.pending) > 0 {
+			first = min(first, input.pending[0].DecodeTime)
+		}
+	}
+	return first
+}
+
+// anchorSession maps the earliest pending frame to the end of the timeline,
+// or up to one audio frame later, so that the audio continues sample-exactly.
+func (c *Cutter) anchorSession() {
+	session, head := c.session, c.findHead()
+	session.isAnchored, session.isDiscontinuous, session.audioFormat = true, true, nil
+	session.offset = (head - session.findFirstDecodeTime()).Round(time.Microsecond)
+	audio := session.inputs[media.TrackAudio]
+	if audio == nil || audio.format == nil {
+		return
+	}
+	frames := audio.pending
+	if session.audioFormat, audio.pending = audio.format, nil; len(frames) > 0 {
+		session.audioFormat = frames[0].format
+	}
+	sampleRate := session.audioFormat.description.Timescale
+	if previous := c.layout[media.TrackAudio]; previous == nil || previous.description.Timescale != sampleRate {
+		c.audioStart = media.DurationToTicks(head, sampleRate)
+	}
+	audio.aligner = audioAligner{nextTicks: c.audioStart}
+	if len(frames) > 0 {
+		ticks := media.DurationToTicks(frames[0].DecodeTime+session.offset, sampleRate)
+		frameCount := max(0, ticks-c.audioStart+media.AudioFrameSamples*9/10) / media.AudioFrameSamples
+		position := media.TicksToDuration(c.audioStart+frameCount*media.AudioFrameSamples, sampleRate)
+		session.offset = (position - frames[0].DecodeTime).Round(time.Microsecond)
+	}
+	for _, pending := range frames {
+		c.assignFrame(audio, pending)
+	}
+}
+
+func (i *input) measureBitrate() int {
+	if i.recentSeconds == 0 {
+		return 0
+	}
+	return int(i.recentBits / i.recentSeconds)
+}

@@ -1,0 +1,284 @@
+package timeline
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+// maxVideoFramesPerSlot is less than the ticks in minCutDuration, so that every frame has a duration.
+const maxVideoFramesPerSlot = 256
+
+// frameRange is the host's frames in one slot.
+type frameRange struct {
+	first uint64
+	count int
+	// skippedMask has bit i set if audio frame first+i is left out of the part.
+	skippedMask uint64
+}
+
+func (r frameRange) end() uint64 { return r.first + uint64(r.count) }
+
+// slot is one track of one entry, until it is acknowledged. If the entry names
+// its frames, any origin builds the same part from them. Otherwise the slot is
+// late: it stays open for frames from first on that fall in its time range.
+type slot struct {
+	track                media.Track
+	index                uint64
+	startTicks, endTicks int64
+	// offset maps the frames' decode times to the timeline.
+	offset    time.Duration
+	createdAt time.Time
+	frameRange
+	isLate, isOpen bool
+	// limit is the first frame of the next slot that is not late.
+	limit  uint64
+	frames []*frame
+	prefix videoEncoder
+	// hash is that of the payload, once it is built or saved.
+	hash uint64
+}
+
+func newSlot(entry *media.IndexEntry, trackEntry media.TrackEntry, offset time.Duration, now time.Time) *slot {
+	return &slot{
+		track: trackEntry.Track, index: entry.Index, offset: offset, createdAt: now, limit: math.MaxUint64,
+		startTicks: trackEntry.StartTicks, endTicks: trackEntry.StartTicks + trackEntry.DurationTicks,
+	}
+}
+
+// findSavedTrack returns the track whose save notice covers s.
+func (s *slot) findSavedTrack() media.Track {
+	if s.track == media.TrackAudio && !s.isLate {
+		return media.TrackIndex
+	}
+	return s.track
+}
+
+// addSlot registers the track's newest slot.
+func (i *input) addSlot(added *slot) {
+	added.isLate, added.isOpen = added.count == 0, added.count == 0
+	if !added.isLate {
+		i.slots = slices.DeleteFunc(i.slots, func(earlier *slot) bool {
+			earlier.limit = min(earlier.limit, added.first)
+			return earlier.isOpen && earlier.first >= earlier.limit
+		})
+	}
+	if added.findSavedTrack() != media.TrackIndex {
+		i.slots = append(i.slots, added)
+	}
+}
+
+// closeSlotsBefore ends the wait for late frames in the slots before index.
+func (i *input) closeSlotsBefore(index uint64) {
+	i.slots = slices.DeleteFunc(i.slots, func(earlier *slot) bool {
+		if !earlier.isOpen || earlier.index >= index {
+			return false
+		}
+		earlier.isOpen = false
+		return earlier.count == 0
+	})
+}
+
+// findOpenSlot returns the open slot that takes added, or nil.
+func (i *input) findOpenSlot(added *frame) *slot {
+	for _, candidate := range i.slots {
+		switch {
+		case !candidate.isOpen || added.Number < candidate.first || added.Number >= candidate.limit:
+		case candidate.count > 0 && !added.follows(candidate.frames[candidate.count-1]):
+		case i.track == media.TrackAudio:
+			if added.audioTicks >= candidate.startTicks && added.audioTicks < candidate.endTicks && candidate.count < maxAudioFramesPerSlot {
+				return candidate
+			}
+		case toVideoTicks(added.DecodeTime+candidate.offset+timestampTolerance) < candidate.endTicks && candidate.count < maxVideoFramesPerSlot:
+			return candidate
+		}
+	}
+	return nil
+}
+
+// assignFrame puts a new frame into an open slot, or after the end of the timeline.
+func (c *Cutter) assignFrame(input *input, added *frame) {
+	if input.track == media.TrackAudio {
+		input.aligner.alignFrame(added, media.DurationToTicks(added.DecodeTime+c.session.offset, added.format.description.Timescale))
+	}
+	if len(input.pending) == 0 {
+		if target := input.findOpenSlot(added); target != nil && !c.canStartNextPart(target, added) {
+			input.nextUnassigned = added.Number + 1
+			c.addLateFrame(input, target, added)
+			return
+		}
+		input.closeSlotsBefore(c.nextIndex)
+		c.saveCompleteSlots(input)
+	}
+	if input.track == media.TrackAudio && len(input.pending) == 0 && added.audioTicks < c.audioStart && !added.isSkipped {
+		// Rounding after a failover can put a frame one position before its part.
+		if added.isSkipped = added.audioTicks < c.audioStart-media.AudioFrameSamples; !added.isSkipped {
+			added.audioTicks, input.aligner.nextTicks = c.audioStart, c.audioStart+media.AudioFrameSamples
+			input.aligner.smoothedError -= media.AudioFrameSamples
+		}
+	}
+	if added.isSkipped && len(input.pending) == 0 {
+		input.nextUnassigned = added.Number + 1
+		c.discardFrame(input, added)
+		return
+	}
+	input.pending = append(input.pending, added)
+}
+
+// canStartNextPart reports whether added is a keyframe that narrowly missed
+// the latest entry. In the next part it spares viewers a keyframe interval of slate.
+func (c *Cutter) canStartNextPart(target *slot, added *frame) bool {
+	if !added.Track.IsVideo() || !added.Keyframe || target.count > 0 || target.index != c.last.Index {
+		return false
+	}
+	_, isSaved := c.options.Log.FindSaved(target.track, target.index)
+	return !isSaved
+}
+
+func (c *Cutter) addLateFrame(input *input, target *slot, added *frame) {
+	if target.count == 0 {
+		target.first = added.Number
+	}
+	target.frames = append(target.frames, added)
+	target.count++
+	input.closeSlotsBefore(target.index)
+	target.isOpen = added.Number+1 < target.limit
+	c.saveCompleteSlots(input)
+}
+
+// refillSlot takes a frame that the host resent and that an earlier origin put into an entry.
+func (c *Cutter) refillSlot(input *input, added *frame) {
+	for _, candidate := range input.slots {
+		if !candidate.isLate && added.Number >= candidate.first && added.Number < candidate.end() {
+			candidate.frames = append(candidate.frames, added)
+			c.saveCompleteSlots(input)
+			return
+		}
+	}
+	mayBeLate := slices.ContainsFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen && added.Number < candidate.limit })
+	if mayBeLate && input.track == media.TrackAudio {
+		input.aligner.alignFrame(added, media.DurationToTicks(added.DecodeTime+c.session.offset, added.format.description.Timescale))
+	}
+	if target := input.findOpenSlot(added); target != nil {
+		c.addLateFrame(input, target, added)
+		return
+	}
+	isCovered := func(known *slot) bool {
+		return known.track == added.Track && added.Number >= known.first && added.Number < known.end()
+	}
+	if slices.ContainsFunc(c.session.savedSlots, isCovered) {
+		c.session.releaseFrames(input, added)
+		return
+	}
+	c.discardFrame(input, added)
+}
+
+func (c *Cutter) discardFrame(input *input, discarded *frame) {
+	c.session.releaseFrames(input, discarded)
+	c.acknowledge(publish.Acknowledgement{Track: input.track, FirstFrame: discarded.Number, FrameCount: 1})
+}
+
+// saveCompleteSlots appends each slot of the track that has all its frames.
+func (c *Cutter) saveCompleteSlots(input *input) {
+	input.slots = slices.DeleteFunc(input.slots, func(target *slot) bool {
+		if target.isOpen || len(target.frames) < target.count || slices.ContainsFunc(target.frames, func(source *frame) bool { return source.Data == nil }) {
+			return false
+		}
+		encode := encodeVideo
+		if target.track == media.TrackAudio {
+			encode = encodeAudio
+		}
+		payload := encode(target)
+		c.session.releaseFrames(input, target.frames...)
+		target.frames, target.prefix = nil, videoEncoder{}
+		if target.isLate {
+			target.hash = media.HashPayload(payload)
+			if notice, isSaved := c.options.Log.FindSaved(target.track, target.index); isSaved {
+				c.completeSlot(target, notice)
+				return true
+			}
+		}
+		c.session.unsavedSlots = append(c.session.unsavedSlots, target)
+		c.options.Log.Append(media.Part{PartKey: media.PartKey{Channel: c.options.Channel, Track: target.track, Index: target.index}, Payload: payload})
+		return true
+	})
+}
+
+// settleSlot completes the slot that notice covers.
+func (c *Cutter) settleSlot(notice media.SaveNotice) {
+	isNamed := func(candidate *slot) bool {
+		return candidate.index == notice.Index && candidate.findSavedTrack() == notice.Track
+	}
+	session := c.session
+	if index := slices.IndexFunc(session.unsavedSlots, isNamed); index >= 0 {
+		c.completeSlot(session.unsavedSlots[index], notice)
+		session.unsavedSlots = slices.Delete(session.unsavedSlots, index, index+1)
+	} else if input := session.inputs[notice.Track]; input != nil {
+		// An earlier origin's part was saved before the host resent its frames.
+		if index := slices.IndexFunc(input.slots, isNamed); index >= 0 && !input.slots[index].isLate {
+			session.releaseFrames(input, input.slots[index].frames...)
+			c.completeSlot(input.slots[index], notice)
+			input.slots = slices.Delete(input.slots, index, index+1)
+		}
+	}
+}
+
+// completeSlot acknowledges a saved slot. A late slot may hold an earlier
+// origin's choice of frames, so it counts only if its content is the same.
+func (c *Cutter) completeSlot(target *slot, notice media.SaveNotice) {
+	if target.isLate && target.hash != notice.Hash {
+		c.acknowledge(publish.Acknowledgement{Track: target.track, FirstFrame: target.first, FrameCount: target.count})
+		return
+	}
+	if notice.Track != media.TrackIndex {
+		target.hash = notice.Hash
+	}
+	target.frames = nil
+	c.session.savedSlots = append(c.session.savedSlots, target)
+	c.acknowledgeSlot(target)
+}
+
+// acknowledgeSlot reports each run of saved or skipped frames of a saved slot.
+func (c *Cutter) acknowledgeSlot(saved *slot) {
+	for start, end := 0, 0; start < saved.count; start = end {
+		isSkipped := saved.skippedMask>>start&1 != 0
+		for end < saved.count && saved.skippedMask>>end&1 != 0 == isSkipped {
+			end++
+		}
+		acknowledgement := publish.Acknowledgement{Track: saved.track, FirstFrame: saved.first + uint64(start), FrameCount: end - start}
+		if !isSkipped {
+			acknowledgement.Saved, acknowledgement.PartIndex, acknowledgement.Hash = true, saved.index, saved.hash
+		}
+		c.acknowledge(acknowledgement)
+	}
+}
+
+func (c *Cutter) acknowledge(acknowledgement publish.Acknowledgement) {
+	if !c.session.isReplaced {
+		c.options.Acknowledge(acknowledgement)
+	}
+}
+
+func (c *Cutter) expireSlots(now time.Time) {
+	session := c.session
+	isExpired := func(candidate *slot) bool { return now.Sub(candidate.createdAt) > slotLifetime }
+	for _, input := range session.inputs {
+		for input != nil && len(input.slots) > 0 && isExpired(input.slots[0]) {
+			if oldest := input.slots[0]; oldest.isOpen {
+				input.closeSlotsBefore(oldest.index + 1)
+				c.saveCompleteSlots(input)
+			} else {
+				session.releaseFrames(input, oldest.frames...)
+				input.slots = input.slots[1:]
+			}
+		}
+	}
+	for _, slots := range [...]*[]*slot{&session.unsavedSlots, &session.savedSlots} {
+		for len(*slots) > 0 && isExpired((*slots)[0]) {
+			*slots = (*slots)[1:]
+		}
+	}
+}
