@@ -136,11 +136,13 @@ func TestFreezeStopsEverythingExceptPins(t *testing.T) {
 func TestReservationClearsBackhaulBeforeTheShow(t *testing.T) {
 	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
 	s.run(240)
-	before := s.measureBackhaul("a")
+	const showBitrate = 2500e3 + 1200e3 + 500e3
+	limit := (usableShare + capacityBand) * float64(scarceBackhaul.BackhaulBitsPerSecond)
+	require.Greater(t, s.measureBackhaul("a")+showBitrate, limit)
 	start := s.now.Add(reservationLead)
 	s.inputs.Policy.Reservations = []Reservation{{Channel: "show", Start: start, End: start.Add(time.Hour), Viewers: 100000}}
 	s.run(int(reservationLead / RoundInterval))
-	require.Less(t, s.measureBackhaul("a"), before-3.5e6)
+	require.Less(t, s.measureBackhaul("a")+showBitrate, limit)
 	require.Zero(t, s.plan.Lookup("show", "a").RenditionCap)
 }
 
