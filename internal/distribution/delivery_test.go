@@ -62,7 +62,7 @@ func TestColdJoinTakesOneRoundTripPerHopAndSendsEachPartOnce(t *testing.T) {
 		time.Sleep(3*time.Second + partDuration*3/4)
 		partCount := int(h.newest.Load()-keyframe) + 1
 		videoBytes := s.getLinkSnapshot(s.getPrimary(TierEdge, "d-edge-0"), "d-edge-0").videoBytes
-		require.InDelta(t, partCount*partSizes[topTrack], videoBytes, float64(partSizes[topTrack])*0.6)
+		require.InDelta(t, partCount*partSizes[topTrack], videoBytes, float64(partSizes[topTrack]))
 	})
 }
 

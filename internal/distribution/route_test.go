@@ -100,7 +100,7 @@ func TestEdgeLeavesARegionThatIsCutOffFromTheReplicas(t *testing.T) {
 func TestSlowOrNarrowLinksAreBypassed(t *testing.T) {
 	impairments := map[string]func(*simulatedLink){
 		"slow":   func(link *simulatedLink) { link.delay = 300 * time.Millisecond },
-		"narrow": func(link *simulatedLink) { link.videoBitsPerSecond = 200_000 },
+		"narrow": func(link *simulatedLink) { link.videoBitsPerSecond = 100_000 },
 	}
 	for name, impair := range impairments {
 		for _, tier := range []Tier{TierRelay, TierEdge} {

@@ -48,12 +48,12 @@ func TestCappedBackhaulShedsFromTheTopAndResumesAtAKeyframe(t *testing.T) {
 		v := s.startViewer("b-edge-0", testChannel, Demand{Tracks: allTracks})
 		time.Sleep(3 * time.Second)
 
-		setCap(600_000)
+		setCap(150_000)
 		time.Sleep(time.Second)
 		before := s.getLinkSnapshot("b-0", "b-edge-0").videoBytes
 		time.Sleep(10 * time.Second)
 		require.Equal(t, newTrackSet(middleTrack, lowTrack), v.Available())
-		require.LessOrEqual(t, 8*(s.getLinkSnapshot("b-0", "b-edge-0").videoBytes-before), 10*600_000)
+		require.LessOrEqual(t, 8*(s.getLinkSnapshot("b-0", "b-edge-0").videoBytes-before), 10*150_000)
 		v.requireComplete(middleTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
 
 		setCap(1)

@@ -37,7 +37,7 @@ const (
 var (
 	// replicaNames are the replicas of every channel. Region d has none.
 	replicaNames = []string{"a-0", "b-0", "c-0"}
-	partSizes    = map[media.Track]int{topTrack: 40_000, middleTrack: 10_000, lowTrack: 2_500}
+	partSizes    = map[media.Track]int{topTrack: 18_000, middleTrack: 2_000, lowTrack: 500}
 	allTracks    = newTrackSet(topTrack, middleTrack, lowTrack)
 )
 
@@ -193,6 +193,9 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 	record.Entry.CaptureTime = time.Now()
 	parts := []media.Part{{PartKey: media.PartKey{Channel: h.channel, Index: index}, Payload: record.Encode()}}
 	for track := range allTracks.All() {
+		if h.channel != testChannel {
+			break // The other channels only add to the count, and need no video.
+		}
 		parts = append(parts, media.Part{PartKey: media.PartKey{Channel: h.channel, Track: track, Index: index}, Payload: newPayload(track, index, partSizes[track])})
 	}
 	if !sleep(ctx, partDuration/2) {
@@ -200,7 +203,9 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 	}
 	origin := int(h.origin.Load())
 	hubs, epoch := h.simulation.hubs[TierReplica], uint64(origin+1)
-	hubs[replicaNames[origin]].OnPrefix(parts[1].PartKey, epoch, parts[1].Payload[:len(parts[1].Payload)/2])
+	if h.channel == testChannel {
+		hubs[replicaNames[origin]].OnPrefix(parts[1].PartKey, epoch, parts[1].Payload[:minChunkBytes])
+	}
 	if !sleep(ctx, partDuration/2) {
 		return false
 	}
