@@ -3,7 +3,6 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -81,13 +80,7 @@ func (s *Server) planRecording(r *http.Request) (*recording.Export, error) {
 		return nil, err
 	}
 	export, err := recording.Plan(r.Context(), s.parts, selection)
-	switch {
-	case errors.Is(err, recording.ErrEmpty):
-		err = &httpjson.Error{Status: http.StatusNotFound, Err: err}
-	case errors.Is(err, recording.ErrAudioFormatChange):
-		err = &httpjson.Error{Status: http.StatusConflict, Err: err}
-	}
-	return export, err
+	return export, addStatus(err)
 }
 
 func (s *Server) getRecording(w http.ResponseWriter, r *http.Request) error {

@@ -15,9 +15,11 @@ import (
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/node/controller"
+	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/recording"
 )
 
 // Server is the management API of one node. It keeps no state of its own.
@@ -56,7 +58,7 @@ func (s *Server) Run(ctx context.Context) error {
 		routes.Handle(pattern, handler)
 	}
 	root := http.NewServeMux()
-	root.Handle("/v1/", s.requireToken(routes))
+	root.Handle("/v1/", httpjson.RequireToken(routes, s.apiTokens.Contains))
 	root.Handle("GET /console/", console.Handler())
 	root.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	return s.env.ServeHTTP(ctx, s.listener, root)
@@ -69,6 +71,8 @@ func (s *Server) listRoutes() map[string]httpjson.HandlerFunc {
 		"GET /v1/channels/{id}":                       s.getChannel,
 		"PATCH /v1/channels/{id}":                     s.updateChannel,
 		"DELETE /v1/channels/{id}":                    s.deleteChannel,
+		"GET /v1/channels/{id}/show":                  s.getShow,
+		"POST /v1/channels/{id}/events":               s.createEvent,
 		"POST /v1/channels/{id}/end":                  s.endChannel,
 		"POST /v1/channels/{id}/stream-key":           s.rotateStreamKey,
 		"DELETE /v1/channels/{id}/stream-key":         s.revokeStreamKey,
@@ -92,24 +96,22 @@ func (s *Server) listRoutes() map[string]httpjson.HandlerFunc {
 	return routes
 }
 
-func (s *Server) requireToken(next http.Handler) httpjson.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		w.Header().Set("Cache-Control", "no-store")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		if !strings.EqualFold(scheme, "Bearer") || !s.apiTokens.Contains(strings.TrimSpace(token)) {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			return httpjson.Errorf(http.StatusUnauthorized, "the Authorization header must be \"Bearer\" and a valid API token")
-		}
-		next.ServeHTTP(w, r)
-		return nil
-	}
+var statusByError = map[error]int{
+	registry.ErrUnknownChannel:     http.StatusNotFound,
+	replica.ErrAbsent:              http.StatusNotFound,
+	recording.ErrEmpty:             http.StatusNotFound,
+	recording.ErrAudioFormatChange: http.StatusConflict,
+	ingest.ErrInvalidEvent:         http.StatusBadRequest,
+	ingest.ErrNotLive:              http.StatusConflict,
+	ingest.ErrTooManyEvents:        http.StatusTooManyRequests,
 }
 
 // addStatus gives the errors of other packages their HTTP status.
 func addStatus(err error) error {
-	if errors.Is(err, registry.ErrUnknownChannel) || errors.Is(err, replica.ErrAbsent) {
-		return &httpjson.Error{Status: http.StatusNotFound, Err: err}
+	for sentinel, status := range statusByError {
+		if errors.Is(err, sentinel) {
+			return &httpjson.Error{Status: status, Err: err}
+		}
 	}
 	return err
 }

@@ -90,3 +90,18 @@ func ReadTime(r *http.Request, name string) (time.Time, error) {
 	}
 	return parsed, nil
 }
+
+// RequireToken passes a request to next only if isValid accepts its bearer token.
+func RequireToken(next http.Handler, isValid func(token string) bool) HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") || !isValid(strings.TrimSpace(token)) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			return Errorf(http.StatusUnauthorized, "the Authorization header must be \"Bearer\" and a valid API token")
+		}
+		next.ServeHTTP(w, r)
+		return nil
+	}
+}

@@ -48,7 +48,8 @@ type Notification struct {
 	Type    string    `json:"type"`
 	Channel string    `json:"channel"`
 	Time    time.Time `json:"time"`
-	Reason  string    `json:"reason,omitempty"`
+	// PartIndex orders the notifications of a channel, across origins.
+	PartIndex uint64 `json:"part_index"`
 }
 
 // Sender delivers the notifications of one node.

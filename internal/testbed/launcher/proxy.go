@@ -3,7 +3,6 @@ package launcher
 import (
 	"bytes"
 	"crypto/subtle"
-	"encoding/json"
 	"errors"
 	"io"
 	"net"
@@ -12,8 +11,12 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/cluster"
 )
+
+// emulatorPath forwards to the emulator's control API, for the console.
+const emulatorPath = "/testbed/emulator"
 
 // maxRequestBytes limits a request body, which the proxy keeps for a second attempt.
 const maxRequestBytes = 4 << 20
@@ -34,23 +37,26 @@ func (c *Cluster) newAPIHandler() http.Handler {
 		Transport:     failover,
 		FlushInterval: -1,
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
-			http.Error(writer, err.Error(), http.StatusBadGateway)
+			_ = httpjson.Write(writer, http.StatusServiceUnavailable, map[string]string{"error": err.Error()})
 		},
 	})
-	mux.HandleFunc("POST "+NodeFaultPath, func(writer http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+c.APIToken)) != 1 {
-			http.Error(writer, "the Authorization header must have the API token", http.StatusUnauthorized)
-			return
-		}
+	testbed := http.NewServeMux()
+	testbed.Handle("POST "+NodeFaultPath, httpjson.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		var fault NodeFault
-		err := json.NewDecoder(request.Body).Decode(&fault)
-		if err == nil {
-			err = c.ApplyFault(request.Context(), fault)
+		if err := httpjson.Read(writer, request, &fault); err != nil {
+			return err
 		}
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
+		if err := c.ApplyFault(request.Context(), fault); err != nil {
+			return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
 		}
-	})
+		return nil
+	}))
+	testbed.Handle(emulatorPath+"/", http.StripPrefix(emulatorPath, &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Scheme, request.Out.URL.Host = "http", strings.TrimPrefix(c.EmulatorURL, "http://")
+	}}))
+	mux.Handle("/testbed/", httpjson.RequireToken(testbed, func(token string) bool {
+		return subtle.ConstantTimeCompare([]byte(token), []byte(c.APIToken)) == 1
+	}))
 	return http.MaxBytesHandler(mux, maxRequestBytes)
 }
 

@@ -1,0 +1,620 @@
+openapi: 3.0.3
+info:
+  title: livedge management API
+  version: "1"
+  description: >-
+    Every node except edges serves this API. A request body is at most 64 KiB, and
+    unknown keys are rejected. A 503 means that too few nodes answered; a change
+    may or may not have been made, and the request can be repeated.
+  license: {name: Apache-2.0}
+security: [{apiToken: []}]
+paths:
+  /v1/channels:
+    get:
+      summary: List channels
+      responses:
+        "200":
+          description: Every channel, ordered by ID.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [channels]
+                properties: {channels: {type: array, items: {$ref: "#/components/schemas/Channel"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Create a channel
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/ChannelSettings"
+                - type: object
+                  required: [id]
+                  properties:
+                    id: {$ref: "#/components/schemas/Name"}
+                    stream_key: {$ref: "#/components/schemas/StreamKey"}
+                    region: {type: string, description: The preferred origin region. The default spreads channels over all regions.}
+      responses:
+        "201": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: Get a channel
+      responses:
+        "200": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      summary: Change a channel's settings
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChannelSettings"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a channel and make its recordings unreadable
+      responses:
+        "204": {description: Deleted.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/end:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Disconnect the host and stop delivery at every site
+      description: Recordings stay readable. PATCH with `"ended":false` opens the channel again.
+      responses:
+        "200": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/show:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: Get the state of the channel's current show
+      responses:
+        "200":
+          description: The origin's view of the show.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Show"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/stream-key:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Replace the stream key, which disconnects a host that uses the old one
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {stream_key: {$ref: "#/components/schemas/StreamKey"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Revoke the stream key
+      responses:
+        "200": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/playback-tokens:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Sign a playback token, for the `token` query parameter of live URLs
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {ttl_seconds: {type: integer, minimum: 1, maximum: 604800, default: 14400}}}
+      responses:
+        "201":
+          description: An HS256 JWT with the claims `sub` (the channel) and `exp`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, expires_at]
+                properties: {token: {type: string}, expires_at: {$ref: "#/components/schemas/Time"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/events:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Attach a timed event to the live timeline
+      description: The response comes once the event is saved in two regions. A channel that is not live answers 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [type]
+              properties:
+                id: {type: string, description: Makes a repeated request safe. The default is random.}
+                type: {type: string, example: bid}
+                data: {nullable: true, description: Any JSON value.}
+      responses:
+        "201":
+          description: The saved event.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Event"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/parts/{track}/{index}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - {name: track, in: path, required: true, schema: {$ref: "#/components/schemas/Track"}}
+      - {name: index, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
+    get:
+      summary: Read one saved part from any surviving replica
+      description: 404 means that the part is not saved or is past retention. 503 means that too few replicas answered to tell.
+      responses:
+        "200":
+          description: The part's canonical bytes, the same as at an edge.
+          content: {video/iso.segment: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/recording.mp4:
+    parameters: &recordingParameters
+      - $ref: "#/components/parameters/id"
+      - {name: from, in: query, description: The default is the oldest retained part., schema: {$ref: "#/components/schemas/Time"}}
+      - {name: to, in: query, description: The default is now., schema: {$ref: "#/components/schemas/Time"}}
+      - {name: rendition, in: query, description: The default is v0., schema: {$ref: "#/components/schemas/Track"}}
+    get:
+      summary: Export saved media as one fragmented MP4 file
+      responses:
+        "200":
+          description: The file starts at the last keyframe at or before `from`. A failure during the transfer breaks the connection.
+          content: {video/mp4: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/recording.json:
+    parameters: *recordingParameters
+    get:
+      summary: Describe the file that recording.mp4 returns for the same parameters
+      responses:
+        "200":
+          description: Events, gaps and checksums.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recording"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/webhook:
+    put:
+      summary: Set the URL that receives show notifications, and generate its secret
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [url], properties: {url: {type: string}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Webhook"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: Get the webhook's URL
+      responses:
+        "200": {$ref: "#/components/responses/Webhook"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Stop notifications
+      responses:
+        "204": {description: Stopped.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      summary: List the members and ask each for its health
+      responses:
+        "200":
+          description: Every member, ordered by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties: {nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      summary: Add a member, or change its addresses or capacity
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+      responses:
+        "200":
+          description: The member.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove a member
+      description: A regional node that still stores a channel answers 409. Drain it first.
+      responses: &noContent
+        "204": {description: Committed.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/drain:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put: {summary: Move a node's work to other nodes, responses: *noContent}
+    delete: {summary: Let a node take work again, responses: *noContent}
+  /v1/sites/{site}:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    delete: {summary: Remove every node of a site, responses: *noContent}
+  /v1/sites/{site}/drain:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    put: {summary: Drain every node of a site, responses: *noContent}
+    delete: {summary: Let every node of a site take work again, responses: *noContent}
+  /v1/overview:
+    get:
+      summary: Get the state of regions, sites and links
+      responses:
+        "200":
+          description: What the controllers measured in their last round.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/placement:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: Get a channel's placement, measured delay and recent moves
+      responses:
+        "200":
+          description: One element for each region and for each site that carries the channel.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/placement/pin:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    put:
+      summary: Pin a channel's placement
+      requestBody: &pinBody
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Pin"}}}
+      responses: &pinResponses
+        "200":
+          description: The pin, or null.
+          content:
+            application/json:
+              schema: {type: object, properties: {pin: {nullable: true, allOf: [{$ref: "#/components/schemas/Pin"}]}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete: {summary: Remove a channel's pin, responses: *pinResponses}
+  /v1/channels/{id}/placement/reservation:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    put:
+      summary: Reserve edge capacity for a scheduled show
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+      responses: &policyResponses
+        "200":
+          description: The policy in force.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete: {summary: Cancel a reservation, responses: *policyResponses}
+  /v1/placement:
+    get: {summary: Get the placement policy, responses: *policyResponses}
+  /v1/placement/pin:
+    put: {summary: Pin every channel that has no pin of its own, requestBody: *pinBody, responses: *policyResponses}
+    delete: {summary: Remove the pin of all channels, responses: *policyResponses}
+  /v1/placement/freeze:
+    put:
+      summary: Stop or resume every move except those to a pin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [frozen], properties: {frozen: {type: boolean}}}}}
+      responses: *policyResponses
+  /v1/placement/moves:
+    get:
+      summary: List recent moves
+      parameters: [{name: since, in: query, schema: {$ref: "#/components/schemas/Time"}}]
+      responses:
+        "200":
+          description: Newest first.
+          content: {application/json: {schema: {type: object, required: [moves], properties: {moves: {$ref: "#/components/schemas/Moves"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/placement/what-if:
+    get:
+      summary: Predict the placement after the loss of a site or a link
+      parameters:
+        - {name: site, in: query, description: An edge or regional site that is lost., schema: {type: string}}
+        - {name: link, in: query, description: "A lost link, as a region, a comma and another site.", schema: {type: string}}
+      responses:
+        "200":
+          description: The affected region's sites without and with the loss.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [region, before, after, displaced_viewers]
+                properties:
+                  region: {type: string}
+                  loss: {type: object}
+                  before: {$ref: "#/components/schemas/SiteOutcomes"}
+                  after: {$ref: "#/components/schemas/SiteOutcomes"}
+                  displaced_viewers: {type: integer, description: Viewers with no site left in the region.}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    apiToken: {type: http, scheme: bearer}
+  parameters:
+    id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    site: {name: site, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+  responses:
+    Error:
+      description: The cause of the failure.
+      content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
+    Channel:
+      description: The channel.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Channel"}}}
+    Webhook:
+      description: The secret is only in the response that generates it.
+      content:
+        application/json:
+          schema: {type: object, required: [url], properties: {url: {type: string}, secret: {type: string}}}
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$"}
+    Names: {type: array, items: {type: string}}
+    Time: {type: string, format: date-time}
+    Track: {type: string, enum: [audio, v0, v1, v2, v3, v4], description: v0 is the top rendition.}
+    StreamKey: {type: string, pattern: "^[A-Za-z0-9._~-]{16,128}$", description: The default is random. Only its hash is stored.}
+    ChannelSettings:
+      type: object
+      properties:
+        private: {type: boolean, description: Viewers need a playback token.}
+        ended: {type: boolean}
+        budget_ms: {type: integer, minimum: 300, maximum: 5000, description: The p99 delay that placement aims for. The default is 1500.}
+        priority: {type: integer, minimum: 0, maximum: 100, description: Higher values get scarce edge capacity first.}
+    Channel:
+      type: object
+      additionalProperties: false
+      required: [id, has_stream_key, region, private, ended, budget_ms, priority, generation, replicas, rtmp_urls, rtmps_urls, publish_urls]
+      properties:
+        id: {type: string}
+        stream_key: {type: string, description: "Only in the response that sets it, where the RTMP URLs include it too."}
+        has_stream_key: {type: boolean}
+        region: {type: string}
+        private: {type: boolean}
+        ended: {type: boolean}
+        budget_ms: {type: integer}
+        priority: {type: integer}
+        generation: {type: integer, description: The stream identity. Part indexes start at generation times 2^32.}
+        replicas: {$ref: "#/components/schemas/Names"}
+        rtmp_urls: {type: array, items: {type: string}, description: The preferred URL comes first.}
+        rtmps_urls: {$ref: "#/components/schemas/Names"}
+        publish_urls: {type: array, items: {type: string}, description: For the native protocol.}
+        watch_url: {type: string}
+    Show:
+      type: object
+      required: [state]
+      properties:
+        state: {type: string, enum: [live, degraded, reconnecting, ended]}
+        origin: {type: string}
+        host_connected: {type: boolean}
+        part_index: {type: integer, format: int64, description: Of the latest saved entry.}
+        capture_time: {$ref: "#/components/schemas/Time"}
+        cut_delay_ms: {type: integer, description: From capture until the origin cut the part.}
+        tracks: {type: array, items: {type: object}, description: "Each track's format, bitrate and keyframe interval."}
+    Event:
+      type: object
+      required: [id, type, time]
+      properties:
+        id: {type: string}
+        type: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+        offset: {type: number, description: "In a recording, seconds from the start of the file."}
+        part_index: {type: integer, format: int64}
+        data: {nullable: true}
+    Recording:
+      type: object
+      additionalProperties: false
+      required: [channel, from, to, size, sha256, events, gaps, parts]
+      properties:
+        channel: {type: string}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        size: {type: integer}
+        sha256: {type: string}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        gaps:
+          type: array
+          items:
+            type: object
+            required: [track, from, to, offset, cause]
+            properties:
+              track: {$ref: "#/components/schemas/Track"}
+              from: {$ref: "#/components/schemas/Time"}
+              to: {$ref: "#/components/schemas/Time"}
+              offset: {type: number}
+              cause: {type: string, enum: [host_outage, not_saved, no_keyframe, off_air]}
+        parts:
+          type: array
+          items:
+            type: object
+            required: [track, index, time, offset, sha256]
+            properties:
+              track: {$ref: "#/components/schemas/Track"}
+              index: {type: integer, format: int64}
+              time: {$ref: "#/components/schemas/Time"}
+              offset: {type: number}
+              sha256: {type: string, description: Of the part's canonical bytes.}
+    Node:
+      type: object
+      required: [role, region, site, peer_address]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [regional, edge, controller, registry]}
+        region: {type: string}
+        site: {type: string}
+        peer_address: {type: string}
+        api_url: {type: string, description: Required except on edges.}
+        rtmp_url: {type: string, description: Required on regional nodes.}
+        rtmps_url: {type: string, description: Required on regional nodes.}
+        publish_url: {type: string, description: Required on regional nodes.}
+        http_url: {type: string, description: Required on edges.}
+        https_url: {type: string, description: Required on edges.}
+        draining: {type: boolean}
+        capacity:
+          type: object
+          properties:
+            cpu_cores: {type: number}
+            memory_bytes: {type: integer, format: int64}
+            backhaul_bits_per_second: {type: integer, format: int64}
+            egress_bits_per_second: {type: integer, format: int64}
+            viewers: {type: integer}
+    NodeStatus:
+      allOf:
+        - $ref: "#/components/schemas/Node"
+        - type: object
+          required: [name, state, replica_count]
+          properties:
+            state: {type: string, enum: [ready, not_ready, unreachable]}
+            problems: {type: object, additionalProperties: {type: string}}
+            replica_count: {type: integer}
+            registry_leader: {type: boolean}
+            version: {type: string}
+    Assignment:
+      type: object
+      required: [cut]
+      properties:
+        cut: {type: integer, minimum: 0, maximum: 4, description: The number of stages that run on the regional node.}
+        rendition_cap: {type: integer, minimum: 0, description: The best rendition that may cross the backhaul. 0 allows all.}
+    Pin:
+      allOf:
+        - $ref: "#/components/schemas/Assignment"
+        - {type: object, properties: {sites: {$ref: "#/components/schemas/Names"}}}
+    Reservation:
+      type: object
+      required: [start, end, viewers]
+      properties:
+        channel: {type: string}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        viewers: {type: integer}
+        sites: {$ref: "#/components/schemas/Names"}
+        ladder_kbps: {type: array, items: {type: number}}
+    Policy:
+      type: object
+      required: [frozen]
+      properties:
+        frozen: {type: boolean}
+        pin: {$ref: "#/components/schemas/Pin"}
+        reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+    Moves:
+      type: array
+      items:
+        type: object
+        required: [time, region, channel, site, from, to, reason]
+        properties:
+          time: {$ref: "#/components/schemas/Time"}
+          region: {type: string}
+          channel: {type: string}
+          site: {type: string}
+          from: {$ref: "#/components/schemas/Assignment"}
+          to: {$ref: "#/components/schemas/Assignment"}
+          reason: {type: string}
+          viewers: {type: integer}
+          predicted_from_ms: {type: number}
+          predicted_to_ms: {type: number}
+    ViewersByRung: {type: object, additionalProperties: {type: integer}, description: "The keys are v0 to v4, audio_only and hold."}
+    Resources:
+      type: object
+      description: cpu in cores, memory in bytes and backhaul in bit/s. A limit of 0 is none.
+      additionalProperties: {type: object, properties: {limit: {type: number}, used: {type: number}, base: {type: number}, price: {type: number}}}
+    Placement:
+      type: object
+      required: [channel, budget_ms, priority, regions, moves]
+      properties:
+        channel: {type: string}
+        budget_ms: {type: integer}
+        priority: {type: integer}
+        pin: {$ref: "#/components/schemas/Pin"}
+        moves: {$ref: "#/components/schemas/Moves"}
+        regions:
+          type: array
+          items:
+            type: object
+            required: [name, controller, sites]
+            properties:
+              name: {type: string}
+              controller: {type: string, description: Empty if none answers.}
+              join_sites: {$ref: "#/components/schemas/Names"}
+              sites: {type: array, items: {$ref: "#/components/schemas/Feed"}}
+    Feed:
+      allOf:
+        - $ref: "#/components/schemas/Assignment"
+        - type: object
+          required: [site, active, reason, viewers, stages, waterfall, delay_ms, options]
+          properties:
+            site: {type: string}
+            active: {$ref: "#/components/schemas/Assignment"}
+            upstream: {type: string}
+            reason: {type: string}
+            viewers: {$ref: "#/components/schemas/ViewersByRung"}
+            delay_ms: {type: number, description: The p99 from capture to playout.}
+            prediction_error_ms: {type: number}
+            stages:
+              type: array
+              items:
+                type: object
+                required: [name, tier, delay_ms]
+                properties: {name: {type: string}, tier: {type: string, enum: [regional, edge]}, delay_ms: {type: number}}
+            waterfall:
+              type: array
+              items: {type: object, required: [name, delay_ms], properties: {name: {type: string}, delay_ms: {type: number}}}
+            options:
+              type: array
+              items:
+                type: object
+                required: [cut, predicted_delay_ms, within_budget]
+                properties:
+                  cut: {type: integer}
+                  predicted_delay_ms: {type: number}
+                  within_budget: {type: boolean}
+                  edge_cpu_cores: {type: number}
+                  memory_bytes: {type: integer, format: int64}
+                  backhaul_bits_per_second: {type: integer, format: int64}
+    SiteOutcomes:
+      type: array
+      nullable: true
+      items:
+        type: object
+        required: [name, viewers, late_viewers, moves]
+        properties:
+          name: {type: string}
+          viewers: {type: integer}
+          late_viewers: {type: integer}
+          capped_viewers: {type: integer}
+          audio_only_viewers: {type: integer}
+          delay_ms: {type: number}
+          feeds_by_cut: {type: array, items: {type: integer}}
+          moves: {type: integer}
+          resources: {$ref: "#/components/schemas/Resources"}
+    Overview:
+      type: object
+      required: [time, budget_ms, policy, regions, links, moves]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        budget_ms: {type: integer}
+        policy: {$ref: "#/components/schemas/Policy"}
+        moves: {$ref: "#/components/schemas/Moves"}
+        links:
+          type: array
+          items:
+            type: object
+            required: [from, to, round_trip_ms, congested]
+            properties: {from: {type: string}, to: {type: string}, round_trip_ms: {type: number}, congested: {type: boolean}}
+        regions:
+          type: array
+          items:
+            type: object
+            required: [name, controller, state, sites, history]
+            properties:
+              name: {type: string}
+              controller: {type: string}
+              state: {type: string, enum: [healthy, degraded, unreachable, unknown]}
+              channel_count: {type: integer}
+              pending_moves: {type: integer}
+              braking: {type: boolean}
+              solver_gap: {type: number}
+              prediction_error_ms: {type: number}
+              history:
+                type: array
+                items:
+                  type: object
+                  properties: {time: {$ref: "#/components/schemas/Time"}, delay_ms: {type: number}, viewers: {type: integer}, late_viewers: {type: integer}}
+              sites:
+                type: array
+                items:
+                  type: object
+                  required: [name, state, viewers, delay_ms]
+                  properties:
+                    name: {type: string}
+                    state: {type: string, enum: [healthy, degraded, unreachable]}
+                    round_trip_ms: {type: number}
+                    congested: {type: boolean}
+                    viewers: {$ref: "#/components/schemas/ViewersByRung"}
+                    delay_ms: {type: number}
+                    late_viewers: {type: integer}
+                    resources: {$ref: "#/components/schemas/Resources"}

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"net/http"
+
+	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/ingest"
+)
+
+func (s *Server) getShow(w http.ResponseWriter, r *http.Request) error {
+	channel, err := s.findChannel(r)
+	if err != nil {
+		return err
+	}
+	status, err := ingest.GetShowStatus(r.Context(), s.env, channel.ID)
+	if err != nil {
+		return err
+	}
+	return httpjson.Write(w, http.StatusOK, status)
+}
+
+func (s *Server) createEvent(w http.ResponseWriter, r *http.Request) error {
+	var request struct {
+		ID   string          `json:"id"`
+		Type string          `json:"type"`
+		Data json.RawMessage `json:"data"`
+	}
+	if err := httpjson.Read(w, r, &request); err != nil {
+		return err
+	}
+	channel, err := s.findChannel(r)
+	if err != nil {
+		return err
+	}
+	if request.Data == nil {
+		request.Data = []byte("null")
+	}
+	saved, err := ingest.AppendEvent(r.Context(), s.env, channel.ID, media.Event{ID: cmp.Or(request.ID, rand.Text()), Type: request.Type, Data: request.Data})
+	if err != nil {
+		return addStatus(err)
+	}
+	return httpjson.Write(w, http.StatusCreated, map[string]any{
+		"id": saved.ID, "type": saved.Type, "data": json.RawMessage(saved.Data), "time": saved.ProgramTime.UTC(), "part_index": saved.PartIndex,
+	})
+}
