@@ -186,6 +186,7 @@ func (c *Checker) checkReadBack(event *history.Event) {
 	c.checkCount[promiseSaved].Add(1)
 	sent, read := event.Sent, event.Frames
 	switch elapsed := event.Time - event.Requested; {
+	case event.Status != http.StatusOK && c.health.multipleLoss.overlaps(event.Requested-recoveryTime, event.Time):
 	case event.Status != http.StatusOK:
 		c.report(RuleReadBack, event, "acknowledged part %s/%d answers status %d after %s: %s", event.Track, event.Index, event.Status, round(elapsed), event.Text)
 	case elapsed > maxReadBackTime:

@@ -59,6 +59,10 @@ func (c *channelContents) findWitness(subject int, event *history.Event) (first 
 }
 
 func (c *Checker) checkEntry(event *history.Event) {
+	if event.Text != "" {
+		c.report(RuleEntryChanged, event, "the playlist of %s is malformed: %s", event.Track, event.Text)
+		return
+	}
 	subject, name := subjectEntry, "part"
 	if event.Flags.Has(history.FlagSegment) {
 		subject, name = subjectSegment, "segment"

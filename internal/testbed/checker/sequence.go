@@ -33,6 +33,8 @@ type receivedPart struct {
 	// captureOffset is the capture time minus the position on the timeline.
 	captureOffset        time.Duration
 	mediaStart, mediaEnd time.Duration
+	// isAbandoned is true if the viewer has signalled that it leaves the part out.
+	isAbandoned bool
 }
 
 func (p *receivedPart) hasFrames() bool { return p != nil && p.nextFrame > p.firstFrame }
@@ -67,7 +69,7 @@ func (s *session) checkPart(event *history.Event) {
 	if age := s.findResponseStart(event) - frames.Capture; frames.Count > 0 && age > maxContentAge {
 		c.report(RuleContentAge, event, "part %s/%d is served at age %s", event.Track, event.Index, round(age))
 	}
-	if q.findPart(event.Track, event.Index) != nil {
+	if earlier := q.findPart(event.Track, event.Index); earlier != nil && !earlier.isAbandoned {
 		c.report(RuleDuplicate, event, "part %s/%d arrived twice", event.Track, event.Index)
 		return
 	}
@@ -77,7 +79,7 @@ func (s *session) checkPart(event *history.Event) {
 	part := &q.parts[event.Track][event.Index%ringSize]
 	*part = receivedPart{index: event.Index + 1}
 	if frames.Count > 0 {
-		*part = receivedPart{event.Index + 1, frames.First, frames.Last + 1, frames.Capture - frames.MediaStart, frames.MediaStart, frames.MediaEnd}
+		*part = receivedPart{event.Index + 1, frames.First, frames.Last + 1, frames.Capture - frames.MediaStart, frames.MediaStart, frames.MediaEnd, false}
 		s.checkFrames(event, frames.First+uint64(frames.Count), frames.Last+1, "inside")
 		if previous := q.findPart(event.Track, event.Index-1); previous.hasFrames() {
 			s.checkFrames(event, previous.nextFrame, part.firstFrame, "before")
@@ -175,6 +177,11 @@ func (s *session) checkGap(event *history.Event) {
 	}
 	q.signals = append(q.signals, gapSignal{event.Track, event.Index, event.LastIndex})
 	s.resolveHoles(event, event.Time)
+	if ring := q.parts[event.Track]; ring != nil && !event.Flags.Has(history.FlagFromEdge) {
+		for slot := range ring {
+			ring[slot].isAbandoned = ring[slot].isAbandoned || ring[slot].index > event.Index && ring[slot].index-1 <= event.LastIndex
+		}
+	}
 	c := s.checker
 	c.mutex.Lock()
 	c.result.GapCauses[event.Text]++

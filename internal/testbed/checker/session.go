@@ -294,6 +294,7 @@ func (s *session) checkAdmission(event *history.Event, isRedirect bool) {
 		c.report(RuleAdmission, event, "a join was redirected %d times", s.redirectCount)
 	case elapsed > maxRefusalTime && s.isLastMileClean(event.Requested, event.Time) && !c.isNodeDown(event.Node, event.Requested, event.Time):
 		c.report(RuleAdmission, event, "a join was %s after %s", action, round(elapsed))
+	case event.Flags.Has(history.FlagSteered) && s.cohort.AcceptSteering:
 	case event.Node != history.UnknownNode:
 		site := c.siteOfNode[event.Node]
 		isUnhealthy := c.health.sites[site].unhealthy.overlaps(event.Requested, event.Time) ||

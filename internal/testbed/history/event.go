@@ -39,7 +39,8 @@ const (
 // The events that belong to no session.
 const (
 	// KindEntry is a part or a segment in a playlist: Node, Track, Index, Flags,
-	// and the Hash of everything that the playlist states about it.
+	// and the Hash of everything that the playlist states about it. Text
+	// replaces them if the playlist is malformed.
 	KindEntry Kind = iota + 32
 	// KindProbe is a request for a listed URI: Node, Text (the URI), Requested,
 	// Status, Flags and Capture. A playlist has no Capture but FlagPlaylist, and
@@ -78,6 +79,8 @@ const (
 	FlagPlaylist
 	// FlagFailover marks a probe at another site than the lost one that listed it.
 	FlagFailover
+	// FlagSteered marks a redirect that the viewer allowed in its request.
+	FlagSteered
 )
 
 // Has reports whether f has flag.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/goccy/go-yaml"
+
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/topology"
 )
@@ -81,6 +83,12 @@ type Fault struct {
 	ClockStep  time.Duration `json:"clock_step,omitempty"`
 	// ClockDrift is in parts per million.
 	ClockDrift float64 `json:"clock_drift_ppm,omitempty"`
+}
+
+// String describes f with every key that is set.
+func (f Fault) String() string {
+	text, _ := yaml.MarshalWithOptions(f, yaml.Flow(true)) // Every field has an encoding.
+	return strings.TrimSpace(string(text))
 }
 
 // End returns the time at which f is removed, or Never.

@@ -152,6 +152,8 @@ type Cohort struct {
 	Popularity Popularity `json:"popularity"`
 	// Sites are the names of edge sites or regions. The default is every site.
 	Sites []string `json:"sites,omitempty"`
+	// AcceptSteering allows a healthy site to redirect a join, to save backhaul.
+	AcceptSteering bool `json:"accept_steering"`
 	// SingleSite keeps each viewer from reaching any site but its own.
 	SingleSite bool    `json:"single_site"`
 	Network    Network `json:"network"`

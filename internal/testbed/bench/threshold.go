@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/sobel-market/livedge/internal/testbed/checker"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
+)
+
+// ThresholdResult is the outcome of a threshold for one filter.
+type ThresholdResult struct {
+	// Name is the figure with its filter.
+	Name   string   `json:"name"`
+	Value  float64  `json:"value"`
+	Min    *float64 `json:"min,omitempty"`
+	Max    *float64 `json:"max,omitempty"`
+	Passed bool     `json:"passed"`
+	// Problem says why there is no value.
+	Problem string `json:"problem,omitempty"`
+}
+
+func (t ThresholdResult) String() string {
+	text := t.Name + " is " + strconv.FormatFloat(roundFigure(t.Value), 'f', -1, 64)
+	if t.Value == checker.Infinite {
+		text = t.Name + " is infinite"
+	}
+	if t.Min != nil {
+		text += fmt.Sprintf(", expected at least %v", *t.Min)
+	}
+	if t.Max != nil {
+		text += fmt.Sprintf(", expected at most %v", *t.Max)
+	}
+	return text
+}
+
+// expandFilter returns one filter for each combination of the values that "each" stands for.
+func expandFilter(s *scenario.Scenario, filter scenario.Filter) []scenario.Filter {
+	for _, dimension := range []struct {
+		field  *string
+		values []string
+	}{
+		{&filter.Region, s.RegionNames()}, {&filter.Channels, s.GroupNames()}, {&filter.Cohort, s.CohortNames()},
+		{&filter.Popularity, []string{scenario.PopularityTop, scenario.PopularityTail}},
+	} {
+		if *dimension.field == scenario.Each {
+			var filters []scenario.Filter
+			for _, *dimension.field = range dimension.values {
+				filters = append(filters, expandFilter(s, filter)...)
+			}
+			return filters
+		}
+	}
+	return []scenario.Filter{filter}
+}
+
+func describeFilter(filter scenario.Filter) (text string) {
+	for _, pair := range [][2]string{
+		{"region", filter.Region}, {"channels", filter.Channels}, {"cohort", filter.Cohort}, {"popularity", filter.Popularity},
+		{"from", filter.From.String()}, {"to", filter.To.String()},
+	} {
+		if pair[1] != "" && pair[1] != "0s" {
+			text += " " + pair[0] + "=" + pair[1]
+		}
+	}
+	return text
+}
+
+func (r *run) evaluateThreshold(threshold scenario.Threshold, report *Report) (results []ThresholdResult) {
+	for _, filter := range expandFilter(r.scenario, threshold.Filter) {
+		result := ThresholdResult{Name: threshold.Figure + describeFilter(filter), Min: threshold.Min, Max: threshold.Max}
+		var figures any = report
+		section := report.Section
+		if filter != (scenario.Filter{}) {
+			section = r.selectSection(filter)
+			figures = section
+		}
+		var found bool
+		switch result.Value, found = findFigure(figures, threshold.Figure); {
+		case !found:
+			result.Problem = "the report has no such figure"
+		case section.ViewerSeconds == 0:
+			result.Problem = "the filter selects no samples"
+		default:
+			result.Passed = (threshold.Min == nil || result.Value >= *threshold.Min) && (threshold.Max == nil || result.Value <= *threshold.Max)
+		}
+		results = append(results, result)
+	}
+	return results
+}
+
+// findFigure returns the number at a dotted path in the JSON form of figures.
+func findFigure(figures any, path string) (number float64, found bool) {
+	var value any
+	if encoded, err := json.Marshal(figures); err != nil || json.Unmarshal(encoded, &value) != nil {
+		return 0, false
+	}
+	for key := range strings.SplitSeq(path, ".") {
+		object, _ := value.(map[string]any)
+		value = object[key]
+	}
+	number, found = value.(float64)
+	return number, found
+}

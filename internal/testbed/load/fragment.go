@@ -1,0 +1,146 @@
+package load
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/history"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+var errTruncatedBox = errors.New("a box is truncated")
+
+// findBox returns the body of the first box of boxType in data (ISO 14496-12, 4.2).
+func findBox(data []byte, boxType string) ([]byte, error) {
+	for len(data) >= 8 {
+		size := int(binary.BigEndian.Uint32(data))
+		if size < 8 || size > len(data) {
+			return nil, errTruncatedBox
+		}
+		if string(data[4:8]) == boxType {
+			return data[8:size], nil
+		}
+		data = data[size:]
+	}
+	return nil, fmt.Errorf("box %s is missing", boxType)
+}
+
+// fieldReader reads the 32-bit fields of a full box.
+type fieldReader struct {
+	data  []byte
+	flags uint32
+	err   error
+}
+
+func openFullBox(parent []byte, boxType string) fieldReader {
+	var reader fieldReader
+	reader.data, reader.err = findBox(parent, boxType)
+	reader.flags = reader.readField()
+	return reader
+}
+
+func (r *fieldReader) readField() uint32 {
+	if len(r.data) < 4 {
+		if r.err == nil {
+			r.err = errTruncatedBox
+		}
+		return 0
+	}
+	value := binary.BigEndian.Uint32(r.data)
+	r.data = r.data[4:]
+	return value
+}
+
+// readOptional reads a field that is present if the box has flag.
+func (r *fieldReader) readOptional(flag, fallback uint32) uint32 {
+	if r.flags&flag == 0 {
+		return fallback
+	}
+	return r.readField()
+}
+
+// walkSamples calls visit for each sample of a fragment with one track and one
+// run. It is written from ISO 14496-12, 8.8, apart from the nodes' encoder.
+func walkSamples(fragment []byte, visit func(decodeTime, duration int64, sample []byte)) error {
+	moof, err := findBox(fragment, "moof")
+	if err != nil {
+		return err
+	}
+	traf, err := findBox(moof, "traf")
+	if err != nil {
+		return err
+	}
+	header := openFullBox(traf, "tfhd")
+	header.readField() // track_ID
+	header.readOptional(0x01, 0)
+	header.readOptional(0x01, 0) // the two halves of base_data_offset
+	header.readOptional(0x02, 0) // sample_description_index
+	defaultDuration, defaultSize := header.readOptional(0x08, 0), header.readOptional(0x10, 0)
+
+	base := openFullBox(traf, "tfdt")
+	decodeTime := int64(base.readField())
+	if isVersion1 := base.flags>>24 == 1; isVersion1 {
+		decodeTime = decodeTime<<32 | int64(base.readField())
+	}
+
+	run := openFullBox(traf, "trun")
+	sampleCount, offset := run.readField(), int(run.readOptional(0x01, 0))
+	run.readOptional(0x04, 0) // first_sample_flags
+	if err := errors.Join(header.err, base.err, run.err); err != nil {
+		return err
+	}
+	for range min(int(sampleCount), len(fragment)) {
+		duration, size := int64(run.readOptional(0x100, defaultDuration)), int(run.readOptional(0x200, defaultSize))
+		run.readOptional(0x400, 0) // sample_flags
+		run.readOptional(0x800, 0) // sample_composition_time_offset
+		if run.err != nil || offset+size > len(fragment) {
+			return errTruncatedBox
+		}
+		visit(decodeTime, duration, fragment[offset:offset+size])
+		decodeTime, offset = decodeTime+duration, offset+size
+	}
+	if offset != len(fragment) {
+		return fmt.Errorf("the samples end at byte %d of %d", offset, len(fragment))
+	}
+	return nil
+}
+
+// chainDigest extends the digest of a sequence of frames by one frame's hash.
+func chainDigest(digest, frameHash uint64) uint64 { return digest*0x9e3779b97f4a7c15 + frameHash }
+
+// describeFrames reads the stamps in a part of channel. It sets Digest only if withDigest.
+func describeFrames(fragment []byte, channel *scenario.Channel, track media.Track, start time.Time, withDigest bool) (frames history.Frames) {
+	readStamp, timescale := synthetic.ReadVideoStamp, uint32(media.VideoTimescale)
+	if track == media.TrackAudio {
+		readStamp, timescale = synthetic.ReadAudioStamp, uint32(channel.Group.AudioSampleRate)
+	}
+	err := walkSamples(fragment, func(decodeTime, duration int64, sample []byte) {
+		stamp, isStamped := readStamp(sample)
+		switch {
+		case !isStamped:
+			return
+		case string(stamp.Channel) != channel.ID || stamp.Track != track:
+			frames.Defect = fmt.Sprintf("holds frame %d of %s/%s", stamp.Index, stamp.Channel, stamp.Track)
+		case frames.Count == 0:
+			frames.First, frames.Capture = stamp.Index, stamp.CaptureTime.Sub(start)
+			frames.MediaStart = media.TicksToDuration(decodeTime, timescale)
+		case stamp.Index <= frames.Last:
+			frames.Defect = fmt.Sprintf("holds frame %d after frame %d", stamp.Index, frames.Last)
+		}
+		frames.Count++
+		frames.Last, frames.MediaEnd = stamp.Index, media.TicksToDuration(decodeTime+duration, timescale)
+		if withDigest {
+			frames.Digest = chainDigest(frames.Digest, xxhash.Sum64(sample))
+		}
+	})
+	if err != nil {
+		frames.Defect = fmt.Sprintf("is not a fragment (%d bytes): %v", len(fragment), err)
+	}
+	return frames
+}

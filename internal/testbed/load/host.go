@@ -1,0 +1,159 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/history"
+	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+// maxFrameLag is how long after its time a frame still counts as offered.
+const maxFrameLag = 100 * time.Millisecond
+
+// show is the host of one channel.
+type show struct {
+	*Generator
+	channel *scenario.Channel
+
+	mutex  sync.Mutex
+	counts history.HostCounts
+	err    error
+}
+
+// sentFrame is a frame that awaits its acknowledgement.
+type sentFrame struct{ index, hash uint64 }
+
+type frameKey struct {
+	track  media.Track
+	number uint64
+}
+
+func (g *Generator) runShow(ctx context.Context, channel *scenario.Channel) {
+	s, group := &show{Generator: g, channel: channel}, channel.Group
+	random := g.Scenario.NewRandom(scenario.StreamHosts, channel.Number)
+	// Hosts start during the first half of the warm-up, so their cuts do not coincide.
+	start := channel.Start - g.Scenario.Warmup + time.Duration(random.Float64()*float64(g.Scenario.Warmup/2))
+	if !g.sleepUntil(ctx, start) {
+		return
+	}
+	dialer := &interruptibleDialer{next: idealDialer.DialContext}
+	if g.Cluster.ProxyAddress != "" {
+		dialer.next = emulator.NewHostDialer(g.Cluster.ProxyAddress, channel.Region)
+	}
+	if steps := group.Network.DrawBandwidth(random, start, channel.End, nil); !isIdeal(group.Network, steps) {
+		lastMile := emulator.NewLastMile(emulator.Profile{})
+		defer g.followSteps(lastMile, group.Network, steps)()
+		dialer.next = lastMile.Wrap(dialer.next)
+	}
+	// The show outlasts its viewers, so that its end is no part of any session.
+	publishing, cancel := context.WithDeadline(ctx, g.start.Add(channel.End+500*time.Millisecond))
+	defer cancel()
+	var workers sync.WaitGroup
+	workers.Go(func() { s.publish(publishing, dialer.dial) })
+	for _, event := range group.Events {
+		workers.Go(func() {
+			switch {
+			case !g.sleepUntil(publishing, event.At):
+			case event.Action == scenario.HostReconnect:
+				dialer.interrupt(event.For)
+			case event.Action == scenario.HostDuplicate:
+				s.publish(publishing, dialer.dial)
+			}
+		})
+	}
+	workers.Wait()
+	event := history.Event{Kind: history.KindHost, Channel: channel.Number, Time: g.readClock(), Counts: &s.counts}
+	if s.err != nil {
+		event.Text = s.err.Error()
+	}
+	g.Recorder.Record(&event)
+}
+
+// listPublishURLs returns one regional node of the host's region, and of the two nearest.
+func (s *show) listPublishURLs() (urls []string) {
+	for _, region := range slices.Concat([]string{s.channel.Region}, s.Scenario.ListFollowerRegions(s.channel.Region)) {
+		var candidates []string
+		for _, node := range s.nodes {
+			if node.Role == cluster.RoleRegional && node.Region == region {
+				candidates = append(candidates, node.PublishURL)
+			}
+		}
+		urls = append(urls, candidates[s.channel.Number%len(candidates)])
+	}
+	return urls
+}
+
+func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
+	group, pending := s.channel.Group, map[frameKey]sentFrame{}
+	source := synthetic.Options{
+		Channel: s.channel.ID, AudioBitrate: int(group.AudioKbps * 1000), SampleRate: group.AudioSampleRate, FrameRate: group.FrameRate,
+		KeyframeInterval: group.KeyframeInterval, KeyframeSizeFactor: group.KeyframeSize, BitrateVariation: group.BitrateVariation, Seed: s.Scenario.Seed,
+	}
+	for _, kbps := range group.LadderKbps {
+		source.VideoBitrates = append(source.VideoBitrates, int(kbps*1000))
+	}
+	err := host.Run(ctx, host.Options{
+		Source: source, EndShow: true, IsSuspended: s.isSuspended,
+		Publisher: client.PublisherOptions{
+			URLs: s.listPublishURLs(), Channel: s.channel.ID, StreamKey: deriveStreamKey(s.Cluster, s.channel.ID), TLSConfig: s.tlsConfig, Dial: dial,
+			Now:               func() time.Time { return time.Now().Add(group.ClockError) },
+			OnAcknowledgement: func(acknowledgement client.Acknowledgement) { s.handleAcknowledgement(pending, acknowledgement) },
+		},
+		OnFrame: func(frame synthetic.Frame, number uint64) {
+			hash := xxhash.Sum64(frame.Data)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			pending[frameKey{frame.Track, number}] = sentFrame{frame.Index, hash}
+			s.counts.Sent++
+			if time.Since(frame.CaptureTime) > host.EncoderDelay+maxFrameLag {
+				s.counts.Late++
+			}
+		},
+	})
+	isDuplicated := slices.ContainsFunc(group.Events, func(event scenario.HostEvent) bool { return event.Action == scenario.HostDuplicate })
+	// After the show, frames that the cluster did not save in time count as lost, not as an error.
+	if err != nil && ctx.Err() == nil && (!isDuplicated || !errors.Is(err, client.ErrReplaced)) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.err = err
+	}
+}
+
+func (s *show) isSuspended(track media.Track) bool {
+	return slices.ContainsFunc(s.channel.Group.Events, func(event scenario.HostEvent) bool {
+		now := s.readClock()
+		return event.At <= now && now < event.At+event.For && event.Suspends(track)
+	})
+}
+
+func (s *show) handleAcknowledgement(pending map[frameKey]sentFrame, acknowledgement client.Acknowledgement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	part := acknowledgedPart{
+		channel: int32(s.channel.Number), track: acknowledgement.Track, index: acknowledgement.PartIndex, frameCount: int32(acknowledgement.FrameCount),
+		firstFrame: pending[frameKey{acknowledgement.Track, acknowledgement.FirstFrame}].index,
+	}
+	for offset := range uint64(acknowledgement.FrameCount) {
+		key := frameKey{acknowledgement.Track, acknowledgement.FirstFrame + offset}
+		part.digest = chainDigest(part.digest, pending[key].hash)
+		delete(pending, key)
+	}
+	if !acknowledgement.Saved {
+		s.counts.Discarded += acknowledgement.FrameCount
+		return
+	}
+	s.counts.Saved += acknowledgement.FrameCount
+	s.keepForReadBack(part)
+}

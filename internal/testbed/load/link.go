@@ -1,0 +1,129 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
+)
+
+// vanishTime is how long the connections of a vanished viewer stay open, unread.
+const vanishTime = 20 * time.Second
+
+var errUnreachable = errors.New("the scenario gives this client no path to the address")
+
+// followSteps applies steps to lastMile until stop is called.
+func (g *Generator) followSteps(lastMile *emulator.LastMile, network scenario.Network, steps []scenario.BandwidthStep) (stop func()) {
+	var timers []*time.Timer
+	for index, step := range steps {
+		profile := emulator.Profile{Conditions: emulator.Conditions{
+			Delay: emulator.Duration(network.RoundTrip / 2), Jitter: emulator.Duration(network.Jitter), Loss: network.Loss, Partition: step.Kbps == 0,
+		}}
+		if !math.IsInf(step.Kbps, 1) {
+			profile.Mbps = step.Kbps / 1000
+		} else if len(steps) > 1 {
+			// A link that has a cap when it connects passes back-pressure on to the server.
+			profile.Mbps = 1000
+		}
+		if index == 0 {
+			lastMile.SetProfile(profile)
+		} else {
+			timers = append(timers, time.AfterFunc(step.At-g.readClock(), func() { lastMile.SetProfile(profile) }))
+		}
+	}
+	return func() {
+		for _, timer := range timers {
+			timer.Stop()
+		}
+	}
+}
+
+func isIdeal(network scenario.Network, steps []scenario.BandwidthStep) bool {
+	return network.RoundTrip+network.Jitter == 0 && network.Loss == 0 && len(steps) == 1 && math.IsInf(steps[0].Kbps, 1)
+}
+
+// idealDialer leaves out TCP keep-alive, whose setup costs four system calls a connection.
+var idealDialer = net.Dialer{KeepAlive: -1}
+
+// newViewerDialer returns the last mile of one session. An ideal last mile is a
+// plain socket, which needs no goroutine and no copy.
+func (g *Generator) newViewerDialer(v *viewer, session scenario.Session, steps []scenario.BandwidthStep) (dial emulator.DialFunc, stop func()) {
+	dial, stop = idealDialer.DialContext, func() {}
+	if egress := g.egressCaps[v.Site]; len(egress) > 0 || !isIdeal(v.cohort.Network, steps) {
+		lastMile := emulator.NewLastMile(emulator.Profile{}, egress...)
+		dial, stop = lastMile.DialContext, g.followSteps(lastMile, v.cohort.Network, steps)
+	}
+	if !v.cohort.SingleSite && !session.Vanishes {
+		return dial, stop
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if v.cohort.SingleSite && !g.isInSite(address, v.Site) {
+			return nil, errUnreachable
+		}
+		conn, err := dial(ctx, network, address)
+		if err != nil || !session.Vanishes {
+			return conn, err
+		}
+		return &vanishingConn{Conn: conn, vanishAt: g.start.Add(session.End)}, nil
+	}, stop
+}
+
+func (g *Generator) isInSite(address string, site int) bool {
+	return slices.ContainsFunc([]string{"http", "https"}, func(scheme string) bool {
+		return slices.Contains(g.siteNodes[site], g.findNode((&url.URL{Scheme: scheme, Host: address}).String()))
+	})
+}
+
+// vanishingConn sends no FIN when it is closed after vanishAt. It only stops reading.
+type vanishingConn struct {
+	net.Conn
+	vanishAt time.Time
+}
+
+func (c *vanishingConn) Close() error {
+	if time.Now().Before(c.vanishAt) {
+		return c.Conn.Close()
+	}
+	time.AfterFunc(vanishTime, func() { c.Conn.Close() })
+	return c.SetDeadline(time.Now())
+}
+
+// interruptibleDialer lets a scenario close a host's connections and block new ones.
+type interruptibleDialer struct {
+	next      emulator.DialFunc
+	isBlocked atomic.Bool
+	mutex     sync.Mutex
+	conns     []net.Conn
+}
+
+func (d *interruptibleDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if d.isBlocked.Load() {
+		return nil, errUnreachable
+	}
+	conn, err := d.next(ctx, network, address)
+	if err == nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.conns = append(d.conns, conn)
+	}
+	return conn, err
+}
+
+func (d *interruptibleDialer) interrupt(length time.Duration) {
+	d.isBlocked.Store(true)
+	time.AfterFunc(length, func() { d.isBlocked.Store(false) })
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, conn := range d.conns {
+		conn.Close()
+	}
+	d.conns = nil
+}
