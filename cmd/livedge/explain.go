@@ -55,12 +55,9 @@ func printPlacement(output io.Writer, result controller.ChannelPlacement) error 
 		case region.Controller == "":
 			fmt.Fprintf(table, "\nRegion %s: no controller answers, so the last plan is in force\n", region.Name)
 		case len(region.Sites) == 0:
-			fmt.Fprintf(table, "\nRegion %s: no viewers\n", region.Name)
-		case len(region.JoinSites) > 0:
-			fmt.Fprintf(table, "\nRegion %s steers joins to %s\n", region.Name, strings.Join(region.JoinSites, ", "))
-		}
-		for _, feed := range region.Sites {
-			printFeed(table, region.Name, feed)
+			fmt.Fprintf(table, "\nRegion %s: no site receives the channel\n", region.Name)
+		default:
+			printRegionPlacement(table, region)
 		}
 	}
 	if len(result.Moves) > 0 {
@@ -73,26 +70,53 @@ func printPlacement(output io.Writer, result controller.ChannelPlacement) error 
 	return table.Flush()
 }
 
-func printFeed(table io.Writer, region string, feed placement.FeedStatus) {
-	viewerCount := 0
-	for _, count := range feed.Viewers {
-		viewerCount += count
+// printRegionPlacement prints one column for each site.
+func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
+	printRow := func(label string, formatCell func(placement.FeedStatus) any) {
+		fmt.Fprint(table, label)
+		for _, feed := range region.Sites {
+			fmt.Fprint(table, "\t", formatCell(feed))
+		}
+		fmt.Fprintln(table)
 	}
-	fmt.Fprintf(table, "\nSite %s in %s: %d viewers, p99 %.0f ms, %s (reason: %s)\n", feed.Site, region, viewerCount, feed.Delay, formatAssignment(feed.Assignment), feed.Reason)
-	tiers := map[string]string{}
-	for _, stage := range feed.Stages {
-		tiers[stage.Name] = " (" + stage.Tier + ")"
+	printRow("\nRegion "+region.Name, func(feed placement.FeedStatus) any { return feed.Site })
+	printRow("  viewers", func(feed placement.FeedStatus) any {
+		total := 0
+		for _, count := range feed.Viewers {
+			total += count
+		}
+		return total
+	})
+	printRow("  placement", func(feed placement.FeedStatus) any {
+		return fmt.Sprintf("%s (%s)", formatAssignment(feed.Assignment), feed.Reason)
+	})
+	for _, hop := range region.Sites[0].Waterfall {
+		printRow("  "+hop.Name, func(feed placement.FeedStatus) any { return formatHop(feed, hop.Name) })
 	}
-	total := 0.0
-	fmt.Fprintln(table, "  STEP\t     MS\t  TOTAL")
+	printRow("  p99 delay", func(feed placement.FeedStatus) any { return fmt.Sprintf("%7.1f ms", feed.Delay) })
+	for cut := range plan.CutCount {
+		printRow(fmt.Sprint("  predicted at cut ", cut), func(feed placement.FeedStatus) any {
+			return fmt.Sprintf("%7.1f ms, %d kbit/s", feed.Options[cut].Delay, feed.Options[cut].Backhaul/1000)
+		})
+	}
+	if len(region.JoinSites) > 0 {
+		fmt.Fprintln(table, "  Joins are steered to", strings.Join(region.JoinSites, ", "))
+	}
+}
+
+// formatHop returns the delay of the hop called name, with its tier if it is a stage.
+func formatHop(feed placement.FeedStatus, name string) (text string) {
 	for _, hop := range feed.Waterfall {
-		total += hop.Delay
-		fmt.Fprintf(table, "  %s%s\t%7.2f\t%7.0f\n", hop.Name, tiers[hop.Name], hop.Delay, total)
+		if hop.Name == name {
+			text = fmt.Sprintf("%7.1f ms", hop.Delay)
+		}
 	}
-	fmt.Fprintln(table, "\n  OPTION\tP99 MS\tWITHIN BUDGET\tEDGE MILLICORES\tBACKHAUL KBIT/S")
-	for _, option := range feed.Options {
-		fmt.Fprintf(table, "  cut %d\t%.0f\t%t\t%.2f\t%d\n", option.Cut, option.Delay, option.WithinBudget, option.EdgeCPU*1000, option.Backhaul/1000)
+	for _, stage := range feed.Stages {
+		if stage.Name == name {
+			text = fmt.Sprintf("%7.3f ms, %s", stage.Delay, stage.Tier)
+		}
 	}
+	return text
 }
 
 func formatAssignment(assignment plan.Assignment) string {

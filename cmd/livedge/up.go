@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/testbed/demo"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/topology"
 )
@@ -42,9 +43,17 @@ that ends is not restarted.`,
 				return err
 			}
 			defer running.Stop()
-			printClusterURLs(command.OutOrStdout(), running)
-			<-command.Context().Done()
-			return nil
+			if noDemo {
+				printClusterURLs(command.OutOrStdout(), running, nil)
+				<-command.Context().Done()
+				return nil
+			}
+			shows, err := demo.Prepare(command.Context(), running)
+			if err != nil {
+				return err
+			}
+			printClusterURLs(command.OutOrStdout(), running, shows)
+			return shows.Run(command.Context())
 		},
 	}
 	command.Flags().StringVar(&topologyFile, "topology", "", "topology file (default 3 regions and 6 edge sites)")
@@ -53,9 +62,22 @@ that ends is not restarted.`,
 	rootCommand.AddCommand(command)
 }
 
-func printClusterURLs(output io.Writer, running *launcher.Cluster) {
+// printClusterURLs prints placeholders for the channel if shows is nil.
+func printClusterURLs(output io.Writer, running *launcher.Cluster, shows *demo.Demo) {
+	edgeURL := running.WithRole(cluster.RoleEdge)[0].HTTPURL
+	watched, publishURL := "CHANNEL", running.WithRole(cluster.RoleRegional)[0].RTMPURL+"/live/CHANNEL?key=STREAM_KEY"
+	if shows != nil {
+		watched, publishURL = shows.Channels[0].ID, shows.OpenChannel.RTMPURLs[0]
+	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	fmt.Fprintf(table, "Console\t%s\n", running.ConsoleURL)
-	fmt.Fprintf(table, "Player\t%s/watch/CHANNEL\n", running.WithRole(cluster.RoleEdge)[0].HTTPURL)
+	fmt.Fprintf(table, "Player\t%s/watch/%s\n", edgeURL, watched)
+	fmt.Fprintf(table, "LL-HLS\t%s/live/%s/index.m3u8\n", edgeURL, watched)
+	fmt.Fprintf(table, "Publish\t%s\n", publishURL)
+	if shows != nil {
+		fmt.Fprintf(table, "\tand watch it at %s/watch/%s\n", edgeURL, shows.OpenChannel.ID)
+	}
+	fmt.Fprintf(table, "Explain\tlivedge explain %s --state-dir %s\n", watched, running.StateDirectory)
+	fmt.Fprintln(table, "Press Ctrl+C to stop.")
 }

@@ -100,7 +100,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 		// The backhaul is the site's, so it does not shrink with a lost node.
 		site.sample.limits[dimensionBackhaul] += float64(node.Capacity.BackhaulBitsPerSecond)
 		if report, found := p.reports[node.Name]; found {
-			p.collectEdgeReport(now, site, node, report.Report)
+			p.collectEdgeReport(now, members, node, report.Report)
 		}
 	}
 	maps.DeleteFunc(p.sites, func(_ string, site *siteState) bool { return site.sample.nodeCount == 0 })
@@ -126,7 +126,8 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 	return regionalCPU
 }
 
-func (p *Planner) collectEdgeReport(now time.Time, site *siteState, node cluster.Node, report *plan.Report) {
+func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, node cluster.Node, report *plan.Report) {
+	site := p.sites[node.Site]
 	sample, seconds := &site.sample, report.Interval.Seconds()
 	sample.reportCount++
 	sample.degraded = sample.degraded || report.Degraded
@@ -145,8 +146,11 @@ func (p *Planner) collectEdgeReport(now time.Time, site *siteState, node cluster
 		feedCounts[channelReport.Upstream]++
 	}
 	for _, link := range report.Links {
-		// A link without feeds has a small weight, which counts only at an idle site.
-		linkWeight := feedCounts[link.Peer] + 1e-3
+		// An unused link to the region has a small weight, which counts at an idle site.
+		linkWeight := feedCounts[link.Peer]
+		if peer, _ := members.FindNode(link.Peer); peer.Site == p.region {
+			linkWeight += 1e-3
+		}
 		sample.roundTrip.add(linkWeight*toMilliseconds(link.RoundTrip), linkWeight)
 	}
 }
