@@ -152,7 +152,7 @@ func (h *Hub) runTick(now time.Time) {
 	tick := h.tickCount.Add(1)
 	isRefresh := tick%int64(refreshInterval/tickInterval) == 2
 	if isRefresh {
-		for _, name := range h.router.listStandbys() {
+		for name := range h.router.getStandbys() {
 			h.getPeer(name)
 		}
 	}

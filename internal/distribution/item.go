@@ -86,7 +86,7 @@ func (i *item) getDelay(now time.Time) time.Duration {
 
 func (i *item) encode() []byte {
 	buffer := append(make([]byte, 0, 48+len(i.Channel)), formatVersion, byte(i.itemType), byte(i.flags), byte(i.cut))
-	buffer = i.PartKey.AppendTo(buffer)
+	buffer = i.AppendTo(buffer)
 	buffer = binary.BigEndian.AppendUint64(buffer, i.hash)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, i.epoch), i.offset)
 	buffer = binary.BigEndian.AppendUint32(buffer, i.sentAt)

@@ -123,7 +123,7 @@ func readRequest(reader *wire.Reader) (r request) {
 }
 
 func (f *fetch) appendTo(batch []byte) []byte {
-	batch = append(f.PartKey.AppendTo(append(batch, tagFetch)), byte(f.cut))
+	batch = append(f.AppendTo(append(batch, tagFetch)), byte(f.cut))
 	return binary.AppendUvarint(batch, f.heldHash)
 }
 

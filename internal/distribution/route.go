@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -47,7 +48,9 @@ const (
 type upstream struct {
 	// candidates are the nodes that may feed the stream, most preferred first.
 	candidates []candidate
-	revision   int64
+	// members and record are the directory's, from which candidates were derived.
+	members *cluster.Members
+	record  *cluster.Channel
 	// parent is the node that the site's owner has named in its place.
 	parent string
 	// avoided has the time until which a node that has sent a redirect is avoided.
@@ -71,8 +74,10 @@ type upstream struct {
 
 // updateRoute replaces a failed or inferior primary, and opens and closes probes.
 func (s *stream) updateRoute(now time.Time, isRefresh bool) {
-	if isRefresh && s.revision != s.hub.Directory.Revision() {
-		s.updateCandidates()
+	if isRefresh {
+		if record, _ := s.hub.Directory.FindChannel(s.channel); record != s.record || s.members != s.hub.Directory.Members() {
+			s.updateCandidates()
+		}
 	}
 	if s.ensurePrimary(now); s.primary == nil {
 		return
@@ -100,7 +105,8 @@ func (s *stream) updateRoute(now time.Time, isRefresh bool) {
 }
 
 func (s *stream) updateCandidates() {
-	s.revision = s.hub.Directory.Revision()
+	s.members = s.hub.Directory.Members()
+	s.record, _ = s.hub.Directory.FindChannel(s.channel)
 	s.candidates = s.hub.router.listCandidates(s.channel, s.parent)
 	for _, src := range s.sources {
 		position := slices.IndexFunc(s.candidates, func(c candidate) bool { return c.name == src.name })
@@ -170,7 +176,7 @@ func (s *stream) compareSources(now time.Time) {
 	for _, src := range s.sources {
 		isCurrent := src.newest >= s.primary.newest && src.sampleCount >= minLagSamples && src.peer.state.Load().isStable(now)
 		if isLagging {
-			isCurrent = src.newest > s.primary.newest && !(src.isCongested && s.primary.isCongested)
+			isCurrent = src.newest > s.primary.newest && (!src.isCongested || !s.primary.isCongested)
 		}
 		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && (best == nil || src.getCost() < best.getCost()) {
 			best = src

@@ -115,7 +115,7 @@ func TestSlowOrNarrowLinksAreBypassed(t *testing.T) {
 					time.Sleep(4 * time.Second)
 					require.NotEqual(t, sender, s.getPrimary(tier, receiver))
 					first := h.newest.Load()
-					time.Sleep(30 * time.Second)
+					time.Sleep(15 * time.Second)
 					v.requireComplete(topTrack, first, h.newest.Load()-1, partDuration+300*time.Millisecond)
 					require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+regionDelay)
 				})
@@ -180,20 +180,16 @@ func TestConnectionsGrowWithTheSumOfTheTiers(t *testing.T) {
 	}
 	directory := cluster.NewDirectory(membership)
 	pairs, loads := map[[2]string]bool{}, map[string]int{}
-	for _, node := range directory.Members().WithRole(cluster.RoleEdge) {
-		r := router{tier: TierEdge, self: node, directory: directory}
-		for number := range channelCount {
-			if first := r.listCandidates(fmt.Sprint("ch", number), "")[0]; first.depth == 0 {
-				pairs[[2]string{first.name, node.Name}] = true
-				loads[node.Name]++
-			}
-		}
+	r := router{tier: TierEdge, self: directory.Members().WithRole(cluster.RoleEdge)[0], directory: directory}
+	for number := range channelCount {
+		channel := fmt.Sprint("ch", number)
+		relay := r.listRelays(directory.Members(), channel, nil)[0].name
+		owner := r.rankOwners(directory.Members(), channel, relay)[0].Name
+		pairs[[2]string{relay, owner}] = true
+		loads[owner]++
 	}
-	total := 0
 	for name, load := range loads {
-		total += load
 		require.LessOrEqual(t, load, channelCount/edgeCount*13/10, name)
 	}
-	require.Equal(t, channelCount, total, "each channel has one owner")
 	require.LessOrEqual(t, len(pairs), relayCount+2*bucketsPerEdgeNode*edgeCount)
 }

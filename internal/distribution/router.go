@@ -1,7 +1,6 @@
 package distribution
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -52,8 +51,9 @@ type router struct {
 	owners      map[string][]cluster.Node
 	bucketCount uint64
 
-	// standbys are cached for standbyRevision. Only Hub.Run uses them.
-	standbys        []string
+	// standbys are complete for standbyMembers up to standbyRevision. Only Hub.Run uses them.
+	standbys        map[string]bool
+	standbyMembers  *cluster.Members
 	standbyRevision int64
 }
 
@@ -110,12 +110,11 @@ func (r *router) listRelays(members *cluster.Members, channel string, replicas [
 	var relays, draining []candidate
 	detourCount := 0
 	for _, region := range members.RegionsByDistance(r.self.Region) {
-		nodes := rankRelays(members, region, channel, replicas)
 		count, bias := 2, time.Duration(0)
 		if region != r.self.Region {
 			count, bias = 1, detourBias
 		}
-		for position, node := range nodes[:min(count, len(nodes))] {
+		for position, node := range rankRelays(members, region, channel, replicas, count) {
 			relay := candidate{name: node.Name, region: region, bias: bias + time.Duration(position)*biasStep}
 			if node.Draining {
 				draining = append(draining, relay)
@@ -135,22 +134,32 @@ func (r *router) listRelays(members *cluster.Members, channel string, replicas [
 	return relays
 }
 
-// rankRelays returns the regional nodes of region in their order for channel.
-// A replica comes first. The others follow in an order that depends only on the
-// first, so that an edge node needs few standby connections.
-func rankRelays(members *cluster.Members, region, channel string, replicas []string) []cluster.Node {
+// findHomeRelay returns the relay of channel among the regional nodes of one
+// region: its replica there, if it has one.
+func findHomeRelay(nodes []cluster.Node, channel string, replicas []string) string {
+	for _, node := range nodes {
+		if !node.Draining && slices.Contains(replicas, node.Name) {
+			return node.Name
+		}
+	}
+	if len(nodes) == 0 {
+		return ""
+	}
+	return cluster.RankNodes(channel, nodes)[0].Name
+}
+
+// rankRelays returns the first count regional nodes for channel. Those after
+// the first depend only on it, so an edge node needs few standby connections.
+func rankRelays(members *cluster.Members, region, channel string, replicas []string, count int) []cluster.Node {
 	nodes := members.InRegion(cluster.RoleRegional, region)
-	if len(nodes) < 2 {
-		return nodes
+	home, found := members.FindNode(findHomeRelay(nodes, channel, replicas))
+	if !found {
+		return nil
 	}
-	position := slices.IndexFunc(nodes, func(node cluster.Node) bool { return !node.Draining && slices.Contains(replicas, node.Name) })
-	var home cluster.Node
-	if position >= 0 {
-		home = nodes[position]
-	} else {
-		home = cluster.RankNodes(channel, nodes)[0]
+	if count == 1 {
+		return []cluster.Node{home}
 	}
-	return moveToFront(cluster.RankNodes(home.Name, nodes), home.Name)
+	return moveToFront(cluster.RankNodes(home.Name, nodes), home.Name)[:min(count, len(nodes))]
 }
 
 func moveToFront(nodes []cluster.Node, name string) []cluster.Node {
@@ -209,36 +218,38 @@ func (r *router) assignBuckets(relays, edges []cluster.Node) {
 	}
 }
 
-// listStandbys returns the nodes whose links stay open and watched, so that
+// getStandbys returns the nodes whose links stay open and watched, so that
 // neither a cold join nor a failover waits for a handshake.
-func (r *router) listStandbys() []string {
-	revision := r.directory.Revision()
-	if r.tier == TierReplica || r.standbys != nil && revision == r.standbyRevision {
+func (r *router) getStandbys() map[string]bool {
+	members := r.directory.Members()
+	if members != r.standbyMembers {
+		r.standbys, r.standbyMembers, r.standbyRevision = map[string]bool{}, members, 0
+		if r.tier == TierEdge {
+			// Any node needs a relay to tell whether its site is cut off.
+			r.addStandbys(r.listRelays(members, r.self.Name, nil))
+		}
+	}
+	if r.tier == TierReplica || r.standbyRevision == r.directory.Revision() {
 		return r.standbys
 	}
-	names := map[string]bool{}
-	members := r.directory.Members()
-	if r.tier == TierEdge {
-		// Any node needs one relay to tell whether its site is cut off.
-		for _, relay := range r.listRelays(members, r.self.Name, nil) {
-			names[relay.name] = true
-		}
-	}
-	for _, channel := range r.directory.ChangesSince(0).Channels {
-		if channel.Deleted || channel.Ended {
-			continue
-		}
-		if r.tier == TierRelay && rankRelays(members, r.self.Region, channel.ID, channel.Replicas)[0].Name != r.self.Name {
+	changes := r.directory.ChangesSince(r.standbyRevision)
+	r.standbyRevision = changes.Revision
+	for _, channel := range changes.Channels {
+		if channel.Deleted || channel.Ended ||
+			r.tier == TierRelay && findHomeRelay(members.InRegion(cluster.RoleRegional, r.self.Region), channel.ID, channel.Replicas) != r.self.Name {
 			continue
 		}
 		candidates := r.listCandidates(channel.ID, "")
 		if len(candidates) > 0 && candidates[0].depth > 0 {
 			candidates = candidates[:1]
 		}
-		for _, c := range candidates {
-			names[c.name] = true
-		}
+		r.addStandbys(candidates)
 	}
-	r.standbys, r.standbyRevision = slices.AppendSeq([]string{}, maps.Keys(names)), revision
 	return r.standbys
+}
+
+func (r *router) addStandbys(candidates []candidate) {
+	for _, c := range candidates {
+		r.standbys[c.name] = true
+	}
 }

@@ -155,7 +155,7 @@ func (s *stream) resumeTracks(sub *subscriber, r *row) {
 	for track := range (sub.suspended &^ sub.linkShed).All() {
 		trackEntry, isDeclared := entry.FindTrack(track)
 		isSubscribed := sub.getTracks().Contains(track)
-		if isDeclared && isSubscribed && !(trackEntry.Present && trackEntry.Keyframe) {
+		if isDeclared && isSubscribed && (!trackEntry.Present || !trackEntry.Keyframe) {
 			continue
 		}
 		sub.suspended = sub.suspended.Without(track)

@@ -72,10 +72,10 @@ func (s *stream) closeSource(src *source) {
 // a link between regions takes index records from a second replica too, so that
 // a retransmission on one link does not delay audio, unless a link is congested.
 func (s *stream) getMode(src *source) mode {
-	switch {
-	case src == s.primary || src == s.previous:
+	switch src {
+	case s.primary, s.previous:
 		return modeFull
-	case src == s.secondary:
+	case s.secondary:
 		return modeRecords
 	}
 	return modeNotices
