@@ -48,7 +48,7 @@ func findTargetNode(ctx context.Context, running *launcher.Cluster, target scena
 	}
 	kind, name := target.Split()
 	path, isDynamic := map[string]string{
-		scenario.TargetLeader: "/v1/nodes", scenario.TargetController: "/v1/overview", scenario.TargetOrigin: "/v1/channels/" + name + "/status",
+		scenario.TargetLeader: "/v1/nodes", scenario.TargetController: "/v1/overview", scenario.TargetOrigin: "/v1/channels/" + name + "/show",
 	}[kind]
 	if !isDynamic {
 		return "", nil

@@ -218,6 +218,7 @@ func (s *session) checkListing(event *history.Event) {
 }
 
 func (s *session) setDegraded(event *history.Event) {
+	defer s.update(event.Time, nil)
 	isDegraded := event.Flags.Has(history.FlagDegraded)
 	if isDegraded && !s.isDegraded {
 		s.pending[countDegradedSignals]++
@@ -249,6 +250,9 @@ func (s *session) locate(event *history.Event, at time.Duration) *history.Event 
 func (s *session) checkResponse(event *history.Event) {
 	if event.Flags.Has(history.FlagDegraded) {
 		s.setDegraded(event)
+	}
+	if !s.hasJoined && event.Status == http.StatusOK {
+		s.useNode(event.Node)
 	}
 	isRedirect := event.Status/100 == 3
 	if isRedirect || event.Flags.Has(history.FlagRefusal) {
