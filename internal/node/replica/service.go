@@ -4,132 +4,183 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"iter"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/store"
+)
+
+const (
+	tickInterval = 25 * time.Millisecond
+	// expiryInterval is how often retention is applied and free space is measured.
+	expiryInterval = time.Second
+	// clockSettleTime delays retention after a start, until cluster time follows the peers.
+	clockSettleTime = 10 * time.Second
+	// segmentsPerRetention bounds how far deletion lags behind retention.
+	segmentsPerRetention = 10
 )
 
 // Registry is the part of the registry client that a Service uses.
 type Registry interface {
-	// GetRevision returns a revision that includes every change committed before the call.
+	// GetRevision copies every change committed before the call to the node's directory.
 	GetRevision(ctx context.Context) (int64, error)
 	// UpdateChannel applies change to the current record by compare-and-swap.
 	UpdateChannel(ctx context.Context, id string, change func(*cluster.Channel) error) (*cluster.Channel, error)
 }
 
 // Observer receives the live parts of every channel that this node replicates.
-// Calls must not block.
+// Calls come from one goroutine and must not block.
 type Observer interface {
 	// OnPrefix reports the open video part so far, on the origin only.
 	OnPrefix(key media.PartKey, epoch uint64, prefix []byte)
 	// OnPart reports a part that this node holds and that may not be saved.
 	OnPart(part media.Part, epoch uint64)
-	// OnSaved reports a saved part, after its OnPart and after its entry's OnSaved.
+	// OnSaved reports a saved part, after its OnPart if there is one. A follower
+	// may miss parts, or report them out of order.
 	OnSaved(notice media.SaveNotice)
 }
 
-// NotOriginError names the node that a host must use instead of this one.
-type NotOriginError struct{ Origin string }
-
-func (e NotOriginError) Error() string { return fmt.Sprintf("the channel's origin is %s", e.Origin) }
-
-var (
-	// ErrAbsent reports a slot that is not saved or is past retention.
-	ErrAbsent = errors.New("part is not saved")
-	// ErrUnknown reports a slot whose state the reachable replicas cannot determine.
-	ErrUnknown = errors.New("too few replicas can answer")
-)
-
 // Service is the replica on a regional node.
-type Service struct{}
+type Service struct {
+	env       *service.Environment
+	registry  Registry
+	store     *store.Store
+	metrics   *metrics
+	startedAt time.Time
+	onOrigin  func(*Origin)
+	observers []Observer
+	// loadQueue has the messages whose payload must be read from the store.
+	loadQueue    chan outgoingMessage
+	eventsQueued chan struct{}
 
-// New opens the part log. With a nil registry, replica sets never change.
-func New(env *service.Environment, registry Registry) (*Service, error) { return &Service{}, nil }
+	mutex   sync.Mutex // guards the fields below; release it with unlock
+	machine *replication.Machine
+	// channels has the last applied record of each channel.
+	channels map[string]*cluster.Channel
+	// hasBaseline reports that channels has every stream that existed when the process started.
+	hasBaseline bool
+	// peers has every node that shares a stream with this one.
+	peers   map[string]*peerState
+	origins map[string]*Origin
+	// waiters has a channel to close at the next status change of each channel.
+	waiters map[string]chan struct{}
+	handOverState
+	pendingEffects
+}
 
-// Run serves until ctx ends.
-func (s *Service) Run(ctx context.Context) error { <-ctx.Done(); return nil }
+// New opens the part log. With a nil registry, replica sets and generations never change.
+func New(env *service.Environment, registry Registry) (*Service, error) {
+	s := &Service{
+		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {},
+		loadQueue: make(chan outgoingMessage, loadQueueSize), eventsQueued: make(chan struct{}, 1),
+		channels: map[string]*cluster.Channel{}, peers: map[string]*peerState{},
+		origins: map[string]*Origin{}, waiters: map[string]chan struct{}{},
+		handOverState: newHandOverState(), pendingEffects: pendingEffects{controlBatches: map[string][]byte{}},
+	}
+	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
+	var err error
+	s.store, err = store.Open(store.Options{
+		Directory: filepath.Join(env.Config.DataDirectory, "parts"), MaxBytes: env.Config.MaxDiskBytes,
+		SegmentDuration: env.Config.Retention / segmentsPerRetention, Logger: env.Logger, ObserveFlush: s.metrics.observeFlush,
+	}, s.machine.Restore)
+	if err != nil {
+		return nil, fmt.Errorf("open the part log: %w", err)
+	}
+	s.machine.FinishRestore(func(key media.PartKey) []byte {
+		record, _ := s.store.Read(key)
+		return record.Payload
+	})
+	if err := env.Metrics.Register(s.metrics); err != nil {
+		return nil, err
+	}
+	env.Ready("replica", s.checkReady)
+	if env.Config.Testing.FaultInjection {
+		env.Admin.HandleFunc("POST /debug/faults/disk", s.handleDiskFault)
+	}
+	env.Admin.HandleFunc("GET /debug/origins", s.handleOrigins)
+	s.serveReads()
+	s.serveSilenceChecks()
+	env.Transport.Handle(messageKind, s.handleMessages)
+	return s, nil
+}
 
-// HandOverAll hands over every origin and returns when none is left or ctx ends.
-func (s *Service) HandOverAll(ctx context.Context) {}
-
-// OnOrigin sets the function that is called when this node becomes an origin. Call it before Run.
-func (s *Service) OnOrigin(callback func(*Origin)) {}
+// OnOrigin sets the function that is called, on a new goroutine, with every new
+// Origin: on first use, failover and handover. Call it before Run.
+func (s *Service) OnOrigin(callback func(*Origin)) { s.onOrigin = callback }
 
 // Observe adds observer. Call it before Run.
-func (s *Service) Observe(observer Observer) {}
+func (s *Service) Observe(observer Observer) { s.observers = append(s.observers, observer) }
 
-// Acquire returns the channel's Origin if this node is or may become it, or NotOriginError.
-func (s *Service) Acquire(ctx context.Context, channel string) (*Origin, error) {
-	return nil, ErrUnknown
+// Run serves until ctx ends or the disk fails.
+func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.store.Run(ctx, s.handleFlush) })
+	for _, loop := range []func(context.Context){
+		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
+		func(ctx context.Context) { repeat(ctx, tickInterval, s.tick) },
+		func(ctx context.Context) { repeat(ctx, expiryInterval, s.expire) },
+		s.dispatchEvents, s.loadPayloads, s.maintainReplicaSets,
+	} {
+		group.Go(func() error { loop(ctx); return nil })
+	}
+	err := group.Wait()
+	s.mutex.Lock()
+	defer s.unlock()
+	for _, origin := range s.origins {
+		s.closeOrigin(origin)
+	}
+	return err
 }
 
-// FindOrigin returns the node that this replica believes to be the channel's origin.
-func (s *Service) FindOrigin(channel string) (string, bool) { return "", false }
-
-// Recent returns the saved parts of the last 8 s from fromIndex on, ordered by index and track.
-func (s *Service) Recent(channel string, fromIndex uint64) []media.Part { return nil }
-
-// Origin is the right to append to a channel during one epoch.
-type Origin struct{}
-
-// Channel returns the channel's ID.
-func (o *Origin) Channel() string { return "" }
-
-// Epoch returns a number that increases with each origin of the channel.
-func (o *Origin) Epoch() uint64 { return 0 }
-
-// Tail returns the saved records of the last 30 s, oldest first.
-func (o *Origin) Tail() []*media.IndexRecord { return nil }
-
-// NextIndex returns the index of the next record to append.
-func (o *Origin) NextIndex() uint64 { return 0 }
-
-// IsSaved reports whether this node knows the slot to be saved.
-func (o *Origin) IsSaved(track media.Track, index uint64) bool { return false }
-
-// FindSaved returns the notice of a slot for which IsSaved holds.
-func (o *Origin) FindSaved(track media.Track, index uint64) (media.SaveNotice, bool) {
-	return media.SaveNotice{}, false
+// repeat calls step at every interval until ctx ends.
+func repeat(ctx context.Context, interval time.Duration, step func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			step()
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
-// Append starts to save part. Append an entry before the other slots of its index.
-func (o *Origin) Append(part media.Part) {}
-
-// AppendPrefix passes the open video part so far to the observers.
-func (o *Origin) AppendPrefix(key media.PartKey, prefix []byte) {}
-
-// OnSaved sets the function that is called for each slot that becomes saved.
-func (o *Origin) OnSaved(callback func(media.SaveNotice)) {}
-
-// SetReachable names the other replicas that the host can reach.
-func (o *Origin) SetReachable(nodes []string) {}
-
-// HandOver asks the replica called node to become the origin.
-func (o *Origin) HandOver(node string) {}
-
-// Done is closed when the origin is fenced, handed over or released.
-func (o *Origin) Done() <-chan struct{} { return nil }
-
-// Release lets any replica become the origin.
-func (o *Origin) Release() {}
-
-// Reader reads saved parts from any surviving replica.
-type Reader struct{}
-
-// NewReader returns a Reader that works on a node of any role.
-func NewReader(env *service.Environment) *Reader { return &Reader{} }
-
-// ReadPart returns the payload of a saved slot, ErrAbsent or ErrUnknown.
-func (r *Reader) ReadPart(ctx context.Context, key media.PartKey) ([]byte, error) {
-	return nil, ErrUnknown
+func (s *Service) tick() {
+	health := s.store.GetHealth()
+	s.mutex.Lock()
+	defer s.unlock()
+	s.updatePeers()
+	s.machine.Tick(time.Since(s.startedAt))
+	s.checkOrigins(health)
 }
 
-// ScanIndex iterates over the records captured in [from, to). A zero time is no limit.
-func (r *Reader) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
-	return func(func(*media.IndexRecord, error) bool) {}
+func (s *Service) handleFlush(writes []replication.Write) {
+	s.mutex.Lock()
+	defer s.unlock()
+	for position := range writes {
+		s.machine.OnFlushed(writes[position])
+	}
+}
+
+func (s *Service) expire() {
+	var cutoff int64
+	if time.Since(s.startedAt) > clockSettleTime {
+		cutoff = s.env.Transport.Now().Add(-s.env.Config.Retention).UnixMilli()
+		s.mutex.Lock()
+		s.machine.Expire(cutoff)
+		s.unlock()
+	}
+	if err := s.store.Expire(cutoff); err != nil {
+		s.env.Logger.Error("retention failed", "error", err)
+	}
 }

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/replication"
+)
+
+// baselineWait is how long readiness waits for the registry.
+const baselineWait = 10 * time.Second
+
+type peerState struct {
+	// streamCount is the number of streams that the peer shares with this node.
+	streamCount int
+	// silentSince is zero while the peer is heard.
+	silentSince time.Time
+}
+
+// getConfig returns the replicas in force. A proposed set is in force at once:
+// its new member votes only after both retained ones have adopted it.
+func getConfig(set *cluster.ReplicaSet) replication.Config {
+	if len(set.ProposedReplicas) == 0 {
+		return replication.Config{Version: set.ReplicaVersion, Replicas: set.Replicas}
+	}
+	config := replication.Config{Version: set.ReplicaVersion + 1, Replicas: set.ProposedReplicas}
+	for _, name := range set.Replicas {
+		if !slices.Contains(set.ProposedReplicas, name) {
+			config.Retiring = name
+		}
+	}
+	return config
+}
+
+// listReplicaSets returns every generation of channel, oldest first. channel may be nil.
+func listReplicaSets(channel *cluster.Channel) []cluster.ReplicaSet {
+	if channel == nil || channel.Deleted {
+		return nil
+	}
+	return append(slices.Clone(channel.EarlierSets), channel.ReplicaSet)
+}
+
+func (s *Service) applyUpdate(update cluster.Update) {
+	s.mutex.Lock()
+	defer s.unlock()
+	for _, channel := range update.Channels {
+		s.applyChannel(channel)
+	}
+}
+
+// applyChannel configures the streams of channel, unless its record is outdated.
+func (s *Service) applyChannel(channel *cluster.Channel) {
+	previous := s.channels[channel.ID]
+	if previous != nil && previous.Revision >= channel.Revision {
+		return
+	}
+	s.channels[channel.ID] = channel
+	previousSets, sets := listReplicaSets(previous), listReplicaSets(channel)
+	hasGeneration := func(sets []cluster.ReplicaSet, generation uint32) bool {
+		return slices.ContainsFunc(sets, func(set cluster.ReplicaSet) bool { return set.Generation == generation })
+	}
+	for _, set := range previousSets {
+		stream := replication.StreamID{Channel: channel.ID, Generation: set.Generation}
+		if !hasGeneration(sets, set.Generation) {
+			s.machine.Remove(stream)
+		}
+		s.changedStreams = append(s.changedStreams, stream)
+	}
+	for _, set := range sets {
+		stream, config := replication.StreamID{Channel: channel.ID, Generation: set.Generation}, getConfig(&set)
+		if slices.Contains(config.Replicas, s.env.Self.Name) || s.machine.HasStream(stream) {
+			s.machine.Configure(stream, config, s.hasBaseline && !hasGeneration(previousSets, set.Generation))
+		}
+		s.countSharedStreams(&set, 1)
+	}
+	for _, set := range previousSets {
+		s.countSharedStreams(&set, -1)
+	}
+	if origin := s.origins[channel.ID]; origin != nil && !s.isCurrent(origin.stream) {
+		s.closeOrigin(origin)
+	}
+}
+
+func (s *Service) countSharedStreams(set *cluster.ReplicaSet, change int) {
+	names := slices.Concat(set.Replicas, set.ProposedReplicas)
+	if !slices.Contains(names, s.env.Self.Name) {
+		return
+	}
+	for _, name := range names {
+		if name == s.env.Self.Name {
+			continue
+		}
+		if s.peers[name] == nil {
+			s.peers[name] = &peerState{}
+		}
+		if s.peers[name].streamCount += change; s.peers[name].streamCount == 0 {
+			delete(s.peers, name)
+			s.machine.SetPeer(name, replication.PeerState{})
+		}
+	}
+}
+
+// updatePeers passes the transport's failure detector to the machine.
+func (s *Service) updatePeers() {
+	for name, state := range s.peers {
+		status := s.env.Transport.Peer(name)
+		s.machine.SetPeer(name, replication.PeerState{Silent: status.Silent, Congested: status.Congested, RoundTrip: status.RTT})
+		if !status.Silent {
+			state.silentSince = time.Time{}
+		} else if state.silentSince.IsZero() {
+			state.silentSince = time.Now()
+		}
+	}
+}
+
+// loadBaseline reads the registry once. A stream that appears later was created
+// after this process started, so it has no past to catch up with. No clock is involved.
+func (s *Service) loadBaseline(ctx context.Context) bool {
+	if _, err := s.registry.GetRevision(ctx); err != nil {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.unlock()
+	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
+		s.applyChannel(channel)
+	}
+	s.hasBaseline = true
+	return true
+}
+
+func (s *Service) isCurrent(stream replication.StreamID) bool {
+	channel := s.channels[stream.Channel]
+	return channel != nil && !channel.Deleted && channel.Generation == stream.Generation
+}
+
+func (s *Service) findCurrentStream(id string) (replication.StreamID, bool) {
+	channel, found := s.env.Directory.FindChannel(id)
+	if !found {
+		return replication.StreamID{}, false
+	}
+	return replication.StreamID{Channel: id, Generation: channel.Generation}, true
+}
+
+func (s *Service) getStatus(stream replication.StreamID) replication.Status {
+	s.mutex.Lock()
+	defer s.unlock()
+	return s.machine.GetStatus(stream)
+}
+
+// streamCounts sums the status of the streams in which this node has a seat.
+type streamCounts struct {
+	catchingUp, noQuorum, repairing, healthy int
+	pendingSlots                             int
+}
+
+func (s *Service) countStreams() (counts streamCounts) {
+	for status := range s.machine.Statuses() {
+		counts.pendingSlots += status.PendingCount
+		switch {
+		case status.QuorumLost:
+			counts.noQuorum++
+		case !status.CaughtUp:
+			counts.catchingUp++
+		case !status.Repaired:
+			counts.repairing++
+		default:
+			counts.healthy++
+		}
+	}
+	return counts
+}
+
+// checkReady fails until the node votes in every stream whose peers are up, so
+// that a rolling restart never has two replicas of a stream catching up at once.
+func (s *Service) checkReady() error {
+	s.mutex.Lock()
+	defer s.unlock()
+	if s.registry != nil && !s.hasBaseline && time.Since(s.startedAt) < baselineWait {
+		return errors.New("waiting for the registry's list of channels")
+	}
+	if count := s.countStreams().catchingUp; count > 0 {
+		return fmt.Errorf("catching up with the other replicas of %d streams", count)
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+)
+
+const (
+	testChannel  = "show"
+	testTimeout  = 20 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+// fixture is a cluster of regional nodes, a reader and an in-memory registry.
+type fixture struct {
+	testing.TB
+	cluster  *servicetest.Cluster
+	reader   *Reader
+	services map[string]*Service
+	// elected receives every Origin of each node.
+	elected map[string]chan *Origin
+	// saved has the payload of every part that was acknowledged.
+	saved map[media.PartKey][]byte
+
+	mutex sync.Mutex // serializes registry changes and restarts
+}
+
+// newFixture starts the named nodes, each in its own region, and creates testChannel on the first three.
+func newFixture(t testing.TB, configure func(*config.Node), names ...string) *fixture {
+	nodes := []cluster.Node{{Name: "reader", Role: cluster.RoleController, Region: names[0]}}
+	for _, name := range names {
+		nodes = append(nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
+	}
+	f := &fixture{
+		TB: t, cluster: servicetest.Start(t, servicetest.Options{Nodes: nodes, Configure: configure}),
+		services: map[string]*Service{}, elected: map[string]chan *Origin{}, saved: map[media.PartKey][]byte{},
+	}
+	f.reader = NewReader(f.cluster.Node("reader").Environment)
+	for _, name := range names {
+		f.startService(f.cluster.Node(name))
+	}
+	for _, name := range names {
+		f.waitUntil(func() bool { return f.cluster.Node(name).CheckReady() == nil })
+	}
+	f.createChannel(testChannel, names[:3])
+	return f
+}
+
+func (f *fixture) createChannel(id string, replicas []string) {
+	f.cluster.PutChannel(cluster.Channel{ID: id, ReplicaSet: cluster.ReplicaSet{Generation: 1, Replicas: replicas, CreatedAt: time.Now()}})
+}
+
+// GetRevision implements Registry. Every directory of the fixture is always current.
+func (f *fixture) GetRevision(context.Context) (int64, error) { return 0, nil }
+
+// UpdateChannel implements Registry.
+func (f *fixture) UpdateChannel(_ context.Context, id string, change func(*cluster.Channel) error) (*cluster.Channel, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	current, _ := f.reader.env.Directory.FindChannel(id)
+	updated := *current
+	if err := change(&updated); err != nil {
+		return nil, err
+	}
+	f.cluster.PutChannel(updated)
+	return &updated, nil
+}
+
+func (f *fixture) getChannel() *cluster.Channel {
+	channel, _ := f.reader.env.Directory.FindChannel(testChannel)
+	return channel
+}
+
+func (f *fixture) startService(node *servicetest.Node) {
+	service, err := New(node.Environment, f)
+	require.NoError(f, err)
+	elected := make(chan *Origin, 1024)
+	service.OnOrigin(func(origin *Origin) { elected <- origin })
+	f.services[node.Self.Name], f.elected[node.Self.Name] = service, elected
+	node.Run(service.Run)
+}
+
+func (f *fixture) restart(names ...string) {
+	for _, name := range names {
+		f.cluster.Stop(name)
+	}
+	for _, name := range names {
+		f.startService(f.cluster.Restart(name))
+	}
+}
+
+func (f *fixture) waitUntil(condition func() bool) {
+	f.Helper()
+	require.Eventually(f, condition, testTimeout, pollInterval)
+}
+
+func (f *fixture) waitUntilRepaired(name string) {
+	f.Helper()
+	service := f.services[name]
+	f.waitUntil(func() bool {
+		service.mutex.Lock()
+		defer service.unlock()
+		counts := service.countStreams()
+		return counts.healthy > 0 && counts.repairing+counts.catchingUp+counts.noQuorum == 0
+	})
+}
+
+func (f *fixture) tryAcquire(name string) (*Origin, error) {
+	ctx, cancel := context.WithTimeout(f.Context(), testTimeout)
+	defer cancel()
+	return f.services[name].Acquire(ctx, testChannel)
+}
+
+func (f *fixture) acquire(name string) *Origin {
+	f.Helper()
+	origin, err := f.tryAcquire(name)
+	require.NoError(f, err)
+	return origin
+}
+
+func (f *fixture) waitForOrigin(name string) *Origin {
+	f.Helper()
+	select {
+	case origin := <-f.elected[name]:
+		return origin
+	case <-time.After(testTimeout):
+		require.FailNow(f, "node did not become the origin", name)
+		return nil
+	}
+}
+
+func buildEntry(origin *Origin, index uint64) media.Part {
+	record := media.IndexRecord{
+		Entry: media.IndexEntry{Index: index, Duration: 200 * time.Millisecond, CaptureTime: time.Now()},
+		Audio: fmt.Appendf(nil, "audio %d of epoch %d", index, origin.Epoch()),
+	}
+	return media.Part{PartKey: media.PartKey{Channel: origin.Channel(), Index: index}, Payload: record.Encode()}
+}
+
+func buildVideo(origin *Origin, index uint64) media.Part {
+	return media.Part{
+		PartKey: media.PartKey{Channel: origin.Channel(), Track: media.TrackVideo0, Index: index},
+		Payload: bytes.Repeat(fmt.Appendf(nil, "video %d of epoch %d;", index, origin.Epoch()), 100),
+	}
+}
+
+// save appends parts and returns the notice of each.
+func (f *fixture) save(origin *Origin, parts ...media.Part) map[media.PartKey]media.SaveNotice {
+	f.Helper()
+	arrivals := make(chan media.SaveNotice, 4096)
+	origin.OnSaved(func(notice media.SaveNotice) { arrivals <- notice })
+	for _, part := range parts {
+		origin.Append(part)
+	}
+	notices := map[media.PartKey]media.SaveNotice{}
+	for timeout := time.After(testTimeout); len(notices) < len(parts); {
+		select {
+		case notice := <-arrivals:
+			if slices.ContainsFunc(parts, func(part media.Part) bool { return part.PartKey == notice.PartKey }) {
+				notices[notice.PartKey] = notice
+			}
+		case <-timeout:
+			require.FailNow(f, "parts were not saved", "%d of %d", len(notices), len(parts))
+		}
+	}
+	return notices
+}
+
+// publish saves count entries, each with a video part.
+func (f *fixture) publish(origin *Origin, count int) {
+	f.Helper()
+	var parts []media.Part
+	for offset := range uint64(count) {
+		parts = append(parts, buildEntry(origin, origin.NextIndex()+offset), buildVideo(origin, origin.NextIndex()+offset))
+	}
+	notices := f.save(origin, parts...)
+	for _, part := range parts {
+		require.True(f, notices[part.PartKey].Matches(part.Payload))
+		require.NotContains(f, f.saved, part.PartKey)
+		f.saved[part.PartKey] = part.Payload
+	}
+}
+
+func (f *fixture) requireSavedPartsReadBack() {
+	f.Helper()
+	for key, expected := range f.saved {
+		payload, err := f.reader.ReadPart(f.Context(), key)
+		require.NoError(f, err)
+		require.Equal(f, expected, payload, key)
+	}
+}

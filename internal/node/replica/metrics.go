@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+var (
+	streamsMetric = prometheus.NewDesc("livedge_replica_streams",
+		"Streams in which this node has a seat, by state: healthy, repairing, catching_up or no_quorum.", []string{"state"}, nil)
+	originsMetric  = prometheus.NewDesc("livedge_replica_origins", "Channels of which this node is the origin.", nil, nil)
+	unsavedMetric  = prometheus.NewDesc("livedge_replica_unsaved_parts", "Parts held here that are not known to be saved.", nil, nil)
+	usedMetric     = prometheus.NewDesc("livedge_store_used_bytes", "Size of the part log.", nil, nil)
+	capacityMetric = prometheus.NewDesc("livedge_store_capacity_bytes", "Size to which the part log may grow.", nil, nil)
+	fullMetric     = prometheus.NewDesc("livedge_store_full", "1 while the part log refuses video for lack of space.", nil, nil)
+	lagMetric      = prometheus.NewDesc("livedge_store_lag_seconds", "Age of the oldest write that is not flushed.", []string{"log"}, nil)
+)
+
+// metrics is the service's prometheus.Collector.
+type metrics struct {
+	service    *Service
+	collectors []prometheus.Collector
+
+	flushSeconds                       *prometheus.HistogramVec
+	entrySaveSeconds, mediaSaveSeconds prometheus.Observer
+	originChanges, generations         prometheus.Counter
+	replacements, backgroundBytes      prometheus.Counter
+	refusedParts, refusedWrites        prometheus.Counter
+	damagedParts, invalidMessages      prometheus.Counter
+}
+
+func newMetrics(service *Service) *metrics {
+	m := &metrics{service: service}
+	addCounter := func(name, help string) prometheus.Counter {
+		counter := prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+		m.collectors = append(m.collectors, counter)
+		return counter
+	}
+	addHistogram := func(name, help string, firstBucket float64) *prometheus.HistogramVec {
+		options := prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBucket, 2, 13)}
+		histogram := prometheus.NewHistogramVec(options, []string{"log"})
+		m.collectors = append(m.collectors, histogram)
+		return histogram
+	}
+	m.flushSeconds = addHistogram("livedge_store_flush_seconds", "Duration of one group commit.", 0.0005)
+	saveSeconds := addHistogram("livedge_replica_save_seconds", "Time from the creation of a part's entry until the origin acknowledges the part.", 0.005)
+	m.entrySaveSeconds, m.mediaSaveSeconds = saveSeconds.WithLabelValues("index"), saveSeconds.WithLabelValues("media")
+	m.originChanges = addCounter("livedge_replica_origin_starts_total", "Times that this node became a channel's origin.")
+	m.generations = addCounter("livedge_replica_generations_total", "New generations that this node started.")
+	m.replacements = addCounter("livedge_replica_replacements_total", "Replica replacements that this node proposed.")
+	m.backgroundBytes = addCounter("livedge_replica_background_bytes_total", "Bytes read from the part log for backlog and repair.")
+	m.refusedParts = addCounter("livedge_replica_refused_parts_total", "Parts that the origin had no room for.")
+	m.refusedWrites = addCounter("livedge_store_refused_writes_total", "Parts that the disk was too full or too slow for.")
+	m.damagedParts = addCounter("livedge_store_damaged_parts_total", "Stored parts that could not be read back.")
+	m.invalidMessages = addCounter("livedge_replica_invalid_messages_total", "Replication messages that could not be decoded.")
+	return m
+}
+
+func (m *metrics) observeFlush(log string, duration time.Duration) {
+	m.flushSeconds.WithLabelValues(log).Observe(duration.Seconds())
+}
+
+func (m *metrics) observeSave(track media.Track, duration time.Duration) {
+	if track == media.TrackIndex {
+		m.entrySaveSeconds.Observe(duration.Seconds())
+	} else {
+		m.mediaSaveSeconds.Observe(duration.Seconds())
+	}
+}
+
+// Describe implements prometheus.Collector.
+func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, collector := range m.collectors {
+		collector.Describe(descriptions)
+	}
+	for _, description := range []*prometheus.Desc{streamsMetric, originsMetric, unsavedMetric, usedMetric, capacityMetric, fullMetric, lagMetric} {
+		descriptions <- description
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(samples chan<- prometheus.Metric) {
+	for _, collector := range m.collectors {
+		collector.Collect(samples)
+	}
+	m.service.mutex.Lock()
+	counts, originCount := m.service.countStreams(), len(m.service.origins)
+	m.service.unlock()
+	addGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+	}
+	addGauge(streamsMetric, float64(counts.healthy), "healthy")
+	addGauge(streamsMetric, float64(counts.repairing), "repairing")
+	addGauge(streamsMetric, float64(counts.catchingUp), "catching_up")
+	addGauge(streamsMetric, float64(counts.noQuorum), "no_quorum")
+	addGauge(originsMetric, float64(originCount))
+	addGauge(unsavedMetric, float64(counts.pendingSlots))
+
+	health, isFull := m.service.store.GetHealth(), 0.0
+	if health.Full {
+		isFull = 1
+	}
+	addGauge(usedMetric, float64(health.UsedBytes))
+	addGauge(capacityMetric, float64(health.CapacityBytes))
+	addGauge(fullMetric, isFull)
+	addGauge(lagMetric, health.IndexLag.Seconds(), "index")
+	addGauge(lagMetric, health.MediaLag.Seconds(), "media")
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+const (
+	// readMethod takes a PartKey and a count. It returns the slot's SlotState, the
+	// replica set's version and the payloads of up to count consecutive saved slots.
+	readMethod = "replica.read.v1"
+	// rangeMethod takes a rangeRequest and returns an indexRange.
+	rangeMethod = "replica.range.v1"
+	// pageSize is the largest count of readMethod.
+	pageSize = 256
+)
+
+type rangeRequest struct {
+	Channel          string `json:"channel"`
+	Generation       uint32 `json:"generation"`
+	UnixMilliseconds int64  `json:"unix_ms"`
+}
+
+// indexRange spans the entries that a replica holds from the requested time on.
+type indexRange struct {
+	First uint64 `json:"first"`
+	Next  uint64 `json:"next"`
+}
+
+func (s *Service) serveReads() {
+	transport.ServeBytes(s.env.Transport, readMethod, s.handleRead)
+	transport.Serve(s.env.Transport, rangeMethod, func(_ context.Context, _ string, request rangeRequest) (indexRange, error) {
+		s.mutex.Lock()
+		defer s.unlock()
+		first, next := s.machine.FindRange(replication.StreamID{Channel: request.Channel, Generation: request.Generation}, request.UnixMilliseconds)
+		return indexRange{First: first, Next: next}, nil
+	})
+}
+
+func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byte, error) {
+	reader := wire.NewReader(request)
+	key, count := media.ReadPartKey(&reader), min(reader.ReadUvarint(), pageSize)
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	stream, slot := replication.SplitKey(key)
+	s.mutex.Lock()
+	state, version := s.machine.GetSlotState(stream, slot), s.machine.GetStatus(stream).Version
+	s.unlock()
+	response := binary.AppendUvarint([]byte{byte(state)}, version)
+	for end := key.Index + count; state == replication.SlotSaved && key.Index < end; key.Index++ {
+		payload := s.readSaved(key).Payload
+		if payload == nil {
+			break
+		}
+		response = wire.AppendBytes(response, payload)
+	}
+	return response, nil
+}
+
+func (s *Service) getSlotState(key media.PartKey) replication.SlotState {
+	s.mutex.Lock()
+	defer s.unlock()
+	return s.machine.GetSlotState(replication.SplitKey(key))
+}
+
+// readSaved returns the slot's record, or the zero Record unless it is saved and readable here.
+func (s *Service) readSaved(key media.PartKey) replication.Record {
+	if s.getSlotState(key) != replication.SlotSaved {
+		return replication.Record{}
+	}
+	record, _ := s.readStore(key)
+	return record
+}
+
+// Recent returns the saved parts of about the last 8 s from fromIndex on, ordered
+// by index and track. It reads them from the store, normally from the page cache.
+func (s *Service) Recent(channel string, fromIndex uint64) []media.Part {
+	stream, found := s.findCurrentStream(channel)
+	if !found {
+		return nil
+	}
+	s.mutex.Lock()
+	slots := s.machine.ListLiveSlots(stream, fromIndex)
+	s.unlock()
+	parts := make([]media.Part, 0, len(slots))
+	for _, slot := range slots {
+		if record, err := s.readStore(stream.Key(slot)); err == nil {
+			parts = append(parts, media.Part{PartKey: stream.Key(slot), Payload: record.Payload})
+		}
+	}
+	return parts
+}

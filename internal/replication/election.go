@@ -1,0 +1,274 @@
+package replication
+
+import "time"
+
+const (
+	// prepareRetryInterval is added to the round trip between the requests of a campaign.
+	prepareRetryInterval = 100 * time.Millisecond
+	// requestLifetime is how long a host's request or a handover keeps a campaign going.
+	requestLifetime = 500 * time.Millisecond
+	// candidateGrace is added to the round trip to let a candidate use a promise.
+	candidateGrace = 300 * time.Millisecond
+	// reluctantDelay lets the other replicas campaign first.
+	reluctantDelay = 200 * time.Millisecond
+	// probeDelay is the silence, longer than any between entries, after which a
+	// follower checks that a live node is still the origin.
+	probeDelay = 3 * time.Second
+	// idleProbeDelay replaces probeDelay once the origin has confirmed its role.
+	idleProbeDelay = 20 * time.Second
+)
+
+// campaign is an attempt to become the origin. The candidate promises its own
+// epoch only after a peer has, so a failed campaign disturbs no origin.
+type campaign struct {
+	epoch, nonce      uint64
+	flags             messageFlags
+	retryAt           time.Duration
+	attemptCount      int
+	sawRecoveringPeer bool
+}
+
+// prepareRequest is a typePrepare that has not been answered with a promise.
+type prepareRequest struct {
+	from       *peer
+	message    Message
+	receivedAt time.Duration
+}
+
+type electionState struct {
+	// campaignAfter is the earliest start of a campaign.
+	campaignAfter time.Duration
+	// hostWaitsUntil and handOverUntil end the campaigns that were asked for.
+	hostWaitsUntil, handOverUntil time.Duration
+	handOverFlags                 messageFlags
+	// originLostAt is when the stream began to need a new origin, or 0.
+	originLostAt time.Duration
+	// unansweredPrepare waits for the flush of its promise, or for this replica's
+	// failure detector to agree with the candidate's.
+	unansweredPrepare *prepareRequest
+	refusalCount      int
+	fencedAmbiguous   bool
+}
+
+// getLiveOrigin returns the node that is the origin as far as this replica knows, or "".
+func (s *stream) getLiveOrigin() string {
+	if s.origin != nil {
+		return s.machine.self
+	}
+	if other := s.findLiveOriginPeer(); other != nil {
+		return other.name
+	}
+	return ""
+}
+
+func (s *stream) findLiveOriginPeer() *peer {
+	owner := s.config.getOwner(s.promised)
+	for _, other := range s.peers {
+		if other.name == owner && !other.Silent && !s.follower.originResigned {
+			return other
+		}
+	}
+	return nil
+}
+
+// needsOrigin reports whether a show is running or a tentative slot is undecided.
+func (s *stream) needsOrigin() bool {
+	return len(s.log.pending) > 0 || len(s.log.recent) > 0 && !s.log.recent[len(s.log.recent)-1].EndsShow
+}
+
+func (s *stream) requestOrigin() {
+	s.hostWaitsUntil = s.machine.now + requestLifetime
+	if s.origin != nil {
+		s.origin.idle = false
+	} else if s.isVoter() {
+		s.tickElection()
+	}
+}
+
+// shouldCampaign returns whether to campaign, and the reason to give to the voters.
+func (s *stream) shouldCampaign() (bool, messageFlags) {
+	now := s.machine.now
+	needsOrigin := s.needsOrigin()
+	if !needsOrigin || s.findLiveOriginPeer() != nil {
+		s.originLostAt = 0
+	} else if s.originLostAt == 0 {
+		s.originLostAt = now
+	}
+	switch {
+	case now < s.handOverUntil:
+		return true, s.handOverFlags
+	case now < s.campaignAfter:
+		return false, 0
+	case now < s.hostWaitsUntil:
+		return true, flagHostWaiting
+	case s.originLostAt != 0:
+		return !s.machine.reluctant || now >= s.originLostAt+reluctantDelay, 0
+	}
+	return needsOrigin && now >= s.follower.probeAt, 0
+}
+
+func (s *stream) tickElection() {
+	s.updateCampaign()
+	if request := s.unansweredPrepare; request != nil && request.message.epoch > s.promised {
+		if s.machine.now > request.receivedAt+candidateGrace {
+			s.unansweredPrepare = nil
+		} else if s.mayPromise(request) {
+			s.promise(request)
+		}
+	}
+}
+
+func (s *stream) updateCampaign() {
+	should, flags := s.shouldCampaign()
+	if !should {
+		s.campaign = nil
+		return
+	}
+	if s.campaign == nil {
+		s.campaign = &campaign{epoch: s.config.getNextEpoch(s.promised, s.machine.self), nonce: s.machine.random.Uint64()}
+	}
+	state := s.campaign
+	if s.machine.now < state.retryAt && flags == state.flags {
+		return
+	}
+	state.flags, state.retryAt = flags, s.machine.now+s.getQuorumRoundTrip()+prepareRetryInterval<<min(state.attemptCount/4, 3)
+	state.attemptCount++
+	s.broadcast(Message{kind: typePrepare, epoch: state.epoch, nonce: state.nonce, flags: flags, index: s.log.findFirstLiveGap()})
+}
+
+// getQuorumRoundTrip returns the round trip to the nearest peer that is not silent, or 0.
+func (s *stream) getQuorumRoundTrip() time.Duration {
+	var nearest time.Duration
+	for _, other := range s.peers {
+		if !other.Silent && (nearest == 0 || other.RoundTrip < nearest) {
+			nearest = other.RoundTrip
+		}
+	}
+	return nearest
+}
+
+func (s *stream) handlePrepare(from *peer, message *Message) {
+	if s.config.getOwner(message.epoch) != from.name {
+		return
+	}
+	if s.origin == nil {
+		s.updateCampaign()
+	}
+	request := &prepareRequest{from: from, message: *message, receivedAt: s.machine.now}
+	switch {
+	case message.epoch == s.promised, message.epoch > s.promised && s.mayPromise(request):
+		s.promise(request)
+	case message.epoch < s.promised || s.origin != nil:
+		s.reject(from)
+	case s.unansweredPrepare == nil || message.epoch >= s.unansweredPrepare.message.epoch:
+		s.unansweredPrepare = request
+	}
+}
+
+func (s *stream) mayPromise(request *prepareRequest) bool {
+	if s.origin != nil {
+		return request.from == s.origin.successor || s.origin.idle && request.message.hasFlag(flagHostWaiting)
+	}
+	if request.message.hasFlag(flagForced) {
+		return true
+	}
+	if s.campaign != nil && s.campaign.epoch > request.message.epoch {
+		return false
+	}
+	origin := s.findLiveOriginPeer()
+	return origin == nil || origin == request.from
+}
+
+func (s *stream) promise(request *prepareRequest) {
+	if s.origin != nil {
+		s.origin.successor = request.from
+	}
+	s.raisePromise(request.message.epoch)
+	s.unansweredPrepare, s.handOverUntil = request, 0
+	s.campaignAfter = s.machine.now + request.from.RoundTrip + candidateGrace
+	s.onPromiseFlushed()
+}
+
+// onPromiseFlushed continues the work that waits for s.promised to be on disk.
+// Every entry that was written before the promise is then on disk too.
+func (s *stream) onPromiseFlushed() {
+	if s.flushedPromise < s.promised {
+		return
+	}
+	if request := s.unansweredPrepare; request != nil && request.message.epoch == s.promised {
+		s.unansweredPrepare = nil
+		s.send(request.from, Message{
+			kind: typePromise, epoch: s.promised, nonce: request.message.nonce,
+			flags: selectFlag(s.ambiguous, flagAmbiguous), Records: s.log.exportTail(request.message.index),
+		})
+	}
+	if s.origin != nil && !s.origin.recovered {
+		s.recoverTail()
+	}
+}
+
+func (s *stream) handlePromise(message *Message) {
+	state := s.campaign
+	if state == nil || message.nonce != state.nonce || !s.mergeAll(message.Records) {
+		return
+	}
+	s.ambiguous = s.ambiguous || message.hasFlag(flagAmbiguous)
+	s.raisePromise(state.epoch)
+	s.handOverUntil, s.originLostAt = 0, 0
+	s.origin = &originState{progressAt: s.machine.now, inspections: map[Slot]*inspection{}}
+}
+
+func (s *stream) reject(to *peer) {
+	s.send(to, Message{kind: typeReject, epoch: s.promised, flags: selectFlag(s.origin != nil, flagLeading)})
+}
+
+func (s *stream) handleReject(from *peer, message *Message) {
+	if message.hasFlag(flagRecovering) && s.campaign != nil {
+		s.campaign.sawRecoveringPeer = true
+	}
+	s.raisePromise(message.epoch)
+	if message.hasFlag(flagLeading) && message.epoch == s.promised && s.findLiveOriginPeer() == from {
+		s.refusalCount++
+		s.hostWaitsUntil, s.follower.probeAt = 0, s.machine.now+idleProbeDelay
+		s.machine.effects.OnStatusChange(s.id)
+	}
+}
+
+func (s *stream) handleResign(message *Message) {
+	s.raisePromise(message.epoch)
+	if message.epoch == s.promised && s.origin == nil {
+		s.follower.originResigned = true
+		s.tickElection()
+	}
+}
+
+func (s *stream) handOver(target string, forced bool) {
+	for _, other := range s.peers {
+		if other.name == target || target == "" && !other.Silent {
+			s.origin.successor = other
+			s.send(other, Message{kind: typeHandOver, epoch: s.promised, flags: selectFlag(forced, flagForced)})
+			return
+		}
+	}
+}
+
+func (s *stream) handleHandOver(message *Message) {
+	s.raisePromise(message.epoch)
+	if message.epoch == s.promised && s.origin == nil && !s.machine.reluctant {
+		s.handOverUntil = s.machine.now + requestLifetime + 2*s.getQuorumRoundTrip()
+		s.handOverFlags = message.flags & flagForced
+		s.tickElection()
+	}
+}
+
+// stepDown ends this node's time as the origin. Its proposals stay, as tentative records.
+func (s *stream) stepDown() {
+	if s.origin == nil {
+		return
+	}
+	if s.origin.successor == nil {
+		s.broadcast(Message{kind: typeResign, epoch: s.promised})
+	}
+	s.origin, s.hostWaitsUntil, s.campaignAfter = nil, 0, s.machine.now+candidateGrace
+	s.machine.effects.OnStatusChange(s.id)
+}

@@ -1,0 +1,114 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+// parkedLimit bounds the proposals that wait for their parent.
+const parkedLimit = 64
+
+// followerState is what a replica knows about the origin of stream.promised.
+type followerState struct {
+	heardAt, probeAt time.Duration
+	originResigned   bool
+	// savedIndex is the origin's claim that every entry below it is saved.
+	savedIndex uint64
+	// parked has the proposals whose parent is not known to be saved, in ascending order.
+	parked []Record
+	// unacknowledged has the accepted slots that are not yet flushed.
+	unacknowledged []Slot
+}
+
+// admitOrigin reports whether from may act as the origin of epoch, and tells it if it is fenced.
+func (s *stream) admitOrigin(from *peer, epoch uint64) bool {
+	if epoch < s.promised {
+		s.reject(from)
+		return false
+	}
+	if s.config.getOwner(epoch) != from.name {
+		return false
+	}
+	s.raisePromise(epoch)
+	s.follower.heardAt, s.follower.probeAt = s.machine.now, s.machine.now+probeDelay
+	return true
+}
+
+func (s *stream) handleAccept(from *peer, message *Message) {
+	if len(message.Records) != 1 || !s.admitOrigin(from, message.epoch) {
+		return
+	}
+	state, record := &s.follower, message.Records[0]
+	state.savedIndex = max(state.savedIndex, message.index)
+	position, found := slices.BinarySearchFunc(state.parked, record.Slot, func(r Record, slot Slot) int { return compareSlots(r.Slot, slot) })
+	if !found {
+		state.parked = slices.Insert(state.parked, position, record)
+	}
+	s.acceptParked()
+}
+
+// acceptParked accepts the proposals whose parent is saved.
+func (s *stream) acceptParked() {
+	state := &s.follower
+	state.parked = slices.DeleteFunc(state.parked, func(record Record) bool { return s.isParentSaved(&record) && s.accept(record) })
+	if len(state.parked) > parkedLimit {
+		state.parked = slices.Delete(state.parked, parkedLimit, len(state.parked))
+	}
+}
+
+// isParentSaved reports whether the parent of record is saved by the time that
+// record is flushed here. Entries are flushed in order, but apart from other tracks.
+func (s *stream) isParentSaved(record *Record) bool {
+	if record.IsEntry() {
+		if record.Index <= s.follower.savedIndex {
+			return true
+		}
+		return record.PreviousTerm != 0 && s.log.getTerm(record.Index-1) == record.PreviousTerm
+	}
+	return record.Index < s.follower.savedIndex || s.log.isSaved(Slot{Index: record.Index}) && s.log.getTerm(record.Index) == record.Term
+}
+
+// accept stores a proposal as saved, since the origin has flushed it. It returns
+// false if the proposal should be tried again.
+func (s *stream) accept(record Record) bool {
+	if s.log.isSaved(record.Slot) {
+		s.sendAcknowledgement(record.Slot)
+		return true
+	}
+	if record.IsEntry() && record.Index > s.log.getNextIndex() && s.log.pending[Slot{Index: record.Index - 1}] == nil {
+		s.scheduleRepair(0)
+	}
+	record.Saved = true
+	if !s.merge(record) {
+		// An entry stays parked so that it is stored before the entries after it.
+		return !record.IsEntry()
+	}
+	if s.log.pending[record.Slot] != nil {
+		s.follower.unacknowledged = append(s.follower.unacknowledged, record.Slot)
+	}
+	return true
+}
+
+// acknowledge tells the origin about a slot that has been flushed as saved, if it proposed it.
+func (s *stream) acknowledge(slot Slot) {
+	state := &s.follower
+	count := len(state.unacknowledged)
+	state.unacknowledged = slices.DeleteFunc(state.unacknowledged, func(other Slot) bool { return other == slot })
+	if len(state.unacknowledged) < count {
+		s.sendAcknowledgement(slot)
+	}
+	if slot.IsEntry() {
+		s.acceptParked()
+	}
+}
+
+func (s *stream) sendAcknowledgement(slot Slot) {
+	s.send(s.machine.getOrAddPeer(s.config.getOwner(s.promised)), Message{kind: typeAcknowledge, epoch: s.promised, slot: slot})
+}
+
+// sweepParked frees the proposals of an origin that has stopped sending.
+func (s *stream) sweepParked() {
+	if s.machine.now > s.follower.heardAt+probeDelay {
+		s.follower.parked = nil
+	}
+}

@@ -1,0 +1,230 @@
+package replication
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// Effects carries out a Machine's decisions. No method may block or call the Machine.
+type Effects interface {
+	// Send sends message. If its sole record has no Payload, the sender first
+	// replaces a saved record with the store's, or adds the store's payload to a
+	// tentative one. If the store has no such content, it drops the message.
+	Send(to string, message Message)
+	// Write queues write and reports whether the store accepted it. The store may
+	// refuse only a WritePart. Each accepted write is passed to Machine.OnFlushed.
+	Write(write Write) bool
+	// OnHeld reports a record in the live window, with its payload.
+	OnHeld(stream StreamID, record Record)
+	// OnSaved reports that two replicas have flushed a slot in the live window.
+	OnSaved(stream StreamID, record Record)
+	// OnDurable reports that the origin has also flushed the fact that a slot is
+	// saved, so each of the two replicas can serve it without the other.
+	OnDurable(stream StreamID, record Record)
+	// OnStatusChange reports that Status.Leading, Origin or RefusalCount may have changed.
+	OnStatusChange(stream StreamID)
+}
+
+// PeerState is the failure detector's opinion of a peer. Only progress depends on it.
+type PeerState struct {
+	Silent    bool
+	Congested bool
+	RoundTrip time.Duration
+}
+
+const (
+	// transferWindow limits the background parts in flight per peer: about 7 MB.
+	transferWindow = 256
+	// BackgroundLifetime is how long a PriorityBackground message may wait to be sent.
+	BackgroundLifetime = 4 * time.Second
+	transferTimeout    = BackgroundLifetime + time.Second
+	sweepInterval      = 500 * time.Millisecond
+)
+
+type peer struct {
+	name string
+	PeerState
+	// backlog and fetches have the deadline of each background transfer.
+	backlog, fetches map[media.PartKey]time.Duration
+}
+
+// Machine is the state of one node's replicas. It is not safe for concurrent use.
+type Machine struct {
+	self    string
+	effects Effects
+	random  *rand.Rand
+	now     time.Duration
+	// reluctant reports that this node should be an origin only as a last resort.
+	reluctant bool
+	peers     map[string]*peer
+	streams   map[StreamID]*stream
+	// order has the streams in a deterministic order.
+	order []*stream
+}
+
+// NewMachine returns the machine of the node called self. The seed must differ
+// between starts of a node.
+func NewMachine(self string, seed uint64, effects Effects) *Machine {
+	return &Machine{
+		self: self, effects: effects, random: rand.New(rand.NewPCG(seed, 0)),
+		peers: map[string]*peer{}, streams: map[StreamID]*stream{},
+	}
+}
+
+func (m *Machine) getOrAddPeer(name string) *peer {
+	if m.peers[name] == nil {
+		m.peers[name] = &peer{name: name, backlog: map[media.PartKey]time.Duration{}, fetches: map[media.PartKey]time.Duration{}}
+	}
+	return m.peers[name]
+}
+
+func (m *Machine) getOrAddStream(id StreamID) *stream {
+	if m.streams[id] == nil {
+		m.streams[id] = &stream{machine: m, id: id, log: newSlotLog(id.Generation), sweepAt: m.now + m.drawDelay(sweepInterval)}
+		m.order = append(m.order, m.streams[id])
+	}
+	return m.streams[id]
+}
+
+func (m *Machine) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(m.random.Int64N(int64(limit)))
+}
+
+// Restore replays one write of the store, without its payload. Call it for every
+// write, then FinishRestore, before any other method.
+func (m *Machine) Restore(write Write) { m.getOrAddStream(write.Stream).restore(write) }
+
+// FinishRestore loads the payloads of the entries at the end of each stream.
+// load returns nil for a payload that is damaged.
+func (m *Machine) FinishRestore(load func(media.PartKey) []byte) {
+	for _, s := range m.order {
+		s.loadTail(load)
+	}
+}
+
+// Configure sets the replicas of a stream, unless a later version is known.
+// isNew asserts that the stream was created after this process started, so no
+// earlier process can have promised or accepted anything for it.
+func (m *Machine) Configure(id StreamID, config Config, isNew bool) {
+	m.getOrAddStream(id).configure(config, isNew)
+}
+
+// Remove forgets a stream that will never be used again.
+func (m *Machine) Remove(id StreamID) {
+	if s := m.streams[id]; s != nil {
+		s.stepDown()
+		delete(m.streams, id)
+		m.order = slices.DeleteFunc(m.order, func(other *stream) bool { return other == s })
+	}
+}
+
+// SetPeer updates the state of a peer. It takes effect at the next Tick.
+func (m *Machine) SetPeer(name string, state PeerState) {
+	target := m.getOrAddPeer(name)
+	if target.Silent != state.Silent {
+		for _, s := range m.order {
+			if slices.Contains(s.peers, target) {
+				s.scheduleRepair(time.Second + m.drawDelay(2*time.Second))
+			}
+		}
+	}
+	target.PeerState = state
+}
+
+// SetReluctant says whether this node is a poor origin, because it is draining
+// or its disk is slow or full. A reluctant node refuses handovers and campaigns late.
+func (m *Machine) SetReluctant(reluctant bool) { m.reluctant = reluctant }
+
+// Tick advances the monotonic clock to now. Call it about every 25 ms.
+func (m *Machine) Tick(now time.Duration) {
+	m.now = now
+	isOverdue := func(_ media.PartKey, deadline time.Duration) bool { return deadline <= now }
+	for _, other := range m.peers {
+		maps.DeleteFunc(other.backlog, isOverdue)
+		maps.DeleteFunc(other.fetches, isOverdue)
+	}
+	// The random start shares the transfer windows between the streams.
+	start := m.random.IntN(len(m.order) + 1)
+	for offset := range m.order {
+		m.order[(start+offset)%len(m.order)].tick()
+	}
+}
+
+// Expire forgets the slots that were created before cutoff, in Unix milliseconds.
+// Call it before the store deletes them.
+func (m *Machine) Expire(cutoff int64) {
+	for _, s := range m.order {
+		s.log.expire(cutoff)
+	}
+}
+
+// Receive handles a message from the node called from.
+func (m *Machine) Receive(from string, message Message) {
+	if s := m.streams[message.Stream]; s != nil && from != m.self {
+		s.receive(m.getOrAddPeer(from), &message)
+	}
+}
+
+// OnFlushed reports that write is on disk.
+func (m *Machine) OnFlushed(write Write) {
+	if s := m.streams[write.Stream]; s != nil {
+		s.onFlushed(&write)
+	}
+}
+
+// OnDamaged reports that the store cannot read a slot. The slot is unknown here
+// until it is repaired. OnDamaged returns false if the slot has expired meanwhile.
+func (m *Machine) OnDamaged(id StreamID, slot Slot) bool {
+	s := m.streams[id]
+	if s == nil {
+		return false
+	}
+	if pending := s.log.pending[slot]; !s.log.isSaved(slot) && (pending == nil || pending.Payload != nil) {
+		return false
+	}
+	s.log.setDamaged(slot)
+	s.scheduleRepair(0)
+	return true
+}
+
+// Append proposes record, from NewRecord, if this node is the origin in epoch.
+// It reports whether the slot is saved or on its way. An entry must be at
+// Status.NextIndex, and any other slot must follow its entry.
+func (m *Machine) Append(id StreamID, epoch uint64, record Record) bool {
+	s := m.streams[id]
+	if s == nil || !s.isLeading() || s.promised != epoch || record.Size == 0 {
+		return false
+	}
+	if record.IsEntry() {
+		return s.appendEntry(record)
+	}
+	return s.appendMedia(record)
+}
+
+// RequestOrigin says that a host is waiting for this node to be the origin. The
+// request lasts for a moment: repeat it while the host waits.
+func (m *Machine) RequestOrigin(id StreamID) {
+	if s := m.streams[id]; s != nil {
+		s.requestOrigin()
+	}
+}
+
+// Release says that the origin has no show, so a replica with a host may replace it.
+func (m *Machine) Release(id StreamID) {
+	if s := m.streams[id]; s != nil && s.origin != nil {
+		s.origin.idle = true
+	}
+}
+
+// HandOver asks target to succeed this origin, which continues until target
+// asks for its vote. An empty target selects the first replica that is not silent.
+// A forced handover succeeds without this node's disk, but may drop unsaved entries.
+func (m *Machine) HandOver(id StreamID, target string, forced bool) {
+	if s := m.streams[id]; s != nil && s.origin != nil {
+		s.handOver(target, forced)
+	}
+}

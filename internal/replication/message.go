@@ -1,0 +1,182 @@
+package replication
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+// MessageType selects the meaning of a Message's fields. The values are part of the wire format.
+type MessageType uint8
+
+const (
+	// typeAccept proposes Records[0] in Epoch. Entries below Index are saved.
+	typeAccept MessageType = iota + 1
+	// typeAcknowledge says that Slot, proposed in Epoch, is flushed.
+	typeAcknowledge
+	// typePrepare asks for a promise of Epoch, and for the saved entries from Index on.
+	typePrepare
+	// typePromise answers typePrepare with the end of the index log in Records.
+	typePromise
+	// typeReject refuses a request. Epoch is the sender's promise.
+	typeReject
+	// typeResign says that the sender is no longer the origin of Epoch.
+	typeResign
+	// typeHandOver asks the receiver to succeed the origin of Epoch.
+	typeHandOver
+	// typeCatchUp asks the receiver to adopt Config, promise at least Epoch and answer typeState.
+	typeCatchUp
+	// typeState has the sender's Config, promise and the end of its index log.
+	typeState
+	// typeInspect asks for a promise of Epoch and the receiver's copy of Slot.
+	typeInspect
+	// typeReport answers typeInspect. Records has the copy, if any.
+	typeReport
+	// typeOffer asks the origin to decide Slot, of which the sender has a tentative copy.
+	typeOffer
+	// typeSync has the digests of the sender's Blocks.
+	typeSync
+	// typeInventory answers typeSync with the Blocks that differ, and tentative Slots on request.
+	typeInventory
+	// typeFetch asks for the receiver's copies of Slots.
+	typeFetch
+	// typeCopy has the sender's copy of Slot, if any, in Records.
+	typeCopy
+)
+
+type messageFlags uint8
+
+const (
+	// flagHostWaiting lets a candidate replace an origin that has no show.
+	flagHostWaiting messageFlags = 1 << iota
+	// flagForced marks a handover that must not depend on the origin's own vote.
+	flagForced
+	// flagLeading says that the sender is the origin.
+	flagLeading
+	// flagRecovering says that the sender has not caught up.
+	flagRecovering
+	// flagAmbiguous carries Status.Ambiguous.
+	flagAmbiguous
+	// flagIncomplete says that the sender may have forgotten slots.
+	flagIncomplete
+)
+
+func selectFlag(condition bool, flag messageFlags) messageFlags {
+	if condition {
+		return flag
+	}
+	return 0
+}
+
+// Priority is the urgency of a message.
+type Priority uint8
+
+const (
+	// PriorityControl is for elections and acknowledgements.
+	PriorityControl Priority = iota
+	// PriorityEntry is for live entries, which carry the audio.
+	PriorityEntry
+	// PriorityVideo is for live video.
+	PriorityVideo
+	// PriorityBackground is for backlog and repair.
+	PriorityBackground
+)
+
+// Message passes between the replicas of a stream. It may be lost, duplicated or delayed.
+type Message struct {
+	Stream StreamID
+	// Priority is not encoded.
+	Priority Priority
+	// Records holds the parts that the message carries. See Effects.Send.
+	Records []Record
+
+	kind                MessageType
+	flags               messageFlags
+	epoch, nonce, index uint64
+	slot                Slot
+	slots               []Slot
+	blocks              []blockSummary
+	config              Config
+}
+
+// blockSummary describes the saved slots of one block by digest, or in full.
+type blockSummary struct {
+	number, digest uint64
+	saved          []byte // a media.TrackSet for each index
+}
+
+func (m *Message) hasFlag(flag messageFlags) bool { return m.flags&flag != 0 }
+
+// AppendTo appends the encoding of m. The payload of a sole record is not
+// copied: it is returned as detached, and travels beside the buffer.
+func (m *Message) AppendTo(buffer []byte) (extended, detached []byte) {
+	buffer = wire.AppendBytes(append(buffer, byte(m.kind), byte(m.flags)), m.Stream.Channel)
+	for _, value := range [...]uint64{
+		uint64(m.Stream.Generation), m.epoch, m.nonce, m.index, m.config.Version,
+		uint64(len(m.slots)),
+	} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	for _, slot := range m.slots {
+		buffer = appendSlot(buffer, slot)
+	}
+	buffer = binary.AppendUvarint(appendSlot(buffer, m.slot), uint64(len(m.blocks)))
+	for _, block := range m.blocks {
+		buffer = binary.BigEndian.AppendUint64(binary.AppendUvarint(buffer, block.number), block.digest)
+		buffer = wire.AppendBytes(buffer, block.saved)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(m.config.Replicas)))
+	for _, name := range m.config.Replicas {
+		buffer = wire.AppendBytes(buffer, name)
+	}
+	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, m.config.Retiring), uint64(len(m.Records)))
+	if len(m.Records) == 1 {
+		return m.Records[0].AppendHeader(buffer), m.Records[0].Payload
+	}
+	for _, record := range m.Records {
+		buffer = append(record.AppendHeader(buffer), record.Payload...)
+	}
+	return buffer, nil
+}
+
+// ReadMessage is the inverse of Message.AppendTo. Payloads alias the input.
+func ReadMessage(reader *wire.Reader, detached []byte) Message {
+	message := Message{kind: MessageType(reader.ReadUint8()), flags: messageFlags(reader.ReadUint8())}
+	message.Stream = StreamID{Channel: reader.ReadString(), Generation: uint32(reader.ReadUvarint())}
+	message.epoch, message.nonce, message.index = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	message.config.Version = reader.ReadUvarint()
+	for range reader.ReadCount(math.MaxInt32) {
+		message.slots = append(message.slots, readSlot(reader))
+	}
+	message.slot = readSlot(reader)
+	for range reader.ReadCount(math.MaxInt32) {
+		message.blocks = append(message.blocks, blockSummary{reader.ReadUvarint(), reader.ReadUint64(), reader.ReadBytes()})
+	}
+	for range reader.ReadCount(MaxReplicas) {
+		message.config.Replicas = append(message.config.Replicas, reader.ReadString())
+	}
+	message.config.Retiring = reader.ReadString()
+	recordCount := reader.ReadCount(math.MaxUint16)
+	for range recordCount {
+		record := ReadRecordHeader(reader)
+		if record.Payload = detached; recordCount > 1 {
+			record.Payload = reader.ReadFixed(uint64(record.Size))
+		}
+		if record.Size == 0 || len(record.Payload) != record.Size || media.GenerationOf(record.Index) != message.Stream.Generation {
+			reader.Fail(fmt.Errorf("record at index %d with size %d does not match generation %d or its %d-byte payload",
+				record.Index, record.Size, message.Stream.Generation, len(record.Payload)))
+			break
+		}
+		message.Records = append(message.Records, record)
+	}
+	return message
+}
+
+func appendSlot(buffer []byte, slot Slot) []byte {
+	return append(binary.AppendUvarint(buffer, slot.Index), byte(slot.Track))
+}
+
+func readSlot(reader *wire.Reader) Slot { return Slot{reader.ReadUvarint(), media.ReadTrack(reader)} }

@@ -1,0 +1,238 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// entryRetryInterval is added to two round trips before entries are sent again.
+	entryRetryInterval = 250 * time.Millisecond
+	// progressTimeout is how long an origin keeps its role without saving an entry.
+	progressTimeout = 2 * time.Second
+	// liveSaveTimeout is how long a slot may stay unsaved before it joins the backlog.
+	liveSaveTimeout = 1500 * time.Millisecond
+	// videoSaveBudget is the time in which a save is of use to live viewers.
+	videoSaveBudget = 700 * time.Millisecond
+	// liveMediaWindow is the number of entries, about 2 s, for which media is sent as live.
+	liveMediaWindow = 10
+	// backlogLimit is the number of unsaved slots, 5 minutes of three renditions,
+	// at which the top rendition is refused. Each lower rendition has half as much again.
+	backlogLimit = 4500
+)
+
+// originState is the state of the replica that won the epoch stream.promised.
+type originState struct {
+	// recovered reports that the inherited entries are proposed, and active that they are saved.
+	recovered, active bool
+	idle              bool
+	// successor is the peer that was asked to take over.
+	successor *peer
+
+	// Entries below firstOwnIndex are inherited. last is the entry before nextIndex.
+	firstOwnIndex, nextIndex uint64
+	last                     Record
+	// unsaved has the entries at the end of the log that are not yet saved.
+	unsaved []*pendingRecord
+	// progressAt is when an entry was last saved or unsaved stopped being empty.
+	progressAt, resendAt time.Duration
+
+	inspections map[Slot]*inspection
+	// videoLateSince is the first live proposal of video since one was saved in time, or 0.
+	videoLateSince, videoProposedAt time.Duration
+}
+
+func (o *originState) getSavedIndex() uint64 { return o.nextIndex - uint64(len(o.unsaved)) }
+
+// isContradictedBy reports whether a saved record proves that a later epoch exists.
+func (o *originState) isContradictedBy(record *Record) bool {
+	if !o.recovered || record.Index < o.getSavedIndex() {
+		return false
+	}
+	return record.Index >= o.nextIndex || o.unsaved[record.Index-o.getSavedIndex()].Term != record.Term
+}
+
+func (o *originState) getVideoLateness(now time.Duration) time.Duration {
+	if o.videoLateSince == 0 || now > o.videoProposedAt+liveSaveTimeout {
+		return 0
+	}
+	return now - o.videoLateSince
+}
+
+func (s *stream) isProposal(pending *pendingRecord) bool {
+	return s.origin != nil && !pending.Saved && pending.Epoch == s.promised
+}
+
+// recoverTail proposes the tentative entries that continue the saved ones. The
+// log already holds, for each index, the quorum's record of the highest epoch.
+func (s *stream) recoverTail() {
+	origin := s.origin
+	origin.last, origin.nextIndex = s.log.getTop(), s.log.getNextIndex()
+	for {
+		pending := s.log.pending[Slot{Index: origin.nextIndex}]
+		if pending == nil || pending.PreviousTerm != origin.last.Term {
+			break
+		}
+		if !pending.Saved {
+			s.propose(pending.Record)
+		}
+		s.extendChain(pending)
+	}
+	origin.firstOwnIndex, origin.recovered = origin.nextIndex, true
+	s.advanceOrigin()
+}
+
+func (s *stream) propose(record Record) bool {
+	record.Epoch, record.Saved = s.promised, false
+	return s.write(record)
+}
+
+func (s *stream) extendChain(entry *pendingRecord) {
+	origin := s.origin
+	if len(origin.unsaved) == 0 {
+		s.noteProgress()
+	}
+	origin.unsaved, origin.last = append(origin.unsaved, entry), entry.Record
+	origin.nextIndex++
+}
+
+func (s *stream) noteProgress() {
+	s.origin.progressAt, s.origin.resendAt = s.machine.now, s.machine.now+2*s.getQuorumRoundTrip()+entryRetryInterval
+}
+
+func (s *stream) appendEntry(record Record) bool {
+	origin := s.origin
+	if record.Index != origin.nextIndex {
+		return false
+	}
+	record.Term, record.PreviousTerm, record.Time = s.promised, origin.last.Term, max(record.Time, origin.last.Time)
+	if !s.propose(record) {
+		origin.successor = nil
+		s.stepDown()
+		return false
+	}
+	s.extendChain(s.log.pending[record.Slot])
+	return true
+}
+
+func (s *stream) appendMedia(record Record) bool {
+	origin := s.origin
+	if record.Index >= origin.nextIndex || record.Index < s.log.floor || s.log.damaged[record.Slot] {
+		return false
+	}
+	if savedIndex := origin.getSavedIndex(); record.Index >= savedIndex {
+		entry := origin.unsaved[record.Index-savedIndex]
+		record.Term, record.Time = entry.Term, entry.Time
+	} else {
+		record.Term, record.Time = s.log.getTerm(record.Index), s.log.getBlock(record.Index).times[record.Index%blockSize]
+	}
+	if pending := s.log.pending[record.Slot]; s.log.isSaved(record.Slot) || pending != nil && (pending.Saved || s.isProposal(pending)) {
+		return true
+	}
+	if record.Time == 0 || record.Track.IsVideo() && len(s.log.pending) >= backlogLimit+record.Track.Rendition()*backlogLimit/2 {
+		return false
+	}
+	if record.Index < origin.firstOwnIndex {
+		return s.inspect(record.Slot, &record)
+	}
+	return s.propose(record)
+}
+
+// sendProposal sends a proposal that has just been flushed.
+func (s *stream) sendProposal(pending *pendingRecord) {
+	origin, now := s.origin, s.machine.now
+	if pending.IsEntry() {
+		s.broadcast(s.buildAccept(pending, PriorityEntry))
+		return
+	}
+	if pending.Index+liveMediaWindow < origin.nextIndex || !pending.Track.IsVideo() {
+		pending.retryAt = now
+		s.overdue = append(s.overdue, pending.Slot)
+		return
+	}
+	if origin.videoLateSince == 0 {
+		origin.videoLateSince = now
+	}
+	origin.videoProposedAt = now
+	for _, other := range s.peers {
+		if !other.Silent {
+			s.send(other, s.buildAccept(pending, PriorityVideo))
+		}
+	}
+}
+
+func (s *stream) buildAccept(pending *pendingRecord, priority Priority) Message {
+	return Message{kind: typeAccept, Priority: priority, epoch: s.promised, index: s.origin.getSavedIndex(), Records: []Record{pending.Record}}
+}
+
+func (s *stream) handleAcknowledge(message *Message) {
+	origin := s.origin
+	if origin == nil || message.epoch != s.promised {
+		return
+	}
+	// A follower accepts a slot only after its parent, so earlier entries are saved too.
+	for _, entry := range origin.unsaved {
+		if entry.Index > message.slot.Index {
+			break
+		}
+		s.markSaved(entry)
+	}
+	if pending := s.log.pending[message.slot]; pending != nil {
+		if pending.Track.IsVideo() && s.machine.now <= pending.writtenAt+videoSaveBudget {
+			origin.videoLateSince = 0
+		}
+		s.markSaved(pending)
+	}
+	s.advanceOrigin()
+}
+
+func (s *stream) markSaved(pending *pendingRecord) {
+	if s.isProposal(pending) && pending.flushed {
+		record := pending.Record
+		record.Saved = true
+		s.write(record)
+		s.announce(pending)
+	}
+}
+
+// advanceOrigin drops the saved entries from unsaved, and activates the origin
+// once the inherited ones are flushed as saved.
+func (s *stream) advanceOrigin() {
+	origin := s.origin
+	savedCount := 0
+	for savedCount < len(origin.unsaved) && origin.unsaved[savedCount].announced {
+		savedCount++
+	}
+	if savedCount > 0 {
+		origin.unsaved = slices.Delete(origin.unsaved, 0, savedCount)
+		s.noteProgress()
+	}
+	if origin.recovered && !origin.active && len(origin.unsaved) == 0 && s.log.getNextIndex() == origin.nextIndex {
+		origin.active = true
+		s.machine.effects.OnStatusChange(s.id)
+	}
+}
+
+func (s *stream) tickOrigin() {
+	origin, now := s.origin, s.machine.now
+	if len(origin.inspections) > 0 && now >= s.sweepAt {
+		s.sweepInspections()
+	}
+	if origin.active && len(origin.unsaved) == 0 {
+		return
+	}
+	if now >= origin.progressAt+progressTimeout+2*s.getQuorumRoundTrip() {
+		origin.successor = nil
+		s.stepDown()
+		return
+	}
+	if now >= origin.resendAt {
+		// The interval doubles, so resends add little to a link that is merely slow.
+		origin.resendAt = now + max(now-origin.progressAt, entryRetryInterval)
+		for _, entry := range origin.unsaved[:min(len(origin.unsaved), liveMediaWindow)] {
+			if s.isProposal(entry) && entry.flushed {
+				s.broadcast(s.buildAccept(entry, PriorityEntry))
+			}
+		}
+	}
+}

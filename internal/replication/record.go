@@ -1,0 +1,149 @@
+package replication
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+// StreamID names one generation of a channel.
+type StreamID struct {
+	Channel    string
+	Generation uint32
+}
+
+// SplitKey returns the stream and the slot that key names.
+func SplitKey(key media.PartKey) (StreamID, Slot) {
+	return StreamID{key.Channel, media.GenerationOf(key.Index)}, Slot{key.Index, key.Track}
+}
+
+// Key is the inverse of SplitKey.
+func (id StreamID) Key(slot Slot) media.PartKey {
+	return media.PartKey{Channel: id.Channel, Track: slot.Track, Index: slot.Index}
+}
+
+// Slot names a write-once register in a stream.
+type Slot struct {
+	Index uint64
+	Track media.Track
+}
+
+// IsEntry reports whether s is on the index track.
+func (s Slot) IsEntry() bool { return s.Track == media.TrackIndex }
+
+func compareSlots(a, b Slot) int {
+	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Track, b.Track))
+}
+
+// Record is one replica's copy of a slot.
+type Record struct {
+	Slot
+	// Epoch is the epoch in which the content was last proposed.
+	Epoch uint64
+	// Term is the epoch in which the entry at Index was created. PreviousTerm is
+	// the term of the entry before it, and is set on entries only.
+	Term, PreviousTerm uint64
+	// Saved is false for a tentative record.
+	Saved bool
+	// EndsShow marks an entry after which the stream needs no origin.
+	EndsShow bool
+	// Time is when the entry at Index was created, in Unix milliseconds. It
+	// starts the retention period and never decreases along a stream.
+	Time int64
+	// Size and Hash describe the payload.
+	Size int
+	Hash uint64
+	// Payload is nil when the content is only in the store.
+	Payload []byte
+}
+
+// NewRecord returns the record to pass to Machine.Append.
+func NewRecord(slot Slot, payload []byte, unixMilliseconds int64) Record {
+	return Record{Slot: slot, Time: unixMilliseconds, Size: len(payload), Hash: media.HashPayload(payload), Payload: payload}
+}
+
+func (r *Record) hasSameContent(other *Record) bool {
+	return r.Term == other.Term && r.Hash == other.Hash
+}
+
+// AppendHeader appends the encoding of every field except Payload. It is part of
+// both the wire format and the disk format.
+func (r *Record) AppendHeader(buffer []byte) []byte {
+	buffer = wire.AppendBool(wire.AppendBool(append(buffer, byte(r.Track)), r.Saved), r.EndsShow)
+	for _, value := range [...]uint64{r.Index, r.Epoch, r.Term, r.PreviousTerm, uint64(r.Time), uint64(r.Size)} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return binary.BigEndian.AppendUint64(buffer, r.Hash)
+}
+
+// ReadRecordHeader is the inverse of Record.AppendHeader.
+func ReadRecordHeader(reader *wire.Reader) Record {
+	var record Record
+	record.Track, record.Saved, record.EndsShow = media.ReadTrack(reader), reader.ReadBool(), reader.ReadBool()
+	record.Index, record.Epoch = reader.ReadUvarint(), reader.ReadUvarint()
+	record.Term, record.PreviousTerm = reader.ReadUvarint(), reader.ReadUvarint()
+	record.Time, record.Size, record.Hash = int64(reader.ReadUvarint()), int(reader.ReadUvarint()&math.MaxInt32), reader.ReadUint64()
+	return record
+}
+
+// WriteKind says what a Write stores. The values are part of the disk format.
+type WriteKind uint8
+
+const (
+	// WritePart stores a record with its payload.
+	WritePart WriteKind = 1
+	// WriteMark updates Epoch and Saved of the slot's last WritePart.
+	WriteMark WriteKind = 2
+	// WritePromise stores Epoch as the stream's promise. Its slot is the stream's first entry.
+	WritePromise WriteKind = 3
+)
+
+// Write is one item for the store. Writes for the same track must be flushed in order.
+type Write struct {
+	Kind   WriteKind
+	Stream StreamID
+	Record
+}
+
+// Config names the replicas of a stream.
+type Config struct {
+	// Version increases by one with each replacement.
+	Version uint64
+	// Replicas has two or three seats. A replacement changes the node in one seat.
+	// Lower seats win concurrent elections.
+	Replicas []string
+	// Retiring is the node that the last replacement removed, as long as the
+	// others should still copy history from it.
+	Retiring string
+}
+
+// The low bits of an epoch name the seat that owns it, so no two replicas use the
+// same epoch. They are zero in an epoch that only fences the earlier ones.
+const (
+	ownerBits = 2
+	ownerMask = 1<<ownerBits - 1
+	// MaxReplicas is the largest number of seats.
+	MaxReplicas = ownerMask
+)
+
+// getOwner returns the replica that may be the origin in epoch, or "".
+func (c *Config) getOwner(epoch uint64) string {
+	if seat := MaxReplicas - int(epoch&ownerMask); seat < len(c.Replicas) {
+		return c.Replicas[seat]
+	}
+	return ""
+}
+
+// getNextEpoch returns an epoch above epoch that belongs to owner, or to no
+// replica if owner is "".
+func (c *Config) getNextEpoch(epoch uint64, owner string) uint64 {
+	next := (epoch>>ownerBits + 1) << ownerBits
+	if seat := slices.Index(c.Replicas, owner); seat >= 0 {
+		next += uint64(MaxReplicas - seat)
+	}
+	return next
+}

@@ -1,0 +1,258 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// A replica compares its slots with each peer's at these intervals, and soon
+	// after it sees a gap or a peer fails or returns.
+	activeRepairInterval = 15 * time.Second
+	idleRepairInterval   = 2 * time.Minute
+	// minRepairInterval separates two passes.
+	minRepairInterval = time.Second
+	// fetchBatchSize is the number of slots in one typeFetch.
+	fetchBatchSize = 32
+)
+
+// repairState drives the passes in which a replica copies what it lacks from each source in turn.
+type repairState struct {
+	// unsyncedSeats has a bit for each seat whose history has not been copied since the catch-up.
+	unsyncedSeats uint8
+	// changed reports that a slot was saved since the last pass began.
+	changed          bool
+	dueAt, notBefore time.Duration
+	// sources has the rest of the current pass.
+	sources []*peer
+	round   *repairRound
+}
+
+// repairRound copies from one source.
+type repairRound struct {
+	source *peer
+	nonce  uint64
+	// exhaustive rounds also copy tentative slots and the live end of the stream.
+	exhaustive bool
+	// The round fails at deadline unless it makes progress.
+	deadline time.Duration
+	listed   bool
+	// blocks and tentative are the part of the source's inventory that is not yet examined.
+	blocks    []blockSummary
+	offset    int
+	tentative []Slot
+	// fetching has the requested slots until they are flushed: true until the copy arrives.
+	fetching map[Slot]bool
+}
+
+func (r *repairState) setSynced(config *Config, name string) {
+	if seat := slices.Index(config.Replicas, name); seat >= 0 {
+		r.unsyncedSeats &^= 1 << seat
+	}
+}
+
+func (s *stream) isRepaired() bool { return s.isVoter() && s.repair.unsyncedSeats == 0 }
+
+// knowsHistory reports whether the replica still holds everything that its seat ever accepted in slot.
+func (s *stream) knowsHistory(slot Slot) bool { return s.isRepaired() && !s.log.damaged[slot] }
+
+func (s *stream) scheduleRepair(delay time.Duration) {
+	s.repair.dueAt = min(s.repair.dueAt, s.machine.now+delay)
+}
+
+func (s *stream) tickRepair() {
+	state, now := &s.repair, s.machine.now
+	if round := state.round; round != nil {
+		if round.source.Silent || now >= round.deadline {
+			s.abortRound()
+		} else if round.listed {
+			s.fetchMissing()
+		}
+		return
+	}
+	if len(state.sources) == 0 {
+		if now < state.notBefore || now < state.dueAt && state.unsyncedSeats == 0 {
+			return
+		}
+		s.startPass()
+	}
+	source := state.sources[0]
+	state.sources = state.sources[1:]
+	if !source.Silent {
+		s.startRound(source)
+	}
+}
+
+func (s *stream) startPass() {
+	state, interval := &s.repair, idleRepairInterval
+	if state.changed || s.needsOrigin() {
+		interval = activeRepairInterval
+	}
+	state.changed, state.notBefore = false, s.machine.now+minRepairInterval
+	state.dueAt = s.machine.now + interval/2 + s.machine.drawDelay(interval)
+	state.sources = slices.Clone(s.peers)
+	if s.machine.random.IntN(2) == 0 {
+		slices.Reverse(state.sources)
+	}
+	if s.config.Retiring != "" {
+		state.sources = slices.Insert(state.sources, 0, s.machine.getOrAddPeer(s.config.Retiring))
+	}
+}
+
+func (s *stream) startRound(source *peer) {
+	seat := slices.Index(s.config.Replicas, source.name)
+	round := &repairRound{
+		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: seat >= 0 && s.repair.unsyncedSeats&(1<<seat) != 0,
+		deadline: s.machine.now + transferTimeout + source.RoundTrip,
+	}
+	s.repair.round = round
+	request := Message{kind: typeSync, Priority: PriorityBackground, nonce: round.nonce, flags: selectFlag(round.exhaustive, flagIncomplete)}
+	for _, held := range s.log.blocks {
+		request.blocks = append(request.blocks, blockSummary{number: held.number, digest: xxhash.Sum64(held.saved[:])})
+	}
+	s.send(source, request)
+}
+
+func (s *stream) abortRound() {
+	s.repair.round = nil
+	s.scheduleRepair(minRepairInterval)
+}
+
+func (s *stream) handleSync(from *peer, message *Message) {
+	digests := make(map[uint64]uint64, len(message.blocks))
+	for _, summary := range message.blocks {
+		digests[summary.number] = summary.digest
+	}
+	answer := Message{kind: typeInventory, Priority: PriorityBackground, nonce: message.nonce}
+	for _, held := range s.log.blocks {
+		if digests[held.number] != xxhash.Sum64(held.saved[:]) {
+			answer.blocks = append(answer.blocks, blockSummary{number: held.number, saved: slices.Clone(held.saved[:])})
+		}
+	}
+	if message.hasFlag(flagIncomplete) {
+		answer.slots = slices.SortedFunc(maps.Keys(s.log.pending), compareSlots)
+	}
+	s.send(from, answer)
+}
+
+func (s *stream) handleInventory(message *Message) {
+	if round := s.repair.round; round != nil && round.nonce == message.nonce && !round.listed {
+		round.listed, round.blocks, round.tentative, round.fetching = true, message.blocks, message.slots, map[Slot]bool{}
+		s.fetchMissing()
+	}
+}
+
+// fetchMissing requests the next slots as far as the source's window allows, and
+// ends the round when all are flushed.
+func (s *stream) fetchMissing() {
+	round, now := s.repair.round, s.machine.now
+	if len(round.fetching) == 0 {
+		round.deadline = now + transferTimeout + round.source.RoundTrip
+	}
+	for len(round.source.fetches)+fetchBatchSize <= transferWindow {
+		slots := s.takeMissing(round)
+		if len(slots) == 0 {
+			break
+		}
+		for _, slot := range slots {
+			round.fetching[slot], round.source.fetches[s.id.Key(slot)] = true, now+transferTimeout
+		}
+		s.send(round.source, Message{kind: typeFetch, Priority: PriorityBackground, nonce: round.nonce, slots: slots})
+	}
+	if len(round.fetching)+len(round.blocks)+len(round.tentative) == 0 {
+		s.repair.round = nil
+		if round.exhaustive {
+			s.repair.setSynced(&s.config, round.source.name)
+		}
+	}
+}
+
+// takeMissing removes about fetchBatchSize slots that this replica lacks from the round's inventory.
+func (s *stream) takeMissing(round *repairRound) (slots []Slot) {
+	for len(round.blocks) > 0 && len(slots) <= fetchBatchSize-media.TrackCount {
+		summary := &round.blocks[0]
+		if round.offset >= min(len(summary.saved), blockSize) {
+			round.blocks, round.offset = round.blocks[1:], 0
+			continue
+		}
+		index := summary.number*blockSize + uint64(round.offset)
+		for track := range media.TrackSet(summary.saved[round.offset] &^ s.log.getBlock(index).saved[round.offset]).All() {
+			if slot := (Slot{index, track}); index >= s.log.floor && (round.exhaustive || !s.mayArriveLive(slot)) {
+				slots = append(slots, slot)
+			}
+		}
+		round.offset++
+	}
+	for ; len(round.tentative) > 0 && len(slots) < fetchBatchSize; round.tentative = round.tentative[1:] {
+		if slot := round.tentative[0]; !s.log.isSaved(slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// mayArriveLive reports whether the origin's own messages will probably save slot here.
+func (s *stream) mayArriveLive(slot Slot) bool {
+	if pending := s.log.pending[slot]; pending != nil {
+		return pending.Saved || s.isProposal(pending)
+	}
+	if s.origin != nil || s.machine.now > s.follower.heardAt+liveSaveTimeout {
+		return false
+	}
+	if slot.IsEntry() {
+		return slot.Index >= s.log.getNextIndex()
+	}
+	return slot.Index+liveMediaWindow >= s.log.getNextIndex()
+}
+
+func (s *stream) handleFetch(from *peer, message *Message) {
+	for _, slot := range message.slots[:min(len(message.slots), fetchBatchSize)] {
+		s.sendCopy(from, slot, message.nonce)
+	}
+}
+
+func (s *stream) sendCopy(to *peer, slot Slot, nonce uint64) {
+	s.send(to, Message{kind: typeCopy, Priority: PriorityBackground, nonce: nonce, slot: slot, Records: s.log.exportSlot(slot)})
+}
+
+func (s *stream) handleCopy(from *peer, message *Message) {
+	slot, round := message.slot, s.repair.round
+	isRequested := round != nil && round.nonce == message.nonce && round.fetching[slot]
+	if !s.isVoter() || !isRequested && (len(message.Records) == 0 || !message.Records[0].Saved) {
+		delete(from.fetches, s.id.Key(slot))
+		return
+	}
+	isStored := s.mergeAll(message.Records)
+	switch pending := s.log.pending[slot]; {
+	case !isRequested:
+		delete(from.fetches, s.id.Key(slot))
+	case !isStored:
+		s.abortRound()
+	case pending == nil || pending.flushed:
+		s.finishFetch(slot)
+	default:
+		round.fetching[slot] = false
+	}
+}
+
+// onCopyFlushed finishes the fetch of slot if its copy has arrived.
+func (s *stream) onCopyFlushed(slot Slot) {
+	if round := s.repair.round; round != nil {
+		if awaitsCopy, found := round.fetching[slot]; found && !awaitsCopy {
+			s.finishFetch(slot)
+		}
+	}
+}
+
+func (s *stream) finishFetch(slot Slot) {
+	round := s.repair.round
+	delete(round.fetching, slot)
+	delete(round.source.fetches, s.id.Key(slot))
+	round.deadline = s.machine.now + transferTimeout + round.source.RoundTrip
+	s.fetchMissing()
+}

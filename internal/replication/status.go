@@ -1,0 +1,144 @@
+package replication
+
+import (
+	"iter"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// Status is a snapshot of one stream on one node.
+type Status struct {
+	// Version is the version of the node's Config, and Member reports whether it has a seat there.
+	Version uint64
+	Member  bool
+	// CaughtUp reports that the replica votes and accepts.
+	CaughtUp bool
+	// Repaired reports that the replica again holds everything that it held
+	// before its start, and what its peers held then.
+	Repaired bool
+	// Ambiguous reports that two replicas restarted at the same time, so saved
+	// entries may be missing at the end. The caller must not append to the stream.
+	Ambiguous bool
+	// QuorumLost reports that fewer than two replicas seem able to vote, and that
+	// the others cannot catch up.
+	QuorumLost bool
+
+	// Epoch is the replica's promise. Origin owns it, unless it is known to have
+	// resigned or is silent: then Origin is empty.
+	Epoch  uint64
+	Origin string
+	// Leading reports that this node is the origin and has recovered the tail.
+	Leading bool
+	// Idle reports that the origin is released.
+	Idle bool
+	// RefusalCount counts the times that a live origin refused this node's campaign.
+	RefusalCount int
+
+	// Top is the last entry saved here, or the zero Record. Every entry below
+	// NextIndex is saved or, on the origin, proposed.
+	Top       Record
+	NextIndex uint64
+	// PendingCount is the number of slots that are held but not known to be saved.
+	PendingCount int
+	// VideoLateFor is how long the origin has proposed video without saving any of it in time.
+	VideoLateFor time.Duration
+}
+
+// GetStatus returns the status of a stream, which is zero if the stream is unknown.
+func (m *Machine) GetStatus(id StreamID) Status {
+	s := m.streams[id]
+	if s == nil {
+		return Status{}
+	}
+	status := Status{
+		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(),
+		Ambiguous: s.ambiguous, QuorumLost: s.hasLostQuorum(),
+		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
+		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), PendingCount: len(s.log.pending),
+	}
+	if status.Leading {
+		status.NextIndex, status.VideoLateFor = s.origin.nextIndex, s.origin.getVideoLateness(m.now)
+		status.Idle = s.origin.idle
+	}
+	return status
+}
+
+// SlotState is what one replica knows about a slot. The values are part of the wire format.
+type SlotState uint8
+
+const (
+	// SlotUnknown means that the replica may have lost the slot, or has a tentative copy.
+	SlotUnknown SlotState = iota
+	// SlotAbsent means that the replica never accepted the slot, or that it has
+	// expired. The slot is not saved if two replicas with the same Version say so.
+	SlotAbsent
+	// SlotSaved means that the store has the slot's saved content.
+	SlotSaved
+)
+
+// GetSlotState returns what this replica knows about slot.
+func (m *Machine) GetSlotState(id StreamID, slot Slot) SlotState {
+	s := m.streams[id]
+	if s == nil {
+		return SlotUnknown
+	}
+	switch pending := s.log.pending[slot]; {
+	case s.log.isSaved(slot), pending != nil && pending.announced:
+		return SlotSaved
+	case pending == nil && s.knowsHistory(slot):
+		return SlotAbsent
+	}
+	return SlotUnknown
+}
+
+// FindRange returns the first index held here that was created at or after
+// unixMilliseconds, and the index after the last saved entry.
+func (m *Machine) FindRange(id StreamID, unixMilliseconds int64) (first, next uint64) {
+	if s := m.streams[id]; s != nil {
+		return s.log.findIndexAt(unixMilliseconds), s.log.getNextIndex()
+	}
+	return 0, 0
+}
+
+// ListLiveSlots returns the saved slots in the live window from fromIndex on, in ascending order.
+func (m *Machine) ListLiveSlots(id StreamID, fromIndex uint64) (slots []Slot) {
+	s := m.streams[id]
+	if s == nil {
+		return nil
+	}
+	nextIndex := s.log.getNextIndex()
+	// An origin announces a slot before it has flushed the mark that moves the top.
+	for index := max(nextIndex, s.log.floor+LiveWindow, fromIndex+LiveWindow) - LiveWindow; index < nextIndex+liveMediaWindow; index++ {
+		for track := range media.Track(media.TrackCount) {
+			if slot := (Slot{index, track}); m.GetSlotState(id, slot) == SlotSaved {
+				slots = append(slots, slot)
+			}
+		}
+	}
+	return slots
+}
+
+// HasStream reports whether the machine has restored or configured the stream.
+func (m *Machine) HasStream(id StreamID) bool { return m.streams[id] != nil }
+
+// Statuses iterates over the status of every stream in which this node has a seat.
+func (m *Machine) Statuses() iter.Seq[Status] {
+	return func(yield func(Status) bool) {
+		for _, s := range m.order {
+			if s.member && !yield(m.GetStatus(s.id)) {
+				return
+			}
+		}
+	}
+}
+
+// CountUnsentPromises returns the number of candidates that wait for this node's disk.
+func (m *Machine) CountUnsentPromises() (count int) {
+	for _, s := range m.order {
+		if s.unansweredPrepare != nil && s.unansweredPrepare.message.epoch == s.promised {
+			count++
+		}
+	}
+	return count
+}

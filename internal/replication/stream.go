@@ -1,0 +1,299 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// stream is one node's replica of one stream. At most one of catchUp, campaign
+// and origin is set.
+type stream struct {
+	machine *Machine
+	id      StreamID
+	config  Config
+	member  bool
+	// peers has the other replicas, in seat order.
+	peers []*peer
+	log   slotLog
+
+	// promised is the lowest epoch that the replica accepts. flushedPromise <= promised.
+	promised, flushedPromise uint64
+	ambiguous                bool
+
+	catchUp  *catchUp
+	campaign *campaign
+	origin   *originState
+	electionState
+	follower followerState
+	repair   repairState
+
+	// overdue queues the tentative slots that need another attempt.
+	overdue []Slot
+	sweepAt time.Duration
+}
+
+func (s *stream) isVoter() bool   { return s.member && s.catchUp == nil }
+func (s *stream) isLeading() bool { return s.origin != nil && s.origin.active }
+
+func (s *stream) send(to *peer, message Message) {
+	message.Stream = s.id
+	s.machine.effects.Send(to.name, message)
+}
+
+func (s *stream) broadcast(message Message) {
+	for _, other := range s.peers {
+		s.send(other, message)
+	}
+}
+
+func (s *stream) configure(config Config, isNew bool) {
+	isFirst := s.config.Replicas == nil
+	if !isFirst && config.Version <= s.config.Version {
+		if config.Version == s.config.Version {
+			s.config.Retiring = config.Retiring
+		}
+		return
+	}
+	// After a skipped version, another node may have held this seat in between.
+	isContinuous := s.member && config.Version == s.config.Version+1 || isFirst && isNew && config.Version == 0
+	s.config, s.member, s.peers = config, slices.Contains(config.Replicas, s.machine.self), nil
+	for _, name := range config.Replicas {
+		if name != s.machine.self {
+			s.peers = append(s.peers, s.machine.getOrAddPeer(name))
+		}
+	}
+	s.campaign, s.unansweredPrepare, s.follower.parked, s.repair.round = nil, nil, nil, nil
+	switch {
+	case !s.member:
+		s.stepDown()
+		s.catchUp = nil
+	case !isContinuous || s.catchUp != nil:
+		s.stepDown()
+		s.startCatchUp()
+	}
+	s.scheduleRepair(0)
+	s.machine.effects.OnStatusChange(s.id)
+}
+
+func (s *stream) tick() {
+	switch {
+	case !s.member:
+		return
+	case s.catchUp != nil:
+		s.tickCatchUp()
+		return
+	case s.origin != nil:
+		s.tickOrigin()
+	default:
+		s.tickElection()
+	}
+	if s.machine.now >= s.sweepAt {
+		s.sweepAt = s.machine.now + sweepInterval
+		s.sweepPending()
+		s.sweepParked()
+	}
+	s.sendBacklog()
+	s.tickRepair()
+}
+
+func (s *stream) receive(from *peer, message *Message) {
+	switch message.kind {
+	case typeCatchUp:
+		s.handleCatchUp(from, message)
+	case typeState:
+		s.handleState(from, message)
+	case typeSync:
+		s.handleSync(from, message)
+	case typeFetch:
+		s.handleFetch(from, message)
+	case typeInventory:
+		s.handleInventory(message)
+	case typeCopy:
+		s.handleCopy(from, message)
+	default:
+		if s.member && slices.Contains(s.peers, from) {
+			s.receiveFromReplica(from, message)
+		}
+	}
+}
+
+func (s *stream) receiveFromReplica(from *peer, message *Message) {
+	if s.catchUp != nil {
+		if message.kind == typePrepare {
+			s.send(from, Message{kind: typeReject, flags: flagRecovering})
+		}
+		return
+	}
+	switch message.kind {
+	case typeAccept:
+		s.handleAccept(from, message)
+	case typeAcknowledge:
+		s.handleAcknowledge(message)
+	case typePrepare:
+		s.handlePrepare(from, message)
+	case typePromise:
+		s.handlePromise(message)
+	case typeReject:
+		s.handleReject(from, message)
+	case typeResign:
+		s.handleResign(message)
+	case typeHandOver:
+		s.handleHandOver(message)
+	case typeInspect:
+		s.handleInspect(from, message)
+	case typeReport:
+		s.handleReport(from, message)
+	case typeOffer:
+		s.handleOffer(from, message)
+	}
+}
+
+// raisePromise fences every epoch below epoch.
+func (s *stream) raisePromise(epoch uint64) {
+	if epoch <= s.promised {
+		return
+	}
+	s.stepDown()
+	s.promised, s.campaign, s.unansweredPrepare = epoch, nil, nil
+	s.follower = followerState{heardAt: s.machine.now, probeAt: s.machine.now + probeDelay}
+	s.machine.effects.Write(Write{Kind: WritePromise, Stream: s.id, Record: Record{Slot: Slot{Index: s.log.firstIndex}, Epoch: epoch}})
+	s.machine.effects.OnStatusChange(s.id)
+}
+
+// merge stores record unless the replica's copy is saved or from a later epoch.
+// It returns false if the store refused the record.
+func (s *stream) merge(record Record) bool {
+	isExpired := record.Index < s.log.floor && !(record.IsEntry() && record.Index >= s.log.getNextIndex())
+	if isExpired || s.log.isSaved(record.Slot) {
+		return true
+	}
+	if current := s.log.pending[record.Slot]; current != nil && (current.Saved || !record.Saved && current.Epoch >= record.Epoch) {
+		return true
+	}
+	return s.write(record)
+}
+
+func (s *stream) mergeAll(records []Record) bool {
+	return !slices.ContainsFunc(records, func(record Record) bool { return !s.merge(record) })
+}
+
+// write replaces the replica's copy of a slot, and returns false if the store refused it.
+func (s *stream) write(record Record) bool {
+	pending, kind := s.log.pending[record.Slot], WritePart
+	if pending != nil && pending.hasSameContent(&record) {
+		kind, record.Epoch = WriteMark, max(record.Epoch, pending.Epoch)
+	}
+	if !s.machine.effects.Write(Write{Kind: kind, Stream: s.id, Record: record}) {
+		return false
+	}
+	if record.Saved {
+		s.log.setTerms(&record)
+		if s.origin != nil && s.origin.isContradictedBy(&record) {
+			s.stepDown()
+		}
+	}
+	if pending == nil {
+		pending = &pendingRecord{}
+		s.log.pending[record.Slot] = pending
+	}
+	now := s.machine.now
+	pending.Record, pending.flushed, pending.writtenAt, pending.retryAt = record, false, now, now+liveSaveTimeout
+	if kind == WritePart && s.log.isLive(record.Index) {
+		s.machine.effects.OnHeld(s.id, record)
+	}
+	return true
+}
+
+func (s *stream) onFlushed(write *Write) {
+	if write.Kind == WritePromise {
+		s.flushedPromise = max(s.flushedPromise, write.Epoch)
+		s.onPromiseFlushed()
+		return
+	}
+	pending := s.log.pending[write.Slot]
+	if pending == nil || pending.Saved != write.Saved || pending.Epoch != write.Epoch || !pending.hasSameContent(&write.Record) {
+		return // A later write replaced this one.
+	}
+	pending.flushed = true
+	if pending.Saved {
+		s.onSavedRecordFlushed(pending)
+	} else if s.isProposal(pending) {
+		s.sendProposal(pending)
+	}
+	if !pending.IsEntry() {
+		pending.Payload = nil
+	}
+	s.onCopyFlushed(write.Slot)
+}
+
+func (s *stream) onSavedRecordFlushed(pending *pendingRecord) {
+	s.log.setSaved(pending.Record)
+	s.repair.changed = true
+	s.announce(pending)
+	if s.origin == nil {
+		s.acknowledge(pending.Slot)
+		return
+	}
+	delete(s.origin.inspections, pending.Slot)
+	if s.origin.active {
+		s.machine.effects.OnDurable(s.id, pending.Record)
+	}
+	s.advanceOrigin()
+}
+
+// announce reports, once, that two replicas have flushed pending.
+func (s *stream) announce(pending *pendingRecord) {
+	if pending.announced {
+		return
+	}
+	pending.announced = true
+	if s.log.isLive(pending.Index) {
+		s.machine.effects.OnSaved(s.id, pending.Record)
+	}
+	if pending.transferPeer != nil {
+		delete(pending.transferPeer.backlog, s.id.Key(pending.Slot))
+		s.sendBacklog()
+	}
+}
+
+func (s *stream) restore(write Write) {
+	s.promised = max(s.promised, write.Epoch)
+	s.flushedPromise = s.promised
+	pending := s.log.pending[write.Slot]
+	switch {
+	case write.Kind == WritePromise:
+	case write.Kind == WriteMark && (pending == nil || !pending.hasSameContent(&write.Record)):
+		// The payload was lost.
+	case write.Saved:
+		s.log.setTerms(&write.Record)
+		s.log.setSaved(write.Record)
+	default:
+		if s.log.isSaved(write.Slot) {
+			s.log.setDamaged(write.Slot) // Only a damaged copy is ever replaced.
+		}
+		s.log.pending[write.Slot] = &pendingRecord{Record: write.Record, flushed: true}
+	}
+}
+
+func (s *stream) loadTail(load func(media.PartKey) []byte) {
+	isLoaded := func(record *Record) bool {
+		record.Payload = load(s.id.Key(record.Slot))
+		isIntact := media.HashPayload(record.Payload) == record.Hash
+		if !isIntact {
+			s.log.setDamaged(record.Slot)
+		}
+		return isIntact
+	}
+	for _, slot := range s.log.listPending(func(pending *pendingRecord) bool { return pending.IsEntry() }) {
+		isLoaded(&s.log.pending[slot].Record)
+	}
+	restored := s.log.recent
+	s.log.recent = nil
+	for _, record := range restored {
+		if isLoaded(&record) {
+			s.log.recent = append(s.log.recent, record)
+		}
+	}
+}

@@ -1,0 +1,335 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/replication"
+)
+
+const (
+	maxSegmentBytes = 256 << 20
+	// maxBatchBytes keeps one flush short while a backlog drains.
+	maxBatchBytes = 4 << 20
+	// noSpaceRetryInterval separates attempts to write to a file system that is full.
+	noSpaceRetryInterval = 100 * time.Millisecond
+	// blockSize is the number of consecutive slots of a track whose locations are allocated together.
+	blockSize = 256
+)
+
+type locationBlock struct {
+	locations  [blockSize]location
+	newestTime int64
+}
+
+// partLog is a sequence of segments with one writer.
+type partLog struct {
+	store *Store
+	name  string
+	// queueLimit bounds the payload bytes that wait for a flush.
+	queueLimit int
+	wake       chan struct{}
+
+	mutex sync.Mutex // guards the fields below
+	// queue has the writes that are not yet flushed, and queuedAt the time of each.
+	queue       []replication.Write
+	queuedAt    []time.Time
+	queuedBytes int
+	segments    map[uint32]*segment
+	// blocks is keyed by the first slot of each block.
+	blocks map[media.PartKey]*locationBlock
+
+	fileMutex  sync.Mutex // guards the fields below, and is held across file operations
+	active     *activeSegment
+	lastNumber uint32
+}
+
+func newPartLog(store *Store, name string, queueLimit int) *partLog {
+	return &partLog{
+		store: store, name: name, queueLimit: queueLimit, wake: make(chan struct{}, 1),
+		segments: map[uint32]*segment{}, blocks: map[media.PartKey]*locationBlock{},
+	}
+}
+
+// replay passes every stored write to restore, oldest first.
+func (l *partLog) replay(restore func(replication.Write)) error {
+	segments, err := listSegments(l.store.options.Directory, l.name)
+	if err != nil {
+		return err
+	}
+	for _, stored := range segments {
+		l.segments[stored.number], l.lastNumber = stored, stored.number
+		l.store.usedBytes.Add(stored.size)
+		table, damagedBytes, err := stored.loadTable()
+		if err == nil {
+			err = visitTable(table, stored.number, func(row *frame) {
+				l.addFrame(stored, &row.Write, row.location)
+				restore(row.Write)
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", stored.path+segmentSuffix, err)
+		}
+		if damagedBytes > 0 {
+			l.store.options.Logger.Warn("skipped torn or corrupt frames", "file", stored.path+segmentSuffix, "bytes", damagedBytes)
+		}
+	}
+	return nil
+}
+
+func splitBlockKey(key media.PartKey) (media.PartKey, uint64) {
+	offset := key.Index % blockSize
+	key.Index -= offset
+	return key, offset
+}
+
+func (l *partLog) addFrame(target *segment, write *replication.Write, at location) {
+	target.newestTime = max(target.newestTime, write.Time)
+	if write.Kind != replication.WritePart {
+		return
+	}
+	key, offset := splitBlockKey(write.Stream.Key(write.Slot))
+	block := l.blocks[key]
+	if block == nil {
+		block = &locationBlock{}
+		l.blocks[key] = block
+	}
+	block.locations[offset], block.newestTime = at, max(block.newestTime, write.Time)
+}
+
+func (l *partLog) read(key media.PartKey) (replication.Record, error) {
+	var at location
+	blockKey, offset := splitBlockKey(key)
+	l.mutex.Lock()
+	if block := l.blocks[blockKey]; block != nil {
+		at = block.locations[offset]
+	}
+	source := l.segments[at.segment]
+	l.mutex.Unlock()
+	if source == nil {
+		return replication.Record{}, fmt.Errorf("read %s: %w", key, ErrLost)
+	}
+	content, err := source.read(at)
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.EINTR) {
+		return replication.Record{}, fmt.Errorf("read %s: %w", key, err)
+	}
+	var write replication.Write
+	if err == nil {
+		write, _, err = decodeFrame(content, source.salt)
+	}
+	if err == nil && write.Stream.Key(write.Slot) != key {
+		err = errChecksum
+	}
+	if err != nil {
+		return replication.Record{}, fmt.Errorf("read %s at offset %d of %s: %w: %w", key, at.offset, source.path+segmentSuffix, ErrLost, err)
+	}
+	return write.Record, nil
+}
+
+// enqueue reports whether the queue had room for write.
+func (l *partLog) enqueue(write replication.Write) bool {
+	size := getPayloadSize(&write)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if size > 0 && l.queuedBytes >= l.queueLimit {
+		return false
+	}
+	l.queue, l.queuedAt, l.queuedBytes = append(l.queue, write), append(l.queuedAt, time.Now()), l.queuedBytes+size
+	l.store.usedBytes.Add(int64(size))
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// getLag returns the age of the oldest write that is not flushed.
+func (l *partLog) getLag() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.queuedAt) == 0 {
+		return 0
+	}
+	return time.Since(l.queuedAt[0])
+}
+
+// run commits the queue in groups until ctx ends or the disk fails.
+func (l *partLog) run(ctx context.Context, onFlushed func([]replication.Write)) error {
+	var batch []replication.Write
+	var buffers commitBuffers
+	for ctx.Err() == nil {
+		if batch = l.peekBatch(batch); len(batch) == 0 {
+			select {
+			case <-l.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if err := l.commit(ctx, batch, &buffers); ctx.Err() != nil {
+			break
+		} else if err != nil {
+			return fmt.Errorf("write the %s log in %s: %w", l.name, l.store.options.Directory, err)
+		}
+		onFlushed(batch)
+	}
+	return nil
+}
+
+// peekBatch copies the front of the queue into batch.
+func (l *partLog) peekBatch(batch []replication.Write) []replication.Write {
+	clear(batch)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := 0
+	for size := 0; count < len(l.queue) && size < maxBatchBytes; count++ {
+		size += getPayloadSize(&l.queue[count])
+	}
+	return append(batch[:0], l.queue[:count]...)
+}
+
+// commitBuffers are reused between commits.
+type commitBuffers struct {
+	headers   []byte
+	vectors   [][]byte
+	locations []location
+}
+
+// encode lays out batch at the end of target.
+func (b *commitBuffers) encode(batch []replication.Write, target *activeSegment) {
+	b.headers, b.vectors, b.locations = b.headers[:0], b.vectors[:0], b.locations[:0]
+	offset := int(target.writtenSize)
+	if offset == 0 {
+		b.vectors, offset = append(b.vectors, encodeFileHeader(segmentMagic)), fileHeaderSize
+	}
+	for position := range batch {
+		write, start := &batch[position], len(b.headers)
+		b.headers = appendFrameHeader(b.headers, write, target.salt)
+		b.vectors = append(b.vectors, b.headers[start:])
+		if write.Kind == replication.WritePart {
+			b.vectors = append(b.vectors, write.Payload)
+		}
+		size := len(b.headers) - start + getPayloadSize(write)
+		b.locations = append(b.locations, location{target.number, uint32(offset), uint32(size)})
+		target.table = appendTableRow(target.table, write, offset, size)
+		offset += size
+	}
+}
+
+// commit writes and flushes batch, and removes it from the queue. A failed flush
+// is fatal: the kernel may have dropped the pages, and reports that only once.
+func (l *partLog) commit(ctx context.Context, batch []replication.Write, buffers *commitBuffers) error {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	if err := retryWhileFull(ctx, l.openSegment); err != nil {
+		return err
+	}
+	target, startedAt := l.active, time.Now()
+	buffers.encode(batch, target)
+	defer clear(buffers.vectors)
+	unwritten := buffers.vectors
+	if err := retryWhileFull(ctx, func() (err error) { unwritten, err = target.write(unwritten); return err }); err != nil {
+		return err
+	}
+	if err := l.store.applyFlushFault(ctx, target); err != nil {
+		return err
+	}
+	if err := flushData(target.file); err != nil {
+		return err
+	}
+	target.flushedSize, target.flushedTableSize = target.writtenSize, len(target.table)
+	l.store.options.ObserveFlush(l.name, time.Since(startedAt))
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	payloadBytes := 0
+	for position := range batch {
+		l.addFrame(target.segment, &batch[position], buffers.locations[position])
+		payloadBytes += getPayloadSize(&batch[position])
+	}
+	l.store.usedBytes.Add(target.writtenSize - target.size - int64(payloadBytes))
+	target.size = target.writtenSize
+	l.queue, l.queuedAt = slices.Delete(l.queue, 0, len(batch)), slices.Delete(l.queuedAt, 0, len(batch))
+	l.queuedBytes -= payloadBytes
+	return nil
+}
+
+// retryWhileFull repeats operation while it fails for lack of disk space or file descriptors.
+func retryWhileFull(ctx context.Context, operation func() error) error {
+	for {
+		err := operation()
+		if !slices.ContainsFunc([]error{unix.ENOSPC, unix.EDQUOT, unix.EMFILE, unix.ENFILE}, func(target error) bool { return errors.Is(err, target) }) {
+			return err
+		}
+		select {
+		case <-time.After(noSpaceRetryInterval):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// openSegment makes l.active a segment with room. A process never appends to
+// another's segment, so a torn frame is always the end of a file.
+func (l *partLog) openSegment() error {
+	if err := l.sealIfDue(); err != nil || l.active != nil {
+		return err
+	}
+	l.lastNumber++
+	created, err := createSegment(l.store.options.Directory, l.name, l.lastNumber)
+	if err != nil {
+		return err
+	}
+	l.active = created
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments[created.number] = created.segment
+	return nil
+}
+
+func (l *partLog) sealIfDue() error {
+	if l.active == nil || l.active.writtenSize < maxSegmentBytes && time.Since(l.active.createdAt) < l.store.options.SegmentDuration {
+		return nil
+	}
+	return l.seal()
+}
+
+func (l *partLog) seal() error {
+	sealed := l.active
+	if l.active = nil; sealed == nil {
+		return nil
+	}
+	return sealed.seal()
+}
+
+// expire deletes the sealed segments that hold nothing from cutoff on.
+func (l *partLog) expire(cutoff int64) error {
+	var err error
+	var expired []*segment
+	// A writer that waits for space holds fileMutex, and needs the deletions to go on.
+	if l.fileMutex.TryLock() {
+		err = l.sealIfDue()
+		l.fileMutex.Unlock()
+	}
+	l.mutex.Lock()
+	for number, candidate := range l.segments {
+		if !candidate.isOpen.Load() && candidate.newestTime < cutoff {
+			expired = append(expired, candidate)
+			delete(l.segments, number)
+		}
+	}
+	maps.DeleteFunc(l.blocks, func(_ media.PartKey, block *locationBlock) bool { return block.newestTime < cutoff })
+	l.mutex.Unlock()
+	for _, candidate := range expired {
+		l.store.usedBytes.Add(-candidate.size)
+		err = errors.Join(err, candidate.remove())
+	}
+	return err
+}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	segmentSuffix = ".log"
+	tableSuffix   = ".table"
+	// segmentNameFormat has the log's name, the segment's number and its salt.
+	segmentNameFormat = "%s-%010d-%08x"
+	// maxIOVectors is IOV_MAX on Linux.
+	maxIOVectors = 1024
+)
+
+// segment is one file of a log.
+type segment struct {
+	// path has no suffix.
+	path         string
+	number, salt uint32
+	size         int64
+	// newestTime is the largest Record.Time in the segment.
+	newestTime int64
+	isOpen     atomic.Bool
+}
+
+// activeSegment is the segment that a log appends to.
+type activeSegment struct {
+	*segment
+	file      *os.File
+	createdAt time.Time
+	// flushedSize <= writtenSize.
+	flushedSize, writtenSize int64
+	table                    []byte
+	// flushedTableSize is the part of table that describes flushed frames.
+	flushedTableSize int
+}
+
+// listSegments returns the segments of the log called name, oldest first.
+func listSegments(directory, name string) ([]*segment, error) {
+	files, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var segments []*segment
+	for _, file := range files {
+		found := &segment{}
+		if _, err := fmt.Sscanf(file.Name(), name+"-%d-%x"+segmentSuffix, &found.number, &found.salt); err != nil {
+			continue
+		}
+		info, err := file.Info()
+		if err != nil {
+			return nil, err
+		}
+		found.path, found.size = filepath.Join(directory, fmt.Sprintf(segmentNameFormat, name, found.number, found.salt)), info.Size()
+		segments = append(segments, found)
+	}
+	return segments, nil
+}
+
+// loadTable returns the segment's table. If the table is missing or damaged, it
+// rebuilds it from the segment and returns the number of unreadable bytes there.
+func (s *segment) loadTable() (table []byte, damagedBytes int, err error) {
+	if content, err := os.ReadFile(s.path + tableSuffix); err == nil {
+		if table, err = trimChecksum(content); err == nil {
+			return table, 0, checkFileHeader(table, tableMagic)
+		}
+	}
+	// The previous process may have written frames that only the page cache holds.
+	if err := flushPath(s.path + segmentSuffix); err != nil {
+		return nil, 0, err
+	}
+	content, err := os.ReadFile(s.path + segmentSuffix)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := checkFileHeader(content, segmentMagic); errors.Is(err, errVersion) {
+		return nil, 0, err
+	}
+	table, damagedBytes = scanSegment(content, s.salt)
+	s.writeTable(table)
+	return table, damagedBytes, nil
+}
+
+// writeTable ignores errors and does not flush, since a table only shortens the next start.
+func (s *segment) writeTable(table []byte) {
+	_ = os.WriteFile(s.path+tableSuffix, appendChecksum(table), 0o600)
+}
+
+func (s *segment) read(at location) ([]byte, error) {
+	// os.Open would try to register the file with the poller, at four more system calls.
+	descriptor, err := unix.Open(s.path+segmentSuffix, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(descriptor)
+	content := make([]byte, at.size)
+	count, err := unix.Pread(descriptor, content, int64(at.offset))
+	return content[:max(count, 0)], err
+}
+
+func (s *segment) remove() error {
+	if err := os.Remove(s.path + tableSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.Remove(s.path + segmentSuffix)
+}
+
+func createSegment(directory, name string, number uint32) (*activeSegment, error) {
+	created := &segment{number: number, salt: rand.Uint32()}
+	created.path = filepath.Join(directory, fmt.Sprintf(segmentNameFormat, name, number, created.salt))
+	file, err := os.OpenFile(created.path+segmentSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := flushPath(directory); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	created.isOpen.Store(true)
+	return &activeSegment{segment: created, file: file, createdAt: time.Now(), table: encodeFileHeader(tableMagic), flushedTableSize: fileHeaderSize}, nil
+}
+
+// write appends buffers, and returns those that an error left unwritten.
+func (a *activeSegment) write(buffers [][]byte) ([][]byte, error) {
+	for len(buffers) > 0 {
+		count, err := unix.Pwritev(int(a.file.Fd()), buffers[:min(len(buffers), maxIOVectors)], a.writtenSize)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
+			return buffers, err
+		}
+		a.writtenSize += int64(count)
+		for len(buffers) > 0 && count >= len(buffers[0]) {
+			count -= len(buffers[0])
+			buffers = buffers[1:]
+		}
+		if count > 0 {
+			buffers[0] = buffers[0][count:]
+		}
+	}
+	return nil, nil
+}
+
+// seal closes the segment, and writes its table if every frame is flushed.
+func (a *activeSegment) seal() error {
+	if a.flushedSize == a.writtenSize {
+		a.writeTable(a.table[:a.flushedTableSize])
+	}
+	a.isOpen.Store(false)
+	return a.file.Close()
+}
+
+func flushPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

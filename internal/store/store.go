@@ -1,0 +1,163 @@
+// Package store keeps a node's records in two append-only logs with checksums
+// and group commit. Entries, which carry the audio, have their own log, flush
+// and reserved space, so they never wait for video.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/replication"
+)
+
+const (
+	// Video stops at videoPercent of the capacity and entries at entryPercent.
+	// The rest is for marks and promises, which are never refused.
+	videoPercent = 90
+	entryPercent = 99
+
+	indexQueueLimit = 32 << 20
+	mediaQueueLimit = 128 << 20
+)
+
+// ErrLost reports a part that the store does not have or that fails its checksum.
+var ErrLost = errors.New("part is missing or damaged")
+
+// Options configures a Store.
+type Options struct {
+	Directory string
+	// MaxBytes limits the logs. Zero means the space in the file system.
+	MaxBytes int64
+	// SegmentDuration is how long a segment takes writes, and so how far deletion may lag.
+	SegmentDuration time.Duration
+	Logger          *slog.Logger
+	// ObserveFlush receives the duration of each group commit of the "index" or "media" log.
+	ObserveFlush func(log string, duration time.Duration)
+}
+
+// Store is a node's part log. Its methods are safe for concurrent use.
+type Store struct {
+	options            Options
+	lockFile           *os.File
+	indexLog, mediaLog *partLog
+	// usedBytes includes the queued payloads.
+	usedBytes, capacityBytes atomic.Int64
+	fault                    atomic.Pointer[Fault]
+}
+
+// Open opens or creates the store and passes every stored write to restore,
+// without its payload. It skips torn and corrupt frames.
+func Open(options Options, restore func(replication.Write)) (*Store, error) {
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := flushPath(filepath.Dir(options.Directory)); err != nil {
+		return nil, err
+	}
+	lockFile, err := os.Open(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another process may be using: %w", options.Directory, err), lockFile.Close())
+	}
+	s := &Store{options: options, lockFile: lockFile}
+	s.fault.Store(&Fault{})
+	s.indexLog, s.mediaLog = newPartLog(s, "index", indexQueueLimit), newPartLog(s, "media", mediaQueueLimit)
+	if err := errors.Join(s.indexLog.replay(restore), s.mediaLog.replay(restore), s.measureCapacity()); err != nil {
+		return nil, errors.Join(err, lockFile.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) selectLog(track media.Track) *partLog {
+	if track == media.TrackIndex {
+		return s.indexLog
+	}
+	return s.mediaLog
+}
+
+// Run writes the queues until ctx ends or the disk fails, and then closes the
+// store. It calls onFlushed, from one goroutine per log, with each group of
+// writes that is on disk. onFlushed must not retain the slice.
+func (s *Store) Run(ctx context.Context, onFlushed func([]replication.Write)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, log := range []*partLog{s.indexLog, s.mediaLog} {
+		group.Go(func() error {
+			err := log.run(ctx, onFlushed)
+			log.fileMutex.Lock()
+			defer log.fileMutex.Unlock()
+			return errors.Join(err, log.seal())
+		})
+	}
+	return errors.Join(group.Wait(), s.lockFile.Close())
+}
+
+// Write queues write without blocking. It returns false for a part that the
+// disk has no room for or is too slow for.
+func (s *Store) Write(write replication.Write) bool {
+	if write.Kind == replication.WritePart && !s.hasRoom(write.Track) {
+		return false
+	}
+	return s.selectLog(write.Track).enqueue(write)
+}
+
+func (s *Store) hasRoom(track media.Track) bool {
+	used, capacity := s.usedBytes.Load(), s.capacityBytes.Load()
+	if track.IsVideo() {
+		return used < capacity/100*videoPercent && !s.fault.Load().Full
+	}
+	return used < capacity/100*entryPercent
+}
+
+// Read returns the last part that was flushed for key, with its payload. Epoch
+// and Saved do not reflect later marks.
+func (s *Store) Read(key media.PartKey) (replication.Record, error) {
+	return s.selectLog(key.Track).read(key)
+}
+
+// Expire deletes the segments whose records were all created before cutoff, in
+// Unix milliseconds, and measures the free space. Call it about once a second.
+func (s *Store) Expire(cutoff int64) error {
+	return errors.Join(s.indexLog.expire(cutoff), s.mediaLog.expire(cutoff), s.measureCapacity())
+}
+
+func (s *Store) measureCapacity() error {
+	var usage unix.Statfs_t
+	if err := unix.Statfs(s.options.Directory, &usage); err != nil {
+		return fmt.Errorf("measure the free space in %s: %w", s.options.Directory, err)
+	}
+	capacity := s.usedBytes.Load() + int64(usage.Bavail*uint64(usage.Bsize))
+	if s.options.MaxBytes > 0 {
+		capacity = min(capacity, s.options.MaxBytes)
+	}
+	s.capacityBytes.Store(capacity)
+	return nil
+}
+
+// Health describes the disk.
+type Health struct {
+	UsedBytes, CapacityBytes int64
+	// Full reports that video is refused for lack of space.
+	Full bool
+	// IndexLag and MediaLag are the age of each log's oldest write that is not flushed.
+	IndexLag, MediaLag time.Duration
+}
+
+// GetHealth returns the current state of the disk.
+func (s *Store) GetHealth() Health {
+	return Health{
+		UsedBytes: s.usedBytes.Load(), CapacityBytes: s.capacityBytes.Load(), Full: !s.hasRoom(media.TrackVideo0),
+		IndexLag: s.indexLog.getLag(), MediaLag: s.mediaLog.getLag(),
+	}
+}
