@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sobel-market/livedge/internal/placement"
-	"github.com/sobel-market/livedge/internal/plan"
 )
 
 // regionLabel is the region that is planned, which after a takeover is not the node's own.
@@ -16,9 +15,9 @@ const regionLabel = "planned_region"
 type metrics struct {
 	moves, channelMoves, reversals, backhaulBytes, moveBytes *prometheus.CounterVec
 
-	active, channels, movedShare, moveTrafficShare, pendingMoves, braking *prometheus.GaugeVec
-	roundTime, solverGap, predictionError, forecastError, lateViewers     *prometheus.GaugeVec
-	gauges                                                                []*prometheus.GaugeVec
+	active, channels, movedShare, pendingMoves, braking               *prometheus.GaugeVec
+	roundTime, solverGap, predictionError, forecastError, lateViewers *prometheus.GaugeVec
+	gauges                                                            []*prometheus.GaugeVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -39,7 +38,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.active = newGauge("active", "1 while this controller plans the region.")
 	m.channels = newGauge("channels", "Channels that the region's sites receive.")
 	m.movedShare = newGauge("moved_channels_ratio", "Share of the region's channels for which a site reported a new assignment in the last round.")
-	m.moveTrafficShare = newGauge("move_traffic_ratio", "Traffic that moves caused in the last round, over the other traffic to the region's sites.")
 	m.pendingMoves = newGauge("pending_moves", "Channels that wait for the move rate limit.")
 	m.braking = newGauge("braking", "1 while optional moves are stopped because most sites are unhealthy.")
 	m.roundTime = newGauge("round_seconds", "Duration of the last round: estimation, solver and plan.")
@@ -50,20 +48,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) recordReport(region string, report *plan.Report) {
-	backhaulBytes, moveBytes := countTraffic(report)
-	m.backhaulBytes.WithLabelValues(region).Add(backhaulBytes)
-	m.moveBytes.WithLabelValues(region).Add(moveBytes)
-}
-
-func countTraffic(report *plan.Report) (backhaulBytes, moveBytes float64) {
-	for _, channel := range report.Channels {
-		backhaulBytes += float64(max(channel.BackhaulBytes, 0))
-		moveBytes += float64(max(channel.MoveBytes, 0))
-	}
-	return backhaulBytes, moveBytes
-}
-
 // recordRound requires the mutex of planned.
 func (m *metrics) recordRound(planned *region, status placement.RegionStatus) {
 	round := planned.lastRound
@@ -72,27 +56,25 @@ func (m *metrics) recordRound(planned *region, status placement.RegionStatus) {
 	}
 	m.channelMoves.WithLabelValues(planned.name).Add(float64(round.ObservedMoves))
 	m.reversals.WithLabelValues(planned.name).Add(float64(round.ObservedReversals))
-	var backhaulBytes, moveBytes, braking float64
-	for _, node := range planned.followers {
-		nodeBackhaulBytes, nodeMoveBytes := countTraffic(node.report)
-		backhaulBytes, moveBytes = backhaulBytes+nodeBackhaulBytes, moveBytes+nodeMoveBytes
-	}
+	m.backhaulBytes.WithLabelValues(planned.name).Add(float64(planned.traffic.backhaulBytes - planned.recordedTraffic.backhaulBytes))
+	m.moveBytes.WithLabelValues(planned.name).Add(float64(planned.traffic.moveBytes - planned.recordedTraffic.moveBytes))
+	planned.recordedTraffic = planned.traffic
+	braking := 0.0
 	if status.Braking {
 		braking = 1
 	}
 	const millisecondsPerSecond = 1000
 	for gauge, value := range map[*prometheus.GaugeVec]float64{
-		m.active:           1,
-		m.channels:         float64(round.ChannelCount),
-		m.movedShare:       float64(round.ObservedMoves) / float64(max(round.ChannelCount, 1)),
-		m.moveTrafficShare: moveBytes / max(backhaulBytes-moveBytes, 1),
-		m.pendingMoves:     float64(round.PendingMoves),
-		m.braking:          braking,
-		m.roundTime:        planned.roundTime.Seconds(),
-		m.solverGap:        status.SolverGap,
-		m.predictionError:  status.PredictionError / millisecondsPerSecond,
-		m.forecastError:    status.ForecastError / millisecondsPerSecond,
-		m.lateViewers:      float64(summarizeDelay(time.Time{}, status).LateViewers),
+		m.active:          1,
+		m.channels:        float64(round.ChannelCount),
+		m.movedShare:      float64(round.ObservedMoves) / float64(max(round.ChannelCount, 1)),
+		m.pendingMoves:    float64(round.PendingMoves),
+		m.braking:         braking,
+		m.roundTime:       planned.roundTime.Seconds(),
+		m.solverGap:       status.SolverGap,
+		m.predictionError: status.PredictionError / millisecondsPerSecond,
+		m.forecastError:   status.ForecastError / millisecondsPerSecond,
+		m.lateViewers:     float64(summarizeDelay(time.Time{}, status).LateViewers),
 	} {
 		gauge.WithLabelValues(planned.name).Set(value)
 	}

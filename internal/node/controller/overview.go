@@ -36,6 +36,10 @@ type RegionOverview struct {
 	ChannelCount int     `json:"channel_count"`
 	PendingMoves int     `json:"pending_moves"`
 	RoundTime    float64 `json:"round_ms"`
+	// BackhaulBytes is what the region's sites have received since the controller
+	// became active, and MoveBytes the part of it that moves caused.
+	BackhaulBytes int64 `json:"backhaul_bytes"`
+	MoveBytes     int64 `json:"move_bytes"`
 	placement.RegionStatus
 	// History has one sample for each recent round, oldest first.
 	History []DelaySample `json:"history"`
@@ -90,6 +94,7 @@ func summarizeDelay(now time.Time, status placement.RegionStatus) DelaySample {
 func (r *region) buildOverview() RegionOverview {
 	overview := RegionOverview{
 		Name: r.name, Controller: r.env.Self.Name, State: "degraded", ChannelCount: r.lastRound.ChannelCount, PendingMoves: r.lastRound.PendingMoves,
+		BackhaulBytes: r.traffic.backhaulBytes, MoveBytes: r.traffic.moveBytes,
 		RoundTime: float64(r.roundTime.Microseconds()) / 1000, RegionStatus: r.planner.DescribeRegion(), History: slices.Clone(r.history),
 	}
 	nodes := r.env.Directory.Members().InRegion(cluster.RoleRegional, r.name)

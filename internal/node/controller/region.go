@@ -31,6 +31,16 @@ type encodedReport struct {
 	payload []byte
 }
 
+// traffic counts the bytes that edge sites received.
+type traffic struct{ backhaulBytes, moveBytes int64 }
+
+func (t *traffic) addReport(report *plan.Report) {
+	for _, channel := range report.Channels {
+		t.backhaulBytes += max(channel.BackhaulBytes, 0)
+		t.moveBytes += max(channel.MoveBytes, 0)
+	}
+}
+
 // follower is a node that reports to this controller.
 type follower struct {
 	report     *plan.Report
@@ -55,8 +65,10 @@ type region struct {
 	planner   *placement.Planner
 	lastRound placement.RoundResult
 	roundTime time.Duration
-	moves     []placement.Move
-	history   []DelaySample
+	// traffic is cumulative, and recordedTraffic its value in the metrics.
+	traffic, recordedTraffic traffic
+	moves                    []placement.Move
+	history                  []DelaySample
 }
 
 func newRegion(env *service.Environment, metrics *metrics, name string) *region {
@@ -95,9 +107,9 @@ func (r *region) storeReport(received encodedReport) {
 		r.env.Logger.Warn("ignoring a report", "from", received.node, "error", err)
 		return
 	}
-	r.metrics.recordReport(r.name, report)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.traffic.addReport(report)
 	sender := r.followers[received.node]
 	if sender == nil {
 		sender = &follower{}
