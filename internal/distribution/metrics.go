@@ -50,7 +50,7 @@ func newMetrics(registerer prometheus.Registerer, tier Tier) (*metrics, error) {
 		routeChanges:   newCounters("route_changes_total", "Changes of a channel's upstream node.", "reason"),
 		duplicateBytes: newCounter("duplicate_bytes_total", "Payload bytes that were already held on arrival."),
 		fetches:        newCounter("fetches_total", "Requests for a part that was overdue."),
-		deniedFetches:  newCounter("denied_fetches_total", "Fetches that the retry budget refused."),
+		deniedFetches:  newCounter("denied_fetches_total", "Video fetches that were refused because of the retry budget or a congested link."),
 		skippedEntries: newCounter("skipped_entries_total", "Index entries that were skipped because no node supplied them in time."),
 		shedRenditions: newCounter("shed_renditions_total", "Times that a demanded rendition was shed from a congested link."),
 		moves:          newCounter("moves_total", "Completed changes of a channel's placement."),

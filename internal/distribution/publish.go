@@ -184,6 +184,9 @@ func (s *stream) send(p *peer, outgoing item, payload []byte) {
 	}
 	if outgoing.Track.IsVideo() && outgoing.itemType <= itemPrefix {
 		message.Class, message.Deadline = transport.Video, now.Add(videoLifetime)
+		if outgoing.itemType == itemPart {
+			s.hub.fetchBudget.deposit()
+		}
 		message.ShedRank = uint8(media.MaxRenditions - outgoing.Track.Rendition())
 		if outgoing.has(flagBackfill) {
 			message.Deadline = now.Add(backfillLifetime)

@@ -42,7 +42,6 @@ func (s *stream) receiveItem(from string, received *item, payload []byte, size i
 	case received.itemType == itemNotice:
 		s.settleSlot(r, received.Track, false)
 	case received.itemType == itemPart && received.offset == 0:
-		s.hub.fetchBudget.deposit()
 		s.putPart(r, received, payload)
 	case received.Track.IsVideo():
 		s.putChunk(r, received, payload)
@@ -59,6 +58,9 @@ func (s *stream) receivePosition(src *source, received *item) {
 		return
 	}
 	s.upstreamShed = received.shed
+	if s.warmIndex == 0 {
+		s.warmIndex = received.newest
+	}
 	if received.oldest > s.next && (s.next == 0 || time.Since(s.releasedAt) > outageThreshold) {
 		s.jumpTo(received.oldest)
 	}
@@ -108,7 +110,6 @@ func (s *stream) putChunk(r *row, received *item, payload []byte) {
 	case partial.last == nil || len(partial.bytes) < partial.size:
 		s.publishPrefix(r, received.Track)
 	case media.HashPayload(partial.bytes) == partial.last.hash:
-		s.hub.fetchBudget.deposit()
 		s.putPart(r, partial.last, partial.bytes)
 	default:
 		current.prefix = nil

@@ -22,13 +22,14 @@ const (
 	// Waiting longer would make their audio too old to play.
 	holeTimeout = 1500 * time.Millisecond
 
-	// A video fetch costs fetchCost, and each part that arrives earns 1, so
+	// Answering a video fetch costs fetchCost, and each part sent earns 1, so
 	// repair adds at most a tenth to a hub's traffic after a burst of maxFetchDebt.
 	fetchCost    = 10
 	maxFetchDebt = 100 * fetchCost
 )
 
-// fetchBudget is a hub's retry budget for video.
+// fetchBudget is a hub's retry budget for video. The sender keeps it, because a
+// fetch costs next to nothing unless it is answered.
 type fetchBudget struct{ debt atomic.Int64 }
 
 func (b *fetchBudget) deposit() {
@@ -104,11 +105,7 @@ func (s *stream) repairVideo(now time.Time) {
 			if current.fetchCount == 1 && r.index+2*livePartCount >= s.next {
 				s.observeMiss(current, now)
 			}
-			if current.part != nil || s.hub.Config.Testing.IsDisabled("retry_budget") || s.hub.fetchBudget.withdraw() {
-				s.sendFetch(r, track)
-			} else {
-				s.hub.metrics.deniedFetches.Inc()
-			}
+			s.sendFetch(r, track)
 		}
 		s.cursors[track] = max(s.cursors[track], cursor)
 	}
@@ -167,7 +164,8 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 		s.send(p, s.newItem(itemNotice, r, f.Track, f.cut), nil)
 		return
 	}
-	if f.Track.IsVideo() && p.isShedding.Load() {
+	if f.Track.IsVideo() && !s.hub.Config.Testing.IsDisabled("retry_budget") && (p.isShedding.Load() || !s.hub.fetchBudget.withdraw()) {
+		s.hub.metrics.deniedFetches.Inc()
 		return
 	}
 	payload, err := r.slots[f.Track].part.Encode(stage.GetForm(f.cut, f.Track), &s.stageTimes)

@@ -37,8 +37,9 @@ type stream struct {
 	next uint64
 	// newestSaved is the newest saved index record that the node knows of.
 	newestSaved uint64
-	// isWarm is set once the released rows have caught up with the upstream's,
-	// so that they show where the last keyframe is.
+	// isWarm is set once the released rows reach warmIndex, the upstream's newest
+	// when it first answered, so that they show where the last keyframe is.
+	warmIndex   uint64
 	isWarm      bool
 	releasedAt  time.Time
 	audioConfig *media.TrackConfig
@@ -80,6 +81,7 @@ func (s *stream) maintain(now time.Time, isRefresh bool) {
 	}
 	if s.isWarm && now.Sub(s.releasedAt) > outageThreshold {
 		s.isWarm, s.joining, s.cursors = false, s.demanded, [media.TrackCount]uint64{}
+		s.warmIndex = 0
 	}
 	s.updatePlacement(now)
 	s.updateRoute(now, isRefresh)
@@ -144,7 +146,7 @@ func (s *stream) releaseRows() {
 		s.publishPlaylists(r)
 		s.measureRelease(r)
 	}
-	if s.next > s.newestSaved && s.manifest.Last() != nil && !s.isWarm && time.Since(s.releasedAt) < outageThreshold {
+	if s.next > s.warmIndex && s.manifest.Last() != nil && !s.isWarm && time.Since(s.releasedAt) < outageThreshold {
 		s.finishJoins()
 	}
 }

@@ -120,7 +120,8 @@ func (s *stream) startVideoTrack(sub *subscriber, track media.Track, previous *r
 	isNew := !previous.getTracks().Contains(track)
 	isJoin := sub.joining.Contains(track) && !previous.joining.Contains(track)
 	end := previous.ranges[track].from
-	if isNew {
+	isDemanded := sub.demanded.Contains(track)
+	if isNew || isDemanded && previous.optional.Contains(track) && sub.isOptionalShed {
 		end = ^uint64(0)
 	} else if end == 0 {
 		end = sub.floors[track]
@@ -130,7 +131,6 @@ func (s *stream) startVideoTrack(sub *subscriber, track media.Track, previous *r
 			lacking = trackRange{from: joinIndex}
 		}
 	}
-	isDemanded := sub.demanded.Contains(track)
 	if isNew || lacking.from != 0 && lacking.from < end {
 		if isNew || lacking.from < sub.floors[track] {
 			sub.floors[track] = lacking.from
