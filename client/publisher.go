@@ -20,6 +20,12 @@ const (
 	maxStreamKeyLength     = 512
 )
 
+// TrackAudio is a channel's audio track.
+const TrackAudio = media.TrackAudio
+
+// VideoTrack returns the track of a rendition from 0, the top one, to 4.
+func VideoTrack(rendition int) Track { return media.VideoTrack(rendition) }
+
 // TrackConfig is the decoder configuration of a track: an
 // AVCDecoderConfigurationRecord with 4-byte NAL unit lengths, or an
 // AudioSpecificConfig. Bitrate may be 0, in which case the origin measures it.

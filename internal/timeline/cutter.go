@@ -24,6 +24,8 @@ const (
 	// slotLifetime is how long a slot waits for its media, and how long its
 	// acknowledgement can be repeated.
 	slotLifetime = time.Minute
+	// closingHoldDuration is the length of an entry that only ends a show.
+	closingHoldDuration = 40 * time.Millisecond
 	// initialPosition leaves room for negative composition offsets and audio priming.
 	initialPosition = time.Second
 )
@@ -128,7 +130,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 func (c *Cutter) Finish(endShow bool, now time.Time) {
 	c.flush(now, endShow)
 	if endShow && c.IsLive() {
-		c.writeEntry(cut{end: c.findHead() + targetPartDuration, isHold: true, endsShow: true}, now)
+		c.writeEntry(cut{end: c.findHead() + closingHoldDuration, isHold: true, endsShow: true}, now)
 	}
 	if endShow && c.session != nil {
 		c.session.isAnchored = false

@@ -27,7 +27,7 @@ func NewClient(conn io.ReadWriter, channel, streamKey string) (*Client, error) {
 	_, err := conn.Write(handshake[1 : 1+handshakeSize])
 	err = cmp.Or(err,
 		client.chunks.writeControl(typeSetChunkSize, outgoingChunkSize),
-		client.chunks.writeCommand(0, "connect", 1, object{"app": application}),
+		client.chunks.writeCommand(0, "connect", 1, object{"app": application, "tcUrl": "rtmp://localhost/" + application}),
 		client.chunks.writeCommand(0, "createStream", 2, nil),
 		client.chunks.writeCommand(publishStreamID, "publish", 3, nil, channel+"?key="+url.PathEscape(streamKey), "live"),
 	)

@@ -1,0 +1,88 @@
+package timeline
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const clockTestInterval = 20 * time.Millisecond
+
+// convertStream passes 12 s of two tracks through an EncoderClock, and calls check for each frame.
+func convertStream(
+	getTimestamp func(media.Track, time.Duration) uint32, getArrival func(time.Duration) time.Duration,
+	check func(track media.Track, elapsed, decodeTime, captureTime time.Duration),
+) {
+	var clock EncoderClock
+	for elapsed := time.Duration(0); elapsed < showLength; elapsed += clockTestInterval {
+		for _, track := range []media.Track{media.TrackAudio, media.TrackVideo0} {
+			decodeTime, captureTime := clock.Convert(track, getTimestamp(track, elapsed), testStart.Add(getArrival(elapsed)))
+			check(track, elapsed, decodeTime, captureTime.Sub(testStart)+assumedEncoderDelay)
+		}
+	}
+}
+
+func arriveOnTime(elapsed time.Duration) time.Duration { return elapsed }
+
+func countMilliseconds(_ media.Track, elapsed time.Duration) uint32 {
+	return uint32(elapsed.Milliseconds())
+}
+
+func TestEncoderClockUnwrapsTimestamps(t *testing.T) {
+	for name, test := range map[string]struct{ first, mask uint32 }{
+		"extended timestamp": {1<<24 - 5000, 1<<32 - 1}, "wrap at 2^31": {1<<31 - 5000, 1<<31 - 1}, "wrap at 2^32": {1<<32 - 5000, 1<<32 - 1},
+	} {
+		convertStream(func(track media.Track, elapsed time.Duration) uint32 {
+			return (test.first + countMilliseconds(track, elapsed)) & test.mask
+		}, arriveOnTime, func(_ media.Track, elapsed, decodeTime, captureTime time.Duration) {
+			assert.Equal(t, elapsed, decodeTime, name)
+			assert.Equal(t, elapsed, captureTime, name)
+		})
+	}
+}
+
+func TestEncoderClockRebasesJumpsThatTracksMakeAtDifferentTimes(t *testing.T) {
+	for _, jump := range []time.Duration{time.Hour, 3 * time.Second, -6 * time.Second} {
+		var audioTime time.Duration
+		convertStream(func(track media.Track, elapsed time.Duration) uint32 {
+			if elapsed >= 6*time.Second+time.Duration(track.Rendition()+2)*clockTestInterval {
+				elapsed += jump
+			}
+			return countMilliseconds(track, elapsed)
+		}, arriveOnTime, func(track media.Track, elapsed, decodeTime, captureTime time.Duration) {
+			assert.InDelta(t, elapsed, decodeTime, float64(maxEdgeMismatch), "jump %s", jump)
+			assert.InDelta(t, elapsed, captureTime, float64(maxEdgeMismatch), "jump %s", jump)
+			if track == media.TrackAudio {
+				audioTime = decodeTime
+			} else if elapsed > 6100*time.Millisecond {
+				assert.Equal(t, audioTime, decodeTime, "jump %s", jump)
+			}
+		})
+	}
+}
+
+func TestEncoderClockKeepsTheCaptureTimesOfABacklog(t *testing.T) {
+	convertStream(countMilliseconds, func(elapsed time.Duration) time.Duration {
+		if elapsed < 3*time.Second {
+			return elapsed
+		}
+		return max(elapsed, 6*time.Second+(elapsed-3*time.Second)/3)
+	}, func(_ media.Track, elapsed, decodeTime, captureTime time.Duration) {
+		assert.Equal(t, elapsed, decodeTime)
+		assert.InDelta(t, elapsed, captureTime, float64(3*maxSlewPerWindow))
+	})
+}
+
+func TestEncoderClockFollowsTimestampsThatPaused(t *testing.T) {
+	getArrival := func(elapsed time.Duration) time.Duration {
+		return elapsed + min(elapsed/(4*time.Second), 1)*3*time.Second
+	}
+	convertStream(countMilliseconds, getArrival, func(_ media.Track, elapsed, _, captureTime time.Duration) {
+		if elapsed > 6100*time.Millisecond {
+			assert.Equal(t, getArrival(elapsed), captureTime)
+		}
+	})
+}
