@@ -19,8 +19,8 @@ log_level: info
 
 # Required. The node's identity for mutual TLS.
 ca_file: ca.pem
-certificate_file: node.pem
-key_file: node-key.pem
+certificate_file: certificate.pem
+key_file: key.pem
 # The certificate for hosts, viewers and API clients. The default is the node's own.
 public_certificate_file: ""
 public_key_file: ""

@@ -13,13 +13,14 @@ import (
 
 // apiFlags select the management API of a running cluster.
 type apiFlags struct {
-	stateDirectory, url, tokenFile string
+	stateDirectory, url, tokenFile, caFile string
 }
 
 func (f *apiFlags) register(command *cobra.Command) {
-	command.Flags().StringVar(&f.stateDirectory, "state-dir", "", `state directory of "livedge up" (default $LIVEDGE_STATE_DIR)`)
+	command.Flags().StringVar(&f.stateDirectory, "state-dir", "", `directory of "livedge up" or "livedge init" (default $LIVEDGE_STATE_DIR)`)
 	command.Flags().StringVar(&f.url, "api-url", "", "URL of the management API (default $LIVEDGE_API_URL)")
 	command.Flags().StringVar(&f.tokenFile, "api-token-file", "", "file with the API token (default the token in $LIVEDGE_API_TOKEN)")
+	command.Flags().StringVar(&f.caFile, "ca-file", "", "certificate authority of an https --api-url (default the system's)")
 	command.MarkFlagsMutuallyExclusive("state-dir", "api-url")
 }
 
@@ -43,5 +44,5 @@ func (f *apiFlags) connect() (*launcher.Description, error) {
 	if url == "" || token == "" {
 		return nil, errors.New("set --state-dir, or --api-url and --api-token-file")
 	}
-	return &launcher.Description{APIURL: strings.TrimSuffix(url, "/"), APIToken: strings.TrimSpace(token)}, nil
+	return &launcher.Description{APIURL: strings.TrimSuffix(url, "/"), APIToken: strings.TrimSpace(token), CAFile: f.caFile}, nil
 }

@@ -8,11 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sobel-market/livedge/internal/provision"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/topology"
 )
 
 func init() {
 	var outputDirectory string
+	var exposeAdmin bool
 	command := &cobra.Command{
 		Use:   "init TOPOLOGY",
 		Short: "Write node configurations and certificates for real machines",
@@ -28,9 +30,12 @@ directory, init keeps the certificate authority and the secrets.`,
 			}
 			deployment, err := provision.Write(provision.Options{
 				Directory: outputDirectory, Nodes: layout.ListNodes(), RoundTrips: layout.RoundTrips,
-				AssignPort: provision.NewFixedPorts(), SelfContained: true,
+				AssignPort: provision.NewFixedPorts(), SeparateMachines: true, ExposeAdmin: exposeAdmin,
 			})
 			if err != nil {
+				return err
+			}
+			if err := launcher.WriteDescription(outputDirectory, layout, deployment); err != nil {
 				return err
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
@@ -44,5 +49,6 @@ directory, init keeps the certificate authority and the secrets.`,
 		},
 	}
 	command.Flags().StringVar(&outputDirectory, "output-dir", "livedge-cluster", "directory to write to")
+	command.Flags().BoolVar(&exposeAdmin, "expose-admin", false, "serve metrics, health and profiles, which have no authentication, on every interface")
 	rootCommand.AddCommand(command)
 }

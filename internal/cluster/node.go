@@ -32,8 +32,6 @@ type Node struct {
 	Site   string `json:"site"`
 	// PeerAddress is the host:port of the mutual TLS listener for other nodes.
 	PeerAddress string `json:"peer_address"`
-	// RaftAddress is the host:port of a registry node's etcd peer listener.
-	RaftAddress string `json:"raft_address,omitempty"`
 	// APIURL is set on every node except edges.
 	APIURL string `json:"api_url,omitempty"`
 	// RTMPURL, RTMPSURL and PublishURL (the native protocol, livedge://host:port)

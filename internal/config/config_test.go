@@ -31,7 +31,7 @@ func TestExampleShowsTheDefaults(t *testing.T) {
 		require.NoError(t, err, name)
 		expected := Default()
 		expected.Name, expected.MembersFile, expected.DataDirectory = "us-east-regional-0", directory+"/members.json", directory+"/data"
-		expected.CAFile, expected.CertificateFile, expected.KeyFile = directory+"/ca.pem", directory+"/node.pem", directory+"/node-key.pem"
+		expected.CAFile, expected.CertificateFile, expected.KeyFile = directory+"/ca.pem", directory+"/certificate.pem", directory+"/key.pem"
 		expected.PublicCertificateFile, expected.PublicKeyFile = expected.CertificateFile, expected.KeyFile
 		expected.APITokenFile, expected.PlaybackKeyFile = directory+"/api-token", directory+"/playback-key"
 		require.Equal(t, expected, node, name)

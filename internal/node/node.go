@@ -33,9 +33,9 @@ type node struct {
 	drainSteps []func(context.Context)
 }
 
-// Run runs the node that settings describe. When ctx ends, the node hands its
-// hosts and viewers to other nodes and then stops.
-func Run(ctx context.Context, settings config.Node) error {
+// Run runs the node that settings describe. It stops at once when ctx ends.
+// When drain is closed, it first hands its hosts and viewers to other nodes.
+func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error {
 	n, err := newNode(settings)
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func Run(ctx context.Context, settings config.Node) error {
 	if err := n.addRoleServices(); err != nil {
 		return fmt.Errorf("start node %s: %w", settings.Name, err)
 	}
-	servicesCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	servicesCtx, stopServices := context.WithCancel(ctx)
 	defer stopServices()
 	group, servicesCtx := errgroup.WithContext(servicesCtx)
 	for _, run := range n.services {
@@ -52,15 +52,14 @@ func Run(ctx context.Context, settings config.Node) error {
 	n.env.Logger.Info("node started", "role", n.env.Self.Role, "region", n.env.Self.Region, "site", n.env.Self.Site)
 	select {
 	case <-servicesCtx.Done():
-		return group.Wait()
-	case <-ctx.Done():
-	}
-	n.env.Logger.Info("node is stopping")
-	n.admin.stopping.Store(true)
-	for _, drain := range n.drainSteps {
-		drainCtx, cancel := context.WithTimeout(servicesCtx, drainTimeout)
-		drain(drainCtx)
-		cancel()
+	case <-drain:
+		n.env.Logger.Info("node is handing over its work")
+		n.admin.stopping.Store(true)
+		for _, step := range n.drainSteps {
+			stepCtx, cancel := context.WithTimeout(servicesCtx, drainTimeout)
+			step(stepCtx)
+			cancel()
+		}
 	}
 	stopServices()
 	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -36,9 +37,11 @@ type Options struct {
 	Nodes      []topology.Node
 	RoundTrips []cluster.RoundTrip
 	AssignPort PortAssigner
-	// SelfContained copies the shared files into each node's directory, so that
-	// the directory can be moved to another machine.
-	SelfContained bool
+	// SeparateMachines copies the shared files into each node's directory, so that
+	// it can be moved to another machine, and serves the API over TLS.
+	SeparateMachines bool
+	// ExposeAdmin binds the admin address on every interface instead of loopback.
+	ExposeAdmin bool
 	// ConfigureNode, if set, may change a node's configuration before it is written.
 	ConfigureNode func(cluster.Node, *config.Node)
 }
@@ -80,6 +83,9 @@ func Write(options Options) (*Deployment, error) {
 			return nil, fmt.Errorf("site %q has no hosts", topologyNode.Site)
 		}
 		node := assignAddresses(topologyNode, options.AssignPort)
+		if options.SeparateMachines {
+			node.APIURL = strings.Replace(node.APIURL, "http:", "https:", 1)
+		}
 		deployment.Nodes = append(deployment.Nodes, node)
 		membership.Nodes = append(membership.Nodes, node.Node)
 	}
@@ -115,7 +121,7 @@ func writeNode(options Options, authority *pki.Authority, node *Node, host strin
 	}
 	for name, path := range shared {
 		*path = filepath.Join("..", "..", name)
-		if options.SelfContained {
+		if options.SeparateMachines {
 			*path = name
 			if err := copyFile(filepath.Join(options.Directory, name), filepath.Join(directory, name)); err != nil {
 				return err
@@ -123,6 +129,14 @@ func writeNode(options Options, authority *pki.Authority, node *Node, host strin
 		}
 	}
 	pair, err := authority.Issue(node.Name, host)
+	if err != nil {
+		return err
+	}
+	if options.ExposeAdmin {
+		_, port, _ := net.SplitHostPort(node.AdminAddress)
+		settings.AdminAddress, node.AdminAddress = ":"+port, net.JoinHostPort(host, port)
+	}
+	member, err := json.MarshalIndent(node.Node, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -134,6 +148,7 @@ func writeNode(options Options, authority *pki.Authority, node *Node, host strin
 		return err
 	}
 	return errors.Join(
+		os.WriteFile(filepath.Join(directory, "member.json"), member, 0o644),
 		os.WriteFile(filepath.Join(directory, "certificate.pem"), pair.CertificatePEM, 0o644),
 		os.WriteFile(filepath.Join(directory, "key.pem"), pair.KeyPEM, 0o600),
 		os.WriteFile(node.ConfigFile, content, 0o644))

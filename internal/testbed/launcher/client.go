@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/pki"
@@ -30,7 +31,15 @@ func (e *StatusError) Error() string {
 // CallAPI sends request, unless it is nil, as JSON to path on the management
 // API, and decodes the answer into response, unless it is nil.
 func (d *Description) CallAPI(ctx context.Context, method, path string, request, response any) error {
-	return callJSON(ctx, method, d.APIURL+path, d.APIToken, request, response)
+	client := httpClient
+	if strings.HasPrefix(d.APIURL, "https:") && d.CAFile != "" {
+		tlsConfig, err := d.LoadTLSConfig()
+		if err != nil {
+			return err
+		}
+		client = &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	}
+	return callJSON(ctx, client, method, d.APIURL+path, d.APIToken, request, response)
 }
 
 // ChannelRequest is the body of POST /v1/channels. Only ID is required.
@@ -69,7 +78,7 @@ func (d *Description) WaitUntilReady(ctx context.Context, name string) error {
 	return (&process{name: name, logFile: node.LogFile}).waitUntilReady(ctx, node.AdminURL+"/readyz")
 }
 
-func callJSON(ctx context.Context, method, url, token string, request, response any) error {
+func callJSON(ctx context.Context, client *http.Client, method, url, token string, request, response any) error {
 	var body []byte
 	if request != nil {
 		var err error
@@ -85,7 +94,7 @@ func callJSON(ctx context.Context, method, url, token string, request, response 
 	if token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
-	httpResponse, err := httpClient.Do(httpRequest)
+	httpResponse, err := client.Do(httpRequest)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/provision"
 	"github.com/sobel-market/livedge/internal/topology"
 )
 
@@ -71,6 +72,9 @@ func Attach(path string) (*Cluster, error) {
 	if err := readJSON(path, &attached.Description); err != nil {
 		return nil, fmt.Errorf("attach to a running cluster: %w", err)
 	}
+	if !filepath.IsAbs(attached.CAFile) {
+		attached.CAFile = filepath.Join(attached.StateDirectory, attached.CAFile)
+	}
 	return attached, nil
 }
 
@@ -91,4 +95,24 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	return renameio.WriteFile(path, append(content, '\n'), 0o600)
+}
+
+func describeNode(provisioned provision.Node) Node {
+	return Node{
+		Node: provisioned.Node, ConfigFile: provisioned.ConfigFile, DataDirectory: provisioned.DataDirectory,
+		LogFile:  filepath.Join(filepath.Dir(provisioned.ConfigFile), "node.log"),
+		AdminURL: "http://" + provisioned.AdminAddress, MetricsURL: "http://" + provisioned.AdminAddress + "/metrics",
+	}
+}
+
+// WriteDescription writes the DescriptionFile of a deployment on separate
+// machines into its directory, so that Attach can reach it.
+func WriteDescription(directory string, layout topology.Topology, deployment *provision.Deployment) error {
+	description := Description{APIToken: deployment.APIToken, CAFile: provision.CAFile, Topology: layout}
+	for _, provisioned := range deployment.Nodes {
+		description.Nodes = append(description.Nodes, describeNode(provisioned))
+	}
+	description.APIURL = description.WithRole(cluster.RoleRegistry)[0].APIURL
+	description.ConsoleURL = description.APIURL + "/console/"
+	return writeJSON(filepath.Join(directory, DescriptionFile), description)
 }

@@ -170,11 +170,7 @@ func (c *Cluster) prepare(options Options) error {
 	}
 	c.APIToken, c.ConsoleURL = deployment.APIToken, c.APIURL+"/console/#token="+deployment.APIToken
 	for _, provisioned := range deployment.Nodes {
-		node := Node{
-			Node: provisioned.Node, ConfigFile: provisioned.ConfigFile, DataDirectory: provisioned.DataDirectory,
-			LogFile:  filepath.Join(filepath.Dir(provisioned.ConfigFile), "node.log"),
-			AdminURL: "http://" + provisioned.AdminAddress, MetricsURL: "http://" + provisioned.AdminAddress + "/metrics",
-		}
+		node := describeNode(provisioned)
 		c.Nodes = append(c.Nodes, node)
 		c.owner.nodes[node.Name] = &runningNode{Node: node, binary: options.Binary, maxThreads: chooseThreadCount(node.Role, len(nodes))}
 	}

@@ -103,7 +103,7 @@ func (n *runningNode) applyFault(fault NodeFault) error {
 	case ActionKill:
 		n.end((*process).kill)
 	case ActionStop:
-		n.end((*process).stop)
+		n.end((*process).drain)
 	case ActionPause:
 		n.paused.Store(true)
 		return n.process.Signal(syscall.SIGSTOP)

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// stopTimeout is the time between SIGTERM and SIGKILL.
-	stopTimeout = 5 * time.Second
+	// The times until SIGKILL after SIGINT, and after SIGTERM, on which a node hands over its work.
+	stopTimeout  = 3 * time.Second
+	drainTimeout = 15 * time.Second
 	// logTailBytes is how much of a log an error quotes.
 	logTailBytes = 1500
 )
@@ -62,13 +63,17 @@ func (p *process) kill() {
 	<-p.exited
 }
 
-// stop ends the process, also if it is paused.
-func (p *process) stop() {
-	_ = p.Signal(syscall.SIGTERM)
+func (p *process) stop() { p.endWithSignal(syscall.SIGINT, stopTimeout) }
+
+func (p *process) drain() { p.endWithSignal(syscall.SIGTERM, drainTimeout) }
+
+// endWithSignal ends the process, also if it is paused.
+func (p *process) endWithSignal(signal syscall.Signal, timeout time.Duration) {
+	_ = p.Signal(signal)
 	_ = p.Signal(syscall.SIGCONT)
 	select {
 	case <-p.exited:
-	case <-time.After(stopTimeout):
+	case <-time.After(timeout):
 		p.kill()
 	}
 }
@@ -76,7 +81,7 @@ func (p *process) stop() {
 // waitUntilReady polls url until it answers 200, the process ends or ctx ends.
 func (p *process) waitUntilReady(ctx context.Context, url string) error {
 	for interval := 20 * time.Millisecond; ; interval = min(interval*5/4, time.Second) {
-		err := callJSON(ctx, http.MethodGet, url, "", nil, nil)
+		err := callJSON(ctx, httpClient, http.MethodGet, url, "", nil, nil)
 		if err == nil {
 			return nil
 		}
