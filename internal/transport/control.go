@@ -19,7 +19,7 @@ const (
 
 	maxPendingPings = 64
 	maxUrgentFrames = 64
-	// maxDuplicateBytes limits the copies that wait for a stalled laneDuplicate connection.
+	// maxDuplicateBytes limits the copies that wait for a stalled laneDuplicate or lanePing connection.
 	maxDuplicateBytes = 256 << 10
 )
 
@@ -40,11 +40,13 @@ type pingState struct {
 	pending     []congestion.Feedback
 	sentAt      time.Duration
 	smoothedRTT time.Duration
+	// answeredSentAt is the timestamp of the peer's last ping.
+	answeredSentAt uint64
 	// heartbeatsUntil is the end of the peer's watch.
 	heartbeatsUntil time.Duration
 	// writtenAt is the last write on laneControl, and messageAt the last with a message.
-	writtenAt, messageAt time.Duration
-	writtenBytes         int64
+	writtenAt, messageAt         time.Duration
+	writtenBytes, deliveredBytes int64
 }
 
 // measureUnanswered returns the age of the oldest unanswered ping, or 0.
@@ -86,8 +88,8 @@ func (l *link) countSent(sentLane lane, size int) {
 	l.transport.metrics.sentBytes[sentLane].Add(uint64(size))
 }
 
-// waitForControlBatch returns a pooled buffer of frames for a laneControl or
-// laneDuplicate connection, or nil when it is closed.
+// waitForControlBatch returns a pooled buffer of frames for a connection that is
+// not for video or bulk, or nil when it is closed.
 func (l *link) waitForControlBatch(open *connection) *[]byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -111,22 +113,22 @@ func (l *link) waitForControlBatch(open *connection) *[]byte {
 
 func (l *link) appendControlBatch(buffer []byte) []byte {
 	now := l.transport.clock.Monotonic()
-	firstIndex := l.control.writtenFrames
+	for _, urgent := range l.pings.urgent {
+		buffer = urgent.appendTo(buffer)
+	}
+	l.pings.urgent = l.pings.urgent[:0]
+	// A ping that would be due at the next tick shares this write and saves one of its own.
+	if l.pings.due || l.isPingDue(now) {
+		buffer = l.createPing(now).appendTo(buffer)
+	}
+	urgentBytes, firstIndex := len(buffer), l.control.writtenFrames
 	add := func(next frame) {
 		buffer = next.appendTo(buffer)
 		l.control.writtenFrames++
 	}
-	for _, urgent := range l.pings.urgent {
-		add(urgent)
-	}
-	l.pings.urgent = l.pings.urgent[:0]
 	if l.pings.discontinuity {
 		l.pings.discontinuity = false
 		add(frame{kind: kindDiscontinuity})
-	}
-	// A ping that is nearly due shares this write and saves one of its own.
-	if l.pings.due || l.isPingDue(now+tickInterval/2) {
-		add(l.createPing(now))
 	}
 	for waiting := &l.queues[laneControl]; !waiting.isEmpty() && len(buffer) < maxBatchBytes; {
 		if next := waiting.pop(); next.isExpired(now) {
@@ -136,14 +138,20 @@ func (l *link) appendControlBatch(buffer []byte) []byte {
 			l.pings.messageAt = now
 		}
 	}
-	l.pings.writtenAt = now
 	l.pings.writtenBytes += int64(len(buffer))
+	l.control.flight.addWrite(len(buffer), now)
 	for _, open := range l.connections {
-		if open.lane == laneDuplicate && open.dialed && len(open.duplicates)+len(buffer) < maxDuplicateBytes {
-			open.duplicates = frame{kindDuplicate, encodeFields(l.control.id, firstIndex), buffer}.appendTo(open.duplicates)
-			l.ready[laneDuplicate].Signal()
+		switch {
+		case !open.dialed || len(open.duplicates)+len(buffer) > maxDuplicateBytes:
+		case open.lane == laneDuplicate && len(buffer) > urgentBytes:
+			open.duplicates = frame{kindDuplicate, encodeFields(l.control.id, firstIndex), buffer[urgentBytes:]}.appendTo(open.duplicates)
+			l.ready[open.lane].Signal()
+		case open.lane == lanePing && urgentBytes > 0:
+			open.duplicates = append(open.duplicates, buffer[:urgentBytes]...)
+			l.ready[open.lane].Signal()
 		}
 	}
+	l.pings.writtenAt = now
 	return buffer
 }
 
@@ -164,7 +172,7 @@ func (l *link) isPingDue(now time.Duration) bool {
 	switch unacknowledged := l.scheduler.countUnacknowledged(); {
 	case l.detector.silent:
 		return elapsed >= watchPingInterval
-	case unacknowledged >= busyBytes:
+	case unacknowledged >= busyBytes || l.controller.Congested() && l.controller.HasQueue():
 		return elapsed >= busyPingInterval
 	case unacknowledged > 0 || l.controller.Congested():
 		return elapsed >= activePingInterval
@@ -190,7 +198,7 @@ func (l *link) createPing(now time.Duration) frame {
 		l.pings.pending = slices.Delete(l.pings.pending, 1, 2)
 	}
 	l.pings.pending = append(l.pings.pending, congestion.Feedback{
-		SentAt: now, AudioBytes: l.pings.writtenBytes, DataBytes: l.scheduler.writtenBytes, VideoBytes: l.scheduler.videoBytes,
+		SentAt: now, AudioBytes: l.pings.writtenBytes, VideoBytes: l.scheduler.videoBytes,
 	})
 	var flags uint64
 	if l.detector.isWatched(now) {
@@ -203,9 +211,13 @@ func (l *link) createPing(now time.Duration) frame {
 }
 
 // handlePing answers with the time of arrival and the bytes received on each
-// data connection that has advanced since the last answer.
+// connection that has advanced since the last answer. It ignores a second copy.
 func (l *link) handlePing(fields *wire.Reader, now time.Duration) {
 	sentAt, flags := fields.ReadUvarint(), fields.ReadUvarint()
+	if sentAt <= l.pings.answeredSentAt {
+		return
+	}
+	l.pings.answeredSentAt = sentAt
 	if flags&pingWantsHeartbeats != 0 {
 		l.pings.heartbeatsUntil = now + watchDuration
 	}
@@ -219,7 +231,7 @@ func (l *link) handlePing(fields *wire.Reader, now time.Duration) {
 	}
 	header := encodeFields(sentAt, encodeDuration(now), wallClock)
 	for _, open := range l.connections {
-		if received := open.receivedBytes.Load(); open.lane >= laneVideo && received != open.reportedBytes {
+		if received := open.receivedBytes.Load(); (open.lane == laneControl || open.lane >= laneVideo) && received != open.reportedBytes {
 			open.reportedBytes = received
 			header = binary.AppendUvarint(binary.AppendUvarint(header, open.id), uint64(received))
 		}

@@ -3,13 +3,16 @@ package transport
 import (
 	"slices"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/transport/congestion"
 )
 
 const (
 	// pacingQuantum is the size of a write on a congested link, as time at its rate.
 	pacingQuantum = 10 * time.Millisecond
 	// minWriteBytes keeps the overhead of paced writes low.
-	minWriteBytes = 1000
+	minWriteBytes        = 1000
+	firstProbeFrameBytes = 8 << 10
 	// bulkWaitLimit is how long bulk yields to video on a congested link before it sends one write.
 	bulkWaitLimit = 200 * time.Millisecond
 )
@@ -44,11 +47,7 @@ func (l *link) waitForData(open *connection, pieces [][]byte) [][]byte {
 			l.ready[open.lane].Wait()
 			continue
 		}
-		timer := time.AfterFunc(delay, func() {
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			l.ready[open.lane].Broadcast()
-		})
+		timer := l.runAfter(delay, l.ready[open.lane].Broadcast)
 		l.ready[open.lane].Wait()
 		timer.Stop()
 	}
@@ -72,7 +71,7 @@ func (l *link) canTakeMessages(open *connection) bool {
 // computeBudget returns how many bytes open may write now. If none, delay is
 // the time until that changes, or 0 if only a message or a pong changes it.
 func (l *link) computeBudget(open *connection, now time.Duration) (budget int, delay time.Duration) {
-	probeDue := open.lane == laneVideo && l.scheduler.probeBytes > 0
+	probeDue := l.isProbeDue(open)
 	if open.remainder == nil && (l.queues[open.lane].isEmpty() && !probeDue || !l.canTakeMessages(open)) || l.isFeedbackLate(now) {
 		return 0, 0
 	}
@@ -86,7 +85,7 @@ func (l *link) computeBudget(open *connection, now time.Duration) (budget int, d
 			return 0, 0
 		}
 	}
-	if !l.isRateLimited() || probeDue && open.remainder == nil {
+	if !l.isRateLimited() || probeDue {
 		return budget, 0
 	}
 	if wait := l.scheduler.pacedUntil - now; wait > 0 {
@@ -98,40 +97,41 @@ func (l *link) computeBudget(open *connection, now time.Duration) (budget int, d
 	return min(budget, max(int(l.controller.Rate()*pacingQuantum.Seconds()), minWriteBytes)), 0
 }
 
+func (l *link) isProbeDue(open *connection) bool {
+	return open.lane == laneVideo && l.scheduler.probeBytes > 0 && open.remainder == nil
+}
+
 func (l *link) isVideoWaiting() bool {
 	return !l.queues[laneVideo].isEmpty() ||
 		slices.ContainsFunc(l.connections, func(open *connection) bool { return open.lane == laneVideo && open.remainder != nil })
 }
 
-// takeData appends up to budget bytes of the current message and of further
-// ones to pieces, or a whole probe, and records them as written.
+// takeData appends a probe that is due, or else up to budget bytes of the
+// current message and of further ones, and records them as written.
 func (l *link) takeData(open *connection, pieces [][]byte, budget int, now time.Duration) [][]byte {
 	size := 0
-	if open.lane == laneVideo && l.scheduler.probeBytes > 0 && open.remainder == nil {
-		probe := frame{kindProbe, encodeFields(encodeDuration(now)), padding[:l.scheduler.probeBytes]}
-		l.scheduler.probeBytes = 0
-		pieces, size = append(pieces, probe.appendPrefix(nil), probe.payload), probe.size()
-	} else {
-		for size < budget {
-			if open.remainder == nil {
-				prefix := l.startMessage(open, size, now)
-				if prefix == nil {
-					break
-				}
-				pieces, size = append(pieces, prefix), size+len(prefix)
+	for size < budget {
+		if open.remainder == nil {
+			prefix := l.startMessage(open, size, now)
+			if prefix == nil {
+				break
 			}
-			piece := open.remainder[:min(len(open.remainder), max(budget-size, 0))]
-			if open.remainder = open.remainder[len(piece):]; len(open.remainder) == 0 {
-				open.remainder = nil
-			}
-			pieces, size = append(pieces, piece), size+len(piece)
+			pieces, size = append(pieces, prefix), size+len(prefix)
 		}
-		if open.lane == laneVideo {
-			l.scheduler.videoBytes += int64(size)
+		piece := open.remainder[:min(len(open.remainder), max(budget-size, 0))]
+		if open.remainder = open.remainder[len(piece):]; len(open.remainder) == 0 {
+			open.remainder = nil
 		}
-		if l.isRateLimited() {
-			l.scheduler.pacedUntil = max(l.scheduler.pacedUntil, now-pacingQuantum) + l.computeSendTime(size)
-		}
+		pieces, size = append(pieces, piece), size+len(piece)
+	}
+	if open.lane == laneVideo {
+		l.scheduler.videoBytes += int64(size)
+	}
+	if l.isRateLimited() {
+		l.scheduler.pacedUntil = max(l.scheduler.pacedUntil, now-pacingQuantum) + l.computeSendTime(size)
+	}
+	if l.isProbeDue(open) {
+		pieces, size = l.appendProbe(pieces, size, now)
 	}
 	if size > 0 {
 		open.flight.addWrite(size, now)
@@ -144,18 +144,36 @@ func (l *link) takeData(open *connection, pieces [][]byte, budget int, now time.
 	return pieces
 }
 
+// appendProbe appends the padding of a probe and adds its size. On a lossy path
+// it makes several frames, so that the peer reports the prefix before the first loss.
+func (l *link) appendProbe(pieces [][]byte, size int, now time.Duration) ([][]byte, int) {
+	total, sentAt := l.scheduler.probeBytes, now.Truncate(time.Microsecond)
+	l.scheduler.probeBytes = 0
+	l.controller.StartProbe(sentAt, total)
+	l.runAfter(congestion.ProbePingDelay, l.requestPing)
+	next := total
+	if l.controller.IsLossy(now) {
+		next = min(total, firstProbeFrameBytes)
+	}
+	for written := 0; written < total; written, next = next, min(2*next, total) {
+		probe := frame{kindProbe, encodeFields(encodeDuration(sentAt), uint64(next)), padding[:next-written]}
+		pieces, size = append(pieces, probe.appendPrefix(nil), probe.payload), size+probe.size()
+	}
+	return pieces, size
+}
+
 func (l *link) computeSendTime(size int) time.Duration {
 	if !l.isRateLimited() {
 		return 0
 	}
-	return time.Duration(float64(size) / l.controller.Rate() * float64(time.Second))
+	return time.Duration(float64(size) / l.controller.PacingRate() * float64(time.Second))
 }
 
 // startMessage takes the first message that can still meet its deadline, sets
 // open.remainder to its payload and returns the bytes before that, or nil.
 // batchBytes is what the current write holds so far.
 func (l *link) startMessage(open *connection, batchBytes int, now time.Duration) []byte {
-	for waiting := &l.queues[open.lane]; !waiting.isEmpty() && l.canTakeMessages(open); {
+	for waiting := &l.queues[open.lane]; !waiting.isEmpty() && l.canTakeMessages(open) && !l.isProbeDue(open); {
 		next := waiting.pop()
 		if next.isExpired(now + l.computeSendTime(next.size())) {
 			l.drop(&next, dropExpired)

@@ -27,14 +27,28 @@ const (
 	maxPendingHandshakes = 1024
 )
 
-// handshake secures tcp, or closes it and returns an error.
-func (t *Transport) handshake(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) (*connection, error) {
+// DialContext opens a plain TCP connection to another node's public listener,
+// by the same route and with the same socket options as a link.
+func (t *Transport) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	opened, err := t.proxy.connect(ctx, address, false)
+	if err == nil {
+		t.tune(opened.(*net.TCPConn))
+	}
+	return opened, err
+}
+
+func (t *Transport) tune(tcp *net.TCPConn) {
 	// Loopback loses nothing, and BBR's pacing there costs CPU and delay.
 	if err := tuneSocket(tcp, !tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
 		t.warnOnce.Do(func() {
 			t.logger.Warn("BBR is unavailable, so 1% packet loss limits a link to about 2 Mbit/s; load the tcp_bbr module and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
 		})
 	}
+}
+
+// handshake secures tcp, or closes it and returns an error.
+func (t *Transport) handshake(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) (*connection, error) {
+	t.tune(tcp)
 	opened := newConnection(tcp, secure)
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()

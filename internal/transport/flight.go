@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// flight tracks the bytes of a video or bulk connection until the peer acknowledges them.
+// flight tracks the bytes of a control, video or bulk connection until the peer acknowledges them.
 type flight struct {
 	writtenBytes, acknowledgedBytes int64
 	// writes are the unacknowledged writes, oldest first.

@@ -33,7 +33,11 @@ type lane uint8
 
 const (
 	laneControl lane = iota
+	// laneDuplicate repeats the frames of laneControl, and lanePing only its
+	// pings and their answers. lanePing is so sparse that few of its frames wait
+	// for a retransmission, so their delay is that of the path's queues.
 	laneDuplicate
+	lanePing
 	laneVideo
 	laneBulk
 	laneCount

@@ -40,7 +40,7 @@ type link struct {
 	// control is the laneControl connection that this node writes to, or nil.
 	control *connection
 	dials   [laneCount]dialState
-	// queues[laneDuplicate] is unused.
+	// queues[laneDuplicate] and queues[lanePing] are unused.
 	queues   [laneCount]queue
 	calls    map[uint64]*pendingCall
 	detector detector
@@ -193,7 +193,7 @@ func (l *link) handleHello(greeted *connection, greeting hello, now time.Duratio
 				l.closeConnection(open)
 			}
 		}
-		l.controller, l.session = congestion.Controller{}, l.transport.sequence.Add(1)
+		l.controller, l.session, l.pings.answeredSentAt = congestion.Controller{}, l.transport.sequence.Add(1), 0
 	}
 	l.incarnation, l.announcedAddress = greeting.incarnation, greeting.address
 	l.heardAt.Store(int64(now))

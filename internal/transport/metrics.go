@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	laneNames  = [laneCount]string{"control", "duplicate", "video", "bulk"}
+	laneNames  = [laneCount]string{"control", "duplicate", "ping", "video", "bulk"}
 	classNames = [...]string{"control", "audio", "video", "bulk"}
 )
 

@@ -39,7 +39,7 @@ func (l *link) readFrames(open *connection) error {
 		size := next.size()
 		l.receivedBytes.Add(uint64(size))
 		l.transport.metrics.receivedBytes[open.lane].Add(uint64(size))
-		if open.lane == laneControl && next.kind != kindHello {
+		if open.lane == laneControl && next.kind >= kindDiscontinuity {
 			err = l.deliverInOrder(open, index, next)
 			index++
 		} else {
@@ -52,7 +52,7 @@ func (l *link) readFrames(open *connection) error {
 }
 
 // deliverInOrder dispatches the frame numbered index of control if it is the
-// next one. Whichever of a frame and its duplicate arrives first is delivered.
+// next one. Only kindDiscontinuity and higher kinds are numbered. Whichever of a frame and its duplicate arrives first is delivered.
 func (l *link) deliverInOrder(control *connection, index uint64, next frame) error {
 	control.deliveryMutex.Lock()
 	defer control.deliveryMutex.Unlock()
@@ -120,7 +120,7 @@ func (l *link) dispatch(open *connection, received frame) error {
 	case kindPong:
 		l.handlePong(&fields, now)
 	case kindProbe:
-		result := encodeFields(fields.ReadUvarint(), encodeDuration(now), uint64(len(received.payload)))
+		result := encodeFields(fields.ReadUvarint(), fields.ReadUvarint(), encodeDuration(now))
 		l.sendUrgent(frame{kind: kindProbeResult, header: result})
 	case kindProbeResult:
 		l.handleProbeResult(&fields)

@@ -17,12 +17,13 @@ const (
 )
 
 // selectReferences returns the nodes whose wall clocks self compares with its
-// own: one per region in turn, nearest first, and never an edge.
+// own: one per region in turn, nearest first. They are never edges, and never in
+// the site of self, whose clocks are likely to share a fault with its own.
 func selectReferences(members *cluster.Members, self cluster.Node) []string {
 	var byRegion [][]cluster.Node
 	for _, region := range members.RegionsByDistance(self.Region) {
 		candidates := slices.Concat(members.InRegion(cluster.RoleRegional, region), members.InRegion(cluster.RoleController, region), members.InRegion(cluster.RoleRegistry, region))
-		byRegion = append(byRegion, cluster.RankNodes(self.Name, slices.DeleteFunc(candidates, func(node cluster.Node) bool { return node.Name == self.Name })))
+		byRegion = append(byRegion, cluster.RankNodes(self.Name, slices.DeleteFunc(candidates, func(node cluster.Node) bool { return node.Site == self.Site })))
 	}
 	var references []string
 	for rank := range referenceCount {

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"iter"
-	"math"
 	"slices"
 	"time"
 
@@ -15,18 +13,12 @@ const (
 	maxVideoBacklog = 600 * time.Millisecond
 	// feedbackTimeout stops video and bulk when a pong is this much later than a round trip.
 	feedbackTimeout = 400 * time.Millisecond
+	// collapseTimeout is the same for asking the kernel whether the path drops
+	// most packets, if more than collapseBytes are in flight.
+	collapseTimeout = 150 * time.Millisecond
+	collapseBytes   = 64 << 10
 	// stallTimeout closes a data connection that delivers nothing while pings are answered.
 	stallTimeout = 3 * time.Second
-
-	maxVideoConnections = 8
-	// poolGrowthInterval is the least time between two additions to the pool.
-	poolGrowthInterval = 500 * time.Millisecond
-	// poolShrinkDelay is how long a connection stays after the last need for it.
-	poolShrinkDelay = 20 * time.Second
-	// maxVideoWait is the time in the queue that shows that all connections are busy.
-	maxVideoWait = 40 * time.Millisecond
-	// lossyConnectionRate is the video, in bytes per second, that a connection on a lossy path is sized for.
-	lossyConnectionRate = 500_000
 )
 
 // padding is the payload of every probe.
@@ -37,6 +29,8 @@ type schedulerState struct {
 	// The byte counts are cumulative over all data connections. abandonedBytes
 	// were unacknowledged when their connections closed.
 	writtenBytes, videoBytes, deliveredBytes, abandonedBytes int64
+	// congested is the controller's state at the last applyRate.
+	congested bool
 	// pacedUntil is when the bytes written so far will have left at the allowed rate.
 	pacedUntil time.Duration
 	// bulkLimited records that bulk data waited for its window since the last pong.
@@ -71,7 +65,9 @@ func (l *link) shedVideo() {
 
 func (l *link) acknowledge(connectionID uint64, receivedBytes int64, now time.Duration) {
 	for _, open := range l.connections {
-		if open.id == connectionID && open.dialed && open.lane >= laneVideo {
+		if open.id == connectionID && open.lane == laneControl {
+			l.pings.deliveredBytes += open.flight.acknowledge(receivedBytes, now)
+		} else if open.id == connectionID && open.dialed && open.lane >= laneVideo {
 			l.scheduler.deliveredBytes += open.flight.acknowledge(receivedBytes, now)
 		}
 	}
@@ -79,7 +75,9 @@ func (l *link) acknowledge(connectionID uint64, receivedBytes int64, now time.Du
 
 // abandonFlight reports the unacknowledged messages of a closed connection as dropped.
 func (l *link) abandonFlight(closed *connection) {
-	l.scheduler.abandonedBytes += closed.flight.countUnacknowledged()
+	if closed.lane >= laneVideo {
+		l.scheduler.abandonedBytes += closed.flight.countUnacknowledged()
+	}
 	for _, message := range closed.flight.messages {
 		go message.onDrop()
 	}
@@ -88,7 +86,8 @@ func (l *link) abandonFlight(closed *connection) {
 
 // applyFeedback completes feedback with the state of the data connections and acts on it.
 func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
-	feedback.DeliveredBytes = l.scheduler.deliveredBytes
+	feedback.DeliveredBytes = l.scheduler.deliveredBytes + l.pings.deliveredBytes
+	feedback.AudioLag = l.control.flight.measureLag(feedback.SentAt)
 	// The mean discounts a single connection that waits for a retransmission.
 	activeCount := 0
 	for _, open := range slices.Clone(l.connections) {
@@ -96,24 +95,53 @@ func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
 		if min(lag, feedback.SentAt-open.flight.advancedAt) > stallTimeout {
 			l.closeConnection(open)
 		} else if open.lane == laneVideo && (lag > 0 || open.flight.advancedAt == now) {
-			feedback.Lag += lag
+			feedback.VideoLag += lag
 			activeCount++
 		}
 	}
-	feedback.Lag /= time.Duration(max(activeCount, 1))
-	wasCongested := l.controller.Congested()
+	feedback.VideoLag /= time.Duration(max(activeCount, 1))
 	l.controller.Update(now, feedback, l.scheduler.bulkLimited)
 	l.scheduler.bulkLimited = false
-	if l.controller.Congested() && !wasCongested {
+	if l.controller.ShouldDiscard(l.scheduler.countUnacknowledged()) {
+		l.discardBacklog(feedback.SentAt)
+	}
+	l.applyRate()
+}
+
+// applyRate acts on a change of the controller's state.
+func (l *link) applyRate() {
+	switch congested := l.controller.Congested(); {
+	case congested && !l.scheduler.congested:
 		l.transport.metrics.congestions.Inc()
-		l.transport.logger.Info("link is congested", "peer", l.name, "video_bits_per_second", int64(8*l.controller.Rate()), "lag", feedback.Lag, "round_trip", feedback.RoundTrip)
+		l.transport.logger.Info("link is congested", "peer", l.name, "video_bits_per_second", int64(8*l.controller.Rate()))
+	case !congested && l.scheduler.congested:
+		l.transport.logger.Info("link has recovered", "peer", l.name)
 	}
-	if l.isRateLimited() && l.controller.ShouldDiscard(l.scheduler.countUnacknowledged()) && !l.transport.testing.IsDisabled(SafeguardBacklogReset) {
-		l.transport.metrics.resets.Inc()
-		l.closeWriters(func(open *connection) bool { return open.flight.measureLag(feedback.SentAt) > 0 })
-	}
+	l.scheduler.congested = l.controller.Congested()
 	l.shedVideo()
 	l.wakeDataWriters()
+}
+
+// discardBacklog resets the connections, other than control and ping, that have
+// not delivered what they wrote before cutoff. TCP would otherwise keep
+// retransmitting seconds of stale video in competition with audio.
+func (l *link) discardBacklog(cutoff time.Duration) {
+	if l.isRateLimited() && !l.transport.testing.IsDisabled(SafeguardBacklogReset) {
+		l.transport.metrics.resets.Inc()
+		l.closeWriters(func(open *connection) bool { return open.lane == laneDuplicate || open.flight.measureLag(cutoff) > 0 })
+	}
+}
+
+// detectCollapse covers a queue that overflows so much that pings are lost as well.
+func (l *link) detectCollapse(now time.Duration) {
+	if l.pings.measureUnanswered(now) > l.controller.MinRTT()+collapseTimeout && l.scheduler.countUnacknowledged() > collapseBytes &&
+		slices.ContainsFunc(l.connections, func(open *connection) bool {
+			return open.dialed && open.lane == laneVideo && isLosingMostPackets(open.socket.TCPConn)
+		}) {
+		l.controller.Collapse(now)
+		l.discardBacklog(now)
+		l.applyRate()
+	}
 }
 
 func (l *link) wakeDataWriters() {
@@ -124,87 +152,12 @@ func (l *link) wakeDataWriters() {
 	}
 }
 
-// closeWriters closes the connections, other than control, that this node dialed and that match.
-func (l *link) closeWriters(matches func(*connection) bool) {
-	for index := len(l.connections) - 1; index >= 0; index-- {
-		if open := l.connections[index]; open.dialed && open.lane != laneControl && matches(open) {
-			l.closeConnection(open)
-		}
-	}
-}
-
 func (l *link) handleProbeResult(fields *wire.Reader) {
-	sentAt, receivedAt, size := readDuration(fields), readDuration(fields), fields.ReadUvarint()
-	if fields.Err() != nil || !l.controller.Congested() {
-		return
+	sentAt, receivedBytes, receivedAt := readDuration(fields), fields.ReadUvarint(), readDuration(fields)
+	if fields.Err() == nil && l.controller.Congested() {
+		l.controller.AddProbeResult(sentAt, receivedAt, int(min(receivedBytes, congestion.MaxProbeBytes)))
+		l.applyRate()
 	}
-	l.controller.AddProbeResult(int(min(size, congestion.MaxProbeBytes)), sentAt, receivedAt)
-	if !l.controller.Congested() {
-		l.transport.logger.Info("link has recovered", "peer", l.name)
-	}
-}
-
-// scheduleData opens and closes the link's other connections and starts probes.
-func (l *link) scheduleData(now time.Duration) {
-	if l.detector.silent {
-		return
-	}
-	lossy := l.controller.IsLossy(now)
-	if lossy && now-l.pings.messageAt < time.Second && !l.transport.testing.IsDisabled(SafeguardAudioDuplication) {
-		if l.countWriters(laneDuplicate) == 0 {
-			l.startDial(laneDuplicate, now)
-		}
-	} else {
-		l.closeWriters(func(open *connection) bool { return open.lane == laneDuplicate })
-	}
-	if !l.queues[laneBulk].isEmpty() && l.countWriters(laneBulk) == 0 {
-		l.startDial(laneBulk, now)
-	}
-	l.resizeVideoPool(lossy, now)
-	l.wakeDataWriters()
-	if l.isRateLimited() {
-		l.scheduleProbe()
-	}
-}
-
-func (l *link) resizeVideoPool(lossy bool, now time.Duration) {
-	size, waiting := l.countWriters(laneVideo), &l.queues[laneVideo]
-	if size == 0 {
-		if !waiting.isEmpty() || l.controller.Congested() {
-			l.startDial(laneVideo, now)
-		}
-		return
-	}
-	required := 1
-	switch {
-	case l.controller.Congested() || l.transport.testing.IsDisabled(SafeguardVideoPool):
-	case !waiting.isEmpty() && now-waiting.peek().queuedAt > maxVideoWait && l.controller.MinRTT() > time.Millisecond && !l.controller.HasQueue():
-		required = size + 1
-	case lossy:
-		required = int(math.Ceil(l.controller.MeasureVideoRate() / lossyConnectionRate))
-	}
-	if required >= size {
-		l.scheduler.poolNeededAt = now
-	}
-	if size < min(required, maxVideoConnections) && now-l.scheduler.poolGrownAt > poolGrowthInterval {
-		l.scheduler.poolGrownAt = now
-		l.startDial(laneVideo, now)
-	}
-	if l.scheduler.shrinking = size > 1 && now-l.scheduler.poolNeededAt > poolShrinkDelay; l.scheduler.shrinking {
-		if newest := l.findVideoWriter(slices.Backward(l.connections)); newest.flight.countUnacknowledged() == 0 && newest.remainder == nil {
-			l.closeConnection(newest)
-		}
-	}
-}
-
-// findVideoWriter returns the first laneVideo connection in order that this node dialed.
-func (l *link) findVideoWriter(order iter.Seq2[int, *connection]) *connection {
-	for _, open := range order {
-		if open.dialed && open.lane == laneVideo {
-			return open
-		}
-	}
-	return nil
 }
 
 // scheduleProbe sets a timer if the next probe slot starts before the tick after next.
@@ -216,13 +169,20 @@ func (l *link) scheduleProbe() {
 		return
 	}
 	l.scheduler.probeSlot = slot
-	time.AfterFunc(delay, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if l.countWriters(laneVideo) > 0 && !l.isFeedbackLate(l.transport.clock.Monotonic()) {
-			l.scheduler.probeBytes = l.controller.SizeProbe(slot)
+	l.runAfter(delay, func() {
+		if now := l.transport.clock.Monotonic(); l.countWriters(laneVideo) > 0 && !l.isFeedbackLate(now) {
+			l.scheduler.probeBytes = l.controller.SizeProbe(now, slot)
 			l.ready[laneVideo].Broadcast()
 		}
+	})
+}
+
+// runAfter runs action under l.mutex after delay.
+func (l *link) runAfter(delay time.Duration, action func()) *time.Timer {
+	return time.AfterFunc(delay, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		action()
 	})
 }
 

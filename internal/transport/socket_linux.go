@@ -35,3 +35,15 @@ func tuneSocket(tcp *net.TCPConn, useBBR bool) error {
 	}
 	return nil
 }
+
+// isLosingMostPackets reports whether the kernel has marked a third or more of
+// the packets in flight as lost, as it does for all of them after a timeout.
+func isLosingMostPackets(tcp *net.TCPConn) (losing bool) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			losing = err == nil && info.Lost >= 10 && 3*info.Lost >= info.Unacked
+		})
+	}
+	return losing
+}

@@ -13,3 +13,5 @@ func tuneSocket(_ *net.TCPConn, useBBR bool) error {
 	}
 	return nil
 }
+
+func isLosingMostPackets(*net.TCPConn) bool { return false }

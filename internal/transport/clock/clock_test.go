@@ -1,0 +1,61 @@
+package clock
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runClock synchronizes clock each second with references whose wall clocks are
+// off by errors, and returns the largest error of its cluster time. The caller is in a synctest bubble.
+func runClock(t *testing.T, clock *Clock, seconds int, errors ...time.Duration) (worst time.Duration) {
+	const roundTrip = 20 * time.Millisecond
+	for range seconds {
+		for index, offset := range errors {
+			clock.AddSample(string(rune('a'+index)), time.Now().Add(offset-roundTrip/2), roundTrip)
+		}
+		before := clock.Now()
+		clock.Synchronize(2)
+		if clock.Now().Sub(before).Abs() < stepThreshold {
+			require.False(t, clock.Now().Before(before), "cluster time went backward")
+		}
+		time.Sleep(time.Second)
+		worst = max(worst, time.Until(clock.Now()).Abs())
+	}
+	return worst
+}
+
+func TestOwnStepAndDriftAreOutvoted(t *testing.T) {
+	for _, step := range []time.Duration{0, time.Minute, -time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			clock := New()
+			require.Zero(t, runClock(t, clock, 3, 0, 0))
+			clock.InjectFault(step, 500)
+			require.Less(t, runClock(t, clock, 600, 0, 0), 15*time.Millisecond)
+		})
+	}
+}
+
+func TestWrongReferencesAreOutvoted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Zero(t, runClock(t, New(), 10, time.Hour, time.Hour, 0, 0))
+		require.Zero(t, runClock(t, New(), 10, time.Hour, time.Hour, 0))
+	})
+}
+
+func TestWrongClockAtStartIsCorrected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.InDelta(t, time.Hour, runClock(t, New(), 1, time.Hour, time.Hour), float64(time.Millisecond))
+	})
+}
+
+func TestIsolatedNodeIgnoresItsWallClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := New()
+		runClock(t, clock, 3, 0, 0)
+		clock.InjectFault(time.Minute, 0)
+		require.Zero(t, runClock(t, clock, 30))
+	})
+}

@@ -1,0 +1,100 @@
+package congestion
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Feedback is what the answer to one ping tells the sender.
+type Feedback struct {
+	// SentAt is on the sender's clock and ReceivedAt on the peer's.
+	SentAt, ReceivedAt time.Duration
+	RoundTrip          time.Duration
+	// AudioBytes, which includes control messages, and VideoBytes were written
+	// before the ping. DeliveredBytes, of all classes, had arrived with it. All are cumulative.
+	AudioBytes, VideoBytes, DeliveredBytes int64
+	// AudioLag and VideoLag are how long before the ping the oldest byte that
+	// had not arrived was written. A longer path does not change them. A
+	// retransmission raises them briefly, and a shortage of capacity for good.
+	AudioLag, VideoLag time.Duration
+}
+
+// getForwardDelay includes the unknown offset between the two clocks.
+func (f Feedback) getForwardDelay() time.Duration { return f.ReceivedAt - f.SentAt }
+
+func (f Feedback) getLag() time.Duration { return max(f.AudioLag, f.VideoLag) }
+
+func getSentAt(f Feedback) time.Duration { return f.SentAt }
+
+// minSamples is the number of samples that a history keeps whatever their age.
+const minSamples = 3
+
+// history is the recent feedback of a link.
+type history struct {
+	samples []Feedback // oldest first
+	// baseDelay is the lowest forward delay since baseFrom: the path's own.
+	baseDelay, baseFrom time.Duration
+	minRTT              time.Duration
+}
+
+// add appends feedback and forgets what is older than window.
+func (h *history) add(feedback Feedback, window time.Duration) {
+	for len(h.samples) >= minSamples && feedback.SentAt-h.samples[0].SentAt > window {
+		h.samples = slices.Delete(h.samples, 0, 1)
+	}
+	h.samples = append(h.samples, feedback)
+	h.baseDelay, h.minRTT = feedback.getForwardDelay(), feedback.RoundTrip
+	for _, past := range h.samples {
+		if past.SentAt >= h.baseFrom {
+			h.baseDelay, h.minRTT = min(h.baseDelay, past.getForwardDelay()), min(h.minRTT, past.RoundTrip)
+		}
+	}
+}
+
+func (h *history) fromEnd(index int) Feedback { return h.samples[len(h.samples)-1-index] }
+
+// findMinimum returns the lowest value of the last two samples and of all within
+// window. The minimum ignores what a retransmission delayed.
+func (h *history) findMinimum(window time.Duration, valueOf func(Feedback) time.Duration) time.Duration {
+	if len(h.samples) < 2 {
+		return 0
+	}
+	lowest := time.Duration(math.MaxInt64)
+	for index := 0; index < len(h.samples) && (index < 2 || h.fromEnd(0).SentAt-h.fromEnd(index).SentAt <= window); index++ {
+		lowest = min(lowest, valueOf(h.fromEnd(index)))
+	}
+	return lowest
+}
+
+// measureQueue returns the queueing delay that has lasted for window.
+func (h *history) measureQueue(window time.Duration) time.Duration {
+	return h.findMinimum(window, func(f Feedback) time.Duration { return f.getForwardDelay() - h.baseDelay })
+}
+
+// measureRate returns the growth of bytesOf over at least window of timeOf, or over the whole history.
+func (h *history) measureRate(window time.Duration, timeOf func(Feedback) time.Duration, bytesOf func(Feedback) int64) float64 {
+	if len(h.samples) < 2 {
+		return 0
+	}
+	first, last := h.samples[0], h.fromEnd(0)
+	for _, first = range slices.Backward(h.samples) {
+		if timeOf(last)-timeOf(first) >= window {
+			break
+		}
+	}
+	return float64(bytesOf(last)-bytesOf(first)) / max(timeOf(last)-timeOf(first), time.Millisecond).Seconds()
+}
+
+func (h *history) measureAudioRate() float64 {
+	return h.measureRate(2*time.Second, getSentAt, func(f Feedback) int64 { return f.AudioBytes })
+}
+
+func (h *history) measureVideoRate(window time.Duration) float64 {
+	return h.measureRate(window, getSentAt, func(f Feedback) int64 { return f.VideoBytes })
+}
+
+// measureDeliveredRate returns the rate at which the peer received all classes.
+func (h *history) measureDeliveredRate(window time.Duration) float64 {
+	return h.measureRate(window, func(f Feedback) time.Duration { return f.ReceivedAt }, func(f Feedback) int64 { return f.DeliveredBytes })
+}
