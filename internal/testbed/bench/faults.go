@@ -196,7 +196,7 @@ func (i *injection) kill(ctx context.Context) error {
 		}
 	}
 	if i.LoseUnflushed {
-		if err := i.postHook(ctx, cluster.RoleRegional, "disk", map[string]bool{"lose_unflushed": true}); err != nil {
+		if err := i.postHook(ctx, cluster.RoleRegional, "disk", map[string]bool{"power_loss": true}); err != nil {
 			return err
 		}
 	}
