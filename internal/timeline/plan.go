@@ -63,7 +63,12 @@ func (c *Cutter) planCut(isFinal bool) (next cut, isReady bool) {
 			}
 		}
 	}
-	return cut{end: max(end, head+minCutDuration)}, isReady
+	end = max(end, head+minCutDuration)
+	if format := session.audioFormat; format != nil {
+		// Every audio part has a frame, so a run of short parts would move the audio ahead of the timeline.
+		end = max(end, media.TicksToDuration(c.audioStart-media.AudioFrameSamples, format.description.Timescale))
+	}
+	return cut{end: end}, isReady
 }
 
 // findLatestEnd returns the latest end of the next entry at which no track's
