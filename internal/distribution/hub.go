@@ -153,7 +153,7 @@ func (h *Hub) runTick(now time.Time) {
 	isRefresh := tick%int64(refreshInterval/tickInterval) == 2
 	if isRefresh {
 		for name := range h.router.getStandbys() {
-			h.getPeer(name)
+			h.warmLink(h.getPeer(name))
 		}
 	}
 	if hasPeerChanged := h.pollPeers(now); !hasPeerChanged && tick%2 != 0 {
@@ -247,6 +247,9 @@ func (h *Hub) lockStream(channel string, shouldCreate bool) *stream {
 }
 
 func (h *Hub) handleItem(from string, header, payload []byte) {
+	if len(header) == 0 {
+		return
+	}
 	received, err := decodeItem(header)
 	if err != nil {
 		h.reportInvalid(from, err)
@@ -260,6 +263,10 @@ func (h *Hub) handleItem(from string, header, payload []byte) {
 
 func (h *Hub) handleBatch(from string, _, batch []byte) {
 	p := h.getPeer(from)
+	if len(batch) == 1 {
+		// An empty batch is a warm-up: the answer makes the transport dial its video connection.
+		h.Network.Send(from, transport.Message{Kind: h.Tier.getDownstreamKinds().item, Class: transport.Video})
+	}
 	err := decodeBatch(batch, func(r *request) {
 		if s := h.lockStream(r.channel, r.mode != modeClosed); s != nil {
 			defer s.mutex.Unlock()

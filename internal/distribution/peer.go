@@ -30,6 +30,8 @@ type peer struct {
 	isShedding atomic.Bool
 	// isAllocated is set while subscribers are limited to a rate. Only Hub.Run uses it.
 	isAllocated bool
+	// warmSession is 1 more than the session in which the link was warmed. Only Hub.Run uses it.
+	warmSession uint64
 
 	mutex       sync.Mutex // guards the fields below
 	batch       []byte
@@ -124,6 +126,16 @@ func (h *Hub) queueRecord(p *peer, record interface{ appendTo([]byte) []byte }) 
 	}
 	if p.batch = record.appendTo(p.batch); len(p.batch) >= maxBatchBytes {
 		h.sendBatch(p)
+	}
+}
+
+// warmLink asks an upstream node in another site to open its video connection,
+// once in each session, so that the first part does not wait for the handshakes.
+func (h *Hub) warmLink(p *peer) {
+	state := p.state.Load()
+	if node, _ := h.Directory.Members().FindNode(p.name); node.Site != h.Self.Site && state.Alive && p.warmSession != state.Session+1 {
+		p.warmSession = state.Session + 1
+		h.Network.Send(p.name, transport.Message{Kind: h.Tier.getUpstreamKinds().request, Class: transport.Control, Payload: []byte{formatVersion}})
 	}
 }
 

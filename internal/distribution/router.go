@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"sync"
@@ -91,16 +92,21 @@ func (r *router) listCandidates(channel, parent string) []candidate {
 	return candidates
 }
 
-// listReplicas puts a replica of this region first: replication has already
+// listReplicas orders the replicas by distance, since the nearest answers a cold
+// join first. One in this region is preferred for good: replication has already
 // brought the parts to it.
 func (r *router) listReplicas(members *cluster.Members, replicas []string) (candidates []candidate) {
 	for _, name := range replicas {
-		if node, _ := members.FindNode(name); node.Region == r.self.Region {
-			candidates = slices.Insert(candidates, 0, candidate{name: name, region: node.Region})
-		} else {
-			candidates = append(candidates, candidate{name: name, region: node.Region, bias: detourBias})
+		node, _ := members.FindNode(name)
+		replica := candidate{name: name, region: node.Region}
+		if node.Region != r.self.Region {
+			replica.bias = detourBias
 		}
+		candidates = append(candidates, replica)
 	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Compare(members.RoundTrip(r.self.Region, a.region), members.RoundTrip(r.self.Region, b.region))
+	})
 	return candidates
 }
 
