@@ -21,8 +21,12 @@ const Hold = -2
 const (
 	// joinTimeout is how long the first audio waits for video.
 	joinTimeout = 1400 * time.Millisecond
-	// backlogTimeout is how long stale audio waits for fresher audio behind it.
-	backlogTimeout = 400 * time.Millisecond
+	// Audio older than ladder.MaxDelay is the head of a backlog, and is skipped, unless
+	// it keeps arriving that late for steadyDuration with no pause of maxSteadyPause.
+	steadyDuration = 600 * time.Millisecond
+	maxSteadyPause = 1200 * time.Millisecond
+	// maxAge is the age at which audio is dropped without having played.
+	maxAge = 6 * time.Second
 	// minSkip is the smallest gain in delay that justifies a skip.
 	minSkip = 300 * time.Millisecond
 	// maxBufferedParts bounds each queue.
@@ -123,10 +127,11 @@ func (b *Buffer) FindPlayingIndex() (index uint64, ok bool) {
 // AddAudio appends the next part of the master clock.
 func (b *Buffer) AddAudio(now time.Duration, part Part) {
 	b.Advance(now)
-	if age := now - part.Captured; len(b.audio) == 0 || b.started && age < b.waitingAge-minSkip/3 {
+	if age := now - part.Captured; len(b.audio) == 0 || b.started && (age < b.waitingAge-minSkip/3 || now-b.audio[len(b.audio)-1].arrived > maxSteadyPause) {
 		b.waitingSince, b.waitingAge = now, age
 	}
 	if len(b.audio) < maxBufferedParts {
+		part.arrived = now
 		b.audio = append(b.audio, part)
 	}
 	b.Advance(now)
@@ -182,8 +187,12 @@ func (b *Buffer) Close(now time.Duration) {
 
 func (b *Buffer) tryStart(now time.Duration) {
 	newest := b.audio[len(b.audio)-1]
-	waited := now - b.waitingSince
-	if now-newest.Captured > ladder.MaxDelay && waited < backlogTimeout {
+	if now-newest.Captured > maxAge {
+		b.output.Skip(b.audio[0].Index, newest.Index)
+		b.audio = b.audio[:0]
+		return
+	}
+	if now-newest.Captured > ladder.MaxDelay && newest.arrived-b.waitingSince < steadyDuration {
 		return
 	}
 	if b.started {
@@ -192,7 +201,7 @@ func (b *Buffer) tryStart(now time.Duration) {
 		return
 	}
 	first, position := b.findPosition(now)
-	if waited < joinTimeout {
+	if now-b.waitingSince < joinTimeout {
 		isDue := now-b.audio[0].Captured >= b.Pacer.Target()
 		if !b.IsLive || !isDue || len(b.video) > 0 && b.audio[first].Index < b.video[0].Index {
 			return

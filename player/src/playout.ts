@@ -15,8 +15,11 @@ const VIDEO_GRACE = 400;
 /** The audio that must be buffered ahead to leave a stall. */
 const RESUME_BUFFER = 230;
 const JOIN_TIMEOUT = 1400;
-/** How long stale audio waits for fresher audio behind it. */
-const BACKLOG_TIMEOUT = 400;
+/** Audio older than MAX_DELAY is the head of a backlog, unless it keeps arriving that late for STEADY_DURATION. */
+const STEADY_DURATION = 600;
+const MAX_STEADY_PAUSE = 1200;
+/** How long the element may wait although its audio is buffered. */
+const STUCK_TIMEOUT = 150;
 const MIN_SKIP = 300;
 /** The media that is kept behind the playhead. It exceeds any keyframe interval. */
 const BACK_BUFFER = 20_000;
@@ -84,8 +87,10 @@ export class Playout {
   #video: { start: number; end: number; track: number; index: number }[] = [];
   #isPositioned = false;
   #isStarved = false;
+  #starvedTime = 0;
   #waitingSince = Infinity;
   #waitingAge = Infinity;
+  #audioTime = 0;
   #removedUntil = 0;
 
   constructor(options: PlayoutOptions) {
@@ -157,9 +162,11 @@ export class Playout {
 
   addAudio(now: number, part: AudioPart): void {
     const age = this.#options.clock.measureAge(now, part.captureTime);
-    if (this.#waitingSince === Infinity || (this.hasStarted && age < this.#waitingAge - MIN_SKIP / 3)) {
+    const isUnsteady = age < this.#waitingAge - MIN_SKIP / 3 || now - this.#audioTime > MAX_STEADY_PAUSE;
+    if (this.#waitingSince === Infinity || (this.hasStarted && isUnsteady)) {
       [this.#waitingSince, this.#waitingAge] = [now, age];
     }
+    this.#audioTime = now;
     const { index, start, end, captureTime, hold } = part;
     this.#audio.push({ index, start, end, captureTime, hold });
     if (part.track === TRACK_AUDIO) this.#pendingAudio.push(part);
@@ -237,19 +244,19 @@ export class Playout {
     const isAtHole = next !== undefined && next.start > current.end + 4 * RENDER_LEAD && this.#isStarved;
     if (isAtHole || (this.#isStarved && this.bufferLength < RESUME_BUFFER)) {
       this.isPlaying = false;
-      this.#waitingSince = isAtHole ? now : Infinity;
+      this.#waitingSince = Infinity;
       return;
     }
     const delay = clock.measureAge(now, programTime);
     const targetPosition = this.#findTargetPosition(now, newest);
     if (delay > MAX_DELAY && targetPosition - this.position >= MIN_SKIP) {
       element.currentTime = targetPosition / 1000;
-    } else if (this.#isStarved && now - this.#waitingSince > JOIN_TIMEOUT) {
+    } else if (this.#isStarved && now - this.#starvedTime > STUCK_TIMEOUT) {
       // The element is stuck at a hole that is too small to see in the parts' ranges.
-      this.#waitingSince = now;
+      this.#starvedTime = now;
       element.currentTime = Math.max(targetPosition, this.position + RENDER_LEAD) / 1000;
     } else if (!this.#isStarved) {
-      this.#waitingSince = now;
+      this.#starvedTime = now;
     }
     const rate = this.pacer.updateRate(delay);
     if (rate !== element.playbackRate) element.playbackRate = rate;
@@ -266,7 +273,8 @@ export class Playout {
     const { element, clock } = this.#options;
     const waited = now - this.#waitingSince;
     if (element.readyState < element.HAVE_METADATA && this.#video.length > 0) return;
-    if (waited < 0 || (clock.measureAge(now, newest.captureTime) > MAX_DELAY && waited < BACKLOG_TIMEOUT)) return;
+    const isStale = clock.measureAge(now, newest.captureTime) > MAX_DELAY;
+    if (isStale && (this.#audioTime - this.#waitingSince < STEADY_DURATION || now - this.#audioTime > MAX_STEADY_PAUSE)) return;
     let position = this.#findTargetPosition(now, newest);
     if (this.hasStarted) {
       if (this.bufferLength < RESUME_BUFFER) return;
@@ -288,7 +296,7 @@ export class Playout {
     }
     if (this.hasStarted || !this.#isPositioned || position > this.position + TOLERANCE) element.currentTime = position / 1000;
     const isFirstStart = !this.hasStarted;
-    [this.isPlaying, this.hasStarted, this.#isStarved, this.#waitingSince] = [true, true, false, now];
+    [this.isPlaying, this.hasStarted, this.#isStarved, this.#starvedTime] = [true, true, false, now];
     if (isFirstStart) this.#play();
   }
 

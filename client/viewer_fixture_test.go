@@ -1,0 +1,243 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/filler"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+const (
+	mockPartDuration    = 200 * time.Millisecond
+	mockPartsPerSegment = 5
+	// mockPipelineDelay runs from the capture of a part's start until an edge has it.
+	mockPipelineDelay = 450 * time.Millisecond
+	mockEventInterval = 7
+)
+
+var mockBitrates = map[media.Track]int{media.TrackAudio: 64_000, media.VideoTrack(0): 2_500_000, media.VideoTrack(1): 1_200_000, media.VideoTrack(2): 500_000}
+
+// mockShow is a channel whose parts are a function of the time, served by
+// in-memory edges named "a", "b" and "c", each in its own site.
+type mockShow struct {
+	start time.Time
+	// lastIndex ends the show if it is not 0.
+	lastIndex uint64
+	edges     map[string]*mockEdge
+}
+
+// mockEdge serves a mockShow. A cut-off edge sends heartbeats but no media.
+type mockEdge struct {
+	show                           *mockShow
+	name                           string
+	server                         http.Server
+	accepted                       chan net.Conn
+	closed                         chan struct{}
+	isSilent, isCutOff, isDraining atomic.Bool
+	// admit, if set, may answer a new join in place of the session.
+	admit func(http.ResponseWriter) bool
+}
+
+// startMockShow starts a show that has been live for 10 s. Its edges stop with ctx.
+func startMockShow(ctx context.Context) *mockShow {
+	show := &mockShow{start: time.Now().Add(-10 * time.Second), edges: map[string]*mockEdge{}}
+	for _, name := range []string{"a", "b", "c"} {
+		edge := &mockEdge{show: show, name: name, accepted: make(chan net.Conn), closed: make(chan struct{})}
+		edge.server.Handler, show.edges[name] = edge, edge
+		go func() { _ = edge.server.Serve(edge) }()
+		context.AfterFunc(ctx, edge.kill)
+	}
+	return show
+}
+
+func (s *mockShow) dial(_ context.Context, _, address string) (net.Conn, error) {
+	edge := s.edges[strings.TrimSuffix(address, ":80")]
+	near, far := net.Pipe()
+	select {
+	case edge.accepted <- far:
+		return near, nil
+	case <-edge.closed:
+		return nil, errors.New("connection refused")
+	}
+}
+
+func (s *mockShow) findNewestIndex() uint64 {
+	return uint64((time.Since(s.start) - mockPipelineDelay) / mockPartDuration)
+}
+
+func (s *mockShow) findArrival(index uint64) time.Time {
+	return s.start.Add(time.Duration(index)*mockPartDuration + mockPipelineDelay)
+}
+
+func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
+	start := time.Duration(index) * mockPartDuration
+	entry := &media.IndexEntry{
+		Index: index, Segment: index / mockPartsPerSegment, PartInSegment: int(index % mockPartsPerSegment),
+		Start: start, Duration: mockPartDuration, CaptureTime: s.start.Add(start), EndOfShow: index == s.lastIndex,
+	}
+	for _, track := range []media.Track{media.TrackAudio, media.VideoTrack(0), media.VideoTrack(1), media.VideoTrack(2)} {
+		entry.Tracks = append(entry.Tracks, media.TrackEntry{
+			Track: track, Timescale: media.VideoTimescale, Present: true, Keyframe: entry.PartInSegment == 0,
+			StartTicks: media.DurationToTicks(start, media.VideoTimescale), DurationTicks: media.DurationToTicks(mockPartDuration, media.VideoTimescale),
+		})
+	}
+	if index%mockEventInterval == 0 {
+		entry.Events = []media.Event{{ID: strconv.FormatUint(index, 10), Type: "bid", Time: start + mockPartDuration/2, Data: []byte("{}")}}
+	}
+	return entry
+}
+
+func (s *mockShow) buildPart(track media.Track, index uint64) []byte {
+	timing, _ := s.buildEntry(index).FindTrack(track)
+	data := make([]byte, mockBitrates[track]/8/mockPartsPerSegment)
+	return fmp4.AppendFragment(nil, 1, 1, []media.Frame{{DecodeTime: timing.StartTicks, Duration: timing.DurationTicks, Keyframe: timing.Keyframe, Data: data}})
+}
+
+var mockInit = sync.OnceValue(func() []byte {
+	data, _ := fmp4.EncodeInit(filler.SlateConfig())
+	return data
+})
+
+func (e *mockEdge) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (e *mockEdge) Close() error {
+	close(e.closed)
+	return nil
+}
+
+func (e *mockEdge) Accept() (net.Conn, error) {
+	select {
+	case conn := <-e.accepted:
+		return conn, nil
+	case <-e.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (e *mockEdge) kill() { _ = e.server.Close() }
+
+// waitForPart reports whether the edge has the part before ctx ends. It calls heartbeat while it is cut off.
+func (e *mockEdge) waitForPart(ctx context.Context, index uint64, heartbeat func()) bool {
+	for delay := time.Until(e.show.findArrival(index)); ; delay = push.HeartbeatInterval {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return false
+		}
+		switch {
+		case e.isSilent.Load():
+		case e.isCutOff.Load():
+			heartbeat()
+		default:
+			return true
+		}
+	}
+}
+
+func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	path, query := strings.Split(strings.TrimPrefix(request.URL.Path, "/live/show/"), "/"), request.URL.Query()
+	track, _ := media.ParseTrack(path[0])
+	index, _ := strconv.ParseUint(strings.TrimSuffix(path[len(path)-1], hls.MediaSuffix), 10, 64)
+	var body []byte
+	switch {
+	case path[0] == "session":
+		if e.admit != nil && e.admit(writer) {
+			return
+		}
+		body, _ = json.Marshal(e.buildSession())
+	case path[0] == "push":
+		parsed, _ := push.ParseRequest(query)
+		e.servePush(request.Context(), writer, parsed)
+	case path[1] == hls.MediaPlaylistName:
+		segment, _ := strconv.ParseUint(query.Get("_HLS_msn"), 10, 64)
+		part, _ := strconv.ParseUint(query.Get("_HLS_part"), 10, 64)
+		e.waitForPart(request.Context(), segment*mockPartsPerSegment+part, func() {})
+		var entries []*media.IndexEntry
+		for index := e.show.findNewestIndex() - 25; index <= e.show.findNewestIndex() && (index <= e.show.lastIndex || e.show.lastIndex == 0); index++ {
+			entries = append(entries, e.show.buildEntry(index))
+		}
+		playlist, _ := hls.Render(track, hls.SelectWindow(entries, 6*time.Second))
+		writer.Header().Set("Content-Encoding", "gzip")
+		body = playlist.Gzip
+	case strings.HasPrefix(path[1], hls.InitPrefix):
+		body = mockInit()
+	default:
+		e.waitForPart(request.Context(), index, func() {})
+		body = e.show.buildPart(track, index)
+	}
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = writer.Write(body)
+}
+
+func (e *mockEdge) buildSession() push.Session {
+	newest := e.show.buildEntry(e.show.findNewestIndex())
+	session := push.Session{
+		Edge: push.Edge{Site: e.name}, ServerTimeMicroseconds: time.Now().UnixMicro(),
+		Position: &push.Position{Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, KeyframeIndex: newest.Segment * mockPartsPerSegment},
+	}
+	for _, track := range newest.Tracks {
+		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: true})
+	}
+	for _, name := range slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == e.name }) {
+		session.Alternates = append(session.Alternates, push.Edge{Site: name, URL: fmt.Sprint("http://", name)})
+	}
+	return session
+}
+
+func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, request push.Request) {
+	send := func(messages ...push.Message) {
+		var data []byte
+		for _, message := range messages {
+			data = message.AppendTo(data)
+		}
+		_, _ = writer.Write(data)
+		writer.(http.Flusher).Flush()
+	}
+	sendStatus := func() { send(push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load(), Available: 0xff}) }
+	if !e.isSilent.Load() {
+		sendStatus()
+	}
+	video, hasVideo := request.VideoTrack()
+	videoFrom, index := request.VideoFrom, request.From
+	if request.AlignToKeyframe {
+		videoFrom = (videoFrom + mockPartsPerSegment - 1) / mockPartsPerSegment * mockPartsPerSegment
+	}
+	if hasVideo {
+		index = min(index, videoFrom)
+	}
+	if videoFrom > request.VideoFrom {
+		send(push.Gap{Track: video, From: request.VideoFrom, To: videoFrom, Cause: push.CauseKeyframe})
+	}
+	for hasMoved := false; e.waitForPart(ctx, index, sendStatus); index++ {
+		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); index >= request.From && request.Tracks.Contains(media.TrackAudio) {
+			send(entry, push.Part{Track: media.TrackAudio, Index: index, Data: e.show.buildPart(media.TrackAudio, index)})
+		} else if index >= request.From {
+			send(entry)
+		}
+		if hasVideo && index >= videoFrom {
+			send(push.Part{Track: video, Index: index, Data: e.show.buildPart(video, index)})
+		}
+		if e.isDraining.Load() && !hasMoved {
+			hasMoved = true
+			send(push.Move{})
+		}
+		if index == e.show.lastIndex {
+			send(push.End{Reason: push.EndOfShow})
+			return
+		}
+	}
+}

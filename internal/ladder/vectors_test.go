@@ -1,0 +1,90 @@
+package ladder
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The vectors are shared with player/test/vectors.test.ts. Times are in ms.
+
+type vector[Step any] struct {
+	Name             string
+	InitialBandwidth int `json:"initial_bandwidth"`
+	Steps            []Step
+}
+
+func runVectors[Step any](t *testing.T, path string, run func(*testing.T, vector[Step])) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var vectors []vector[Step]
+	require.NoError(t, json.Unmarshal(content, &vectors))
+	require.NotEmpty(t, vectors)
+	for _, vector := range vectors {
+		t.Run(vector.Name, func(t *testing.T) { run(t, vector) })
+	}
+}
+
+// ladderStep calls the method that Do names, Repeat times 200 ms apart. Result
+// is the expected return value, and Rendition the expected rendition afterwards.
+type ladderStep struct {
+	At, Duration, Lag time.Duration
+	Do                string
+	Renditions        []Rendition
+	Bytes, Repeat     int
+	Result            bool
+	Rendition         int
+}
+
+func TestLadderVectors(t *testing.T) {
+	runVectors(t, "testdata/ladder.json", func(t *testing.T, vector vector[ladderStep]) {
+		ladder := New(vector.InitialBandwidth)
+		for _, step := range vector.Steps {
+			result := false
+			for repetition := range time.Duration(max(step.Repeat, 1)) {
+				now, duration := (step.At+200*repetition)*time.Millisecond, step.Duration*time.Millisecond
+				switch step.Do {
+				case "renditions":
+					ladder.SetRenditions(now, step.Renditions)
+				case "transfer":
+					ladder.ObserveTransfer(now, step.Bytes, duration)
+				case "audio":
+					ladder.ObserveAudio(step.Bytes, duration)
+				case "backlog":
+					result = ladder.ObserveBacklog(now, step.Lag*time.Millisecond, step.Bytes, duration)
+				case "start_probe":
+					result = ladder.StartProbe(now)
+				case "probe":
+					ladder.ObserveProbe(now, step.Bytes, duration)
+				default:
+					t.Fatalf("unknown step %q", step.Do)
+				}
+			}
+			require.Equal(t, step.Result, result, "result of %s at %d", step.Do, step.At)
+			require.Equal(t, step.Rendition, ladder.Rendition(), "rendition after %s at %d", step.Do, step.At)
+		}
+	})
+}
+
+// pacerStep is an arrival if it has an Age, and otherwise a Delay with its expected Rate.
+type pacerStep struct {
+	At, Age, Delay, Target time.Duration
+	Rate                   float64
+}
+
+func TestPacerVectors(t *testing.T) {
+	runVectors(t, "testdata/pacer.json", func(t *testing.T, vector vector[pacerStep]) {
+		pacer := NewPacer(DefaultMinDelay)
+		for index, step := range vector.Steps {
+			if step.Age > 0 {
+				pacer.ObserveArrival(step.At*time.Millisecond, step.Age*time.Millisecond)
+			} else {
+				require.Equal(t, step.Rate, pacer.UpdateRate(step.Delay*time.Millisecond), "rate in step %d", index)
+			}
+			require.Equal(t, step.Target*time.Millisecond, pacer.Target(), "target after step %d", index)
+		}
+	})
+}

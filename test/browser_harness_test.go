@@ -1,0 +1,221 @@
+package e2e
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+var measure = flag.Bool("measure", false, "run the player tests at full length, and hold them to their timing targets")
+
+//go:embed testdata/recorder.js
+var recorderScript string
+
+// chooseLength returns full with -measure, and otherwise short.
+func chooseLength[T any](short, full T) T {
+	if *measure {
+		return full
+	}
+	return short
+}
+
+// checkTarget logs a figure in ms. With -measure it must be at most target.
+func checkTarget(t *testing.T, name string, value, target float64) {
+	t.Helper()
+	t.Logf("%s: %.0f ms (target %.0f)", name, value, target)
+	if *measure {
+		assert.LessOrEqual(t, value, target, name)
+	}
+}
+
+func findPercentile(values []float64, percentile float64) float64 {
+	if len(values) == 0 {
+		return math.Inf(1)
+	}
+	return slices.Sorted(slices.Values(values))[int(math.Ceil(percentile/100*float64(len(values))))-1]
+}
+
+// startHost publishes the standard ladder from region east until the test ends
+// or the returned function is called. configure may be nil.
+func startHost(t *testing.T, running *launcher.Cluster, channel launcher.Channel, configure func(*host.Options)) (stop func()) {
+	t.Helper()
+	tlsConfig, err := running.LoadTLSConfig()
+	require.NoError(t, err)
+	options := host.Options{
+		Publisher: client.PublisherOptions{
+			Channel: channel.ID, StreamKey: channel.StreamKey, TLSConfig: tlsConfig, Dial: emulator.NewHostDialer(running.ProxyAddress, "east"),
+		},
+		Source:       synthetic.Options{VideoBitrates: []int{2_500_000, 1_200_000, 500_000}, AudioBitrate: 64_000},
+		DrainTimeout: 2 * time.Second,
+	}
+	for _, node := range running.WithRole(cluster.RoleRegional) {
+		options.Publisher.URLs = append(options.Publisher.URLs, node.PublishURL)
+	}
+	if configure != nil {
+		configure(&options)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := host.Run(ctx, options); err != nil {
+			t.Logf("host of channel %s: %v", channel.ID, err)
+		}
+	})
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// healthyLastMile has a round trip of 40 ms.
+var healthyLastMile = emulator.Conditions{Delay: emulator.Duration(20 * time.Millisecond), Mbps: 20}
+
+// setLastMile opens or changes the link from a browser to the first node of site, and returns its base URL.
+func setLastMile(t *testing.T, running *launcher.Cluster, site string, conditions emulator.Conditions) string {
+	t.Helper()
+	forward, err := emulator.Client{URL: running.EmulatorURL}.SetForward(t.Context(), emulator.Forward{
+		ID: site, Destination: strings.TrimPrefix(running.InSite(site)[0].HTTPURL, "http://"), Profile: emulator.Profile{Conditions: conditions},
+	})
+	require.NoError(t, err)
+	return "http://" + forward.Address
+}
+
+// browser is one tab of headless Chromium.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// startBrowser starts Chromium, which stops when the test ends. Its pages run testdata/recorder.js.
+func startBrowser(t *testing.T) *browser {
+	t.Helper()
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(requireProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
+		chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.Flag("mute-audio", false),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopAllocator)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	t.Cleanup(closeTab)
+	_, err := chromedp.Call(ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: recorderScript})
+	require.NoError(t, err)
+	return &browser{t, ctx}
+}
+
+func (b *browser) run(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
+}
+
+// evaluate returns the value of a JavaScript expression in the page of tab.
+func evaluate[T any](tab *browser, expression string) T {
+	tab.t.Helper()
+	value, err := chromedp.Run(tab.ctx, chromedp.Evaluate[T](expression))
+	require.NoError(tab.t, err)
+	return value
+}
+
+// shownFrame is a displayed picture from the host. Times are in ms.
+type shownFrame struct {
+	// Shown and Captured are wall times. Captured is read from the picture.
+	Shown    float64 `json:"shown"`
+	Captured float64 `json:"captured"`
+	// MediaTime is the frame's timestamp, and AudioTime the audio clock when it was shown.
+	MediaTime float64 `json:"mediaTime"`
+	AudioTime float64 `json:"audioTime"`
+	Paused    bool    `json:"paused"`
+}
+
+// pageRecording is the result of readRecording in testdata/recorder.js.
+type pageRecording struct {
+	Frames   []shownFrame `json:"frames"`
+	Silences []struct {
+		Duration float64 `json:"duration"`
+	} `json:"silences"`
+	// States has each change of the page's state and rung, with its time in ms.
+	States []string `json:"states"`
+	Errors []string `json:"errors"`
+	// Joined is the time of the page's first request for the channel.
+	Joined float64 `json:"joined"`
+}
+
+func toMilliseconds(moment time.Time) float64 { return float64(moment.UnixMicro()) / 1000 }
+
+// readRecording returns what the page has played since then. A page error fails the test.
+func (b *browser) readRecording(since time.Time) pageRecording {
+	b.t.Helper()
+	recording := evaluate[pageRecording](b, fmt.Sprintf("readRecording(%d)", since.UnixMilli()))
+	require.Empty(b.t, recording.Errors)
+	return recording
+}
+
+// waitForVideo waits until frameCount pictures from the host have been shown since then.
+func (b *browser) waitForVideo(since time.Time, frameCount int) (recording pageRecording) {
+	b.t.Helper()
+	waitUntil(b.t, 30*time.Second, func() error {
+		if recording = b.readRecording(since); len(recording.Frames) < frameCount {
+			return fmt.Errorf("%d frames shown, expected %d; states: %v", len(recording.Frames), frameCount, recording.States)
+		}
+		return nil
+	})
+	return recording
+}
+
+// waitForText waits until the element that selector names contains expected.
+func (b *browser) waitForText(selector, expected string) {
+	b.t.Helper()
+	waitUntil(b.t, 30*time.Second, func() error {
+		if text := evaluate[string](b, fmt.Sprintf("document.querySelector(%q).textContent", selector)); !strings.Contains(text, expected) {
+			return errors.New(selector + " shows " + text + ", expected " + expected)
+		}
+		return nil
+	})
+}
+
+// listDelays returns the time from capture to display of each frame.
+func (r pageRecording) listDelays() (delays []float64) {
+	for _, frame := range r.Frames {
+		delays = append(delays, frame.Shown-frame.Captured)
+	}
+	return delays
+}
+
+func (r pageRecording) findLongestSilence() (longest float64) {
+	for _, silence := range r.Silences {
+		longest = max(longest, silence.Duration)
+	}
+	return longest
+}
+
+// findLongestFreeze returns the longest time between two frames, and the position of the second.
+func (r pageRecording) findLongestFreeze() (longest float64, position int) {
+	for index := 1; index < len(r.Frames); index++ {
+		if interval := r.Frames[index].Shown - r.Frames[index-1].Shown; interval > longest {
+			longest, position = interval, index
+		}
+	}
+	return longest, position
+}
