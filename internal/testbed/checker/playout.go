@@ -25,7 +25,7 @@ type span struct {
 	// capture and lastCapture are the capture times at from and at to.
 	capture, lastCapture time.Duration
 	track                media.Track
-	// isAfterSkip is true if media was left out between the previous span and this one.
+	// isAfterSkip is true if playout jumped between the previous span and this one.
 	isAfterSkip bool
 }
 
@@ -81,7 +81,9 @@ func (s *session) addPlayed(event *history.Event) {
 		return
 	}
 	lane := getLane(event.Track)
-	played.isAfterSkip = p.hasStarted[lane] && (played.capture-p.last[lane].lastCapture).Abs() > s.getFrameInterval()
+	// Media that is left out while nothing plays is a hole, and no skip as well.
+	jump, pause := played.capture-p.last[lane].lastCapture, played.from-p.last[lane].to
+	played.isAfterSkip = p.hasStarted[lane] && (jump < -s.getFrameInterval() || jump-pause > s.getFrameInterval())
 	if lane == laneAudio {
 		s.checkAudio(event, played)
 	} else {

@@ -64,11 +64,12 @@ func (g *Generator) newViewerDialer(v *viewer, session scenario.Session, steps [
 	if !v.cohort.SingleSite && !session.Vanishes {
 		return dial, stop
 	}
+	next := dial
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if v.cohort.SingleSite && !g.isInSite(address, v.Site) {
 			return nil, errUnreachable
 		}
-		conn, err := dial(ctx, network, address)
+		conn, err := next(ctx, network, address)
 		if err != nil || !session.Vanishes {
 			return conn, err
 		}

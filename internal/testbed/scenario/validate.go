@@ -154,7 +154,8 @@ func (s *Scenario) validateGroup(v validator, group ChannelGroup) {
 		limit, trackNames = kbps, append(trackNames, media.VideoTrack(index).String())
 	}
 	requireRange(v, "audio_kbps", group.AudioKbps, 1, 256)
-	v.require(group.AudioSampleRate == 44100 || group.AudioSampleRate == 48000, "audio_sample_rate", "%d must be 44100 or 48000", group.AudioSampleRate)
+	v.require(slices.Contains([]int{32000, 44100, 48000}, group.AudioSampleRate), "audio_sample_rate",
+		"%d must be 32000, 44100 or 48000", group.AudioSampleRate)
 	requireRange(v, "frame_rate", group.FrameRate, 5, 120)
 	requireRange(v, "keyframe_interval", group.KeyframeInterval, 200*time.Millisecond, 10*time.Second)
 	requireRange(v, "keyframe_size", group.KeyframeSize, 1, 30)

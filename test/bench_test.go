@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/testbed/bench"
+	"github.com/sobel-market/livedge/internal/testbed/checker"
+)
+
+// runForReport runs a subcommand with --report, and requires that its exit status agrees with the report.
+func runForReport(t *testing.T, arguments ...string) bench.Report {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "report.json")
+	output, runError := exec.CommandContext(t.Context(), getBinary(t), append(arguments, "--report", path)...).CombinedOutput()
+	t.Logf("livedge %v:\n%s", arguments, output)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var report bench.Report
+	require.NoError(t, json.Unmarshal(content, &report))
+	require.Equal(t, report.Passed, runError == nil)
+	return report
+}
+
+func TestSmokeScenarioPassesAndItsHistoryGivesTheSameReport(t *testing.T) {
+	history := filepath.Join(t.TempDir(), "history")
+	report := runForReport(t, "bench", "../scenarios/smoke.yaml", "--history", history, "--processes", "2")
+	require.True(t, report.Valid)
+	require.True(t, report.Passed)
+	assert.Equal(t, map[string]int64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0}, report.Violations)
+	assert.Equal(t, report, runForReport(t, "check", history, history+".1"))
+	assert.False(t, runForReport(t, "check", history).Valid, "half of the load is missing")
+}
+
+func TestBenchFailsWhenAudioDrifts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "drift.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(`
+warmup: 2s
+duration: 10s
+disabled_safeguards: [audio_clock]
+channels: [{count: 1, events: [{at: 3s, for: 3s, action: suspend, tracks: [video]}]}]
+viewers: [{count: 2}]
+`), 0o600))
+	report := runForReport(t, "bench", path)
+	assert.False(t, report.Passed)
+	assert.Positive(t, report.ViolationsByRule[checker.RuleAlignment])
+}
