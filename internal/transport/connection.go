@@ -104,6 +104,10 @@ func newConnection(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) *connectio
 	return created
 }
 
+func (c *connection) isWritable() bool {
+	return c.dialed || c.lane == laneControl || c.lane == lanePing
+}
+
 // Read counts any plaintext as a sign of life, so that a large frame on a slow
 // link is not taken for silence.
 func (c *connection) Read(buffer []byte) (int, error) {

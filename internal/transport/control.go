@@ -140,15 +140,18 @@ func (l *link) appendControlBatch(buffer []byte) []byte {
 	}
 	l.pings.writtenBytes += int64(len(buffer))
 	l.control.flight.addWrite(len(buffer), now)
+	isCopied := false
 	for _, open := range l.connections {
 		switch {
-		case !open.dialed || len(open.duplicates)+len(buffer) > maxDuplicateBytes:
+		case !open.isWritable() || len(open.duplicates)+len(buffer) > maxDuplicateBytes:
 		case open.lane == laneDuplicate && len(buffer) > urgentBytes:
 			open.duplicates = frame{kindDuplicate, encodeFields(l.control.id, firstIndex), buffer[urgentBytes:]}.appendTo(open.duplicates)
 			l.ready[open.lane].Signal()
-		case open.lane == lanePing && urgentBytes > 0:
+		case open.lane == lanePing && urgentBytes > 0 && !isCopied:
+			// Both ends may have dialed one. Only one carries the copy.
+			isCopied = true
 			open.duplicates = append(open.duplicates, buffer[:urgentBytes]...)
-			l.ready[open.lane].Signal()
+			l.ready[open.lane].Broadcast()
 		}
 	}
 	l.pings.writtenAt = now

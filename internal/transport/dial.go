@@ -38,8 +38,7 @@ func (t *Transport) DialContext(ctx context.Context, _, address string) (net.Con
 }
 
 func (t *Transport) tune(tcp *net.TCPConn) {
-	// Loopback loses nothing, and BBR's pacing there costs CPU and delay.
-	if err := tuneSocket(tcp, !tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
+	if err := tuneSocket(tcp, tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
 		t.warnOnce.Do(func() {
 			t.logger.Warn("BBR is unavailable, so 1% packet loss limits a link to about 2 Mbit/s; load the tcp_bbr module and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
 		})

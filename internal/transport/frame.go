@@ -28,7 +28,7 @@ const (
 	kindCancel
 )
 
-// lane is the purpose of a connection. Only laneControl carries frames in both directions.
+// lane is the purpose of a connection. Only laneControl and lanePing carry frames in both directions.
 type lane uint8
 
 const (
@@ -99,7 +99,7 @@ func readDuration(reader *wire.Reader) time.Duration {
 	return time.Duration(reader.ReadUvarint()) * time.Microsecond
 }
 
-// hello is the first frame from the dialer, and from both ends of laneControl.
+// hello is the first frame from the dialer, and from both ends of laneControl and lanePing.
 type hello struct {
 	lane         lane
 	connectionID uint64

@@ -110,11 +110,11 @@ func (l *link) drop(dropped *item, reason dropReason) {
 	}
 }
 
-// countWriters returns the number of connections that this node dialed for writerLane.
+// countWriters returns the number of connections on which this node writes writerLane.
 func (l *link) countWriters(writerLane lane) int {
 	count := 0
 	for _, open := range l.connections {
-		if open.dialed && open.lane == writerLane {
+		if open.isWritable() && open.lane == writerLane {
 			count++
 		}
 	}
@@ -140,7 +140,7 @@ func (l *link) addConnection(opened *connection, now time.Duration) {
 		}
 	}
 	l.transport.goroutines.Go(func() { l.runUntilError(opened, l.readFrames) })
-	if opened.dialed || opened.lane == laneControl {
+	if opened.isWritable() {
 		l.transport.goroutines.Go(func() { l.runUntilError(opened, l.writeFrames) })
 	}
 }
@@ -262,6 +262,7 @@ func (l *link) tick(now time.Duration) {
 		return
 	}
 	wasSilent := l.detector.silent
+	l.detector.roundTrip = l.pings.smoothedRTT
 	l.detector.update(now, time.Duration(l.heardAt.Load()), l.pings.measureUnanswered(now))
 	if l.detector.silent && !wasSilent {
 		l.transport.metrics.silences.Inc()

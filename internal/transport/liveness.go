@@ -20,7 +20,8 @@ const (
 
 // detector decides whether a peer is silent. It does no I/O.
 type detector struct {
-	silent bool
+	silent    bool
+	roundTrip time.Duration
 	// heardAt is the last reception that update has seen, and 0 if there was none.
 	heardAt time.Duration
 	// expectedFrom is when the first heartbeat of the current watch is due.
@@ -44,6 +45,11 @@ func (d *detector) watch(now, responseTime time.Duration) bool {
 	return started
 }
 
+// hasLongGaps reports whether heartbeats have recently been delayed as losses delay them.
+func (d *detector) hasLongGaps() bool {
+	return d.roundTrip >= pingLaneRoundTrip && d.longestGap > 2*heartbeatInterval+d.roundTrip/2
+}
+
 // postpone discounts the time before until, in which this node could not have heard the peer.
 func (d *detector) postpone(until time.Duration) { d.expectedFrom = max(d.expectedFrom, until) }
 
@@ -59,7 +65,9 @@ func (d *detector) update(now, heardAt, unansweredFor time.Duration) {
 		}
 		d.heardAt, d.silent = heardAt, false
 	}
-	threshold := min(max(minSilence, 2*d.longestGap-heartbeatInterval), maxSilence)
+	// The next heartbeat reveals a lost one, and the repair takes about 1.25 round trips.
+	repairedGap := 2*heartbeatInterval + tickInterval/2 + d.roundTrip*5/4
+	threshold := min(max(minSilence, repairedGap, 2*d.longestGap-heartbeatInterval), maxSilence)
 	if d.isWatched(now) && now-max(d.heardAt, d.expectedFrom) > threshold || unansweredFor > pongTimeout && now > d.expectedFrom {
 		d.silent = true
 	}

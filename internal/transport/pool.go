@@ -43,7 +43,7 @@ func (l *link) scheduleData(now time.Duration) {
 	}
 	lossy, congested := l.controller.IsLossy(now), l.controller.Congested()
 	l.requireWriter(laneBulk, !l.queues[laneBulk].isEmpty(), now)
-	l.requireWriter(lanePing, congested || l.controller.MinRTT() >= pingLaneRoundTrip && l.controller.MeasureVideoRate() >= pingLaneRate, now)
+	l.requireWriter(lanePing, congested || l.detector.hasLongGaps() || l.controller.MinRTT() >= pingLaneRoundTrip && l.controller.MeasureVideoRate() >= pingLaneRate, now)
 	if lossy && !congested && !l.transport.testing.IsDisabled(SafeguardAudioDuplication) {
 		l.requireWriter(laneDuplicate, now-l.pings.messageAt < time.Second && !l.controller.HasQueue(), now)
 	} else {

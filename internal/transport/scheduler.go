@@ -102,7 +102,7 @@ func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
 	feedback.VideoLag /= time.Duration(max(activeCount, 1))
 	l.controller.Update(now, feedback, l.scheduler.bulkLimited)
 	l.scheduler.bulkLimited = false
-	if l.controller.ShouldDiscard(l.scheduler.countUnacknowledged()) {
+	if l.controller.ShouldDiscard(now, l.scheduler.countUnacknowledged()) {
 		l.discardBacklog(feedback.SentAt)
 	}
 	l.applyRate()

@@ -16,19 +16,23 @@ const (
 
 // tuneSocket selects BBR, keeps unsent data in the link's queues where deadlines
 // apply, and shortens retransmission timeouts. It fails if BBR is unavailable.
-func tuneSocket(tcp *net.TCPConn, useBBR bool) error {
+// Loopback loses nothing, so there it avoids the CPU cost of pacing and of small writes.
+func tuneSocket(tcp *net.TCPConn, isLoopback bool) error {
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return err
 	}
 	var bbrErr error
 	err = raw.Control(func(descriptor uintptr) {
-		for option, value := range map[int]int{unix.TCP_NOTSENT_LOWAT: 64 << 10, optionMaxRTOMilliseconds: 1000, optionMinRTOMicroseconds: 50_000} {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
+		setOption := func(option, value int) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) }
+		if isLoopback {
+			setOption(unix.TCP_NOTSENT_LOWAT, 128<<10)
+			return
 		}
-		if useBBR {
-			bbrErr = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		}
+		setOption(unix.TCP_NOTSENT_LOWAT, 16<<10)
+		setOption(optionMaxRTOMilliseconds, 1000)
+		setOption(optionMinRTOMicroseconds, 50_000)
+		bbrErr = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 	})
 	if err = errors.Join(err, bbrErr); err != nil {
 		return fmt.Errorf("set TCP_CONGESTION to bbr: %w", err)

@@ -7,8 +7,8 @@ import (
 	"net"
 )
 
-func tuneSocket(_ *net.TCPConn, useBBR bool) error {
-	if useBBR {
+func tuneSocket(_ *net.TCPConn, isLoopback bool) error {
+	if !isLoopback {
 		return errors.New("BBR requires Linux")
 	}
 	return nil

@@ -5,6 +5,7 @@ package congestion
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -107,6 +108,8 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 		c.bulkWindow = min(c.BulkWindow()*3/2, maxBulkWindow)
 	}
 	switch {
+	case !c.congested && !bulkLimited && c.detectPathChange():
+		c.baseFrom = c.fromEnd(2).SentAt
 	case !c.congested && c.detectOnset():
 		// A longer window would reach back to before the capacity fell.
 		c.decrease(now, min(c.measureDeliveredRate(50*time.Millisecond), c.measureDeliveredRate(150*time.Millisecond)))
@@ -128,23 +131,30 @@ func (c *Controller) isBacklogged() bool {
 	return c.findMinimum(0, Feedback.getLag) > 400*time.Millisecond+2*(c.fromEnd(0).RoundTrip+c.minRTT)
 }
 
+// detectPathChange reports a step in delay after which no video has fallen behind for three pings.
+func (c *Controller) detectPathChange() bool {
+	return len(c.samples) > 3 && !slices.ContainsFunc(c.samples[len(c.samples)-3:], func(f Feedback) bool {
+		return f.getForwardDelay() < c.fromEnd(3).getForwardDelay()+queueThreshold || f.VideoLag > queueThreshold/2
+	})
+}
+
 // detectOnset requires more than a rise in delay, which a longer path also
 // causes: video must fall behind, unless audio is already starved.
 func (c *Controller) detectOnset() bool {
 	last, previous := c.fromEnd(0), c.fromEnd(1)
 	fallingBehind := last.VideoLag > 100*time.Millisecond+c.minRTT && last.VideoLag > previous.VideoLag && previous.VideoLag > 0
-	return fallingBehind && c.measureQueue(c.minRTT) > queueThreshold || c.isBacklogged() || c.measureQueue(500*time.Millisecond) > starvedThreshold
+	return fallingBehind && c.measureQueue(c.minRTT*3/4) > queueThreshold || c.isBacklogged() || c.measureQueue(500*time.Millisecond) > starvedThreshold
 }
 
 // reactToQueue decreases the rate of a congested link that still builds a queue.
 func (c *Controller) reactToQueue(now time.Duration) {
-	const window = 250 * time.Millisecond
+	const window = 200 * time.Millisecond
 	queue := c.measureQueue(window)
 	change := queue + c.baseDelay - c.decreasedDelay
 	isRecent := now-c.decreasedAt < 2*time.Second
 	switch {
 	case c.isBacklogged():
-	case queue <= queueThreshold:
+	case queue <= queueThreshold, c.fromEnd(0).SentAt < c.probe.sentAt+c.probe.getDrainTime()+window:
 		return
 	case isRecent && change < -queueThreshold/3:
 		// The queue is draining.
@@ -168,9 +178,10 @@ func (c *Controller) decrease(now time.Duration, delivered float64) {
 	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}
 }
 
-// ShouldDiscard reports whether unacknowledgedBytes of video and bulk would
-// compete with audio for so long that their connections should be reset.
-func (c *Controller) ShouldDiscard(unacknowledgedBytes int64) bool {
-	return c.congested && c.fromEnd(0).VideoLag > 0 && c.HasQueue() &&
-		float64(unacknowledgedBytes) > max(c.rate, c.measureAudioRate())*(discardThreshold+c.minRTT).Seconds()
+// ShouldDiscard reports whether the rate was decreased at now, and
+// unacknowledgedBytes of video and bulk would compete with audio for so long
+// that their connections should be reset.
+func (c *Controller) ShouldDiscard(now time.Duration, unacknowledgedBytes int64) bool {
+	return c.congested && c.decreasedAt == now &&
+		float64(unacknowledgedBytes) > max(c.rate, c.measureAudioRate())*(discardThreshold+c.fromEnd(0).RoundTrip).Seconds()
 }

@@ -114,7 +114,7 @@ func (s *simulation) sendPing() {
 		for _, waiting := range s.backlog {
 			unacknowledged += waiting.bytes
 		}
-		if s.ShouldDiscard(int64(unacknowledged)) {
+		if s.ShouldDiscard(s.now, int64(unacknowledged)) {
 			s.backlog = nil
 		}
 	}})

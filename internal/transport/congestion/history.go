@@ -54,15 +54,18 @@ func (h *history) add(feedback Feedback, window time.Duration) {
 
 func (h *history) fromEnd(index int) Feedback { return h.samples[len(h.samples)-1-index] }
 
-// findMinimum returns the lowest value of the last two samples and of all within
-// window. The minimum ignores what a retransmission delayed.
+// findMinimum returns the lowest value of the samples that span window and at
+// least two arrivals. That ignores pings that one retransmission held up together.
 func (h *history) findMinimum(window time.Duration, valueOf func(Feedback) time.Duration) time.Duration {
 	if len(h.samples) < 2 {
 		return 0
 	}
 	lowest := time.Duration(math.MaxInt64)
-	for index := 0; index < len(h.samples) && (index < 2 || h.fromEnd(0).SentAt-h.fromEnd(index).SentAt <= window); index++ {
+	for index := range h.samples {
 		lowest = min(lowest, valueOf(h.fromEnd(index)))
+		if h.fromEnd(0).SentAt-h.fromEnd(index).SentAt >= window && h.fromEnd(0).ReceivedAt-h.fromEnd(index).ReceivedAt > 2*time.Millisecond {
+			break
+		}
 	}
 	return lowest
 }

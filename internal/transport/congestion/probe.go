@@ -28,12 +28,22 @@ const (
 type probe struct {
 	sentAt time.Duration
 	size   int
+	// baseDelay is the forward delay just before the probe.
+	baseDelay time.Duration
 	// startRate is the link's allowance, audio included, before the probe.
 	startRate float64
 	// ownCapacity comes from the arrival of the padding, and sharedCapacity
 	// from the ping behind it. Each is 0 until known.
 	ownCapacity, sharedCapacity float64
 	isComplete                  bool
+}
+
+// getDrainTime returns how long the bottleneck took for the probes of the slot, or 0 if that is unknown.
+func (p probe) getDrainTime() time.Duration {
+	if p.sharedCapacity == 0 {
+		return 0
+	}
+	return time.Duration(float64(p.size) / p.sharedCapacity * float64(time.Second))
 }
 
 // SizeProbe returns the number of padding bytes to send at now, the start of
@@ -50,7 +60,7 @@ func (c *Controller) SizeProbe(now time.Duration, slot int64) int {
 		return 0
 	}
 	duration := probeDuration
-	if c.probe.ownCapacity < c.probe.sharedCapacity/2 {
+	if c.probe.ownCapacity < c.probe.sharedCapacity/2 && c.probe.getDrainTime() < 2*ProbePingDelay {
 		// The last probe built no queue, so TCP limited it and not the path.
 		// BBR speeds up only if it has data for more than a round trip.
 		duration += c.minRTT * 3 / 2
@@ -60,7 +70,7 @@ func (c *Controller) SizeProbe(now time.Duration, slot int64) int {
 
 // StartProbe records that a probe of size bytes was written at sentAt.
 func (c *Controller) StartProbe(sentAt time.Duration, size int) {
-	c.probe = probe{sentAt: sentAt, size: size, startRate: c.rate + c.measureAudioRate()}
+	c.probe = probe{sentAt: sentAt, size: size, baseDelay: c.findMinimum(2*ProbePeriod, Feedback.getForwardDelay), startRate: c.rate + c.measureAudioRate()}
 }
 
 // AddProbeResult records that the first receivedBytes of the probe that was
@@ -70,7 +80,7 @@ func (c *Controller) AddProbeResult(sentAt, receivedAt time.Duration, receivedBy
 	if sentAt != c.probe.sentAt {
 		return
 	}
-	duration := max(receivedAt-sentAt-c.baseDelay, time.Millisecond)
+	duration := max(receivedAt-sentAt-c.probe.baseDelay, time.Millisecond)
 	c.probe.ownCapacity = max(c.probe.ownCapacity, float64(receivedBytes)/duration.Seconds())
 	c.probe.isComplete = receivedBytes >= c.probe.size
 	c.applyProbe()
@@ -81,7 +91,7 @@ func (c *Controller) addProbePing(feedback Feedback) {
 	if c.probe.size == 0 || c.probe.sharedCapacity > 0 || feedback.SentAt-c.probe.sentAt < ProbePingDelay {
 		return
 	}
-	c.probe.sharedCapacity = float64(c.probe.size) / (feedback.ReceivedAt - c.baseDelay - c.probe.sentAt).Seconds()
+	c.probe.sharedCapacity = float64(c.probe.size) / max(feedback.ReceivedAt-c.probe.baseDelay-c.probe.sentAt, ProbePingDelay).Seconds()
 	c.applyProbe()
 }
 
