@@ -94,6 +94,7 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 		printRow("  "+hop.Name, func(feed placement.FeedStatus) any { return formatHop(feed, hop.Name) })
 	}
 	printRow("  p99 delay", func(feed placement.FeedStatus) any { return fmt.Sprintf("%7.1f ms", feed.Delay) })
+	printRow("  in stock LL-HLS players", func(feed placement.FeedStatus) any { return fmt.Sprintf("%7.1f ms", feed.HLSDelay) })
 	for cut := range plan.CutCount {
 		printRow(fmt.Sprint("  predicted at cut ", cut), func(feed placement.FeedStatus) any {
 			return fmt.Sprintf("%7.1f ms, %d kbit/s", feed.Options[cut].Delay, feed.Options[cut].Backhaul/1000)

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -12,9 +11,11 @@ import (
 // The delay model, in milliseconds.
 const (
 	partDuration = 200
-	// defaultPlayerBuffer applies to push viewers that report none.
-	defaultPlayerBuffer = 100
-	// hlsHoldBack is PART-HOLD-BACK, which includes the part itself.
+	// Our players play playerMargin after the latest arrival that they have seen,
+	// and never sooner than playerMinDelay after capture.
+	playerMargin   = 100
+	playerMinDelay = 700
+	// hlsHoldBack is PART-HOLD-BACK, which a stock LL-HLS player keeps.
 	hlsHoldBack = 650
 )
 
@@ -153,29 +154,30 @@ func (s *Snapshot) predictCurrentUse(site *Site) (total solver.Vector) {
 	return total
 }
 
-// predictDelays returns the p99 capture-to-playout delay of push and of LL-HLS viewers.
-func (f *Feed) predictDelays(site *Site, cut plan.Cut) (push, hls float64) {
-	arrival := f.Upstream + site.Transit[cut] + f.LastMileRoundTrip/2
-	return arrival + partDuration + cmp.Or(f.PlayerBuffer, defaultPlayerBuffer), arrival + hlsHoldBack + partDuration
+// playout has the p99 delay from capture to playout in our players, and in stock
+// LL-HLS players, as which every LL-HLS viewer is budgeted.
+type playout struct{ push, hls, hlsShare float64 }
+
+// computePlayout returns the delays if the site can serve a part at readyAge.
+func (f *Feed) computePlayout(readyAge float64) playout {
+	arrival := readyAge + f.LastMileRoundTrip/2
+	return playout{
+		push: max(arrival+partDuration+playerMargin, arrival+f.PlayerBuffer, playerMinDelay),
+		hls:  arrival + partDuration + hlsHoldBack, hlsShare: f.HLSShare,
+	}
 }
 
-// predictDelay returns the p99 delay over all viewers of the feed.
-func (f *Feed) predictDelay(site *Site, cut plan.Cut) float64 {
-	push, hls := f.predictDelays(site, cut)
-	if f.HLSShare > 0.01 {
-		return max(push, hls)
-	}
-	return push
+func (f *Feed) predictPlayout(site *Site, cut plan.Cut) playout {
+	return f.computePlayout(f.Upstream + site.Transit[cut])
 }
 
-// computeLateShare returns the fraction of viewers whose delay under cut exceeds budget.
-func (f *Feed) computeLateShare(site *Site, cut plan.Cut, budget float64) (share float64) {
-	push, hls := f.predictDelays(site, cut)
-	if push > budget {
-		share += 1 - f.HLSShare
+// computeLateShare returns the fraction of viewers whose delay exceeds budget.
+func (p playout) computeLateShare(budget float64) (share float64) {
+	if p.push > budget {
+		share += 1 - p.hlsShare
 	}
-	if hls > budget {
-		share += f.HLSShare
+	if p.hls > budget {
+		share += p.hlsShare
 	}
 	return share
 }
@@ -187,8 +189,7 @@ func (f *Feed) getWeight() float64 {
 }
 
 // evaluateOption returns the cost and the resources of assignment, whose
-// rendition cap results in served instead of current. Delay that no cut changes
-// is left out of the cost.
+// rendition cap results in served instead of current.
 func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand, assignment plan.Assignment) solver.Option {
 	option := solver.Option{Use: s.predictUse(site, feed, served, assignment.Cut)}
 	weight := feed.getWeight()
@@ -196,9 +197,10 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 	if assignment.Cut != feed.Current.Cut {
 		budget -= s.EntryBand
 	}
-	viewerCost := site.Transit[assignment.Cut] + served.capPenalty
+	delays := feed.predictPlayout(site, assignment.Cut)
+	viewerCost := delays.push + delays.hlsShare*(delays.hls-delays.push) - playerMinDelay + served.capPenalty
 	if assignment.RenditionCap < plan.AudioOnly {
-		viewerCost += latePenalty * feed.computeLateShare(site, assignment.Cut, budget)
+		viewerCost += latePenalty * delays.computeLateShare(budget)
 	}
 	if assignment.Cut.IsRegional(plan.StageFilter) && served.allowedCount > 1 {
 		viewerCost += switchWeight * site.RoundTrip * min((served.allowedCount-served.watchedCount)/(served.allowedCount-1), 1)

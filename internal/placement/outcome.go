@@ -47,8 +47,9 @@ func predictOutcomes(snapshot *Snapshot) ([]SiteOutcome, *Decision) {
 			if target.RenditionCap > 0 {
 				capped += viewers
 			}
-			late += viewers * feed.computeLateShare(site, target.Cut, feed.Channel.Budget)
-			delays = append(delays, weightedDelay{feed.predictDelay(site, target.Cut), viewers})
+			predicted := feed.predictPlayout(site, target.Cut)
+			late += viewers * predicted.computeLateShare(feed.Channel.Budget)
+			delays = append(delays, weightedDelay{predicted.push, viewers})
 		}
 		outcome.Viewers, outcome.LateViewers = int(math.Round(all)), int(math.Round(late))
 		outcome.CappedViewers, outcome.AudioOnlyViewers = int(math.Round(capped)), int(math.Round(audioOnly))

@@ -169,7 +169,8 @@ func TestWaterfallAddsUpToTheDelay(t *testing.T) {
 		total += hop.Delay
 	}
 	require.InDelta(t, feed.Delay, total, 0.5)
-	require.InDelta(t, 211+partDuration+hlsHoldBack, feed.Delay, 40)
+	require.EqualValues(t, playerMinDelay, feed.Delay)
+	require.InDelta(t, 211+partDuration+hlsHoldBack, feed.HLSDelay, 40)
 }
 
 func TestPopularFirstFillsTheEdgeInOrderOfAudience(t *testing.T) {

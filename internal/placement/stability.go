@@ -76,8 +76,8 @@ func (p *Planner) moveFeed(now time.Time, site *siteState, feed *feedState, targ
 	result.Moves = append(result.Moves, Move{
 		Time: now, Region: p.region, Channel: feed.Channel.ID, Site: site.Name, From: feed.Current, To: target, Reason: reason,
 		Viewers:       int(feed.countViewers() + 0.5),
-		PredictedFrom: roundTenth(feed.predictDelay(&site.Site, feed.Current.Cut)),
-		PredictedTo:   roundTenth(feed.predictDelay(&site.Site, target.Cut)),
+		PredictedFrom: roundTenth(feed.predictPlayout(&site.Site, feed.Current.Cut).push),
+		PredictedTo:   roundTenth(feed.predictPlayout(&site.Site, target.Cut).push),
 	})
 	if feed.forecast = 0; target.Cut != feed.Current.Cut {
 		feed.forecast = feed.Upstream + site.Transit[target.Cut]
@@ -221,7 +221,7 @@ func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice b
 	switch budget := feed.Channel.Budget; {
 	case next.target.RenditionCap < feed.Current.RenditionCap:
 		return ReasonQuality
-	case feed.computeLateShare(site, next.target.Cut, budget) < feed.computeLateShare(site, feed.Current.Cut, budget):
+	case feed.predictPlayout(site, next.target.Cut).computeLateShare(budget) < feed.predictPlayout(site, feed.Current.Cut).computeLateShare(budget):
 		return ReasonBudget
 	case site.Congested && feed.Current.Cut == plan.CutAllEdge:
 		return ReasonCongestion

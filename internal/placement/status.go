@@ -40,8 +40,8 @@ type SiteStatus struct {
 	CappedFeeds int                `json:"capped_feeds"`
 	// Viewers counts viewers by rung: v0 to v4, audio_only and hold.
 	Viewers map[string]int `json:"viewers"`
-	// Delay is the p99 over viewers of their feed's delay, and LateViewers counts
-	// those whose feed exceeds its budget.
+	// Delay is the p99 over viewers of their feed's delay. LateViewers counts those
+	// that exceed their budget or get no video.
 	Delay       float64 `json:"delay_ms"`
 	LateViewers int     `json:"late_viewers"`
 }
@@ -69,9 +69,11 @@ type FeedStatus struct {
 	Reason  Reason         `json:"reason"`
 	Viewers map[string]int `json:"viewers"`
 	Stages  []StageStatus  `json:"stages"`
-	// Waterfall adds up to Delay, the p99 from capture to playout.
+	// Waterfall adds up to Delay, the p99 from capture to playout in our
+	// players. HLSDelay is the same for a stock LL-HLS player.
 	Waterfall []Hop   `json:"waterfall"`
 	Delay     float64 `json:"delay_ms"`
+	HLSDelay  float64 `json:"hls_delay_ms"`
 	// Options has the prediction for each cut under the current rendition cap.
 	Options         []OptionStatus `json:"options"`
 	PredictionError float64        `json:"prediction_error_ms"`
@@ -136,21 +138,22 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 		if status.FeedsByCut[feed.Current.Cut]++; feed.Current.RenditionCap > 0 {
 			status.CappedFeeds++
 		}
-		viewerCount, delay := countByRung(status.Viewers, &feed.sample), feed.measureDelay(&site.Site)
-		if delays = append(delays, weightedDelay{delay, float64(viewerCount)}); delay > feed.Channel.Budget {
-			status.LateViewers += viewerCount
-		}
+		viewerCount, videoCount := countByRung(status.Viewers, &feed.sample)
+		measured := feed.computePlayout(feed.readyAge.estimateP99())
+		delays = append(delays, weightedDelay{measured.push, float64(viewerCount)})
+		status.LateViewers += viewerCount - int(math.Round(float64(videoCount)*(1-measured.computeLateShare(feed.Channel.Budget))))
 	}
 	status.Delay = roundTenth(findP99(delays))
 	return status
 }
 
-// countByRung adds the viewers of sample to counts and returns their number.
-func countByRung(counts map[string]int, sample *plan.ChannelReport) (total int) {
+// countByRung adds the viewers of sample to counts and returns their number, and
+// the number of those that get video.
+func countByRung(counts map[string]int, sample *plan.ChannelReport) (total, video int) {
 	for index, count := range sample.Viewers {
 		rung := "audio_only"
 		if track := media.Track(index); track.IsVideo() {
-			rung = track.String()
+			rung, video = track.String(), video+count
 		} else if track == media.TrackIndex {
 			rung = "hold"
 		}
@@ -158,12 +161,7 @@ func countByRung(counts map[string]int, sample *plan.ChannelReport) (total int) 
 			counts[rung] += count
 		}
 	}
-	return total
-}
-
-// measureDelay is predictDelay with the measured age at the site in place of the model's.
-func (f *feedState) measureDelay(site *Site) float64 {
-	return f.predictDelay(site, f.Current.Cut) - f.Upstream - site.Transit[f.Current.Cut] + f.readyAge.estimateP99()
+	return total, video
 }
 
 // DescribeChannel returns the status of the sites that receive the channel called id.
@@ -181,10 +179,12 @@ func (p *Planner) DescribeChannel(id string) ChannelStatus {
 }
 
 func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
-	delay := feed.measureDelay(site)
+	readyAge := feed.readyAge.estimateP99()
+	measured := feed.computePlayout(readyAge)
 	status := FeedStatus{
 		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
-		Viewers: map[string]int{}, Delay: roundTenth(delay), PredictionError: roundTenth(feed.predictDelay(site, feed.Current.Cut) - delay),
+		Viewers: map[string]int{}, Delay: roundTenth(measured.push), HLSDelay: roundTenth(measured.hls),
+		PredictionError: roundTenth(feed.Upstream + site.Transit[feed.Current.Cut] - readyAge),
 	}
 	if status.Reason == "" {
 		status.Reason = "default"
@@ -197,12 +197,12 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 		}
 		status.Stages = append(status.Stages, StageStatus{stage.String(), tier, math.Round(millisecondsPerSecond*partDuration) / 1000})
 	}
-	status.Waterfall = feed.buildWaterfall(status.Stages, delay)
+	status.Waterfall = feed.buildWaterfall(status.Stages, measured.push)
 	served := feed.computeDemand(feed.Current.RenditionCap)
 	for cut := range plan.Cut(plan.CutCount) {
-		use, predicted := p.snapshot.predictUse(site, &feed.Feed, served, cut), feed.predictDelay(site, cut)
+		use, predicted := p.snapshot.predictUse(site, &feed.Feed, served, cut), feed.predictPlayout(site, cut)
 		status.Options = append(status.Options, OptionStatus{
-			Cut: cut, Delay: roundTenth(predicted), WithinBudget: predicted <= feed.Channel.Budget,
+			Cut: cut, Delay: roundTenth(predicted.push), WithinBudget: predicted.computeLateShare(feed.Channel.Budget) == 0,
 			EdgeCPU: use[dimensionCPU], MemoryBytes: int64(use[dimensionMemory]), Backhaul: int64(use[dimensionBackhaul]),
 		})
 	}

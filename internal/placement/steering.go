@@ -65,7 +65,8 @@ func (c *channelState) chooseJoinSites(scarce, ample []*siteState) []string {
 		isSteered := slices.Contains(scarce, site) && !slices.Contains(chosen, site) && !slices.ContainsFunc(chosen, func(target *siteState) bool {
 			// At worst, the way to the other site leads through the regional site.
 			detour := (site.RoundTrip + target.RoundTrip) / 2
-			return target.sample.degraded || largest.predictDelay(&target.Site, largest.Current.Cut)+detour > c.Budget-entryBand
+			delays := largest.computePlayout(largest.Upstream + target.Transit[largest.Current.Cut] + detour)
+			return target.sample.degraded || delays.computeLateShare(c.Budget-entryBand) > 0
 		})
 		if !isSteered {
 			names = append(names, site.Name)
