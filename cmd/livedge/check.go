@@ -10,6 +10,7 @@ import (
 
 func init() {
 	var reportFile string
+	var viewer uint64
 	command := &cobra.Command{
 		Use:   "check HISTORY...",
 		Short: "Check a recorded history again, or merge the results of shards",
@@ -17,6 +18,9 @@ func init() {
 results that "livedge bench --result" wrote. The exit status is that of "livedge bench".`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			if viewer != 0 {
+				return printSession(command, paths, viewer)
+			}
 			var results []*bench.ShardResult
 			for _, path := range paths {
 				read, err := bench.ReadResults(path)
@@ -29,7 +33,17 @@ results that "livedge bench --result" wrote. The exit status is that of "livedge
 		},
 	}
 	command.Flags().StringVar(&reportFile, "report", "", "write the report to this JSON file")
+	command.Flags().Uint64Var(&viewer, "viewer", 0, "print the events of the session with this number, as a violation names it, and check nothing")
 	rootCommand.AddCommand(command)
+}
+
+func printSession(command *cobra.Command, paths []string, viewer uint64) error {
+	for _, path := range paths {
+		if err := bench.PrintSession(command.OutOrStdout(), path, viewer); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // concludeRun prints and writes the report, and returns an error unless the run passed.

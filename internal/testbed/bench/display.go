@@ -105,6 +105,7 @@ func (r *Report) Print(output io.Writer) {
 			fmt.Fprintf(output, "%-12s %.2f cores, %.0f MB\n", role+":", tier.CPUCores, tier.PeakMemoryMB)
 		}
 	}
+	fmt.Fprintf(output, "generators:  %.2f cores, %.0f MB, timers %d ms late at p99\n", r.Load.CPUCores, r.Load.MemoryMB, r.Load.TimerLag.P99)
 	fmt.Fprintf(output, "Checks:      %s\nViolations:  %s\n", formatCounts(r.Checks), formatCounts(r.ViolationsByRule))
 	for _, example := range r.Examples {
 		if example.Channel == "" {

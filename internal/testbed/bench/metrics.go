@@ -5,12 +5,15 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
+	"github.com/sobel-market/livedge/internal/testbed/load"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
@@ -130,6 +133,20 @@ func scrapeMetrics(ctx context.Context, client *http.Client, node launcher.Node)
 		return nil
 	}
 	return values
+}
+
+// measureOwnUsage returns this process's CPU time during the measurement, and its memory at the end.
+func measureOwnUsage(ctx context.Context, start time.Time, duration time.Duration) (cpuSeconds, memoryMB float64) {
+	readCPUTime := func(at time.Time) time.Duration {
+		load.SleepUntil(ctx, at)
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	before, after := readCPUTime(start), readCPUTime(start.Add(duration))
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return (after - before).Seconds(), math.Round(float64(memory.Sys-memory.HeapReleased) / (1 << 20))
 }
 
 // Metric summarizes a metric over the nodes and the time that a filter selects.

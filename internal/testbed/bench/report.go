@@ -79,6 +79,8 @@ type Load struct {
 	Viewers            int                  `json:"viewers"`
 	PeakViewers        float64              `json:"peak_viewers"`
 	PeakJoinsPerSecond float64              `json:"peak_joins_per_second"`
+	CPUCores           float64              `json:"cpu_cores"`
+	MemoryMB           float64              `json:"memory_mb"`
 	TimerLag           checker.Distribution `json:"timer_lag_ms"`
 	JoinLag            checker.Distribution `json:"join_lag_ms"`
 }
@@ -114,6 +116,8 @@ func BuildReport(results []*ShardResult) (*Report, error) {
 	for _, result := range results {
 		checked = append(checked, result.Checked)
 		report.Load.Viewers += result.ViewerCount
+		report.Load.CPUCores = roundFigure(report.Load.CPUCores + result.CPUSeconds/s.Duration.Seconds())
+		report.Load.MemoryMB += result.MemoryMB
 		r.observations = cmp.Or(r.observations, result.Observations)
 	}
 	r.checked = checker.Conclude(s, checked...)

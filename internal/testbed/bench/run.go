@@ -139,6 +139,7 @@ func runShard(ctx context.Context, options Options, running *launcher.Cluster) (
 	}
 	var workers sync.WaitGroup
 	workers.Go(func() { display.follow(ctx, generator, check) })
+	workers.Go(func() { result.CPUSeconds, result.MemoryMB = measureOwnUsage(ctx, result.Start, s.Duration) })
 	if options.Coordinate {
 		c := &coordinator{scenario: s, traffic: s.EstimateTraffic(), cluster: running, start: result.Start, recorder: recorder, display: display}
 		workers.Go(func() { result.Observations = c.run(ctx, !options.ExternalFaults) })

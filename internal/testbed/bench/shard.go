@@ -16,7 +16,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/sobel-market/livedge/internal/testbed/checker"
-	"github.com/sobel-market/livedge/internal/testbed/history"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/load"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
@@ -38,7 +37,10 @@ type ShardResult struct {
 	Start       time.Time          `json:"start"`
 	Shard       load.Shard         `json:"shard"`
 	ViewerCount int                `json:"viewer_count"`
-	Checked     *checker.Result    `json:"checked,omitempty"`
+	// CPUSeconds and MemoryMB are what this process used during the measurement.
+	CPUSeconds float64         `json:"cpu_seconds"`
+	MemoryMB   float64         `json:"memory_mb"`
+	Checked    *checker.Result `json:"checked,omitempty"`
 	// Observations is set by the shard that coordinates the run.
 	Observations *Observations `json:"observations,omitempty"`
 }
@@ -162,23 +164,6 @@ func (r *ShardResult) validate() error {
 		return fmt.Errorf("format version %d is not supported, expected %d", r.Version, resultVersion)
 	}
 	return nil
-}
-
-func recheckHistory(path string) (*ShardResult, error) {
-	result := &ShardResult{}
-	var check *checker.Checker
-	trailer, err := history.Replay(path, func(header []byte) (history.Recorder, error) {
-		if err := errors.Join(json.Unmarshal(header, result), result.validate()); err != nil {
-			return nil, err
-		}
-		check = checker.New(result.Scenario)
-		return check, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	result = &ShardResult{Checked: check.Result()}
-	return result, json.Unmarshal(trailer, result)
 }
 
 // checkShardsMatch returns an error unless results are different shards of one run.
