@@ -65,7 +65,7 @@ func (c *Cutter) planCut(isFinal bool) (next cut, isReady bool) {
 	}
 	end = max(end, head+minCutDuration)
 	if format := session.audioFormat; format != nil {
-		// Every audio part has a frame, so a run of short parts would move the audio ahead of the timeline.
+		// Every audio part has a frame, so a run of short parts would move audio ahead of the timeline.
 		end = max(end, media.TicksToDuration(c.audioStart-media.AudioFrameSamples, format.description.Timescale))
 	}
 	return cut{end: end}, isReady

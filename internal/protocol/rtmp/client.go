@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"strings"
 )
 
 // Client publishes packets on one connection. It sends its commands without
@@ -29,7 +30,7 @@ func NewClient(conn io.ReadWriter, channel, streamKey string) (*Client, error) {
 		client.chunks.writeControl(typeSetChunkSize, outgoingChunkSize),
 		client.chunks.writeCommand(0, "connect", 1, object{"app": application, "tcUrl": "rtmp://localhost/" + application}),
 		client.chunks.writeCommand(0, "createStream", 2, nil),
-		client.chunks.writeCommand(publishStreamID, "publish", 3, nil, channel+"?key="+url.PathEscape(streamKey), "live"),
+		client.chunks.writeCommand(publishStreamID, "publish", 3, nil, channel+"?key="+strings.ReplaceAll(url.QueryEscape(streamKey), "+", "%20"), "live"),
 	)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+// fillBacklog writes a 1,000-byte frame each 500 ms on each of tracks, with a keyframe each second.
+func fillBacklog(frameCount int, tracks ...Track) *backlog {
+	frames := &backlog{maxBytes: defaultMaxBacklogBytes}
+	for number := range frameCount {
+		for _, track := range tracks {
+			if number == 0 {
+				frames.tracks[track].config = &TrackConfig{Track: track, Data: []byte{1}}
+			}
+			frames.add(queuedFrame{
+				HostFrame: HostFrame{Track: track, Keyframe: number%2 == 0, Data: make([]byte, 1000)}, writtenAt: time.Duration(number) * time.Second / 2,
+			})
+		}
+	}
+	return frames
+}
+
+type sentFrame struct {
+	track  Track
+	number uint64
+}
+
+func decodeSentFrames(buffer []byte) (frames []sentFrame) {
+	reader := publish.NewReader(bytes.NewReader(buffer))
+	for message, err := reader.Read(); err == nil; message, err = reader.Read() {
+		switch message := message.(type) {
+		case publish.Frame:
+			frames = append(frames, sentFrame{message.Track, message.Number})
+		case publish.Fragment:
+			frames = append(frames, sentFrame{message.Track, message.Number})
+		}
+	}
+	return frames
+}
+
+func TestBacklogReportsEachFrameOnce(t *testing.T) {
+	frames := fillBacklog(6, TrackAudio)
+	discarded := Acknowledgement{Track: TrackAudio, FirstFrame: 2, FrameCount: 1}
+	assert.Equal(t, []Acknowledgement{discarded}, frames.acknowledge(nil, discarded))
+	saved := Acknowledgement{Track: TrackAudio, FrameCount: 5, Saved: true, PartIndex: 7}
+	assert.Equal(t, []Acknowledgement{
+		{Track: TrackAudio, FrameCount: 2, Saved: true, PartIndex: 7}, {Track: TrackAudio, FirstFrame: 3, FrameCount: 2, Saved: true, PartIndex: 7},
+	}, frames.acknowledge(nil, saved))
+	assert.Empty(t, frames.acknowledge(nil, saved))
+	assert.Equal(t, 1000, frames.bytes)
+	assert.EqualValues(t, 5, frames.tracks[TrackAudio].first)
+}
+
+func TestFullBacklogDiscardsTheTopRenditionFirst(t *testing.T) {
+	frames := fillBacklog(4, TrackAudio, VideoTrack(0), VideoTrack(1))
+	frames.maxBytes = 7000
+	assert.Equal(t, []Acknowledgement{{Track: VideoTrack(0), FrameCount: 4}, {Track: VideoTrack(1), FrameCount: 1}}, frames.enforceLimits(0))
+	assert.Equal(t, []Acknowledgement{{Track: TrackAudio, FrameCount: 1}}, frames.enforceLimits(maxBacklogAge+1))
+}
+
+func TestControlLaneResendsUnacknowledgedFramesInOrder(t *testing.T) {
+	frames := fillBacklog(3, VideoTrack(0), TrackAudio)
+	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: 1, Saved: true})
+	frames.acknowledge(nil, Acknowledgement{Track: VideoTrack(0), FirstFrame: 1, FrameCount: 1, Saved: true})
+	var sender controlSender
+	buffer := sender.appendMessages(nil, frames, 0, nil)
+	assert.Equal(t, []sentFrame{{VideoTrack(0), 0}, {TrackAudio, 1}, {VideoTrack(0), 2}, {TrackAudio, 2}}, decodeSentFrames(buffer))
+	assert.Less(t, len(buffer), 2200, "video data must not be on the control lane")
+	assert.Empty(t, sender.appendMessages(nil, frames, 0, nil))
+}
+
+func TestVideoLaneSendsLiveFramesOfLowRenditionsFirst(t *testing.T) {
+	top, low := VideoTrack(0), VideoTrack(1)
+	sender := videoSender{stream: 1}
+	assert.Equal(t, []sentFrame{{low, 2}, {low, 3}, {top, 2}, {top, 3}, {low, 0}, {low, 1}, {top, 0}, {top, 1}},
+		decodeSentFrames(sender.appendMessages(nil, fillBacklog(4, top, low), 2500*time.Millisecond, maxBatchSize)))
+}
+
+func TestClockEstimatorPrefersShortRoundTripsAndFollowsSteps(t *testing.T) {
+	var clock clockEstimator
+	start := time.Unix(1000, 0)
+	addSample := func(sentAt, upDelay, downDelay, step time.Duration) {
+		clock.addSample(sentAt, sentAt+upDelay+downDelay, start.Add(sentAt+upDelay+step))
+	}
+	addSample(0, 300*time.Millisecond, 10*time.Millisecond, 0)
+	addSample(time.Second, 10*time.Millisecond, 10*time.Millisecond, 0)
+	addSample(2*time.Second, 500*time.Millisecond, 10*time.Millisecond, 0)
+	assert.Equal(t, start, clock.start)
+	addSample(3*time.Second, 50*time.Millisecond, 50*time.Millisecond, time.Minute)
+	assert.Equal(t, start.Add(time.Minute), clock.start)
+}
+
+func TestPublisherRejectsInvalidArguments(t *testing.T) {
+	_, err := NewPublisher(PublisherOptions{URLs: []string{"rtmp://127.0.0.1:1935"}, Channel: "ch0", StreamKey: "key"})
+	assert.ErrorContains(t, err, "livedge://host:port")
+	publisher, err := NewPublisher(PublisherOptions{URLs: []string{"livedge://127.0.0.1:1"}, Channel: "ch0", StreamKey: "key", Dial: failDial})
+	require.NoError(t, err)
+	assert.ErrorContains(t, publisher.Configure(TrackConfig{Track: media.TrackSlate, Data: []byte{1}}), "must be audio or v0")
+	assert.ErrorContains(t, publisher.WriteFrame(HostFrame{Track: TrackAudio}), "frame size 0")
+	assert.ErrorContains(t, publisher.WriteFrame(HostFrame{Track: TrackAudio, Data: []byte{1}}), "call Configure first")
+	publisher.Close()
+	assert.ErrorIs(t, publisher.WriteFrame(HostFrame{Track: TrackAudio, Data: []byte{1}}), ErrPublisherClosed)
+}
+
+func failDial(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }

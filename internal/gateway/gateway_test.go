@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/bitstream"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+)
+
+var (
+	keyframeUnit = bitstream.AppendNALUnit(nil, []byte{0x65, 1})
+	deltaUnit    = bitstream.AppendNALUnit(nil, []byte{0x41, 2})
+)
+
+// recordingWriter keeps each track's latest picture width, and every frame.
+type recordingWriter struct {
+	widths [media.TrackCount]int
+	frames []client.HostFrame
+}
+
+func (w *recordingWriter) Configure(config client.TrackConfig) error {
+	description, err := fmp4.Describe(config)
+	w.widths[config.Track] = description.Width
+	return err
+}
+
+func (w *recordingWriter) WriteFrame(frame client.HostFrame) error {
+	w.frames = append(w.frames, frame)
+	return nil
+}
+
+func writePackets(packets ...rtmp.Packet) (*recordingWriter, error) {
+	writer := &recordingWriter{}
+	converter := newStream(writer)
+	for _, packet := range packets {
+		if err := converter.writePacket(packet, time.Unix(1, 0)); err != nil {
+			return writer, err
+		}
+	}
+	return writer, nil
+}
+
+func newConfigPacket(trackID uint8, width int) rtmp.Packet {
+	return rtmp.Packet{IsVideo: true, IsConfig: true, TrackID: trackID, Data: bitstream.NewVideoWriter(width, 160).EncodeConfig()}
+}
+
+func TestRenditionsAreOrderedByPictureSize(t *testing.T) {
+	writer, err := writePackets(newConfigPacket(0, 320), newConfigPacket(1, 1280), newConfigPacket(7, 640),
+		rtmp.Packet{IsVideo: true, Data: keyframeUnit}, rtmp.Packet{TrackID: 1, Data: []byte{1}}, newConfigPacket(2, 1920))
+	require.NoError(t, err)
+	assert.Equal(t, []int{1280, 640, 320, 1920, 0}, writer.widths[media.TrackVideo0:])
+	require.Len(t, writer.frames, 1)
+	assert.Equal(t, media.VideoTrack(2), writer.frames[0].Track)
+}
+
+func TestParameterSetsInTheirOwnPacketChangeTheConfiguration(t *testing.T) {
+	parameterSets := bitstream.NewVideoWriter(640, 160).AppendParameterSets(nil)
+	writer, err := writePackets(newConfigPacket(0, 320), rtmp.Packet{IsVideo: true, Keyframe: true, Data: deltaUnit},
+		rtmp.Packet{IsVideo: true, Data: slices.Clone(parameterSets)}, rtmp.Packet{IsVideo: true, Timestamp: 33, Data: keyframeUnit})
+	require.NoError(t, err)
+	assert.Equal(t, 640, writer.widths[media.TrackVideo0])
+	require.Len(t, writer.frames, 2)
+	assert.False(t, writer.frames[0].Keyframe, "only an IDR frame is a keyframe, whatever its flag says")
+	assert.True(t, writer.frames[1].Keyframe)
+	assert.Equal(t, slices.Concat(parameterSets, keyframeUnit), writer.frames[1].Data)
+}
+
+func TestShortNALUnitLengthsAreWidened(t *testing.T) {
+	config := newConfigPacket(0, 320)
+	config.Data[4] = 0xfd
+	writer, err := writePackets(config, rtmp.Packet{IsVideo: true, Data: []byte{0, 2, 0x65, 1, 0, 2, 0x41, 2}})
+	require.NoError(t, err)
+	assert.Equal(t, slices.Concat(keyframeUnit, deltaUnit), writer.frames[0].Data)
+}
+
+func TestMalformedMediaIsAnError(t *testing.T) {
+	for expected, packets := range map[string][]rtmp.Packet{
+		"precedes the AAC sequence header": {{Data: []byte{1}}},
+		"precedes its AVC sequence header": {{IsVideo: true, Data: keyframeUnit}},
+		"NAL unit length 9 exceeds":        {newConfigPacket(0, 320), {IsVideo: true, Data: []byte{0, 0, 0, 9, 0x65}}},
+		"sample rate 8000 Hz":              {{IsConfig: true, Data: []byte{0x15, 0x88}}},
+		"limit of 5 renditions": {
+			newConfigPacket(0, 32), newConfigPacket(1, 32), newConfigPacket(2, 32), newConfigPacket(3, 32), newConfigPacket(4, 32), newConfigPacket(5, 32),
+		},
+	} {
+		_, err := writePackets(packets...)
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzStream(f *testing.F) {
+	f.Add(true, newConfigPacket(0, 320).Data, append(bitstream.NewVideoWriter(64, 64).AppendParameterSets(nil), keyframeUnit...))
+	f.Add(false, []byte{0x11, 0x90}, []byte{1})
+	f.Fuzz(func(t *testing.T, isVideo bool, config, frame []byte) {
+		writer, _ := writePackets(rtmp.Packet{IsVideo: isVideo, IsConfig: true, Data: config}, rtmp.Packet{IsVideo: isVideo, Data: frame})
+		require.LessOrEqual(t, len(writer.frames), 1)
+	})
+}
+
+func TestIdleConnectionsCannotKeepAHostOut(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		Serve(ctx, listener, func(_ context.Context, conn net.Conn, markAuthenticated func()) {
+			if _, err := conn.Read(make([]byte, 1)); err == nil {
+				markAuthenticated()
+				_, _ = io.Copy(conn, conn)
+			}
+		})
+	}()
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	requireEcho := func(conn net.Conn) {
+		_, err := conn.Write([]byte("ab"))
+		require.NoError(t, err)
+		_, err = conn.Read(make([]byte, 2))
+		require.NoError(t, err)
+	}
+	earlierHost := dial()
+	requireEcho(earlierHost)
+	oldestIdle, floodedAt := dial(), time.Now()
+	for range maxUnauthenticated {
+		dial()
+	}
+	_, err = oldestIdle.Read(make([]byte, 1))
+	assert.ErrorIs(t, err, io.EOF)
+	assert.Less(t, time.Since(floodedAt), setupTimeout)
+	requireEcho(earlierHost)
+	requireEcho(dial())
+	cancel()
+	<-stopped
+}
