@@ -102,7 +102,8 @@ const (
 	WritePromise WriteKind = 3
 )
 
-// Write is one item for the store. Writes for the same track must be flushed in order.
+// Write is one item for the store. Entries and promises must be flushed in order, as must
+// the writes for any other track, and a crash may lose only a suffix of each sequence.
 type Write struct {
 	Kind   WriteKind
 	Stream StreamID

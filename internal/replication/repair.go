@@ -12,7 +12,7 @@ import (
 
 const (
 	// A replica compares its slots with each peer's at these intervals, and soon
-	// after it sees a gap or a peer fails or returns.
+	// after a gap, an election, or a peer's failure or return.
 	activeRepairInterval = 15 * time.Second
 	idleRepairInterval   = 2 * time.Minute
 	// minRepairInterval separates two passes.
@@ -24,9 +24,7 @@ const (
 // repairState drives the passes in which a replica copies what it lacks from each source in turn.
 type repairState struct {
 	// unsyncedSeats has a bit for each seat whose history has not been copied since the catch-up.
-	unsyncedSeats uint8
-	// changed reports that a slot was saved since the last pass began.
-	changed          bool
+	unsyncedSeats    uint8
 	dueAt, notBefore time.Duration
 	// sources has the rest of the current pass.
 	sources []*peer
@@ -90,10 +88,10 @@ func (s *stream) tickRepair() {
 
 func (s *stream) startPass() {
 	state, interval := &s.repair, idleRepairInterval
-	if state.changed || s.needsOrigin() {
+	if s.needsOrigin() {
 		interval = activeRepairInterval
 	}
-	state.changed, state.notBefore = false, s.machine.now+minRepairInterval
+	state.notBefore = s.machine.now + minRepairInterval
 	state.dueAt = s.machine.now + interval/2 + s.machine.drawDelay(interval)
 	state.sources = slices.Clone(s.peers)
 	if s.machine.random.IntN(2) == 0 {

@@ -38,7 +38,7 @@ func (s *stream) isVoter() bool   { return s.member && s.catchUp == nil }
 func (s *stream) isLeading() bool { return s.origin != nil && s.origin.active }
 
 func (s *stream) send(to *peer, message Message) {
-	message.Stream = s.id
+	message.Stream, message.config.Version = s.id, s.config.Version
 	s.machine.effects.Send(to.name, message)
 }
 
@@ -113,7 +113,10 @@ func (s *stream) receive(from *peer, message *Message) {
 	case typeCopy:
 		s.handleCopy(from, message)
 	default:
-		if s.member && slices.Contains(s.peers, from) {
+		// Two nodes that are members of consecutive versions have kept their seats.
+		// Across a larger distance, either may have left and returned without knowing.
+		distance := max(message.config.Version, s.config.Version) - min(message.config.Version, s.config.Version)
+		if s.member && slices.Contains(s.peers, from) && distance <= 1 {
 			s.receiveFromReplica(from, message)
 		}
 	}
@@ -158,6 +161,7 @@ func (s *stream) raisePromise(epoch uint64) {
 	s.stepDown()
 	s.promised, s.campaign, s.unansweredPrepare = epoch, nil, nil
 	s.follower = followerState{heardAt: s.machine.now, probeAt: s.machine.now + probeDelay}
+	s.scheduleRepair(activeRepairInterval)
 	s.machine.effects.Write(Write{Kind: WritePromise, Stream: s.id, Record: Record{Slot: Slot{Index: s.log.firstIndex}, Epoch: epoch}})
 	s.machine.effects.OnStatusChange(s.id)
 }
@@ -230,7 +234,7 @@ func (s *stream) onFlushed(write *Write) {
 
 func (s *stream) onSavedRecordFlushed(pending *pendingRecord) {
 	s.log.setSaved(pending.Record)
-	s.repair.changed = true
+	s.scheduleRepair(2 * activeRepairInterval)
 	s.announce(pending)
 	if s.origin == nil {
 		s.acknowledge(pending.Slot)

@@ -17,7 +17,9 @@ const (
 	formatVersion = 1
 	segmentMagic  = "LVEDGSEG"
 	tableMagic    = "LVEDGTAB"
-	frameMagic    = "\xf7LVR"
+	// commitMagic starts the first frame of a group commit, and frameMagic the others.
+	commitMagic = "\xf7LVC"
+	frameMagic  = "\xf7LVR"
 	// fileHeaderSize covers the magic, the version and a checksum of both.
 	fileHeaderSize = 16
 	// framePrefixSize covers the magic, the checksum and the length of the frame header.
@@ -90,9 +92,9 @@ func getPayloadSize(write *replication.Write) int {
 
 // appendFrameHeader appends all of a frame but its payload. The checksum starts
 // from the segment's random salt, so a host cannot embed a valid frame in a payload.
-func appendFrameHeader(buffer []byte, write *replication.Write, salt uint32) []byte {
+func appendFrameHeader(buffer []byte, magic string, write *replication.Write, salt uint32) []byte {
 	start := len(buffer)
-	buffer = appendWriteHeader(append(buffer, frameMagic+"\x00\x00\x00\x00\x00\x00"...), write)
+	buffer = appendWriteHeader(append(append(buffer, magic...), 0, 0, 0, 0, 0, 0), write)
 	header := buffer[start:]
 	binary.BigEndian.PutUint16(header[8:], uint16(len(header)-framePrefixSize))
 	binary.BigEndian.PutUint32(header[4:], crc32.Update(salt, castagnoli, header[8:]))
@@ -102,7 +104,7 @@ func appendFrameHeader(buffer []byte, write *replication.Write, salt uint32) []b
 // decodeFrame decodes and verifies the frame at the start of content. The
 // payload aliases content.
 func decodeFrame(content []byte, salt uint32) (write replication.Write, size int, err error) {
-	if len(content) < framePrefixSize || string(content[:4]) != frameMagic {
+	if len(content) < framePrefixSize || string(content[:4]) != frameMagic && string(content[:4]) != commitMagic {
 		return write, 0, errChecksum
 	}
 	size = framePrefixSize + int(binary.BigEndian.Uint16(content[8:]))
@@ -119,7 +121,8 @@ func decodeFrame(content []byte, salt uint32) (write replication.Write, size int
 }
 
 // scanSegment returns the table of the intact frames in a segment's content,
-// and the number of bytes that belong to none.
+// and the number of bytes that it skipped. After a damaged frame it skips the rest
+// of that commit, so a torn commit loses a suffix even if the disk reordered its pages.
 func scanSegment(content []byte, salt uint32) (table []byte, damagedBytes int) {
 	table = encodeFileHeader(tableMagic)
 	for offset := fileHeaderSize; offset < len(content); {
@@ -127,7 +130,7 @@ func scanSegment(content []byte, salt uint32) (table []byte, damagedBytes int) {
 		if err == nil {
 			table = appendTableRow(table, &write, offset, size)
 		} else {
-			if size = 1 + bytes.Index(content[offset+1:], []byte(frameMagic)); size == 0 {
+			if size = 1 + bytes.Index(content[offset+1:], []byte(commitMagic)); size == 0 {
 				size = len(content) - offset
 			}
 			damagedBytes += size

@@ -209,9 +209,10 @@ func (b *commitBuffers) encode(batch []replication.Write, target *activeSegment)
 	if offset == 0 {
 		b.vectors, offset = append(b.vectors, encodeFileHeader(segmentMagic)), fileHeaderSize
 	}
+	magic := commitMagic
 	for position := range batch {
 		write, start := &batch[position], len(b.headers)
-		b.headers = appendFrameHeader(b.headers, write, target.salt)
+		b.headers, magic = appendFrameHeader(b.headers, magic, write, target.salt), frameMagic
 		b.vectors = append(b.vectors, b.headers[start:])
 		if write.Kind == replication.WritePart {
 			b.vectors = append(b.vectors, write.Payload)

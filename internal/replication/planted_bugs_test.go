@@ -1,0 +1,58 @@
+package replication
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// plantedBugs are known mistakes in replication protocols, each as an edit of this package's source.
+var plantedBugs = []struct{ name, file, original, replacement string }{
+	{
+		"acknowledge before the flush", "follower.go",
+		"s.follower.unacknowledged = append(s.follower.unacknowledged, record.Slot)", "s.sendAcknowledgement(record.Slot)",
+	},
+	{"accept from a fenced origin", "follower.go", "if epoch < s.promised {", "if epoch < s.promised && s.findLiveOriginPeer() == nil {"},
+	{"accept a slot before its parent is saved", "follower.go", "s.isParentSaved(&record) && ", ""},
+	{"ignore the voter's tail", "election.go", " || !s.mergeAll(message.Records)", ""},
+	{"ignore epochs when logs differ", "stream.go", "current.Epoch >= record.Epoch", "record.Epoch != s.promised"},
+	{"recover entries that continue a discarded one", "origin.go", " || pending.PreviousTerm != origin.last.Term", ""},
+	{"rewrite an inherited slot without a quorum read", "origin.go", "if record.Index < origin.firstOwnIndex {", "if false {"},
+	{"trust the disk after a restart", "stream.go", "isFirst && isNew && config.Version == 0", "isFirst"},
+	{"leave the earlier process's epoch unfenced", "catchup.go", "owner == s.machine.self || ", ""},
+	{"report a forgotten slot as absent", "repair.go", "s.isRepaired() && !s.log.damaged[slot]", "s.isVoter()"},
+	{"count a promise from a voter's earlier process", "catchup.go", "\t\ts.campaign = nil\n", ""},
+	{"skip tentative slots in repair", "repair.go", "if message.hasFlag(flagIncomplete) {", "if false {"},
+}
+
+// TestSimulationCatchesPlantedBugs compiles the package with each bug and requires a safety violation.
+func TestSimulationCatchesPlantedBugs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the package once for each bug")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			source, err := os.ReadFile(bug.file)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), bug.original), "the source has changed: update plantedBugs")
+			editedPath, overlayPath := filepath.Join(t.TempDir(), bug.file), filepath.Join(t.TempDir(), "overlay.json")
+			require.NoError(t, os.WriteFile(editedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
+			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{bug.file: editedPath}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-run", "^TestSimulation$", ".").CombinedOutput()
+			_, violation, found := strings.Cut(string(output), "replay with ")
+			require.True(t, found, "the simulation missed the bug: %s", output)
+			violation, _, _ = strings.Cut(violation, "\n")
+			require.NotContains(t, violation, "no convergence")
+			t.Log(violation)
+		})
+	}
+}

@@ -1,0 +1,230 @@
+package replication
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+// simulatedLink is one direction of a link. Each field is the end of a fault.
+type simulatedLink struct{ cutUntil, heldUntil, suspectedUntil time.Duration }
+
+// simulatedNode runs a Machine with a disk, links and a host. It implements Effects.
+type simulatedNode struct {
+	*simulation
+	name  string
+	links map[string]*simulatedLink
+	// disk and unflushed have the index log and the media log.
+	disk, unflushed             [2][]Write
+	directory                   Config
+	monotonicOffset, wallOffset time.Duration
+	pausedUntil, fullUntil      time.Duration
+
+	// machine is nil while the node is down.
+	machine *Machine
+	// entryHashes has the hash of each entry that the host has seen from the origin of hostEpoch.
+	hostEpoch   uint64
+	entryHashes map[uint64]uint64
+}
+
+func newSimulatedNode(s *simulation, name string) *simulatedNode {
+	links := map[string]*simulatedLink{"a": {}, "b": {}, "c": {}, "d": {}}
+	return &simulatedNode{simulation: s, name: name, links: links, directory: s.config}
+}
+
+func selectLog(slot Slot) int { return min(int(slot.Track), 1) }
+
+func (n *simulatedNode) isRunning() bool { return n.machine != nil && n.now >= n.pausedUntil }
+
+func (n *simulatedNode) start(isNew bool) {
+	n.trace("%s starts", n.name)
+	n.machine, n.hostEpoch = NewMachine(n.name, n.random.Uint64(), n), 0
+	for _, write := range slices.Concat(n.disk[0], n.disk[1]) {
+		write.Payload = nil
+		n.machine.Restore(write)
+	}
+	n.machine.FinishRestore(func(key media.PartKey) []byte { return n.read(Slot{key.Index, key.Track}).Payload })
+	n.machine.Configure(simulatedStream, n.directory, isNew)
+}
+
+// crash loses a suffix of each log's unflushed writes, as the store does, and restarts the node after outage.
+func (n *simulatedNode) crash(outage time.Duration) {
+	if n.machine == nil {
+		return
+	}
+	n.trace("%s crashes", n.name)
+	for log, writes := range n.unflushed {
+		for _, write := range writes[:n.random.IntN(len(writes)+1)] {
+			n.persist(log, write)
+		}
+	}
+	n.machine, n.unflushed = nil, [2][]Write{}
+	n.schedule(outage, func() { n.start(false) })
+}
+
+func (n *simulatedNode) learnConfig(config Config) {
+	if config.Version > n.directory.Version {
+		if n.directory = config; n.machine != nil {
+			n.machine.Configure(simulatedStream, config, false)
+		}
+	}
+}
+
+// read returns the last part that the disk holds for slot, or the zero Record.
+func (n *simulatedNode) read(slot Slot) Record {
+	writes := n.disk[selectLog(slot)]
+	for position := len(writes) - 1; position >= 0; position-- {
+		if write := &writes[position]; write.Slot == slot && write.Kind == WritePart {
+			return write.Record
+		}
+	}
+	return Record{}
+}
+
+func (n *simulatedNode) persist(log int, write Write) {
+	n.disk[log] = append(n.disk[log], write)
+	if write.Kind == WritePart {
+		n.noteFlush(n, &write.Record)
+	}
+	if write.Saved {
+		n.checkAnnouncement(n, &write.Record) // A restarted node serves it to readers.
+	}
+}
+
+func (n *simulatedNode) tick(isPartDue bool) {
+	if !n.isRunning() {
+		return
+	}
+	for _, other := range n.nodes {
+		link := other.links[n.name]
+		isSilent := !other.isRunning() || n.now < max(link.cutUntil, link.suspectedUntil)
+		n.machine.SetPeer(other.name, PeerState{Silent: isSilent, RoundTrip: 60 * time.Millisecond})
+	}
+	n.machine.Tick(n.now + n.monotonicOffset)
+	if !isPartDue {
+		return
+	}
+	status := n.machine.GetStatus(simulatedStream)
+	if status.Leading && !n.hasProgressAfterFaults {
+		n.publish(&status)
+	} else if status.Top.Size == 0 && n.random.IntN(2) == 0 {
+		n.machine.RequestOrigin(simulatedStream)
+	}
+}
+
+// publish appends an entry, its video, and video for an earlier entry. Every
+// payload is unique, so a slot that is written twice is noticed.
+func (n *simulatedNode) publish(status *Status) {
+	if n.hostEpoch != status.Epoch {
+		n.hostEpoch, n.entryHashes = status.Epoch, map[uint64]uint64{status.Top.Index: status.Top.Hash}
+	}
+	index := status.NextIndex
+	entry, isAppended := n.appendPart(Slot{Index: index}, n.entryHashes[index-1])
+	if !isAppended {
+		return
+	}
+	n.entryHashes[index] = entry.Hash
+	if n.random.IntN(4) > 0 {
+		n.appendPart(Slot{index, media.TrackVideo0}, entry.Hash)
+	}
+	if earlier := index - 1 - n.random.Uint64N(8); media.GenerationOf(earlier) == simulatedStream.Generation {
+		n.appendPart(Slot{earlier, media.TrackVideo0}, n.entryHashes[earlier])
+	}
+}
+
+// appendPart appends a payload that starts with the hash of its parent, or 0 if that is unknown.
+func (n *simulatedNode) appendPart(slot Slot, parentHash uint64) (Record, bool) {
+	payload := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, parentHash), n.random.Uint64())
+	record := NewRecord(slot, payload, (1000*time.Hour + n.now + n.wallOffset).Milliseconds())
+	n.appended[record.Hash] = appendedPart{parentHash: parentHash, at: n.now}
+	return record, n.machine.Append(simulatedStream, n.hostEpoch, record)
+}
+
+func (n *simulatedNode) Send(to string, message Message) {
+	if len(message.Records) == 1 && message.Records[0].Payload == nil {
+		record := &message.Records[0]
+		stored := n.read(record.Slot)
+		if record.Saved {
+			*record = stored
+			record.Saved = true
+		} else if record.Payload = stored.Payload; record.Hash != stored.Hash {
+			return
+		}
+	}
+	link := n.links[to]
+	if n.now < link.cutUntil || n.happens(n.dropRate) {
+		return
+	}
+	var amnesiaDelay time.Duration
+	if message.kind == n.amnesiaType && n.happens(n.amnesiaRate) {
+		amnesiaDelay = n.drawDelay(2 * time.Second)
+		n.schedule(0, func() { n.loseDiskOf(n, n.drawDelay(20*time.Millisecond)) })
+	}
+	header, payload := message.AppendTo(nil)
+	for isFirst := true; isFirst || n.happens(n.duplicateRate); isFirst = false {
+		delay := n.drawDelay(60*time.Millisecond) + max(0, link.heldUntil-n.now, amnesiaDelay)
+		if n.happens(n.stallRate) {
+			delay += n.drawOutage()
+		}
+		n.schedule(delay, func() { n.findNode(to).deliver(n.name, header, payload) })
+	}
+}
+
+func (n *simulatedNode) deliver(from string, header, payload []byte) {
+	if n.now < n.pausedUntil {
+		n.schedule(n.pausedUntil-n.now, func() { n.deliver(from, header, payload) })
+		return
+	}
+	reader := wire.NewReader(header)
+	message := ReadMessage(&reader, payload)
+	if reader.Err() != nil {
+		n.fail("%s sent an invalid message: %v", from, reader.Err())
+	} else if n.machine != nil {
+		if *traceEvents {
+			n.trace("%s -> %s %+v", from, n.name, message)
+		}
+		n.machine.Receive(from, message)
+	}
+}
+
+func (n *simulatedNode) Write(write Write) bool {
+	if write.Kind == WritePart && n.now < n.fullUntil {
+		return false
+	}
+	if *traceEvents {
+		n.trace("%s writes %+v", n.name, write)
+	}
+	log := selectLog(write.Slot)
+	if n.unflushed[log] = append(n.unflushed[log], write); len(n.unflushed[log]) == 1 {
+		n.scheduleFlush(log)
+	}
+	return true
+}
+
+func (n *simulatedNode) scheduleFlush(log int) {
+	machine, count := n.machine, len(n.unflushed[log])
+	n.schedule(n.drawDelay(n.maxFlushDelay)+max(0, n.pausedUntil-n.now), func() {
+		if n.machine != machine {
+			return
+		}
+		batch := n.unflushed[log][:count]
+		if n.unflushed[log] = n.unflushed[log][count:]; len(n.unflushed[log]) > 0 {
+			n.scheduleFlush(log)
+		}
+		for _, write := range batch {
+			n.persist(log, write)
+		}
+		for _, write := range batch {
+			machine.OnFlushed(write)
+		}
+	})
+}
+
+func (n *simulatedNode) OnHeld(StreamID, Record) {}
+func (n *simulatedNode) OnStatusChange(StreamID) {}
+
+func (n *simulatedNode) OnSaved(_ StreamID, record Record)   { n.checkAnnouncement(n, &record) }
+func (n *simulatedNode) OnDurable(_ StreamID, record Record) { n.checkAnnouncement(n, &record) }

@@ -1,0 +1,312 @@
+package replication
+
+import (
+	"container/heap"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	scheduleCount = flag.Uint64("schedules", 3000, "number of schedules that TestSimulation runs")
+	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first schedule")
+	traceEvents   = flag.Bool("trace-events", false, "print every event of the simulation")
+)
+
+const (
+	simulatedTick = 50 * time.Millisecond
+	faultPeriod   = 10 * time.Second
+	// settleLimit is the time after the last fault in which the replicas must converge.
+	settleLimit = 90 * time.Second
+)
+
+var simulatedStream = StreamID{Channel: "show", Generation: 1}
+
+// TestSimulation runs seeded schedules of faults against real Machines, with
+// simulated disks, links and clocks, and checks the invariants in checker_test.go.
+func TestSimulation(t *testing.T) {
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount && ctx.Err() == nil; seed++ {
+		group.Go(func() error {
+			if err := newSimulation(seed).run(); err != nil {
+				return fmt.Errorf("replay with -first-seed %d -schedules 1 -trace-events: %w", seed, err)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func TestSimulationIsDeterministic(t *testing.T) {
+	for seed := range uint64(20) {
+		first, second := newSimulation(seed), newSimulation(seed)
+		require.NoError(t, first.run())
+		require.NoError(t, second.run())
+		require.Equal(t, first.eventCount, second.eventCount)
+		require.Equal(t, first.saved, second.saved)
+	}
+}
+
+type scheduledEvent struct {
+	at       time.Duration
+	sequence int
+	run      func()
+}
+
+// eventQueue implements heap.Interface.
+type eventQueue []*scheduledEvent
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
+}
+func (q *eventQueue) Push(element any) { *q = append(*q, element.(*scheduledEvent)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// profile is drawn for each schedule, so that some schedules concentrate on a few kinds of fault.
+type profile struct {
+	faults                             []func(*simulation)
+	faultInterval, maxFlushDelay       time.Duration
+	dropRate, duplicateRate, stallRate float64
+	// A message of amnesiaType is delayed, at amnesiaRate, while its sender loses its disk and returns.
+	amnesiaType MessageType
+	amnesiaRate float64
+}
+
+type simulation struct {
+	random *rand.Rand
+	profile
+	now        time.Duration
+	queue      eventQueue
+	eventCount int
+	nodes      []*simulatedNode
+	// config is the registry's record.
+	config Config
+	// lost is the node whose lost data is not yet repaired. The fault model allows one.
+	lost *simulatedNode
+	checker
+}
+
+func newSimulation(seed uint64) *simulation {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 1)), config: Config{Replicas: []string{"a", "b", "c"}}, checker: newChecker()}
+	s.profile = profile{
+		faultInterval: choose(s, []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, time.Second}),
+		maxFlushDelay: choose(s, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond, 300 * time.Millisecond}),
+		dropRate:      choose(s, []float64{0, 0.02, 0.2}), duplicateRate: choose(s, []float64{0, 0.1}), stallRate: choose(s, []float64{0, 0.05, 0.3}),
+		amnesiaType: choose(s, []MessageType{typeAccept, typeAcknowledge, typePrepare, typePromise, typePromise, typeReport, typeState}),
+		amnesiaRate: choose(s, []float64{0, 0.05, 0.5}),
+	}
+	for range 2 + s.random.IntN(len(allFaults)) {
+		s.faults = append(s.faults, choose(s, allFaults))
+	}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		s.nodes = append(s.nodes, newSimulatedNode(s, name))
+	}
+	return s
+}
+
+func choose[T any](s *simulation, options []T) T { return options[s.random.IntN(len(options))] }
+
+func (s *simulation) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(1 + s.random.Int64N(int64(limit)))
+}
+
+// happens draws an event of a fault, which occurs only during faultPeriod.
+func (s *simulation) happens(probability float64) bool {
+	return s.now < faultPeriod && s.random.Float64() < probability
+}
+
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	s.eventCount++
+	heap.Push(&s.queue, &scheduledEvent{s.now + delay, s.eventCount, run})
+}
+
+func (s *simulation) trace(format string, arguments ...any) {
+	if *traceEvents {
+		fmt.Printf("%9.3f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s *simulation) findNode(name string) *simulatedNode { return s.nodes[name[0]-'a'] }
+
+func (s *simulation) chooseReplica() *simulatedNode { return s.findNode(choose(s, s.config.Replicas)) }
+
+func (s *simulation) run() error {
+	for _, node := range s.nodes {
+		node.start(s.random.IntN(4) > 0)
+	}
+	s.schedule(s.faultInterval, s.injectFault)
+	for tickCount := 0; s.violation == nil; tickCount++ {
+		tickAt := s.now + simulatedTick
+		for len(s.queue) > 0 && s.queue[0].at <= tickAt {
+			event := heap.Pop(&s.queue).(*scheduledEvent)
+			s.now = event.at
+			event.run()
+		}
+		s.now = tickAt
+		for _, node := range s.nodes {
+			node.tick(tickCount%4 == 0)
+		}
+		s.updateRegistry()
+		if tickCount%8 > 0 {
+			continue
+		}
+		s.checkAbsence()
+		if s.now > faultPeriod {
+			if obstacle := s.findObstacle(); obstacle == "" {
+				break
+			} else if s.now > faultPeriod+settleLimit {
+				s.fail("no convergence: %s", obstacle)
+			}
+		}
+	}
+	s.checkChain()
+	return s.violation
+}
+
+// updateRegistry ends the current loss or replacement once the seat is repaired.
+func (s *simulation) updateRegistry() {
+	if s.lost == nil || s.lost.machine == nil {
+		return
+	}
+	if status := s.lost.machine.GetStatus(simulatedStream); status.Repaired && status.Version == s.config.Version {
+		s.trace("%s is repaired", s.lost.name)
+		s.lost, s.config.Retiring = nil, ""
+		s.checkCopies()
+	}
+}
+
+func (s *simulation) injectFault() {
+	if s.now < faultPeriod {
+		choose(s, s.faults)(s)
+		s.schedule(s.drawDelay(2*s.faultInterval), s.injectFault)
+	}
+}
+
+var allFaults = []func(*simulation){
+	(*simulation).crashReplica, (*simulation).crashAll, (*simulation).loseDisk, (*simulation).loseDisk,
+	(*simulation).replaceReplica, (*simulation).cutLink, (*simulation).delayLink, (*simulation).isolateReplica,
+	(*simulation).pauseReplica, (*simulation).misleadDetector, (*simulation).stepClock, (*simulation).fillDisk,
+	(*simulation).moveHost, (*simulation).handOver,
+}
+
+func (s *simulation) drawOutage() time.Duration {
+	return s.drawDelay(choose(s, []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second}))
+}
+
+func (s *simulation) crashReplica() { s.chooseReplica().crash(s.drawOutage()) }
+
+func (s *simulation) crashAll() {
+	if s.random.IntN(3) == 0 {
+		for _, node := range s.nodes {
+			node.crash(s.drawOutage())
+		}
+	}
+}
+
+// loseDisk returns a replica with an empty, earlier or partly corrupt disk.
+func (s *simulation) loseDisk() {
+	s.loseDiskOf(s.chooseReplica(), s.drawOutage())
+}
+
+func (s *simulation) loseDiskOf(node *simulatedNode, outage time.Duration) {
+	if s.lost != nil && s.lost != node || !slices.Contains(s.config.Replicas, node.name) {
+		return
+	}
+	s.lost = node
+	node.crash(outage)
+	kind := s.random.IntN(3)
+	s.trace("%s loses data, kind %d", node.name, kind)
+	for log, writes := range node.disk {
+		switch kind {
+		case 0:
+			node.disk[log] = nil
+		case 1:
+			node.disk[log] = writes[:max(0, len(writes)-s.random.IntN(30))]
+		default:
+			node.disk[log] = slices.DeleteFunc(writes, func(Write) bool { return s.random.IntN(5) == 0 })
+		}
+	}
+}
+
+// replaceReplica gives a seat to the spare node. The old node keeps running, and hears of it late.
+func (s *simulation) replaceReplica() {
+	seat := s.random.IntN(len(s.config.Replicas))
+	if s.lost != nil {
+		seat = slices.Index(s.config.Replicas, s.lost.name)
+	}
+	s.lost = s.nodes[slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return !slices.Contains(s.config.Replicas, node.name) })]
+	s.config = Config{Version: s.config.Version + 1, Replicas: slices.Clone(s.config.Replicas), Retiring: s.config.Replicas[seat]}
+	s.config.Replicas[seat] = s.lost.name
+	s.trace("registry has %+v", s.config)
+	config := s.config
+	for _, node := range s.nodes {
+		s.schedule(s.drawOutage(), func() { node.learnConfig(config) })
+	}
+}
+
+func (s *simulation) cutLink() {
+	s.chooseReplica().links[s.chooseReplica().name].cutUntil = s.now + s.drawOutage()
+}
+
+// delayLink holds the messages in one direction and delivers them later, also to a later process.
+func (s *simulation) delayLink() {
+	s.chooseReplica().links[s.chooseReplica().name].heldUntil = s.now + s.drawDelay(3*time.Second)
+}
+
+func (s *simulation) isolateReplica() {
+	node, until := s.chooseReplica(), s.now+s.drawOutage()
+	s.trace("%s is isolated until %s", node.name, until)
+	for _, other := range s.nodes {
+		node.links[other.name].cutUntil, other.links[node.name].cutUntil = until, until
+	}
+}
+
+func (s *simulation) pauseReplica() { s.chooseReplica().pausedUntil = s.now + s.drawOutage() }
+
+func (s *simulation) misleadDetector() {
+	suspect, until := s.chooseReplica(), s.now+s.drawOutage()
+	for _, other := range s.nodes {
+		suspect.links[other.name].suspectedUntil = until
+	}
+}
+
+func (s *simulation) stepClock() {
+	node := s.chooseReplica()
+	node.monotonicOffset += s.drawOutage()
+	node.wallOffset += s.drawDelay(2*time.Hour) - time.Hour
+}
+
+func (s *simulation) fillDisk() { s.chooseReplica().fullUntil = s.now + s.drawOutage() }
+
+func (s *simulation) moveHost() {
+	for _, node := range s.nodes {
+		if node.machine != nil {
+			node.machine.Release(simulatedStream)
+		}
+	}
+	if node := s.chooseReplica(); node.isRunning() {
+		node.machine.RequestOrigin(simulatedStream)
+	}
+}
+
+func (s *simulation) handOver() {
+	for _, node := range s.nodes {
+		if node.isRunning() {
+			node.machine.HandOver(simulatedStream, s.chooseReplica().name, s.random.IntN(2) == 0)
+		}
+	}
+}
