@@ -55,7 +55,9 @@ func (c *apiClient) send(requestLine, body string) (int, []byte) {
 
 	route, parameters, err := c.router.FindRoute(request)
 	require.NoError(c.t, err, requestLine)
-	request.Body = io.NopCloser(strings.NewReader(body))
+	if body != "" {
+		request.Body = io.NopCloser(strings.NewReader(body))
+	}
 	options := &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
 	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route, Options: options}
 	if response.StatusCode < http.StatusBadRequest {

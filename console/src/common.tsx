@@ -3,10 +3,10 @@ import type { ViewersByRung } from "./api";
 
 const rungLabels: Record<string, string> = {
   v0: "Full video",
-  v1: "Rendition 2",
-  v2: "Rendition 3",
-  v3: "Rendition 4",
-  v4: "Rendition 5",
+  v1: "Rendition v1",
+  v2: "Rendition v2",
+  v3: "Rendition v3",
+  v4: "Rendition v4",
   audio_only: "Audio only",
   hold: "Hold",
 };
@@ -57,7 +57,7 @@ export function RungLegend({ viewers }: { viewers: ViewersByRung }): JSX.Element
       {rungs.map(([rung, label]) => (
         <li key={rung}>
           <i class={`rung-${rung}`} />
-          {label} <b>{(viewers[rung] ?? 0).toLocaleString("en")}</b>
+          {label}: <b>{(viewers[rung] ?? 0).toLocaleString("en")}</b>
         </li>
       ))}
     </ul>
