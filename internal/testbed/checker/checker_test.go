@@ -155,6 +155,12 @@ func TestSequence(t *testing.T) {
 			f.omit(4, video)
 			f.signalGap(video, 1, math.MaxUint64, "ladder-step")
 		}, []Rule{RuleSkip}},
+		{"a long gap, signalled part by part", []scenario.Fault{makeFault(scenario.FaultPause, "site/us-east", 0, 20*second)}, func(f *fixture) {
+			for index := uint64(10); index < 35; index++ {
+				f.remove(selectEvents(history.KindPart, index, index, video), selectEvents(history.KindPlayed, index, index, video))
+				f.signalGap(video, index, index, "upstream")
+			}
+		}, nil},
 		{"ladder step", nil, omitWithCause("ladder-step"), nil},
 		{"placement as the cause", nil, omitWithCause("placement"), []Rule{RuleGapCause}},
 		{"catch-up without a fault", nil, omitWithCause("catch-up"), []Rule{RuleGapCause}},

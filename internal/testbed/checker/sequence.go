@@ -14,7 +14,7 @@ const (
 	// one, or its gap to be signalled.
 	reorderTime = 3 * time.Second
 	// maxSignalCount bounds the gap signals that a session remembers.
-	maxSignalCount = 16
+	maxSignalCount = 256
 )
 
 // sequence is the state of the P3 checks of one session.
@@ -49,6 +49,23 @@ type hole struct {
 type gapSignal struct {
 	track       media.Track
 	first, last uint64
+	cause       string
+}
+
+// addSignal returns false if signal only extends an earlier one. An edge signals
+// a long gap one part at a time.
+func (q *sequence) addSignal(signal gapSignal) (isNew bool) {
+	for index, earlier := range q.signals {
+		if earlier.track == signal.track && earlier.cause == signal.cause && earlier.last+1 == signal.first {
+			q.signals[index].last = signal.last
+			return false
+		}
+	}
+	if len(q.signals) == maxSignalCount {
+		q.signals = slices.Delete(q.signals, 0, 1)
+	}
+	q.signals = append(q.signals, signal)
+	return true
 }
 
 func (q *sequence) findPart(track media.Track, index uint64) *receivedPart {
@@ -172,15 +189,15 @@ func (q *sequence) findMissing(open hole) (index uint64, isMissing bool) {
 // infinite. Any other cause needs a fault in the schedule.
 func (s *session) checkGap(event *history.Event) {
 	q := &s.sequence
-	if len(q.signals) == maxSignalCount {
-		q.signals = slices.Delete(q.signals, 0, 1)
-	}
-	q.signals = append(q.signals, gapSignal{event.Track, event.Index, event.LastIndex})
+	isNew := q.addSignal(gapSignal{event.Track, event.Index, event.LastIndex, event.Text})
 	s.resolveHoles(event, event.Time)
 	if ring := q.parts[event.Track]; ring != nil && !event.Flags.Has(history.FlagFromEdge) {
 		for slot := range ring {
 			ring[slot].isAbandoned = ring[slot].isAbandoned || ring[slot].index > event.Index && ring[slot].index-1 <= event.LastIndex
 		}
+	}
+	if !isNew {
+		return
 	}
 	c := s.checker
 	c.mutex.Lock()
