@@ -3,9 +3,13 @@ package transport_test
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/transport"
 )
@@ -76,3 +80,26 @@ func BenchmarkDegradedLink(b *testing.B) {
 }
 
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Milliseconds()) }
+
+// BenchmarkVideoThroughput reports the CPU time of sender and receiver together for 62,500-byte parts on loopback.
+func BenchmarkVideoThroughput(b *testing.B) {
+	const partBytes, window = 62_500, 8
+	nodes := servicetest.Start(b, servicetest.Options{Nodes: testNodes})
+	inFlight := make(chan struct{}, window)
+	nodes.Node("b").Transport.Handle(testKind, func(string, []byte, []byte) { <-inFlight })
+	message := transport.Message{Kind: testKind, Class: transport.Video, Header: make([]byte, 20), Payload: make([]byte, partBytes), OnDrop: func() { <-inFlight }}
+	b.SetBytes(partBytes)
+	b.ReportAllocs()
+	start := measureCPU(b)
+	for b.Loop() {
+		inFlight <- struct{}{}
+		nodes.Node("a").Transport.Send("b", message)
+	}
+	b.ReportMetric(float64(measureCPU(b)-start)/float64(b.N), "cpu-ns/op")
+}
+
+func measureCPU(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -139,7 +139,12 @@ func (l *link) appendControlBatch(buffer []byte) []byte {
 		}
 	}
 	l.pings.writtenBytes += int64(len(buffer))
-	l.control.flight.addWrite(len(buffer), now)
+	if len(buffer) > urgentBytes {
+		l.control.flight.addWrite(len(buffer), now)
+	} else {
+		// Heartbeats and pongs cause no ping, so nothing would remove their records.
+		l.control.flight.writtenBytes += int64(len(buffer))
+	}
 	isCopied := false
 	for _, open := range l.connections {
 		switch {
