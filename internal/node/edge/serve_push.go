@@ -144,15 +144,6 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 	}
 }
 
-// findUnexpired returns the position of the first slot at or after index that may be sent.
-func (e *exchange) findUnexpired(current *view, index uint64, now time.Time) int {
-	position, _ := current.search(index)
-	for position < len(current.window) && current.window[position].age(now) >= e.service.limits.expire {
-		position++
-	}
-	return position
-}
-
 // explainJump returns the cause of a jump from index to first.
 func (e *exchange) explainJump(index uint64, first *slot, now time.Time) push.Cause {
 	switch {
@@ -176,10 +167,11 @@ func (e *exchange) measureBacklog(slot *slot, now time.Time) time.Duration {
 	return min(now.Sub(slot.arrivalTime), now.Sub(e.startTime))
 }
 
+// writeEntries lists entries, so it applies the same age limit as a playlist.
 func (e *exchange) writeEntries(output *httpserver.Output, current *view, now time.Time) {
 	stream := e.push
 	hasAudio := stream.request.Tracks.Contains(media.TrackAudio)
-	for position := e.findUnexpired(current, stream.nextEntry, now); position < len(current.window) && !stream.hasSentLastEntry; position++ {
+	for position := current.searchYounger(stream.nextEntry, e.service.limits.unlist, now); position < len(current.window) && !stream.hasSentLastEntry; position++ {
 		slot := current.window[position]
 		if slot.entry.Index != stream.nextEntry {
 			cause := e.explainJump(stream.nextEntry, slot, now)
@@ -213,7 +205,7 @@ func writePart(output *httpserver.Output, part *part, format *format, sentInit *
 func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time.Time) (isBatchFull bool) {
 	stream := e.push
 	for stream.nextVideo < stream.nextEntry {
-		position := e.findUnexpired(current, stream.nextVideo, now)
+		position := current.searchYounger(stream.nextVideo, e.service.limits.expire, now)
 		if position == len(current.window) || current.window[position].entry.Index >= stream.nextEntry && !stream.hasSentLastEntry {
 			return false
 		}

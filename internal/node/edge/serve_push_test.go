@@ -37,8 +37,8 @@ func TestPushResume(t *testing.T) {
 	f.openPush("push?tracks=audio,v0&from=%d", first+39).expect("entry 39", "init audio", "audio 39", "entry 40", "audio 40", "init v0", "v0 39", "v0 40")
 	f.openPush("push?tracks=v0&from=%d&align=keyframe", first+39).expect("entry 39", "entry 40", "gap v0 39-40 keyframe", "init v0", "v0 40")
 	f.openPush("push?tracks=v0&from=%d&video_from=%d", first+41, first+39).expect("init v0", "v0 39", "v0 40")
-	f.openPush("push?tracks=&from=%d", first+2).expect("gap index 2-14 expired", "entry 14")
-	f.openPush("push?tracks=&from=2").expect("gap index 2-14 new_generation", "entry 14")
+	f.openPush("push?tracks=&from=%d", first+2).expect("gap index 2-19 expired", "entry 19")
+	f.openPush("push?tracks=&from=2").expect("gap index 2-19 new_generation", "entry 19")
 
 	ahead := f.openPush("push?tracks=v0&from=%d", first+43)
 	f.putParts(3)
@@ -80,7 +80,7 @@ func TestSlowReaderLosesVideoAndKeepsAudio(t *testing.T) {
 	f.partPadding = 2 << 20
 	f.putParts(1)
 	client := f.openPush("push?tracks=audio,v0")
-	last := f.putParts(22)
+	last := f.putParts(17)
 
 	nextAudio, nextVideo, gapCount := media.FirstIndex(1), media.FirstIndex(1), 0
 	for isInGap := false; nextVideo <= last.Index; {
@@ -103,12 +103,12 @@ func TestSlowReaderLosesVideoAndKeepsAudio(t *testing.T) {
 	assert.Positive(t, gapCount)
 
 	f.partPadding = 0
-	for index := 23; index < 25; index++ {
+	for index := 18; index < 20; index++ {
 		f.putParts(1)
 		client.expect(fmt.Sprint("entry ", index), fmt.Sprint("audio ", index), fmt.Sprintf("gap v0 %d-%d slow_reader", index, index+1))
 	}
 	f.putParts(1)
-	client.expect("entry 25", "audio 25", "v0 25")
+	client.expect("entry 20", "audio 20", "v0 20")
 }
 
 func TestPushSignalsDegradedStateWithoutMedia(t *testing.T) {

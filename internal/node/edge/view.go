@@ -69,6 +69,15 @@ func (w window) search(index uint64) (int, bool) {
 	return slices.BinarySearchFunc(w, index, func(slot *slot, index uint64) int { return cmp.Compare(slot.entry.Index, index) })
 }
 
+// searchYounger returns the position of the first slot at or after index that is younger than maxAge.
+func (w window) searchYounger(index uint64, maxAge time.Duration, now time.Time) int {
+	position, _ := w.search(index)
+	for position < len(w) && w[position].age(now) >= maxAge {
+		position++
+	}
+	return position
+}
+
 // find returns the slot of index, or nil.
 func (w window) find(index uint64) *slot {
 	if position, found := w.search(index); found {
