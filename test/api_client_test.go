@@ -46,7 +46,9 @@ func (c *apiClient) send(requestLine, body string) (int, []byte) {
 	request, err := http.NewRequestWithContext(c.t.Context(), method, c.APIURL+path, strings.NewReader(body))
 	require.NoError(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+c.APIToken)
-	request.Header.Set("Content-Type", "application/json")
+	if body != "" {
+		request.Header.Set("Content-Type", "application/json")
+	}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(c.t, err)
 	defer response.Body.Close()
@@ -55,9 +57,8 @@ func (c *apiClient) send(requestLine, body string) (int, []byte) {
 
 	route, parameters, err := c.router.FindRoute(request)
 	require.NoError(c.t, err, requestLine)
-	if body != "" {
-		request.Body = io.NopCloser(strings.NewReader(body))
-	}
+	request.Body, err = request.GetBody()
+	require.NoError(c.t, err)
 	options := &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
 	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route, Options: options}
 	if response.StatusCode < http.StatusBadRequest {

@@ -67,19 +67,47 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		}
 		export.records = append(export.records, record)
 	}
-	if count := len(export.records); count == 0 || !getEndTime(&export.records[count-1].Entry).After(selection.From) {
-		return nil, fmt.Errorf("%w of channel %s in the range", ErrEmpty, selection.Channel)
-	}
 	for _, track := range slices.Compact([]media.Track{selection.Rendition, media.TrackAudio}) {
 		if err := export.addTrack(track, configs); err != nil {
 			return nil, err
 		}
+	}
+	if err := export.trimHolds(ctx); err != nil {
+		return nil, err
+	}
+	if count := len(export.records); count == 0 || !getEndTime(&export.records[count-1].Entry).After(selection.From) {
+		return nil, fmt.Errorf("%w of channel %s in the range", ErrEmpty, selection.Channel)
 	}
 	// The default rendition also selects a show that has only audio.
 	if len(export.configs) == 0 || selection.Rendition != media.TrackVideo0 && export.configs[0].Track != selection.Rendition {
 		return nil, fmt.Errorf("%w of rendition %s of channel %s in the range", ErrEmpty, selection.Rendition, selection.Channel)
 	}
 	return export, nil
+}
+
+// trimHolds removes the hold entries without media or events at the end of each
+// show and of the range: the wait for a host that did not return.
+func (e *Export) trimHolds(ctx context.Context) error {
+	recordCount := len(e.records)
+	for end := recordCount; end > 0; end-- {
+		if end < recordCount && !e.records[end-1].Entry.EndOfShow {
+			continue
+		}
+		start := end
+		for start > 0 && e.records[start-1].Entry.Hold && len(e.records[start-1].Entry.Events) == 0 {
+			start--
+		}
+		payloads, err := e.readPayloads(ctx, e.records[start:end])
+		if err != nil {
+			return err
+		}
+		for len(payloads) > 0 && payloads[len(payloads)-1][0] == nil && payloads[len(payloads)-1][1] == nil {
+			payloads = payloads[:len(payloads)-1]
+		}
+		e.records = slices.Delete(e.records, start+len(payloads), end)
+		end = min(start+1, end)
+	}
+	return nil
 }
 
 // addTrack exports track if the range has it. Video may change its

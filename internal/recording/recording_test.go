@@ -152,3 +152,20 @@ func TestExportFailsRatherThanGuess(t *testing.T) {
 	require.ErrorIs(t, err, ErrAudioFormatChange)
 	require.ErrorContains(t, err, "2027-01-02T12:00:02Z")
 }
+
+func TestTrailingHoldsAreTrimmedUnlessTheirMediaArrivedLate(t *testing.T) {
+	store := newMemoryStore(t)
+	for _, index := range []uint64{7, 8, 9, 18, 19} {
+		store.records[index].Entry.Hold, store.records[index].Audio = true, nil
+		if index != 7 {
+			delete(store.video, index)
+		}
+	}
+	store.records[9].Entry.EndOfShow = true
+	frameIndexes, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
+	require.Len(t, frameIndexes, 16*6)
+	require.Equal(t, []int{47, 60}, frameIndexes[47:49])
+	require.NotContains(t, frameIndexes, -1)
+	require.Equal(t, showStart.Add(18*partDuration), manifest.To)
+	require.Contains(t, manifest.Gaps, Gap{Track: media.TrackVideo0, From: showStart.Add(8 * partDuration), To: showStart.Add(10 * partDuration), Offset: 1.6, Cause: CauseOffAir})
+}

@@ -88,6 +88,7 @@ func (e *Export) Write(ctx context.Context, output io.Writer) (*Manifest, error)
 func (e *Export) readPayloads(ctx context.Context, records []*media.IndexRecord) ([][2][]byte, error) {
 	payloads := make([][2][]byte, len(records))
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * readBatchSize)
 	for recordIndex, record := range records {
 		for trackIndex, config := range e.configs {
 			payload := &payloads[recordIndex][trackIndex]
