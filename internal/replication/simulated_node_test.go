@@ -10,7 +10,8 @@ import (
 )
 
 // simulatedLink is one direction of a link. Each field is the end of a fault.
-type simulatedLink struct{ cutUntil, heldUntil, suspectedUntil time.Duration }
+// A capped link carries no video.
+type simulatedLink struct{ cutUntil, cappedUntil, heldUntil, suspectedUntil time.Duration }
 
 // simulatedNode runs a Machine with a disk, links and a host. It implements Effects.
 type simulatedNode struct {
@@ -108,7 +109,7 @@ func (n *simulatedNode) tick(isPartDue bool) {
 		return
 	}
 	status := n.machine.GetStatus(simulatedStream)
-	if status.Leading && !n.hasProgressAfterFaults {
+	if status.Leading && (n.isEndless || !n.hasProgressAfterFaults) {
 		n.publish(&status)
 	} else if status.Top.Size == 0 && n.random.IntN(2) == 0 {
 		n.machine.RequestOrigin(simulatedStream)
@@ -155,7 +156,7 @@ func (n *simulatedNode) Send(to string, message Message) {
 		}
 	}
 	link := n.links[to]
-	if n.now < link.cutUntil || n.happens(n.dropRate) {
+	if n.now < link.cutUntil || n.now < link.cappedUntil && message.Priority >= PriorityVideo || n.happens(n.dropRate) {
 		return
 	}
 	var amnesiaDelay time.Duration

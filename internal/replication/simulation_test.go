@@ -22,6 +22,7 @@ var (
 
 const (
 	simulatedTick = 50 * time.Millisecond
+	partInterval  = 200 * time.Millisecond
 	faultPeriod   = 10 * time.Second
 	// settleLimit is the time after the last fault in which the replicas must converge.
 	settleLimit = 90 * time.Second
@@ -97,6 +98,8 @@ type simulation struct {
 	config Config
 	// lost is the node whose lost data is not yet repaired. The fault model allows one.
 	lost *simulatedNode
+	// isEndless keeps the host publishing after the faults.
+	isEndless bool
 	checker
 }
 
@@ -149,21 +152,8 @@ func (s *simulation) run() error {
 		node.start(s.random.IntN(4) > 0)
 	}
 	s.schedule(s.faultInterval, s.injectFault)
-	for tickCount := 0; s.violation == nil; tickCount++ {
-		tickAt := s.now + simulatedTick
-		for len(s.queue) > 0 && s.queue[0].at <= tickAt {
-			event := heap.Pop(&s.queue).(*scheduledEvent)
-			s.now = event.at
-			event.run()
-		}
-		s.now = tickAt
-		for _, node := range s.nodes {
-			node.tick(tickCount%4 == 0)
-		}
-		s.updateRegistry()
-		if tickCount%8 > 0 {
-			continue
-		}
+	for s.violation == nil {
+		s.advance(400 * time.Millisecond)
 		s.checkAbsence()
 		if s.now > faultPeriod {
 			if obstacle := s.findObstacle(); obstacle == "" {
@@ -175,6 +165,23 @@ func (s *simulation) run() error {
 	}
 	s.checkChain()
 	return s.violation
+}
+
+// advance runs the events and ticks of duration.
+func (s *simulation) advance(duration time.Duration) {
+	for end := s.now + duration; s.now < end; {
+		tickAt := s.now + simulatedTick
+		for len(s.queue) > 0 && s.queue[0].at <= tickAt {
+			event := heap.Pop(&s.queue).(*scheduledEvent)
+			s.now = event.at
+			event.run()
+		}
+		s.now = tickAt
+		for _, node := range s.nodes {
+			node.tick(s.now%partInterval == 0)
+		}
+		s.updateRegistry()
+	}
 }
 
 // updateRegistry ends the current loss or replacement once the seat is repaired.
@@ -200,7 +207,7 @@ var allFaults = []func(*simulation){
 	(*simulation).crashReplica, (*simulation).crashAll, (*simulation).loseDisk, (*simulation).loseDisk,
 	(*simulation).replaceReplica, (*simulation).cutLink, (*simulation).delayLink, (*simulation).isolateReplica,
 	(*simulation).pauseReplica, (*simulation).misleadDetector, (*simulation).stepClock, (*simulation).fillDisk,
-	(*simulation).moveHost, (*simulation).handOver,
+	(*simulation).moveHost, (*simulation).handOver, (*simulation).capLinks,
 }
 
 func (s *simulation) drawOutage() time.Duration {
@@ -272,6 +279,13 @@ func (s *simulation) isolateReplica() {
 	s.trace("%s is isolated until %s", node.name, until)
 	for _, other := range s.nodes {
 		node.links[other.name].cutUntil, other.links[node.name].cutUntil = until, until
+	}
+}
+
+func (s *simulation) capLinks() {
+	node, until := s.chooseReplica(), s.now+s.drawOutage()
+	for _, other := range s.nodes {
+		node.links[other.name].cappedUntil = until
 	}
 }
 
