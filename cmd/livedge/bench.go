@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"runtime/pprof"
 	"time"
 
 	"github.com/goccy/go-yaml"
@@ -17,6 +19,7 @@ import (
 // benchFlags are the flags of "livedge bench" that are not bench.Options.
 type benchFlags struct {
 	reportFile, resultFile string
+	profileFile            string
 	shard, startAt         string
 	isDryRun               bool
 	// overrides has the keys of the scenario that flags replace.
@@ -43,6 +46,7 @@ valid and every promise and threshold holds. docs/scenarios.md describes the fil
 	set.StringVar(&options.StateDirectory, "state-dir", "", "keep the cluster's data and logs in this directory (default a temporary one)")
 	set.StringVar(&options.ClusterPath, "cluster", "", "use the running cluster with this cluster.json or state directory")
 	set.IntVar(&options.ProcessCount, "processes", 0, "number of generator processes (default one for 5,000 viewers, or 1 with --sites)")
+	set.StringVar(&flags.profileFile, "cpu-profile", "", "write a CPU profile of the first generator process to this file")
 	set.BoolVar(&options.IsQuiet, "quiet", false, "show no progress")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "print the scenario with its defaults, scale and faults resolved, and run nothing")
 
@@ -80,6 +84,17 @@ func runBench(command *cobra.Command, path string, options bench.Options, flags 
 	}
 	if err := parseShardFlags(&options, flags); err != nil {
 		return err
+	}
+	if flags.profileFile != "" {
+		file, err := os.Create(flags.profileFile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
 	}
 	options.Log = command.ErrOrStderr()
 	results, err := bench.Run(command.Context(), options)

@@ -2,30 +2,36 @@ package history
 
 import (
 	"bufio"
-	"encoding/gob"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/wire"
 )
 
-// magic starts a history file and holds the format's version. A zstd stream of
-// gob values follows: a header, the events, an empty event and a trailer.
-const magic = "livedge history 1\n"
+const (
+	// magic starts a history file and holds the format's version. A zstd stream of
+	// length-prefixed blocks follows: a header, blocks of events, an empty block
+	// and a trailer.
+	magic        = "livedge history 1\n"
+	maxBlockSize = 256 << 20
+	// A session writes a block once a second. One lock for each event made the
+	// generator lag (journal/load-generator.md).
+	blockInterval = time.Second
+	queuedBlocks  = 1 << 16
+)
 
 // Writer is a Recorder that appends to a file and passes each event on.
 type Writer struct {
-	next       Recorder
-	file       *os.File
-	compressor *zstd.Encoder
-
-	mutex   sync.Mutex
-	buffer  *bufio.Writer
-	encoder *gob.Encoder
-	err     error
+	next   Recorder
+	blocks chan []byte
+	result chan error
 }
 
 // Create starts a history file with header. The caller must call Close.
@@ -34,43 +40,52 @@ func Create(path string, header []byte, next Recorder) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{next: next, file: file}
-	_, w.err = file.WriteString(magic)
-	w.compressor, _ = zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest)) // Only an invalid option fails.
-	w.buffer = bufio.NewWriterSize(w.compressor, 1<<16)
-	w.encoder = gob.NewEncoder(w.buffer)
-	w.encode(header)
+	w := &Writer{next: next, blocks: make(chan []byte, queuedBlocks), result: make(chan error, 1)}
+	w.blocks <- header
+	go func() { w.result <- errors.Join(writeBlocks(file, w.blocks), file.Close()) }()
 	return w, nil
 }
 
-func (w *Writer) encode(value any) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.err == nil {
-		w.err = w.encoder.Encode(value)
+// writeBlocks takes every block even after an error, so that no sender blocks.
+func writeBlocks(file io.Writer, blocks <-chan []byte) error {
+	_, err := io.WriteString(file, magic)
+	compressor, _ := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest)) // Only an invalid option fails.
+	var framed []byte
+	for block := range blocks {
+		if framed = wire.AppendBytes(framed[:0], block); err == nil {
+			_, err = compressor.Write(framed)
+		}
 	}
+	return errors.Join(err, compressor.Close())
 }
 
 // Record implements Recorder.
 func (w *Writer) Record(event *Event) {
-	w.encode(event)
+	encoder := codec{buffer: make([]byte, 0, 128)}
+	encoder.codeEvent(event)
+	w.blocks <- encoder.buffer
 	w.next.Record(event)
 }
 
 // NewSession implements Recorder.
 func (w *Writer) NewSession() func(*Event) {
-	record := w.next.NewSession()
+	record, encoder, writtenAt := w.next.NewSession(), codec{}, time.Duration(0)
 	return func(event *Event) {
-		w.encode(event)
+		encoder.codeEvent(event)
+		if event.Kind == KindLeave || event.Time-writtenAt >= blockInterval {
+			w.blocks <- encoder.buffer
+			encoder.buffer, writtenAt = make([]byte, 0, len(encoder.buffer)*5/4), event.Time
+		}
 		record(event)
 	}
 }
 
 // Close ends the file with trailer and returns the first error of any write.
 func (w *Writer) Close(trailer []byte) error {
-	w.encode(&Event{})
-	w.encode(trailer)
-	return errors.Join(w.err, w.buffer.Flush(), w.compressor.Close(), w.file.Close())
+	w.blocks <- nil
+	w.blocks <- trailer
+	close(w.blocks)
+	return <-w.result
 }
 
 // Replay passes the events of the file at path to the Recorder that open
@@ -97,32 +112,62 @@ func replay(file io.Reader, open func(header []byte) (Recorder, error)) ([]byte,
 		return nil, err
 	}
 	defer decompressor.Close()
-	decoder := gob.NewDecoder(decompressor)
-	var header, trailer []byte
-	if err := decoder.Decode(&header); err != nil {
-		return nil, fmt.Errorf("header: %w", err)
+	input := bufio.NewReader(decompressor)
+	header, err := readBlock(input)
+	if err != nil {
+		return nil, err
 	}
 	recorder, err := open(header)
 	if err != nil {
 		return nil, err
 	}
 	sessions := map[uint64]func(*Event){}
-	for eventCount := 0; ; eventCount++ {
-		var event Event
-		if err := decoder.Decode(&event); err != nil {
-			return nil, fmt.Errorf("truncated or corrupt after %d events: %w", eventCount, err)
+	for {
+		block, err := readBlock(input)
+		if err != nil {
+			return nil, err
 		}
+		if len(block) == 0 {
+			return readBlock(input)
+		}
+		if err := replayBlock(block, recorder, sessions); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func readBlock(input *bufio.Reader) (block []byte, err error) {
+	size, err := binary.ReadUvarint(input)
+	if size > maxBlockSize {
+		return nil, fmt.Errorf("block size %d exceeds %d", size, maxBlockSize)
+	}
+	if err == nil {
+		block = make([]byte, size)
+		_, err = io.ReadFull(input, block)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the file is truncated or corrupt: %w", err)
+	}
+	return block, nil
+}
+
+func replayBlock(block []byte, recorder Recorder, sessions map[uint64]func(*Event)) error {
+	var event Event
+	for reader := wire.NewReader(block); reader.Len() > 0; {
+		event = Event{}
+		(&codec{reader: &reader}).codeEvent(&event)
 		if event.Kind == KindJoin {
 			sessions[event.Viewer] = recorder.NewSession()
 		}
 		switch record := sessions[event.Viewer]; {
-		case event.Kind == 0:
-			err := decoder.Decode(&trailer)
-			return trailer, err
+		case reader.Err() != nil:
+			return reader.Err()
+		case int(event.Track) >= media.TrackCount:
+			return fmt.Errorf("track %d must be less than %d", event.Track, media.TrackCount)
 		case event.Kind >= KindEntry:
 			recorder.Record(&event)
 		case record == nil:
-			return nil, fmt.Errorf("event %d belongs to viewer %d, who has not joined", eventCount, event.Viewer)
+			return fmt.Errorf("an event belongs to viewer %d, who has not joined", event.Viewer)
 		default:
 			record(&event)
 		}
@@ -130,4 +175,5 @@ func replay(file io.Reader, open func(header []byte) (Recorder, error)) ([]byte,
 			delete(sessions, event.Viewer)
 		}
 	}
+	return nil
 }

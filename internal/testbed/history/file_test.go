@@ -32,6 +32,7 @@ func TestReplay(t *testing.T) {
 	second(&Event{Kind: KindJoin, Viewer: 2, Session: &Session{Site: 3}})
 	first(&Event{Kind: KindPart, Viewer: 1, Hash: math.MaxUint64, Frames: Frames{Count: 6}})
 	writer.Record(&Event{Kind: KindProbe, Node: UnknownNode, Text: "v0/1.m4s"})
+	first(&Event{Kind: KindLeave, Viewer: 1, Time: -1})
 	second(&Event{Kind: KindLeave, Viewer: 2})
 	require.NoError(t, writer.Close([]byte("trailer")))
 
