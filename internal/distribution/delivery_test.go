@@ -73,7 +73,17 @@ func TestViewerJoinsBeforeTheShowStarts(t *testing.T) {
 		h := s.startHost(testChannel)
 		time.Sleep(5 * time.Second)
 		remote.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
-		local.requireComplete(topTrack, media.FirstIndex(1)+partsPerSegment, h.newest.Load()-1, steadyPause)
+		local.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+	})
+}
+
+func TestShowStartsAtItsFirstPartIfTheLocalFollowerMissedIt(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		h.missedCount.Store(2)
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(4 * time.Second)
+		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, 3*partDuration)
 	})
 }
 

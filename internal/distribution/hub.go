@@ -166,7 +166,10 @@ func (h *Hub) runTick(now time.Time) {
 		s.mutex.Unlock()
 	}
 	for _, value := range h.peers.Range {
-		h.allocateLink(value.(*peer))
+		p := value.(*peer)
+		if h.allocateLink(p); isRefresh {
+			p.renewDetourLimit()
+		}
 	}
 	if isRefresh {
 		h.metrics.streams.Set(float64(len(streams)))

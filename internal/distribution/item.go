@@ -46,6 +46,8 @@ const (
 	flagBackfill
 	// flagCongested reports that the link has no room for the receiver's video.
 	flagCongested
+	// flagFull marks an index record or notice of a subscription in modeFull.
+	flagFull
 	// flagIsolated extends a redirect to the sender's whole region.
 	flagIsolated
 )

@@ -37,6 +37,7 @@ func (s *stream) updateNeed() {
 		}
 	}
 	s.joining &= s.demanded
+	s.starved &= s.demanded
 	for track := range (stage.AllRenditions &^ s.demanded).All() {
 		s.cursors[track] = 0
 	}

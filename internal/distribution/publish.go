@@ -80,8 +80,9 @@ func (s *stream) newSubscriberItem(sub *subscriber, itemType itemType, r *row, t
 	if track != media.TrackIndex {
 		return result
 	}
+	result.oldest = max(s.getWindowStart(s.hub.Config.MaxContentAge+windowMargin), sub.windowStart)
 	if sub.mode == modeFull {
-		result.oldest = max(s.getWindowStart(s.hub.Config.MaxContentAge+windowMargin), sub.windowStart)
+		result.flags |= flagFull
 		result.shed = s.getShed() | sub.suspended
 	}
 	if sub.mode == modeFull && sub.linkShed&sub.demanded != 0 || sub.mode != modeFull && sub.peer.state.Load().Congested {

@@ -54,7 +54,11 @@ func (s *stream) receivePosition(src *source, received *item) {
 	if received.has(flagSaved) {
 		s.newestSaved = max(s.newestSaved, received.Index)
 	}
-	if src == nil || src != s.primary || received.oldest == 0 {
+	if s.next == 0 && src != nil && src != s.primary && received.oldest == received.Index {
+		// Any source can show the start of a show, which the primary may have missed.
+		s.jumpTo(received.oldest)
+	}
+	if src == nil || src != s.primary || !received.has(flagFull) {
 		return
 	}
 	s.upstreamShed = received.shed
@@ -147,6 +151,9 @@ func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
 	if track != media.TrackIndex {
 		s.publishSlot(r, track, isNewPart)
 		current.prefix = nil
+		if current.isSaved && r.index+2*livePartCount >= s.next {
+			s.starved = s.starved.Without(track)
+		}
 		if current.isSaved && r.entry != nil {
 			s.measureReady(r, track)
 		}

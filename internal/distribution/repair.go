@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	indexFetchTimeout = 60 * time.Millisecond
 	videoFetchTimeout = 300 * time.Millisecond
 	maxVideoFetches   = 3
+	// starvedPartCount overdue parts in a row make a relay report a track as shed.
+	starvedPartCount = 3
 	// maxIndexFetchSpan limits the records that are fetched at one time.
 	maxIndexFetchSpan = 40
 	// holeTimeout is how long later entries wait for one that no node supplies.
@@ -89,6 +92,9 @@ func (s *stream) repairVideo(now time.Time) {
 		return
 	}
 	for track := range s.demanded.All() {
+		if s.hub.Tier == TierRelay && s.isStarved(track) {
+			s.starved = s.starved.With(track)
+		}
 		cursor := s.next
 		for _, r := range s.rows.getRowsFrom(s.cursors[track]) {
 			if r.entry == nil || !r.lacks(track) {
@@ -109,6 +115,21 @@ func (s *stream) repairVideo(now time.Time) {
 		}
 		s.cursors[track] = max(s.cursors[track], cursor)
 	}
+}
+
+// isStarved reports whether the newest parts of track that are due are all
+// missing, as when replication sheds video or the host's uplink does.
+func (s *stream) isStarved(track media.Track) bool {
+	overdueCount := 0
+	for _, r := range slices.Backward(s.rows) {
+		if r.isSaved(track) || r.index+2*livePartCount < s.next {
+			break
+		}
+		if r.slots[track] != nil && r.slots[track].fetchCount > 0 {
+			overdueCount++
+		}
+	}
+	return overdueCount >= starvedPartCount
 }
 
 // isFetchDue runs the timer of a missing slot, and counts an attempt when it expires.
@@ -154,7 +175,7 @@ func (s *stream) findOtherReplica(attempt int) *peer {
 }
 
 // answerFetch sends a saved part, or only its notice if p holds the payload.
-// It sends no video into a link that is shedding.
+// It sends no video into a congested link.
 func (s *stream) answerFetch(p *peer, f *fetch) {
 	r := s.rows.findRow(f.Index)
 	if r == nil || !r.isSaved(f.Track) {
@@ -164,7 +185,7 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 		s.send(p, s.newItem(itemNotice, r, f.Track, f.cut), nil)
 		return
 	}
-	if f.Track.IsVideo() && !s.hub.Config.Testing.IsDisabled("retry_budget") && (p.isShedding.Load() || !s.hub.fetchBudget.withdraw()) {
+	if f.Track.IsVideo() && !s.hub.Config.Testing.IsDisabled("retry_budget") && (p.state.Load().Congested || !s.hub.fetchBudget.withdraw()) {
 		s.hub.metrics.deniedFetches.Inc()
 		return
 	}

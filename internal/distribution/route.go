@@ -39,7 +39,7 @@ const (
 	edgeStallTimeout = time.Second
 	// A relay that is fed by its own replica watches the others for watchDuration
 	// after entries have taken longer than slowTransit, or none has come for relayStallTimeout.
-	watchDuration     = 10 * time.Second
+	watchDuration     = 3 * time.Second
 	slowTransit       = 300 * time.Millisecond
 	relayStallTimeout = 450 * time.Millisecond
 )
@@ -60,7 +60,9 @@ type upstream struct {
 	// primary delivers the video. previous is the primary before it, which
 	// continues until primary delivers. secondary delivers index records too.
 	primary, previous, secondary *source
-	upstreamShed                 media.TrackSet
+	// upstreamShed are the video tracks that the primary says it does not
+	// deliver, and starved those that it has failed to deliver without saying so.
+	upstreamShed, starved media.TrackSet
 
 	switchedAt, nextProbeAt time.Time
 	dwell                   time.Duration
@@ -155,7 +157,7 @@ func (s *stream) switchPrimary(c candidate, reason string, now time.Time) {
 			s.previous = s.primary
 		}
 	}
-	s.primary, s.switchedAt, s.linkDelay = s.ensureSource(c), now, 0
+	s.primary, s.switchedAt, s.linkDelay, s.starved = s.ensureSource(c), now, 0, 0
 	s.primary.hasRecord, s.primary.hasVideo, s.primary.missRate = false, false, 0
 	if s.previous == s.primary {
 		s.previous = nil
@@ -174,9 +176,10 @@ func (s *stream) compareSources(now time.Time) {
 	})
 	var best *source
 	for _, src := range s.sources {
-		isCurrent := src.newest >= s.primary.newest && src.sampleCount >= minLagSamples && src.peer.state.Load().isStable(now)
+		isCurrent := src.newest >= s.primary.newest && src.sampleCount >= minLagSamples && src.peer.state.Load().isStable(now) &&
+			(src.bias <= s.primary.bias || src.peer.admitsDetour(now))
 		if isLagging {
-			isCurrent = src.newest > s.primary.newest && (!src.isCongested || !s.primary.isCongested)
+			isCurrent = src.newest > s.primary.newest && (src.bias < s.primary.bias || !src.peer.wasCongested(now) || s.isPrimaryStalled(now))
 		}
 		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && (best == nil || src.getCost() < best.getCost()) {
 			best = src
@@ -191,8 +194,14 @@ func (s *stream) compareSources(now time.Time) {
 			s.dwell = 0
 		}
 		s.dwell = min(max(2*s.dwell, minRouteDwell), maxRouteDwell)
+		best.peer.detourCount++
 		s.switchPrimary(best.candidate, "cost", now)
 	}
+}
+
+// isPrimaryStalled reports whether the primary has stopped, as opposed to running late.
+func (s *stream) isPrimaryStalled(now time.Time) bool {
+	return now.Sub(s.primary.announcedAt) > edgeStallTimeout
 }
 
 // isStalled reports whether a live channel has had no entry for timeout.
@@ -206,16 +215,19 @@ func (s *stream) isStalled(timeout time.Duration, now time.Time) bool {
 func (s *stream) watchReplicas(now time.Time) {
 	isLocal := s.primary.name == s.hub.Self.Name
 	hasNothing := s.manifest.Last() == nil && now.Sub(s.switchedAt) > 2*tickInterval
-	if !isLocal || hasNothing || s.isStalled(relayStallTimeout, now) || !s.blockedAt.IsZero() ||
-		s.transit > slowTransit || now.Sub(s.missedAt) < refreshInterval {
+	isNeeded := !isLocal || hasNothing || s.isStalled(relayStallTimeout, now) || !s.blockedAt.IsZero()
+	if isNeeded || s.transit > slowTransit || s.starved != 0 || now.Sub(s.missedAt) < refreshInterval {
 		for _, c := range s.candidates {
-			s.ensureSource(c).expiresAt = now.Add(watchDuration)
+			// A congested link has no room even for notices that lead nowhere.
+			if isNeeded || !s.hub.getPeer(c.name).wasCongested(now) {
+				s.ensureSource(c).expiresAt = now.Add(watchDuration)
+			}
 		}
 	}
 	if s.transit > slowTransit || slices.ContainsFunc(s.sources, func(src *source) bool { return src.isCongested }) {
 		s.congestedAt = now
 	}
-	if isLocal || now.Sub(s.congestedAt) < watchDuration {
+	if isLocal || now.Sub(s.congestedAt) < congestionMemory {
 		s.secondary = nil
 		return
 	}
@@ -249,7 +261,7 @@ func (s *stream) probeAlternative(now time.Time) {
 		if c.name == s.primary.name || !isPreferred && (!isStalled && !isBad || c.region == s.primary.region) {
 			continue
 		}
-		if p := s.hub.getPeer(c.name); s.isUsable(c, p, now) && p.state.Load().isStable(now) {
+		if p := s.hub.getPeer(c.name); s.isUsable(c, p, now) && p.state.Load().isStable(now) && (isPreferred || isStalled || !p.wasCongested(now)) {
 			if choices = append(choices, c); isPreferred {
 				break
 			}

@@ -72,3 +72,32 @@ func TestCappedBackhaulShedsFromTheTopAndResumesAtAKeyframe(t *testing.T) {
 		v.requireComplete(lowTrack, resumedAt, h.newest.Load()-1, steadyPause)
 	})
 }
+
+func TestRelayReportsVideoThatReplicationSheds(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		setCap := func(bitsPerSecond int64) {
+			for _, name := range []string{"a-0", "c-0"} {
+				s.updateLink(name, "b-0", func(link *simulatedLink) { link.videoBitsPerSecond = bitsPerSecond })
+			}
+		}
+		h := s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		h.missesVideo.Store(true)
+		setCap(1)
+		time.Sleep(1500 * time.Millisecond)
+		require.False(t, v.Available().Contains(topTrack))
+		time.Sleep(4 * time.Second)
+		before := s.getLinkSnapshot("c-0", "b-0").audioBytes
+		time.Sleep(5 * time.Second)
+		require.Equal(t, before, s.getLinkSnapshot("c-0", "b-0").audioBytes, "nothing more crosses a congested link")
+		require.Equal(t, "b-0", s.getPrimary(TierRelay, "b-0"))
+
+		// Only the link from the origin stays narrow, so the other follower is a detour.
+		s.updateLink("c-0", "b-0", func(link *simulatedLink) { link.videoBitsPerSecond = 0 })
+		time.Sleep(congestionMemory)
+		require.Equal(t, "c-0", s.getPrimary(TierRelay, "b-0"))
+		require.Equal(t, allTracks, v.Available())
+		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
+	})
+}

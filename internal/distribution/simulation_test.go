@@ -158,6 +158,10 @@ type host struct {
 	// origin is the position of the origin in replicaNames.
 	origin     atomic.Int32
 	generation atomic.Uint32
+	// missedCount is the number of further parts that replica b-0 misses, and
+	// missesVideo makes it miss all video.
+	missedCount atomic.Int32
+	missesVideo atomic.Bool
 	// newest is the newest index that is cut.
 	newest atomic.Uint64
 }
@@ -216,6 +220,12 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 			partDelay, saveDelay = 0, 2*regionDelay
 		} else if !h.simulation.getLinkSnapshot(replicaNames[origin], name).cutAt.IsZero() {
 			continue
+		}
+		parts := parts
+		if name == "b-0" && h.missedCount.Add(-1) >= 0 {
+			continue
+		} else if name == "b-0" && h.missesVideo.Load() {
+			parts = parts[:1]
 		}
 		go func() {
 			sleep(ctx, partDelay)

@@ -19,7 +19,8 @@ type source struct {
 	expiresAt time.Time
 
 	// newest is the newest index record that the source has announced.
-	newest uint64
+	newest      uint64
+	announcedAt time.Time
 	// lag is the smoothed time by which its announcements trail the earliest source's.
 	lag         time.Duration
 	sampleCount int
@@ -93,6 +94,8 @@ func (s *stream) observeSource(src *source, r *row, received *item) {
 		if isPrimary && received.itemType == itemPart {
 			src.hasVideo = true
 			src.missRate -= src.missRate / (2 * smoothing)
+		} else if !isPrimary && s.starved.Contains(received.Track) && received.has(flagSaved) {
+			s.primary.countMiss()
 		}
 		return
 	}
@@ -103,12 +106,15 @@ func (s *stream) observeSource(src *source, r *row, received *item) {
 	if src == nil {
 		return
 	}
-	if isPrimary && received.oldest != 0 {
+	if isPrimary && received.has(flagFull) {
 		r.shed, src.hasRecord = s.getShed(), true
 		s.observeCut(received)
 	}
 	if r.index > src.newest {
-		src.newest, src.isCongested = r.index, received.has(flagCongested)
+		src.newest, src.announcedAt, src.isCongested = r.index, now, received.has(flagCongested)
+		if src.isCongested {
+			src.peer.markCongested(now)
+		}
 		if !received.has(flagBackfill) {
 			smooth(&src.lag, now.Sub(r.announcedAt))
 			src.sampleCount++
@@ -124,9 +130,11 @@ func (s *stream) observeMiss(missing *slot, now time.Time) {
 	}
 	s.missedAt = now
 	if missing.hasNotice {
-		s.primary.missRate += (1 - s.primary.missRate) / smoothing
+		s.primary.countMiss()
 	}
 }
+
+func (src *source) countMiss() { src.missRate += (1 - src.missRate) / smoothing }
 
 // isImpaired reports whether the source fails to deliver the demanded video.
 func (src *source) isImpaired() bool { return src.isCongested || src.missRate > 0.5 }
@@ -140,4 +148,4 @@ func (src *source) getCost() time.Duration {
 }
 
 // getShed returns the video tracks that do not reach this node at present.
-func (s *stream) getShed() media.TrackSet { return s.upstreamShed | s.getCapped() }
+func (s *stream) getShed() media.TrackSet { return s.upstreamShed | s.starved | s.getCapped() }
