@@ -1,24 +1,30 @@
+# The links of one regional site get slow, then lossy, then the region's links are
+# capped down to twice the audio bitrate, and recover. Placement must not
+# stampede or flap, audio must go on, and other regions must not notice.
 seed: 1
 warmup: 10s
 scale: {payload: 0.04}
 topology_file: topologies/one-busy-region.yaml
 read_back_share: 0.02
 channels:
-  - {name: shows, count: 2000, frame_rate: 15, audio_sample_rate: 32000, regions: [dallas, frankfurt]}
+  - {name: remote, count: 1800, regions: [dallas, frankfurt], frame_rate: 15, audio_sample_rate: 32000}
+  - {name: local, count: 200, regions: [washington], frame_rate: 15, audio_sample_rate: 32000}
 viewers:
-  - {name: popular, count: 1500, ramp: 8s, sites: [washington], network: {round_trip: 40ms}}
+  - {name: popular, count: 1000, ramp: 8s, sites: [washington]}
   - {name: tail, count: 3000, ramp: 8s, sites: [washington], popularity: {distribution: uniform}}
-  - {name: hls, protocol: hls, count: 200, ramp: 8s, sites: [washington], network: {round_trip: 40ms}}
-  - {name: elsewhere, count: 400, ramp: 8s, sites: [dallas, frankfurt], network: {round_trip: 40ms}}
+  - {name: hls, protocol: hls, count: 200, ramp: 8s, sites: [washington]}
+  - {name: elsewhere, count: 400, ramp: 8s, sites: [dallas, frankfurt], channels: [remote]}
 duration: 100s
 faults:
   - {at: 20s, for: 15s, kind: degrade, target: site/washington, delay: 100ms}
   - {at: 35s, for: 15s, kind: degrade, target: site/washington, delay: 100ms, loss: 0.03}
-  - {at: 50s, for: 15s, kind: degrade, target: region/washington, direction: inbound, audio_multiple: 4}
-  - {at: 65s, for: 15s, kind: degrade, target: region/washington, direction: inbound, audio_multiple: 2}
+  - {at: 50s, for: 15s, kind: degrade, target: region/washington, audio_multiple: 4}
+  - {at: 65s, for: 15s, kind: degrade, target: region/washington, audio_multiple: 2}
 thresholds:
   - {figure: placement.max_moved_share, max: 0.02}
   - {figure: placement.reversals, max: 0}
   - {figure: placement.max_move_traffic_share, max: 0.2}
   - {figure: healthy_gaps, max: 0}
   - {figure: frames.lost, max: 0}
+  # Without a fault, these viewers play at their minimum delay of 720 ms.
+  - {figure: delay_ms.p99, max: 770, cohort: elsewhere}

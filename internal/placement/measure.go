@@ -63,6 +63,7 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 			continue
 		}
 		site.updateTransit(weight)
+		site.updateSwitchRate(weight)
 		site.Feeds = make([]Feed, len(site.feeds))
 		for index, feed := range site.feeds {
 			feed.describe(&site.Site)
@@ -94,6 +95,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 		site := p.sites[node.Site]
 		if site == nil {
 			site = &siteState{Site: Site{Name: node.Site}, backhaulFactor: average{value: 1, hasSample: true}}
+			site.entryCap, site.entryCapAt = p.plan.Lookup("", node.Site).RenditionCap, now
 			p.sites[node.Site] = site
 		}
 		site.sample.nodeCount++

@@ -46,9 +46,6 @@ const (
 	audioOnlyPenalty = 10000
 	// qualityPenalty is charged in proportion to the bitrate that a cap removes.
 	qualityPenalty = 400
-	// switchWeight is the share of the upstream round trip that is charged when
-	// a switch to another rendition has to wait for it.
-	switchWeight = 0.15
 	// capChangeShare of a change in the cap's penalty is added to the move cost, so
 	// that two feeds trade their caps only if one has 1.5 times the other's audience.
 	capChangeShare = 0.2
@@ -203,7 +200,9 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 		viewerCost += latePenalty * delays.computeLateShare(budget)
 	}
 	if assignment.Cut.IsRegional(plan.StageFilter) && served.allowedCount > 1 {
-		viewerCost += switchWeight * site.RoundTrip * min((served.allowedCount-served.watchedCount)/(served.allowedCount-1), 1)
+		// A switch to a rendition that nobody watches is late by one round trip.
+		unwatchedShare := min((served.allowedCount-served.watchedCount)/(served.allowedCount-1), 1)
+		viewerCost += latePenalty * site.SwitchRate * site.RoundTrip / 1000 * unwatchedShare
 	}
 	option.Cost = weight*viewerCost + option.Use.Dot(&floorPrices)
 	if _, bitrate := served.getReceived(assignment.Cut); site.Congested {

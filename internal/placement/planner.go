@@ -1,9 +1,6 @@
 package placement
 
 import (
-	"maps"
-	"reflect"
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/config"
@@ -84,8 +81,9 @@ func (p *Planner) RunRound(now time.Time, inputs Inputs) RoundResult {
 	if !inputs.Policy.Frozen && !now.Before(p.holdUntil) {
 		p.moveTowardTargets(now, &result)
 		p.steerJoins(now)
+		p.updateEntryCaps(now)
 	}
-	if next := p.buildPlan(now, inputs.Policy); !reflect.DeepEqual(next.Default, p.plan.Default) || !plan.Diff(p.plan, next).IsEmpty() {
+	if next := p.buildPlan(now, inputs.Policy); !next.HasSamePlacements(p.plan) {
 		next.Version = max(uint64(now.UnixMilli()), p.plan.Version+1)
 		p.plan = next
 	}
@@ -95,53 +93,3 @@ func (p *Planner) RunRound(now time.Time, inputs Inputs) RoundResult {
 
 // Decision returns the solver's input and output of the last round.
 func (p *Planner) Decision() *Decision { return p.decision }
-
-// buildPlan writes each channel's most common cut as its assignment, which a
-// site that starts to receive it then uses, and the other feeds as overrides.
-func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
-	next := &plan.Plan{Channels: make(map[string]plan.ChannelPlan, len(p.channels))}
-	if now.Sub(p.startedAt) < feedLifetime {
-		maps.Copy(next.Channels, p.plan.Channels)
-	}
-	var regionCounts [plan.CutCount]int
-	for id, channel := range p.channels {
-		var counts [plan.CutCount]int
-		for _, feed := range channel.feeds {
-			counts[feed.Current.Cut]++
-			regionCounts[feed.Current.Cut]++
-		}
-		channelPlan := plan.ChannelPlan{Assignment: p.plan.FindChannel(id).Assignment, JoinSites: channel.joinSites, Pinned: channel.pin != nil}
-		if !now.Before(p.holdUntil) {
-			channelPlan.Assignment = plan.Assignment{Cut: findCommonCut(counts, channelPlan.Cut)}
-		}
-		if channel.pin != nil && len(channel.pin.Sites) == 0 {
-			channelPlan.Assignment = channel.pin.Assignment
-		}
-		for site, feed := range channel.feeds {
-			if feed.Current != channelPlan.Assignment {
-				if channelPlan.Overrides == nil {
-					channelPlan.Overrides = map[string]plan.Assignment{}
-				}
-				channelPlan.Overrides[site] = feed.Current
-			}
-		}
-		next.Channels[id] = channelPlan
-	}
-	fallback := plan.Assignment{Cut: findCommonCut(regionCounts, p.plan.FindChannel("").Cut)}
-	if cut, isFixed := strategyCuts[p.testing.PlacementStrategy]; isFixed {
-		fallback.Cut = cut
-	}
-	if policy.Pin != nil && len(policy.Pin.Sites) == 0 {
-		fallback = policy.Pin.Assignment
-	}
-	next.Default = &fallback
-	return next
-}
-
-// findCommonCut returns the cut with the highest count, and previous in a tie.
-func findCommonCut(counts [plan.CutCount]int, previous plan.Cut) plan.Cut {
-	if highest := slices.Max(counts[:]); counts[previous] < highest {
-		return plan.Cut(slices.Index(counts[:], highest))
-	}
-	return previous
-}

@@ -54,6 +54,15 @@ func TestScarceBackhaulShedsTheSmallestAudiences(t *testing.T) {
 	require.Zero(t, s.reversals)
 }
 
+func TestNewFeedsOfAFullSiteStartAtTheLowestRendition(t *testing.T) {
+	s := newSimulation(t, 400, scarceBackhaul, config.Testing{})
+	s.run(5)
+	require.EqualValues(t, lowestRendition, s.plan.Lookup("new", "a").RenditionCap)
+	s.channelCount = 5
+	s.run(60)
+	require.Zero(t, s.plan.Lookup("new", "a").RenditionCap)
+}
+
 func TestCongestionNeverCapsARendition(t *testing.T) {
 	s := newSimulation(t, 100, cluster.Capacity{BackhaulBitsPerSecond: 1e9}, config.Testing{})
 	s.congested = true

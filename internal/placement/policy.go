@@ -89,6 +89,8 @@ const (
 	SafeguardBrake = "placement_brake"
 	// SafeguardLinkDamping treats a congested link as congested until it has been clear for a while.
 	SafeguardLinkDamping = "placement_link_damping"
+	// SafeguardEntryCap starts the new feeds of a full site at a lower rendition.
+	SafeguardEntryCap = "placement_entry_cap"
 	// SafeguardJoinSteering gathers the viewers of small channels at fewer sites.
 	SafeguardJoinSteering = "join_steering"
 )

@@ -40,6 +40,8 @@ type simulation struct {
 	congested bool
 	// burstDelay is the transit time that packaging on the regional node adds.
 	burstDelay time.Duration
+	// switchPeriod is the number of rounds between rendition switches, or 0.
+	switchPeriod int
 	// silentSite does not report.
 	silentSite string
 
@@ -87,7 +89,11 @@ func (s *simulation) buildEdgeReport(site string) *plan.Report {
 		channel := report.Channel(id)
 		channel.Upstream, channel.Active = regionalNode, s.plan.Lookup(id, site)
 		viewerCount := max(int(math.Round(300/float64(index+1)*(1+0.05*s.random.NormFloat64()))), 1, s.viewers[id])
-		watched := media.VideoTrack(min(int(channel.Active.RenditionCap), len(ladder)-1))
+		rendition := int(channel.Active.RenditionCap)
+		if s.switchPeriod > 0 {
+			rendition = max(rendition, (int(s.now.Unix())+index)/s.switchPeriod%2)
+		}
+		watched := media.VideoTrack(min(rendition, len(ladder)-1))
 		if channel.Active.RenditionCap == plan.AudioOnly {
 			watched = media.TrackAudio
 		}
@@ -130,6 +136,7 @@ func (s *simulation) run(roundCount int) {
 // runFlappingLink alternates 5 s of a slow link, 5 s of a congested one and 5 s
 // of a healthy one.
 func (s *simulation) runFlappingLink(cycleCount int) {
+	s.switchPeriod = 20
 	for range cycleCount {
 		s.roundTrip, s.burstDelay = 500*time.Millisecond, 100*time.Millisecond
 		s.run(5)

@@ -35,6 +35,9 @@ type siteState struct {
 	cutOffsets [plan.CutCount]float64
 	// steeringUntil is when joins stop being steered away from the site.
 	steeringUntil time.Time
+	// entryCap is the rendition cap of a new feed, last confirmed at entryCapAt.
+	entryCap   uint8
+	entryCapAt time.Time
 }
 
 // siteSample merges the round's reports about one site.
@@ -104,6 +107,17 @@ func (s *siteState) updateTransit(weight float64) {
 		confidence := measured.denominator / (measured.denominator + halfConfidenceCount)
 		s.cutOffsets[cut] += weight*confidence*(measured.get()-all.get()) - cutOffsetDecay*s.cutOffsets[cut]
 		s.Transit[cut] = max(s.RoundTrip/2+s.extraTransit.value+computeOffset(plan.Cut(cut)), 0)
+	}
+}
+
+// updateSwitchRate leaves out the switches that a congested link forces.
+func (s *siteState) updateSwitchRate(weight float64) {
+	var switches ratio
+	for _, feed := range s.feeds {
+		feed.countSwitches(&switches)
+	}
+	if switches.denominator > 0 && !s.Congested {
+		s.SwitchRate += weight * weight * (switches.get()/RoundInterval.Seconds() - s.SwitchRate)
 	}
 }
 

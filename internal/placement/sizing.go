@@ -19,6 +19,9 @@ const (
 	pushViewerMemory, hlsViewerMemory = 40e3, 64e3
 )
 
+// defaultSwitchRate is one rendition switch a minute for each viewer.
+const defaultSwitchRate = 1.0 / 60
+
 // Workload is the load for which a topology is sized.
 type Workload struct {
 	ChannelCount int
@@ -146,7 +149,7 @@ func BuildSnapshot(layout topology.Topology, region string, workload Workload) *
 // describeSite returns a site without feeds that serves viewers.
 func describeSite(description topology.Site, viewers, hlsShare float64) Site {
 	nodes := float64(description.Nodes)
-	site := Site{Name: description.Name, BackhaulFactor: 1, RoundTrip: description.RoundTripMilliseconds}
+	site := Site{Name: description.Name, BackhaulFactor: 1, SwitchRate: defaultSwitchRate, RoundTrip: description.RoundTripMilliseconds}
 	site.Resources = [...]Resource{
 		{Limit: description.CPUCores * nodes, Base: viewers * (hlsShare*hlsViewerCPU + (1-hlsShare)*pushViewerCPU)},
 		{Limit: float64(description.MemoryMB<<20) * nodes, Base: viewers * (hlsShare*hlsViewerMemory + (1-hlsShare)*pushViewerMemory)},

@@ -60,6 +60,8 @@ type Site struct {
 	// RoundTrip and Congested describe the link from the regional nodes.
 	RoundTrip float64
 	Congested bool
+	// SwitchRate is how often a viewer changes its rendition, per second.
+	SwitchRate float64
 	// Transit is the p99 time from the regional node until the site can serve a
 	// part, for each cut.
 	Transit [plan.CutCount]float64

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -30,6 +31,10 @@ type feedState struct {
 	reportedAt time.Time
 	// reservedViewers is the audience of a reservation that is in effect.
 	reservedViewers float64
+
+	// watched are the renditions of the previous round, and watcherCount their viewers.
+	watched      media.TrackSet
+	watcherCount int
 
 	audience                         average
 	renditionShares                  [media.MaxRenditions]average
@@ -123,6 +128,22 @@ func (f *feedState) update(weight float64, congested bool) {
 	f.playlistAge.update(f.sample.PlaylistAge, weight)
 	for stage, duration := range f.sample.StageTime {
 		f.stageTime[stage].update(toMilliseconds(duration), weight)
+	}
+}
+
+// countSwitches adds to switches whether a small audience has started to watch
+// another rendition, and that audience. Larger ones hide their switches.
+func (f *feedState) countSwitches(switches *ratio) {
+	const maxWatcherCount = 2
+	previous, previousCount := f.watched, f.watcherCount
+	f.watched, f.watcherCount = 0, 0
+	for index, count := range f.sample.Viewers {
+		if track := media.Track(index); track.IsVideo() && count > 0 {
+			f.watched, f.watcherCount = f.watched.With(track), f.watcherCount+count
+		}
+	}
+	if f.watcherCount == previousCount && previousCount <= maxWatcherCount && f.Current.RenditionCap == 0 {
+		switches.add(float64(bits.OnesCount8(uint8(f.watched&^previous))), float64(previousCount))
 	}
 }
 

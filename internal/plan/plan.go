@@ -104,6 +104,8 @@ type Plan struct {
 	Channels map[string]ChannelPlan `json:"channels"`
 	// Default applies to channels that Channels does not list. Nil means DefaultCut.
 	Default *Assignment `json:"default,omitempty"`
+	// DefaultOverrides replace Default at the sites that they name.
+	DefaultOverrides map[string]Assignment `json:"default_overrides,omitempty"`
 }
 
 // FindChannel returns the placement of channel, or the default placement.
@@ -112,7 +114,7 @@ func (p *Plan) FindChannel(channel string) ChannelPlan {
 		return channelPlan
 	}
 	if p.Default != nil {
-		return ChannelPlan{Assignment: *p.Default}
+		return ChannelPlan{Assignment: *p.Default, Overrides: p.DefaultOverrides}
 	}
 	return ChannelPlan{Assignment: Assignment{Cut: DefaultCut}}
 }

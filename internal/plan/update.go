@@ -18,7 +18,7 @@ type Update struct {
 
 // Diff returns the update from base to next.
 func Diff(base, next *Plan) Update {
-	update := Update{BaseVersion: base.Version, Plan: Plan{Version: next.Version, Default: next.Default, Channels: map[string]ChannelPlan{}}}
+	update := Update{BaseVersion: base.Version, Plan: Plan{Version: next.Version, Default: next.Default, DefaultOverrides: next.DefaultOverrides, Channels: map[string]ChannelPlan{}}}
 	for id, channel := range next.Channels {
 		if previous, found := base.Channels[id]; !found || !previous.equal(channel) {
 			update.Channels[id] = channel
@@ -32,8 +32,10 @@ func Diff(base, next *Plan) Update {
 	return update
 }
 
-// IsEmpty reports whether u changes no channel.
-func (u Update) IsEmpty() bool { return len(u.Channels) == 0 && len(u.Removed) == 0 }
+// HasSamePlacements reports whether p and other differ only in their versions.
+func (p *Plan) HasSamePlacements(other *Plan) bool {
+	return p.FindChannel("").equal(other.FindChannel("")) && maps.EqualFunc(p.Channels, other.Channels, ChannelPlan.equal)
+}
 
 func (c ChannelPlan) equal(other ChannelPlan) bool {
 	return c.Assignment == other.Assignment && c.Pinned == other.Pinned &&
@@ -42,7 +44,7 @@ func (c ChannelPlan) equal(other ChannelPlan) bool {
 
 // Apply returns the result of u on base, or false if u is for another version.
 func (u Update) Apply(base *Plan) (*Plan, bool) {
-	next := &Plan{Version: u.Version, Default: u.Default, Channels: map[string]ChannelPlan{}}
+	next := &Plan{Version: u.Version, Default: u.Default, DefaultOverrides: u.DefaultOverrides, Channels: map[string]ChannelPlan{}}
 	if u.BaseVersion != 0 {
 		if u.BaseVersion != base.Version {
 			return nil, false
@@ -83,7 +85,7 @@ func DecodeUpdate(message []byte) (Update, error) {
 
 // Validate checks every assignment in p.
 func (p *Plan) Validate() error {
-	var assignments []Assignment
+	assignments := slices.Collect(maps.Values(p.DefaultOverrides))
 	if p.Default != nil {
 		assignments = append(assignments, *p.Default)
 	}

@@ -1,0 +1,29 @@
+# The backhaul of one region's edge sites alternates between healthy and slow,
+# and later between healthy and capped. Placement must not follow it.
+seed: 1
+warmup: 10s
+scale: {payload: 0.04}
+topology_file: topologies/one-busy-region.yaml
+read_back_share: 0.02
+channels:
+  - {name: remote, count: 1800, regions: [dallas, frankfurt], frame_rate: 15, audio_sample_rate: 32000}
+  - {name: local, count: 200, regions: [washington], frame_rate: 15, audio_sample_rate: 32000}
+viewers:
+  - {name: popular, count: 1000, ramp: 8s, sites: [washington]}
+  - {name: tail, count: 3000, ramp: 8s, sites: [washington], popularity: {distribution: uniform}}
+  - {name: hls, protocol: hls, count: 200, ramp: 8s, sites: [washington]}
+  - {name: elsewhere, count: 400, ramp: 8s, sites: [dallas, frankfurt], channels: [remote]}
+duration: 100s
+faults:
+  - {at: 20s, for: 30s, on: 4s, off: 4s, kind: degrade, target: site/boston, delay: 200ms, loss: 0.03}
+  - {at: 20s, for: 30s, on: 4s, off: 4s, kind: degrade, target: site/atlanta, delay: 200ms, loss: 0.03}
+  - {at: 54s, for: 32s, on: 4s, off: 8s, kind: degrade, target: site/boston, audio_multiple: 4}
+  - {at: 54s, for: 32s, on: 4s, off: 8s, kind: degrade, target: site/atlanta, audio_multiple: 4}
+thresholds:
+  - {figure: placement.max_moved_share, max: 0.02}
+  - {figure: placement.reversals, max: 0}
+  - {figure: placement.max_move_traffic_share, max: 0.2}
+  - {figure: healthy_gaps, max: 0}
+  - {figure: frames.lost, max: 0}
+  # Without a fault, these viewers play at their minimum delay of 720 ms.
+  - {figure: delay_ms.p99, max: 770, cohort: elsewhere}
