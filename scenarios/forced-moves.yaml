@@ -33,7 +33,7 @@ moves:
   - {at: 88s, cut: 0}
 thresholds:
   - {figure: delay_ms.p99, max: 1499, region: each, popularity: each}
-  - {figure: placement.moved_channels, min: 100}
+  - {figure: placement.moved_share, min: 1}
   - {figure: healthy_gaps, max: 0}
   - {figure: skips, max: 0}
   - {figure: frames.lost, max: 0}

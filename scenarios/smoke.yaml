@@ -13,4 +13,4 @@ moves:
 thresholds:
   - {figure: delay_ms.p99, max: 1499, region: each}
   - {figure: frames.lost, max: 0}
-  - {figure: placement.moved_channels, min: 4}
+  - {figure: placement.moved_share, min: 1}

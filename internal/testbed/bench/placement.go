@@ -105,8 +105,8 @@ func (r *PlacementRecord) addOverview(previous, current regionOverview, second, 
 type Placement struct {
 	// Moves counts each channel once for each site.
 	Moves int `json:"moves"`
-	// MovedChannels counts the channels that moved in any region.
-	MovedChannels int `json:"moved_channels"`
+	// MovedShare is the share of all channels that moved in any region.
+	MovedShare float64 `json:"moved_share"`
 	// MaxMovedShare is the largest share of a region's channels that moved within one second.
 	MaxMovedShare float64 `json:"max_moved_share"`
 	// Reversals counts the moves back to an assignment that was left within 30 s.
@@ -117,7 +117,7 @@ type Placement struct {
 	MaxMoveTrafficShare float64 `json:"max_move_traffic_share"`
 }
 
-func (r *PlacementRecord) summarize(start time.Time, filter scenario.Filter) *Placement {
+func (r *PlacementRecord) summarize(start time.Time, channelCount int, filter scenario.Filter) *Placement {
 	if r == nil {
 		return nil
 	}
@@ -144,7 +144,8 @@ func (r *PlacementRecord) summarize(start time.Time, filter scenario.Filter) *Pl
 			figures.MaxMoveTrafficShare = max(figures.MaxMoveTrafficShare, computeAddedShare(bytes, backhaul[second]))
 		}
 	}
-	figures.MovedChannels, figures.MoveTrafficShare = len(movedChannels), computeAddedShare(moveBytes, backhaulBytes)
+	figures.MovedShare = roundFigure(float64(len(movedChannels)) / float64(channelCount))
+	figures.MoveTrafficShare = computeAddedShare(moveBytes, backhaulBytes)
 	return &figures
 }
 

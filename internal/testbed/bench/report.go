@@ -138,7 +138,7 @@ func BuildReport(results []*ShardResult) (*Report, error) {
 
 func (r *run) selectSection(filter scenario.Filter) Section {
 	section := Section{
-		Figures: r.checked.Select(filter), Placement: r.observations.Placement.summarize(r.start, filter),
+		Figures: r.checked.Select(filter), Placement: r.observations.Placement.summarize(r.start, len(r.scenario.ListChannels()), filter),
 		Tiers: r.observations.summarizeTiers(filter), Metrics: r.observations.summarizeMetrics(filter),
 	}
 	if seconds := section.Tiers["edge"].CPUSeconds; seconds > 0 {

@@ -131,8 +131,8 @@ func TestPlacementFigures(t *testing.T) {
 			move(20_000, "a", "s0", 1, 0), move(40_000, "b", "s0", 1, 0),
 		},
 	}
-	assert.Equal(t, &Placement{Moves: 5, MovedChannels: 2, MaxMovedShare: 0.02, Reversals: 1, MoveTrafficShare: 0.1, MaxMoveTrafficShare: 0.2},
-		record.summarize(start, scenario.Filter{}))
+	assert.Equal(t, &Placement{Moves: 5, MovedShare: 0.01, MaxMovedShare: 0.02, Reversals: 1, MoveTrafficShare: 0.1, MaxMoveTrafficShare: 0.2},
+		record.summarize(start, 200, scenario.Filter{}))
 }
 
 func TestCountersSurviveRestarts(t *testing.T) {
