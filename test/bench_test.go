@@ -30,12 +30,12 @@ func runForReport(t *testing.T, arguments ...string) bench.Report {
 
 func TestSmokeScenarioPassesAndItsHistoryGivesTheSameReport(t *testing.T) {
 	history := filepath.Join(t.TempDir(), "history")
-	report := runForReport(t, "bench", "../scenarios/smoke.yaml", "--history", history, "--processes", "2")
+	report := runForReport(t, "bench", "../scenarios/smoke.yaml", "--history", history, "--processes", "1")
 	require.True(t, report.Valid)
 	require.True(t, report.Passed)
 	assert.Equal(t, map[string]int64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0}, report.Violations)
 	assert.Equal(t, report, runForReport(t, "check", history, history+".1"))
-	assert.False(t, runForReport(t, "check", history).Valid, "half of the load is missing")
+	assert.False(t, runForReport(t, "check", history).Valid, "the hosts are missing")
 }
 
 func TestBenchFailsWhenAudioDrifts(t *testing.T) {

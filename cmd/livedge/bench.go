@@ -45,7 +45,7 @@ valid and every promise and threshold holds. docs/scenarios.md describes the fil
 	set.StringVar(&options.HistoryPath, "history", "", "write the history to this file, for livedge check")
 	set.StringVar(&options.StateDirectory, "state-dir", "", "keep the cluster's data and logs in this directory (default a temporary one)")
 	set.StringVar(&options.ClusterPath, "cluster", "", "use the running cluster with this cluster.json or state directory")
-	set.IntVar(&options.ProcessCount, "processes", 0, "number of generator processes (default one for 5,000 viewers, or 1 with --sites)")
+	set.IntVar(&options.ProcessCount, "processes", 0, "number of generator processes for viewers (default one for 4,000 viewers)")
 	set.StringVar(&flags.profileFile, "cpu-profile", "", "write a CPU profile of the first generator process to this file")
 	set.BoolVar(&options.IsQuiet, "quiet", false, "show no progress")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "print the scenario with its defaults, scale and faults resolved, and run nothing")

@@ -110,7 +110,7 @@ func TestOnlyShardsOfOneRunMerge(t *testing.T) {
 func TestLocalProcessesPartitionAShard(t *testing.T) {
 	owners := map[int]int{}
 	for index := range 3 {
-		for _, shard := range divideShard(Options{Shard: load.Shard{Index: index, Count: 3}, ProcessCount: 4}) {
+		for _, shard := range divideShard(Options{Scenario: makeResult(t).Scenario, Shard: load.Shard{Index: index, Count: 3}, ProcessCount: 4})[:4] {
 			require.Equal(t, 12, shard.Count)
 			require.Equal(t, index, shard.Index%3)
 			owners[shard.Index]++

@@ -31,7 +31,7 @@ type Options struct {
 	StateDirectory string
 	// Shard is this process's part of the load. A Count of 0 means the whole run.
 	Shard load.Shard
-	// ProcessCount divides Shard among local processes. The default follows the number of viewers.
+	// ProcessCount divides Shard's viewers among local processes. The default follows their number.
 	ProcessCount int
 	// Start is time 0, which all shards of a run share. The default is as soon as possible.
 	Start time.Time
@@ -67,6 +67,7 @@ func Run(ctx context.Context, options Options) ([]*ShardResult, error) {
 			return nil, fmt.Errorf("create the channels: %w", err)
 		}
 	}
+	tuneRuntime()
 	shards := divideShard(options)
 	if options.Start.IsZero() {
 		options.Start = time.Now().Add(s.Warmup + time.Duration(min(len(shards)-1, 2))*time.Second)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -23,10 +26,13 @@ import (
 
 const (
 	resultVersion = 1
-	// connectionsPerProcess leaves half of a limit of 20,000 open files for failover.
-	connectionsPerProcess = 10_000
-	connectionsPerViewer  = 2
-	connectionsPerHost    = 8
+	// A viewer has two connections and a host about eight, so these counts leave
+	// over half of a limit of 20,000 open files for failover.
+	viewersPerProcess = 4000
+	hostsPerProcess   = 400
+	// Above maxSharedViewers, hosts get their own processes: a pause of the
+	// viewers' process would otherwise delay the media of every viewer.
+	maxSharedViewers = 500
 )
 
 // ShardResult is the outcome of one generator process.
@@ -45,26 +51,37 @@ type ShardResult struct {
 	Observations *Observations `json:"observations,omitempty"`
 }
 
-// divideShard returns one shard for each local process. Index i of N and
-// process p of P select the numbers that are i+p*N modulo N*P.
-func divideShard(options Options) []load.Shard {
-	s, processCount := options.Scenario, options.ProcessCount
-	if processCount == 0 {
-		connections := float64(connectionsPerHost * len(s.ListChannels()))
-		for _, groups := range s.EstimateTraffic().SiteViewers {
-			for _, viewers := range groups {
-				connections += connectionsPerViewer * viewers
-			}
-		}
-		if processCount = 1; len(options.Shard.Sites) == 0 {
-			processCount += int(connections) / options.Shard.Count / connectionsPerProcess
+// divideShard returns one shard for each local process, those with viewers first.
+// Part i of N and process p of P select the numbers that are i+p*N modulo N*P.
+func divideShard(options Options) (shards []load.Shard) {
+	whole := options.Shard
+	if options.IsPrepared {
+		return []load.Shard{whole}
+	}
+	hostCount, viewerCount := whole.EstimateSize(options.Scenario)
+	if options.ProcessCount == 0 && viewerCount <= maxSharedViewers && hostCount <= hostsPerProcess {
+		return []load.Shard{whole}
+	}
+	appendShards := func(only string, count int) {
+		for index := range count {
+			shards = append(shards, load.Shard{Index: whole.Index + index*whole.Count, Count: whole.Count * count, Sites: whole.Sites, Only: only})
 		}
 	}
-	shards := make([]load.Shard, processCount)
-	for index := range shards {
-		shards[index] = load.Shard{Index: options.Shard.Index + index*options.Shard.Count, Count: options.Shard.Count * processCount, Sites: options.Shard.Sites}
-	}
+	appendShards(load.OnlyViewers, cmp.Or(options.ProcessCount, (viewerCount+viewersPerProcess-1)/viewersPerProcess))
+	appendShards(load.OnlyHosts, (hostCount+hostsPerProcess-1)/hostsPerProcess)
 	return shards
+}
+
+// tuneRuntime trades memory for fewer collections, during which clients run
+// late, and limits the threads that spin for work. The environment overrides both.
+func tuneRuntime() {
+	const gcPercent, maxThreadCount = 300, 8
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreadCount))
+	}
 }
 
 // childJob is what a child process reads from its standard input.
@@ -113,7 +130,7 @@ func RunChild(ctx context.Context, input io.Reader, output, log io.Writer) error
 	}
 	results, err := Run(ctx, Options{
 		Scenario: job.Scenario, ClusterPath: job.ClusterPath, Shard: job.Shard, Start: job.Start, HistoryPath: job.HistoryPath,
-		ProcessCount: 1, IsPrepared: true, IsQuiet: true, Log: log,
+		IsPrepared: true, IsQuiet: true, Log: log,
 	})
 	if err != nil {
 		return err
@@ -174,7 +191,7 @@ func checkShardsMatch(results []*ShardResult) error {
 	expected, _ := json.Marshal(results[0].Scenario) // It was decoded from JSON or YAML.
 	seen := map[string]bool{}
 	for _, result := range results {
-		name := strings.TrimSpace(fmt.Sprintf("%d/%d %s", result.Shard.Index, result.Shard.Count, strings.Join(result.Shard.Sites, ",")))
+		name := strings.TrimSpace(fmt.Sprintf("%d/%d %s %s", result.Shard.Index, result.Shard.Count, result.Shard.Only, strings.Join(result.Shard.Sites, ",")))
 		actual, _ := json.Marshal(result.Scenario)
 		switch {
 		case !bytes.Equal(actual, expected) || !result.Start.Equal(results[0].Start):

@@ -13,6 +13,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -35,6 +36,30 @@ type Shard struct {
 	// Sites, unless empty, has regional sites for their hosts, and edge sites or
 	// edge nodes for their viewers.
 	Sites []string `json:"sites,omitempty"`
+	// Only is OnlyHosts or OnlyViewers, or empty for both.
+	Only string `json:"only,omitempty"`
+}
+
+// The values of Shard.Only.
+const (
+	OnlyHosts   = "hosts"
+	OnlyViewers = "viewers"
+)
+
+// EstimateSize returns the number of hosts of the shard in sc, and its peak number of viewers.
+func (s Shard) EstimateSize(sc *scenario.Scenario) (hostCount, viewerCount int) {
+	viewers, nodes := 0.0, sc.Topology.ListNodes()
+	for index, groups := range sc.EstimateTraffic().SiteViewers {
+		site := sc.Topology.Sites[index]
+		for _, node := range nodes {
+			if node.Site == site.Name && s.contains(s.Index, node.Site, node.Name) {
+				for _, count := range groups {
+					viewers += count / float64(site.Nodes*s.Count)
+				}
+			}
+		}
+	}
+	return len(listHostedChannels(sc.ListChannels(), s)), int(math.Ceil(viewers))
 }
 
 func (s Shard) contains(number int, locations ...string) bool {
@@ -147,7 +172,7 @@ func listHostedChannels(channels []scenario.Channel, shard Shard) (hosted []*sce
 	// Counting by region keeps the parts equal when a shard has only some regions.
 	countByRegion := map[string]int{}
 	for number, channel := range channels {
-		if shard.contains(countByRegion[channel.Region], channel.Region) {
+		if shard.Only != OnlyViewers && shard.contains(countByRegion[channel.Region], channel.Region) {
 			hosted = append(hosted, &channels[number])
 		}
 		countByRegion[channel.Region]++
@@ -168,10 +193,12 @@ func (g *Generator) Run(ctx context.Context, start time.Time) (viewerCount int) 
 	for _, channel := range listHostedChannels(g.channels, g.Shard) {
 		workers.Go(func() { g.runShow(ctx, channel) })
 	}
-	for cohortIndex := range g.Scenario.Viewers {
-		workers.Go(func() { g.runCohort(ctx, cohortIndex) })
+	if g.Shard.Only != OnlyHosts {
+		for cohortIndex := range g.Scenario.Viewers {
+			workers.Go(func() { g.runCohort(ctx, cohortIndex) })
+		}
+		workers.Go(func() { g.runProbes(measurement) })
 	}
-	workers.Go(func() { g.runProbes(measurement) })
 	workers.Go(func() { g.sampleReadBacks(ctx, measurement) })
 	workers.Go(func() { g.measureLag(measurement) })
 	workers.Wait()

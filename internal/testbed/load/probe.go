@@ -1,8 +1,8 @@
 package load
 
 import (
+	"bytes"
 	"context"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -21,6 +21,7 @@ const (
 	// and expiredProbeAge just over the 6 s after which it must not.
 	lastProbeAge    = 5400 * time.Millisecond
 	expiredProbeAge = 6020 * time.Millisecond
+	maxPartSize     = 16 << 20
 	probeTimeout    = 4 * time.Second
 )
 
@@ -134,9 +135,9 @@ func (g *Generator) get(ctx context.Context, event *history.Event, url, token st
 		return nil, nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil {
+	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxPartSize)+bytes.MinRead))
+	if _, err = body.ReadFrom(response.Body); err == nil {
 		event.Status = response.StatusCode
 	}
-	return body, response.Header, err
+	return body.Bytes(), response.Header, err
 }
