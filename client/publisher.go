@@ -31,7 +31,7 @@ func VideoTrack(rendition int) Track { return media.VideoTrack(rendition) }
 // AudioSpecificConfig. Bitrate may be 0, in which case the origin measures it.
 type TrackConfig = media.TrackConfig
 
-// Acknowledgement is the final outcome of consecutive frames of one track.
+// Acknowledgement is the outcome of consecutive frames of one track.
 // Frames are numbered on each track from 0, in the order of WriteFrame. Saved
 // is true if they are on disk in two regions as the part at PartIndex, whose
 // payload has the XXH64 Hash, and false if they were discarded.
@@ -67,7 +67,9 @@ type PublisherOptions struct {
 	// older than one minute are always discarded.
 	MaxBacklogBytes int
 
-	// OnAcknowledgement reports each frame once. Callbacks are serialised and must not block.
+	// OnAcknowledgement reports each frame's outcome. A saved part can include
+	// frames that were reported as discarded while its acknowledgement was
+	// delayed. Callbacks are serialised and must not block.
 	OnAcknowledgement func(Acknowledgement)
 	// OnOrigin reports the URL of each origin to which the publisher starts sending.
 	OnOrigin func(url string)

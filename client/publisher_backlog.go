@@ -65,8 +65,9 @@ func (b *backlog) add(frame queuedFrame) {
 	b.bytes += len(frame.Data)
 }
 
-// acknowledge releases the frames of acknowledgement and appends each run of
-// frames that had no outcome yet to reports.
+// acknowledge releases the frames of acknowledgement that had no outcome yet.
+// If there are any, it appends a saved range whole to reports, and of a
+// discarded range the runs of those frames.
 func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowledgement) []Acknowledgement {
 	queue := &b.tracks[acknowledgement.Track]
 	end := acknowledgement.FirstFrame + uint64(acknowledgement.FrameCount)
@@ -79,11 +80,13 @@ func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowl
 		} else {
 			queue.discardedCount++
 		}
-		if last := len(reports) - 1; last >= initialCount && reports[last].FirstFrame+uint64(reports[last].FrameCount) == number {
+		switch last := len(reports) - 1; {
+		case acknowledgement.Saved:
+			reports = append(reports[:initialCount], acknowledgement)
+		case last >= initialCount && reports[last].FirstFrame+uint64(reports[last].FrameCount) == number:
 			reports[last].FrameCount++
-		} else {
-			acknowledgement.FirstFrame, acknowledgement.FrameCount = number, 1
-			reports = append(reports, acknowledgement)
+		default:
+			reports = append(reports, Acknowledgement{Track: acknowledgement.Track, FirstFrame: number, FrameCount: 1})
 		}
 	}
 	_, first := queue.findUnacknowledged(queue.first)

@@ -48,14 +48,13 @@ func decodeSentFrames(buffer []byte) (frames []sentFrame) {
 	return frames
 }
 
-func TestBacklogReportsEachFrameOnce(t *testing.T) {
+func TestBacklogReportsEachSavedPartWholeAndOnce(t *testing.T) {
 	frames := fillBacklog(6, TrackAudio)
 	discarded := Acknowledgement{Track: TrackAudio, FirstFrame: 2, FrameCount: 1}
 	assert.Equal(t, []Acknowledgement{discarded}, frames.acknowledge(nil, discarded))
 	saved := Acknowledgement{Track: TrackAudio, FrameCount: 5, Saved: true, PartIndex: 7}
-	assert.Equal(t, []Acknowledgement{
-		{Track: TrackAudio, FrameCount: 2, Saved: true, PartIndex: 7}, {Track: TrackAudio, FirstFrame: 3, FrameCount: 2, Saved: true, PartIndex: 7},
-	}, frames.acknowledge(nil, saved))
+	assert.Equal(t, []Acknowledgement{saved}, frames.acknowledge(nil, saved))
+	assert.Empty(t, frames.acknowledge(nil, discarded))
 	assert.Empty(t, frames.acknowledge(nil, saved))
 	assert.Equal(t, 1000, frames.bytes)
 	assert.EqualValues(t, 5, frames.tracks[TrackAudio].first)

@@ -96,6 +96,12 @@ func (c *channel) sendRoute(host *connection) {
 func (c *channel) startOrigin(origin *replica.Origin) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	select {
+	case <-origin.Done():
+		// Its successor may already have started.
+		return
+	default:
+	}
 	// The callback waits for the mutex, so no notice is lost while the tail is read.
 	origin.OnSaved(func(notice media.SaveNotice) {
 		c.mutex.Lock()

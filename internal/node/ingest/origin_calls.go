@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/node/service"
@@ -48,7 +47,7 @@ func callOrigin[Request, Result any](ctx context.Context, env *service.Environme
 		}
 		var lastError error
 		idleCount, hasOrigin := 0, false
-		for _, name := range slices.Concat(record.Replicas, record.ProposedReplicas) {
+		for _, name := range listVoters(record) {
 			reply, err := transport.Call[Request, originReply[Result]](ctx, env.Transport, name, method, request)
 			switch {
 			case err != nil:

@@ -211,11 +211,19 @@ func checkStreamKey(record *cluster.Channel, streamKey string) error {
 	return nil
 }
 
+// listVoters returns the replicas that can become the origin.
+func listVoters(record *cluster.Channel) []string {
+	if len(record.ProposedReplicas) > 0 {
+		return record.ProposedReplicas
+	}
+	return record.Replicas
+}
+
 // listPublishURLs returns the URLs of the channel's replicas, the likeliest origin first.
 func (s *Service) listPublishURLs(id, origin string) (urls []string) {
 	names := []string{origin}
 	if record, found := s.env.Directory.FindChannel(id); found {
-		names = slices.Concat(names, record.Replicas, record.ProposedReplicas)
+		names = append(names, listVoters(record)...)
 	}
 	for _, name := range names {
 		if node, found := s.env.Directory.Members().FindNode(name); found && node.PublishURL != "" && !slices.Contains(urls, node.PublishURL) {

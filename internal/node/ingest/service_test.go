@@ -1,0 +1,299 @@
+package ingest
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+const (
+	testChannel   = "show"
+	testStreamKey = "stream-key-0123456789"
+	testTimeout   = 20 * time.Second
+)
+
+var replicaNames = []string{"a", "b", "c"}
+
+// fixture is four regional nodes, of which "d" is no replica of testChannel.
+type fixture struct {
+	*testing.T
+	cluster *servicetest.Cluster
+	record  cluster.Channel
+	reader  *replica.Reader
+	states  chan ShowState
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	var nodes []cluster.Node
+	for _, name := range []string{"a", "b", "c", "d"} {
+		nodes = append(nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
+	}
+	configure := func(node *config.Node) { node.ReconnectWindow = 4 * time.Second }
+	f := &fixture{T: t, cluster: servicetest.Start(t, servicetest.Options{Nodes: nodes, Configure: configure}), states: make(chan ShowState, 100)}
+	for _, member := range nodes {
+		node := f.cluster.Node(member.Name)
+		replicas, err := replica.New(node.Environment, nil)
+		require.NoError(t, err)
+		hosts, err := New(node.Environment, replicas)
+		require.NoError(t, err)
+		hosts.OnShowEvent(func(event ShowEvent) { f.states <- event.State })
+		node.Run(replicas.Run)
+		node.Run(hosts.Run)
+	}
+	f.reader = replica.NewReader(f.cluster.Node("d").Environment)
+	for _, member := range nodes {
+		f.waitUntil(func() bool { return f.cluster.Node(member.Name).CheckReady() == nil })
+	}
+	f.record = cluster.Channel{
+		ID: testChannel, StreamKeyHash: cluster.HashStreamKey(testStreamKey),
+		ReplicaSet: cluster.ReplicaSet{Generation: 1, Replicas: replicaNames, CreatedAt: time.Now()},
+	}
+	f.cluster.PutChannel(f.record)
+	return f
+}
+
+func (f *fixture) waitUntil(condition func() bool) {
+	f.Helper()
+	require.Eventually(f, condition, testTimeout, 10*time.Millisecond)
+}
+
+func (f *fixture) getStatus() ShowStatus {
+	status, _ := GetShowStatus(f.Context(), f.cluster.Node("d").Environment, testChannel)
+	return status
+}
+
+// waitForParts waits until the origin has saved count more entries.
+func (f *fixture) waitForParts(count uint64) {
+	f.Helper()
+	var first uint64
+	f.waitUntil(func() bool { first = f.getStatus().PartIndex; return first > 0 })
+	f.waitUntil(func() bool { return f.getStatus().PartIndex >= first+count })
+}
+
+type testHost struct {
+	stop      context.CancelFunc
+	done      chan error
+	publisher atomic.Pointer[client.Publisher]
+
+	mutex            sync.Mutex // guards acknowledgements
+	acknowledgements []client.Acknowledgement
+}
+
+// startHost starts a host that knows only node "d".
+func (f *fixture) startHost(configure func(*host.Options)) *testHost {
+	ctx, stop := context.WithCancel(f.Context())
+	started := &testHost{stop: stop, done: make(chan error, 1)}
+	options := host.Options{
+		Source: synthetic.Options{VideoBitrates: []int{1_000_000, 100_000}, AudioBitrate: 64000}, EndShow: true,
+		OnStart: started.publisher.Store, DrainTimeout: testTimeout,
+		Publisher: client.PublisherOptions{
+			URLs: []string{f.cluster.Node("d").Self.PublishURL}, Channel: testChannel, StreamKey: testStreamKey,
+			TLSConfig: &tls.Config{RootCAs: f.cluster.Authority.Pool()},
+			OnAcknowledgement: func(acknowledgement client.Acknowledgement) {
+				started.mutex.Lock()
+				defer started.mutex.Unlock()
+				started.acknowledgements = append(started.acknowledgements, acknowledgement)
+			},
+		},
+	}
+	if configure != nil {
+		configure(&options)
+	}
+	go func() { started.done <- host.Run(ctx, options) }()
+	return started
+}
+
+func (f *fixture) waitForHost(started *testHost) error {
+	f.Helper()
+	select {
+	case err := <-started.done:
+		return err
+	case <-time.After(2 * testTimeout):
+		require.FailNow(f, "the host did not stop")
+		return nil
+	}
+}
+
+// finishHost stops the host and checks that each of its frames is in the part that its acknowledgement names.
+func (f *fixture) finishHost(started *testHost) {
+	f.Helper()
+	started.stop()
+	require.NoError(f, f.waitForHost(started))
+	stats := started.publisher.Load().Stats()
+	require.Equal(f, stats.WrittenFrames, stats.SavedFrames)
+	for _, acknowledgement := range started.acknowledgements {
+		payload, err := f.reader.ReadPart(f.Context(), media.PartKey{Channel: testChannel, Track: acknowledgement.Track, Index: acknowledgement.PartIndex})
+		require.NoError(f, err)
+		require.Equal(f, acknowledgement.Hash, media.HashPayload(payload))
+		frames, err := media.DecodeFrames(nil, payload)
+		require.NoError(f, err)
+		readStamp, number := synthetic.ReadAudioStamp, acknowledgement.FirstFrame
+		if acknowledgement.Track.IsVideo() {
+			readStamp = synthetic.ReadVideoStamp
+		}
+		for _, frame := range frames {
+			if stamp, found := readStamp(frame.Data); found {
+				require.Equal(f, number, stamp.Index)
+				number++
+			}
+		}
+		require.EqualValues(f, acknowledgement.FrameCount, number-acknowledgement.FirstFrame)
+	}
+}
+
+func (f *fixture) readEntries() (entries []media.IndexEntry) {
+	for record, err := range f.reader.ScanIndex(f.Context(), testChannel, time.Time{}, time.Time{}) {
+		require.NoError(f, err)
+		entries = append(entries, record.Entry)
+	}
+	return entries
+}
+
+func TestHostWithWrongClockIsRedirectedAndSaved(t *testing.T) {
+	f := newFixture(t)
+	startTime := time.Now()
+	started := f.startHost(func(options *host.Options) {
+		options.Source.StartTime, options.Publisher.Now = startTime, func() time.Time { return time.Now().Add(-time.Hour) }
+	})
+	f.waitForParts(6)
+	status := f.getStatus()
+	assert.Equal(t, ShowStatus{State: StateLive, Origin: "a", HostConnected: true}, ShowStatus{State: status.State, Origin: status.Origin, HostConnected: status.HostConnected})
+	require.Len(t, status.Tracks, 3)
+	assert.InDelta(t, 1, status.Tracks[1].KeyframeIntervalSeconds, 0.01)
+	started.publisher.Load().Reconnect()
+	f.waitForParts(3)
+	f.finishHost(started)
+	entries := f.readEntries()
+	assert.WithinDuration(t, startTime, entries[0].CaptureTime, 500*time.Millisecond)
+	assert.True(t, entries[len(entries)-1].EndOfShow)
+	assert.Zero(t, entries[len(entries)-1].DiscontinuitySequence)
+}
+
+func TestFailoverKeepsFramesAndEvents(t *testing.T) {
+	f := newFixture(t)
+	appendEvent := func(id string) (SavedEvent, error) {
+		return AppendEvent(t.Context(), f.cluster.Node("d").Environment, testChannel, media.Event{ID: id, Type: "bid", Data: []byte("1")})
+	}
+	_, err := appendEvent("early")
+	require.ErrorIs(t, err, ErrNotLive)
+	_, err = appendEvent("")
+	require.ErrorIs(t, err, ErrInvalidEvent)
+
+	started := f.startHost(nil)
+	f.waitForParts(3)
+	var expectedIDs []string
+	var first SavedEvent
+	var stopping sync.WaitGroup
+	for index := range 5 {
+		if index == 2 {
+			stopping.Go(func() { f.cluster.Stop("a") })
+		}
+		saved, err := appendEvent(fmt.Sprint("bid-", index))
+		require.NoError(t, err)
+		if expectedIDs = append(expectedIDs, saved.ID); index == 0 {
+			first = saved
+		}
+	}
+	stopping.Wait()
+	repeated, err := appendEvent(first.ID)
+	require.NoError(t, err)
+	assert.Equal(t, first, repeated)
+	assert.NotEqual(t, "a", f.getStatus().Origin)
+	f.finishHost(started)
+
+	var ids []string
+	for _, entry := range f.readEntries() {
+		assert.Zero(t, entry.DiscontinuitySequence)
+		for _, event := range entry.Events {
+			ids = append(ids, event.ID)
+		}
+	}
+	assert.Equal(t, expectedIDs, ids)
+}
+
+func TestOriginHandsOverWhenTheHostCannotReachIt(t *testing.T) {
+	f := newFixture(t)
+	pathToOrigin := emulator.NewLastMile(emulator.Profile{})
+	started := f.startHost(func(options *host.Options) {
+		options.Publisher.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if strings.HasSuffix(f.cluster.Node("a").Self.PublishURL, address) {
+				return pathToOrigin.DialContext(ctx, network, address)
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+	})
+	f.waitForParts(3)
+	pathToOrigin.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	f.waitUntil(func() bool { return slices.Contains(replicaNames[1:], f.getStatus().Origin) })
+	f.waitForParts(3)
+	f.finishHost(started)
+}
+
+func TestOutageOfTheHostHoldsAndLosesNoFrame(t *testing.T) {
+	f := newFixture(t)
+	uplink := emulator.NewLastMile(emulator.Profile{})
+	started := f.startHost(func(options *host.Options) { options.Publisher.Dial = uplink.DialContext })
+	f.waitForParts(3)
+	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	f.waitUntil(func() bool { return f.getStatus().State == StateReconnecting })
+	uplink.SetProfile(emulator.Profile{})
+	f.waitUntil(func() bool { return f.getStatus().State == StateLive })
+	f.finishHost(started)
+	assert.Equal(t, []ShowState{StateLive, StateReconnecting, StateLive}, []ShowState{<-f.states, <-f.states, <-f.states})
+}
+
+func TestNewerPublisherReplacesTheOlder(t *testing.T) {
+	f := newFixture(t)
+	older := f.startHost(nil)
+	f.waitForParts(2)
+	newer := f.startHost(func(options *host.Options) { options.RTMPURLs = []string{f.cluster.Node("d").Self.RTMPSURL} })
+	assert.ErrorIs(t, f.waitForHost(older), client.ErrReplaced)
+	f.waitForParts(3)
+	newest := f.startHost(nil)
+	assert.ErrorContains(t, f.waitForHost(newer), client.ErrReplaced.Error())
+	f.waitForParts(3)
+	f.finishHost(newest)
+	entries := f.readEntries()
+	assert.EqualValues(t, 2, entries[len(entries)-1].DiscontinuitySequence)
+}
+
+func TestHostsAreRefusedByKey(t *testing.T) {
+	f := newFixture(t)
+	useRTMP := func(options *host.Options) { options.RTMPURLs = []string{f.cluster.Node("a").Self.RTMPURL} }
+	assert.ErrorIs(t, f.waitForHost(f.startHost(func(options *host.Options) { options.Publisher.Channel = "other" })), client.ErrUnknownChannel)
+
+	native := f.startHost(nil)
+	f.waitForParts(2)
+	f.record.StreamKeyHash = cluster.HashStreamKey("rotated")
+	f.cluster.PutChannel(f.record)
+	assert.ErrorIs(t, f.waitForHost(native), client.ErrUnauthorized)
+	assert.ErrorContains(t, f.waitForHost(f.startHost(useRTMP)), client.ErrUnauthorized.Error())
+
+	encoder := f.startHost(func(options *host.Options) { useRTMP(options); options.Publisher.StreamKey = "rotated" })
+	f.waitUntil(func() bool { status := f.getStatus(); return status.HostConnected && status.State == StateLive })
+	f.record.Ended = true
+	f.cluster.PutChannel(f.record)
+	assert.ErrorContains(t, f.waitForHost(encoder), "the channel has ended")
+	f.waitUntil(func() bool { return f.getStatus().State == StateEnded })
+}
