@@ -149,7 +149,7 @@ type ageLimits struct {
 }
 
 func newAgeLimits(maxContentAge time.Duration) ageLimits {
-	return ageLimits{maxContentAge: maxContentAge, unlist: maxContentAge - 1200*time.Millisecond, expire: maxContentAge - 250*time.Millisecond}
+	return ageLimits{maxContentAge: maxContentAge, unlist: maxContentAge - 1300*time.Millisecond, expire: maxContentAge - 250*time.Millisecond}
 }
 
 // isLive reports whether a new viewer can start playing.
