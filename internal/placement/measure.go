@@ -241,7 +241,7 @@ func (p *Planner) updateStageCosts(weight float64) (costs [plan.StageCount]float
 	var measured [plan.StageCount]ratio
 	for _, site := range p.sites {
 		for _, feed := range site.feeds {
-			for stage, tracks := range feed.countStageTracks(feed.computeDemand(feed.Current.RenditionCap)) {
+			for stage, tracks := range feed.countStageTracks(feed.computeDemand(feed.Current.RenditionCap), feed.Current.Cut) {
 				if duration := feed.sample.StageTime[stage]; duration > 0 && tracks >= 1 {
 					measured[stage].add(duration.Seconds(), tracks)
 				}

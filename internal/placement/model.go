@@ -15,6 +15,9 @@ const (
 	// and never sooner than playerMinDelay after capture.
 	playerMargin   = 100
 	playerMinDelay = 700
+	// burstDelay is the transit time that packaging on the regional node adds,
+	// because a part is sent whole.
+	burstDelay = 2
 	// hlsHoldBack is PART-HOLD-BACK, which a stock LL-HLS player keeps.
 	hlsHoldBack = 650
 )
@@ -23,20 +26,20 @@ const (
 const (
 	// streamedTrackCPU and wholePartTrackCPU are the cores that receiving or
 	// sending one track takes, as frames or as packaged parts.
-	streamedTrackCPU  = 0.0004
-	wholePartTrackCPU = 0.0002
+	streamedTrackCPU  = 2e-4
+	wholePartTrackCPU = 1.5e-4
 	// bitCPU is the further cost of one bit/s.
-	bitCPU = 2e-10
+	bitCPU = 4e-10
 	// trackOverheadBitrate covers a track's headers, entries and save notices.
 	trackOverheadBitrate = 4000
 	// playlistBitrate is the traffic of one playlist rendered on the regional node.
-	playlistBitrate = 16000
-	// windowSeconds is how much media a site holds.
-	windowSeconds = 7
+	playlistBitrate = 20000
+	// heldSeconds of media are in memory: a window of 7 s, and as much garbage.
+	heldSeconds = 14
 )
 
 // defaultStageCosts apply until a stage has been measured.
-var defaultStageCosts = [plan.StageCount]float64{2e-6, 1e-5, 5e-5, 2e-4}
+var defaultStageCosts = [plan.StageCount]float64{0, 4e-7, 8e-5, 1.7e-4}
 
 // The objective, in milliseconds for each viewer.
 const (
@@ -105,9 +108,10 @@ func (d demand) getReceived(cut plan.Cut) (count, bitrate float64) {
 }
 
 // countStageTracks returns the number of tracks that each stage processes.
-func (f *Feed) countStageTracks(served demand) (tracks [plan.StageCount]float64) {
+func (f *Feed) countStageTracks(served demand, cut plan.Cut) (tracks [plan.StageCount]float64) {
 	tracks[plan.StageFilter], tracks[plan.StageAudio] = served.allowedCount, 1
-	tracks[plan.StagePackage] = served.watchedCount + 1
+	receivedCount, _ := served.getReceived(cut)
+	tracks[plan.StagePackage] = receivedCount + 1
 	tracks[plan.StageManifest] = min(f.HLSShare*f.countViewers(), 1) * (served.watchedCount + 1)
 	return tracks
 }
@@ -116,14 +120,12 @@ func (f *Feed) countStageTracks(served demand) (tracks [plan.StageCount]float64)
 func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, cut plan.Cut) (use solver.Vector) {
 	videoCount, videoBitrate := served.getReceived(cut)
 	bitrate := videoBitrate + feed.Channel.AudioBitrate
-	heldBitrate := bitrate
 	linkCPU := (videoCount+1)*wholePartTrackCPU + bitrate*bitCPU
 	if !cut.IsRegional(plan.StagePackage) {
-		heldBitrate += served.watchedBitrate + feed.Channel.AudioBitrate
 		linkCPU += videoCount * (streamedTrackCPU - wholePartTrackCPU)
 	}
 	use[dimensionCPU], use[dimensionRegionalCPU] = linkCPU, linkCPU
-	tracks := feed.countStageTracks(served)
+	tracks := feed.countStageTracks(served, cut)
 	for stage, count := range tracks {
 		if cut.IsRegional(plan.Stage(stage)) {
 			use[dimensionRegionalCPU] += count * s.StageCosts[stage] / float64(max(feed.Channel.SiteCount, 1))
@@ -131,13 +133,21 @@ func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, cut plan.Cu
 			use[dimensionCPU] += count * s.StageCosts[stage]
 		}
 	}
+	use[dimensionMemory] = bitrate / 8 * heldSeconds
 	bitrate += (videoCount + 1) * trackOverheadBitrate
 	if cut.IsRegional(plan.StageManifest) {
 		bitrate += tracks[plan.StageManifest] * playlistBitrate
 	}
-	use[dimensionMemory] = heldBitrate / 8 * windowSeconds
 	use[dimensionBackhaul] = bitrate * site.BackhaulFactor
 	return use
+}
+
+// getBurstDelay returns the transit time that cut is assumed to add until it is measured.
+func getBurstDelay(cut plan.Cut) float64 {
+	if cut.IsRegional(plan.StagePackage) {
+		return burstDelay
+	}
+	return 0
 }
 
 // predictCurrentUse returns the resources that the feeds of site need now.

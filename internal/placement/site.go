@@ -11,11 +11,6 @@ const (
 	linkHoldTime = 60 * time.Second
 	// cutOffsetDecay is the weight with which an unused cut returns to its prior.
 	cutOffsetDecay = 0.02
-	// burstTailShare of a link's extra delay is added when a part is sent only
-	// after it is complete, since a lost packet then has no head start.
-	burstTailShare = 0.25
-	// typicalPartBits is the size of a part, for its serialization time.
-	typicalPartBits = 2500e3 * partDuration / 1000
 )
 
 // siteState is what the planner knows about one edge site.
@@ -69,23 +64,11 @@ func (s *siteState) updateLink(now time.Time, weight float64, damped bool) {
 	}
 }
 
-// predictBurstDelay is the prior of the delay that packaging on the regional node adds.
-func (s *Site) predictBurstDelay(cut plan.Cut, extraTransit float64) float64 {
-	if !cut.IsRegional(plan.StagePackage) {
-		return 0
-	}
-	delay := burstTailShare * extraTransit
-	if limit := s.Resources[dimensionBackhaul].Limit; limit > 0 {
-		delay += min(typicalPartBits/limit*1000, partDuration)
-	}
-	return delay
-}
-
 // updateTransit fits Transit to the feeds that were measured at both ends of the
 // link. What all cuts have in common also predicts the cuts that are not in use.
 func (s *siteState) updateTransit(weight float64) {
 	computeOffset := func(cut plan.Cut) float64 {
-		return s.predictBurstDelay(cut, s.extraTransit.value) + s.cutOffsets[cut]
+		return getBurstDelay(cut) + s.cutOffsets[cut]
 	}
 	var all ratio
 	var byCut [plan.CutCount]ratio

@@ -156,7 +156,7 @@ func describeSite(description topology.Site, viewers, hlsShare float64) Site {
 		{Limit: description.BackhaulMbps * 1e6},
 	}
 	for cut := range plan.Cut(plan.CutCount) {
-		site.Transit[cut] = site.RoundTrip/2 + site.predictBurstDelay(cut, 0)
+		site.Transit[cut] = site.RoundTrip/2 + getBurstDelay(cut)
 	}
 	return site
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/sobel-market/livedge/internal/wire"
 )
@@ -20,17 +20,17 @@ const (
 )
 
 func compressMessage(content []byte) []byte {
-	return append([]byte{formatVersion}, s2.Encode(nil, content)...)
+	return append([]byte{formatVersion}, snappy.Encode(nil, content)...)
 }
 
 func decompressMessage(message []byte) ([]byte, error) {
 	if len(message) == 0 || message[0] != formatVersion {
 		return nil, fmt.Errorf("message does not have format version %d", formatVersion)
 	}
-	if size, err := s2.DecodedLen(message[1:]); err != nil || size > maxMessageBytes {
+	if size, err := snappy.DecodedLen(message[1:]); err != nil || size > maxMessageBytes {
 		return nil, fmt.Errorf("message length is invalid or exceeds %d bytes", maxMessageBytes)
 	}
-	return s2.Decode(nil, message[1:])
+	return snappy.Decode(nil, message[1:])
 }
 
 // Encode returns the wire form of r. Durations are truncated to microseconds.
