@@ -66,6 +66,19 @@ func TestColdJoinTakesOneRoundTripPerHopAndSendsEachPartOnce(t *testing.T) {
 	})
 }
 
+func TestSecondRenditionFollowsAColdJoinWithoutRepair(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		time.Sleep(10*time.Second + 500*time.Millisecond)
+		newest := h.newest.Load()
+		v := s.startViewer("d-edge-0", testChannel, Demand{Tracks: newTrackSet(lowTrack)})
+		time.Sleep(2*(backhaulDelay+regionDelay) + time.Millisecond)
+		v.SetDemand(Demand{Tracks: allTracks})
+		time.Sleep(2*(backhaulDelay+regionDelay) + time.Millisecond)
+		v.requireComplete(topTrack, newest-6, newest, steadyPause)
+	})
+}
+
 func TestViewerJoinsBeforeTheShowStarts(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		remote, local := s.startViewer("d-edge-0", testChannel, topDemand), s.startViewer("b-edge-0", testChannel, topDemand)

@@ -310,7 +310,12 @@ func (h *Hub) OnPrefix(key media.PartKey, epoch uint64, prefix []byte) {
 // OnPart implements replica.Observer for TierReplica.
 func (h *Hub) OnPart(part media.Part, epoch uint64) {
 	received := item{PartKey: part.PartKey, hash: media.HashPayload(part.Payload), epoch: epoch}
-	h.updateRow(part.PartKey, func(s *stream, r *row) { s.putPart(r, &received, part.Payload) })
+	h.updateRow(part.PartKey, func(s *stream, r *row) {
+		if part.Track == media.TrackIndex {
+			r.announcedAt = time.Now()
+		}
+		s.putPart(r, &received, part.Payload)
+	})
 }
 
 // OnSaved implements replica.Observer for TierReplica.

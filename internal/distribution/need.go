@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -61,9 +62,11 @@ func (s *stream) finishJoins() {
 		if s.joining.Contains(track) || s.cursors[track] == 0 {
 			s.requireTrack(track, s.getJoinIndex(track), false)
 		}
-		for _, sub := range s.subscribers {
+	}
+	for _, sub := range s.subscribers {
+		for track := range (sub.demanded | sub.optional).All() {
 			if sub.floors[track] == 0 {
-				sub.floors[track] = s.cursors[track]
+				sub.floors[track] = cmp.Or(s.cursors[track], s.next)
 			}
 		}
 	}

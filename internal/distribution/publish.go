@@ -13,6 +13,8 @@ import (
 const (
 	// minChunkBytes is the smallest prefix worth a message of its own.
 	minChunkBytes = 16 << 10
+	// minEarlyGain is the least wait for a notice that is worth sending a part ahead of it.
+	minEarlyGain = 5 * time.Millisecond
 	// The transport drops an item that it has not sent within its lifetime. It
 	// sends video in deadline order, so backfill yields to live parts.
 	audioLifetime    = 2 * time.Second
@@ -28,13 +30,20 @@ func (sub *subscriber) covers(track media.Track, index uint64) bool {
 	return sub.getTracks().Contains(track) && index >= sub.floors[track] && index+lateRowCount >= sub.ranges[track].from
 }
 
-// carries reports whether the subscriber gets the payload of the slot. Inside a
-// site, where a hop takes no time, a part travels only once it is saved.
-func (sub *subscriber) carries(r *row, track media.Track) bool {
-	switch {
-	case sub.depth > 0 && !r.isSaved(track):
-		return false
-	case track == media.TrackIndex:
+// shouldSendEarly reports whether a part of track gains from leaving before its
+// notice, which then costs a second message. It gains nothing inside a site, on
+// a follower that saves it at once, or if it is an index record on the backhaul,
+// where it shares a connection with its notice.
+func (s *stream) shouldSendEarly(track media.Track) bool {
+	if s.hub.Tier == TierReplica {
+		return s.saveDelay >= minEarlyGain
+	}
+	return s.hub.Tier == TierRelay && track.IsVideo()
+}
+
+// carries reports whether the subscriber gets the payloads of track.
+func (sub *subscriber) carries(track media.Track) bool {
+	if track == media.TrackIndex {
 		return sub.mode >= modeRecords
 	}
 	return sub.mode == modeFull && !sub.suspended.Contains(track) && (sub.demanded.Contains(track) || !sub.isOptionalShed)
@@ -43,6 +52,9 @@ func (sub *subscriber) carries(r *row, track media.Track) bool {
 // publishSlot forwards a slot that has a new part, has become saved, or both.
 func (s *stream) publishSlot(r *row, track media.Track, isNewPart bool) {
 	current := r.slots[track]
+	if !r.isForwarded(track) {
+		return
+	}
 	for _, sub := range s.subscribers {
 		if track == media.TrackIndex && sub.suspended&^sub.linkShed != 0 {
 			s.resumeTracks(sub, r)
@@ -51,10 +63,9 @@ func (s *stream) publishSlot(r *row, track media.Track, isNewPart bool) {
 		case track == media.TrackIndex && sub.mode == modeFull && sub.floors[track] == 0:
 			s.startIndexTrack(sub)
 		case !sub.covers(track, r.index):
-		case sub.carries(r, track) && (isNewPart || sub.depth > 0):
+		case sub.carries(track) && (isNewPart || !current.isEarly):
 			s.sendPart(sub, r, track, 0)
-		case sub.depth > 0 && !current.isSaved:
-		case track == media.TrackIndex, current.isSaved && (sub.mode != modeFull || sub.carries(r, track)):
+		case track == media.TrackIndex, current.isSaved && (sub.mode != modeFull || sub.carries(track)):
 			s.send(sub.peer, s.newSubscriberItem(sub, itemNotice, r, track), nil)
 		}
 	}
@@ -116,7 +127,7 @@ func (s *stream) publishPrefix(r *row, track media.Track) {
 	for _, sub := range s.subscribers {
 		cut, offset := sub.getCut(r.index), partial.sentSizes[sub]
 		if len(partial.bytes)-offset < minChunkBytes || stage.GetForm(cut, track) != stage.FormSaved ||
-			!sub.covers(track, r.index) || !sub.carries(r, track) {
+			!sub.covers(track, r.index) || !sub.carries(track) {
 			continue
 		}
 		if partial.sentSizes == nil {

@@ -105,6 +105,9 @@ func (s *stream) putChunk(r *row, received *item, payload []byte) {
 		s.settleSlot(r, received.Track, false)
 		return
 	}
+	if previous := s.rows.findRow(r.index - 1); partial.bytes == nil && previous != nil && previous.slots[received.Track] != nil {
+		partial.bytes = make([]byte, 0, previous.slots[received.Track].size*9/8)
+	}
 	partial.addChunk(int(received.offset), payload)
 	if received.itemType == itemPart {
 		last := *received
@@ -132,7 +135,7 @@ func (s *stream) putPart(r *row, received *item, payload []byte) {
 			return
 		}
 		current.part, current.hash, current.epoch = part, received.hash, received.epoch
-		current.isBackfill = received.has(flagBackfill)
+		current.isBackfill, current.isEarly = received.has(flagBackfill), s.shouldSendEarly(received.Track)
 		s.measurePart(r, received, len(payload))
 	} else {
 		s.measureDuplicate(len(payload))
@@ -150,7 +153,9 @@ func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
 	current.isSaved = isNewlySaved
 	if track != media.TrackIndex {
 		s.publishSlot(r, track, isNewPart)
-		current.prefix = nil
+		if r.isForwarded(track) {
+			current.prefix = nil
+		}
 		if current.isSaved && r.index+2*livePartCount >= s.next {
 			s.starved = s.starved.Without(track)
 		}
@@ -162,6 +167,9 @@ func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
 	}
 	if isNewlySaved {
 		s.newestSaved = max(s.newestSaved, r.index)
+		if s.hub.Tier == TierReplica {
+			smooth(&s.saveDelay, min(time.Since(r.announcedAt), 4*minEarlyGain))
+		}
 		isNewTimeline := media.GenerationOf(r.index) > media.GenerationOf(s.next) && s.next != 0 || s.next == 0 && s.hub.Tier == TierReplica
 		if isNewTimeline && current.part.Entry().PartInSegment == 0 {
 			s.jumpTo(r.index)

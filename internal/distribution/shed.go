@@ -160,7 +160,7 @@ func (s *stream) resumeTracks(sub *subscriber, r *row) {
 		}
 		sub.suspended = sub.suspended.Without(track)
 		if sub.floors[track] = r.index; isSubscribed {
-			s.sendRange(sub, track, trackRange{from: r.index}, ^uint64(0))
+			s.sendRange(sub, track, trackRange{from: r.index}, noIndex)
 		}
 	}
 }

@@ -44,6 +44,8 @@ type stream struct {
 	releasedAt  time.Time
 	audioConfig *media.TrackConfig
 	renditions  media.TrackSet
+	// saveDelay is the smoothed time for which a replica holds a record before it is saved.
+	saveDelay time.Duration
 	// blockedAt is when a later saved row first had to wait for row next.
 	blockedAt time.Time
 
@@ -57,7 +59,7 @@ type stream struct {
 
 func newStream(hub *Hub, channel string) *stream {
 	s := &stream{hub: hub, channel: channel, manifest: stage.Manifest{MaxContentAge: hub.Config.MaxContentAge}}
-	s.releasedAt = time.Now()
+	s.releasedAt, s.saveDelay = time.Now(), minEarlyGain
 	s.initPlacement()
 	return s
 }

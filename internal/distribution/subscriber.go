@@ -1,6 +1,8 @@
 package distribution
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +18,9 @@ const (
 	// of the past on a congested link: entries by time, and video in parts.
 	congestedWindow   = 1500 * time.Millisecond
 	congestedBackfill = 3
+
+	// noIndex is larger than any index.
+	noIndex = math.MaxUint64
 )
 
 // subscriber is another node's subscription to a stream.
@@ -99,7 +104,7 @@ func (s *stream) startIndexTrack(sub *subscriber) {
 		}
 	}
 	sub.floors[media.TrackIndex] = lacking.from
-	s.sendRange(sub, media.TrackIndex, lacking, ^uint64(0))
+	s.sendRange(sub, media.TrackIndex, lacking, noIndex)
 }
 
 // resendLastRecord repairs the loss of the last record before a pause, which
@@ -116,32 +121,31 @@ func (s *stream) resendLastRecord(sub *subscriber) {
 // startVideoTrack sends the parts of track that the subscriber needs and did
 // not need according to its previous request.
 func (s *stream) startVideoTrack(sub *subscriber, track media.Track, previous *request) {
-	lacking := sub.ranges[track]
-	isNew := !previous.getTracks().Contains(track)
+	isNew, isDemanded := !previous.getTracks().Contains(track), sub.demanded.Contains(track)
+	isPromoted := isDemanded && !previous.demanded.Contains(track)
 	isJoin := sub.joining.Contains(track) && !previous.joining.Contains(track)
-	end := previous.ranges[track].from
-	isDemanded := sub.demanded.Contains(track)
-	if isNew || isDemanded && previous.optional.Contains(track) && sub.isOptionalShed {
-		end = ^uint64(0)
-	} else if end == 0 {
-		end = sub.floors[track]
+	lacking := sub.ranges[track]
+	if s.isWarm && isJoin && (lacking.from == 0 || s.getJoinIndex(track) < lacking.from) {
+		lacking = trackRange{from: s.getJoinIndex(track)}
+	} else if s.isWarm && isNew && lacking.from == 0 {
+		lacking.from = s.next
 	}
-	if isJoin && s.isWarm {
-		if joinIndex := s.getJoinIndex(track); lacking.from == 0 || joinIndex < lacking.from {
-			lacking = trackRange{from: joinIndex}
-		}
+	// The parts from sentFrom on have been sent already.
+	sentFrom := cmp.Or(previous.ranges[track].from, sub.floors[track])
+	if isNew || isPromoted && sub.isOptionalShed {
+		sentFrom, sub.floors[track] = noIndex, lacking.from
 	}
-	if isNew || lacking.from != 0 && lacking.from < end {
-		if isNew || lacking.from < sub.floors[track] {
-			sub.floors[track] = lacking.from
-		}
-		if sub.mode == modeFull && lacking.from != 0 {
-			s.backfillVideo(sub, track, lacking, end)
-		}
-	} else if !isJoin && isDemanded == previous.demanded.Contains(track) {
+	isEarlier := lacking.from != 0 && lacking.from < sentFrom
+	if isEarlier {
+		sub.floors[track] = min(sub.floors[track], lacking.from)
+	}
+	if sub.mode != modeFull {
 		return
 	}
-	if sub.mode == modeFull && isDemanded {
+	if isEarlier {
+		s.backfillVideo(sub, track, lacking, sentFrom)
+	}
+	if isDemanded && (isEarlier || isPromoted || isJoin) {
 		s.requireTrack(track, lacking.from, isJoin && !s.isWarm)
 	}
 }
@@ -152,7 +156,7 @@ func (s *stream) backfillVideo(sub *subscriber, track media.Track, lacking track
 	if sub.peer.state.Load().Congested && lacking.from+congestedBackfill < s.next {
 		keyframe := s.manifest.FindKeyframe(track, 0)
 		if keyframe+congestedBackfill < s.next {
-			if end == ^uint64(0) {
+			if end == noIndex {
 				sub.suspended = sub.suspended.With(track)
 			}
 			return
@@ -164,8 +168,7 @@ func (s *stream) backfillVideo(sub *subscriber, track media.Track, lacking track
 
 func (s *stream) sendRange(sub *subscriber, track media.Track, lacking trackRange, end uint64) {
 	for _, r := range s.rows.getRowsFrom(lacking.from) {
-		current := r.slots[track]
-		if r.index < end && current != nil && current.part != nil && !lacking.skips(r.index) && sub.carries(r, track) {
+		if r.index < end && r.isForwarded(track) && !lacking.skips(r.index) && sub.carries(track) {
 			s.sendPart(sub, r, track, flagBackfill)
 		}
 	}

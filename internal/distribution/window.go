@@ -23,6 +23,8 @@ type slot struct {
 	// isSaved is set when part matches the notice. The slot then never changes.
 	isSaved    bool
 	isBackfill bool
+	// isEarly is set if the part is forwarded before it is saved.
+	isEarly bool
 	// notifier is the peer that sent the notice, and so holds the part.
 	notifier *peer
 	prefix   *assembly
@@ -66,6 +68,12 @@ func (r *row) ensurePlaylists() *[media.TrackCount]hls.Playlist {
 }
 
 func (r *row) isSaved(track media.Track) bool { return r.slots[track] != nil && r.slots[track].isSaved }
+
+// isForwarded reports whether the part of track is held and may leave the node.
+func (r *row) isForwarded(track media.Track) bool {
+	current := r.slots[track]
+	return current != nil && current.part != nil && (current.isSaved || current.isEarly)
+}
 
 // getSavedEntry returns the row's entry if it is saved, released or not.
 func (r *row) getSavedEntry() *media.IndexEntry {
