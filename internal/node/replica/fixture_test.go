@@ -29,8 +29,8 @@ type fixture struct {
 	cluster  *servicetest.Cluster
 	reader   *Reader
 	services map[string]*Service
-	// elected receives every Origin of each node.
-	elected map[string]chan *Origin
+	// elected receives every Origin.
+	elected chan *Origin
 	// saved has the payload of every part that was acknowledged.
 	saved map[media.PartKey][]byte
 
@@ -45,7 +45,7 @@ func newFixture(t testing.TB, configure func(*config.Node), names ...string) *fi
 	}
 	f := &fixture{
 		TB: t, cluster: servicetest.Start(t, servicetest.Options{Nodes: nodes, Configure: configure}),
-		services: map[string]*Service{}, elected: map[string]chan *Origin{}, saved: map[media.PartKey][]byte{},
+		services: map[string]*Service{}, elected: make(chan *Origin, 4096), saved: map[media.PartKey][]byte{},
 	}
 	f.reader = NewReader(f.cluster.Node("reader").Environment)
 	for _, name := range names {
@@ -86,9 +86,8 @@ func (f *fixture) getChannel() *cluster.Channel {
 func (f *fixture) startService(node *servicetest.Node) {
 	service, err := New(node.Environment, f)
 	require.NoError(f, err)
-	elected := make(chan *Origin, 1024)
-	service.OnOrigin(func(origin *Origin) { elected <- origin })
-	f.services[node.Self.Name], f.elected[node.Self.Name] = service, elected
+	service.OnOrigin(func(origin *Origin) { f.elected <- origin })
+	f.services[node.Self.Name] = service
 	node.Run(service.Run)
 }
 
@@ -130,14 +129,19 @@ func (f *fixture) acquire(name string) *Origin {
 	return origin
 }
 
-func (f *fixture) waitForOrigin(name string) *Origin {
+// waitForOrigin returns the next Origin of any of the named nodes. Which survivor
+// wins depends on what each has received, so a test names every one that may.
+func (f *fixture) waitForOrigin(names ...string) *Origin {
 	f.Helper()
-	select {
-	case origin := <-f.elected[name]:
-		return origin
-	case <-time.After(testTimeout):
-		require.FailNow(f, "node did not become the origin", name)
-		return nil
+	for timeout := time.After(testTimeout); ; {
+		select {
+		case origin := <-f.elected:
+			if slices.Contains(names, origin.service.env.Self.Name) {
+				return origin
+			}
+		case <-timeout:
+			require.FailNow(f, "no node became the origin", "expected one of %v", names)
+		}
 	}
 }
 

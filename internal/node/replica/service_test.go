@@ -71,7 +71,7 @@ func TestFailoverContinuesTheLog(t *testing.T) {
 	f := newFixture(t, nil, "a", "b", "c")
 	f.publish(f.acquire("a"), 20)
 	f.cluster.Stop("a")
-	successor := f.waitForOrigin("b")
+	successor := f.waitForOrigin("b", "c")
 	require.Equal(t, media.FirstIndex(1)+20, successor.NextIndex())
 	require.Len(t, successor.Tail(), 20)
 	f.publish(successor, 5)

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/store"
+)
+
+func TestOldDiskCatchesUpBeforeItLeads(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	f.publish(origin, 5)
+	f.cluster.Stop("b")
+	snapshot := t.TempDir()
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(f.getPartsDirectory("b"))))
+	f.restart("b")
+	f.waitUntilRepaired("b")
+	f.publish(origin, 50)
+
+	f.cluster.Stop("b")
+	require.NoError(t, os.RemoveAll(f.getPartsDirectory("b")))
+	require.NoError(t, os.CopyFS(f.getPartsDirectory("b"), os.DirFS(snapshot)))
+	f.restart("b")
+	f.waitUntilRepaired("b")
+	f.cluster.Stop("a")
+	require.Equal(t, media.FirstIndex(1)+55, f.waitForOrigin("b", "c").NextIndex())
+	f.cluster.Stop("c")
+	f.requireSavedPartsReadBack()
+}
+
+func TestSuccessorKeepsTheContentOfAnInheritedSlot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	first := f.acquire("a")
+	f.publish(first, 1)
+	index := first.NextIndex()
+	f.save(first, buildEntry(first, index))
+	f.cluster.Stop("a")
+
+	successor := f.waitForOrigin("b", "c")
+	rewritten, late := buildVideo(successor, index-1), buildVideo(successor, index)
+	successor.Append(rewritten)
+	require.True(t, f.save(successor, late)[late.PartKey].Matches(late.Payload))
+	f.waitUntil(func() bool { return successor.IsSaved(rewritten.Track, rewritten.Index) })
+	notice, found := successor.FindSaved(rewritten.Track, rewritten.Index)
+	require.True(t, found)
+	require.True(t, notice.Matches(f.saved[rewritten.PartKey]))
+}
+
+func TestCorruptPartIsServedByAnotherReplicaAndRepaired(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	f.publish(origin, 1)
+	video := buildVideo(origin, media.FirstIndex(1))
+	paths, err := filepath.Glob(filepath.Join(f.getPartsDirectory("a"), "media-*.log"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[bytes.Index(content, video.Payload)]++
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+
+	f.requireSavedPartsReadBack()
+	f.waitUntil(func() bool { return bytes.Equal(video.Payload, f.services["a"].readSaved(video.PartKey).Payload) })
+}
+
+func TestHandOverAllLosesNoAppendedEntry(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	f.publish(origin, 5)
+	origin.SetReachable([]string{"c"})
+	last := buildEntry(origin, origin.NextIndex())
+	origin.Append(last)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	f.services["a"].HandOverAll(ctx)
+	require.NoError(t, ctx.Err())
+	<-origin.Done()
+	require.Equal(t, last.Index+1, f.waitForOrigin("c").NextIndex())
+	_, err := f.tryAcquire("a")
+	require.Equal(t, NotOriginError{Origin: "c"}, err)
+}
+
+func TestOriginLeavesASlowOrFullDisk(t *testing.T) {
+	for name, fault := range map[string]store.Fault{"slow": {FlushDelayMilliseconds: 3_600_000}, "full": {Full: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil, "a", "b", "c")
+			origin := f.acquire("a")
+			f.publish(origin, 5)
+			f.services["a"].store.SetFault(fault)
+			origin.Append(buildEntry(origin, origin.NextIndex()))
+			f.publish(f.waitForOrigin("b", "c"), 5)
+			f.requireSavedPartsReadBack()
+		})
+	}
+}
+
+func TestLostQuorumStartsAGeneration(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	f.publish(origin, 5)
+	f.cluster.Stop("b")
+	f.restart("c")
+	origin.Append(buildEntry(origin, origin.NextIndex()))
+	<-origin.Done()
+
+	successor := f.acquire("a")
+	require.Equal(t, media.FirstIndex(2), successor.NextIndex())
+	require.Greater(t, successor.Epoch(), origin.Epoch())
+	f.publish(successor, 5)
+	f.requireSavedPartsReadBack()
+	_, err := f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Track: media.VideoTrack(1), Index: media.FirstIndex(1)})
+	require.ErrorIs(t, err, ErrUnknown, "one replica cannot prove that a slot is absent")
+}
+
+func (f *fixture) waitForReplicas(expected ...string) {
+	f.Helper()
+	require.Eventually(f, func() bool {
+		return slices.Equal(f.getChannel().Replicas, expected) && f.getChannel().ProposedReplicas == nil
+	}, replacementDelay+testTimeout, pollInterval)
+}
+
+func TestDrainedOriginIsReplacedWithItsHistory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c", "d")
+	f.publish(f.acquire("a"), 50)
+	membership := cluster.Membership{Nodes: slices.Clone(f.cluster.Membership.Nodes)}
+	membership.Nodes[slices.IndexFunc(membership.Nodes, func(node cluster.Node) bool { return node.Name == "a" })].Draining = true
+	for _, node := range membership.Nodes {
+		f.cluster.Node(node.Name).Directory.Apply(cluster.Update{Membership: &membership, MembershipRevision: 1 << 40})
+	}
+	successor := f.waitForOrigin("b")
+	f.publish(successor, 5)
+	f.waitForReplicas("d", "b", "c")
+	f.cluster.Stop("a")
+	f.cluster.Stop("c")
+	f.publish(successor, 5)
+	f.cluster.Stop("b")
+	f.requireSavedPartsReadBack()
+}
+
+func TestLostReplicaIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c", "d")
+	origin := f.acquire("a")
+	f.publish(origin, 50)
+	f.cluster.Stop("b")
+	f.waitForReplicas("a", "d", "c")
+	f.cluster.Stop("c")
+	f.publish(origin, 5)
+	f.cluster.Stop("a")
+	f.requireSavedPartsReadBack()
+}
+
+func TestDeletedChannelEndsItsOrigin(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	f.publish(origin, 1)
+	_, err := f.UpdateChannel(t.Context(), testChannel, func(channel *cluster.Channel) error { channel.Deleted = true; return nil })
+	require.NoError(t, err)
+	<-origin.Done()
+	_, err = f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Index: media.FirstIndex(1)})
+	require.ErrorIs(t, err, ErrAbsent)
+}
