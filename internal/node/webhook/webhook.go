@@ -72,6 +72,7 @@ func New(env *service.Environment) *Sender {
 		}, []string{"result"}),
 	}
 	env.Metrics.MustRegister(s.results)
+	s.results.WithLabelValues("discarded") // An alert on its increase needs the initial 0.
 	for index := range s.queues {
 		s.queues[index] = make(chan Notification, queueLength)
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 )
 
@@ -17,6 +18,8 @@ const (
 	firstBlockPort = 10000
 	blockSize      = 50
 	blockCount     = (32750 - firstBlockPort) / blockSize
+	// The low blocks are taken first, because some systems start their ephemeral ports at 16384.
+	lowBlockCount = (16384 - firstBlockPort) / blockSize
 )
 
 // portPool hands out the ports of its blocks in a fixed order.
@@ -36,7 +39,9 @@ func claimPorts(savedBlocks []int, portCount int) (*portPool, error) {
 			return nil, fmt.Errorf("the saved ports are in use, possibly by a cluster on the same state directory: %w", err)
 		}
 	}
-	for _, index := range rand.Perm(blockCount) {
+	order := rand.Perm(blockCount)
+	slices.SortStableFunc(order, func(a, b int) int { return min(a/lowBlockCount, 1) - min(b/lowBlockCount, 1) })
+	for _, index := range order {
 		if len(pool.blocks)*(blockSize-1) >= portCount {
 			return pool, nil
 		}
