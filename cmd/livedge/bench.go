@@ -102,7 +102,7 @@ func runBench(command *cobra.Command, path string, options bench.Options, flags 
 		return err
 	}
 	if flags.resultFile != "" {
-		if err := bench.WriteJSON(flags.resultFile, results, ""); err != nil || options.Shard.Count > 0 {
+		if err := bench.WriteResults(flags.resultFile, results); err != nil || options.Shard.Count > 0 {
 			return err
 		}
 	}

@@ -138,6 +138,16 @@ func RunChild(ctx context.Context, input io.Reader, output, log io.Writer) error
 	return json.NewEncoder(output).Encode(results[0])
 }
 
+// WriteResults writes the results of one machine's processes for ReadResults. It
+// merges what they checked into the first, which keeps the file small.
+func WriteResults(path string, results []*ShardResult) error {
+	for _, result := range results[1:] {
+		results[0].Checked.Merge(result.Checked)
+		result.Checked = &checker.Result{}
+	}
+	return WriteJSON(path, results, "")
+}
+
 // WriteJSON replaces the file at path with value.
 func WriteJSON(path string, value any, indent string) error {
 	var content bytes.Buffer

@@ -21,11 +21,12 @@ type Checker struct {
 	// OnViolation, if set, receives the violations that the result keeps as examples.
 	OnViolation func(Violation)
 
-	scenario     *scenario.Scenario
-	health       *health
-	channels     []scenario.Channel
-	contents     []channelContents
-	windowStarts []time.Duration
+	scenario       *scenario.Scenario
+	health         *health
+	channels       []scenario.Channel
+	contents       []channelContents
+	windowStarts   []time.Duration
+	digestSampling uint64
 	// siteOfNode has the index of each edge node's site.
 	siteOfNode []int
 	checkCount [promiseCount]atomic.Int64
@@ -52,6 +53,7 @@ type pathKey struct {
 func New(s *scenario.Scenario) *Checker {
 	c := &Checker{scenario: s, health: newHealth(s), channels: s.ListChannels(), windowStarts: listWindowStarts(s), result: newResult()}
 	c.contents = make([]channelContents, len(c.channels))
+	c.digestSampling = chooseDigestSampling(len(c.channels), s.Duration)
 	c.siteOfNode = make([]int, len(c.health.nodes))
 	for siteIndex, site := range s.Topology.Sites {
 		for index, node := range c.health.nodes {

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/history"
@@ -11,10 +12,16 @@ import (
 const (
 	// ringSize parts are 12.8 s, twice the age up to which a part is served.
 	ringSize = 64
-	// digestSampling is the share of parts, 1 in this many, whose hash the result
-	// keeps for the comparison with the read-back and with other shards.
+	// The result keeps the hash of one part in digestSampling, or of about
+	// maxDigestCount parts of each track if that is fewer, for the comparison with
+	// the read-back and with other shards.
 	digestSampling = 61
+	maxDigestCount = 2000
 )
+
+func chooseDigestSampling(channelCount int, duration time.Duration) uint64 {
+	return uint64(max(digestSampling, channelCount*int(duration/sampleLength)/maxDigestCount))
+}
 
 // witness is the first observation of a part or an entry.
 type witness struct {
@@ -91,7 +98,7 @@ func (c *Checker) checkContent(event *history.Event) {
 }
 
 func (c *Checker) checkDigest(event *history.Event) {
-	if (event.Index+uint64(event.Channel))%digestSampling != 0 {
+	if (event.Index+uint64(event.Channel))%c.digestSampling != 0 {
 		return
 	}
 	key := fmt.Sprintf("%s/%s/%d", c.channels[event.Channel].ID, event.Track, event.Index)

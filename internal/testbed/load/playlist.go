@@ -45,7 +45,7 @@ type playlistParser struct {
 
 // parsePlaylist is written from draft-pantos-hls-rfc8216bis, apart from the nodes' renderer.
 func parsePlaylist(text string) (*playlist, error) {
-	var parser playlistParser
+	parser := playlistParser{playlist: playlist{parts: make([]listedItem, 0, 24), segments: make([]listedItem, 0, 4)}}
 	for line := range strings.Lines(text) {
 		if err := parser.parseLine(strings.TrimSpace(line)); err != nil {
 			return nil, fmt.Errorf("line %q: %w", strings.TrimSpace(line), err)
@@ -76,7 +76,7 @@ func (p *playlistParser) parseLine(line string) (err error) {
 	case tag == "#EXTINF":
 		p.segmentTag = value
 	case line != "" && line[0] != '#':
-		p.segments = append(p.segments, listedItem{line, p.segment, p.segmentCapture, p.hashItem(p.segmentTag + line)})
+		p.segments = append(p.segments, listedItem{line, p.segment, p.segmentCapture, p.hashItem(p.segmentTag+line, -1)})
 		p.segment, p.partInSegment, p.partOffset = p.segment+1, 0, 0
 	}
 	return err
@@ -90,13 +90,18 @@ func (p *playlistParser) addPart(attributes string) error {
 	if count := len(p.parts); count > 0 && index != p.parts[count-1].number+1 {
 		return fmt.Errorf("part %d follows part %d", index, p.parts[count-1].number)
 	}
-	p.parts = append(p.parts, listedItem{uri, index, p.segmentCapture.Add(p.partOffset), p.hashItem(attributes + strconv.Itoa(p.partInSegment))})
+	p.parts = append(p.parts, listedItem{uri, index, p.segmentCapture.Add(p.partOffset), p.hashItem(attributes, p.partInSegment)})
 	p.partInSegment, p.partOffset = p.partInSegment+1, p.partOffset+duration
 	return errors.Join(indexErr, durationErr)
 }
 
-func (p *playlistParser) hashItem(description string) uint64 {
-	return xxhash.Sum64String(fmt.Sprint(p.segment, p.discontinuity, p.segmentCapture.UnixNano(), p.initURI, description))
+func (p *playlistParser) hashItem(description string, position int) (hash uint64) {
+	for _, value := range [...]uint64{
+		p.segment, uint64(position), p.discontinuity, uint64(p.segmentCapture.UnixNano()), xxhash.Sum64String(p.initURI), xxhash.Sum64String(description),
+	} {
+		hash = chainDigest(hash, value)
+	}
+	return hash
 }
 
 // findAttribute returns a value without its quotes. No listed URI has a comma.
@@ -138,11 +143,13 @@ func (g *Generator) readPlaylist(channel, node int, track media.Track, text []by
 	parsed.textHash = textHash
 	copy(versions[1:], versions[:])
 	versions[0] = parsed
-	for flags, items := range map[history.Flags][]listedItem{0: parsed.parts, history.FlagSegment: parsed.segments} {
+	recordItems := func(items []listedItem, flags history.Flags) {
 		for _, item := range items {
 			event.Flags, event.Index, event.Hash = flags, item.number, item.hash
 			g.Recorder.Record(&event)
 		}
 	}
+	recordItems(parsed.parts, 0)
+	recordItems(parsed.segments, history.FlagSegment)
 	return parsed
 }

@@ -49,7 +49,7 @@ func TestEveryShippedScenarioLoads(t *testing.T) {
 func TestErrorsNameFileLineAndKey(t *testing.T) {
 	const viewers = "viewers: [{count: 1}]\n"
 	for text, expected := range map[string]string{
-		"viewers:\n  - count: 1\n    protocl: hls\n":                             `[5:5] unknown field "protocl"`,
+		"viewers:\n  - count: 1\n    transport: hls\n":                           `[5:5] unknown field "transport"`,
 		"viewers:\n  - count: 1\n    protocol: dash\n":                           `test.yaml:5: viewers[0].protocol: "dash" must be one of`,
 		"viewers:\n  - count: 1\n    network:\n      loss: 3\n":                  "test.yaml:6: viewers[0].network.loss: 3 must be from 0 to 0.5",
 		"viewers:\n  - name: a\n":                                                "test.yaml:4: viewers[0].count: exactly one of",
