@@ -66,15 +66,15 @@ func TestColdJoinTakesOneRoundTripPerHopAndSendsEachPartOnce(t *testing.T) {
 	})
 }
 
-func TestSecondRenditionFollowsAColdJoinWithoutRepair(t *testing.T) {
+func TestFirstTrackAfterAColdJoinNeedsOnlyTheRelay(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		time.Sleep(10*time.Second + 500*time.Millisecond)
 		newest := h.newest.Load()
-		v := s.startViewer("d-edge-0", testChannel, Demand{Tracks: newTrackSet(lowTrack)})
+		v := s.startViewer("d-edge-0", testChannel, Demand{})
 		time.Sleep(2*(backhaulDelay+regionDelay) + time.Millisecond)
 		v.SetDemand(Demand{Tracks: allTracks})
-		time.Sleep(2*(backhaulDelay+regionDelay) + time.Millisecond)
+		time.Sleep(2*backhaulDelay + time.Millisecond)
 		v.requireComplete(topTrack, newest-6, newest, steadyPause)
 	})
 }

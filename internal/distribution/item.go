@@ -48,6 +48,8 @@ const (
 	flagCongested
 	// flagFull marks an index record or notice of a subscription in modeFull.
 	flagFull
+	// flagOptional marks video that the receiver does not demand.
+	flagOptional
 	// flagIsolated extends a redirect to the sender's whole region.
 	flagIsolated
 )

@@ -12,8 +12,8 @@ import (
 // need is what a stream's Sink and subscribers need from upstream, together.
 type need struct {
 	demanded, playlists media.TrackSet
-	// hasOptional is set if some subscriber takes tracks that it does not demand.
-	hasOptional bool
+	// isWatched is set if some subscriber is in modeFull.
+	isWatched bool
 	// joining are the demanded tracks whose first part is unknown until the stream is warm.
 	joining media.TrackSet
 	// cursors has the first part of each demanded track that may still arrive, or 0.
@@ -25,7 +25,7 @@ type need struct {
 
 // updateNeed recomputes the union of all demands.
 func (s *stream) updateNeed() {
-	s.demanded, s.playlists, s.hasOptional, s.maxDepth = 0, 0, false, maxSiteDepth
+	s.demanded, s.playlists, s.isWatched, s.maxDepth = 0, 0, false, maxSiteDepth
 	if s.local != nil {
 		s.demanded, s.playlists = s.local.demand.Tracks, s.local.demand.Playlists
 	}
@@ -34,7 +34,7 @@ func (s *stream) updateNeed() {
 		if sub.mode == modeFull {
 			s.demanded |= sub.demanded
 			s.playlists |= sub.playlists
-			s.hasOptional = s.hasOptional || sub.optional != 0
+			s.isWatched = true
 		}
 	}
 	s.joining &= s.demanded
@@ -96,9 +96,13 @@ func (s *stream) getInterest(src *source) interest {
 	result := interest{mode: s.getMode(src), depth: src.depth, demanded: s.demanded, joining: s.joining}
 	switch {
 	case s.hub.Tier == TierRelay:
-		// Filtering needs every rendition at the relay.
-		if s.demanded != 0 || s.hasOptional {
+		// Filtering needs every rendition at the relay. They start at their last
+		// keyframe, because a first viewer asks for the track list before a track.
+		if s.isWatched {
 			result.optional = stage.AllRenditions
+		}
+		if !s.isWarm {
+			result.joining |= result.optional &^ s.demanded
 		}
 	case src.depth > 0:
 		result.cut, result.nextCut = plan.CutAllRegional, plan.CutAllRegional
@@ -113,7 +117,7 @@ func (s *stream) getInterest(src *source) interest {
 		result.playlists = s.playlists
 	}
 	result.optional &^= result.demanded
-	result.joining &= result.demanded
+	result.joining &= result.demanded | result.optional
 	return result
 }
 
@@ -122,6 +126,10 @@ func (s *stream) getRange(track media.Track) trackRange {
 	lacking := trackRange{from: s.next}
 	if s.demanded.Contains(track) {
 		lacking.from = s.cursors[track]
+	} else if track.IsVideo() && s.hub.Tier == TierRelay {
+		if lacking.from = 0; s.isWarm {
+			lacking.from = s.getJoinIndex(track)
+		}
 	}
 	if lacking.from == 0 {
 		return lacking

@@ -20,6 +20,8 @@ const (
 	audioLifetime    = 2 * time.Second
 	videoLifetime    = time.Second
 	backfillLifetime = 1500 * time.Millisecond
+	// optionalBackfillDelay puts the backfill of optional tracks behind that of demanded ones.
+	optionalBackfillDelay = 300 * time.Millisecond
 	// lateRowCount is how far behind a subscriber's reported position a part is
 	// still forwarded. The position of an optional track does not wait for it.
 	lateRowCount = 5
@@ -105,7 +107,9 @@ func (s *stream) newSubscriberItem(sub *subscriber, itemType itemType, r *row, t
 // sendPart sends a slot's payload, without the prefix that sub already has.
 func (s *stream) sendPart(sub *subscriber, r *row, track media.Track, flags itemFlags) {
 	outgoing := s.newSubscriberItem(sub, itemPart, r, track)
-	outgoing.flags |= flags
+	if outgoing.flags |= flags; sub.optional.Contains(track) {
+		outgoing.flags |= flagOptional
+	}
 	current, form := r.slots[track], stage.GetForm(outgoing.cut, track)
 	payload, err := current.part.Encode(form, &s.stageTimes)
 	if err != nil {
@@ -202,6 +206,12 @@ func (s *stream) send(p *peer, outgoing item, payload []byte) {
 		message.ShedRank = uint8(media.MaxRenditions - outgoing.Track.Rendition())
 		if outgoing.has(flagBackfill) {
 			message.Deadline = now.Add(backfillLifetime)
+		}
+		if outgoing.has(flagOptional) {
+			message.ShedRank += media.MaxRenditions
+			if outgoing.has(flagBackfill) {
+				message.Deadline = message.Deadline.Add(optionalBackfillDelay)
+			}
 		}
 	}
 	s.hub.metrics.sentBytes[outgoing.itemType].Add(float64(len(message.Header) + len(payload)))

@@ -50,7 +50,7 @@ type interest struct {
 	// demanded are the video tracks that viewers need. optional tracks travel
 	// only while the link has room, and are not repaired.
 	demanded, optional media.TrackSet
-	// joining are the demanded tracks that start at the sender's last keyframe.
+	// joining are the tracks that start at the sender's last keyframe.
 	joining   media.TrackSet
 	playlists media.TrackSet
 }
