@@ -108,7 +108,7 @@ func New(options Options) (*Generator, error) {
 	if g.tlsConfig, err = options.Cluster.LoadTLSConfig(); err != nil {
 		return nil, err
 	}
-	g.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: readBackConcurrency, IdleConnTimeout: 2 * time.Second}}
+	g.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: g.tlsConfig, MaxIdleConnsPerHost: readBackConcurrency, IdleConnTimeout: 2 * time.Second}}
 	knownNames := map[string]bool{}
 	for index, planned := range s.Topology.ListNodes() {
 		node, found := options.Cluster.FindNode(planned.Name)
