@@ -94,7 +94,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 	for _, node := range members.InRegion(cluster.RoleEdge, p.region) {
 		site := p.sites[node.Site]
 		if site == nil {
-			site = &siteState{Site: Site{Name: node.Site}, backhaulFactor: average{value: 1, hasSample: true}}
+			site = &siteState{Site: Site{Name: node.Site, BackhaulFactor: 1}, burstDelay: defaultBurstDelay}
 			site.entryCap, site.entryCapAt = p.plan.Lookup("", node.Site).RenditionCap, now
 			p.sites[node.Site] = site
 		}
@@ -144,10 +144,10 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 		mergeReport(&feed.sample, channelReport)
 		mergeReport(&feed.channel.sample, channelReport)
 		addStageTime(&feed.sample, channelReport, report.Interval)
-		sample.used[dimensionBackhaul] += float64(channelReport.BackhaulBytes) * 8 / seconds
 		feedCounts[channelReport.Upstream]++
 	}
 	for _, link := range report.Links {
+		sample.used[dimensionBackhaul] += float64(link.ReceivedBytes) * 8 / seconds
 		// An unused link to the region has a small weight, which counts at an idle site.
 		linkWeight := feedCounts[link.Peer]
 		if peer, _ := members.FindNode(link.Peer); peer.Site == p.region {

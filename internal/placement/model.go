@@ -15,9 +15,9 @@ const (
 	// and never sooner than playerMinDelay after capture.
 	playerMargin   = 100
 	playerMinDelay = 700
-	// burstDelay is the transit time that packaging on the regional node adds,
+	// defaultBurstDelay is the transit time that packaging on the regional node adds,
 	// because a part is sent whole.
-	burstDelay = 2
+	defaultBurstDelay = 2
 	// hlsHoldBack is PART-HOLD-BACK, which a stock LL-HLS player keeps.
 	hlsHoldBack = 650
 )
@@ -142,12 +142,14 @@ func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, cut plan.Cu
 	return use
 }
 
-// getBurstDelay returns the transit time that cut is assumed to add until it is measured.
-func getBurstDelay(cut plan.Cut) float64 {
-	if cut.IsRegional(plan.StagePackage) {
-		return burstDelay
+// setTransit sets Transit to half a round trip and extraTransit, plus burstDelay
+// for the cuts that send parts whole.
+func (s *Site) setTransit(extraTransit, burstDelay float64) {
+	for cut := range plan.Cut(plan.CutCount) {
+		if s.Transit[cut] = s.RoundTrip/2 + extraTransit; cut.IsRegional(plan.StagePackage) {
+			s.Transit[cut] = max(s.Transit[cut]+burstDelay, 0)
+		}
 	}
-	return 0
 }
 
 // predictCurrentUse returns the resources that the feeds of site need now.

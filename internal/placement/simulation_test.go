@@ -106,6 +106,7 @@ func (s *simulation) buildEdgeReport(site string) *plan.Report {
 				channel.BackhaulBytes += int64(bitrate / 8)
 			}
 		}
+		report.Links[0].ReceivedBytes += channel.BackhaulBytes
 		relayAge := time.Duration(200+index%200) * time.Millisecond
 		transit := s.roundTrip / 2
 		if channel.Active.Cut.IsRegional(plan.StagePackage) {

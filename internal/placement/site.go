@@ -9,8 +9,12 @@ import (
 const (
 	// linkHoldTime is how long a link counts as congested after it was.
 	linkHoldTime = 60 * time.Second
-	// cutOffsetDecay is the weight with which an unused cut returns to its prior.
-	cutOffsetDecay = 0.02
+	// burstDelayDecay is the weight with which burstDelay returns to its default.
+	burstDelayDecay = 0.02
+	// A congested link that carries saturatedShare of the declared backhaul is
+	// full, not faulty. The site then plans for saturationStep more traffic each round.
+	saturatedShare = 0.7
+	saturationStep = 1.01
 )
 
 // siteState is what the planner knows about one edge site.
@@ -23,11 +27,10 @@ type siteState struct {
 	roundTrip      average
 	congestedUntil time.Time
 	used           [siteDimensionCount]average
-	backhaulFactor average
 	// extraTransit is the transit time beyond half a round trip, over all feeds.
 	extraTransit average
-	// cutOffsets correct the prior of each cut by what was measured.
-	cutOffsets [plan.CutCount]float64
+	// burstDelay is the transit time that sending parts whole adds.
+	burstDelay float64
 	// steeringUntil is when joins stop being steered away from the site.
 	steeringUntil time.Time
 	// entryCap is the rendition cap of a new feed, last confirmed at entryCapAt.
@@ -65,32 +68,32 @@ func (s *siteState) updateLink(now time.Time, weight float64, damped bool) {
 }
 
 // updateTransit fits Transit to the feeds that were measured at both ends of the
-// link. What all cuts have in common also predicts the cuts that are not in use.
+// link. Cuts differ in transit only by whether parts are sent whole, so the
+// feeds in use also predict the cuts that are not.
 func (s *siteState) updateTransit(weight float64) {
-	computeOffset := func(cut plan.Cut) float64 {
-		return getBurstDelay(cut) + s.cutOffsets[cut]
-	}
-	var all ratio
-	var byCut [plan.CutCount]ratio
+	var streamed, whole ratio
 	for _, feed := range s.feeds {
 		if feed.sample.ReadyAge.Count == 0 || feed.channel.sample.RelayAge.Count == 0 || feed.sample.Upstream == "" || feed.sample.Moving {
 			continue
 		}
-		cut := feed.sample.Active.Cut
-		extra := feed.readyAge.estimateP99() - feed.channel.relayAge.estimateP99() - s.RoundTrip/2 - computeOffset(cut)
-		all.add(extra, 1)
-		byCut[cut].add(extra, 1)
+		extra := feed.readyAge.estimateP99() - feed.channel.relayAge.estimateP99() - s.RoundTrip/2
+		if feed.sample.Active.Cut.IsRegional(plan.StagePackage) {
+			whole.add(extra-s.burstDelay, 1)
+		} else {
+			streamed.add(extra, 1)
+		}
 	}
-	if all.denominator > 0 {
-		s.extraTransit.update(max(all.get(), 0), min(2*weight, 1))
+	if count := streamed.denominator + whole.denominator; count > 0 {
+		s.extraTransit.update(max((streamed.numerator+whole.numerator)/count, 0), min(2*weight, 1))
 	}
-	for cut, measured := range byCut {
-		// A cut that few feeds use says more about those feeds than about the cut.
-		const halfConfidenceCount = 10
-		confidence := measured.denominator / (measured.denominator + halfConfidenceCount)
-		s.cutOffsets[cut] += weight*confidence*(measured.get()-all.get()) - cutOffsetDecay*s.cutOffsets[cut]
-		s.Transit[cut] = max(s.RoundTrip/2+s.extraTransit.value+computeOffset(plan.Cut(cut)), 0)
+	// A difference between few feeds, or behind a congested link that sheds some
+	// of them, says more about those feeds than about their cuts.
+	const halfConfidenceCount = 30
+	if smaller := min(streamed.denominator, whole.denominator); !s.Congested {
+		s.burstDelay += weight * smaller / (smaller + halfConfidenceCount) * (whole.get() - streamed.get())
 	}
+	s.burstDelay += burstDelayDecay * (defaultBurstDelay - s.burstDelay)
+	s.setTransit(s.extraTransit.value, s.burstDelay)
 }
 
 // updateSwitchRate leaves out the switches that a congested link forces.
@@ -118,11 +121,22 @@ func (s *siteState) calibrate(snapshot *Snapshot, weight float64) float64 {
 	for _, dimension := range []int{dimensionCPU, dimensionMemory} {
 		s.Resources[dimension].Base = max(s.Resources[dimension].Used-modelled[dimension], 0)
 	}
-	// A congested link carries less than is asked of it, and says nothing about the model.
-	if !s.sample.congested && modelled[dimensionBackhaul] > 0 && s.sample.used[dimensionBackhaul] > 0 {
-		const minFactor, maxFactor = 0.8, 2
-		s.backhaulFactor.update(min(max(s.sample.used[dimensionBackhaul]/modelled[dimensionBackhaul], minFactor), maxFactor), weight/2)
-	}
-	s.BackhaulFactor = s.backhaulFactor.value
+	s.updateBackhaulFactor(modelled[dimensionBackhaul], weight)
 	return modelled[dimensionRegionalCPU]
+}
+
+// updateBackhaulFactor follows the measured traffic over the modelled traffic.
+// A congested link carries less than is asked of it, so there the factor can only
+// rise, until the feeds that the plan allows fit.
+func (s *siteState) updateBackhaulFactor(modelled, weight float64) {
+	const minFactor, maxFactor = 0.8, 2
+	used, limit := s.sample.used[dimensionBackhaul], s.sample.limits[dimensionBackhaul]
+	switch {
+	case modelled == 0 || used == 0:
+	case !s.sample.congested:
+		s.BackhaulFactor += weight / 2 * (used/modelled - s.BackhaulFactor)
+	case limit > 0 && used > saturatedShare*limit && modelled*s.BackhaulFactor < limit:
+		s.BackhaulFactor *= saturationStep
+	}
+	s.BackhaulFactor = min(max(s.BackhaulFactor, minFactor), maxFactor)
 }

@@ -155,9 +155,7 @@ func describeSite(description topology.Site, viewers, hlsShare float64) Site {
 		{Limit: float64(description.MemoryMB<<20) * nodes, Base: viewers * (hlsShare*hlsViewerMemory + (1-hlsShare)*pushViewerMemory)},
 		{Limit: description.BackhaulMbps * 1e6},
 	}
-	for cut := range plan.Cut(plan.CutCount) {
-		site.Transit[cut] = site.RoundTrip/2 + getBurstDelay(cut)
-	}
+	site.setTransit(0, defaultBurstDelay)
 	return site
 }
 

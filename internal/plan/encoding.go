@@ -93,9 +93,9 @@ func (c *fieldCodec) visitReport(report *Report) {
 
 func (c *fieldCodec) visitLink(link *LinkReport) {
 	c.visitString(&link.Peer)
-	c.visitDurations(&link.RoundTrip, &link.MinRoundTrip)
+	c.visitDurations(&link.RoundTrip)
 	c.visitBool(&link.Congested)
-	visitIntegers(c, &link.VideoBitsPerSecond)
+	visitIntegers(c, &link.ReceivedBytes)
 }
 
 func (c *fieldCodec) visitChannel(channel *ChannelReport) {

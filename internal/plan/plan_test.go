@@ -12,7 +12,7 @@ import (
 func newTestReport() *Report {
 	report := &Report{
 		PlanVersion: 7, Interval: time.Second, CPUTime: time.Millisecond, MemoryBytes: 9, Degraded: true,
-		Links: []LinkReport{{Peer: "p", RoundTrip: 2 * time.Millisecond, MinRoundTrip: time.Millisecond, Congested: true, VideoBitsPerSecond: 5}},
+		Links: []LinkReport{{Peer: "p", RoundTrip: 2 * time.Millisecond, Congested: true, ReceivedBytes: 5}},
 	}
 	channel := report.Channel("c")
 	*channel = ChannelReport{

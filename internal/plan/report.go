@@ -37,12 +37,12 @@ func (r *Report) Channel(id string) *ChannelReport {
 
 // LinkReport describes the link with a node of another site.
 type LinkReport struct {
-	Peer                    string
-	RoundTrip, MinRoundTrip time.Duration
-	// Congested and VideoBitsPerSecond are the state of this node's rate
-	// controller for what it sends to Peer.
-	Congested          bool
-	VideoBitsPerSecond int64
+	Peer      string
+	RoundTrip time.Duration
+	// Congested is the state of this node's rate controller for what it sends to Peer.
+	Congested bool
+	// ReceivedBytes counts everything from Peer, duplicated audio included.
+	ReceivedBytes int64
 }
 
 // ChannelReport is what one node measured for one channel. A source sets the

@@ -36,6 +36,8 @@ const (
 type Client struct {
 	env  *service.Environment
 	plan atomic.Pointer[plan.Plan]
+	// receivedBytes has each link's counter at the last report. Only Run uses it.
+	receivedBytes map[string]uint64
 
 	mutex      sync.Mutex // guards the fields below
 	sources    []func(*plan.Report)
@@ -120,17 +122,23 @@ func (c *Client) collectReport(previous, usage processUsage) *plan.Report {
 	for _, source := range sources {
 		source(report)
 	}
-	members := c.env.Directory.Members()
+	report.Links, report.PlanVersion = c.measureLinks(), c.Plan().Version
+	return report
+}
+
+func (c *Client) measureLinks() (links []plan.LinkReport) {
+	members, previous := c.env.Directory.Members(), c.receivedBytes
+	c.receivedBytes = map[string]uint64{}
 	for _, peer := range c.env.Transport.Peers() {
+		c.receivedBytes[peer.Name] = peer.ReceivedBytes
 		if node, _ := members.FindNode(peer.Name); peer.Alive && node.Site != c.env.Self.Site && (node.Role == cluster.RoleRegional || node.Role == cluster.RoleEdge) {
-			report.Links = append(report.Links, plan.LinkReport{
-				Peer: peer.Name, RoundTrip: peer.RTT, MinRoundTrip: peer.MinRTT,
-				Congested: peer.Congested, VideoBitsPerSecond: peer.VideoBitsPerSecond,
+			links = append(links, plan.LinkReport{
+				Peer: peer.Name, RoundTrip: peer.RTT, Congested: peer.Congested,
+				ReceivedBytes: int64(peer.ReceivedBytes - min(previous[peer.Name], peer.ReceivedBytes)),
 			})
 		}
 	}
-	report.PlanVersion = c.Plan().Version
-	return report
+	return links
 }
 
 // sendReport sends report to the current controller, and a probe to each
