@@ -43,6 +43,8 @@ const (
 	BackgroundLifetime = 4 * time.Second
 	transferTimeout    = BackgroundLifetime + time.Second
 	sweepInterval      = 500 * time.Millisecond
+	// timerInterval is how often the streams' timers are checked. A peer's failure is acted on at once.
+	timerInterval = 100 * time.Millisecond
 )
 
 type peer struct {
@@ -54,10 +56,10 @@ type peer struct {
 
 // Machine is the state of one node's replicas. It is not safe for concurrent use.
 type Machine struct {
-	self    string
-	effects Effects
-	random  *rand.Rand
-	now     time.Duration
+	self             string
+	effects          Effects
+	random           *rand.Rand
+	now, timersDueAt time.Duration
 	// reluctant reports that this node should be an origin only as a last resort.
 	reluctant bool
 	peers     map[string]*peer
@@ -126,6 +128,7 @@ func (m *Machine) Remove(id StreamID) {
 func (m *Machine) SetPeer(name string, state PeerState) {
 	target := m.getOrAddPeer(name)
 	if target.Silent != state.Silent {
+		m.timersDueAt = 0
 		for _, s := range m.order {
 			if slices.Contains(s.peers, target) {
 				s.scheduleRepair(time.Second + m.drawDelay(2*time.Second))
@@ -141,7 +144,10 @@ func (m *Machine) SetReluctant(reluctant bool) { m.reluctant = reluctant }
 
 // Tick advances the monotonic clock to now. Call it about every 25 ms.
 func (m *Machine) Tick(now time.Duration) {
-	m.now = now
+	if m.now = now; now < m.timersDueAt {
+		return
+	}
+	m.timersDueAt = now + timerInterval
 	isOverdue := func(_ media.PartKey, deadline time.Duration) bool { return deadline <= now }
 	for _, other := range m.peers {
 		maps.DeleteFunc(other.backlog, isOverdue)

@@ -230,6 +230,9 @@ func (s *stream) onFlushed(write *Write) {
 		pending.Payload = nil
 	}
 	s.onCopyFlushed(write.Slot)
+	if s.catchUp != nil {
+		s.tickCatchUp()
+	}
 }
 
 func (s *stream) onSavedRecordFlushed(pending *pendingRecord) {
