@@ -164,6 +164,7 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	}
 	now := v.readClock()
 	change(now)
+	v.buffer.Pacer.KeepsReserve = v.ladder.IsConstrained(now)
 	v.buffer.Advance(now)
 	v.releaseEvents(now)
 	next := now + idleTickInterval

@@ -35,6 +35,8 @@ var mockBitrates = map[media.Track]int{media.TrackAudio: 64_000, media.VideoTrac
 // in-memory edges named "a", "b" and "c", each in its own site.
 type mockShow struct {
 	start time.Time
+	// keyframeInterval is in parts.
+	keyframeInterval uint64
 	// lastIndex ends the show if it is not 0.
 	lastIndex uint64
 	edges     map[string]*mockEdge
@@ -54,7 +56,7 @@ type mockEdge struct {
 
 // startMockShow starts a show that has been live for 10 s. Its edges stop with ctx.
 func startMockShow(ctx context.Context) *mockShow {
-	show := &mockShow{start: time.Now().Add(-10 * time.Second), edges: map[string]*mockEdge{}}
+	show := &mockShow{start: time.Now().Add(-10 * time.Second), keyframeInterval: mockPartsPerSegment, edges: map[string]*mockEdge{}}
 	for _, name := range []string{"a", "b", "c"} {
 		edge := &mockEdge{show: show, name: name, accepted: make(chan net.Conn), closed: make(chan struct{})}
 		edge.server.Handler, show.edges[name] = edge, edge
@@ -91,7 +93,7 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 	}
 	for _, track := range []media.Track{media.TrackAudio, media.VideoTrack(0), media.VideoTrack(1), media.VideoTrack(2)} {
 		entry.Tracks = append(entry.Tracks, media.TrackEntry{
-			Track: track, Timescale: media.VideoTimescale, Present: true, Keyframe: entry.PartInSegment == 0,
+			Track: track, Timescale: media.VideoTimescale, Present: true, Keyframe: index%s.keyframeInterval == 0,
 			StartTicks: media.DurationToTicks(start, media.VideoTimescale), DurationTicks: media.DurationToTicks(mockPartDuration, media.VideoTimescale),
 		})
 	}
@@ -103,7 +105,14 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 
 func (s *mockShow) buildPart(track media.Track, index uint64) []byte {
 	timing, _ := s.buildEntry(index).FindTrack(track)
-	data := make([]byte, mockBitrates[track]/8/mockPartsPerSegment)
+	size := mockBitrates[track] / 8 / mockPartsPerSegment
+	if track.IsVideo() {
+		// A keyframe makes its part 1.5 times as large as the others.
+		if size = size * int(2*s.keyframeInterval) / int(2*s.keyframeInterval+1); timing.Keyframe {
+			size += size / 2
+		}
+	}
+	data := make([]byte, size)
 	return fmp4.AppendFragment(nil, 1, 1, []media.Frame{{DecodeTime: timing.StartTicks, Duration: timing.DurationTicks, Keyframe: timing.Keyframe, Data: data}})
 }
 
@@ -187,7 +196,7 @@ func (e *mockEdge) buildSession() push.Session {
 	newest := e.show.buildEntry(e.show.findNewestIndex())
 	session := push.Session{
 		Edge: push.Edge{Site: e.name}, ServerTimeMicroseconds: time.Now().UnixMicro(),
-		Position: &push.Position{Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, KeyframeIndex: newest.Segment * mockPartsPerSegment},
+		Position: &push.Position{Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval},
 	}
 	for _, track := range newest.Tracks {
 		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: true})
@@ -214,7 +223,7 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 	video, hasVideo := request.VideoTrack()
 	videoFrom, index := request.VideoFrom, request.From
 	if request.AlignToKeyframe {
-		videoFrom = (videoFrom + mockPartsPerSegment - 1) / mockPartsPerSegment * mockPartsPerSegment
+		videoFrom = (videoFrom + e.show.keyframeInterval - 1) / e.show.keyframeInterval * e.show.keyframeInterval
 	}
 	if hasVideo {
 		index = min(index, videoFrom)

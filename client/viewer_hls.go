@@ -236,6 +236,14 @@ func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
 	if viewer.listedPosition.isBefore(position) {
 		viewer.listedPosition = position
 	}
+	if !stream.audio {
+		// Filler is independent too, so a run of independent parts says nothing.
+		for position, part := range r.playlist.Parts[1:] {
+			if part.Independent && !r.playlist.Parts[position].Independent {
+				viewer.observeKeyframe(part.Index)
+			}
+		}
+	}
 	if !stream.audio || viewer.lastAudio.End == 0 {
 		return
 	}

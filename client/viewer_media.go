@@ -17,8 +17,12 @@ const (
 	nominalPartDuration = 200 * time.Millisecond
 	// minLiveIdle is the wait before a part that shows that it is not part of a backlog.
 	minLiveIdle = 30 * time.Millisecond
-	// maxResumeParts is the longest video backlog that is decoded instead of skipped.
-	maxResumeParts = 4
+	// maxLiveParts is the most by which live video trails the audio, and
+	// joinAudioParts reaches from the newest part back to the highest playout target.
+	maxLiveParts   = 4
+	joinAudioParts = 5
+	// defaultKeyframeInterval, in parts, applies until two keyframes are known.
+	defaultKeyframeInterval = 10
 )
 
 // viewerPosition is how far the viewer has received each kind of item, from any stream.
@@ -27,8 +31,10 @@ type viewerPosition struct {
 	// nextVideo continues videoTrack, which is noVideo before the first keyframe.
 	nextVideo  uint64
 	videoTrack Track
-	// keyframeIndex is the newest known keyframe before playout starts.
-	keyframeIndex uint64
+	// nextReceived follows the last reported part of each track.
+	nextReceived [media.TrackCount]uint64
+	// keyframeIndex is the newest known keyframe, and keyframeInterval its distance from the one before.
+	keyframeIndex, keyframeInterval uint64
 	// lastAudio arrived at audioTime, audioAge after its capture. Audio has arrived
 	// without a silenceTimeout since audioResumeTime.
 	lastAudio                            playout.Part
@@ -41,47 +47,10 @@ type viewerPosition struct {
 
 func (v *Viewer) setStartPosition(now time.Duration, position *push.Position) {
 	// Audio needs no keyframe, but it must reach back to the playout point.
-	v.keyframeIndex, v.nextVideo = position.KeyframeIndex, position.KeyframeIndex
-	v.nextAudio = max(position.KeyframeIndex, max(position.Index, maxResumeParts)-maxResumeParts)
+	v.keyframeIndex, v.nextVideo, v.keyframeInterval = position.KeyframeIndex, position.KeyframeIndex, defaultKeyframeInterval
+	v.nextAudio = max(position.KeyframeIndex, max(position.Index, joinAudioParts)-joinAudioParts)
 	v.nextEntry, v.audioTime, v.audioResumeTime = v.nextAudio, now+2*v.clock.RoundTrip(), now
 	v.listedPosition = playlistPosition{position.Segment, position.PartInSegment}
-}
-
-// buildRequest returns the request that continues tracks from the viewer's position.
-func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Request {
-	request := push.Request{Resume: true, From: v.nextAudio}
-	if tracks.audio {
-		request.Tracks = request.Tracks.With(media.TrackAudio)
-	}
-	if tracks.video == noVideo {
-		return request
-	}
-	request.Tracks = request.Tracks.With(tracks.video)
-	// dueIndex is the part that plays next, or that would without a stall.
-	dueIndex, isPlaying := v.buffer.FindPlayingIndex()
-	if dueIndex++; !isPlaying {
-		dueIndex = v.nextAudio + uint64(max(0, now-v.lastAudio.Captured-ladder.MaxDelay)/nominalPartDuration)
-	}
-	isFed := v.findStream(func(stream *viewerStream) bool { return stream.video == v.videoTrack }) != nil
-	switch {
-	case tracks.video == v.videoTrack && (v.nextVideo+maxResumeParts >= dueIndex || !v.buffer.HasStarted()):
-		request.VideoFrom = v.nextVideo
-	case !v.buffer.HasStarted():
-		request.VideoFrom, request.AlignToKeyframe = v.keyframeIndex, true
-	default:
-		request.VideoFrom, request.AlignToKeyframe = max(v.nextVideo, dueIndex), true
-		if isFed && tracks.video < v.videoTrack {
-			// A step up leaves the site time to subscribe to the rendition.
-			request.VideoFrom = max(request.VideoFrom, v.nextAudio+1)
-		} else if request.VideoFrom > v.nextVideo {
-			gap := ViewerGap{Track: tracks.video, From: v.nextVideo, To: request.VideoFrom - 1, Cause: ViewerGapLadderStep}
-			if tracks.video == v.videoTrack && !isPlaying {
-				gap.Cause = ViewerGapViewerOutage
-			}
-			v.reportGap(gap)
-		}
-	}
-	return request
 }
 
 // findDeclaredVideo returns the renditions that the host has declared.
@@ -191,20 +160,24 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 	if isSwitch && v.videoTrack != noVideo {
 		v.reportGap(ViewerGap{Track: v.videoTrack, From: min(v.nextVideo, part.Index), To: math.MaxUint64, Cause: ViewerGapLadderStep})
 	}
-	if !isSameTrack || !isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, v.nextVideo) {
+	if from := stream.request.VideoFrom; !stream.hasVideoPart && from > v.nextVideo {
+		v.reportGap(ViewerGap{Track: part.Track, From: v.nextVideo, To: from - 1, Cause: stream.skipCause})
+	}
+	if !isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, v.nextReceived[part.Track]) {
+		v.nextReceived[part.Track] = max(v.nextReceived[part.Track], part.Index+1)
 		v.reportPart(now, stream, part)
 	}
-	isRecent := part.Index+maxResumeParts > v.nextAudio
-	stream.isLive = stream.isLive || stream.nextVideo > 0 && part.idle >= minLiveIdle && isRecent
+	isRecent := part.Index+maxLiveParts > v.nextAudio
+	stream.isLive = stream.isLive || stream.hasVideoPart && part.idle >= minLiveIdle && isRecent
 	stream.nextVideo, stream.messageTime, v.videoFailureCount = max(stream.nextVideo, part.Index+1), now, 0
-	if part.isFallback {
+	if stream.hasVideoPart = true; part.isFallback {
 		v.fallbackTime, v.buffer.IsLive = now, v.buffer.IsLive || stream.isLive
 		return
 	}
 	if isSwitch || isSameTrack && (part.Index == v.nextVideo || part.Index > v.nextVideo && part.keyframe) {
 		v.videoTrack, v.nextVideo = part.Track, part.Index+1
 		if part.keyframe {
-			v.keyframeIndex = part.Index
+			v.observeKeyframe(part.Index)
 		}
 		if stream.isLive && v.lastAudio.End > 0 && media.GenerationOf(part.Index) == media.GenerationOf(v.lastAudio.Index) {
 			v.buffer.Pacer.ObserveArrival(now, now-v.lastAudio.Captured-(part.timing.Start-v.lastAudio.Start))
@@ -219,6 +192,7 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 	if !stream.closed {
 		v.ladder.ObserveTransfer(now, part.byteCount, part.duration)
 	}
+	v.abandonLateVideo(now, stream)
 }
 
 // handleGap takes the indexes [gap.From, gap.To) that stream omits.

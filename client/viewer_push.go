@@ -127,6 +127,9 @@ func (r *pushReader) handleEntry(now time.Duration) {
 			}
 			viewer.updateRenditions(now)
 		}
+		if video, ok := entry.FindTrack(media.VideoTrack(max(viewer.ladder.Lowest(), 0))); ok && video.Keyframe {
+			viewer.observeKeyframe(entry.Index)
+		}
 		for _, event := range entry.Events {
 			viewer.queueEvent(event, captured+event.Time-entry.Start)
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -24,8 +25,10 @@ const (
 	minSearchInterval = 2 * time.Second
 	maxSearchInterval = 32 * time.Second
 	// lateAudioAge is the arrival age that leaves no buffer within a 1.5 s budget.
-	lateAudioAge  = 1400 * time.Millisecond
-	minRetryDelay = 100 * time.Millisecond
+	lateAudioAge = 1400 * time.Millisecond
+	// maxIdleDuration is less than the time for which an edge waits for a request.
+	maxIdleDuration = 8 * time.Second
+	minRetryDelay   = 100 * time.Millisecond
 )
 
 // viewerRoute is the state of failover.
@@ -33,9 +36,10 @@ type viewerRoute struct {
 	// edge is the serving edge, and alternates are the others in the order in which to try them.
 	edge       push.Edge
 	alternates []push.Edge
-	// idleConn is an open connection to edge, for the next stream.
-	idleConn *httpconn.Conn
-	degraded bool
+	// idleConns are open connections for the next streams. One was last dialled at spareTime.
+	idleConns []*httpconn.Conn
+	spareTime time.Duration
+	degraded  bool
 	// reportedEdge is the URL in the last OnState.
 	reportedEdge string
 	// failureCount counts the failed edges since the last audio part, and
@@ -78,6 +82,36 @@ func (v *Viewer) moveTo(edge push.Edge) {
 		v.edge = edge
 	}
 	v.retryTime, v.videoFailureCount = 0, 0
+}
+
+// dialSpare opens a connection that a later stream can use. Its handshake would
+// otherwise wait in the last mile's queue, behind the video that it is to replace.
+func (v *Viewer) dialSpare(ctx context.Context, edgeURL string) {
+	v.goroutines.Go(func() {
+		if conn, err := v.dialer.Dial(ctx, edgeURL); err == nil {
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			v.addIdleConn(conn)
+		}
+	})
+}
+
+func (v *Viewer) addIdleConn(conn *httpconn.Conn) {
+	v.idleConns = append(v.idleConns, conn)
+	conn.SetIdle(maxIdleDuration)
+}
+
+// takeIdleConn returns a connection to edgeURL that closes with ctx, or nil.
+func (v *Viewer) takeIdleConn(ctx context.Context, edgeURL string) *httpconn.Conn {
+	for len(v.idleConns) > 0 {
+		conn := v.idleConns[len(v.idleConns)-1]
+		if v.idleConns = v.idleConns[:len(v.idleConns)-1]; conn.BaseURL == edgeURL && conn.Resume(ctx) {
+			v.spareTime = 0
+			return conn
+		}
+		conn.Close()
+	}
+	return nil
 }
 
 // handleMove leaves a draining edge for suggestedURL, or for an alternate if it is empty.

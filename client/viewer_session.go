@@ -153,6 +153,9 @@ func (v *Viewer) requestAdmission(ctx context.Context, edgeURL string) (*push.Se
 // join repeats admission until an edge has live media, and starts playing there.
 func (v *Viewer) join(ctx context.Context) error {
 	edgeURLs := slices.Clone(v.options.EdgeURLs)
+	if v.options.Protocol != ProtocolPushSingle {
+		v.dialSpare(ctx, strings.TrimSuffix(edgeURLs[0], "/"))
+	}
 	for attempt := 0; ; attempt++ {
 		session, conn, err := v.requestAdmission(ctx, strings.TrimSuffix(edgeURLs[attempt%len(edgeURLs)], "/"))
 		if err == nil && session.Position != nil {
@@ -186,7 +189,8 @@ func (v *Viewer) start(ctx context.Context, session *push.Session, conn *httpcon
 		return errors.New("ProtocolHLS needs a channel with an audio track")
 	}
 	v.mutex.Lock()
-	v.ctx, v.idleConn, v.edge = ctx, conn, session.Edge
+	v.ctx, v.edge = ctx, session.Edge
+	v.addIdleConn(conn)
 	v.timer = time.AfterFunc(idleTickInterval, func() { v.update(nil, func(time.Duration) {}) })
 	now := v.readClock()
 	v.setStartPosition(now, session.Position)
@@ -210,7 +214,7 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 	v.setDegraded(session.State == push.StateDegraded)
 }
 
-// startBackgroundRequests starts a session refresh or a probe when one is due.
+// startBackgroundRequests starts a session refresh, a spare connection or a probe when one is due.
 func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	interval := sessionRefreshInterval
 	if v.options.Protocol == ProtocolHLS && (v.fallbackTime > v.sessionTime || v.findDeclaredVideo()&^v.available != 0) {
@@ -221,6 +225,11 @@ func (v *Viewer) startBackgroundRequests(now time.Duration) {
 		v.sessionTime = now
 		target := v.channelPath + "session?from=" + strconv.FormatUint(v.nextAudio, 10)
 		v.goroutines.Go(func() { v.refreshSession(edgeURL, target) })
+	}
+	if v.ladder.IsConstrained(now) && v.ladder.Rendition() < v.ladder.Lowest() && v.selectVideo() != noVideo &&
+		(v.spareTime == 0 || now-v.spareTime > maxIdleDuration-time.Second) {
+		v.spareTime, v.idleConns = now, v.idleConns[max(len(v.idleConns)-1, 0):] // The others have expired.
+		v.dialSpare(v.ctx, edgeURL)
 	}
 	if now-v.audioTime < idleTickInterval && v.ladder.StartProbe(now) {
 		// The newest video may still be on its way to the site.
@@ -267,9 +276,9 @@ func (v *Viewer) probe(edgeURL string, track Track, index uint64, timeout time.D
 	}
 	v.update(nil, func(now time.Duration) {
 		v.ladder.ObserveProbe(now, result.byteCount, result.duration)
-		if err == nil && v.selectVideo() != noVideo && v.edge.URL == edgeURL && v.idleConn == nil {
+		if err == nil && v.selectVideo() != noVideo {
 			conn.Rebind(v.ctx)
-			v.idleConn = conn
+			v.addIdleConn(conn)
 		}
 	})
 }

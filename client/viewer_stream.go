@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,7 +62,9 @@ type viewerStream struct {
 	// Each next field is one more than the last index of its kind on this stream, or 0.
 	nextEntry, nextAudio, nextVideo uint64
 	// isLive is true once the stream has waited for a part, so its backlog has arrived.
-	isLive bool
+	isLive, hasVideoPart bool
+	// skipCause explains the video that request leaves out.
+	skipCause string
 }
 
 // selectVideo returns the track that the ladder requests.
@@ -138,12 +139,16 @@ func (v *Viewer) openStream(now time.Duration, edge push.Edge, tracks streamTrac
 	stream := &viewerStream{
 		streamTracks: tracks, edge: edge, request: v.buildRequest(now, tracks), cancel: cancel, role: role, roleTime: now, messageTime: now,
 	}
+	if stream.skipCause = ViewerGapLadderStep; v.buffer.HasStarted() && v.buffer.IsEmpty() {
+		stream.skipCause = ViewerGapViewerOutage
+	}
 	stream.meter.viewer, stream.meter.stream = v, stream
 	stream.meter.readTime.Store(int64(now))
 	v.streams = append(v.streams, stream)
-	conn, position := v.idleConn, v.listedPosition
-	if v.idleConn = nil; conn != nil {
-		conn.Rebind(ctx)
+	position := v.listedPosition
+	var conn *httpconn.Conn
+	if role == roleActive {
+		conn = v.takeIdleConn(ctx, edge.URL)
 	}
 	v.goroutines.Go(func() {
 		err := v.runStream(ctx, stream, conn, position)
@@ -190,22 +195,6 @@ func (v *Viewer) handleStreamEnd(now time.Duration, stream *viewerStream, err er
 		v.retryTime = now + addJitter(minRetryDelay<<min(v.videoFailureCount, 3))
 		v.videoFailureCount++
 	}
-}
-
-// observeBacklog steps down if stream's video is too slow, and abandons it.
-func (v *Viewer) observeBacklog(now time.Duration, stream *viewerStream, lag time.Duration, progress transfer) {
-	switch selected := v.selectVideo(); {
-	case stream.video == selected:
-		if !v.ladder.ObserveBacklog(now, lag, progress.byteCount, progress.duration) {
-			return
-		}
-	case selected != noVideo && stream.video > selected, progress.duration < 2*ladder.MinBacklogDuration:
-		return
-	}
-	if stream.video == v.videoTrack {
-		v.reportGap(ViewerGap{Track: stream.video, From: v.nextVideo, To: math.MaxUint64, Cause: ViewerGapLadderStep})
-	}
-	v.closeStreams(func(other *viewerStream) bool { return other.video == stream.video })
 }
 
 // transfer is the measurement of one part.

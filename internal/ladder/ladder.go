@@ -16,28 +16,33 @@ import (
 const AudioOnly = -1
 
 const (
-	// upHeadroom and downHeadroom multiply a rendition's bitrate, audio included,
-	// to give the throughput at which it is selected and at which it is left.
-	upHeadroom   = 1.2
-	downHeadroom = 1.02
-	// A transfer is abandoned when it has run for MinBacklogDuration below
-	// abandonRatio of its bitrate, or when video trails audio by maxVideoLag and
-	// arrives below catchUpRatio of it.
-	abandonRatio = 0.8
-	catchUpRatio = 2
-	maxVideoLag  = 700 * time.Millisecond
+	// upHeadroom multiplies a rendition's bitrate, audio included, to give the
+	// throughput at which it is selected. It is left below its bitrate.
+	upHeadroom = 1.1
+	// A transfer is too slow when it has run for MinBacklogDuration below slowRatio
+	// of its bitrate, and still does confirmationTime later: a retransmission
+	// looks the same until the data behind it arrives.
+	slowRatio        = 0.8
+	confirmationTime = 40 * time.Millisecond
 	// MinBacklogDuration is the shortest incomplete transfer that counts as a measurement.
-	MinBacklogDuration = 200 * time.Millisecond
+	MinBacklogDuration = 140 * time.Millisecond
+	// Video that trails audio by maxVideoLag is too slow below catchUpRatio of its bitrate.
+	maxVideoLag  = 700 * time.Millisecond
+	catchUpRatio = 1.5
+	// A link is constrained for constraintMemory after its throughput was below
+	// constraintRatio times the top bitrate.
+	constraintRatio  = 3
+	constraintMemory = 20 * time.Second
 
 	// A step down within failureWindow of a step up doubles the dwell time.
 	minDwell      = 2 * time.Second
 	maxDwell      = 32 * time.Second
 	failureWindow = 8 * time.Second
-	// After switchBudget switches within switchWindow, a step up between
-	// renditions needs exhaustedDwell. Steps down and probes are never limited.
-	switchBudget   = 3
-	switchWindow   = time.Minute
-	exhaustedDwell = 25 * time.Second
+	// Each switch after joinDuration costs switchCost of a credit that grows with
+	// time up to maxCredit. A step up on a constrained link needs that credit.
+	joinDuration = 1500 * time.Millisecond
+	switchCost   = 15 * time.Second
+	maxCredit    = time.Minute
 
 	minProbeInterval = 600 * time.Millisecond
 	maxProbeInterval = 2400 * time.Millisecond
@@ -60,9 +65,14 @@ type Ladder struct {
 	current    int
 	throughput throughputWindow
 
-	dwell         time.Duration
-	lastStepUp    time.Duration
-	switchTimes   [switchBudget]time.Duration // Newest first.
+	// lastVideo is the last rendition other than AudioOnly.
+	lastVideo int
+	// slowSince is when the current transfer first looked too slow, or never.
+	slowSince, constrainedTime time.Duration
+
+	dwell, joinTime, lastSwitch, lastStepUp time.Duration
+	// The credit at any time is the time since creditTime.
+	creditTime    time.Duration
 	probeInterval time.Duration
 	nextProbe     time.Duration
 	// audioRates are the rates in bit/s at which the last audio parts arrived, newest first.
@@ -72,13 +82,13 @@ type Ladder struct {
 // New returns a ladder that selects its first rendition for initialBandwidth in
 // bit/s. With 0 it starts at the top, and the join's backlog is the first probe.
 func New(initialBandwidth int) Ladder {
-	ladder := Ladder{current: AudioOnly, dwell: minDwell, lastStepUp: never, probeInterval: minProbeInterval}
+	ladder := Ladder{
+		current: AudioOnly, dwell: minDwell, probeInterval: minProbeInterval,
+		slowSince: never, constrainedTime: never, lastSwitch: never, lastStepUp: never,
+	}
 	ladder.throughput.initial = math.Inf(1)
 	if initialBandwidth > 0 {
 		ladder.throughput.initial = float64(initialBandwidth)
-	}
-	for index := range ladder.switchTimes {
-		ladder.switchTimes[index] = never
 	}
 	return ladder
 }
@@ -92,6 +102,12 @@ func (l *Ladder) Bandwidth() int {
 		return int(estimate)
 	}
 	return 0
+}
+
+// IsConstrained reports whether the link has recently had so little spare capacity
+// that a step down is likely. The caller then keeps a reserve in its buffer.
+func (l *Ladder) IsConstrained(now time.Duration) bool {
+	return now-l.constrainedTime < constraintMemory
 }
 
 // SetRenditions replaces the renditions, and leaves the current one if it is unavailable.
@@ -108,7 +124,7 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	if hadVideo {
 		l.switchTo(now, selected)
 	} else {
-		l.current = selected
+		l.current, l.lastVideo, l.joinTime, l.creditTime = selected, selected, now, now
 	}
 }
 
@@ -127,40 +143,56 @@ func (l *Ladder) ObserveTransfer(now time.Duration, byteCount int, duration time
 	if l.current == AudioOnly {
 		return
 	}
-	l.throughput.add(byteCount, duration)
+	l.slowSince = never
+	l.throughput.add(computeRate(byteCount, duration))
 	if l.throughput.count < fastSampleCount {
 		return
 	}
-	fast := l.throughput.estimate(fastSampleCount)
-	if fast < downHeadroom*float64(l.renditions[l.current].Bitrate) {
-		l.stepDown(now, fast)
+	fast, slow := l.throughput.estimate(fastSampleCount), l.throughput.estimate(slowSampleCount)
+	hasSpareCapacity := min(fast, slow) >= constraintRatio*l.findTopBitrate()
+	if max(fast, slow) < constraintRatio*l.findTopBitrate() {
+		l.constrainedTime = now
+	}
+	bitrate := float64(l.renditions[l.current].Bitrate)
+	if l.throughput.estimate(fastSampleCount+2) < bitrate && fast < bitrate {
+		// The lowest rendition is kept until a backlog shows that it cannot be.
+		if l.current < l.Lowest() {
+			l.stepDown(now, fast)
+		}
 		return
 	}
 	// Both windows must select the same rendition, so that one recovery is one switch.
-	selected := l.selectRendition(l.throughput.estimate(slowSampleCount))
-	if selected != AudioOnly && selected < l.current && selected == l.selectRendition(fast) && l.mayStepUp(now) {
+	selected := l.selectRendition(slow)
+	hasCredit := now-l.creditTime >= switchCost || hasSpareCapacity
+	if selected != AudioOnly && selected < l.current && selected == l.selectRendition(fast) && hasCredit && now-l.lastSwitch >= l.dwell {
 		l.lastStepUp = now
 		l.switchTo(now, selected)
 	}
 }
 
 // ObserveBacklog records that video trails audio by lag, and that byteCount bytes
-// of the latest transfer arrived in duration. It reports whether the ladder
-// stepped down, in which case the caller abandons the transfer at once.
+// of the latest transfer arrived in duration. It reports whether the ladder stepped down.
 func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration time.Duration) bool {
 	if l.current == AudioOnly {
 		return false
 	}
-	bitrate := float64(l.renditions[l.current].Bitrate)
-	switch rate := computeRate(byteCount, duration); {
-	case duration >= MinBacklogDuration && rate < abandonRatio*bitrate:
-		l.throughput.reset(rate)
-		l.stepDown(now, rate)
-	case lag >= maxVideoLag && rate < catchUpRatio*bitrate:
-		l.stepDown(now, l.throughput.estimate(fastSampleCount))
-	default:
+	rate, bitrate := computeRate(byteCount, duration), float64(l.renditions[l.current].Bitrate)
+	isLowest := l.current >= l.Lowest()
+	switch {
+	case lag >= maxVideoLag && (rate < slowRatio*bitrate || rate < catchUpRatio*bitrate && !isLowest):
+		rate = l.throughput.estimate(fastSampleCount)
+	case duration < MinBacklogDuration:
+		return false
+	case rate >= slowRatio*bitrate:
+		l.slowSince = never
+		return false
+	case l.slowSince == never:
+		l.slowSince = now
+		return false
+	case now-l.slowSince < confirmationTime:
 		return false
 	}
+	l.stepDown(now, rate)
 	return true
 }
 
@@ -190,7 +222,7 @@ func (l *Ladder) ObserveProbe(now time.Duration, byteCount int, duration time.Du
 		return
 	}
 	l.nextProbe = now + l.probeInterval
-	if rate := computeRate(byteCount, duration); rate >= downHeadroom*float64(l.renditions[lowest].Bitrate) {
+	if rate := computeRate(byteCount, duration); rate >= float64(l.renditions[lowest].Bitrate) {
 		l.throughput.reset(rate)
 		l.lastStepUp = now
 		l.switchTo(now, lowest)
@@ -201,7 +233,7 @@ func (l *Ladder) ObserveProbe(now time.Duration, byteCount int, duration time.Du
 func (l *Ladder) stepDown(now time.Duration, bandwidth float64) {
 	selected := AudioOnly
 	for index := l.current + 1; index < len(l.renditions); index++ {
-		if bitrate := float64(l.renditions[index].Bitrate); l.isAvailable(index) && bandwidth >= abandonRatio*bitrate {
+		if bitrate := float64(l.renditions[index].Bitrate); l.isAvailable(index) && bandwidth >= slowRatio*bitrate {
 			selected = index
 			if bandwidth >= upHeadroom*bitrate {
 				break
@@ -211,29 +243,33 @@ func (l *Ladder) stepDown(now time.Duration, bandwidth float64) {
 	if now-l.lastStepUp < failureWindow {
 		l.dwell = min(2*l.dwell, maxDwell)
 		l.probeInterval = min(2*l.probeInterval, maxProbeInterval)
-	} else if now-l.switchTimes[0] >= failureWindow {
+	} else if now-l.lastSwitch >= failureWindow {
 		l.dwell, l.probeInterval = minDwell, minProbeInterval
 	}
-	l.lastStepUp = never
+	l.lastStepUp, l.slowSince, l.constrainedTime = never, never, now
 	l.nextProbe = now + l.probeInterval
 	l.throughput.reset(bandwidth)
 	l.switchTo(now, selected)
 }
 
-func (l *Ladder) mayStepUp(now time.Duration) bool {
-	dwell := l.dwell
-	if now-l.switchTimes[switchBudget-1] < switchWindow {
-		dwell = max(dwell, exhaustedDwell)
+func (l *Ladder) switchTo(now time.Duration, rendition int) {
+	if rendition == l.current {
+		return
 	}
-	return now-l.switchTimes[0] >= dwell
+	l.current, l.lastSwitch = rendition, now
+	if rendition == AudioOnly || rendition == l.lastVideo {
+		return
+	}
+	if l.lastVideo = rendition; now-l.joinTime >= joinDuration {
+		l.creditTime = min(max(l.creditTime, now-maxCredit), now) + switchCost
+	}
 }
 
-func (l *Ladder) switchTo(now time.Duration, rendition int) {
-	if rendition != l.current {
-		l.current = rendition
-		copy(l.switchTimes[1:], l.switchTimes[:])
-		l.switchTimes[0] = now
+func (l *Ladder) findTopBitrate() (bitrate float64) {
+	for _, rendition := range l.renditions {
+		bitrate = max(bitrate, float64(rendition.Bitrate))
 	}
+	return bitrate
 }
 
 // selectRendition returns the best available rendition that bandwidth carries with headroom.

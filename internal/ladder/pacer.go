@@ -20,6 +20,9 @@ const (
 // Pacer adapts the playout target to the age at which parts arrive, and steers
 // the delay to that target with the playback rate.
 type Pacer struct {
+	// KeepsReserve raises the target to the most that the budget allows.
+	KeepsReserve bool
+
 	minDelay    time.Duration
 	bucketStart time.Duration
 	// buckets are the current and the previous range of ages. Zero means no sample.
@@ -43,6 +46,14 @@ func (p *Pacer) ObserveArrival(now, age time.Duration) {
 
 // Target returns the delay from capture at which to play.
 func (p *Pacer) Target() time.Duration {
+	if p.KeepsReserve {
+		return max(p.MinTarget(), maxTarget)
+	}
+	return p.MinTarget()
+}
+
+// MinTarget returns the Target without a reserve.
+func (p *Pacer) MinTarget() time.Duration {
 	lowest, highest := p.buckets[0].lowest, p.buckets[0].highest
 	if previous := p.buckets[1]; previous.highest != 0 {
 		lowest, highest = min(lowest, previous.lowest), max(highest, previous.highest)

@@ -1,44 +1,45 @@
 package ladder
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
-	// Steps down use the last fastSampleCount transfers, and steps up the last slowSampleCount.
-	fastSampleCount = 4
-	slowSampleCount = 10
+	// A change of bandwidth shows first in the last fastSampleCount transfers, and
+	// is confirmed by the last slowSampleCount.
+	fastSampleCount = 3
+	slowSampleCount = 7
 	// minSampleDuration bounds the rate of a transfer that arrived in one read.
 	minSampleDuration = time.Millisecond
 )
 
-// throughputWindow estimates throughput as the bytes of recent transfers over their total duration.
+// throughputWindow estimates throughput as the median rate of recent transfers.
+// A retransmission makes one transfer look slow or fast, and a median ignores it.
 type throughputWindow struct {
 	// initial is the estimate in bit/s while count is 0.
 	initial float64
 	count   int
-	samples [slowSampleCount]struct{ byteCount, microseconds int32 }
+	// rates are in bit/s, newest first.
+	rates [slowSampleCount]float64
 }
 
 func (w *throughputWindow) reset(initial float64) { w.initial, w.count = initial, 0 }
 
-func (w *throughputWindow) add(byteCount int, duration time.Duration) {
-	sample := &w.samples[w.count%slowSampleCount]
-	sample.byteCount, sample.microseconds = int32(byteCount), int32(max(duration, minSampleDuration).Microseconds())
-	w.count++
+func (w *throughputWindow) add(rate float64) {
+	copy(w.rates[1:], w.rates[:])
+	w.rates[0], w.count = rate, min(w.count+1, slowSampleCount)
 }
 
-// estimate returns the rate in bit/s of the last sampleCount transfers.
+// estimate returns the lower median of the last sampleCount rates.
 func (w *throughputWindow) estimate(sampleCount int) float64 {
 	if w.count == 0 {
 		return w.initial
 	}
-	var byteCount int
-	var duration time.Duration
-	for index := max(0, w.count-sampleCount); index < w.count; index++ {
-		sample := w.samples[index%slowSampleCount]
-		byteCount += int(sample.byteCount)
-		duration += time.Duration(sample.microseconds) * time.Microsecond
-	}
-	return computeRate(byteCount, duration)
+	rates := w.rates
+	recent := rates[:min(sampleCount, w.count)]
+	slices.Sort(recent)
+	return recent[(len(recent)-1)/2]
 }
 
 func computeRate(byteCount int, duration time.Duration) float64 {

@@ -37,6 +37,8 @@ type ladderStep struct {
 	Bytes, Repeat     int
 	Result            bool
 	Rendition         int
+	// Constrained, if present, is the expected result of IsConstrained at At.
+	Constrained *bool
 }
 
 func TestLadderVectors(t *testing.T) {
@@ -64,6 +66,9 @@ func TestLadderVectors(t *testing.T) {
 				}
 			}
 			require.Equal(t, step.Result, result, "result of %s at %d", step.Do, step.At)
+			if step.Constrained != nil {
+				require.Equal(t, *step.Constrained, ladder.IsConstrained(step.At*time.Millisecond), "constraint at %d", step.At)
+			}
 			require.Equal(t, step.Rendition, ladder.Rendition(), "rendition after %s at %d", step.Do, step.At)
 		}
 	})
@@ -73,13 +78,14 @@ func TestLadderVectors(t *testing.T) {
 type pacerStep struct {
 	At, Age, Delay, Target time.Duration
 	Rate                   float64
+	Reserve                bool
 }
 
 func TestPacerVectors(t *testing.T) {
 	runVectors(t, "testdata/pacer.json", func(t *testing.T, vector vector[pacerStep]) {
 		pacer := NewPacer(DefaultMinDelay)
 		for index, step := range vector.Steps {
-			if step.Age > 0 {
+			if pacer.KeepsReserve = step.Reserve; step.Age > 0 {
 				pacer.ObserveArrival(step.At*time.Millisecond, step.Age*time.Millisecond)
 			} else {
 				require.Equal(t, step.Rate, pacer.UpdateRate(step.Delay*time.Millisecond), "rate in step %d", index)

@@ -23,8 +23,10 @@ const (
 	joinTimeout = 1400 * time.Millisecond
 	// Audio older than ladder.MaxDelay is the head of a backlog, and is skipped, unless
 	// it keeps arriving that late for steadyDuration with no pause of maxSteadyPause.
-	steadyDuration = 600 * time.Millisecond
+	steadyDuration = 1500 * time.Millisecond
 	maxSteadyPause = 1200 * time.Millisecond
+	// burstPause without another part shows that a burst has ended.
+	burstPause = 130 * time.Millisecond
 	// maxAge is the age at which audio is dropped without having played.
 	maxAge = 6 * time.Second
 	// minSkip is the smallest gain in delay that justifies a skip.
@@ -137,11 +139,15 @@ func (b *Buffer) AddAudio(now time.Duration, part Part) {
 	b.Advance(now)
 }
 
-// AddVideo adds a decodable video part. It replaces buffered parts from its index on.
+// AddVideo adds a decodable video part. It replaces buffered parts of a lower
+// rendition from its index on, and yields to those of a higher one.
 func (b *Buffer) AddVideo(now time.Duration, part Part) {
 	b.Advance(now)
 	part.arrived = now
 	if position := slices.IndexFunc(b.video, func(other Part) bool { return other.Index >= part.Index }); position >= 0 {
+		if b.video[position].Track < part.Track && b.started {
+			return
+		}
 		if playing, ok := b.FindPlayingIndex(); ok && playing >= part.Index {
 			// The part is already on screen in another rendition.
 			b.video = b.video[:position+1]
@@ -192,7 +198,8 @@ func (b *Buffer) tryStart(now time.Duration) {
 		b.audio = b.audio[:0]
 		return
 	}
-	if now-newest.Captured > ladder.MaxDelay && newest.arrived-b.waitingSince < steadyDuration {
+	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.delay > ladder.MaxDelay
+	if now-newest.Captured > ladder.MaxDelay && (!isSteady || now-newest.arrived < burstPause) {
 		return
 	}
 	if b.started {
@@ -202,8 +209,10 @@ func (b *Buffer) tryStart(now time.Duration) {
 	}
 	first, position := b.findPosition(now)
 	if now-b.waitingSince < joinTimeout {
-		isDue := now-b.audio[0].Captured >= b.Pacer.Target()
-		if !b.IsLive || !isDue || len(b.video) > 0 && b.audio[first].Index < b.video[0].Index {
+		for ; len(b.video) > 0 && b.audio[first].Index < b.video[0].Index && first+1 < len(b.audio); first++ {
+			position = b.audio[first+1].Start
+		}
+		if !b.IsLive || now-b.audio[first].Captured < b.Pacer.MinTarget() {
 			return
 		}
 	}

@@ -4,23 +4,25 @@
 /** The rendition of a ladder that requests no video. */
 export const AUDIO_ONLY = -1;
 /** The shortest incomplete transfer that counts as a measurement. */
-export const MIN_BACKLOG_DURATION = 200;
+export const MIN_BACKLOG_DURATION = 140;
 
-const UP_HEADROOM = 1.2;
-const DOWN_HEADROOM = 1.02;
-const ABANDON_RATIO = 0.8;
-const CATCH_UP_RATIO = 2;
+const UP_HEADROOM = 1.1;
+const SLOW_RATIO = 0.8;
+const CONFIRMATION_TIME = 40;
 const MAX_VIDEO_LAG = 700;
+const CATCH_UP_RATIO = 1.5;
+const CONSTRAINT_RATIO = 3;
+const CONSTRAINT_MEMORY = 20_000;
 const MIN_DWELL = 2000;
 const MAX_DWELL = 32_000;
 const FAILURE_WINDOW = 8000;
-const SWITCH_BUDGET = 3;
-const SWITCH_WINDOW = 60_000;
-const EXHAUSTED_DWELL = 25_000;
+const JOIN_DURATION = 1500;
+const SWITCH_COST = 15_000;
+const MAX_CREDIT = 60_000;
 const MIN_PROBE_INTERVAL = 600;
 const MAX_PROBE_INTERVAL = 2400;
-const FAST_SAMPLE_COUNT = 4;
-const SLOW_SAMPLE_COUNT = 10;
+const FAST_SAMPLE_COUNT = 3;
+const SLOW_SAMPLE_COUNT = 7;
 const AUDIO_SAMPLE_COUNT = 3;
 
 /** One video rendition. Index 0 is the top rendition. */
@@ -45,13 +47,18 @@ export class Ladder {
   /** The rendition to request, or AUDIO_ONLY. */
   rendition = AUDIO_ONLY;
   #renditions: Rendition[] = [];
-  #samples: Transfer[] = [];
+  /** The rates of recent transfers, newest first. */
+  #samples: number[] = [];
   /** The estimate while there is no sample. */
   #initialRate: number;
   #dwell = MIN_DWELL;
   #lastStepUp = -Infinity;
-  /** Newest first. */
-  #switchTimes: number[] = [];
+  #lastSwitch = -Infinity;
+  #lastVideo = AUDIO_ONLY;
+  #slowSince: number | undefined;
+  #constrainedTime = -Infinity;
+  #joinTime = 0;
+  #creditTime = 0;
   #probeInterval = MIN_PROBE_INTERVAL;
   #nextProbe = 0;
   #audioRates: number[] = [];
@@ -73,6 +80,11 @@ export class Ladder {
     return lowest === AUDIO_ONLY ? this.#findLowest(false) : lowest;
   }
 
+  /** Reports whether a step down is likely, so that the caller should keep a reserve in its buffer. */
+  isConstrained(now: number): boolean {
+    return now - this.#constrainedTime < CONSTRAINT_MEMORY;
+  }
+
   /** Replaces the renditions, and leaves the current one if it is unavailable. */
   setRenditions(now: number, renditions: Rendition[]): void {
     const hadVideo = this.#findLowest(false) !== AUDIO_ONLY;
@@ -81,43 +93,43 @@ export class Ladder {
     let selected = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT));
     if (selected === AUDIO_ONLY) selected = this.lowest;
     if (hadVideo) this.#switchTo(now, selected);
-    else this.rendition = selected;
+    else [this.rendition, this.#lastVideo, this.#joinTime, this.#creditTime] = [selected, selected, now, now];
   }
 
   /** Records the transfer of one whole video part. */
-  observeTransfer(now: number, { byteCount, duration }: Transfer): void {
+  observeTransfer(now: number, transfer: Transfer): void {
     if (this.rendition === AUDIO_ONLY) return;
-    this.#samples = [...this.#samples.slice(1 - SLOW_SAMPLE_COUNT), { byteCount, duration: Math.max(duration, 1) }];
+    this.#slowSince = undefined;
+    this.#samples = [computeRate(transfer), ...this.#samples.slice(0, SLOW_SAMPLE_COUNT - 1)];
     if (this.#samples.length < FAST_SAMPLE_COUNT) return;
-    const fast = this.#estimateRate(FAST_SAMPLE_COUNT);
-    if (fast < DOWN_HEADROOM * this.#getBitrate(this.rendition)) {
-      this.#stepDown(now, fast);
+    const [fast, slow] = [this.#estimateRate(FAST_SAMPLE_COUNT), this.#estimateRate(SLOW_SAMPLE_COUNT)];
+    const spareRate = CONSTRAINT_RATIO * Math.max(...this.#renditions.map(({ bitrate }) => bitrate));
+    if (Math.max(fast, slow) < spareRate) this.#constrainedTime = now;
+    if (Math.max(fast, this.#estimateRate(FAST_SAMPLE_COUNT + 2)) < this.#getBitrate(this.rendition)) {
+      if (this.rendition < this.lowest) this.#stepDown(now, fast);
       return;
     }
-    const selected = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT));
-    if (
-      selected !== AUDIO_ONLY &&
-      selected < this.rendition &&
-      selected === this.#selectRendition(fast) &&
-      this.#mayStepUp(now)
-    ) {
+    const selected = this.#selectRendition(slow);
+    const hasCredit = now - this.#creditTime >= SWITCH_COST || Math.min(fast, slow) >= spareRate;
+    const isHigher = selected !== AUDIO_ONLY && selected < this.rendition && selected === this.#selectRendition(fast);
+    if (isHigher && hasCredit && now - this.#lastSwitch >= this.#dwell) {
       this.#lastStepUp = now;
       this.#switchTo(now, selected);
     }
   }
 
-  /** Records that video trails audio by lag. Returns true if the caller must abandon the transfer. */
+  /** Records that video trails audio by lag, and the progress of the latest transfer. Returns true after a step down. */
   observeBacklog(now: number, lag: number, transfer: Transfer): boolean {
     if (this.rendition === AUDIO_ONLY) return false;
-    const bitrate = this.#getBitrate(this.rendition);
-    const rate = computeRate(transfer);
-    if (transfer.duration >= MIN_BACKLOG_DURATION && rate < ABANDON_RATIO * bitrate) {
-      this.#stepDown(now, rate);
-    } else if (lag >= MAX_VIDEO_LAG && rate < CATCH_UP_RATIO * bitrate) {
+    const [rate, bitrate] = [computeRate(transfer), this.#getBitrate(this.rendition)];
+    if (lag >= MAX_VIDEO_LAG && rate < (this.rendition >= this.lowest ? SLOW_RATIO : CATCH_UP_RATIO) * bitrate) {
       this.#stepDown(now, this.#estimateRate(FAST_SAMPLE_COUNT));
-    } else {
-      return false;
+      return true;
     }
+    if (transfer.duration < MIN_BACKLOG_DURATION) return false;
+    this.#slowSince = rate < SLOW_RATIO * bitrate ? (this.#slowSince ?? now) : undefined;
+    if (now - (this.#slowSince ?? now) < CONFIRMATION_TIME) return false;
+    this.#stepDown(now, rate);
     return true;
   }
 
@@ -140,7 +152,7 @@ export class Ladder {
     if (this.rendition !== AUDIO_ONLY || lowest === AUDIO_ONLY) return;
     this.#nextProbe = now + this.#probeInterval;
     const rate = computeRate(transfer);
-    if (rate >= DOWN_HEADROOM * this.#getBitrate(lowest)) {
+    if (rate >= this.#getBitrate(lowest)) {
       this.#resetSamples(rate);
       this.#lastStepUp = now;
       this.#switchTo(now, lowest);
@@ -150,7 +162,7 @@ export class Ladder {
   #stepDown(now: number, bandwidth: number): void {
     let selected = AUDIO_ONLY;
     for (let index = this.rendition + 1; index < this.#renditions.length; index++) {
-      if (this.#isAvailable(index) && bandwidth >= ABANDON_RATIO * this.#getBitrate(index)) {
+      if (this.#isAvailable(index) && bandwidth >= SLOW_RATIO * this.#getBitrate(index)) {
         selected = index;
         if (bandwidth >= UP_HEADROOM * this.#getBitrate(index)) break;
       }
@@ -158,29 +170,23 @@ export class Ladder {
     if (now - this.#lastStepUp < FAILURE_WINDOW) {
       this.#dwell = Math.min(2 * this.#dwell, MAX_DWELL);
       this.#probeInterval = Math.min(2 * this.#probeInterval, MAX_PROBE_INTERVAL);
-    } else if (this.#measureSinceSwitch(now, 0) >= FAILURE_WINDOW) {
+    } else if (now - this.#lastSwitch >= FAILURE_WINDOW) {
       this.#dwell = MIN_DWELL;
       this.#probeInterval = MIN_PROBE_INTERVAL;
     }
-    this.#lastStepUp = -Infinity;
+    [this.#lastStepUp, this.#slowSince, this.#constrainedTime] = [-Infinity, undefined, now];
     this.#nextProbe = now + this.#probeInterval;
     this.#resetSamples(bandwidth);
     this.#switchTo(now, selected);
   }
 
-  #mayStepUp(now: number): boolean {
-    const isExhausted = this.#measureSinceSwitch(now, SWITCH_BUDGET - 1) < SWITCH_WINDOW;
-    return this.#measureSinceSwitch(now, 0) >= Math.max(this.#dwell, isExhausted ? EXHAUSTED_DWELL : 0);
-  }
-
-  #measureSinceSwitch(now: number, switchIndex: number): number {
-    return now - (this.#switchTimes[switchIndex] ?? -Infinity);
-  }
-
   #switchTo(now: number, rendition: number): void {
     if (rendition === this.rendition) return;
-    this.rendition = rendition;
-    this.#switchTimes = [now, ...this.#switchTimes.slice(0, SWITCH_BUDGET - 1)];
+    [this.rendition, this.#lastSwitch] = [rendition, now];
+    if (rendition === AUDIO_ONLY || rendition === this.#lastVideo) return;
+    this.#lastVideo = rendition;
+    if (now - this.#joinTime < JOIN_DURATION) return;
+    this.#creditTime = Math.min(Math.max(this.#creditTime, now - MAX_CREDIT), now) + SWITCH_COST;
   }
 
   #resetSamples(initialRate: number): void {
@@ -188,14 +194,10 @@ export class Ladder {
     this.#samples = [];
   }
 
+  /** Returns the lower median of the last sampleCount rates. */
   #estimateRate(sampleCount: number): number {
-    if (this.#samples.length === 0) return this.#initialRate;
-    const total = { byteCount: 0, duration: 0 };
-    for (const sample of this.#samples.slice(-sampleCount)) {
-      total.byteCount += sample.byteCount;
-      total.duration += sample.duration;
-    }
-    return computeRate(total);
+    const recent = this.#samples.slice(0, sampleCount).sort((first, second) => first - second);
+    return recent[(recent.length - 1) >> 1] ?? this.#initialRate;
   }
 
   #selectRendition(bandwidth: number): number {

@@ -16,6 +16,8 @@ interface AgeRange {
 
 /** Adapts the playout target to the age at which parts arrive, and steers the delay to it. */
 export class Pacer {
+  /** Raises the target to the most that the budget allows. */
+  keepsReserve = false;
   #bucketStart = 0;
   #current: AgeRange | undefined;
   #previous: AgeRange | undefined;
@@ -25,6 +27,11 @@ export class Pacer {
 
   /** The delay from capture at which to play. */
   get target(): number {
+    return Math.max(this.minTarget, this.keepsReserve ? MAX_TARGET : 0);
+  }
+
+  /** The target without a reserve. */
+  get minTarget(): number {
     const current = this.#current ?? { lowest: 0, highest: 0 };
     const lowest = Math.min(current.lowest, this.#previous?.lowest ?? Infinity);
     const highest = Math.max(current.highest, this.#previous?.highest ?? 0);

@@ -16,8 +16,10 @@ const VIDEO_GRACE = 400;
 const RESUME_BUFFER = 230;
 const JOIN_TIMEOUT = 1400;
 /** Audio older than MAX_DELAY is the head of a backlog, unless it keeps arriving that late for STEADY_DURATION. */
-const STEADY_DURATION = 600;
+const STEADY_DURATION = 1500;
 const MAX_STEADY_PAUSE = 1200;
+/** The pause that shows that a burst has ended. */
+const BURST_PAUSE = 130;
 /** How long the element may wait although its audio is buffered. */
 const STUCK_TIMEOUT = 150;
 const MIN_SKIP = 300;
@@ -263,8 +265,8 @@ export class Playout {
   }
 
   /** Returns the point that was captured the target ago, with enough audio after it to play. */
-  #findTargetPosition(now: number, newest: AudioRange): number {
-    const position = newest.start + this.#options.clock.measureAge(now, newest.captureTime) - this.pacer.target;
+  #findTargetPosition(now: number, newest: AudioRange, target = this.pacer.target): number {
+    const position = newest.start + this.#options.clock.measureAge(now, newest.captureTime) - target;
     const latest = Math.min(position, newest.end - RESUME_BUFFER);
     return Math.max(latest, this.#audio.find(({ end }) => end > latest)?.start ?? latest);
   }
@@ -274,8 +276,10 @@ export class Playout {
     const waited = now - this.#waitingSince;
     if (element.readyState < element.HAVE_METADATA && this.#video.length > 0) return;
     const isStale = clock.measureAge(now, newest.captureTime) > MAX_DELAY;
-    if (isStale && (this.#audioTime - this.#waitingSince < STEADY_DURATION || now - this.#audioTime > MAX_STEADY_PAUSE)) return;
-    let position = this.#findTargetPosition(now, newest);
+    const pause = now - this.#audioTime;
+    const isSteady = this.#audioTime - this.#waitingSince >= STEADY_DURATION && pause >= BURST_PAUSE && pause <= MAX_STEADY_PAUSE;
+    if (isStale && !isSteady) return;
+    let position = this.#findTargetPosition(now, newest, this.hasStarted ? this.pacer.target : this.pacer.minTarget);
     if (this.hasStarted) {
       if (this.bufferLength < RESUME_BUFFER) return;
       const isHole = !this.#audio.some(

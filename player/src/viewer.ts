@@ -127,6 +127,7 @@ export class Viewer implements RouterHost {
     }
     const isFed = this.router.streams.some(({ video }) => video > 0 && video === this.videoTrack);
     playout.isVideoInterrupted = this.#hasVideoGap || !isFed;
+    playout.pacer.keepsReserve = this.ladder.isConstrained(now);
     playout.update(now);
   }
 
@@ -268,7 +269,7 @@ export class Viewer implements RouterHost {
   /** Steps down if the video of stream is too slow, and abandons it. */
   #observeBacklog(now: number, stream: Stream, lag: number, progress: Transfer): void {
     const selected = this.#selectedVideo;
-    const isSlowPredecessor = (!selected || stream.video < selected) && progress.duration >= 2 * MIN_BACKLOG_DURATION;
+    const isSlowPredecessor = (!selected || stream.video < selected) && progress.duration >= 3 * MIN_BACKLOG_DURATION;
     if (stream.video === selected ? this.ladder.observeBacklog(now, lag, progress) : isSlowPredecessor) {
       this.router.closeStreams(({ video }) => video === stream.video);
     }

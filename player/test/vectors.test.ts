@@ -15,6 +15,7 @@ interface LadderStep {
   lag?: number;
   repeat?: number;
   result?: boolean;
+  constrained?: boolean;
   rendition: number;
 }
 
@@ -39,6 +40,7 @@ for (const vector of ladderVectors) {
         applyStep(ladder, step.at + 200 * repetition, step),
       );
       assert.equal(results.at(-1), step.result, `result of ${step.do} at ${step.at}`);
+      if ("constrained" in step) assert.equal(ladder.isConstrained(step.at), step.constrained, `constraint at ${step.at}`);
       assert.equal(ladder.rendition, step.rendition, `rendition after ${step.do} at ${step.at}`);
     }
   });
@@ -48,6 +50,7 @@ for (const vector of pacerVectors) {
   test(`pacer: ${vector.name}`, () => {
     const pacer = new Pacer(DEFAULT_MIN_DELAY);
     for (const step of vector.steps) {
+      pacer.keepsReserve = "reserve" in step;
       if ("age" in step) pacer.observeArrival(step.at, step.age);
       else assert.equal(pacer.updateRate(step.delay), step.rate);
       assert.equal(pacer.target, step.target);

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"time"
 )
 
 // readBufferSize holds a response header, or an entry with its audio part.
@@ -27,14 +28,17 @@ type Dialer struct {
 
 // Conn is one connection. Only one goroutine may use it.
 type Conn struct {
+	// BaseURL is the argument of Dial.
+	BaseURL string
 	// OnRead, if set, is called after each read from the socket.
 	OnRead func(byteCount int)
 
-	socket   net.Conn
-	reader   *bufio.Reader
-	host     string
-	requests []byte
-	stop     func() bool
+	socket    net.Conn
+	reader    *bufio.Reader
+	host      string
+	requests  []byte
+	stop      func() bool
+	idleTimer *time.Timer
 }
 
 // ParseBaseURL checks that baseURL is an http or https URL with a host.
@@ -64,7 +68,7 @@ func (d Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &Conn{socket: socket, host: parsed.Host, stop: context.AfterFunc(ctx, func() { socket.Close() })}
+	conn := &Conn{BaseURL: baseURL, socket: socket, host: parsed.Host, stop: context.AfterFunc(ctx, func() { socket.Close() })}
 	if parsed.Scheme == "https" {
 		config := new(tls.Config)
 		if d.TLSConfig != nil {
@@ -83,6 +87,18 @@ func (d Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
 func (c *Conn) Rebind(ctx context.Context) {
 	c.stop()
 	c.stop = context.AfterFunc(ctx, c.closeSocket)
+}
+
+// SetIdle closes the connection after timeout, unless Resume is called first.
+func (c *Conn) SetIdle(timeout time.Duration) { c.idleTimer = time.AfterFunc(timeout, c.Close) }
+
+// Resume ends the idle period and calls Rebind. It returns false if the period has expired.
+func (c *Conn) Resume(ctx context.Context) bool {
+	isOpen := c.idleTimer.Stop()
+	if isOpen {
+		c.Rebind(ctx)
+	}
+	return isOpen
 }
 
 // Close closes the connection.
