@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"math/rand/v2"
 	"os"
 	"strings"
 	"syscall"
@@ -102,4 +103,31 @@ func measureCPU(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkPartition reports how long a silent partition of 5 s takes to detect, and to recover from.
+func BenchmarkPartition(b *testing.B) {
+	links := startEmulatedLinks(b, 1, testRoundTrip)
+	sender, receiver := links.Node(links.senders[0]).Transport, links.Node(receiverName).Transport
+	waitUntil := func(condition func(atSender, atReceiver transport.PeerStatus) bool) float64 {
+		start := time.Now()
+		for !condition(sender.Peer(receiverName), receiver.Peer(links.senders[0])) {
+			time.Sleep(time.Millisecond)
+		}
+		return toMilliseconds(time.Since(start))
+	}
+	watchFor := func(duration time.Duration) {
+		end := time.Now().Add(duration + rand.N(time.Second))
+		waitUntil(func(_, _ transport.PeerStatus) bool { return time.Now().After(end) })
+	}
+	var detections, recoveries []float64
+	for b.Loop() {
+		watchFor(time.Second)
+		links.setFault(b, "", emulator.Conditions{Partition: true})
+		detections = append(detections, waitUntil(func(atSender, _ transport.PeerStatus) bool { return atSender.Silent }))
+		watchFor(5 * time.Second)
+		links.emulator.RemoveFault("")
+		recoveries = append(recoveries, waitUntil(func(atSender, atReceiver transport.PeerStatus) bool { return atSender.Alive && atReceiver.Alive }))
+	}
+	b.Logf("detection %v ms, recovery %v ms", detections, recoveries)
 }

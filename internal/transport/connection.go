@@ -93,6 +93,7 @@ type connection struct {
 	flight        flight
 	// remainder is the unwritten end of the current video or bulk message, or nil.
 	remainder []byte
+	batcher   batcher
 	// duplicates holds the batches that wait for a laneDuplicate or lanePing connection.
 	duplicates []byte
 }

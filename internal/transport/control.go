@@ -93,18 +93,20 @@ func (l *link) countSent(sentLane lane, size int) {
 func (l *link) waitForControlBatch(open *connection) *[]byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for ; !open.closed; l.ready[open.lane].Wait() {
+	for !open.closed {
 		hasFrames := l.pings.due || len(l.pings.urgent) > 0 || !l.queues[laneControl].isEmpty()
-		if len(open.duplicates) == 0 && (open != l.control || !hasFrames) {
-			continue
-		}
-		buffer := bufferPool.Get().(*[]byte)
-		if open == l.control {
-			*buffer = l.appendControlBatch((*buffer)[:0])
-		} else {
+		switch {
+		case len(open.duplicates) > 0:
+			buffer := bufferPool.Get().(*[]byte)
 			*buffer, open.duplicates = append((*buffer)[:0], open.duplicates...), open.duplicates[:0]
+			return buffer
+		case open != l.control || !hasFrames:
+			l.ready[open.lane].Wait()
+		case !l.waitForMoreMessages(open):
+			buffer := bufferPool.Get().(*[]byte)
+			*buffer = l.appendControlBatch((*buffer)[:0])
+			return buffer
 		}
-		return buffer
 	}
 	return nil
 }
@@ -136,6 +138,7 @@ func (l *link) appendControlBatch(buffer []byte) []byte {
 		} else {
 			add(next.frame)
 			l.pings.messageAt = now
+			l.control.batcher.messageCount++
 		}
 	}
 	l.pings.writtenBytes += int64(len(buffer))

@@ -38,6 +38,9 @@ func (l *link) waitForData(open *connection, pieces [][]byte) [][]byte {
 	for !open.closed {
 		now := l.transport.clock.Monotonic()
 		budget, delay := l.computeBudget(open, now)
+		if budget > 0 && open.remainder == nil && !l.isProbeDue(open) && l.waitForMoreMessages(open) {
+			continue
+		}
 		if budget > 0 {
 			if pieces = l.takeData(open, pieces, budget, now); len(pieces) > 0 {
 				return pieces
@@ -184,6 +187,7 @@ func (l *link) startMessage(open *connection, batchBytes int, now time.Duration)
 			open.flight.messages = append(open.flight.messages, flightMessage{end, next.onDrop})
 		}
 		open.remainder = next.payload
+		open.batcher.messageCount++
 		return next.appendPrefix(make([]byte, 0, len(next.header)+11))
 	}
 	return nil

@@ -10,19 +10,22 @@ import (
 	"net"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/pki"
 )
 
 const (
-	// connectTimeout is short because a new SYN finds a healed path sooner than
-	// the kernel's exponential backoff does.
+	// A connection attempt ends after connectTimeout plus two round trips. Another
+	// one starts beside it each attemptInterval plus one round trip, because a new
+	// SYN finds a healed path sooner than the kernel's exponential backoff does.
 	connectTimeout   = time.Second
+	attemptInterval  = 200 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
 	minRedialDelay   = 25 * time.Millisecond
 	maxRedialDelay   = 400 * time.Millisecond
 	// After slowRedialFailures consecutive failures the delay is slowRedialDelay.
 	slowRedialFailures = 60
-	slowRedialDelay    = 2 * time.Second
+	slowRedialDelay    = 1500 * time.Millisecond
 	// maxPendingHandshakes bounds the memory that unauthenticated clients can hold.
 	maxPendingHandshakes = 1024
 )
@@ -69,13 +72,13 @@ type dialState struct {
 	notBefore time.Duration
 }
 
-// fail schedules the next attempt with exponential backoff and jitter.
-func (d *dialState) fail(now time.Duration) {
+// fail schedules the dial after the one that began at startedAt, with exponential backoff and jitter.
+func (d *dialState) fail(startedAt time.Duration) {
 	delay := min(minRedialDelay<<min(d.failures, 8), maxRedialDelay)
 	if d.failures++; d.failures > slowRedialFailures {
 		delay = slowRedialDelay
 	}
-	d.notBefore = now + delay/2 + rand.N(delay/2)
+	d.notBefore = startedAt + delay/2 + rand.N(delay/2)
 }
 
 // startDial opens a connection for dialLane unless an attempt is running or
@@ -86,16 +89,16 @@ func (l *link) startDial(dialLane lane, now time.Duration) {
 		return
 	}
 	state.active = true
-	address, timeout := l.announcedAddress, connectTimeout+2*l.estimateRoundTrip()
+	address, roundTrip, startedAt := l.announcedAddress, l.estimateRoundTrip(), now
 	l.transport.goroutines.Go(func() {
-		opened, err := l.transport.dial(l.name, address, timeout)
+		opened, err := l.transport.dial(l.name, address, roundTrip)
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		state.active = false
 		now := l.transport.clock.Monotonic()
 		switch {
 		case err != nil:
-			state.fail(now)
+			state.fail(startedAt)
 			if dialLane == laneControl {
 				l.handleDialFailure(err, now)
 			}
@@ -109,22 +112,49 @@ func (l *link) startDial(dialLane lane, now time.Duration) {
 }
 
 // dial connects to peer at its address in the membership, or else at announcedAddress.
-func (t *Transport) dial(peer, announcedAddress string, timeout time.Duration) (*connection, error) {
+func (t *Transport) dial(peer, announcedAddress string, roundTrip time.Duration) (*connection, error) {
 	node, found := t.directory.Members().FindNode(peer)
 	if !found {
 		if node.PeerAddress = announcedAddress; announcedAddress == "" {
 			return nil, fmt.Errorf("node %q is not a member", peer)
 		}
 	}
-	ctx, cancel := context.WithTimeout(t.lifetime, timeout)
-	defer cancel()
-	tcp, err := t.proxy.connect(ctx, node.PeerAddress, node.Site == t.self.Site)
+	tcp, err := t.connect(node, roundTrip)
 	if err != nil {
 		return nil, err
 	}
 	config := t.identity.ClientConfig(peer)
 	config.NextProtos = []string{protocolName}
 	return t.handshake(tcp.(*net.TCPConn), func(below net.Conn) *tls.Conn { return tls.Client(below, config) })
+}
+
+// connect returns the outcome of the first of its staggered attempts that has one.
+func (t *Transport) connect(node cluster.Node, roundTrip time.Duration) (net.Conn, error) {
+	type outcome struct {
+		opened net.Conn
+		err    error
+	}
+	outcomes, decided := make(chan outcome), make(chan struct{})
+	defer close(decided)
+	ctx, cancel := context.WithTimeout(t.lifetime, connectTimeout+2*roundTrip)
+	defer cancel()
+	for {
+		t.goroutines.Go(func() {
+			opened, err := t.proxy.connect(ctx, node.PeerAddress, node.Site == t.self.Site)
+			select {
+			case outcomes <- outcome{opened, err}:
+			case <-decided:
+				if err == nil {
+					opened.Close()
+				}
+			}
+		})
+		select {
+		case first := <-outcomes:
+			return first.opened, first.err
+		case <-time.After(attemptInterval + roundTrip):
+		}
+	}
 }
 
 // acceptConnections returns when the listener is closed.

@@ -13,6 +13,8 @@ const (
 	maxSilence = 1200 * time.Millisecond
 	// gapMemory is how long a long gap raises the threshold.
 	gapMemory = 15 * time.Second
+	// settlingTime follows an outage. Its gaps come from retransmission timers and say nothing about the path.
+	settlingTime = 2 * time.Second
 	// pongTimeout detects a peer that is heard but does not hear this node, and
 	// the silence of a peer that nobody watches.
 	pongTimeout = 3 * time.Second
@@ -30,6 +32,7 @@ type detector struct {
 	// longestGap is the longest recent gap that ended. Loss and queues lengthen
 	// gaps, and the threshold follows them.
 	longestGap, longestGapAt time.Duration
+	outageEndedAt            time.Duration
 }
 
 func (d *detector) isWatched(now time.Duration) bool { return now < d.watchedUntil }
@@ -60,7 +63,11 @@ func (d *detector) update(now, heardAt, unansweredFor time.Duration) {
 		d.longestGap = 0
 	}
 	if heardAt > d.heardAt {
-		if gap := heardAt - max(d.heardAt, d.expectedFrom); d.isWatched(now) && gap < maxSilence && gap > d.longestGap {
+		if d.silent && heardAt-d.heardAt > maxSilence {
+			d.outageEndedAt = now
+		}
+		isSettled := d.outageEndedAt == 0 || now-d.outageEndedAt > settlingTime
+		if gap := heardAt - max(d.heardAt, d.expectedFrom); d.isWatched(now) && isSettled && gap < maxSilence && gap > d.longestGap {
 			d.longestGap, d.longestGapAt = gap, now
 		}
 		d.heardAt, d.silent = heardAt, false
