@@ -119,6 +119,6 @@ func (s *stream) hasLostQuorum() bool {
 			silentCount++
 		}
 	}
-	hasRecoveringReplica := s.catchUp != nil || s.campaign != nil && s.campaign.sawRecoveringPeer
+	hasRecoveringReplica := s.catchUp != nil || s.machine.now < s.peerRecoversUntil
 	return s.member && silentCount > 0 && (silentCount == len(s.peers) || hasRecoveringReplica)
 }

@@ -11,6 +11,8 @@ const (
 	candidateGrace = 300 * time.Millisecond
 	// reluctantDelay lets the other replicas campaign first.
 	reluctantDelay = 200 * time.Millisecond
+	// recoveringPeerMemory spans the longest interval between the requests of a campaign.
+	recoveringPeerMemory = 1500 * time.Millisecond
 	// probeDelay is the silence, longer than any between entries, after which a
 	// follower checks that a live node is still the origin.
 	probeDelay = 3 * time.Second
@@ -21,11 +23,10 @@ const (
 // campaign is an attempt to become the origin. The candidate promises its own
 // epoch only after a peer has, so a failed campaign disturbs no origin.
 type campaign struct {
-	epoch, nonce      uint64
-	flags             messageFlags
-	retryAt           time.Duration
-	attemptCount      int
-	sawRecoveringPeer bool
+	epoch, nonce uint64
+	flags        messageFlags
+	retryAt      time.Duration
+	attemptCount int
 }
 
 // prepareRequest is a typePrepare that has not been answered with a promise.
@@ -46,6 +47,8 @@ type electionState struct {
 	// unansweredPrepare waits for the flush of its promise, or for this replica's
 	// failure detector to agree with the candidate's.
 	unansweredPrepare *prepareRequest
+	// peerRecoversUntil is when a peer's last report that it has not caught up expires.
+	peerRecoversUntil time.Duration
 	refusalCount      int
 	fencedAmbiguous   bool
 }
@@ -223,8 +226,8 @@ func (s *stream) reject(to *peer) {
 }
 
 func (s *stream) handleReject(from *peer, message *Message) {
-	if message.hasFlag(flagRecovering) && s.campaign != nil {
-		s.campaign.sawRecoveringPeer = true
+	if message.hasFlag(flagRecovering) {
+		s.peerRecoversUntil = s.machine.now + recoveringPeerMemory
 	}
 	s.raisePromise(message.epoch)
 	if message.hasFlag(flagLeading) && message.epoch == s.promised && s.findLiveOriginPeer() == from {

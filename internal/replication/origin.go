@@ -10,6 +10,8 @@ const (
 	entryRetryInterval = 250 * time.Millisecond
 	// progressTimeout is how long an origin keeps its role without saving an entry.
 	progressTimeout = 2 * time.Second
+	// quorumLossTimeout replaces progressTimeout while no follower seems able to accept.
+	quorumLossTimeout = 500 * time.Millisecond
 	// liveSaveTimeout is how long a slot may stay unsaved before it joins the backlog.
 	liveSaveTimeout = 1500 * time.Millisecond
 	// videoSaveBudget is the time in which a save is of use to live viewers.
@@ -221,7 +223,7 @@ func (s *stream) tickOrigin() {
 	if origin.active && len(origin.unsaved) == 0 {
 		return
 	}
-	if now >= origin.progressAt+progressTimeout+2*s.getQuorumRoundTrip() {
+	if stall := now - origin.progressAt - 2*s.getQuorumRoundTrip(); stall >= progressTimeout || stall >= quorumLossTimeout && s.hasLostQuorum() {
 		origin.successor = nil
 		s.stepDown()
 		return

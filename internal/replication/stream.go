@@ -124,7 +124,7 @@ func (s *stream) receive(from *peer, message *Message) {
 
 func (s *stream) receiveFromReplica(from *peer, message *Message) {
 	if s.catchUp != nil {
-		if message.kind == typePrepare {
+		if message.kind == typePrepare || message.kind == typeAccept {
 			s.send(from, Message{kind: typeReject, flags: flagRecovering})
 		}
 		return
