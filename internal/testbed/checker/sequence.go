@@ -7,6 +7,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/history"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
 const (
@@ -118,8 +119,10 @@ func (s *session) checkPart(event *history.Event) {
 func (s *session) checkFrames(event *history.Event, expected, actual uint64, position string) {
 	switch {
 	case actual == expected:
-	case s.hasHostEvent(event.Frames.Capture):
-		// The host left frames out, or a second publisher counts from 0.
+	case s.hasHostEvent(scenario.HostDuplicate, event.Frames.Capture):
+		// The second publisher counts its frames from 0.
+	case actual > expected && s.hasHostEvent(scenario.HostSuspend, event.Frames.Capture):
+		// The host did not send the frames.
 	case actual < expected:
 		s.checker.report(RuleDuplicate, event, "%d host frames repeat %s part %s/%d, which starts at frame %d",
 			expected-actual, position, event.Track, event.Index, event.Frames.First)
@@ -129,9 +132,9 @@ func (s *session) checkFrames(event *history.Event, expected, actual uint64, pos
 	}
 }
 
-func (s *session) hasHostEvent(capture time.Duration) bool {
+func (s *session) hasHostEvent(action scenario.HostAction, capture time.Duration) bool {
 	for _, event := range s.channel.Group.Events {
-		if event.At-time.Second <= capture && capture <= event.At+event.For+recoveryTime {
+		if event.Action == action && event.At-time.Second <= capture && capture <= event.At+event.For+recoveryTime {
 			return true
 		}
 	}

@@ -105,7 +105,7 @@ func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
 		source.VideoBitrates = append(source.VideoBitrates, int(kbps*1000))
 	}
 	err := host.Run(ctx, host.Options{
-		Source: source, EndShow: true, IsSuspended: s.isSuspended,
+		Source: source, EndShow: true, IsSuspended: s.isSuspended, SendInterval: group.SendInterval,
 		Publisher: client.PublisherOptions{
 			URLs: s.listPublishURLs(), Channel: s.channel.ID, StreamKey: deriveStreamKey(s.Cluster, s.channel.ID), TLSConfig: s.tlsConfig, Dial: dial,
 			Now:               func() time.Time { return time.Now().Add(group.ClockError) },
@@ -117,7 +117,7 @@ func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
 			defer s.mutex.Unlock()
 			pending[frameKey{frame.Track, number}] = sentFrame{frame.Index, hash}
 			s.counts.Sent++
-			if time.Since(frame.CaptureTime) > host.EncoderDelay+maxFrameLag {
+			if time.Since(frame.CaptureTime) > host.EncoderDelay+group.SendInterval+maxFrameLag {
 				s.counts.Late++
 			}
 		},

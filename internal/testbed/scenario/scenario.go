@@ -77,6 +77,8 @@ type ChannelGroup struct {
 	// BitrateVariation is the largest relative deviation from the nominal bitrate.
 	BitrateVariation float64 `json:"bitrate_variation"`
 	Network          Network `json:"network"`
+	// SendInterval batches each host's frames, which saves CPU and adds up to that much delay.
+	SendInterval time.Duration `json:"send_interval"`
 	// ClockError is the offset of the hosts' clocks from true time.
 	ClockError time.Duration `json:"clock_error"`
 	// Start and End bound the shows. Zero means the whole run.
