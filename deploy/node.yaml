@@ -37,3 +37,6 @@ max_disk_bytes: 0
 reconnect_window: 30s
 # The age at which live URLs answer 410. At least 6s.
 max_content_age: 6s
+# Serves viewers with Go's net/http, at several times the CPU and memory per
+# viewer. Use it to rule out livedge's own HTTP server when a client misbehaves.
+standard_http_server: false

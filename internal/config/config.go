@@ -51,6 +51,11 @@ type Node struct {
 	ReconnectWindow time.Duration `yaml:"reconnect_window,omitempty"`
 	// MaxContentAge is the age at which live URLs answer 410.
 	MaxContentAge time.Duration `yaml:"max_content_age,omitempty"`
+	// StandardHTTPServer makes an edge serve viewers with net/http. It is off
+	// because it takes several times the CPU and memory per viewer
+	// (journal/edge-http-server.md). Turn it on to rule out livedge's own HTTP
+	// implementation when a client misbehaves.
+	StandardHTTPServer bool `yaml:"standard_http_server,omitempty"`
 
 	Testing Testing `yaml:"testing,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2/hpack"
 )
@@ -26,6 +27,18 @@ type Request struct {
 	CMCD        []byte
 	AcceptsGzip bool
 	IsTLS       bool
+
+	// socket is nil if the server does not expose it.
+	socket interface{ measureRoundTrip() time.Duration }
+}
+
+// MeasureRoundTrip returns the kernel's smoothed round-trip time of the
+// connection, or 0 if it is unknown. It costs a system call.
+func (r *Request) MeasureRoundTrip() time.Duration {
+	if r.socket == nil {
+		return 0
+	}
+	return r.socket.measureRoundTrip()
 }
 
 // Clone returns a copy of r that stays valid.

@@ -36,6 +36,11 @@ type Options struct {
 	IdleTimeout time.Duration
 	// WriteTimeout closes a connection that accepts no output. The default is 10 s.
 	WriteTimeout time.Duration
+	// MaxConnections makes the event loops close further connections at once. The
+	// default is 500,000, or what the limit on file descriptors allows.
+	MaxConnections int
+	// UsesStandardLibrary serves with net/http, as on systems other than Linux.
+	UsesStandardLibrary bool
 }
 
 // Serve serves listeners until ctx ends, then closes them and all connections.
@@ -44,5 +49,9 @@ func Serve(ctx context.Context, options Options, listeners ...Listener) error {
 	options.HeaderTimeout = cmp.Or(options.HeaderTimeout, 10*time.Second)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, 10*time.Second)
-	return serveStandard(ctx, options, listeners)
+	options.MaxConnections = cmp.Or(options.MaxConnections, 500_000)
+	if options.UsesStandardLibrary {
+		return serveStandard(ctx, options, listeners)
+	}
+	return serveEventLoops(ctx, options, listeners)
 }

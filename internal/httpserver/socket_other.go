@@ -2,6 +2,13 @@
 
 package httpserver
 
-import "net"
+import (
+	"context"
+	"net"
+)
 
-func limitUnsentBytes(net.Conn) {}
+func configureConnection(net.Conn) {}
+
+func serveEventLoops(ctx context.Context, options Options, listeners []Listener) error {
+	return serveStandard(ctx, options, listeners)
+}

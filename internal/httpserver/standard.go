@@ -27,7 +27,7 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 			Protocols:         &http.Protocols{},
 			ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 			ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-				limitUnsentBytes(connection)
+				configureConnection(connection)
 				return ctx
 			},
 		}

@@ -52,7 +52,7 @@ func (c *channel) observeReady(slot *slot, now time.Time) {
 type channelCensus struct {
 	channelDelays
 	pushViewers, hlsViewers viewerCounts
-	playerBuffer            time.Duration
+	playerBuffer, roundTrip time.Duration
 	egressBitsPerSecond     int64
 }
 
@@ -76,9 +76,7 @@ func (c *channel) takeCensus() (census channelCensus) {
 		}
 	}
 	census.pushViewers, census.hlsViewers = newViewerCounts(pushReceivers), newViewerCounts(hlsReceivers)
-	if samples := c.usage.bufferSamples.Swap(0); samples > 0 {
-		census.playerBuffer = time.Duration(c.usage.bufferMilliseconds.Swap(0)/samples) * time.Millisecond
-	}
+	census.playerBuffer, census.roundTrip = c.usage.playerBuffer.takeMean(), c.usage.roundTrip.takeMean()
 	return census
 }
 
@@ -92,6 +90,8 @@ type nodeCensus struct {
 
 // takeCensus counts viewers, releases what they no longer use and updates the gauges.
 func (s *Service) takeCensus(now time.Time) {
+	s.censusMutex.Lock()
+	defer s.censusMutex.Unlock()
 	result := &nodeCensus{channels: map[string]channelCensus{}}
 	var pushViewers, hlsViewers viewerCounts
 	for _, channel := range s.listChannels() {
@@ -128,6 +128,7 @@ func (s *Service) fillReport(report *plan.Report) {
 			channelReport.Viewers[track] = census.pushViewers[track] + census.hlsViewers[track]
 		}
 		channelReport.HLSViewers, channelReport.PlayerBuffer = census.hlsViewers.sum(), census.playerBuffer
+		channelReport.LastMileRoundTrip = census.roundTrip
 		channelReport.ReadyAge, channelReport.PlaylistAge = census.readyAge, census.playlistAge
 	}
 }

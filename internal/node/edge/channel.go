@@ -22,6 +22,9 @@ const (
 	// playlistTimeout is how long after its entry a playlist that the manifest
 	// stage has not delivered is rendered on demand.
 	playlistTimeout = 100 * time.Millisecond
+	// coalescingTimeout is how long an entry's audio may wait for its video and
+	// playlists, so that a viewer gets them all in one write.
+	coalescingTimeout = 20 * time.Millisecond
 	// heartbeatInterval leaves a margin below push.HeartbeatInterval. It is also
 	// the resolution of request timeouts while no media arrives.
 	heartbeatInterval = 300 * time.Millisecond
@@ -53,10 +56,14 @@ type channel struct {
 	requestTime    [media.TrackCount]time.Time
 	firstEntryTime time.Time
 	listingTime    time.Time
-	viewerCount    int
-	timer          *time.Timer
-	isRetired      bool
-	delays         channelDelays
+	// incomplete is the newest slot while it lacks something that is demanded.
+	// isCoalescing is true if the previous slot was complete within coalescingTimeout.
+	incomplete   *slot
+	isCoalescing bool
+	viewerCount  int
+	timer        *time.Timer
+	isRetired    bool
+	delays       channelDelays
 }
 
 func newChannel(service *Service, record *cluster.Channel) *channel {
@@ -107,7 +114,8 @@ func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 	}
 	c.delays.entryCount++
 	c.service.lastEntryTime.Store(now.UnixNano())
-	c.changed = httpserver.AllTopics
+	c.isCoalescing = c.isCoalescing && c.incomplete == nil
+	c.incomplete, c.changed = added, httpserver.AllTopics
 	c.publish(now)
 }
 
@@ -177,6 +185,9 @@ func (c *channel) retire() {
 	c.isRetired = true
 	c.timer.Stop()
 	c.subscription.Close()
+	// An idle connection's exchange may still refer to c, and must not hold its media.
+	c.next.window, c.next.listed, c.next.isWarm, c.incomplete = nil, [media.TrackCount]*slot{}, false, nil
+	c.view.Store(new(c.next))
 }
 
 // alarm is the earliest of several times.
@@ -200,6 +211,10 @@ func (c *channel) publish(now time.Time) {
 		return
 	}
 	wakeup := alarm{now.Add(heartbeatInterval)}
+	if c.awaitsCompletion(now, &wakeup) {
+		c.timer.Reset(wakeup.time.Sub(now))
+		return
+	}
 	if !c.next.isWarm && len(c.next.window) > 0 && (c.next.lag(now) < warmLag || wakeup.isDue(c.firstEntryTime.Add(warmTimeout), now)) {
 		c.next.isWarm, c.changed = true, httpserver.AllTopics
 	}
@@ -213,13 +228,32 @@ func (c *channel) publish(now time.Time) {
 		}
 	}
 	c.updateStatus(now, &wakeup)
-	published := c.next
-	c.view.Store(&published)
+	c.view.Store(new(c.next))
 	if c.changed != 0 {
 		c.signal.Broadcast(c.changed)
 		c.changed = 0
 	}
 	c.timer.Reset(wakeup.time.Sub(now))
+}
+
+// awaitsCompletion reports whether to postpone publishing the newest slot. Audio
+// waits only while waiting has been paying off.
+func (c *channel) awaitsCompletion(now time.Time, wakeup *alarm) bool {
+	slot := c.incomplete
+	if slot == nil {
+		return false
+	}
+	deadline := slot.arrivalTime.Add(c.service.coalescingTimeout)
+	for track := range (c.next.demandedTracks | c.next.demandedPlaylists).All() {
+		trackEntry, isDeclared := hls.FindTrack(slot.entry, track)
+		state := &slot.tracks[track]
+		if track.IsVideo() && trackEntry.Present && c.next.available.Contains(track) && state.part.Load() == nil ||
+			isDeclared && c.next.demandedPlaylists.Contains(track) && state.playlist.Load() == nil {
+			return c.isCoalescing && !wakeup.isDue(deadline, now)
+		}
+	}
+	c.incomplete, c.isCoalescing = nil, now.Before(deadline)
+	return false
 }
 
 // decideOutcomes chooses between video and slate for the requested slots of

@@ -57,8 +57,28 @@ type usage struct {
 	pushResponses [media.TrackCount]atomic.Int32
 	// servedParts counts parts served over LL-HLS since the last census.
 	servedParts [media.TrackCount]atomic.Int32
-	// bufferMilliseconds and bufferSamples sum the CMCD buffer lengths since the last report.
-	bufferMilliseconds, bufferSamples atomic.Int64
+	// playerBuffer comes from CMCD, and roundTrip from the sockets of joins.
+	playerBuffer, roundTrip meanDuration
+}
+
+// meanDuration averages samples from many goroutines.
+type meanDuration struct {
+	sum, count atomic.Int64
+	// mean belongs to the caller of takeMean.
+	mean time.Duration
+}
+
+func (m *meanDuration) observe(sample time.Duration) {
+	m.sum.Add(int64(sample))
+	m.count.Add(1)
+}
+
+// takeMean returns the mean since the previous call, or the previous result if there was no sample.
+func (m *meanDuration) takeMean() time.Duration {
+	if count := m.count.Swap(0); count > 0 {
+		m.mean = time.Duration(m.sum.Swap(0) / count)
+	}
+	return m.mean
 }
 
 // requireVideo makes the feed deliver track from the keyframe at or before

@@ -101,6 +101,9 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 			return failure
 		}
 	}
+	if e.resource.isEntryPoint() {
+		e.channel.usage.roundTrip.observe(request.MeasureRoundTrip())
+	}
 	e.service.metrics.recordCMCD(request, &e.channel.usage)
 	switch e.resource {
 	case resourcePush:

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -95,6 +96,7 @@ func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fix
 	f.service, err = newService(node.Environment, f.source, plans)
 	require.NoError(t, err)
 	f.service.now = func() time.Time { return time.Unix(0, f.clock.Load()) }
+	f.service.coalescingTimeout = 0
 	f.timeline = mediatest.NewTimeline(f.service.now().Add(-pipelineDelay))
 	listener, err := node.Listen(node.Self.HTTPURL)
 	require.NoError(t, err)
@@ -185,10 +187,14 @@ func (f *fixture) get(format string, arguments ...any) result {
 // startGet returns once the edge has begun to serve the request, which it
 // detects by the CMCD that the request reports.
 func (f *fixture) startGet(format string, arguments ...any) <-chan result {
-	usage := &f.openChannel().usage
-	results, previous := make(chan result, 1), usage.bufferSamples.Load()
+	countReports := func() uint64 {
+		var metric dto.Metric
+		assert.NoError(f.t, f.service.metrics.playerBuffer.Write(&metric))
+		return metric.GetHistogram().GetSampleCount()
+	}
+	results, previous := make(chan result, 1), countReports()
 	go func() { results <- f.get(format+"&CMCD=bl%%3D500", arguments...) }()
-	f.waitUntil("the request arrives", func() bool { return usage.bufferSamples.Load() > previous })
+	f.waitUntil("the request arrives", func() bool { return countReports() > previous })
 	return results
 }
 
@@ -205,7 +211,7 @@ type pushClient struct {
 }
 
 func (f *fixture) openPush(format string, arguments ...any) pushClient {
-	response, err := f.client.Get(f.formatURL(format, arguments...))
+	response, err := f.client.Get(f.formatURL(format, arguments...)) //nolint:bodyclose // pushClient closes it.
 	require.NoError(f.t, err)
 	require.Equal(f.t, http.StatusOK, response.StatusCode)
 	client := pushClient{t: f.t, reader: push.NewReader(response.Body), close: func() { _ = response.Body.Close() }}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -83,8 +84,7 @@ func (m *metrics) recordCMCD(request *httpserver.Request, usage *usage) {
 		switch {
 		case string(key) == "bl" && isNumber:
 			m.playerBuffer.Observe(float64(milliseconds) / 1000)
-			usage.bufferMilliseconds.Add(int64(milliseconds))
-			usage.bufferSamples.Add(1)
+			usage.playerBuffer.observe(time.Duration(milliseconds) * time.Millisecond)
 		case string(key) == "ltc" && isNumber:
 			m.playerDelay.Observe(float64(milliseconds) / 1000)
 		case string(key) == "bs" && !hasValue:

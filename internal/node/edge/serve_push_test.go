@@ -10,6 +10,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -28,6 +29,27 @@ func TestPushJoinStartsAtAKeyframe(t *testing.T) {
 	client.expect("entry 12", "audio 12")
 	f.putVideo(entry)
 	client.expect("v1 12")
+}
+
+func TestAudioWaitsForVideoOnlyWhileThatPaysOff(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.service.coalescingTimeout = coalescingTimeout
+	f.putParts(1)
+	f.openPush("push?tracks=v0").expect("entry 0", "init v0", "v0 0")
+	isPublished := func(entry *media.IndexEntry) bool { return f.openChannel().view.Load().newest().entry == entry }
+
+	entry := f.putEntry(f.timeline.Next())
+	assert.False(t, isPublished(entry))
+	f.putVideo(entry)
+	assert.True(t, isPublished(entry))
+
+	entry = f.putEntry(f.timeline.Next())
+	f.advanceClock(coalescingTimeout)
+	assert.True(t, isPublished(entry), "the wait is bounded")
+	entry = f.putEntry(f.timeline.Next())
+	assert.True(t, isPublished(entry), "the last wait was in vain")
+	f.putVideo(entry)
+	assert.False(t, isPublished(f.putEntry(f.timeline.Next())), "the last video came in time")
 }
 
 func TestPushResume(t *testing.T) {
@@ -131,7 +153,10 @@ func TestViewersAreCountedByRung(t *testing.T) {
 	for _, tracks := range []string{"audio,v0", "audio", "v1", "audio"} {
 		clients = append(clients, f.openPush("push?tracks=%s", tracks))
 	}
-	assert.Equal(t, viewerCounts{media.TrackAudio: 1, media.TrackVideo0: 1, media.TrackVideo0 + 1: 1}, f.openChannel().takeCensus().pushViewers)
+	var report plan.Report
+	f.service.takeCensus(f.service.now())
+	f.service.fillReport(&report)
+	assert.Equal(t, [media.TrackCount]int{media.TrackAudio: 1, media.TrackVideo0: 1, media.TrackVideo0 + 1: 1}, report.Channel(testChannel).Viewers)
 	for _, client := range clients {
 		client.close()
 	}

@@ -30,6 +30,8 @@ const (
 	// SafeguardPlaylistFreshness names the rule that a playlist is never cached
 	// by time. Without it, a playlist is renewed once a second and never expires.
 	SafeguardPlaylistFreshness = "playlist_freshness"
+	// SafeguardWriteCoalescing names the short wait of audio for its video.
+	SafeguardWriteCoalescing = "write_coalescing"
 
 	// drainTimeout is how long Drain lets push viewers move by themselves.
 	drainTimeout = 3 * time.Second
@@ -69,6 +71,8 @@ type Service struct {
 	assets       assets
 	// healthyCMSD and degradedCMSD are the values of CMSD-Dynamic (CTA-5006).
 	healthyCMSD, degradedCMSD *httpserver.Field
+	// coalescingTimeout is 0 if SafeguardWriteCoalescing is disabled.
+	coalescingTimeout time.Duration
 	// cachesPlaylists is true if SafeguardPlaylistFreshness is disabled.
 	cachesPlaylists bool
 
@@ -84,6 +88,7 @@ type Service struct {
 	// isLeaving asks push viewers to move, and isStopping ends their responses.
 	isLeaving, isStopping atomic.Bool
 
+	censusMutex        sync.Mutex // serializes takeCensus
 	healthMutex        sync.Mutex // guards lastUnimpairedTime and changes of health
 	lastUnimpairedTime time.Time
 
@@ -131,6 +136,9 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 		cachesPlaylists: env.Config.Testing.IsDisabled(SafeguardPlaylistFreshness),
 		channels:        map[string]*channel{},
 	}
+	if !env.Config.Testing.IsDisabled(SafeguardWriteCoalescing) {
+		s.coalescingTimeout = coalescingTimeout
+	}
 	s.health.Store(&health{})
 	s.census.Store(&nodeCensus{})
 	s.lastEntryTime.Store(s.now().UnixNano())
@@ -154,8 +162,9 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { repeatUntilDone(ctx, censusInterval, func() { s.takeCensus(s.now()) }) })
 	tasks.Go(func() { repeatUntilDone(ctx, vacancyInterval, func() { s.admission.surveyNeighbors(ctx) }) })
 	err := httpserver.Serve(ctx, httpserver.Options{
-		NewExchange: func() httpserver.Exchange { return &exchange{service: s} },
-		Logger:      s.env.Logger,
+		NewExchange:         func() httpserver.Exchange { return &exchange{service: s} },
+		Logger:              s.env.Logger,
+		UsesStandardLibrary: s.env.Config.StandardHTTPServer,
 	}, s.listeners...)
 	cancel()
 	tasks.Wait()

@@ -1,0 +1,170 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// connectionsPerLoop is the mean number of connections at which another loop
+	// comes into use. A broadcast wakes one thread for each loop with waiters.
+	connectionsPerLoop = 128
+	// acceptsPerTurn bounds the work that a burst of connections puts before a busy loop.
+	acceptsPerTurn = 4
+	// acceptRetryDelay follows a failure such as a lack of file descriptors.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// server accepts connections and divides them among event loops.
+type server struct {
+	options Options
+	group   *errgroup.Group
+	// connectionCount includes the connections that are in their TLS handshake.
+	connectionCount atomic.Int64
+	// handshakeTokens limits the handshakes that compute at once, so a burst of
+	// joins leaves processors to the loops.
+	handshakeTokens chan struct{}
+
+	mutex sync.Mutex // guards loops
+	loops []*loop
+}
+
+func serveEventLoops(ctx context.Context, options Options, listeners []Listener) error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err == nil && limit.Cur < 2*uint64(options.MaxConnections) {
+		// The rest of the process needs descriptors too.
+		options.MaxConnections = min(options.MaxConnections, int(limit.Cur-min(limit.Cur/4, 1024)))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	s := &server{options: options, group: group, handshakeTokens: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	for _, listener := range listeners {
+		group.Go(func() error { return s.acceptConnections(ctx, listener) })
+	}
+	return group.Wait()
+}
+
+// acceptConnections accepts raw descriptors, which Go's poller never watches.
+func (s *server) acceptConnections(ctx context.Context, listener Listener) error {
+	defer listener.Close()
+	tcpListener, isTCP := listener.Listener.(*net.TCPListener)
+	if !isTCP {
+		return fmt.Errorf("listener on %s is a %T, expected a *net.TCPListener", listener.Addr(), listener.Listener)
+	}
+	file, err := tcpListener.File()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { _ = file.SetReadDeadline(time.Unix(1, 0)) })()
+	rawListener, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	tlsConfig := listener.TLS.Clone()
+	if tlsConfig != nil {
+		tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{"h2", "http/1.1"}, true
+	}
+	for count := 1; ctx.Err() == nil; count++ {
+		if count%acceptsPerTurn == 0 {
+			runtime.Gosched()
+		}
+		var descriptor int
+		var acceptErr error
+		err := rawListener.Read(func(listenerDescriptor uintptr) bool {
+			descriptor, _, acceptErr = unix.Accept4(int(listenerDescriptor), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+			return !errors.Is(acceptErr, unix.EAGAIN)
+		})
+		switch {
+		case err != nil && ctx.Err() == nil:
+			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
+		case err != nil, errors.Is(acceptErr, unix.ECONNABORTED), errors.Is(acceptErr, unix.EINTR):
+		case acceptErr != nil:
+			s.options.Logger.Warn("accept failed", "address", listener.Addr(), "error", acceptErr)
+			time.Sleep(acceptRetryDelay)
+		default:
+			s.startConnection(ctx, descriptor, tlsConfig)
+		}
+	}
+	return nil
+}
+
+func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig *tls.Config) {
+	if s.connectionCount.Add(1) > int64(s.options.MaxConnections) {
+		s.closeSocket(descriptor)
+		return
+	}
+	configureSocket(descriptor)
+	accepted := &connection{descriptor: descriptor}
+	if tlsConfig == nil {
+		s.assignConnection(ctx, accepted)
+		return
+	}
+	s.group.Go(func() error {
+		if err := s.performHandshake(ctx, accepted, tlsConfig); err != nil {
+			s.connectionCount.Add(-1)
+			s.options.Logger.Debug("TLS handshake failed", "error", err)
+		} else {
+			s.assignConnection(ctx, accepted)
+		}
+		return nil
+	})
+}
+
+func (s *server) closeSocket(descriptor int) {
+	_ = unix.Close(descriptor)
+	s.connectionCount.Add(-1)
+}
+
+// performHandshake sets accepted.tls, or closes the socket. Go's poller watches
+// the socket during the handshake, and the loop gets a duplicate descriptor.
+func (s *server) performHandshake(ctx context.Context, accepted *connection, config *tls.Config) error {
+	file := os.NewFile(uintptr(accepted.descriptor), "viewer")
+	defer file.Close()
+	if err := file.SetDeadline(time.Now().Add(s.options.HeaderTimeout)); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = file.SetDeadline(time.Unix(1, 0)) })()
+	accepted.tlsSocket = &tlsSocket{connection: accepted, file: file, tokens: s.handshakeTokens}
+	accepted.tls = tls.Server(accepted.tlsSocket, config)
+	err := accepted.tls.Handshake()
+	accepted.tlsSocket.releaseToken()
+	if accepted.tlsSocket.file = nil; err == nil {
+		accepted.descriptor, err = unix.FcntlInt(uintptr(accepted.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	}
+	return err
+}
+
+// assignConnection passes accepted to the least loaded of the loops in use.
+func (s *server) assignConnection(ctx context.Context, accepted *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	loopCount := min(runtime.GOMAXPROCS(0), 1+int(s.connectionCount.Load())/connectionsPerLoop)
+	if len(s.loops) < loopCount {
+		if added, err := newLoop(s); err != nil {
+			s.options.Logger.Warn("cannot start an event loop", "error", err)
+		} else {
+			s.loops = append(s.loops, added)
+			s.group.Go(func() error { return added.run(ctx) })
+		}
+	}
+	var selected *loop
+	for _, candidate := range s.loops[:min(loopCount, len(s.loops))] {
+		if selected == nil || candidate.connectionCount.Load() < selected.connectionCount.Load() {
+			selected = candidate
+		}
+	}
+	if selected == nil || !selected.postConnection(accepted) {
+		s.closeSocket(accepted.descriptor)
+	}
+}

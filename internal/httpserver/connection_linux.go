@@ -1,0 +1,299 @@
+package httpserver
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxBufferedInput bounds an incomplete frame or pipelined requests.
+	maxBufferedInput = 64 << 10
+	// maxReceivesPerEvent keeps one sender from occupying the loop.
+	maxReceivesPerEvent = 4
+	// lingerTimeout lets the peer read the last response before unread input resets the connection.
+	lingerTimeout = 2 * time.Second
+
+	// A connection that could not write for congestionDelay is congested for
+	// congestionPeriod. It then writes congestedBatchBytes each time that the
+	// kernel has sent nearly everything, so urgent output waits behind little.
+	congestionDelay     = 100 * time.Millisecond
+	congestionPeriod    = 3 * time.Second
+	congestedBatchBytes = 4 << 10
+)
+
+// protocol is HTTP/1.1 or HTTP/2. It performs no I/O.
+type protocol interface {
+	// consume parses input and returns the number of bytes that it has finished with.
+	consume(input []byte) int
+	// produce appends output to batch, and reports whether more may be ready.
+	produce(batch *batch) bool
+	// isIdle reports whether no request is in progress.
+	isIdle() bool
+	// checkTimeouts is called by each sweep. beginShutdown ends an idle connection.
+	checkTimeouts()
+	beginShutdown()
+	finishStreams()
+}
+
+// connection is an accepted socket, owned by one loop.
+type connection struct {
+	loop *loop
+	// next links the loop's queue.
+	next     *connection
+	protocol protocol
+	// tls and tlsSocket are nil on a plain connection.
+	tls        *tls.Conn
+	tlsSocket  *tlsSocket
+	descriptor int
+	key        int32
+
+	isQueued, isClosed bool
+	// isBlocked is true from a short write until the socket is writable again.
+	isBlocked, isCongested bool
+	// isClosing discards input, and ends the output once the protocol has no
+	// more. isLingering follows.
+	isClosing, isLingering bool
+
+	// input is what the protocol has not consumed.
+	input []byte
+	// backlog is what the socket has not accepted.
+	backlog [][]byte
+	// idleDeadline applies while no request is in progress.
+	idleDeadline              time.Time
+	blockTime, congestionTime time.Time
+}
+
+func (c *connection) open(loop *loop) {
+	c.loop, c.idleDeadline = loop, loop.now.Add(loop.server.options.HeaderTimeout)
+	if c.tls != nil && c.tls.ConnectionState().NegotiatedProtocol == "h2" {
+		c.protocol = newHTTP2(c)
+	} else {
+		c.protocol = newHTTP1(c)
+	}
+	if c.watchSocket(unix.EPOLL_CTL_ADD); c.tls != nil && !c.isClosed {
+		// The handshake may have read the first request.
+		c.decrypt(nil)
+		loop.enqueue(c)
+	}
+}
+
+// watchSocket also makes epoll report the socket's current state as an event.
+func (c *connection) watchSocket(operation int) {
+	event := unix.EpollEvent{Events: socketEvents, Fd: c.key}
+	if err := unix.EpollCtl(c.loop.epollDescriptor, operation, c.descriptor, &event); err != nil {
+		c.loop.server.options.Logger.Warn("cannot watch a connection", "error", err)
+		c.close()
+	}
+}
+
+func (c *connection) close() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	c.protocol.finishStreams()
+	// A child process between fork and exec may hold the socket open, and with it the registration.
+	_ = unix.EpollCtl(c.loop.epollDescriptor, unix.EPOLL_CTL_DEL, c.descriptor, nil)
+	c.loop.server.closeSocket(c.descriptor)
+	c.loop.connections[c.key], c.loop.freeKeys = nil, append(c.loop.freeKeys, c.key)
+	c.loop.connectionCount.Add(-1)
+}
+
+// abort closes the connection and discards what the kernel has not sent, which
+// a peer that resumes reading would get long after it expired.
+func (c *connection) abort() {
+	_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	c.close()
+}
+
+func (c *connection) handleEvents(events uint32) {
+	if events&unix.EPOLLOUT != 0 && c.isBlocked {
+		if c.isBlocked = false; c.loop.now.Sub(c.blockTime) > congestionDelay {
+			c.isCongested, c.congestionTime = true, c.loop.now
+		}
+		c.loop.enqueue(c)
+	}
+	if events&(unix.EPOLLIN|closeEvents) != 0 {
+		c.receive(events&closeEvents != 0)
+	}
+}
+
+// receive reads until the socket is empty. A short read shows that, unless the
+// end of the stream is also pending.
+func (c *connection) receive(expectsEnd bool) {
+	c.loop.enqueue(c)
+	for range maxReceivesPerEvent {
+		buffer := c.loop.received[:]
+		count, errno := receiveBytes(c.descriptor, buffer)
+		switch {
+		case errno == unix.EAGAIN:
+			return
+		case errno != 0 || count == 0:
+			c.handleEndOfInput()
+		case c.isClosing:
+		case c.tls != nil:
+			c.decrypt(buffer[:count])
+		default:
+			c.deliver(buffer[:count])
+		}
+		if c.isClosed || count < len(buffer) && !expectsEnd {
+			return
+		}
+	}
+	c.watchSocket(unix.EPOLL_CTL_MOD)
+}
+
+// handleEndOfInput sends what is ready, and cancels every other request.
+func (c *connection) handleEndOfInput() {
+	c.flush()
+	c.close()
+}
+
+func (c *connection) decrypt(ciphertext []byte) {
+	c.tlsSocket.input = ciphertext
+	for !c.isClosed {
+		count, err := c.tls.Read(c.loop.plaintext[:])
+		if c.deliver(c.loop.plaintext[:count]); err == nil {
+			continue
+		}
+		if !errors.Is(err, errWouldBlock) {
+			c.handleEndOfInput()
+		}
+		break
+	}
+	c.tlsSocket.input = nil
+}
+
+// deliver passes the buffered input and data to the protocol, and buffers the rest.
+func (c *connection) deliver(data []byte) {
+	isBuffered := len(c.input) > 0
+	if isBuffered {
+		data = append(c.input, data...)
+	}
+	for len(data) > 0 && !c.isClosing {
+		count := c.protocol.consume(data)
+		if count == 0 {
+			break
+		}
+		data = data[count:]
+	}
+	switch {
+	case len(data) == 0 || c.isClosing:
+		c.input = nil
+	case len(data) > maxBufferedInput:
+		c.close()
+	case isBuffered:
+		c.input = data
+	default:
+		c.input = bytes.Clone(data)
+	}
+}
+
+// flush performs at most one write of new output, and queues the connection
+// again if there is more.
+func (c *connection) flush() {
+	if c.isClosed || c.isBlocked {
+		return
+	}
+	if len(c.backlog) > 0 {
+		if c.backlog = c.send(c.backlog); len(c.backlog) > 0 || c.isClosed {
+			return
+		}
+	}
+	if c.isLingering {
+		_ = unix.Shutdown(c.descriptor, unix.SHUT_WR)
+		return
+	}
+	batch, room := &c.loop.batch, maxBatchBytes
+	if c.isCongested {
+		room = congestedBatchBytes
+	}
+	batch.reset(room, c.tls != nil)
+	hasMore := c.protocol.produce(batch)
+	if batch.seal(); len(batch.chunks) > 0 && !c.isClosed {
+		c.sendBatch(batch)
+	}
+	if !hasMore && c.isClosing && !c.isClosed {
+		if c.tls != nil {
+			_ = c.tls.CloseWrite() // It adds close_notify to the backlog.
+		}
+		c.isLingering, c.idleDeadline, hasMore = true, c.loop.now.Add(lingerTimeout), true
+		c.protocol.finishStreams()
+	}
+	if hasMore {
+		c.loop.enqueue(c)
+	}
+}
+
+func (c *connection) sendBatch(batch *batch) {
+	if c.tls != nil {
+		c.loop.ciphertext, c.tlsSocket.output = c.loop.ciphertext[:0], &c.loop.ciphertext
+		_, err := c.tls.Write(batch.scratch)
+		if c.tlsSocket.output, batch.chunks[0] = nil, c.loop.ciphertext; err != nil {
+			c.close()
+			return
+		}
+	}
+	if unsent := c.send(batch.chunks); len(unsent) > 0 {
+		c.backlog = batch.retain(unsent)
+	} else if c.isCongested && !c.isClosed {
+		// The kernel adds small writes to its last buffer regardless of the low
+		// watermark, which only epoll applies.
+		c.isBlocked, c.blockTime = true, c.loop.now
+		c.watchSocket(unix.EPOLL_CTL_MOD)
+	}
+}
+
+// send writes chunks and returns the suffix that the socket did not accept.
+func (c *connection) send(chunks [][]byte) [][]byte {
+	count, errno := sendChunks(c.descriptor, chunks, c.loop.vectors[:])
+	if errno == unix.EAGAIN {
+		count = 0
+	} else if errno != 0 {
+		c.close()
+		return nil
+	}
+	for index, chunk := range chunks {
+		if count < len(chunk) {
+			chunks[index], c.isBlocked, c.blockTime = chunk[count:], true, c.loop.now
+			return chunks[index:]
+		}
+		count -= len(chunk)
+	}
+	return nil
+}
+
+func (c *connection) measureRoundTrip() time.Duration {
+	info, err := unix.GetsockoptTCPInfo(c.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Rtt) * time.Microsecond
+}
+
+// markIdle starts the idle timeout.
+func (c *connection) markIdle() { c.idleDeadline = c.loop.now.Add(c.loop.server.options.IdleTimeout) }
+
+func (c *connection) checkTimeouts() {
+	now := c.loop.now
+	c.isCongested = c.isCongested && now.Sub(c.congestionTime) < congestionPeriod
+	switch {
+	case c.isBlocked:
+		if now.Sub(c.blockTime) > c.loop.server.options.WriteTimeout {
+			c.abort()
+		}
+	case c.isLingering:
+		if now.After(c.idleDeadline) {
+			c.close()
+		}
+	case c.protocol.isIdle() && now.After(c.idleDeadline):
+		c.protocol.beginShutdown()
+		c.loop.enqueue(c)
+	default:
+		c.protocol.checkTimeouts()
+	}
+}

@@ -1,0 +1,249 @@
+package httpserver
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// roundSize is the number of connections that a loop serves between two
+	// looks at its sockets and its mailbox.
+	roundSize         = 128
+	receiveBytesLimit = 32 << 10
+	// mailboxKey identifies the eventfd among the keys of connections.
+	mailboxKey = -1
+
+	socketEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	closeEvents  = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+)
+
+// loop serves a set of connections on one goroutine, which owns them and every
+// field outside the mailbox.
+type loop struct {
+	server          *server
+	connectionCount atomic.Int64
+	mailbox         mailbox
+
+	// epollFile lets Go's poller wait for epollDescriptor, so an idle loop holds no thread.
+	epollFile       *os.File
+	epollDescriptor int
+	// connections is indexed by epoll key. freeKeys are its nil elements.
+	connections []*connection
+	freeKeys    []int32
+	// first and last delimit the queue of connections that may have output.
+	first, last *connection
+	waitLists   map[*Signal]*waitList
+
+	// now and dateField are updated once per round.
+	now       time.Time
+	dateField *Field
+
+	// The buffers below are shared by all connections.
+	events              [2 * roundSize]unix.EpollEvent
+	vectors             [maxBatchChunks]unix.Iovec
+	received, plaintext [receiveBytesLimit]byte
+	ciphertext          []byte
+	headerBlock         []byte
+	batch               batch
+	request             requestBuilder
+	output              Output
+	signalled           []*waitList
+}
+
+// mailbox carries work from other goroutines to a loop.
+type mailbox struct {
+	mutex       sync.Mutex // guards the fields below
+	eventfd     int
+	isClosed    bool
+	connections []*connection
+	signalled   []*waitList
+}
+
+// wake must precede an addition. A mailbox that has content is already signalled.
+func (m *mailbox) wake() {
+	if !m.isClosed && len(m.connections)+len(m.signalled) == 0 {
+		// The eventfd is edge-triggered and never read, so any small increment serves.
+		_, _ = unix.Write(m.eventfd, eventfdIncrement)
+	}
+}
+
+var eventfdIncrement = binary.NativeEndian.AppendUint64(nil, 1)
+
+func newLoop(server *server) (*loop, error) {
+	epollDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("epoll_create1: %w", err)
+	}
+	eventfd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("eventfd: %w", err), unix.Close(epollDescriptor))
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: mailboxKey}
+	if err := errors.Join(unix.EpollCtl(epollDescriptor, unix.EPOLL_CTL_ADD, eventfd, &event), unix.SetNonblock(epollDescriptor, true)); err != nil {
+		return nil, errors.Join(fmt.Errorf("configure epoll: %w", err), unix.Close(epollDescriptor), unix.Close(eventfd))
+	}
+	return &loop{
+		server: server, mailbox: mailbox{eventfd: eventfd}, waitLists: map[*Signal]*waitList{},
+		epollFile: os.NewFile(uintptr(epollDescriptor), "epoll"), epollDescriptor: epollDescriptor,
+	}, nil
+}
+
+// postConnection passes a connection to the loop, unless the loop has stopped.
+func (l *loop) postConnection(accepted *connection) bool {
+	l.mailbox.mutex.Lock()
+	defer l.mailbox.mutex.Unlock()
+	if l.mailbox.isClosed {
+		return false
+	}
+	l.connectionCount.Add(1)
+	l.mailbox.wake()
+	l.mailbox.connections = append(l.mailbox.connections, accepted)
+	return true
+}
+
+func (l *loop) run(ctx context.Context) error {
+	defer l.closeAll()
+	rawEpoll, err := l.epollFile.SyscallConn()
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = l.epollFile.SetReadDeadline(time.Unix(1, 0)) })()
+	options := l.server.options
+	sweepInterval := min(time.Second, min(options.HeaderTimeout, options.IdleTimeout, options.WriteTimeout)/4)
+	var sweepTime time.Time
+	// serveUntilIdle returns false to wait for an event, and true when a sweep is due.
+	serveUntilIdle := func(uintptr) bool {
+		for l.runRound() {
+			if l.now.After(sweepTime) {
+				return true
+			}
+		}
+		return false
+	}
+	for {
+		sweepTime = time.Now().Add(sweepInterval)
+		if err := l.epollFile.SetReadDeadline(sweepTime); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		default:
+		}
+		if err := rawEpoll.Read(serveUntilIdle); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return fmt.Errorf("wait for epoll: %w", err)
+		}
+		l.sweep()
+	}
+}
+
+// runRound handles ready events and serves part of the queue. It reports whether
+// work may remain.
+func (l *loop) runRound() bool {
+	eventCount := pollEvents(l.epollDescriptor, l.events[:])
+	l.updateTime()
+	hasMail := false
+	for _, event := range l.events[:eventCount] {
+		if event.Fd == mailboxKey {
+			hasMail = true
+		} else if ready := l.connections[event.Fd]; ready != nil {
+			ready.handleEvents(event.Events)
+		}
+	}
+	// A key is reused only here, after the events that could refer to its old connection.
+	if hasMail {
+		l.readMailbox()
+	}
+	for range roundSize {
+		served := l.first
+		if served == nil {
+			return eventCount == len(l.events)
+		}
+		l.first, served.next, served.isQueued = served.next, nil, false
+		served.flush()
+	}
+	// The goroutines that bring media may be waiting for this processor.
+	runtime.Gosched()
+	return true
+}
+
+func (l *loop) updateTime() {
+	previous := l.now
+	if l.now = time.Now(); l.now.Unix() != previous.Unix() {
+		l.dateField = NewField("Date", l.now.UTC().Format(http.TimeFormat))
+	}
+}
+
+// enqueue schedules a flush of queued.
+func (l *loop) enqueue(queued *connection) {
+	if queued.isQueued {
+		return
+	}
+	if queued.isQueued = true; l.first == nil {
+		l.first = queued
+	} else {
+		l.last.next = queued
+	}
+	l.last = queued
+}
+
+func (l *loop) readMailbox() {
+	l.mailbox.mutex.Lock()
+	connections := l.mailbox.connections
+	l.mailbox.connections, l.mailbox.signalled, l.signalled = nil, l.signalled[:0], l.mailbox.signalled
+	l.mailbox.mutex.Unlock()
+	for _, list := range l.signalled {
+		list.wakeWaiters()
+	}
+	clear(l.signalled)
+	for _, accepted := range connections {
+		if len(l.freeKeys) == 0 {
+			l.freeKeys, l.connections = append(l.freeKeys, int32(len(l.connections))), append(l.connections, nil)
+		}
+		accepted.key, l.freeKeys = l.freeKeys[len(l.freeKeys)-1], l.freeKeys[:len(l.freeKeys)-1]
+		l.connections[accepted.key] = accepted
+		accepted.open(l)
+	}
+}
+
+// sweep applies the timeouts and drops unused wait lists.
+func (l *loop) sweep() {
+	l.updateTime()
+	for _, open := range l.connections {
+		if open != nil {
+			open.checkTimeouts()
+		}
+	}
+	for signal, list := range l.waitLists {
+		if list.isUnused() {
+			signal.unsubscribe(list)
+			delete(l.waitLists, signal)
+		}
+	}
+}
+
+func (l *loop) closeAll() {
+	l.mailbox.mutex.Lock()
+	l.mailbox.isClosed = true
+	l.mailbox.mutex.Unlock()
+	l.readMailbox()
+	for _, open := range l.connections {
+		if open != nil {
+			open.close()
+		}
+	}
+	for signal, list := range l.waitLists {
+		signal.unsubscribe(list)
+	}
+	_, _ = l.epollFile.Close(), unix.Close(l.mailbox.eventfd)
+}

@@ -1,0 +1,165 @@
+package httpserver
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// stream is one request on a connection, with the output that its Exchange has
+// produced and the connection has not taken yet.
+type stream struct {
+	connection *connection
+	exchange   Exchange
+	// body[bodyPosition:] has pendingSize bytes of shared chunks.
+	body         [][]byte
+	bodyPosition int
+	pendingSize  int
+
+	waitList     *waitList
+	waitPosition int
+	topic        Topic
+
+	isActive, isHead, isUrgent bool
+	// needsPoll is set by a broadcast. isDone is set once the body is complete.
+	needsPoll, isDone bool
+
+	// The fields below are used by HTTP/2 only.
+	id         uint32
+	sendWindow int
+	// isReceiving is true until the client ends its half of the stream.
+	isReceiving  bool
+	progressTime time.Time
+}
+
+func (s *stream) start(request *Request) {
+	if s.exchange == nil {
+		s.exchange = s.connection.loop.server.options.NewExchange()
+	}
+	s.isActive, s.needsPoll, s.isDone, s.isUrgent = true, true, false, false
+	s.isHead = string(request.Method) == "HEAD"
+	s.exchange.Start(request)
+}
+
+// canPoll reports whether the Exchange may have output and the earlier output is gone.
+func (s *stream) canPoll() bool { return s.needsPoll && s.pendingSize == 0 }
+
+// poll moves the Exchange's body to s. The result is valid until the loop's next poll.
+func (s *stream) poll() *Output {
+	loop := s.connection.loop
+	output := &loop.output
+	output.reset()
+	s.exchange.Poll(output)
+	if output.status != 0 {
+		output.fields, s.isUrgent = append(output.fields, loop.dateField), output.isUrgent
+	}
+	s.isDone = output.isDone || s.isHead && output.status != 0
+	if !s.isHead {
+		s.body, s.bodyPosition, s.pendingSize = append(s.body[:0], output.chunks...), 0, output.size
+	}
+	if s.needsPoll = !s.isDone && output.signal == nil; !s.isDone && output.signal != nil {
+		loop.findWaitList(output.signal).add(s, output.topic)
+	}
+	return output
+}
+
+// moveBody moves size bytes of the pending body to batch.
+func (s *stream) moveBody(batch *batch, size int) {
+	for s.pendingSize -= size; size > 0; {
+		chunk := s.body[s.bodyPosition]
+		if len(chunk) > size {
+			chunk, s.body[s.bodyPosition] = chunk[:size], chunk[size:]
+		} else {
+			s.body[s.bodyPosition] = nil
+			s.bodyPosition++
+		}
+		batch.appendShared(chunk)
+		size -= len(chunk)
+	}
+	// The burst at the start of a long response leaves a large list.
+	const maxRetainedChunks = 16
+	if s.pendingSize == 0 && cap(s.body) > maxRetainedChunks {
+		s.body = nil
+	}
+}
+
+// finish ends the request, whether or not its response is complete.
+func (s *stream) finish() {
+	if s.waitList != nil {
+		s.waitList.remove(s)
+	}
+	if s.isActive {
+		clear(s.body)
+		s.isActive, s.needsPoll, s.pendingSize = false, false, 0
+		s.exchange.Finish()
+	}
+}
+
+// waitList has the streams of one loop that wait for one Signal.
+type waitList struct {
+	loop *loop
+	// pending has the topics that were broadcast since the last wakeWaiters.
+	pending atomic.Uint32
+	waiters [TopicCount][]*stream
+	// wasUsed is cleared by each sweep.
+	wasUsed bool
+}
+
+func (l *loop) findWaitList(signal *Signal) *waitList {
+	list := l.waitLists[signal]
+	if list == nil {
+		list = &waitList{loop: l}
+		l.waitLists[signal] = list
+		signal.subscribe(list)
+	}
+	return list
+}
+
+func (w *waitList) notify(topics TopicSet) {
+	if w.pending.Or(uint32(topics)) == 0 {
+		mailbox := &w.loop.mailbox
+		mailbox.mutex.Lock()
+		defer mailbox.mutex.Unlock()
+		mailbox.wake()
+		mailbox.signalled = append(mailbox.signalled, w)
+	}
+}
+
+func (w *waitList) add(waiter *stream, topic Topic) {
+	waiter.waitList, waiter.topic, waiter.waitPosition = w, topic, len(w.waiters[topic])
+	w.waiters[topic], w.wasUsed = append(w.waiters[topic], waiter), true
+}
+
+func (w *waitList) remove(waiter *stream) {
+	waiters := w.waiters[waiter.topic]
+	last := len(waiters) - 1
+	waiters[last].waitPosition = waiter.waitPosition
+	waiters[waiter.waitPosition], waiters[last] = waiters[last], nil
+	w.waiters[waiter.topic], waiter.waitList = waiters[:last], nil
+}
+
+// wakeWaiters queues the connections of all broadcast topics before any is
+// served, so the responses of one connection share one write.
+func (w *waitList) wakeWaiters() {
+	topics := w.pending.Swap(0)
+	for topic, waiters := range w.waiters {
+		if topics&(1<<topic) == 0 {
+			continue
+		}
+		for _, waiter := range waiters {
+			waiter.waitList, waiter.needsPoll = nil, true
+			w.loop.enqueue(waiter.connection)
+		}
+		clear(waiters)
+		w.waiters[topic] = waiters[:0]
+	}
+}
+
+// isUnused reports whether no stream has waited here since the previous call.
+func (w *waitList) isUnused() bool {
+	isUnused := !w.wasUsed
+	w.wasUsed = false
+	for _, waiters := range w.waiters {
+		isUnused = isUnused && len(waiters) == 0
+	}
+	return isUnused
+}
