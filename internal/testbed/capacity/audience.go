@@ -1,0 +1,189 @@
+package capacity
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// reconnectDelay follows a viewer's error.
+const reconnectDelay = 500 * time.Millisecond
+
+// audience is a growing set of viewers of one server. Unlike the viewers of a
+// scenario they have no playout buffer and no ladder, so each is cheap.
+type audience struct {
+	mode      Mode
+	endpoint  endpoint
+	tlsConfig *tls.Config
+	recorder  recorder
+	channels  []*watchedChannel
+	// cumulativeWeights selects a channel by Zipf's law.
+	cumulativeWeights []float64
+	random            *rand.Rand
+	viewerCount       int
+	sessionLength     time.Duration
+	tasks             sync.WaitGroup
+}
+
+// watchedChannel has the audio and the video of one channel.
+type watchedChannel struct {
+	name   string
+	tracks [2]watchedTrack
+}
+
+type watchedTrack struct {
+	catalog
+	playlists playlistCache
+}
+
+func newAudience(mode Mode, endpoint endpoint, tlsConfig *tls.Config, channels []string, seed uint64) *audience {
+	a := &audience{mode: mode, endpoint: endpoint, tlsConfig: tlsConfig.Clone(), random: rand.New(rand.NewPCG(seed, 0))}
+	a.tlsConfig.ServerName, a.tlsConfig.NextProtos = loopbackHost, []string{"http/1.1"}
+	if mode.Transport == TransportHTTP2TLS {
+		a.tlsConfig.NextProtos = []string{"h2"}
+	}
+	total := 0.0
+	for rank, name := range channels {
+		channel := &watchedChannel{name: name}
+		channel.tracks[0].channel, channel.tracks[0].isAudio, channel.tracks[1].channel = name, true, name
+		total += 1 / float64(rank+1)
+		a.channels, a.cumulativeWeights = append(a.channels, channel), append(a.cumulativeWeights, total)
+	}
+	return a
+}
+
+// grow adds viewers evenly over duration until there are viewerCount. They stop
+// when ctx ends. The first viewers take one channel each.
+func (a *audience) grow(ctx context.Context, viewerCount int, duration time.Duration) {
+	const tick = 10 * time.Millisecond
+	perTick := int(math.Ceil(float64(viewerCount-a.viewerCount) * float64(tick) / float64(max(duration, tick))))
+	for a.viewerCount < viewerCount && ctx.Err() == nil {
+		for range min(perTick, viewerCount-a.viewerCount) {
+			if a.viewerCount < len(a.channels) {
+				a.startViewer(ctx, a.channels[a.viewerCount])
+			} else {
+				a.startSessions(ctx, rand.New(rand.NewPCG(a.random.Uint64(), 0)))
+			}
+			a.viewerCount++
+		}
+		time.Sleep(tick)
+	}
+}
+
+// startSessions starts a viewer of a random channel, and replaces it at the end of each session.
+func (a *audience) startSessions(ctx context.Context, random *rand.Rand) {
+	drawChannel := func() *watchedChannel {
+		return a.channels[sort.SearchFloat64s(a.cumulativeWeights, random.Float64()*a.cumulativeWeights[len(a.channels)-1])]
+	}
+	if a.sessionLength == 0 {
+		a.startViewer(ctx, drawChannel())
+		return
+	}
+	a.tasks.Go(func() {
+		for ctx.Err() == nil {
+			session, cancel := context.WithTimeout(ctx, time.Duration(random.ExpFloat64()*float64(a.sessionLength)))
+			a.startViewer(session, drawChannel())
+			<-session.Done()
+			cancel()
+		}
+	})
+}
+
+func (a *audience) startViewer(ctx context.Context, channel *watchedChannel) {
+	switch {
+	case a.mode.Protocol == ProtocolPush:
+		a.keepConnected(ctx, func(connection net.Conn) error { return a.watchPush(connection, channel) })
+	case a.mode.Transport == TransportHTTP2TLS:
+		a.keepConnected(ctx, func(connection net.Conn) error { return runChainsOverHTTP2(connection, a.newChains(channel)) })
+	default:
+		for position := range chainsPerViewer {
+			a.keepConnected(ctx, func(connection net.Conn) error { return runChainOverHTTP1(connection, a.newChains(channel)[position]) })
+		}
+	}
+}
+
+// keepConnected calls watch with a new connection until ctx ends.
+func (a *audience) keepConnected(ctx context.Context, watch func(net.Conn) error) {
+	a.tasks.Go(func() {
+		for {
+			err := a.watchOnce(ctx, watch)
+			if ctx.Err() != nil {
+				return
+			}
+			a.recorder.recordError(err)
+			time.Sleep(reconnectDelay)
+		}
+	})
+}
+
+func (a *audience) watchOnce(ctx context.Context, watch func(net.Conn) error) error {
+	address := a.endpoint.plainAddress
+	if a.mode.Transport != TransportHTTP1 {
+		address = a.endpoint.tlsAddress
+	}
+	connection, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	// A reset frees the port at once, for the next measurement.
+	_ = connection.(*net.TCPConn).SetLinger(0)
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	if a.mode.Transport == TransportHTTP1 {
+		return watch(connection)
+	}
+	return watch(tls.Client(connection, a.tlsConfig))
+}
+
+func formatPushPath(channel string) string {
+	return push.ChannelURL("", channel, "") + "push?tracks=audio,v0"
+}
+
+func (a *audience) watchPush(connection net.Conn, channel *watchedChannel) error {
+	var body io.Reader
+	var err error
+	if a.mode.Transport == TransportHTTP2TLS {
+		body, err = openHTTP2Stream(connection, formatPushPath(channel.name))
+	} else {
+		body, err = requestOverHTTP1(connection, bufio.NewReader(connection), formatPushPath(channel.name))
+	}
+	if err != nil {
+		return err
+	}
+	reader := push.NewReader(body)
+	reader.ReuseBuffer = true
+	var previous [2]*verifiedPart
+	for {
+		message, err := reader.ReadMessage()
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case push.Part:
+			position := 1
+			if message.Track == media.TrackAudio {
+				position = 0
+			}
+			if previous[position], err = channel.tracks[position].verify(message.Index, message.Data, previous[position]); err != nil {
+				return err
+			}
+			a.recorder.recordPart(previous[position])
+		case push.Gap:
+			a.recorder.recordError(fmt.Errorf("gap in %s with cause %s", message.Track, message.Cause))
+			if previous[1] = nil; message.Track == media.TrackIndex {
+				previous[0] = nil
+			}
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package capacity
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+)
+
+const (
+	// joinsPerCoreSecond paces the growth of an audience. settleTime follows it.
+	joinsPerCoreSecond = 1500
+	settleTime         = time.Second
+	// partsPerViewerSecond is five parts each of audio and video.
+	partsPerViewerSecond = 10
+	// minDeliveredShare allows for the parts that are in flight at a window's ends.
+	minDeliveredShare = 0.95
+	// reservedDescriptors are left to a process for everything but viewers.
+	reservedDescriptors = 1100
+)
+
+// trial is one run of one case.
+type trial struct {
+	options   Options
+	measured  Case
+	server    *runningServer
+	audience  *audience
+	idleBytes int64
+}
+
+// runCase starts the server and returns its largest passing measurement. If the
+// first one fails, it starts again with fewer viewers.
+func (b *bench) runCase(ctx context.Context, measured Case, seed uint64) (Measurement, error) {
+	for {
+		best, err := b.runTrial(ctx, measured, seed)
+		if err != nil || best.Failure == "" || b.options.FixedWindows > 0 || measured.FirstViewerCount <= b.options.ChannelCount {
+			return best, err
+		}
+		measured.FirstViewerCount = measured.FirstViewerCount * 2 / 3
+	}
+}
+
+func (b *bench) runTrial(ctx context.Context, measured Case, seed uint64) (Measurement, error) {
+	server, err := b.startServer(ctx, measured.Server)
+	if err != nil {
+		return Measurement{}, err
+	}
+	defer server.stop()
+	ctx, cancel := context.WithCancel(ctx)
+	viewers := newAudience(measured.Mode, server.endpoint, server.tlsConfig, b.channels, seed)
+	viewers.sessionLength = b.options.SessionLength
+	defer viewers.tasks.Wait()
+	defer cancel()
+	if measured.Protocol == ProtocolHLS {
+		if err := viewers.discoverAllPlaylists(ctx); err != nil {
+			return Measurement{}, err
+		}
+	}
+	// One viewer of each channel makes the server load its media.
+	viewers.grow(ctx, len(b.channels), 0)
+	time.Sleep(2 * settleTime)
+	t := &trial{options: b.options, measured: measured, server: server, audience: viewers, idleBytes: readUsage(server.pid).residentBytes}
+	if b.options.FixedWindows == 0 {
+		return t.search(ctx)
+	}
+	t.growAudience(ctx, measured.FirstViewerCount)
+	var last Measurement
+	for window := 0; window < b.options.FixedWindows && err == nil; window++ {
+		last, err = t.measureWindow(ctx)
+	}
+	return last, err
+}
+
+func (t *trial) growAudience(ctx context.Context, viewerCount int) {
+	joinTime := time.Second * time.Duration(viewerCount-t.audience.viewerCount) / time.Duration(joinsPerCoreSecond*len(t.options.ServerCores))
+	t.audience.grow(ctx, viewerCount, max(joinTime, settleTime))
+	time.Sleep(settleTime)
+}
+
+// search adds viewers until two windows in a row fail.
+func (t *trial) search(ctx context.Context) (best Measurement, err error) {
+	maxViewerCount := readFileLimit() - reservedDescriptors
+	if t.measured.Protocol == ProtocolHLS && t.measured.Transport != TransportHTTP2TLS {
+		maxViewerCount /= chainsPerViewer
+	}
+	for viewerCount := t.measured.FirstViewerCount; ; {
+		viewerCount = min(viewerCount, maxViewerCount)
+		t.growAudience(ctx, viewerCount)
+		current, err := t.measureWindow(ctx)
+		if err == nil && current.Failure != "" {
+			current, err = t.measureWindow(ctx)
+		}
+		switch {
+		case err != nil || current.Failure != "" && best.ViewerCount == 0:
+			return current, err
+		case current.Failure != "":
+			return best, nil
+		case viewerCount == maxViewerCount:
+			fmt.Fprintln(t.options.Progress, "the limit on open files ended the search")
+			return current, nil
+		}
+		// Batching makes each viewer cheaper as load rises, so a busy server still has room.
+		utilization := current.ServerCores / float64(len(t.options.ServerCores))
+		best, viewerCount = current, int(float64(viewerCount)*min(3, max(1.08, 0.95/utilization)))+1
+	}
+}
+
+func (t *trial) measureWindow(ctx context.Context) (Measurement, error) {
+	t.audience.recorder.takeObservation()
+	startTime, serverBefore, loadBefore := time.Now(), readUsage(t.server.pid), readProcessUsage(os.Getpid())
+	select {
+	case <-time.After(t.options.Window):
+	case <-ctx.Done():
+		return Measurement{}, ctx.Err()
+	}
+	observed, elapsed, serverAfter := t.audience.recorder.takeObservation(), time.Since(startTime).Seconds(), readUsage(t.server.pid)
+	result := Measurement{
+		ViewerCount: t.audience.viewerCount, P99: observed.p99,
+		ServerCores:    (serverAfter.cpuTime - serverBefore.cpuTime).Seconds() / elapsed,
+		LoadCores:      (readProcessUsage(os.Getpid()).cpuTime - loadBefore.cpuTime).Seconds() / elapsed,
+		BytesPerViewer: (serverAfter.residentBytes - t.idleBytes) / int64(t.audience.viewerCount),
+	}
+	switch delivered := float64(observed.partCount) / (partsPerViewerSecond * elapsed * float64(result.ViewerCount)); {
+	case observed.errorCount > 0:
+		result.Failure = fmt.Sprintf("%d errors, the last: %.80v", observed.errorCount, observed.lastError)
+	case observed.p99 >= t.options.MaxDelay:
+		result.Failure = "too slow"
+	case delivered < minDeliveredShare:
+		result.Failure = fmt.Sprintf("%.0f%% of the parts delivered", 100*delivered)
+	}
+	fmt.Fprintf(t.options.Progress, "%-25s %s\n", t.measured, result)
+	return result, observed.wrongContent
+}
