@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 // Section numbers in the HTTP/2 files refer to RFC 9113.
@@ -38,7 +37,7 @@ type http2Protocol struct {
 	// sendWindow is the connection's window, and streamWindow that of a new stream.
 	sendWindow, streamWindow int
 
-	decoder        *hpack.Decoder
+	decoder        fieldDecoder
 	header         headerState
 	lastStreamID   uint32
 	overheadFrames int
@@ -48,8 +47,7 @@ type http2Protocol struct {
 
 func newHTTP2(connection *connection) *http2Protocol {
 	p := &http2Protocol{connection: connection, sendWindow: initialWindowSize, streamWindow: initialWindowSize}
-	p.decoder = hpack.NewDecoder(headerTableSize, p.addField)
-	p.decoder.SetMaxStringLength(maxHeaderBytes)
+	p.decoder.tableLimit = headerTableSize
 	p.control = appendFrameHeader(nil, 12, http2.FrameSettings, 0, 0)
 	for _, setting := range []http2.Setting{
 		{ID: http2.SettingMaxConcurrentStreams, Val: maxConcurrentStreams}, {ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes},

@@ -6,8 +6,8 @@ import "bytes"
 type requestBuilder struct {
 	Request
 	target []byte
-	// name and value hold the current HTTP/2 field.
-	name, value []byte
+	// decodedText holds a Huffman-coded string of an HTTP/2 field.
+	decodedText bytes.Buffer
 }
 
 func (b *requestBuilder) reset(connection *connection) {
