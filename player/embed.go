@@ -14,7 +14,11 @@ var embedded embed.FS
 func Handler() http.Handler {
 	assets, _ := fs.Sub(embedded, "dist") // Fails only for an invalid path.
 	mux := http.NewServeMux()
-	mux.Handle("GET /player/", http.StripPrefix("/player/", http.FileServerFS(assets)))
+	mux.HandleFunc("GET /player/{name}", func(writer http.ResponseWriter, request *http.Request) {
+		// Asset names have no version, so an upgrade reaches browsers after this time.
+		writer.Header().Set("Cache-Control", "max-age=60")
+		http.ServeFileFS(writer, request, assets, request.PathValue("name"))
+	})
 	mux.HandleFunc("GET /watch/{channel}", func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(writer, request, assets, "watch.html")
 	})

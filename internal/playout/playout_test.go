@@ -1,0 +1,137 @@
+package playout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/ladder"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	partDuration = 200 * time.Millisecond
+	// arrivalAge is the usual time from a part's capture to its arrival.
+	arrivalAge = 500 * time.Millisecond
+)
+
+// fixture is a buffer whose part with index N was captured at N times partDuration.
+type fixture struct {
+	Buffer
+	audio, video []Span
+	skips        [][2]uint64
+	rungs        []int
+}
+
+func newFixture() *fixture {
+	f := new(fixture)
+	f.Buffer = New(f, 700*time.Millisecond)
+	f.IsLive = true
+	return f
+}
+
+func (f *fixture) Skip(first, last uint64)           { f.skips = append(f.skips, [2]uint64{first, last}) }
+func (f *fixture) SetRung(rung int, _ time.Duration) { f.rungs = append(f.rungs, rung) }
+
+func (f *fixture) Play(span Span) {
+	if span.Track == media.TrackAudio {
+		f.audio = append(f.audio, span)
+	} else {
+		f.video = append(f.video, span)
+	}
+}
+
+func buildPart(track media.Track, index uint64) Part {
+	start := time.Duration(index) * partDuration
+	return Part{Track: track, Index: index, Start: start, End: start + partDuration, Captured: start}
+}
+
+// receive delivers the parts [from, until) of tracks, each age after its capture.
+func (f *fixture) receive(from, until uint64, age time.Duration, tracks ...media.Track) {
+	for index := from; index < until; index++ {
+		for _, track := range tracks {
+			if part := buildPart(track, index); track == media.TrackAudio {
+				f.Pacer.ObserveArrival(part.Captured+age, age)
+				f.AddAudio(part.Captured+age, part)
+			} else {
+				f.AddVideo(part.Captured+age, part)
+			}
+		}
+		f.Advance(time.Duration(index)*partDuration + age + 3*partDuration/4)
+	}
+}
+
+func TestLateVideoIsShownFromItsArrival(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+	f.receive(5, 7, arrivalAge, media.TrackAudio)
+	f.AddVideo(1850*time.Millisecond, buildPart(media.VideoTrack(0), 5))
+	f.Close(2100 * time.Millisecond)
+
+	expected := Span{media.VideoTrack(0), 5, 1850 * time.Millisecond, 1900 * time.Millisecond, 1150 * time.Millisecond, 1200 * time.Millisecond, 700 * time.Millisecond}
+	assert.Equal(t, expected, f.video[len(f.video)-1])
+	for index, span := range f.audio {
+		assert.Equal(t, time.Duration(index)*partDuration+700*time.Millisecond, span.Start, "audio does not wait for video")
+	}
+	assert.Equal(t, []int{0, ladder.AudioOnly, Hold}, f.rungs)
+}
+
+func TestLowerRenditionYieldsToBufferedVideo(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 3, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+	f.receive(3, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0), media.VideoTrack(1))
+	f.receive(5, 8, arrivalAge, media.TrackAudio, media.VideoTrack(1))
+	f.receive(8, 10, arrivalAge, media.TrackAudio, media.VideoTrack(1), media.VideoTrack(0))
+	f.Close(time.Minute)
+	assert.Equal(t, []int{0, 1, 0, Hold}, f.rungs)
+	assert.Len(t, f.video, 10)
+}
+
+func TestShortStallIsCaughtUpWithoutASkip(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 5, arrivalAge, media.TrackAudio)
+	for index := uint64(5); index < 9; index++ {
+		f.AddAudio(2200*time.Millisecond, buildPart(media.TrackAudio, index))
+	}
+	f.receive(9, 50, arrivalAge, media.TrackAudio)
+	assert.Equal(t, 1200*time.Millisecond, f.audio[5].Delay)
+	assert.InDelta(t, 700, f.Delay().Milliseconds(), 20)
+	assert.Empty(t, f.skips)
+}
+
+func TestStaleBacklogIsSkipped(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 5, arrivalAge, media.TrackAudio)
+	for index := uint64(5); index < 25; index++ {
+		f.AddAudio(5*time.Second+time.Duration(index)*10*time.Millisecond, buildPart(media.TrackAudio, index))
+	}
+	f.receive(25, 60, arrivalAge, media.TrackAudio)
+	require.NotEmpty(t, f.skips)
+	assert.Equal(t, uint64(5), f.skips[0][0])
+	for _, span := range f.audio {
+		assert.LessOrEqual(t, span.Delay, ladder.MaxDelay)
+	}
+}
+
+func TestSteadilyLatePathPlaysUntilMaxAge(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 30, 3*time.Second, media.TrackAudio)
+	assert.InDelta(t, 3100, f.Delay().Milliseconds(), 100)
+	f.receive(30, 60, maxAge+time.Second, media.TrackAudio)
+	assert.Equal(t, uint64(29), f.audio[len(f.audio)-1].Index)
+	assert.Equal(t, Hold, f.Rung())
+}
+
+func TestClockIgnoresQueueingAndFollowsDrift(t *testing.T) {
+	var clock Clock
+	clock.ObserveRoundTrip(300 * time.Millisecond)
+	clock.ObserveRoundTrip(40 * time.Millisecond)
+	// The server's clock loses 100 ppm, and four of five messages wait in a queue.
+	readServerTime := func(now time.Duration) time.Time { return time.Unix(1_800_000_000, 0).Add(now - now/10_000) }
+	for now := time.Duration(0); now < 8*time.Hour; now += time.Second {
+		clock.ObserveServerTime(now+20*time.Millisecond+now%(5*time.Second)/10, readServerTime(now))
+		require.Less(t, (clock.ToLocal(readServerTime(now)) - now).Abs(), 7*time.Millisecond)
+	}
+}

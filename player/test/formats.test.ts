@@ -1,0 +1,94 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ClusterClock } from "../src/clock.js";
+import { encodeFiller, FILLER_INIT, readTimescale, readTiming } from "../src/fmp4.js";
+import { parsePlaylist } from "../src/hls-reader.js";
+import { PushDecoder, VIDEO_TIMESCALE } from "../src/protocol.js";
+
+function encodeVarint(value: number): number[] {
+  return value < 128 ? [value] : [(value % 128) + 128, ...encodeVarint(Math.floor(value / 128))];
+}
+
+function encodeMessage(type: number, ...body: number[]): number[] {
+  return [type, ...encodeVarint(body.length), ...body];
+}
+
+test("the push decoder gives the same messages for every chunk size, and skips unknown types", () => {
+  const [index, data] = [2 ** 32 + 7, new Uint8Array(300).fill(9)];
+  const body = new Uint8Array([
+    ...encodeMessage(1, ...encodeVarint(1_800_000_000_000_000), 50, 1, 0b1010),
+    ...encodeMessage(99, 1, 2, 3),
+    ...encodeMessage(98),
+    ...encodeMessage(4, 3, ...encodeVarint(index), ...data),
+    ...encodeMessage(5, 3, 2, 10, 12),
+    ...encodeMessage(7, 1),
+  ]);
+  for (let size = 1; size <= body.length; size++) {
+    let partCount = 0;
+    const decoder = new PushDecoder(() => partCount++);
+    const chunks = Array.from({ length: Math.ceil(body.length / size) }, (_, chunk) =>
+      body.subarray(chunk * size, (chunk + 1) * size),
+    );
+    assert.deepEqual(
+      chunks.flatMap((chunk) => [...decoder.decode(chunk)]),
+      [
+        { type: "status", serverTime: 1_800_000_000_000, degraded: true, available: 0b1010 },
+        { type: "part", track: 3, index, data },
+        { type: "gap", track: 3, cause: 2, from: 10, to: 12 },
+        { type: "end", reason: 1 },
+      ],
+    );
+    assert.equal(partCount, 1);
+  }
+});
+
+test("the push decoder rejects truncated and oversized messages", () => {
+  for (const body of [
+    encodeMessage(2, 1, 0),
+    encodeMessage(6, 5, 65),
+    [4, ...encodeVarint(1 << 30)],
+    [4, 255, 255, 255, 255, 255],
+  ]) {
+    assert.throws(() => [...new PushDecoder(() => {}).decode(new Uint8Array(body))], RangeError);
+  }
+});
+
+test("filler covers its range exactly, after 32 bits of ticks too", () => {
+  const start = 14 * 3600 * 1000;
+  assert.equal(readTimescale(FILLER_INIT.data), VIDEO_TIMESCALE);
+  for (const end of [start + 2, start + 100, start + 130]) {
+    assert.deepEqual(readTiming(encodeFiller(start, end), VIDEO_TIMESCALE), { start, end, keyframe: true });
+  }
+  assert.throws(() => readTiming(encodeFiller(0, 100).slice(0, 60), VIDEO_TIMESCALE), RangeError);
+});
+
+test("a playlist gives each part's position and capture time, and its events", () => {
+  const { parts, events, ended } = parsePlaylist(`#EXTM3U
+#EXT-X-MEDIA-SEQUENCE:20
+#EXT-X-MAP:URI="init-000000a0.mp4"
+#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:01.000Z
+#EXT-X-PART:DURATION=0.20000,URI="100.m4s?fallback=slate",INDEPENDENT=YES
+#EXTINF:0.20000,
+s20.m4s
+#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:01.200Z
+#EXT-X-DATERANGE:ID="a%22b",CLASS="com.livedge.event",START-DATE="1970-01-01T00:00:01.250Z",DURATION=0,X-TYPE="bid",X-DATA="eyJhIjo1fQ=="
+#EXT-X-PART:DURATION=0.10000,URI="101.m4s"
+#EXT-X-PART:DURATION=0.20000,URI="102.m4s"
+#EXT-X-ENDLIST
+`);
+  const initName = "init-000000a0.mp4";
+  assert.deepEqual(parts[0], { index: 100, segment: 20, part: 0, initName, independent: true, captureTime: 1000 });
+  assert.deepEqual(parts[2], { index: 102, segment: 21, part: 1, initName, independent: false, captureTime: 1300 });
+  assert.deepEqual(events, [{ id: 'a"b', type: "bid", programTime: 1250, data: { a: 5 } }]);
+  assert.ok(ended);
+});
+
+test("the clock ignores queueing and follows drift", () => {
+  const clock = new ClusterClock();
+  clock.observeRoundTrip(40);
+  const readServerTime = (now: number) => 1_800_000_000_000 + now * 0.9999;
+  for (let now = 0; now < 8 * 3600 * 1000; now += 1000) {
+    clock.observeServerTime(now + 20 + (now % 5000) / 10, readServerTime(now));
+    assert.ok(Math.abs(clock.measureAge(now, readServerTime(now))) < 7);
+  }
+});
