@@ -55,7 +55,7 @@ type PublisherOptions struct {
 	StreamKey string
 	// TLSConfig verifies the nodes. The default trusts the system's authorities.
 	TLSConfig *tls.Config
-	// Dial opens a TCP connection. The default is a net.Dialer.
+	// Dial opens a TCP connection. The default uses BBR where Linux allows it.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Connect replaces Dial and TLS for each address for which it returns a connection.
 	Connect func(address string) net.Conn
@@ -150,7 +150,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 		options.Now = time.Now
 	}
 	if options.Dial == nil {
-		options.Dial = new(net.Dialer).DialContext
+		options.Dial = (&net.Dialer{Control: selectCongestionControl}).DialContext
 	}
 	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{})}
 	p.originHeardAt = p.startTime.Add(firstOriginDelay)

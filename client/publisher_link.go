@@ -46,7 +46,7 @@ type linkState struct {
 
 	roundTrip, minRoundTrip          time.Duration
 	pingedAt, videoPingedAt, heardAt time.Time
-	// awaitingSince is the time of the first ping since the node was last heard, or zero.
+	// awaitingSince is when the oldest unanswered ping was sent, at the latest, or zero.
 	awaitingSince time.Time
 }
 
@@ -133,7 +133,6 @@ func (p *Publisher) runLink(ctx context.Context, link *nodeLink) error {
 	}
 	p.mutex.Lock()
 	link.connection = &linkConnection{cancel: cancel, wakeup: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
-	link.window.size = initialVideoWindow
 	for index, conn := range conns {
 		lane := publish.Lane(index)
 		link.enqueue(lane, publish.Hello{Lane: lane, Channel: p.options.Channel, StreamKey: p.options.StreamKey})
@@ -206,10 +205,13 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 	if lane == publish.LaneControl {
 		return link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), p.finish)
 	}
+	// An overdue pong shows a growing queue long before its round-trip time does.
+	if !link.awaitingSince.IsZero() && time.Since(link.awaitingSince) > link.minRoundTrip+2*maxQueueDelay {
+		return buffer
+	}
 	window, initialSize := &link.window, len(buffer)
-	buffer = link.video.appendMessages(buffer, &p.backlog, time.Since(p.startTime), min(maxBatchSize, window.size-window.inFlight()))
-	if window.sent += uint64(len(buffer) - initialSize); int(window.sent-window.probed) >= window.size/4 {
-		window.probed = window.sent
+	buffer = link.video.appendMessages(buffer, &p.backlog, time.Since(p.startTime), min(maxBatchSize, window.size/4, window.countAvailable()))
+	if window.addSent(len(buffer) - initialSize) {
 		buffer = publish.Append(buffer, publish.Ping{Value: window.sent})
 	}
 	return buffer
@@ -237,7 +239,7 @@ func (p *Publisher) readLane(link *nodeLink, lane publish.Lane, conn net.Conn) e
 func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lane publish.Lane, message publish.Message) ([]Acknowledgement, error) {
 	now := time.Now()
 	if lane == publish.LaneControl {
-		if link.heardAt, link.awaitingSince = now, (time.Time{}); link == p.active {
+		if link.heardAt = now; link == p.active {
 			p.originHeardAt = now
 		}
 	}
@@ -251,7 +253,7 @@ func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lan
 		if lane == publish.LaneControl {
 			p.handlePong(link, message, now)
 		} else {
-			link.window.delivered = min(max(link.window.delivered, message.Value), link.window.sent)
+			link.window.confirmDelivery(message.Value, now.Sub(p.startTime))
 		}
 		link.wake(publish.LaneVideo)
 	case publish.Acknowledgement:

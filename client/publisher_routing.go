@@ -66,7 +66,7 @@ func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing 
 	case !isReplica && link != p.active && (p.active != nil && !isOriginMissing || len(p.links) >= maxSeedLinks && link.connection == nil):
 		link.stop()
 	case link.connection == nil:
-	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout:
+	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout && now.Sub(link.heardAt) > pongTimeout:
 		link.disconnect(errPongTimeout)
 	case link == p.active || isOriginMissing || now.Sub(link.pingedAt) >= standbyPingInterval:
 		p.sendPing(link, now)
@@ -149,7 +149,7 @@ func (p *Publisher) selectOrigin() {
 		start.FirstUnacknowledged[track] = p.backlog.tracks[track].first
 	}
 	origin.control, origin.video = controlSender{}, videoSender{stream: uint64(time.Since(p.startTime))}
-	origin.reportedStandbys = nil
+	origin.window, origin.reportedStandbys = newVideoWindow(origin.window.sent, time.Since(p.startTime)), nil
 	origin.enqueue(publish.LaneControl, start)
 	origin.enqueue(publish.LaneVideo, start)
 	if p.options.OnOrigin != nil {
@@ -162,6 +162,9 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 	if sentAt < 0 || sentAt > receivedAt {
 		return
 	}
+	if link.awaitingSince = (time.Time{}); link.pingedAt.Sub(p.startTime) > sentAt {
+		link.awaitingSince = p.startTime.Add(sentAt + maintenanceInterval)
+	}
 	if link.roundTrip = receivedAt - sentAt; link.minRoundTrip == 0 || link.roundTrip < link.minRoundTrip {
 		link.minRoundTrip = link.roundTrip
 	}
@@ -171,7 +174,7 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 		p.clock.addSample(sentAt, receivedAt, pong.Time)
 	}
 	if link == p.active {
-		link.window.adjust(link.roundTrip-link.minRoundTrip, sentAt, receivedAt)
+		link.window.adjust(sentAt, link.roundTrip, link.minRoundTrip)
 	}
 	if p.session == 0 {
 		p.session = uint64(p.clock.start.UnixMicro())

@@ -13,13 +13,6 @@ const (
 	// maxLiveLag is how far a rendition may fall behind before its newest
 	// keyframe is sent ahead of the older frames.
 	maxLiveLag = 2 * time.Second
-
-	minVideoWindow     = 4 << 10
-	initialVideoWindow = 1 << 20
-	maxVideoWindow     = 4 << 20
-	// maxQueueDelay is the rise in the control lane's round-trip time at which
-	// video is taken to be delaying audio.
-	maxQueueDelay = 150 * time.Millisecond
 )
 
 // controlSender sends audio frames and the headers of video frames, in the
@@ -126,26 +119,4 @@ func (s *videoSender) findUnsent(queue *trackQueue, from uint64) (*queuedFrame, 
 		frame, number = queue.findUnacknowledged(number + 1)
 	}
 	return frame, number
-}
-
-// videoWindow limits the video bytes in flight, so that they cannot build a
-// queue on the uplink in which audio would wait. The video lane's pings carry
-// byte counts, and their pongs confirm delivery.
-type videoWindow struct {
-	size                    int
-	sent, probed, delivered uint64
-	// reducedAt is when size was last reduced. Earlier pings do not reflect that.
-	reducedAt time.Duration
-}
-
-func (w *videoWindow) inFlight() int { return int(w.sent - w.delivered) }
-
-// adjust takes the queueing delay of the control lane's ping that was sent at sentAt.
-func (w *videoWindow) adjust(queueDelay, sentAt, now time.Duration) {
-	switch {
-	case queueDelay < maxQueueDelay/2:
-		w.size = min(w.size+w.size/4+minVideoWindow/2, maxVideoWindow)
-	case queueDelay > maxQueueDelay && sentAt > w.reducedAt:
-		w.size, w.reducedAt = max(int(float64(w.size)*min(0.7, float64(maxQueueDelay)/float64(queueDelay))), minVideoWindow), now
-	}
 }

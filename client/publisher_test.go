@@ -85,6 +85,22 @@ func TestVideoLaneSendsLiveFramesOfLowRenditionsFirst(t *testing.T) {
 		decodeSentFrames(sender.appendMessages(nil, fillBacklog(4, top, low), 2500*time.Millisecond, maxBatchSize)))
 }
 
+func TestVideoWindowFollowsTheDeliveryRateWhenAudioQueues(t *testing.T) {
+	const minRoundTrip = 100 * time.Millisecond
+	window := newVideoWindow(0, 0)
+	window.addSent(initialVideoWindow)
+	assert.Zero(t, window.countAvailable())
+	window.confirmDelivery(100_000, time.Second)
+	window.adjust(time.Second, 5*minRoundTrip, minRoundTrip)
+	assert.Equal(t, 20_000, window.size)
+	window.adjust(time.Second+minRoundTrip, 5*minRoundTrip, minRoundTrip)
+	window.adjust(2*time.Second, minRoundTrip, minRoundTrip)
+	assert.Equal(t, 20_000, window.size, "neither an earlier ping nor an unused window changes the size")
+	assert.Negative(t, window.countAvailable())
+	window.adjust(3*time.Second, minRoundTrip, minRoundTrip)
+	assert.GreaterOrEqual(t, window.size, 40_000)
+}
+
 func TestClockEstimatorPrefersShortRoundTripsAndFollowsSteps(t *testing.T) {
 	var clock clockEstimator
 	start := time.Unix(1000, 0)

@@ -200,7 +200,7 @@ func runFFmpeg(t *testing.T, arguments ...string) string {
 func decodeFrames(t *testing.T, input string, outputOptions ...string) (videoChecksums []string, audioCount int) {
 	t.Helper()
 	arguments := append([]string{"-threads", "1", "-i", input}, outputOptions...)
-	output := runFFmpeg(t, append(arguments, "-autoscale", "0", "-vsync", "passthrough", "-enc_time_base", "1:90000", "-f", "framecrc", "-")...)
+	output := runFFmpeg(t, append(arguments, "-fps_mode", "passthrough", "-enc_time_base", "1:90000", "-f", "framecrc", "-")...)
 	hasVideo := strings.Contains(output, "#media_type 0: video")
 	for line := range strings.Lines(output) {
 		if fields := strings.Split(line, ","); hasVideo && fields[0] == "0" {

@@ -78,7 +78,9 @@ func TestFFmpegPublishesByRTMPSAndPlaysInAnotherRegion(t *testing.T) {
 	stopObserving := observeTracks(t, edgeURL, channel.ID, "audio", "v0")
 	var publishing sync.WaitGroup
 	defer publishing.Wait()
-	publishing.Go(func() { publishClip(t, clip, formatStreamURL(findRegionalNode(running, "north").RTMPSURL, channel)) })
+	publishing.Go(func() {
+		publishClip(t, clip, formatStreamURL(findRegionalNode(running, "north").RTMPSURL, channel), "-tls_verify", "1", "-ca_file", running.CAFile)
+	})
 
 	playlistURL := edgeURL + "/live/ch0/index.m3u8"
 	waitForPlaylist(t, playlistURL)

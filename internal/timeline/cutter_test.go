@@ -150,7 +150,7 @@ func TestAudioDoesNotWaitForVideoData(t *testing.T) {
 	assert.Less(t, s.findLongestPause(), 220*time.Millisecond)
 	assert.Equal(t, noFrames, summary.discardedCount)
 	assert.Zero(t, summary.lateCount[media.TrackAudio])
-	assert.Equal(t, 60, summary.lateCount[media.TrackVideo0], "video is absent from 1 s into the delay until the next keyframe after it")
+	assert.Equal(t, 90, summary.lateCount[media.TrackVideo0], "video is absent from 1 s into the delay until the first keyframe 1 s after it")
 }
 
 func TestAudioFollowsItsTimestampsForEightHours(t *testing.T) {

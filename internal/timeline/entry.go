@@ -147,7 +147,7 @@ func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *me
 		input.addSlot(target)
 		return target.frameRange
 	}
-	trackEntry.Present = !input.track.IsVideo() || c.isDecodable(input) && !input.isStarved(now)
+	trackEntry.Present = !input.track.IsVideo() || !input.checkStarved(now) && c.isDecodable(input)
 	trackEntry.Keyframe = trackEntry.Present && (!input.track.IsVideo() || input.pending[0].Keyframe)
 	target.frames, target.prefix = input.pending[:count:count], input.prefix
 	target.first, target.count = target.frames[0].Number, count
@@ -165,10 +165,13 @@ func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *me
 	return target.frameRange
 }
 
-// isStarved reports whether the host announces frames whose data it cannot deliver.
-func (i *input) isStarved(now time.Time) bool {
-	awaited := i.held[i.nextData]
-	return awaited != nil && now.Sub(awaited.arrivedAt) > maxDataDelay
+// checkStarved reports whether the host has recently announced frames whose data it could not deliver.
+func (i *input) checkStarved(now time.Time) bool {
+	if awaited := i.held[i.nextData]; awaited != nil && now.Sub(awaited.arrivedAt) > maxDataDelay {
+		i.starvedAt = now
+	}
+	// Without this delay a track would be present for a moment whenever its host skips to a keyframe.
+	return now.Sub(i.starvedAt) < maxDataDelay
 }
 
 // placeInSegment sets the entry's segment, discontinuity sequence and configurations.

@@ -78,9 +78,10 @@ type input struct {
 	// held has the video frames that are not yet encoded, by number.
 	held map[uint64]*frame
 	// nextData is the number after the newest frame whose data has arrived.
-	nextData uint64
-	prefix   videoEncoder
-	aligner  audioAligner
+	nextData  uint64
+	starvedAt time.Time
+	prefix    videoEncoder
+	aligner   audioAligner
 
 	// lastDecodeTime is valid if hasFrames is true.
 	hasFrames      bool
