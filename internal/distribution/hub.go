@@ -98,6 +98,9 @@ type Hub struct {
 	metrics     *metrics
 	router      router
 	fetchBudget fetchBudget
+	detours     detourGuard
+	// backhaulBytes were received from relays since the last refresh.
+	backhaulBytes atomic.Int64
 	// routeLimiter limits the route changes that no failure forces.
 	routeLimiter *rate.Limiter
 	// warmUpCount is the number of placement moves in progress.
@@ -166,12 +169,12 @@ func (h *Hub) runTick(now time.Time) {
 		s.mutex.Unlock()
 	}
 	for _, value := range h.peers.Range {
-		p := value.(*peer)
-		if h.allocateLink(p); isRefresh {
-			p.renewDetourLimit()
-		}
+		h.allocateLink(value.(*peer))
 	}
 	if isRefresh {
+		self, _ := h.Directory.Members().FindNode(h.Self.Name)
+		declared, bitsPerSecond := float64(self.Capacity.BackhaulBitsPerSecond), 8*float64(h.backhaulBytes.Swap(0))/refreshInterval.Seconds()
+		h.detours.renew(declared > 0 && bitsPerSecond > fullBackhaulShare*declared)
 		h.metrics.streams.Set(float64(len(streams)))
 		h.routeLimiter.SetLimit(max(minRouteChangeRate, routeChangeShare*rate.Limit(len(streams))))
 	}

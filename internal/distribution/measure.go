@@ -30,7 +30,9 @@ func (s *stream) getAge(entry *media.IndexEntry) time.Duration {
 }
 
 func (s *stream) measureArrival(received *item, size int) {
-	s.receivedBytes += int64(size)
+	if s.receivedBytes += int64(size); s.isFedByRelay() {
+		s.hub.backhaulBytes.Add(int64(size))
+	}
 	s.hub.metrics.receivedBytes[received.itemType].Add(float64(size))
 }
 

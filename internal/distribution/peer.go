@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -16,10 +17,6 @@ const (
 	minReturnDelay = 3 * time.Second
 	maxReturnDelay = time.Minute
 	failureMemory  = 2 * time.Minute
-	// congestionMemory is how long a link that was congested takes no detours.
-	congestionMemory = 15 * time.Second
-	// initialDetourLimit is the number of detours through a peer in the first second.
-	initialDetourLimit = 2
 	// maxBatchBytes is the size at which a batch of requests is sent at once.
 	maxBatchBytes = 8 << 10
 )
@@ -32,11 +29,6 @@ type peer struct {
 	usedAt atomic.Int64
 	// isShedding is set while some subscriber on the link loses demanded video.
 	isShedding atomic.Bool
-	// congestedAt is the last time at which the peer said that its link to this node is congested.
-	congestedAt atomic.Pointer[time.Time]
-	// detourCount channels have made a detour through the peer since the last
-	// refresh, of detourLimit that may. Only Hub.Run uses them.
-	detourCount, detourLimit int
 	// isAllocated is set while subscribers are limited to a rate. Only Hub.Run uses it.
 	isAllocated bool
 	// warmSession is 1 more than the session in which the link was warmed. Only Hub.Run uses it.
@@ -78,24 +70,6 @@ func (p *peer) update(status transport.PeerStatus, now time.Time) bool {
 	return status.Silent != previous.Silent || status.Session != previous.Session
 }
 
-func (p *peer) markCongested(now time.Time) { p.congestedAt.Store(&now) }
-
-func (p *peer) wasCongested(now time.Time) bool {
-	congestedAt := p.congestedAt.Load()
-	return congestedAt != nil && now.Sub(*congestedAt) < congestionMemory
-}
-
-// admitsDetour reports whether one more channel may take a detour through the
-// peer. An idle link looks free even if it shares the bottleneck, so the limit
-// starts low and doubles every second in which it is reached.
-func (p *peer) admitsDetour(now time.Time) bool {
-	return !p.wasCongested(now) && p.detourCount < max(p.detourLimit, initialDetourLimit)
-}
-
-func (p *peer) renewDetourLimit() {
-	p.detourCount, p.detourLimit = 0, max(2*p.detourCount, p.detourLimit/2)
-}
-
 // getPeer returns the peer called name, and keeps its link watched.
 func (h *Hub) getPeer(name string) *peer {
 	value, found := h.peers.Load(name)
@@ -131,10 +105,14 @@ func (h *Hub) getPeerStatus(name string) transport.PeerStatus {
 
 // pollPeers refreshes the peers in use and reports whether any has changed.
 func (h *Hub) pollPeers(now time.Time) (hasChanged bool) {
-	tick := h.tickCount.Load()
+	tick, members := h.tickCount.Load(), h.Directory.Members()
 	for _, value := range h.peers.Range {
 		if p := value.(*peer); !isIdle(p.usedAt.Load(), tick) {
-			hasChanged = p.update(h.getPeerStatus(p.name), now) || hasChanged
+			status := h.getPeerStatus(p.name)
+			hasChanged = p.update(status, now) || hasChanged
+			if node, _ := members.FindNode(p.name); node.Role == cluster.RoleRegional {
+				h.detours.observeLink(node.Region, status, now)
+			}
 		}
 	}
 	return hasChanged

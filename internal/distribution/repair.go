@@ -15,6 +15,7 @@ const (
 	// trip and twice the previous timeout. TCP loses a part only with a
 	// connection or a deadline, so the timeouts allow for retransmission.
 	indexFetchTimeout = 60 * time.Millisecond
+	lateFetchTimeout  = 200 * time.Millisecond
 	videoFetchTimeout = 300 * time.Millisecond
 	maxVideoFetches   = 3
 	// starvedPartCount overdue parts in a row make a relay report a track as shed.
@@ -73,12 +74,16 @@ func (s *stream) repairIndex(now time.Time) {
 	if s.next == 0 || s.primary == nil {
 		return
 	}
+	isAlternative := func(c candidate) bool { return c.name != s.primary.name && s.isWorthTrying(c, now) }
 	for index := s.next; index <= min(s.newestSaved, s.next+maxIndexFetchSpan); index++ {
 		r := s.ensureRow(index)
 		timeout := indexFetchTimeout
-		if !s.isWarm || s.previous != nil {
-			// The backfill of a new subscription is still on its way.
-			timeout = videoFetchTimeout
+		if s.primary.newest < index && !slices.ContainsFunc(s.candidates, isAlternative) {
+			return // The record is late, and a second copy would lengthen the queue that delays it.
+		}
+		if !s.isWarm || s.previous != nil || s.primary.newest < index {
+			// The record, or the backfill of a new subscription, is probably on its way.
+			timeout = lateFetchTimeout
 		}
 		if current := r.ensureSlot(media.TrackIndex); !current.isSaved && s.isFetchDue(current, timeout, now) {
 			s.sendFetch(r, media.TrackIndex)
@@ -111,7 +116,9 @@ func (s *stream) repairVideo(now time.Time) {
 			if current.fetchCount == 1 && r.index+2*livePartCount >= s.next {
 				s.observeMiss(current, now)
 			}
-			s.sendFetch(r, track)
+			if current.part != nil || !s.primary.isCongested {
+				s.sendFetch(r, track)
+			}
 		}
 		s.cursors[track] = max(s.cursors[track], cursor)
 	}

@@ -70,8 +70,8 @@ type upstream struct {
 	// linkDelay is the smoothed one-way delay from the primary, and transit that
 	// of index records from the origin.
 	linkDelay, transit time.Duration
-	// missedAt, congestedAt and isolatedAt are the last times of those conditions.
-	missedAt, congestedAt, isolatedAt time.Time
+	// missedAt and isolatedAt are the last times of those conditions.
+	missedAt, isolatedAt time.Time
 }
 
 // updateRoute replaces a failed or inferior primary, and opens and closes probes.
@@ -174,14 +174,15 @@ func (s *stream) compareSources(now time.Time) {
 	isLagging := slices.ContainsFunc(s.rows.getRowsFrom(s.primary.newest+1), func(r *row) bool {
 		return !r.announcedAt.IsZero() && now.Sub(r.announcedAt) > maxLag
 	})
+	isShared := s.hub.detours.isShared(now)
 	var best *source
 	for _, src := range s.sources {
-		isCurrent := src.newest >= s.primary.newest && src.sampleCount >= minLagSamples && src.peer.state.Load().isStable(now) &&
-			(src.bias <= s.primary.bias || src.peer.admitsDetour(now))
+		isCurrent := src.newest >= s.primary.newest && src.sampleCount >= minLagSamples && src.peer.state.Load().isStable(now)
 		if isLagging {
-			isCurrent = src.newest > s.primary.newest && (src.bias < s.primary.bias || !src.peer.wasCongested(now) || s.isPrimaryStalled(now))
+			isCurrent = src.newest > s.primary.newest
 		}
-		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && (best == nil || src.getCost() < best.getCost()) {
+		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && s.isWorthTrying(src.candidate, now) &&
+			(best == nil || src.getCost(isShared) < best.getCost(isShared)) {
 			best = src
 		}
 	}
@@ -189,19 +190,21 @@ func (s *stream) compareSources(now time.Time) {
 	case best == nil:
 	case isLagging:
 		s.switchPrimary(best.candidate, "lag", now)
-	case best.getCost()+switchMargin < s.primary.getCost() && age >= s.dwell && s.hub.routeLimiter.AllowN(now, 1):
+	case best.getCost(isShared)+switchMargin >= s.primary.getCost(isShared) || age < s.dwell:
+	case (best.bias < s.primary.bias || s.hub.detours.admit(best.region)) && s.hub.routeLimiter.AllowN(now, 1):
 		if age > 2*maxRouteDwell {
 			s.dwell = 0
 		}
 		s.dwell = min(max(2*s.dwell, minRouteDwell), maxRouteDwell)
-		best.peer.detourCount++
 		s.switchPrimary(best.candidate, "cost", now)
 	}
 }
 
-// isPrimaryStalled reports whether the primary has stopped, as opposed to running late.
-func (s *stream) isPrimaryStalled(now time.Time) bool {
-	return now.Sub(s.primary.announcedAt) > edgeStallTimeout
+// isWorthTrying reports whether c is preferred to the primary, or is likely to
+// have room, or there is nothing to lose because the stream has stopped.
+func (s *stream) isWorthTrying(c candidate, now time.Time) bool {
+	return c.bias < s.primary.bias || now.Sub(s.releasedAt) > outageThreshold ||
+		s.hub.detours.hasRoom(c.region, now) || s.hub.Config.Testing.IsDisabled("detour_guard")
 }
 
 // isStalled reports whether a live channel has had no entry for timeout.
@@ -215,27 +218,22 @@ func (s *stream) isStalled(timeout time.Duration, now time.Time) bool {
 func (s *stream) watchReplicas(now time.Time) {
 	isLocal := s.primary.name == s.hub.Self.Name
 	hasNothing := s.manifest.Last() == nil && now.Sub(s.switchedAt) > 2*tickInterval
-	isNeeded := !isLocal || hasNothing || s.isStalled(relayStallTimeout, now) || !s.blockedAt.IsZero()
-	if isNeeded || s.transit > slowTransit || s.starved != 0 || now.Sub(s.missedAt) < refreshInterval {
+	if !isLocal || hasNothing || s.isStalled(relayStallTimeout, now) || s.transit > slowTransit || s.starved != 0 || now.Sub(s.missedAt) < refreshInterval {
 		for _, c := range s.candidates {
 			// A congested link has no room even for notices that lead nowhere.
-			if isNeeded || !s.hub.getPeer(c.name).wasCongested(now) {
+			if !isLocal || hasNothing || s.isWorthTrying(c, now) {
 				s.ensureSource(c).expiresAt = now.Add(watchDuration)
 			}
 		}
 	}
-	if s.transit > slowTransit || slices.ContainsFunc(s.sources, func(src *source) bool { return src.isCongested }) {
-		s.congestedAt = now
+	isEligible := func(src *source) bool {
+		return !isLocal && src != s.primary && s.isUsable(src.candidate, src.peer, now) && s.hub.detours.hasRoom(src.region, now)
 	}
-	if isLocal || now.Sub(s.congestedAt) < congestionMemory {
-		s.secondary = nil
-		return
-	}
-	if s.secondary != nil && (s.secondary == s.primary || !s.isUsable(s.secondary.candidate, s.secondary.peer, now)) {
+	if s.secondary != nil && !isEligible(s.secondary) {
 		s.secondary = nil
 	}
 	for _, src := range s.sources {
-		if src != s.primary && s.isUsable(src.candidate, src.peer, now) && (s.secondary == nil || src.lag+switchMargin < s.secondary.lag) {
+		if isEligible(src) && (s.secondary == nil || src.lag+switchMargin < s.secondary.lag) {
 			s.secondary = src
 		}
 	}
@@ -261,7 +259,7 @@ func (s *stream) probeAlternative(now time.Time) {
 		if c.name == s.primary.name || !isPreferred && (!isStalled && !isBad || c.region == s.primary.region) {
 			continue
 		}
-		if p := s.hub.getPeer(c.name); s.isUsable(c, p, now) && p.state.Load().isStable(now) && (isPreferred || isStalled || !p.wasCongested(now)) {
+		if p := s.hub.getPeer(c.name); s.isUsable(c, p, now) && p.state.Load().isStable(now) && s.isWorthTrying(c, now) {
 			if choices = append(choices, c); isPreferred {
 				break
 			}

@@ -14,6 +14,9 @@ import (
 // to return. One that is carried may use the whole rate, which prevents flapping.
 const stepUpHeadroom = 0.9
 
+// trackOverhead is the rate in bit/s of a track's message headers and fMP4 boxes.
+const trackOverhead = 8000
+
 // linkClaim is what one subscriber needs of a link.
 type linkClaim struct {
 	subscriber *subscriber
@@ -35,7 +38,7 @@ func (c *linkClaim) getBitrate(allowed media.TrackSet) (bitrate int64) {
 		tracks |= allowed & -allowed
 	}
 	for track := range tracks.All() {
-		bitrate += int64(c.bitrates[track])
+		bitrate += int64(c.bitrates[track]) + trackOverhead
 	}
 	return bitrate
 }

@@ -14,7 +14,7 @@ func TestAllocateRenditions(t *testing.T) {
 	low, lowAndMiddle := newTrackSet(lowTrack), newTrackSet(lowTrack, middleTrack)
 	for _, test := range []struct {
 		name                  string
-		bitsPerSecond         int64
+		kilobitsPerSecond     int64
 		carried               media.TrackSet
 		expectedHot, expected media.TrackSet
 	}{
@@ -27,10 +27,10 @@ func TestAllocateRenditions(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			claim := linkClaim{renditions: allTracks, demanded: newTrackSet(topTrack), carried: test.carried}
-			claim.bitrates[topTrack], claim.bitrates[middleTrack], claim.bitrates[lowTrack] = 2500, 1200, 500
+			claim.bitrates[topTrack], claim.bitrates[middleTrack], claim.bitrates[lowTrack] = 2500_000-trackOverhead, 1200_000-trackOverhead, 500_000-trackOverhead
 			claims := []linkClaim{claim, claim}
 			claims[1].rank = 10
-			allocateRenditions(claims, test.bitsPerSecond)
+			allocateRenditions(claims, 1000*test.kilobitsPerSecond)
 			require.Equal(t, 10, claims[0].rank)
 			require.Equal(t, []media.TrackSet{test.expectedHot, test.expected}, []media.TrackSet{claims[0].carried, claims[1].carried})
 		})
@@ -95,7 +95,7 @@ func TestRelayReportsVideoThatReplicationSheds(t *testing.T) {
 
 		// Only the link from the origin stays narrow, so the other follower is a detour.
 		s.updateLink("c-0", "b-0", func(link *simulatedLink) { link.videoBitsPerSecond = 0 })
-		time.Sleep(congestionMemory)
+		time.Sleep(sharedBottleneckMemory)
 		require.Equal(t, "c-0", s.getPrimary(TierRelay, "b-0"))
 		require.Equal(t, allTracks, v.Available())
 		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)

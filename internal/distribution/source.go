@@ -112,8 +112,8 @@ func (s *stream) observeSource(src *source, r *row, received *item) {
 	}
 	if r.index > src.newest {
 		src.newest, src.announcedAt, src.isCongested = r.index, now, received.has(flagCongested)
-		if src.isCongested {
-			src.peer.markCongested(now)
+		if src.isCongested && src.depth == 0 {
+			s.hub.detours.observeCongestion(src.region, now)
 		}
 		if !received.has(flagBackfill) {
 			smooth(&src.lag, now.Sub(r.announcedAt))
@@ -139,9 +139,10 @@ func (src *source) countMiss() { src.missRate += (1 - src.missRate) / smoothing 
 // isImpaired reports whether the source fails to deliver the demanded video.
 func (src *source) isImpaired() bool { return src.isCongested || src.missRate > 0.5 }
 
-// getCost returns the figure that route selection minimizes.
-func (src *source) getCost() time.Duration {
-	if src.isImpaired() {
+// getCost returns the figure that route selection minimizes. Behind a shared
+// bottleneck, no route is less impaired than another.
+func (src *source) getCost(isBottleneckShared bool) time.Duration {
+	if src.isImpaired() && !isBottleneckShared {
 		return src.bias + src.lag + impairmentPenalty
 	}
 	return src.bias + src.lag
