@@ -170,7 +170,8 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 
 func (s *stream) mayPromise(request *prepareRequest) bool {
 	if s.origin != nil {
-		return request.from == s.origin.successor || s.origin.idle && request.message.hasFlag(flagHostWaiting)
+		isSuccessor := request.from == s.origin.successor && s.machine.now < s.origin.successorUntil
+		return isSuccessor || s.origin.idle && request.message.hasFlag(flagHostWaiting)
 	}
 	if request.message.hasFlag(flagForced) {
 		return true
@@ -183,9 +184,6 @@ func (s *stream) mayPromise(request *prepareRequest) bool {
 }
 
 func (s *stream) promise(request *prepareRequest) {
-	if s.origin != nil {
-		s.origin.successor = request.from
-	}
 	s.raisePromise(request.message.epoch)
 	s.unansweredPrepare, s.handOverUntil = request, 0
 	s.campaignAfter = s.machine.now + request.from.RoundTrip + candidateGrace
@@ -248,7 +246,7 @@ func (s *stream) handleResign(message *Message) {
 func (s *stream) handOver(target string, forced bool) {
 	for _, other := range s.peers {
 		if other.name == target || target == "" && !other.Silent {
-			s.origin.successor = other
+			s.origin.successor, s.origin.successorUntil = other, s.machine.now+progressTimeout
 			s.send(other, Message{kind: typeHandOver, epoch: s.promised, flags: selectFlag(forced, flagForced)})
 			return
 		}
@@ -264,13 +262,18 @@ func (s *stream) handleHandOver(message *Message) {
 	}
 }
 
+// resign steps down when no other origin is known, and tells the followers to elect one.
+func (s *stream) resign() {
+	if s.origin != nil {
+		s.broadcast(Message{kind: typeResign, epoch: s.promised})
+		s.stepDown()
+	}
+}
+
 // stepDown ends this node's time as the origin. Its proposals stay, as tentative records.
 func (s *stream) stepDown() {
 	if s.origin == nil {
 		return
-	}
-	if s.origin.successor == nil {
-		s.broadcast(Message{kind: typeResign, epoch: s.promised})
 	}
 	s.origin, s.hostWaitsUntil, s.campaignAfter = nil, 0, s.machine.now+candidateGrace
 	s.machine.effects.OnStatusChange(s.id)

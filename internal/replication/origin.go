@@ -28,8 +28,9 @@ type originState struct {
 	// recovered reports that the inherited entries are proposed, and active that they are saved.
 	recovered, active bool
 	idle              bool
-	// successor is the peer that was asked to take over.
-	successor *peer
+	// successor is the peer that may take over until successorUntil.
+	successor      *peer
+	successorUntil time.Duration
 
 	// Entries below firstOwnIndex are inherited. last is the entry before nextIndex.
 	firstOwnIndex, nextIndex uint64
@@ -109,8 +110,7 @@ func (s *stream) appendEntry(record Record) bool {
 	}
 	record.Term, record.PreviousTerm, record.Time = s.promised, origin.last.Term, max(record.Time, origin.last.Time)
 	if !s.propose(record) {
-		origin.successor = nil
-		s.stepDown()
+		s.resign()
 		return false
 	}
 	s.extendChain(s.log.pending[record.Slot])
@@ -224,8 +224,7 @@ func (s *stream) tickOrigin() {
 		return
 	}
 	if stall := now - origin.progressAt - 2*s.getQuorumRoundTrip(); stall >= progressTimeout || stall >= quorumLossTimeout && s.hasLostQuorum() {
-		origin.successor = nil
-		s.stepDown()
+		s.resign()
 		return
 	}
 	if now >= origin.resendAt {

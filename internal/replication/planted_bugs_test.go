@@ -23,7 +23,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"ignore epochs when logs differ", "stream.go", "current.Epoch >= record.Epoch", "record.Epoch != s.promised"},
 	{"recover entries that continue a discarded one", "origin.go", " || pending.PreviousTerm != origin.last.Term", ""},
 	{"rewrite an inherited slot without a quorum read", "origin.go", "if record.Index < origin.firstOwnIndex {", "if false {"},
-	{"trust the disk after a restart", "stream.go", "isFirst && isNew && config.Version == 0", "isFirst"},
+	{"trust the disk after a restart", "stream.go", "isFirst && isNew && config.Version == 0 && s.promised == 0", "isFirst"},
 	{"leave the earlier process's epoch unfenced", "catchup.go", "owner == s.machine.self || ", ""},
 	{"report a forgotten slot as absent", "repair.go", "s.isRepaired() && !s.log.damaged[slot]", "s.isVoter()"},
 	{"count a promise from a voter's earlier process", "catchup.go", "\t\ts.campaign = nil\n", ""},

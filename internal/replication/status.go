@@ -45,6 +45,9 @@ type Status struct {
 	VideoLateFor time.Duration
 }
 
+// IsShowRunning reports whether the last saved entry expects another.
+func (s *Status) IsShowRunning() bool { return s.Top.Size > 0 && !s.Top.EndsShow }
+
 // GetStatus returns the status of a stream, which is zero if the stream is unknown.
 func (m *Machine) GetStatus(id StreamID) Status {
 	s := m.streams[id]

@@ -57,7 +57,7 @@ func (s *stream) configure(config Config, isNew bool) {
 		return
 	}
 	// After a skipped version, another node may have held this seat in between.
-	isContinuous := s.member && config.Version == s.config.Version+1 || isFirst && isNew && config.Version == 0
+	isContinuous := s.member && config.Version == s.config.Version+1 || isFirst && isNew && config.Version == 0 && s.promised == 0
 	s.config, s.member, s.peers = config, slices.Contains(config.Replicas, s.machine.self), nil
 	for _, name := range config.Replicas {
 		if name != s.machine.self {
@@ -67,10 +67,10 @@ func (s *stream) configure(config Config, isNew bool) {
 	s.campaign, s.unansweredPrepare, s.follower.parked, s.repair.round = nil, nil, nil, nil
 	switch {
 	case !s.member:
-		s.stepDown()
+		s.resign()
 		s.catchUp = nil
 	case !isContinuous || s.catchUp != nil:
-		s.stepDown()
+		s.resign()
 		s.startCatchUp()
 	}
 	s.scheduleRepair(0)

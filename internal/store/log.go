@@ -326,7 +326,9 @@ func (l *partLog) expire(cutoff int64) error {
 			delete(l.segments, number)
 		}
 	}
-	maps.DeleteFunc(l.blocks, func(_ media.PartKey, block *locationBlock) bool { return block.newestTime < cutoff })
+	if len(expired) > 0 {
+		maps.DeleteFunc(l.blocks, func(_ media.PartKey, block *locationBlock) bool { return block.newestTime < cutoff })
+	}
 	l.mutex.Unlock()
 	for _, candidate := range expired {
 		l.store.usedBytes.Add(-candidate.size)

@@ -19,6 +19,8 @@ type peerState struct {
 	streamCount int
 	// silentSince is zero while the peer is heard.
 	silentSince time.Time
+	// unhealthyAt is when the link was last silent, congested or slow.
+	unhealthyAt time.Time
 }
 
 // getConfig returns the replicas in force. A proposed set is in force at once:
@@ -106,9 +108,14 @@ func (s *Service) countSharedStreams(set *cluster.ReplicaSet, change int) {
 
 // updatePeers passes the transport's failure detector to the machine.
 func (s *Service) updatePeers() {
+	members := s.env.Directory.Members()
 	for name, state := range s.peers {
 		status := s.env.Transport.Peer(name)
 		s.machine.SetPeer(name, replication.PeerState{Silent: status.Silent, Congested: status.Congested, RoundTrip: status.RTT})
+		node, _ := members.FindNode(name)
+		if !status.Alive || status.Congested || status.MinRTT > members.RoundTrip(s.env.Self.Region, node.Region)+maxHealthyQueueDelay {
+			state.unhealthyAt = time.Now()
+		}
 		if !status.Silent {
 			state.silentSince = time.Time{}
 		} else if state.silentSince.IsZero() {

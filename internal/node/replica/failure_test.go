@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -175,4 +176,30 @@ func TestDeletedChannelEndsItsOrigin(t *testing.T) {
 	<-origin.Done()
 	_, err = f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Index: media.FirstIndex(1)})
 	require.ErrorIs(t, err, ErrAbsent)
+}
+
+func TestShowReturnsToItsRegionAfterTheDwellTime(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	first := f.acquire("a")
+	f.publish(first, 5)
+	first.HandOver("b")
+	successor, service := f.waitForOrigin("b"), f.services["b"]
+	successor.SetReachable([]string{"c", "a"})
+	f.publish(successor, 5)
+	successor.withLock(func(*Service) {
+		require.Empty(t, service.listBetterOrigins(successor))
+		successor.createdAt, service.peers["a"].unhealthyAt = time.Now().Add(-returnDwell), time.Now()
+		require.Empty(t, service.listBetterOrigins(successor), "the link has only just recovered")
+	})
+	f.waitUntil(func() bool {
+		successor.withLock(func(*Service) { service.peers["a"].unhealthyAt = time.Time{} })
+		select {
+		case <-successor.Done():
+			return true
+		default:
+			return false
+		}
+	})
+	require.Equal(t, media.FirstIndex(1)+10, f.waitForOrigin("a").NextIndex())
 }

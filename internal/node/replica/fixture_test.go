@@ -59,7 +59,7 @@ func newFixture(t testing.TB, configure func(*config.Node), names ...string) *fi
 }
 
 func (f *fixture) createChannel(id string, replicas []string) {
-	f.cluster.PutChannel(cluster.Channel{ID: id, ReplicaSet: cluster.ReplicaSet{Generation: 1, Replicas: replicas, CreatedAt: time.Now()}})
+	f.cluster.PutChannel(cluster.Channel{ID: id, Region: replicas[0], ReplicaSet: cluster.ReplicaSet{Generation: 1, Replicas: replicas, CreatedAt: time.Now()}})
 }
 
 // GetRevision implements Registry. Every directory of the fixture is always current.

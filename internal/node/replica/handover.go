@@ -20,22 +20,27 @@ const (
 	slowDiskSmoothing = float64(tickInterval) / float64(2*time.Second)
 
 	handOverRetryInterval = 400 * time.Millisecond
-	// An origin whose video has been late for lateVideoDelay moves, unless it is
-	// younger than lateVideoDwell, at lateVideoRate origins a second for each node.
+	// lateVideoDelay is how long video must be late before the origin moves.
 	lateVideoDelay = 5 * time.Second
+	// An origin moves for late video only after lateVideoDwell, and returns to the
+	// channel's region only after it and the link there have lasted for returnDwell.
 	lateVideoDwell = 30 * time.Second
-	lateVideoRate  = 2
+	returnDwell    = time.Minute
+	// optionalMoveRate limits those two kinds of move, per second and node.
+	optionalMoveRate = 2
+	// maxHealthyQueueDelay is how far a healthy link's round trip may exceed the nominal one.
+	maxHealthyQueueDelay = 50 * time.Millisecond
 )
 
 type handOverState struct {
 	isStopping bool
 	// slowDiskShare is the smoothed share of ticks in which the disk lagged.
-	slowDiskShare    float64
-	lateVideoLimiter *rate.Limiter
+	slowDiskShare       float64
+	optionalMoveLimiter *rate.Limiter
 }
 
 func newHandOverState() handOverState {
-	return handOverState{lateVideoLimiter: rate.NewLimiter(lateVideoRate, 1)}
+	return handOverState{optionalMoveLimiter: rate.NewLimiter(optionalMoveRate, 1)}
 }
 
 // HandOverAll hands over every origin, and returns when none is left or ctx ends.
@@ -83,11 +88,30 @@ func (s *Service) checkOrigins(health store.Health) {
 			s.handOver(origin, s.listSuccessors(origin), isStalled)
 		case len(origin.reachable) > 0 && now.Sub(origin.createdAt) > lateVideoDwell:
 			origin.handOverAt = now.Add(handOverRetryInterval)
-			if s.machine.GetStatus(origin.stream).VideoLateFor > lateVideoDelay && s.lateVideoLimiter.Allow() {
-				s.handOver(origin, origin.reachable, false)
+			if successors := s.listBetterOrigins(origin); len(successors) > 0 && s.optionalMoveLimiter.Allow() {
+				s.handOver(origin, successors, false)
 			}
 		}
 	}
+}
+
+// listBetterOrigins returns the replicas that the host reaches if video is late
+// here, or else the one in the channel's region if a fault moved the show from there.
+func (s *Service) listBetterOrigins(origin *Origin) []string {
+	if s.machine.GetStatus(origin.stream).VideoLateFor > lateVideoDelay {
+		return origin.reachable
+	}
+	region := s.channels[origin.stream.Channel].Region
+	if !origin.hasInheritedShow || region == s.env.Self.Region || time.Since(origin.createdAt) < returnDwell {
+		return nil
+	}
+	for _, name := range origin.reachable {
+		node, _ := s.env.Directory.Members().FindNode(name)
+		if state := s.peers[name]; state != nil && node.Region == region && !node.Draining && time.Since(state.unhealthyAt) > returnDwell {
+			return []string{name}
+		}
+	}
+	return nil
 }
 
 // handOver asks the next of successors, since the previous one may have refused.

@@ -19,8 +19,10 @@ type Origin struct {
 	stream    replication.StreamID
 	epoch     uint64
 	createdAt time.Time
-	done      chan struct{}
-	onSaved   atomic.Pointer[func(media.SaveNotice)]
+	// hasInheritedShow reports that a show was running when this node took over.
+	hasInheritedShow bool
+	done             chan struct{}
+	onSaved          atomic.Pointer[func(media.SaveNotice)]
 
 	// Service.mutex guards the fields below.
 	isClosed  bool
@@ -46,7 +48,10 @@ func (s *Service) updateOrigin(stream replication.StreamID) {
 	case !isWritable:
 		s.machine.Release(stream)
 	case s.origins[stream.Channel] == nil && !status.Idle:
-		origin = &Origin{service: s, stream: stream, epoch: status.Epoch, createdAt: time.Now(), done: make(chan struct{})}
+		origin = &Origin{
+			service: s, stream: stream, epoch: status.Epoch, createdAt: time.Now(), done: make(chan struct{}),
+			hasInheritedShow: status.IsShowRunning(),
+		}
 		s.origins[stream.Channel] = origin
 		s.metrics.originChanges.Inc()
 		s.env.Logger.Debug("became the origin", "channel", stream.Channel, "epoch", status.Epoch, "next_index", status.NextIndex)

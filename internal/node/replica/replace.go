@@ -32,7 +32,8 @@ const (
 // errOutdated cancels a change that was planned on an older record.
 var errOutdated = errors.New("replica set has changed")
 
-// setChange replaces one seat of a stream, or completes a replacement if seat is negative.
+// setChange replaces one seat of a stream. With a negative seat, it only completes
+// the replacement in progress, if any, and drops expired generations.
 type setChange struct {
 	channel string
 	set     cluster.ReplicaSet
@@ -86,13 +87,16 @@ func (s *Service) planChanges() (changes []setChange) {
 	needsReplacement := func(name string) bool { return s.isDraining(name) || s.getSilence(name) >= replacementDelay }
 	hasUnfitPeer := slices.ContainsFunc(slices.Collect(maps.Keys(s.peers)), needsReplacement)
 	for _, channel := range s.channels {
-		if !hasUnfitPeer && channel.ProposedReplicas == nil && channel.EarlierSets == nil {
+		if !hasUnfitPeer && channel.ProposedReplicas == nil && len(channel.EarlierSets) == 0 {
 			continue
 		}
 		for _, set := range listReplicaSets(channel) {
 			if change, found := s.planChange(channel.ID, set); found {
 				changes = append(changes, change)
 			}
+		}
+		if s.hasExpiredGeneration(listReplicaSets(channel)) && channel.ProposedReplicas == nil && channel.Replicas[0] == s.env.Self.Name {
+			changes = append(changes, setChange{channel: channel.ID, set: channel.ReplicaSet, seat: -1})
 		}
 	}
 	return changes
@@ -126,7 +130,7 @@ func (s *Service) planChange(channel string, set cluster.ReplicaSet) (setChange,
 		return change, true
 	}
 	// A draining replica first hands over, and waits for a change in progress.
-	isServingShow := status.Origin == config.Replicas[change.seat] && status.Top.Size > 0 && !status.Top.EndsShow
+	isServingShow := status.Origin == config.Replicas[change.seat] && status.IsShowRunning()
 	return change, config.Retiring == "" && status.Repaired && (!isServingShow || s.isIdle(&status))
 }
 
@@ -210,9 +214,13 @@ func (s *Service) selectSpare(channel string, replicas []string, seat int) (stri
 	return "", false
 }
 
+func (s *Service) hasExpiredGeneration(sets []cluster.ReplicaSet) bool {
+	return len(sets) > 1 && s.env.Transport.Now().Sub(sets[1].CreatedAt) > s.env.Config.Retention+generationOverlap
+}
+
 // storeReplicaSets is the inverse of listReplicaSets. It drops the generations that retention has emptied.
 func (s *Service) storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet) {
-	for len(sets) > 1 && s.env.Transport.Now().Sub(sets[1].CreatedAt) > s.env.Config.Retention+generationOverlap {
+	for s.hasExpiredGeneration(sets) {
 		sets = sets[1:]
 	}
 	channel.EarlierSets, channel.ReplicaSet = sets[:len(sets)-1], sets[len(sets)-1]
