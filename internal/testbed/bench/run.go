@@ -15,6 +15,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/descriptor"
 	"github.com/sobel-market/livedge/internal/testbed/checker"
 	"github.com/sobel-market/livedge/internal/testbed/history"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
@@ -68,6 +69,7 @@ func Run(ctx context.Context, options Options) ([]*ShardResult, error) {
 		}
 	}
 	tuneRuntime()
+	descriptor.ReserveTable()
 	shards := divideShard(options)
 	if options.Start.IsZero() {
 		options.Start = time.Now().Add(s.Warmup + time.Duration(min(len(shards)-1, 2))*time.Second)
