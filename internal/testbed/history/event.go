@@ -127,7 +127,7 @@ type Frames struct {
 	// First and Last are the host's frame indexes.
 	First, Last uint64
 	Count       int
-	// Capture is that of the first frame.
+	// Capture is the capture time of MediaStart.
 	Capture time.Duration
 	// MediaStart and MediaEnd are the frames' range on the timeline.
 	MediaStart, MediaEnd time.Duration

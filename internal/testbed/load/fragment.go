@@ -67,7 +67,7 @@ func (r *fieldReader) readOptional(flag, fallback uint32) uint32 {
 
 // walkSamples calls visit for each sample of a fragment with one track and one
 // run. It is written from ISO 14496-12, 8.8, apart from the nodes' encoder.
-func walkSamples(fragment []byte, visit func(decodeTime, duration int64, sample []byte)) error {
+func walkSamples(fragment []byte, visit func(decodeTime, duration, compositionOffset int64, sample []byte)) error {
 	moof, err := findBox(fragment, "moof")
 	if err != nil {
 		return err
@@ -98,11 +98,11 @@ func walkSamples(fragment []byte, visit func(decodeTime, duration int64, sample 
 	for range min(int(sampleCount), len(fragment)) {
 		duration, size := int64(run.readOptional(0x100, defaultDuration)), int(run.readOptional(0x200, defaultSize))
 		run.readOptional(0x400, 0) // sample_flags
-		run.readOptional(0x800, 0) // sample_composition_time_offset
+		compositionOffset := int64(int32(run.readOptional(0x800, 0)))
 		if run.err != nil || offset+size > len(fragment) {
 			return errTruncatedBox
 		}
-		visit(decodeTime, duration, fragment[offset:offset+size])
+		visit(decodeTime, duration, compositionOffset, fragment[offset:offset+size])
 		decodeTime, offset = decodeTime+duration, offset+size
 	}
 	if offset != len(fragment) {
@@ -120,7 +120,7 @@ func describeFrames(fragment []byte, channel *scenario.Channel, track media.Trac
 	if track == media.TrackAudio {
 		readStamp, timescale = synthetic.ReadAudioStamp, uint32(channel.Group.AudioSampleRate)
 	}
-	err := walkSamples(fragment, func(decodeTime, duration int64, sample []byte) {
+	err := walkSamples(fragment, func(decodeTime, duration, compositionOffset int64, sample []byte) {
 		stamp, isStamped := readStamp(sample)
 		switch {
 		case !isStamped:
@@ -128,7 +128,8 @@ func describeFrames(fragment []byte, channel *scenario.Channel, track media.Trac
 		case string(stamp.Channel) != channel.ID || stamp.Track != track:
 			frames.Defect = fmt.Sprintf("holds frame %d of %s/%s", stamp.Index, stamp.Channel, stamp.Track)
 		case frames.Count == 0:
-			frames.First, frames.Capture = stamp.Index, stamp.CaptureTime.Sub(start)
+			// A stamp has the capture time of the frame's presentation time.
+			frames.First, frames.Capture = stamp.Index, stamp.CaptureTime.Sub(start)-media.TicksToDuration(compositionOffset, timescale)
 			frames.MediaStart = media.TicksToDuration(decodeTime, timescale)
 		case stamp.Index <= frames.Last:
 			frames.Defect = fmt.Sprintf("holds frame %d after frame %d", stamp.Index, frames.Last)

@@ -48,6 +48,10 @@ func TestDescribeFrames(t *testing.T) {
 	assert.Contains(t, describe(fragment[:len(fragment)-1]).Defect, "is not a fragment")
 	assert.Equal(t, "holds frame 5 of ch1/v0", describe(encodeFrames(t, "ch1", 5)).Defect)
 	assert.Equal(t, "holds frame 5 after frame 5", describe(encodeFrames(t, "ch0", 5, 5)).Defect)
+	mdat, err := findBox(encodeFrames(t, "ch0", 7), "mdat")
+	require.NoError(t, err)
+	delayed := media.Frame{Duration: 3600, CompositionOffset: 900, Data: mdat}
+	assert.Equal(t, 270*time.Millisecond, describe(fmp4.AppendFragment(nil, 1, 1, []media.Frame{delayed})).Capture)
 	assert.Zero(t, describe(fmp4.AppendFragment(nil, 1, 1, []media.Frame{{Duration: 3600, Data: []byte{0, 0, 0, 1, 5}}})))
 }
 
