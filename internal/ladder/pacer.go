@@ -1,6 +1,9 @@
 package ladder
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// DefaultMinDelay is the lowest playout target unless the caller sets another.
@@ -13,8 +16,10 @@ const (
 	maxTarget = 1380 * time.Millisecond
 	// arrivalMargin is the buffer that is left when the slowest recent part arrives.
 	arrivalMargin = 100 * time.Millisecond
-	// The target covers the arrivals of the current and the previous bucketDuration.
-	bucketDuration = 8 * time.Second
+	// The target covers the arrivals in bucketCount periods of bucketDuration, except
+	// the worst period: one late part costs less than a high delay for all of them.
+	bucketDuration = 2 * time.Second
+	bucketCount    = 8
 )
 
 // Pacer adapts the playout target to the age at which parts arrive, and steers
@@ -25,23 +30,39 @@ type Pacer struct {
 
 	minDelay    time.Duration
 	bucketStart time.Duration
-	// buckets are the current and the previous range of ages. Zero means no sample.
-	buckets [2]struct{ lowest, highest time.Duration }
-	rate    float64
+	// buckets are ranges of ages, newest first. The first usedCount have samples.
+	buckets   [bucketCount]struct{ lowest, highest time.Duration }
+	usedCount int
+	minTarget time.Duration
+	rate      float64
 }
 
 // NewPacer returns a pacer whose target is at least minDelay.
-func NewPacer(minDelay time.Duration) Pacer { return Pacer{minDelay: minDelay, rate: 1} }
+func NewPacer(minDelay time.Duration) Pacer {
+	return Pacer{minDelay: minDelay, minTarget: minDelay, rate: 1}
+}
 
 // ObserveArrival records that a live part arrived age after the capture of its first sample.
 func (p *Pacer) ObserveArrival(now, age time.Duration) {
-	age = max(age, time.Millisecond)
 	current := &p.buckets[0]
-	if current.highest == 0 || now-p.bucketStart >= bucketDuration {
-		p.buckets[1], p.bucketStart = *current, now
-		current.lowest, current.highest = age, age
+	if p.usedCount == 0 || now-p.bucketStart >= bucketDuration {
+		copy(p.buckets[1:], p.buckets[:])
+		current.lowest, current.highest, p.bucketStart, p.usedCount = age, age, now, min(p.usedCount+1, bucketCount)
 	}
 	current.lowest, current.highest = min(current.lowest, age), max(current.highest, age)
+
+	lowest, worst, highest := current.lowest, current.highest, time.Duration(math.MinInt64)
+	for _, bucket := range p.buckets[1:p.usedCount] {
+		lowest, worst, highest = min(lowest, bucket.lowest), max(worst, bucket.highest), max(highest, min(worst, bucket.highest))
+	}
+	if p.usedCount == 1 {
+		highest = worst
+	}
+	// A wide range predicts arrivals beyond it. A path that is always slower than
+	// maxTarget is played late instead of with constant stalls.
+	target := min(highest+arrivalMargin+(highest-lowest)/4, maxTarget)
+	recentLowest := min(current.lowest, p.buckets[min(1, p.usedCount-1)].lowest)
+	p.minTarget = max(target, recentLowest+arrivalMargin, p.minDelay).Truncate(time.Millisecond)
 }
 
 // Target returns the delay from capture at which to play.
@@ -53,16 +74,7 @@ func (p *Pacer) Target() time.Duration {
 }
 
 // MinTarget returns the Target without a reserve.
-func (p *Pacer) MinTarget() time.Duration {
-	lowest, highest := p.buckets[0].lowest, p.buckets[0].highest
-	if previous := p.buckets[1]; previous.highest != 0 {
-		lowest, highest = min(lowest, previous.lowest), max(highest, previous.highest)
-	}
-	// A wide range predicts arrivals beyond it. A path that is always slower than
-	// maxTarget is played late instead of with constant stalls.
-	target := min(highest+arrivalMargin+(highest-lowest)/4, maxTarget)
-	return max(target, p.buckets[0].lowest+arrivalMargin, p.minDelay).Truncate(time.Millisecond)
-}
+func (p *Pacer) MinTarget() time.Duration { return p.minTarget }
 
 // UpdateRate returns the playback rate for the current delay. A correction starts
 // outside a dead band around the target and continues to the middle of it.

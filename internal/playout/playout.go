@@ -203,6 +203,9 @@ func (b *Buffer) tryStart(now time.Duration) {
 		return
 	}
 	if b.started {
+		if now-b.audio[0].Captured > ladder.MaxDelay && now-newest.arrived < burstPause/10 {
+			return // The skip lands nearer to the target after the rest of this burst.
+		}
 		b.playing, b.clock = true, now
 		b.beginPart(b.audio[0].Start)
 		return

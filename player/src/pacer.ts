@@ -7,7 +7,8 @@ export const MAX_DELAY = 1800;
 
 const MAX_TARGET = 1380;
 const ARRIVAL_MARGIN = 100;
-const BUCKET_DURATION = 8000;
+const BUCKET_DURATION = 2000;
+const BUCKET_COUNT = 8;
 
 interface AgeRange {
   lowest: number;
@@ -19,8 +20,8 @@ export class Pacer {
   /** Raises the target to the most that the budget allows. */
   keepsReserve = false;
   #bucketStart = 0;
-  #current: AgeRange | undefined;
-  #previous: AgeRange | undefined;
+  /** Newest first. */
+  #buckets: AgeRange[] = [];
   #rate = 1;
 
   constructor(readonly minDelay: number) {}
@@ -32,22 +33,22 @@ export class Pacer {
 
   /** The target without a reserve. */
   get minTarget(): number {
-    const current = this.#current ?? { lowest: 0, highest: 0 };
-    const lowest = Math.min(current.lowest, this.#previous?.lowest ?? Infinity);
-    const highest = Math.max(current.highest, this.#previous?.highest ?? 0);
-    const target = Math.min(highest + ARRIVAL_MARGIN + (highest - lowest) / 4, MAX_TARGET);
-    return Math.floor(Math.max(target, current.lowest + ARRIVAL_MARGIN, this.minDelay));
+    const lows = this.#buckets.map(({ lowest }) => lowest);
+    const [worst, highest = worst] = this.#buckets.map(({ highest }) => highest).sort((first, second) => second - first);
+    if (highest === undefined) return this.minDelay;
+    const target = Math.min(highest + ARRIVAL_MARGIN + (highest - Math.min(...lows)) / 4, MAX_TARGET);
+    return Math.floor(Math.max(target, Math.min(...lows.slice(0, 2)) + ARRIVAL_MARGIN, this.minDelay));
   }
 
   /** Records that a live part arrived age after the capture of its first sample. */
-  observeArrival(now: number, measuredAge: number): void {
-    const age = Math.max(measuredAge, 1);
-    if (!this.#current || now - this.#bucketStart >= BUCKET_DURATION) {
-      this.#previous = this.#current;
-      this.#current = { lowest: age, highest: age };
+  observeArrival(now: number, age: number): void {
+    const current = this.#buckets[0];
+    if (current && now - this.#bucketStart < BUCKET_DURATION) {
+      this.#buckets[0] = { lowest: Math.min(current.lowest, age), highest: Math.max(current.highest, age) };
+    } else {
+      this.#buckets = [{ lowest: age, highest: age }, ...this.#buckets.slice(0, BUCKET_COUNT - 1)];
       this.#bucketStart = now;
     }
-    this.#current = { lowest: Math.min(this.#current.lowest, age), highest: Math.max(this.#current.highest, age) };
   }
 
   /** Returns the playback rate for the current delay. */
