@@ -14,10 +14,8 @@ const (
 	queueThreshold = 60 * time.Millisecond
 	// starvedThreshold is the queueing delay that is congestion even if no video falls behind.
 	starvedThreshold = 600 * time.Millisecond
-	// baseWindow is how long the lowest forward delay counts as the path's own.
-	// A congested link remembers it for longer, since it may rarely be empty.
-	baseWindow          = 3 * time.Second
-	congestedBaseWindow = 10 * time.Second
+	// standingWindow is how long a queue must stand to be congestion by itself.
+	standingWindow = time.Second
 	// decreaseInterval is how long a decrease takes effect before the next is considered.
 	decreaseInterval = 300 * time.Millisecond
 	// discardThreshold is the backlog in flight, as time at the allowed rate, that is discarded.
@@ -87,11 +85,7 @@ func (c *Controller) MeasureVideoRate() float64 { return c.measureVideoRate(time
 // Update applies feedback that arrived at now. bulkLimited says that bulk data
 // is waiting for BulkWindow.
 func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bool) {
-	if c.congested {
-		c.add(feedback, congestedBaseWindow)
-	} else {
-		c.add(feedback, baseWindow)
-	}
+	c.add(feedback)
 	if len(c.samples) < minSamples {
 		return
 	}
@@ -109,10 +103,12 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	}
 	switch {
 	case !c.congested && !bulkLimited && c.detectPathChange():
-		c.baseFrom = c.fromEnd(2).SentAt
+		c.rebase(feedback.SentAt - c.fromEnd(2).SentAt)
 	case !c.congested && c.detectOnset():
 		// A longer window would reach back to before the capacity fell.
 		c.decrease(now, min(c.measureDeliveredRate(50*time.Millisecond), c.measureDeliveredRate(150*time.Millisecond)))
+	case !c.congested && c.measureQueue(standingWindow) > queueThreshold:
+		c.reactToStandingQueue(now)
 	case c.congested && feedback.SentAt > c.decreasedAt+decreaseInterval:
 		c.reactToQueue(now)
 	}
@@ -128,14 +124,32 @@ func (c *Controller) Collapse(now time.Duration) {
 
 // isBacklogged reports a lag that repeated retransmissions do not explain.
 func (c *Controller) isBacklogged() bool {
-	return c.findMinimum(0, Feedback.getLag) > 400*time.Millisecond+2*(c.fromEnd(0).RoundTrip+c.minRTT)
+	return c.findMinimum(0, Feedback.getLag) > 400*time.Millisecond+2*(c.fromEnd(0).RoundTrip+c.minRTT) ||
+		c.findMinimum(standingWindow, Feedback.getLag) > 150*time.Millisecond+c.minRTT*3/2
 }
 
-// detectPathChange reports a step in delay after which no video has fallen behind for three pings.
+// detectPathChange reports a step in delay that has stayed level for three
+// pings, in which no video has fallen behind. A queue fills gradually.
 func (c *Controller) detectPathChange() bool {
-	return len(c.samples) > 3 && !slices.ContainsFunc(c.samples[len(c.samples)-3:], func(f Feedback) bool {
-		return f.getForwardDelay() < c.fromEnd(3).getForwardDelay()+queueThreshold || f.VideoLag > queueThreshold/2
-	})
+	if len(c.samples) <= 3 {
+		return false
+	}
+	step := c.fromEnd(2).getForwardDelay() - c.fromEnd(3).getForwardDelay()
+	return step > queueThreshold && c.fromEnd(3).getForwardDelay() < c.baseDelay+queueThreshold &&
+		!slices.ContainsFunc(c.samples[len(c.samples)-3:], func(f Feedback) bool {
+			return (f.getForwardDelay()-c.fromEnd(2).getForwardDelay()).Abs() > step/3 || f.VideoLag > queueThreshold/2+step/4
+		})
+}
+
+// reactToStandingQueue handles a queue behind which this link keeps up. If the
+// link carries video, it reduces its share, and learns from that whether the
+// delay is a queue at all.
+func (c *Controller) reactToStandingQueue(now time.Duration) {
+	if c.MeasureVideoRate() > c.measureAudioRate() {
+		c.decrease(now, c.measureDeliveredRate(standingWindow))
+	} else {
+		c.rebase(standingWindow)
+	}
 }
 
 // detectOnset requires more than a rise in delay, which a longer path also
@@ -162,7 +176,7 @@ func (c *Controller) reactToQueue(now time.Duration) {
 	case isRecent && change < queueThreshold/3 && c.findMinimum(window, Feedback.getLag) < queueThreshold:
 		// A delay that outlasts a decrease while nothing falls behind is the path's own.
 		if c.fromEnd(0).SentAt > c.decreasedAt+2*decreaseInterval {
-			c.baseFrom = c.decreasedAt
+			c.rebase(window)
 		}
 		return
 	}
@@ -172,7 +186,7 @@ func (c *Controller) reactToQueue(now time.Duration) {
 // decrease sets the rate below delivered, less the audio.
 func (c *Controller) decrease(now time.Duration, delivered float64) {
 	if !c.congested {
-		c.congested, c.rate, c.demand = true, math.Inf(1), c.measureVideoRate(baseWindow)
+		c.congested, c.rate, c.demand = true, math.Inf(1), c.measureVideoRate(sampleWindow)
 	}
 	c.rate = max(min(utilization*c.rate, utilization*delivered-c.measureAudioRate()), MinimumRate)
 	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}

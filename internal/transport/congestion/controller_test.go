@@ -121,7 +121,7 @@ func (s *simulation) sendPing() {
 }
 
 func TestRateSettlesBelowTheCapAndRecovers(t *testing.T) {
-	for _, capacity := range []float64{2 * audioRate, videoRate / 10, videoRate / 3, videoRate * 0.8} {
+	for _, capacity := range []float64{2 * audioRate, videoRate / 10, videoRate / 3, videoRate * 0.8, videoRate * 0.99} {
 		s := newSimulation()
 		s.capacity, s.queuedBytes = capacity, 0
 		s.run(8 * time.Second)

@@ -25,31 +25,43 @@ func (f Feedback) getForwardDelay() time.Duration { return f.ReceivedAt - f.Sent
 
 func (f Feedback) getLag() time.Duration { return max(f.AudioLag, f.VideoLag) }
 
+func getRoundTrip(f Feedback) time.Duration { return f.RoundTrip }
+
 func getSentAt(f Feedback) time.Duration { return f.SentAt }
 
-// minSamples is the number of samples that a history keeps whatever their age.
-const minSamples = 3
+const (
+	// A history keeps the samples of sampleWindow, and minSamples whatever their age.
+	sampleWindow = 3 * time.Second
+	minSamples   = 3
+	// baseDrift is the fraction of elapsed time by which the base delay rises
+	// unless a sample confirms it. It covers clock drift and small route changes.
+	baseDrift = 0.002
+)
 
 // history is the recent feedback of a link.
 type history struct {
 	samples []Feedback // oldest first
-	// baseDelay is the lowest forward delay since baseFrom: the path's own.
-	baseDelay, baseFrom time.Duration
-	minRTT              time.Duration
+	// baseDelay and minRTT are those of the path without queues. A windowed
+	// minimum would take a queue that stands for the window as part of the path.
+	baseDelay, minRTT time.Duration
 }
 
-// add appends feedback and forgets what is older than window.
-func (h *history) add(feedback Feedback, window time.Duration) {
-	for len(h.samples) >= minSamples && feedback.SentAt-h.samples[0].SentAt > window {
+func (h *history) add(feedback Feedback) {
+	if len(h.samples) == 0 {
+		h.baseDelay, h.minRTT = feedback.getForwardDelay(), feedback.RoundTrip
+	} else {
+		drift := time.Duration(baseDrift * float64(feedback.SentAt-h.fromEnd(0).SentAt))
+		h.baseDelay, h.minRTT = min(h.baseDelay+drift, feedback.getForwardDelay()), min(h.minRTT+2*drift, feedback.RoundTrip)
+	}
+	for len(h.samples) >= minSamples && feedback.SentAt-h.samples[0].SentAt > sampleWindow {
 		h.samples = slices.Delete(h.samples, 0, 1)
 	}
 	h.samples = append(h.samples, feedback)
-	h.baseDelay, h.minRTT = feedback.getForwardDelay(), feedback.RoundTrip
-	for _, past := range h.samples {
-		if past.SentAt >= h.baseFrom {
-			h.baseDelay, h.minRTT = min(h.baseDelay, past.getForwardDelay()), min(h.minRTT, past.RoundTrip)
-		}
-	}
+}
+
+// rebase takes the lowest delays of window as those of a new path.
+func (h *history) rebase(window time.Duration) {
+	h.baseDelay, h.minRTT = h.findMinimum(window, Feedback.getForwardDelay), h.findMinimum(window, getRoundTrip)
 }
 
 func (h *history) fromEnd(index int) Feedback { return h.samples[len(h.samples)-1-index] }
