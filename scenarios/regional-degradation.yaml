@@ -7,8 +7,8 @@ scale: {payload: 0.04}
 topology_file: topologies/one-busy-region.yaml
 read_back_share: 0.02
 channels:
-  - {name: remote, count: 1800, regions: [dallas, frankfurt], frame_rate: 15, audio_sample_rate: 32000}
-  - {name: local, count: 200, regions: [washington], frame_rate: 15, audio_sample_rate: 32000}
+  - {name: remote, count: 1800, regions: [dallas, frankfurt], frame_rate: 15}
+  - {name: local, count: 200, regions: [washington], frame_rate: 15}
 viewers:
   - {name: popular, count: 1000, ramp: 8s, sites: [washington]}
   - {name: tail, count: 3000, ramp: 8s, sites: [washington], popularity: {distribution: uniform}}

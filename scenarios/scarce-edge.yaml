@@ -17,7 +17,7 @@ topology:
     - {name: chicago, region: washington, round_trip_ms: 20, backhaul_mbps: 1200}
     - {name: toronto, region: washington, round_trip_ms: 20, backhaul_mbps: 1200}
 channels:
-  - {name: shows, count: 2000, frame_rate: 15, audio_sample_rate: 32000}
+  - {name: shows, count: 2000, frame_rate: 15}
 viewers:
   - {name: push, count: 9000, ramp: 30s, session_length: 45s, accept_steering: true, popularity: {exponent: 0.8}}
   - {name: hls, protocol: hls, count: 500, ramp: 30s, session_length: 45s, popularity: {exponent: 0.8}}

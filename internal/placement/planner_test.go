@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -198,4 +199,28 @@ func TestSizeTopologyKeepsTheBackhaulLimit(t *testing.T) {
 	require.LessOrEqual(t, limited.Resources["backhaul"].Used, 2000e6)
 	require.Positive(t, limited.CappedViewers)
 	require.Zero(t, unlimited.CappedViewers)
+}
+
+// BenchmarkSafeguards reports each safeguard's own effect on 2,000 channels
+// behind a flapping link: as the only one, and as the only one missing.
+func BenchmarkSafeguards(b *testing.B) {
+	runVariant := func(name string, disabled []string) {
+		b.Run(name, func(b *testing.B) {
+			var s *simulation
+			for b.Loop() {
+				s = newSimulation(b, 2000, cluster.Capacity{}, config.Testing{DisabledSafeguards: disabled})
+				s.run(10)
+				s.runFlappingLink(8)
+			}
+			b.ReportMetric(float64(len(s.moves)), "moves")
+			b.ReportMetric(100*float64(s.peakMoves)/2000, "peak-%")
+			b.ReportMetric(float64(s.reversals), "reversals")
+		})
+	}
+	runVariant("all", nil)
+	runVariant("none", stabilitySafeguards)
+	for index, safeguard := range stabilitySafeguards {
+		runVariant("only/"+safeguard, slices.Delete(slices.Clone(stabilitySafeguards), index, index+1))
+		runVariant("without/"+safeguard, []string{safeguard})
+	}
 }

@@ -25,7 +25,7 @@ var testSites = []string{"a", "b"}
 // simulation is a region whose sites follow the plan at once and report noisy
 // measurements. Channel N has 300/(N+1) viewers at each site, and at least one.
 type simulation struct {
-	t            *testing.T
+	t            testing.TB
 	random       *rand.Rand
 	now          time.Time
 	planner      *Planner
@@ -50,7 +50,7 @@ type simulation struct {
 	peakMoves, reversals int
 }
 
-func newSimulation(t *testing.T, channelCount int, capacity cluster.Capacity, settings config.Testing) *simulation {
+func newSimulation(t testing.TB, channelCount int, capacity cluster.Capacity, settings config.Testing) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(1, 1)), now: time.Unix(1e9, 0), plan: &plan.Plan{}, channelCount: channelCount,
 		pins: map[string]*Pin{}, viewers: map[string]int{}, roundTrip: 20 * time.Millisecond,

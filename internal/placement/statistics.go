@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/sobel-market/livedge/internal/plan"
@@ -21,11 +20,12 @@ func (a *average) update(sample, weight float64) {
 	a.value += weight * (sample - a.value)
 }
 
-// delayEstimate follows a delay of which each round gives the mean and the maximum.
+// delayEstimate follows a delay of which each round gives the maximum.
 type delayEstimate struct {
-	mean, peak average
-	// deviation is the mean distance of a round's maximum from peak.
-	deviation float64
+	peak average
+	// excess is the mean amount by which a round's maximum exceeds peak. A fall
+	// adds nothing to it, so the estimate follows a recovery.
+	excess float64
 }
 
 func (e *delayEstimate) update(sample plan.Delay, weight float64) {
@@ -34,15 +34,14 @@ func (e *delayEstimate) update(sample plan.Delay, weight float64) {
 	}
 	maximum := toMilliseconds(sample.Max)
 	if e.peak.hasSample {
-		e.deviation += weight * (math.Abs(maximum-e.peak.value) - e.deviation)
+		e.excess += weight * (max(maximum-e.peak.value, 0) - e.excess)
 	}
-	e.mean.update(toMilliseconds(sample.Mean()), weight)
 	e.peak.update(maximum, weight)
 }
 
 // estimateP99 extrapolates from the maxima. The maximum of a round's five parts
-// is near the 85th percentile, and two mean deviations cover 19 rounds in 20.
-func (e *delayEstimate) estimateP99() float64 { return e.peak.value + 2*e.deviation }
+// is near the 85th percentile, and for normal noise 4 times excess covers 19 rounds in 20.
+func (e *delayEstimate) estimateP99() float64 { return e.peak.value + 4*e.excess }
 
 // ratio is a quotient of two sums.
 type ratio struct{ numerator, denominator float64 }
