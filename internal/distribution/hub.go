@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
@@ -267,13 +268,18 @@ func (h *Hub) handleItem(from string, header, payload []byte) {
 	}
 }
 
-func (h *Hub) handleBatch(from string, _, batch []byte) {
+func (h *Hub) handleBatch(from string, header, batch []byte) {
 	p := h.getPeer(from)
 	if len(batch) == 1 {
 		// An empty batch is a warm-up: the answer makes the transport dial its video connection.
 		h.Network.Send(from, transport.Message{Kind: h.Tier.getDownstreamKinds().item, Class: transport.Video})
 	}
+	sentAt, _ := binary.Varint(header)
+	isStale := h.Network.Now().Sub(time.UnixMilli(sentAt)) > outageThreshold
 	err := decodeBatch(batch, func(r *request) {
+		if isStale {
+			r.dropVideoPositions()
+		}
 		if s := h.lockStream(r.channel, r.mode != modeClosed); s != nil {
 			defer s.mutex.Unlock()
 			s.receiveRequest(p, r)

@@ -42,6 +42,8 @@ type simulatedLink struct {
 	// videoBitsPerSecond is reported as the link's limit unless it is 0.
 	videoBitsPerSecond int64
 	ordered            chan func()
+	// held are the messages sent in the first second of a cut, which TCP delivers after it.
+	held []func()
 
 	videoBytes, audioBytes int
 	itemCounts             [itemTypeCount]int
@@ -96,6 +98,10 @@ func (n *simulatedNetwork) setCut(isCut bool, name string, others ...string) {
 				} else if !isCut && !link.cutAt.IsZero() {
 					link.cutAt = time.Time{}
 					link.session++
+					for _, deliver := range link.held {
+						link.ordered <- deliver
+					}
+					link.held = nil
 				}
 			})
 		}
@@ -144,6 +150,9 @@ func (e endpoint) Send(peer string, message transport.Message) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	link, handler := e.getLink(e.name, peer), e.handlers[peer][message.Kind]
+	if !link.cutAt.IsZero() && time.Since(link.cutAt) < time.Second {
+		link.held = append(link.held, func() { handler(e.name, message.Header, message.Payload) })
+	}
 	if !link.cutAt.IsZero() || peer != e.name && e.random.Float64() < e.dropRate {
 		return
 	}

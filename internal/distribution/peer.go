@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,9 +148,10 @@ func (h *Hub) warmLink(p *peer) {
 // sendBatch requires p.mutex.
 func (h *Hub) sendBatch(p *peer) {
 	if p.batch != nil {
+		now := h.Network.Now()
 		h.Network.Send(p.name, transport.Message{
-			Kind: h.Tier.getUpstreamKinds().request, Class: transport.Control, Payload: p.batch,
-			Deadline: h.Network.Now().Add(refreshInterval),
+			Kind: h.Tier.getUpstreamKinds().request, Class: transport.Control, Deadline: now.Add(refreshInterval),
+			Header: binary.AppendVarint(nil, now.UnixMilli()), Payload: p.batch,
 		})
 		p.batch = nil
 	}

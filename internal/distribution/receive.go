@@ -62,10 +62,10 @@ func (s *stream) receivePosition(src *source, received *item) {
 		return
 	}
 	s.upstreamShed = received.shed
-	if s.warmIndex == 0 {
-		s.warmIndex = received.newest
+	if !s.isWarm && (s.warmIndex == 0 || received.has(flagBackfill)) {
+		s.warmIndex = max(s.warmIndex, received.newest)
 	}
-	if received.oldest > s.next && (s.next == 0 || time.Since(s.releasedAt) > outageThreshold) {
+	if received.oldest > s.next && (s.next == 0 || s.isInOutage() && (s.manifest.Last() != nil || time.Since(s.releasedAt) > outageThreshold)) {
 		s.jumpTo(received.oldest)
 	}
 }

@@ -76,6 +76,13 @@ func (i *interest) getCut(index uint64) plan.Cut {
 	return i.nextCut
 }
 
+// dropVideoPositions turns a request that a partition has delayed into a join,
+// since its viewers no longer need the video from before the partition.
+func (r *request) dropVideoPositions() {
+	r.joining = r.demanded
+	clear(r.ranges[media.TrackVideo0:])
+}
+
 // fetch asks for one saved part that did not arrive. It needs no subscription.
 type fetch struct {
 	media.PartKey

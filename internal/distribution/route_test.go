@@ -150,7 +150,7 @@ func TestDrainHandsOverWithoutDelay(t *testing.T) {
 }
 
 func TestOutageResumesAtTheLiveEdge(t *testing.T) {
-	for _, outage := range []time.Duration{4 * time.Second, 20 * time.Second} {
+	for _, outage := range []time.Duration{5 * time.Second, 20 * time.Second} {
 		simulate(t, 1, func(s *simulation) {
 			h := s.startHost(testChannel)
 			v := s.startViewer("d-edge-0", testChannel, topDemand)

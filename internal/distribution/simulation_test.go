@@ -330,7 +330,12 @@ func (v *viewer) PutVideo(track media.Track, index uint64, part []byte) {
 func (v *viewer) PutPlaylist(track media.Track, index uint64, playlist hls.Playlist) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	expected, _ := hls.Render(track, hls.SelectWindow(v.entries, config.Default().MaxContentAge))
+	maxAge := config.Default().MaxContentAge
+	window := hls.SelectWindow(v.entries, maxAge)
+	for len(window) > 0 && window[0].Index < playlist.FirstIndex && time.Since(window[0].CaptureTime) > maxAge {
+		window = window[min(partsPerSegment, len(window)):] // The segment has expired during an outage.
+	}
+	expected, _ := hls.Render(track, window)
 	assert.Equal(v.t, v.entries[len(v.entries)-1].Index, index)
 	assert.Equal(v.t, expected, playlist)
 	v.playlists[index] = playlist

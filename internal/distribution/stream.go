@@ -148,9 +148,17 @@ func (s *stream) releaseRows() {
 		s.publishPlaylists(r)
 		s.measureRelease(r)
 	}
-	if s.next > s.warmIndex && s.manifest.Last() != nil && !s.isWarm && time.Since(s.releasedAt) < outageThreshold {
+	if !s.isWarm && s.next > s.warmIndex && !s.isInOutage() {
 		s.finishJoins()
 	}
+}
+
+// isInOutage reports whether the newest released entry left its origin more
+// than outageThreshold ago. The time of its release would not do, because a
+// connection delivers old messages when a partition ends.
+func (s *stream) isInOutage() bool {
+	last := s.manifest.Last()
+	return last == nil || s.getAge(last)-last.CutDelay > outageThreshold
 }
 
 // jumpTo continues the stream at index, a segment start.
