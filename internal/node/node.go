@@ -17,6 +17,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/descriptor"
 	"github.com/sobel-market/livedge/internal/node/health"
 	"github.com/sobel-market/livedge/internal/node/service"
 )
@@ -36,6 +37,7 @@ type node struct {
 // Run runs the node that settings describe. It stops at once when ctx ends.
 // When drain is closed, it first hands its hosts and viewers to other nodes.
 func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error {
+	descriptor.ReserveTable()
 	n, err := newNode(settings)
 	if err != nil {
 		return err
