@@ -207,10 +207,10 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 	}
 	// An overdue pong shows a growing queue long before its round-trip time does.
 	if !link.awaitingSince.IsZero() && time.Since(link.awaitingSince) > link.minRoundTrip+2*maxQueueDelay {
-		return buffer
+		link.window.startDrain(link.awaitingSince.Sub(p.startTime))
 	}
-	window, initialSize := &link.window, len(buffer)
-	buffer = link.video.appendMessages(buffer, &p.backlog, time.Since(p.startTime), min(maxBatchSize, window.size/4, window.countAvailable()))
+	window, initialSize, now := &link.window, len(buffer), time.Since(p.startTime)
+	buffer = link.video.appendMessages(buffer, &p.backlog, now, min(maxBatchSize, window.size/4, window.countAvailable(now)))
 	if window.addSent(len(buffer) - initialSize) {
 		buffer = publish.Append(buffer, publish.Ping{Value: window.sent})
 	}
@@ -252,8 +252,8 @@ func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lan
 	case publish.Pong:
 		if lane == publish.LaneControl {
 			p.handlePong(link, message, now)
-		} else {
-			link.window.confirmDelivery(message.Value, now.Sub(p.startTime))
+		} else if link.window.confirmDelivery(message.Value, now.Sub(p.startTime), link.minRoundTrip) {
+			p.sendPing(link, now)
 		}
 		link.wake(publish.LaneVideo)
 	case publish.Acknowledgement:

@@ -174,7 +174,7 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 		p.clock.addSample(sentAt, receivedAt, pong.Time)
 	}
 	if link == p.active {
-		link.window.adjust(sentAt, link.roundTrip, link.minRoundTrip)
+		link.minRoundTrip = link.window.adjust(sentAt, link.roundTrip, link.minRoundTrip)
 	}
 	if p.session == 0 {
 		p.session = uint64(p.clock.start.UnixMicro())

@@ -85,20 +85,27 @@ func TestVideoLaneSendsLiveFramesOfLowRenditionsFirst(t *testing.T) {
 		decodeSentFrames(sender.appendMessages(nil, fillBacklog(4, top, low), 2500*time.Millisecond, maxBatchSize)))
 }
 
-func TestVideoWindowFollowsTheDeliveryRateWhenAudioQueues(t *testing.T) {
-	const minRoundTrip = 100 * time.Millisecond
-	window := newVideoWindow(0, 0)
-	window.addSent(initialVideoWindow)
-	assert.Zero(t, window.countAvailable())
-	window.confirmDelivery(100_000, time.Second)
-	window.adjust(time.Second, 5*minRoundTrip, minRoundTrip)
-	assert.Equal(t, 20_000, window.size)
-	window.adjust(time.Second+minRoundTrip, 5*minRoundTrip, minRoundTrip)
-	window.adjust(2*time.Second, minRoundTrip, minRoundTrip)
-	assert.Equal(t, 20_000, window.size, "neither an earlier ping nor an unused window changes the size")
-	assert.Negative(t, window.countAvailable())
-	window.adjust(3*time.Second, minRoundTrip, minRoundTrip)
-	assert.GreaterOrEqual(t, window.size, 40_000)
+func TestVideoWindowTellsAQueueFromALongerRoute(t *testing.T) {
+	const shortRoute, longRoute = 100 * time.Millisecond, 300 * time.Millisecond
+	for emptyRoundTrip, expectedSize := range map[time.Duration]int{shortRoute: 20_000, longRoute: initialVideoWindow} {
+		window := newVideoWindow(0, 0)
+		window.addSent(100_000)
+		assert.Equal(t, shortRoute, window.adjust(time.Millisecond, longRoute, shortRoute))
+		assert.Zero(t, window.countAvailable(time.Minute))
+		assert.False(t, window.confirmDelivery(50_000, rateInterval/2, shortRoute))
+		assert.True(t, window.confirmDelivery(100_000, time.Second, shortRoute))
+		assert.Equal(t, 20_000, window.countAvailable(time.Minute), "the delivery rate times 200 ms")
+		assert.Equal(t, shortRoute, window.adjust(time.Second-1, longRoute, shortRoute), "a ping from before the drain")
+		assert.Equal(t, emptyRoundTrip, window.adjust(time.Second, emptyRoundTrip, shortRoute))
+		assert.Equal(t, expectedSize, window.size)
+
+		window.adjust(2*time.Second, emptyRoundTrip, emptyRoundTrip)
+		assert.Equal(t, expectedSize, window.size, "an unused window does not grow")
+		window.addSent(expectedSize)
+		assert.Zero(t, window.countAvailable(time.Minute))
+		window.adjust(3*time.Second, emptyRoundTrip, emptyRoundTrip)
+		assert.GreaterOrEqual(t, window.size, 2*expectedSize)
+	}
 }
 
 func TestClockEstimatorPrefersShortRoundTripsAndFollowsSteps(t *testing.T) {

@@ -10,20 +10,38 @@ const (
 	// maxQueueDelay is the rise in the control lane's round-trip time at which
 	// video is taken to be delaying audio.
 	maxQueueDelay = 100 * time.Millisecond
+	// probeLead lets the ping after a drain leave before video does.
+	probeLead = 10 * time.Millisecond
+	// maxRouteRoundTrip is the longest round trip that a route without a queue is taken to have.
+	maxRouteRoundTrip = time.Second
 	// rateInterval is the shortest period over which the delivery rate is measured.
 	rateInterval = 400 * time.Millisecond
+)
+
+type windowPhase uint8
+
+const (
+	phaseSending windowPhase = iota
+	// phaseDraining sends no video until all of it is delivered.
+	phaseDraining
+	// phaseProbing waits for a ping that was sent with no video ahead of it.
+	phaseProbing
 )
 
 // videoWindow limits the video bytes in flight, so that they cannot build a
 // queue on the uplink in which audio would wait. The video lane's pings carry
 // byte counts, and their pongs confirm delivery. Times are relative to the publisher's start.
+//
+// When the control lane's round-trip time rises, the window drains and
+// restarts at the delivery rate. If the round trip is still long on the empty
+// path, the cause was a longer route, and the earlier size returns.
 type videoWindow struct {
-	size                    int
-	sent, probed, delivered uint64
+	size, sizeBeforeDrain    int
+	sent, probed, delivered  uint64
+	phase                    windowPhase
+	drainedAt, lastRoundTrip time.Duration
 	// wasFull is true if size has held back a frame since it last changed.
 	wasFull bool
-	// reducedAt is when size was last reduced. Earlier pings do not reflect that.
-	reducedAt time.Duration
 	// bytesPerSecond was measured up to measuredAt, when measuredBytes were delivered.
 	bytesPerSecond float64
 	measuredAt     time.Duration
@@ -39,39 +57,68 @@ func newVideoWindow(sent uint64, now time.Duration) videoWindow {
 }
 
 // countAvailable returns the number of bytes that may be sent.
-func (w *videoWindow) countAvailable() int {
+func (w *videoWindow) countAvailable(now time.Duration) int {
+	if w.phase == phaseDraining || w.phase == phaseProbing && now-w.drainedAt < probeLead {
+		return 0
+	}
 	available := w.size - int(w.sent-w.delivered)
 	w.wasFull = w.wasFull || available <= 0
 	return available
 }
 
-// addSent reports whether a ping should follow the bytes.
+// addSent reports whether a ping on the video lane should follow the bytes.
 func (w *videoWindow) addSent(byteCount int) (needsPing bool) {
-	if w.sent += uint64(byteCount); int(w.sent-w.probed) < w.size/4 {
+	w.sent += uint64(byteCount)
+	if unprobed := int(w.sent - w.probed); unprobed == 0 || unprobed < w.size/4 && w.phase != phaseDraining {
 		return false
 	}
 	w.probed = w.sent
 	return true
 }
 
-func (w *videoWindow) confirmDelivery(delivered uint64, now time.Duration) {
+// confirmDelivery reports whether the window has drained, in which case the caller pings the control lane at now.
+func (w *videoWindow) confirmDelivery(delivered uint64, now, minRoundTrip time.Duration) (hasDrained bool) {
 	w.delivered = min(max(w.delivered, delivered), w.sent)
 	if elapsed := now - w.measuredAt; elapsed >= rateInterval {
 		w.bytesPerSecond = float64(w.delivered-w.measuredBytes) / elapsed.Seconds()
 		w.measuredAt, w.measuredBytes = now, w.delivered
 	}
+	if w.phase != phaseDraining || w.delivered < w.sent {
+		return false
+	}
+	// Deliveries are confirmed a quarter of the window at a time, hence the factor.
+	sustained := int(w.bytesPerSecond * (minRoundTrip + targetQueueDelay).Seconds() * 4 / 3)
+	w.phase, w.drainedAt, w.wasFull = phaseProbing, now, false
+	w.size, w.sizeBeforeDrain = max(min(w.size*7/8, sustained), minVideoWindow), w.size
+	return true
 }
 
-// adjust takes the round-trip time of the control lane's ping that was sent at sentAt.
-func (w *videoWindow) adjust(sentAt, roundTrip, minRoundTrip time.Duration) {
+// startDrain takes the evidence of a queue from a ping that was sent at sentAt.
+func (w *videoWindow) startDrain(sentAt time.Duration) {
+	if w.phase == phaseSending && sentAt > w.drainedAt && w.delivered < w.sent {
+		w.phase = phaseDraining
+	}
+}
+
+// adjust takes the round-trip time of the control lane's ping that was sent at
+// sentAt, and returns the path's round-trip time without a queue.
+func (w *videoWindow) adjust(sentAt, roundTrip, minRoundTrip time.Duration) time.Duration {
+	previousRoundTrip := w.lastRoundTrip
+	w.lastRoundTrip = roundTrip
 	switch queueDelay := roundTrip - minRoundTrip; {
-	case queueDelay < targetQueueDelay && w.wasFull:
+	case w.phase == phaseProbing && sentAt >= w.drainedAt:
+		w.phase = phaseSending
+		// A backlog of audio also delays the ping, but then the round trip is long or falling.
+		if queueDelay > targetQueueDelay && roundTrip < maxRouteRoundTrip && previousRoundTrip-roundTrip < queueDelay/4 {
+			w.size = w.sizeBeforeDrain
+			return roundTrip
+		}
+	case queueDelay > maxQueueDelay:
+		w.startDrain(sentAt)
+	case queueDelay < targetQueueDelay && w.wasFull && w.phase == phaseSending:
 		// The window grows fast on an empty path, and slowly near the target.
 		w.size += int(float64(w.size)*(1-float64(queueDelay)/float64(targetQueueDelay))) + minVideoWindow/4
 		w.wasFull = false
-	case queueDelay > maxQueueDelay && sentAt > w.reducedAt:
-		// Deliveries are confirmed a quarter of the window at a time, hence the factor.
-		sustained := int(w.bytesPerSecond * (minRoundTrip + targetQueueDelay).Seconds() * 4 / 3)
-		w.size, w.reducedAt, w.wasFull = max(min(w.size*7/8, sustained), minVideoWindow), sentAt+roundTrip, false
 	}
+	return minRoundTrip
 }

@@ -41,8 +41,8 @@ func init() {
 
 With --listen, an encoder publishes to rtmp://ADDRESS/live/CHANNEL?key=STREAM_KEY.
 The gateway resends its frames until they are saved, so a failover loses none.`,
-		Example: `  livedge publish --url livedge://eu.example.com:7935 --channel ch0 --key "$STREAM_KEY"
-  livedge publish --url livedge://eu.example.com:7935 --listen 127.0.0.1:1935`,
+		Example: `  livedge publish --url livedge://eu.example.com:5935 --channel ch0 --key "$STREAM_KEY"
+  livedge publish --url livedge://eu.example.com:5935 --listen 127.0.0.1:1935`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runPublish(command, flags) },
 	}
