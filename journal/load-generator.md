@@ -1,0 +1,28 @@
+# The load generator
+
+## Problem
+
+`livedge bench` has to drive 1.5 million viewers and check every part that each receives. A generator that runs late produces the same symptoms as a broken cluster: stalls, old playlists and late host frames. It must be cheap, and it must say when it is the cause.
+
+## Design
+
+- Every schedule is a pure function of the scenario and the seed, with one random stream per viewer. Shards need no communication, and a session's start never depends on the cluster's answers.
+- The checker is a stream consumer with fixed-size state per session. Results are counters and fixed-bucket histograms, so they merge exactly. A run is invalid if a 20 ms ticker, the joins or the hosts' frames run late.
+- Thresholds can filter by time, but keeping each second of each (region, cohort, group, popularity) cell would make results large. Cells are instead cut only at the times that the scenario's thresholds name, and the per-second series is kept by region only.
+
+## What failed
+
+All figures are for `steady.yaml` (3,000 viewers, full payload) on a 32-core virtual machine that other jobs shared, so they show directions and not limits.
+
+| Attempt | Result |
+|---|---|
+| History as one gob stream behind one mutex | Timers 13 s late at p99, and 9.5 GB in the generator. Each session now encodes into its own buffer and hands over a block a second |
+| Hosts and viewers in one process, default garbage collection | 6.1 cores. The profile had 6.6% in allocation assists, mostly for the last-mile emulator's chunks, and 1.4% of host frames were over 100 ms late. A late host stalls every viewer of its channel |
+| Hosts in their own process, `GOGC=300`, at most 8 threads, changed together | 4.1 cores, and under 1% of frames late |
+| `nice -8` against the other jobs | No effect: the kernel's autogroups weigh sessions, not processes |
+
+Stalls clustered in the first 10 s, while viewers arrived. One cause there is the descriptor table: Linux doubles it on demand and waits for an RCU grace period each time, during which every thread that opens a socket blocks. A loop of `dup` in a threaded process took 24 to 40 ms at each of descriptors 256, 512, … 16,384. `descriptor.ReserveTable` now grows it once at the start. Its effect on a whole run was not isolated from the machine's other load.
+
+## Cost
+
+With 4,000 viewers (90% push, 10% LL-HLS, sessions of 60 s), `scale.payload` 0.02 and ideal last miles, the viewers' process used 0.64 ms of CPU per viewer-second. Tracing, hashing, parsing and checking were 13% of that. The rest is `client.Viewer` and its system calls, so a cheaper checker would gain little. Parts are hashed and parsed for every viewer; a cache of parsed parts was planned and turned out not to be needed, since parsing is 3%.

@@ -1,0 +1,40 @@
+# Turning the promises into checks
+
+## Problem
+
+The promises are sentences, and several of their terms ("healthy", "no path", "when the response starts", "a recorded cause") have more than one reading. A lax reading hides bugs. An unsound one blames the system for the test's own delays, and then nobody believes the checker.
+
+## Decisions
+
+| Term | Chosen | Rejected |
+|---|---|---|
+| Delay | Wall time of playout minus the capture time stamped in the frame's bytes | The player's own estimate, or the entry's capture time: both are the system's claims |
+| Healthy | From the schedule. A remote origin's loss excuses 5 s, not the rest of the run | Excusing a whole fault would leave a channel unchecked after a permanent loss |
+| No path | Only a cut-off region, a silent host, or a cap below the need. A lost edge site leaves a path, since other sites exist | Excluding a lost site's viewers would hide slow failover |
+| Age of a response | Arrival minus the last mile's delay on a clean link; the request's time on a link that can queue | Arrival time everywhere blames the edge for a queue in the last mile |
+| A gap's cause | A ladder step is always permitted, because its samples are infinite anyway. An outage or a catch-up needs a fault in the schedule. `healthy_gaps` counts every unexplained gap, and `forced-moves.yaml` requires 0 | Accepting any named cause lets a stall from a move pass as a catch-up |
+| One content for ever | Every part against a 12.8 s ring shared by a process's viewers, and a sample across shards and against the read-back | Every hash for the whole run: 40,000 a second at full load, in every shard |
+| Bitrate that a capped link allows | The best rendition at which all channels expected to cross it fit | An optimal mix of renditions would be higher for popular channels, so the share is somewhat generous on capped links |
+
+## Mistakes in the checker
+
+Each was found because it reported a violation that the record did not support.
+
+- It remembered 16 gap signals. An edge signals a long gap one part at a time, so the first signals were gone when video returned, and the gap was reported as an unsignalled skip. Adjacent signals now merge.
+- It ignored composition offsets. When a cut falls between two frames, as at 15 fps with 32 kHz audio, it reported video 67 ms out of sync.
+- It counted video that resumed after audio-only as a skip, on top of the audio-only samples. A skip is now a jump that is longer than the pause before it.
+
+One check was too lax: any host event excused missing or repeated frames near it. Now a suspension excuses only missing frames, a second publisher both, and a reconnect nothing.
+
+## Is `mobile-viewers.yaml` feasible?
+
+A first simulation, with independent bandwidth draws every 10 s, said that no ladder could reach both 80% of the bitrate and 4 switches a minute at p95, and the workload was about to be relaxed. The scenario's bandwidth is a correlated random walk. On its real traces, an ideal ladder that knows the bandwidth gets:
+
+| Steps up | Bitrate share | Switches a minute, p95 |
+|---|--:|--:|
+| at once | 1.00 | 5 |
+| while under 4 switches per elapsed minute | 0.95 | 4 |
+| while under 3 | 0.92 | 4 |
+| never | 0.81 | 3 |
+
+So the workload stayed as it was.
