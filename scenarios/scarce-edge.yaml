@@ -1,8 +1,8 @@
 # Four edge sites whose backhaul cannot carry every channel that is watched there.
 # Run it with --strategy all-edge, all-regional and most-popular-first to compare.
 seed: 1
-warmup: 10s
-duration: 120s
+warmup: 8s
+duration: 90s
 scale: {payload: 0.04}
 read_back_share: 0.02
 topology:

@@ -220,7 +220,10 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 	if _, bitrate := served.getReceived(assignment.Cut); site.Congested {
 		option.Cost += congestedWastePenalty * (bitrate - served.watchedBitrate)
 	}
-	if assignment != feed.Current && s.MoveCost > 0 {
+	if assignment.Cut != feed.Current.Cut {
+		option.Cost += s.MoveCost * (weight + 1)
+	}
+	if assignment.RenditionCap != feed.Current.RenditionCap && s.MoveCost > 0 {
 		option.Cost += s.MoveCost*(weight+1) + capChangeShare*weight*math.Abs(served.capPenalty-current.capPenalty)
 	}
 	return option

@@ -112,6 +112,10 @@ func computeFloors(options []solver.Option, assignments []plan.Assignment) solve
 	return floors
 }
 
+// cutPreference decides between cuts that the model rates the same. Playlists
+// from the regional node come last, since any request for one adds traffic.
+var cutPreference = [...]plan.Cut{plan.CutAfterAudio, plan.CutAfterPackage, plan.CutAfterFilter, plan.CutAllEdge, plan.CutAllRegional}
+
 // optionList has the options of consecutive feeds, and the assignment of each.
 type optionList struct {
 	options     []solver.Option
@@ -133,8 +137,8 @@ func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed) {
 			continue
 		}
 		served, start := feed.computeDemand(renditionCap), len(l.options)
-		for cut := range plan.Cut(plan.CutCount) {
-			assignment := plan.Assignment{Cut: plan.CutCount - 1 - cut, RenditionCap: renditionCap}
+		for _, cut := range cutPreference {
+			assignment := plan.Assignment{Cut: cut, RenditionCap: renditionCap}
 			if assignment == feed.Current || feed.KeepCut && assignment.Cut != feed.Current.Cut {
 				continue
 			}

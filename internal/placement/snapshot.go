@@ -25,7 +25,8 @@ type Snapshot struct {
 	EntryBand float64
 	// CapacityBand is the share of a limit by which use may drift before feeds move.
 	CapacityBand float64
-	// MoveCost is charged for each viewer of a feed that moves, and once more.
+	// MoveCost is charged for each viewer, and once more, when a feed changes its
+	// cut, and again when it changes its cap.
 	MoveCost float64
 }
 
