@@ -8,21 +8,12 @@ import (
 	"github.com/sobel-market/livedge/internal/stage"
 )
 
-// bitrateSpan is the length of media over which a track's rate is averaged. It
-// is the longest usual keyframe interval.
-const bitrateSpan = 4 * time.Second
-
 // measurements are a stream's figures since the last report. Ages start at the
 // capture of a part's end.
 type measurements struct {
 	stageTimes                              stage.Times
 	receivedBytes, duplicateBytes           int64
 	uplink, savedAge, readyAge, playlistAge plan.Delay
-	// bitrates are the last measured or declared rates, computed before row bitratesIndex.
-	bitrates      [media.TrackCount]int
-	bitratesIndex uint64
-	// isMeasured are the tracks whose bitrate is measured.
-	isMeasured media.TrackSet
 }
 
 func (s *stream) getAge(entry *media.IndexEntry) time.Duration {
@@ -46,10 +37,17 @@ func (s *stream) measureDuplicate(size int) {
 func (s *stream) measurePart(r *row, received *item, size int) {
 	current := r.slots[received.Track]
 	current.size = size
+	s.meter.addPart(received.PartKey, size)
+	s.addHeldBytes(r, size)
 	if s.hub.Tier == TierRelay && received.Track == media.TrackIndex && !current.isBackfill {
 		entry := current.part.Entry()
 		smooth(&s.transit, s.getAge(entry)-entry.CutDelay)
 	}
+}
+
+func (s *stream) addHeldBytes(r *row, size int) {
+	r.heldBytes += int64(size)
+	s.heldBytes += int64(size)
 }
 
 // measureNotice records when a replica sent the first notice of an index record.
@@ -60,11 +58,7 @@ func (s *stream) measureNotice(r *row, received *item) {
 }
 
 func (s *stream) measureRelease(r *row) {
-	for _, config := range r.entry.Configs {
-		if !s.isMeasured.Contains(config.Track) {
-			s.bitrates[config.Track] = config.Bitrate
-		}
-	}
+	s.meter.addEntry(r.entry)
 	if s.hub.Tier == TierReplica || r.slots[media.TrackIndex].isBackfill || r.entry.Hold {
 		return
 	}
@@ -94,38 +88,6 @@ func (s *stream) measureReady(r *row, track media.Track) {
 	}
 }
 
-// getBitrates returns each track's rate over its recent parts. A track that has
-// not arrived keeps its last rate, or the one that the host has declared.
-func (s *stream) getBitrates() [media.TrackCount]int {
-	last := s.manifest.Last()
-	if last == nil || s.bitratesIndex == s.next {
-		return s.bitrates
-	}
-	s.bitratesIndex = s.next
-	var sizes [media.TrackCount]int
-	var durations [media.TrackCount]time.Duration
-	for _, r := range s.rows {
-		if r.entry == nil || r.entry.Hold || last.End()-r.entry.Start > bitrateSpan {
-			continue
-		}
-		for track, current := range r.slots {
-			if current != nil && current.part != nil {
-				sizes[track] += current.size
-				durations[track] += r.entry.Duration
-			}
-		}
-	}
-	// Audio travels in the index records.
-	sizes[media.TrackAudio], durations[media.TrackAudio] = sizes[media.TrackIndex], durations[media.TrackIndex]
-	for track := range stage.AllRenditions.With(media.TrackAudio).All() {
-		if durations[track] >= time.Second || durations[track] > 0 && s.bitrates[track] == 0 {
-			s.bitrates[track] = int(8 * float64(sizes[track]) / durations[track].Seconds())
-			s.isMeasured = s.isMeasured.With(track)
-		}
-	}
-	return s.bitrates
-}
-
 // AddToReport adds the measurements of a relay or edge hub to report, and resets them.
 func (h *Hub) AddToReport(report *plan.Report) {
 	for _, s := range h.listStreams() {
@@ -133,27 +95,20 @@ func (h *Hub) AddToReport(report *plan.Report) {
 		if s.manifest.Last() != nil {
 			s.addToReport(report.Channel(s.channel))
 		}
-		s.measurements = measurements{bitrates: s.bitrates, bitratesIndex: s.bitratesIndex, isMeasured: s.isMeasured}
+		s.measurements = measurements{}
 		s.mutex.Unlock()
 	}
 }
 
 func (s *stream) addToReport(report *plan.ChannelReport) {
-	report.StageTime, report.Uplink = s.stageTimes, s.uplink
-	for track, bitrate := range s.getBitrates() {
+	report.StageTime, report.Uplink, report.MemoryBytes = s.stageTimes, s.uplink, s.heldBytes
+	for track, bitrate := range s.meter.getBitrates() {
 		if media.Track(track) == media.TrackAudio || s.renditions.Contains(media.Track(track)) {
 			report.Bitrates[track] = bitrate
 		}
 	}
 	for stageIndex, duration := range s.stageTimes {
 		s.hub.metrics.stageSeconds[stageIndex].Add(duration.Seconds())
-	}
-	for _, r := range s.rows {
-		for _, current := range r.slots {
-			if current != nil && current.part != nil {
-				report.MemoryBytes += int64(current.part.Size())
-			}
-		}
 	}
 	if s.hub.Tier == TierRelay {
 		report.SavedAge, report.RelayAge = s.savedAge, s.readyAge

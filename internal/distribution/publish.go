@@ -111,9 +111,8 @@ func (s *stream) sendPart(sub *subscriber, r *row, track media.Track, flags item
 		outgoing.flags |= flagOptional
 	}
 	current, form := r.slots[track], stage.GetForm(outgoing.cut, track)
-	payload, err := current.part.Encode(form, &s.stageTimes)
-	if err != nil {
-		s.hub.reportInvalid(s.channel, err)
+	payload, isValid := s.encodePart(r, track, form)
+	if !isValid {
 		return
 	}
 	if partial := current.prefix; partial != nil && form == stage.FormSaved && partial.epoch == current.epoch {
@@ -122,6 +121,21 @@ func (s *stream) sendPart(sub *subscriber, r *row, track media.Track, flags item
 		}
 	}
 	s.send(sub.peer, outgoing, payload[outgoing.offset:])
+}
+
+// encodePart runs the stages that bring the part of track into form.
+func (s *stream) encodePart(r *row, track media.Track, form stage.Form) (payload []byte, isValid bool) {
+	part := r.slots[track].part
+	previousSize := part.Size()
+	payload, err := part.Encode(form, &s.stageTimes)
+	if err == nil && s.hub.Tier == TierEdge && track.IsVideo() {
+		part.DropSavedForm() // An edge sends only the packaged form.
+	}
+	s.addHeldBytes(r, part.Size()-previousSize)
+	if err != nil {
+		s.hub.reportInvalid(s.channel, err)
+	}
+	return payload, err == nil
 }
 
 // publishPrefix forwards the start of an open part to the subscribers that

@@ -156,7 +156,7 @@ func (s *stream) isFetchDue(missing *slot, timeout time.Duration, now time.Time)
 // source. A relay's later attempts go to each replica in turn.
 func (s *stream) sendFetch(r *row, track media.Track) {
 	missing := r.slots[track]
-	holder, cut := s.primary.peer, s.primary.sent.getCut(r.index)
+	holder, cut := s.primary.peer, s.getInterest(s.primary).nextCut
 	if s.hub.Tier == TierRelay {
 		if missing.notifier != nil && missing.fetchCount == 1 {
 			holder = missing.notifier
@@ -196,10 +196,7 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 		s.hub.metrics.deniedFetches.Inc()
 		return
 	}
-	payload, err := r.slots[f.Track].part.Encode(stage.GetForm(f.cut, f.Track), &s.stageTimes)
-	if err != nil {
-		s.hub.reportInvalid(p.name, err)
-		return
+	if payload, isValid := s.encodePart(r, f.Track, stage.GetForm(f.cut, f.Track)); isValid {
+		s.send(p, s.newItem(itemPart, r, f.Track, f.cut), payload)
 	}
-	s.send(p, s.newItem(itemPart, r, f.Track, f.cut), payload)
 }

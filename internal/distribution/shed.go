@@ -122,7 +122,7 @@ func (h *Hub) allocateLink(p *peer) {
 func (s *stream) getClaim(sub *subscriber) linkClaim {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	claim := linkClaim{subscriber: sub, channel: s.channel, bitrates: s.getBitrates()}
+	claim := linkClaim{subscriber: sub, channel: s.channel, bitrates: s.meter.getBitrates()}
 	if sub.mode != modeFull {
 		return claim
 	}

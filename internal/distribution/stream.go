@@ -55,6 +55,9 @@ type stream struct {
 	upstream
 	placement
 	measurements
+	meter bitrateMeter
+	// heldBytes is the size of all payloads in rows.
+	heldBytes int64
 }
 
 func newStream(hub *Hub, channel string) *stream {
@@ -118,14 +121,14 @@ func (s *stream) ensureRow(index uint64) *row {
 
 func (s *stream) evictRows(now time.Time) {
 	oldest := now.Add(-s.hub.Config.MaxContentAge - retentionMargin)
-	var lastExpired uint64
-	for _, r := range s.rows {
-		if r.entry != nil && r.createdAt.Before(oldest) {
-			lastExpired = r.index
-		}
+	count := 0
+	for ; count < len(s.rows) && s.rows[count].createdAt.Before(oldest); count++ {
+		s.heldBytes -= s.rows[count].heldBytes
 	}
-	s.manifest.DropThrough(lastExpired)
-	s.rows = slices.DeleteFunc(s.rows, func(r *row) bool { return r.index <= lastExpired || r.createdAt.Before(oldest) })
+	if count > 0 {
+		s.manifest.DropThrough(s.rows[count-1].index)
+		s.rows = slices.Delete(s.rows, 0, count)
+	}
 }
 
 // releaseRows releases the saved rows that follow the released ones, and sends

@@ -207,10 +207,9 @@ func (s *stream) deliverVideo(r *row, track media.Track) {
 		!local.demand.Tracks.Contains(track) || r.index < local.floors[track] {
 		return
 	}
-	packaged, err := current.part.PackageVideo(&s.stageTimes)
-	if err != nil {
+	packaged, isValid := s.encodePart(r, track, stage.FormPackaged)
+	if !isValid {
 		r.delivered = r.delivered.With(track)
-		s.hub.reportInvalid(s.channel, err)
 	} else if current.isSaved && r.delivered.Contains(media.TrackIndex) {
 		r.delivered = r.delivered.With(track)
 		if trackEntry, _ := r.entry.FindTrack(track); trackEntry.Present {

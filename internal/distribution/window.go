@@ -46,7 +46,8 @@ type row struct {
 	entry       *media.IndexEntry
 	audioConfig *media.TrackConfig
 	// shed are the video tracks that will not arrive for this index.
-	shed media.TrackSet
+	shed      media.TrackSet
+	heldBytes int64
 	// delivered are the tracks that the Sink has received.
 	delivered media.TrackSet
 	// playlists are held from their arrival or rendering until their delivery.

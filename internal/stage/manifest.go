@@ -27,7 +27,9 @@ func (m *Manifest) Append(entry *media.IndexEntry) {
 
 // DropThrough removes the entries up to and including index.
 func (m *Manifest) DropThrough(index uint64) {
-	m.entries = slices.DeleteFunc(m.entries, func(entry *media.IndexEntry) bool { return entry.Index <= index })
+	if len(m.entries) > 0 && m.entries[0].Index <= index {
+		m.entries = slices.Delete(m.entries, 0, int(min(index-m.entries[0].Index+1, uint64(len(m.entries)))))
+	}
 }
 
 // Last returns the newest entry, or nil.

@@ -104,14 +104,8 @@ func (p *Part) Encode(form Form, times *Times) ([]byte, error) {
 	return p.payloads[form], nil
 }
 
-// PackageVideo returns a video part as fMP4 and releases its saved form.
-func (p *Part) PackageVideo(times *Times) ([]byte, error) {
-	packaged, err := p.Encode(FormPackaged, times)
-	if err == nil {
-		p.payloads[FormSaved] = nil
-	}
-	return packaged, err
-}
+// DropSavedForm frees the saved form of a video part that is packaged.
+func (p *Part) DropSavedForm() { p.payloads[FormSaved] = nil }
 
 // PackageAudio returns the audio of an index record as fMP4: silence in config
 // if the track is not present, and nil if the entry has no audio track.

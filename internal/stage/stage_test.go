@@ -61,7 +61,7 @@ func TestEveryCutYieldsTheCanonicalBytes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, audio, "audio at cut %d", cut)
 		require.Equal(t, record.Entry(), edgeRecord.Entry())
-		packaged, err := crossLink(t, video, media.TrackVideo0, cut).PackageVideo(&stage.Times{})
+		packaged, err := crossLink(t, video, media.TrackVideo0, cut).Encode(stage.FormPackaged, &stage.Times{})
 		require.NoError(t, err)
 		require.Equal(t, expected, packaged, "video at cut %d", cut)
 	}
