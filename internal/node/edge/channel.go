@@ -60,6 +60,7 @@ type channel struct {
 	// isCoalescing is true if the previous slot was complete within coalescingTimeout.
 	incomplete   *slot
 	isCoalescing bool
+	absences     absences
 	viewerCount  int
 	timer        *time.Timer
 	isRetired    bool
@@ -108,7 +109,8 @@ func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 		}
 	}
 	c.next.window = append(slices.Clip(c.trimWindow(now)), added)
-	c.next.available = c.subscription.Available().With(media.TrackAudio).With(media.TrackSlate)
+	c.next.reachable = c.subscription.Available().With(media.TrackAudio).With(media.TrackSlate)
+	c.next.available = c.next.reachable &^ c.absences.update(entry)
 	if c.next.demandedTracks == 0 {
 		c.observeReady(added, now)
 	}
@@ -247,7 +249,7 @@ func (c *channel) awaitsCompletion(now time.Time, wakeup *alarm) bool {
 	for track := range (c.next.demandedTracks | c.next.demandedPlaylists).All() {
 		trackEntry, isDeclared := hls.FindTrack(slot.entry, track)
 		state := &slot.tracks[track]
-		if track.IsVideo() && trackEntry.Present && c.next.available.Contains(track) && state.part.Load() == nil ||
+		if track.IsVideo() && trackEntry.Present && c.next.reachable.Contains(track) && state.part.Load() == nil ||
 			isDeclared && c.next.demandedPlaylists.Contains(track) && state.playlist.Load() == nil {
 			return c.isCoalescing && !wakeup.isDue(deadline, now)
 		}
@@ -274,7 +276,7 @@ func (c *channel) decideOutcomes(track media.Track, now time.Time, wakeup *alarm
 		case hasPart && reference == outcomeVideo:
 			state.outcome.Store(outcomeVideo)
 		case reference == outcomeSlate || !trackEntry.Present,
-			!hasPart && (!c.next.available.Contains(track) || wakeup.isDue(time.Unix(0, state.deadline.Load()), now)):
+			!hasPart && (!c.next.reachable.Contains(track) || wakeup.isDue(time.Unix(0, state.deadline.Load()), now)):
 			state.outcome.Store(outcomeSlate)
 		default:
 			continue

@@ -35,7 +35,7 @@ func (v *view) isImpaired(now time.Time) bool {
 			declared = declared.With(trackEntry.Track)
 		}
 	}
-	return v.lag(now) > v.budget || v.demandedTracks != 0 && declared != 0 && declared&v.available == 0
+	return v.lag(now) > v.budget || v.demandedTracks != 0 && declared != 0 && declared&v.reachable == 0
 }
 
 // updateHealth measures the node's state, and tells the viewers if it changed.

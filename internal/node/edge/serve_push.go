@@ -19,6 +19,9 @@ const (
 	// maxAudioBacklog is how long audio may wait for a viewer before the
 	// response omits the video that has accumulated.
 	maxAudioBacklog = 500 * time.Millisecond
+	// maxAudioLag is how far behind the newest entry audio is still worth sending
+	// to a viewer that has fallen behind.
+	maxAudioLag = 2 * time.Second
 	// maxPushBatchBytes ends a Poll, so that new audio precedes the remaining video.
 	maxPushBatchBytes = 32 << 10
 )
@@ -181,13 +184,24 @@ func (e *exchange) writeEntries(output *httpserver.Output, current *view, now ti
 			}
 		}
 		output.Write(slot.entryMessage)
-		if part := slot.loadPart(media.TrackAudio); hasAudio && part != nil && slot.formats[media.TrackAudio] != nil {
-			writePart(output, part, slot.formats[media.TrackAudio], &stream.audioInit)
-			if e.measureBacklog(slot, now) > maxAudioBacklog && e.track.IsVideo() {
-				stream.shedBefore = current.newest().entry.Index + 1
-			}
+		if hasAudio && slot.loadPart(media.TrackAudio) != nil && slot.formats[media.TrackAudio] != nil {
+			e.writeAudio(output, current, slot, now)
 		}
 		stream.nextEntry, stream.hasSentLastEntry = slot.entry.Index+1, slot.entry.EndOfShow
+	}
+}
+
+// writeAudio writes the audio of slot, or a gap if it is too old to play.
+func (e *exchange) writeAudio(output *httpserver.Output, current *view, slot *slot, now time.Time) {
+	newest, index := current.newest().entry, slot.entry.Index
+	isBacklogged, cause := e.measureBacklog(slot, now) > maxAudioBacklog, push.CauseExpired
+	if isBacklogged {
+		e.push.shedBefore, cause = newest.Index+1, push.CauseSlowReader
+	}
+	if (isBacklogged || e.push.request.Resume) && newest.CaptureTime.Sub(slot.entry.CaptureTime) > maxAudioLag {
+		e.writeGap(output, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: cause})
+	} else {
+		writePart(output, slot.loadPart(media.TrackAudio), slot.formats[media.TrackAudio], &e.push.audioInit)
 	}
 }
 
@@ -249,7 +263,7 @@ func (e *exchange) selectVideo(current *view, slot *slot, now time.Time) (*part,
 		return nil, push.CauseHost
 	case e.push.gapCause != 0 && !trackEntry.Keyframe:
 		return nil, e.push.gapCause
-	case part == nil && (!current.available.Contains(e.track) || now.UnixNano() > slot.tracks[e.track].deadline.Load()+int64(pushGracePeriod)):
+	case part == nil && (!current.reachable.Contains(e.track) || now.UnixNano() > slot.tracks[e.track].deadline.Load()+int64(pushGracePeriod)):
 		return nil, push.CauseUpstream
 	case slot.entry.Index < e.push.shedBefore || e.measureBacklog(slot, now) > maxVideoBacklog:
 		return nil, push.CauseSlowReader

@@ -61,6 +61,7 @@ func TestPushResume(t *testing.T) {
 	f.openPush("push?tracks=v0&from=%d&video_from=%d", first+41, first+39).expect("init v0", "v0 39", "v0 40")
 	f.openPush("push?tracks=&from=%d", first+2).expect("gap index 2-19 expired", "entry 19")
 	f.openPush("push?tracks=&from=2").expect("gap index 2-19 new_generation", "entry 19")
+	f.openPush("push?tracks=audio&from=%d", first+29).expect("entry 29", "gap audio 29-30 expired", "entry 30", "init audio", "audio 30")
 
 	ahead := f.openPush("push?tracks=v0&from=%d", first+43)
 	f.putParts(3)
@@ -102,7 +103,7 @@ func TestSlowReaderLosesVideoAndKeepsAudio(t *testing.T) {
 	f.partPadding = 2 << 20
 	f.putParts(1)
 	client := f.openPush("push?tracks=audio,v0")
-	last := f.putParts(17)
+	last := f.putParts(11)
 
 	nextAudio, nextVideo, gapCount := media.FirstIndex(1), media.FirstIndex(1), 0
 	for isInGap := false; nextVideo <= last.Index; {
@@ -125,12 +126,12 @@ func TestSlowReaderLosesVideoAndKeepsAudio(t *testing.T) {
 	assert.Positive(t, gapCount)
 
 	f.partPadding = 0
-	for index := 18; index < 20; index++ {
+	for index := 12; index < 15; index++ {
 		f.putParts(1)
 		client.expect(fmt.Sprint("entry ", index), fmt.Sprint("audio ", index), fmt.Sprintf("gap v0 %d-%d slow_reader", index, index+1))
 	}
 	f.putParts(1)
-	client.expect("entry 20", "audio 20", "v0 20")
+	client.expect("entry 15", "audio 15", "v0 15")
 }
 
 func TestPushSignalsDegradedStateWithoutMedia(t *testing.T) {
@@ -143,6 +144,35 @@ func TestPushSignalsDegradedStateWithoutMedia(t *testing.T) {
 		status := client.readMessage().(push.Status)
 		assert.Equal(t, pipelineDelay+time.Duration(step)*heartbeatInterval, status.ContentAge)
 		assert.Equal(t, step == 5, status.Degraded)
+	}
+}
+
+func TestRenditionThatTheHostOmitsIsUnavailable(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	putEntries := func(count int, hasTop, hasLow bool) (isTopAvailable, isLowAvailable bool) {
+		for range count {
+			entry := f.timeline.Next()
+			entry.Tracks[1].Present, entry.Tracks[2].Present = hasTop, hasLow
+			f.putEntry(entry)
+		}
+		status := f.openChannel().view.Load().status
+		assert.False(t, status.isDegraded)
+		return status.available.Contains(topTrack), status.available.Contains(lowTrack)
+	}
+	for step, test := range []struct {
+		count                                    int
+		hasTop, hasLow, expectedTop, expectedLow bool
+	}{
+		{5, false, false, true, true},
+		{absentEntries - 1, false, true, true, true},
+		{1, false, true, false, true},
+		{presentEntries - 1, true, true, false, true},
+		{1, true, true, true, true},
+		{absentEntries, false, true, false, true},
+		{absentEntries, true, false, true, false},
+	} {
+		isTopAvailable, isLowAvailable := putEntries(test.count, test.hasTop, test.hasLow)
+		assert.Equal(t, [2]bool{test.expectedTop, test.expectedLow}, [2]bool{isTopAvailable, isLowAvailable}, "step %d", step)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/descriptor"
 )
 
 // Server names a program under test.
@@ -136,6 +138,7 @@ func Run(ctx context.Context, options Options) ([]Result, error) {
 	if options.Rounds < 1 || options.ChannelCount < 1 || len(options.ServerCores) == 0 || len(options.LoadCores) == 0 {
 		return nil, errors.New("rounds and channels must be positive, and the server and the load each need a core")
 	}
+	descriptor.ReserveTable()
 	bench, err := newBench(options)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sobel-market/livedge/internal/descriptor"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -58,6 +59,7 @@ func ServeFloor(ctx context.Context, options FloorOptions) error {
 	if err != nil {
 		return err
 	}
+	descriptor.ReserveTable()
 	group, ctx := errgroup.WithContext(ctx)
 	server := &floor{options: options, group: group, viewers: map[string][]*floorViewer{}}
 	for address, certificates := range map[string][]tls.Certificate{options.PlainAddress: nil, options.TLSAddress: {certificate}} {

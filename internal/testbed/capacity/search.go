@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// joinsPerCoreSecond paces the growth of an audience. settleTime follows it.
-	joinsPerCoreSecond = 1500
+	// joinsPerCoreSecond paces the growth of an audience. At least settleTime follows it.
+	joinsPerCoreSecond = 1000
 	settleTime         = time.Second
 	// partsPerViewerSecond is five parts each of audio and video.
 	partsPerViewerSecond = 10
@@ -74,7 +74,7 @@ func (b *bench) runTrial(ctx context.Context, measured Case, seed uint64) (Measu
 func (t *trial) growAudience(ctx context.Context, viewerCount int) {
 	joinTime := time.Second * time.Duration(viewerCount-t.audience.viewerCount) / time.Duration(joinsPerCoreSecond*len(t.options.ServerCores))
 	t.audience.grow(ctx, viewerCount, max(joinTime, settleTime))
-	time.Sleep(settleTime)
+	time.Sleep(max(joinTime, settleTime))
 }
 
 // search adds viewers until two windows in a row fail.
@@ -101,7 +101,7 @@ func (t *trial) search(ctx context.Context) (best Measurement, err error) {
 		}
 		// Batching makes each viewer cheaper as load rises, so a busy server still has room.
 		utilization := current.ServerCores / float64(len(t.options.ServerCores))
-		best, viewerCount = current, int(float64(viewerCount)*min(3, max(1.08, 0.95/utilization)))+1
+		best, viewerCount = current, int(float64(viewerCount)*min(3, max(1.07, 0.85/utilization)))+1
 	}
 }
 
