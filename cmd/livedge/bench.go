@@ -79,6 +79,9 @@ func runBench(command *cobra.Command, path string, options bench.Options, flags 
 	if options.Scenario, err = scenario.Load(path, func(s *scenario.Scenario) { overrideScenario(s, flags.overrides, command.Flags()) }); err != nil {
 		return err
 	}
+	if err := bench.ValidateFigures(options.Scenario); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	if flags.isDryRun {
 		return yaml.NewEncoder(command.OutOrStdout()).Encode(options.Scenario)
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -96,6 +97,25 @@ func TestThresholds(t *testing.T) {
 		evaluate("viewer_seconds", 1, scenario.Filter{From: time.Second, To: 3 * time.Second}).Failures)
 	assert.Equal(t, []string{"delay.p99: the report has no such figure"}, evaluate("delay.p99", 700, scenario.Filter{}).InvalidReasons)
 	assert.Len(t, evaluate("delay_ms.p99", 700, scenario.Filter{Region: scenario.Each}).InvalidReasons, 2, "two regions have no samples")
+}
+
+func TestValidateFigures(t *testing.T) {
+	validate := func(figure, region string) error {
+		return ValidateFigures(&scenario.Scenario{Thresholds: []scenario.Threshold{{Figure: figure, Filter: scenario.Filter{Region: region}}}})
+	}
+	require.NoError(t, validate("metrics.livedge_any_total.total", "east"))
+	require.NoError(t, validate("frames.lost", ""))
+	require.ErrorContains(t, validate("frames.lost", "east"), "that a filter applies to")
+	require.ErrorContains(t, validate("delay_ms.p90", ""), `thresholds[0].figure: "delay_ms.p90"`)
+	require.Error(t, validate("delay_ms", ""))
+
+	paths, err := filepath.Glob("../../../scenarios/*.yaml")
+	require.NoError(t, err)
+	for _, path := range paths {
+		s, err := scenario.Load(path, nil)
+		require.NoError(t, err)
+		assert.NoError(t, ValidateFigures(s), path)
+	}
 }
 
 func TestOnlyShardsOfOneRunMerge(t *testing.T) {

@@ -3,6 +3,8 @@ package bench
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -34,6 +36,38 @@ func (t ThresholdResult) String() string {
 		text += fmt.Sprintf(", expected at most %v", *t.Max)
 	}
 	return text
+}
+
+// ValidateFigures returns an error if a threshold names a figure that no report
+// has, so that a misspelling does not cost a whole run.
+func ValidateFigures(s *scenario.Scenario) error {
+	for index, threshold := range s.Thresholds {
+		root, description := reflect.TypeFor[Report](), "the report"
+		if threshold.Filter != (scenario.Filter{}) {
+			root, description = reflect.TypeFor[Section](), "the report that a filter applies to"
+		}
+		if !hasFigure(root, strings.Split(threshold.Figure, ".")) {
+			return fmt.Errorf("thresholds[%d].figure: %q is not a number in %s", index, threshold.Figure, description)
+		}
+	}
+	return nil
+}
+
+func hasFigure(container reflect.Type, path []string) bool {
+	switch kind := container.Kind(); {
+	case kind == reflect.Pointer:
+		return hasFigure(container.Elem(), path)
+	case len(path) == 0:
+		return container.ConvertibleTo(reflect.TypeFor[float64]())
+	case kind == reflect.Map:
+		return hasFigure(container.Elem(), path[1:])
+	case kind == reflect.Struct:
+		return slices.ContainsFunc(reflect.VisibleFields(container), func(field reflect.StructField) bool {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			return name == path[0] && hasFigure(field.Type, path[1:])
+		})
+	}
+	return false
 }
 
 // expandFilter returns one filter for each combination of the values that "each" stands for.

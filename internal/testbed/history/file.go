@@ -102,7 +102,7 @@ func Replay(path string, open func(header []byte) (Recorder, error)) (trailer []
 	return trailer, nil
 }
 
-func replay(file io.Reader, open func(header []byte) (Recorder, error)) ([]byte, error) {
+func replay(file io.ReadSeeker, open func(header []byte) (Recorder, error)) ([]byte, error) {
 	prefix := make([]byte, len(magic))
 	if _, err := io.ReadFull(file, prefix); err != nil || string(prefix) != magic {
 		return nil, fmt.Errorf("the file starts with %q, expected %q", prefix, magic)
@@ -112,6 +112,16 @@ func replay(file io.Reader, open func(header []byte) (Recorder, error)) ([]byte,
 		return nil, err
 	}
 	defer decompressor.Close()
+	// The checksum is at the end, and no damaged event may reach the recorder.
+	if _, err := io.Copy(io.Discard, decompressor); err != nil {
+		return nil, fmt.Errorf("the file is truncated or corrupt: %w", err)
+	}
+	if _, err := file.Seek(int64(len(magic)), io.SeekStart); err != nil {
+		return nil, err
+	}
+	if err := decompressor.Reset(file); err != nil {
+		return nil, err
+	}
 	input := bufio.NewReader(decompressor)
 	header, err := readBlock(input)
 	if err != nil {

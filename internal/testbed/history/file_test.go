@@ -48,7 +48,8 @@ func TestReplay(t *testing.T) {
 
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	for _, length := range []int{0, len(magic), len(content) / 2} {
+	content[len(content)-8]++
+	for _, length := range []int{0, len(magic), len(content) / 2, len(content)} {
 		require.NoError(t, os.WriteFile(path, content[:length], 0o600))
 		_, err = Replay(path, open)
 		assert.ErrorContains(t, err, path)
