@@ -49,8 +49,9 @@ type Viewer struct {
 	// origin is the zero of every time that is a time.Duration.
 	origin time.Time
 	// receivedBytes counts the bytes of all connections, which share the last mile.
-	receivedBytes atomic.Int64
-	goroutines    sync.WaitGroup
+	// readTime is when the last of them arrived.
+	receivedBytes, readTime atomic.Int64
+	goroutines              sync.WaitGroup
 
 	// mutex guards the remaining fields, and serialises the callbacks.
 	mutex sync.Mutex
@@ -164,7 +165,7 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	}
 	now := v.readClock()
 	change(now)
-	v.buffer.Pacer.KeepsReserve = v.ladder.IsConstrained(now)
+	v.buffer.Pacer.KeepsReserve = v.ladder.IsConstrained(now) || v.lacksAllVideo()
 	v.buffer.Advance(now)
 	v.releaseEvents(now)
 	next := now + idleTickInterval

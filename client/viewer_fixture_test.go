@@ -111,6 +111,8 @@ func (s *mockShow) buildPart(track media.Track, index uint64) []byte {
 		if size = size * int(2*s.keyframeInterval) / int(2*s.keyframeInterval+1); timing.Keyframe {
 			size += size / 2
 		}
+		// The bitrate of each keyframe interval varies by up to 20%.
+		size = size * int(80+index/s.keyframeInterval*23%41) / 100
 	}
 	data := make([]byte, size)
 	return fmp4.AppendFragment(nil, 1, 1, []media.Frame{{DecodeTime: timing.StartTicks, Duration: timing.DurationTicks, Keyframe: timing.Keyframe, Data: data}})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"strconv"
 	"sync"
@@ -93,19 +92,19 @@ func (r *hlsReader) run(ctx context.Context) error {
 			EdgeURL: r.stream.edge.URL, Kind: request.kind, Track: r.track, Index: request.index,
 			Hinted: request.hinted, Reconnect: true, Requested: request.requested,
 		}
-		response, err := r.viewer.readResponse(ctx, r.conn, &report) //nolint:bodyclose // The connection owns the body.
+		response, err := r.viewer.readResponse(ctx, r.conn, &report)
 		if err != nil {
 			return err
 		}
 		if request.kind == ViewerRequestPart {
 			r.stream.meter.begin()
 		}
-		consume := func(body []byte) error { return r.handleResponse(request, response.Header, body) }
+		consume := func(body []byte) error { return r.handleResponse(request, response, body) }
 		if response.ContentLength >= 0 {
-			err = readBody(response.Body, uint64(response.ContentLength), consume)
+			err = readBody(response, uint64(response.ContentLength), consume)
 		} else {
 			var body []byte
-			if body, err = io.ReadAll(io.LimitReader(response.Body, push.MaxMessageSize)); err == nil {
+			if body, err = io.ReadAll(io.LimitReader(response, push.MaxMessageSize)); err == nil {
 				err = consume(body)
 			}
 		}
@@ -136,7 +135,7 @@ func (r *hlsReader) requestNextPart(hinted bool, captureTime time.Time) {
 	r.nextPart++
 }
 
-func (r *hlsReader) handleResponse(request hlsRequest, header http.Header, body []byte) (err error) {
+func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Response, body []byte) (err error) {
 	switch request.kind {
 	case ViewerRequestInit:
 		r.viewer.reportInit(r.stream, r.track, body)
@@ -147,9 +146,9 @@ func (r *hlsReader) handleResponse(request hlsRequest, header http.Header, body 
 			r.stream.meter.finish(len(body))
 			return nil
 		}
-		return r.handlePart(request, header, body)
+		return r.handlePart(request, response, body)
 	}
-	if header.Get("Content-Encoding") == "gzip" {
+	if response.IsGzip {
 		decoder := playlistDecoders.Get().(*playlistDecoder)
 		defer playlistDecoders.Put(decoder)
 		decoder.source.Reset(body)
@@ -171,9 +170,7 @@ func (r *hlsReader) handleResponse(request hlsRequest, header http.Header, body 
 		if gap.Cause != "" {
 			r.viewer.reportGap(gap)
 		}
-		r.stream.answered, r.stream.degraded = true, header.Get(push.HeaderState) == push.StateDegraded
-		r.stream.available = r.viewer.findDeclaredVideo()
-		r.viewer.applyState(now, r.stream)
+		r.viewer.observeState(now, r.stream, response.State == push.StateDegraded, r.viewer.findDeclaredVideo())
 	})
 	return nil
 }
@@ -262,9 +259,9 @@ func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
 	}
 }
 
-func (r *hlsReader) handlePart(request hlsRequest, header http.Header, body []byte) error {
+func (r *hlsReader) handlePart(request hlsRequest, response *httpconn.Response, body []byte) error {
 	viewer, stream := r.viewer, r.stream
-	part := receivedPart{Part: push.Part{Track: r.track, Index: request.index, Data: body}, isFallback: header.Get(push.HeaderFallback) != ""}
+	part := receivedPart{Part: push.Part{Track: r.track, Index: request.index, Data: body}, isFallback: response.IsFallback}
 	part.transfer = stream.meter.finish(len(body))
 	if err := part.readTiming(r.timescale); err != nil {
 		return err

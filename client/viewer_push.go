@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
@@ -20,37 +19,30 @@ import (
 type pushReader struct {
 	viewer *Viewer
 	stream *viewerStream
-	body   io.Reader
+	body   *httpconn.Response
 	// entry is the last entry, which describes the audio part that follows it.
-	entry  *media.IndexEntry
-	header [1]byte
+	entry *media.IndexEntry
 }
 
 func (v *Viewer) readPush(ctx context.Context, stream *viewerStream, conn *httpconn.Conn, report ViewerResponse) error {
 	conn.QueueGet(v.channelPath, "push?", stream.request.Encode())
-	response, err := v.readResponse(ctx, conn, &report) //nolint:bodyclose // The connection owns the body.
+	response, err := v.readResponse(ctx, conn, &report)
 	if err != nil {
 		return err
 	}
-	reader := pushReader{viewer: v, stream: stream, body: response.Body}
+	reader := pushReader{viewer: v, stream: stream, body: response}
 	for err == nil {
 		err = reader.readMessage()
 	}
 	return err
 }
 
-// ReadByte implements io.ByteReader.
-func (r *pushReader) ReadByte() (byte, error) {
-	_, err := io.ReadFull(r.body, r.header[:])
-	return r.header[0], err
-}
-
 func (r *pushReader) readMessage() error {
-	typeByte, err := r.ReadByte()
+	typeByte, err := r.body.ReadByte()
 	if err != nil {
 		return err
 	}
-	size, err := binary.ReadUvarint(r)
+	size, err := binary.ReadUvarint(r.body)
 	if err != nil {
 		return err
 	}
@@ -79,8 +71,7 @@ func (r *pushReader) handleMessage(message push.Message) error {
 	case push.Status:
 		viewer.update(stream, func(now time.Duration) {
 			viewer.clock.ObserveServerTime(now, message.ServerTime)
-			stream.answered, stream.degraded, stream.available = true, message.Degraded, message.Available
-			viewer.applyState(now, stream)
+			viewer.observeState(now, stream, message.Degraded, message.Available)
 		})
 	case push.Entry:
 		r.entry = message.IndexEntry

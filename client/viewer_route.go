@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -15,15 +16,18 @@ const (
 	// upstreamTimeout without audio from an edge that answers means that its site may be cut off.
 	upstreamTimeout = 800 * time.Millisecond
 	// While audio is missing, another hedge opens every hedgeInterval, up to maxHedges.
-	hedgeInterval = 350 * time.Millisecond
+	hedgeInterval = 300 * time.Millisecond
 	maxHedges     = 3
 	// A stream that has not answered within answerTimeout, or a hedge that has not
 	// won within hedgeTimeout, is replaced by one at the next edge.
 	answerTimeout = 1500 * time.Millisecond
 	hedgeTimeout  = 3 * time.Second
-	// A viewer at a degraded edge tries another site at an interval that doubles between these.
-	minSearchInterval = 2 * time.Second
-	maxSearchInterval = 32 * time.Second
+	// Each hedge that an edge answers starts a backoff that doubles between these, so
+	// viewers do not add to an overload by moving between busy sites. During it, a
+	// hedge opens only after audio has been missing for backoffTimeout.
+	minBackoff     = 2 * time.Second
+	maxBackoff     = 32 * time.Second
+	backoffTimeout = 1300 * time.Millisecond
 	// lateAudioAge is the arrival age that leaves no buffer within a 1.5 s budget.
 	lateAudioAge = 1400 * time.Millisecond
 	// maxIdleDuration is less than the time for which an edge waits for a request.
@@ -47,8 +51,8 @@ type viewerRoute struct {
 	failureCount, videoFailureCount int
 	// No active stream opens before retryTime, and no hedge before hedgeTime.
 	retryTime, hedgeTime time.Duration
-	// searchTime is when a viewer at a degraded edge next tries another site.
-	searchTime, searchInterval time.Duration
+	// backoff is the length of the last backoff, which lasts until backoffEnd.
+	backoff, backoffEnd time.Duration
 	// sessionTime is when the session was last requested, and fallbackTime when a slate last arrived.
 	sessionTime, fallbackTime time.Duration
 }
@@ -58,6 +62,19 @@ func (v *Viewer) setDegraded(degraded bool) {
 		v.options.Trace.OnState(v.edge.URL, degraded)
 	}
 	v.degraded, v.reportedEdge = degraded, v.edge.URL
+}
+
+// observeState records the state that the edge of stream has sent.
+func (v *Viewer) observeState(now time.Duration, stream *viewerStream, degraded bool, available media.TrackSet) {
+	if stream.role == roleHedge && !stream.answered {
+		if now-v.backoffEnd > maxBackoff {
+			v.backoff = 0
+		}
+		v.backoff = min(max(2*v.backoff, minBackoff), maxBackoff)
+		v.backoffEnd = now + addJitter(v.backoff)
+	}
+	stream.answered, stream.degraded, stream.available = true, degraded, available
+	v.applyState(now, stream)
 }
 
 // takeAlternate returns the first alternate that has no hedge, and moves it to the
@@ -169,8 +186,13 @@ func (v *Viewer) observeAudio(now time.Duration, stream *viewerStream, isFirstCo
 
 // isPoorlyServed reports whether the serving edge is degraded and delivers late audio or no video.
 func (v *Viewer) isPoorlyServed() bool {
+	return v.degraded && (v.audioAge >= lateAudioAge || v.lacksAllVideo())
+}
+
+// lacksAllVideo reports whether the channel has video but the serving edge can deliver none.
+func (v *Viewer) lacksAllVideo() bool {
 	declared := v.findDeclaredVideo()
-	return v.degraded && (v.audioAge >= lateAudioAge || declared != 0 && declared&v.available == 0)
+	return declared != 0 && declared&v.available == 0
 }
 
 // checkLiveness opens hedges while audio is missing or the edge serves poorly.
@@ -197,28 +219,28 @@ func (v *Viewer) checkLiveness(now time.Duration) {
 			return stream.role == roleHedge && (now-stream.roleTime >= hedgeTimeout || !stream.answered && now-stream.roleTime >= answerTimeout)
 		})
 	}
-	if !v.degraded {
-		v.searchTime, v.searchInterval = now+minSearchInterval/2, minSearchInterval
-	}
-	if now < v.hedgeTime || hedgeCount >= maxHedges {
+	edge, missing := v.edge, now-v.audioTime
+	if now < v.hedgeTime || hedgeCount >= maxHedges || now < v.backoffEnd && missing < backoffTimeout {
 		return
 	}
-	edge, missing := v.edge, now-v.audioTime
 	switch {
 	case missing >= silenceTimeout && audioSilence >= silenceTimeout:
+		// On a congested last mile, a hedge would only add to the queue.
+		isCongested := v.ladder.IsConstrained(now) || now-time.Duration(v.readTime.Load()) < silenceTimeout/2
+		if isCongested && hedgeCount == 0 && audioSilence < upstreamTimeout {
+			return
+		}
 		if edgeSilence >= silenceTimeout-100*time.Millisecond || hedgeCount > 0 {
 			edge = v.takeAlternate(false)
 		}
-	case hedgeCount == 0 && (missing >= upstreamTimeout || v.isPoorlyServed() && now >= v.searchTime):
-		v.searchInterval = min(max(2*v.searchInterval, minSearchInterval), maxSearchInterval)
-		v.searchTime = now + addJitter(v.searchInterval)
+	case hedgeCount == 0 && (missing >= upstreamTimeout || v.isPoorlyServed()):
 		if edge = v.takeAlternate(true); edge.URL == v.edge.URL {
 			return
 		}
 	default:
 		return
 	}
-	v.hedgeTime = now + hedgeInterval
+	v.hedgeTime = now + addJitter(hedgeInterval)
 	v.openStream(now, edge, streamTracks{audio: true}, roleHedge)
 }
 

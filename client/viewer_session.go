@@ -32,6 +32,8 @@ const (
 	// no other signal of availability, so it refreshes faster while a track is missing.
 	sessionRefreshInterval      = 5 * time.Minute
 	availabilityRefreshInterval = 1500 * time.Millisecond
+	// From slowRoundTrip on, a join opens a spare connection in case its first rendition is too high.
+	slowRoundTrip = 50 * time.Millisecond
 	// probeTimeout, plus two round trips, limits the share of a slow link that a probe takes from audio.
 	probeTimeout = 330 * time.Millisecond
 )
@@ -67,16 +69,14 @@ func (v *Viewer) dial(ctx context.Context, report ViewerResponse) (*httpconn.Con
 }
 
 // readResponse reads the response to the request in report, and completes and
-// reports it. It returns the body and header of a 200, and otherwise an error.
-func (v *Viewer) readResponse(ctx context.Context, conn *httpconn.Conn, report *ViewerResponse) (*http.Response, error) {
+// reports it. It returns a 200, and otherwise an error.
+func (v *Viewer) readResponse(ctx context.Context, conn *httpconn.Conn, report *ViewerResponse) (*httpconn.Response, error) {
 	response, err := conn.ReadResponse()
 	if report.Err = err; err == nil {
-		report.Status, report.State = response.StatusCode, response.Header.Get(push.HeaderState)
+		report.Status, report.State = response.Status, response.State
+		report.Location, report.Refusal, report.RetryAfter = response.Location, response.Refusal, response.RetryAfter
 	}
 	if err == nil && report.Status != http.StatusOK {
-		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
-		report.Location, report.RetryAfter = response.Header.Get("Location"), time.Duration(seconds)*time.Second
-		report.Refusal = response.Header.Get(push.HeaderRefusal)
 		err = &statusError{*report}
 	}
 	report.Started = time.Now()
@@ -109,9 +109,9 @@ func (v *Viewer) fetchSession(ctx context.Context, edgeURL, target string) (*pus
 	conn.QueueGet(target)
 	var session push.Session
 	var body []byte
-	response, err := v.readResponse(requestContext, conn, &report) //nolint:bodyclose // The connection owns the body.
+	response, err := v.readResponse(requestContext, conn, &report)
 	if err == nil {
-		body, err = io.ReadAll(io.LimitReader(response.Body, maxSessionSize))
+		body, err = io.ReadAll(io.LimitReader(response, maxSessionSize))
 	}
 	if err == nil {
 		err = json.Unmarshal(body, &session)
@@ -191,6 +191,9 @@ func (v *Viewer) start(ctx context.Context, session *push.Session, conn *httpcon
 	v.mutex.Lock()
 	v.ctx, v.edge = ctx, session.Edge
 	v.addIdleConn(conn)
+	if v.clock.RoundTrip() >= slowRoundTrip {
+		v.dialSpare(ctx, v.edge.URL)
+	}
 	v.timer = time.AfterFunc(idleTickInterval, func() { v.update(nil, func(time.Duration) {}) })
 	now := v.readClock()
 	v.setStartPosition(now, session.Position)
@@ -217,7 +220,9 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 // startBackgroundRequests starts a session refresh, a spare connection or a probe when one is due.
 func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	interval := sessionRefreshInterval
-	if v.options.Protocol == ProtocolHLS && (v.fallbackTime > v.sessionTime || v.findDeclaredVideo()&^v.available != 0) {
+	if v.fallbackTime > v.sessionTime && !v.lacksAllVideo() {
+		interval = availabilityRefreshInterval / 4
+	} else if v.options.Protocol == ProtocolHLS && v.findDeclaredVideo()&^v.available != 0 {
 		interval = availabilityRefreshInterval
 	}
 	edgeURL := v.edge.URL
@@ -265,10 +270,10 @@ func (v *Viewer) probe(edgeURL string, track Track, index uint64, timeout time.D
 	if err == nil {
 		conn.OnRead = meter.observeRead
 		conn.QueueGet(v.channelPath, hls.PartURI(track, index))
-		var response *http.Response
-		if response, err = v.readResponse(ctx, conn, &report); err == nil { //nolint:bodyclose // The connection owns the body.
+		var response *httpconn.Response
+		if response, err = v.readResponse(ctx, conn, &report); err == nil {
 			meter.begin()
-			size, copyErr := io.Copy(io.Discard, response.Body)
+			size, copyErr := io.Copy(io.Discard, response)
 			if err = copyErr; err == nil {
 				result = meter.finish(int(size))
 			}

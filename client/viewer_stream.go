@@ -229,6 +229,7 @@ func (m *transferMeter) begin() {
 
 func (m *transferMeter) observeRead(byteCount int) {
 	now, total := m.viewer.readClock(), m.viewer.receivedBytes.Add(int64(byteCount))
+	m.viewer.readTime.Store(int64(now))
 	gap := now - time.Duration(m.readTime.Swap(int64(now)))
 	if !m.isActive {
 		return

@@ -12,6 +12,9 @@ import (
 // A rendition starts at a keyframe: the next one, or the previous one, from which
 // the viewer decodes forward to the playhead. This file estimates which is sooner.
 
+// speedMargin allows for parts that are larger than the declared bitrate.
+const speedMargin = 0.88
+
 func (v *Viewer) observeKeyframe(index uint64) {
 	const maxInterval = 100
 	if index > v.keyframeIndex {
@@ -44,7 +47,7 @@ func (v *Viewer) measureSpeed(track Track) float64 {
 	if v.ladder.Bandwidth() == 0 {
 		return math.Inf(1)
 	}
-	return float64(v.ladder.Bandwidth()) / float64(v.bitrates[track]+v.bitrates[media.TrackAudio])
+	return speedMargin * float64(v.ladder.Bandwidth()) / float64(v.bitrates[track]+v.bitrates[media.TrackAudio])
 }
 
 // canDeliver reports whether the parts [from, until) of track arrive before the playhead reaches until.
@@ -67,7 +70,7 @@ func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 	case stream.closed || selected != noVideo && stream.video > selected:
 		return
 	case stream.video == selected:
-		if next+2 >= playhead || v.canCatchUp(selected, next, playhead-1) {
+		if next >= playhead || !v.buffer.HasStarted() && next+2 >= playhead || v.canCatchUp(selected, next, playhead-1) {
 			return
 		}
 	case selected != noVideo && stream.video == v.videoTrack && v.buffer.HasStarted() && next > playhead:
@@ -81,6 +84,10 @@ func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 	}
 	v.reportGap(ViewerGap{Track: stream.video, From: next, To: math.MaxUint64, Cause: ViewerGapLadderStep})
 	v.closeStreams(func(other *viewerStream) bool { return other.video == stream.video })
+	if !v.buffer.HasStarted() {
+		v.buffer.RestartJoin()
+		v.videoTrack = noVideo
+	}
 }
 
 // observeBacklog passes the progress of stream's video to the ladder, and abandons it if it is too slow.

@@ -24,6 +24,8 @@ const (
 	// looks the same until the data behind it arrives.
 	slowRatio        = 0.8
 	confirmationTime = 40 * time.Millisecond
+	// lowestSlowRatio applies to the lowest rendition, whose few packets give a noisier rate.
+	lowestSlowRatio = 0.6
 	// MinBacklogDuration is the shortest incomplete transfer that counts as a measurement.
 	MinBacklogDuration = 140 * time.Millisecond
 	// Video that trails audio by maxVideoLag is too slow below catchUpRatio of its bitrate.
@@ -39,9 +41,11 @@ const (
 	maxDwell      = 32 * time.Second
 	failureWindow = 8 * time.Second
 	// Each switch after joinDuration costs switchCost of a credit that grows with
-	// time up to maxCredit. A step up on a constrained link needs that credit.
+	// time up to maxCredit. A step up on a constrained link needs that credit,
+	// and safeHeadroom unless the credit also covers the step back.
 	joinDuration = 1500 * time.Millisecond
-	switchCost   = 15 * time.Second
+	switchCost   = 18 * time.Second
+	safeHeadroom = 1.35
 	maxCredit    = time.Minute
 
 	minProbeInterval = 600 * time.Millisecond
@@ -117,7 +121,7 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	if l.current == AudioOnly && hadVideo || l.current != AudioOnly && l.isAvailable(l.current) {
 		return
 	}
-	selected := l.selectRendition(l.throughput.estimate(slowSampleCount))
+	selected := l.selectRendition(l.throughput.estimate(slowSampleCount), upHeadroom)
 	if selected == AudioOnly {
 		selected = l.Lowest()
 	}
@@ -154,17 +158,24 @@ func (l *Ladder) ObserveTransfer(now time.Duration, byteCount int, duration time
 		l.constrainedTime = now
 	}
 	bitrate := float64(l.renditions[l.current].Bitrate)
-	if l.throughput.estimate(fastSampleCount+2) < bitrate && fast < bitrate {
-		// The lowest rendition is kept until a backlog shows that it cannot be.
-		if l.current < l.Lowest() {
+	if now-l.joinTime < joinDuration && l.current < l.Lowest() {
+		bitrate *= upHeadroom // A step down is free before playout starts.
+	}
+	if l.throughput.isBelow(bitrate) {
+		if l.current < l.Lowest() || slow < slowRatio*bitrate {
 			l.stepDown(now, fast)
 		}
 		return
 	}
+	headroom := upHeadroom
+	if credit := now - l.creditTime; credit < switchCost && !hasSpareCapacity {
+		return
+	} else if credit < 2*switchCost {
+		headroom = safeHeadroom
+	}
 	// Both windows must select the same rendition, so that one recovery is one switch.
-	selected := l.selectRendition(slow)
-	hasCredit := now-l.creditTime >= switchCost || hasSpareCapacity
-	if selected != AudioOnly && selected < l.current && selected == l.selectRendition(fast) && hasCredit && now-l.lastSwitch >= l.dwell {
+	selected := l.selectRendition(slow, headroom)
+	if selected != AudioOnly && selected < l.current && selected == l.selectRendition(fast, headroom) && now-l.lastSwitch >= l.dwell {
 		l.lastStepUp = now
 		l.switchTo(now, selected)
 	}
@@ -177,13 +188,16 @@ func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration 
 		return false
 	}
 	rate, bitrate := computeRate(byteCount, duration), float64(l.renditions[l.current].Bitrate)
-	isLowest := l.current >= l.Lowest()
+	isLowest, minRate := l.current >= l.Lowest(), slowRatio*bitrate
+	if isLowest {
+		minRate = lowestSlowRatio * bitrate
+	} else if now-l.joinTime < joinDuration {
+		minRate = bitrate
+	}
 	switch {
 	case lag >= maxVideoLag && (rate < slowRatio*bitrate || rate < catchUpRatio*bitrate && !isLowest):
 		rate = l.throughput.estimate(fastSampleCount)
-	case duration < MinBacklogDuration:
-		return false
-	case rate >= slowRatio*bitrate:
+	case duration < MinBacklogDuration || rate >= minRate:
 		l.slowSince = never
 		return false
 	case l.slowSince == never:
@@ -273,9 +287,9 @@ func (l *Ladder) findTopBitrate() (bitrate float64) {
 }
 
 // selectRendition returns the best available rendition that bandwidth carries with headroom.
-func (l *Ladder) selectRendition(bandwidth float64) int {
+func (l *Ladder) selectRendition(bandwidth, headroom float64) int {
 	for index, rendition := range l.renditions {
-		if l.isAvailable(index) && bandwidth >= upHeadroom*float64(rendition.Bitrate) {
+		if l.isAvailable(index) && bandwidth >= headroom*float64(rendition.Bitrate) {
 			return index
 		}
 	}

@@ -42,6 +42,11 @@ func (w *throughputWindow) estimate(sampleCount int) float64 {
 	return recent[(len(recent)-1)/2]
 }
 
+// isBelow reports whether each of the last fastSampleCount rates is below rate.
+func (w *throughputWindow) isBelow(rate float64) bool {
+	return w.count >= fastSampleCount && slices.Max(w.rates[:fastSampleCount]) < rate
+}
+
 func computeRate(byteCount int, duration time.Duration) float64 {
 	return float64(byteCount) * 8e6 / float64(max(duration, minSampleDuration).Microseconds())
 }

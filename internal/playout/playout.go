@@ -126,6 +126,9 @@ func (b *Buffer) FindPlayingIndex() (index uint64, ok bool) {
 	return b.audio[0].Index, true
 }
 
+// RestartJoin drops the video of a join that has not started to play, and waits for other video.
+func (b *Buffer) RestartJoin() { b.video, b.IsLive = b.video[:0], false }
+
 // AddAudio appends the next part of the master clock.
 func (b *Buffer) AddAudio(now time.Duration, part Part) {
 	b.Advance(now)

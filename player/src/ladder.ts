@@ -8,6 +8,7 @@ export const MIN_BACKLOG_DURATION = 140;
 
 const UP_HEADROOM = 1.1;
 const SLOW_RATIO = 0.8;
+const LOWEST_SLOW_RATIO = 0.6;
 const CONFIRMATION_TIME = 40;
 const MAX_VIDEO_LAG = 700;
 const CATCH_UP_RATIO = 1.5;
@@ -17,7 +18,8 @@ const MIN_DWELL = 2000;
 const MAX_DWELL = 32_000;
 const FAILURE_WINDOW = 8000;
 const JOIN_DURATION = 1500;
-const SWITCH_COST = 15_000;
+const SWITCH_COST = 18_000;
+const SAFE_HEADROOM = 1.35;
 const MAX_CREDIT = 60_000;
 const MIN_PROBE_INTERVAL = 600;
 const MAX_PROBE_INTERVAL = 2400;
@@ -105,13 +107,16 @@ export class Ladder {
     const [fast, slow] = [this.#estimateRate(FAST_SAMPLE_COUNT), this.#estimateRate(SLOW_SAMPLE_COUNT)];
     const spareRate = CONSTRAINT_RATIO * Math.max(...this.#renditions.map(({ bitrate }) => bitrate));
     if (Math.max(fast, slow) < spareRate) this.#constrainedTime = now;
-    if (Math.max(fast, this.#estimateRate(FAST_SAMPLE_COUNT + 2)) < this.#getBitrate(this.rendition)) {
-      if (this.rendition < this.lowest) this.#stepDown(now, fast);
+    const joinHeadroom = now - this.#joinTime < JOIN_DURATION && this.rendition < this.lowest ? UP_HEADROOM : 1;
+    if (Math.max(...this.#samples.slice(0, FAST_SAMPLE_COUNT)) < joinHeadroom * this.#getBitrate(this.rendition)) {
+      if (this.rendition < this.lowest || slow < SLOW_RATIO * this.#getBitrate(this.rendition)) this.#stepDown(now, fast);
       return;
     }
-    const selected = this.#selectRendition(slow);
-    const hasCredit = now - this.#creditTime >= SWITCH_COST || Math.min(fast, slow) >= spareRate;
-    const isHigher = selected !== AUDIO_ONLY && selected < this.rendition && selected === this.#selectRendition(fast);
+    const credit = now - this.#creditTime;
+    const hasCredit = credit >= SWITCH_COST || Math.min(fast, slow) >= spareRate;
+    const headroom = credit < 2 * SWITCH_COST ? SAFE_HEADROOM : UP_HEADROOM;
+    const selected = this.#selectRendition(slow, headroom);
+    const isHigher = selected !== AUDIO_ONLY && selected < this.rendition && selected === this.#selectRendition(fast, headroom);
     if (isHigher && hasCredit && now - this.#lastSwitch >= this.#dwell) {
       this.#lastStepUp = now;
       this.#switchTo(now, selected);
@@ -122,12 +127,14 @@ export class Ladder {
   observeBacklog(now: number, lag: number, transfer: Transfer): boolean {
     if (this.rendition === AUDIO_ONLY) return false;
     const [rate, bitrate] = [computeRate(transfer), this.#getBitrate(this.rendition)];
-    if (lag >= MAX_VIDEO_LAG && rate < (this.rendition >= this.lowest ? SLOW_RATIO : CATCH_UP_RATIO) * bitrate) {
+    const isLowest = this.rendition >= this.lowest;
+    if (lag >= MAX_VIDEO_LAG && rate < (isLowest ? SLOW_RATIO : CATCH_UP_RATIO) * bitrate) {
       this.#stepDown(now, this.#estimateRate(FAST_SAMPLE_COUNT));
       return true;
     }
-    if (transfer.duration < MIN_BACKLOG_DURATION) return false;
-    this.#slowSince = rate < SLOW_RATIO * bitrate ? (this.#slowSince ?? now) : undefined;
+    const minRatio = isLowest ? LOWEST_SLOW_RATIO : now - this.#joinTime < JOIN_DURATION ? 1 : SLOW_RATIO;
+    const isSlow = transfer.duration >= MIN_BACKLOG_DURATION && rate < minRatio * bitrate;
+    this.#slowSince = isSlow ? (this.#slowSince ?? now) : undefined;
     if (now - (this.#slowSince ?? now) < CONFIRMATION_TIME) return false;
     this.#stepDown(now, rate);
     return true;
@@ -200,8 +207,8 @@ export class Ladder {
     return recent[(recent.length - 1) >> 1] ?? this.#initialRate;
   }
 
-  #selectRendition(bandwidth: number): number {
-    return this.#renditions.findIndex(({ bitrate }, index) => this.#isAvailable(index) && bandwidth >= UP_HEADROOM * bitrate);
+  #selectRendition(bandwidth: number, headroom = UP_HEADROOM): number {
+    return this.#renditions.findIndex(({ bitrate }, index) => this.#isAvailable(index) && bandwidth >= headroom * bitrate);
   }
 
   #findLowest(mustBeAvailable: boolean): number {

@@ -278,7 +278,11 @@ export class Playout {
     const isStale = clock.measureAge(now, newest.captureTime) > MAX_DELAY;
     const pause = now - this.#audioTime;
     const isSteady = this.#audioTime - this.#waitingSince >= STEADY_DURATION && pause >= BURST_PAUSE && pause <= MAX_STEADY_PAUSE;
-    if (isStale && !isSteady) return;
+    if (isStale && !isSteady) {
+      element.playbackRate = 0; // Otherwise the element would play the stale audio by itself.
+      return;
+    }
+    element.playbackRate = 1;
     let position = this.#findTargetPosition(now, newest, this.hasStarted ? this.pacer.target : this.pacer.minTarget);
     if (this.hasStarted) {
       if (this.bufferLength < RESUME_BUFFER) return;

@@ -1,5 +1,6 @@
 // Decides which streams are open at which edges. client/viewer_route.go and
 // client/viewer_stream.go follow the same rules and explain each timeout. Times are in ms.
+import type { Ladder } from "./ladder.js";
 import type { Edge } from "./protocol.js";
 import { addJitter } from "./session.js";
 import type { Stream } from "./stream.js";
@@ -7,11 +8,12 @@ import type { Stream } from "./stream.js";
 export const SILENCE_TIMEOUT = 460;
 export const ANSWER_TIMEOUT = 1500;
 const UPSTREAM_TIMEOUT = 800;
-const HEDGE_INTERVAL = 350;
+const HEDGE_INTERVAL = 300;
 const MAX_HEDGES = 3;
 const HEDGE_TIMEOUT = 3000;
-const MIN_SEARCH_INTERVAL = 2000;
-const MAX_SEARCH_INTERVAL = 32_000;
+const MIN_BACKOFF = 2000;
+const MAX_BACKOFF = 32_000;
+const BACKOFF_TIMEOUT = 1300;
 const LATE_AUDIO_AGE = 1400;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETIRED_DURATION = 5000;
@@ -26,10 +28,14 @@ export interface RouterHost {
   /** When the last audio part arrived, and its age then. */
   readonly audioTime: number;
   readonly audioAge: number;
-  /** One bit for each track: the host's renditions, and those that the serving edge can deliver. */
+  /** One bit for each of the host's renditions. */
   readonly declaredVideo: number;
-  readonly available: number;
+  /** True if the channel has video but the serving edge can deliver none. */
+  readonly lacksAllVideo: boolean;
   readonly degraded: boolean;
+  /** When any response last delivered bytes. */
+  readonly readTime: number;
+  readonly ladder: Pick<Ladder, "isConstrained">;
   openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream;
 }
 
@@ -41,8 +47,8 @@ export class Router {
   #videoFailureCount = 0;
   #retryTime = 0;
   #hedgeTime = 0;
-  #searchTime = 0;
-  #searchInterval = MIN_SEARCH_INTERVAL;
+  #backoff = 0;
+  #backoffEnd = 0;
 
   /** edge is the serving edge, and alternates are the others in the order in which to try them. */
   constructor(
@@ -98,23 +104,23 @@ export class Router {
     this.closeStreams(
       ({ role, roleTime, state }) => role === "hedge" && now - roleTime >= (state ? HEDGE_TIMEOUT : ANSWER_TIMEOUT),
     );
-    if (!this.host.degraded) [this.#searchTime, this.#searchInterval] = [now + MIN_SEARCH_INTERVAL / 2, MIN_SEARCH_INTERVAL];
     const hedgeCount = this.streams.filter(({ role }) => role === "hedge").length;
-    if (now < this.#hedgeTime || hedgeCount >= MAX_HEDGES) return;
     const missing = now - this.host.audioTime;
+    if (now < this.#hedgeTime || hedgeCount >= MAX_HEDGES || (now < this.#backoffEnd && missing < BACKOFF_TIMEOUT)) return;
     let edge = this.edge;
     if (missing >= SILENCE_TIMEOUT && audioSilence >= SILENCE_TIMEOUT) {
+      // On a congested last mile, a hedge would only add to the queue.
+      const isCongested = this.host.ladder.isConstrained(now) || now - this.host.readTime < SILENCE_TIMEOUT / 2;
+      if (isCongested && hedgeCount === 0 && audioSilence < UPSTREAM_TIMEOUT) return;
       const isEdgeSilent = active.every(({ meter }) => now - meter.readTime >= SILENCE_TIMEOUT - 100);
       if (isEdgeSilent || hedgeCount > 0) edge = this.#takeAlternate(false);
-    } else if (hedgeCount === 0 && (missing >= UPSTREAM_TIMEOUT || (this.#isPoorlyServed() && now >= this.#searchTime))) {
-      this.#searchInterval = Math.min(2 * this.#searchInterval, MAX_SEARCH_INTERVAL);
-      this.#searchTime = now + addJitter(this.#searchInterval);
+    } else if (hedgeCount === 0 && (missing >= UPSTREAM_TIMEOUT || this.#isPoorlyServed())) {
       edge = this.#takeAlternate(true);
       if (edge === this.edge) return;
     } else {
       return;
     }
-    this.#hedgeTime = now + HEDGE_INTERVAL;
+    this.#hedgeTime = now + addJitter(HEDGE_INTERVAL);
     this.#open(now, edge, { hasAudio: true, video: 0 }, "hedge");
   }
 
@@ -135,6 +141,16 @@ export class Router {
     stream.role = "active";
     this.closeStreams((other) => other.role === "hedge" || (other !== stream && now - other.meter.readTime >= SILENCE_TIMEOUT));
     this.#moveTo(stream.edge);
+  }
+
+  /** Records the state that the edge of stream has sent. A hedge that is answered starts a backoff. */
+  observeState(now: number, stream: Stream, state: Stream["state"]): void {
+    if (stream.role === "hedge" && !stream.state) {
+      const previous = now - this.#backoffEnd > MAX_BACKOFF ? 0 : this.#backoff;
+      this.#backoff = Math.min(Math.max(2 * previous, MIN_BACKOFF), MAX_BACKOFF);
+      this.#backoffEnd = now + addJitter(this.#backoff);
+    }
+    stream.state = state;
   }
 
   observeVideo(): void {
@@ -171,8 +187,8 @@ export class Router {
   }
 
   #isPoorlyServed(): boolean {
-    const { degraded, audioAge, declaredVideo, available } = this.host;
-    return degraded && (audioAge >= LATE_AUDIO_AGE || (declaredVideo !== 0 && (declaredVideo & available) === 0));
+    const { degraded, audioAge, lacksAllVideo } = this.host;
+    return degraded && (audioAge >= LATE_AUDIO_AGE || lacksAllVideo);
   }
 
   /** Returns the first alternate without a hedge and moves it to the end, or else the serving edge. */

@@ -38,7 +38,7 @@ export class TransferMeter {
   #finishTime = Infinity;
 
   constructor(
-    readonly total: { receivedBytes: number },
+    readonly total: { receivedBytes: number; readTime: number },
     readonly onBacklog: (progress: Transfer) => void = () => {},
   ) {}
 
@@ -66,7 +66,7 @@ export class TransferMeter {
         const duration = this.#current.duration + Math.min(now - this.readTime, MAX_READ_GAP);
         this.#current = { byteCount: this.total.receivedBytes - this.#baseBytes, duration };
       }
-      this.readTime = now;
+      this.readTime = this.total.readTime = now;
       consume(result.value);
       if (this.#current && this.#current.duration >= MIN_BACKLOG_DURATION) this.onBacklog(this.#current);
     }

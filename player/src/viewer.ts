@@ -63,6 +63,7 @@ export class Viewer implements RouterHost {
   protocol: Protocol;
   tracks: SessionTrack[] = [];
   receivedBytes = 0;
+  readTime = 0;
   nextAudio: number;
   nextVideo: number;
   videoTrack = 0;
@@ -102,6 +103,10 @@ export class Viewer implements RouterHost {
     return [...this.#bitrates.keys()].reduce((bits, track) => (track >= TRACK_VIDEO_0 ? bits | (1 << track) : bits), 0);
   }
 
+  get lacksAllVideo(): boolean {
+    return this.declaredVideo !== 0 && (this.declaredVideo & this.available) === 0;
+  }
+
   /** The track that the ladder requests, or 0. */
   get #selectedVideo(): number {
     return this.ladder.rendition === AUDIO_ONLY ? 0 : TRACK_VIDEO_0 + this.ladder.rendition;
@@ -127,7 +132,7 @@ export class Viewer implements RouterHost {
     }
     const isFed = this.router.streams.some(({ video }) => video > 0 && video === this.videoTrack);
     playout.isVideoInterrupted = this.#hasVideoGap || !isFed;
-    playout.pacer.keepsReserve = this.ladder.isConstrained(now);
+    playout.pacer.keepsReserve = this.ladder.isConstrained(now) || this.lacksAllVideo;
     playout.update(now);
   }
 
@@ -185,7 +190,7 @@ export class Viewer implements RouterHost {
       findCodec: (track) => this.tracks.find(({ name }) => name === TRACK_NAMES[track])?.codec ?? "",
       onState: (degraded, available, serverTime) => {
         if (serverTime) source.clock.observeServerTime(performance.now(), serverTime);
-        stream.state = { degraded, available };
+        this.router.observeState(performance.now(), stream, { degraded, available });
         this.#applyState(stream);
       },
       onBitrates: (bitrates) => {
@@ -309,7 +314,8 @@ export class Viewer implements RouterHost {
     const { url } = this.router.edge;
     const lacksTrack =
       this.protocol === "hls" && (this.#gapTime > this.#sessionTime || (this.declaredVideo & ~this.available) !== 0);
-    if (now - this.#sessionTime >= (lacksTrack ? AVAILABILITY_REFRESH_INTERVAL : SESSION_REFRESH_INTERVAL)) {
+    const lackInterval = AVAILABILITY_REFRESH_INTERVAL / (this.#gapTime > this.#sessionTime && !this.lacksAllVideo ? 4 : 1);
+    if (now - this.#sessionTime >= (lacksTrack ? lackInterval : SESSION_REFRESH_INTERVAL)) {
       this.#sessionTime = now;
       fetchSession(source, url, `from=${this.nextAudio}&${formatCmcd()}`).then(
         (session) => url === this.router.edge.url && this.#applySession(session),

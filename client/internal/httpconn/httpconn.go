@@ -1,7 +1,7 @@
 // Package httpconn is a pipelining HTTP/1.1 client for one connection.
 //
 // net/http's Transport costs two more goroutines per connection, does not
-// pipeline, and hides the timing of socket reads, from which a viewer measures
+// pipeline, allocates a map for each header, and hides the timing of socket reads, from which a viewer measures
 // its throughput.
 package httpconn
 
@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
 	"net/url"
 	"time"
 )
@@ -36,6 +35,7 @@ type Conn struct {
 	socket    net.Conn
 	reader    *bufio.Reader
 	host      string
+	response  Response
 	requests  []byte
 	stop      func() bool
 	idleTimer *time.Timer
@@ -127,14 +127,14 @@ func (c *Conn) QueueGet(target ...string) {
 
 // ReadResponse sends the queued requests and returns the next response. The
 // caller reads its body to the end before the next call, or closes the connection.
-func (c *Conn) ReadResponse() (*http.Response, error) {
+func (c *Conn) ReadResponse() (*Response, error) {
 	if len(c.requests) > 0 {
 		_, err := c.socket.Write(c.requests)
 		if c.requests = c.requests[:0]; err != nil {
 			return nil, err
 		}
 	}
-	return http.ReadResponse(c.reader, nil)
+	return &c.response, c.response.readHeader(c.reader)
 }
 
 type socketReader Conn
