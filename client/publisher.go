@@ -116,7 +116,10 @@ type Publisher struct {
 
 	mutex   sync.Mutex // guards the fields below and all links
 	backlog backlog
-	clock   clockEstimator
+	batcher batcher
+	// flushTimer runs flushFrames.
+	flushTimer *time.Timer
+	clock      clockEstimator
 	// session is zero until the first clock sample.
 	session        uint64
 	finish         *publish.Finish
@@ -155,6 +158,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{})}
 	p.originHeardAt = p.startTime.Add(firstOriginDelay)
 	p.backlog.maxBytes = cmp.Or(options.MaxBacklogBytes, defaultMaxBacklogBytes)
+	p.flushTimer = time.AfterFunc(flushDelay, p.flushFrames)
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.workers.Go(p.maintainLinks)
 	return p, nil
@@ -203,13 +207,20 @@ func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, 
 		return nil, fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
 	}
 	p.backlog.add(frame)
-	if p.active != nil {
-		p.active.wake(publish.LaneControl)
-		if frame.Track.IsVideo() {
+	if p.batcher.addFrame(frame) {
+		p.flushTimer.Reset(flushDelay)
+	}
+	return p.backlog.enforceLimits(frame.writtenAt), nil
+}
+
+func (p *Publisher) flushFrames() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if hasVideo := p.batcher.takeBatch(); p.active != nil {
+		if p.active.wake(publish.LaneControl); hasVideo {
 			p.active.wake(publish.LaneVideo)
 		}
 	}
-	return p.backlog.enforceLimits(frame.writtenAt), nil
 }
 
 func validateFrame(frame HostFrame) error {
@@ -266,6 +277,7 @@ func (p *Publisher) signalIfDrained() {
 func (p *Publisher) Close() {
 	p.cancel(ErrPublisherClosed)
 	p.workers.Wait()
+	p.flushTimer.Stop()
 }
 
 // Reconnect closes every connection, as an application does after a change of

@@ -135,3 +135,19 @@ func TestPublisherRejectsInvalidArguments(t *testing.T) {
 }
 
 func failDial(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+
+func TestOnlyTheAudioBeforeACutIsSentWithoutVideo(t *testing.T) {
+	var batch batcher
+	isFlushed := func(track Track, milliseconds time.Duration) bool {
+		at := milliseconds * time.Millisecond
+		defer batch.takeBatch()
+		return batch.addFrame(queuedFrame{HostFrame: HostFrame{Track: track, DecodeTime: at, Keyframe: milliseconds == 1000}, writtenAt: at})
+	}
+	assert.True(t, isFlushed(TrackAudio, 990), "there is no video yet")
+	assert.True(t, isFlushed(VideoTrack(0), 1000))
+	assert.False(t, isFlushed(TrackAudio, 1011))
+	assert.True(t, isFlushed(VideoTrack(0), 1167))
+	assert.True(t, isFlushed(TrackAudio, 1181), "a cut is due at 1200 ms")
+	assert.False(t, isFlushed(TrackAudio, 1203))
+	assert.True(t, isFlushed(TrackAudio, 1245), "video has stopped")
+}

@@ -89,6 +89,8 @@ type input struct {
 	// frameInterval is the mean of the last regularCount intervals, which were about equal.
 	frameInterval time.Duration
 	regularCount  int
+	// deltaFrameSize is a moving average of the sizes of frames other than keyframes.
+	deltaFrameSize int
 	// lag is a decaying maximum of how far other tracks lead this one.
 	lag                              time.Duration
 	lastKeyframeAt, keyframeInterval time.Duration
@@ -184,7 +186,8 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	return nil
 }
 
-// AddVideoData takes the data of a video frame of the current session, before or after its header.
+// AddVideoData takes the data of a video frame of the current session, before
+// or after its header. It takes ownership of data, and recycles it.
 func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) error {
 	input := c.session.getInput(track)
 	held := input.held[number]
@@ -237,6 +240,8 @@ func (s *session) releaseFrames(input *input, frames ...*frame) {
 		if input.held[released.Number] != nil {
 			s.heldBytes -= len(released.Data)
 			delete(input.held, released.Number)
+			publish.RecycleFrameData(released.Data)
+			released.Data = nil
 		}
 	}
 }
@@ -271,6 +276,9 @@ func (s *session) measureFrame(input *input, added *frame) {
 	}
 	if lag := s.lead - input.lastDecodeTime; lag < 2*maxTrackLag {
 		input.lag = min(max(lag, input.lag-time.Millisecond), maxTrackLag-trackLagMargin)
+	}
+	if !added.Keyframe {
+		input.deltaFrameSize += (added.Size - input.deltaFrameSize) / 4
 	}
 	interval := added.DecodeTime - input.lastDecodeTime
 	if interval <= 0 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
 // videoEncoder builds the payload of a video part. A part covers exactly its
@@ -77,7 +78,9 @@ func (c *Cutter) extendPrefix(input *input) {
 			break
 		}
 		if prefix.frameCount == 0 {
-			expectedSize := len(source.Data) + int(float64(input.measureBitrate())/8*media.MaxPartDuration.Seconds())
+			// Unused capacity stays in memory for as long as the part does.
+			laterCount := min(max(media.MaxPartDuration/max(input.frameInterval, 1)-1, 0), maxVideoFramesPerSlot)
+			expectedSize := min(len(source.Data)+int(laterCount)*(input.deltaFrameSize*17/16+16)+128, publish.MaxVideoFrameSize)
 			*prefix = videoEncoder{payload: make([]byte, 0, expectedSize), nextTicks: toVideoTicks(head)}
 		}
 		prefix.appendFrame(source, c.session.offset, prefix.findNextStart(next, c.session.offset))

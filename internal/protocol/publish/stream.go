@@ -159,8 +159,8 @@ func (r *Reader) assembleFrame(reader *wire.Reader) Message {
 		reader.Fail(fmt.Errorf("fragment at offset %d does not continue frame %d of track %s", fragment.Offset, fragment.Number, fragment.Track))
 		return nil
 	}
-	if frame.Data == nil && len(fragment.Data) < frame.Size {
-		frame.Data = make([]byte, 0, frame.Size)
+	if frame.Data == nil {
+		frame.Data = allocateFrameData(frame.Size)
 	}
 	if frame.Data = append(frame.Data, fragment.Data...); len(frame.Data) < frame.Size {
 		return nil

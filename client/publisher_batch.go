@@ -1,0 +1,45 @@
+package client
+
+import "time"
+
+const (
+	// flushDelay gathers the renditions' frames of one instant into one write.
+	flushDelay = time.Millisecond
+	// cutInterval is the usual distance of the origin's cuts from a keyframe and from each other.
+	cutInterval = 200 * time.Millisecond
+	// urgentAudioSpan is the time before a cut in which the audio frame that completes the part starts.
+	urgentAudioSpan = 36 * time.Millisecond
+	// maxAudioDeferral is the longest time after a video frame in which audio waits for the next one.
+	maxAudioDeferral = 70 * time.Millisecond
+)
+
+// batcher decides when written frames are sent. An origin spends most of its
+// ingest time on reads, not on bytes, and has no use for an audio frame until
+// it cuts. Audio therefore goes with the next video frame's header, unless a
+// cut is likely to be waiting for it.
+type batcher struct {
+	isScheduled, hasVideo bool
+	// videoWrittenAt is zero until the first video frame.
+	videoWrittenAt, keyframeTime time.Duration
+}
+
+// addFrame reports whether the caller must schedule a flush.
+func (b *batcher) addFrame(frame queuedFrame) bool {
+	if frame.Track.IsVideo() {
+		if b.hasVideo, b.videoWrittenAt = true, frame.writtenAt; frame.Keyframe {
+			b.keyframeTime = frame.DecodeTime
+		}
+	} else if sinceCut := (frame.DecodeTime - b.keyframeTime) % cutInterval; sinceCut >= 0 && sinceCut < cutInterval-urgentAudioSpan &&
+		b.videoWrittenAt > 0 && frame.writtenAt-b.videoWrittenAt < maxAudioDeferral {
+		return false
+	}
+	wasScheduled := b.isScheduled
+	b.isScheduled = true
+	return !wasScheduled
+}
+
+func (b *batcher) takeBatch() (hasVideo bool) {
+	hasVideo = b.hasVideo
+	b.isScheduled, b.hasVideo = false, false
+	return hasVideo
+}
