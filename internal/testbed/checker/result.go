@@ -63,7 +63,6 @@ func (r *Result) addProblem(problem string) {
 func (r *Result) addFrames(counts history.HostCounts) {
 	r.Frames.Sent += counts.Sent
 	r.Frames.Saved += counts.Saved
-	r.Frames.Discarded += counts.Discarded
 	r.Frames.Late += counts.Late
 }
 

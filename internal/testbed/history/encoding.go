@@ -68,7 +68,7 @@ func (c *codec) codeEvent(e *Event) {
 		if c.reader != nil {
 			e.Counts = &HostCounts{}
 		}
-		codeIntegers(c, &e.Counts.Sent, &e.Counts.Saved, &e.Counts.Discarded, &e.Counts.Late)
+		codeIntegers(c, &e.Counts.Sent, &e.Counts.Saved, &e.Counts.Late)
 	}
 }
 

@@ -151,7 +151,7 @@ type Session struct {
 
 // HostCounts counts a host's frames, on all tracks.
 type HostCounts struct {
-	Sent, Saved, Discarded int
+	Sent, Saved int
 	// Late frames were sent over 100 ms after their time.
 	Late int
 }

@@ -141,6 +141,10 @@ func (s *show) isSuspended(track media.Track) bool {
 func (s *show) handleAcknowledgement(pending map[frameKey]sentFrame, acknowledgement client.Acknowledgement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !acknowledgement.Saved {
+		// The frames stay pending: a late answer of a former origin can still report them as saved.
+		return
+	}
 	part := acknowledgedPart{
 		channel: int32(s.channel.Number), track: acknowledgement.Track, index: acknowledgement.PartIndex, frameCount: int32(acknowledgement.FrameCount),
 		firstFrame: pending[frameKey{acknowledgement.Track, acknowledgement.FirstFrame}].index,
@@ -149,10 +153,6 @@ func (s *show) handleAcknowledgement(pending map[frameKey]sentFrame, acknowledge
 		key := frameKey{acknowledgement.Track, acknowledgement.FirstFrame + offset}
 		part.digest = chainDigest(part.digest, pending[key].hash)
 		delete(pending, key)
-	}
-	if !acknowledgement.Saved {
-		s.counts.Discarded += acknowledgement.FrameCount
-		return
 	}
 	s.counts.Saved += acknowledgement.FrameCount
 	s.keepForReadBack(part)
