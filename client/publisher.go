@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	defaultMaxBacklogBytes = 32 << 20
+	defaultMaxBacklogBytes = 160 << 20
 	maxStreamKeyLength     = 512
 )
 
@@ -62,9 +62,9 @@ type PublisherOptions struct {
 	// Now is the clock of HostFrame.CaptureTime. The default is time.Now. It
 	// need not agree with the cluster's clock.
 	Now func() time.Time
-	// MaxBacklogBytes limits the unacknowledged media, 32 MiB by default. Beyond
+	// MaxBacklogBytes limits the unacknowledged media, 160 MiB by default. Beyond
 	// it, the oldest frames of the top rendition are discarded first. Frames
-	// older than one minute are always discarded.
+	// older than five minutes are always discarded.
 	MaxBacklogBytes int
 
 	// OnAcknowledgement reports each frame's outcome. A saved part can include

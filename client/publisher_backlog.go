@@ -8,7 +8,7 @@ import (
 
 // maxBacklogAge is how long a frame waits for its acknowledgement. An origin
 // keeps unfilled slots for as long.
-const maxBacklogAge = time.Minute
+const maxBacklogAge = 5 * time.Minute
 
 // queuedFrame is a frame in the backlog. Times are relative to the Publisher's start.
 type queuedFrame struct {

@@ -21,9 +21,10 @@ const (
 	holdMargin = 200 * time.Millisecond
 	// maxLiveLateness is how far behind the timeline a host may be for hold entries to stop.
 	maxLiveLateness = time.Second
-	// slotLifetime is how long a slot waits for its media, and how long its
-	// acknowledgement can be repeated.
-	slotLifetime = time.Minute
+	// slotLifetime is how long a slot waits for its media and its save notice.
+	slotLifetime = 5 * time.Minute
+	// acknowledgementLifetime is how long a saved slot's acknowledgement can be repeated.
+	acknowledgementLifetime = time.Minute
 	// closingHoldDuration is the length of an entry that only ends a show.
 	closingHoldDuration = 40 * time.Millisecond
 	// initialPosition leaves room for negative composition offsets and audio priming.
@@ -79,11 +80,13 @@ type Cutter struct {
 	progressPosition time.Duration
 	// heardAt is when the host last sent any frame.
 	heardAt time.Time
+	// tickedAt is the time of the latest Tick.
+	tickedAt time.Time
 }
 
 // NewCutter returns a Cutter that continues after options.Tail.
 func NewCutter(options Options, now time.Time) (*Cutter, error) {
-	cutter := &Cutter{options: options, nextIndex: options.NextIndex, progressAt: now, heardAt: now}
+	cutter := &Cutter{options: options, nextIndex: options.NextIndex, progressAt: now, heardAt: now, tickedAt: now}
 	if len(options.Tail) > 0 {
 		if err := cutter.recoverTail(options.Tail, now); err != nil {
 			return nil, fmt.Errorf("continue channel %s at index %d: %w", options.Channel, options.NextIndex, err)
@@ -140,7 +143,7 @@ func (c *Cutter) Finish(endShow bool, now time.Time) {
 // Tick writes the hold entries that are due, ends the show after the reconnect
 // window and expires slots. Call it at least every 100 ms.
 func (c *Cutter) Tick(now time.Time) {
-	if c.session != nil {
+	if c.tickedAt = now; c.session != nil {
 		c.expireSlots(now)
 	}
 	if now.Sub(c.progressAt) < HoldDelay {

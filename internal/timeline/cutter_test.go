@@ -311,7 +311,7 @@ func TestInvalidInputIsRefused(t *testing.T) {
 	require.NoError(t, s.cutter.Configure(*newAudioConfig(48000)))
 	var err error
 	for number := uint64(0); err == nil; number++ {
-		require.Less(t, number, uint64(200))
+		require.Less(t, number, uint64(400))
 		err = s.cutter.AddFrame(publish.Frame{Track: media.TrackAudio, Number: number, DecodeTime: time.Duration(number) * time.Second, Size: 1, Data: []byte{0}}, testStart)
 	}
 	assert.ErrorContains(t, err, "faster than real time")

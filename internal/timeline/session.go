@@ -152,7 +152,7 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		return fmt.Errorf("frame %d of track %s is empty", header.Number, header.Track)
 	case len(input.pending)+len(input.held) > maxHeldFrames:
 		return fmt.Errorf("track %s has more than %d frames that are not in a part", header.Track, maxHeldFrames)
-	case session.cutDuration > 2*(slotLifetime+now.Sub(session.startedAt)):
+	case session.cutDuration > slotLifetime+2*now.Sub(session.startedAt):
 		return fmt.Errorf("%s of media in %s is faster than real time", session.cutDuration, now.Sub(session.startedAt))
 	}
 	// A capture time in the future is an error of the host's clock estimate.

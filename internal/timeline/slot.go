@@ -30,8 +30,9 @@ type slot struct {
 	index                uint64
 	startTicks, endTicks int64
 	// offset maps the frames' decode times to the timeline.
-	offset    time.Duration
-	createdAt time.Time
+	offset time.Duration
+	// changedAt is when the slot was created, or saved.
+	changedAt time.Time
 	frameRange
 	isLate, isOpen bool
 	// limit is the first frame of the next slot that is not late.
@@ -44,7 +45,7 @@ type slot struct {
 
 func newSlot(entry *media.IndexEntry, trackEntry media.TrackEntry, offset time.Duration, now time.Time) *slot {
 	return &slot{
-		track: trackEntry.Track, index: entry.Index, offset: offset, createdAt: now, limit: math.MaxUint64,
+		track: trackEntry.Track, index: entry.Index, offset: offset, changedAt: now, limit: math.MaxUint64,
 		startTicks: trackEntry.StartTicks, endTicks: trackEntry.StartTicks + trackEntry.DurationTicks,
 	}
 }
@@ -236,7 +237,7 @@ func (c *Cutter) completeSlot(target *slot, notice media.SaveNotice) {
 	if notice.Track != media.TrackIndex {
 		target.hash = notice.Hash
 	}
-	target.frames = nil
+	target.frames, target.changedAt = nil, c.tickedAt
 	c.session.savedSlots = append(c.session.savedSlots, target)
 	c.acknowledgeSlot(target)
 }
@@ -264,7 +265,7 @@ func (c *Cutter) acknowledge(acknowledgement publish.Acknowledgement) {
 
 func (c *Cutter) expireSlots(now time.Time) {
 	session := c.session
-	isExpired := func(candidate *slot) bool { return now.Sub(candidate.createdAt) > slotLifetime }
+	isExpired := func(candidate *slot) bool { return now.Sub(candidate.changedAt) > slotLifetime }
 	for _, input := range session.inputs {
 		for input != nil && len(input.slots) > 0 && isExpired(input.slots[0]) {
 			if oldest := input.slots[0]; oldest.isOpen {
@@ -276,9 +277,10 @@ func (c *Cutter) expireSlots(now time.Time) {
 			}
 		}
 	}
-	for _, slots := range [...]*[]*slot{&session.unsavedSlots, &session.savedSlots} {
-		for len(*slots) > 0 && isExpired((*slots)[0]) {
-			*slots = (*slots)[1:]
-		}
+	for len(session.unsavedSlots) > 0 && isExpired(session.unsavedSlots[0]) {
+		session.unsavedSlots = session.unsavedSlots[1:]
+	}
+	for len(session.savedSlots) > 0 && now.Sub(session.savedSlots[0].changedAt) > acknowledgementLifetime {
+		session.savedSlots = session.savedSlots[1:]
 	}
 }
