@@ -99,6 +99,9 @@ func (r *hlsReader) run(ctx context.Context) error {
 		if request.kind == ViewerRequestPart {
 			r.stream.meter.begin()
 		}
+		if request.kind == ViewerRequestInit {
+			r.viewer.update(r.stream, func(time.Duration) { r.viewer.clock.ObserveRoundTrip(report.Started.Sub(request.requested)) })
+		}
 		consume := func(body []byte) error { return r.handleResponse(request, response, body) }
 		if response.ContentLength >= 0 {
 			err = readBody(response, uint64(response.ContentLength), consume)

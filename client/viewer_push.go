@@ -25,11 +25,13 @@ type pushReader struct {
 }
 
 func (v *Viewer) readPush(ctx context.Context, stream *viewerStream, conn *httpconn.Conn, report ViewerResponse) error {
+	sent := time.Now()
 	conn.QueueGet(v.channelPath, "push?", stream.request.Encode())
 	response, err := v.readResponse(ctx, conn, &report)
 	if err != nil {
 		return err
 	}
+	v.update(stream, func(time.Duration) { v.clock.ObserveRoundTrip(report.Started.Sub(sent)) })
 	reader := pushReader{viewer: v, stream: stream, body: response}
 	for err == nil {
 		err = reader.readMessage()

@@ -2,7 +2,11 @@ package playout
 
 import "time"
 
-const clockBucketDuration = 30 * time.Second
+const (
+	clockBucketDuration = 30 * time.Second
+	// maxRoundTrip limits the error from a first sample that waited in a queue.
+	maxRoundTrip = 300 * time.Millisecond
+)
 
 // Clock converts cluster time to the caller's time.
 //
@@ -18,7 +22,7 @@ type Clock struct {
 // ObserveRoundTrip records the time from a request to its response, less any wait at the server.
 func (c *Clock) ObserveRoundTrip(roundTrip time.Duration) {
 	if roundTrip > 0 && (c.roundTrip == 0 || roundTrip < c.roundTrip) {
-		c.roundTrip = roundTrip
+		c.roundTrip = min(roundTrip, maxRoundTrip)
 	}
 }
 

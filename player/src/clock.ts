@@ -1,4 +1,6 @@
 const BUCKET_DURATION = 30_000;
+/** Limits the error from a first sample that waited in a queue. */
+const MAX_ROUND_TRIP = 300;
 
 /**
  * Converts between performance.now() and cluster time, in ms.
@@ -19,7 +21,7 @@ export class ClusterClock {
   }
 
   observeRoundTrip(roundTrip: number): void {
-    if (roundTrip > 0) this.#roundTrip = Math.min(this.#roundTrip, roundTrip);
+    if (roundTrip > 0) this.#roundTrip = Math.min(this.#roundTrip, roundTrip, MAX_ROUND_TRIP);
   }
 
   /** Records that a message written at serverTime arrived at now. */

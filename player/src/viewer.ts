@@ -189,6 +189,7 @@ export class Viewer implements RouterHost {
     return {
       findCodec: (track) => this.tracks.find(({ name }) => name === TRACK_NAMES[track])?.codec ?? "",
       onState: (degraded, available, serverTime) => {
+        if (!stream.state) source.clock.observeRoundTrip(performance.now() - stream.roleTime);
         if (serverTime) source.clock.observeServerTime(performance.now(), serverTime);
         this.router.observeState(performance.now(), stream, { degraded, available });
         this.#applyState(stream);

@@ -51,6 +51,7 @@ function showStatus(status: Status): void {
   setText("program-time", status.programTime === undefined ? "–" : formatTime(status.programTime));
   setText("edge-label", status.protocol ? `Edge, by ${status.protocol}` : "Edge");
   setText("edge", status.edgeUrl ? new URL(status.edgeUrl).host : "–");
+  setText("sound-button", video.muted ? "Unmute" : "Mute");
   getElement("degraded-badge").hidden = !status.degraded;
 }
 
@@ -76,7 +77,6 @@ getElement("sound-button").addEventListener("click", () => {
   video.muted = !video.muted;
   void video.play();
 });
-video.addEventListener("volumechange", () => setText("sound-button", video.muted ? "Unmute" : "Mute"));
 
 const engine = await createEngine({ video, showStatus, showEvent, showError }, parameters);
 
