@@ -89,7 +89,7 @@ func (s *longShow) deliver(saved media.Part) {
 		part.timing.Captured = record.Entry.CaptureTime.Sub(s.start) + record.Entry.Tracks[0].Start() - record.Entry.Start
 		part.Data, err = edge.PackageAudio(&s.audioConfig, &times)
 	} else {
-		part.Data, err = edge.PackageVideo(&times)
+		part.Data, err = edge.Encode(stage.FormPackaged, &times)
 	}
 	require.NoError(s.t, err)
 	require.NoError(s.t, part.readTiming(timescale))

@@ -20,8 +20,8 @@ const STEADY_DURATION = 1500;
 const MAX_STEADY_PAUSE = 1200;
 /** The pause that shows that a burst has ended. */
 const BURST_PAUSE = 130;
-/** How long the element may wait although its audio is buffered. */
-const STUCK_TIMEOUT = 150;
+/** How long the element may take for a seek, as into a hole, before it skips. */
+const STUCK_TIMEOUT = 700;
 const MIN_SKIP = 300;
 /** The media that is kept behind the playhead. It exceeds any keyframe interval. */
 const BACK_BUFFER = 20_000;
@@ -88,8 +88,8 @@ export class Playout {
   /** The track of each appended range. Filler is TRACK_ENTRIES. */
   #video: { start: number; end: number; track: number; index: number }[] = [];
   #isPositioned = false;
-  #isStarved = false;
-  #starvedTime = 0;
+  /** When the element could last play. */
+  #readyTime = 0;
   #waitingSince = Infinity;
   #waitingAge = Infinity;
   #audioTime = 0;
@@ -110,8 +110,7 @@ export class Playout {
     };
     source.addEventListener("sourceopen", openBuffers, { signal, once: true });
     element.addEventListener("error", () => onError(new Error(`media element failed: ${element.error?.message}`)), { signal });
-    element.addEventListener("waiting", () => (this.#isStarved = this.isPlaying && !element.seeking), { signal });
-    element.addEventListener("playing", () => (this.#isStarved = false), { signal });
+    element.addEventListener("waiting", () => this.#handleWaiting(), { signal });
     // ManagedMediaSource opens only on an element that cannot be played remotely.
     if (!("MediaSource" in globalThis)) element.disableRemotePlayback = true;
     this.#sourceUrl = URL.createObjectURL(source);
@@ -230,7 +229,7 @@ export class Playout {
     const [position, last] = [this.position, this.#video.at(-1)];
     const videoLead = (last?.end ?? -Infinity) - position;
     if (!this.#videoBuffer || this.#pendingVideo.length > 0 || videoLead >= FILLER_LEAD) return;
-    const blocksAudio = (this.#isStarved || this.#options.element.seeking) && this.isPlaying && this.bufferLength > RESUME_BUFFER;
+    const blocksAudio = this.#options.element.seeking && this.isPlaying && this.bufferLength > RESUME_BUFFER;
     if (this.isVideoInterrupted || last?.track === TRACK_ENTRIES || videoLead < -VIDEO_GRACE || blocksAudio) {
       // Ending at a part boundary lets a keyframe in the next part follow.
       const covering = this.#audio.find(({ end }) => end > position + FILLER_LEAD) ?? newest;
@@ -240,28 +239,25 @@ export class Playout {
 
   #steer(now: number, newest: AudioRange): void {
     const { element, clock } = this.#options;
-    const [current, programTime] = [this.currentAudio, this.programTime];
-    if (!current || programTime === undefined || element.seeking || element.paused) return;
-    const next = this.#audio[this.#audio.indexOf(current) + 1];
-    const isAtHole = next !== undefined && next.start > current.end + 4 * RENDER_LEAD && this.#isStarved;
-    if (isAtHole || (this.#isStarved && this.bufferLength < RESUME_BUFFER)) {
-      this.isPlaying = false;
-      this.#waitingSince = Infinity;
-      return;
-    }
-    const delay = clock.measureAge(now, programTime);
+    const isWaiting = element.seeking || element.readyState < element.HAVE_FUTURE_DATA;
+    if (!isWaiting) this.#readyTime = now;
+    if (element.paused) return;
+    const delay = clock.measureAge(now, this.programTime ?? newest.captureTime);
     const targetPosition = this.#findTargetPosition(now, newest);
-    if (delay > MAX_DELAY && targetPosition - this.position >= MIN_SKIP) {
+    const shouldSkip = isWaiting ? now - this.#readyTime > STUCK_TIMEOUT : delay > MAX_DELAY;
+    if (shouldSkip && targetPosition - this.position >= MIN_SKIP) {
+      this.#readyTime = now;
       element.currentTime = targetPosition / 1000;
-    } else if (this.#isStarved && now - this.#starvedTime > STUCK_TIMEOUT) {
-      // The element is stuck at a hole that is too small to see in the parts' ranges.
-      this.#starvedTime = now;
-      element.currentTime = Math.max(targetPosition, this.position + RENDER_LEAD) / 1000;
-    } else if (!this.#isStarved) {
-      this.#starvedTime = now;
     }
     const rate = this.pacer.updateRate(delay);
     if (rate !== element.playbackRate) element.playbackRate = rate;
+  }
+
+  #handleWaiting(): void {
+    const { element } = this.#options;
+    if (!this.isPlaying || element.seeking || element.readyState >= element.HAVE_FUTURE_DATA) return;
+    [this.isPlaying, this.#waitingSince] = [false, Infinity];
+    this.update(performance.now());
   }
 
   /** Returns the point that was captured the target ago, with enough audio after it to play. */
@@ -304,7 +300,7 @@ export class Playout {
     }
     if (this.hasStarted || !this.#isPositioned || position > this.position + TOLERANCE) element.currentTime = position / 1000;
     const isFirstStart = !this.hasStarted;
-    [this.isPlaying, this.hasStarted, this.#isStarved, this.#starvedTime] = [true, true, false, now];
+    [this.isPlaying, this.hasStarted, this.#readyTime] = [true, true, now];
     if (isFirstStart) this.#play();
   }
 
