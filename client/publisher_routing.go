@@ -36,6 +36,7 @@ func (p *Publisher) maintainLinks() {
 		for _, link := range p.links {
 			p.maintainLink(link, now, isOriginMissing)
 		}
+		p.addReplicaLinks()
 		p.reportStandbys()
 		if len(p.links) == 0 || (isOriginMissing || len(p.replicaURLs) == 0) && len(p.links) < maxSeedLinks {
 			p.addLink(p.options.URLs[p.seedCount%len(p.options.URLs)])
@@ -102,6 +103,12 @@ func (p *Publisher) sendPing(link *nodeLink, now time.Time) {
 	}
 }
 
+func (p *Publisher) addReplicaLinks() {
+	for _, url := range p.replicaURLs {
+		p.addLink(url)
+	}
+}
+
 // addLink starts a link to url unless one exists.
 func (p *Publisher) addLink(url string) {
 	if slices.ContainsFunc(p.links, func(link *nodeLink) bool { return link.url == url || link.route.SelfURL == url }) {
@@ -117,9 +124,7 @@ func (p *Publisher) handleRoute(link *nodeLink, route publish.Route) {
 	p.selectOrigin()
 	if p.active == nil || link == p.active {
 		p.replicaURLs = route.URLs
-		for _, url := range route.URLs {
-			p.addLink(url)
-		}
+		p.addReplicaLinks()
 	}
 	if p.active == nil && !link.hasClaimed && len(route.URLs) > 0 && route.URLs[0] == route.SelfURL {
 		link.hasClaimed = true

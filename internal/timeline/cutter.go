@@ -133,11 +133,12 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 func (c *Cutter) Finish(endShow bool, now time.Time) {
 	c.flush(now, endShow)
 	if endShow && c.IsLive() {
-		c.writeEntry(cut{end: c.findHead() + closingHoldDuration, isHold: true, endsShow: true}, now)
+		c.endShow(now)
 	}
-	if endShow && c.session != nil {
-		c.session.isAnchored = false
-	}
+}
+
+func (c *Cutter) endShow(now time.Time) {
+	c.writeEntry(cut{end: c.findHead() + closingHoldDuration, isHold: true, endsShow: true}, now)
 }
 
 // Tick writes the hold entries that are due, ends the show after the reconnect
@@ -154,7 +155,8 @@ func (c *Cutter) Tick(now time.Time) {
 		return
 	}
 	if now.Sub(c.heardAt) > c.options.ReconnectWindow {
-		c.Finish(true, now)
+		// The slots stay open: a host that returns fills them, and then starts a new show.
+		c.endShow(now)
 		return
 	}
 	target := c.progressPosition + now.Sub(c.progressAt) - holdMargin

@@ -202,6 +202,34 @@ func TestUplinkStallHoldsAndSavesTheBacklog(t *testing.T) {
 	assert.Less(t, s.records[len(s.records)-2].Entry.CutDelay, 2*testEncoderDelay)
 }
 
+func TestBacklogAfterTheReconnectWindowKeepsItsCaptureTimes(t *testing.T) {
+	for _, failovers := range [][]time.Duration{nil, {15 * time.Second}} {
+		s := newSimulation(t)
+		s.failovers = failovers
+		const from, until, end = 2 * time.Second, 16 * time.Second, 20 * time.Second
+		s.publish(delayFrames(generateAudio(48000, 0, end), from, until), delayFrames(generateVideo(30, 30, 0, end), from, until))
+		summary := s.finish(true)
+		assert.Equal(t, noFrames, summary.discardedCount)
+		assert.Equal(t, 1, summary.discontinuityCount)
+		assert.Equal(t, 2, s.countEntries(func(entry *media.IndexEntry) bool { return entry.EndOfShow }))
+	}
+}
+
+func TestSuspendedHostStartsANewShowWithoutFiller(t *testing.T) {
+	s := newSimulation(t)
+	s.publish(removeFrames(generateVideo(30, 30, 0, time.Minute), 2*time.Second, 58*time.Second))
+	requireAllLive(t, s.finish(true))
+	assert.Less(t, s.cutter.findHead(), initialPosition+testReconnectWindow+5*time.Second)
+}
+
+func TestNewSessionDiscardsFramesFromBeforeTheEndOfTheTimeline(t *testing.T) {
+	s := newSimulation(t)
+	s.publish(generateVideo(30, 30, 0, 6*time.Second))
+	s.finish(false)
+	s.publish(delayFrames(generateVideo(30, 30, 2*time.Second, 9*time.Second), 0, 7*time.Second))
+	assert.InDelta(t, 90, s.finish(true).discardedCount[media.TrackVideo0], 1)
+}
+
 func TestBreakInTimestampsIsOneDiscontinuity(t *testing.T) {
 	for name, shift := range map[string]time.Duration{"forward": time.Hour, "backward": -6 * time.Second, "slightly backward": -time.Second} {
 		t.Run(name, func(t *testing.T) {

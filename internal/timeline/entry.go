@@ -68,13 +68,13 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	}
 }
 
-// findCaptureTime follows the host's capture clock, and never moves backward.
+// findCaptureTime follows the host's capture clock, and moves backward only at a discontinuity.
 func (c *Cutter) findCaptureTime(entry *media.IndexEntry) time.Time {
 	if entry.Hold {
 		return c.last.CaptureTime.Add(c.last.Duration)
 	}
 	captureTime := time.UnixMicro(int64(c.session.id)).Add(entry.Start - c.session.offset + c.session.captureOffset)
-	if c.last != nil {
+	if c.last != nil && !c.session.isDiscontinuous {
 		if earliest := c.last.CaptureTime.Add(c.last.Duration / 4); captureTime.Before(earliest) {
 			return earliest
 		}

@@ -51,8 +51,8 @@ func (s *simulation) checkEntries() {
 		}
 		previous := &s.records[position-1].Entry
 		s.failUnless(entry.Index == previous.Index+1 && entry.Start == previous.End(), entry, "entry does not continue the previous one")
-		s.failUnless(entry.CaptureTime.After(previous.CaptureTime), entry, "capture time does not increase")
 		isSameSequence := entry.DiscontinuitySequence == previous.DiscontinuitySequence
+		s.failUnless(entry.CaptureTime.After(previous.CaptureTime) || !isSameSequence, entry, "capture time does not increase")
 		if entry.PartInSegment == 0 {
 			s.failUnless(entry.Segment == previous.Segment+1, entry, "segment number does not increase by one")
 		} else {
@@ -104,6 +104,7 @@ func (s *simulation) checkFrames() (summary result) {
 				if track.Track.IsVideo() && frame.Keyframe {
 					s.failUnless(len(slices.Collect(bitstream.NALUnits(frame.Data))) == 3, entry, "keyframe lacks in-band parameter sets")
 				}
+				s.failUnless(entry.CaptureTime.Sub(testStart.Add(source.capturedAt)) < media.MaxPartDuration, entry, "entry understates the age of its media")
 				lastID[track.Track], isSaved[id] = int64(id)+1, true
 				if track.Present {
 					summary.liveCount[track.Track]++

@@ -123,7 +123,7 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, state originState, now 
 			input.closeSlotsBefore(entry.Index)
 		}
 	}
-	session.isAnchored, session.offset = state.isAnchored && !entry.EndOfShow, state.offset
+	session.isAnchored, session.offset = state.isAnchored, state.offset
 	for position, frames := range state.ranges {
 		input := session.getInput(entry.Tracks[position].Track)
 		recovered := newSlot(entry, entry.Tracks[position], state.offset, now)

@@ -17,6 +17,8 @@ const (
 	maxClockStep = 1500 * time.Millisecond
 	// maxBackwardStep is the decrease in a track's decode time that counts as a break.
 	maxBackwardStep = 100 * time.Millisecond
+	// maxCaptureOverlap is how far capture times may move back at a discontinuity.
+	maxCaptureOverlap = time.Second
 	// maxTrackLag is the longest that a cut waits for a track, in media time.
 	maxTrackLag = 700 * time.Millisecond
 	// trackLagMargin is how long a cut waits for a track beyond its usual lag.
@@ -167,6 +169,12 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		c.flush(now, false)
 		session.resetAnchor()
 	}
+	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added) {
+		// Hold entries pause, so that a host with a constant delay catches up.
+		c.progressAt, c.progressPosition = now, c.findHead()
+		c.discardFrame(input, added)
+		return nil
+	}
 	session.measureFrame(input, added)
 	if session.isAnchored {
 		c.assignFrame(input, added)
@@ -254,9 +262,20 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 			return true
 		}
 	}
+	if session.isAnchored && !c.IsLive() && !session.hasPendingFrames() && added.DecodeTime+session.offset > c.findHead()+maxLiveLateness {
+		// A new show does not start with filler for the time since the last one.
+		return true
+	}
 	return session.hasFrames && ((added.CaptureOffset-session.captureOffset).Abs() > maxClockStep ||
 		added.DecodeTime-session.lead > 2*slotLifetime ||
 		input.hasFrames && added.DecodeTime < input.lastDecodeTime-maxBackwardStep)
+}
+
+// precedesTimeline reports whether added was captured during entries that
+// another session or mapping wrote. Those have no slot for it.
+func (c *Cutter) precedesTimeline(added *frame) bool {
+	captureTime := time.UnixMicro(int64(c.session.id)).Add(added.DecodeTime + added.CaptureOffset)
+	return c.last != nil && captureTime.Before(c.last.CaptureTime.Add(c.last.Duration-maxCaptureOverlap))
 }
 
 func (s *session) resetAnchor() {
