@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
 
 const (
 	// prepareRetryInterval is added to the round trip between the requests of a campaign.
@@ -9,6 +13,8 @@ const (
 	requestLifetime = 500 * time.Millisecond
 	// candidateGrace is added to the round trip to let a candidate use a promise.
 	candidateGrace = 300 * time.Millisecond
+	// handOverTimeout is how long an origin waits for a good moment to vote for its successor.
+	handOverTimeout = 300 * time.Millisecond
 	// reluctantDelay lets the other replicas campaign first.
 	reluctantDelay = 200 * time.Millisecond
 	// recoveringPeerMemory spans the longest interval between the requests of a campaign.
@@ -44,8 +50,8 @@ type electionState struct {
 	handOverFlags                 messageFlags
 	// originLostAt is when the stream began to need a new origin, or 0.
 	originLostAt time.Duration
-	// unansweredPrepare waits for the flush of its promise, or for this replica's
-	// failure detector to agree with the candidate's.
+	// unansweredPrepare waits for the flush of its promise, for this replica's
+	// failure detector to agree with the candidate's, or for finishHandOver.
 	unansweredPrepare *prepareRequest
 	// peerRecoversUntil is when a peer's last report that it has not caught up expires.
 	peerRecoversUntil time.Duration
@@ -161,6 +167,11 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 	switch {
 	case message.epoch == s.promised, message.epoch > s.promised && s.mayPromise(request):
 		s.promise(request)
+	case message.epoch > s.promised && s.origin != nil && s.origin.isSuccessor(from, s.machine.now):
+		if s.unansweredPrepare != nil {
+			request.receivedAt = s.unansweredPrepare.receivedAt
+		}
+		s.unansweredPrepare = request
 	case message.epoch < s.promised || s.origin != nil:
 		s.reject(from)
 	case s.unansweredPrepare == nil || message.epoch >= s.unansweredPrepare.message.epoch:
@@ -170,8 +181,8 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 
 func (s *stream) mayPromise(request *prepareRequest) bool {
 	if s.origin != nil {
-		isSuccessor := request.from == s.origin.successor && s.machine.now < s.origin.successorUntil
-		return isSuccessor || s.origin.idle && request.message.hasFlag(flagHostWaiting)
+		return s.origin.idle && request.message.hasFlag(flagHostWaiting) ||
+			request.message.hasFlag(flagForced) && s.origin.isSuccessor(request.from, s.machine.now)
 	}
 	if request.message.hasFlag(flagForced) {
 		return true
@@ -243,7 +254,26 @@ func (s *stream) handleResign(message *Message) {
 	}
 }
 
+// finishHandOver votes for the waiting successor as soon as the last entry and
+// its media are saved, or after handOverTimeout. The election and the host's
+// switch then fall between two entries, and leave no video to recover.
+func (s *stream) finishHandOver(hasJustSaved bool) {
+	request := s.unansweredPrepare
+	if request == nil {
+		return
+	}
+	for track := range media.Track(media.TrackCount) {
+		hasJustSaved = hasJustSaved && s.log.pending[Slot{s.origin.nextIndex - 1, track}] == nil
+	}
+	if hasJustSaved || s.machine.now >= request.receivedAt+handOverTimeout {
+		s.promise(request)
+	}
+}
+
 func (s *stream) handOver(target string, forced bool) {
+	if s.unansweredPrepare != nil && !forced {
+		return
+	}
 	for _, other := range s.peers {
 		if other.name == target || target == "" && !other.Silent {
 			s.origin.successor, s.origin.successorUntil = other, s.machine.now+progressTimeout

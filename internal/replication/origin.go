@@ -47,6 +47,10 @@ type originState struct {
 
 func (o *originState) getSavedIndex() uint64 { return o.nextIndex - uint64(len(o.unsaved)) }
 
+func (o *originState) isSuccessor(candidate *peer, now time.Duration) bool {
+	return candidate == o.successor && now < o.successorUntil
+}
+
 // isContradictedBy reports whether a saved record proves that a later epoch exists.
 func (o *originState) isContradictedBy(record *Record) bool {
 	if !o.recovered || record.Index < o.getSavedIndex() {
@@ -216,6 +220,9 @@ func (s *stream) advanceOrigin() {
 }
 
 func (s *stream) tickOrigin() {
+	if s.finishHandOver(false); s.origin == nil {
+		return
+	}
 	origin, now := s.origin, s.machine.now
 	if len(origin.inspections) > 0 && now >= s.sweepAt {
 		s.sweepInspections()

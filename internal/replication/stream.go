@@ -248,6 +248,7 @@ func (s *stream) onSavedRecordFlushed(pending *pendingRecord) {
 		s.machine.effects.OnDurable(s.id, pending.Record)
 	}
 	s.advanceOrigin()
+	s.finishHandOver(pending.Index+1 == s.origin.nextIndex)
 }
 
 // announce reports, once, that two replicas have flushed pending.

@@ -24,7 +24,7 @@ const (
 	loadQueueSize = 4096
 	// backgroundBytesPerSecond limits what a node reads for backlog and repair,
 	// which leaves most of a disk's bandwidth to live parts.
-	backgroundBytesPerSecond = 64 << 20
+	backgroundBytesPerSecond = 32 << 20
 )
 
 // priorityClasses has the transport class and lifetime of each replication.Priority.

@@ -1,0 +1,65 @@
+# Replication
+
+## Problem
+
+A part must be flushed in two regions before anyone hears of it, survive the loss of any
+site, and have one content for ever. Failover must take about a second, and any disk may
+come back old without a way to tell.
+
+## Decisions
+
+These were made by reasoning, and then checked by the simulation. Only the chosen option
+of each was built.
+
+**The origin flushes before it sends.** The usual design sends and flushes in parallel.
+Then a follower's copy is undecided until another message says that the origin has
+flushed, that knowledge must be made durable too, and a read after the origin's loss
+needs a quorum round. With the flush first, every record on a follower is saved by
+construction: direct save notices need no extra message, reads are local, and a failover
+from a dead origin has nothing to propose again. The cost is one flush in series.
+
+**No Raft library.** Raft has one ordered log, so audio would wait for video, and a
+follower that was cut off would have to copy its backlog before it counts again. Here
+only entries are ordered, and a follower may skip.
+
+**No separate pre-vote.** A pre-vote costs a round trip of the failover. The candidate
+instead promises its own epoch last, and a voter that hears the origin does not answer.
+A failed campaign then changes nothing.
+
+**Fences instead of incarnation numbers.** Process identities are random, so a delayed
+message cannot tell which is newer. A restarted node raises both peers above any epoch
+that its seat owned, and a peer cancels its own campaign when it answers a catch-up.
+
+**A replacement is an empty disk under another name.** A joint configuration of four
+nodes would break the rule that the origin and any one follower are a majority. A seat
+changes its node instead, and the ordinary catch-up makes both retained replicas adopt the
+new set. The stream has two voters for one round trip.
+
+**A cold start begins a new generation.** The first plan was to merge and continue. But a
+merge of two old disks with a lagging third looks exactly like a clean restart, and would
+reuse indexes. The merge still runs, to keep the recording.
+
+**New channels are recognised by a registry read.** Comparing the channel's creation time
+with the process's uptime would make safety depend on clocks. Merging three empty replicas
+would keep a channel from starting while one of them is down, which is when a new
+generation is needed.
+
+**Terms instead of hashes link a slot to its parent.** With hashes, an entry that a new
+origin happens to write again with the same bytes would revive a fenced origin's video.
+
+## What the simulation found
+
+| Schedules until found | Finding | Fix |
+|--:|---|---|
+| 70 | A replica chose its 2-minute idle repair interval just before a show began, and lacked a part for that long | A saved slot or an election shortens the interval |
+| 4,697 | **Two contents in one slot.** A node was replaced and then given its seat back, without hearing of either change. It voted as if it had never left | Every message carries the set's version, and counts only within one version of the receiver's |
+| 2,015 | A crash that kept a later entry of a commit and lost an earlier one left a hole | The store drops the rest of a torn commit, and the simulated disk does the same |
+| 6,738 | A false alarm: an entry was on disk as saved, but the crash came before its announcement | The checker treats a saved record on disk as announced, which is stricter |
+
+The first version missed one of the 12 planted bugs in 3,000 schedules, a promise counted
+from a voter's earlier process, and needed 2,357 for the unfenced epoch. Uniformly random
+faults rarely fall into so small a window. A fault that delays a chosen type of message
+while its sender loses its disk found them after 1,063 and 198.
+
+Found by reading: retention moved its floor to the first slot that a replica held, so a
+new replica would have skipped all of its repair.
