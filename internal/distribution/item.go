@@ -44,8 +44,10 @@ const (
 	flagSaved itemFlags = 1 << iota
 	// flagBackfill marks a part that a new subscription needs from the past.
 	flagBackfill
-	// flagCongested reports that the link has no room for the receiver's video.
+	// flagCongested reports that the link has no room for more video.
 	flagCongested
+	// flagShedding reports that the link sheds video that the receiver demands.
+	flagShedding
 	// flagFull marks an index record or notice of a subscription in modeFull.
 	flagFull
 	// flagOptional marks video that the receiver does not demand.

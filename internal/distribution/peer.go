@@ -30,6 +30,11 @@ type peer struct {
 	usedAt atomic.Int64
 	// isShedding is set while some subscriber on the link loses demanded video.
 	isShedding atomic.Bool
+	// hasSpareRate is set while a congested link carries all demanded video with room to spare.
+	hasSpareRate atomic.Bool
+	// backoff is the share of the link's rate that is left unused because the
+	// transport has dropped video. Only Hub.Run uses it.
+	backoff float64
 	// isAllocated is set while subscribers are limited to a rate. Only Hub.Run uses it.
 	isAllocated bool
 	// warmSession is 1 more than the session in which the link was warmed. Only Hub.Run uses it.
@@ -51,6 +56,9 @@ type peerState struct {
 func (s *peerState) isStable(now time.Time) bool {
 	return !s.Silent && now.Sub(s.failedAt) >= s.returnDelay
 }
+
+// isFull reports whether the link to the peer has no room for backfill or repair.
+func (p *peer) isFull() bool { return p.state.Load().Congested && !p.hasSpareRate.Load() }
 
 // update stores status and reports whether subscriptions through the peer need attention.
 func (p *peer) update(status transport.PeerStatus, now time.Time) bool {

@@ -98,8 +98,11 @@ func (s *stream) newSubscriberItem(sub *subscriber, itemType itemType, r *row, t
 		result.flags |= flagFull
 		result.shed = s.getShed() | sub.suspended
 	}
-	if sub.mode == modeFull && sub.linkShed&sub.demanded != 0 || sub.mode != modeFull && sub.peer.state.Load().Congested {
+	if sub.peer.isFull() {
 		result.flags |= flagCongested
+	}
+	if sub.linkShed&sub.demanded != 0 {
+		result.flags |= flagShedding
 	}
 	return result
 }
@@ -120,7 +123,11 @@ func (s *stream) sendPart(sub *subscriber, r *row, track media.Track, flags item
 			outgoing.offset = uint64(size)
 		}
 	}
-	s.send(sub.peer, outgoing, payload[outgoing.offset:])
+	message := s.newMessage(outgoing, payload[outgoing.offset:])
+	if sub.demanded.Contains(track) && !outgoing.has(flagBackfill) && sub.peer.state.Load().Congested {
+		message.OnDrop = func() { sub.dropped.Or(uint32(media.TrackSet(0).With(track))) }
+	}
+	s.hub.Network.Send(sub.peer.name, message)
 }
 
 // encodePart runs the stages that bring the part of track into form.
@@ -206,6 +213,11 @@ func (s *stream) sendRedirect(sub *subscriber, target string, flags itemFlags) {
 }
 
 func (s *stream) send(p *peer, outgoing item, payload []byte) {
+	s.hub.Network.Send(p.name, s.newMessage(outgoing, payload))
+}
+
+// newMessage returns the message for an item that is about to be sent, and counts it.
+func (s *stream) newMessage(outgoing item, payload []byte) transport.Message {
 	now := s.hub.Network.Now()
 	outgoing.sentAt = uint32(now.UnixMicro())
 	message := transport.Message{
@@ -229,5 +241,5 @@ func (s *stream) send(p *peer, outgoing item, payload []byte) {
 		}
 	}
 	s.hub.metrics.sentBytes[outgoing.itemType].Add(float64(len(message.Header) + len(payload)))
-	s.hub.Network.Send(p.name, message)
+	return message
 }

@@ -192,7 +192,7 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 		s.send(p, s.newItem(itemNotice, r, f.Track, f.cut), nil)
 		return
 	}
-	if f.Track.IsVideo() && !s.hub.Config.Testing.IsDisabled("retry_budget") && (p.state.Load().Congested || !s.hub.fetchBudget.withdraw()) {
+	if f.Track.IsVideo() && !s.hub.Config.Testing.IsDisabled("retry_budget") && (p.isFull() || !s.hub.fetchBudget.withdraw()) {
 		s.hub.metrics.deniedFetches.Inc()
 		return
 	}

@@ -10,12 +10,22 @@ import (
 	"github.com/sobel-market/livedge/internal/stage"
 )
 
-// stepUpHeadroom is the share of a link's rate that a rendition must fit into
-// to return. One that is carried may use the whole rate, which prevents flapping.
-const stepUpHeadroom = 0.9
-
-// trackOverhead is the rate in bit/s of a track's message headers and fMP4 boxes.
-const trackOverhead = 8000
+const (
+	// stepUpHeadroom is the share of a link's rate that a rendition must fit into
+	// to return. One that is carried may use the whole rate, which prevents flapping.
+	stepUpHeadroom = 0.9
+	// spareRateShare is the use of a link's rate below which backfill and repair fit too.
+	spareRateShare = 0.75
+	// minSpareRate is the least rate in bit/s at which a link has room for another channel.
+	minSpareRate = 2_500_000
+	// trackOverhead is the rate in bit/s of a track's message headers and fMP4 boxes.
+	trackOverhead = 8000
+	// Each allocation after a dropped part leaves backoffIncrease more of the
+	// rate unused, up to maxBackoff, and each other one backoffDecrease less.
+	backoffIncrease = 0.05
+	backoffDecrease = 0.01
+	maxBackoff      = 0.5
+)
 
 // linkClaim is what one subscriber needs of a link.
 type linkClaim struct {
@@ -28,6 +38,8 @@ type linkClaim struct {
 	// carried are the renditions that the link carries: before allocateRenditions
 	// those of the previous allocation, and after it the new ones.
 	carried media.TrackSet
+	// dropped are the tracks of which the transport has dropped a part.
+	dropped media.TrackSet
 }
 
 // getBitrate returns the video rate of the claim if the link carries only
@@ -102,7 +114,14 @@ func (h *Hub) allocateLink(p *peer) {
 	for _, sub := range subscribers {
 		claims = append(claims, sub.stream.getClaim(sub))
 	}
-	fitsOptional := !state.Congested || allocateRenditions(claims, state.VideoBitsPerSecond)
+	if slices.ContainsFunc(claims, func(claim linkClaim) bool { return claim.dropped != 0 }) {
+		p.backoff = min(p.backoff+backoffIncrease, maxBackoff)
+	} else if p.backoff = max(p.backoff-backoffDecrease, 0); !state.Congested {
+		p.backoff = 0
+	}
+	budget := (1 - p.backoff) * float64(state.VideoBitsPerSecond)
+	fitsOptional := !state.Congested || allocateRenditions(claims, int64(budget))
+	var demandedRate int64
 	isShedding := false
 	for _, claim := range claims {
 		var shed media.TrackSet
@@ -110,19 +129,22 @@ func (h *Hub) allocateLink(p *peer) {
 			shed = claim.renditions &^ claim.carried
 		}
 		isShedding = isShedding || shed&claim.demanded != 0
+		demandedRate += claim.getBitrate(claim.renditions)
 		sub := claim.subscriber
 		sub.stream.mutex.Lock()
 		h.metrics.shedRenditions.Add(float64(bits.OnesCount8(uint8(shed &^ sub.linkShed & claim.demanded))))
-		sub.linkShed, sub.suspended, sub.isOptionalShed = shed, sub.suspended|shed, !fitsOptional
+		// The parts that follow a dropped one cannot be decoded.
+		sub.linkShed, sub.suspended, sub.isOptionalShed = shed, sub.suspended|shed|claim.dropped, !fitsOptional
 		sub.stream.mutex.Unlock()
 	}
 	p.isShedding.Store(isShedding)
+	p.hasSpareRate.Store(state.Congested && float64(demandedRate) <= spareRateShare*budget && budget > minSpareRate)
 }
 
 func (s *stream) getClaim(sub *subscriber) linkClaim {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	claim := linkClaim{subscriber: sub, channel: s.channel, bitrates: s.meter.getBitrates()}
+	claim := linkClaim{subscriber: sub, channel: s.channel, bitrates: s.meter.getBitrates(), dropped: media.TrackSet(sub.dropped.Swap(0))}
 	if sub.mode != modeFull {
 		return claim
 	}

@@ -22,9 +22,9 @@ type source struct {
 	newest      uint64
 	announcedAt time.Time
 	// lag is the smoothed time by which its announcements trail the earliest source's.
-	lag         time.Duration
-	sampleCount int
-	isCongested bool
+	lag                    time.Duration
+	sampleCount            int
+	isCongested, lacksRoom bool
 	// missRate is the smoothed share of saved video parts that were overdue.
 	missRate float64
 	// hasRecord and hasVideo are set when it has delivered one as the primary.
@@ -115,6 +115,8 @@ func (s *stream) observeSource(src *source, r *row, received *item) {
 		if src.isCongested && src.depth == 0 {
 			s.hub.detours.observeCongestion(src.region, now)
 		}
+		// A link that is full impairs the channels that it sheds and any that would move to it.
+		src.lacksRoom = received.has(flagShedding) || src.isCongested && !received.has(flagFull)
 		if !received.has(flagBackfill) {
 			smooth(&src.lag, now.Sub(r.announcedAt))
 			src.sampleCount++
@@ -137,7 +139,7 @@ func (s *stream) observeMiss(missing *slot, now time.Time) {
 func (src *source) countMiss() { src.missRate += (1 - src.missRate) / smoothing }
 
 // isImpaired reports whether the source fails to deliver the demanded video.
-func (src *source) isImpaired() bool { return src.isCongested || src.missRate > 0.5 }
+func (src *source) isImpaired() bool { return src.lacksRoom || src.missRate > 0.5 }
 
 // getCost returns the figure that route selection minimizes. Behind a shared
 // bottleneck, no route is less impaired than another.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -39,6 +40,9 @@ type subscriber struct {
 	linkShed, suspended media.TrackSet
 	// isOptionalShed is set if the link has no room for optional tracks.
 	isOptionalShed bool
+	// dropped is the media.TrackSet of which a congested link has dropped a part
+	// since the last allocation. The transport's goroutines add to it.
+	dropped atomic.Uint32
 }
 
 // receiveRequest creates, updates or ends the subscription of p.
@@ -93,7 +97,7 @@ func (s *stream) startIndexTrack(sub *subscriber) {
 	}
 	lacking := sub.ranges[media.TrackIndex]
 	if lacking.from == 0 {
-		if sub.peer.state.Load().Congested {
+		if sub.peer.isFull() {
 			sub.windowStart = s.getWindowStart(congestedWindow)
 		}
 		if sub.windowStart == 0 {
@@ -153,7 +157,7 @@ func (s *stream) startVideoTrack(sub *subscriber, track media.Track, previous *r
 // backfillVideo sends the parts of lacking that precede end. On a congested
 // link it sends only a keyframe that is close to the live edge, with what follows it.
 func (s *stream) backfillVideo(sub *subscriber, track media.Track, lacking trackRange, end uint64) {
-	if sub.peer.state.Load().Congested && lacking.from+congestedBackfill < s.next {
+	if sub.peer.isFull() && lacking.from+congestedBackfill < s.next {
 		keyframe := s.manifest.FindKeyframe(track, 0)
 		if keyframe+congestedBackfill < s.next {
 			if end == noIndex {
