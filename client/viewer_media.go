@@ -197,8 +197,11 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 
 // handleGap takes the indexes [gap.From, gap.To) that stream omits.
 func (v *Viewer) handleGap(stream *viewerStream, gap push.Gap) {
-	if gap.To <= gap.From || gap.Track == media.TrackIndex && !stream.audio {
+	if gap.To <= gap.From {
 		return
+	}
+	if gap.Track == media.TrackIndex && !stream.audio {
+		gap.Track = stream.video
 	}
 	if gap.Track.IsVideo() && gap.Cause != push.CauseKeyframe {
 		stream.nextVideo = max(stream.nextVideo, gap.To)

@@ -16,6 +16,10 @@ const (
 	maxTarget = 1380 * time.Millisecond
 	// arrivalMargin is the buffer that is left when the slowest recent part arrives.
 	arrivalMargin = 100 * time.Millisecond
+	// rerouteMargin covers a path that grows at an origin handover. It applies as
+	// far as the delay stays under 1 s.
+	rerouteMargin    = 180 * time.Millisecond
+	maxRerouteTarget = 970 * time.Millisecond
 	// The target covers the arrivals in bucketCount periods of bucketDuration, except
 	// the worst period: one late part costs less than a high delay for all of them.
 	bucketDuration = 2 * time.Second
@@ -61,6 +65,7 @@ func (p *Pacer) ObserveArrival(now, age time.Duration) {
 	// A wide range predicts arrivals beyond it. A path that is always slower than
 	// maxTarget is played late instead of with constant stalls.
 	target := min(highest+arrivalMargin+(highest-lowest)/4, maxTarget)
+	target = max(target, min(highest+rerouteMargin, maxRerouteTarget))
 	recentLowest := min(current.lowest, p.buckets[min(1, p.usedCount-1)].lowest)
 	p.minTarget = max(target, recentLowest+arrivalMargin, p.minDelay).Truncate(time.Millisecond)
 }

@@ -7,6 +7,8 @@ export const MAX_DELAY = 1800;
 
 const MAX_TARGET = 1380;
 const ARRIVAL_MARGIN = 100;
+const REROUTE_MARGIN = 180;
+const MAX_REROUTE_TARGET = 970;
 const BUCKET_DURATION = 2000;
 const BUCKET_COUNT = 8;
 
@@ -37,7 +39,8 @@ export class Pacer {
     const [worst, highest = worst] = this.#buckets.map(({ highest }) => highest).sort((first, second) => second - first);
     if (highest === undefined) return this.minDelay;
     const target = Math.min(highest + ARRIVAL_MARGIN + (highest - Math.min(...lows)) / 4, MAX_TARGET);
-    return Math.floor(Math.max(target, Math.min(...lows.slice(0, 2)) + ARRIVAL_MARGIN, this.minDelay));
+    const rerouteTarget = Math.min(highest + REROUTE_MARGIN, MAX_REROUTE_TARGET);
+    return Math.floor(Math.max(target, rerouteTarget, Math.min(...lows.slice(0, 2)) + ARRIVAL_MARGIN, this.minDelay));
   }
 
   /** Records that a live part arrived age after the capture of its first sample. */
