@@ -169,8 +169,8 @@ func (s *stream) raisePromise(epoch uint64) {
 // merge stores record unless the replica's copy is saved or from a later epoch.
 // It returns false if the store refused the record.
 func (s *stream) merge(record Record) bool {
-	isExpired := record.Index < s.log.floor && !(record.IsEntry() && record.Index >= s.log.getNextIndex())
-	if isExpired || s.log.isSaved(record.Slot) {
+	isNewTop := record.IsEntry() && record.Index >= s.log.getNextIndex()
+	if record.Index < s.log.floor && !isNewTop || s.log.isSaved(record.Slot) {
 		return true
 	}
 	if current := s.log.pending[record.Slot]; current != nil && (current.Saved || !record.Saved && current.Epoch >= record.Epoch) {

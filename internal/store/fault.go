@@ -23,16 +23,17 @@ func (s *Store) SetFault(fault Fault) { s.fault.Store(&fault) }
 // applyFlushFault runs between the write and the flush of target.
 func (s *Store) applyFlushFault(ctx context.Context, target *activeSegment) error {
 	const pollInterval = 5 * time.Millisecond
-	for waited := time.Duration(0); ; waited += pollInterval {
+	for waited := time.Duration(0); ctx.Err() == nil; waited += pollInterval {
 		fault := s.fault.Load()
 		if fault.PowerLoss {
 			err := target.file.Truncate((target.flushedSize + target.writtenSize) / 2)
 			<-ctx.Done()
 			return errors.Join(err, ctx.Err())
 		}
-		if waited >= time.Duration(fault.FlushDelayMilliseconds)*time.Millisecond || ctx.Err() != nil {
+		if waited >= time.Duration(fault.FlushDelayMilliseconds)*time.Millisecond {
 			return nil
 		}
 		time.Sleep(pollInterval)
 	}
+	return ctx.Err()
 }

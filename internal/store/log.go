@@ -173,12 +173,11 @@ func (l *partLog) run(ctx context.Context, onFlushed func([]replication.Write)) 
 			}
 			continue
 		}
-		if err := l.commit(ctx, batch, &buffers); ctx.Err() != nil {
-			break
-		} else if err != nil {
+		if err := l.commit(ctx, batch, &buffers); err == nil {
+			onFlushed(batch)
+		} else if !errors.Is(err, context.Canceled) {
 			return fmt.Errorf("write the %s log in %s: %w", l.name, l.store.options.Directory, err)
 		}
-		onFlushed(batch)
 	}
 	return nil
 }
@@ -272,7 +271,7 @@ func retryWhileFull(ctx context.Context, operation func() error) error {
 		select {
 		case <-time.After(noSpaceRetryInterval):
 		case <-ctx.Done():
-			return err
+			return errors.Join(err, ctx.Err())
 		}
 	}
 }

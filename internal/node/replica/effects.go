@@ -14,10 +14,11 @@ import (
 	"github.com/sobel-market/livedge/internal/wire"
 )
 
+// messageKind has a header of messageVersion followed by replication messages.
+const messageKind transport.Kind = 16
+
 const (
-	// messageKind has a header of messageVersion followed by replication messages.
-	messageKind    transport.Kind = 16
-	messageVersion                = 1
+	messageVersion = 1
 	// maxControlBatchBytes keeps one batch from delaying audio.
 	maxControlBatchBytes = 32 << 10
 
