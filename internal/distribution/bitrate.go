@@ -38,9 +38,9 @@ func (m *bitrateMeter) findPart(index uint64) *meteredPart {
 }
 
 // addPart records a payload. An index record counts as audio.
-func (m *bitrateMeter) addPart(key media.PartKey, size int) {
-	if part := m.findPart(key.Index); part != nil {
-		part.sizes[max(key.Track, media.TrackAudio)] = int32(size)
+func (m *bitrateMeter) addPart(track media.Track, mediaIndex uint64, size int) {
+	if part := m.findPart(mediaIndex); part != nil {
+		part.sizes[max(track, media.TrackAudio)] = int32(size)
 	}
 }
 

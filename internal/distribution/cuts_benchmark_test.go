@@ -172,7 +172,7 @@ func publishFrames(ctx context.Context, hub *Hub, channel string, phase time.Dur
 	ticker := time.NewTicker(partDuration / framesPerPart)
 	defer ticker.Stop()
 	zeros := make([]byte, 1<<17)
-	for index := media.FirstIndex(1); ctx.Err() == nil; index++ {
+	for index := media.FirstIndex(0); ctx.Err() == nil; index++ {
 		record := media.IndexRecord{Entry: *newEntry(index), OriginState: zeros[:64], Audio: newPayload(media.TrackAudio, index, 1600)}
 		parts := []media.Part{{PartKey: media.PartKey{Channel: channel, Index: index}}}
 		for track := range allTracks.All() {

@@ -85,8 +85,8 @@ func TestViewerJoinsBeforeTheShowStarts(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		h := s.startHost(testChannel)
 		time.Sleep(5 * time.Second)
-		remote.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
-		local.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+		remote.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
+		local.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 	})
 }
 
@@ -96,7 +96,7 @@ func TestShowStartsAtItsFirstPartIfTheLocalFollowerMissedIt(t *testing.T) {
 		h.missedCount.Store(2)
 		v := s.startViewer("b-edge-0", testChannel, topDemand)
 		time.Sleep(4 * time.Second)
-		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, 3*partDuration)
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, 3*partDuration)
 	})
 }
 
@@ -134,7 +134,7 @@ func TestUnsavedContentIsNeverDelivered(t *testing.T) {
 			deposed.OnPart(media.Part{PartKey: media.PartKey{Channel: testChannel, Track: topTrack, Index: index}, Payload: newPayload(topTrack, 0, 100)}, 1)
 		}
 		time.Sleep(3 * time.Second)
-		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 	})
 }
 
@@ -149,7 +149,7 @@ func TestLostReorderedAndDuplicatedMessagesAreRepaired(t *testing.T) {
 		last := h.newest.Load()
 		time.Sleep(3 * time.Second)
 		for _, v := range viewers {
-			v.requireComplete(topTrack, media.FirstIndex(1), last, 1500*time.Millisecond)
+			v.requireComplete(topTrack, media.FirstIndex(0), last, 1500*time.Millisecond)
 		}
 	})
 }
@@ -159,9 +159,9 @@ func TestNewGenerationContinuesAtOnce(t *testing.T) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("d-edge-0", testChannel, topDemand)
 		time.Sleep(3 * time.Second)
-		h.generation.Store(2)
+		h.generation.Store(1)
 		time.Sleep(3 * time.Second)
-		require.Empty(t, v.listMissing(topTrack, media.FirstIndex(2), h.newest.Load()-1))
+		require.Empty(t, v.listMissing(topTrack, media.FirstIndex(1), h.newest.Load()-1))
 		require.Equal(t, 1, v.gapCount)
 		require.LessOrEqual(t, v.maxPause, steadyPause)
 	})
@@ -178,7 +178,7 @@ func TestSiteReceivesEachPartOnceAndSpreadsItThroughATree(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		childCounts := map[string]int{}
 		for number, v := range viewers {
-			v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 			childCounts[s.getPrimary(TierEdge, fmt.Sprint("b-edge-", number))]++
 		}
 		require.Equal(t, 1, childCounts["b-0"], "nodes that the relay feeds")

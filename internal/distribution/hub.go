@@ -318,7 +318,7 @@ func (h *Hub) OnPrefix(key media.PartKey, epoch uint64, prefix []byte) {
 
 // OnPart implements replica.Observer for TierReplica.
 func (h *Hub) OnPart(part media.Part, epoch uint64) {
-	received := item{PartKey: part.PartKey, hash: media.HashPayload(part.Payload), epoch: epoch}
+	received := item{PartKey: media.PartKey{Track: part.Track}, hash: media.HashPayload(part.Payload), epoch: epoch}
 	h.updateRow(part.PartKey, func(s *stream, r *row) {
 		if part.Track == media.TrackIndex {
 			r.announcedAt = time.Now()
@@ -343,7 +343,7 @@ func (h *Hub) updateRow(key media.PartKey, update func(*stream, *row)) {
 	}
 	s := h.lockStream(key.Channel, true)
 	defer s.mutex.Unlock()
-	if r := s.ensureRow(key.Index); r != nil {
+	if r := s.ensureRow(fromMediaIndex(key.Index)); r != nil {
 		update(s, r)
 	}
 }

@@ -37,7 +37,7 @@ func (s *stream) measureDuplicate(size int) {
 func (s *stream) measurePart(r *row, received *item, size int) {
 	current := r.slots[received.Track]
 	current.size = size
-	s.meter.addPart(received.PartKey, size)
+	s.meter.addPart(received.Track, toMediaIndex(r.index), size)
 	s.addHeldBytes(r, size)
 	if s.hub.Tier == TierRelay && received.Track == media.TrackIndex && !current.isBackfill {
 		entry := current.part.Entry()

@@ -27,7 +27,7 @@ func TestMovesBetweenAllCutsSkipAndRepeatNothing(t *testing.T) {
 				}
 			}
 		}
-		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 		require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+time.Millisecond)
 		require.Len(t, v.playlists, len(v.entries))
 		metrics := s.hubs[TierEdge]["d-edge-0"].metrics
@@ -82,7 +82,7 @@ func TestRenditionCapKeepsTracksOffTheBackhaul(t *testing.T) {
 		s.setAssignment(plan.Assignment{Cut: plan.CutAllEdge}, false)
 		time.Sleep(2 * time.Second)
 		require.Equal(t, allTracks, v.Available())
-		v.requireComplete(middleTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+		v.requireComplete(middleTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
 	})
 }

@@ -67,7 +67,7 @@ func runRandomFaults(s *simulation, random *rand.Rand) {
 		default:
 			v, tracks := viewers[random.IntN(len(viewers))], allTracks&newTrackSet(topTrack+media.Track(random.IntN(4)), topTrack+media.Track(random.IntN(4)))
 			v.SetDemand(Demand{Tracks: tracks, Playlists: tracks})
-			v.Backfill(middleTrack, h.newest.Load()-random.Uint64N(25))
+			v.Backfill(middleTrack, h.newest.Load()-min(h.newest.Load(), random.Uint64N(25)))
 		}
 		time.AfterFunc(pickDuration(maxFaultDuration), undo)
 	}

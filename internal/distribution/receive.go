@@ -129,7 +129,7 @@ func (s *stream) putPart(r *row, received *item, payload []byte) {
 	current := r.ensureSlot(received.Track)
 	isNew := current.accepts(received.hash, received.epoch)
 	if isNew {
-		part, err := stage.NewPart(received.Track, r.index, stage.GetForm(received.cut, received.Track), payload)
+		part, err := stage.NewPart(received.Track, toMediaIndex(r.index), stage.GetForm(received.cut, received.Track), payload)
 		if err != nil {
 			s.hub.reportInvalid(s.channel, err)
 			return

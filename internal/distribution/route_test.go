@@ -31,11 +31,11 @@ func TestSilentFailuresLoseNoPart(t *testing.T) {
 				relay, lost := s.getPrimary(TierEdge, owner), list(s, owner)
 				s.setIsolated(true, lost...)
 				time.Sleep(5 * time.Second)
-				v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, failoverPause)
+				v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause)
 
 				s.setIsolated(false, lost...)
 				time.Sleep(20 * time.Second)
-				v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, failoverPause)
+				v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause)
 				require.Equal(t, owner, s.getPrimary(TierEdge, other), "the route returns")
 				require.Equal(t, relay, s.getPrimary(TierEdge, owner), "the route returns")
 			})
@@ -64,7 +64,7 @@ func TestOriginLossNeedsNoResubscription(t *testing.T) {
 		h.origin.Store(1)
 		time.Sleep(5 * time.Second)
 		for _, v := range viewers {
-			v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 		}
 	})
 }
@@ -78,7 +78,7 @@ func TestRelayLeavesAFollowerThatIsCutOffFromTheOrigin(t *testing.T) {
 		s.setCut(true, "a-0", "b-0")
 		time.Sleep(5 * time.Second)
 		require.Equal(t, "c-0", s.getPrimary(TierRelay, "b-0"))
-		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, time.Second)
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, time.Second)
 		s.setCut(false, "a-0", "b-0")
 		time.Sleep(10 * time.Second)
 		require.Equal(t, "b-0", s.getPrimary(TierRelay, "b-0"))
@@ -93,7 +93,7 @@ func TestEdgeLeavesARegionThatIsCutOffFromTheReplicas(t *testing.T) {
 		s.setCut(true, "d-0", replicaNames...)
 		s.setCut(true, "d-1", replicaNames...)
 		time.Sleep(10 * time.Second)
-		v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, time.Second)
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, time.Second)
 	})
 }
 
@@ -142,7 +142,7 @@ func TestDrainHandsOverWithoutDelay(t *testing.T) {
 				require.NoError(t, ctx.Err())
 				s.setIsolated(true, leaving)
 				time.Sleep(3 * time.Second)
-				v.requireComplete(topTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+				v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 				require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+regionDelay)
 			})
 		})

@@ -54,7 +54,7 @@ func TestCappedBackhaulShedsFromTheTopAndResumesAtAKeyframe(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.Equal(t, newTrackSet(middleTrack, lowTrack), v.Available())
 		require.LessOrEqual(t, 8*(s.getLinkSnapshot("b-0", "b-edge-0").videoBytes-before), 10*150_000)
-		v.requireComplete(middleTrack, media.FirstIndex(1), h.newest.Load()-1, steadyPause)
+		v.requireComplete(middleTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 
 		setCap(1)
 		time.Sleep(2*time.Second + 2*partDuration)
@@ -66,7 +66,7 @@ func TestCappedBackhaulShedsFromTheTopAndResumesAtAKeyframe(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.Equal(t, allTracks, v.Available())
 		missing := v.listMissing(topTrack, liftedAt, h.newest.Load()-1)
-		resumedAt := media.FirstIndex(1) + missing[len(missing)-1] + 1
+		resumedAt := media.FirstIndex(0) + missing[len(missing)-1] + 1
 		require.Zero(t, newEntry(resumedAt).PartInSegment)
 		require.LessOrEqual(t, resumedAt, liftedAt+partsPerSegment)
 		v.requireComplete(lowTrack, resumedAt, h.newest.Load()-1, steadyPause)

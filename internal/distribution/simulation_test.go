@@ -169,12 +169,11 @@ type host struct {
 func (s *simulation) startHost(channel string) *host {
 	revision := s.directory.Revision() + 1
 	s.directory.Apply(cluster.Update{Revision: revision, Channels: []*cluster.Channel{
-		{ID: channel, Revision: revision, ReplicaSet: cluster.ReplicaSet{Generation: 1, Replicas: replicaNames}},
+		{ID: channel, Revision: revision, ReplicaSet: cluster.ReplicaSet{Replicas: replicaNames}},
 	}})
 	h := &host{simulation: s, channel: channel}
-	h.generation.Store(1)
 	go func() {
-		for index := media.FirstIndex(1); ; index++ {
+		for index := media.FirstIndex(0); ; index++ {
 			if generation := h.generation.Load(); generation != media.GenerationOf(index) {
 				index = media.FirstIndex(generation)
 			}

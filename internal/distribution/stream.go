@@ -126,7 +126,7 @@ func (s *stream) evictRows(now time.Time) {
 		s.heldBytes -= s.rows[count].heldBytes
 	}
 	if count > 0 {
-		s.manifest.DropThrough(s.rows[count-1].index)
+		s.manifest.DropThrough(toMediaIndex(s.rows[count-1].index))
 		s.rows = slices.Delete(s.rows, 0, count)
 	}
 }
@@ -170,7 +170,7 @@ func (s *stream) jumpTo(index uint64) {
 		s.hub.metrics.skippedEntries.Add(float64(index - s.next))
 	}
 	s.next, s.blockedAt, s.releasedAt = index, time.Time{}, time.Now()
-	s.manifest.DropThrough(index)
+	s.manifest.DropThrough(toMediaIndex(index))
 	s.releaseRows()
 	s.deliverRows()
 }
@@ -181,13 +181,16 @@ func (s *stream) getWindowStart(span time.Duration) uint64 {
 	if s.manifest.Last() == nil && time.Since(s.releasedAt) < outageThreshold {
 		return s.next
 	}
-	return s.manifest.FindSegmentStart(span)
+	if mediaIndex, found := s.manifest.FindSegmentStart(span); found {
+		return fromMediaIndex(mediaIndex)
+	}
+	return 0
 }
 
 // getJoinIndex returns the part of track at which a joining viewer starts.
 func (s *stream) getJoinIndex(track media.Track) uint64 {
-	if index := s.manifest.FindKeyframe(track, joinMargin); index != 0 {
-		return index
+	if mediaIndex, found := s.manifest.FindKeyframe(track, joinMargin); found {
+		return fromMediaIndex(mediaIndex)
 	}
 	return s.next
 }

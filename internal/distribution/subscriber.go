@@ -158,8 +158,9 @@ func (s *stream) startVideoTrack(sub *subscriber, track media.Track, previous *r
 // link it sends only a keyframe that is close to the live edge, with what follows it.
 func (s *stream) backfillVideo(sub *subscriber, track media.Track, lacking trackRange, end uint64) {
 	if sub.peer.isFull() && lacking.from+congestedBackfill < s.next {
-		keyframe := s.manifest.FindKeyframe(track, 0)
-		if keyframe+congestedBackfill < s.next {
+		mediaIndex, found := s.manifest.FindKeyframe(track, 0)
+		keyframe := fromMediaIndex(mediaIndex)
+		if !found || keyframe+congestedBackfill < s.next {
 			if end == noIndex {
 				sub.suspended = sub.suspended.With(track)
 			}

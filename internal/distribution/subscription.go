@@ -90,6 +90,7 @@ func (s *Subscription) SetDemand(demand Demand) {
 // Backfill also delivers the parts of a demanded track from fromIndex on, for a
 // viewer that continues from, or asks for, a part before the track's start.
 func (s *Subscription) Backfill(track media.Track, fromIndex uint64) {
+	fromIndex = fromMediaIndex(fromIndex)
 	s.update(func() bool {
 		if fromIndex == 0 || s.backfills[track] != 0 && s.backfills[track] <= fromIndex {
 			return false
@@ -189,7 +190,7 @@ func (s *stream) deliverRows() {
 		sink.PutEntry(r.entry, audio)
 		for track := range local.demand.Playlists.All() {
 			if r.playlists != nil && r.playlists[track].Gzip != nil {
-				sink.PutPlaylist(track, r.index, r.playlists[track])
+				sink.PutPlaylist(track, r.entry.Index, r.playlists[track])
 			}
 		}
 		r.playlists = nil
@@ -213,7 +214,7 @@ func (s *stream) deliverVideo(r *row, track media.Track) {
 	} else if current.isSaved && r.delivered.Contains(media.TrackIndex) {
 		r.delivered = r.delivered.With(track)
 		if trackEntry, _ := r.entry.FindTrack(track); trackEntry.Present {
-			local.subscription.sink.PutVideo(track, r.index, packaged)
+			local.subscription.sink.PutVideo(track, r.entry.Index, packaged)
 		}
 	}
 }

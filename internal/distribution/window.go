@@ -10,6 +10,13 @@ import (
 	"github.com/sobel-market/livedge/internal/stage"
 )
 
+// In this package and on its wire, the index of a part is its media index plus
+// 1, so that 0 can mean "no position". Entries and playlists keep media indexes.
+
+func fromMediaIndex(mediaIndex uint64) uint64 { return mediaIndex + 1 }
+
+func toMediaIndex(index uint64) uint64 { return index - 1 }
+
 // slot is what a node knows about one part.
 type slot struct {
 	// part is the content that the node holds, and hash that of its saved form.

@@ -41,28 +41,28 @@ func (m *Manifest) Last() *media.IndexEntry {
 }
 
 // FindSegmentStart returns the index of the oldest segment start that is at
-// most span before the end of the newest entry, or 0 if there is none.
-func (m *Manifest) FindSegmentStart(span time.Duration) uint64 {
+// most span before the end of the newest entry.
+func (m *Manifest) FindSegmentStart(span time.Duration) (index uint64, found bool) {
 	for _, entry := range m.entries {
 		if entry.PartInSegment == 0 && m.Last().End()-entry.Start <= span {
-			return entry.Index
+			return entry.Index, true
 		}
 	}
-	return 0
+	return 0, false
 }
 
 // FindKeyframe returns the index of the newest part of track that starts with a
 // keyframe at least margin before the end of the newest entry. Without one, it
-// returns the oldest later keyframe, or 0.
-func (m *Manifest) FindKeyframe(track media.Track, margin time.Duration) (index uint64) {
+// returns the oldest later keyframe.
+func (m *Manifest) FindKeyframe(track media.Track, margin time.Duration) (index uint64, found bool) {
 	for _, entry := range slices.Backward(m.entries) {
 		if trackEntry, _ := entry.FindTrack(track); trackEntry.Present && trackEntry.Keyframe {
-			if index = entry.Index; m.Last().End()-entry.Start >= margin {
+			if index, found = entry.Index, true; m.Last().End()-entry.Start >= margin {
 				break
 			}
 		}
 	}
-	return index
+	return index, found
 }
 
 // Render returns the playlist of track that ends at the newest entry. If

@@ -112,16 +112,20 @@ func TestManifestDependsOnlyOnItsWindow(t *testing.T) {
 		require.True(t, found)
 		return playlist
 	}
+	requireFound := func(index uint64, found bool) uint64 {
+		require.True(t, found)
+		return index
+	}
 	long, warm, short := newManifest(10, 62), newManifest(35, 62), newManifest(55, 62)
 	expected := render(long, hls.Playlist{})
 	require.Equal(t, expected, render(warm, hls.Playlist{}))
 	require.Equal(t, expected, render(warm, render(short, hls.Playlist{})), "a shorter upstream playlist is replaced")
 	require.EqualValues(t, 55, render(short, expected).FirstIndex, "a playlist never lists what the node lacks")
 
-	require.EqualValues(t, 55, long.FindKeyframe(media.TrackVideo0, 800*time.Millisecond))
-	require.EqualValues(t, 60, long.FindKeyframe(media.TrackVideo0, 0))
+	require.EqualValues(t, 55, requireFound(long.FindKeyframe(media.TrackVideo0, 800*time.Millisecond)))
+	require.EqualValues(t, 60, requireFound(long.FindKeyframe(media.TrackVideo0, 0)))
 	long.Append(newEntry(70))
-	require.EqualValues(t, 70, long.FindSegmentStart(time.Minute), "a gap restarts the run")
+	require.EqualValues(t, 70, requireFound(long.FindSegmentStart(time.Minute)), "a gap restarts the run")
 }
 
 func BenchmarkStages(b *testing.B) {
