@@ -20,8 +20,10 @@ const (
 	// A connection that could not write for congestionDelay is congested for
 	// congestionPeriod. It then writes congestedBatchBytes each time that the
 	// kernel has sent nearly everything, so urgent output waits behind little.
+	// Each write that leaves within recoveryDelay doubles that amount.
 	congestionDelay     = 100 * time.Millisecond
 	congestionPeriod    = 3 * time.Second
+	recoveryDelay       = 25 * time.Millisecond
 	congestedBatchBytes = 4 << 10
 )
 
@@ -53,11 +55,13 @@ type connection struct {
 
 	isQueued, isClosed bool
 	// isBlocked is true from a short write until the socket is writable again.
-	isBlocked, isCongested bool
+	isBlocked bool
 	// isClosing discards input, and ends the output once the protocol has no
 	// more. isLingering follows.
 	isClosing, isLingering bool
 
+	// batchBytes is less than maxBatchBytes while the connection is congested.
+	batchBytes int
 	// input is what the protocol has not consumed.
 	input []byte
 	// backlog is what the socket has not accepted.
@@ -68,7 +72,7 @@ type connection struct {
 }
 
 func (c *connection) open(loop *loop) {
-	c.loop, c.idleDeadline = loop, loop.now.Add(loop.server.options.HeaderTimeout)
+	c.loop, c.batchBytes, c.idleDeadline = loop, maxBatchBytes, loop.now.Add(loop.server.options.HeaderTimeout)
 	if c.tls != nil && c.tls.ConnectionState().NegotiatedProtocol == "h2" {
 		c.protocol = newHTTP2(c)
 	} else {
@@ -112,9 +116,12 @@ func (c *connection) abort() {
 
 func (c *connection) handleEvents(events uint32) {
 	if events&unix.EPOLLOUT != 0 && c.isBlocked {
-		if c.isBlocked = false; c.loop.now.Sub(c.blockTime) > congestionDelay {
-			c.isCongested, c.congestionTime = true, c.loop.now
+		if delay := c.loop.now.Sub(c.blockTime); delay > congestionDelay {
+			c.batchBytes, c.congestionTime = congestedBatchBytes, c.loop.now
+		} else if delay < recoveryDelay {
+			c.batchBytes = min(2*c.batchBytes, maxBatchBytes)
 		}
+		c.isBlocked = false
 		c.loop.enqueue(c)
 	}
 	if events&(unix.EPOLLIN|closeEvents) != 0 {
@@ -208,11 +215,8 @@ func (c *connection) flush() {
 		_ = unix.Shutdown(c.descriptor, unix.SHUT_WR)
 		return
 	}
-	batch, room := &c.loop.batch, maxBatchBytes
-	if c.isCongested {
-		room = congestedBatchBytes
-	}
-	batch.reset(room, c.tls != nil)
+	batch := &c.loop.batch
+	batch.reset(c.batchBytes, c.tls != nil)
 	hasMore := c.protocol.produce(batch)
 	if batch.seal(); len(batch.chunks) > 0 && !c.isClosed {
 		c.sendBatch(batch)
@@ -240,7 +244,7 @@ func (c *connection) sendBatch(batch *batch) {
 	}
 	if unsent := c.send(batch.chunks); len(unsent) > 0 {
 		c.backlog = batch.retain(unsent)
-	} else if c.isCongested && !c.isClosed {
+	} else if c.batchBytes < maxBatchBytes && batch.room == 0 && !c.isClosed {
 		// The kernel adds small writes to its last buffer regardless of the low
 		// watermark, which only epoll applies.
 		c.isBlocked, c.blockTime = true, c.loop.now
@@ -280,7 +284,9 @@ func (c *connection) markIdle() { c.idleDeadline = c.loop.now.Add(c.loop.server.
 
 func (c *connection) checkTimeouts() {
 	now := c.loop.now
-	c.isCongested = c.isCongested && now.Sub(c.congestionTime) < congestionPeriod
+	if now.Sub(c.congestionTime) > congestionPeriod {
+		c.batchBytes = maxBatchBytes
+	}
 	switch {
 	case c.isBlocked:
 		if now.Sub(c.blockTime) > c.loop.server.options.WriteTimeout {

@@ -219,7 +219,7 @@ func writePart(output *httpserver.Output, part *part, format *format, sentInit *
 func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time.Time) (isBatchFull bool) {
 	stream := e.push
 	for stream.nextVideo < stream.nextEntry {
-		position := current.searchYounger(stream.nextVideo, e.service.limits.expire, now)
+		position := current.searchYounger(stream.nextVideo, e.service.limits.abandon, now)
 		if position == len(current.window) || current.window[position].entry.Index >= stream.nextEntry && !stream.hasSentLastEntry {
 			return false
 		}

@@ -59,8 +59,8 @@ func TestPushResume(t *testing.T) {
 	f.openPush("push?tracks=audio,v0&from=%d", first+39).expect("entry 39", "init audio", "audio 39", "entry 40", "audio 40", "init v0", "v0 39", "v0 40")
 	f.openPush("push?tracks=v0&from=%d&align=keyframe", first+39).expect("entry 39", "entry 40", "gap v0 39-40 keyframe", "init v0", "v0 40")
 	f.openPush("push?tracks=v0&from=%d&video_from=%d", first+41, first+39).expect("init v0", "v0 39", "v0 40")
-	f.openPush("push?tracks=&from=%d", first+2).expect("gap index 2-19 expired", "entry 19")
-	f.openPush("push?tracks=&from=2").expect("gap index 2-19 new_generation", "entry 19")
+	f.openPush("push?tracks=&from=%d", first+2).expect("gap index 2-20 expired", "entry 20")
+	f.openPush("push?tracks=&from=2").expect("gap index 2-20 new_generation", "entry 20")
 	f.openPush("push?tracks=audio&from=%d", first+29).expect("entry 29", "gap audio 29-30 expired", "entry 30", "init audio", "audio 30")
 
 	ahead := f.openPush("push?tracks=v0&from=%d", first+43)

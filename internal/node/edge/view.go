@@ -143,14 +143,19 @@ type ageLimits struct {
 	// maxContentAge is the promise. The other limits leave a margin for the
 	// time between a Poll and the response's arrival.
 	maxContentAge time.Duration
-	// unlist is just under maxContentAge less 1 s.
+	// unlist is 0.5 s before the promised limit of maxContentAge less 1 s.
 	unlist time.Duration
+	// abandon ends a push response's wait for the video of a listed entry.
+	abandon time.Duration
 	// expire is halfway between maxContentAge less 0.5 s and maxContentAge.
 	expire time.Duration
 }
 
 func newAgeLimits(maxContentAge time.Duration) ageLimits {
-	return ageLimits{maxContentAge: maxContentAge, unlist: maxContentAge - 1300*time.Millisecond, expire: maxContentAge - 250*time.Millisecond}
+	return ageLimits{
+		maxContentAge: maxContentAge, unlist: maxContentAge - 1500*time.Millisecond,
+		abandon: maxContentAge - time.Second, expire: maxContentAge - 250*time.Millisecond,
+	}
 }
 
 // isLive reports whether a new viewer can start playing.

@@ -181,9 +181,7 @@ func (a *audience) watchPush(connection net.Conn, channel *watchedChannel) error
 			a.recorder.recordPart(previous[position])
 		case push.Gap:
 			a.recorder.recordError(fmt.Errorf("gap in %s with cause %s", message.Track, message.Cause))
-			if previous[1] = nil; message.Track == media.TrackIndex {
-				previous[0] = nil
-			}
+			previous = [2]*verifiedPart{}
 		}
 	}
 }

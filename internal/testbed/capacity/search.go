@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// joinsPerCoreSecond paces the growth of an audience. At least settleTime follows it.
-	joinsPerCoreSecond = 1000
-	settleTime         = time.Second
+	// joinBitsPerCoreSecond paces the growth of an audience. At least settleTime follows it.
+	joinBitsPerCoreSecond = 1_200_000_000
+	settleTime            = time.Second
 	// partsPerViewerSecond is five parts each of audio and video.
 	partsPerViewerSecond = 10
 	// minDeliveredShare allows for the parts that are in flight at a window's ends.
@@ -72,7 +72,9 @@ func (b *bench) runTrial(ctx context.Context, measured Case, seed uint64) (Measu
 }
 
 func (t *trial) growAudience(ctx context.Context, viewerCount int) {
-	joinTime := time.Second * time.Duration(viewerCount-t.audience.viewerCount) / time.Duration(joinsPerCoreSecond*len(t.options.ServerCores))
+	// A join's cost is mostly the media since the last keyframe.
+	joinRate := max(1, joinBitsPerCoreSecond*len(t.options.ServerCores)/max(t.options.VideoBitrate, 1_000_000))
+	joinTime := time.Second * time.Duration(viewerCount-t.audience.viewerCount) / time.Duration(joinRate)
 	t.audience.grow(ctx, viewerCount, max(joinTime, settleTime))
 	time.Sleep(max(joinTime, settleTime))
 }
