@@ -27,8 +27,10 @@ func BenchmarkDegradedLink(b *testing.B) {
 		conditions                emulator.Conditions
 	}{
 		{"healthy", 1, 20, 80 * time.Millisecond, emulator.Conditions{}},
+		{"healthy-far", 1, 20, 300 * time.Millisecond, emulator.Conditions{}},
 		{"delay", 1, 20, 80 * time.Millisecond, emulator.Conditions{Delay: 150 * millisecond, Jitter: 30 * millisecond}},
 		{"loss", 1, 20, 80 * time.Millisecond, emulator.Conditions{Loss: 0.03}},
+		{"loss-delay", 1, 10, 30 * time.Millisecond, emulator.Conditions{Loss: 0.03, Delay: 90 * millisecond, Jitter: 20 * millisecond}},
 		{"loss-far", 1, 20, 200 * time.Millisecond, emulator.Conditions{Loss: 0.03}},
 		{"cap-95%-shared", 4, 5, 20 * time.Millisecond, emulator.Conditions{Mbps: 49}},
 		{"cap-30%", 1, 20, 80 * time.Millisecond, emulator.Conditions{Mbps: 15}},
@@ -44,6 +46,7 @@ func BenchmarkDegradedLink(b *testing.B) {
 			load := startWorkload(b, links, scenario.channelCount)
 			time.Sleep(warmUp)
 			start := time.Now()
+			b.ReportMetric(toMilliseconds(load.summarize(transport.Audio, time.Time{}, start.Add(-videoDeadline)).getPercentile(100)), "cold-audio-max-ms")
 			links.setFault(b, "", scenario.conditions)
 			silentCount, sampleCount := 0, 0
 			for ; time.Since(start) < faultDuration; sampleCount++ {

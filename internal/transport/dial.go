@@ -67,9 +67,9 @@ func (t *Transport) handshake(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn)
 
 // dialState is the retry state of one lane of a link.
 type dialState struct {
-	active    bool
-	failures  int
-	notBefore time.Duration
+	activeCount int
+	failures    int
+	notBefore   time.Duration
 }
 
 // fail schedules the dial after the one that began at startedAt, with exponential backoff and jitter.
@@ -81,20 +81,22 @@ func (d *dialState) fail(startedAt time.Duration) {
 	d.notBefore = startedAt + delay/2 + rand.N(delay/2)
 }
 
-// startDial opens a connection for dialLane unless an attempt is running or
-// backing off. The caller holds l.mutex.
-func (l *link) startDial(dialLane lane, now time.Duration) {
+// startDial opens a connection for dialLane unless a dial is running or backing
+// off. The caller holds l.mutex.
+func (l *link) startDial(dialLane lane, now time.Duration) { l.startDials(dialLane, 1, now) }
+
+// startDials is startDial for count connections at once.
+func (l *link) startDials(dialLane lane, count int, now time.Duration) {
 	state := &l.dials[dialLane]
-	if state.active || now < state.notBefore || l.closed {
+	if state.activeCount >= count || now < state.notBefore || l.closed {
 		return
 	}
-	state.active = true
 	address, roundTrip, startedAt := l.announcedAddress, l.estimateRoundTrip(), now
-	l.transport.goroutines.Go(func() {
+	run := func() {
 		opened, err := l.transport.dial(l.name, address, roundTrip)
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		state.active = false
+		state.activeCount--
 		now := l.transport.clock.Monotonic()
 		switch {
 		case err != nil:
@@ -108,7 +110,10 @@ func (l *link) startDial(dialLane lane, now time.Duration) {
 			opened.id, opened.lane, opened.dialed = uint64(rand.Uint32()), dialLane, true
 			l.addConnection(opened, now)
 		}
-	})
+	}
+	for ; state.activeCount < count; state.activeCount++ {
+		l.transport.goroutines.Go(run)
+	}
 }
 
 // dial connects to peer at its address in the membership, or else at announcedAddress.

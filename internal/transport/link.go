@@ -247,7 +247,7 @@ func (l *link) getStatus() PeerStatus {
 	}
 	if heardAt := time.Duration(l.heardAt.Load()); heardAt > 0 {
 		status.LastHeard = l.transport.clock.ToClusterTime(heardAt)
-		status.Alive = !status.Silent && (l.control != nil || l.dials[laneControl].active)
+		status.Alive = !status.Silent && (l.control != nil || l.dials[laneControl].activeCount > 0)
 	}
 	if status.Congested {
 		status.VideoBitsPerSecond = int64(8 * l.controller.Rate())

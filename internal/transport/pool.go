@@ -73,7 +73,8 @@ func (l *link) resizeVideoPool(lossy bool, now time.Duration) {
 	switch {
 	case l.controller.Congested() || l.transport.testing.IsDisabled(SafeguardVideoPool):
 	case !waiting.isEmpty() && now-waiting.peek().queuedAt > maxVideoWait && l.controller.MinRTT() > time.Millisecond && !l.controller.HasQueue():
-		required = size + 1
+		// On a long path, slow start limits each new connection for seconds.
+		required = size + 1 + int(l.controller.MinRTT()/(50*time.Millisecond))
 	case lossy && !l.controller.HasQueue():
 		required = int(math.Ceil(l.controller.MeasureVideoRate() / lossyConnectionRate))
 	}
@@ -82,7 +83,7 @@ func (l *link) resizeVideoPool(lossy bool, now time.Duration) {
 	}
 	if size < min(required, maxVideoConnections) && now-l.scheduler.poolGrownAt > poolGrowthInterval {
 		l.scheduler.poolGrownAt = now
-		l.startDial(laneVideo, now)
+		l.startDials(laneVideo, min(required, maxVideoConnections)-size, now)
 	}
 	if l.scheduler.shrinking = size > 1 && now-l.scheduler.poolNeededAt > poolShrinkDelay; l.scheduler.shrinking {
 		if newest := l.findVideoWriter(slices.Backward(l.connections)); newest.flight.countUnacknowledged() == 0 && newest.remainder == nil {

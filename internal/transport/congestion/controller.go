@@ -5,7 +5,6 @@ package congestion
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -26,6 +25,8 @@ const (
 	pacingGain = 1.15
 	// MinimumRate keeps calls and probes moving on a link that has room only for audio.
 	MinimumRate = 1000
+	// heavyVideoRate separates links with several channels from light ones.
+	heavyVideoRate = 600_000
 	// lossMemory is how long a path counts as lossy after the evidence.
 	lossMemory = 20 * time.Second
 
@@ -42,7 +43,8 @@ type Controller struct {
 	// rate is the allowance for video and bulk while congested.
 	rate float64
 	// demand is the video rate before congestion, which rate must exceed to end it.
-	demand float64
+	// demandAudio is the audio rate at that time.
+	demand, demandAudio float64
 	// decreasedAt is the time of the last decrease, and decreasedDelay the forward delay then.
 	decreasedAt, decreasedDelay time.Duration
 	probe                       probe
@@ -103,7 +105,7 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	}
 	switch {
 	case !c.congested && !bulkLimited && c.detectPathChange():
-		c.rebase(feedback.SentAt - c.fromEnd(2).SentAt)
+		c.rebase(feedback.SentAt - c.fromEnd(c.findStep()-1).SentAt)
 	case !c.congested && c.detectOnset():
 		// A longer window would reach back to before the capacity fell.
 		c.decrease(now, min(c.measureDeliveredRate(50*time.Millisecond), c.measureDeliveredRate(150*time.Millisecond)))
@@ -122,23 +124,39 @@ func (c *Controller) Collapse(now time.Duration) {
 	}
 }
 
-// isBacklogged reports a lag that repeated retransmissions do not explain.
+// isBacklogged reports a lag that retransmissions do not explain. Without a
+// queue it must last longer, because TCP's slow start looks the same.
 func (c *Controller) isBacklogged() bool {
-	return c.findMinimum(0, Feedback.getLag) > 400*time.Millisecond+2*(c.fromEnd(0).RoundTrip+c.minRTT) ||
-		c.findMinimum(standingWindow, Feedback.getLag) > 150*time.Millisecond+c.minRTT*3/2
+	limit := 150*time.Millisecond + c.minRTT*3/2
+	if c.measureQueue(0) < queueThreshold/2 {
+		return c.findMinimum(standingWindow+6*c.minRTT, Feedback.getLag) > limit
+	}
+	return c.findMinimum(standingWindow, Feedback.getLag) > limit ||
+		c.findMinimum(0, Feedback.getLag) > 400*time.Millisecond+2*(c.fromEnd(0).RoundTrip+c.minRTT)
 }
 
-// detectPathChange reports a step in delay that has stayed level for three
-// pings, in which no video has fallen behind. A queue fills gradually.
+// findStep returns the number of pings since the delay rose in one step to a
+// level that it has kept, or 0. A queue fills gradually unless the overload is severe.
+func (c *Controller) findStep() int {
+	level := c.measureQueue(0)
+	for index := 1; index < len(c.samples) && level > queueThreshold; index++ {
+		if queue := c.fromEnd(index).getForwardDelay() - c.baseDelay; queue < level/4 {
+			return index
+		} else if queue < level*3/4 {
+			break
+		}
+	}
+	return 0
+}
+
+// detectPathChange reports a step in delay after which video has been seen to keep up.
 func (c *Controller) detectPathChange() bool {
-	if len(c.samples) <= 3 {
+	pingCount := c.findStep()
+	if pingCount < 3 {
 		return false
 	}
-	step := c.fromEnd(2).getForwardDelay() - c.fromEnd(3).getForwardDelay()
-	return step > queueThreshold && c.fromEnd(3).getForwardDelay() < c.baseDelay+queueThreshold &&
-		!slices.ContainsFunc(c.samples[len(c.samples)-3:], func(f Feedback) bool {
-			return (f.getForwardDelay()-c.fromEnd(2).getForwardDelay()).Abs() > step/3 || f.VideoLag > queueThreshold/2+step/4
-		})
+	last, previous := c.fromEnd(0), c.fromEnd(1)
+	return last.VideoLag < queueThreshold/2 || pingCount > 3 && last.VideoLag < previous.VideoLag-queueThreshold/2
 }
 
 // reactToStandingQueue handles a queue behind which this link keeps up. If the
@@ -156,7 +174,13 @@ func (c *Controller) reactToStandingQueue(now time.Duration) {
 // causes: video must fall behind, unless audio is already starved.
 func (c *Controller) detectOnset() bool {
 	last, previous := c.fromEnd(0), c.fromEnd(1)
-	fallingBehind := last.VideoLag > 100*time.Millisecond+c.minRTT && last.VideoLag > previous.VideoLag && previous.VideoLag > 0
+	lagLimit := 100*time.Millisecond + c.minRTT
+	if c.findStep() > 0 && c.measureVideoRate(sampleWindow) > heavyVideoRate {
+		// The path may have become longer and lossy at once. A light link can risk
+		// a wrong decrease, from which it recovers in a few probes.
+		lagLimit = 100*time.Millisecond + c.findMinimum(0, getRoundTrip)*3/2
+	}
+	fallingBehind := last.VideoLag > lagLimit && last.VideoLag > previous.VideoLag && previous.VideoLag > 0
 	return fallingBehind && c.measureQueue(c.minRTT*3/4) > queueThreshold || c.isBacklogged() || c.measureQueue(500*time.Millisecond) > starvedThreshold
 }
 
@@ -168,7 +192,7 @@ func (c *Controller) reactToQueue(now time.Duration) {
 	isRecent := now-c.decreasedAt < 2*time.Second
 	switch {
 	case c.isBacklogged():
-	case queue <= queueThreshold, c.fromEnd(0).SentAt < c.probe.sentAt+c.probe.getDrainTime()+window:
+	case queue <= queueThreshold, c.fromEnd(0).SentAt < c.probe.sentAt+c.probe.drainTime+window:
 		return
 	case isRecent && change < -queueThreshold/3:
 		// The queue is draining.
@@ -186,7 +210,8 @@ func (c *Controller) reactToQueue(now time.Duration) {
 // decrease sets the rate below delivered, less the audio.
 func (c *Controller) decrease(now time.Duration, delivered float64) {
 	if !c.congested {
-		c.congested, c.rate, c.demand = true, math.Inf(1), c.measureVideoRate(sampleWindow)
+		c.congested, c.rate = true, math.Inf(1)
+		c.demand, c.demandAudio = c.measureVideoRate(sampleWindow), max(c.measureAudioRate(), 1)
 	}
 	c.rate = max(min(utilization*c.rate, utilization*delivered-c.measureAudioRate()), MinimumRate)
 	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}

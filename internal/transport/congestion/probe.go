@@ -1,6 +1,9 @@
 package congestion
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// ProbePeriod separates probe slots, which start at its multiples in cluster
@@ -10,6 +13,8 @@ const (
 	// ProbePingDelay is the time from a probe to the ping that measures the
 	// queue which all the probes of the slot have built.
 	ProbePingDelay = 20 * time.Millisecond
+	// emptyDrainTime is the drain time below which a probe has built no queue to speak of.
+	emptyDrainTime = 45 * time.Millisecond
 	// MaxProbeBytes limits the size of a probe.
 	MaxProbeBytes = 4 << 20
 	// probeDuration is the size of a probe, as time at the link's allowed rate.
@@ -17,6 +22,10 @@ const (
 	probeTimeout  = 2 * time.Second
 	// maxGain limits a measured capacity to this multiple of the allowed rate.
 	maxGain = 5
+	// lossyGain is the capacity that is assumed when loss hides it, as the same multiple.
+	lossyGain = 2
+	// maxYield is the fraction of its rate that a link gives up after one probe that measures less.
+	maxYield = 0.07
 	// A link probes in every slot while its rate is rising fast. Otherwise it
 	// uses one slot in idleProbeSlots, or in busyProbeSlots while video flows.
 	idleProbeSlots = 2
@@ -35,15 +44,9 @@ type probe struct {
 	// ownCapacity comes from the arrival of the padding, and sharedCapacity
 	// from the ping behind it. Each is 0 until known.
 	ownCapacity, sharedCapacity float64
-	isComplete                  bool
-}
-
-// getDrainTime returns how long the bottleneck took for the probes of the slot, or 0 if that is unknown.
-func (p probe) getDrainTime() time.Duration {
-	if p.sharedCapacity == 0 {
-		return 0
-	}
-	return time.Duration(float64(p.size) / p.sharedCapacity * float64(time.Second))
+	// drainTime is how long the bottleneck took for the probes of the slot, or 0 until known.
+	drainTime  time.Duration
+	isComplete bool
 }
 
 // SizeProbe returns the number of padding bytes to send at now, the start of
@@ -60,12 +63,21 @@ func (c *Controller) SizeProbe(now time.Duration, slot int64) int {
 		return 0
 	}
 	duration := probeDuration
-	if c.probe.ownCapacity < c.probe.sharedCapacity/2 && c.probe.getDrainTime() < 2*ProbePingDelay {
+	if c.probe.ownCapacity < c.probe.sharedCapacity/2 && c.probe.drainTime < emptyDrainTime {
 		// The last probe built no queue, so TCP limited it and not the path.
 		// BBR speeds up only if it has data for more than a round trip.
 		duration += c.minRTT * 3 / 2
 	}
-	return min(int(total*duration.Seconds()), MaxProbeBytes)
+	return min(int(c.computeWeight()*total*duration.Seconds()), MaxProbeBytes)
+}
+
+// computeWeight scales a probe, and so the share that it measures. Every channel
+// has one audio track, so a link with little video per audio byte probes harder,
+// and links that share a bottleneck converge on the same video rate per channel.
+func (c *Controller) computeWeight() float64 {
+	const typicalRatio, exponent, minWeight, maxWeight = 10, -0.2, 0.7, 1.2
+	audio := max(c.measureAudioRate(), 1)
+	return min(max(math.Pow((c.rate+audio)/audio/typicalRatio, exponent), minWeight), maxWeight)
 }
 
 // StartProbe records that a probe of size bytes was written at sentAt.
@@ -83,6 +95,11 @@ func (c *Controller) AddProbeResult(sentAt, receivedAt time.Duration, receivedBy
 	duration := max(receivedAt-sentAt-c.probe.baseDelay, time.Millisecond)
 	c.probe.ownCapacity = max(c.probe.ownCapacity, float64(receivedBytes)/duration.Seconds())
 	c.probe.isComplete = receivedBytes >= c.probe.size
+	builtNoQueue := c.probe.drainTime > 0 && c.probe.drainTime < emptyDrainTime && !c.HasQueue()
+	if c.probe.isComplete && builtNoQueue && c.IsLossy(sentAt) && duration < probeDuration+4*c.minRTT {
+		// Retransmissions explain the probe's lateness.
+		c.probe.ownCapacity = max(c.probe.ownCapacity, lossyGain*c.probe.startRate)
+	}
 	c.applyProbe()
 }
 
@@ -91,15 +108,21 @@ func (c *Controller) addProbePing(feedback Feedback) {
 	if c.probe.size == 0 || c.probe.sharedCapacity > 0 || feedback.SentAt-c.probe.sentAt < ProbePingDelay {
 		return
 	}
-	c.probe.sharedCapacity = float64(c.probe.size) / max(feedback.ReceivedAt-c.probe.baseDelay-c.probe.sentAt, ProbePingDelay).Seconds()
+	c.probe.drainTime = max(feedback.ReceivedAt-c.probe.baseDelay-c.probe.sentAt, ProbePingDelay)
+	// The link's other traffic between the probe and the ping has drained as well.
+	otherBytes := (c.MeasureVideoRate() + c.measureAudioRate()) * ProbePingDelay.Seconds()
+	c.probe.sharedCapacity = (float64(c.probe.size) + otherBytes) / c.probe.drainTime.Seconds()
+	if c.probe.drainTime > emptyDrainTime {
+		c.rate = max(min(c.rate, utilization*c.probe.sharedCapacity-c.measureAudioRate()), (1-maxYield)*c.rate, MinimumRate)
+	}
 	c.applyProbe()
 }
 
 func (c *Controller) applyProbe() {
 	audio := c.measureAudioRate()
 	c.rate = max(c.rate, utilization*min(c.probe.ownCapacity, c.probe.sharedCapacity, maxGain*c.probe.startRate)-audio)
-	// The lowest rendition is about 8 times the audio.
-	if c.rate > 1.25*max(c.demand, 8*audio, c.MeasureVideoRate()) {
+	// Demand falls with the audio as channels leave the link. The lowest rendition is about 8 times the audio.
+	if c.rate > 1.25*max(c.demand*min(audio/c.demandAudio, 1), 8*audio, c.MeasureVideoRate()) {
 		c.congested, c.probe = false, probe{}
 	}
 }
