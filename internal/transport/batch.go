@@ -3,22 +3,22 @@ package transport
 import "time"
 
 const (
-	// batchInterval is the least time between two small writes of a busy
-	// connection. A write and the read behind it cost as much as 30 kB of data.
+	// A busy connection writes at multiples of batchInterval, so that a burst of
+	// messages takes one system call and one packet, and all writers wake together.
 	batchInterval = 4 * time.Millisecond
 	// fullBatchBytes are written without waiting.
 	fullBatchBytes = 64 << 10
 	// A connection is busy if it wrote busyMessageCount messages in the last rateWindow.
-	busyMessageCount = 50
+	busyMessageCount = 10
 	rateWindow       = 200 * time.Millisecond
 )
 
 // batcher delays the writes of a busy connection so that each carries several messages.
 type batcher struct {
 	// messageCount is the number of messages that were written since windowStart.
-	messageCount           int
-	windowStart, writtenAt time.Duration
-	isBusy                 bool
+	messageCount int
+	windowStart  time.Duration
+	isBusy       bool
 }
 
 // computeDelay returns how long to wait before a write from waiting, or 0 if it starts now.
@@ -28,12 +28,10 @@ func (b *batcher) computeDelay(now time.Duration, waiting *queue) time.Duration 
 		b.messageCount, b.windowStart = 0, now
 	}
 	// The caller of a call may send nothing more until it has the response.
-	canWait := !waiting.isEmpty() && waiting.bytes < fullBatchBytes && waiting.peek().kind > kindCancel
-	if remaining := b.writtenAt + batchInterval - now; remaining > 0 && b.isBusy && canWait {
-		return remaining
+	if !b.isBusy || waiting.isEmpty() || waiting.bytes >= fullBatchBytes || waiting.peek().kind <= kindCancel {
+		return 0
 	}
-	b.writtenAt = now
-	return 0
+	return max(waiting.peek().queuedAt.Truncate(batchInterval)+batchInterval-now, 0)
 }
 
 // waitForMoreMessages reports whether it delayed a write of open. It requires

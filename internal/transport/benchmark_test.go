@@ -31,6 +31,7 @@ func BenchmarkDegradedLink(b *testing.B) {
 		{"delay", 1, 20, 80 * time.Millisecond, emulator.Conditions{Delay: 150 * millisecond, Jitter: 30 * millisecond}},
 		{"loss", 1, 20, 80 * time.Millisecond, emulator.Conditions{Loss: 0.03}},
 		{"loss-delay", 1, 10, 30 * time.Millisecond, emulator.Conditions{Loss: 0.03, Delay: 90 * millisecond, Jitter: 20 * millisecond}},
+		{"loss-delay-light", 1, 1, 20 * time.Millisecond, emulator.Conditions{Loss: 0.03, Delay: 200 * millisecond}},
 		{"loss-far", 1, 20, 200 * time.Millisecond, emulator.Conditions{Loss: 0.03}},
 		{"cap-95%-shared", 4, 5, 20 * time.Millisecond, emulator.Conditions{Mbps: 49}},
 		{"cap-30%", 1, 20, 80 * time.Millisecond, emulator.Conditions{Mbps: 15}},

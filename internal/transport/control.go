@@ -209,7 +209,7 @@ func (l *link) createPing(now time.Duration) frame {
 		l.pings.pending = slices.Delete(l.pings.pending, 1, 2)
 	}
 	l.pings.pending = append(l.pings.pending, congestion.Feedback{
-		SentAt: now, AudioBytes: l.pings.writtenBytes, VideoBytes: l.scheduler.videoBytes,
+		SentAt: now, VideoWait: l.queues[laneVideo].measureWait(now), AudioBytes: l.pings.writtenBytes, VideoBytes: l.scheduler.videoBytes,
 	})
 	var flags uint64
 	if l.detector.isWatched(now) {

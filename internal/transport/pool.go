@@ -72,7 +72,7 @@ func (l *link) resizeVideoPool(lossy bool, now time.Duration) {
 	required := 1
 	switch {
 	case l.controller.Congested() || l.transport.testing.IsDisabled(SafeguardVideoPool):
-	case !waiting.isEmpty() && now-waiting.peek().queuedAt > maxVideoWait && l.controller.MinRTT() > time.Millisecond && !l.controller.HasQueue():
+	case waiting.measureWait(now) > maxVideoWait && l.controller.MinRTT() > time.Millisecond && !l.controller.HasQueue():
 		// On a long path, slow start limits each new connection for seconds.
 		required = size + 1 + int(l.controller.MinRTT()/(50*time.Millisecond))
 	case lossy && !l.controller.HasQueue():

@@ -42,6 +42,14 @@ func (q *queue) isEmpty() bool { return q.head == len(q.items) }
 
 func (q *queue) peek() *item { return &q.items[q.head] }
 
+// measureWait returns how long the first item has been queued, or 0.
+func (q *queue) measureWait(now time.Duration) time.Duration {
+	if q.isEmpty() {
+		return 0
+	}
+	return now - q.peek().queuedAt
+}
+
 func (q *queue) hasRoom(next *item) bool { return q.isEmpty() || q.bytes+next.size() <= maxQueueBytes }
 
 func (q *queue) push(next item) {

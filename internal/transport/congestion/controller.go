@@ -25,8 +25,6 @@ const (
 	pacingGain = 1.15
 	// MinimumRate keeps calls and probes moving on a link that has room only for audio.
 	MinimumRate = 1000
-	// heavyVideoRate separates links with several channels from light ones.
-	heavyVideoRate = 600_000
 	// lossMemory is how long a path counts as lossy after the evidence.
 	lossMemory = 20 * time.Second
 
@@ -48,6 +46,7 @@ type Controller struct {
 	// decreasedAt is the time of the last decrease, and decreasedDelay the forward delay then.
 	decreasedAt, decreasedDelay time.Duration
 	probe                       probe
+	trial                       trial
 	bulkWindow                  int64
 	// spikes has the SentAt of the last two pings that followed a retransmission.
 	spikes [2]time.Duration
@@ -91,10 +90,7 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	if len(c.samples) < minSamples {
 		return
 	}
-	// A retransmission takes a round trip, so below 20 ms it does no harm.
-	previous := c.fromEnd(1)
-	recovered := max(previous.getForwardDelay()-feedback.getForwardDelay(), previous.AudioLag-feedback.AudioLag, previous.VideoLag-feedback.VideoLag)
-	if c.minRTT >= 20*time.Millisecond && recovered > max(c.minRTT/2, 30*time.Millisecond) {
+	if c.detectRepair() {
 		c.spikes = [2]time.Duration{c.spikes[1], feedback.SentAt}
 	}
 	switch {
@@ -121,7 +117,22 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 func (c *Controller) Collapse(now time.Duration) {
 	if len(c.samples) >= minSamples {
 		c.decrease(now, 0)
+		c.trial.delay = math.MaxInt64 // The loss is proof of a queue, so nothing is undone.
 	}
+}
+
+// detectRepair reports that data which was held up without a queue has arrived.
+// A retransmission takes a round trip, so below 20 ms it does no harm.
+func (c *Controller) detectRepair() bool {
+	last, previous := c.fromEnd(0), c.fromEnd(1)
+	recovered := previous.AudioLag - last.AudioLag
+	if !c.congested {
+		// On a congested link, probes and pacing move these two as well.
+		recovered = max(recovered, previous.getForwardDelay()-last.getForwardDelay(), previous.VideoLag-last.VideoLag)
+	} else if previous.getForwardDelay() > c.baseDelay+queueThreshold {
+		return false
+	}
+	return c.minRTT >= 20*time.Millisecond && recovered > max(c.minRTT/2, 30*time.Millisecond)
 }
 
 // isBacklogged reports a lag that retransmissions do not explain. Without a
@@ -156,7 +167,7 @@ func (c *Controller) detectPathChange() bool {
 		return false
 	}
 	last, previous := c.fromEnd(0), c.fromEnd(1)
-	return last.VideoLag < queueThreshold/2 || pingCount > 3 && last.VideoLag < previous.VideoLag-queueThreshold/2
+	return last.VideoLag < queueThreshold/2 || pingCount > 3 && last.VideoLag < previous.VideoLag/2
 }
 
 // reactToStandingQueue handles a queue behind which this link keeps up. If the
@@ -175,9 +186,8 @@ func (c *Controller) reactToStandingQueue(now time.Duration) {
 func (c *Controller) detectOnset() bool {
 	last, previous := c.fromEnd(0), c.fromEnd(1)
 	lagLimit := 100*time.Millisecond + c.minRTT
-	if c.findStep() > 0 && c.measureVideoRate(sampleWindow) > heavyVideoRate {
-		// The path may have become longer and lossy at once. A light link can risk
-		// a wrong decrease, from which it recovers in a few probes.
+	if c.findStep() > 0 {
+		// The path may have become longer and lossy at once.
 		lagLimit = 100*time.Millisecond + c.findMinimum(0, getRoundTrip)*3/2
 	}
 	fallingBehind := last.VideoLag > lagLimit && last.VideoLag > previous.VideoLag && previous.VideoLag > 0
@@ -188,33 +198,63 @@ func (c *Controller) detectOnset() bool {
 func (c *Controller) reactToQueue(now time.Duration) {
 	const window = 200 * time.Millisecond
 	queue := c.measureQueue(window)
-	change := queue + c.baseDelay - c.decreasedDelay
-	isRecent := now-c.decreasedAt < 2*time.Second
+	delay, sinceDecrease := queue+c.baseDelay, now-c.decreasedAt
+	if queue <= queueThreshold {
+		c.trial = trial{}
+	}
 	switch {
 	case c.isBacklogged():
+	case sinceDecrease > 2*time.Second && c.MeasureVideoRate() < c.rate && c.findMinimum(standingWindow, getVideoWait) > window:
+		// TCP takes less than the rate.
 	case queue <= queueThreshold, c.fromEnd(0).SentAt < c.probe.sentAt+c.probe.drainTime+window:
 		return
-	case isRecent && change < -queueThreshold/3:
+	case c.trial.isActive && delay < c.decreasedDelay-queueThreshold/3 && sinceDecrease < standingWindow+c.minRTT:
 		// The queue is draining.
 		return
-	case isRecent && change < queueThreshold/3 && c.findMinimum(window, Feedback.getLag) < queueThreshold:
-		// A delay that outlasts a decrease while nothing falls behind is the path's own.
-		if c.fromEnd(0).SentAt > c.decreasedAt+2*decreaseInterval {
-			c.rebase(window)
-		}
+	case c.trial.isActive && c.concludeTrial(delay):
 		return
 	}
 	c.decrease(now, c.measureDeliveredRate(500*time.Millisecond+2*c.minRTT))
 }
 
+// trial is a series of decreases in response to one rise in delay. It shows
+// whether that delay is a queue: the path's own does not fall with the rate.
+type trial struct {
+	isActive bool
+	// rate is the allowance before the first decrease, videoRate its use, and delay the forward delay.
+	rate, videoRate  float64
+	startedAt, delay time.Duration
+}
+
+// concludeTrial takes delay for the path's own if it has outlasted a deep
+// decrease while nothing fell behind. If delay has not fallen at all, there was
+// no queue, and the decreases are undone.
+func (c *Controller) concludeTrial(delay time.Duration) bool {
+	const window = 500 * time.Millisecond
+	isDeep := c.rate <= max(c.trial.videoRate*0.6, MinimumRate)
+	isLevel := (delay - c.decreasedDelay).Abs() < queueThreshold/2
+	if !isDeep || !isLevel || c.fromEnd(0).SentAt < c.trial.startedAt+window || c.findMinimum(window, Feedback.getLag) > queueThreshold/2 {
+		return false
+	}
+	c.rebase(window)
+	if delay > c.trial.delay-queueThreshold/2 {
+		c.rate, c.congested = c.trial.rate, !math.IsInf(c.trial.rate, 1)
+	}
+	c.trial = trial{}
+	return true
+}
+
 // decrease sets the rate below delivered, less the audio.
 func (c *Controller) decrease(now time.Duration, delivered float64) {
+	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}
 	if !c.congested {
-		c.congested, c.rate = true, math.Inf(1)
+		c.congested, c.rate, c.trial = true, math.Inf(1), trial{}
 		c.demand, c.demandAudio = c.measureVideoRate(sampleWindow), max(c.measureAudioRate(), 1)
 	}
+	if !c.trial.isActive {
+		c.trial = trial{isActive: true, rate: c.rate, videoRate: c.measureVideoRate(sampleWindow), startedAt: now, delay: c.decreasedDelay}
+	}
 	c.rate = max(min(utilization*c.rate, utilization*delivered-c.measureAudioRate()), MinimumRate)
-	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}
 }
 
 // ShouldDiscard reports whether the rate was decreased at now, and

@@ -18,6 +18,8 @@ type Feedback struct {
 	// had not arrived was written. A longer path does not change them. A
 	// retransmission raises them briefly, and a shortage of capacity for good.
 	AudioLag, VideoLag time.Duration
+	// VideoWait is how long the next video message had been queued at the sender.
+	VideoWait time.Duration
 }
 
 // getForwardDelay includes the unknown offset between the two clocks.
@@ -26,6 +28,8 @@ func (f Feedback) getForwardDelay() time.Duration { return f.ReceivedAt - f.Sent
 func (f Feedback) getLag() time.Duration { return max(f.AudioLag, f.VideoLag) }
 
 func getRoundTrip(f Feedback) time.Duration { return f.RoundTrip }
+
+func getVideoWait(f Feedback) time.Duration { return f.VideoWait }
 
 func getSentAt(f Feedback) time.Duration { return f.SentAt }
 

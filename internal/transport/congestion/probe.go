@@ -96,7 +96,7 @@ func (c *Controller) AddProbeResult(sentAt, receivedAt time.Duration, receivedBy
 	c.probe.ownCapacity = max(c.probe.ownCapacity, float64(receivedBytes)/duration.Seconds())
 	c.probe.isComplete = receivedBytes >= c.probe.size
 	builtNoQueue := c.probe.drainTime > 0 && c.probe.drainTime < emptyDrainTime && !c.HasQueue()
-	if c.probe.isComplete && builtNoQueue && c.IsLossy(sentAt) && duration < probeDuration+4*c.minRTT {
+	if c.probe.isComplete && builtNoQueue && sentAt-c.spikes[0] < sampleWindow && duration < probeDuration+4*c.minRTT {
 		// Retransmissions explain the probe's lateness.
 		c.probe.ownCapacity = max(c.probe.ownCapacity, lossyGain*c.probe.startRate)
 	}
