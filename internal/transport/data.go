@@ -13,6 +13,8 @@ const (
 	// minWriteBytes keeps the overhead of paced writes low.
 	minWriteBytes        = 1000
 	firstProbeFrameBytes = 8 << 10
+	// maxVideoSendTime limits one paced video message, which holds up the probes behind it.
+	maxVideoSendTime = time.Second
 	// bulkWaitLimit is how long bulk yields to video on a congested link before it sends one write.
 	bulkWaitLimit = 200 * time.Millisecond
 )
@@ -134,6 +136,9 @@ func (l *link) takeData(open *connection, pieces [][]byte, budget int, now time.
 		l.scheduler.pacedUntil = max(l.scheduler.pacedUntil, now-pacingQuantum) + l.computeSendTime(size)
 	}
 	if l.isProbeDue(open) {
+		if l.controller.IsLimitedByTCP() {
+			restartBBR(open.socket.TCPConn)
+		}
 		pieces, size = l.appendProbe(pieces, size, now)
 	}
 	if size > 0 {
@@ -178,7 +183,7 @@ func (l *link) computeSendTime(size int) time.Duration {
 func (l *link) startMessage(open *connection, batchBytes int, now time.Duration) []byte {
 	for waiting := &l.queues[open.lane]; !waiting.isEmpty() && l.canTakeMessages(open) && !l.isProbeDue(open); {
 		next := waiting.pop()
-		if next.isExpired(now + l.computeSendTime(next.size())) {
+		if sendTime := l.computeSendTime(next.size()); next.isExpired(now+sendTime) || open.lane == laneVideo && sendTime > maxVideoSendTime {
 			l.drop(&next, dropExpired)
 			continue
 		}

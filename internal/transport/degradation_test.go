@@ -113,3 +113,17 @@ func TestClusterTimeIgnoresOneWrongClock(t *testing.T) {
 		return false
 	}, 5*time.Second, 10*pollPeriod)
 }
+
+func TestLargeMessageDoesNotDelayRecovery(t *testing.T) {
+	t.Parallel()
+	links := startEmulatedLinks(t, 1, testRoundTrip)
+	sender, load := links.Node(links.senders[0]).Transport, startWorkload(t, links, 1)
+	load.waitForParts(t, transport.Video, time.Time{}, 5)
+	links.setFault(t, "", emulator.Conditions{Mbps: 2 * audioMbps})
+	require.Eventually(t, func() bool { return sender.Peer(receiverName).Congested }, testTimeout, pollPeriod)
+	dropped := make(chan struct{}, 1)
+	sender.Send(receiverName, transport.Message{Kind: testKind + 1, Class: transport.Video, Payload: make([]byte, 100_000), OnDrop: func() { dropped <- struct{}{} }})
+	receive(t, dropped)
+	links.emulator.RemoveFault("")
+	require.Eventually(t, func() bool { return !sender.Peer(receiverName).Congested }, testTimeout, pollPeriod)
+}

@@ -118,6 +118,14 @@ func (l *link) applyRate() {
 		l.transport.logger.Info("link has recovered", "peer", l.name)
 	}
 	l.scheduler.congested = l.controller.Congested()
+	if l.isRateLimited() {
+		l.closeWriters(func(open *connection) bool {
+			return open.lane == laneVideo && l.computeSendTime(len(open.remainder)) > maxVideoSendTime
+		})
+		// The last write may have been paced at a much lower rate.
+		longestPause := max(l.computeSendTime(2*minWriteBytes), 2*pacingQuantum)
+		l.scheduler.pacedUntil = min(l.scheduler.pacedUntil, l.transport.clock.Monotonic()+longestPause)
+	}
 	l.shedVideo()
 	l.wakeDataWriters()
 }

@@ -41,13 +41,27 @@ func tuneSocket(tcp *net.TCPConn, isLoopback bool) error {
 }
 
 // isLosingMostPackets reports whether the kernel has marked a third or more of
-// the packets in flight as lost, as it does for all of them after a timeout.
+// the packets in flight as lost while others arrive. A timeout alone marks all
+// of them, and a stalled peer causes that too.
 func isLosingMostPackets(tcp *net.TCPConn) (losing bool) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-			losing = err == nil && info.Lost >= 10 && 3*info.Lost >= info.Unacked
+			losing = err == nil && info.Lost >= 10 && info.Sacked > 0 && 3*info.Lost >= info.Unacked
 		})
 	}
 	return losing
+}
+
+// restartBBR makes a BBR socket search for bandwidth exponentially again, as a
+// new one does. Otherwise its estimate grows by 25% in 8 round trips.
+func restartBBR(tcp *net.TCPConn) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
+				_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+				_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+			}
+		})
+	}
 }

@@ -15,3 +15,5 @@ func tuneSocket(_ *net.TCPConn, isLoopback bool) error {
 }
 
 func isLosingMostPackets(*net.TCPConn) bool { return false }
+
+func restartBBR(*net.TCPConn) {}

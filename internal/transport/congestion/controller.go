@@ -5,6 +5,7 @@ package congestion
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -103,8 +104,7 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	case !c.congested && !bulkLimited && c.detectPathChange():
 		c.rebase(feedback.SentAt - c.fromEnd(c.findStep()-1).SentAt)
 	case !c.congested && c.detectOnset():
-		// A longer window would reach back to before the capacity fell.
-		c.decrease(now, min(c.measureDeliveredRate(50*time.Millisecond), c.measureDeliveredRate(150*time.Millisecond)))
+		c.decrease(now, c.measureDeliveredRate(c.measureQueueAge()))
 	case !c.congested && c.measureQueue(standingWindow) > queueThreshold:
 		c.reactToStandingQueue(now)
 	case c.congested && feedback.SentAt > c.decreasedAt+decreaseInterval:
@@ -146,6 +146,21 @@ func (c *Controller) isBacklogged() bool {
 		c.findMinimum(0, Feedback.getLag) > 400*time.Millisecond+2*(c.fromEnd(0).RoundTrip+c.minRTT)
 }
 
+// measureQueueAge returns for how long the peer has received queued pings, up
+// to standingWindow. In that time it has received at the path's capacity.
+func (c *Controller) measureQueueAge() (age time.Duration) {
+	for _, past := range slices.Backward(c.samples) {
+		if past.getForwardDelay() < c.baseDelay+queueThreshold/2 {
+			break
+		}
+		age = c.fromEnd(0).ReceivedAt - past.ReceivedAt
+	}
+	if age == 0 {
+		return standingWindow
+	}
+	return min(age, standingWindow)
+}
+
 // findStep returns the number of pings since the delay rose in one step to a
 // level that it has kept, or 0. A queue fills gradually unless the overload is severe.
 func (c *Controller) findStep() int {
@@ -166,8 +181,9 @@ func (c *Controller) detectPathChange() bool {
 	if pingCount < 3 {
 		return false
 	}
-	last, previous := c.fromEnd(0), c.fromEnd(1)
-	return last.VideoLag < queueThreshold/2 || pingCount > 3 && last.VideoLag < previous.VideoLag/2
+	// Under loss, a link that keeps up lags by a retransmission or two.
+	lag := c.fromEnd(0).VideoLag
+	return lag < queueThreshold/2 || lag <= c.fromEnd(2).VideoLag+queueThreshold/3 && lag < 2*c.fromEnd(0).RoundTrip
 }
 
 // reactToStandingQueue handles a queue behind which this link keeps up. If the
@@ -230,10 +246,14 @@ type trial struct {
 // decrease while nothing fell behind. If delay has not fallen at all, there was
 // no queue, and the decreases are undone.
 func (c *Controller) concludeTrial(delay time.Duration) bool {
-	const window = 500 * time.Millisecond
+	const window = 300 * time.Millisecond
 	isDeep := c.rate <= max(c.trial.videoRate*0.6, MinimumRate)
 	isLevel := (delay - c.decreasedDelay).Abs() < queueThreshold/2
-	if !isDeep || !isLevel || c.fromEnd(0).SentAt < c.trial.startedAt+window || c.findMinimum(window, Feedback.getLag) > queueThreshold/2 {
+	// A queue starts to drain only when the backlog behind it is gone.
+	wasEmpty := slices.ContainsFunc(c.samples, func(f Feedback) bool {
+		return f.SentAt > c.trial.startedAt && f.SentAt < c.fromEnd(0).SentAt-window && f.getLag() < queueThreshold/2
+	})
+	if !isDeep || !isLevel || !wasEmpty || c.findMinimum(window, Feedback.getLag) > queueThreshold/2 {
 		return false
 	}
 	c.rebase(window)

@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -23,7 +24,7 @@ const (
 	// maxGain limits a measured capacity to this multiple of the allowed rate.
 	maxGain = 5
 	// lossyGain is the capacity that is assumed when loss hides it, as the same multiple.
-	lossyGain = 2
+	lossyGain = 1.7
 	// maxYield is the fraction of its rate that a link gives up after one probe that measures less.
 	maxYield = 0.07
 	// A link probes in every slot while its rate is rising fast. Otherwise it
@@ -37,7 +38,7 @@ const (
 type probe struct {
 	sentAt time.Duration
 	size   int
-	// baseDelay is the forward delay just before the probe.
+	// baseDelay is the lowest forward delay of the last seconds before the probe.
 	baseDelay time.Duration
 	// startRate is the link's allowance, audio included, before the probe.
 	startRate float64
@@ -47,6 +48,18 @@ type probe struct {
 	// drainTime is how long the bottleneck took for the probes of the slot, or 0 until known.
 	drainTime  time.Duration
 	isComplete bool
+}
+
+// hasProbeBuiltNoQueue also checks the later pings, because TCP may pace a probe.
+func (c *Controller) hasProbeBuiltNoQueue() bool {
+	return c.probe.drainTime > 0 && c.probe.drainTime < emptyDrainTime && !slices.ContainsFunc(c.samples, func(f Feedback) bool {
+		return f.SentAt > c.probe.sentAt && f.SentAt < c.probe.sentAt+probeDuration+2*c.minRTT && f.getForwardDelay() > c.probe.baseDelay+emptyDrainTime
+	})
+}
+
+// IsLimitedByTCP reports whether the last probe was slow although the path had room for it.
+func (c *Controller) IsLimitedByTCP() bool {
+	return c.probe.ownCapacity < c.probe.sharedCapacity/2 && c.hasProbeBuiltNoQueue()
 }
 
 // SizeProbe returns the number of padding bytes to send at now, the start of
@@ -63,8 +76,7 @@ func (c *Controller) SizeProbe(now time.Duration, slot int64) int {
 		return 0
 	}
 	duration := probeDuration
-	if c.probe.ownCapacity < c.probe.sharedCapacity/2 && c.probe.drainTime < emptyDrainTime {
-		// The last probe built no queue, so TCP limited it and not the path.
+	if c.IsLimitedByTCP() {
 		// BBR speeds up only if it has data for more than a round trip.
 		duration += c.minRTT * 3 / 2
 	}
@@ -82,7 +94,7 @@ func (c *Controller) computeWeight() float64 {
 
 // StartProbe records that a probe of size bytes was written at sentAt.
 func (c *Controller) StartProbe(sentAt time.Duration, size int) {
-	c.probe = probe{sentAt: sentAt, size: size, baseDelay: c.findMinimum(2*ProbePeriod, Feedback.getForwardDelay), startRate: c.rate + c.measureAudioRate()}
+	c.probe = probe{sentAt: sentAt, size: size, baseDelay: c.findMinimum(sampleWindow, Feedback.getForwardDelay), startRate: c.rate + c.measureAudioRate()}
 }
 
 // AddProbeResult records that the first receivedBytes of the probe that was
@@ -95,8 +107,7 @@ func (c *Controller) AddProbeResult(sentAt, receivedAt time.Duration, receivedBy
 	duration := max(receivedAt-sentAt-c.probe.baseDelay, time.Millisecond)
 	c.probe.ownCapacity = max(c.probe.ownCapacity, float64(receivedBytes)/duration.Seconds())
 	c.probe.isComplete = receivedBytes >= c.probe.size
-	builtNoQueue := c.probe.drainTime > 0 && c.probe.drainTime < emptyDrainTime && !c.HasQueue()
-	if c.probe.isComplete && builtNoQueue && sentAt-c.spikes[0] < sampleWindow && duration < probeDuration+4*c.minRTT {
+	if c.probe.isComplete && c.hasProbeBuiltNoQueue() && sentAt-c.spikes[0] < sampleWindow && duration < probeDuration+4*c.minRTT {
 		// Retransmissions explain the probe's lateness.
 		c.probe.ownCapacity = max(c.probe.ownCapacity, lossyGain*c.probe.startRate)
 	}
