@@ -1,0 +1,35 @@
+# Keeping audio ahead of video on the host's uplink
+
+## Problem
+
+Separate connections do not keep audio timely: both share the uplink's queue, and video fills it. The publisher must limit its own video.
+
+## Method
+
+One synthetic host (2,500, 1,200 and 500 kbit/s, and 64 kbit/s of audio) publishes to three in-process replicas through the emulated last mile, with a 60 ms round trip. After 3 s the uplink changes for 15 s. The figure is the time from the capture of an audio part's end until its saved acknowledgement, p50 / p90 in ms. It is 166 on a free uplink. Each cell is one run on a shared 32-core machine.
+
+| Change | Halve a byte window | Set it from the delivery rate | Accept a level delay as the route | Drain, then probe (shipped) |
+|---|--:|--:|--:|--:|
+| 2.2 Mbit/s, 200 ms queue | 354 / 371 | 248 / 339 | 368 / 372 | 245 / 320 |
+| 2.2 Mbit/s, 2 s queue | 316 / 1,212 | 256 / 328 | 273 / 589 | 244 / 305 |
+| 0.8 Mbit/s, 2 s queue | 410 / 2,191 | 261 / 574 | 490 / 1,221 | 243 / 1,598 |
+| 0.25 Mbit/s, 200 ms queue | 363 / 559 | 259 / 497 | 538 / 565 | 330 / 533 |
+| 0.25 Mbit/s, 2 s queue | 981 / 2,352 | 292 / 2,326 | 2,312 / 2,359 | 1,845 / 2,337 |
+| 10 Mbit/s, 1% loss | 168 / 204 | 169 / 199 | 168 / 177 | 169 / 185 |
+| 100 ms more each way | | video lost for 6 to 30 s in scenarios | no video lost | no video lost |
+
+Every frame was saved in every run. At 2.2 Mbit/s the two lower renditions stay live with the shipped version, and at 0.8 Mbit/s the lowest does.
+
+## What went wrong
+
+- **The second design was best on caps and wrong on routes.** It took any rise in round-trip time for a queue, so a longer route starved video for the whole fault. Degradation scenarios found it; the experiment above had no such row yet.
+- **A level delay is not a route.** A full drop-tail queue is level too, so the third design adopted the queue as its baseline.
+- **The first probe lost a race.** Video resumed at the same moment as the ping on the drained path, got ahead of it, and the queue again looked like a route (367 / 373 ms in the first row). The ping now has a 10 ms lead.
+
+## Left open
+
+A sudden drop to 0.25 Mbit/s behind a 2 s queue keeps audio about 2 s late for half of the 15 s, worse than with the second design. The likely cause is the video that is already in flight, up to 256 KiB or 8 s at that rate. Resetting the video connection would discard it, and was not tried.
+
+## The backlog limit
+
+Hosts first kept unacknowledged frames for one minute, while an origin keeps unsaved parts for five. In a long degradation a host reported 547 frames as lost, and at least one of those parts was saved later. Both limits are now five minutes. A saved acknowledgement was also clipped to the frames without an outcome, and so disagreed with the part. It is now reported whole.

@@ -1,0 +1,43 @@
+# Cutting the timeline
+
+## Problem
+
+The origin must write an entry as soon as its audio is complete, yet the entry says for each rendition whether it is present and starts with a keyframe. On a mobile uplink a keyframe can arrive hundreds of milliseconds after its audio. Waiting delays audio. Not waiting marks the rendition absent, and viewers then get a slate until the next keyframe. After a failover, the new origin must also rebuild the unsaved video of entries that are already saved, byte for byte.
+
+## Options
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Wait a fixed time for video, then mark it absent | Every uplink delay above the timeout costs a keyframe interval, and every one below it delays audio. Not built |
+| Cut video separately from audio | Two timelines, and playlists that disagree. Not built |
+| Send each video frame's header, about 20 bytes, on the audio connection | Chosen. The cut depends on one ordered stream, and video data fills slots that are already decided |
+
+`OriginState` stores each track's frame range and the session's offset. It is at most 32 bytes for audio and three renditions in a 12 s show. Any origin builds the same part from the same range, and knows which frames a saved part acknowledges. A slot with no frames at the cut stays open for late ones by time. Its content can differ between origins, so it is acknowledged only if the saved hash matches.
+
+The cutter predicts the next frame from three equal intervals, so it need not wait for the frame after the cut. With frames sent 100 ms after capture, the cut delay is at most 100 ms in the simulation, and was 91 ms for ffmpeg on a cluster.
+
+## Legal parts for any input
+
+No part may exceed 214 ms, or be under 182 ms inside a segment. Some inputs have no frame boundary in that range: 18 or 7.5 frames a second, and any video beside 32 kHz audio, whose parts hold at most 192 ms. Such a cut falls between two frames. The next part's first frame is decoded at the cut, and its composition offset restores its presentation time. A checker that ignored composition offsets reported this as a misalignment of one frame.
+
+Audio stays on a grid of 1,024 samples. When the smoothed error against its timestamps passes 0.6 frames, one silent frame is inserted or one frame is skipped. The threshold exceeds half a frame so that corrections cannot alternate.
+
+## Results
+
+`go test ./internal/timeline` checks every entry and every frame of each run:
+
+- 105 pairs of frame rate (10 to 120) and sample rate (16 to 96 kHz): no frame lost, late or more than 1/60 s from the others.
+- Eight hours at 44.1 kHz with a clock error of ±200 ppm and two failovers: corrections in one direction only, within two frames of the expected count.
+- 300 seeds of about 12 failovers each, half with an uplink stall: no frame lost or repeated.
+
+24 behaviours of real encoders were published with ffmpeg 5.1 to a running cluster. The playlists kept every rule, MP3 was refused by name, and the other recordings decoded without an error. Their frame counts were those sent, apart from slate in gaps and up to two slate frames where one track ends before the other.
+
+## What went wrong
+
+- **Short parts moved audio off the timeline.** Every audio part has at least one frame, so a run of 10 ms parts put audio 153 ms ahead. The fuzzer found it in 8 s. A cut is now never more than a frame behind the audio.
+- **An ended show gave a backlog the wrong age.** Ending a show after the reconnect window reset the session's mapping. A host that then returned started a new show with its old frames, under capture times clamped to be increasing. An edge would have served media 30 s old as live. The mapping now survives, and the backlog fills the hold entries. Found by reading, not in a run.
+- **A starved rendition flickered.** It was present for one part whenever the host skipped to a keyframe. It now needs a second without delay.
+
+## Limits
+
+Below 5 frames a second some parts have no frame, and live viewers get the slate until the next keyframe. Only IDR frames are keyframes, so intra refresh gives a joining viewer no video.
