@@ -39,6 +39,8 @@ type simulatedLink struct {
 	// cutAt is when the link stopped delivering, or zero.
 	cutAt   time.Time
 	session uint64
+	// extraSilence delays the detection of a cut, as on a lossy link.
+	extraSilence time.Duration
 	// videoBitsPerSecond is reported as the link's limit unless it is 0.
 	videoBitsPerSecond int64
 	ordered            chan func()
@@ -137,7 +139,7 @@ func (e endpoint) Peer(name string) transport.PeerStatus {
 		Name: name, Alive: true, Session: link.session, LastHeard: time.Now(), RTT: 2 * link.delay, VideoBitsPerSecond: math.MaxInt64,
 	}
 	if !link.cutAt.IsZero() {
-		status.LastHeard, status.Silent = link.cutAt, time.Since(link.cutAt) > silenceTimeout
+		status.LastHeard, status.Silent = link.cutAt, time.Since(link.cutAt) > silenceTimeout+link.extraSilence
 		status.Alive = !status.Silent
 	}
 	if link.videoBitsPerSecond != 0 {

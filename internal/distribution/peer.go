@@ -18,6 +18,11 @@ const (
 	minReturnDelay = 3 * time.Second
 	maxReturnDelay = time.Minute
 	failureMemory  = 2 * time.Minute
+	// The transport takes up to 1.2 s to call a peer silent if its link is lossy
+	// or the node is busy. A watched peer that is quiet for suspectTimeout is not
+	// chosen while another is heard, and one that is quiet for abandonTimeout is left for it.
+	suspectTimeout = 250 * time.Millisecond
+	abandonTimeout = 500 * time.Millisecond
 	// maxBatchBytes is the size at which a batch of requests is sent at once.
 	maxBatchBytes = 8 << 10
 )
@@ -48,8 +53,12 @@ type peer struct {
 // peerState is an immutable snapshot of a peer's link.
 type peerState struct {
 	transport.PeerStatus
-	failedAt    time.Time
-	returnDelay time.Duration
+	// heartbeatsFrom is the cluster time from which the peer knows that it is
+	// watched, and quietFor the time since then in which it was not heard.
+	heartbeatsFrom time.Time
+	quietFor       time.Duration
+	failedAt       time.Time
+	returnDelay    time.Duration
 }
 
 // isStable reports whether channels that work elsewhere may move to the peer.
@@ -60,11 +69,20 @@ func (s *peerState) isStable(now time.Time) bool {
 // isFull reports whether the link to the peer has no room for backfill or repair.
 func (p *peer) isFull() bool { return p.state.Load().Congested && !p.hasSpareRate.Load() }
 
-// update stores status and reports whether subscriptions through the peer need attention.
-func (p *peer) update(status transport.PeerStatus, now time.Time) bool {
+// pollPeer updates the state of p and reports whether subscriptions through it
+// need attention. isNewWatch is set if p was not polled before.
+func (h *Hub) pollPeer(p *peer, isNewWatch bool) bool {
+	now, clusterTime := time.Now(), h.Network.Now()
+	status := transport.PeerStatus{Name: p.name, Alive: true, LastHeard: clusterTime}
+	if p.name != h.Self.Name {
+		status = h.Network.Peer(p.name)
+	}
 	previous := p.state.Load()
 	next := *previous
-	next.PeerStatus = status
+	if next.PeerStatus = status; isNewWatch {
+		next.heartbeatsFrom = clusterTime.Add(status.RTT)
+	}
+	next.quietFor = min(clusterTime.Sub(status.LastHeard), clusterTime.Sub(next.heartbeatsFrom))
 	// A peer that was never heard has not started yet, which is no failure.
 	if status.Silent && !status.LastHeard.IsZero() {
 		if !previous.Silent {
@@ -76,7 +94,8 @@ func (p *peer) update(status transport.PeerStatus, now time.Time) bool {
 		next.failedAt = now
 	}
 	p.state.Store(&next)
-	return status.Silent != previous.Silent || status.Session != previous.Session
+	return status.Silent != previous.Silent || status.Session != previous.Session ||
+		next.quietFor > abandonTimeout && previous.quietFor <= abandonTimeout
 }
 
 // getPeer returns the peer called name, and keeps its link watched.
@@ -84,7 +103,8 @@ func (h *Hub) getPeer(name string) *peer {
 	value, found := h.peers.Load(name)
 	if !found {
 		created := &peer{name: name, subscribers: map[*subscriber]struct{}{}}
-		created.state.Store(&peerState{PeerStatus: h.getPeerStatus(name)})
+		created.state.Store(&peerState{})
+		h.pollPeer(created, true)
 		created.usedAt.Store(h.tickCount.Load())
 		value, _ = h.peers.LoadOrStore(name, created)
 	}
@@ -98,29 +118,21 @@ func (h *Hub) touchPeer(p *peer) {
 	if usedAt := p.usedAt.Load(); usedAt != tick {
 		p.usedAt.Store(tick)
 		if isIdle(usedAt, tick) {
-			p.update(h.getPeerStatus(p.name), time.Now())
+			h.pollPeer(p, true)
 		}
 	}
 }
 
 func isIdle(usedAt, tick int64) bool { return tick-usedAt > int64(peerIdleTimeout/tickInterval) }
 
-func (h *Hub) getPeerStatus(name string) transport.PeerStatus {
-	if name == h.Self.Name {
-		return transport.PeerStatus{Name: name, Alive: true}
-	}
-	return h.Network.Peer(name)
-}
-
 // pollPeers refreshes the peers in use and reports whether any has changed.
 func (h *Hub) pollPeers(now time.Time) (hasChanged bool) {
 	tick, members := h.tickCount.Load(), h.Directory.Members()
 	for _, value := range h.peers.Range {
 		if p := value.(*peer); !isIdle(p.usedAt.Load(), tick) {
-			status := h.getPeerStatus(p.name)
-			hasChanged = p.update(status, now) || hasChanged
+			hasChanged = h.pollPeer(p, false) || hasChanged
 			if node, _ := members.FindNode(p.name); node.Role == cluster.RoleRegional {
-				h.detours.observeLink(node.Region, status, now)
+				h.detours.observeLink(node.Region, p.state.Load().PeerStatus, now)
 			}
 		}
 	}

@@ -123,28 +123,34 @@ func (s *stream) isUsable(c candidate, p *peer, now time.Time) bool {
 	return !c.isObsolete && c.depth <= s.maxDepth && !p.state.Load().Silent && !now.Before(s.avoided[c.name])
 }
 
-// ensurePrimary chooses a primary if there is no usable one. In a failover it
-// prefers a node that is known to be alive to one that is still being dialed.
+// ensurePrimary chooses a primary if there is no usable one. Nodes fail together
+// with their site, so it takes the first candidate that is being heard, before
+// one that is quiet or still being dialed.
 func (s *stream) ensurePrimary(now time.Time) {
-	if s.primary != nil && s.isUsable(s.primary.candidate, s.primary.peer, now) {
+	isUsable := s.primary != nil && s.isUsable(s.primary.candidate, s.primary.peer, now)
+	if isUsable && s.primary.peer.state.Load().quietFor <= abandonTimeout {
 		return
 	}
 	if len(s.candidates) == 0 {
 		s.updateCandidates()
 	}
-	var dialing *candidate
+	var fallback *candidate
 	for position, c := range s.candidates {
-		switch p := s.hub.getPeer(c.name); {
-		case !s.isUsable(c, p, now):
-		case p.state.Load().Alive || position == 0:
+		p := s.hub.getPeer(c.name)
+		if !s.isUsable(c, p, now) || isUsable && !s.isWorthTrying(c, now) {
+			continue
+		}
+		// The preferred node is worth the wait for its first connection.
+		if state := p.state.Load(); state.Alive && state.quietFor < suspectTimeout || !state.Alive && position == 0 && s.primary == nil {
 			s.switchPrimary(c, "failure", now)
 			return
-		case dialing == nil:
-			dialing = &s.candidates[position]
+		}
+		if fallback == nil {
+			fallback = &s.candidates[position]
 		}
 	}
-	if dialing != nil {
-		s.switchPrimary(*dialing, "failure", now)
+	if fallback != nil && !isUsable {
+		s.switchPrimary(*fallback, "failure", now)
 	}
 }
 

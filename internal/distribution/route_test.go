@@ -43,6 +43,20 @@ func TestSilentFailuresLoseNoPart(t *testing.T) {
 	}
 }
 
+func TestFailoverDoesNotWaitForSlowDetection(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("d-edge-0", testChannel, topDemand)
+		for _, relay := range []string{"d-0", "d-1"} {
+			s.updateLink("d-edge-0", relay, func(link *simulatedLink) { link.extraSilence = time.Second })
+		}
+		time.Sleep(5 * time.Second)
+		s.setIsolated(true, "d-0", "d-1")
+		time.Sleep(3 * time.Second)
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause-silenceTimeout+abandonTimeout)
+	})
+}
+
 // findOwner returns the owner of testChannel in the site of region, and another node of that site.
 func (s *simulation) findOwner(region string) (owner, other string) {
 	for _, node := range s.members.InSite(cluster.RoleEdge, region+"-edge") {
