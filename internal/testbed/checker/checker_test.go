@@ -212,6 +212,9 @@ func TestDelayAndAdmission(t *testing.T) {
 			}
 		}
 	}
+	cutLink := func(target, peer scenario.Target) []scenario.Fault {
+		return []scenario.Fault{{Kind: scenario.FaultPartition, Target: target, Peer: peer}}
+	}
 	isolation := []scenario.Fault{makeFault(scenario.FaultPartition, "site/new-york", 4*second, 0)}
 	stopListing := func(f *fixture) { f.remove(selectEvents(history.KindListing, 20, partCount)) }
 	runRuleCases(t, []ruleCase{
@@ -220,6 +223,9 @@ func TestDelayAndAdmission(t *testing.T) {
 		{"audio-only with a fault on the path", ownSiteSlow, loseVideo, nil},
 		{"a lost controller excuses nothing", []scenario.Fault{makeFault(scenario.FaultKill, "role/controller", 4*second, 0)}, loseVideo, []Rule{RuleDelay}},
 		{"a fault off the path excuses nothing", []scenario.Fault{makeFault(scenario.FaultKill, "site/seattle", 4*second, 0)}, loseVideo, []Rule{RuleDelay}},
+		{"a link on the path", cutLink("site/eu-west", "site/us-east"), loseVideo, nil},
+		{"a link on the path, named from its other end", cutLink("site/us-west", "site/eu-west"), loseVideo, nil},
+		{"a link off the path", cutLink("site/eu-west", "site/london"), loseVideo, []Rule{RuleDelay}},
 		{"a failover excuses only 5 s", []scenario.Fault{makeFault(scenario.FaultKill, "site/eu-west", 0, 0)}, loseVideo, []Rule{RuleDelay}},
 		{"redirect by a healthy site", nil, redirect(1, 0, history.FlagRefusal), []Rule{RuleAdmission}},
 		{"steering that the viewer did not allow", nil, redirect(1, 0, history.FlagRefusal|history.FlagSteered), []Rule{RuleAdmission}},

@@ -142,6 +142,15 @@ func (h *health) addFault(fault scenario.Fault, traffic *scenario.Traffic) {
 	h.faults = append(h.faults, located)
 }
 
+func containsAny(set map[string]bool, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return set[name] })
+}
+
+// touches reports whether any of sites is at either end of f.
+func (f locatedFault) touches(sites ...string) bool {
+	return containsAny(f.sites, sites) || containsAny(f.peerSites, sites)
+}
+
 // isLoss reports whether the target is unreachable, as opposed to slow.
 func (f locatedFault) isLoss() bool {
 	return f.StopsNodes() || f.Kind == scenario.FaultPartition && f.Peer == ""
@@ -176,7 +185,7 @@ func (h *health) findSites(target scenario.Target) map[string]bool {
 func (h *health) describeSite(site topology.Site, traffic *scenario.Traffic, viewersByGroup []float64) siteHealth {
 	var described siteHealth
 	for _, fault := range h.faults {
-		if fault.sites[site.Name] || fault.sites[site.Region] || fault.peerSites[site.Name] || fault.peerSites[site.Region] {
+		if fault.touches(site.Name, site.Region) {
 			described.unhealthy = described.unhealthy.with(interval{fault.from, fault.to + recoveryTime})
 		}
 	}
@@ -209,17 +218,13 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 	site, p := h.scenario.Topology.Sites[siteIndex], &path{}
 	always := interval{-scenario.Never, scenario.Never}
 	p.addLimit(always, h.sites[siteIndex].limit)
-	origins := []string{channel.Region}
+	origins, followers := []string{channel.Region}, h.scenario.ListFollowerRegions(channel.Region)
 	for _, fault := range h.faults {
-		isAtViewer := fault.sites[site.Name] || fault.sites[site.Region]
-		isAtOrigin := slices.ContainsFunc(origins, func(region string) bool { return fault.sites[region] })
-		if fault.Peer != "" {
-			ends := slices.Concat([]string{site.Name, site.Region}, origins, h.scenario.ListFollowerRegions(channel.Region))
-			if !slices.ContainsFunc(ends, func(end string) bool { return fault.peerSites[end] }) {
-				continue
-			}
-		}
+		isAtViewer, isAtOrigin := fault.touches(site.Name, site.Region), fault.touches(origins...)
+		ends := slices.Concat([]string{site.Name, site.Region, channel.Region}, followers)
 		switch {
+		case fault.Peer != "" && (!containsAny(fault.sites, ends) || !containsAny(fault.peerSites, ends)):
+			continue
 		case !isAtViewer && !isAtOrigin:
 			continue
 		case isAtViewer || !fault.isLoss():
@@ -229,7 +234,7 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 			p.unhealthy = p.unhealthy.with(interval{fault.from, fault.from + recoveryTime}, interval{fault.to, fault.to + recoveryTime})
 		}
 		if isAtOrigin && len(origins) == 1 {
-			origins = append(origins, h.scenario.ListFollowerRegions(channel.Region)...)
+			origins = append(origins, followers...)
 		}
 		p.addLimit(fault.interval, h.findFaultLimit(fault, site, channel, singleSite))
 	}
