@@ -24,6 +24,8 @@ const (
 	// looks the same until the data behind it arrives.
 	slowRatio        = 0.8
 	confirmationTime = 40 * time.Millisecond
+	// Below collapseRatio no confirmation is needed, and audio is waiting behind the transfer.
+	collapseRatio = 0.1
 	// lowestSlowRatio applies to the lowest rendition, whose few packets give a noisier rate.
 	lowestSlowRatio = 0.6
 	// MinBacklogDuration is the shortest incomplete transfer that counts as a measurement.
@@ -200,6 +202,7 @@ func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration 
 	case duration < MinBacklogDuration || rate >= minRate:
 		l.slowSince = never
 		return false
+	case rate < collapseRatio*bitrate:
 	case l.slowSince == never:
 		l.slowSince = now
 		return false

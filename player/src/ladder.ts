@@ -9,6 +9,7 @@ export const MIN_BACKLOG_DURATION = 140;
 const UP_HEADROOM = 1.1;
 const SLOW_RATIO = 0.8;
 const LOWEST_SLOW_RATIO = 0.6;
+const COLLAPSE_RATIO = 0.1;
 const CONFIRMATION_TIME = 40;
 const MAX_VIDEO_LAG = 700;
 const CATCH_UP_RATIO = 1.5;
@@ -135,7 +136,7 @@ export class Ladder {
     const minRatio = isLowest ? LOWEST_SLOW_RATIO : now - this.#joinTime < JOIN_DURATION ? 1 : SLOW_RATIO;
     const isSlow = transfer.duration >= MIN_BACKLOG_DURATION && rate < minRatio * bitrate;
     this.#slowSince = isSlow ? (this.#slowSince ?? now) : undefined;
-    if (now - (this.#slowSince ?? now) < CONFIRMATION_TIME) return false;
+    if (!isSlow || (rate >= COLLAPSE_RATIO * bitrate && now - (this.#slowSince ?? now) < CONFIRMATION_TIME)) return false;
     this.#stepDown(now, rate);
     return true;
   }
