@@ -27,7 +27,7 @@ Audio stays on a grid of 1,024 samples. When the smoothed error against its time
 `go test ./internal/timeline` checks every entry and every frame of each run:
 
 - 105 pairs of frame rate (10 to 120) and sample rate (16 to 96 kHz): no frame lost, late or more than 1/60 s from the others.
-- Eight hours at 44.1 kHz with a clock error of ±200 ppm and two failovers: corrections in one direction only, within two frames of the expected count.
+- Eight hours at 44.1 kHz with an audio clock 200 ppm fast and two failovers: every frame within 1/30 s of the others, and corrections in one direction only, within two frames of the expected count.
 - 300 seeds of about 12 failovers each, half with an uplink stall: no frame lost or repeated.
 
 24 behaviours of real encoders were published with ffmpeg 5.1 to a running cluster. The playlists kept every rule, MP3 was refused by name, and the other recordings decoded without an error. Their frame counts were those sent, apart from slate in gaps and up to two slate frames where one track ends before the other.

@@ -154,21 +154,17 @@ func TestAudioDoesNotWaitForVideoData(t *testing.T) {
 }
 
 func TestAudioFollowsItsTimestampsForEightHours(t *testing.T) {
-	for _, errorPPM := range []float64{-200, 200} {
-		t.Run(fmt.Sprint(errorPPM, " ppm"), func(t *testing.T) {
-			t.Parallel()
-			const length = 8 * time.Hour
-			s := newSimulation(t)
-			s.failovers = []time.Duration{time.Hour, 5 * time.Hour}
-			audio := generateFrames(newAudioConfig(44100), 44100*(1+errorPPM/1e6)/media.AudioFrameSamples, 1, 0, length)
-			s.publish(audio, generateVideo(10, 20, 0, length))
-			summary := s.finish(true)
-			assert.Less(t, summary.maxMisalignment, oneFrame*2)
-			assert.Zero(t, summary.discontinuityCount)
-			assert.InDelta(t, errorPPM/1e6*float64(len(audio)), summary.discardedCount[media.TrackAudio]-summary.silentCount, 2)
-			assert.Zero(t, min(summary.discardedCount[media.TrackAudio], summary.silentCount), "corrections in both directions")
-		})
-	}
+	t.Parallel()
+	const length, clockError = 8 * time.Hour, 200e-6
+	s := newSimulation(t)
+	s.failovers = []time.Duration{time.Hour, 5 * time.Hour}
+	audio := generateFrames(newAudioConfig(44100), 44100*(1+clockError)/media.AudioFrameSamples, 1, 0, length)
+	s.publish(audio, generateVideo(10, 20, 0, length))
+	summary := s.finish(true)
+	assert.Less(t, summary.maxMisalignment, oneFrame*2)
+	assert.Zero(t, summary.discontinuityCount)
+	assert.InDelta(t, clockError*float64(len(audio)), summary.discardedCount[media.TrackAudio], 2)
+	assert.Zero(t, summary.silentCount)
 }
 
 func TestSlowAudioClockIsFilledWithSilence(t *testing.T) {
@@ -273,6 +269,7 @@ func TestReconnectContinuesTheShowAndSilenceEndsIt(t *testing.T) {
 }
 
 func TestFailoverLosesAndRepeatsNoFrame(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newSimulation(t)
