@@ -18,10 +18,10 @@ func newOptions(directory string) Options {
 	for index := range nodes {
 		nodes[index].Host = nodes[index].Site + ".example"
 	}
-	return Options{Directory: directory, Nodes: nodes, AssignPort: NewFixedPorts(), SelfContained: true}
+	return Options{Directory: directory, Nodes: nodes, AssignPort: NewFixedPorts(), SeparateMachines: true}
 }
 
-func TestNodeDirectoryIsSelfContained(t *testing.T) {
+func TestNodeDirectoryIsSeparateMachines(t *testing.T) {
 	deployment, err := Write(newOptions(t.TempDir()))
 	require.NoError(t, err)
 	edge := deployment.Nodes[len(deployment.Nodes)-1]
