@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -25,8 +26,15 @@ const (
 	blockSize = 256
 )
 
+// storedPart describes the last part of a slot.
+type storedPart struct {
+	location
+	payloadSize uint32
+	hash        uint64
+}
+
 type locationBlock struct {
-	locations  [blockSize]location
+	parts      [blockSize]storedPart
 	newestTime int64
 }
 
@@ -36,7 +44,9 @@ type partLog struct {
 	name  string
 	// queueLimit bounds the payload bytes that wait for a flush.
 	queueLimit int
-	wake       chan struct{}
+	// commitInterval is the least time between the starts of two commits.
+	commitInterval time.Duration
+	wake           chan struct{}
 
 	mutex sync.Mutex // guards the fields below
 	// queue has the writes that are not yet flushed, and queuedAt the time of each.
@@ -52,9 +62,9 @@ type partLog struct {
 	lastNumber uint32
 }
 
-func newPartLog(store *Store, name string, queueLimit int) *partLog {
+func newPartLog(store *Store, name string, queueLimit int, commitInterval time.Duration) *partLog {
 	return &partLog{
-		store: store, name: name, queueLimit: queueLimit, wake: make(chan struct{}, 1),
+		store: store, name: name, queueLimit: queueLimit, commitInterval: commitInterval, wake: make(chan struct{}, 1),
 		segments: map[uint32]*segment{}, blocks: map[media.PartKey]*locationBlock{},
 	}
 }
@@ -102,23 +112,27 @@ func (l *partLog) addFrame(target *segment, write *replication.Write, at locatio
 		block = &locationBlock{}
 		l.blocks[key] = block
 	}
-	block.locations[offset], block.newestTime = at, max(block.newestTime, write.Time)
+	block.parts[offset], block.newestTime = storedPart{at, uint32(write.Size), write.Hash}, max(block.newestTime, write.Time)
+}
+
+// find returns the part of key and its segment, which is nil if there is none.
+func (l *partLog) find(key media.PartKey) (part storedPart, source *segment) {
+	blockKey, offset := splitBlockKey(key)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if block := l.blocks[blockKey]; block != nil {
+		part = block.parts[offset]
+	}
+	return part, l.segments[part.segment]
 }
 
 func (l *partLog) read(key media.PartKey) (replication.Record, error) {
-	var at location
-	blockKey, offset := splitBlockKey(key)
-	l.mutex.Lock()
-	if block := l.blocks[blockKey]; block != nil {
-		at = block.locations[offset]
-	}
-	source := l.segments[at.segment]
-	l.mutex.Unlock()
+	at, source := l.find(key)
 	if source == nil {
 		return replication.Record{}, fmt.Errorf("read %s: %w", key, ErrLost)
 	}
-	content, err := source.read(at)
-	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.EINTR) {
+	content, err := source.read(at.location)
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, os.ErrClosed) {
 		return replication.Record{}, fmt.Errorf("read %s: %w", key, err)
 	}
 	var write replication.Write
@@ -165,7 +179,9 @@ func (l *partLog) getLag() time.Duration {
 func (l *partLog) run(ctx context.Context, onFlushed func([]replication.Write)) error {
 	var batch []replication.Write
 	var buffers commitBuffers
+	var nextCommitAt time.Time
 	for ctx.Err() == nil {
+		time.Sleep(time.Until(nextCommitAt))
 		if batch = l.peekBatch(batch); len(batch) == 0 {
 			select {
 			case <-l.wake:
@@ -173,6 +189,7 @@ func (l *partLog) run(ctx context.Context, onFlushed func([]replication.Write)) 
 			}
 			continue
 		}
+		nextCommitAt = time.Now().Add(l.commitInterval)
 		if err := l.commit(ctx, batch, &buffers); err == nil {
 			onFlushed(batch)
 		} else if !errors.Is(err, context.Canceled) {
@@ -309,6 +326,17 @@ func (l *partLog) seal() error {
 	return sealed.seal()
 }
 
+func (l *partLog) close() error {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, stored := range l.segments {
+		stored.closeReader()
+	}
+	return l.seal()
+}
+
 // expire deletes the sealed segments that hold nothing from cutoff on.
 func (l *partLog) expire(cutoff int64) error {
 	var err error
@@ -320,7 +348,7 @@ func (l *partLog) expire(cutoff int64) error {
 	}
 	l.mutex.Lock()
 	for number, candidate := range l.segments {
-		if !candidate.isOpen.Load() && candidate.newestTime < cutoff {
+		if !candidate.isActive.Load() && candidate.newestTime < cutoff {
 			expired = append(expired, candidate)
 			delete(l.segments, number)
 		}

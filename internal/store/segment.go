@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +31,12 @@ type segment struct {
 	size         int64
 	// newestTime is the largest Record.Time in the segment.
 	newestTime int64
-	isOpen     atomic.Bool
+	isActive   atomic.Bool
+
+	readerMutex sync.Mutex // guards the fields below
+	// reader is opened by the first read.
+	reader   *os.File
+	isClosed bool
 }
 
 // activeSegment is the segment that a log appends to.
@@ -97,18 +103,37 @@ func (s *segment) writeTable(table []byte) {
 }
 
 func (s *segment) read(at location) ([]byte, error) {
-	// os.Open would try to register the file with the poller, at four more system calls.
-	descriptor, err := unix.Open(s.path+segmentSuffix, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	file, err := s.openReader()
 	if err != nil {
 		return nil, err
 	}
-	defer unix.Close(descriptor)
 	content := make([]byte, at.size)
-	count, err := unix.Pread(descriptor, content, int64(at.offset))
-	return content[:max(count, 0)], err
+	_, err = file.ReadAt(content, int64(at.offset))
+	return content, err
+}
+
+func (s *segment) openReader() (*os.File, error) {
+	s.readerMutex.Lock()
+	defer s.readerMutex.Unlock()
+	var err error
+	if s.isClosed {
+		err = os.ErrClosed
+	} else if s.reader == nil {
+		s.reader, err = os.Open(s.path + segmentSuffix)
+	}
+	return s.reader, err
+}
+
+func (s *segment) closeReader() {
+	s.readerMutex.Lock()
+	defer s.readerMutex.Unlock()
+	if s.isClosed = true; s.reader != nil {
+		s.reader.Close()
+	}
 }
 
 func (s *segment) remove() error {
+	s.closeReader()
 	if err := os.Remove(s.path + tableSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -125,7 +150,7 @@ func createSegment(directory, name string, number uint32) (*activeSegment, error
 	if err := flushPath(directory); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	created.isOpen.Store(true)
+	created.isActive.Store(true)
 	return &activeSegment{segment: created, file: file, createdAt: time.Now(), table: encodeFileHeader(tableMagic), flushedTableSize: fileHeaderSize}, nil
 }
 
@@ -155,7 +180,7 @@ func (a *activeSegment) seal() error {
 	if a.flushedSize == a.writtenSize {
 		a.writeTable(a.table[:a.flushedTableSize])
 	}
-	a.isOpen.Store(false)
+	a.isActive.Store(false)
 	return a.file.Close()
 }
 

@@ -28,6 +28,11 @@ const (
 
 	indexQueueLimit = 32 << 20
 	mediaQueueLimit = 128 << 20
+
+	// A flush costs far more CPU than a record, so a busy log waits to make its
+	// commits larger. An idle log commits at once. See journal/part-log.md.
+	indexCommitInterval = 5 * time.Millisecond
+	mediaCommitInterval = 10 * time.Millisecond
 )
 
 // ErrLost reports a part that the store does not have or that fails its checksum.
@@ -73,7 +78,8 @@ func Open(options Options, restore func(replication.Write)) (*Store, error) {
 	}
 	s := &Store{options: options, lockFile: lockFile}
 	s.fault.Store(&Fault{})
-	s.indexLog, s.mediaLog = newPartLog(s, "index", indexQueueLimit), newPartLog(s, "media", mediaQueueLimit)
+	s.indexLog = newPartLog(s, "index", indexQueueLimit, indexCommitInterval)
+	s.mediaLog = newPartLog(s, "media", mediaQueueLimit, mediaCommitInterval)
 	if err := errors.Join(s.indexLog.replay(restore), s.mediaLog.replay(restore), s.measureCapacity()); err != nil {
 		return nil, errors.Join(err, lockFile.Close())
 	}
@@ -93,12 +99,7 @@ func (s *Store) selectLog(track media.Track) *partLog {
 func (s *Store) Run(ctx context.Context, onFlushed func([]replication.Write)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, log := range []*partLog{s.indexLog, s.mediaLog} {
-		group.Go(func() error {
-			err := log.run(ctx, onFlushed)
-			log.fileMutex.Lock()
-			defer log.fileMutex.Unlock()
-			return errors.Join(err, log.seal())
-		})
+		group.Go(func() error { return errors.Join(log.run(ctx, onFlushed), log.close()) })
 	}
 	return errors.Join(group.Wait(), s.lockFile.Close())
 }
@@ -124,6 +125,12 @@ func (s *Store) hasRoom(track media.Track) bool {
 // and Saved do not reflect later marks.
 func (s *Store) Read(key media.PartKey) (replication.Record, error) {
 	return s.selectLog(key.Track).read(key)
+}
+
+// Describe returns the size and hash of the part that Read would return, without I/O.
+func (s *Store) Describe(key media.PartKey) (size int, hash uint64, found bool) {
+	part, source := s.selectLog(key.Track).find(key)
+	return int(part.payloadSize), part.hash, source != nil
 }
 
 // Expire deletes the segments whose records were all created before cutoff, in

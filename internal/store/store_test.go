@@ -72,6 +72,8 @@ func (s *runningStore) requireReadable(write replication.Write) {
 	record, err := s.Read(testStream.Key(write.Slot))
 	require.NoError(s.test, err)
 	require.Equal(s.test, write.Record, record)
+	size, hash, found := s.Describe(testStream.Key(write.Slot))
+	require.Equal(s.test, []any{write.Size, write.Hash, true}, []any{size, hash, found})
 }
 
 func (s *runningStore) requireLost(write replication.Write) {

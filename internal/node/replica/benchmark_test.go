@@ -68,3 +68,25 @@ func benchmarkSave(b *testing.B, channelCount int, payloadScale float64) {
 	channelSeconds := float64(round*channelCount) * partDuration.Seconds()
 	b.ReportMetric(float64((readCPUTime(b)-startCPU).Microseconds())/channelSeconds, "cpu-µs/channel-s")
 }
+
+// BenchmarkReadTail measures what a new origin reads before it continues a
+// show: the last 30 s of entries, and the notices of their video.
+func BenchmarkReadTail(b *testing.B) {
+	f := newFixture(b, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	for range tailLength {
+		parts := []media.Part{buildEntry(origin, origin.NextIndex())}
+		for rendition, size := range []int{62_500, 30_000, 12_500} {
+			parts = append(parts, media.Part{PartKey: parts[0].PartKey, Payload: make([]byte, size)})
+			parts[1+rendition].Track = media.VideoTrack(rendition)
+		}
+		f.save(origin, parts...)
+	}
+	for b.Loop() {
+		for _, record := range origin.Tail() {
+			for rendition := range 3 {
+				origin.FindSaved(media.VideoTrack(rendition), record.Entry.Index)
+			}
+		}
+	}
+}

@@ -114,10 +114,13 @@ func (o *Origin) IsSaved(track media.Track, index uint64) bool {
 	return o.service.getSlotState(o.stream.Key(replication.Slot{Index: index, Track: track})) == replication.SlotSaved
 }
 
-// FindSaved returns the notice of a slot for which IsSaved holds. It reads the store.
-func (o *Origin) FindSaved(track media.Track, index uint64) (media.SaveNotice, bool) {
-	record := o.service.readSaved(o.stream.Key(replication.Slot{Index: index, Track: track}))
-	return buildNotice(o.stream, &record), record.Payload != nil
+// FindSaved returns the notice of a slot for which IsSaved holds.
+func (o *Origin) FindSaved(track media.Track, index uint64) (notice media.SaveNotice, found bool) {
+	notice.PartKey = o.stream.Key(replication.Slot{Index: index, Track: track})
+	if o.IsSaved(track, index) {
+		notice.Size, notice.Hash, found = o.service.store.Describe(notice.PartKey)
+	}
+	return notice, found
 }
 
 // Append starts to save part and never blocks. Index records must be consecutive,
