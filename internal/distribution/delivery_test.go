@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -151,6 +152,18 @@ func TestLostReorderedAndDuplicatedMessagesAreRepaired(t *testing.T) {
 		for _, v := range viewers {
 			v.requireComplete(topTrack, media.FirstIndex(0), last, 1500*time.Millisecond)
 		}
+	})
+}
+
+func TestSlowVideoIsNotSentTwice(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("a-edge-0", testChannel, topDemand)
+		s.setFaults(0, 0, 700*time.Millisecond)
+		time.Sleep(10 * time.Second)
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-8, steadyPause)
+		require.Positive(t, testutil.ToFloat64(s.hubs[TierEdge]["a-edge-0"].metrics.fetches))
+		require.LessOrEqual(t, s.getLinkSnapshot("a-0", "a-edge-0").videoBytes, int(h.newest.Load()+2)*(partSizes[topTrack]+10))
 	})
 }
 

@@ -156,6 +156,9 @@ func (e endpoint) Send(peer string, message transport.Message) {
 		link.held = append(link.held, func() { handler(e.name, message.Header, message.Payload) })
 	}
 	if !link.cutAt.IsZero() || peer != e.name && e.random.Float64() < e.dropRate {
+		if message.OnDrop != nil {
+			go message.OnDrop()
+		}
 		return
 	}
 	if sent, err := decodeItem(message.Header); err == nil {

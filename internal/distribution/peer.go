@@ -35,6 +35,9 @@ type peer struct {
 	usedAt atomic.Int64
 	// isShedding is set while some subscriber on the link loses demanded video.
 	isShedding atomic.Bool
+	// droppedAt is when the transport last dropped video for the peer, which it reports to onDrop.
+	droppedAt atomic.Pointer[time.Time]
+	onDrop    func()
 	// hasSpareRate is set while a congested link carries all demanded video with room to spare.
 	hasSpareRate atomic.Bool
 	// backoff is the share of the link's rate that is left unused because the
@@ -68,6 +71,13 @@ func (s *peerState) isStable(now time.Time) bool {
 
 // isFull reports whether the link to the peer has no room for backfill or repair.
 func (p *peer) isFull() bool { return p.state.Load().Congested && !p.hasSpareRate.Load() }
+
+func (p *peer) recordDrop() { p.droppedAt.Store(new(time.Now())) }
+
+func (p *peer) hasDroppedWithin(duration time.Duration) bool {
+	droppedAt := p.droppedAt.Load()
+	return droppedAt != nil && time.Since(*droppedAt) < duration
+}
 
 // pollPeer updates the state of p and reports whether subscriptions through it
 // need attention. isNewWatch is set if p was not polled before.
@@ -103,6 +113,7 @@ func (h *Hub) getPeer(name string) *peer {
 	value, found := h.peers.Load(name)
 	if !found {
 		created := &peer{name: name, subscribers: map[*subscriber]struct{}{}}
+		created.onDrop = created.recordDrop
 		created.state.Store(&peerState{})
 		h.pollPeer(created, true)
 		created.usedAt.Store(h.tickCount.Load())

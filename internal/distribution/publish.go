@@ -123,9 +123,12 @@ func (s *stream) sendPart(sub *subscriber, r *row, track media.Track, flags item
 			outgoing.offset = uint64(size)
 		}
 	}
-	message := s.newMessage(outgoing, payload[outgoing.offset:])
+	message := s.newMessage(sub.peer, outgoing, payload[outgoing.offset:])
 	if sub.demanded.Contains(track) && !outgoing.has(flagBackfill) && sub.peer.state.Load().Congested {
-		message.OnDrop = func() { sub.dropped.Or(uint32(media.TrackSet(0).With(track))) }
+		message.OnDrop = func() {
+			sub.peer.recordDrop()
+			sub.dropped.Or(uint32(media.TrackSet(0).With(track)))
+		}
 	}
 	s.hub.Network.Send(sub.peer.name, message)
 }
@@ -213,11 +216,11 @@ func (s *stream) sendRedirect(sub *subscriber, target string, flags itemFlags) {
 }
 
 func (s *stream) send(p *peer, outgoing item, payload []byte) {
-	s.hub.Network.Send(p.name, s.newMessage(outgoing, payload))
+	s.hub.Network.Send(p.name, s.newMessage(p, outgoing, payload))
 }
 
 // newMessage returns the message for an item that is about to be sent, and counts it.
-func (s *stream) newMessage(outgoing item, payload []byte) transport.Message {
+func (s *stream) newMessage(p *peer, outgoing item, payload []byte) transport.Message {
 	now := s.hub.Network.Now()
 	outgoing.sentAt = uint32(now.UnixMicro())
 	message := transport.Message{
@@ -225,7 +228,7 @@ func (s *stream) newMessage(outgoing item, payload []byte) transport.Message {
 		Header: outgoing.encode(), Payload: payload, Deadline: now.Add(audioLifetime),
 	}
 	if outgoing.Track.IsVideo() && outgoing.itemType <= itemPrefix {
-		message.Class, message.Deadline = transport.Video, now.Add(videoLifetime)
+		message.Class, message.Deadline, message.OnDrop = transport.Video, now.Add(videoLifetime), p.onDrop
 		if outgoing.itemType == itemPart {
 			s.hub.fetchBudget.deposit()
 		}

@@ -18,6 +18,8 @@ const (
 	lateFetchTimeout  = 200 * time.Millisecond
 	videoFetchTimeout = 300 * time.Millisecond
 	maxVideoFetches   = 3
+	// dropMemory is how long after a drop a link may be asked for the part.
+	dropMemory = 3 * time.Second
 	// starvedPartCount overdue parts in a row make a relay report a track as shed.
 	starvedPartCount = 3
 	// maxIndexFetchSpan limits the records that are fetched at one time.
@@ -167,7 +169,10 @@ func (s *stream) sendFetch(r *row, track media.Track) {
 		holder, cut = notifier, plan.CutAfterPackage
 	}
 	s.hub.metrics.fetches.Inc()
-	s.hub.queueRecord(holder, &fetch{PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index}, cut: cut, heldHash: missing.hash})
+	s.hub.queueRecord(holder, &fetch{
+		PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index},
+		cut:     cut, heldHash: missing.hash, isLast: missing.fetchCount == maxVideoFetches,
+	})
 }
 
 // findOtherReplica returns the remote replica whose turn attempt is, or nil if all are silent.
@@ -192,6 +197,9 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 		s.send(p, s.newItem(itemNotice, r, f.Track, f.cut), nil)
 		return
 	}
+	if f.Track.IsVideo() && !f.isLast && s.isInFlight(p, f.PartKey) {
+		return
+	}
 	if f.Track.IsVideo() && !s.hub.Config.Testing.IsDisabled("retry_budget") && (p.isFull() || !s.hub.fetchBudget.withdraw()) {
 		s.hub.metrics.deniedFetches.Inc()
 		return
@@ -199,4 +207,13 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 	if payload, isValid := s.encodePart(r, f.Track, stage.GetForm(f.cut, f.Track)); isValid {
 		s.send(p, s.newItem(itemPart, r, f.Track, f.cut), payload)
 	}
+}
+
+// isInFlight reports whether a video part was sent to p and the transport has
+// dropped nothing since. TCP is then still retransmitting it, and a second copy
+// would arrive no sooner.
+func (s *stream) isInFlight(p *peer, key media.PartKey) bool {
+	return !p.hasDroppedWithin(dropMemory) && slices.ContainsFunc(s.subscribers, func(sub *subscriber) bool {
+		return sub.peer == p && sub.covers(key.Track, key.Index) && sub.carries(key.Track)
+	})
 }

@@ -90,6 +90,8 @@ type fetch struct {
 	// heldHash is that of the unsaved payload that the asker holds, or 0. If it
 	// is the saved one, a notice is the whole answer.
 	heldHash uint64
+	// isLast marks the last attempt for a video part.
+	isLast bool
 }
 
 // A batch is formatVersion followed by records, each with one of these tags.
@@ -131,7 +133,7 @@ func readRequest(reader *wire.Reader) (r request) {
 
 func (f *fetch) appendTo(batch []byte) []byte {
 	batch = append(f.AppendTo(append(batch, tagFetch)), byte(f.cut))
-	return binary.AppendUvarint(batch, f.heldHash)
+	return wire.AppendBool(binary.AppendUvarint(batch, f.heldHash), f.isLast)
 }
 
 // decodeBatch calls onRequest or onFetch for each record, up to the first error.
@@ -144,7 +146,7 @@ func decodeBatch(batch []byte, onRequest func(*request), onFetch func(*fetch)) e
 			}
 			continue
 		}
-		decoded := fetch{PartKey: media.ReadPartKey(&reader), cut: readCut(&reader), heldHash: reader.ReadUvarint()}
+		decoded := fetch{PartKey: media.ReadPartKey(&reader), cut: readCut(&reader), heldHash: reader.ReadUvarint(), isLast: reader.ReadBool()}
 		if reader.Err() == nil {
 			onFetch(&decoded)
 		}
