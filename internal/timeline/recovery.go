@@ -2,7 +2,6 @@ package timeline
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
@@ -74,7 +73,12 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		c.recoverSlots(record, state, now)
 	}
 	if segmentStart == nil {
-		return errors.New("the tail has no start of a segment")
+		// Retention has left only the last record, so the track formats are unknown.
+		// The next host starts a new show after it.
+		last := *c.last
+		last.EndOfShow = true
+		c.last, c.session = &last, nil
+		return nil
 	}
 	c.segmentStart = segmentStart.Start
 	for _, config := range segmentStart.Configs {
