@@ -31,6 +31,8 @@ type viewerPosition struct {
 	// nextVideo continues videoTrack, which is noVideo before the first keyframe.
 	nextVideo  uint64
 	videoTrack Track
+	// reorderDelay is the last keyframe's composition offset. B-frames delay the display of all video by it.
+	reorderDelay time.Duration
 	// nextReceived follows the last reported part of each track.
 	nextReceived [media.TrackCount]uint64
 	// keyframeIndex is the newest known keyframe, and keyframeInterval its distance from the one before.
@@ -94,9 +96,10 @@ func isOverlap(index, streamFrom, streamNext, viewerNext uint64) bool {
 type receivedPart struct {
 	push.Part
 	transfer
-	timing     playout.Part
-	keyframe   bool
-	isFallback bool
+	timing            playout.Part
+	compositionOffset time.Duration
+	keyframe          bool
+	isFallback        bool
 }
 
 // readTiming fills in the position of part on the timeline from its bytes.
@@ -107,6 +110,7 @@ func (part *receivedPart) readTiming(timescale uint32) error {
 	}
 	part.timing.Track, part.timing.Index, part.keyframe = part.Track, part.Index, fragment.Keyframe
 	part.timing.Start = media.TicksToDuration(fragment.DecodeTime, timescale)
+	part.compositionOffset = media.TicksToDuration(fragment.CompositionOffset, timescale)
 	part.timing.End = media.TicksToDuration(fragment.DecodeTime+fragment.Duration, timescale)
 	return nil
 }
@@ -156,7 +160,8 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 
 func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
 	isSameTrack := part.Track == v.videoTrack
-	isSwitch := !isSameTrack && part.keyframe && !part.isFallback && part.Track == v.selectVideo()
+	// After a hole, the first keyframe of any rendition is used.
+	isSwitch := !isSameTrack && part.keyframe && !part.isFallback && (part.Track == v.selectVideo() || part.Index > v.nextVideo)
 	if isSwitch && v.videoTrack != noVideo {
 		v.reportGap(ViewerGap{Track: v.videoTrack, From: min(v.nextVideo, part.Index), To: math.MaxUint64, Cause: ViewerGapLadderStep})
 	}
@@ -178,12 +183,14 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 		v.videoTrack, v.nextVideo = part.Track, part.Index+1
 		if part.keyframe {
 			v.observeKeyframe(part.Index)
+			v.reorderDelay = part.compositionOffset
 		}
 		if stream.isLive && v.lastAudio.End > 0 && media.GenerationOf(part.Index) == media.GenerationOf(v.lastAudio.Index) {
 			v.buffer.Pacer.ObserveArrival(now, now-v.lastAudio.Captured-(part.timing.Start-v.lastAudio.Start))
 			v.buffer.IsLive = true
 		}
-		part.timing.Start, part.timing.End = part.timing.Start+v.audioDrift, part.timing.End+v.audioDrift
+		offset := v.reorderDelay + v.audioDrift
+		part.timing.Start, part.timing.End = part.timing.Start+offset, part.timing.End+offset
 		v.buffer.AddVideo(now, part.timing)
 	}
 	if playing, ok := v.buffer.FindPlayingIndex(); ok && part.Index < playing && part.idle < minLiveIdle {

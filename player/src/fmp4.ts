@@ -12,6 +12,8 @@ export interface Timing {
   start: number;
   end: number;
   keyframe: boolean;
+  /** The composition offset of the first sample. */
+  offset: number;
 }
 
 const SAMPLE_IS_NOT_SYNC = 0x10000;
@@ -56,15 +58,21 @@ export function readTiming(part: Bytes, timescale: number): Timing {
   const [flags, sampleCount] = [readRun(), readRun()];
   readRun(flags & 1);
   let firstFlags = readRun(flags & 4, defaultFlags);
-  let end = start;
+  let [end, firstOffset] = [start, 0];
   for (let sample = 0; sample < Math.min(sampleCount, part.length); sample++) {
     end += readRun(flags & 0x100, defaultDuration);
     readRun(flags & 0x200);
     const sampleFlags = readRun(flags & 0x400, firstFlags);
-    if (sample === 0) firstFlags = sampleFlags;
-    readRun(flags & 0x800);
+    const offset = readRun(flags & 0x800) | 0;
+    if (sample === 0) [firstFlags, firstOffset] = [sampleFlags, offset];
   }
-  return { start: (start * 1000) / timescale, end: (end * 1000) / timescale, keyframe: (firstFlags & SAMPLE_IS_NOT_SYNC) === 0 };
+  const toTime = (ticks: number) => (ticks * 1000) / timescale;
+  return {
+    start: toTime(start),
+    end: toTime(end),
+    offset: toTime(firstOffset),
+    keyframe: (firstFlags & SAMPLE_IS_NOT_SYNC) === 0,
+  };
 }
 
 export function decodeBase64(text: string): Bytes {

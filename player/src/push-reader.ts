@@ -29,7 +29,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
     if (bitrates.size > 0) sink.onBitrates(bitrates);
     for (const event of events) sink.onEvent(event);
     if (!tracks.some(({ track }) => track === TRACK_AUDIO)) {
-      const timing = { start, end: start + duration, keyframe: true };
+      const timing = { start, end: start + duration, keyframe: true, offset: 0 };
       sink.onAudio({ ...timing, track: TRACK_ENTRIES, index, hold, captureTime, init: EMPTY_INIT, data: EMPTY_INIT.data });
     }
   };

@@ -75,6 +75,7 @@ export class Viewer implements RouterHost {
   readonly #options: ViewerOptions;
   #bitrates = new Map<number, number>();
   #keyframeIndex: number;
+  #reorderDelay = 0;
   #listed: PlaylistPosition;
   #lastAudio: AudioPart | undefined;
   /** Audio has arrived without a SILENCE_TIMEOUT since this time. */
@@ -253,15 +254,21 @@ export class Viewer implements RouterHost {
     this.router.observeVideo();
     const isSameTrack = part.track === this.videoTrack;
     const isNext = isSameTrack ? part.index === this.nextVideo || (part.index > this.nextVideo && part.keyframe) : false;
-    const isSwitch = !isSameTrack && part.keyframe && part.track === this.#selectedVideo;
+    // After a hole, the first keyframe of any rendition is used.
+    const isSwitch = !isSameTrack && part.keyframe && (part.track === this.#selectedVideo || part.index > this.nextVideo);
     if (stream.isLive && this.#lastAudio && (isSameTrack || isSwitch)) {
       playout.observeArrival(now, this.#lastAudio.captureTime + part.start - this.#lastAudio.start);
       playout.isLive = true;
     }
-    if ((isNext || isSwitch) && playout.canAppendVideo(part)) {
+    // B-frames delay the display of all video by the keyframe's composition offset.
+    const offset = part.keyframe ? part.offset : this.#reorderDelay;
+    const shown = { ...part, start: part.start + offset, end: part.end + offset };
+    if ((isNext || isSwitch) && playout.canAppendVideo(shown)) {
+      const isProvisional = part.keyframe && part.track !== this.#selectedVideo && part.index === this.nextVideo;
+      this.#reorderDelay = offset;
       [this.videoTrack, this.nextVideo, this.#hasVideoGap] = [part.track, part.index + 1, false];
       if (part.keyframe) this.#keyframeIndex = part.index;
-      playout.addVideo(part, part.keyframe && part.track !== this.#selectedVideo);
+      playout.addVideo(shown, isProvisional);
     } else if (isNext) {
       this.#hasVideoGap = true;
     }

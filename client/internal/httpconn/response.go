@@ -3,6 +3,7 @@ package httpconn
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -35,7 +36,7 @@ type Response struct {
 // readLine returns a line without its end. It must fit in the read buffer.
 func (r *Response) readLine() ([]byte, error) {
 	line, err := r.reader.ReadSlice('\n')
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return bytes.TrimRight(line, "\r\n"), err
@@ -136,7 +137,7 @@ func (r *Response) prepareRead() error {
 
 // consume accounts for a read of byteCount bytes that returned err.
 func (r *Response) consume(byteCount int, err error) error {
-	if r.remaining -= int64(byteCount); err == io.EOF && (r.isChunked || r.ContentLength >= 0) {
+	if r.remaining -= int64(byteCount); errors.Is(err, io.EOF) && (r.isChunked || r.ContentLength >= 0) {
 		return io.ErrUnexpectedEOF
 	}
 	return err

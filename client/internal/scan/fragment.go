@@ -14,15 +14,17 @@ var ErrMalformed = errors.New("malformed fMP4 data")
 // Fragment is the timing of one moof with one track run, in ticks.
 type Fragment struct {
 	DecodeTime, Duration int64
-	// Keyframe is true if the first sample is a sync sample.
-	Keyframe bool
+	// CompositionOffset and Keyframe describe the first sample.
+	CompositionOffset int64
+	Keyframe          bool
 }
 
 // The flags of tfhd and trun (ISO/IEC 14496-12, 8.8.7 and 8.8.8), and of a sample.
 const (
 	headerBaseOffset, headerDescription, headerDuration, headerSize, headerFlags = 0x1, 0x2, 0x8, 0x10, 0x20
 
-	runDataOffset, runFirstFlags, runDuration, runSize, runFlags, runSampleFields = 0x1, 0x4, 0x100, 0x200, 0x400, 0xf00
+	runDataOffset, runFirstFlags                               = 0x1, 0x4
+	runDuration, runSize, runFlags, runOffset, runSampleFields = 0x100, 0x200, 0x400, 0x800, 0xf00
 
 	sampleIsNotSync = 0x10000
 )
@@ -105,10 +107,10 @@ func ReadFragment(part []byte) (Fragment, error) {
 	for sample := uint32(0); sample < sampleCount && !run.truncated; sample++ {
 		fragment.Duration += int64(run.readIf(flags&runDuration != 0, defaultDuration))
 		run.readIf(flags&runSize != 0, 0)
-		if sampleFlags := run.readIf(flags&runFlags != 0, firstFlags); sample == 0 {
-			firstFlags = sampleFlags
+		sampleFlags, offset := run.readIf(flags&runFlags != 0, firstFlags), run.readIf(flags&runOffset != 0, 0)
+		if sample == 0 {
+			firstFlags, fragment.CompositionOffset = sampleFlags, int64(int32(offset))
 		}
-		run.skip(bits.OnesCount32(flags & runSampleFields &^ (runDuration | runSize | runFlags)))
 	}
 	if header.truncated || decodeTime.truncated || run.truncated {
 		return Fragment{}, ErrMalformed
