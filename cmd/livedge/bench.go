@@ -66,6 +66,7 @@ valid and every promise and threshold holds. docs/scenarios.md describes the fil
 	set.Float64Var(&overrides.Scale.Sites, "scale-sites", 0, "replace the scenario's scale.sites")
 	set.Float64Var(&overrides.Scale.Nodes, "scale-nodes", 0, "replace the scenario's scale.nodes")
 	set.Float64Var(&overrides.Scale.Payload, "scale-payload", 0, "replace the scenario's scale.payload")
+	set.Float64Var(&overrides.Scale.Audio, "scale-audio", 0, "replace the scenario's scale.audio")
 
 	rootCommand.AddCommand(command, &cobra.Command{
 		Use: bench.ChildCommand, Hidden: true, Args: cobra.NoArgs,
@@ -122,6 +123,7 @@ func overrideScenario(s *scenario.Scenario, overrides scenario.Scenario, set *pf
 	s.Scale = scenario.Scale{
 		Viewers: cmp.Or(scale.Viewers, s.Scale.Viewers), Channels: cmp.Or(scale.Channels, s.Scale.Channels),
 		Sites: cmp.Or(scale.Sites, s.Scale.Sites), Nodes: cmp.Or(scale.Nodes, s.Scale.Nodes), Payload: cmp.Or(scale.Payload, s.Scale.Payload),
+		Audio: cmp.Or(scale.Audio, s.Scale.Audio),
 	}
 }
 

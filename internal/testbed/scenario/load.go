@@ -95,6 +95,7 @@ func (s *Scenario) fillDefaults() {
 	for _, factor := range []*float64{&s.Scale.Viewers, &s.Scale.Channels, &s.Scale.Sites, &s.Scale.Nodes, &s.Scale.Payload} {
 		*factor = cmp.Or(*factor, 1)
 	}
+	s.Scale.Audio = cmp.Or(s.Scale.Audio, s.Scale.Payload)
 	for index := range s.Channels {
 		group := &s.Channels[index]
 		group.Name = cmp.Or(group.Name, fmt.Sprintf("group%d", index))
@@ -169,7 +170,7 @@ func (s *Scenario) scaleLoad() {
 		for rendition := range group.LadderKbps {
 			group.LadderKbps[rendition] = max(group.LadderKbps[rendition]*payload, minKbps)
 		}
-		group.AudioKbps = max(group.AudioKbps*payload, minKbps)
+		group.AudioKbps = max(group.AudioKbps*s.Scale.Audio, minKbps)
 		group.Network.Kbps *= payload
 		group.Network.MinKbps *= payload
 	}

@@ -58,6 +58,8 @@ type Scale struct {
 	Nodes float64 `json:"nodes"`
 	// Payload applies to every bitrate and bandwidth.
 	Payload float64 `json:"payload"`
+	// Audio replaces Payload for audio, since the overhead of an index entry does not shrink with it.
+	Audio float64 `json:"audio"`
 }
 
 // ChannelGroup is a set of channels whose hosts behave alike.
@@ -247,7 +249,7 @@ type Threshold struct {
 
 // PayloadLabel returns the label that every result of s carries.
 func (s *Scenario) PayloadLabel() string {
-	if s.Scale.Payload < 1 {
+	if min(s.Scale.Payload, s.Scale.Audio) < 1 {
 		return "reduced-payload"
 	}
 	return "full-payload"

@@ -85,7 +85,8 @@ func (s *Scenario) listSiteNames() []string {
 func (s *Scenario) validateScale() error {
 	v := newValidator()
 	for key, factor := range map[string]float64{
-		"viewers": s.Scale.Viewers, "channels": s.Scale.Channels, "sites": s.Scale.Sites, "nodes": s.Scale.Nodes, "payload": s.Scale.Payload,
+		"viewers": s.Scale.Viewers, "channels": s.Scale.Channels, "sites": s.Scale.Sites, "nodes": s.Scale.Nodes,
+		"payload": s.Scale.Payload, "audio": s.Scale.Audio,
 	} {
 		requireRange(v, "scale."+key, factor, 1e-6, 1e4)
 	}
