@@ -179,12 +179,11 @@ func (s *stream) resumeTracks(sub *subscriber, r *row) {
 	entry := r.slots[media.TrackIndex].part.Entry()
 	for track := range (sub.suspended &^ sub.linkShed).All() {
 		trackEntry, isDeclared := entry.FindTrack(track)
-		isSubscribed := sub.getTracks().Contains(track)
-		if isDeclared && isSubscribed && (!trackEntry.Present || !trackEntry.Keyframe) {
+		if isDeclared && (!trackEntry.Present || !trackEntry.Keyframe) {
 			continue
 		}
 		sub.suspended = sub.suspended.Without(track)
-		if sub.floors[track] = r.index; isSubscribed {
+		if sub.floors[track] = r.index; sub.getTracks().Contains(track) {
 			s.sendRange(sub, track, trackRange{from: r.index}, noIndex)
 		}
 	}

@@ -37,6 +37,13 @@ func TestAllocateRenditions(t *testing.T) {
 	}
 }
 
+func TestUnwatchedRenditionIsNotOfferedAboveAShedOne(t *testing.T) {
+	topAndLow := newTrackSet(topTrack, lowTrack)
+	require.Zero(t, getAvailable(allTracks, topAndLow, topAndLow))
+	require.Equal(t, newTrackSet(middleTrack, lowTrack), getAvailable(allTracks, newTrackSet(topTrack), topAndLow))
+	require.Equal(t, newTrackSet(topTrack), getAvailable(allTracks, newTrackSet(lowTrack), topAndLow))
+}
+
 func TestCappedBackhaulShedsFromTheTopAndResumesAtAKeyframe(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		setCap := func(bitsPerSecond int64) {

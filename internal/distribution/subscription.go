@@ -186,7 +186,7 @@ func (s *stream) deliverRows() {
 		if err != nil {
 			s.hub.reportInvalid(s.channel, err)
 		}
-		local.subscription.available.Store(uint32(stage.ListRenditions(r.entry) &^ r.shed))
+		local.subscription.available.Store(uint32(getAvailable(stage.ListRenditions(r.entry), r.shed, s.demanded)))
 		sink.PutEntry(r.entry, audio)
 		for track := range local.demand.Playlists.All() {
 			if r.playlists != nil && r.playlists[track].Gzip != nil {
@@ -198,6 +198,17 @@ func (s *stream) deliverRows() {
 			s.deliverVideo(r, track)
 		}
 	}
+}
+
+// getAvailable returns the renditions that viewers may choose. One that nobody
+// demands has not proved that it fits, so it is offered only if all lower ones are.
+func getAvailable(renditions, shed, demanded media.TrackSet) (available media.TrackSet) {
+	for track := range (renditions &^ shed).All() {
+		if lower := renditions >> (track + 1) << (track + 1); demanded.Contains(track) || lower&shed == 0 {
+			available = available.With(track)
+		}
+	}
+	return available
 }
 
 // deliverVideo packages a demanded part as soon as it is held, and passes it to
