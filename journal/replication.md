@@ -55,6 +55,7 @@ origin happens to write again with the same bytes would revive a fenced origin's
 | 4,697 | **Two contents in one slot.** A node was replaced and then given its seat back, without hearing of either change. It voted as if it had never left | Every message carries the set's version, and counts only within one version of the receiver's |
 | 2,015 | A crash that kept a later entry of a commit and lost an earlier one left a hole | The store drops the rest of a torn commit, and the simulated disk does the same |
 | 6,738 | A false alarm: an entry was on disk as saved, but the crash came before its announcement | The checker treats a saved record on disk as announced, which is stricter |
+| 158,191 | **A saved entry reported as absent.** Both retained replicas had adopted a new set only in memory. They restarted together with an older copy of the registry, and rejoined the replaced node | The version is flushed before a catch-up is answered. I had reasoned that peers always repeat it |
 
 The first version missed one of the 12 planted bugs in 3,000 schedules, a promise counted
 from a voter's earlier process, and needed 2,357 for the unfenced epoch. Uniformly random

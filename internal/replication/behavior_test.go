@@ -106,6 +106,19 @@ func TestTwoRestartsFenceTheOriginAndMarkTheStreamAmbiguous(t *testing.T) {
 	}
 }
 
+func TestAdoptedReplicaSetSurvivesARestartOfBothRetainedReplicas(t *testing.T) {
+	s := startQuietStream(t)
+	s.findNode("d").learnConfig(Config{Version: 1, Replicas: []string{"a", "d", "c"}})
+	s.advance(time.Second)
+	require.True(t, s.getStatus("d").CaughtUp)
+	s.findNode("d").pausedUntil = time.Hour
+	s.findNode("a").crash(time.Millisecond)
+	s.findNode("c").crash(time.Millisecond)
+	s.advance(3 * time.Second)
+	require.False(t, s.getStatus("a").CaughtUp, "a and c must not rejoin b, which their directories still list")
+	require.False(t, s.getStatus("c").CaughtUp)
+}
+
 func TestShedVideoIsSavedLaterAlsoAfterAHandover(t *testing.T) {
 	for _, successor := range []string{"", "c"} {
 		s := startQuietStream(t)

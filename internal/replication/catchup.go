@@ -74,20 +74,30 @@ func (s *stream) finishCatchUp() {
 }
 
 func (s *stream) handleCatchUp(from *peer, message *Message) {
-	s.adoptConfig(message.config)
-	answer := Message{kind: typeState, nonce: message.nonce, config: s.config}
-	if s.config.Version == message.config.Version {
-		if !s.member || !slices.Contains(s.peers, from) {
-			return
-		}
-		// The sender's earlier process may have promised the campaign's epoch. That
-		// promise must not count, since the answer does not remind the sender of it.
-		s.campaign = nil
-		s.raisePromise(message.epoch)
-		answer.epoch, answer.Records = s.promised, s.log.exportTail(math.MaxUint64)
-		answer.flags = selectFlag(s.ambiguous || s.catchUp != nil, flagAmbiguous)
+	if s.adoptConfig(message.config); s.config.Version > message.config.Version {
+		s.send(from, Message{kind: typeState, config: s.config})
+		return
 	}
-	s.send(from, answer)
+	if !s.member || !slices.Contains(s.peers, from) {
+		return
+	}
+	s.raisePromise(message.epoch)
+	s.unansweredCatchUps = slices.DeleteFunc(s.unansweredCatchUps, func(request peerRequest) bool { return request.from == from })
+	s.unansweredCatchUps = append(s.unansweredCatchUps, peerRequest{from: from, message: *message})
+	s.onPromiseFlushed()
+}
+
+func (s *stream) answerCatchUps() {
+	for _, request := range s.unansweredCatchUps {
+		// The peer's earlier process may have promised the campaign's epoch. That
+		// promise must not count, since the answer does not remind the peer of it.
+		s.campaign = nil
+		s.send(request.from, Message{
+			kind: typeState, nonce: request.message.nonce, config: s.config, epoch: s.promised,
+			flags: selectFlag(s.ambiguous || s.catchUp != nil, flagAmbiguous), Records: s.log.exportTail(math.MaxUint64),
+		})
+	}
+	s.unansweredCatchUps = nil
 }
 
 func (s *stream) handleState(from *peer, message *Message) {

@@ -35,8 +35,8 @@ type campaign struct {
 	attemptCount int
 }
 
-// prepareRequest is a typePrepare that has not been answered with a promise.
-type prepareRequest struct {
+// peerRequest is a message that has not been answered.
+type peerRequest struct {
 	from       *peer
 	message    Message
 	receivedAt time.Duration
@@ -52,7 +52,7 @@ type electionState struct {
 	originLostAt time.Duration
 	// unansweredPrepare waits for the flush of its promise, for this replica's
 	// failure detector to agree with the candidate's, or for finishHandOver.
-	unansweredPrepare *prepareRequest
+	unansweredPrepare *peerRequest
 	// peerRecoversUntil is when a peer's last report that it has not caught up expires.
 	peerRecoversUntil time.Duration
 	refusalCount      int
@@ -163,7 +163,7 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 	if s.origin == nil {
 		s.updateCampaign()
 	}
-	request := &prepareRequest{from: from, message: *message, receivedAt: s.machine.now}
+	request := &peerRequest{from: from, message: *message, receivedAt: s.machine.now}
 	switch {
 	case message.epoch == s.promised, message.epoch > s.promised && s.mayPromise(request):
 		s.promise(request)
@@ -179,7 +179,7 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 	}
 }
 
-func (s *stream) mayPromise(request *prepareRequest) bool {
+func (s *stream) mayPromise(request *peerRequest) bool {
 	if s.origin != nil {
 		return s.origin.idle && request.message.hasFlag(flagHostWaiting) ||
 			request.message.hasFlag(flagForced) && s.origin.isSuccessor(request.from, s.machine.now)
@@ -194,7 +194,7 @@ func (s *stream) mayPromise(request *prepareRequest) bool {
 	return origin == nil || origin == request.from
 }
 
-func (s *stream) promise(request *prepareRequest) {
+func (s *stream) promise(request *peerRequest) {
 	s.raisePromise(request.message.epoch)
 	s.unansweredPrepare, s.handOverUntil = request, 0
 	s.campaignAfter = s.machine.now + request.from.RoundTrip + candidateGrace
@@ -204,9 +204,10 @@ func (s *stream) promise(request *prepareRequest) {
 // onPromiseFlushed continues the work that waits for s.promised to be on disk.
 // Every entry that was written before the promise is then on disk too.
 func (s *stream) onPromiseFlushed() {
-	if s.flushedPromise < s.promised {
+	if s.unflushedPromiseCount > 0 {
 		return
 	}
+	s.answerCatchUps()
 	if request := s.unansweredPrepare; request != nil && request.message.epoch == s.promised {
 		s.unansweredPrepare = nil
 		s.send(request.from, Message{

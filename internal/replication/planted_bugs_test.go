@@ -47,7 +47,8 @@ func TestSimulationCatchesPlantedBugs(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-run", "^TestSimulation$", ".").CombinedOutput()
+			arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-run", "^TestSimulation$", ".", "-schedules", "50000"}
+			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			_, violation, found := strings.Cut(string(output), "replay with ")
 			require.True(t, found, "the simulation missed the bug: %s", output)
 			violation, _, _ = strings.Cut(violation, "\n")

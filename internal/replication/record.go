@@ -98,7 +98,8 @@ const (
 	WritePart WriteKind = 1
 	// WriteMark updates Epoch and Saved of the slot's last WritePart.
 	WriteMark WriteKind = 2
-	// WritePromise stores Epoch as the stream's promise. Its slot is the stream's first entry.
+	// WritePromise stores the stream's promise as Epoch, and the version of its
+	// Config as Term. Its slot is the stream's first entry.
 	WritePromise WriteKind = 3
 )
 

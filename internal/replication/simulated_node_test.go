@@ -163,6 +163,10 @@ func (n *simulatedNode) Send(to string, message Message) {
 	if message.kind == n.amnesiaType && n.happens(n.amnesiaRate) {
 		amnesiaDelay = n.drawDelay(2 * time.Second)
 		n.schedule(0, func() { n.loseDiskOf(n, n.drawDelay(20*time.Millisecond)) })
+		if third := n.chooseReplica(); third != n {
+			// The receiver learns nothing from the third replica in the meantime.
+			third.links[to].cutUntil = n.now + amnesiaDelay
+		}
 	}
 	header, payload := message.AppendTo(nil)
 	for isFirst := true; isFirst || n.happens(n.duplicateRate); isFirst = false {

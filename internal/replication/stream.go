@@ -18,9 +18,13 @@ type stream struct {
 	peers []*peer
 	log   slotLog
 
-	// promised is the lowest epoch that the replica accepts. flushedPromise <= promised.
-	promised, flushedPromise uint64
-	ambiguous                bool
+	// promised is the lowest epoch that the replica accepts, and promisedVersion
+	// the lowest version of config. Both are on disk unless unflushedPromiseCount > 0.
+	promised, promisedVersion uint64
+	unflushedPromiseCount     int
+	// unansweredCatchUps has each peer's typeCatchUp that waits for that flush.
+	unansweredCatchUps []peerRequest
+	ambiguous          bool
 
 	catchUp  *catchUp
 	campaign *campaign
@@ -50,11 +54,14 @@ func (s *stream) broadcast(message Message) {
 
 func (s *stream) configure(config Config, isNew bool) {
 	isFirst := s.config.Replicas == nil
-	if !isFirst && config.Version <= s.config.Version {
-		if config.Version == s.config.Version {
-			s.config.Retiring = config.Retiring
-		}
+	if config.Version < s.promisedVersion {
 		return
+	} else if !isFirst && config.Version == s.config.Version {
+		s.config.Retiring = config.Retiring
+		return
+	} else if config.Version > s.promisedVersion {
+		s.promisedVersion = config.Version
+		s.writePromise()
 	}
 	// After a skipped version, another node may have held this seat in between.
 	isContinuous := s.member && config.Version == s.config.Version+1 || isFirst && isNew && config.Version == 0 && s.promised == 0
@@ -64,7 +71,7 @@ func (s *stream) configure(config Config, isNew bool) {
 			s.peers = append(s.peers, s.machine.getOrAddPeer(name))
 		}
 	}
-	s.campaign, s.unansweredPrepare, s.follower.parked, s.repair.round = nil, nil, nil, nil
+	s.campaign, s.unansweredPrepare, s.unansweredCatchUps, s.follower.parked, s.repair.round = nil, nil, nil, nil, nil
 	switch {
 	case !s.member:
 		s.resign()
@@ -162,8 +169,14 @@ func (s *stream) raisePromise(epoch uint64) {
 	s.promised, s.campaign, s.unansweredPrepare = epoch, nil, nil
 	s.follower = followerState{heardAt: s.machine.now, probeAt: s.machine.now + probeDelay}
 	s.scheduleRepair(activeRepairInterval)
-	s.machine.effects.Write(Write{Kind: WritePromise, Stream: s.id, Record: Record{Slot: Slot{Index: s.log.firstIndex}, Epoch: epoch}})
+	s.writePromise()
 	s.machine.effects.OnStatusChange(s.id)
+}
+
+func (s *stream) writePromise() {
+	s.unflushedPromiseCount++
+	record := Record{Slot: Slot{Index: s.log.firstIndex}, Epoch: s.promised, Term: s.promisedVersion}
+	s.machine.effects.Write(Write{Kind: WritePromise, Stream: s.id, Record: record})
 }
 
 // merge stores record unless the replica's copy is saved or from a later epoch.
@@ -212,7 +225,7 @@ func (s *stream) write(record Record) bool {
 
 func (s *stream) onFlushed(write *Write) {
 	if write.Kind == WritePromise {
-		s.flushedPromise = max(s.flushedPromise, write.Epoch)
+		s.unflushedPromiseCount--
 		s.onPromiseFlushed()
 		return
 	}
@@ -268,10 +281,10 @@ func (s *stream) announce(pending *pendingRecord) {
 
 func (s *stream) restore(write Write) {
 	s.promised = max(s.promised, write.Epoch)
-	s.flushedPromise = s.promised
 	pending := s.log.pending[write.Slot]
 	switch {
 	case write.Kind == WritePromise:
+		s.promisedVersion = max(s.promisedVersion, write.Term)
 	case write.Kind == WriteMark && (pending == nil || !pending.hasSameContent(&write.Record)):
 		// The payload was lost.
 	case write.Saved:
