@@ -8,7 +8,6 @@ package ladder
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -81,8 +80,8 @@ type Ladder struct {
 	creditTime    time.Duration
 	probeInterval time.Duration
 	nextProbe     time.Duration
-	// audioRates are the rates in bit/s at which the last audio parts arrived, newest first.
-	audioRates [3]float64
+	// audioThroughput has the audio parts since the last step down.
+	audioThroughput throughputWindow
 }
 
 // New returns a ladder that selects its first rendition for initialBandwidth in
@@ -215,17 +214,16 @@ func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration 
 
 // ObserveAudio records that byteCount bytes of an audio part arrived in duration,
 // after its first packet. A probe on a slow link would queue ahead of the audio,
-// so none starts while every recent audio part shows that the link is too slow.
+// so none starts while recent audio parts show that the link is too slow.
 func (l *Ladder) ObserveAudio(byteCount int, duration time.Duration) {
-	copy(l.audioRates[1:], l.audioRates[:])
-	l.audioRates[0] = computeRate(byteCount, duration)
+	l.audioThroughput.add(computeRate(byteCount, duration))
 }
 
 // StartProbe reports whether the caller should now fetch a recent part of the
 // Lowest rendition. The caller passes the outcome to ObserveProbe.
 func (l *Ladder) StartProbe(now time.Duration) bool {
 	if l.current != AudioOnly || now < l.nextProbe || l.findLowest(true) == AudioOnly ||
-		slices.Max(l.audioRates[:]) < float64(l.renditions[l.Lowest()].Bitrate) {
+		l.audioThroughput.estimate(fastSampleCount) < float64(l.renditions[l.Lowest()].Bitrate) {
 		return false
 	}
 	l.nextProbe = now + maxProbeInterval
@@ -266,6 +264,7 @@ func (l *Ladder) stepDown(now time.Duration, bandwidth float64) {
 	l.lastStepUp, l.slowSince, l.constrainedTime = never, never, now
 	l.nextProbe = now + l.probeInterval
 	l.throughput.reset(bandwidth)
+	l.audioThroughput.reset(0)
 	l.switchTo(now, selected)
 }
 

@@ -26,7 +26,6 @@ const MIN_PROBE_INTERVAL = 600;
 const MAX_PROBE_INTERVAL = 2400;
 const FAST_SAMPLE_COUNT = 3;
 const SLOW_SAMPLE_COUNT = 7;
-const AUDIO_SAMPLE_COUNT = 3;
 
 /** One video rendition. Index 0 is the top rendition. */
 export interface Rendition {
@@ -43,6 +42,10 @@ export interface Transfer {
 
 function computeRate({ byteCount, duration }: Transfer): number {
   return (byteCount * 8e6) / (Math.max(duration, 1) * 1000);
+}
+
+function findLowerMedian(rates: number[]): number | undefined {
+  return [...rates].sort((first, second) => first - second)[(rates.length - 1) >> 1];
 }
 
 /** Selects the rendition to request: down at once, up after a measurement shows room. */
@@ -141,15 +144,15 @@ export class Ladder {
     return true;
   }
 
-  /** Records the transfer of an audio part. No probe starts while the last ones all show a slow link. */
+  /** Records the transfer of an audio part. No probe starts while the last ones show a slow link. */
   observeAudio(transfer: Transfer): void {
-    this.#audioRates = [computeRate(transfer), ...this.#audioRates.slice(0, AUDIO_SAMPLE_COUNT - 1)];
+    this.#audioRates = [computeRate(transfer), ...this.#audioRates.slice(0, FAST_SAMPLE_COUNT - 1)];
   }
 
   /** Returns true if the caller should now fetch a recent part of the lowest rendition. */
   startProbe(now: number): boolean {
     if (this.rendition !== AUDIO_ONLY || now < this.#nextProbe || this.#findLowest(true) === AUDIO_ONLY) return false;
-    if (Math.max(0, ...this.#audioRates) < this.#getBitrate(this.lowest)) return false;
+    if ((findLowerMedian(this.#audioRates) ?? 0) < this.#getBitrate(this.lowest)) return false;
     this.#nextProbe = now + MAX_PROBE_INTERVAL;
     return true;
   }
@@ -185,6 +188,7 @@ export class Ladder {
     [this.#lastStepUp, this.#slowSince, this.#constrainedTime] = [-Infinity, undefined, now];
     this.#nextProbe = now + this.#probeInterval;
     this.#resetSamples(bandwidth);
+    this.#audioRates = [];
     this.#switchTo(now, selected);
   }
 
@@ -202,10 +206,8 @@ export class Ladder {
     this.#samples = [];
   }
 
-  /** Returns the lower median of the last sampleCount rates. */
   #estimateRate(sampleCount: number): number {
-    const recent = this.#samples.slice(0, sampleCount).sort((first, second) => first - second);
-    return recent[(recent.length - 1) >> 1] ?? this.#initialRate;
+    return findLowerMedian(this.#samples.slice(0, sampleCount)) ?? this.#initialRate;
   }
 
   #selectRendition(bandwidth: number, headroom = UP_HEADROOM): number {
