@@ -3,8 +3,6 @@ package distribution
 import (
 	"sync"
 	"time"
-
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (
@@ -12,7 +10,7 @@ const (
 	queueThreshold = 80 * time.Millisecond
 	// A region takes no detours for queueMemory after a queue on its link, and for
 	// congestionMemory after it had to shed video. No region does for
-	// sharedBottleneckMemory after two had to shed at the same time.
+	// sharedBottleneckMemory after congestion that has affected two at the same time.
 	queueMemory            = 3 * time.Second
 	congestionMemory       = 15 * time.Second
 	sharedBottleneckMemory = time.Minute
@@ -54,21 +52,24 @@ func (g *detourGuard) getRegion(region string) *regionLink {
 }
 
 // observeLink records a queue on the link from a regional node of region.
-func (g *detourGuard) observeLink(region string, status transport.PeerStatus, now time.Time) {
-	if status.Alive && status.MinRTT > 0 && status.RTT > status.MinRTT+queueThreshold {
+func (g *detourGuard) observeLink(region string, state *peerState, now time.Time) {
+	if state.Alive && (state.MinRTT > 0 && state.RTT > state.MinRTT+queueThreshold || state.quietFor > suspectTimeout) {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.getRegion(region).queuedAt = now
 	}
 }
 
-// observeCongestion records that a node of region has no room for video to this node.
+// observeCongestion records that a node of region has no room for video to this
+// node. A queue on another region's link at that time shows a shared bottleneck,
+// which is then assumed for as long as the congestion lasts.
 func (g *detourGuard) observeCongestion(region string, now time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.getRegion(region).congestedAt = now
 	for other, link := range g.regions {
-		if other != region && now.Sub(link.congestedAt) < refreshInterval {
+		isAffected := now.Sub(link.congestedAt) < refreshInterval || now.Sub(link.queuedAt) < queueMemory
+		if other != region && isAffected || now.Sub(g.sharedAt) < sharedBottleneckMemory {
 			g.sharedAt = now
 		}
 	}

@@ -143,7 +143,7 @@ func (h *Hub) pollPeers(now time.Time) (hasChanged bool) {
 		if p := value.(*peer); !isIdle(p.usedAt.Load(), tick) {
 			hasChanged = h.pollPeer(p, false) || hasChanged
 			if node, _ := members.FindNode(p.name); node.Role == cluster.RoleRegional {
-				h.detours.observeLink(node.Region, p.state.Load().PeerStatus, now)
+				h.detours.observeLink(node.Region, p.state.Load(), now)
 			}
 		}
 	}
