@@ -11,7 +11,7 @@ import (
 )
 
 // formatVersion is the first byte of every item and of every batch of requests.
-const formatVersion = 1
+const formatVersion = 2
 
 // maxPartBytes limits the size of a part that arrives in chunks.
 const maxPartBytes = 32 << 20
