@@ -20,7 +20,7 @@ const (
 	// SYN finds a healed path sooner than the kernel's exponential backoff does.
 	connectTimeout   = time.Second
 	attemptInterval  = 200 * time.Millisecond
-	handshakeTimeout = 5 * time.Second
+	handshakeTimeout = 10 * time.Second
 	minRedialDelay   = 25 * time.Millisecond
 	maxRedialDelay   = 400 * time.Millisecond
 	// After slowRedialFailures consecutive failures the delay is slowRedialDelay.
@@ -141,7 +141,11 @@ func (t *Transport) connect(node cluster.Node, roundTrip time.Duration) (net.Con
 	}
 	outcomes, decided := make(chan outcome), make(chan struct{})
 	defer close(decided)
-	ctx, cancel := context.WithTimeout(t.lifetime, connectTimeout+2*roundTrip)
+	timeout, interval := connectTimeout+2*roundTrip, attemptInterval+roundTrip
+	if t.isOverloaded(t.clock.Monotonic()) {
+		timeout, interval = timeout+2*connectTimeout, interval+connectTimeout
+	}
+	ctx, cancel := context.WithTimeout(t.lifetime, timeout)
 	defer cancel()
 	for {
 		t.goroutines.Go(func() {
@@ -157,7 +161,7 @@ func (t *Transport) connect(node cluster.Node, roundTrip time.Duration) (net.Con
 		select {
 		case first := <-outcomes:
 			return first.opened, first.err
-		case <-time.After(attemptInterval + roundTrip):
+		case <-time.After(interval):
 		}
 	}
 }

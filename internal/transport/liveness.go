@@ -50,7 +50,7 @@ func (d *detector) watch(now, responseTime time.Duration) bool {
 
 // hasLongGaps reports whether heartbeats have recently been delayed as losses delay them.
 func (d *detector) hasLongGaps() bool {
-	return d.roundTrip >= pingLaneRoundTrip && d.longestGap > 2*heartbeatInterval+d.roundTrip/2
+	return d.longestGap > 2*heartbeatInterval+d.roundTrip/2
 }
 
 // postpone discounts the time before until, in which this node could not have heard the peer.

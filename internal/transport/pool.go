@@ -41,11 +41,11 @@ func (l *link) scheduleData(now time.Duration) {
 	if l.detector.silent {
 		return
 	}
-	lossy, congested := l.controller.IsLossy(now), l.controller.Congested()
+	lossy, congested, canGrow := l.controller.IsLossy(now), l.controller.Congested(), !l.transport.isOverloaded(now)
 	l.requireWriter(laneBulk, !l.queues[laneBulk].isEmpty(), now)
-	l.requireWriter(lanePing, congested || l.detector.hasLongGaps() || l.controller.MinRTT() >= pingLaneRoundTrip && l.controller.MeasureVideoRate() >= pingLaneRate, now)
+	l.requireWriter(lanePing, congested || l.controller.MinRTT() >= pingLaneRoundTrip && (canGrow && l.detector.hasLongGaps() || l.controller.MeasureVideoRate() >= pingLaneRate), now)
 	if lossy && !congested && !l.transport.testing.IsDisabled(SafeguardAudioDuplication) {
-		l.requireWriter(laneDuplicate, now-l.pings.messageAt < time.Second && !l.controller.HasQueue(), now)
+		l.requireWriter(laneDuplicate, canGrow && now-l.pings.messageAt < time.Second && !l.controller.HasQueue(), now)
 	} else {
 		l.closeWriters(func(open *connection) bool { return open.lane == laneDuplicate })
 	}
@@ -81,7 +81,7 @@ func (l *link) resizeVideoPool(lossy bool, now time.Duration) {
 	if required >= size {
 		l.scheduler.poolNeededAt = now
 	}
-	if size < min(required, maxVideoConnections) && now-l.scheduler.poolGrownAt > poolGrowthInterval {
+	if size < min(required, maxVideoConnections) && now-l.scheduler.poolGrownAt > poolGrowthInterval && !l.transport.isOverloaded(now) {
 		l.scheduler.poolGrownAt = now
 		l.startDials(laneVideo, min(required, maxVideoConnections)-size, now)
 	}

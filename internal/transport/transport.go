@@ -31,8 +31,12 @@ const (
 	SafeguardVideoPool        = "link_video_pool"
 )
 
-// tickInterval is the resolution of the links' timers.
-const tickInterval = 50 * time.Millisecond
+const (
+	// tickInterval is the resolution of the links' timers.
+	tickInterval = 50 * time.Millisecond
+	// overloadMemory is how long one late tick counts as a shortage of CPU.
+	overloadMemory = 2 * time.Second
+)
 
 // Options are the arguments of New.
 type Options struct {
@@ -67,8 +71,9 @@ type Transport struct {
 	handlers [math.MaxUint8 + 1]atomic.Pointer[Handler]
 	server   callServer
 	// loopback queues the messages that the node sends to itself.
-	loopback *link
-	warnOnce sync.Once
+	loopback        *link
+	warnOnce        sync.Once
+	overloadedUntil atomic.Int64
 
 	// lifetime ends when Run is told to stop.
 	lifetime   context.Context
@@ -128,6 +133,9 @@ func (t *Transport) runTimers(ctx context.Context) {
 		now := t.clock.Monotonic()
 		// After a pause of this process, the peers' messages are still in the socket buffers.
 		paused := now-previous > 3*tickInterval
+		if now-previous > tickInterval*3/2 {
+			t.overloadedUntil.Store(int64(now + overloadMemory))
+		}
 		previous = now
 		for _, l := range t.listLinks() {
 			l.mutex.Lock()
@@ -142,6 +150,12 @@ func (t *Transport) runTimers(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// isOverloaded reports that this process has recently waited for the CPU. That
+// delays messages as loss does, but further connections would make it worse.
+func (t *Transport) isOverloaded(now time.Duration) bool {
+	return int64(now) < t.overloadedUntil.Load()
 }
 
 func (t *Transport) listLinks() []*link {

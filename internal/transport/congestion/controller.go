@@ -103,6 +103,11 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	switch {
 	case !c.congested && !bulkLimited && c.detectPathChange():
 		c.rebase(feedback.SentAt - c.fromEnd(c.findStep()-1).SentAt)
+	case !c.congested && c.measureVideoRate(sampleWindow) == 0 && feedback.VideoLag == 0:
+		// There is nothing to shed, and probes would only add to the delay.
+		if c.measureQueue(standingWindow) > queueThreshold {
+			c.rebase(standingWindow)
+		}
 	case !c.congested && c.detectOnset():
 		c.decrease(now, c.measureDeliveredRate(c.measureQueueAge()))
 	case !c.congested && c.measureQueue(standingWindow) > queueThreshold:
