@@ -26,7 +26,9 @@ const (
 	mockPartsPerSegment = 5
 	// mockPipelineDelay runs from the capture of a part's start until an edge has it.
 	mockPipelineDelay = 450 * time.Millisecond
-	mockEventInterval = 7
+	// mockEventInterval and mockMaxAudioBacklog are in parts.
+	mockMaxAudioBacklog = 10
+	mockEventInterval   = 7
 )
 
 var mockBitrates = map[media.Track]int{media.TrackAudio: 64_000, media.VideoTrack(0): 2_500_000, media.VideoTrack(1): 1_200_000, media.VideoTrack(2): 500_000}
@@ -234,7 +236,10 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		send(push.Gap{Track: video, From: request.VideoFrom, To: videoFrom, Cause: push.CauseKeyframe})
 	}
 	for hasMoved := false; e.waitForPart(ctx, index, sendStatus); index++ {
-		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); index >= request.From && request.Tracks.Contains(media.TrackAudio) {
+		hasAudio := index >= request.From && request.Tracks.Contains(media.TrackAudio)
+		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); hasAudio && index+mockMaxAudioBacklog < e.show.findNewestIndex() {
+			send(entry, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseExpired})
+		} else if hasAudio {
 			send(entry, push.Part{Track: media.TrackAudio, Index: index, Data: e.show.buildPart(media.TrackAudio, index)})
 		} else if index >= request.From {
 			send(entry)

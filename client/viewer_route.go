@@ -22,6 +22,8 @@ const (
 	// won within hedgeTimeout, is replaced by one at the next edge.
 	answerTimeout = 1500 * time.Millisecond
 	hedgeTimeout  = 3 * time.Second
+	// After outageTimeout, what a connection still holds is too old to play.
+	outageTimeout = 2 * time.Second
 	// Each hedge that an edge answers starts a backoff that doubles between these, so
 	// viewers do not add to an overload by moving between busy sites. During it, a
 	// hedge opens only after audio has been missing for backoffTimeout.
@@ -44,6 +46,8 @@ type viewerRoute struct {
 	idleConns []*httpconn.Conn
 	spareTime time.Duration
 	degraded  bool
+	// isInOutage withholds video from an outage of the last mile until audio plays again.
+	isInOutage bool
 	// reportedEdge is the URL in the last OnState.
 	reportedEdge string
 	// failureCount counts the failed edges since the last audio part, and
@@ -72,6 +76,12 @@ func (v *Viewer) observeState(now time.Duration, stream *viewerStream, degraded 
 		}
 		v.backoff = min(max(2*v.backoff, minBackoff), maxBackoff)
 		v.backoffEnd = now + addJitter(v.backoff)
+	}
+	if v.isInOutage && !stream.answered && !degraded {
+		// The first edge to answer gets the last mile to itself.
+		stream.role, v.hedgeTime = roleActive, now+backoffTimeout
+		v.closeStreams(func(other *viewerStream) bool { return other != stream })
+		v.moveTo(stream.edge)
 	}
 	stream.answered, stream.degraded, stream.available = true, degraded, available
 	v.applyState(now, stream)
@@ -198,15 +208,19 @@ func (v *Viewer) lacksAllVideo() bool {
 // checkLiveness opens hedges while audio is missing or the edge serves poorly.
 // The serving edge's streams stay open, since the fault may be on the last mile.
 func (v *Viewer) checkLiveness(now time.Duration) {
+	v.isInOutage = v.isInOutage && (v.buffer.IsEmpty() || v.buffer.IsWaiting() && v.buffer.HasStarted())
 	hedgeCount, audioSilence, edgeSilence := 0, time.Duration(0), now
 	for _, stream := range slices.Backward(v.streams) {
 		silence := now - time.Duration(stream.meter.readTime.Load())
 		switch {
 		case stream.role == roleHedge:
 			hedgeCount++
-		case stream.role == roleActive && stream.audio && !stream.answered && silence >= answerTimeout:
-			v.closeStreams(func(other *viewerStream) bool { return other == stream })
-			v.handleEdgeFailure(now, stream.edge)
+		case stream.role == roleActive && stream.audio && (silence >= outageTimeout || !stream.answered && silence >= answerTimeout):
+			// If nothing at all arrives, the last mile may be at fault, and the hedges try the other edges.
+			if v.isInOutage = now-time.Duration(v.readTime.Load()) >= answerTimeout; !v.isInOutage {
+				v.handleEdgeFailure(now, stream.edge)
+			}
+			v.closeStreams(func(other *viewerStream) bool { return other == stream || v.isInOutage && other.role != roleHedge })
 			return
 		case stream.role == roleActive:
 			if edgeSilence = min(edgeSilence, silence); stream.audio {

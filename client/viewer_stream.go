@@ -95,6 +95,9 @@ func (v *Viewer) closeStreams(matches func(*viewerStream) bool) {
 // closes the others once they are replaced.
 func (v *Viewer) reconcileStreams(now time.Duration) {
 	video := v.selectVideo()
+	if v.isInOutage {
+		video = noVideo
+	}
 	required := []streamTracks{{video: video}, {audio: true}}
 	if video == noVideo || v.options.Protocol == ProtocolPushSingle {
 		required = []streamTracks{{audio: true, video: video}}

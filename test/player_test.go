@@ -3,9 +3,15 @@ package e2e
 import (
 	"flag"
 	"fmt"
+	"io"
+	"log"
 	"math"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,6 +160,27 @@ func TestPlayerHoldsThroughOutage(t *testing.T) {
 		t.Logf("run %d: video under 1.5 s after %.0f ms; %v", run, recoveryTimes[run], recording.States)
 	}
 	checkTarget(t, "slowest recovery", slices.Max(recoveryTimes), 3000)
+}
+
+func TestPlayerFallsBackToHLS(t *testing.T) {
+	running, channel := startSingleSite(t)
+	startHost(t, running, channel, nil)
+	edgeURL, err := url.Parse(running.InSite("west-1")[0].HTTPURL)
+	require.NoError(t, err)
+	forward := httputil.NewSingleHostReverseProxy(edgeURL)
+	forward.ErrorLog = log.New(io.Discard, "", 0)
+	// A proxy that buffers whole responses never delivers a push stream.
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/push") {
+			<-request.Context().Done()
+		} else {
+			forward.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	tab := startBrowser(t)
+	tab.openWatchPage(proxy.URL, "")
+	tab.waitForText("#edge-label", "hls")
 }
 
 func TestPlayerFailsOverAndSwitchesChannels(t *testing.T) {

@@ -214,7 +214,7 @@ func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration 
 
 // ObserveAudio records that byteCount bytes of an audio part arrived in duration,
 // after its first packet. A probe on a slow link would queue ahead of the audio,
-// so none starts while recent audio parts show that the link is too slow.
+// so none starts while every recent audio part shows that the link is too slow.
 func (l *Ladder) ObserveAudio(byteCount int, duration time.Duration) {
 	l.audioThroughput.add(computeRate(byteCount, duration))
 }
@@ -223,7 +223,7 @@ func (l *Ladder) ObserveAudio(byteCount int, duration time.Duration) {
 // Lowest rendition. The caller passes the outcome to ObserveProbe.
 func (l *Ladder) StartProbe(now time.Duration) bool {
 	if l.current != AudioOnly || now < l.nextProbe || l.findLowest(true) == AudioOnly ||
-		l.audioThroughput.estimate(fastSampleCount) < float64(l.renditions[l.Lowest()].Bitrate) {
+		l.audioThroughput.count < fastSampleCount || l.audioThroughput.isBelow(float64(l.renditions[l.Lowest()].Bitrate)) {
 		return false
 	}
 	l.nextProbe = now + maxProbeInterval

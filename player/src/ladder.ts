@@ -144,7 +144,7 @@ export class Ladder {
     return true;
   }
 
-  /** Records the transfer of an audio part. No probe starts while the last ones show a slow link. */
+  /** Records the transfer of an audio part. No probe starts while the last ones all show a slow link. */
   observeAudio(transfer: Transfer): void {
     this.#audioRates = [computeRate(transfer), ...this.#audioRates.slice(0, FAST_SAMPLE_COUNT - 1)];
   }
@@ -152,7 +152,8 @@ export class Ladder {
   /** Returns true if the caller should now fetch a recent part of the lowest rendition. */
   startProbe(now: number): boolean {
     if (this.rendition !== AUDIO_ONLY || now < this.#nextProbe || this.#findLowest(true) === AUDIO_ONLY) return false;
-    if ((findLowerMedian(this.#audioRates) ?? 0) < this.#getBitrate(this.lowest)) return false;
+    if (this.#audioRates.length < FAST_SAMPLE_COUNT || Math.max(...this.#audioRates) < this.#getBitrate(this.lowest))
+      return false;
     this.#nextProbe = now + MAX_PROBE_INTERVAL;
     return true;
   }

@@ -7,6 +7,7 @@ import type { Stream } from "./stream.js";
 
 export const SILENCE_TIMEOUT = 460;
 export const ANSWER_TIMEOUT = 1500;
+const OUTAGE_TIMEOUT = 2000;
 const UPSTREAM_TIMEOUT = 800;
 const HEDGE_INTERVAL = 300;
 const MAX_HEDGES = 3;
@@ -41,8 +42,8 @@ export interface RouterHost {
 
 export class Router {
   streams: Stream[] = [];
-  /** Active audio streams that timed out without an answer, since the last audio part. */
-  unansweredCount = 0;
+  /** Set when nothing arrives any more. The viewer withholds video, and clears it when audio plays again. */
+  isInOutage = false;
   #failureCount = 0;
   #videoFailureCount = 0;
   #retryTime = 0;
@@ -96,9 +97,11 @@ export class Router {
     const active = this.streams.filter(({ role }) => role === "active");
     const audio = active.find(({ hasAudio }) => hasAudio);
     const audioSilence = now - (audio?.meter.readTime ?? now);
-    if (audio && !audio.state && audioSilence >= ANSWER_TIMEOUT) {
-      this.unansweredCount++;
-      this.handleFailure(now, audio);
+    if (audio && audioSilence >= (audio.state ? OUTAGE_TIMEOUT : ANSWER_TIMEOUT)) {
+      // If nothing at all arrives, the last mile may be at fault, and the hedges try the other edges.
+      this.isInOutage = now - this.host.readTime >= ANSWER_TIMEOUT;
+      if (this.isInOutage) this.closeStreams(({ role }) => role !== "hedge");
+      else this.handleFailure(now, audio);
       return;
     }
     this.closeStreams(
@@ -128,7 +131,7 @@ export class Router {
   observeAudio(now: number, stream: Stream, isFirstCopy: boolean): void {
     const { host } = this;
     if (stream.role === "active" && isFirstCopy) {
-      [this.#failureCount, this.unansweredCount] = [0, 0];
+      this.#failureCount = 0;
       if (!this.#isPoorlyServed()) this.closeStreams(({ role }) => role === "hedge");
     }
     if (stream.role !== "hedge") return;
@@ -149,6 +152,12 @@ export class Router {
       const previous = now - this.#backoffEnd > MAX_BACKOFF ? 0 : this.#backoff;
       this.#backoff = Math.min(Math.max(2 * previous, MIN_BACKOFF), MAX_BACKOFF);
       this.#backoffEnd = now + addJitter(this.#backoff);
+    }
+    if (this.isInOutage && !stream.state && !state?.degraded) {
+      // The first edge to answer gets the last mile to itself.
+      [stream.role, this.#hedgeTime] = ["active", now + BACKOFF_TIMEOUT];
+      this.closeStreams((other) => other !== stream);
+      this.#moveTo(stream.edge);
     }
     stream.state = state;
   }

@@ -37,8 +37,8 @@ const PROBE_TIMEOUT = 330;
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
 const SESSION_REFRESH_INTERVAL = 30_000;
 const AVAILABILITY_REFRESH_INTERVAL = 1500;
-/** The unanswered push requests after which the viewer tries the other protocol. */
-const MAX_UNANSWERED_REQUESTS = 2;
+/** If push delivers nothing for this long after the session arrived, a proxy is buffering or refusing it. */
+const FALLBACK_TIMEOUT = 2500;
 const GENERATION_SIZE = 2 ** 32;
 const NO_TRANSFER: Transfer = { byteCount: 0, duration: 0 };
 
@@ -73,6 +73,7 @@ export class Viewer implements RouterHost {
   degraded = false;
 
   readonly #options: ViewerOptions;
+  readonly #joinTime = performance.now();
   #bitrates = new Map<number, number>();
   #keyframeIndex: number;
   #reorderDelay = 0;
@@ -117,11 +118,12 @@ export class Viewer implements RouterHost {
   update(now: number): void {
     const { playout, protocol } = this.#options;
     if (!this.#isClosed) {
-      if (protocol === "auto" && this.router.unansweredCount >= MAX_UNANSWERED_REQUESTS) {
-        [this.protocol, this.router.unansweredCount] = [this.protocol === "hls" ? "push" : "hls", 0];
+      if (protocol === "auto" && this.protocol !== "hls" && !this.#lastAudio && now - this.#joinTime >= FALLBACK_TIMEOUT) {
+        this.protocol = "hls";
         this.router.closeStreams(() => true);
       }
-      const video = this.#selectedVideo;
+      this.router.isInOutage &&= !playout.isPlaying && (playout.hasStarted || !this.#lastAudio);
+      const video = this.router.isInOutage ? 0 : this.#selectedVideo;
       const isCombined = !video || this.protocol === "push-single";
       const separate = [
         { hasAudio: false, video },
