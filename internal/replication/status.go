@@ -3,8 +3,6 @@ package replication
 import (
 	"iter"
 	"time"
-
-	"github.com/sobel-market/livedge/internal/media"
 )
 
 // Status is a snapshot of one stream on one node.
@@ -102,24 +100,6 @@ func (m *Machine) FindRange(id StreamID, unixMilliseconds int64) (first, next ui
 		return s.log.findIndexAt(unixMilliseconds), s.log.getNextIndex()
 	}
 	return 0, 0
-}
-
-// ListLiveSlots returns the saved slots in the live window from fromIndex on, in ascending order.
-func (m *Machine) ListLiveSlots(id StreamID, fromIndex uint64) (slots []Slot) {
-	s := m.streams[id]
-	if s == nil {
-		return nil
-	}
-	nextIndex := s.log.getNextIndex()
-	// An origin announces a slot before it has flushed the mark that moves the top.
-	for index := max(nextIndex, s.log.floor+LiveWindow, fromIndex+LiveWindow) - LiveWindow; index < nextIndex+liveMediaWindow; index++ {
-		for track := range media.Track(media.TrackCount) {
-			if slot := (Slot{index, track}); m.GetSlotState(id, slot) == SlotSaved {
-				slots = append(slots, slot)
-			}
-		}
-	}
-	return slots
 }
 
 // HasStream reports whether the machine has restored or configured the stream.

@@ -133,7 +133,7 @@ func scanSegment(content []byte, salt uint32) (table []byte, damagedBytes int) {
 			if size = 1 + bytes.Index(content[offset+1:], []byte(commitMagic)); size == 0 {
 				size = len(content) - offset
 			}
-			damagedBytes += size
+			damagedBytes += len(bytes.TrimLeft(content[offset:offset+size], "\x00")) // Zeros are padding.
 		}
 		offset += size
 	}

@@ -38,15 +38,22 @@ type locationBlock struct {
 	newestTime int64
 }
 
-// partLog is a sequence of segments with one writer.
-type partLog struct {
-	store *Store
-	name  string
+// logSettings is what distinguishes the two logs.
+type logSettings struct {
+	name string
 	// queueLimit bounds the payload bytes that wait for a flush.
 	queueLimit int
 	// commitInterval is the least time between the starts of two commits.
 	commitInterval time.Duration
-	wake           chan struct{}
+	// isDirect makes writes bypass the page cache where the file system allows it.
+	isDirect bool
+}
+
+// partLog is a sequence of segments with one writer.
+type partLog struct {
+	store *Store
+	logSettings
+	wake chan struct{}
 
 	mutex sync.Mutex // guards the fields below
 	// queue has the writes that are not yet flushed, and queuedAt the time of each.
@@ -62,9 +69,9 @@ type partLog struct {
 	lastNumber uint32
 }
 
-func newPartLog(store *Store, name string, queueLimit int, commitInterval time.Duration) *partLog {
+func newPartLog(store *Store, settings logSettings) *partLog {
 	return &partLog{
-		store: store, name: name, queueLimit: queueLimit, commitInterval: commitInterval, wake: make(chan struct{}, 1),
+		store: store, logSettings: settings, wake: make(chan struct{}, 1),
 		segments: map[uint32]*segment{}, blocks: map[media.PartKey]*locationBlock{},
 	}
 }
@@ -211,35 +218,6 @@ func (l *partLog) peekBatch(batch []replication.Write) []replication.Write {
 	return append(batch[:0], l.queue[:count]...)
 }
 
-// commitBuffers are reused between commits.
-type commitBuffers struct {
-	headers   []byte
-	vectors   [][]byte
-	locations []location
-}
-
-// encode lays out batch at the end of target.
-func (b *commitBuffers) encode(batch []replication.Write, target *activeSegment) {
-	b.headers, b.vectors, b.locations = b.headers[:0], b.vectors[:0], b.locations[:0]
-	offset := int(target.writtenSize)
-	if offset == 0 {
-		b.vectors, offset = append(b.vectors, encodeFileHeader(segmentMagic)), fileHeaderSize
-	}
-	magic := commitMagic
-	for position := range batch {
-		write, start := &batch[position], len(b.headers)
-		b.headers, magic = appendFrameHeader(b.headers, magic, write, target.salt), frameMagic
-		b.vectors = append(b.vectors, b.headers[start:])
-		if write.Kind == replication.WritePart {
-			b.vectors = append(b.vectors, write.Payload)
-		}
-		size := len(b.headers) - start + getPayloadSize(write)
-		b.locations = append(b.locations, location{target.number, uint32(offset), uint32(size)})
-		target.table = appendTableRow(target.table, write, offset, size)
-		offset += size
-	}
-}
-
 // commit writes and flushes batch, and removes it from the queue. A failed flush
 // is fatal: the kernel may have dropped the pages, and reports that only once.
 func (l *partLog) commit(ctx context.Context, batch []replication.Write, buffers *commitBuffers) error {
@@ -250,9 +228,7 @@ func (l *partLog) commit(ctx context.Context, batch []replication.Write, buffers
 	}
 	target, startedAt := l.active, time.Now()
 	buffers.encode(batch, target)
-	defer clear(buffers.vectors)
-	unwritten := buffers.vectors
-	if err := retryWhileFull(ctx, func() (err error) { unwritten, err = target.write(unwritten); return err }); err != nil {
+	if err := retryWhileFull(ctx, func() error { return target.write(buffers.content) }); err != nil {
 		return err
 	}
 	if err := l.store.applyFlushFault(ctx, target); err != nil {
@@ -304,7 +280,7 @@ func (l *partLog) openSegment() error {
 	if err != nil {
 		return err
 	}
-	l.active = created
+	l.active, created.isDirect = created, l.isDirect && setDirect(created.file, true) == nil
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments[created.number] = created.segment

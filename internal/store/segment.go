@@ -19,8 +19,6 @@ const (
 	tableSuffix   = ".table"
 	// segmentNameFormat has the log's name, the segment's number and its salt.
 	segmentNameFormat = "%s-%010d-%08x"
-	// maxIOVectors is IOV_MAX on Linux.
-	maxIOVectors = 1024
 )
 
 // segment is one file of a log.
@@ -44,6 +42,7 @@ type activeSegment struct {
 	*segment
 	file      *os.File
 	createdAt time.Time
+	isDirect  bool
 	// flushedSize <= writtenSize.
 	flushedSize, writtenSize int64
 	table                    []byte
@@ -154,25 +153,19 @@ func createSegment(directory, name string, number uint32) (*activeSegment, error
 	return &activeSegment{segment: created, file: file, createdAt: time.Now(), table: encodeFileHeader(tableMagic), flushedTableSize: fileHeaderSize}, nil
 }
 
-// write appends buffers, and returns those that an error left unwritten.
-func (a *activeSegment) write(buffers [][]byte) ([][]byte, error) {
-	for len(buffers) > 0 {
-		count, err := unix.Pwritev(int(a.file.Fd()), buffers[:min(len(buffers), maxIOVectors)], a.writtenSize)
-		if errors.Is(err, unix.EINTR) {
-			continue
-		} else if err != nil {
-			return buffers, err
-		}
-		a.writtenSize += int64(count)
-		for len(buffers) > 0 && count >= len(buffers[0]) {
-			count -= len(buffers[0])
-			buffers = buffers[1:]
-		}
-		if count > 0 {
-			buffers[0] = buffers[0][count:]
+// write appends content. After an error it may be called again with the same content.
+func (a *activeSegment) write(content []byte) error {
+	_, err := a.file.WriteAt(content, a.writtenSize)
+	if a.isDirect && errors.Is(err, unix.EINVAL) {
+		// The device needs a larger alignment than directAlignment.
+		if a.isDirect, err = false, setDirect(a.file, false); err == nil {
+			return a.write(content)
 		}
 	}
-	return nil, nil
+	if err == nil {
+		a.writtenSize += int64(len(content))
+	}
+	return err
 }
 
 // seal closes the segment, and writes its table if every frame is flushed.

@@ -25,14 +25,14 @@ const (
 	// The rest is for marks and promises, which are never refused.
 	videoPercent = 90
 	entryPercent = 99
+)
 
-	indexQueueLimit = 32 << 20
-	mediaQueueLimit = 128 << 20
-
-	// A flush costs far more CPU than a record, so a busy log waits to make its
-	// commits larger. An idle log commits at once. See journal/part-log.md.
-	indexCommitInterval = 5 * time.Millisecond
-	mediaCommitInterval = 10 * time.Millisecond
+// A flush costs far more CPU than a record, so a busy log waits to make its
+// commits larger. Video is rarely read, and allocating page cache for it took
+// over a quarter of a regional node's CPU. See journal/part-log.md.
+var (
+	indexSettings = logSettings{name: "index", queueLimit: 32 << 20, commitInterval: 5 * time.Millisecond}
+	mediaSettings = logSettings{name: "media", queueLimit: 128 << 20, commitInterval: 10 * time.Millisecond, isDirect: true}
 )
 
 // ErrLost reports a part that the store does not have or that fails its checksum.
@@ -78,8 +78,7 @@ func Open(options Options, restore func(replication.Write)) (*Store, error) {
 	}
 	s := &Store{options: options, lockFile: lockFile}
 	s.fault.Store(&Fault{})
-	s.indexLog = newPartLog(s, "index", indexQueueLimit, indexCommitInterval)
-	s.mediaLog = newPartLog(s, "media", mediaQueueLimit, mediaCommitInterval)
+	s.indexLog, s.mediaLog = newPartLog(s, indexSettings), newPartLog(s, mediaSettings)
 	if err := errors.Join(s.indexLog.replay(restore), s.mediaLog.replay(restore), s.measureCapacity()); err != nil {
 		return nil, errors.Join(err, lockFile.Close())
 	}

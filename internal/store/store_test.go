@@ -127,7 +127,10 @@ func TestCorruptionLosesOnlyTheDamagedPart(t *testing.T) {
 	first := startStore(t, options)
 	first.commit(writes...)
 	first.stop()
-	editFile(t, findFile(t, options.Directory, "media-*.log"), func(content []byte) []byte { content[len(content)/2]++; return content })
+	editFile(t, findFile(t, options.Directory, "media-*.log"), func(content []byte) []byte {
+		content[bytes.Index(content, writes[1].Payload)]++
+		return content
+	})
 
 	for _, expectedCount := range []int{3, 2} {
 		reopened := startStore(t, options)
@@ -147,7 +150,7 @@ func encodeSegment(salt uint32, batches ...[]replication.Write) []byte {
 	for _, batch := range batches {
 		var buffers commitBuffers
 		buffers.encode(batch, target)
-		content = append(content, bytes.Join(buffers.vectors, nil)...)
+		content = append(content, buffers.content...)
 		target.writtenSize = int64(len(content))
 	}
 	return content
@@ -172,6 +175,20 @@ func TestTornCommitLosesASuffix(t *testing.T) {
 		damaged[position] ^= 0x80
 		require.Equal(t, expected, listScannedOffsets(t, damaged, 5))
 	}
+}
+
+func TestPaddingIsNotDamage(t *testing.T) {
+	var content []byte
+	var buffers commitBuffers
+	target := &activeSegment{segment: &segment{}, isDirect: true}
+	for offset := range 3 {
+		buffers.encode([]replication.Write{buildWrite(media.TrackVideo0, offset)}, target)
+		require.Len(t, buffers.content, directAlignment)
+		content, target.writtenSize = append(content, buffers.content...), target.writtenSize+directAlignment
+	}
+	_, damagedBytes := scanSegment(content, 0)
+	require.Zero(t, damagedBytes)
+	require.Equal(t, []int{0, 1, 2}, listScannedOffsets(t, content, 0))
 }
 
 func TestFrameInsideAPayloadIsNotRestored(t *testing.T) {
@@ -199,7 +216,7 @@ func TestDirectoryHasOneOwner(t *testing.T) {
 
 func TestFullDiskRefusesVideoFirstAndRetentionFreesIt(t *testing.T) {
 	options := buildOptions(t.TempDir())
-	options.MaxBytes, options.SegmentDuration = 50_000, time.Nanosecond
+	options.MaxBytes, options.SegmentDuration = 200_000, time.Nanosecond
 	s := startStore(t, options)
 	fill := func(track media.Track) (count int) {
 		for ; s.Write(buildWrite(track, count)); count++ {
@@ -233,7 +250,7 @@ func TestEntriesDoNotWaitForVideo(t *testing.T) {
 	s.mediaLog.fileMutex.Lock()
 	defer s.mediaLog.fileMutex.Unlock()
 	video := buildWrite(media.TrackVideo0, 0)
-	video.Record = replication.NewRecord(video.Slot, make([]byte, mediaQueueLimit/8), 1)
+	video.Record = replication.NewRecord(video.Slot, make([]byte, mediaSettings.queueLimit/8), 1)
 	for range 8 {
 		require.True(t, s.Write(video))
 	}
@@ -274,4 +291,31 @@ func FuzzScanSegment(f *testing.F) {
 			require.EqualValues(t, row.size, size)
 		}))
 	})
+}
+
+// BenchmarkOpen replays 100 channels of 3 minutes, with three renditions, into a Machine.
+func BenchmarkOpen(b *testing.B) {
+	const channelCount, entryCount = 100, 900
+	options := buildOptions(b.TempDir())
+	s := startStore(b, options)
+	for offset := range entryCount {
+		for channel := range channelCount {
+			for _, track := range []media.Track{media.TrackIndex, media.VideoTrack(0), media.VideoTrack(1), media.VideoTrack(2)} {
+				write := replication.Write{Kind: replication.WritePart, Stream: replication.StreamID{Channel: fmt.Sprint("ch", channel)}}
+				write.Record = replication.NewRecord(replication.Slot{Index: uint64(offset), Track: track}, []byte("part"), 1)
+				write.Saved = true
+				require.True(b, s.Write(write))
+			}
+		}
+		for range 4 * channelCount {
+			<-s.flushed
+		}
+	}
+	s.stop()
+	for b.Loop() {
+		opened, err := Open(options, replication.NewMachine("a", 1, nil).Restore)
+		require.NoError(b, err)
+		require.NoError(b, opened.lockFile.Close())
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*channelCount*entryCount*4), "ns/frame")
 }

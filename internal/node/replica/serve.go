@@ -77,22 +77,3 @@ func (s *Service) readSaved(key media.PartKey) replication.Record {
 	record, _ := s.readStore(key)
 	return record
 }
-
-// Recent returns the saved parts of about the last 8 s from fromIndex on, ordered
-// by index and track. It reads them from the store, normally from the page cache.
-func (s *Service) Recent(channel string, fromIndex uint64) []media.Part {
-	stream, found := s.findCurrentStream(channel)
-	if !found {
-		return nil
-	}
-	s.mutex.Lock()
-	slots := s.machine.ListLiveSlots(stream, fromIndex)
-	s.unlock()
-	parts := make([]media.Part, 0, len(slots))
-	for _, slot := range slots {
-		if record, err := s.readStore(stream.Key(slot)); err == nil {
-			parts = append(parts, media.Part{PartKey: stream.Key(slot), Payload: record.Payload})
-		}
-	}
-	return parts
-}

@@ -39,7 +39,6 @@ func TestSavedPartsReadBack(t *testing.T) {
 	require.Empty(t, f.scanIndexes(time.Now().Add(time.Minute), time.Time{}))
 	require.Empty(t, f.scanIndexes(time.Time{}, time.Now().Add(-time.Minute)))
 	require.Len(t, origin.Tail(), tailLength)
-	require.Len(t, f.services["a"].Recent(testChannel, first+290), 20)
 
 	audio, err := f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Track: media.TrackAudio, Index: first})
 	require.NoError(t, err)

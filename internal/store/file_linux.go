@@ -1,0 +1,20 @@
+package store
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// flushData flushes the content and size of file, but not its timestamps.
+func flushData(file *os.File) error { return unix.Fdatasync(int(file.Fd())) }
+
+// setDirect switches direct I/O for file on or off.
+func setDirect(file *os.File, isDirect bool) error {
+	flags := 0
+	if isDirect {
+		flags = unix.O_DIRECT
+	}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
+	return err
+}
