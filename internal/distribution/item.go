@@ -11,7 +11,7 @@ import (
 )
 
 // formatVersion is the first byte of every item and of every batch of requests.
-const formatVersion = 2
+const formatVersion = 3
 
 // maxPartBytes limits the size of a part that arrives in chunks.
 const maxPartBytes = 32 << 20
@@ -79,6 +79,8 @@ type item struct {
 	newest uint64
 	// shed are the video tracks that the sender does not deliver at present.
 	shed media.TrackSet
+	// withdrawn are the video tracks that it still delivers and will soon stop.
+	withdrawn media.TrackSet
 }
 
 func (i *item) has(flag itemFlags) bool { return i.flags&flag != 0 }
@@ -98,7 +100,7 @@ func (i *item) encode() []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, i.sentAt)
 	if i.hasPosition() {
 		buffer = binary.AppendVarint(buffer, int64(i.Index-i.oldest))
-		buffer = append(binary.AppendVarint(buffer, int64(i.Index-i.newest)), byte(i.shed))
+		buffer = append(binary.AppendVarint(buffer, int64(i.Index-i.newest)), byte(i.shed), byte(i.withdrawn))
 	}
 	return buffer
 }
@@ -121,7 +123,7 @@ func decodeItem(header []byte) (item, error) {
 	if decoded.hasPosition() {
 		decoded.oldest = decoded.Index - uint64(reader.ReadVarint())
 		decoded.newest = decoded.Index - uint64(reader.ReadVarint())
-		decoded.shed = media.TrackSet(reader.ReadUint8())
+		decoded.shed, decoded.withdrawn = media.TrackSet(reader.ReadUint8()), media.TrackSet(reader.ReadUint8())
 	}
 	if decoded.offset > maxPartBytes {
 		reader.Fail(fmt.Errorf("offset %d exceeds %d", decoded.offset, maxPartBytes))

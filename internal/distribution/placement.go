@@ -18,6 +18,9 @@ const (
 	placementDwell = 30 * time.Second
 	// moveTimeout ends a move that no part confirms, as when the host pauses.
 	moveTimeout = 2 * time.Second
+	// withdrawalTime is how long a watched rendition continues after a cap
+	// excludes it, so that its viewers reach a keyframe of a lower one.
+	withdrawalTime = 4500 * time.Millisecond
 )
 
 // placement is the cut of a stream on an edge node.
@@ -27,6 +30,8 @@ type placement struct {
 	active, target plan.Assignment
 	moveIndex      uint64
 	movedAt        time.Time
+	// withdrawn are the capped tracks that continue until withdrawalTime after movedAt.
+	withdrawn media.TrackSet
 	// leftAt has the time at which the stream last left each cut.
 	leftAt [plan.CutCount]time.Time
 }
@@ -51,6 +56,9 @@ func (s *stream) isFedByRelay() bool {
 func (s *stream) updatePlacement(now time.Time) {
 	if s.hub.Tier != TierEdge {
 		return
+	}
+	if s.withdrawn &= s.demanded; now.Sub(s.movedAt) > withdrawalTime {
+		s.withdrawn = 0
 	}
 	if s.moveIndex != 0 {
 		if now.Sub(s.movedAt) > moveTimeout {
@@ -92,7 +100,11 @@ func (s *stream) finishMove() {
 	if s.target.Cut != s.active.Cut {
 		s.leftAt[s.active.Cut] = time.Now()
 	}
-	s.active, s.moveIndex = s.target, 0
+	wasCapped := s.getCapped()
+	s.active, s.moveIndex, s.withdrawn = s.target, 0, 0
+	if s.active.RenditionCap != plan.AudioOnly {
+		s.withdrawn = s.getCapped() &^ wasCapped & s.demanded
+	}
 	s.hub.warmUpCount.Add(-1)
 	s.hub.metrics.moves.Inc()
 }
@@ -112,5 +124,8 @@ func (s *stream) getCapped() media.TrackSet {
 		return 0
 	}
 	_, capped := s.filterRenditions(s.active)
-	return capped
+	return capped &^ s.withdrawn
 }
+
+// getWithdrawn returns the renditions that still arrive and that viewers should leave.
+func (s *stream) getWithdrawn() media.TrackSet { return s.withdrawn | s.upstreamWithdrawn }

@@ -96,7 +96,7 @@ func (s *stream) newSubscriberItem(sub *subscriber, itemType itemType, r *row, t
 	result.oldest = max(s.getWindowStart(s.hub.Config.MaxContentAge+windowMargin), sub.windowStart)
 	if sub.mode == modeFull {
 		result.flags |= flagFull
-		result.shed = s.getShed() | sub.suspended
+		result.shed, result.withdrawn = s.getShed()|sub.suspended, s.getWithdrawn()
 	}
 	if sub.peer.isFull() {
 		result.flags |= flagCongested

@@ -61,7 +61,7 @@ func (s *stream) receivePosition(src *source, received *item) {
 	if src == nil || src != s.primary || !received.has(flagFull) {
 		return
 	}
-	s.upstreamShed = received.shed
+	s.upstreamShed, s.upstreamWithdrawn = received.shed, received.withdrawn
 	if !s.isWarm && (s.warmIndex == 0 || received.has(flagBackfill)) {
 		s.warmIndex = max(s.warmIndex, received.newest)
 	}

@@ -63,6 +63,7 @@ type upstream struct {
 	// upstreamShed are the video tracks that the primary says it does not
 	// deliver, and starved those that it has failed to deliver without saying so.
 	upstreamShed, starved media.TrackSet
+	upstreamWithdrawn     media.TrackSet
 
 	switchedAt, nextProbeAt time.Time
 	dwell                   time.Duration

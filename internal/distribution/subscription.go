@@ -42,9 +42,9 @@ type Subscription struct {
 	channel string
 	sink    Sink
 	// serial orders the subscriptions of a hub. The newest one of a channel is served.
-	serial      int64
-	available   atomic.Uint32
-	viewerCount atomic.Int64
+	serial               int64
+	available, reachable atomic.Uint32
+	viewerCount          atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// demand has no ViewerCount.
@@ -100,9 +100,13 @@ func (s *Subscription) Backfill(track media.Track, fromIndex uint64) {
 	})
 }
 
-// Available returns the video tracks that are neither shed nor excluded by the
-// rendition cap. It changes right before a PutEntry.
+// Available returns the video tracks that viewers may choose. It changes right before a PutEntry.
 func (s *Subscription) Available() media.TrackSet { return media.TrackSet(s.available.Load()) }
+
+// Reachable returns the video tracks that arrive if they are demanded. Besides
+// those that are Available, it has any that a new rendition cap excludes, for
+// as long as their viewers need to leave them. It changes with Available.
+func (s *Subscription) Reachable() media.TrackSet { return media.TrackSet(s.reachable.Load()) }
 
 // Close ends the subscription. Calls of the Sink end shortly afterwards.
 func (s *Subscription) Close() {
@@ -186,7 +190,9 @@ func (s *stream) deliverRows() {
 		if err != nil {
 			s.hub.reportInvalid(s.channel, err)
 		}
-		local.subscription.available.Store(uint32(getAvailable(stage.ListRenditions(r.entry), r.shed, s.demanded)))
+		renditions := stage.ListRenditions(r.entry)
+		local.subscription.reachable.Store(uint32(renditions &^ r.shed))
+		local.subscription.available.Store(uint32(getAvailable(renditions, r.shed|s.getWithdrawn(), s.demanded)))
 		sink.PutEntry(r.entry, audio)
 		for track := range local.demand.Playlists.All() {
 			if r.playlists != nil && r.playlists[track].Gzip != nil {
