@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -30,11 +32,24 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"skip tentative slots in repair", "repair.go", "if message.hasFlag(flagIncomplete) {", "if false {"},
 }
 
+// runSimulationProcess runs TestSimulation without the race detector, which has
+// nothing to find in it and makes it ten times slower.
+func runSimulationProcess(t *testing.T, scheduleCount int, buildFlags ...string) ([]byte, error) {
+	if testing.Short() {
+		t.Skip("compiles the package again")
+	}
+	arguments := slices.Concat([]string{"test", "-race=false", "-vet=off"}, buildFlags)
+	arguments = append(arguments, "-run", "^TestSimulation$", ".", "-schedules", strconv.Itoa(scheduleCount))
+	return exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+}
+
+func TestSimulationOfManySchedules(t *testing.T) {
+	output, err := runSimulationProcess(t, 3000)
+	require.NoError(t, err, "%s", output)
+}
+
 // TestSimulationCatchesPlantedBugs compiles the package with each bug and requires a safety violation.
 func TestSimulationCatchesPlantedBugs(t *testing.T) {
-	if testing.Short() {
-		t.Skip("compiles the package once for each bug")
-	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
@@ -47,8 +62,7 @@ func TestSimulationCatchesPlantedBugs(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
-			arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-run", "^TestSimulation$", ".", "-schedules", "50000"}
-			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+			output, _ := runSimulationProcess(t, 50_000, "-overlay", overlayPath)
 			_, violation, found := strings.Cut(string(output), "replay with ")
 			require.True(t, found, "the simulation missed the bug: %s", output)
 			violation, _, _ = strings.Cut(violation, "\n")

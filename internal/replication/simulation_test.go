@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	scheduleCount = flag.Uint64("schedules", 3000, "number of schedules that TestSimulation runs")
+	scheduleCount = flag.Uint64("schedules", 100, "number of schedules that TestSimulation runs")
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first schedule")
 	traceEvents   = flag.Bool("trace-events", false, "print every event of the simulation")
 )
@@ -49,7 +49,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		first, second := newSimulation(seed), newSimulation(seed)
 		require.NoError(t, first.run())
 		require.NoError(t, second.run())

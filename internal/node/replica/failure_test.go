@@ -129,9 +129,9 @@ func TestLostQuorumStartsAGeneration(t *testing.T) {
 
 func (f *fixture) waitForReplicas(expected ...string) {
 	f.Helper()
-	require.Eventually(f, func() bool {
+	f.waitUntil(func() bool {
 		return slices.Equal(f.getChannel().Replicas, expected) && f.getChannel().ProposedReplicas == nil
-	}, replacementDelay+testTimeout, pollInterval)
+	})
 }
 
 func TestDrainedOriginIsReplacedWithItsHistory(t *testing.T) {
@@ -159,6 +159,17 @@ func TestLostReplicaIsReplaced(t *testing.T) {
 	origin := f.acquire("a")
 	f.publish(origin, 50)
 	f.cluster.Stop("b")
+	for _, service := range []*Service{f.services["a"], f.services["c"]} {
+		f.waitUntil(func() bool {
+			service.mutex.Lock()
+			defer service.unlock()
+			isSilent := service.getSilence("b") > 0
+			if isSilent {
+				service.peers["b"].silentSince = time.Now().Add(-replacementDelay)
+			}
+			return isSilent
+		})
+	}
 	f.waitForReplicas("a", "d", "c")
 	f.cluster.Stop("c")
 	f.publish(origin, 5)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -22,6 +23,14 @@ const (
 	testTimeout  = 20 * time.Second
 	pollInterval = 5 * time.Millisecond
 )
+
+// TestMain prefers a memory file system, since an origin on a busy disk hands over by design.
+func TestMain(m *testing.M) {
+	if info, err := os.Stat("/dev/shm"); err == nil && info.IsDir() && os.Getenv("TMPDIR") == "" {
+		os.Setenv("TMPDIR", "/dev/shm")
+	}
+	m.Run()
+}
 
 // fixture is a cluster of regional nodes, a reader and an in-memory registry.
 type fixture struct {
