@@ -16,6 +16,8 @@ The promises are sentences, and several of their terms ("healthy", "no path", "w
 | One content for ever | Every part against a 12.8 s ring shared by a process's viewers, and a sample across shards and against the read-back | Every hash for the whole run: 40,000 a second at full load, in every shard |
 | Bitrate that a capped link allows | The best rendition at which all channels expected to cross it fit | An optimal mix of renditions would be higher for popular channels, so the share is somewhat generous on capped links |
 
+`P4.video_return` is stricter than the promise's words. It counts from when the lowest rendition has a path, and delay or loss alone always leaves one, so video that stays away through such a fault is a violation even if it returns soon after the fault ends. That reading found a publisher that took a longer route for a queue, so it stayed.
+
 ## Mistakes in the checker
 
 Each was found because it reported a violation that the record did not support.
@@ -23,6 +25,8 @@ Each was found because it reported a violation that the record did not support.
 - It remembered 16 gap signals. An edge signals a long gap one part at a time, so the first signals were gone when video returned, and the gap was reported as an unsignalled skip. Adjacent signals now merge.
 - It ignored composition offsets. When a cut falls between two frames, as at 15 fps with 32 kHz audio, it reported video 67 ms out of sync.
 - It counted video that resumed after audio-only as a skip, on top of the audio-only samples. A skip is now a jump that is longer than the pause before it.
+
+A run that showed 1,957 parts with two contents was the experiment's fault: the binary was replaced during it, and a restarted node spoke a changed wire format. It did show that the format's version had not been raised.
 
 One check was too lax: any host event excused missing or repeated frames near it. Now a suspension excuses only missing frames, a second publisher both, and a reconnect nothing.
 

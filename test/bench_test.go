@@ -42,7 +42,7 @@ func TestBenchFailsWhenAudioDrifts(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "drift.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(`
 warmup: 2s
-duration: 10s
+duration: 12s
 disabled_safeguards: [audio_clock]
 channels: [{count: 1, events: [{at: 3s, for: 3s, action: suspend, tracks: [video]}]}]
 viewers: [{count: 2}]

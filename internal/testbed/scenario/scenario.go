@@ -156,6 +156,8 @@ type Cohort struct {
 	Popularity Popularity `json:"popularity"`
 	// Sites are the names of edge sites or regions. The default is every site.
 	Sites []string `json:"sites,omitempty"`
+	// MinDelay is the lowest playout delay. Zero means the viewer's default.
+	MinDelay time.Duration `json:"min_delay"`
 	// AcceptSteering allows a healthy site to redirect a join, to save backhaul.
 	AcceptSteering bool `json:"accept_steering"`
 	// SingleSite keeps each viewer from reaching any site but its own.
