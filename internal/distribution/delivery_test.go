@@ -22,27 +22,25 @@ const directDelay = 2*regionDelay + time.Millisecond + backhaulDelay
 
 func TestEveryCutDeliversIdenticalBytesWithoutExtraDelay(t *testing.T) {
 	for cut := range plan.Cut(plan.CutCount) {
-		t.Run(fmt.Sprint("cut ", cut), func(t *testing.T) {
-			simulate(t, 1, func(s *simulation) {
-				h := s.startHost(testChannel)
-				s.setAssignment(plan.Assignment{Cut: cut}, false)
-				time.Sleep(8 * time.Second)
-				first := h.newest.Load()
-				v := s.startViewer("d-edge-0", testChannel, topDemand)
-				time.Sleep(5 * time.Second)
+		simulateCase(t, fmt.Sprint("cut ", cut), 1, func(s *simulation) {
+			h := s.startHost(testChannel)
+			s.setAssignment(plan.Assignment{Cut: cut}, false)
+			time.Sleep(8 * time.Second)
+			first := h.newest.Load()
+			v := s.startViewer("d-edge-0", testChannel, topDemand)
+			time.Sleep(5 * time.Second)
 
-				v.requireComplete(topTrack, first, h.newest.Load()-1, steadyPause)
-				require.LessOrEqual(t, v.getMaxAge(topTrack, first+3), directDelay+time.Millisecond)
-				require.Contains(t, v.playlists, h.newest.Load()-1)
-				relay := s.getPrimary(TierEdge, "d-edge-0")
-				counts := s.getLinkSnapshot(relay, "d-edge-0").itemCounts
-				require.Equal(t, cut < plan.CutAfterPackage, counts[itemPrefix] > 0, "prefixes on the backhaul")
-				require.Equal(t, cut == plan.CutAllRegional, counts[itemPlaylist] > 0, "playlists on the backhaul")
-				report := s.getReport(TierEdge, "d-edge-0").Channels[testChannel]
-				require.Equal(t, relay, report.Upstream)
-				require.Equal(t, cut, report.Active.Cut)
-				require.InEpsilon(t, 40*partSizes[topTrack], report.Bitrates[topTrack], 0.02)
-			})
+			v.requireComplete(topTrack, first, h.newest.Load()-1, steadyPause)
+			require.LessOrEqual(t, v.getMaxAge(topTrack, first+3), directDelay+time.Millisecond)
+			require.Contains(t, v.playlists, h.newest.Load()-1)
+			relay := s.getPrimary(TierEdge, "d-edge-0")
+			counts := s.getLinkSnapshot(relay, "d-edge-0").itemCounts
+			require.Equal(t, cut < plan.CutAfterPackage, counts[itemPrefix] > 0, "prefixes on the backhaul")
+			require.Equal(t, cut == plan.CutAllRegional, counts[itemPlaylist] > 0, "playlists on the backhaul")
+			report := s.getReport(TierEdge, "d-edge-0").Channels[testChannel]
+			require.Equal(t, relay, report.Upstream)
+			require.Equal(t, cut, report.Active.Cut)
+			require.InEpsilon(t, 40*partSizes[topTrack], report.Bitrates[topTrack], 0.02)
 		})
 	}
 }
@@ -103,7 +101,7 @@ func TestShowStartsAtItsFirstPartIfTheLocalFollowerMissedIt(t *testing.T) {
 
 func TestBackfillReachesFiveSecondsBack(t *testing.T) {
 	for _, warmTime := range []time.Duration{0, 2 * time.Second} {
-		simulate(t, 2, func(s *simulation) {
+		simulateCase(t, fmt.Sprint("after ", warmTime), 2, func(s *simulation) {
 			h := s.startHost(testChannel)
 			time.Sleep(10 * time.Second)
 			for _, node := range []string{"d-edge-0", "d-edge-1"} {
@@ -144,8 +142,8 @@ func TestLostReorderedAndDuplicatedMessagesAreRepaired(t *testing.T) {
 		h := s.startHost(testChannel)
 		viewers := []*viewer{s.startViewer("d-edge-0", testChannel, topDemand), s.startViewer("d-edge-1", testChannel, topDemand), s.startViewer("b-edge-0", testChannel, topDemand)}
 		time.Sleep(2 * time.Second)
-		s.setFaults(0.02, 0.05, 150*time.Millisecond)
-		time.Sleep(30 * time.Second)
+		s.setFaults(0.1, 0.05, 150*time.Millisecond)
+		time.Sleep(20 * time.Second)
 		s.setFaults(0, 0, 0)
 		last := h.newest.Load()
 		time.Sleep(3 * time.Second)

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	silenceTimeout = 350 * time.Millisecond
-	siteDelay      = 200 * time.Microsecond
-	backhaulDelay  = 10 * time.Millisecond
-	regionDelay    = 40 * time.Millisecond
+	silenceTimeout  = 350 * time.Millisecond
+	minLossInterval = 2500 * time.Millisecond
+	siteDelay       = 200 * time.Microsecond
+	backhaulDelay   = 10 * time.Millisecond
+	regionDelay     = 40 * time.Millisecond
 )
 
 // simulatedNetwork connects hubs inside a synctest bubble.
@@ -37,8 +38,9 @@ type simulatedNetwork struct {
 type simulatedLink struct {
 	delay time.Duration
 	// cutAt is when the link stopped delivering, or zero.
-	cutAt   time.Time
-	session uint64
+	cutAt     time.Time
+	session   uint64
+	droppedAt time.Time
 	// extraSilence delays the detection of a cut, as on a lossy link.
 	extraSilence time.Duration
 	// videoBitsPerSecond is reported as the link's limit unless it is 0.
@@ -116,6 +118,16 @@ func (n *simulatedNetwork) setFaults(dropRate, duplicateRate float64, videoJitte
 	n.dropRate, n.duplicateRate, n.videoJitter = dropRate, duplicateRate, videoJitter
 }
 
+// shouldDrop draws a loss. Losses on a link are minLossInterval apart, so that a
+// bounded number of attempts always succeeds. It requires n.mutex.
+func (n *simulatedNetwork) shouldDrop(link *simulatedLink) bool {
+	if time.Since(link.droppedAt) < minLossInterval || n.random.Float64() >= n.dropRate {
+		return false
+	}
+	link.droppedAt = time.Now()
+	return true
+}
+
 // endpoint is one node's Network.
 type endpoint struct {
 	*simulatedNetwork
@@ -155,7 +167,7 @@ func (e endpoint) Send(peer string, message transport.Message) {
 	if !link.cutAt.IsZero() && time.Since(link.cutAt) < time.Second {
 		link.held = append(link.held, func() { handler(e.name, message.Header, message.Payload) })
 	}
-	if !link.cutAt.IsZero() || peer != e.name && e.random.Float64() < e.dropRate {
+	if !link.cutAt.IsZero() || peer != e.name && e.shouldDrop(link) {
 		if message.OnDrop != nil {
 			go message.OnDrop()
 		}

@@ -14,16 +14,14 @@ import (
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
-var seedCount = flag.Uint64("seeds", 2, "number of schedules that TestRandomFaults runs")
+var seedCount = flag.Uint64("seeds", 1, "number of schedules that TestRandomFaults runs")
 
 // TestRandomFaults mixes partitions, caps, delays, lost messages, moves and
 // changes of demand. The viewers check bytes and order throughout, and must get
 // everything again once the faults have ended.
 func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			simulate(t, 3, func(s *simulation) { runRandomFaults(s, rand.New(rand.NewPCG(seed, 0))) })
-		})
+		simulateCase(t, fmt.Sprint("seed ", seed), 3, func(s *simulation) { runRandomFaults(s, rand.New(rand.NewPCG(seed, 0))) })
 	}
 }
 

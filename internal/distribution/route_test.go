@@ -22,23 +22,21 @@ func TestSilentFailuresLoseNoPart(t *testing.T) {
 		"regional site": func(*simulation, string) []string { return []string{"d-0", "d-1"} },
 	}
 	for name, list := range listLost {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, 3, func(s *simulation) {
-				h := s.startHost(testChannel)
-				owner, other := s.findOwner("d")
-				v := s.startViewer(other, testChannel, topDemand)
-				time.Sleep(8 * time.Second)
-				relay, lost := s.getPrimary(TierEdge, owner), list(s, owner)
-				s.setIsolated(true, lost...)
-				time.Sleep(5 * time.Second)
-				v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause)
+		simulateCase(t, name, 3, func(s *simulation) {
+			h := s.startHost(testChannel)
+			owner, other := s.findOwner("d")
+			v := s.startViewer(other, testChannel, topDemand)
+			time.Sleep(8 * time.Second)
+			relay, lost := s.getPrimary(TierEdge, owner), list(s, owner)
+			s.setIsolated(true, lost...)
+			time.Sleep(5 * time.Second)
+			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause)
 
-				s.setIsolated(false, lost...)
-				time.Sleep(20 * time.Second)
-				v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause)
-				require.Equal(t, owner, s.getPrimary(TierEdge, other), "the route returns")
-				require.Equal(t, relay, s.getPrimary(TierEdge, owner), "the route returns")
-			})
+			s.setIsolated(false, lost...)
+			time.Sleep(20 * time.Second)
+			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause)
+			require.Equal(t, owner, s.getPrimary(TierEdge, other), "the route returns")
+			require.Equal(t, relay, s.getPrimary(TierEdge, owner), "the route returns")
 		})
 	}
 }
@@ -118,21 +116,19 @@ func TestSlowOrNarrowLinksAreBypassed(t *testing.T) {
 	}
 	for name, impair := range impairments {
 		for _, tier := range []Tier{TierRelay, TierEdge} {
-			t.Run(fmt.Sprint(name, " link to the ", tier), func(t *testing.T) {
-				simulate(t, 1, func(s *simulation) {
-					h := s.startHost(testChannel)
-					v := s.startViewer("d-edge-0", testChannel, topDemand)
-					time.Sleep(5 * time.Second)
-					receiver := map[Tier]string{TierEdge: "d-edge-0", TierRelay: s.getPrimary(TierEdge, "d-edge-0")}[tier]
-					sender := s.getPrimary(tier, receiver)
-					s.updateLink(sender, receiver, impair)
-					time.Sleep(4 * time.Second)
-					require.NotEqual(t, sender, s.getPrimary(tier, receiver))
-					first := h.newest.Load()
-					time.Sleep(15 * time.Second)
-					v.requireComplete(topTrack, first, h.newest.Load()-1, partDuration+300*time.Millisecond)
-					require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+regionDelay)
-				})
+			simulateCase(t, fmt.Sprint(name, " link to the ", tier), 1, func(s *simulation) {
+				h := s.startHost(testChannel)
+				v := s.startViewer("d-edge-0", testChannel, topDemand)
+				time.Sleep(5 * time.Second)
+				receiver := map[Tier]string{TierEdge: "d-edge-0", TierRelay: s.getPrimary(TierEdge, "d-edge-0")}[tier]
+				sender := s.getPrimary(tier, receiver)
+				s.updateLink(sender, receiver, impair)
+				time.Sleep(4 * time.Second)
+				require.NotEqual(t, sender, s.getPrimary(tier, receiver))
+				first := h.newest.Load()
+				time.Sleep(15 * time.Second)
+				v.requireComplete(topTrack, first, h.newest.Load()-1, partDuration+300*time.Millisecond)
+				require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+regionDelay)
 			})
 		}
 	}
@@ -140,32 +136,30 @@ func TestSlowOrNarrowLinksAreBypassed(t *testing.T) {
 
 func TestDrainHandsOverWithoutDelay(t *testing.T) {
 	for _, tier := range []Tier{TierReplica, TierRelay, TierEdge} {
-		t.Run(string(tier), func(t *testing.T) {
-			simulate(t, 3, func(s *simulation) {
-				h := s.startHost(testChannel)
-				owner, other := s.findOwner("d")
-				v := s.startViewer(other, testChannel, topDemand)
-				time.Sleep(5 * time.Second)
-				first, relay := h.newest.Load(), s.getPrimary(TierEdge, owner)
-				leaving := map[Tier]string{TierEdge: owner, TierRelay: relay, TierReplica: s.getPrimary(TierRelay, relay)}[tier]
-				h.origin.Store(1)
-				time.Sleep(partDuration)
-				ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-				defer cancel()
-				s.hubs[tier][leaving].Drain(ctx)
-				require.NoError(t, ctx.Err())
-				s.setIsolated(true, leaving)
-				time.Sleep(3 * time.Second)
-				v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
-				require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+regionDelay)
-			})
+		simulateCase(t, string(tier), 3, func(s *simulation) {
+			h := s.startHost(testChannel)
+			owner, other := s.findOwner("d")
+			v := s.startViewer(other, testChannel, topDemand)
+			time.Sleep(5 * time.Second)
+			first, relay := h.newest.Load(), s.getPrimary(TierEdge, owner)
+			leaving := map[Tier]string{TierEdge: owner, TierRelay: relay, TierReplica: s.getPrimary(TierRelay, relay)}[tier]
+			h.origin.Store(1)
+			time.Sleep(partDuration)
+			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+			defer cancel()
+			s.hubs[tier][leaving].Drain(ctx)
+			require.NoError(t, ctx.Err())
+			s.setIsolated(true, leaving)
+			time.Sleep(3 * time.Second)
+			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
+			require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+regionDelay)
 		})
 	}
 }
 
 func TestOutageResumesAtTheLiveEdge(t *testing.T) {
 	for _, outage := range []time.Duration{5 * time.Second, 20 * time.Second} {
-		simulate(t, 1, func(s *simulation) {
+		simulateCase(t, outage.String(), 1, func(s *simulation) {
 			h := s.startHost(testChannel)
 			v := s.startViewer("d-edge-0", testChannel, topDemand)
 			time.Sleep(5 * time.Second)

@@ -59,6 +59,7 @@ type simulation struct {
 
 // simulate runs test in virtual time, with edgeCount nodes in each site.
 func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var membership cluster.Membership
 		for _, region := range []string{"a", "b", "c", "d"} {
@@ -88,6 +89,11 @@ func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
 		}
 		test(s)
 	})
+}
+
+// simulateCase is simulate in a subtest.
+func simulateCase(t *testing.T, name string, edgeCount int, test func(*simulation)) {
+	t.Run(name, func(t *testing.T) { simulate(t, edgeCount, test) })
 }
 
 func (s *simulation) startHub(tier Tier, node cluster.Node) {
