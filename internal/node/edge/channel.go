@@ -109,8 +109,8 @@ func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 		}
 	}
 	c.next.window = append(slices.Clip(c.trimWindow(now)), added)
-	c.next.reachable = c.subscription.Available().With(media.TrackAudio).With(media.TrackSlate)
-	c.next.available = c.next.reachable &^ c.absences.update(entry)
+	c.next.reachable = c.subscription.Reachable().With(media.TrackAudio).With(media.TrackSlate)
+	c.next.available = c.subscription.Available().With(media.TrackAudio).With(media.TrackSlate) &^ c.absences.update(entry)
 	if c.next.demandedTracks == 0 {
 		c.observeReady(added, now)
 	}

@@ -51,6 +51,7 @@ type fakeSource struct {
 func (s *fakeSource) subscribe(string, feed.Sink) subscription { return s }
 func (s *fakeSource) IsUpstreamReachable() bool                { return !s.isUnreachable.Load() }
 func (s *fakeSource) Available() media.TrackSet                { return ^media.TrackSet(s.shedTracks.Load()) }
+func (s *fakeSource) Reachable() media.TrackSet                { return s.Available() }
 func (s *fakeSource) SetDemand(demand feed.Demand)             { s.withLock(func() { s.demand = demand }) }
 func (s *fakeSource) Close()                                   { s.withLock(func() { s.isClosed = true }) }
 

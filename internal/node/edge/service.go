@@ -48,6 +48,7 @@ type subscription interface {
 	SetDemand(feed.Demand)
 	Backfill(track media.Track, fromIndex uint64)
 	Available() media.TrackSet
+	Reachable() media.TrackSet
 	Close()
 }
 

@@ -23,8 +23,9 @@ type view struct {
 	requestedFrom [media.TrackCount]uint64
 	// demandedTracks and demandedPlaylists are the feed's demand.
 	demandedTracks, demandedPlaylists media.TrackSet
-	// reachable has the tracks that can reach the site. available omits those
-	// of them that the host is not delivering, and is what viewers are told.
+	// reachable has the tracks that can reach the site. available is what
+	// viewers are told: it omits those that are about to be capped, and those
+	// that the host is not delivering.
 	reachable, available media.TrackSet
 	// isWarm is true once the window has caught up with the feed's backlog.
 	isWarm bool
