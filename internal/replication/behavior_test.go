@@ -119,6 +119,13 @@ func TestAdoptedReplicaSetSurvivesARestartOfBothRetainedReplicas(t *testing.T) {
 	require.False(t, s.getStatus("c").CaughtUp)
 }
 
+func TestFollowerWithASlowDiskStillAnnouncesEntries(t *testing.T) {
+	s := startQuietStream(t)
+	s.findNode("c").slowUntil = time.Hour
+	s.advance(5 * time.Second)
+	require.GreaterOrEqual(t, s.findNode("c").lastAnnouncedIndex+2, s.getStatus("a").Top.Index)
+}
+
 func TestShedVideoIsSavedLaterAlsoAfterAHandover(t *testing.T) {
 	for _, successor := range []string{"", "c"} {
 		s := startQuietStream(t)

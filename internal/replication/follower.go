@@ -39,12 +39,23 @@ func (s *stream) handleAccept(from *peer, message *Message) {
 		return
 	}
 	state, record := &s.follower, message.Records[0]
-	state.savedIndex = max(state.savedIndex, message.index)
+	s.learnSavedIndex(message.index)
 	position, found := slices.BinarySearchFunc(state.parked, record.Slot, func(r Record, slot Slot) int { return compareSlots(r.Slot, slot) })
 	if !found {
 		state.parked = slices.Insert(state.parked, position, record)
 	}
 	s.acceptParked()
+}
+
+// learnSavedIndex also reports the entries that the other follower has saved
+// while they wait for this node's disk, so a slow disk does not hold up audio.
+func (s *stream) learnSavedIndex(savedIndex uint64) {
+	for index := max(savedIndex, s.follower.savedIndex+LiveWindow) - LiveWindow; index < savedIndex; index++ {
+		if pending := s.log.pending[Slot{Index: index}]; pending != nil && pending.Saved {
+			s.machine.effects.OnSaved(s.id, pending.Record)
+		}
+	}
+	s.follower.savedIndex = max(s.follower.savedIndex, savedIndex)
 }
 
 // acceptParked accepts the proposals whose parent is saved.

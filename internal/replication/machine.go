@@ -20,7 +20,7 @@ type Effects interface {
 	Write(write Write) bool
 	// OnHeld reports a record in the live window, with its payload.
 	OnHeld(stream StreamID, record Record)
-	// OnSaved reports that two replicas have flushed a slot in the live window.
+	// OnSaved reports that two replicas have flushed a slot in the live window. It may repeat.
 	OnSaved(stream StreamID, record Record)
 	// OnDurable reports that the origin has also flushed the fact that a slot is
 	// saved, so each of the two replicas can serve it without the other.

@@ -19,10 +19,11 @@ type simulatedNode struct {
 	name  string
 	links map[string]*simulatedLink
 	// disk and unflushed have the index log and the media log.
-	disk, unflushed             [2][]Write
-	directory                   Config
-	monotonicOffset, wallOffset time.Duration
-	pausedUntil, fullUntil      time.Duration
+	disk, unflushed                   [2][]Write
+	directory                         Config
+	monotonicOffset, wallOffset       time.Duration
+	lastAnnouncedIndex                uint64
+	pausedUntil, fullUntil, slowUntil time.Duration
 
 	// machine is nil while the node is down.
 	machine *Machine
@@ -211,7 +212,7 @@ func (n *simulatedNode) Write(write Write) bool {
 
 func (n *simulatedNode) scheduleFlush(log int) {
 	machine, count := n.machine, len(n.unflushed[log])
-	n.schedule(n.drawDelay(n.maxFlushDelay)+max(0, n.pausedUntil-n.now), func() {
+	n.schedule(n.drawDelay(n.maxFlushDelay)+max(0, n.pausedUntil-n.now, n.slowUntil-n.now), func() {
 		if n.machine != machine {
 			return
 		}
@@ -231,5 +232,9 @@ func (n *simulatedNode) scheduleFlush(log int) {
 func (n *simulatedNode) OnHeld(StreamID, Record) {}
 func (n *simulatedNode) OnStatusChange(StreamID) {}
 
-func (n *simulatedNode) OnSaved(_ StreamID, record Record)   { n.checkAnnouncement(n, &record) }
+func (n *simulatedNode) OnSaved(_ StreamID, record Record) {
+	n.lastAnnouncedIndex = max(n.lastAnnouncedIndex, record.Index)
+	n.checkAnnouncement(n, &record)
+}
+
 func (n *simulatedNode) OnDurable(_ StreamID, record Record) { n.checkAnnouncement(n, &record) }

@@ -209,7 +209,7 @@ var allFaults = []func(*simulation){
 	(*simulation).crashReplica, (*simulation).crashAll, (*simulation).loseDisk, (*simulation).loseDisk,
 	(*simulation).replaceReplica, (*simulation).cutLink, (*simulation).delayLink, (*simulation).isolateReplica,
 	(*simulation).pauseReplica, (*simulation).misleadDetector, (*simulation).stepClock, (*simulation).fillDisk,
-	(*simulation).moveHost, (*simulation).handOver, (*simulation).capLinks,
+	(*simulation).moveHost, (*simulation).handOver, (*simulation).capLinks, (*simulation).stallDisk,
 }
 
 func (s *simulation) drawOutage() time.Duration {
@@ -305,6 +305,8 @@ func (s *simulation) stepClock() {
 	node.monotonicOffset += s.drawOutage()
 	node.wallOffset += s.drawDelay(2*time.Hour) - time.Hour
 }
+
+func (s *simulation) stallDisk() { s.chooseReplica().slowUntil = s.now + s.drawOutage() }
 
 func (s *simulation) fillDisk() { s.chooseReplica().fullUntil = s.now + s.drawOutage() }
 

@@ -45,7 +45,7 @@ type Observer interface {
 	// OnPart reports a part that this node holds and that may not be saved.
 	OnPart(part media.Part, epoch uint64)
 	// OnSaved reports a saved part, after its OnPart if there is one. A follower
-	// may miss parts, or report them out of order.
+	// may miss parts, or report them twice or out of order.
 	OnSaved(notice media.SaveNotice)
 }
 
