@@ -53,7 +53,7 @@ func (g *detourGuard) getRegion(region string) *regionLink {
 
 // observeLink records a queue on the link from a regional node of region.
 func (g *detourGuard) observeLink(region string, state *peerState, now time.Time) {
-	if state.Alive && (state.MinRTT > 0 && state.RTT > state.MinRTT+queueThreshold || state.quietFor > suspectTimeout) {
+	if state.hasQueue() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.getRegion(region).queuedAt = now

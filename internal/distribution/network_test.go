@@ -38,9 +38,11 @@ type simulatedNetwork struct {
 type simulatedLink struct {
 	delay time.Duration
 	// cutAt is when the link stopped delivering, or zero.
-	cutAt     time.Time
-	session   uint64
-	droppedAt time.Time
+	cutAt   time.Time
+	session uint64
+	// queueDelay is added to the round trip that both ends measure.
+	queueDelay time.Duration
+	droppedAt  time.Time
 	// extraSilence delays the detection of a cut, as on a lossy link.
 	extraSilence time.Duration
 	// videoBitsPerSecond is reported as the link's limit unless it is 0.
@@ -150,6 +152,8 @@ func (e endpoint) Peer(name string) transport.PeerStatus {
 	status := transport.PeerStatus{
 		Name: name, Alive: true, Session: link.session, LastHeard: time.Now(), RTT: 2 * link.delay, VideoBitsPerSecond: math.MaxInt64,
 	}
+	status.MinRTT = status.RTT
+	status.RTT += link.queueDelay + e.getLinkSnapshot(name, e.name).queueDelay
 	if !link.cutAt.IsZero() {
 		status.LastHeard, status.Silent = link.cutAt, time.Since(link.cutAt) > silenceTimeout+link.extraSilence
 		status.Alive = !status.Silent

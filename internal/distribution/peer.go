@@ -69,6 +69,11 @@ func (s *peerState) isStable(now time.Time) bool {
 	return !s.Silent && now.Sub(s.failedAt) >= s.returnDelay
 }
 
+// hasQueue reports whether the link is much slower than it has been, or has stalled.
+func (s *peerState) hasQueue() bool {
+	return s.Alive && (s.MinRTT > 0 && s.RTT > s.MinRTT+queueThreshold || s.quietFor > suspectTimeout)
+}
+
 // isFull reports whether the link to the peer has no room for backfill or repair.
 func (p *peer) isFull() bool { return p.state.Load().Congested && !p.hasSpareRate.Load() }
 

@@ -65,6 +65,12 @@ func (s *stream) publishSlot(r *row, track media.Track, isNewPart bool) {
 		case track == media.TrackIndex && sub.mode == modeFull && sub.floors[track] == 0:
 			s.startIndexTrack(sub)
 		case !sub.covers(track, r.index):
+		case sub.mode != modeFull && (sub.peer.isFull() || sub.peer.state.Load().hasQueue()):
+			// Another source feeds the subscriber, perhaps through the same
+			// bottleneck. One notice a segment reports the state of the link.
+			if track == media.TrackIndex && current.isSaved && current.part.Entry().PartInSegment == 0 {
+				s.send(sub.peer, s.newSubscriberItem(sub, itemNotice, r, track), nil)
+			}
 		case sub.carries(track) && (isNewPart || !current.isEarly):
 			s.sendPart(sub, r, track, 0)
 		case track == media.TrackIndex, current.isSaved && (sub.mode != modeFull || sub.carries(track)):

@@ -85,7 +85,7 @@ func (s *stream) updateRoute(now time.Time, isRefresh bool) {
 	if s.ensurePrimary(now); s.primary == nil {
 		return
 	}
-	if len(s.sources) > 1 {
+	if s.endNarrowDetour(now); len(s.sources) > 1 {
 		s.compareSources(now)
 	}
 	if s.hub.Tier == TierRelay {
@@ -167,6 +167,27 @@ func (s *stream) switchPrimary(c candidate, reason string, now time.Time) {
 	s.primary, s.switchedAt, s.linkDelay, s.starved = s.ensureSource(c), now, 0, 0
 	s.primary.hasRecord, s.primary.hasVideo, s.primary.missRate = false, false, 0
 	if s.previous == s.primary {
+		s.previous = nil
+	}
+}
+
+// endNarrowDetour returns to this region's own relay or replica, with no probe
+// and no overlap, when a detour runs into congestion: the detour is a second copy
+// of the channel on the links that have no room.
+func (s *stream) endNarrowDetour(now time.Time) {
+	if s.primary.region == s.hub.Self.Region || now.Sub(s.switchedAt) < minPrimaryAge || s.hub.Config.Testing.IsDisabled("detour_guard") {
+		return
+	}
+	position := slices.IndexFunc(s.candidates, func(c candidate) bool { return c.depth == 0 && c.region == s.hub.Self.Region })
+	if position < 0 || !s.hub.detours.isShared(now) || !s.hub.detours.isNarrow(s.primary.region, now) {
+		return
+	}
+	home := s.candidates[position]
+	if src := s.findSource(home.name); src != nil && now.Sub(src.announcedAt) > outageThreshold && s.hub.Tier == TierRelay {
+		return
+	}
+	if p := s.hub.getPeer(home.name); s.isUsable(home, p, now) && p.state.Load().isStable(now) {
+		s.switchPrimary(home, "congestion", now)
 		s.previous = nil
 	}
 }

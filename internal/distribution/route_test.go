@@ -134,6 +134,25 @@ func TestSlowOrNarrowLinksAreBypassed(t *testing.T) {
 	}
 }
 
+func TestDetourEndsWhenTheRegionsLinksAreCapped(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("c-edge-0", testChannel, topDemand)
+		time.Sleep(2 * time.Second)
+		s.updateLink("c-0", "c-edge-0", func(link *simulatedLink) { link.delay = 300 * time.Millisecond })
+		time.Sleep(3 * time.Second)
+		detour := s.getPrimary(TierEdge, "c-edge-0")
+		require.NotEqual(t, "c-0", detour)
+		for _, name := range []string{"a-0", "b-0"} {
+			s.updateLink(name, "c-edge-0", func(link *simulatedLink) { link.videoBitsPerSecond, link.queueDelay = 1, 200*time.Millisecond })
+		}
+		time.Sleep(3 * partDuration)
+		require.Equal(t, "c-0", s.getPrimary(TierEdge, "c-edge-0"))
+		time.Sleep(3 * time.Second)
+		v.requireComplete(topTrack, h.newest.Load()-8, h.newest.Load()-3, time.Second)
+	})
+}
+
 func TestDrainHandsOverWithoutDelay(t *testing.T) {
 	for _, tier := range []Tier{TierReplica, TierRelay, TierEdge} {
 		simulateCase(t, string(tier), 3, func(s *simulation) {
