@@ -167,6 +167,8 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	index, _ := strconv.ParseUint(strings.TrimSuffix(path[len(path)-1], hls.MediaSuffix), 10, 64)
 	var body []byte
 	switch {
+	case request.URL.Path == "/time":
+		body = fmt.Appendf(nil, `{"server_time_us": %d}`, time.Now().UnixMicro())
 	case path[0] == "session":
 		if e.admit != nil && e.admit(writer) {
 			return

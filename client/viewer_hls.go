@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -25,6 +26,10 @@ const (
 	eventMemory = time.Minute
 	// maxUnlistedParts is how far before a playlist's first part a join's keyframe may be.
 	maxUnlistedParts = 8
+	// Playlists carry no server time, so a request for it follows two early ones
+	// and then every clockInterval playlists. It is not reported.
+	clockInterval                   = 60
+	clockRequest  ViewerRequestKind = "time"
 )
 
 // playlistPosition is the value of _HLS_msn and _HLS_part.
@@ -46,8 +51,9 @@ type hlsReader struct {
 	conn   *httpconn.Conn
 	track  Track
 	// pending has the requests whose responses are outstanding, oldest first.
-	pending  []hlsRequest
-	playlist scan.Playlist
+	pending       []hlsRequest
+	playlist      scan.Playlist
+	playlistCount int
 	// position is the end of the last playlist, or at first the viewer's position.
 	position playlistPosition
 	// nextPart is the first part that has not been requested.
@@ -88,6 +94,12 @@ func (r *hlsReader) run(ctx context.Context) error {
 	for len(r.pending) > 0 {
 		request := r.pending[0]
 		r.pending = slices.Delete(r.pending, 0, 1)
+		if request.kind == clockRequest {
+			if err := r.readServerTime(); err != nil {
+				return err
+			}
+			continue
+		}
 		report := ViewerResponse{
 			EdgeURL: r.stream.edge.URL, Kind: request.kind, Track: r.track, Index: request.index,
 			Hinted: request.hinted, Reconnect: true, Requested: request.requested,
@@ -116,6 +128,21 @@ func (r *hlsReader) run(ctx context.Context) error {
 		}
 	}
 	return errShowEnded
+}
+
+func (r *hlsReader) readServerTime() error {
+	response, err := r.conn.ReadResponse()
+	if err != nil {
+		return err
+	}
+	body, err := io.ReadAll(io.LimitReader(response, maxSessionSize))
+	var sample push.Session // GET /time has the same field.
+	if err == nil && json.Unmarshal(body, &sample) == nil && sample.ServerTimeMicroseconds > 0 {
+		r.viewer.update(r.stream, func(now time.Duration) {
+			r.viewer.clock.ObserveServerTime(now, time.UnixMicro(sample.ServerTimeMicroseconds))
+		})
+	}
+	return err
 }
 
 func (r *hlsReader) queueRequest(request hlsRequest, target ...string) {
@@ -214,6 +241,10 @@ func (r *hlsReader) requestParts() (gap ViewerGap) {
 			r.queueRequest(hlsRequest{kind: ViewerRequestInit}, hls.InitURI(r.track, part.InitVersion))
 		}
 		r.requestNextPart(false, part.CaptureTime)
+	}
+	if r.playlistCount++; r.stream.audio && (r.playlistCount == 2 || r.playlistCount%clockInterval == 5) {
+		r.pending = append(r.pending, hlsRequest{kind: clockRequest})
+		r.conn.QueueGet("/time")
 	}
 	if !r.playlist.Ended {
 		r.requestPlaylist(playlistPosition{last.Segment, last.PartInSegment + 1})

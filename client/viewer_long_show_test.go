@@ -2,6 +2,8 @@ package client
 
 import (
 	"math/rand/v2"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,7 +114,8 @@ func (s *longShow) deliver(saved media.Part) {
 func TestAudioAndVideoStayAlignedForEightHours(t *testing.T) {
 	const rejoinInterval = 8 * time.Hour / 1000
 	rejoinCount := 1000
-	if testing.Short() {
+	if build, _ := debug.ReadBuildInfo(); testing.Short() || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		// The simulation has one goroutine, so the race detector only slows it tenfold.
 		rejoinCount = 30
 	}
 	show := &longShow{t: t, start: time.Unix(1_800_000_000, 0), rung: playout.Hold}

@@ -49,6 +49,9 @@ const (
 	safeHeadroom = 1.35
 	maxCredit    = time.Minute
 
+	// One fast audio part allows a probe, but two are needed for reserveTime after
+	// a step down, while the buffer is too short to absorb a probe that fails.
+	reserveTime      = 4 * time.Second
 	minProbeInterval = 600 * time.Millisecond
 	maxProbeInterval = 2400 * time.Millisecond
 
@@ -222,8 +225,11 @@ func (l *Ladder) ObserveAudio(byteCount int, duration time.Duration) {
 // StartProbe reports whether the caller should now fetch a recent part of the
 // Lowest rendition. The caller passes the outcome to ObserveProbe.
 func (l *Ladder) StartProbe(now time.Duration) bool {
-	if l.current != AudioOnly || now < l.nextProbe || l.findLowest(true) == AudioOnly ||
-		l.audioThroughput.count < fastSampleCount || l.audioThroughput.isBelow(float64(l.renditions[l.Lowest()].Bitrate)) {
+	if l.current != AudioOnly || now < l.nextProbe || l.findLowest(true) == AudioOnly || l.audioThroughput.count < fastSampleCount {
+		return false
+	}
+	bitrate := float64(l.renditions[l.Lowest()].Bitrate)
+	if l.audioThroughput.isBelow(bitrate) || now-l.lastSwitch < reserveTime && l.audioThroughput.estimate(fastSampleCount) < bitrate {
 		return false
 	}
 	l.nextProbe = now + maxProbeInterval

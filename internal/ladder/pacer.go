@@ -16,10 +16,10 @@ const (
 	maxTarget = 1380 * time.Millisecond
 	// arrivalMargin is the buffer that is left when the slowest recent part arrives.
 	arrivalMargin = 100 * time.Millisecond
-	// rerouteMargin covers a path that grows at an origin handover. It applies as
+	// rerouteMargin covers the extra round trip of an origin handover. It applies as
 	// far as the delay stays under 1 s.
-	rerouteMargin    = 180 * time.Millisecond
-	maxRerouteTarget = 970 * time.Millisecond
+	rerouteMargin    = 310 * time.Millisecond
+	maxRerouteTarget = 930 * time.Millisecond
 	// The target covers the arrivals in bucketCount periods of bucketDuration, except
 	// the worst period: one late part costs less than a high delay for all of them.
 	bucketDuration = 2 * time.Second

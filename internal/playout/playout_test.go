@@ -53,7 +53,6 @@ func (f *fixture) receive(from, until uint64, age time.Duration, tracks ...media
 	for index := from; index < until; index++ {
 		for _, track := range tracks {
 			if part := buildPart(track, index); track == media.TrackAudio {
-				f.Pacer.ObserveArrival(part.Captured+age, age)
 				f.AddAudio(part.Captured+age, part)
 			} else {
 				f.AddVideo(part.Captured+age, part)
@@ -117,6 +116,7 @@ func TestStaleBacklogIsSkipped(t *testing.T) {
 
 func TestSteadilyLatePathPlaysUntilMaxAge(t *testing.T) {
 	f := newFixture()
+	f.Pacer.ObserveArrival(0, 3*time.Second)
 	f.receive(0, 30, 3*time.Second, media.TrackAudio)
 	assert.InDelta(t, 3100, f.Delay().Milliseconds(), 100)
 	f.receive(30, 60, maxAge+time.Second, media.TrackAudio)

@@ -22,6 +22,7 @@ const JOIN_DURATION = 1500;
 const SWITCH_COST = 18_000;
 const SAFE_HEADROOM = 1.35;
 const MAX_CREDIT = 60_000;
+const RESERVE_TIME = 4000;
 const MIN_PROBE_INTERVAL = 600;
 const MAX_PROBE_INTERVAL = 2400;
 const FAST_SAMPLE_COUNT = 3;
@@ -153,6 +154,8 @@ export class Ladder {
   startProbe(now: number): boolean {
     if (this.rendition !== AUDIO_ONLY || now < this.#nextProbe || this.#findLowest(true) === AUDIO_ONLY) return false;
     if (this.#audioRates.length < FAST_SAMPLE_COUNT || Math.max(...this.#audioRates) < this.#getBitrate(this.lowest))
+      return false;
+    if (now - this.#lastSwitch < RESERVE_TIME && (findLowerMedian(this.#audioRates) ?? 0) < this.#getBitrate(this.lowest))
       return false;
     this.#nextProbe = now + MAX_PROBE_INTERVAL;
     return true;
