@@ -76,6 +76,9 @@ func (s *stream) repairIndex(now time.Time) {
 	if s.next == 0 || s.primary == nil {
 		return
 	}
+	if !s.isWarm && now.Sub(s.releasedAt) < lateFetchTimeout+s.primary.peer.state.Load().RTT && s.primary.newest < s.next {
+		return // The window is arriving in order, as fast as TCP's slow start allows.
+	}
 	isAlternative := func(c candidate) bool { return c.name != s.primary.name && s.isWorthTrying(c, now) }
 	for index := s.next; index <= min(s.newestSaved, s.next+maxIndexFetchSpan); index++ {
 		r := s.ensureRow(index)
