@@ -214,3 +214,41 @@ func TestShowReturnsToItsRegionAfterTheDwellTime(t *testing.T) {
 	})
 	require.Equal(t, media.FirstIndex(1)+10, f.waitForOrigin("a").NextIndex())
 }
+
+func (f *fixture) getScanError() error {
+	for _, err := range f.reader.ScanIndex(f.Context(), testChannel, time.Time{}, time.Time{}) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestScanDoesNotTrustAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	f.publish(f.acquire("a"), 5)
+	f.cluster.Stop("c")
+	f.cluster.Stop("a")
+	require.NoError(t, os.RemoveAll(f.getPartsDirectory("a")))
+	f.restart("a")
+	require.ErrorIs(t, f.getScanError(), ErrUnknown)
+}
+
+func TestOutdatedDirectoryDoesNotDenyALaterGeneration(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	f.publish(f.acquire("a"), 1)
+	key := media.PartKey{Channel: testChannel, Index: media.FirstIndex(2)}
+	_, err := f.reader.ReadPart(t.Context(), key)
+	require.ErrorIs(t, err, ErrAbsent)
+
+	later := *f.getChannel()
+	later.Revision++
+	later.Generation++
+	f.cluster.Node("b").Directory.Apply(cluster.Update{Revision: later.Revision, Channels: []*cluster.Channel{&later}})
+	f.reader = NewReader(f.reader.env) // The fixture has no registry nodes.
+	_, err = f.reader.ReadPart(t.Context(), key)
+	require.ErrorIs(t, err, ErrUnknown)
+	require.ErrorIs(t, f.getScanError(), ErrUnknown)
+}

@@ -57,6 +57,7 @@ func newFixture(t testing.TB, configure func(*config.Node), names ...string) *fi
 		services: map[string]*Service{}, elected: make(chan *Origin, 4096), saved: map[media.PartKey][]byte{},
 	}
 	f.reader = NewReader(f.cluster.Node("reader").Environment)
+	f.reader.registry = f
 	for _, name := range names {
 		f.startService(f.cluster.Node(name))
 	}

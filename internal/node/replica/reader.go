@@ -6,13 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/replication"
 	"github.com/sobel-market/livedge/internal/transport"
@@ -24,6 +24,8 @@ const (
 	readTimeout       = 8 * time.Second
 	readRetryPeriod   = 3 * time.Second
 	readRetryInterval = 200 * time.Millisecond
+	// refreshTimeout bounds the wait for the registry, without which reads go on.
+	refreshTimeout = time.Second
 	// hedgeDelay is how long the nearest replica has before the others are asked.
 	hedgeDelay = 400 * time.Millisecond
 	// captureTimeSlack covers entries that were created before their stated capture time.
@@ -38,10 +40,43 @@ var (
 )
 
 // Reader reads saved parts from any surviving replica.
-type Reader struct{ env *service.Environment }
+type Reader struct {
+	env      *service.Environment
+	registry Registry
+}
 
 // NewReader returns a Reader that works on a node of any role.
-func NewReader(env *service.Environment) *Reader { return &Reader{env: env} }
+func NewReader(env *service.Environment) *Reader {
+	return &Reader{env: env, registry: registry.NewClient(env)}
+}
+
+// refreshDirectory reports whether the node's directory now has every generation
+// that existed before the call.
+func (r *Reader) refreshDirectory(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	_, err := r.registry.GetRevision(ctx)
+	return err == nil
+}
+
+// findReplicaSet returns the set that stores key. Only the registry can say that
+// a generation after the directory's does not exist.
+func (r *Reader) findReplicaSet(ctx context.Context, key media.PartKey) (*cluster.ReplicaSet, error) {
+	generation := media.GenerationOf(key.Index)
+	channel, found := r.env.Directory.FindChannel(key.Channel)
+	if !found || channel.Generation < generation {
+		if !r.refreshDirectory(ctx) {
+			return nil, ErrUnknown
+		}
+		channel, _ = r.env.Directory.FindChannel(key.Channel)
+	}
+	for _, set := range listReplicaSets(channel) {
+		if set.Generation == generation {
+			return &set, nil
+		}
+	}
+	return nil, ErrAbsent
+}
 
 // ReadPart returns the payload of a saved slot, ErrAbsent or ErrUnknown. For
 // TrackAudio, it returns the audio of the index record if that has any.
@@ -70,12 +105,10 @@ func (r *Reader) readSlots(ctx context.Context, key media.PartKey, count uint64)
 	defer cancel()
 	request := binary.AppendUvarint(key.AppendTo(nil), count)
 	for startedAt := time.Now(); ; {
-		channel, _ := r.env.Directory.FindChannel(key.Channel)
-		sets := listReplicaSets(channel)
-		position := slices.IndexFunc(sets, func(set cluster.ReplicaSet) bool { return set.Generation == media.GenerationOf(key.Index) })
-		payloads, err := [][]byte(nil), ErrAbsent
-		if position >= 0 {
-			payloads, err = r.askReplicas(ctx, &sets[position], request)
+		var payloads [][]byte
+		set, err := r.findReplicaSet(ctx, key)
+		if err == nil {
+			payloads, err = r.askReplicas(ctx, set, request)
 		}
 		if err == nil {
 			return payloads, nil
@@ -155,82 +188,4 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 		}
 	}
 	return nil, ErrUnknown
-}
-
-// ScanIndex iterates over the saved records that overlap the capture times
-// [from, to), through every generation. A zero time is no limit.
-func (r *Reader) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
-	return func(yield func(*media.IndexRecord, error) bool) {
-		record, _ := r.env.Directory.FindChannel(channel)
-		sets := listReplicaSets(record)
-		for position, set := range sets {
-			if position+1 < len(sets) && sets[position+1].CreatedAt.Add(generationOverlap).Before(from) {
-				continue
-			}
-			for record, err := range r.scanGeneration(ctx, channel, &set, from) {
-				if err != nil {
-					yield(nil, err)
-					return
-				}
-				if !to.IsZero() && !record.Entry.CaptureTime.Before(to) {
-					break
-				}
-				if record.Entry.CaptureTime.Add(record.Entry.Duration).After(from) && !yield(record, nil) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (r *Reader) scanGeneration(ctx context.Context, channel string, set *cluster.ReplicaSet, from time.Time) iter.Seq2[*media.IndexRecord, error] {
-	return func(yield func(*media.IndexRecord, error) bool) {
-		span, err := r.findRange(ctx, channel, set, from)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		for key := (media.PartKey{Channel: channel, Index: span.First}); key.Index < span.Next; {
-			payloads, err := r.readSlots(ctx, key, span.Next-key.Index)
-			if errors.Is(err, ErrAbsent) {
-				key.Index++ // Retention has just removed it.
-			} else if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, payload := range payloads {
-				if !yield(media.DecodeIndexRecord(payload)) {
-					return
-				}
-				key.Index++
-			}
-		}
-	}
-}
-
-// findRange returns the union of the replicas' ranges. Two answers cover every saved entry.
-func (r *Reader) findRange(ctx context.Context, channel string, set *cluster.ReplicaSet, from time.Time) (indexRange, error) {
-	ctx, cancel := context.WithTimeout(ctx, readRetryPeriod)
-	defer cancel()
-	request := rangeRequest{Channel: channel, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()}
-	holders := r.listHolders(set)
-	answers := make(chan *indexRange, len(holders))
-	for _, name := range holders {
-		go func() {
-			answer, _ := transport.Call[rangeRequest, *indexRange](ctx, r.env.Transport, name, rangeMethod, request)
-			answers <- answer
-		}()
-	}
-	union, answerCount := indexRange{First: math.MaxUint64}, 0
-	for range holders {
-		if answer := <-answers; answer != nil {
-			if answerCount++; answer.First < answer.Next {
-				union = indexRange{First: min(union.First, answer.First), Next: max(union.Next, answer.Next)}
-			}
-		}
-	}
-	if answerCount < 2 {
-		return union, fmt.Errorf("find the entries of channel %s in generation %d: %w", channel, set.Generation, ErrUnknown)
-	}
-	return union, nil
 }

@@ -30,16 +30,27 @@ type rangeRequest struct {
 type indexRange struct {
 	First uint64 `json:"first"`
 	Next  uint64 `json:"next"`
+	// Repaired and Version are from replication.Status.
+	Repaired bool   `json:"repaired"`
+	Version  uint64 `json:"version"`
+	// LatestGeneration is the channel's generation in the replica's directory.
+	LatestGeneration uint32 `json:"latest_generation"`
 }
 
 func (s *Service) serveReads() {
 	transport.ServeBytes(s.env.Transport, readMethod, s.handleRead)
-	transport.Serve(s.env.Transport, rangeMethod, func(_ context.Context, _ string, request rangeRequest) (indexRange, error) {
-		s.mutex.Lock()
-		defer s.unlock()
-		first, next := s.machine.FindRange(replication.StreamID{Channel: request.Channel, Generation: request.Generation}, request.UnixMilliseconds)
-		return indexRange{First: first, Next: next}, nil
-	})
+	transport.Serve(s.env.Transport, rangeMethod, s.handleRange)
+}
+
+func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest) (indexRange, error) {
+	stream := replication.StreamID{Channel: request.Channel, Generation: request.Generation}
+	latest, _ := s.findCurrentStream(request.Channel)
+	s.mutex.Lock()
+	defer s.unlock()
+	status := s.machine.GetStatus(stream)
+	answer := indexRange{Repaired: status.Repaired, Version: status.Version, LatestGeneration: latest.Generation}
+	answer.First, answer.Next = s.machine.FindRange(stream, request.UnixMilliseconds)
+	return answer, nil
 }
 
 func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byte, error) {

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+// ScanIndex iterates over the saved records that overlap the capture times
+// [from, to), through every generation. A zero time is no limit.
+func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
+	return func(yield func(*media.IndexRecord, error) bool) {
+		// Without the registry, the replicas' own directories reveal a later generation.
+		r.refreshDirectory(ctx)
+		channel, _ := r.env.Directory.FindChannel(channelID)
+		sets := listReplicaSets(channel)
+		for position, set := range sets {
+			if position+1 < len(sets) && sets[position+1].CreatedAt.Add(generationOverlap).Before(from) {
+				continue
+			}
+			for record, err := range r.scanGeneration(ctx, channel, &set, from) {
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				if !to.IsZero() && !record.Entry.CaptureTime.Before(to) {
+					break
+				}
+				if record.Entry.CaptureTime.Add(record.Entry.Duration).After(from) && !yield(record, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) iter.Seq2[*media.IndexRecord, error] {
+	return func(yield func(*media.IndexRecord, error) bool) {
+		span, err := r.findRange(ctx, channel, set, from)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for key := (media.PartKey{Channel: channel.ID, Index: span.First}); key.Index < span.Next; {
+			payloads, err := r.readSlots(ctx, key, span.Next-key.Index)
+			if errors.Is(err, ErrAbsent) {
+				key.Index++ // Retention has just removed it.
+			} else if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, payload := range payloads {
+				if !yield(media.DecodeIndexRecord(payload)) {
+					return
+				}
+				key.Index++
+			}
+		}
+	}
+}
+
+// findRange returns the union of the replicas' ranges. It covers every saved entry
+// if two repaired replicas of one version have answered, or all replicas have.
+func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) (indexRange, error) {
+	ctx, cancel := context.WithTimeout(ctx, readRetryPeriod)
+	defer cancel()
+	request := rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()}
+	holders := r.listHolders(set)
+	answers := make(chan *indexRange, len(holders))
+	for _, name := range holders {
+		go func() {
+			answer, _ := transport.Call[rangeRequest, *indexRange](ctx, r.env.Transport, name, rangeMethod, request)
+			answers <- answer
+		}()
+	}
+	union, repairedCounts := indexRange{First: math.MaxUint64}, map[uint64]int{}
+	hasQuorum, hasEveryAnswer := false, true
+	for range holders {
+		answer := <-answers
+		// A replica with a later version shows that holders is outdated.
+		if hasEveryAnswer = hasEveryAnswer && answer != nil && answer.Version <= getConfig(set).Version; answer == nil {
+			continue
+		}
+		if answer.First < answer.Next {
+			union.First, union.Next = min(union.First, answer.First), max(union.Next, answer.Next)
+		}
+		if answer.Repaired {
+			repairedCounts[answer.Version]++
+		}
+		union.LatestGeneration = max(union.LatestGeneration, answer.LatestGeneration)
+		hasQuorum = hasQuorum || repairedCounts[answer.Version] >= 2
+	}
+	if !hasQuorum && !hasEveryAnswer || union.LatestGeneration > channel.Generation {
+		return union, fmt.Errorf("find the entries of channel %s in generation %d: %w", channel.ID, set.Generation, ErrUnknown)
+	}
+	return union, nil
+}
