@@ -42,20 +42,24 @@ const (
 type statusError struct{ ViewerResponse }
 
 func (e *statusError) Error() string {
-	return fmt.Sprintf("%s request to %s returned status %d", e.Kind, e.EdgeURL, e.Status)
+	text := fmt.Sprintf("%s request to %s returned status %d", e.Kind, e.EdgeURL, e.Status)
+	if cause := e.Unwrap(); cause != nil {
+		return text + ": " + cause.Error()
+	}
+	return text
 }
 
-// Is maps the statuses that no other edge would answer differently.
-func (e *statusError) Is(target error) bool {
-	switch e.Status {
-	case http.StatusUnauthorized:
-		return target == ErrViewerUnauthorized
-	case http.StatusNotFound:
-		return target == ErrViewerUnknownChannel && e.Kind == ViewerRequestSession
-	case http.StatusGone:
-		return target == errShowEnded && (e.Kind == ViewerRequestSession || e.Kind == ViewerRequestPush || e.Kind == ViewerRequestPlaylist)
+// Unwrap returns the meaning of a status that no other edge would answer differently, or nil.
+func (e *statusError) Unwrap() error {
+	switch {
+	case e.Status == http.StatusUnauthorized:
+		return ErrViewerUnauthorized
+	case e.Status == http.StatusNotFound && e.Kind == ViewerRequestSession:
+		return ErrViewerUnknownChannel
+	case e.Status == http.StatusGone && (e.Kind == ViewerRequestSession || e.Kind == ViewerRequestPush || e.Kind == ViewerRequestPlaylist):
+		return errShowEnded
 	}
-	return false
+	return nil
 }
 
 // dial connects for the request in report, and reports a failure.

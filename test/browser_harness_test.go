@@ -188,7 +188,7 @@ func (b *browser) waitForVideo(since time.Time, frameCount int) (recording pageR
 func (b *browser) waitForText(selector, expected string) {
 	b.t.Helper()
 	waitUntil(b.t, 30*time.Second, func() error {
-		if text := evaluate[string](b, fmt.Sprintf("document.querySelector(%q).textContent", selector)); !strings.Contains(text, expected) {
+		if text := evaluate[string](b, fmt.Sprintf("document.querySelector(%q)?.textContent ?? ''", selector)); !strings.Contains(text, expected) {
 			return errors.New(selector + " shows " + text + ", expected " + expected)
 		}
 		return nil
