@@ -25,16 +25,24 @@ type socket struct {
 	*net.TCPConn
 	// readBuffer is set only on connections that receive video or bulk.
 	readBuffer *bufio.Reader
+	// onReceive is set before the reader's goroutine starts. Any byte is a sign of
+	// life, because a whole TLS record can take seconds on a congested link.
+	onReceive func()
 
 	mutex    sync.Mutex // guards gathered; TLS also writes from the reading goroutine
 	gathered *[]byte
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
+func (s *socket) Read(buffer []byte) (size int, err error) {
 	if s.readBuffer != nil {
-		return s.readBuffer.Read(buffer)
+		size, err = s.readBuffer.Read(buffer)
+	} else {
+		size, err = s.TCPConn.Read(buffer)
 	}
-	return s.TCPConn.Read(buffer)
+	if size > 0 && s.onReceive != nil {
+		s.onReceive()
+	}
+	return size, err
 }
 
 func (s *socket) Write(record []byte) (int, error) {
@@ -74,8 +82,6 @@ type connection struct {
 	id     uint64
 	lane   lane
 	dialed bool
-	// link is set before the reader's goroutine starts.
-	link *link
 	// receivedBytes counts plaintext from the start, incomplete frames included.
 	receivedBytes atomic.Int64
 	heardAt       atomic.Int64
@@ -88,9 +94,9 @@ type connection struct {
 	closed        bool
 	establishedAt time.Duration
 	writtenFrames uint64
-	// reportedBytes is the value of receivedBytes in the last pong.
-	reportedBytes int64
-	flight        flight
+	// reportedBytes and reportedHeardAt are receivedBytes and heardAt at the last pong.
+	reportedBytes, reportedHeardAt int64
+	flight                         flight
 	// remainder is the unwritten end of the current video or bulk message, or nil.
 	remainder []byte
 	batcher   batcher
@@ -109,16 +115,10 @@ func (c *connection) isWritable() bool {
 	return c.dialed || c.lane == laneControl || c.lane == lanePing
 }
 
-// Read counts any plaintext as a sign of life, so that a large frame on a slow
-// link is not taken for silence.
+// Read counts the plaintext that it returns.
 func (c *connection) Read(buffer []byte) (int, error) {
 	size, err := c.tls.Read(buffer)
 	c.receivedBytes.Add(int64(size))
-	if size > 0 && c.link != nil {
-		now := int64(c.link.transport.clock.Monotonic())
-		c.heardAt.Store(now)
-		c.link.heardAt.Store(now)
-	}
 	return size, err
 }
 

@@ -242,8 +242,9 @@ func (l *link) handlePing(fields *wire.Reader, now time.Duration) {
 	}
 	header := encodeFields(sentAt, encodeDuration(now), wallClock)
 	for _, open := range l.connections {
-		if received := open.receivedBytes.Load(); (open.lane == laneControl || open.lane >= laneVideo) && received != open.reportedBytes {
-			open.reportedBytes = received
+		received, heardAt := open.receivedBytes.Load(), open.heardAt.Load()
+		if (open.lane == laneControl || open.lane >= laneVideo) && (received != open.reportedBytes || heardAt != open.reportedHeardAt) {
+			open.reportedBytes, open.reportedHeardAt = received, heardAt
 			header = binary.AppendUvarint(binary.AppendUvarint(header, open.id), uint64(received))
 		}
 	}

@@ -12,7 +12,7 @@ type flight struct {
 	writes []write
 	// messages are the unacknowledged messages that have an OnDrop, oldest first.
 	messages []flightMessage
-	// advancedAt is when acknowledgedBytes last grew.
+	// advancedAt is the last pong that reported any arrival, even of part of a TLS record.
 	advancedAt time.Duration
 	// writtenAt is the time of the last write.
 	writtenAt time.Duration
@@ -44,12 +44,12 @@ func (f *flight) addWrite(size int, now time.Duration) {
 
 // acknowledge applies the peer's count of received bytes and returns its increase.
 func (f *flight) acknowledge(receivedBytes int64, now time.Duration) int64 {
+	f.advancedAt = now
 	increase := min(receivedBytes, f.writtenBytes) - f.acknowledgedBytes
 	if increase <= 0 {
 		return 0
 	}
 	f.acknowledgedBytes += increase
-	f.advancedAt = now
 	f.writes = slices.DeleteFunc(f.writes, func(w write) bool { return w.end <= f.acknowledgedBytes })
 	f.messages = slices.DeleteFunc(f.messages, func(m flightMessage) bool { return m.end <= f.acknowledgedBytes })
 	return increase

@@ -74,6 +74,9 @@ func (l *link) enqueue(next item) {
 		l.drop(&next, dropOverflow)
 		return
 	case itemLane == laneVideo:
+		if len(next.payload) > 0 {
+			l.controller.PrepareForVideo(next.queuedAt)
+		}
 		waiting.insertByDeadline(next)
 		l.shedVideo()
 	default:
@@ -128,7 +131,12 @@ func (l *link) needsNewControl(now time.Duration) bool {
 
 // addConnection starts the goroutines of an authenticated connection.
 func (l *link) addConnection(opened *connection, now time.Duration) {
-	opened.link, opened.establishedAt = l, now
+	opened.establishedAt = now
+	opened.socket.onReceive = func() {
+		heardAt := int64(l.transport.clock.Monotonic())
+		opened.heardAt.Store(heardAt)
+		l.heardAt.Store(heardAt)
+	}
 	l.connections = append(l.connections, opened)
 	l.transport.metrics.connections.Inc()
 	if opened.lane == laneControl {

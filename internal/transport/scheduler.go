@@ -96,6 +96,7 @@ func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
 			l.closeConnection(open)
 		} else if open.lane == laneVideo && (lag > 0 || open.flight.advancedAt == now) {
 			feedback.VideoLag += lag
+			feedback.VideoAdvanced = feedback.VideoAdvanced || open.flight.advancedAt == now
 			activeCount++
 		}
 	}

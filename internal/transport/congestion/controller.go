@@ -26,6 +26,10 @@ const (
 	pacingGain = 1.15
 	// MinimumRate keeps calls and probes moving on a link that has room only for audio.
 	MinimumRate = 1000
+	// doubtDuration is how long a delay that was adopted without evidence stays in
+	// doubt, and doubtDemand the rate that a probe must confirm to end the doubt.
+	doubtDuration = 30 * time.Second
+	doubtDemand   = 500_000
 	// lossMemory is how long a path counts as lossy after the evidence.
 	lossMemory = 20 * time.Second
 
@@ -49,6 +53,8 @@ type Controller struct {
 	probe                       probe
 	trial                       trial
 	bulkWindow                  int64
+	// Until doubtUntil, a base delay above delayBeforeDoubt may include a queue.
+	doubtUntil, delayBeforeDoubt time.Duration
 	// spikes has the SentAt of the last two pings that followed a retransmission.
 	spikes [2]time.Duration
 }
@@ -102,11 +108,11 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	}
 	switch {
 	case !c.congested && !bulkLimited && c.detectPathChange():
-		c.rebase(feedback.SentAt - c.fromEnd(c.findStep()-1).SentAt)
+		c.adoptDelay(now, feedback.SentAt-c.fromEnd(c.findStep()-1).SentAt)
 	case !c.congested && c.measureVideoRate(sampleWindow) == 0 && feedback.VideoLag == 0:
 		// There is nothing to shed, and probes would only add to the delay.
 		if c.measureQueue(standingWindow) > queueThreshold {
-			c.rebase(standingWindow)
+			c.adoptDelay(now, standingWindow)
 		}
 	case !c.congested && c.detectOnset():
 		c.decrease(now, c.measureDeliveredRate(c.measureQueueAge()))
@@ -116,6 +122,28 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 		c.reactToQueue(now)
 	}
 	c.addProbePing(feedback)
+}
+
+// adoptDelay takes the delay of window as the path's own. Only a link that
+// carries video has evidence for that: to any other, a full queue looks the same.
+func (c *Controller) adoptDelay(now, window time.Duration) {
+	if c.measureVideoRate(sampleWindow) <= c.measureAudioRate() {
+		if now > c.doubtUntil {
+			c.delayBeforeDoubt = c.baseDelay
+		}
+		c.doubtUntil = now + doubtDuration
+	}
+	c.rebase(window)
+}
+
+// PrepareForVideo is called before video is queued. If the link's delay has
+// risen while it had none, it starts slowly and probes, because a relay that
+// avoids a congested link often chooses another behind the same bottleneck.
+func (c *Controller) PrepareForVideo(now time.Duration) {
+	if now < c.doubtUntil && !c.congested && c.baseDelay > c.delayBeforeDoubt+queueThreshold {
+		c.congested, c.rate, c.decreasedAt, c.trial = true, MinimumRate, now, trial{}
+		c.demand, c.demandAudio, c.doubtUntil = doubtDemand, 1, 0
+	}
 }
 
 // Collapse reports that the path drops most packets, pings included.
@@ -198,8 +226,20 @@ func (c *Controller) reactToStandingQueue(now time.Duration) {
 	if c.MeasureVideoRate() > c.measureAudioRate() {
 		c.decrease(now, c.measureDeliveredRate(standingWindow))
 	} else {
-		c.rebase(standingWindow)
+		c.adoptDelay(now, standingWindow)
 	}
+}
+
+// isTrickling reports that video keeps arriving at less than half of its rate.
+// While it waits for a retransmission, none arrives.
+func (c *Controller) isTrickling() bool {
+	for index := range 2 {
+		later, earlier := c.fromEnd(index), c.fromEnd(index+1)
+		if !later.VideoAdvanced || later.VideoLag-earlier.VideoLag < (later.SentAt-earlier.SentAt)/2 {
+			return false
+		}
+	}
+	return c.fromEnd(2).VideoLag > 0
 }
 
 // detectOnset requires more than a rise in delay, which a longer path also
@@ -207,12 +247,12 @@ func (c *Controller) reactToStandingQueue(now time.Duration) {
 func (c *Controller) detectOnset() bool {
 	last, previous := c.fromEnd(0), c.fromEnd(1)
 	lagLimit := 100*time.Millisecond + c.minRTT
-	if c.findStep() > 0 {
+	if c.findStep() > 0 && !c.isTrickling() {
 		// The path may have become longer and lossy at once.
 		lagLimit = 100*time.Millisecond + c.findMinimum(0, getRoundTrip)*3/2
 	}
 	fallingBehind := last.VideoLag > lagLimit && last.VideoLag > previous.VideoLag && previous.VideoLag > 0
-	return fallingBehind && c.measureQueue(c.minRTT*3/4) > queueThreshold || c.isBacklogged() || c.measureQueue(500*time.Millisecond) > starvedThreshold
+	return (fallingBehind || c.isTrickling() && last.VideoLag > 2*queueThreshold) && c.measureQueue(c.minRTT/2) > queueThreshold || c.isBacklogged() || c.measureQueue(500*time.Millisecond) > starvedThreshold
 }
 
 // reactToQueue decreases the rate of a congested link that still builds a queue.
@@ -261,10 +301,14 @@ func (c *Controller) concludeTrial(delay time.Duration) bool {
 	if !isDeep || !isLevel || !wasEmpty || c.findMinimum(window, Feedback.getLag) > queueThreshold/2 {
 		return false
 	}
-	c.rebase(window)
-	if delay > c.trial.delay-queueThreshold/2 {
+	// After a backlog that took long to clear, other links are likely to have one still.
+	switch age := c.fromEnd(0).SentAt - c.trial.startedAt; {
+	case age < standingWindow+2*c.fromEnd(0).RoundTrip && delay > c.trial.delay-queueThreshold/2:
 		c.rate, c.congested = c.trial.rate, !math.IsInf(c.trial.rate, 1)
+	case age < 2*sampleWindow && delay > c.trial.delay-queueThreshold:
+		return false
 	}
+	c.rebase(window)
 	c.trial = trial{}
 	return true
 }

@@ -168,3 +168,17 @@ func TestBulkWindowGrowsOnlyWithoutAQueue(t *testing.T) {
 	update(30, 50, queueThreshold)
 	require.Less(t, controller.BulkWindow(), int64(initialBulkWindow))
 }
+
+func TestFirstVideoAfterARiseInDelayStartsSlowly(t *testing.T) {
+	for _, rise := range []time.Duration{0, 200 * time.Millisecond} {
+		var controller Controller
+		var now time.Duration
+		for ; now < 10*time.Second; now += time.Second {
+			delay := rise * (now / (5 * time.Second))
+			controller.Update(now, Feedback{SentAt: now, ReceivedAt: now + delay, RoundTrip: step + delay}, false)
+		}
+		require.False(t, controller.Congested())
+		controller.PrepareForVideo(now)
+		require.Equal(t, rise > 0, controller.Congested())
+	}
+}

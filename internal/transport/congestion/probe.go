@@ -23,15 +23,15 @@ const (
 	probeTimeout  = 2 * time.Second
 	// maxGain limits a measured capacity to this multiple of the allowed rate.
 	maxGain = 5
-	// lossyGain is the capacity that is assumed when loss hides it, as the same multiple.
-	lossyGain = 1.7
+	// assumedGain is the capacity that is assumed when a probe cannot show it, as the same multiple.
+	assumedGain = 1.7
 	// maxYield is the fraction of its rate that a link gives up after one probe that measures less.
 	maxYield = 0.07
 	// A link probes in every slot while its rate is rising fast. Otherwise it
 	// uses one slot in idleProbeSlots, or in busyProbeSlots while video flows.
 	idleProbeSlots = 2
 	busyProbeSlots = 4
-	risingGain     = 1.5
+	risingGain     = 1.3
 )
 
 // probe is a burst of padding. The time that it takes to drain gives the capacity.
@@ -107,9 +107,12 @@ func (c *Controller) AddProbeResult(sentAt, receivedAt time.Duration, receivedBy
 	duration := max(receivedAt-sentAt-c.probe.baseDelay, time.Millisecond)
 	c.probe.ownCapacity = max(c.probe.ownCapacity, float64(receivedBytes)/duration.Seconds())
 	c.probe.isComplete = receivedBytes >= c.probe.size
-	if c.probe.isComplete && c.hasProbeBuiltNoQueue() && sentAt-c.spikes[0] < sampleWindow && duration < probeDuration+4*c.minRTT {
-		// Retransmissions explain the probe's lateness.
-		c.probe.ownCapacity = max(c.probe.ownCapacity, lossyGain*c.probe.startRate)
+	switch isInUse := c.MeasureVideoRate() > c.rate/2; {
+	case !c.probe.isComplete || duration > 2*probeDuration+4*c.minRTT:
+	case c.hasProbeBuiltNoQueue() && sentAt-c.spikes[0] < sampleWindow,
+		isInUse && c.probe.sharedCapacity > assumedGain*c.probe.startRate && c.measureQueue(ProbePeriod) < queueThreshold/2:
+		// The bottleneck had room, so retransmissions, TCP or the CPU made the probe late.
+		c.probe.ownCapacity = max(c.probe.ownCapacity, assumedGain*c.probe.startRate)
 	}
 	c.applyProbe()
 }
