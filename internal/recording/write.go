@@ -122,10 +122,12 @@ func (w *fileWriter) appendEntry(entry *media.IndexEntry, payloads [2][]byte) er
 	w.previous = entry
 	if previous != nil && (previous.EndOfShow || entry.Index != previous.Index+1) {
 		w.shift += previous.End() - entry.Start
+		// A new generation can start with media that the previous one also has.
+		resumedAt := slices.MaxFunc([]time.Time{getEndTime(previous), entry.CaptureTime}, time.Time.Compare)
 		for _, track := range w.tracks {
 			track.isDecodable, track.openGap = false, 0
 			w.manifest.Gaps = append(w.manifest.Gaps, Gap{
-				Track: track.config.Track, From: getEndTime(previous).UTC(), To: entry.CaptureTime.UTC(),
+				Track: track.config.Track, From: getEndTime(previous).UTC(), To: resumedAt.UTC(),
 				Offset: (entry.Start + w.shift).Seconds(), Cause: CauseOffAir,
 			})
 		}
