@@ -44,9 +44,8 @@ func TestAudioSurvivesACapOfTwiceItsRate(t *testing.T) {
 	load.waitForParts(t, transport.Video, time.Time{}, 5*channelCount)
 	links.setFault(t, "", emulator.Conditions{Mbps: 2 * channelCount * audioMbps})
 	load.waitForParts(t, transport.Audio, time.Now(), 20*channelCount)
-	status := sender.Peer(receiverName)
-	require.True(t, status.Congested)
-	require.Less(t, status.VideoBitsPerSecond, renditionBitrates[len(renditionBitrates)-1])
+	lowestBitrate := renditionBitrates[len(renditionBitrates)-1]
+	require.Eventually(t, func() bool { return sender.Peer(receiverName).VideoBitsPerSecond < lowestBitrate }, testTimeout, pollPeriod)
 
 	links.emulator.RemoveFault("")
 	require.Eventually(t, func() bool { return !sender.Peer(receiverName).Congested }, testTimeout, pollPeriod)

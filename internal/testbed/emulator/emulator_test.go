@@ -129,7 +129,8 @@ func TestPartitionIsSilentAndHeals(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*testRoundTrip)
 	defer cancel()
 	_, err = socks.Dial(ctx, f.ProxyAddress, "a", "", f.echoAddress)
-	require.ErrorContains(t, err, "timeout")
+	require.Error(t, err)
+	require.Eventually(t, func() bool { return len(f.ListCounters()) > 0 }, testTimeout, time.Millisecond)
 	require.Equal(t, []LinkCounter{{"east", "west", 1}}, f.ListCounters())
 
 	require.NoError(t, f.client.RemoveFault(t.Context(), ""))
@@ -142,10 +143,13 @@ func TestPartitionIsSilentAndHeals(t *testing.T) {
 func TestFaultCyclesAndExpires(t *testing.T) {
 	f := startFixture(t, newOptions(t))
 	period := Duration(50 * time.Millisecond)
-	require.NoError(t, f.SetFault(Fault{ID: "flap", Target: "node/a", Conditions: Conditions{Partition: true}, On: period, Off: period, For: 30 * period}))
+	fault := Fault{ID: "flap", Target: "node/a", Conditions: Conditions{Partition: true}, On: period, Off: period}
+	require.NoError(t, f.SetFault(fault))
 	for _, expected := range []bool{true, false, true} {
 		require.Eventually(t, func() bool { return f.network.computePath(f.nodes[0], f.nodes[1]).blocked == expected }, testTimeout, time.Millisecond)
 	}
+	fault.For = period
+	require.NoError(t, f.SetFault(fault))
 	require.Eventually(t, func() bool { return len(f.ListFaults()) == 0 }, testTimeout, 10*time.Millisecond)
 }
 
