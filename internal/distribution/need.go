@@ -57,7 +57,7 @@ func (s *stream) requireTrack(track media.Track, fromIndex uint64, isJoin bool) 
 
 // finishJoins marks the stream warm and gives each joining track its position.
 func (s *stream) finishJoins() {
-	s.isWarm = true
+	s.isWarm, s.warmAt = true, time.Now()
 	for track := range s.demanded.All() {
 		if s.joining.Contains(track) || s.cursors[track] == 0 {
 			s.requireTrack(track, s.getJoinIndex(track), false)
@@ -111,9 +111,13 @@ func (s *stream) getInterest(src *source) interest {
 		result.optional, _ = s.filterRenditions(s.target)
 		result.demanded &^= s.getCapped()
 	}
-	if result.mode != modeFull {
+	if src == s.primary && s.isAudioFirst {
+		result.demanded, result.optional = 0, 0
+	}
+	if result.mode != modeFull || src.region != s.hub.Self.Region && s.isWarm && s.hub.detours.isNarrow(src.region, time.Now()) {
 		result.optional = 0
-	} else if result.cut == plan.CutAllRegional || result.nextCut == plan.CutAllRegional {
+	}
+	if result.mode == modeFull && (result.cut == plan.CutAllRegional || result.nextCut == plan.CutAllRegional) {
 		result.playlists = s.playlists
 	}
 	result.optional &^= result.demanded
@@ -126,10 +130,10 @@ func (s *stream) getRange(track media.Track) trackRange {
 	lacking := trackRange{from: s.next}
 	if s.demanded.Contains(track) {
 		lacking.from = s.cursors[track]
-	} else if track.IsVideo() && s.hub.Tier == TierRelay {
-		if lacking.from = 0; s.isWarm {
-			lacking.from = s.getJoinIndex(track)
-		}
+	} else if track.IsVideo() && !s.isWarm {
+		lacking.from = 0
+	} else if track.IsVideo() && s.hub.Tier == TierRelay && time.Since(s.warmAt) < refreshInterval {
+		lacking.from = s.getJoinIndex(track) // The track's backfill may still be on its way.
 	}
 	if lacking.from == 0 {
 		return lacking

@@ -121,7 +121,7 @@ func (s *stream) repairVideo(now time.Time) {
 			if current.fetchCount == 1 && r.index+2*livePartCount >= s.next {
 				s.observeMiss(current, now)
 			}
-			if current.part != nil || !s.primary.isCongested {
+			if current.part != nil || !s.primary.isCongested && !s.isAudioFirst {
 				s.sendFetch(r, track)
 			}
 		}

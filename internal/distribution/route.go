@@ -28,20 +28,9 @@ const (
 	minPrimaryAge = time.Second
 	// handoverTimeout limits the overlap of the old and the new primary.
 	handoverTimeout = 2 * time.Second
+	audioFirstTime  = 1500 * time.Millisecond
 	// avoidDuration is how long a node that has sent a redirect is avoided.
 	avoidDuration = 3 * time.Second
-
-	// An edge probes one other route for probeDuration when its link is slower
-	// than slowLinkDelay or impaired, or when no entry has come for edgeStallTimeout.
-	probeDuration    = 2500 * time.Millisecond
-	probeInterval    = 5 * time.Second
-	slowLinkDelay    = 150 * time.Millisecond
-	edgeStallTimeout = time.Second
-	// A relay that is fed by its own replica watches the others for watchDuration
-	// after entries have taken longer than slowTransit, or none has come for relayStallTimeout.
-	watchDuration     = 3 * time.Second
-	slowTransit       = 300 * time.Millisecond
-	relayStallTimeout = 450 * time.Millisecond
 )
 
 // upstream is a stream's route.
@@ -65,6 +54,9 @@ type upstream struct {
 	upstreamShed, starved media.TrackSet
 	upstreamWithdrawn     media.TrackSet
 
+	// isAudioFirst withholds the demand for video for audioFirstTime after a
+	// switch to a narrow link, until the sender has measured that link.
+	isAudioFirst            bool
 	switchedAt, nextProbeAt time.Time
 	dwell                   time.Duration
 	probeCount              int
@@ -93,8 +85,9 @@ func (s *stream) updateRoute(now time.Time, isRefresh bool) {
 	} else {
 		s.probeAlternative(now)
 	}
+	s.isAudioFirst = s.isAudioFirst && now.Sub(s.switchedAt) < audioFirstTime
 	if s.previous != nil {
-		needsVideo := s.demanded&s.renditions&^s.getShed() != 0
+		needsVideo := s.demanded&s.renditions&^s.getShed() != 0 && !s.isAudioFirst
 		isDelivering := s.primary.hasRecord && (s.primary.hasVideo || !needsVideo)
 		if isDelivering || s.previous.peer.state.Load().Silent || now.Sub(s.switchedAt) > handoverTimeout {
 			s.previous = nil
@@ -146,7 +139,8 @@ func (s *stream) ensurePrimary(now time.Time) {
 			s.switchPrimary(c, "failure", now)
 			return
 		}
-		if fallback == nil {
+		// A silent primary is as likely to be heard again as a quiet candidate.
+		if fallback == nil && (s.primary == nil || !s.primary.peer.state.Load().Silent || !p.state.Load().Alive) {
 			fallback = &s.candidates[position]
 		}
 	}
@@ -166,6 +160,7 @@ func (s *stream) switchPrimary(c candidate, reason string, now time.Time) {
 	}
 	s.primary, s.switchedAt, s.linkDelay, s.starved = s.ensureSource(c), now, 0, 0
 	s.primary.hasRecord, s.primary.hasVideo, s.primary.missRate = false, false, 0
+	s.isAudioFirst = s.manifest.Last() != nil && c.region != s.hub.Self.Region && s.hub.detours.isNarrow(c.region, now)
 	if s.previous == s.primary {
 		s.previous = nil
 	}
@@ -235,73 +230,12 @@ func (s *stream) isWorthTrying(c candidate, now time.Time) bool {
 		s.hub.detours.hasRoom(c.region, now) || s.hub.Config.Testing.IsDisabled("detour_guard")
 }
 
-// isStalled reports whether a live channel has had no entry for timeout.
-func (s *stream) isStalled(timeout time.Duration, now time.Time) bool {
-	last := s.manifest.Last()
-	return last != nil && !last.EndOfShow && now.Sub(s.releasedAt) > timeout
-}
-
-// watchReplicas keeps a subscription at every replica, unless this node's own
-// replica feeds the stream well.
-func (s *stream) watchReplicas(now time.Time) {
-	isLocal := s.primary.name == s.hub.Self.Name
-	hasNothing := s.manifest.Last() == nil && now.Sub(s.switchedAt) > 2*tickInterval
-	if !isLocal || hasNothing || s.isStalled(relayStallTimeout, now) || s.transit > slowTransit || s.starved != 0 || now.Sub(s.missedAt) < refreshInterval {
-		for _, c := range s.candidates {
-			// A congested link has no room even for notices that lead nowhere.
-			if !isLocal || hasNothing || s.isWorthTrying(c, now) {
-				s.ensureSource(c).expiresAt = now.Add(watchDuration)
-			}
-		}
-	}
-	isEligible := func(src *source) bool {
-		return !isLocal && src != s.primary && s.isUsable(src.candidate, src.peer, now) && s.hub.detours.hasRoom(src.region, now)
-	}
-	if s.secondary != nil && !isEligible(s.secondary) {
-		s.secondary = nil
-	}
-	for _, src := range s.sources {
-		if isEligible(src) && (s.secondary == nil || src.lag+switchMargin < s.secondary.lag) {
-			s.secondary = src
-		}
-	}
-}
-
-// probeAlternative opens a probe of a preferred node that is usable again, or
-// of another region if the link from the relay is bad. Video that the relay
-// itself lacks is no reason: every site would then pull its own copy of the
-// channel over the links that the relay finds too narrow.
-func (s *stream) probeAlternative(now time.Time) {
-	if now.Before(s.nextProbeAt) {
-		return
-	}
-	isFromRelay := s.primary.depth == 0
-	isStalled := isFromRelay && s.isStalled(edgeStallTimeout, now)
-	isBad := isFromRelay && (s.primary.isImpaired() || s.linkDelay > slowLinkDelay)
-	if !isStalled && (!isBad && s.primary.name == s.candidates[0].name || now.Sub(s.switchedAt) < s.dwell || s.manifest.Last() == nil) {
-		return
-	}
-	var choices []candidate
-	for _, c := range s.candidates {
-		isPreferred := c.bias+switchMargin < s.primary.bias
-		if c.name == s.primary.name || !isPreferred && (!isStalled && !isBad || c.region == s.primary.region) {
-			continue
-		}
-		if p := s.hub.getPeer(c.name); s.isUsable(c, p, now) && p.state.Load().isStable(now) && s.isWorthTrying(c, now) {
-			if choices = append(choices, c); isPreferred {
-				break
-			}
-		}
-	}
-	if len(choices) > 0 && (isStalled || s.hub.routeLimiter.AllowN(now, 1)) {
-		s.ensureSource(choices[s.probeCount%len(choices)]).expiresAt = now.Add(probeDuration)
-		s.nextProbeAt = now.Add(probeInterval)
-		s.probeCount++
-	}
-}
-
 func (s *stream) receiveRedirect(from, target string, isIsolated bool) {
 	now := time.Now()
+	hasRoom := func(c candidate) bool { return c.region != s.hub.Self.Region && s.isWorthTrying(c, now) }
+	if isIsolated && !slices.ContainsFunc(s.candidates, hasRoom) {
+		return // Whatever cuts the relay off affects this node too.
+	}
 	if target == "" {
 		if s.avoided == nil {
 			s.avoided = map[string]time.Time{}

@@ -40,6 +40,7 @@ type stream struct {
 	// isWarm is set once the released rows reach warmIndex, the upstream's newest
 	// when it first answered, so that they show where the last keyframe is.
 	warmIndex   uint64
+	warmAt      time.Time
 	isWarm      bool
 	releasedAt  time.Time
 	audioConfig *media.TrackConfig
