@@ -220,12 +220,16 @@ type transferMeter struct {
 	baseBytes                   int64
 	isActive                    bool
 	current                     transfer
+	// beforePause is the part of current before its first long wait. If the link
+	// collapses during a transfer, those bytes would hide how slow it has become.
+	beforePause transfer
+	hasPaused   bool
 }
 
 func (m *transferMeter) begin() {
 	started := time.Duration(m.readTime.Load())
 	m.current, m.baseBytes, m.isActive, m.checkedDuration = transfer{started: started}, m.viewer.receivedBytes.Load(), true, 0
-	if m.finishTime > 0 {
+	if m.beforePause, m.hasPaused = (transfer{}), false; m.finishTime > 0 {
 		m.current.idle = started - m.finishTime
 	}
 }
@@ -237,11 +241,15 @@ func (m *transferMeter) observeRead(byteCount int) {
 	if !m.isActive {
 		return
 	}
+	if gap >= maxReadGap/2 && !m.hasPaused {
+		m.beforePause, m.hasPaused = m.current, true
+	}
 	m.current.byteCount = int(total - m.baseBytes)
 	m.current.duration += min(gap, maxReadGap)
 	if m.stream != nil && m.stream.video != noVideo && m.current.duration >= max(ladder.MinBacklogDuration, m.checkedDuration+busyTickInterval) {
 		m.checkedDuration = m.current.duration
-		m.viewer.update(m.stream, func(now time.Duration) { m.viewer.observeBacklog(now, m.stream, 0, m.current) })
+		progress := transfer{byteCount: m.current.byteCount - m.beforePause.byteCount, duration: m.current.duration - m.beforePause.duration}
+		m.viewer.update(m.stream, func(now time.Duration) { m.viewer.observeBacklog(now, m.stream, 0, progress) })
 	}
 }
 

@@ -181,7 +181,7 @@ func TestViewerFollowsTheBandwidth(t *testing.T) {
 func TestViewerKeepsAudioOnASlowLink(t *testing.T) {
 	for phase := range time.Duration(10) {
 		testProtocols(t, func(t *testing.T, v *viewing) {
-			v.play(5*time.Second + phase*110*time.Millisecond)
+			v.play(5*time.Second + phase*121*time.Millisecond)
 			v.lastMile.SetProfile(newLastMileProfile(0.15))
 			time.Sleep(8 * time.Second)
 			v.lastMile.SetProfile(newLastMileProfile(20))

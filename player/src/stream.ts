@@ -6,6 +6,8 @@ import type { Edge, TimedEvent } from "./protocol.js";
 /** Caps each wait for bytes in a transfer's duration. A longer wait is a retransmission or an outage. */
 const MAX_READ_GAP = 120;
 
+export const NO_TRANSFER: Transfer = { byteCount: 0, duration: 0 };
+
 /** The data of a part that has none. */
 export const EMPTY_INIT: Init = { codec: "", data: new Uint8Array() };
 
@@ -34,6 +36,8 @@ export class TransferMeter {
   /** The wait before the first byte of the current transfer. */
   idle = 0;
   #current: Transfer | undefined;
+  /** The part of current before its first long wait. If the link collapses, those bytes would hide how slow it has become. */
+  #beforePause: Transfer | undefined;
   #baseBytes = 0;
   #finishTime = Infinity;
 
@@ -44,13 +48,13 @@ export class TransferMeter {
 
   begin(): void {
     this.idle = this.readTime - this.#finishTime;
-    this.#current = { byteCount: 0, duration: 0 };
+    [this.#current, this.#beforePause] = [NO_TRANSFER, undefined];
     this.#baseBytes = this.total.receivedBytes;
   }
 
   /** Ends a transfer of size bytes. */
   finish(size: number): Transfer {
-    const { byteCount, duration } = this.#current ?? { byteCount: 0, duration: 0 };
+    const { byteCount, duration } = this.#current ?? NO_TRANSFER;
     [this.#current, this.#finishTime] = [undefined, this.readTime];
     // Most of a very short transfer arrived with its first read.
     return { byteCount: duration < 5 ? size : byteCount, duration };
@@ -63,12 +67,17 @@ export class TransferMeter {
       const now = performance.now();
       this.total.receivedBytes += result.value.length;
       if (this.#current) {
+        if (now - this.readTime >= MAX_READ_GAP / 2) this.#beforePause ??= this.#current;
         const duration = this.#current.duration + Math.min(now - this.readTime, MAX_READ_GAP);
         this.#current = { byteCount: this.total.receivedBytes - this.#baseBytes, duration };
       }
       this.readTime = this.total.readTime = now;
       consume(result.value);
-      if (this.#current && this.#current.duration >= MIN_BACKLOG_DURATION) this.onBacklog(this.#current);
+      if (this.#current && this.#current.duration >= MIN_BACKLOG_DURATION) {
+        const { byteCount, duration } = this.#current;
+        const before = this.#beforePause ?? NO_TRANSFER;
+        this.onBacklog({ byteCount: byteCount - before.byteCount, duration: duration - before.duration });
+      }
     }
   }
 

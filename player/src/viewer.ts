@@ -19,6 +19,7 @@ import { ANSWER_TIMEOUT, Router, type RouterHost, SILENCE_TIMEOUT, type StreamTr
 import { type ChannelSource, fetchSession, limitSignal } from "./session.js";
 import {
   fetchOk,
+  NO_TRANSFER,
   type PlaylistPosition,
   StatusError,
   type Stream,
@@ -40,7 +41,6 @@ const AVAILABILITY_REFRESH_INTERVAL = 1500;
 /** If push delivers nothing for this long after the session arrived, a proxy is buffering or refusing it. */
 const FALLBACK_TIMEOUT = 2500;
 const GENERATION_SIZE = 2 ** 32;
-const NO_TRANSFER: Transfer = { byteCount: 0, duration: 0 };
 
 /** "push" uses one response for audio and one for video, and "push-single" one for both. */
 export type Protocol = "push" | "push-single" | "hls";
