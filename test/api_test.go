@@ -56,6 +56,8 @@ func testChannels(api *apiClient) []string {
 	require.Equal(t, origin.RTMPURL+"/live/shop?key="+streamKey, created["rtmp_urls"].([]any)[0])
 	require.Equal(t, []any{"west-regional-0", "east-regional-0", "north-regional-0"}, created["replicas"])
 	for body, expected := range map[string]string{
+		`[]`:                               "the request body cannot be a JSON array",
+		`{"id":"a","private":"yes"}`:       "private cannot be a JSON string",
 		`{"id":"a/b"}`:                     `id \"a/b\" must be`,
 		`{"id":"a","stream_key":"short"}`:  "stream_key has 5 characters",
 		`{"id":"a","region":"mars"}`:       `region \"mars\" must be one of`,
@@ -212,6 +214,7 @@ func testShow(api *apiClient) []string {
 	}
 	api.call(404, "GET /v1/channels/auction/parts/v0/999999", "")
 	api.call(400, "GET /v1/channels/auction/recording.mp4?from=yesterday", "")
+	api.call(400, "GET /v1/channels/auction/recording.mp4?form=2027-01-08T15:04:05Z", "")
 	excerpt := api.call(200, "GET /v1/channels/auction/recording.mp4?rendition=v1&to="+manifest.From.Add(time.Second).Format(time.RFC3339Nano), "")
 	require.Less(t, len(excerpt), len(file))
 	require.Equal(t, file[:len(excerpt)], excerpt)

@@ -27,7 +27,7 @@ type NodeStatus struct {
 	cluster.Node
 	health.Status
 	State string `json:"state"`
-	// ReplicaCount is the number of channels whose current generation the node stores.
+	// ReplicaCount is the number of channels of which the node stores any generation.
 	ReplicaCount int `json:"replica_count"`
 }
 
@@ -57,10 +57,16 @@ func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
 func (s *Server) countReplicas() map[string]int {
 	counts := map[string]int{}
 	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
-		if !channel.Deleted {
-			for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.Replicas, channel.ProposedReplicas)))) {
-				counts[name]++
-			}
+		if channel.Deleted {
+			continue
+		}
+		names := slices.Concat(channel.Replicas, channel.ProposedReplicas)
+		for _, set := range channel.EarlierSets {
+			names = slices.Concat(names, set.Replicas, set.ProposedReplicas)
+		}
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			counts[name]++
 		}
 	}
 	return counts

@@ -53,6 +53,11 @@ func (s *Server) readRecordingRange(r *http.Request) (recording.Range, error) {
 	if err != nil {
 		return recording.Range{}, err
 	}
+	for name := range r.URL.Query() {
+		if name != "from" && name != "to" && name != "rendition" {
+			return recording.Range{}, httpjson.Errorf(http.StatusBadRequest, "parameter %.80q must be from, to or rendition", name)
+		}
+	}
 	selection := recording.Range{Channel: channel.ID, Rendition: media.TrackVideo0}
 	if selection.From, err = httpjson.ReadTime(r, "from"); err != nil {
 		return selection, err

@@ -169,3 +169,26 @@ func TestTrailingHoldsAreTrimmedUnlessTheirMediaArrivedLate(t *testing.T) {
 	require.Equal(t, showStart.Add(18*partDuration), manifest.To)
 	require.Contains(t, manifest.Gaps, Gap{Track: media.TrackVideo0, From: showStart.Add(8 * partDuration), To: showStart.Add(10 * partDuration), Offset: 1.6, Cause: CauseOffAir})
 }
+
+func TestSlateKeepsTheReorderDelayOfTheVideo(t *testing.T) {
+	store := newMemoryStore(t)
+	frames, err := media.DecodeFrames(nil, store.video[15])
+	require.NoError(t, err)
+	store.video[15] = nil
+	for _, frame := range frames {
+		frame.CompositionOffset = 6000
+		store.video[15] = frame.AppendTo(store.video[15])
+	}
+	delete(store.video, 16)
+	export, err := Plan(t.Context(), store, Range{From: showStart.Add(3 * time.Second), Rendition: media.TrackVideo0})
+	require.NoError(t, err)
+	var file bytes.Buffer
+	_, err = export.Write(t.Context(), &file)
+	require.NoError(t, err)
+	var parts fmp4.Parts
+	require.NoError(t, parts.Unmarshal(file.Bytes()))
+	require.Len(t, parts, 10)
+	for index := 0; index < len(parts); index += 2 {
+		require.EqualValues(t, 6000, parts[index].Tracks[0].Samples[0].PTSOffset)
+	}
+}

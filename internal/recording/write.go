@@ -40,6 +40,9 @@ type trackWriter struct {
 	timescale uint32
 	// minTicks is the earliest decode time of the next frame.
 	minTicks int64
+	// reorderTicks is the composition offset of the last keyframe. Filler takes it
+	// over, so that presentation times do not go backward after B-frames.
+	reorderTicks int64
 	// isDecodable reports that the previous part had the host's media.
 	isDecodable bool
 	// openGap is 1 + the index in Manifest.Gaps of the gap that the previous part was in.
@@ -169,7 +172,9 @@ func (w *fileWriter) appendPart(entry *media.IndexEntry, track *trackWriter, pay
 		}
 	}
 	if track.isDecodable = len(frames) > 0; track.isDecodable {
-		track.openGap = 0
+		if track.openGap = 0; frames[0].Keyframe {
+			track.reorderTicks = frames[0].CompositionOffset
+		}
 	} else {
 		if track.openGap == 0 || w.manifest.Gaps[track.openGap-1].Cause != cause {
 			w.manifest.Gaps = append(w.manifest.Gaps, Gap{Track: track.config.Track, From: entry.CaptureTime.UTC(), Offset: offset, Cause: cause})
@@ -178,6 +183,9 @@ func (w *fileWriter) appendPart(entry *media.IndexEntry, track *trackWriter, pay
 		w.manifest.Gaps[track.openGap-1].To = getEndTime(entry).UTC()
 		if frames, err = media.DecodeFrames(nil, track.encodeFiller(entry)); err != nil {
 			return err
+		}
+		for index := range frames {
+			frames[index].CompositionOffset = track.reorderTicks
 		}
 	}
 	if len(frames) == 0 {

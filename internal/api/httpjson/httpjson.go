@@ -3,6 +3,7 @@ package httpjson
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,7 +69,11 @@ func Read(w http.ResponseWriter, r *http.Request, target any) error {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
+	err = decoder.Decode(target)
+	if typeError, found := errors.AsType[*json.UnmarshalTypeError](err); found {
+		field := typeError.Field[strings.LastIndex(typeError.Field, ".")+1:]
+		return Errorf(http.StatusBadRequest, "%s cannot be a JSON %s", cmp.Or(field, "the request body"), typeError.Value)
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		return Errorf(http.StatusBadRequest, "decode request body: %w", err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {

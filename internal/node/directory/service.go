@@ -5,15 +5,12 @@ package directory
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -33,7 +30,7 @@ const (
 	saveInterval    = time.Second
 	// preferredSourceInterval is how often a node tries its nearest source again.
 	preferredSourceInterval = 30 * time.Second
-	fileName                = "directory.v1.json"
+	fileName                = "directory.v1.json.gz"
 )
 
 type pollResponse struct {
@@ -55,16 +52,11 @@ type Service struct {
 func New(env *service.Environment, checkRegistry func() error) (*Service, error) {
 	s := &Service{env: env, checkRegistry: checkRegistry}
 	if env.Self.Role == cluster.RoleRegional {
-		var saved cluster.Update
-		switch content, err := os.ReadFile(s.getPath()); {
-		case errors.Is(err, fs.ErrNotExist):
-		case err != nil:
-			return nil, err
-		case json.Unmarshal(content, &saved) != nil:
-			env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath())
-		default:
-			env.Directory.Apply(saved)
+		saved, err := readCopy(s.getPath())
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath(), "error", err)
 		}
+		env.Directory.Apply(saved)
 	}
 	transport.Serve(env.Transport, methodPoll, s.handlePoll)
 	env.Ready("directory", func() error {
@@ -157,11 +149,7 @@ func (s *Service) saveChanges(ctx context.Context) {
 			continue
 		}
 		update := s.env.Directory.ChangesSince(0)
-		content, err := json.Marshal(update)
-		if err == nil {
-			err = renameio.WriteFile(s.getPath(), content, 0o600)
-		}
-		if err != nil {
+		if err := writeCopy(s.getPath(), update); err != nil {
 			s.env.Logger.Warn("cannot save the directory", "error", err)
 			continue
 		}

@@ -1,0 +1,30 @@
+package directory
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+func TestNoFlippedBitChangesTheSavedCopy(t *testing.T) {
+	path := filepath.Join(t.TempDir(), fileName)
+	expected := cluster.Update{Revision: 7, Channels: []*cluster.Channel{{ID: "vip", Revision: 7, Private: true}}}
+	require.NoError(t, writeCopy(path, expected))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for bit := range len(content) * 8 {
+		damaged := slices.Clone(content)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		if update, err := readCopy(path); err == nil {
+			require.Equal(t, expected, update, "bit %d", bit)
+		} else {
+			require.Zero(t, update, "bit %d", bit)
+		}
+	}
+}
