@@ -126,6 +126,15 @@ func TestFollowerWithASlowDiskStillAnnouncesEntries(t *testing.T) {
 	require.GreaterOrEqual(t, s.findNode("c").lastAnnouncedIndex+2, s.getStatus("a").Top.Index)
 }
 
+func TestHandOverSurvivesASlowVote(t *testing.T) {
+	s := startQuietStream(t)
+	s.findNode("a").machine.HandOver(simulatedStream, "b", false)
+	s.advance(simulatedTick)
+	s.findNode("a").links["b"].heldUntil = s.now + 900*time.Millisecond
+	s.advance(time.Second)
+	require.True(t, s.getStatus("b").Leading)
+}
+
 func TestShedVideoIsSavedLaterAlsoAfterAHandover(t *testing.T) {
 	for _, successor := range []string{"", "c"} {
 		s := startQuietStream(t)

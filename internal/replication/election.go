@@ -9,8 +9,11 @@ import (
 const (
 	// prepareRetryInterval is added to the round trip between the requests of a campaign.
 	prepareRetryInterval = 100 * time.Millisecond
-	// requestLifetime is how long a host's request or a handover keeps a campaign going.
+	// requestLifetime is how long a host's request keeps a campaign going.
 	requestLifetime = 500 * time.Millisecond
+	// handOverLifetime is how long a successor waits for the origin's vote. An
+	// origin that has voted has stopped, so a slow link must not end the campaign.
+	handOverLifetime = 5 * time.Second
 	// candidateGrace is added to the round trip to let a candidate use a promise.
 	candidateGrace = 300 * time.Millisecond
 	// handOverTimeout is how long an origin waits for a good moment to vote for its successor.
@@ -173,7 +176,7 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 		}
 		s.unansweredPrepare = request
 	case message.epoch < s.promised || s.origin != nil:
-		s.reject(from)
+		s.sendEpoch(from)
 	case s.unansweredPrepare == nil || message.epoch >= s.unansweredPrepare.message.epoch:
 		s.unansweredPrepare = request
 	}
@@ -196,8 +199,10 @@ func (s *stream) mayPromise(request *peerRequest) bool {
 
 func (s *stream) promise(request *peerRequest) {
 	s.raisePromise(request.message.epoch)
-	s.unansweredPrepare, s.handOverUntil = request, 0
+	s.unansweredPrepare = request
 	s.campaignAfter = s.machine.now + request.from.RoundTrip + candidateGrace
+	// A candidate that has given up says nothing, so its first entry is awaited only briefly.
+	s.follower.probeAt = s.campaignAfter + request.from.RoundTrip + candidateGrace
 	s.onPromiseFlushed()
 }
 
@@ -227,22 +232,26 @@ func (s *stream) handlePromise(message *Message) {
 	}
 	s.ambiguous = s.ambiguous || message.hasFlag(flagAmbiguous)
 	s.raisePromise(state.epoch)
-	s.handOverUntil, s.originLostAt = 0, 0
+	s.originLostAt = 0
 	s.origin = &originState{progressAt: s.machine.now, inspections: map[Slot]*inspection{}}
+	for _, other := range s.peers {
+		s.sendEpoch(other)
+	}
 }
 
-func (s *stream) reject(to *peer) {
-	s.send(to, Message{kind: typeReject, epoch: s.promised, flags: selectFlag(s.origin != nil, flagLeading)})
+// sendEpoch refuses a request, or announces an election, with the replica's promise.
+func (s *stream) sendEpoch(to *peer) {
+	s.send(to, Message{kind: typeEpoch, epoch: s.promised, flags: selectFlag(s.origin != nil, flagLeading)})
 }
 
-func (s *stream) handleReject(from *peer, message *Message) {
+func (s *stream) handleEpoch(from *peer, message *Message) {
 	if message.hasFlag(flagRecovering) {
 		s.peerRecoversUntil = s.machine.now + recoveringPeerMemory
 	}
 	s.raisePromise(message.epoch)
 	if message.hasFlag(flagLeading) && message.epoch == s.promised && s.findLiveOriginPeer() == from {
 		s.refusalCount++
-		s.hostWaitsUntil, s.follower.probeAt = 0, s.machine.now+idleProbeDelay
+		s.hostWaitsUntil, s.handOverUntil, s.follower.probeAt = 0, 0, s.machine.now+idleProbeDelay
 		s.machine.effects.OnStatusChange(s.id)
 	}
 }
@@ -287,7 +296,7 @@ func (s *stream) handOver(target string, forced bool) {
 func (s *stream) handleHandOver(message *Message) {
 	s.raisePromise(message.epoch)
 	if message.epoch == s.promised && s.origin == nil && !s.machine.reluctant {
-		s.handOverUntil = s.machine.now + requestLifetime + 2*s.getQuorumRoundTrip()
+		s.handOverUntil = s.machine.now + handOverLifetime
 		s.handOverFlags = message.flags & flagForced
 		s.tickElection()
 	}

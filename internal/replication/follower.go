@@ -23,7 +23,7 @@ type followerState struct {
 // admitOrigin reports whether from may act as the origin of epoch, and tells it if it is fenced.
 func (s *stream) admitOrigin(from *peer, epoch uint64) bool {
 	if epoch < s.promised {
-		s.reject(from)
+		s.sendEpoch(from)
 		return false
 	}
 	if s.config.getOwner(epoch) != from.name {

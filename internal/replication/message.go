@@ -21,8 +21,8 @@ const (
 	typePrepare
 	// typePromise answers typePrepare with the end of the index log in Records.
 	typePromise
-	// typeReject refuses a request. Epoch is the sender's promise.
-	typeReject
+	// typeEpoch has the sender's promise, to refuse a request or to announce an election.
+	typeEpoch
 	// typeResign says that the sender is no longer the origin of Epoch.
 	typeResign
 	// typeHandOver asks the receiver to succeed the origin of Epoch.

@@ -3,6 +3,8 @@ package replication
 import (
 	"iter"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 // Status is a snapshot of one stream on one node.
@@ -30,7 +32,7 @@ type Status struct {
 	Leading bool
 	// Idle reports that the origin is released.
 	Idle bool
-	// RefusalCount counts the times that a live origin refused this node's campaign.
+	// RefusalCount counts the times that a live origin told this node that it keeps its role.
 	RefusalCount int
 
 	// Top is the last entry saved here, or the zero Record. Every entry below
@@ -100,6 +102,21 @@ func (m *Machine) FindRange(id StreamID, unixMilliseconds int64) (first, next ui
 		return s.log.findIndexAt(unixMilliseconds), s.log.getNextIndex()
 	}
 	return 0, 0
+}
+
+// MeasureUnsavedTail returns the number of saved entries, at most limit, from the
+// first one for which this replica lacks one of tracks.
+func (m *Machine) MeasureUnsavedTail(id StreamID, tracks media.TrackSet, limit int) int {
+	s := m.streams[id]
+	if s == nil {
+		return 0
+	}
+	nextIndex := s.log.getNextIndex()
+	index := max(nextIndex, s.log.floor+uint64(limit)) - uint64(limit)
+	for index < nextIndex && media.TrackSet(s.log.getBlock(index).saved[index%blockSize])&tracks == tracks {
+		index++
+	}
+	return int(max(nextIndex, index) - index)
 }
 
 // HasStream reports whether the machine has restored or configured the stream.

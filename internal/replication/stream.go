@@ -132,7 +132,7 @@ func (s *stream) receive(from *peer, message *Message) {
 func (s *stream) receiveFromReplica(from *peer, message *Message) {
 	if s.catchUp != nil {
 		if message.kind == typePrepare || message.kind == typeAccept {
-			s.send(from, Message{kind: typeReject, flags: flagRecovering})
+			s.send(from, Message{kind: typeEpoch, flags: flagRecovering})
 		}
 		return
 	}
@@ -145,8 +145,8 @@ func (s *stream) receiveFromReplica(from *peer, message *Message) {
 		s.handlePrepare(from, message)
 	case typePromise:
 		s.handlePromise(message)
-	case typeReject:
-		s.handleReject(from, message)
+	case typeEpoch:
+		s.handleEpoch(from, message)
 	case typeResign:
 		s.handleResign(message)
 	case typeHandOver:
@@ -166,7 +166,7 @@ func (s *stream) raisePromise(epoch uint64) {
 		return
 	}
 	s.stepDown()
-	s.promised, s.campaign, s.unansweredPrepare = epoch, nil, nil
+	s.promised, s.campaign, s.unansweredPrepare, s.handOverUntil = epoch, nil, nil, 0
 	s.follower = followerState{heardAt: s.machine.now, probeAt: s.machine.now + probeDelay}
 	s.scheduleRepair(activeRepairInterval)
 	s.writePromise()

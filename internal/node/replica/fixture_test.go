@@ -157,7 +157,10 @@ func (f *fixture) waitForOrigin(names ...string) *Origin {
 
 func buildEntry(origin *Origin, index uint64) media.Part {
 	record := media.IndexRecord{
-		Entry: media.IndexEntry{Index: index, Duration: 200 * time.Millisecond, CaptureTime: time.Now()},
+		Entry: media.IndexEntry{
+			Index: index, Duration: 200 * time.Millisecond, CaptureTime: time.Now(),
+			Tracks: []media.TrackEntry{{Track: media.TrackVideo0, Timescale: media.VideoTimescale}},
+		},
 		Audio: fmt.Appendf(nil, "audio %d of epoch %d", index, origin.Epoch()),
 	}
 	return media.Part{PartKey: media.PartKey{Channel: origin.Channel(), Index: index}, Payload: record.Encode()}

@@ -9,8 +9,12 @@ import (
 	"github.com/sobel-market/livedge/internal/replication"
 )
 
-// tailLength is the number of records, about 30 s, that Origin.Tail returns.
-const tailLength = 150
+const (
+	// tailLength is the number of records, about 30 s, that Origin.Tail normally returns.
+	tailLength = 150
+	// maxTailLength, about 5 minutes, is as far back as a host resends.
+	maxTailLength = 1500
+)
 
 // Origin is the right to append to a channel during one epoch. Its methods are
 // safe for concurrent use, and do nothing once Done is closed.
@@ -54,7 +58,7 @@ func (s *Service) updateOrigin(stream replication.StreamID) {
 		}
 		s.origins[stream.Channel] = origin
 		s.metrics.originChanges.Inc()
-		s.env.Logger.Debug("became the origin", "channel", stream.Channel, "epoch", status.Epoch, "next_index", status.NextIndex)
+		s.env.Logger.Info("became the origin", "channel", stream.Channel, "epoch", status.Epoch, "next_index", status.NextIndex)
 		go s.onOrigin(origin)
 	}
 }
@@ -91,15 +95,19 @@ func (o *Origin) Done() <-chan struct{} { return o.done }
 // NextIndex returns the index of the next record to append.
 func (o *Origin) NextIndex() uint64 { return o.service.getStatus(o.stream).NextIndex }
 
-// Tail returns up to 30 s of consecutive saved records that end with the last
-// one, oldest first. It is empty only in a generation that has no record.
+// Tail returns consecutive saved records that end with the last one, oldest
+// first: 30 s of them, or up to 5 minutes to include the video that a host may yet
+// resend. After retention only the last is left. It is empty in a new generation.
 func (o *Origin) Tail() []*media.IndexRecord {
 	top := o.service.getStatus(o.stream).Top
 	var records []*media.IndexRecord
-	for index, payload := top.Index, top.Payload; len(payload) > 0 && len(records) < tailLength; {
+	for index, payload, length := top.Index, top.Payload, tailLength; len(payload) > 0 && len(records) < length; {
 		record, err := media.DecodeIndexRecord(payload)
 		if err != nil {
 			break
+		}
+		if len(records) == 0 {
+			length = max(length, o.measureUnsavedVideo(&record.Entry))
 		}
 		records = append(records, record)
 		index--
@@ -107,6 +115,19 @@ func (o *Origin) Tail() []*media.IndexRecord {
 	}
 	slices.Reverse(records)
 	return records
+}
+
+// measureUnsavedVideo returns the number of entries up to last, at most
+// maxTailLength, from the first one that lacks a rendition of last.
+func (o *Origin) measureUnsavedVideo(last *media.IndexEntry) (length int) {
+	var renditions media.TrackSet
+	for _, track := range last.Tracks {
+		if track.Track.IsVideo() {
+			renditions = renditions.With(track.Track)
+		}
+	}
+	o.withLock(func(s *Service) { length = s.machine.MeasureUnsavedTail(o.stream, renditions, maxTailLength) })
+	return length
 }
 
 // IsSaved reports whether this node knows the slot to be saved.
