@@ -21,7 +21,8 @@ func init() {
 		Long: `Write one directory for each node of a topology file whose regions and sites list
 their hosts. Copy a node's directory to its host and run
 "livedge node --config DIRECTORY/node.yaml" there. Run again on the same output
-directory, init keeps the certificate authority and the secrets.`,
+directory, init keeps the certificate authority, the secrets, the ports and each
+node.yaml, and issues new certificates.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			layout, err := topology.Load(arguments[0])
@@ -30,7 +31,7 @@ directory, init keeps the certificate authority and the secrets.`,
 			}
 			deployment, err := provision.Write(provision.Options{
 				Directory: outputDirectory, Nodes: layout.ListNodes(), RoundTrips: layout.RoundTrips,
-				AssignPort: provision.NewFixedPorts(), SeparateMachines: true, ExposeAdmin: exposeAdmin,
+				SeparateMachines: true, ExposeAdmin: exposeAdmin,
 			})
 			if err != nil {
 				return err

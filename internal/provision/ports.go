@@ -23,24 +23,25 @@ const (
 	ListenerAdmin   Listener = 9090
 )
 
-// PortAssigner returns a port on host that it has not returned before.
-type PortAssigner func(host string, listener Listener) int
+// PortAssigner returns the port of a node's listener.
+type PortAssigner func(node topology.Node, listener Listener) int
 
-// NewFixedPorts returns an assigner for real machines. The first listener of a
-// kind on a host gets the kind's own port, and each further one the next port.
-func NewFixedPorts() PortAssigner {
-	type hostPort struct {
-		host string
-		port int
+// portTable has the ports of real machines by host and then by port. Its values
+// name a node's listener. It is saved, so that a larger topology moves no port.
+type portTable map[string]map[int]string
+
+// assignPort gives the first listener of a kind on a host the kind's own port,
+// and each further one the next free port.
+func (t portTable) assignPort(node topology.Node, listener Listener) int {
+	if t[node.Host] == nil {
+		t[node.Host] = map[int]string{}
 	}
-	assigned := map[hostPort]bool{}
-	return func(host string, listener Listener) int {
-		address := hostPort{host, int(listener)}
-		for assigned[address] {
-			address.port++
+	owner := node.Name + "/" + strconv.Itoa(int(listener))
+	for port := int(listener); ; port++ {
+		if current := t[node.Host][port]; current == "" || current == owner {
+			t[node.Host][port] = owner
+			return port
 		}
-		assigned[address] = true
-		return address.port
 	}
 }
 
@@ -48,18 +49,18 @@ func NewFixedPorts() PortAssigner {
 func CountPorts(nodes []topology.Node) int {
 	count := 0
 	for _, node := range nodes {
-		assignAddresses(node, func(string, Listener) int { count++; return count })
+		assignAddresses(node, func(topology.Node, Listener) int { count++; return count })
 	}
 	return count
 }
 
 func assignAddresses(topologyNode topology.Node, assignPort PortAssigner) Node {
 	assignAddress := func(listener Listener) string {
-		return net.JoinHostPort(topologyNode.Host, strconv.Itoa(assignPort(topologyNode.Host, listener)))
+		return net.JoinHostPort(topologyNode.Host, strconv.Itoa(assignPort(topologyNode, listener)))
 	}
 	node := Node{Node: topologyNode.Node}
 	node.PeerAddress = assignAddress(ListenerPeer)
-	node.AdminAddress = "127.0.0.1:" + strconv.Itoa(assignPort(topologyNode.Host, ListenerAdmin))
+	node.AdminAddress = "127.0.0.1:" + strconv.Itoa(assignPort(topologyNode, ListenerAdmin))
 	if node.Role != cluster.RoleEdge {
 		node.APIURL = "http://" + assignAddress(ListenerAPI)
 	}

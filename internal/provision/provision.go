@@ -28,6 +28,7 @@ const (
 	CAKeyFile       = "ca-key.pem"
 	APITokenFile    = "api-token"
 	PlaybackKeyFile = "playback-key"
+	portsFile       = "ports.json"
 )
 
 // Options configures Write.
@@ -36,6 +37,7 @@ type Options struct {
 	// Nodes must each have a Host.
 	Nodes      []topology.Node
 	RoundTrips []cluster.RoundTrip
+	// AssignPort defaults to the ports of real machines.
 	AssignPort PortAssigner
 	// SeparateMachines copies the shared files into each node's directory, so that
 	// it can be moved to another machine, and serves the API over TLS.
@@ -77,6 +79,15 @@ func Write(options Options) (*Deployment, error) {
 	if _, err := loadOrCreateSecret(filepath.Join(options.Directory, PlaybackKeyFile)); err != nil {
 		return nil, err
 	}
+	ports, portsPath := portTable{}, filepath.Join(options.Directory, portsFile)
+	if content, err := os.ReadFile(portsPath); !errors.Is(err, fs.ErrNotExist) {
+		if err := errors.Join(err, json.Unmarshal(content, &ports)); err != nil {
+			return nil, fmt.Errorf("read %s: %w", portsPath, err)
+		}
+	}
+	if options.AssignPort == nil {
+		options.AssignPort = ports.assignPort
+	}
 	membership := cluster.Membership{RoundTrips: options.RoundTrips}
 	for _, topologyNode := range options.Nodes {
 		if topologyNode.Host == "" {
@@ -89,11 +100,7 @@ func Write(options Options) (*Deployment, error) {
 		deployment.Nodes = append(deployment.Nodes, node)
 		membership.Nodes = append(membership.Nodes, node.Node)
 	}
-	content, err := json.MarshalIndent(membership, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.WriteFile(filepath.Join(options.Directory, MembersFile), content, 0o644); err != nil {
+	if err := errors.Join(writeJSON(filepath.Join(options.Directory, MembersFile), membership), writeJSON(portsPath, ports)); err != nil {
 		return nil, err
 	}
 	for index := range deployment.Nodes {
@@ -136,10 +143,6 @@ func writeNode(options Options, authority *pki.Authority, node *Node, host strin
 		_, port, _ := net.SplitHostPort(node.AdminAddress)
 		settings.AdminAddress, node.AdminAddress = ":"+port, net.JoinHostPort(host, port)
 	}
-	member, err := json.MarshalIndent(node.Node, "", "  ")
-	if err != nil {
-		return err
-	}
 	if options.ConfigureNode != nil {
 		options.ConfigureNode(node.Node, &settings)
 	}
@@ -147,11 +150,23 @@ func writeNode(options Options, authority *pki.Authority, node *Node, host strin
 	if err != nil {
 		return err
 	}
+	// An operator edits the configuration of a real machine.
+	if edited, err := os.ReadFile(node.ConfigFile); err == nil && options.SeparateMachines {
+		content = edited
+	}
 	return errors.Join(
-		os.WriteFile(filepath.Join(directory, "member.json"), member, 0o644),
+		writeJSON(filepath.Join(directory, "member.json"), node.Node),
 		os.WriteFile(filepath.Join(directory, "certificate.pem"), pair.CertificatePEM, 0o644),
 		os.WriteFile(filepath.Join(directory, "key.pem"), pair.KeyPEM, 0o600),
 		os.WriteFile(node.ConfigFile, content, 0o644))
+}
+
+func writeJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
 }
 
 func copyFile(source, destination string) error {

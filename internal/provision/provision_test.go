@@ -18,10 +18,10 @@ func newOptions(directory string) Options {
 	for index := range nodes {
 		nodes[index].Host = nodes[index].Site + ".example"
 	}
-	return Options{Directory: directory, Nodes: nodes, AssignPort: NewFixedPorts(), SeparateMachines: true}
+	return Options{Directory: directory, Nodes: nodes, SeparateMachines: true}
 }
 
-func TestNodeDirectoryIsSeparateMachines(t *testing.T) {
+func TestNodeDirectoryIsSelfContained(t *testing.T) {
 	deployment, err := Write(newOptions(t.TempDir()))
 	require.NoError(t, err)
 	edge := deployment.Nodes[len(deployment.Nodes)-1]
@@ -43,7 +43,19 @@ func TestSecondWriteKeepsSecretsAndAddresses(t *testing.T) {
 	directory := t.TempDir()
 	first, err := Write(newOptions(directory))
 	require.NoError(t, err)
-	second, err := Write(newOptions(directory))
+	const edited = "retention: 24h\n"
+	require.NoError(t, os.WriteFile(first.Nodes[0].ConfigFile, []byte(edited), 0o600))
+
+	options := newOptions(directory)
+	added := options.Nodes[0]
+	added.Name = "added"
+	options.Nodes = append([]topology.Node{added}, options.Nodes...)
+	second, err := Write(options)
 	require.NoError(t, err)
-	require.Equal(t, first, second)
+	require.Equal(t, first.APIToken, second.APIToken)
+	require.Equal(t, first.Nodes, second.Nodes[1:])
+	require.Equal(t, added.Host+":7003", second.Nodes[0].PeerAddress)
+	content, err := os.ReadFile(first.Nodes[0].ConfigFile)
+	require.NoError(t, err)
+	require.Equal(t, edited, string(content))
 }

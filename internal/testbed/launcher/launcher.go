@@ -155,7 +155,7 @@ func (c *Cluster) prepare(options Options) error {
 	dialProxies := c.assignDialProxies(nodes)
 	deployment, err := provision.Write(provision.Options{
 		Directory: c.StateDirectory, Nodes: nodes, RoundTrips: c.Topology.RoundTrips,
-		AssignPort: func(string, provision.Listener) int { return ports.takePort() },
+		AssignPort: func(topology.Node, provision.Listener) int { return ports.takePort() },
 		ConfigureNode: func(node cluster.Node, settings *config.Node) {
 			settings.ListenHost = loopbackHost
 			settings.DialProxy = dialProxies[node.Name]
