@@ -147,7 +147,10 @@ func compareWithCBC(t *testing.T, problem *solver.Problem) {
 
 func TestGeneratedInstancesAreWithinOnePercentOfCBC(t *testing.T) {
 	for _, shape := range instanceShapes {
-		t.Run(shape.name, func(t *testing.T) { compareWithCBC(t, buildProblem(generateSnapshot(shape, *oracleSiteCount)).Problem) })
+		t.Run(shape.name, func(t *testing.T) {
+			t.Parallel()
+			compareWithCBC(t, buildProblem(generateSnapshot(shape, *oracleSiteCount)).Problem)
+		})
 	}
 }
 

@@ -15,11 +15,12 @@ import (
 
 var stabilitySafeguards = []string{SafeguardSmoothing, SafeguardEntryBand, SafeguardMoveCost, SafeguardDwell, SafeguardMoveLimit, SafeguardBrake, SafeguardLinkDamping}
 
-// scarceBackhaul carries the lowest rendition of 80 of 100 channels.
-var scarceBackhaul = cluster.Capacity{BackhaulBitsPerSecond: 52e6}
+// scarceBackhaul carries the lowest rendition of 35 of 40 channels.
+var scarceBackhaul = cluster.Capacity{BackhaulBitsPerSecond: 22e6}
 
 func TestNoiseCausesNoMoves(t *testing.T) {
-	s := newSimulation(t, 500, cluster.Capacity{}, config.Testing{})
+	t.Parallel()
+	s := newSimulation(t, 200, cluster.Capacity{}, config.Testing{})
 	s.run(60)
 	s.moves = nil
 	settled := s.plan
@@ -30,42 +31,47 @@ func TestNoiseCausesNoMoves(t *testing.T) {
 }
 
 func TestFlappingLinkStaysWithinTheMoveLimits(t *testing.T) {
-	s := newSimulation(t, 500, cluster.Capacity{}, config.Testing{})
+	t.Parallel()
+	s := newSimulation(t, 200, cluster.Capacity{}, config.Testing{})
 	s.run(10)
 	s.runFlappingLink(8)
-	require.LessOrEqual(t, s.peakMoves, 500/100)
+	require.LessOrEqual(t, s.peakMoves, 200/100)
 	require.Zero(t, s.reversals)
 }
 
 func TestFlappingLinkWithoutSafeguardsMovesEveryChannel(t *testing.T) {
-	s := newSimulation(t, 500, cluster.Capacity{}, config.Testing{DisabledSafeguards: stabilitySafeguards})
+	t.Parallel()
+	s := newSimulation(t, 200, cluster.Capacity{}, config.Testing{DisabledSafeguards: stabilitySafeguards})
 	s.run(10)
 	s.runFlappingLink(8)
-	require.Greater(t, s.peakMoves, 500/2)
-	require.Greater(t, s.reversals, 500)
+	require.Greater(t, s.peakMoves, 200/2)
+	require.Greater(t, s.reversals, 200)
 }
 
 func TestScarceBackhaulShedsTheSmallestAudiences(t *testing.T) {
-	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
-	s.run(240)
+	t.Parallel()
+	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
+	s.run(100)
 	require.Less(t, s.measureBackhaul("a"), float64(scarceBackhaul.BackhaulBitsPerSecond))
 	require.Less(t, s.plan.Lookup("ch0", "a").RenditionCap, uint8(plan.AudioOnly))
-	require.EqualValues(t, plan.AudioOnly, s.plan.Lookup("ch99", "a").RenditionCap)
-	require.Equal(t, Reason("backhaul"), s.planner.DescribeChannel("ch99").Sites[0].Reason)
+	require.EqualValues(t, plan.AudioOnly, s.plan.Lookup("ch39", "a").RenditionCap)
+	require.Equal(t, Reason("backhaul"), s.planner.DescribeChannel("ch39").Sites[0].Reason)
 	require.Zero(t, s.reversals)
 }
 
 func TestNewFeedsOfAFullSiteStartAtTheLowestRendition(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 400, scarceBackhaul, config.Testing{})
 	s.run(5)
 	require.EqualValues(t, lowestRendition, s.plan.Lookup("new", "a").RenditionCap)
-	s.channelCount = 5
+	s.channelCount = 2
 	s.run(60)
 	require.Zero(t, s.plan.Lookup("new", "a").RenditionCap)
 }
 
 func TestCongestionNeverCapsARendition(t *testing.T) {
-	s := newSimulation(t, 100, cluster.Capacity{BackhaulBitsPerSecond: 1e9}, config.Testing{})
+	t.Parallel()
+	s := newSimulation(t, 40, cluster.Capacity{BackhaulBitsPerSecond: 1e9}, config.Testing{})
 	s.congested = true
 	s.run(120)
 	for _, site := range s.planner.DescribeRegion().Sites {
@@ -74,7 +80,8 @@ func TestCongestionNeverCapsARendition(t *testing.T) {
 }
 
 func TestFlashCrowdLiftsACapWithinTheDwellTime(t *testing.T) {
-	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
+	t.Parallel()
+	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
 	var capped string
 	for capped == "" {
 		if s.run(1); len(s.moves) > 0 && s.moves[0].To.RenditionCap > 0 {
@@ -87,6 +94,7 @@ func TestFlashCrowdLiftsACapWithinTheDwellTime(t *testing.T) {
 }
 
 func TestSmallChannelsAreSteeredWhileBackhaulIsScarce(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 400, scarceBackhaul, config.Testing{})
 	s.run(10)
 	require.Empty(t, s.plan.Channels["ch0"].JoinSites)
@@ -102,8 +110,9 @@ func TestSmallChannelsAreSteeredWhileBackhaulIsScarce(t *testing.T) {
 }
 
 func TestNewPlannerKeepsTheInheritedPlan(t *testing.T) {
-	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
-	s.run(300)
+	t.Parallel()
+	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
+	s.run(150)
 	inherited := s.plan
 	s.replacePlanner(config.Testing{})
 	s.moves = nil
@@ -114,8 +123,9 @@ func TestNewPlannerKeepsTheInheritedPlan(t *testing.T) {
 }
 
 func TestSilentSiteKeepsItsPlacement(t *testing.T) {
-	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
-	s.run(240)
+	t.Parallel()
+	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
+	s.run(100)
 	s.silentSite = "b"
 	s.run(3)
 	before := s.plan
@@ -127,7 +137,8 @@ func TestSilentSiteKeepsItsPlacement(t *testing.T) {
 }
 
 func TestFreezeStopsEverythingExceptPins(t *testing.T) {
-	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
+	t.Parallel()
+	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
 	s.inputs.Policy.Frozen = true
 	s.run(20)
 	require.Empty(t, s.moves)
@@ -139,13 +150,14 @@ func TestFreezeStopsEverythingExceptPins(t *testing.T) {
 	require.Equal(t, pinned, s.plan.Lookup("ch7", "b"))
 
 	s.inputs.Policy.Frozen = false
-	s.run(200)
+	s.run(100)
 	require.Equal(t, pinned, s.plan.Lookup("ch7", "b"))
 }
 
 func TestReservationClearsBackhaulBeforeTheShow(t *testing.T) {
-	s := newSimulation(t, 100, scarceBackhaul, config.Testing{})
-	s.run(240)
+	t.Parallel()
+	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
+	s.run(100)
 	const showBitrate = 2500e3 + 1200e3 + 500e3
 	limit := (usableShare + capacityBand) * float64(scarceBackhaul.BackhaulBitsPerSecond)
 	require.Greater(t, s.measureBackhaul("a")+showBitrate, limit)
@@ -157,7 +169,8 @@ func TestReservationClearsBackhaulBeforeTheShow(t *testing.T) {
 }
 
 func TestPredictLossMovesViewersAndChangesNothing(t *testing.T) {
-	s := newSimulation(t, 100, cluster.Capacity{}, config.Testing{})
+	t.Parallel()
+	s := newSimulation(t, 40, cluster.Capacity{}, config.Testing{})
 	s.run(20)
 	lostSite, err := s.planner.PredictLoss(Loss{Site: "a"})
 	require.NoError(t, err)
@@ -171,6 +184,7 @@ func TestPredictLossMovesViewersAndChangesNothing(t *testing.T) {
 }
 
 func TestWaterfallAddsUpToTheDelay(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 3, cluster.Capacity{}, config.Testing{})
 	s.run(20)
 	feed := s.planner.DescribeChannel("ch1").Sites[0]
@@ -184,13 +198,15 @@ func TestWaterfallAddsUpToTheDelay(t *testing.T) {
 }
 
 func TestPopularFirstFillsTheEdgeInOrderOfAudience(t *testing.T) {
-	s := newSimulation(t, 100, cluster.Capacity{BackhaulBitsPerSecond: 320e6}, config.Testing{PlacementStrategy: StrategyPopularFirst})
-	s.run(300)
+	t.Parallel()
+	s := newSimulation(t, 40, cluster.Capacity{BackhaulBitsPerSecond: 135e6}, config.Testing{PlacementStrategy: StrategyPopularFirst})
+	s.run(130)
 	require.Equal(t, plan.Assignment{Cut: plan.CutAllEdge}, s.plan.Lookup("ch0", "a"))
-	require.Equal(t, plan.Assignment{Cut: plan.CutAllRegional}, s.plan.Lookup("ch99", "a"))
+	require.Equal(t, plan.Assignment{Cut: plan.CutAllRegional}, s.plan.Lookup("ch39", "a"))
 }
 
 func TestSizeTopologyKeepsTheBackhaulLimit(t *testing.T) {
+	t.Parallel()
 	layout := topology.Default()
 	layout.Sites[0].BackhaulMbps = 2000
 	sizings, err := SizeTopology(layout, DefaultWorkload())

@@ -14,7 +14,8 @@ const (
 	// copy of a channel while backhaul is scarce.
 	steeringAudience = 5
 	// steeringLoad is the share of its backhaul at which a site starts to steer.
-	steeringLoad = 0.75
+	// Steering acts only on later joins, so it has to start well before the limit.
+	steeringLoad = 0.6
 	// steeringHoldTime outlasts the relief that steering itself brings.
 	steeringHoldTime = 10 * time.Minute
 )
@@ -27,8 +28,8 @@ func (p *Planner) steerJoins(now time.Time) {
 	}
 	var scarce, ample []*siteState
 	for index, site := range p.plannedSites {
-		backhaul := site.Resources[dimensionBackhaul]
-		if backhaul.Limit > 0 && (backhaul.Used > steeringLoad*backhaul.Limit || p.decision.getPrices(index)[dimensionBackhaul] > 0) {
+		used, limit := site.sample.used[dimensionBackhaul], site.sample.limits[dimensionBackhaul]
+		if limit > 0 && (used > steeringLoad*limit || p.decision.getPrices(index)[dimensionBackhaul] > 0) {
 			site.steeringUntil = now.Add(steeringHoldTime)
 		}
 		if now.Before(site.steeringUntil) {

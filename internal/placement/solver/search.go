@@ -33,7 +33,7 @@ func newSearch(problem *Problem, solution *Solution) search {
 			}
 		}
 	}
-	return search{problem, solution}
+	return search{problem: problem, solution: solution}
 }
 
 // computeExcess returns the fraction by which use exceeds the limit of resource.
@@ -62,9 +62,9 @@ func (s search) computeRelief(group *Group, from, to *Option) (relief float64) {
 
 // repairOverloads makes the changes that cost least per unit of relief.
 func (s search) repairOverloads() {
-	s.applyBestChanges(func() bool { return s.measureOverload() > 0 }, func(group *Group, from, to *Option, pricedIncrease float64) (float64, bool) {
+	s.applyBestChanges(func() bool { return s.measureOverload() > 0 }, func(group *Group, from, to *Option, _ float64) (float64, bool) {
 		relief := s.computeRelief(group, from, to)
-		return pricedIncrease / relief, relief > pivotTolerance*pivotTolerance
+		return (to.Cost - from.Cost) / relief, relief > pivotTolerance*pivotTolerance
 	})
 }
 
@@ -75,6 +75,21 @@ func (s search) fillSpareCapacity() {
 		saving := from.Cost - to.Cost
 		return pricedIncrease / saving, saving > 0 && s.computeRelief(group, from, to) >= 0
 	})
+}
+
+func (s search) getOptions(next change) (group *Group, from, to *Option) {
+	group = &s.problem.Groups[next.group]
+	options := group.Items[next.item]
+	return group, &options[s.solution.Choices[next.group][next.item]], &options[next.option]
+}
+
+func (s search) applyChange(next change) {
+	group, from, to := s.getOptions(next)
+	s.solution.Cost += to.Cost - from.Cost
+	for dimension, resource := range group.Resources {
+		s.solution.Use[resource] += to.Use[dimension] - from.Use[dimension]
+	}
+	s.solution.Choices[next.group][next.item] = next.option
 }
 
 // scoreFunc rates the replacement of from with to, which raises the cost at the
@@ -90,17 +105,11 @@ func (s search) applyBestChanges(isNeeded func() bool, score scoreFunc) {
 			return
 		}
 		for _, next := range changes {
-			group, choice := &s.problem.Groups[next.group], &s.solution.Choices[next.group][next.item]
-			from, to := &group.Items[next.item][*choice], &group.Items[next.item][next.option]
+			group, from, to := s.getOptions(next)
 			if _, allowed := score(group, from, to, 0); !allowed {
 				continue
 			}
-			*choice = next.option
-			s.solution.Cost += to.Cost - from.Cost
-			for dimension, resource := range group.Resources {
-				s.solution.Use[resource] += to.Use[dimension] - from.Use[dimension]
-			}
-			if !isNeeded() {
+			if s.applyChange(next); !isNeeded() {
 				return
 			}
 		}

@@ -151,6 +151,7 @@ func Solve(problem *Problem) *Solution {
 	search := newSearch(problem, solution)
 	search.repairOverloads()
 	search.fillSpareCapacity()
+	search.exchangeItems()
 	solution.Feasible = search.measureOverload() == 0
 	return solution
 }
