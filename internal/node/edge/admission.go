@@ -32,6 +32,8 @@ const (
 	unlimitedVacancy = 1 << 20
 	// surveyUtilization is the load from which a node keeps its neighbors' vacancies current.
 	surveyUtilization = 0.7
+	// surveyPeriod is how long after a join a node expects more.
+	surveyPeriod = 5 * time.Second
 	// maxResourceUtilization is the share of CPU or egress at which a node is full.
 	maxResourceUtilization = 0.95
 
@@ -43,6 +45,7 @@ const (
 type admission struct {
 	service      *Service
 	neighborhood atomic.Pointer[neighborhood]
+	lastJoin     lastUse
 
 	mutex sync.Mutex // guards tiers and their targets
 	tiers [][]*redirectTarget
@@ -121,6 +124,7 @@ func (a *admission) checkJoin(request *httpserver.Request, channel string) *fail
 	if _, isReconnect := findParameter(request.Query, "from"); isReconnect {
 		return nil
 	}
+	a.lastJoin.renew(a.service.now())
 	digits, _ := findParameter(request.Query, redirectsParameter)
 	redirectCount, _ := parseNumber(digits, 10)
 	health := a.service.health.Load()
@@ -210,7 +214,7 @@ func (a *admission) takeRedirectTarget(allowsUnknown bool) (cluster.Node, bool) 
 // newTiers returns targets of unknown vacancy. A cut-off node leaves out its
 // siblings, which share its links.
 func (a *admission) newTiers() [][]*redirectTarget {
-	nodeTiers := a.loadNeighborhood().listRedirectTiers()
+	nodeTiers := a.loadNeighborhood().listRedirectTiers(a.service.env.Self.Name)
 	tiers := make([][]*redirectTarget, len(nodeTiers))
 	for rank, nodes := range nodeTiers {
 		for _, node := range nodes {
@@ -227,12 +231,13 @@ func (a *admission) newTiers() [][]*redirectTarget {
 	return tiers
 }
 
-// surveyNeighbors renews the quotas while the node may have to redirect. An
-// idle node asks nobody, so it keeps no links to other edges.
+// surveyNeighbors renews the quotas while the node may have to redirect. Any
+// other node asks nobody, so a cluster that is starting opens no links for this.
 func (a *admission) surveyNeighbors(ctx context.Context) {
 	var tiers [][]*redirectTarget
 	health := a.service.health.Load()
-	if _, utilization := a.measureLoad(); utilization >= surveyUtilization || health.isUnhealthy() || health.isDraining {
+	_, utilization := a.measureLoad()
+	if !a.lastJoin.isIdle(a.service.now(), surveyPeriod) && (utilization >= surveyUtilization || health.isUnhealthy() || health.isDraining) {
 		tiers = a.newTiers()
 	}
 	ctx, cancel := context.WithTimeout(ctx, vacancyInterval)

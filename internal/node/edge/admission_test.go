@@ -62,6 +62,9 @@ func TestFullNodeRedirectsWithinItsNeighborsVacancy(t *testing.T) {
 
 	// A separate admission has no periodic survey that would renew the quotas.
 	admission := &admission{service: f.service}
+	admission.surveyNeighbors(t.Context())
+	assert.Nil(t, admission.tiers, "a node without joins asks nobody")
+	admission.lastJoin.renew(f.service.now())
 	f.waitUntil("both neighbors answer", func() bool {
 		admission.surveyNeighbors(t.Context())
 		return admission.tiers[1][0].hasAnswered && admission.tiers[2][0].hasAnswered
@@ -133,6 +136,19 @@ func TestPrivateChannel(t *testing.T) {
 	f.advanceClock(2 * time.Second)
 	viewer.expect("end unauthorized")
 	assert.Equal(t, http.StatusUnauthorized, f.getURL(partURL).status)
+}
+
+func TestRecreatedChannelServesNoEarlierMedia(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
+	last := f.putParts(8)
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, ReplicaSet: cluster.ReplicaSet{Generation: 2}})
+	f.waitUntil("the channel is public", func() bool { return !f.openChannel().view.Load().isPrivate })
+	f.putParts(3)
+	assert.Empty(t, f.openChannel().view.Load().window)
+	pending := f.startGet("audio/%d.m4s?", last.Index)
+	f.advanceClock(requestTimeout)
+	assert.Equal(t, http.StatusServiceUnavailable, (<-pending).status)
 }
 
 func TestEndedChannelStopsEveryResponse(t *testing.T) {

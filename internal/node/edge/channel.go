@@ -50,6 +50,9 @@ type channel struct {
 	subscription subscription
 	// next becomes the view at the next publish.
 	next view
+	// firstIndex excludes the media of a deleted channel with the same ID, which
+	// may have been private.
+	firstIndex uint64
 	// changed has the topics to broadcast at the next publish.
 	changed httpserver.TopicSet
 	// requestTime is when each video track was first requested from the feed.
@@ -90,6 +93,9 @@ func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if entry.Index < c.firstIndex {
+		return
+	}
 	if newest := c.next.newest(); newest == nil {
 		c.firstEntryTime = now
 	} else if entry.Index > newest.entry.Index {
@@ -178,6 +184,20 @@ func (c *channel) applyRecord(record *cluster.Channel) {
 	if record.Budget <= 0 {
 		c.next.budget = cluster.DefaultBudget
 	}
+	oldest := record.ReplicaSet
+	if len(record.EarlierSets) > 0 {
+		oldest = record.EarlierSets[0]
+	}
+	c.firstIndex = max(c.firstIndex, media.FirstIndex(oldest.Generation))
+	if position, _ := c.next.search(c.firstIndex); position > 0 {
+		c.dropSlots(position)
+	}
+}
+
+// dropSlots removes the first count slots, whatever their age.
+func (c *channel) dropSlots(count int) {
+	c.next.window, c.next.listed, c.incomplete = slices.Clone(c.next.window[count:]), [media.TrackCount]*slot{}, nil
+	c.next.isWarm = c.next.isWarm && len(c.next.window) > 0
 }
 
 // retire ends the subscription of a channel that no request refers to.
@@ -188,7 +208,7 @@ func (c *channel) retire() {
 	c.timer.Stop()
 	c.subscription.Close()
 	// An idle connection's exchange may still refer to c, and must not hold its media.
-	c.next.window, c.next.listed, c.next.isWarm, c.incomplete = nil, [media.TrackCount]*slot{}, false, nil
+	c.dropSlots(len(c.next.window))
 	c.view.Store(new(c.next))
 }
 

@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"cmp"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -68,17 +66,14 @@ func (n *neighborhood) listAlternates(selectIndex func(count int) int) []cluster
 	return alternates
 }
 
-// listRedirectTiers returns the nodes that may get this node's joins, nearest tier first.
-func (n *neighborhood) listRedirectTiers() [][]cluster.Node {
-	const nodesPerSite = 4
-	sample := func(sites ...[]cluster.Node) (nodes []cluster.Node) {
-		for _, site := range sites {
-			first := rand.IntN(cmp.Or(len(site), 1))
-			for offset := range min(nodesPerSite, len(site)) {
-				nodes = append(nodes, site[(first+offset)%len(site)])
-			}
-		}
-		return nodes
+// listRedirectTiers returns up to 8 nodes that may get the joins of the node
+// called name, nearest tier first. They differ from node to node and do not
+// change, which bounds the node's links.
+func (n *neighborhood) listRedirectTiers(name string) [][]cluster.Node {
+	sample := func(count int, sites ...[]cluster.Node) []cluster.Node {
+		nodes := cluster.RankNodes(name, slices.Concat(sites...))
+		return nodes[:min(count, len(nodes))]
 	}
-	return [][]cluster.Node{sample(n.siblings), sample(n.regionSites...), sample(n.distantSites...)}
+	siblings, regional := sample(2, n.siblings), sample(4, n.regionSites...)
+	return [][]cluster.Node{siblings, regional, sample(8-len(siblings)-len(regional), n.distantSites...)}
 }
