@@ -25,6 +25,9 @@ const (
 	// tickInterval is the period of failure detection. Streams are maintained
 	// at every second tick, and at once when a peer fails.
 	tickInterval = 50 * time.Millisecond
+	// A tick that is maxTickDelay late marks the node as overloaded for overloadMemory.
+	maxTickDelay   = 200 * time.Millisecond
+	overloadMemory = 2 * time.Second
 	// refreshInterval is the period at which subscriptions are repeated.
 	refreshInterval = time.Second
 	// subscriberTimeout ends a subscription that is not repeated.
@@ -108,9 +111,12 @@ type Hub struct {
 	warmUpCount       atomic.Int64
 	tickCount         atomic.Int64
 	subscriptionCount atomic.Int64
-	isDraining        atomic.Bool
-	flushSignal       chan struct{}
-	peers             sync.Map // node name to *peer
+	// overloadedUntil is a tick count. tickedAt is the time of the last tick, which only Run uses.
+	overloadedUntil atomic.Int64
+	tickedAt        time.Time
+	isDraining      atomic.Bool
+	flushSignal     chan struct{}
+	peers           sync.Map // node name to *peer
 
 	mutex   sync.RWMutex // guards streams
 	streams map[string]*stream
@@ -154,6 +160,10 @@ func (h *Hub) Run(ctx context.Context) error {
 
 func (h *Hub) runTick(now time.Time) {
 	tick := h.tickCount.Add(1)
+	if tick > 1 && now.Sub(h.tickedAt) > tickInterval+maxTickDelay {
+		h.overloadedUntil.Store(tick + int64(overloadMemory/tickInterval))
+	}
+	h.tickedAt = now
 	isRefresh := tick%int64(refreshInterval/tickInterval) == 2
 	if isRefresh {
 		for name := range h.router.getStandbys() {
@@ -180,6 +190,11 @@ func (h *Hub) runTick(now time.Time) {
 		h.routeLimiter.SetLimit(max(minRouteChangeRate, routeChangeShare*rate.Limit(len(streams))))
 	}
 }
+
+// isOverloaded reports whether the node has lately waited for the CPU. Its
+// measurements of other nodes then show its own delay, and a change of route
+// would only add work.
+func (h *Hub) isOverloaded() bool { return h.tickCount.Load() < h.overloadedUntil.Load() }
 
 // Drain asks every subscriber to move to another node, and serves it until it
 // has. It returns when no subscriber is left or when ctx ends.

@@ -64,6 +64,39 @@ type peerState struct {
 	returnDelay    time.Duration
 }
 
+// health ranks the candidates of a failover. Nodes fail together with their site,
+// and overloaded nodes fail again and again, so a node that is not silent may
+// still be a poor choice.
+type health uint8
+
+const (
+	healthSilent health = iota
+	healthQuiet
+	healthDialing
+	// healthUnstable is a peer that is being heard and has failed recently.
+	healthUnstable
+	healthStable
+)
+
+func (s *peerState) getHealth(now time.Time) health {
+	switch {
+	case s.Silent:
+		return healthSilent
+	case !s.Alive:
+		return healthDialing
+	case s.quietFor >= suspectTimeout:
+		return healthQuiet
+	case !s.isStable(now):
+		return healthUnstable
+	}
+	return healthStable
+}
+
+// hasFailed is false for a peer that was never heard, which has not started yet.
+func (s *peerState) hasFailed() bool {
+	return (s.Silent || s.quietFor > abandonTimeout) && !s.LastHeard.IsZero()
+}
+
 // isStable reports whether channels that work elsewhere may move to the peer.
 func (s *peerState) isStable(now time.Time) bool {
 	return !s.Silent && now.Sub(s.failedAt) >= s.returnDelay
@@ -98,9 +131,8 @@ func (h *Hub) pollPeer(p *peer, isNewWatch bool) bool {
 		next.heartbeatsFrom = clusterTime.Add(status.RTT)
 	}
 	next.quietFor = min(clusterTime.Sub(status.LastHeard), clusterTime.Sub(next.heartbeatsFrom))
-	// A peer that was never heard has not started yet, which is no failure.
-	if status.Silent && !status.LastHeard.IsZero() {
-		if !previous.Silent {
+	if next.hasFailed() {
+		if !previous.hasFailed() {
 			next.returnDelay = min(max(2*previous.returnDelay, minReturnDelay), maxReturnDelay)
 			if now.Sub(previous.failedAt) > failureMemory {
 				next.returnDelay = minReturnDelay

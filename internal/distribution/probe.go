@@ -53,7 +53,7 @@ func (s *stream) watchReplicas(now time.Time) {
 // itself lacks is no reason: every site would then pull its own copy of the
 // channel over the links that the relay finds too narrow.
 func (s *stream) probeAlternative(now time.Time) {
-	if now.Before(s.nextProbeAt) {
+	if now.Before(s.nextProbeAt) || s.hub.isOverloaded() && now.Sub(s.releasedAt) < outageThreshold {
 		return
 	}
 	isFromRelay := s.primary.depth == 0

@@ -23,7 +23,7 @@ const (
 	minRouteChangeRate = 10
 
 	// maxLag is how far the primary may trail another source before it is
-	// replaced regardless of dwell time, at most once in minPrimaryAge.
+	// replaced regardless of dwell time: after minPrimaryAge, doubling if it recurs.
 	maxLag        = 400 * time.Millisecond
 	minPrimaryAge = time.Second
 	// handoverTimeout limits the overlap of the old and the new primary.
@@ -58,7 +58,7 @@ type upstream struct {
 	// switch to a narrow link, until the sender has measured that link.
 	isAudioFirst            bool
 	switchedAt, nextProbeAt time.Time
-	dwell                   time.Duration
+	dwell, lagDwell         time.Duration
 	probeCount              int
 	// linkDelay is the smoothed one-way delay from the primary, and transit that
 	// of index records from the origin.
@@ -117,35 +117,42 @@ func (s *stream) isUsable(c candidate, p *peer, now time.Time) bool {
 	return !c.isObsolete && c.depth <= s.maxDepth && !p.state.Load().Silent && !now.Before(s.avoided[c.name])
 }
 
-// ensurePrimary chooses a primary if there is no usable one. Nodes fail together
-// with their site, so it takes the first candidate that is being heard, before
-// one that is quiet or still being dialed.
+// ensurePrimary chooses a primary if there is no usable one, or if the present
+// one has gone quiet and this node's own delay is not the cause.
 func (s *stream) ensurePrimary(now time.Time) {
 	isUsable := s.primary != nil && s.isUsable(s.primary.candidate, s.primary.peer, now)
-	if isUsable && s.primary.peer.state.Load().quietFor <= abandonTimeout {
+	if isUsable && (s.primary.peer.state.Load().quietFor <= abandonTimeout || s.hub.isOverloaded()) {
 		return
 	}
 	if len(s.candidates) == 0 {
 		s.updateCandidates()
 	}
-	var fallback *candidate
+	var best candidate
+	bestHealth := healthQuiet
+	if isUsable {
+		bestHealth = healthUnstable
+	} else if s.primary == nil || !s.primary.peer.state.Load().Silent {
+		// A silent primary is as likely to be heard again as a quiet candidate.
+		bestHealth = healthSilent
+	}
 	for position, c := range s.candidates {
 		p := s.hub.getPeer(c.name)
 		if !s.isUsable(c, p, now) || isUsable && !s.isWorthTrying(c, now) {
 			continue
 		}
-		// The preferred node is worth the wait for its first connection.
-		if state := p.state.Load(); state.Alive && state.quietFor < suspectTimeout || !state.Alive && position == 0 && s.primary == nil {
-			s.switchPrimary(c, "failure", now)
-			return
+		health := p.state.Load().getHealth(now)
+		if health == healthDialing && position == 0 && s.primary == nil {
+			health = healthStable // The preferred node is worth the wait for its first connection.
 		}
-		// A silent primary is as likely to be heard again as a quiet candidate.
-		if fallback == nil && (s.primary == nil || !s.primary.peer.state.Load().Silent || !p.state.Load().Alive) {
-			fallback = &s.candidates[position]
+		if health > bestHealth {
+			best, bestHealth = c, health
+		}
+		if health == healthStable {
+			break
 		}
 	}
-	if fallback != nil && !isUsable {
-		s.switchPrimary(*fallback, "failure", now)
+	if best.name != "" {
+		s.switchPrimary(best, "failure", now)
 	}
 }
 
@@ -191,7 +198,7 @@ func (s *stream) endNarrowDetour(now time.Time) {
 // has had a lower cost for some time.
 func (s *stream) compareSources(now time.Time) {
 	age := now.Sub(s.switchedAt)
-	if age < minPrimaryAge {
+	if age < minPrimaryAge || s.hub.isOverloaded() && now.Sub(s.releasedAt) < outageThreshold {
 		return
 	}
 	isLagging := slices.ContainsFunc(s.rows.getRowsFrom(s.primary.newest+1), func(r *row) bool {
@@ -202,7 +209,7 @@ func (s *stream) compareSources(now time.Time) {
 	for _, src := range s.sources {
 		isCurrent := src.newest >= s.primary.newest && src.sampleCount >= minLagSamples && src.peer.state.Load().isStable(now)
 		if isLagging {
-			isCurrent = src.newest > s.primary.newest
+			isCurrent = src.newest > s.primary.newest && (src.peer.state.Load().isStable(now) || now.Sub(s.releasedAt) > outageThreshold)
 		}
 		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && s.isWorthTrying(src.candidate, now) &&
 			(best == nil || src.getCost(isShared) < best.getCost(isShared)) {
@@ -211,7 +218,12 @@ func (s *stream) compareSources(now time.Time) {
 	}
 	switch {
 	case best == nil:
+	case isLagging && age < s.lagDwell && now.Sub(s.releasedAt) < outageThreshold:
 	case isLagging:
+		if age > maxRouteDwell/2 {
+			s.lagDwell = 0
+		}
+		s.lagDwell = min(max(2*s.lagDwell, 2*minPrimaryAge), maxRouteDwell/4)
 		s.switchPrimary(best.candidate, "lag", now)
 	case best.getCost(isShared)+switchMargin >= s.primary.getCost(isShared) || age < s.dwell:
 	case (best.bias < s.primary.bias || s.hub.detours.admit(best.region)) && s.hub.routeLimiter.AllowN(now, 1):

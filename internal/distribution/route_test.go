@@ -55,6 +55,30 @@ func TestFailoverDoesNotWaitForSlowDetection(t *testing.T) {
 	})
 }
 
+func TestFlappingSiteNodesAreLeftForTheRelay(t *testing.T) {
+	simulate(t, 3, func(s *simulation) {
+		s.startHost(testChannel)
+		var last string
+		var ahead []candidate
+		for _, node := range s.members.InSite(cluster.RoleEdge, "b-edge") {
+			if candidates := s.hubs[TierEdge][node.Name].router.listCandidates(testChannel, ""); candidates[1].depth == 1 {
+				last, ahead = node.Name, candidates[:2]
+			}
+		}
+		v := s.startViewer(last, testChannel, topDemand)
+		for round := range 12 {
+			time.Sleep(700 * time.Millisecond)
+			s.setCut(true, last, ahead[round%2].name)
+			time.Sleep(600 * time.Millisecond)
+			s.setCut(false, last, ahead[round%2].name)
+			if round > 1 {
+				require.Equal(t, "b-0", s.getPrimary(TierEdge, last), "round %d", round)
+			}
+		}
+		require.Zero(t, v.gapCount)
+	})
+}
+
 // findOwner returns the owner of testChannel in the site of region, and another node of that site.
 func (s *simulation) findOwner(region string) (owner, other string) {
 	for _, node := range s.members.InSite(cluster.RoleEdge, region+"-edge") {
