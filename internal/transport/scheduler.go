@@ -13,8 +13,8 @@ const (
 	maxVideoBacklog = 600 * time.Millisecond
 	// feedbackTimeout stops video and bulk when a pong is this much later than a round trip.
 	feedbackTimeout = 400 * time.Millisecond
-	// collapseTimeout is the same for asking the kernel whether the path drops
-	// most packets, if more than collapseBytes are in flight.
+	// A path can collapse only with collapseBytes in flight. Pings are late for
+	// that purpose after collapseTimeout more than a round trip.
 	collapseTimeout = 150 * time.Millisecond
 	collapseBytes   = 64 << 10
 	// stallTimeout closes a data connection that delivers nothing while pings are answered.
@@ -141,12 +141,16 @@ func (l *link) discardBacklog(cutoff time.Duration) {
 	}
 }
 
-// detectCollapse covers a queue that overflows so much that pings are lost as well.
+// detectCollapse covers a queue that overflows so much that pings are lost as
+// well. It must act before TCP retransmits the lost audio into the same queue.
 func (l *link) detectCollapse(now time.Duration) {
-	if l.pings.measureUnanswered(now) > l.controller.MinRTT()+collapseTimeout && l.scheduler.countUnacknowledged() > collapseBytes &&
-		slices.ContainsFunc(l.connections, func(open *connection) bool {
-			return open.dialed && open.lane == laneVideo && isLosingMostPackets(open.socket.TCPConn)
-		}) {
+	if l.scheduler.countUnacknowledged() < collapseBytes {
+		return
+	}
+	arePingsLate := l.pings.measureUnanswered(now) > l.controller.MinRTT()+collapseTimeout
+	if slices.ContainsFunc(l.connections, func(open *connection) bool {
+		return open.dialed && open.lane == laneVideo && isLosingMostPackets(open.socket.TCPConn, arePingsLate)
+	}) {
 		l.controller.Collapse(now)
 		l.discardBacklog(now)
 		l.applyRate()

@@ -40,14 +40,16 @@ func tuneSocket(tcp *net.TCPConn, isLoopback bool) error {
 	return nil
 }
 
-// isLosingMostPackets reports whether the kernel has marked a third or more of
-// the packets in flight as lost while others arrive. A timeout alone marks all
-// of them, and a stalled peer causes that too.
-func isLosingMostPackets(tcp *net.TCPConn) (losing bool) {
+// isLosingMostPackets reports whether the kernel has marked many of the packets
+// in flight as lost while others arrive. A timeout marks all of them, whatever
+// its cause, so it counts only if pings are late as well.
+func isLosingMostPackets(tcp *net.TCPConn, arePingsLate bool) (losing bool) {
+	const stateRecovery = 3 // TCP_CA_Recovery
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-			losing = err == nil && info.Lost >= 10 && info.Sacked > 0 && 3*info.Lost >= info.Unacked
+			losing = err == nil && (info.Ca_state == stateRecovery && info.Lost >= 20 && info.Sacked >= 2 && info.Lost >= 3*info.Sacked ||
+				arePingsLate && info.Lost >= 10 && info.Sacked > 0 && 3*info.Lost >= info.Unacked)
 		})
 	}
 	return losing

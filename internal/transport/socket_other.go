@@ -14,6 +14,6 @@ func tuneSocket(_ *net.TCPConn, isLoopback bool) error {
 	return nil
 }
 
-func isLosingMostPackets(*net.TCPConn) bool { return false }
+func isLosingMostPackets(*net.TCPConn, bool) bool { return false }
 
 func restartBBR(*net.TCPConn) {}
