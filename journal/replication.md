@@ -64,3 +64,34 @@ while its sender loses its disk found them after 1,063 and 198.
 
 Found by reading: retention moved its floor to the first slot that a replica held, so a
 new replica would have skipped all of its repair.
+
+## Handover
+
+Four graceful restarts of regional nodes in 32 s, with 24 channels and 450 viewers at a
+tenth of the payload, on an 8-core VM. Three alternating runs each:
+
+| The origin votes for its successor | Longest audio gap | Viewer-seconds on hold |
+|---|---|---|
+| As soon as it is asked | 150, 118, 135 ms | 11.8, 12.0, 8.8 |
+| Just after a part is saved | 71, 72, 73 ms | 11.6, 6.8, 10.6 |
+
+I expected the second to remove the holds. The viewers' histories showed why it did not:
+across a 115 ms round trip one part still arrives 270 to 300 ms later than those before
+it, and every later part about 130 ms later, because the path is longer. The player's
+margin now covers that. Voting right after the entry is appended would save up to a round
+trip more, but leaves its video undecided at the old origin. It was not built.
+
+The wait for a saved part introduced a bug. The successor gave up after 500 ms plus two
+round trips, so on a link capped to audio the vote came too late, nobody was the origin,
+and the channel was silent for 6.8 s. The simulation checks safety and eventual progress,
+and could not see it. The successor now waits 5 s, and a voter checks on its candidate.
+
+In the same scenario a handover lost 396 frames of the recording: the new origin read 30 s
+of entries, and the host's backlog was older. The tail now reaches back to the first entry
+whose video is not saved.
+
+## Failover cost
+
+A new origin asked for the hash of each video part of the last 30 s, and each answer read
+and hashed the part: 14.9 ms for a full-ladder channel (`BenchmarkReadTail`). The store now
+keeps sizes and hashes in memory, for 12 more bytes a part, and keeps segments open: 0.41 ms.

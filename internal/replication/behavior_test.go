@@ -65,7 +65,7 @@ func TestReturningOriginDoesNotTakeItsRoleBack(t *testing.T) {
 func TestOriginThatHearsNobodyResigns(t *testing.T) {
 	s := startQuietStream(t)
 	s.findNode("b").links["a"].cutUntil, s.findNode("c").links["a"].cutUntil = time.Hour, time.Hour
-	s.advance(progressTimeout + time.Second)
+	s.advance(isolationTimeout + 300*time.Millisecond)
 	require.False(t, s.getStatus("a").Leading)
 	require.True(t, s.getStatus("b").Leading)
 }

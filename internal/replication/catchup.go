@@ -121,14 +121,13 @@ func (s *stream) adoptConfig(config Config) {
 	}
 }
 
+func (s *stream) isIsolated() bool {
+	return !slices.ContainsFunc(s.peers, func(other *peer) bool { return !other.Silent })
+}
+
 // hasLostQuorum reports whether no election can succeed until a silent peer returns.
 func (s *stream) hasLostQuorum() bool {
-	silentCount := 0
-	for _, other := range s.peers {
-		if other.Silent {
-			silentCount++
-		}
-	}
+	hasSilentPeer := slices.ContainsFunc(s.peers, func(other *peer) bool { return other.Silent })
 	hasRecoveringReplica := s.catchUp != nil || s.machine.now < s.peerRecoversUntil
-	return s.member && silentCount > 0 && (silentCount == len(s.peers) || hasRecoveringReplica)
+	return s.member && (s.isIsolated() || hasSilentPeer && hasRecoveringReplica)
 }

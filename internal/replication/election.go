@@ -107,6 +107,9 @@ func (s *stream) shouldCampaign() (bool, messageFlags) {
 		s.originLostAt = now
 	}
 	switch {
+	case s.isIsolated():
+		// Peers that hear the request would promise, and then wait in vain.
+		return false, 0
 	case now < s.handOverUntil:
 		return true, s.handOverFlags
 	case now < s.campaignAfter:
@@ -233,7 +236,7 @@ func (s *stream) handlePromise(message *Message) {
 	s.ambiguous = s.ambiguous || message.hasFlag(flagAmbiguous)
 	s.raisePromise(state.epoch)
 	s.originLostAt = 0
-	s.origin = &originState{progressAt: s.machine.now, inspections: map[Slot]*inspection{}}
+	s.origin = &originState{progressAt: s.machine.now, connectedAt: s.machine.now, inspections: map[Slot]*inspection{}}
 	for _, other := range s.peers {
 		s.sendEpoch(other)
 	}

@@ -10,8 +10,9 @@ const (
 	entryRetryInterval = 250 * time.Millisecond
 	// progressTimeout is how long an origin keeps its role without saving an entry.
 	progressTimeout = 2 * time.Second
-	// quorumLossTimeout replaces progressTimeout while no follower seems able to accept.
-	quorumLossTimeout = 500 * time.Millisecond
+	// isolationTimeout is how long an origin keeps a show while every follower is
+	// silent. They may still hear it, and would then not replace it.
+	isolationTimeout = 300 * time.Millisecond
 	// liveSaveTimeout is how long a slot may stay unsaved before it joins the backlog.
 	liveSaveTimeout = 1500 * time.Millisecond
 	// videoSaveBudget is the time in which a save is of use to live viewers.
@@ -39,6 +40,8 @@ type originState struct {
 	unsaved []*pendingRecord
 	// progressAt is when an entry was last saved or unsaved stopped being empty.
 	progressAt, resendAt time.Duration
+	// connectedAt is when a follower was last heard, or none was needed.
+	connectedAt time.Duration
 
 	inspections map[Slot]*inspection
 	// videoLateSince is the first live proposal of video since one was saved in time, or 0.
@@ -227,10 +230,16 @@ func (s *stream) tickOrigin() {
 	if len(origin.inspections) > 0 && now >= s.sweepAt {
 		s.sweepInspections()
 	}
+	if !s.isIsolated() || !s.needsOrigin() {
+		origin.connectedAt = now
+	} else if now >= origin.connectedAt+isolationTimeout {
+		s.resign()
+		return
+	}
 	if origin.active && len(origin.unsaved) == 0 {
 		return
 	}
-	if stall := now - origin.progressAt - 2*s.getQuorumRoundTrip(); stall >= progressTimeout || stall >= quorumLossTimeout && s.hasLostQuorum() {
+	if now >= origin.progressAt+progressTimeout+2*s.getQuorumRoundTrip() {
 		s.resign()
 		return
 	}

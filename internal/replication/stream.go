@@ -131,7 +131,7 @@ func (s *stream) receive(from *peer, message *Message) {
 
 func (s *stream) receiveFromReplica(from *peer, message *Message) {
 	if s.catchUp != nil {
-		if message.kind == typePrepare || message.kind == typeAccept {
+		if message.kind == typePrepare {
 			s.send(from, Message{kind: typeEpoch, flags: flagRecovering})
 		}
 		return

@@ -15,9 +15,9 @@ const (
 	// redirectDelay is how long a campaign may go unanswered before the host is
 	// sent to the node that was last known as the origin.
 	redirectDelay = 1500 * time.Millisecond
-	// quorumLossDelay is how long the quorum must be lost, while the registry
-	// answers, before the channel continues in a new generation.
-	quorumLossDelay = time.Second
+	// registryLead is how long the registry must answer while the quorum is lost
+	// before the channel continues in a new generation.
+	registryLead = time.Second
 )
 
 // NotOriginError names the node that a host must use instead of this one.
@@ -82,7 +82,8 @@ func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error
 	if target := s.selectRedirect(call, channel, &status); target != "" {
 		return nil, nil, NotOriginError{Origin: target}
 	}
-	call.isAmbiguous, call.hasLostQuorum = status.CaughtUp && s.isAmbiguous(&status), status.QuorumLost || !status.Member
+	call.isAmbiguous = status.CaughtUp && s.isAmbiguous(&status)
+	call.hasLostQuorum = s.areSilentReplicasLost(&channel.ReplicaSet) && (status.QuorumLost || !status.Member)
 	s.machine.RequestOrigin(stream)
 	if s.waiters[channel.ID] == nil {
 		s.waiters[channel.ID] = make(chan struct{})
@@ -113,6 +114,22 @@ func (s *Service) selectRedirect(call *acquisition, channel *cluster.Channel, st
 	return ""
 }
 
+// areSilentReplicasLost reports whether every silent replica of set has been
+// silent for replacementDelay. A congested link is silent for seconds at a time,
+// and a new generation would abandon the video that waits behind it.
+func (s *Service) areSilentReplicasLost(set *cluster.ReplicaSet) bool {
+	areLost := true
+	for _, name := range getConfig(set).Replicas {
+		if name == s.env.Self.Name {
+			continue
+		}
+		if silence, isSilent := s.measureSilence(name); isSilent && silence < replacementDelay {
+			areLost = false
+		}
+	}
+	return areLost
+}
+
 // recoverGeneration starts a new generation once the call's stream is known to
 // be unable to continue. The caller retries whatever happens.
 func (s *Service) recoverGeneration(ctx context.Context, call *acquisition) {
@@ -126,12 +143,12 @@ func (s *Service) recoverGeneration(ctx context.Context, call *acquisition) {
 	defer cancel()
 	// When a partition heals, the registry may answer a moment before the replicas do.
 	if !call.isAmbiguous && call.registryReachedAt.IsZero() {
-		probeContext, cancel := context.WithTimeout(ctx, quorumLossDelay)
+		probeContext, cancel := context.WithTimeout(ctx, registryLead)
 		defer cancel()
 		if _, err := s.registry.GetRevision(probeContext); err == nil {
 			call.registryReachedAt = time.Now()
 		}
-	} else if call.isAmbiguous || time.Since(call.registryReachedAt) >= quorumLossDelay {
+	} else if call.isAmbiguous || time.Since(call.registryReachedAt) >= registryLead {
 		s.startGeneration(ctx, call.stream)
 		call.registryReachedAt = time.Time{}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // baselineWait is how long readiness waits for the registry.
@@ -17,11 +18,12 @@ const baselineWait = 10 * time.Second
 type peerState struct {
 	// streamCount is the number of streams that the peer shares with this node.
 	streamCount int
-	// silentSince is zero while the peer is heard.
-	silentSince time.Time
 	// unhealthyAt is when the link was last silent, congested or slow.
 	unhealthyAt time.Time
 }
+
+// silence is the current period in which a node does not answer.
+type silence struct{ since, lastHeard time.Time }
 
 // getConfig returns the replicas in force. A proposed set is in force at once:
 // its new member votes only after both retained ones have adopted it.
@@ -101,6 +103,7 @@ func (s *Service) countSharedStreams(set *cluster.ReplicaSet, change int) {
 		}
 		if s.peers[name].streamCount += change; s.peers[name].streamCount == 0 {
 			delete(s.peers, name)
+			delete(s.silences, name)
 			s.machine.SetPeer(name, replication.PeerState{})
 		}
 	}
@@ -116,12 +119,26 @@ func (s *Service) updatePeers() {
 		if !status.Alive || status.Congested || status.MinRTT > members.RoundTrip(s.env.Self.Region, node.Region)+maxHealthyQueueDelay {
 			state.unhealthyAt = time.Now()
 		}
-		if !status.Silent {
-			state.silentSince = time.Time{}
-		} else if state.silentSince.IsZero() {
-			state.silentSince = time.Now()
-		}
+		s.noteSilence(name, &status)
 	}
+}
+
+// noteSilence keeps s.silences current, also if name was heard between two calls.
+func (s *Service) noteSilence(name string, status *transport.PeerStatus) {
+	if !status.Silent {
+		delete(s.silences, name)
+	} else if known, found := s.silences[name]; !found || !known.lastHeard.Equal(status.LastHeard) && s.peers[name] == nil {
+		s.silences[name] = silence{since: time.Now(), lastHeard: status.LastHeard}
+	}
+}
+
+// measureSilence returns how long any node has been found silent.
+func (s *Service) measureSilence(name string) (duration time.Duration, isSilent bool) {
+	status := s.env.Transport.Peer(name)
+	if s.noteSilence(name, &status); !status.Silent {
+		return 0, false
+	}
+	return time.Since(s.silences[name].since), true
 }
 
 // loadBaseline reads the registry once. A stream that appears later was created

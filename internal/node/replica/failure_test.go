@@ -117,13 +117,17 @@ func TestLostQuorumStartsAGeneration(t *testing.T) {
 	f.restart("c")
 	origin.Append(buildEntry(origin, origin.NextIndex()))
 	<-origin.Done()
+	_, err := f.services["a"].Acquire(f.withTimeout(3*registryLead), testChannel)
+	require.ErrorIs(t, err, context.DeadlineExceeded, "a short silence must not cost a generation")
+	require.EqualValues(t, 1, f.getChannel().Generation)
 
+	f.lengthenSilence("a", "b")
 	successor := f.acquire("a")
 	require.Equal(t, media.FirstIndex(2), successor.NextIndex())
 	require.Greater(t, successor.Epoch(), origin.Epoch())
 	f.publish(successor, 5)
 	f.requireSavedPartsReadBack()
-	_, err := f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Track: media.VideoTrack(1), Index: media.FirstIndex(1)})
+	_, err = f.reader.ReadPart(f.withTimeout(time.Second), media.PartKey{Channel: testChannel, Track: media.VideoTrack(1), Index: media.FirstIndex(1)})
 	require.ErrorIs(t, err, ErrUnknown, "one replica cannot prove that a slot is absent")
 }
 
@@ -159,17 +163,8 @@ func TestLostReplicaIsReplaced(t *testing.T) {
 	origin := f.acquire("a")
 	f.publish(origin, 50)
 	f.cluster.Stop("b")
-	for _, service := range []*Service{f.services["a"], f.services["c"]} {
-		f.waitUntil(func() bool {
-			service.mutex.Lock()
-			defer service.unlock()
-			isSilent := service.getSilence("b") > 0
-			if isSilent {
-				service.peers["b"].silentSince = time.Now().Add(-replacementDelay)
-			}
-			return isSilent
-		})
-	}
+	f.lengthenSilence("a", "b")
+	f.lengthenSilence("c", "b")
 	f.waitForReplicas("a", "d", "c")
 	f.cluster.Stop("c")
 	f.publish(origin, 5)
@@ -248,7 +243,7 @@ func TestOutdatedDirectoryDoesNotDenyALaterGeneration(t *testing.T) {
 	later.Generation++
 	f.cluster.Node("b").Directory.Apply(cluster.Update{Revision: later.Revision, Channels: []*cluster.Channel{&later}})
 	f.reader = NewReader(f.reader.env) // The fixture has no registry nodes.
-	_, err = f.reader.ReadPart(t.Context(), key)
+	_, err = f.reader.ReadPart(f.withTimeout(time.Second), key)
 	require.ErrorIs(t, err, ErrUnknown)
 	require.ErrorIs(t, f.getScanError(), ErrUnknown)
 }

@@ -126,10 +126,28 @@ func (f *fixture) waitUntilRepaired(name string) {
 	})
 }
 
+// lengthenSilence waits until observer finds name silent, and backdates that by replacementDelay.
+func (f *fixture) lengthenSilence(observer, name string) {
+	service := f.services[observer]
+	f.waitUntil(func() bool {
+		service.mutex.Lock()
+		defer service.unlock()
+		_, isSilent := service.silences[name]
+		if isSilent {
+			service.silences[name] = silence{since: time.Now().Add(-replacementDelay)}
+		}
+		return isSilent
+	})
+}
+
+func (f *fixture) withTimeout(timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(f.Context(), timeout)
+	f.Cleanup(cancel)
+	return ctx
+}
+
 func (f *fixture) tryAcquire(name string) (*Origin, error) {
-	ctx, cancel := context.WithTimeout(f.Context(), testTimeout)
-	defer cancel()
-	return f.services[name].Acquire(ctx, testChannel)
+	return f.services[name].Acquire(f.withTimeout(testTimeout), testChannel)
 }
 
 func (f *fixture) acquire(name string) *Origin {

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// readTimeout bounds a read. Undecided slots are asked for again during readRetryPeriod.
-	readTimeout       = 8 * time.Second
-	readRetryPeriod   = 3 * time.Second
+	// readTimeout is how long a slot is asked for, within the 10 s that a read may take.
+	readTimeout = 9 * time.Second
+	// rangeTimeout is how long a scan waits for the replicas' ranges.
+	rangeTimeout      = 3 * time.Second
 	readRetryInterval = 200 * time.Millisecond
 	// refreshTimeout bounds the wait for the registry, without which reads go on.
 	refreshTimeout = time.Second
@@ -104,7 +105,7 @@ func (r *Reader) readSlots(ctx context.Context, key media.PartKey, count uint64)
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	request := binary.AppendUvarint(key.AppendTo(nil), count)
-	for startedAt := time.Now(); ; {
+	for {
 		var payloads [][]byte
 		set, err := r.findReplicaSet(ctx, key)
 		if err == nil {
@@ -112,7 +113,7 @@ func (r *Reader) readSlots(ctx context.Context, key media.PartKey, count uint64)
 		}
 		if err == nil {
 			return payloads, nil
-		} else if errors.Is(err, ErrAbsent) || time.Since(startedAt) > readRetryPeriod || ctx.Err() != nil {
+		} else if errors.Is(err, ErrAbsent) || ctx.Err() != nil {
 			return nil, fmt.Errorf("read %s: %w", key, err)
 		}
 		select {

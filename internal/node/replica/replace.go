@@ -50,9 +50,10 @@ func (s *Service) serveSilenceChecks() {
 	})
 }
 
+// getSilence returns how long a node that shares a stream has been silent, or 0.
 func (s *Service) getSilence(name string) time.Duration {
-	if state := s.peers[name]; state != nil && !state.silentSince.IsZero() {
-		return time.Since(state.silentSince)
+	if known, found := s.silences[name]; found && s.peers[name] != nil {
+		return time.Since(known.since)
 	}
 	return 0
 }

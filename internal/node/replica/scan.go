@@ -69,7 +69,7 @@ func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, s
 // findRange returns the union of the replicas' ranges. It covers every saved entry
 // if two repaired replicas of one version have answered, or all replicas have.
 func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) (indexRange, error) {
-	ctx, cancel := context.WithTimeout(ctx, readRetryPeriod)
+	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
 	defer cancel()
 	request := rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()}
 	holders := r.listHolders(set)

@@ -69,8 +69,9 @@ type Service struct {
 	// hasBaseline reports that channels has every stream that existed when the process started.
 	hasBaseline bool
 	// peers has every node that shares a stream with this one.
-	peers   map[string]*peerState
-	origins map[string]*Origin
+	peers    map[string]*peerState
+	silences map[string]silence
+	origins  map[string]*Origin
 	// waiters has a channel to close at the next status change of each channel.
 	waiters map[string]chan struct{}
 	handOverState
@@ -82,7 +83,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	s := &Service{
 		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {},
 		loadQueue: make(chan outgoingMessage, loadQueueSize), eventsQueued: make(chan struct{}, 1),
-		channels: map[string]*cluster.Channel{}, peers: map[string]*peerState{},
+		channels: map[string]*cluster.Channel{}, peers: map[string]*peerState{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, waiters: map[string]chan struct{}{},
 		handOverState: newHandOverState(), pendingEffects: pendingEffects{controlBatches: map[string][]byte{}},
 	}
