@@ -12,10 +12,10 @@ topology:
     - {from: washington, to: frankfurt, ms: 91}
     - {from: dallas, to: frankfurt, ms: 123}
   sites:
-    - {name: boston, region: washington, round_trip_ms: 15, backhaul_mbps: 1200}
-    - {name: atlanta, region: washington, round_trip_ms: 25, backhaul_mbps: 1200}
-    - {name: chicago, region: washington, round_trip_ms: 20, backhaul_mbps: 1200}
-    - {name: toronto, region: washington, round_trip_ms: 20, backhaul_mbps: 1200}
+    - {name: boston, region: washington, round_trip_ms: 15, backhaul_mbps: 3000}
+    - {name: atlanta, region: washington, round_trip_ms: 25, backhaul_mbps: 3000}
+    - {name: chicago, region: washington, round_trip_ms: 20, backhaul_mbps: 3000}
+    - {name: toronto, region: washington, round_trip_ms: 20, backhaul_mbps: 3000}
 channels:
   - {name: shows, count: 2000, frame_rate: 15}
 viewers:

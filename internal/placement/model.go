@@ -194,7 +194,8 @@ func (p playout) computeLateShare(budget float64) (share float64) {
 // getWeight returns the feed's audience, doubled for each step of priority.
 func (f *Feed) getWeight() float64 {
 	const maxPriority = 16
-	return math.Ldexp(max(f.countViewers(), minViewerWeight), min(max(f.Channel.Priority, -maxPriority), maxPriority))
+	factor := float64(int64(1)<<(maxPriority+min(max(f.Channel.Priority, -maxPriority), maxPriority))) / (1 << maxPriority)
+	return factor * max(f.countViewers(), minViewerWeight)
 }
 
 // evaluateOption returns the cost and the resources of assignment, whose

@@ -54,8 +54,9 @@ func buildProblem(snapshot *Snapshot) *Decision {
 		group := solver.Group{Resources: [...]int{first, first + 1, first + 2, regionalResource}, Items: make([][]solver.Option, len(site.Feeds))}
 		siteAssignments := make([][]plan.Assignment, len(site.Feeds))
 		// All of a site's options share one array, which the solver scans in order.
-		const typicalOptionCount = 12
-		list := optionList{options: make([]solver.Option, 0, typicalOptionCount*len(site.Feeds))}
+		const typicalOptionCount = 14
+		capacity := typicalOptionCount * len(site.Feeds)
+		list := optionList{options: make([]solver.Option, 0, capacity), assignments: make([]plan.Assignment, 0, capacity)}
 		var floors, current solver.Vector
 		for index := range site.Feeds {
 			start := len(list.options)
@@ -114,7 +115,8 @@ func computeFloors(options []solver.Option, assignments []plan.Assignment) solve
 
 // cutPreference decides between cuts that the model rates the same. Playlists
 // from the regional node come last, since any request for one adds traffic.
-var cutPreference = [...]plan.Cut{plan.CutAfterAudio, plan.CutAfterPackage, plan.CutAfterFilter, plan.CutAllEdge, plan.CutAllRegional}
+// CutAfterFilter is left to pins: it never beats CutAfterAudio.
+var cutPreference = [...]plan.Cut{plan.CutAfterAudio, plan.CutAfterPackage, plan.CutAllEdge, plan.CutAllRegional}
 
 // optionList has the options of consecutive feeds, and the assignment of each.
 type optionList struct {

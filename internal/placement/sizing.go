@@ -13,7 +13,7 @@ import (
 	"github.com/sobel-market/livedge/internal/topology"
 )
 
-// The cost of serving one viewer, from docs/performance.md.
+// The assumed cost of serving one viewer over TLS, in cores and bytes.
 const (
 	pushViewerCPU, hlsViewerCPU       = 0.00025, 0.0006
 	pushViewerMemory, hlsViewerMemory = 40e3, 64e3
