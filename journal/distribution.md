@@ -18,7 +18,8 @@ records would have made it look like a good source of video that it did not have
 At first every part left before its notice, at every hop: two messages. A follower saves
 1 ms after it receives, and on the backhaul an index record shares its connection with
 its notice, so neither gains anything. They now travel once, already saved. Video from
-an origin still travels early.
+an origin still travels early. In `forced-moves.yaml`, notices fell from 10.5 to 2.2 MB on
+the backhaul and from 22.7 to 11.2 MB at the relays.
 
 ## Cold joins
 
@@ -28,7 +29,7 @@ an origin still travels early.
 | Start at the nearest replica, not the origin; open video connections in advance | 1,125 ms with 100 channels, on a quiet machine |
 | Wrong guess: a rendition promoted right after a join waited for repair | the test written for it passed without the change |
 | Log every request | a viewer asks for the track list first and for a track one round trip later, so a cold join crossed the regions twice |
-| A cold relay takes every rendition from its last keyframe | one crossing, in `TestFirstTrackAfterAColdJoinNeedsOnlyTheRelay` |
+| A cold relay takes every rendition from its last keyframe | 550 ms in the same run, with the other packages' changes of that hour too |
 
 Backfilling the whole window for a new track was rejected: it is about five times the
 bytes of one keyframe interval, and few viewers need it.
@@ -54,6 +55,18 @@ notice, which doubled the audio on a link that was late because it was full.
 |---|---|
 | No detour or early fetch through a region with a queue; none at all after two regions shed at once; slow start | `scarce-edge.yaml` at 18 Mbit/s: no route change, 0.4% duplicates, longest audio gap 137 ms; video still starved (28% out of budget) |
 | A queue on a second region's link counts as proof that the bottleneck is shared | no trial detour, which had refilled a 150 kbit/s link 3 s after the cut |
+
+A region whose links fell in one step from full video to twice the audio bitrate (40 channels,
+800 viewers) showed a second form of the problem. Every link went quiet in turn, and each
+failover brought a backfill of video through the same cap.
+
+| Build | Longest audio gap | Failovers and lag switches |
+|---|---|---|
+| Guard as above | 2,710 and 2,706 ms | 143 in the first run |
+| Other sources go silent while their link has a queue; a congested detour ends at once | 3,657 and 1,322 ms | 143 in the first run |
+| No failover between quiet links; audio first on a narrow one; earlier detection in the transport (400 viewers) | 818 ms | 0 |
+
+The second row shows no clear gain by itself. The transport's change alone gave 854 ms in one run.
 
 The cost: a channel stays on a narrow link while another region's link has a queue for an
 unrelated reason.
@@ -89,6 +102,18 @@ now judged by their age and not by their arrival.
 The transport lengthens its silence timeout to 1.2 s on a lossy or busy link. When a whole
 site was lost, an edge could move to the site's second relay and wait for that timeout again.
 It now chooses only a node that it has heard in the last 250 ms.
+
+With 150,000 viewers on 42 saturated machines, the edge tier made 36,000 failovers and 16,000
+lag switches in a minute, and shed video inside its sites. Busy nodes go quiet in turn, and each
+change adds a cold start. A node now prefers a peer that has not failed lately, even if that is the
+relay, ignores its own measurements while it waits for the CPU, and backs off from repeated lag
+switches. This is tested in virtual time, and was not measured by itself at that scale.
+
+## Rendition caps
+
+A tighter cap stopped the excluded track at once, so its viewers had no video until the next
+keyframe of a lower one: about 0.3 s a move. The track is now withdrawn from the viewers' choice
+first and continues for 4.5 s, at the cost of carrying both for that time.
 
 ## CPU
 

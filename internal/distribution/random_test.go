@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -32,6 +33,7 @@ func runRandomFaults(s *simulation, random *rand.Rand) {
 		viewers = append(viewers, s.startViewer(node, testChannel, topDemand))
 	}
 	nodes := append(s.members.WithRole(cluster.RoleRegional)[:8:8], s.members.InSite(cluster.RoleEdge, "d-edge")...)
+	nodes = append(nodes, nodes[8:]...) // Half of the faults are inside the site.
 	pickNode := func() string { return nodes[random.IntN(len(nodes))].Name }
 	pickDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 	const maxFaultDuration = 9 * time.Second
@@ -62,6 +64,7 @@ func runRandomFaults(s *simulation, random *rand.Rand) {
 			s.setAssignment(plan.Assignment{Cut: plan.Cut(random.IntN(plan.CutCount)), RenditionCap: uint8(random.IntN(3))}, true)
 		case 5:
 			h.origin.Store(random.Int32N(3))
+			h.generation.Add(uint32(random.IntN(4) / 3))
 		default:
 			v, tracks := viewers[random.IntN(len(viewers))], allTracks&newTrackSet(topTrack+media.Track(random.IntN(4)), topTrack+media.Track(random.IntN(4)))
 			v.SetDemand(Demand{Tracks: tracks, Playlists: tracks})
@@ -86,5 +89,6 @@ func runRandomFaults(s *simulation, random *rand.Rand) {
 	}
 	for name, hub := range s.hubs[TierEdge] {
 		require.Zero(s.t, hub.warmUpCount.Load(), name)
+		require.Zero(s.t, testutil.ToFloat64(hub.metrics.invalid), name)
 	}
 }
