@@ -158,7 +158,7 @@ func TestViewerPlaysAtItsTarget(t *testing.T) {
 		assertGapAtMost(t, 0, v.audio)
 		assertGapAtMost(t, 0, v.video)
 		for _, played := range v.audio {
-			require.InDelta(t, 820, v.measureDelay(played).Milliseconds(), 70)
+			require.InDelta(t, 780, v.measureDelay(played).Milliseconds(), 70)
 			require.InDelta(t, v.measureDelay(played).Milliseconds(), played.Delay.Milliseconds(), 5, "the viewer's own estimate")
 		}
 		assert.Greater(t, len(v.eventIDs), 12)

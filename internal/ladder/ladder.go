@@ -49,11 +49,13 @@ const (
 	safeHeadroom = 1.35
 	maxCredit    = time.Minute
 
+	// probeRatio allows for the error of a measurement over a few packets.
+	probeRatio = 0.9
 	// One fast audio part allows a probe, but two are needed for reserveTime after
 	// a step down, while the buffer is too short to absorb a probe that fails.
 	reserveTime      = 4 * time.Second
 	minProbeInterval = 600 * time.Millisecond
-	maxProbeInterval = 2400 * time.Millisecond
+	maxProbeInterval = 1200 * time.Millisecond
 
 	never = time.Duration(math.MinInt64 / 2)
 )
@@ -243,7 +245,7 @@ func (l *Ladder) ObserveProbe(now time.Duration, byteCount int, duration time.Du
 		return
 	}
 	l.nextProbe = now + l.probeInterval
-	if rate := computeRate(byteCount, duration); rate >= float64(l.renditions[lowest].Bitrate) {
+	if rate := computeRate(byteCount, duration); rate >= probeRatio*float64(l.renditions[lowest].Bitrate) {
 		l.throughput.reset(rate)
 		l.lastStepUp = now
 		l.switchTo(now, lowest)

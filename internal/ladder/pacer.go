@@ -16,9 +16,10 @@ const (
 	maxTarget = 1380 * time.Millisecond
 	// arrivalMargin is the buffer that is left when the slowest recent part arrives.
 	arrivalMargin = 100 * time.Millisecond
-	// rerouteMargin covers the extra round trip of an origin handover. It applies as
+	// rerouteMargin covers, with the slower playback of overdue audio, the extra
+	// round trip of an origin handover. It applies as
 	// far as the delay stays under 1 s.
-	rerouteMargin    = 310 * time.Millisecond
+	rerouteMargin    = 260 * time.Millisecond
 	maxRerouteTarget = 930 * time.Millisecond
 	// The target covers the arrivals in bucketCount periods of bucketDuration, except
 	// the worst period: one late part costs less than a high delay for all of them.

@@ -29,6 +29,11 @@ const (
 	burstPause = 130 * time.Millisecond
 	// maxAge is the age at which audio is dropped without having played.
 	maxAge = 6 * time.Second
+	// Audio is overdue overdueTimeout after the last part. While less than lowBuffer
+	// is left, it then plays at drainingRate, as in the browser player.
+	overdueTimeout = 270 * time.Millisecond
+	lowBuffer      = 450 * time.Millisecond
+	drainingRate   = 0.65
 	// minSkip is the smallest gain in delay that justifies a skip.
 	minSkip = 300 * time.Millisecond
 	// maxBufferedParts bounds each queue.
@@ -169,7 +174,11 @@ func (b *Buffer) AddVideo(now time.Duration, part Part) {
 
 // Advance reports the parts that have finished by now, and starts the clock if it can.
 func (b *Buffer) Advance(now time.Duration) {
-	for b.playing && b.toWallTime(b.audio[0].End) <= now {
+	for b.playing {
+		b.slowDownIfOverdue(now)
+		if b.toWallTime(b.audio[0].End) > now {
+			break
+		}
 		b.playUntil(b.audio[0].End)
 		b.audio = slices.Delete(b.audio, 0, 1)
 		if b.playing = len(b.audio) > 0; b.playing {
@@ -182,6 +191,23 @@ func (b *Buffer) Advance(now time.Duration) {
 	if !b.playing && len(b.audio) > 0 {
 		b.tryStart(now)
 	}
+}
+
+// slowDownIfOverdue plays the rest of the current part at drainingRate from the time
+// at which the next audio became overdue, which postpones a stall.
+func (b *Buffer) slowDownIfOverdue(now time.Duration) {
+	newest := b.audio[len(b.audio)-1]
+	overdue := max(newest.arrived+overdueTimeout, b.clock)
+	position := b.position + time.Duration(float64(overdue-b.clock)*b.rate)
+	if b.rate == drainingRate || overdue >= now || position >= b.audio[0].End || newest.End-position >= lowBuffer {
+		return
+	}
+	if position > b.position {
+		b.playUntil(position)
+		b.position, b.delay = position, b.clock-b.playedUntil
+	}
+	b.flushVideo()
+	b.rate = drainingRate
 }
 
 // Close reports everything that has played by now.
@@ -251,6 +277,9 @@ func (b *Buffer) beginPart(position time.Duration) {
 			b.audio = slices.Delete(b.audio, 0, first)
 			b.position, b.delay = b.audio[0].Start, b.clock-b.audio[0].Captured
 		}
+	}
+	if b.rate == drainingRate {
+		b.flushVideo() // A span has one rate.
 	}
 	b.rate = b.Pacer.UpdateRate(b.delay)
 }

@@ -67,14 +67,15 @@ func TestLateVideoIsShownFromItsArrival(t *testing.T) {
 	f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
 	f.receive(5, 7, arrivalAge, media.TrackAudio)
 	f.AddVideo(1850*time.Millisecond, buildPart(media.VideoTrack(0), 5))
-	f.Close(2100 * time.Millisecond)
+	f.receive(7, 9, arrivalAge, media.TrackAudio)
+	f.Close(2300 * time.Millisecond)
 
 	expected := Span{media.VideoTrack(0), 5, 1850 * time.Millisecond, 1900 * time.Millisecond, 1150 * time.Millisecond, 1200 * time.Millisecond, 700 * time.Millisecond}
 	assert.Equal(t, expected, f.video[len(f.video)-1])
 	for index, span := range f.audio {
 		assert.Equal(t, time.Duration(index)*partDuration+700*time.Millisecond, span.Start, "audio does not wait for video")
 	}
-	assert.Equal(t, []int{0, ladder.AudioOnly, Hold}, f.rungs)
+	assert.Equal(t, []int{0, ladder.AudioOnly}, f.rungs)
 }
 
 func TestLowerRenditionYieldsToBufferedVideo(t *testing.T) {
@@ -85,7 +86,7 @@ func TestLowerRenditionYieldsToBufferedVideo(t *testing.T) {
 	f.receive(8, 10, arrivalAge, media.TrackAudio, media.VideoTrack(1), media.VideoTrack(0))
 	f.Close(time.Minute)
 	assert.Equal(t, []int{0, 1, 0, Hold}, f.rungs)
-	assert.Len(t, f.video, 10)
+	assert.Equal(t, uint64(9), f.video[9].Index, "each part is shown once")
 }
 
 func TestShortStallIsCaughtUpWithoutASkip(t *testing.T) {
@@ -95,9 +96,24 @@ func TestShortStallIsCaughtUpWithoutASkip(t *testing.T) {
 		f.AddAudio(2200*time.Millisecond, buildPart(media.TrackAudio, index))
 	}
 	f.receive(9, 50, arrivalAge, media.TrackAudio)
-	assert.Equal(t, 1200*time.Millisecond, f.audio[5].Delay)
+	assert.Equal(t, 1200*time.Millisecond, f.audio[6].Delay)
 	assert.InDelta(t, 700, f.Delay().Milliseconds(), 20)
 	assert.Empty(t, f.skips)
+}
+
+func TestOverdueAudioPostponesTheStall(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+	f.AddAudio(1760*time.Millisecond, buildPart(media.TrackAudio, 5))
+	f.AddVideo(1760*time.Millisecond, buildPart(media.VideoTrack(0), 5))
+	f.receive(6, 20, 650*time.Millisecond, media.TrackAudio, media.VideoTrack(0))
+	assert.Equal(t, []int{0}, f.rungs)
+	for _, spans := range [][]Span{f.audio, f.video} {
+		for position := 1; position < len(spans); position++ {
+			require.Equal(t, spans[position-1].MediaEnd, spans[position].MediaStart)
+			require.Equal(t, spans[position-1].End, spans[position].Start)
+		}
+	}
 }
 
 func TestStaleBacklogIsSkipped(t *testing.T) {

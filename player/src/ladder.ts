@@ -22,9 +22,10 @@ const JOIN_DURATION = 1500;
 const SWITCH_COST = 18_000;
 const SAFE_HEADROOM = 1.35;
 const MAX_CREDIT = 60_000;
+const PROBE_RATIO = 0.9;
 const RESERVE_TIME = 4000;
 const MIN_PROBE_INTERVAL = 600;
-const MAX_PROBE_INTERVAL = 2400;
+const MAX_PROBE_INTERVAL = 1200;
 const FAST_SAMPLE_COUNT = 3;
 const SLOW_SAMPLE_COUNT = 7;
 
@@ -167,7 +168,7 @@ export class Ladder {
     if (this.rendition !== AUDIO_ONLY || lowest === AUDIO_ONLY) return;
     this.#nextProbe = now + this.#probeInterval;
     const rate = computeRate(transfer);
-    if (rate >= this.#getBitrate(lowest)) {
+    if (rate >= PROBE_RATIO * this.#getBitrate(lowest)) {
       this.#resetSamples(rate);
       this.#lastStepUp = now;
       this.#switchTo(now, lowest);

@@ -14,6 +14,10 @@ const FILLER_LEAD = 170;
 const VIDEO_GRACE = 400;
 /** The audio that must be buffered ahead to leave a stall. */
 const RESUME_BUFFER = 230;
+/** While audio is overdue and less than LOW_BUFFER is left, slower playback postpones the stall. */
+const OVERDUE_TIMEOUT = 270;
+const LOW_BUFFER = 450;
+const DRAINING_RATE = 0.65;
 const JOIN_TIMEOUT = 1400;
 /** Audio older than MAX_DELAY is the head of a backlog, unless it keeps arriving that late for STEADY_DURATION. */
 const STEADY_DURATION = 1500;
@@ -249,7 +253,8 @@ export class Playout {
       this.#readyTime = now;
       element.currentTime = targetPosition / 1000;
     }
-    const rate = this.pacer.updateRate(delay);
+    const isDraining = now - this.#audioTime >= OVERDUE_TIMEOUT && this.bufferLength < LOW_BUFFER;
+    const rate = isDraining ? DRAINING_RATE : this.pacer.updateRate(delay);
     if (rate !== element.playbackRate) element.playbackRate = rate;
   }
 

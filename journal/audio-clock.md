@@ -1,0 +1,29 @@
+# Audio as the master clock (failure F3)
+
+## Problem
+
+The user's audio-only path drifted from video by hundreds of milliseconds, and viewers rejoined video out of sync. That happens when anything derives audio's position from a count of parts or samples. At 48 kHz a 200 ms part holds 9 or 10 AAC frames, 9.375 on average, so a count of 9 loses 8 ms a part.
+
+## Decision
+
+No stage and no player re-times audio. Both players read each part's position from its `tfdt` and `trun`, run their clock on the audio, and show video where its timestamps meet that clock.
+
+The Go buffer first paired video with audio by part index, within one. That cannot show a misalignment above 200 ms at all, and audio and video edges differ by up to one AAC frame anyway. It now pairs by timestamp, and applies the keyframe's composition offset for streams with B-frames.
+
+## Evidence
+
+`ViewerOptions.DisableAudioClock` counts nine frames a part while on audio-only. It models the failure in the viewer: the nodes have no code that re-times audio, even for tests.
+
+| Run | Largest misalignment |
+|---|--:|
+| `livedge bench scenarios/audio-drift.yaml` (15 s without video) | 1 ms |
+| The same with `--disable-safeguard audio_clock` | 641 ms, in all 30 viewers |
+| `go test ./client -run EightHours -v`: 8 h, 44.1 kHz, audio clock 150 ppm fast, 1,000 rejoins, a random placement cut about every 14 s | 14 ms |
+
+The eight-hour run uses the real cutter, stages and playout buffer without I/O, and compares the capture times that are stamped into the frames. The 14 ms is the origin's correction of the drifting audio clock in whole 23 ms frames. It runs the Go buffer, not a browser.
+
+## In the browser
+
+A media element stops when either track has no data, so missing video is replaced by filler frames that the player writes on the same timeline. Filler ends the decodable sequence until the next keyframe. Chromium keeps audio playing while video is briefly late, so the player waits 400 ms for a late part before it fills.
+
+Chromium doubles the audio that it needs to resume after each underflow, and resets that on a seek. The first player waited 150 ms before it seeked: 3 of 5 throttled runs then had a 250 ms gap although the audio had arrived. It now seeks as soon as 230 ms is buffered.
