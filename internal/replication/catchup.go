@@ -94,7 +94,7 @@ func (s *stream) answerCatchUps() {
 		s.campaign = nil
 		s.send(request.from, Message{
 			kind: typeState, nonce: request.message.nonce, config: s.config, epoch: s.promised,
-			flags: selectFlag(s.ambiguous || s.catchUp != nil, flagAmbiguous), Records: s.log.exportTail(math.MaxUint64),
+			flags: selectFlag(s.ambiguous || s.catchUp != nil, flagAmbiguous), Records: s.log.exportTail(nil, math.MaxUint64),
 		})
 	}
 	s.unansweredCatchUps = nil

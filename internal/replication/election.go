@@ -8,7 +8,8 @@ import (
 
 const (
 	// prepareRetryInterval is added to the round trip between the requests of a campaign.
-	prepareRetryInterval = 100 * time.Millisecond
+	prepareRetryInterval  = 100 * time.Millisecond
+	promiseRepeatInterval = time.Second
 	// requestLifetime is how long a host's request keeps a campaign going.
 	requestLifetime = 500 * time.Millisecond
 	// handOverLifetime is how long a successor waits for the origin's vote. An
@@ -56,6 +57,9 @@ type electionState struct {
 	// unansweredPrepare waits for the flush of its promise, for this replica's
 	// failure detector to agree with the candidate's, or for finishHandOver.
 	unansweredPrepare *peerRequest
+	// The campaign with promisedNonce gets its promise again from repeatPromiseAt on.
+	promisedNonce   uint64
+	repeatPromiseAt time.Duration
 	// peerRecoversUntil is when a peer's last report that it has not caught up expires.
 	peerRecoversUntil time.Duration
 	refusalCount      int
@@ -148,7 +152,9 @@ func (s *stream) updateCampaign() {
 	}
 	state.flags, state.retryAt = flags, s.machine.now+s.getQuorumRoundTrip()+prepareRetryInterval<<min(state.attemptCount/4, 3)
 	state.attemptCount++
-	s.broadcast(Message{kind: typePrepare, epoch: state.epoch, nonce: state.nonce, flags: flags, index: s.log.findFirstLiveGap()})
+	s.broadcast(Message{
+		kind: typePrepare, epoch: state.epoch, nonce: state.nonce, flags: flags, index: s.log.getNextIndex(), slots: s.log.listLiveGaps(),
+	})
 }
 
 // getQuorumRoundTrip returns the round trip to the nearest peer that is not silent, or 0.
@@ -171,6 +177,8 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 	}
 	request := &peerRequest{from: from, message: *message, receivedAt: s.machine.now}
 	switch {
+	case message.nonce == s.promisedNonce && s.machine.now < s.repeatPromiseAt:
+		// The promise is probably queued on a slow link, where copies would delay it further.
 	case message.epoch == s.promised, message.epoch > s.promised && s.mayPromise(request):
 		s.promise(request)
 	case message.epoch > s.promised && s.origin != nil && s.origin.isSuccessor(from, s.machine.now):
@@ -202,7 +210,7 @@ func (s *stream) mayPromise(request *peerRequest) bool {
 
 func (s *stream) promise(request *peerRequest) {
 	s.raisePromise(request.message.epoch)
-	s.unansweredPrepare = request
+	s.unansweredPrepare, s.promisedNonce, s.repeatPromiseAt = request, request.message.nonce, s.machine.now+promiseRepeatInterval
 	s.campaignAfter = s.machine.now + request.from.RoundTrip + candidateGrace
 	// A candidate that has given up says nothing, so its first entry is awaited only briefly.
 	s.follower.probeAt = s.campaignAfter + request.from.RoundTrip + candidateGrace
@@ -220,7 +228,7 @@ func (s *stream) onPromiseFlushed() {
 		s.unansweredPrepare = nil
 		s.send(request.from, Message{
 			kind: typePromise, epoch: s.promised, nonce: request.message.nonce,
-			flags: selectFlag(s.ambiguous, flagAmbiguous), Records: s.log.exportTail(request.message.index),
+			flags: selectFlag(s.ambiguous, flagAmbiguous), Records: s.log.exportTail(request.message.slots, request.message.index),
 		})
 	}
 	if s.origin != nil && !s.origin.recovered {

@@ -171,11 +171,11 @@ func (l *slotLog) exportSlot(slot Slot) []Record {
 	return nil
 }
 
-// exportTail returns the top, the recent entries from fromIndex on and every pending entry.
-func (l *slotLog) exportTail(fromIndex uint64) []Record {
+// exportTail returns the top, every pending entry, and the recent entries that are in gaps or from fromIndex on.
+func (l *slotLog) exportTail(gaps []Slot, fromIndex uint64) []Record {
 	var records []Record
 	for position, record := range l.recent {
-		if record.Index >= fromIndex || position == len(l.recent)-1 {
+		if record.Index >= fromIndex || position == len(l.recent)-1 || slices.Contains(gaps, record.Slot) {
 			records = append(records, record)
 		}
 	}
@@ -197,13 +197,14 @@ func (l *slotLog) listPending(matches func(*pendingRecord) bool) []Slot {
 	return slots
 }
 
-// findFirstLiveGap returns the first index in the live window whose entry is not saved here.
-func (l *slotLog) findFirstLiveGap() uint64 {
-	index := max(l.getNextIndex(), l.floor+LiveWindow) - LiveWindow
-	for l.isSaved(Slot{Index: index}) {
-		index++
+// listLiveGaps returns the entries in the live window that are not saved here.
+func (l *slotLog) listLiveGaps() (gaps []Slot) {
+	for index := max(l.getNextIndex(), l.floor+LiveWindow) - LiveWindow; index < l.getNextIndex(); index++ {
+		if slot := (Slot{Index: index}); !l.isSaved(slot) {
+			gaps = append(gaps, slot)
+		}
 	}
-	return index
+	return gaps
 }
 
 // findIndexAt returns the first index that has a saved slot created at or after

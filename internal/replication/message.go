@@ -17,7 +17,7 @@ const (
 	typeAccept MessageType = iota + 1
 	// typeAcknowledge says that Slot, proposed in Epoch, is flushed.
 	typeAcknowledge
-	// typePrepare asks for a promise of Epoch, and for the saved entries from Index on.
+	// typePrepare asks for a promise of Epoch, and for the saved entries in Slots or from Index on.
 	typePrepare
 	// typePromise answers typePrepare with the end of the index log in Records.
 	typePromise

@@ -7,7 +7,8 @@ import (
 
 const (
 	// entryRetryInterval is added to two round trips before entries are sent again.
-	entryRetryInterval = 250 * time.Millisecond
+	entryRetryInterval   = 250 * time.Millisecond
+	congestedResendCount = 3
 	// progressTimeout is how long an origin keeps its role without saving an entry.
 	progressTimeout = 2 * time.Second
 	// isolationTimeout is how long an origin keeps a show while every follower is
@@ -246,10 +247,22 @@ func (s *stream) tickOrigin() {
 	if now >= origin.resendAt {
 		// The interval doubles, so resends add little to a link that is merely slow.
 		origin.resendAt = now + max(now-origin.progressAt, entryRetryInterval)
-		for _, entry := range origin.unsaved[:min(len(origin.unsaved), liveMediaWindow)] {
-			if s.isProposal(entry) && entry.flushed {
-				s.broadcast(s.buildAccept(entry, PriorityEntry))
-			}
+		for _, other := range s.peers {
+			s.resendEntries(other)
+		}
+	}
+}
+
+// resendEntries sends the oldest unsaved entries again. On a congested link they
+// are more likely queued than lost, so it sends just enough to outpace new entries.
+func (s *stream) resendEntries(to *peer) {
+	count := liveMediaWindow
+	if to.Congested || to.Silent {
+		count = congestedResendCount
+	}
+	for _, entry := range s.origin.unsaved[:min(len(s.origin.unsaved), count)] {
+		if s.isProposal(entry) && entry.flushed {
+			s.send(to, s.buildAccept(entry, PriorityEntry))
 		}
 	}
 }
