@@ -77,7 +77,7 @@ func formatChannel(index int) string { return fmt.Sprint("ch", index) }
 
 func (s *simulation) drawDelay(mean time.Duration) plan.Delay {
 	sample := time.Duration(float64(mean) * (1 + 0.05*s.random.NormFloat64()))
-	return plan.Delay{Count: 5, Sum: 5 * sample, Max: sample}
+	return plan.Delay{Count: 5, Max: sample}
 }
 
 func (s *simulation) buildEdgeReport(site string) *plan.Report {

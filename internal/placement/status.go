@@ -139,7 +139,7 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 			status.CappedFeeds++
 		}
 		viewerCount, videoCount := countByRung(status.Viewers, &feed.sample)
-		measured := feed.computePlayout(feed.readyAge.estimateP99())
+		measured := feed.measurePlayout()
 		delays = append(delays, weightedDelay{measured.push, float64(viewerCount)})
 		status.LateViewers += viewerCount - int(math.Round(float64(videoCount)*(1-measured.computeLateShare(feed.Channel.Budget))))
 	}
@@ -164,6 +164,17 @@ func countByRung(counts map[string]int, sample *plan.ChannelReport) (total, vide
 	return total, video
 }
 
+// measurePlayout returns the delays from the ages that the site measured. An
+// LL-HLS viewer needs the playlist as well as the part.
+func (f *feedState) measurePlayout() playout {
+	readyAge := f.readyAge.estimateP99()
+	measured := f.computePlayout(readyAge)
+	if f.sample.PlaylistAge.Count > 0 {
+		measured.hls += max(f.playlistAge.estimateP99()-readyAge, 0)
+	}
+	return measured
+}
+
 // DescribeChannel returns the status of the sites that receive the channel called id.
 func (p *Planner) DescribeChannel(id string) ChannelStatus {
 	status := ChannelStatus{Sites: []FeedStatus{}}
@@ -180,7 +191,7 @@ func (p *Planner) DescribeChannel(id string) ChannelStatus {
 
 func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	readyAge := feed.readyAge.estimateP99()
-	measured := feed.computePlayout(readyAge)
+	measured := feed.measurePlayout()
 	status := FeedStatus{
 		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
 		Viewers: map[string]int{}, Delay: roundTenth(measured.push), HLSDelay: roundTenth(measured.hls),

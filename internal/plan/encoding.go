@@ -114,7 +114,7 @@ func (c *fieldCodec) visitChannel(channel *ChannelReport) {
 	}
 	for _, delay := range []*Delay{&channel.Uplink, &channel.SavedAge, &channel.RelayAge, &channel.ReadyAge, &channel.PlaylistAge} {
 		visitIntegers(c, &delay.Count)
-		c.visitDurations(&delay.Sum, &delay.Max)
+		c.visitDurations(&delay.Max)
 	}
 }
 

@@ -90,21 +90,17 @@ type ChannelReport struct {
 
 // Delay summarizes the delays of one interval.
 type Delay struct {
-	Count    int
-	Sum, Max time.Duration
+	Count int
+	Max   time.Duration
 }
 
 // Observe adds one sample.
 func (d *Delay) Observe(sample time.Duration) {
-	d.Merge(Delay{Count: 1, Sum: max(sample, 0), Max: sample})
+	d.Merge(Delay{Count: 1, Max: sample})
 }
 
 // Merge adds the samples of other.
 func (d *Delay) Merge(other Delay) {
 	d.Count += other.Count
-	d.Sum += other.Sum
 	d.Max = max(d.Max, other.Max)
 }
-
-// Mean returns the mean, or 0 without samples.
-func (d Delay) Mean() time.Duration { return d.Sum / time.Duration(max(d.Count, 1)) }
