@@ -90,6 +90,24 @@ In the same scenario a handover lost 396 frames of the recording: the new origin
 of entries, and the host's backlog was older. The tail now reaches back to the first entry
 whose video is not saved.
 
+## Giving up on a quorum
+
+A new generation first started after 1 s without a quorum, to keep the pause short. In a run
+with 2,000 channels whose links were capped to audio, both followers were silent for that
+long, 9 channels changed generation, and the run lost 52,855 frames. It now takes 20 s of
+silence. The pause after two real failures is longer, which is outside the fault model.
+
+An origin that could send but not receive kept its role for 2 s, because its followers
+still heard it and it had nothing unsaved to time out on. Audio stopped for 2.1 to 2.5 s.
+It now resigns after both have been silent for 0.3 s, and does not campaign while they are.
+
+## Reads
+
+An independent audit found two wrong answers. A scan took its range from any two replicas,
+also from one on an empty disk, and returned a shortened recording. A node with an outdated
+directory answered "absent" for a generation that it had not heard of. Both were in the
+reader, which the simulation does not cover.
+
 ## Failover cost
 
 A new origin asked for the hash of each video part of the last 30 s, and each answer read
