@@ -1,0 +1,250 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// progressTimeout bounds a wait whose length depends on the machine's speed.
+const progressTimeout = 2 * time.Minute
+
+const topologyText = `regions: [{name: east}, {name: west}, {name: north}%s]
+round_trips:
+  - {from: east, to: west, ms: 60}
+  - {from: east, to: north, ms: 30}
+  - {from: west, to: north, ms: 110}
+sites:
+  - {name: east-1, region: east}
+  - {name: west-1, region: west}
+  - {name: north-1, region: north}
+`
+
+// node is an element of cluster.json.
+type node struct {
+	Name, Role, Region, Site string
+	DataDirectory            string `json:"data_dir"`
+	LogFile                  string `json:"log_file"`
+	APIURL                   string `json:"api_url"`
+	AdminURL                 string `json:"admin_url"`
+	MetricsURL               string `json:"metrics_url"`
+	HTTPURL                  string `json:"http_url"`
+	HTTPSURL                 string `json:"https_url"`
+}
+
+// cluster is a running cluster, as cluster.json describes it.
+type cluster struct {
+	APIURL   string `json:"api_url"`
+	APIToken string `json:"api_token"`
+	CAFile   string `json:"ca_file"`
+	// ProxyAddress is the link emulator's SOCKS5 listener, if there is one.
+	ProxyAddress string `json:"proxy_address"`
+	Nodes        []node
+
+	binary, stateDirectory string
+	authorities            *x509.CertPool
+	client                 *http.Client
+}
+
+// startCluster runs "livedge up" until the test ends.
+func startCluster(t *testing.T) *cluster {
+	if testing.Short() {
+		t.Skip("-short excludes tests that run the binary")
+	}
+	directory, binary := t.TempDir(), *binaryFlag
+	if binary == "" {
+		binary = filepath.Join(directory, "livedge")
+		output, err := exec.Command("go", "build", "-o", binary, "../../cmd/livedge").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	topologyFile, stateDirectory := filepath.Join(directory, "topology.yaml"), filepath.Join(directory, "state")
+	require.NoError(t, os.WriteFile(topologyFile, fmt.Appendf(nil, topologyText, map[bool]string{true: ", {name: south}"}[*spareRegionFlag]), 0o600))
+	command := exec.Command(binary, "up", "--no-demo", "--topology", topologyFile, "--state-dir", stateDirectory)
+	command.Stderr = os.Stderr
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		require.NoError(t, command.Process.Signal(syscall.SIGINT))
+		require.NoError(t, command.Wait())
+		if t.Failed() && *logsFlag != "" {
+			logFiles, _ := filepath.Glob(filepath.Join(stateDirectory, "nodes", "*", "node.log"))
+			for _, path := range logFiles {
+				content, _ := os.ReadFile(path)
+				require.NoError(t, os.WriteFile(filepath.Join(*logsFlag, filepath.Base(filepath.Dir(path))+".log"), content, 0o600))
+			}
+		}
+	})
+	descriptionFile := filepath.Join(stateDirectory, "cluster.json")
+	waitUntil(t, func() error { _, err := os.Stat(descriptionFile); return err })
+	running := attachCluster(t, descriptionFile)
+	running.binary = binary
+	return running
+}
+
+func attachCluster(t *testing.T, descriptionFile string) *cluster {
+	running := &cluster{stateDirectory: filepath.Dir(descriptionFile), authorities: x509.NewCertPool()}
+	content, err := os.ReadFile(descriptionFile)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(content, running))
+	if !filepath.IsAbs(running.CAFile) {
+		running.CAFile = filepath.Join(running.stateDirectory, running.CAFile)
+	}
+	content, err = os.ReadFile(running.CAFile)
+	require.NoError(t, err)
+	require.True(t, running.authorities.AppendCertsFromPEM(content))
+	running.client = running.newHTTPClient()
+	return running
+}
+
+// newHTTPClient returns a client with its own connections, which uses HTTP/2 over TLS.
+func (c *cluster) newHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: &tls.Config{RootCAs: c.authorities}, ForceAttemptHTTP2: true, MaxIdleConnsPerHost: 64,
+	}}
+}
+
+func (c *cluster) listNodes(role string) []node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(candidate node) bool { return candidate.Role != role })
+}
+
+func (c *cluster) findRegional(region string) node {
+	return c.Nodes[slices.IndexFunc(c.Nodes, func(candidate node) bool { return candidate.Role == "regional" && candidate.Region == region })]
+}
+
+// response is a complete HTTP response. Its status is 0 if the request failed.
+type response struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+func (r response) String() string { return fmt.Sprintf("%d %.160q", r.status, r.body) }
+
+// sendRequest sends apiToken unless it is empty.
+func sendRequest(ctx context.Context, client *http.Client, timeout time.Duration, method, url, apiToken, body string) response {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	if err != nil {
+		return response{body: []byte(err.Error())}
+	}
+	if apiToken != "" {
+		request.Header.Set("Authorization", "Bearer "+apiToken)
+	}
+	received, err := client.Do(request)
+	if err != nil {
+		return response{body: []byte(err.Error())}
+	}
+	defer received.Body.Close()
+	content, err := io.ReadAll(received.Body)
+	if err != nil {
+		return response{body: []byte(err.Error())}
+	}
+	return response{received.StatusCode, received.Header, content}
+}
+
+func (c *cluster) fetchURL(ctx context.Context, url string) response {
+	return sendRequest(ctx, c.client, readLimit, http.MethodGet, url, "", "")
+}
+
+func (c *cluster) callAPI(ctx context.Context, apiURL, method, path, body string) response {
+	return sendRequest(ctx, c.client, readLimit, method, apiURL+path, c.APIToken, body)
+}
+
+// requireAPI repeats a request while the cluster is unavailable, and returns the first definite response.
+func (c *cluster) requireAPI(t *testing.T, method, path, body string) (received response) {
+	t.Helper()
+	waitUntil(t, func() error {
+		received = sendRequest(t.Context(), c.client, progressTimeout, method, c.APIURL+path, c.APIToken, body)
+		if received.status == 0 || received.status == http.StatusServiceUnavailable {
+			return fmt.Errorf("%s %s: %s", method, path, received)
+		}
+		return nil
+	})
+	return received
+}
+
+// channel is the API's description of a channel.
+type channel struct {
+	ID, Region  string
+	RTMPURLs    []string `json:"rtmp_urls"`
+	PublishURLs []string `json:"publish_urls"`
+}
+
+func (c *cluster) createChannel(t *testing.T, id, region string, isPrivate bool) (created channel) {
+	t.Helper()
+	received := c.requireAPI(t, http.MethodPost, "/v1/channels",
+		fmt.Sprintf(`{"id": %q, "region": %q, "private": %t, "stream_key": %q}`, id, region, isPrivate, streamKey))
+	// A request that is repeated after a timeout finds its own channel.
+	require.Contains(t, []int{http.StatusCreated, http.StatusConflict}, received.status, "%s", received)
+	require.NoError(t, json.Unmarshal(c.requireAPI(t, http.MethodGet, "/v1/channels/"+id, "").body, &created))
+	return created
+}
+
+// runFault runs "livedge fault" with the arguments of a format string.
+func (c *cluster) runFault(t *testing.T, format string, values ...any) {
+	t.Helper()
+	arguments := append([]string{"fault", "--state-dir", c.stateDirectory}, strings.Fields(fmt.Sprintf(format, values...))...)
+	output, err := exec.Command(c.binary, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s: %s", arguments, output)
+}
+
+// waitForRepair returns when docs/guarantees.md calls every loss repaired.
+func (c *cluster) waitForRepair(t *testing.T) {
+	t.Helper()
+	waitUntil(t, func() error {
+		for _, member := range c.Nodes {
+			if received := c.fetchURL(t.Context(), member.AdminURL+"/readyz"); received.status != http.StatusOK {
+				return fmt.Errorf("%s is not ready: %s", member.Name, received)
+			}
+		}
+		for _, member := range c.listNodes("regional") {
+			received := c.fetchURL(t.Context(), member.MetricsURL)
+			if received.status != http.StatusOK {
+				return errors.New(received.String())
+			}
+			for line := range bytes.Lines(received.body) {
+				if bytes.HasPrefix(line, []byte("livedge_replica_streams{")) && !bytes.Contains(line, []byte("healthy")) && !bytes.HasSuffix(line, []byte(" 0\n")) {
+					return fmt.Errorf("%s reports %s", member.Name, line)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// waitUntil calls check until it returns nil, and fails the test with its last error after progressTimeout.
+func waitUntil(t *testing.T, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(progressTimeout); ; time.Sleep(200 * time.Millisecond) {
+		if err := check(); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("condition does not hold after %s: %v", progressTimeout, err)
+		}
+	}
+}
+
+// sleepContext reports whether ctx is still running after duration.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,127 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// record holds what all clients sent and received, and the violations in it.
+type record struct {
+	t         *testing.T
+	startTime time.Time
+
+	mutex sync.Mutex // guards the fields below
+	// values has the first value that any client saw for each immutable fact.
+	values map[string]string
+	// counts has the number of samples of each check, and of other events.
+	counts          map[string]int
+	violationCounts map[string]int
+	// durations has the measurements of each timed figure.
+	durations map[string][]time.Duration
+	// isBeyondModel suspends the time limits, which hold only for a single fault.
+	isBeyondModel bool
+}
+
+func newRecord(t *testing.T) *record {
+	return &record{
+		t: t, startTime: time.Now(),
+		values: map[string]string{}, counts: map[string]int{}, violationCounts: map[string]int{}, durations: map[string][]time.Duration{},
+	}
+}
+
+func (r *record) logEvent(format string, values ...any) {
+	r.t.Logf("%s %6.2fs %s", time.Now().UTC().Format("15:04:05.000"), time.Since(r.startTime).Seconds(), fmt.Sprintf(format, values...))
+}
+
+func (r *record) countEvent(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.counts[name]++
+}
+
+func (r *record) getCount(name string) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.counts[name]
+}
+
+func (r *record) setBeyondModel(isBeyondModel bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isBeyondModel = isBeyondModel
+}
+
+// check records one sample of a rule that holds on a machine of any speed, and returns isMet.
+func (r *record) check(rule string, isMet bool, format string, values ...any) bool {
+	const maxLoggedCount = 5
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.counts[rule]++; !isMet {
+		if r.violationCounts[rule]++; r.violationCounts[rule] <= maxLoggedCount {
+			r.logEvent("VIOLATION of %q: %s", rule, fmt.Sprintf(format, values...))
+		}
+	}
+	return isMet
+}
+
+// checkTimed is check for a rule that needs a machine with spare CPU.
+func (r *record) checkTimed(rule string, isMet bool, format string, values ...any) {
+	r.mutex.Lock()
+	isEnabled := *timingFlag && !r.isBeyondModel
+	r.mutex.Unlock()
+	if isEnabled {
+		r.check(rule, isMet, format, values...)
+	}
+}
+
+// checkLimit records a duration that has a promised limit.
+func (r *record) checkLimit(rule string, measured, limit time.Duration, subject string) {
+	r.mutex.Lock()
+	if !r.isBeyondModel {
+		r.durations[rule] = append(r.durations[rule], measured)
+	}
+	r.mutex.Unlock()
+	r.checkTimed(rule, measured <= limit, "%s: %s exceeds %s", subject, measured.Round(time.Millisecond), limit)
+}
+
+// checkConstant requires that every client sees the same value for key.
+func (r *record) checkConstant(rule, key, value string) {
+	r.mutex.Lock()
+	expected, isKnown := r.values[rule+key]
+	if !isKnown {
+		r.values[rule+key] = value
+	}
+	r.mutex.Unlock()
+	r.check(rule, !isKnown || value == expected, "%s was %s and is now %s", key, expected, value)
+}
+
+func (r *record) checkPartHash(channelID string, track int, index uint64, hash string) {
+	r.checkConstant("P2 a part has one content", fmt.Sprintf("%s/%s/%d", channelID, formatTrack(track), index), hash)
+}
+
+func hashContent(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+// report logs every count and figure, and fails the test if a rule was violated.
+func (r *record) report() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(r.counts)) {
+		fmt.Fprintf(&text, "\n%8d %s", r.counts[name], name)
+		if count := r.violationCounts[name]; count > 0 {
+			r.t.Errorf("%d of %d samples violate %q", count, r.counts[name], name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.durations)) {
+		sorted := slices.Sorted(slices.Values(r.durations[name]))
+		fmt.Fprintf(&text, "\n%s: p50 %d ms, p99 %d ms, max %d ms", name,
+			sorted[len(sorted)/2].Milliseconds(), sorted[len(sorted)*99/100].Milliseconds(), sorted[len(sorted)-1].Milliseconds())
+	}
+	r.t.Log(text.String())
+}
