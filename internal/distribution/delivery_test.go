@@ -12,7 +12,10 @@ import (
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
-var topDemand = Demand{Tracks: newTrackSet(topTrack), Playlists: newTrackSet(topTrack), ViewerCount: 1}
+var (
+	topDemand      = Demand{Tracks: newTrackSet(topTrack), ViewerCount: 1}
+	playlistDemand = Demand{Tracks: newTrackSet(topTrack), Playlists: newTrackSet(topTrack), ViewerCount: 1}
+)
 
 // steadyPause allows for a change of route, which may lengthen the path.
 const steadyPause = partDuration + 2*regionDelay
@@ -27,7 +30,7 @@ func TestEveryCutDeliversIdenticalBytesWithoutExtraDelay(t *testing.T) {
 			s.setAssignment(plan.Assignment{Cut: cut}, false)
 			time.Sleep(8 * time.Second)
 			first := h.newest.Load()
-			v := s.startViewer("d-edge-0", testChannel, topDemand)
+			v := s.startViewer("d-edge-0", testChannel, playlistDemand)
 			time.Sleep(5 * time.Second)
 
 			v.requireComplete(topTrack, first, h.newest.Load()-1, steadyPause)
@@ -140,7 +143,7 @@ func TestUnsavedContentIsNeverDelivered(t *testing.T) {
 func TestLostReorderedAndDuplicatedMessagesAreRepaired(t *testing.T) {
 	simulate(t, 2, func(s *simulation) {
 		h := s.startHost(testChannel)
-		viewers := []*viewer{s.startViewer("d-edge-0", testChannel, topDemand), s.startViewer("d-edge-1", testChannel, topDemand), s.startViewer("b-edge-0", testChannel, topDemand)}
+		viewers := []*viewer{s.startViewer("d-edge-0", testChannel, topDemand), s.startViewer("d-edge-1", testChannel, playlistDemand), s.startViewer("b-edge-0", testChannel, topDemand)}
 		time.Sleep(2 * time.Second)
 		s.setFaults(0.1, 0.05, 150*time.Millisecond)
 		time.Sleep(20 * time.Second)

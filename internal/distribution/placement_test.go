@@ -15,7 +15,7 @@ import (
 func TestMovesBetweenAllCutsSkipAndRepeatNothing(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
-		v := s.startViewer("d-edge-0", testChannel, topDemand)
+		v := s.startViewer("d-edge-0", testChannel, playlistDemand)
 		time.Sleep(time.Second)
 		first := h.newest.Load()
 		for from := range plan.Cut(plan.CutCount) {

@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -57,7 +58,8 @@ type simulation struct {
 	hubs      map[Tier]map[string]*Hub
 }
 
-// simulate runs test in virtual time, with edgeCount nodes in each site.
+// simulate runs test in virtual time, with edgeCount nodes in the site of region b,
+// up to 3 of them in that of region d, and one in the others.
 func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -66,7 +68,7 @@ func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
 			for number := range 2 {
 				membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint(region, "-", number), Role: cluster.RoleRegional, Region: region, Site: region})
 			}
-			for number := range edgeCount {
+			for number := range cmp.Or(map[string]int{"b": edgeCount, "d": min(edgeCount, 3)}[region], 1) {
 				membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint(region, "-edge-", number), Role: cluster.RoleEdge, Region: region, Site: region + "-edge"})
 			}
 		}
