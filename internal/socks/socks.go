@@ -14,6 +14,11 @@ type establishedDialer struct{ net.Conn }
 
 func (d establishedDialer) Dial(_, _ string) (net.Conn, error) { return d.Conn, nil }
 
+// DialContext keeps the SOCKS client from wrapping Dial in a goroutine, which races when ctx ends.
+func (d establishedDialer) DialContext(context.Context, string, string) (net.Conn, error) {
+	return d.Conn, nil
+}
+
 // Dial connects to address through the proxy at proxyAddress. The result is a *net.TCPConn.
 func Dial(ctx context.Context, proxyAddress, user, password, address string) (net.Conn, error) {
 	opened, err := new(net.Dialer).DialContext(ctx, "tcp", proxyAddress)

@@ -92,6 +92,7 @@ func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
 	activeCount := 0
 	for _, open := range slices.Clone(l.connections) {
 		lag := open.flight.measureLag(feedback.SentAt)
+		feedback.HasBulkBacklog = feedback.HasBulkBacklog || open.lane == laneBulk && lag > 0
 		if min(lag, feedback.SentAt-open.flight.advancedAt) > stallTimeout {
 			l.closeConnection(open)
 		} else if open.lane == laneVideo && (lag > 0 || open.flight.advancedAt == now) {

@@ -106,22 +106,31 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	case bulkLimited:
 		c.bulkWindow = min(c.BulkWindow()*3/2, maxBulkWindow)
 	}
-	switch {
-	case !c.congested && !bulkLimited && c.detectPathChange():
-		c.adoptDelay(now, feedback.SentAt-c.fromEnd(c.findStep()-1).SentAt)
-	case !c.congested && c.measureVideoRate(sampleWindow) == 0 && feedback.VideoLag == 0:
-		// There is nothing to shed, and probes would only add to the delay.
-		if c.measureQueue(standingWindow) > queueThreshold {
-			c.adoptDelay(now, standingWindow)
-		}
-	case !c.congested && c.detectOnset():
-		c.decrease(now, c.measureDeliveredRate(c.measureQueueAge()))
-	case !c.congested && c.measureQueue(standingWindow) > queueThreshold:
-		c.reactToStandingQueue(now)
-	case c.congested && feedback.SentAt > c.decreasedAt+decreaseInterval:
+	if !c.congested {
+		c.watchForOnset(now, bulkLimited || feedback.HasBulkBacklog)
+	} else if feedback.SentAt > c.decreasedAt+decreaseInterval {
 		c.reactToQueue(now)
 	}
 	c.addProbePing(feedback)
+}
+
+// watchForOnset is Update for a link that is not congested.
+func (c *Controller) watchForOnset(now time.Duration, hasBulk bool) {
+	last := c.fromEnd(0)
+	// Without anything to shed, probes would only add to the delay.
+	canShed := hasBulk || last.VideoLag > 0 || c.measureVideoRate(sampleWindow) > 0
+	switch {
+	case !hasBulk && c.detectPathChange():
+		c.adoptDelay(now, last.SentAt-c.fromEnd(c.findStep()-1).SentAt)
+	case canShed && c.detectOnset():
+		c.decrease(now, c.measureDeliveredRate(c.measureQueueAge()))
+	case c.measureQueue(standingWindow) <= queueThreshold:
+	case hasBulk || c.MeasureVideoRate() > c.measureAudioRate():
+		// The link keeps up behind a standing delay. A decrease shows whether that is a queue.
+		c.decrease(now, c.measureDeliveredRate(standingWindow))
+	default:
+		c.adoptDelay(now, standingWindow)
+	}
 }
 
 // adoptDelay takes the delay of window as the path's own. Only a link that
@@ -150,109 +159,8 @@ func (c *Controller) PrepareForVideo(now time.Duration) {
 func (c *Controller) Collapse(now time.Duration) {
 	if len(c.samples) >= minSamples {
 		c.decrease(now, 0)
-		c.trial.delay = math.MaxInt64 // The loss is proof of a queue, so nothing is undone.
+		c.trial.hasOverflowed = true
 	}
-}
-
-// detectRepair reports that data which was held up without a queue has arrived.
-// A retransmission takes a round trip, so below 20 ms it does no harm.
-func (c *Controller) detectRepair() bool {
-	last, previous := c.fromEnd(0), c.fromEnd(1)
-	recovered := previous.AudioLag - last.AudioLag
-	if !c.congested {
-		// On a congested link, probes and pacing move these two as well.
-		recovered = max(recovered, previous.getForwardDelay()-last.getForwardDelay(), previous.VideoLag-last.VideoLag)
-	} else if previous.getForwardDelay() > c.baseDelay+queueThreshold {
-		return false
-	}
-	return c.minRTT >= 20*time.Millisecond && recovered > max(c.minRTT/2, 30*time.Millisecond)
-}
-
-// isBacklogged reports a lag that retransmissions do not explain. Without a
-// queue it must last longer, because TCP's slow start looks the same.
-func (c *Controller) isBacklogged() bool {
-	limit := 150*time.Millisecond + c.minRTT*3/2
-	if c.measureQueue(0) < queueThreshold/2 {
-		return c.findMinimum(standingWindow+6*c.minRTT, Feedback.getLag) > limit
-	}
-	return c.findMinimum(standingWindow, Feedback.getLag) > limit ||
-		c.findMinimum(0, Feedback.getLag) > 400*time.Millisecond+2*(c.fromEnd(0).RoundTrip+c.minRTT)
-}
-
-// measureQueueAge returns for how long the peer has received queued pings, up
-// to standingWindow. In that time it has received at the path's capacity.
-func (c *Controller) measureQueueAge() (age time.Duration) {
-	for _, past := range slices.Backward(c.samples) {
-		if past.getForwardDelay() < c.baseDelay+queueThreshold/2 {
-			break
-		}
-		age = c.fromEnd(0).ReceivedAt - past.ReceivedAt
-	}
-	if age == 0 {
-		return standingWindow
-	}
-	return min(age, standingWindow)
-}
-
-// findStep returns the number of pings since the delay rose in one step to a
-// level that it has kept, or 0. A queue fills gradually unless the overload is severe.
-func (c *Controller) findStep() int {
-	level := c.measureQueue(0)
-	for index := 1; index < len(c.samples) && level > queueThreshold; index++ {
-		if queue := c.fromEnd(index).getForwardDelay() - c.baseDelay; queue < level/4 {
-			return index
-		} else if queue < level*3/4 {
-			break
-		}
-	}
-	return 0
-}
-
-// detectPathChange reports a step in delay after which video has been seen to keep up.
-func (c *Controller) detectPathChange() bool {
-	pingCount := c.findStep()
-	if pingCount < 3 {
-		return false
-	}
-	// Under loss, a link that keeps up lags by a retransmission or two.
-	lag := c.fromEnd(0).VideoLag
-	return lag < queueThreshold/2 || lag <= c.fromEnd(2).VideoLag+queueThreshold/3 && lag < 2*c.fromEnd(0).RoundTrip
-}
-
-// reactToStandingQueue handles a queue behind which this link keeps up. If the
-// link carries video, it reduces its share, and learns from that whether the
-// delay is a queue at all.
-func (c *Controller) reactToStandingQueue(now time.Duration) {
-	if c.MeasureVideoRate() > c.measureAudioRate() {
-		c.decrease(now, c.measureDeliveredRate(standingWindow))
-	} else {
-		c.adoptDelay(now, standingWindow)
-	}
-}
-
-// isTrickling reports that video keeps arriving at less than half of its rate.
-// While it waits for a retransmission, none arrives.
-func (c *Controller) isTrickling() bool {
-	for index := range 2 {
-		later, earlier := c.fromEnd(index), c.fromEnd(index+1)
-		if !later.VideoAdvanced || later.VideoLag-earlier.VideoLag < (later.SentAt-earlier.SentAt)/2 {
-			return false
-		}
-	}
-	return c.fromEnd(2).VideoLag > 0
-}
-
-// detectOnset requires more than a rise in delay, which a longer path also
-// causes: video must fall behind, unless audio is already starved.
-func (c *Controller) detectOnset() bool {
-	last, previous := c.fromEnd(0), c.fromEnd(1)
-	lagLimit := 100*time.Millisecond + c.minRTT
-	if c.findStep() > 0 && !c.isTrickling() {
-		// The path may have become longer and lossy at once.
-		lagLimit = 100*time.Millisecond + c.findMinimum(0, getRoundTrip)*3/2
-	}
-	fallingBehind := last.VideoLag > lagLimit && last.VideoLag > previous.VideoLag && previous.VideoLag > 0
-	return (fallingBehind || c.isTrickling() && last.VideoLag > 2*queueThreshold) && c.measureQueue(c.minRTT/2) > queueThreshold || c.isBacklogged() || c.measureQueue(500*time.Millisecond) > starvedThreshold
 }
 
 // reactToQueue decreases the rate of a congested link that still builds a queue.
@@ -282,6 +190,8 @@ func (c *Controller) reactToQueue(now time.Duration) {
 // whether that delay is a queue: the path's own does not fall with the rate.
 type trial struct {
 	isActive bool
+	// hasOverflowed is proof of a queue, so nothing is undone.
+	hasOverflowed bool
 	// rate is the allowance before the first decrease, videoRate its use, and delay the forward delay.
 	rate, videoRate  float64
 	startedAt, delay time.Duration
@@ -303,7 +213,7 @@ func (c *Controller) concludeTrial(delay time.Duration) bool {
 	}
 	// After a backlog that took long to clear, other links are likely to have one still.
 	switch age := c.fromEnd(0).SentAt - c.trial.startedAt; {
-	case age < standingWindow+2*c.fromEnd(0).RoundTrip && delay > c.trial.delay-queueThreshold/2:
+	case !c.trial.hasOverflowed && age < standingWindow+2*c.fromEnd(0).RoundTrip && delay > c.trial.delay-queueThreshold/2:
 		c.rate, c.congested = c.trial.rate, !math.IsInf(c.trial.rate, 1)
 	case age < 2*sampleWindow && delay > c.trial.delay-queueThreshold:
 		return false

@@ -18,6 +18,8 @@ type Feedback struct {
 	// had not arrived was written. A longer path does not change them. A
 	// retransmission raises them briefly, and a shortage of capacity for good.
 	AudioLag, VideoLag time.Duration
+	// HasBulkBacklog reports that bulk written before the ping had not arrived with it.
+	HasBulkBacklog bool
 	// VideoAdvanced reports that some video had arrived since the previous ping.
 	VideoAdvanced bool
 	// VideoWait is how long the next video message had been queued at the sender.

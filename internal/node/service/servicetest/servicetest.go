@@ -5,15 +5,11 @@ package servicetest
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -199,26 +195,4 @@ func assignAddresses(test testing.TB, node cluster.Node) cluster.Node {
 	}
 	node.APIURL = "http://" + ReserveAddress(test)
 	return node
-}
-
-// Test ports are below the ephemeral range, so that no outgoing connection
-// takes one. Each process starts at a random one.
-const firstPort, portCount = 2000, 8000
-
-var (
-	portOffset        = rand.Uint32N(portCount)
-	reservedPortCount atomic.Uint32
-)
-
-// ReserveAddress returns a loopback host:port that is free and that it has not returned before.
-func ReserveAddress(test testing.TB) string {
-	for range portCount {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+reservedPortCount.Add(1))%portCount)
-		if listener, err := net.Listen("tcp", address); err == nil {
-			listener.Close()
-			return address
-		}
-	}
-	test.Fatalf("no port from %d to %d is free", firstPort, firstPort+portCount-1)
-	return ""
 }
