@@ -120,3 +120,7 @@ first and continues for 4.5 s, at the cost of carrying both for that time.
 On an edge with about 900 channels, handling items took 19% of the node's CPU, of which 7
 points were the HTTP side's own work. Two walks over each stream's window, for bitrates and
 for memory, took another 2.5%, and were replaced with running totals.
+
+At full payload (60 channels, 3 regional nodes, 240 viewers), both hubs together take about 5% of
+a regional node's CPU, and system calls 28%. On an edge, handling items takes 20%, of which chunk
+assembly is 5 points. The rest of the path's cost is in the transport and the kernel.
