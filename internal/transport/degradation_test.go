@@ -126,22 +126,3 @@ func TestLargeMessageDoesNotDelayRecovery(t *testing.T) {
 	links.emulator.RemoveFault("")
 	require.Eventually(t, func() bool { return !sender.Peer(receiverName).Congested }, testTimeout, pollPeriod)
 }
-
-func TestBulkYieldsToAudio(t *testing.T) {
-	t.Parallel()
-	const messageCount = 40
-	links := startEmulatedLinks(t, 1, testRoundTrip)
-	links.setFault(t, "", emulator.Conditions{Mbps: 4 * audioMbps})
-	sender, messages := links.Node(links.senders[0]).Transport, collectMessages(links.Node(receiverName))
-	sender.Send(receiverName, transport.Message{Kind: testKind + 1, Class: transport.Bulk, Payload: make([]byte, 8<<20)})
-	ticker := time.NewTicker(partDuration / 2)
-	defer ticker.Stop()
-	for range messageCount {
-		<-ticker.C
-		sender.Send(receiverName, transport.Message{Kind: testKind, Class: transport.Audio, Payload: make([]byte, audioPartBytes/2)})
-	}
-	for range messageCount {
-		receive(t, messages)
-	}
-	require.Eventually(t, func() bool { return sender.Peer(receiverName).Congested }, testTimeout, pollPeriod)
-}

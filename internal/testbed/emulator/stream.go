@@ -129,7 +129,13 @@ func (s *stream) readSource() {
 		if s.enqueue(next, now); next.err != nil {
 			return
 		}
-		if resume > now && s.sleep(resume-now) && s.isSourceReset() {
+		if resume <= now {
+			continue
+		}
+		if !s.sleep(resume - now) {
+			return
+		}
+		if s.isSourceReset() {
 			// The unread data stands for the sender's buffer, which a reset discards.
 			s.enqueue(chunk{arrival: next.arrival, err: syscall.ECONNRESET}, now)
 			return

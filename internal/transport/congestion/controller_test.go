@@ -182,3 +182,14 @@ func TestFirstVideoAfterARiseInDelayStartsSlowly(t *testing.T) {
 		require.Equal(t, rise > 0, controller.Congested())
 	}
 }
+
+func TestStandingDelayLimitsOnlyALinkWithSomethingToShed(t *testing.T) {
+	for _, hasBulk := range []bool{false, true} {
+		var controller Controller
+		for now := time.Duration(0); now < 3*time.Second && !controller.Congested(); now += 100 * time.Millisecond {
+			delay := 200 * time.Millisecond * min(now/time.Second, 1)
+			controller.Update(now, Feedback{SentAt: now, ReceivedAt: now + delay, RoundTrip: step + delay, HasBulkBacklog: hasBulk}, false)
+		}
+		require.Equal(t, hasBulk, controller.Congested())
+	}
+}
