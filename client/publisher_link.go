@@ -48,6 +48,20 @@ type linkState struct {
 	pingedAt, videoPingedAt, heardAt time.Time
 	// awaitingSince is when the oldest unanswered ping was sent, at the latest, or zero.
 	awaitingSince time.Time
+	// videoAwaitingSince is since when the video lane has owed an answer that no queue explains, or zero.
+	videoAwaitingSince time.Time
+}
+
+// isVideoLaneSilent detects the loss of the video connection alone, as when a
+// NAT drops its flow. Time in which the control lane is slow does not count.
+func (s *linkState) isVideoLaneSilent(now time.Time) bool {
+	if s.videoAwaitingSince.IsZero() {
+		return false
+	}
+	if s.roundTrip-s.minRoundTrip > maxQueueDelay || now.Sub(s.heardAt) > standbyPingInterval+2*maintenanceInterval {
+		s.videoAwaitingSince = now
+	}
+	return now.Sub(s.videoAwaitingSince) > pongTimeout
 }
 
 // linkConnection is one connection for each publish.Lane.
@@ -242,6 +256,8 @@ func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lan
 		if link.heardAt = now; link == p.active {
 			p.originHeardAt = now
 		}
+	} else {
+		link.videoAwaitingSince = time.Time{}
 	}
 	switch message := message.(type) {
 	case publish.Refusal:

@@ -67,7 +67,7 @@ func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing 
 	case !isReplica && link != p.active && (p.active != nil && !isOriginMissing || len(p.links) >= maxSeedLinks && link.connection == nil):
 		link.stop()
 	case link.connection == nil:
-	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout && now.Sub(link.heardAt) > pongTimeout:
+	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout && now.Sub(link.heardAt) > pongTimeout, link.isVideoLaneSilent(now):
 		link.disconnect(errPongTimeout)
 	case link == p.active || isOriginMissing || now.Sub(link.pingedAt) >= standbyPingInterval:
 		p.sendPing(link, now)
@@ -95,7 +95,9 @@ func (p *Publisher) reportStandbys() {
 func (p *Publisher) sendPing(link *nodeLink, now time.Time) {
 	link.enqueue(publish.LaneControl, publish.Ping{Value: uint64(now.Sub(p.startTime))})
 	if now.Sub(link.videoPingedAt) >= standbyPingInterval {
-		link.videoPingedAt = now
+		if link.videoPingedAt = now; link.videoAwaitingSince.IsZero() {
+			link.videoAwaitingSince = now
+		}
 		link.enqueue(publish.LaneVideo, publish.Ping{Value: link.window.sent})
 	}
 	if link.pingedAt = now; link.awaitingSince.IsZero() {

@@ -151,3 +151,14 @@ func TestOnlyTheAudioBeforeACutIsSentWithoutVideo(t *testing.T) {
 	assert.False(t, isFlushed(TrackAudio, 1203))
 	assert.True(t, isFlushed(TrackAudio, 1245), "video has stopped")
 }
+
+func TestSilentVideoLaneIsDetectedUnlessTheUplinkHasAQueue(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	for roundTrip, expected := range map[time.Duration]bool{60 * time.Millisecond: true, time.Second: false} {
+		state := linkState{roundTrip: roundTrip, minRoundTrip: 50 * time.Millisecond, videoAwaitingSince: start}
+		for elapsed := time.Duration(0); elapsed <= 2*pongTimeout; elapsed += maintenanceInterval {
+			state.heardAt = start.Add(elapsed)
+			require.Equal(t, expected && elapsed > pongTimeout, state.isVideoLaneSilent(state.heardAt), "round trip %s after %s", roundTrip, elapsed)
+		}
+	}
+}
