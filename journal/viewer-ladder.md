@@ -31,21 +31,22 @@ With 4 s keyframes, 2.8% of cellular samples still have no video, half of them a
 
 ## Audio on a collapsing link
 
-At 150 kbit/s one packet takes 77 ms, so anything beside the audio is a gap. Runs in Chromium found five causes, and the mock edge had shown none of them.
+At 150 kbit/s one packet takes 77 ms, so anything beside the audio is a gap. Two causes showed only outside the mock edge:
 
 | Longest gap | Cause | Fix |
 |--:|---|---|
-| 1,556 ms | Late audio looked like a dead edge, and a hedge doubled the audio traffic | Wait 800 ms instead of 460 ms on a congested link |
-| 578 ms | A fast audio sample from before the collapse allowed a probe | Forget audio samples at a step down |
-| 920 ms | Probably one audio part that looked fast in a busy browser, again followed by a probe | Need two of three for the first 4 s |
-| 435 ms | Probably a collapse in mid-transfer: the early bytes raised the rate enough to select a lower rendition | Measure from the first pause |
+| 1,556 ms, in Chromium | Late audio looked like a dead edge, and a hedge doubled the audio traffic | Wait 800 ms instead of 460 ms on a congested link |
 | 2,577 ms, in the scenario | After a 5 s outage, the old connections, video and three hedges shared 270 kbit/s | Drop them all, and resume audio alone |
+
+After that, about one run in twelve still had a gap of 300 to 900 ms, a second after the cut. I guessed three times without a trace, and changed the ladder each time: forget audio samples at a step down, need two fast audio parts for a probe in the first 4 s, and measure a collapsing transfer from its first pause. The gaps stayed. Only the last change has a measured gain: the worst gap in virtual time fell from 82 to 48 ms.
+
+A log of every read, beside `ss -ti`, then showed audio waiting in the emulator's receive buffer on an idle link. When a connection closed, the emulator drained its buffer without pacing and charged the bottleneck for it. With that fixed, 0 of 66 cuts had a gap, against 5 of 68 over 100 ms before.
 
 Probes are gated by the spacing of each audio part's two packets, which costs no traffic. Requiring the median of three at all times, instead of the best, doubled the time without video on weak links (1.1% to 2.3%), because jitter hides the spacing.
 
 ## The playout margin
 
-The target first covered the slowest arrival of the last 8 to 16 s plus 100 ms. One late part then raised the delay for 16 s, so the worst 2 s period is now ignored. An origin handover delays one part by a further round trip, 270 to 300 ms between distant regions: rolling restarts gave 39 viewer-seconds of hold with a margin of 100 ms and 6 with 180 ms. The margin is 310 ms, as far as the delay stays under 930 ms.
+The target first covered the slowest arrival of the last 8 to 16 s plus 100 ms. One late part then raised the delay for 16 s, so the worst 2 s period is now ignored. An origin handover delays one part by a further round trip, 270 to 300 ms between distant regions: rolling restarts gave 39 viewer-seconds of hold with a margin of 100 ms and 6 with 180 ms. A margin of 310 ms put viewers in Sydney at a p99 of 825 ms for hosts in their own region, above the 800 ms target. So the margin is 260 ms, as far as the delay stays under 930 ms, and playout slows to 0.65 while audio is overdue, which absorbs about 100 ms more.
 
 ## Wrong guesses
 
