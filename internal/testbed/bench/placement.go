@@ -137,7 +137,9 @@ func (r *PlacementRecord) summarize(start time.Time, channelCount int, filter sc
 		}
 		figures.Moves += len(moves)
 		figures.Reversals += countReversals(moves)
-		figures.MaxMovedShare = max(figures.MaxMovedShare, roundFigure(float64(findPeakChannels(moves))/float64(max(region.ChannelCount, 1))))
+		// A pin also moves channels that the region no longer counts as watched.
+		peak := findPeakChannels(moves)
+		figures.MaxMovedShare = max(figures.MaxMovedShare, roundFigure(float64(peak)/float64(max(region.ChannelCount, peak, 1))))
 		backhaul := selectSeconds(region.BackhaulBytes, filter)
 		for second, bytes := range selectSeconds(region.MoveBytes, filter) {
 			moveBytes, backhaulBytes = moveBytes+bytes, backhaulBytes+backhaul[second]
