@@ -60,13 +60,17 @@ A region whose links fell in one step from full video to twice the audio bitrate
 800 viewers) showed a second form of the problem. Every link went quiet in turn, and each
 failover brought a backfill of video through the same cap.
 
-| Build | Longest audio gap | Failovers and lag switches |
-|---|---|---|
-| Guard as above | 2,710 and 2,706 ms | 143 in the first run |
-| Other sources go silent while their link has a queue; a congested detour ends at once | 3,657 and 1,322 ms | 143 in the first run |
-| No failover between quiet links; audio first on a narrow one; earlier detection in the transport (400 viewers) | 818 ms | 0 |
+| Build, runs alternating | Longest audio gap in each run, ms |
+|---|---|
+| Guard as above | 2,710; 2,706 |
+| Other sources go silent while their link has a queue, and a congested detour ends at once | 3,657; 1,322 |
+| The transport detects the cap sooner | 2,622; 730; 771 |
+| No failover between quiet links, and audio first on a narrow one | 1,025; 572; 2,494 |
 
-The second row shows no clear gain by itself. The transport's change alone gave 854 ms in one run.
+Only the transport's change shows a gain, and one run in three still breaks the 2 s promise. In the
+last such run the relay still made 60 failovers, because one link got a heartbeat through while another
+did not. Whether they caused the gap or followed from it is not known. Delaying them was not tried: it
+would also delay the failover from a lost site on a busy node.
 
 The cost: a channel stays on a narrow link while another region's link has a queue for an
 unrelated reason.
@@ -89,6 +93,11 @@ up. It is now at the sender, which pays only for answers. On a link with 200 ms 
 and 3% loss the answers were duplicates, because TCP was still retransmitting. Ignoring a
 fetch unless the transport has dropped something cut duplicates from 11.5 MB to 0.7 MB of
 280 MB, and did not measurably change delay.
+
+Index fetches had no budget. When a site was lost under a million viewers, busy links let audio
+expire in their queues and the edges sent 600,000 fetches a second, against 6,000 in a whole
+clean run. Fetches now have a rate limit per peer, a tenth as high during a backlog. That run
+could not be repeated, so the limit's effect at that size is not measured.
 
 ## After a partition
 

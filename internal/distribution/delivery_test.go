@@ -168,6 +168,22 @@ func TestSlowVideoIsNotSentTwice(t *testing.T) {
 	})
 }
 
+func TestBackloggedPeerGetsFewFetches(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		hub := s.hubs[TierEdge]["b-edge-0"]
+		countAdmitted := func(name string, isForVideo bool) (count int) {
+			for hub.admitFetch(hub.getPeer(name), isForVideo) {
+				count++
+			}
+			return count
+		}
+		s.updateLink("b-1", "b-edge-0", func(link *simulatedLink) { link.queueDelay = time.Second })
+		require.Equal(t, maxFetchBurst, countAdmitted("b-0", true))
+		require.Zero(t, countAdmitted("b-1", true))
+		require.Equal(t, maxFetchBurst/backlogFetchCost, countAdmitted("b-1", false))
+	})
+}
+
 func TestNewGenerationContinuesAtOnce(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)

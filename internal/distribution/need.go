@@ -38,7 +38,6 @@ func (s *stream) updateNeed() {
 		}
 	}
 	s.joining &= s.demanded
-	s.starved &= s.demanded
 	for track := range (stage.AllRenditions &^ s.demanded).All() {
 		s.cursors[track] = 0
 	}
@@ -159,6 +158,11 @@ func (s *stream) sendRequests(isRefresh bool) {
 		}
 		if !hasChanged && !isRefresh {
 			continue
+		}
+		for track := range next.getTracks().All() {
+			if src.sent.mode != modeFull || !src.sent.getTracks().Contains(track) || src.liveFrom[track] == 0 && s.isWarm {
+				src.liveFrom[track] = max(s.next, s.newestSaved)
+			}
 		}
 		src.sent.interest, src.sent.viewerCount = next, s.countViewers()
 		src.sent.sequence++

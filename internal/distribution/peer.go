@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/transport"
 )
@@ -29,8 +31,9 @@ const (
 
 // peer is another node, upstream or downstream. A hub never removes one.
 type peer struct {
-	name  string
-	state atomic.Pointer[peerState]
+	name         string
+	state        atomic.Pointer[peerState]
+	fetchLimiter *rate.Limiter
 	// usedAt is the tick count at the last use.
 	usedAt atomic.Int64
 	// isShedding is set while some subscriber on the link loses demanded video.
@@ -149,7 +152,7 @@ func (h *Hub) pollPeer(p *peer, isNewWatch bool) bool {
 func (h *Hub) getPeer(name string) *peer {
 	value, found := h.peers.Load(name)
 	if !found {
-		created := &peer{name: name, subscribers: map[*subscriber]struct{}{}}
+		created := &peer{name: name, fetchLimiter: rate.NewLimiter(maxFetchRate, maxFetchBurst), subscribers: map[*subscriber]struct{}{}}
 		created.onDrop = created.recordDrop
 		created.state.Store(&peerState{})
 		h.pollPeer(created, true)

@@ -22,11 +22,19 @@ const (
 	dropMemory = 3 * time.Second
 	// starvedPartCount overdue parts in a row make a relay report a track as shed.
 	starvedPartCount = 3
+	// dueRowCount later entries make a video part overdue.
+	dueRowCount = 2
 	// maxIndexFetchSpan limits the records that are fetched at one time.
 	maxIndexFetchSpan = 40
 	// holeTimeout is how long later entries wait for one that no node supplies.
 	// Waiting longer would make their audio too old to play.
 	holeTimeout = 1500 * time.Millisecond
+
+	// A node sends each peer maxFetchRate fetches a second after a burst of
+	// maxFetchBurst. One counts backlogFetchCost times while either is backlogged.
+	maxFetchRate     = 200
+	maxFetchBurst    = 1000
+	backlogFetchCost = 10
 
 	// Answering a video fetch costs fetchCost, and each part sent earns 1, so
 	// repair adds at most a tenth to a hub's traffic after a burst of maxFetchDebt.
@@ -101,10 +109,10 @@ func (s *stream) repairVideo(now time.Time) {
 	if !s.isWarm || s.primary == nil {
 		return
 	}
+	if s.hub.Tier == TierRelay {
+		s.detectStarvation()
+	}
 	for track := range s.demanded.All() {
-		if s.hub.Tier == TierRelay && s.isStarved(track) {
-			s.starved = s.starved.With(track)
-		}
 		cursor := s.next
 		for _, r := range s.rows.getRowsFrom(s.cursors[track]) {
 			if r.entry == nil || !r.lacks(track) {
@@ -129,19 +137,29 @@ func (s *stream) repairVideo(now time.Time) {
 	}
 }
 
-// isStarved reports whether the newest parts of track that are due are all
-// missing, as when replication sheds video or the host's uplink does.
-func (s *stream) isStarved(track media.Track) bool {
-	overdueCount := 0
-	for _, r := range slices.Backward(s.rows) {
-		if r.isSaved(track) || r.index+2*livePartCount < s.next {
-			break
+// detectStarvation marks the tracks whose newest due parts are all missing, as
+// when replication sheds video or the host's uplink does. An optional track
+// counts only from this node's own replica, which never sheds it.
+func (s *stream) detectStarvation() {
+	expected := s.primary.sent.demanded
+	if s.primary.name == s.hub.Self.Name {
+		expected |= s.primary.sent.optional
+	}
+	s.starved &= expected
+	for track := range (expected & s.renditions &^ s.starved).All() {
+		overdueCount := 0
+		for _, r := range slices.Backward(s.rows) {
+			if r.isSaved(track) || r.index+2*livePartCount < s.next || r.index < s.primary.liveFrom[track] {
+				break
+			}
+			if r.entry != nil && r.index+dueRowCount < s.next && r.lacks(track) {
+				overdueCount++
+			}
 		}
-		if r.slots[track] != nil && r.slots[track].fetchCount > 0 {
-			overdueCount++
+		if overdueCount >= starvedPartCount {
+			s.starved = s.starved.With(track)
 		}
 	}
-	return overdueCount >= starvedPartCount
 }
 
 // isFetchDue runs the timer of a missing slot, and counts an attempt when it expires.
@@ -171,11 +189,26 @@ func (s *stream) sendFetch(r *row, track media.Track) {
 	} else if notifier := missing.notifier; notifier != nil && notifier != holder && !notifier.state.Load().Silent && missing.fetchCount%2 == 1 {
 		holder, cut = notifier, plan.CutAfterPackage
 	}
+	if !s.hub.admitFetch(holder, track.IsVideo() && missing.part == nil) {
+		return
+	}
 	s.hub.metrics.fetches.Inc()
 	s.hub.queueRecord(holder, &fetch{
 		PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index},
 		cut:     cut, heldHash: missing.hash, isLast: missing.fetchCount == maxVideoFetches,
 	})
+}
+
+// admitFetch applies the rate limit of fetches to holder. A backlog makes every
+// part overdue at once, and fetching them all would keep it from draining.
+func (h *Hub) admitFetch(holder *peer, isForVideo bool) bool {
+	if h.Config.Testing.IsDisabled("retry_budget") {
+		return true
+	}
+	if holder.state.Load().hasQueue() || h.isOverloaded() {
+		return !isForVideo && holder.fetchLimiter.AllowN(time.Now(), backlogFetchCost)
+	}
+	return holder.fetchLimiter.Allow()
 }
 
 // findOtherReplica returns the remote replica whose turn attempt is, or nil if all are silent.

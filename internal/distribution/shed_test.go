@@ -93,7 +93,7 @@ func TestRelayReportsVideoThatReplicationSheds(t *testing.T) {
 		h.missesVideo.Store(true)
 		setCap(1)
 		time.Sleep(1500 * time.Millisecond)
-		require.False(t, v.Available().Contains(topTrack))
+		require.Zero(t, v.Available(), "unwatched renditions are missing too")
 		time.Sleep(4 * time.Second)
 		before := s.getLinkSnapshot("c-0", "b-0").audioBytes
 		time.Sleep(5 * time.Second)

@@ -27,6 +27,8 @@ type source struct {
 	isCongested, lacksRoom bool
 	// missRate is the smoothed share of saved video parts that were overdue.
 	missRate float64
+	// liveFrom has the first index of each track that it had to deliver live.
+	liveFrom [media.TrackCount]uint64
 	// hasRecord and hasVideo are set when it has delivered one as the primary.
 	hasRecord, hasVideo bool
 }
