@@ -86,6 +86,12 @@ drop, the rest of the keyframe interval was sent for nothing and the edge kept f
 | Trust the transport's rate | 84% | 28% | 50,470 |
 | Pause a rendition after a drop and back off by 5% | 0.75% | 0.4% | 5 |
 
+When replication sheds video, the relay's own replica lacks it and no link says so. The relay
+reports a track as shed after three overdue parts. It did so only for watched tracks at first, so
+viewers tried each other rendition in turn. With all renditions covered, and with the limit on fetches
+below, `regional-degradation.yaml` at 160 channels went from 119,000 to 43,000 fetches and from 568 to 390 s
+of audio-only viewing. Its longest audio gap was 652 ms before and 1,132 ms after, in one run each.
+
 ## Repair
 
 The retry budget started at the receiver, where fetches for parts that no node had used it
