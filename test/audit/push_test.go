@@ -66,14 +66,15 @@ type pushViewer struct {
 	needsKeyframe        bool
 	entries              map[uint64]*pushEntry
 	// nextFrames has the number of each track's next frame, and hasGap whether a skip was signalled.
-	nextFrames       map[int]int
-	hasGap           map[int]bool
-	hasInit          map[int]bool
-	seenEvents       map[string]bool
-	audioArrivalTime time.Time
+	nextFrames                 map[int]int
+	hasGap                     map[int]bool
+	hasInit                    map[int]bool
+	seenEvents                 map[string]bool
+	joinTime, audioArrivalTime time.Time
 }
 
 func (v *pushViewer) run(ctx context.Context) {
+	v.joinTime = time.Now()
 	v.entries, v.nextFrames, v.hasGap, v.seenEvents = map[uint64]*pushEntry{}, map[int]int{}, map[int]bool{}, map[string]bool{}
 	for v.needsKeyframe = true; sleepContext(ctx, 20*time.Millisecond); {
 		channelURL, stay := v.selectNextEdge()
@@ -233,7 +234,9 @@ func (v *pushViewer) checkTiming(subject string, entry *pushEntry, track int, la
 	entry.audioOffset, entry.hasAudio = offset, true
 	if !v.audioArrivalTime.IsZero() {
 		v.record.checkLimit("P4 time between audio parts", time.Since(v.audioArrivalTime), audioLimit, subject)
-		v.record.checkLimit("P4 age of arriving audio", time.Since(v.show.getCaptureTime(track, number)), audioLimit, subject)
+		// A join starts at the last keyframe, so media from before it is old through no delay.
+		age := min(time.Since(v.show.getCaptureTime(track, number)), time.Since(v.joinTime))
+		v.record.checkLimit("P4 age of arriving audio", age, audioLimit, subject)
 	}
 	v.audioArrivalTime = time.Now()
 }
