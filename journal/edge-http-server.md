@@ -32,7 +32,7 @@ The event loops were not measured without the other two changes. `--disable writ
 
 **Coalescing.** With it, `perf stat` counted 77,495 writes in 2 s for 8,000 push viewers: one per viewer and part. The p99 arrival delay did not rise (69 to 87 ms with it, 79 to 92 without). It bends the rule that audio never waits for video, so the wait is bounded and happens only while the previous part's video came within it. A channel whose video is late pays it once.
 
-**HPACK.** The library's decoder was 12% of the profile, and we expected most of that back. The two ranges overlap, so the gain is unproven. Much of the 12% was probably cache misses on the connection's table, which any decoder has. The decoder stays because it allocates nothing for a browser's request. `crypto/tls` still allocates a few bytes for each read, so only plain connections and push responses run without allocation per part.
+**HPACK.** The library's decoder was 12% of the profile, and we expected most of that back. The two ranges overlap, so the gain is unproven. Much of the 12% was probably cache misses on the connection's table, which any decoder has. The decoder stays because it allocates nothing for a browser's request. `crypto/tls` still allocates a few bytes for each read, so LL-HLS over TLS is not free of allocation. A test holds plain HTTP/1.1 playlist and part requests at zero.
 
 ## Where the time goes now
 
