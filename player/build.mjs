@@ -14,7 +14,6 @@ const bundles = {
 
 /** Each output file and the file that is copied to it. */
 const copies = {
-  "dist/watch.html": "watch/watch.html",
   "dist/hls.min.js": "node_modules/hls.js/dist/hls.min.mjs",
   "dist/hls.LICENSE.txt": "node_modules/hls.js/LICENSE",
 };

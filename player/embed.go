@@ -7,7 +7,7 @@ import (
 	"net/http"
 )
 
-//go:embed dist
+//go:embed dist watch/watch.html
 var embedded embed.FS
 
 // Handler serves the watch page at /watch/{channel} and its assets at /player/.
@@ -20,7 +20,7 @@ func Handler() http.Handler {
 		http.ServeFileFS(writer, request, assets, request.PathValue("name"))
 	})
 	mux.HandleFunc("GET /watch/{channel}", func(writer http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(writer, request, assets, "watch.html")
+		http.ServeFileFS(writer, request, embedded, "watch/watch.html")
 	})
 	return mux
 }
