@@ -92,6 +92,11 @@ viewers tried each other rendition in turn. With all renditions covered, and wit
 below, `regional-degradation.yaml` at 160 channels went from 119,000 to 43,000 fetches and from 568 to 390 s
 of audio-only viewing. Its longest audio gap was 652 ms before and 1,132 ms after, in one run each.
 
+`flapping-link.yaml` at 160 channels is marginal. One run had no violation and 89% of the feasible
+bitrate, and a later one had 9 late returns of video and 79.8%. Both lose their video in the phase that adds
+200 ms and 3% loss with no cap, where the transport reports congestion and the relay sheds. In the capped
+phase, viewers are back on video within 3 s of each recovery.
+
 ## Repair
 
 The retry budget started at the receiver, where fetches for parts that no node had used it
