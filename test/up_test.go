@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
@@ -121,7 +122,13 @@ func TestConsoleShowsTheClusterAndReactsToFaults(t *testing.T) {
 	tab.waitForText("#moves", "all regionalpinned by an operator")
 
 	click("[data-site=madrid] button[name=link]")
-	tab.waitForText("[data-site=madrid]", "congested")
+	waitUntil(t, 30*time.Second, func() error {
+		// The fault adds 80 ms to a round trip of 35 ms. Congestion ends when the viewers have moved.
+		if text := evaluate[string](tab, `document.querySelector("[data-site=madrid] .number").textContent`); !regexp.MustCompile(`\d{3} ms`).MatchString(text) {
+			return fmt.Errorf("the link shows %q, expected at least 100 ms", text)
+		}
+		return nil
+	})
 	click("[data-site=madrid] button[name=link][aria-pressed=true]")
 	click("[data-site=miami] button[name=site]")
 	waitForElement("[data-site=miami] .state.unreachable")

@@ -1,5 +1,5 @@
 // Package publish encodes the native publish protocol, which
-// docs/publish-protocol.md specifies.
+// docs/protocols.md specifies.
 package publish
 
 import (
