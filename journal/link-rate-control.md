@@ -42,3 +42,31 @@ cap that several pairs share, such as a region's. Starting all probes at the sam
 measure its share instead, with no messages. An allocator was not built, so there is no comparison. The cost shows with 10
 senders: they overshoot together more often than one sender does, and the 99th percentile of audio delay is about twice as high.
 
+## Each mechanism's own gain
+
+Packet mode, three runs each, with one mechanism switched off by `DISABLE=NAME`. The figures with everything on are in
+[docs/links.md](../docs/links.md#measurements), or given here where they differ.
+
+| Switched off | Fault | Without it | With it |
+|---|---|---|---|
+| `link_rate_control` | twice the audio | worst audio 5.7–6.9 s, 427–485 parts lost | 0.6–0.9 s, none lost |
+| `link_rate_control` | 15 Mbit/s | worst audio 2.9–5.5 s, no video in time | 0.6 s, 9–11 Mbit/s |
+| `link_backlog_reset` | twice the audio | worst audio 4.5–6.5 s, 28–150 parts lost | 0.6–0.9 s |
+| `link_backlog_reset` | 15 Mbit/s | worst audio 629–939 ms | 557–597 ms |
+| `link_audio_duplication` | 3% loss, 200 ms round trip | audio median 207–216 ms, p99 492–561 ms | 107–135 ms, 305–471 ms |
+| `link_audio_duplication` | 3% loss, 80 ms | audio p99 151–247 ms | 133–187 ms |
+| `link_video_pool` | 3% loss, 200 ms | video median 453–585 ms, p99 857–1,323 ms | 306–308 ms, 645–745 ms |
+| `link_video_pool` | 3% loss, 80 ms | video p99 367–402 ms | 334–375 ms: no clear gain |
+
+Resetting the video connections matters as much as the rate itself when the cap is severe, and little otherwise.
+
+## Telling a cap from a longer, lossy path
+
+Both start with a step in delay and video that falls behind. Waiting out a retransmission before reacting stopped the wrong
+decreases, and made a real cap take 2 s to detect in a cluster whose both directions were queued, with audio gaps of 2.5 s.
+The difference that works is that video trickles through a cap, and stops entirely behind a lost packet. With that test the
+same run's longest gap was 854 ms (proxy mode). Wrong decreases still happen in some runs, and are undone in about a second.
+
+Asking the kernel for heavy loss on every tick, instead of after a late ping, took the worst audio delay at a 15 Mbit/s cap
+from 727 to 549 ms, and from 898 to 298 ms with 10 senders (one run each; later runs of the latter gave 546 to 867 ms). It did
+nothing at twice the audio rate, where the audio connection's own retransmission timeout dominates. That case is open.

@@ -32,3 +32,13 @@ also covers lighter links, and packets cost more on a real network than on loopb
 
 ## 100 to 1,000 processes on one machine
 
+The first start of 999 processes never finished. Three things multiplied the load once the CPU was short:
+
+- Links with nothing to shed counted as congested (16,710 times on the edges), and each opened two connections and probed.
+  Such links are now left alone, and a node whose timers run late opens no optional connections.
+- Every edge that was not yet healthy asked all its redirect targets for room. With 327 nodes an edge had 70 peers, and 18
+  after it asked only following a join, and at most 8.
+- Heartbeats go to every standby relay, ten a second. This remains. Slower heartbeats for standbys were not tried.
+
+The second start, after the first change only, was stopped after 50 s. The machine had other load in both, and 999
+processes were not tried again. [docs/links.md](../docs/links.md#growth-with-the-cluster) has the figures for 109 and 327.

@@ -92,8 +92,15 @@ func BenchmarkVideoThroughput(b *testing.B) {
 	const partBytes, window = 62_500, 8
 	nodes := servicetest.Start(b, servicetest.Options{Nodes: testNodes})
 	inFlight := make(chan struct{}, window)
-	nodes.Node("b").Transport.Handle(testKind, func(string, []byte, []byte) { <-inFlight })
-	message := transport.Message{Kind: testKind, Class: transport.Video, Header: make([]byte, 20), Payload: make([]byte, partBytes), OnDrop: func() { <-inFlight }}
+	// A message that is unacknowledged at shutdown is both delivered and reported as dropped.
+	release := func() {
+		select {
+		case <-inFlight:
+		default:
+		}
+	}
+	nodes.Node("b").Transport.Handle(testKind, func(string, []byte, []byte) { release() })
+	message := transport.Message{Kind: testKind, Class: transport.Video, Header: make([]byte, 20), Payload: make([]byte, partBytes), OnDrop: release}
 	b.SetBytes(partBytes)
 	b.ReportAllocs()
 	start := measureCPU(b)

@@ -250,7 +250,7 @@ func (l *link) getStatus() PeerStatus {
 	status := PeerStatus{
 		Name: l.name, Silent: l.detector.silent, Incarnation: l.incarnation, Session: l.session,
 		RTT: l.pings.smoothedRTT, MinRTT: l.controller.MinRTT(),
-		Congested: l.controller.Congested(), VideoBitsPerSecond: math.MaxInt64,
+		Congested: l.isRateLimited(), VideoBitsPerSecond: math.MaxInt64,
 		SentBytes: l.sentBytes.Load(), ReceivedBytes: l.receivedBytes.Load(),
 	}
 	if heardAt := time.Duration(l.heardAt.Load()); heardAt > 0 {
