@@ -130,6 +130,9 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 	case isFed && track < v.videoTrack:
 		// A step up leaves the site time to subscribe to the rendition.
 		request.VideoFrom = max(needed, v.nextAudio+1)
+	case !isFed && v.buffer.HasStarted() && v.measureSpeed(track) < 1:
+		// With no capacity to catch up, video that starts near the playhead is late again at once.
+		request.VideoFrom = max(needed, max(v.nextAudio, 1)-1)
 	case !isFed && v.canCatchUp(track, previous, playhead+1): // One part's time passes before the first byte.
 		request.VideoFrom = previous
 	default:
