@@ -36,6 +36,15 @@ Most of it is join steering, which needs players that accept it. Without steerin
 - **The first runs collapsed under every strategy**, with 39% of viewing time out of budget. Edges on a full backhaul detoured through other regions, which added uncoordinated senders to the same bottleneck. That was fixed in routing ([distribution.md](distribution.md)).
 - **Per-channel bytes understated the backhaul**, since duplicated audio and control messages were missing. The controller now uses the links' own counters, and plans for more traffic while a full link stays congested.
 - **Moves are too slow for a churning tail.** At 0.9% a second, many feeds end before their turn. That led to the entry cap.
-- **At 36 Mbit/s the controller was no better than the baselines.** Steering started at a smoothed 75% of the backhaul, and acts only on later joins, so the link was already congested during the ramp. It now starts at an unsmoothed 60%.
+- **At 36 Mbit/s the controller was no better than the baselines.** Steering started at a smoothed 75% of the backhaul, and acts only on later joins, so the link was already congested during the ramp. It now starts at an unsmoothed 60%, which gave 353, 154 and 489 for the same seeds. That build also had newer link and routing code, and the other rows were not repeated.
 
-Edge CPU as the scarce resource was measured only in the solver's tests, not in a scenario. The cuts move at most about 30% of a lightly loaded edge's CPU, and none of what serving viewers takes.
+## Where the controller does not win
+
+One run each, in out-of-budget viewer-seconds:
+
+| Case | Controller | Most popular first | All regional | All edge |
+|---|--:|--:|--:|--:|
+| Full payload, 50 channels, 237 viewers, 30 Mbit/s a site | 407 | 486 | 524 | 895 |
+| 300 channels, no backhaul limit, each edge limited to 0.25 cores by the launcher | 2 | not run | 0 | 5,552 |
+
+With 50 channels, one move is already 2.08% of the region, and the rate limit allows one in two seconds. When edge CPU is the limit, all-regional is already the best placement, and the controller only matches it.

@@ -26,5 +26,6 @@ thresholds:
   - {figure: placement.max_move_traffic_share, max: 0.2}
   - {figure: healthy_gaps, max: 0}
   - {figure: frames.lost, max: 0}
-  # Without a fault, these viewers play at their minimum delay of 720 ms.
+  # These viewers' paths have no fault. The limit is 50 ms above their p99 in a run
+  # without faults on an idle machine, 720 ms.
   - {figure: delay_ms.p99, max: 770, cohort: elsewhere}

@@ -20,6 +20,10 @@ func (a *average) update(sample, weight float64) {
 	a.value += weight * (sample - a.value)
 }
 
+// maxPlayedAge bounds every estimate, in milliseconds. An older part is backlog
+// that live viewers have passed, so its age says only that the feed is late.
+const maxPlayedAge = 2500
+
 // delayEstimate follows a delay of which each round gives the maximum.
 type delayEstimate struct {
 	peak average
@@ -32,7 +36,7 @@ func (e *delayEstimate) update(sample plan.Delay, weight float64) {
 	if sample.Count == 0 {
 		return
 	}
-	maximum := toMilliseconds(sample.Max)
+	maximum := min(toMilliseconds(sample.Max), maxPlayedAge)
 	if e.peak.hasSample {
 		e.excess += weight * (max(maximum-e.peak.value, 0) - e.excess)
 	}
@@ -41,7 +45,7 @@ func (e *delayEstimate) update(sample plan.Delay, weight float64) {
 
 // estimateP99 extrapolates from the maxima. The maximum of a round's five parts
 // is near the 85th percentile, and for normal noise 4 times excess covers 19 rounds in 20.
-func (e *delayEstimate) estimateP99() float64 { return e.peak.value + 4*e.excess }
+func (e *delayEstimate) estimateP99() float64 { return min(e.peak.value+4*e.excess, maxPlayedAge) }
 
 // ratio is a quotient of two sums.
 type ratio struct{ numerator, denominator float64 }
