@@ -37,6 +37,6 @@ The capped tail row was measured before the link's shedding was reworked, and it
 - **Cut 1 never wins.** Audio extraction costs nothing, and cut 2 sends less.
 - **Cut 0 doubles a tail channel's backhaul and memory**, and is free for a hot channel, whose renditions are all watched. Its one gain is that a switch to an unwatched rendition needs no upstream round trip. A fixed charge for that wait, of 15% of the round trip, would have sent every tail channel to cut 0 on a slow link, whether or not its viewers ever switch. The controller now measures each site's switch rate.
 - **Cuts 3 and 4 move about 10% of a lightly loaded edge's CPU to the regional node.** They win only when edge CPU is the limit. With 500 channels on one saturated 8-core machine, pinning everything to cut 4 was the one cut that tipped the run into overload.
-- **Our players keep at least 700 ms of delay**, so an earlier arrival is worth nothing on a healthy path. The first objective used the arrival time and reported 470 ms where viewers had 720.
+- **Our players keep about 700 ms of delay**, so an earlier arrival is worth nothing on a healthy path. The first objective used the arrival time and reported 470 ms where viewers had 720.
 
 So the choice of cut matters much less than the design assumed. What the controller gains, it gains from backhaul: which renditions cross it, and at how many sites a small channel is watched ([placement-scarcity.md](placement-scarcity.md)). Cut 2 is the default.

@@ -14,7 +14,7 @@ const (
 	// Our players play playerMargin after the latest arrival that they have seen,
 	// and never sooner than playerMinDelay after capture.
 	playerMargin   = 100
-	playerMinDelay = 700
+	playerMinDelay = 720
 	// defaultBurstDelay is the transit time that packaging on the regional node adds,
 	// because a part is sent whole.
 	defaultBurstDelay = 2
