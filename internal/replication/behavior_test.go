@@ -135,6 +135,23 @@ func TestHandOverSurvivesASlowVote(t *testing.T) {
 	require.True(t, s.getStatus("b").Leading)
 }
 
+func TestOriginOnAnEmptyDiskHasTheLiveWindowBeforeAnyRepair(t *testing.T) {
+	s := startQuietStream(t)
+	s.advance(20 * time.Second)
+	for _, name := range []string{"b", "c"} {
+		s.editLinks(name, func(link *simulatedLink) { link.cappedUntil = time.Hour })
+	}
+	node := s.findNode("a")
+	node.crash(time.Millisecond)
+	node.disk = [2][]Write{}
+	s.advance(time.Second)
+	s.findNode(s.getStatus("a").Origin).machine.HandOver(simulatedStream, "a", false)
+	s.advance(time.Second)
+	require.True(t, s.getStatus("a").Leading)
+	require.False(t, s.getStatus("a").Repaired)
+	require.Empty(t, node.machine.streams[simulatedStream].log.listLiveGaps())
+}
+
 func TestShedVideoIsSavedLaterAlsoAfterAHandover(t *testing.T) {
 	for _, successor := range []string{"", "c"} {
 		s := startQuietStream(t)
