@@ -25,4 +25,6 @@ What the scenarios found, failed runs included. All are full-payload unless they
 | `audio-drift` | 7aefe40 | 8 cores | Without its safeguard, all 30 viewers rejoined out of sync, by up to 641 ms. With it, none |
 | `unreliable-hosts` | 7aefe40 | 8 cores | Passed, but its figures showed viewers staying audio-only for 5 s while lower renditions flowed. Out-of-budget time fell from 3.7% to 0.45% on a33ed47 |
 | `mobile-viewers` | 7aefe40 | 8 cores, a quarter of the viewers | Failed: 5 switches a minute at p95, and 7 violations of P4 |
+| `mobile-viewers` | fedf864 | the same | Passed: p99 1,410 ms, 82.5% of the feasible bitrate |
 | `sobel`, reduced-payload | 7ce5b28 | 8 cores, 900 viewers on 35 nodes | Failed P4 for 3 s after a region's links dropped to twice the audio bitrate in one step: heartbeats queued behind video, so peers looked dead |
+| `sobel`, reduced-payload | fedf864 | the same | Still failed there, with 11 violations in place of 196: silence of up to 2.3 s |
