@@ -43,3 +43,29 @@ Rules that hold on a machine of any speed are always on. `-timing` adds the time
 | A private channel needs its token, the API needs its own, and no log or metric has a secret | `TestPrivateMediaAndSecretsStayPrivate` |
 | Bad input is refused with a message | Tried once with curl and ffmpeg; not in the test |
 | Webhooks, key rotation, retention, connection limits, secret reloading, placement stability, F1 to F3, capacity | Not checked |
+
+## Findings
+
+| Finding | Found by | State |
+|---|---|---|
+| A private channel that was deleted and created again as public served its last 6 s without a token, at every edge | Reading, then a test | Fixed |
+| The saved copy of the directory had no checksum. One flipped bit was trusted for ever and passed on: it made a private channel public | `corrupt-disk` left a stream without a quorum; then one bit by hand | Fixed |
+| A recording answered 200 without 11 to 14 saved parts, because a replica with an empty disk counted toward the quorum of the index range | Reading, then `empty-disk-and-partition` | Fixed |
+| A node that had not heard of a new generation answered 404 for its saved parts | `empty-disk-and-partition` | Fixed |
+| An origin that could send but not receive kept its role, and audio stopped for 2.1 to 2.2 s | `inbound-partition` | Fixed: at most 1.5 s in 39 further injections |
+| A host whose video connection alone was lost did not reconnect, and video did not return | Reading, then `host-video-connection` | Fixed: video returns |
+| A new origin whose tail had no segment start dropped the host's session, and cut the resent frames again. Viewers and the recording repeated one part | `empty-disk-and-partition`, six times with 12 channels: 5 of 5 runs. Not with one fault | Fixed: 0 of 5 runs |
+| `replica_count` ignored earlier generations, so a node that held recordings could be removed | Reading | Fixed; not reproduced |
+| A second `livedge init` moved the ports of running nodes and reset `node.yaml` | Following operations.md | Fixed |
+| A new generation repeats up to 0.6 s that the previous one saved without acknowledging it | `two-sites` | Documented. It needs two faults, and viewers get a gap with the cause `new_generation` |
+| In a recording with B-frames, presentation time went backward at a slate. An unknown query parameter was ignored | ffmpeg, curl | Changed; not checked again |
+| **A regional site behind 2 Mbit/s with 3% loss, shared by its hosts, replication and backhaul, gives audio up to 3.6 s old and once a 2.3 s silence** | `lossy-links` with `-channels 6 -bitrate 800000 -fault-duration 7s`: 2 of about 23 injections. With `-channels 4` at the default bitrate, once 2.3 s | **Open.** The origin stays while audio is slow but advancing |
+| **After one outbound partition, a viewer had audio but no video for 36 s.** After another, the RTMP show had none for over 6 s | `outbound-partition`, on a busy machine | **Open, cause unknown.** Not seen in 39 injections on an idle machine after the other fixes |
+
+Reading found no mismatch with HTTP/2, RTMP chunking, Enhanced RTMP, the Raft library's order of saving and sending, or the use of `fdatasync` and direct I/O. The HLS deviations are those that docs/hls.md states. Video below 5 frames a second, which is outside the documented range, is accepted and becomes a slate. The placement solver, the browser player and most of the replication state machine were not read.
+
+## Mistakes in the checker
+
+- It counted the audio that a join starts with, from a keyframe up to 4 s earlier, as late. Age now starts no earlier than the join.
+- It forbade a repeated frame across a new generation. It now allows one step backward for each.
+- It rejected a video part whose entry lay in a signalled gap, which happened once. It now counts such parts. The likely cause, not confirmed, is video that trails the entries across a gap.

@@ -40,6 +40,10 @@ var faults = []fault{
 	{name: "empty-disk", run: func(f faultTarget) {
 		f.applyTemporarily("kill site/"+f.first, "restart site/"+f.first+" --disk empty")
 	}},
+	{name: "immediate-empty-disk", run: func(f faultTarget) {
+		f.waitForRandomDuration()
+		f.runFault(f.t, "restart node/%s --disk empty", f.findRegional(f.first).Name)
+	}},
 	{name: "old-disk", run: func(f faultTarget) {
 		f.runFault(f.t, "snapshot-disk site/%s", f.first)
 		f.waitForRandomDuration()

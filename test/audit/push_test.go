@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -65,6 +66,8 @@ type pushViewer struct {
 	nextEntry, nextVideo uint64
 	needsKeyframe        bool
 	entries              map[uint64]*pushEntry
+	// skippedEntries has the start and the end of each gap on the entries.
+	skippedEntries [][2]uint64
 	// nextFrames has the number of each track's next frame, and hasGap whether a skip was signalled.
 	nextFrames                 map[int]int
 	hasGap                     map[int]bool
@@ -174,6 +177,7 @@ func (v *pushViewer) handleGap(message *cursor) {
 	switch v.hasGap[track] = true; track {
 	case trackEntries:
 		isInOrder, v.nextEntry, v.hasGap[trackAudio] = from == v.nextEntry, to, true
+		v.skippedEntries = append(v.skippedEntries, [2]uint64{from, to})
 		if cause == causeNewGeneration {
 			// The new timeline starts with what the host has to resend.
 			clear(v.nextFrames)
@@ -190,6 +194,11 @@ func (v *pushViewer) handleGap(message *cursor) {
 func (v *pushViewer) handlePart(message *cursor) {
 	track, index := message.readUint8(), message.readVarint()
 	subject, entry := fmt.Sprintf("%s %s/%d", v.name, formatTrack(track), index), v.entries[index]
+	// Video that trails the entries can reach an index that a gap on the entries has passed over.
+	if entry == nil && track != trackAudio && slices.ContainsFunc(v.skippedEntries, func(gap [2]uint64) bool { return gap[0] <= index && index < gap[1] }) {
+		v.record.countEvent("video parts whose entry was in a gap")
+		entry = &pushEntry{captureTime: time.Now()}
+	}
 	if !v.record.check("a part follows its entry and its init", entry != nil && v.hasInit[track], "%s", subject) {
 		return
 	}
