@@ -29,6 +29,8 @@ The changes within a step were not measured one by one.
 
 With 4 s keyframes, 2.8% of cellular samples still have no video, half of them at the join: neither the backlog nor the next keyframe arrives within 2 s. The scenario passes because three quarters of its channels have keyframes every 1 or 2 s.
 
+At 622 viewers, two runs each had one session of 1,509 whose video stayed away for 7 to 8 s. The simulation reproduced that on links within a few percent of the lowest bitrate: video restarted at a keyframe just ahead of the playhead, was late at once, and restarted again. It now restarts at the live edge when the link has no capacity to catch up. On simulated links of 450 to 680 kbit/s, that cut the time without video from 7.3% to 6.0%, and the next two scenario runs passed. Two runs do not show that so rare a failure is gone, and the browser player does not have this rule.
+
 ## Audio on a collapsing link
 
 At 150 kbit/s one packet takes 77 ms, so anything beside the audio is a gap. Two causes showed only outside the mock edge:
@@ -46,7 +48,7 @@ Probes are gated by the spacing of each audio part's two packets, which costs no
 
 ## The playout margin
 
-The target first covered the slowest arrival of the last 8 to 16 s plus 100 ms. One late part then raised the delay for 16 s, so the worst 2 s period is now ignored. An origin handover delays one part by a further round trip, 270 to 300 ms between distant regions: rolling restarts gave 39 viewer-seconds of hold with a margin of 100 ms and 6 with 180 ms. A margin of 310 ms put viewers in Sydney at a p99 of 825 ms for hosts in their own region, above the 800 ms target. So the margin is 260 ms, as far as the delay stays under 930 ms, and playout slows to 0.65 while audio is overdue, which absorbs about 100 ms more.
+The target first covered the slowest arrival of the last 8 to 16 s plus 100 ms. One late part then raised the delay for 16 s, so the worst 2 s period is now ignored. An origin handover delays one part by a further round trip, 270 to 300 ms between distant regions: rolling restarts gave 39 viewer-seconds of hold with a margin of 100 ms and 6 with 180 ms. A margin of 310 ms put viewers in Sydney at a p99 of 825 ms for hosts in their own region, above the 800 ms target. So the margin is 260 ms, as far as the delay stays under 930 ms, and playout slows to 0.65 while audio is overdue, which absorbs about 100 ms more. With that, Sydney is at 735 ms, and `rolling-restart.yaml` at a fifth of its size has no hold.
 
 ## Wrong guesses
 
