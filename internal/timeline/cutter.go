@@ -59,6 +59,9 @@ type Options struct {
 
 // Cutter owns a channel's timeline during one epoch. It is not safe for concurrent use.
 type Cutter struct {
+	// abandonedSession is the session of a tail that could not be continued, or nil.
+	abandonedSession *session
+
 	options   Options
 	nextIndex uint64
 	// last is the latest entry, or nil if the generation has none.

@@ -73,8 +73,10 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		c.recoverSlots(record, state, now)
 	}
 	if segmentStart == nil {
-		// Retention has left only the last record, so the track formats are unknown.
-		// The next host starts a new show after it.
+		// Retention or an incomplete repair has left no segment start, so the track
+		// formats are unknown. The next host starts a new show after the last record,
+		// without the frames that its session already has in entries.
+		c.abandonedSession = c.session
 		last := *c.last
 		last.EndOfShow = true
 		c.last, c.session = &last, nil

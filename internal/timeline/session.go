@@ -274,6 +274,9 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 // precedesTimeline reports whether added was captured during entries that
 // another session or mapping wrote. Those have no slot for it.
 func (c *Cutter) precedesTimeline(added *frame) bool {
+	if earlier := c.abandonedSession; earlier != nil && earlier.id == c.session.id && added.Number < earlier.getInput(added.Track).nextUnassigned {
+		return true
+	}
 	captureTime := time.UnixMicro(int64(c.session.id)).Add(added.DecodeTime + added.CaptureOffset)
 	return c.last != nil && captureTime.Before(c.last.CaptureTime.Add(c.last.Duration-maxCaptureOverlap))
 }

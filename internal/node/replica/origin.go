@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 const (
 	// tailLength is the number of records, about 30 s, that Origin.Tail normally returns.
 	tailLength = 150
+	// minTailLength, about 5 s, is read from other replicas if this one lacks it.
+	minTailLength = 25
 	// maxTailLength, about 5 minutes, is as far back as a host resends.
 	maxTailLength = 1500
 )
@@ -101,6 +105,7 @@ func (o *Origin) NextIndex() uint64 { return o.service.getStatus(o.stream).NextI
 func (o *Origin) Tail() []*media.IndexRecord {
 	top := o.service.getStatus(o.stream).Top
 	var records []*media.IndexRecord
+	var fetched [][]byte
 	for index, payload, length := top.Index, top.Payload, tailLength; len(payload) > 0 && len(records) < length; {
 		record, err := media.DecodeIndexRecord(payload)
 		if err != nil {
@@ -112,9 +117,32 @@ func (o *Origin) Tail() []*media.IndexRecord {
 		records = append(records, record)
 		index--
 		payload = o.service.readSaved(o.stream.Key(replication.Slot{Index: index})).Payload
+		if len(payload) == 0 && len(records) < minTailLength && media.GenerationOf(index) == media.GenerationOf(top.Index) {
+			if fetched == nil {
+				fetched = o.fetchTail(top.Index)
+			}
+			payload = fetched[len(records)]
+		}
 	}
 	slices.Reverse(records)
 	return records
+}
+
+// fetchTail reads the minTailLength records up to lastIndex from any replica,
+// newest first. A replica that is not yet repaired lacks them, and without them
+// the cutter would cut the host's resent frames a second time.
+func (o *Origin) fetchTail(lastIndex uint64) [][]byte {
+	payloads := make([][]byte, minTailLength)
+	reader := NewReader(o.service.env)
+	var group sync.WaitGroup
+	for offset := range min(minTailLength, lastIndex-media.FirstIndex(media.GenerationOf(lastIndex))+1) {
+		group.Go(func() {
+			// A record that is past retention or unreachable ends the tail.
+			payloads[offset], _ = reader.ReadPart(context.Background(), o.stream.Key(replication.Slot{Index: lastIndex - offset}))
+		})
+	}
+	group.Wait()
+	return payloads
 }
 
 // measureUnsavedVideo returns the number of entries up to last, at most
