@@ -69,3 +69,18 @@ Reading found no mismatch with HTTP/2, RTMP chunking, Enhanced RTMP, the Raft li
 - It counted the audio that a join starts with, from a keyframe up to 4 s earlier, as late. Age now starts no earlier than the join.
 - It forbade a repeated frame across a new generation. It now allows one step backward for each.
 - It rejected a video part whose entry lay in a signalled gap, which happened once. It now counts such parts. The likely cause, not confirmed, is video that trails the entries across a gap.
+
+## Last audit
+
+On commit 9708b66, at reduced payload, each run once. No run lost a saved part or gave a wrong answer. **One run violates P4**, under the fault of the first open finding.
+
+| Run | Longest time between audio parts | Oldest arriving audio | Result |
+|---|--:|--:|---|
+| The default, with `-race` on 2 cores | 0.9 s | 0.9 s | Passes in 55 s |
+| `-timing -faults all -spare-region -seed 81 -channels 4 -viewers 2`, with RTMP | 1.2 s | 1.2 s | Passes |
+| `-timing -faults single -seed 4 -channels 8 -viewers 3 -fault-duration 3s`, 8 cores | 1.9 s | 2.5 s | **Fails:** 21 of 13,870 audio parts are over 2 s old, starting in `lossy-links` |
+| The same with `-seed 5` | 1.2 s | 1.4 s | Passes |
+| `empty-disk-and-partition` six times with 12 channels, seeds 96 and 99 | | | Both pass |
+| `-timing -cluster`, 16 channels, 8 machines with real disks: power loss at two regional sites and an edge, an empty disk, a one-way partition | 1.3 s | 1.4 s | Passes: 25,424 reads of saved parts, the slowest timed one 0.8 s |
+
+The audio figures leave out faults beyond the model. RTMP was not run on separate machines.
