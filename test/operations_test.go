@@ -196,7 +196,15 @@ func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 	channel := createChannel(t, running, "show", "east")
 	startHost(t, running, channel, nil)
 	watchAudio(t, running.InSite("east-1")[0].HTTPURL, channel.ID)
-	newAPIClient(t, running).call(200, "PUT /v1/placement/pin", `{"cut":4}`)
+	// A pin counts as a move only for a feed that the controller already knows.
+	operator := newAPIClient(t, running)
+	waitUntil(t, 20*time.Second, func() error {
+		if body := operator.call(200, "GET /v1/channels/show/placement", ""); !strings.Contains(string(body), `"site":"east-1"`) {
+			return fmt.Errorf("the controller has no feed at east-1: %s", body)
+		}
+		return nil
+	})
+	operator.call(200, "PUT /v1/placement/pin", `{"cut":4}`)
 	var names []string
 	for _, path := range []string{"../deploy/alerts.yaml", "../deploy/grafana-dashboard.json"} {
 		content, err := os.ReadFile(path)
