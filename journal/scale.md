@@ -38,6 +38,8 @@ The regional machines were 78% busy while livedge used 35% of them. The rest was
 - We expected the site loss to behave at 1 million as at 150,000, where it cleared within 5 s. It has a threshold between the two.
 - A reading of 100% CPU during the cap was a header line of `vmstat` that our script took for a sample.
 
+Afterwards, fetches got a rate limit for each peer. It has not been measured at this size.
+
 ## What to try next
 
 1. Reproduce the collapse cheaply, with CPU-limited edges in sites of five nodes.

@@ -28,3 +28,7 @@ What the scenarios found, failed runs included. All are full-payload unless they
 | `mobile-viewers` | fedf864 | the same | Passed: p99 1,410 ms, 82.5% of the feasible bitrate |
 | `sobel`, reduced-payload | 7ce5b28 | 8 cores, 900 viewers on 35 nodes | Failed P4 for 3 s after a region's links dropped to twice the audio bitrate in one step: heartbeats queued behind video, so peers looked dead |
 | `sobel`, reduced-payload | fedf864 | the same | Still failed there, with 11 violations in place of 196: silence of up to 2.3 s |
+| `rolling-restart` | 8950b22; 9708b66 | shared, during builds and tests | Failed twice, with 499 and 784 viewer-seconds on hold. The first had all its stalls within 5 s. The second's violations came before the first restart |
+| `rolling-restart` | 9708b66 | shared, idle | Passed: no stall or violation, p99 925 ms |
+| `isolated-site` | 9708b66 | shared, idle | Passed: p99 815 ms |
+| `mobile-viewers` | 9708b66 | shared, idle | Failed at full size: 76% of the feasible bitrate, 3 violations of P4, and P5 in two regions. Not diagnosed |
