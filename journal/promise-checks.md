@@ -30,6 +30,17 @@ A run that showed 1,957 parts with two contents was the experiment's fault: the 
 
 One check was too lax: any host event excused missing or repeated frames near it. Now a suspension excuses only missing frames, a second publisher both, and a reconnect nothing.
 
+## Second reading of the corrections
+
+A model that wrote none of them compared each correction with the promises (a model-made review). Two had become laxer than the check that they replaced. Each has a test in `checker_test.go` that failed before its fix.
+
+| Correction | As strict? | Action |
+|---|---|---|
+| Adjacent gap signals merge | No. Only the first signal's cause was checked, so a gap that began in a fault could continue for ever after it, and `healthy_gaps` missed it | Every signal's cause is checked until one is unexplained. A gap still counts once |
+| Composition offsets | Yes. The stamp is the capture time of the presentation time, so a wrong offset shows as misalignment, and ages only grow. It reads the first frame of each part | None |
+| A jump during a pause is no skip | No. It relied on the pause making a sample infinite, but a sample may lack one frame: two missing frames across a sample boundary went uncounted | The pause excuses the jump only if it is longer than twice a sample's tolerance |
+| Both ends of a link fault count alike (bfc3377) | Yes. The result had depended on which end the file named as `target` | None |
+
 ## Is `mobile-viewers.yaml` feasible?
 
 A first simulation, with independent bandwidth draws every 10 s, said that no ladder could reach both 80% of the bitrate and 4 switches a minute at p95, and the workload was about to be relaxed. The scenario's bandwidth is a correlated random walk. On its real traces, an ideal ladder that knows the bandwidth gets:

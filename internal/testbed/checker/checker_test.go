@@ -161,6 +161,11 @@ func TestSequence(t *testing.T) {
 				f.signalGap(video, index, index, "upstream")
 			}
 		}, nil},
+		{"a gap that is signalled part by part outlasts its fault", []scenario.Fault{makeFault(scenario.FaultPause, "site/us-east", 0, second)}, func(f *fixture) {
+			for index := uint64(50); index < 70; index++ {
+				f.signalGap(video, index, index, "catch-up")
+			}
+		}, []Rule{RuleGapCause}},
 		{"ladder step", nil, omitWithCause("ladder-step"), nil},
 		{"placement as the cause", nil, omitWithCause("placement"), []Rule{RuleGapCause}},
 		{"catch-up without a fault", nil, omitWithCause("catch-up"), []Rule{RuleGapCause}},
@@ -258,6 +263,22 @@ func TestSamples(t *testing.T) {
 		f := newFixture(t)
 		f.remove(selectEvents(history.KindPlayed, 50, 50))
 		f.change(selectEvents(history.KindPlayed, 51, partCount), func(event *history.Event) { event.Time, event.End = event.Time-partLength, event.Time })
+		assert.EqualValues(t, 1, f.check().Select(scenario.Filter{}).Skips)
+	})
+	t.Run("video that resumes after audio-only is no skip", func(t *testing.T) {
+		f := newFixture(t)
+		f.remove(selectEvents(history.KindPlayed, 50, 54, video))
+		figures := f.check().Select(scenario.Filter{})
+		assert.InDelta(t, 1, figures.AudioOnlySeconds, 1e-9)
+		assert.Zero(t, figures.Skips)
+	})
+	t.Run("missing frames on both sides of a sample boundary are a skip", func(t *testing.T) {
+		const missing = 30 * time.Millisecond
+		f := newFixture(t)
+		f.change(selectEvents(history.KindPlayed, 50, 50, video), func(event *history.Event) { event.End, event.MediaEnd = event.End-missing, event.MediaEnd-missing })
+		f.change(selectEvents(history.KindPlayed, 51, 51, video), func(event *history.Event) {
+			event.Time, event.MediaStart = event.Time+missing, event.MediaStart+missing
+		})
 		assert.EqualValues(t, 1, f.check().Select(scenario.Filter{}).Skips)
 	})
 	t.Run("time without a path and 2 s after it are left out", func(t *testing.T) {

@@ -81,15 +81,32 @@ func (s *session) addPlayed(event *history.Event) {
 		return
 	}
 	lane := getLane(event.Track)
-	// Media that is left out while nothing plays is a hole, and no skip as well.
-	jump, pause := played.capture-p.last[lane].lastCapture, played.from-p.last[lane].to
-	played.isAfterSkip = p.hasStarted[lane] && (jump < -s.getFrameInterval() || jump-pause > s.getFrameInterval())
+	played.isAfterSkip = p.hasStarted[lane] && s.isSkip(lane, p.last[lane], played)
 	if lane == laneAudio {
 		s.checkAudio(event, played)
 	} else {
 		s.checkVideo(event, played)
 	}
 	p.spans[lane], p.last[lane], p.hasStarted[lane] = append(p.spans[lane], played), played, true
+}
+
+// getHoleTolerance returns how much of a sample lane may leave unplayed.
+func (s *session) getHoleTolerance(lane int) time.Duration {
+	if lane == laneAudio {
+		return audioTolerance
+	}
+	return s.getFrameInterval()
+}
+
+// isSkip reports whether playout jumps by more than a frame from previous to next.
+// Media that is left out during a pause is no skip if the pause itself makes a
+// sample infinite, wherever the boundary between two samples falls.
+func (s *session) isSkip(lane int, previous, next span) bool {
+	jump, pause := next.capture-previous.lastCapture, next.from-previous.to
+	if jump > 0 && pause > 2*s.getHoleTolerance(lane) {
+		jump = max(jump-pause, 0)
+	}
+	return jump.Abs() > s.getFrameInterval()
 }
 
 func (s *session) checkAudio(event *history.Event, played span) {
@@ -220,9 +237,9 @@ func (s *session) takeSamples(until time.Duration) {
 		switch {
 		case s.path.noVideo.overlaps(sample.from-pathGrace, sample.to):
 			defect = countExcludedSamples
-		case sampleLength-audio.played > audioTolerance:
+		case sampleLength-audio.played > s.getHoleTolerance(laneAudio):
 			defect = countHoldSamples
-		case sampleLength-video.played > s.getFrameInterval():
+		case sampleLength-video.played > s.getHoleTolerance(laneVideo):
 			defect = countAudioOnlySamples
 		case audio.hasSkip || video.hasSkip:
 			defect = countSkipSamples

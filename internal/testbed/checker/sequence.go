@@ -51,22 +51,24 @@ type gapSignal struct {
 	track       media.Track
 	first, last uint64
 	cause       string
+	// isUnexplained is true once the gap has been counted as one without a fault.
+	isUnexplained bool
 }
 
-// addSignal returns false if signal only extends an earlier one. An edge signals
-// a long gap one part at a time.
-func (q *sequence) addSignal(signal gapSignal) (isNew bool) {
+// addSignal returns the stored signal, and false if signal only extends an
+// earlier one. An edge signals a long gap one part at a time.
+func (q *sequence) addSignal(signal gapSignal) (stored *gapSignal, isNew bool) {
 	for index, earlier := range q.signals {
 		if earlier.track == signal.track && earlier.cause == signal.cause && earlier.last+1 == signal.first {
 			q.signals[index].last = signal.last
-			return false
+			return &q.signals[index], false
 		}
 	}
 	if len(q.signals) == maxSignalCount {
 		q.signals = slices.Delete(q.signals, 0, 1)
 	}
 	q.signals = append(q.signals, signal)
-	return true
+	return &q.signals[len(q.signals)-1], true
 }
 
 func (q *sequence) findPart(track media.Track, index uint64) *receivedPart {
@@ -188,31 +190,38 @@ func (q *sequence) findMissing(open hole) (index uint64, isMissing bool) {
 	return 0, false
 }
 
-// checkGap accepts a ladder step at any time, because its samples count as
-// infinite. Any other cause needs a fault in the schedule.
 func (s *session) checkGap(event *history.Event) {
 	q := &s.sequence
-	isNew := q.addSignal(gapSignal{event.Track, event.Index, event.LastIndex, event.Text})
+	signal, isNew := q.addSignal(gapSignal{track: event.Track, first: event.Index, last: event.LastIndex, cause: event.Text})
 	s.resolveHoles(event, event.Time)
 	if ring := q.parts[event.Track]; ring != nil && !event.Flags.Has(history.FlagFromEdge) {
 		for slot := range ring {
 			ring[slot].isAbandoned = ring[slot].isAbandoned || ring[slot].index > event.Index && ring[slot].index-1 <= event.LastIndex
 		}
 	}
-	if !isNew {
-		return
+	if isNew {
+		s.checker.mutex.Lock()
+		s.checker.result.GapCauses[event.Text]++
+		s.checker.mutex.Unlock()
+		s.pending[countGaps]++
 	}
-	c := s.checker
-	c.mutex.Lock()
-	c.result.GapCauses[event.Text]++
-	c.mutex.Unlock()
-	s.pending[countGaps]++
-	from := event.Time - maxContentAge
-	isExplained := s.path.unhealthy.overlaps(from, event.Time) || !s.isLastMileClean(from, event.Time) ||
+	// Every extension is checked, because a gap can outlast the fault that explains its start.
+	if !signal.isUnexplained {
+		signal.isUnexplained = !s.checkGapCause(event)
+	}
+}
+
+// checkGapCause accepts a ladder step at any time, because its samples count as
+// infinite. Any other cause needs a fault in the schedule. It returns false if it
+// counted or reported the gap.
+func (s *session) checkGapCause(event *history.Event) (isExplained bool) {
+	c, from := s.checker, event.Time-maxContentAge
+	isExplained = s.path.unhealthy.overlaps(from, event.Time) || !s.isLastMileClean(from, event.Time) ||
 		s.path.findBestRendition(event.Time) > 0 || s.channel.Group.Network.Loss+s.channel.Group.Network.Kbps > 0
 	switch event.Text {
 	case "keyframe":
 		// The viewer asked to start a track at a keyframe.
+		return true
 	case "ladder-step", "upstream", "slow_reader":
 		if !isExplained {
 			s.pending[countHealthyGaps]++
@@ -226,5 +235,7 @@ func (s *session) checkGap(event *history.Event) {
 	default:
 		c.report(RuleGapCause, s.locate(event, event.Time), "the gap %s/%d to %d has cause %q, which is not a permitted cause",
 			event.Track, event.Index, event.LastIndex, event.Text)
+		return false
 	}
+	return isExplained
 }
