@@ -244,3 +244,26 @@ func TestConnectionsGrowWithTheSumOfTheTiers(t *testing.T) {
 	}
 	require.LessOrEqual(t, len(pairs), relayCount+2*bucketsPerEdgeNode*edgeCount)
 }
+
+func TestFailoverIsSharedBetweenNearbyRegions(t *testing.T) {
+	const channelCount = 1000
+	for name, test := range map[string]struct{ secondRoundTripMS, expectedCount float64 }{
+		"similar distances": {120, channelCount / 2},
+		"distant second":    {300, channelCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			self := cluster.Node{Name: "edge", Role: cluster.RoleEdge, Region: "a", Site: "edge"}
+			membership := cluster.Membership{Nodes: []cluster.Node{self}, RoundTrips: []cluster.RoundTrip{
+				{From: "a", To: "b", Milliseconds: 90}, {From: "a", To: "c", Milliseconds: test.secondRoundTripMS},
+			}}
+			for _, region := range []string{"a", "b", "c"} {
+				membership.Nodes = append(membership.Nodes, cluster.Node{Name: region, Role: cluster.RoleRegional, Region: region, Site: region})
+			}
+			r, counts := router{tier: TierEdge, self: self, directory: cluster.NewDirectory(membership)}, map[string]int{}
+			for number := range channelCount {
+				counts[r.listCandidates(fmt.Sprint("ch", number), "")[1].region]++
+			}
+			require.InDelta(t, test.expectedCount, counts["b"], channelCount/20)
+		})
+	}
+}

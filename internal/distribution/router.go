@@ -19,6 +19,8 @@ const (
 	bucketsPerEdgeNode = 4
 	// detourRegionCount is the number of other regions that may feed a site.
 	detourRegionCount = 2
+	// maxSpreadDelay is the one-way delay that sharing a failover between them may add.
+	maxSpreadDelay = 60 * time.Millisecond
 
 	// Biases are added to a source's measured lag. Each step exceeds
 	// switchMargin, so a stream returns to the node that is preferred.
@@ -137,7 +139,20 @@ func (r *router) listRelays(members *cluster.Members, channel string, replicas [
 	if len(relays) == 0 {
 		return draining
 	}
+	if detourCount == detourRegionCount {
+		r.spreadDetours(members, channel, relays[len(relays)-detourRegionCount:])
+	}
 	return relays
+}
+
+// spreadDetours puts the second of two detours first for half of the channels,
+// unless it is much longer. The edges of a lost region would otherwise double
+// the load of one neighbor, and start a cascade there.
+func (r *router) spreadDetours(members *cluster.Members, channel string, detours []candidate) {
+	extraDelay := (members.RoundTrip(r.self.Region, detours[1].region) - members.RoundTrip(r.self.Region, detours[0].region)) / 2
+	if extraDelay <= maxSpreadDelay && xxhash.Sum64String("detour/"+channel)%2 == 1 {
+		slices.Reverse(detours)
+	}
 }
 
 // findHomeRelay returns the relay of channel among the regional nodes of one
