@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sobel-market/livedge/internal/ladder"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/plan"
 )
@@ -102,6 +103,9 @@ type OptionStatus struct {
 	Backhaul     int64    `json:"backhaul_bits_per_second"`
 }
 
+// maxPlayerDelay is in milliseconds. Our players drop video that is later, and play on.
+var maxPlayerDelay = toMilliseconds(ladder.MaxDelay)
+
 func roundTenth(value float64) float64 { return math.Round(value*10) / 10 }
 
 // DescribeRegion returns the status after the last round.
@@ -139,8 +143,16 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 			status.CappedFeeds++
 		}
 		viewerCount, videoCount := countByRung(status.Viewers, &feed.sample)
+		if len(feed.Channel.Ladder) == 0 {
+			videoCount = viewerCount // The show has no video to miss.
+		}
 		measured := feed.measurePlayout()
-		delays = append(delays, weightedDelay{measured.push, float64(viewerCount)})
+		delay := weightedDelay{measured.push, float64(viewerCount)}
+		if measured.push > maxPlayerDelay {
+			// Viewers without video do not wait for it, so its age is not their delay.
+			delay = weightedDelay{maxPlayerDelay, float64(videoCount)}
+		}
+		delays = append(delays, delay)
 		status.LateViewers += viewerCount - int(math.Round(float64(videoCount)*(1-measured.computeLateShare(feed.Channel.Budget))))
 	}
 	status.Delay = roundTenth(findP99(delays))
@@ -192,6 +204,7 @@ func (p *Planner) DescribeChannel(id string) ChannelStatus {
 func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	readyAge := feed.readyAge.estimateP99()
 	measured := feed.measurePlayout()
+	measured.push = min(measured.push, maxPlayerDelay)
 	status := FeedStatus{
 		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
 		Viewers: map[string]int{}, Delay: roundTenth(measured.push), HLSDelay: roundTenth(measured.hls),
@@ -224,7 +237,8 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 // age, which is not the p99 of the hop by itself.
 func (f *feedState) buildWaterfall(stages []StageStatus, delay float64) []Hop {
 	hops := []Hop{{"part", partDuration}}
-	ready, reached := f.readyAge.estimateP99(), 0.0
+	lastMile := f.LastMileRoundTrip / 2
+	ready, reached := min(f.readyAge.estimateP99(), max(delay-partDuration-lastMile, 0)), 0.0
 	appendUntil := func(name string, age float64) {
 		age = min(max(age, reached), ready)
 		hops, reached = append(hops, Hop{name, math.Round((age-reached)*1000) / 1000}), age
@@ -248,6 +262,5 @@ func (f *feedState) buildWaterfall(stages []StageStatus, delay float64) []Hop {
 	appendStages("regional")
 	appendUntil("link_to_site", ready-edgeStageDelay)
 	appendStages("edge")
-	lastMile := f.LastMileRoundTrip / 2
 	return append(hops, Hop{"last_mile", roundTenth(lastMile)}, Hop{"player", roundTenth(delay - partDuration - ready - lastMile)})
 }
