@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/recording"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+)
+
+// TestOpensStateDirectoriesOfEarlierReleases must pass on every directory
+// testdata/state-*. Never rewrite one: operators have disks in that format.
+//
+// Each holds what "livedge up --state-dir" of one release left behind, without
+// its keys and logs: the part logs, the registry logs and the directory copies of
+// a cluster with one show. recording.json is that release's answer for the show.
+// The registry stores the nodes' addresses, so layout.json fixes the ports.
+func TestOpensStateDirectoriesOfEarlierReleases(t *testing.T) {
+	directories, err := filepath.Glob("testdata/state-*")
+	require.NoError(t, err)
+	require.NotEmpty(t, directories)
+	for _, directory := range directories {
+		t.Run(filepath.Base(directory), func(t *testing.T) { checkStateDirectory(t, directory) })
+	}
+}
+
+func checkStateDirectory(t *testing.T, directory string) {
+	stateDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(stateDirectory, os.DirFS(directory)))
+	running, err := launcher.Start(t.Context(), launcher.Options{
+		Binary: getBinary(t), StateDirectory: stateDirectory,
+		ConfigureNode: func(_ cluster.Node, settings *config.Node) { settings.Retention = 100 * 365 * 24 * time.Hour },
+	})
+	require.NoError(t, err)
+	t.Cleanup(running.Stop)
+	api := newAPIClient(t, running)
+
+	require.Subset(t, api.callObject(200, "GET /v1/channels/show", ""),
+		map[string]any{"region": "east", "private": true, "budget_ms": 1200.0, "priority": 3.0})
+	require.Subset(t, api.callObject(200, "GET /v1/channels/show/placement", "")["pin"], map[string]any{"cut": 2.0})
+	require.EqualValues(t, 1, api.callObject(201, "POST /v1/channels", `{"id":"deleted"}`)["generation"], "the tombstone is kept")
+
+	var expected, actual recording.Manifest
+	content, err := os.ReadFile(filepath.Join(directory, "recording.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(content, &expected))
+	require.NoError(t, json.Unmarshal(api.call(200, "GET /v1/channels/show/recording.json", ""), &actual))
+	require.Equal(t, expected.Parts, actual.Parts)
+	require.Len(t, actual.Events, 1)
+	require.Equal(t, expected.Events[0].Time, actual.Events[0].Time)
+	require.JSONEq(t, string(expected.Events[0].Data), string(actual.Events[0].Data))
+
+	// The old stream key starts a new show, which leaves the old parts unchanged.
+	publisher := startHost(t, running, launcher.Channel{ID: "show", StreamKey: "stream-key-of-release-1"}, endShowOnStop)
+	api.waitForShowState("show", "live")
+	require.NoError(t, publisher.stop())
+	for _, part := range expected.Parts {
+		content := api.call(200, fmt.Sprintf("GET /v1/channels/show/parts/%s/%d", part.Track, part.Index), "")
+		require.Equal(t, part.SHA256, fmt.Sprintf("%x", sha256.Sum256(content)))
+	}
+}
