@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,11 +16,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/gorillamux"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
-	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
 // apiClient calls the management API and holds each exchange against api/openapi.yaml.
@@ -83,45 +78,6 @@ func (c *apiClient) callObject(expectedStatus int, requestLine, body string) (ob
 	c.t.Helper()
 	require.NoError(c.t, json.Unmarshal(c.call(expectedStatus, requestLine, body), &object))
 	return object
-}
-
-// runningHost is a synthetic host in the background.
-type runningHost struct {
-	stop context.CancelFunc
-	done chan struct{}
-	err  error
-}
-
-func (c *apiClient) startHost(channel, streamKey string, endShow bool) *runningHost {
-	tlsConfig, err := c.LoadTLSConfig()
-	require.NoError(c.t, err)
-	options := host.Options{
-		Publisher: client.PublisherOptions{Channel: channel, StreamKey: streamKey, TLSConfig: tlsConfig},
-		Source:    synthetic.Options{VideoBitrates: []int{400_000, 220_000}, AudioBitrate: 64_000},
-		EndShow:   endShow,
-	}
-	for _, node := range c.WithRole(cluster.RoleRegional) {
-		options.Publisher.URLs = append(options.Publisher.URLs, node.PublishURL)
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	started := &runningHost{stop: stop, done: make(chan struct{})}
-	go func() {
-		defer close(started.done)
-		started.err = host.Run(ctx, options)
-	}()
-	c.t.Cleanup(func() { stop(); <-started.done })
-	return started
-}
-
-// wait returns the host's result.
-func (h *runningHost) wait(t *testing.T) error {
-	t.Helper()
-	select {
-	case <-h.done:
-	case <-time.After(15 * time.Second):
-		t.Fatal("the host is still publishing after 15s")
-	}
-	return h.err
 }
 
 func (c *apiClient) waitForShowState(channel, expected string) {

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +22,9 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/recording"
+	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 
@@ -85,12 +88,12 @@ func testChannels(api *apiClient) []string {
 func testAccess(api *apiClient) []string {
 	t := api.t
 	firstKey := api.callObject(201, "POST /v1/channels", `{"id":"vip","private":true}`)["stream_key"].(string)
-	first := api.startHost("vip", firstKey, false)
+	first := startHost(t, api.Cluster, launcher.Channel{ID: "vip", StreamKey: firstKey}, useLowBitrates)
 	api.waitForShowState("vip", "live")
 
 	secondKey := api.callObject(200, "POST /v1/channels/vip/stream-key", "")["stream_key"].(string)
-	require.ErrorIs(t, first.wait(t), client.ErrUnauthorized)
-	second := api.startHost("vip", secondKey, false)
+	require.ErrorIs(t, first.waitForRefusal(t), client.ErrUnauthorized)
+	second := startHost(t, api.Cluster, launcher.Channel{ID: "vip", StreamKey: secondKey}, useLowBitrates)
 
 	token := api.callObject(201, "POST /v1/channels/vip/playback-tokens", "")["token"].(string)
 	shortToken := api.callObject(201, "POST /v1/channels/vip/playback-tokens", `{"ttl_seconds":1}`)["token"].(string)
@@ -121,12 +124,12 @@ func testAccess(api *apiClient) []string {
 			return nil
 		})
 	}
-	require.Error(t, second.wait(t))
+	require.Error(t, second.waitForRefusal(t))
 	api.call(200, "GET /v1/channels/vip/recording.mp4", "")
 
 	api.call(200, "PATCH /v1/channels/vip", `{"ended":false}`)
 	api.call(200, "DELETE /v1/channels/vip/stream-key", "")
-	require.ErrorIs(t, api.startHost("vip", secondKey, false).wait(t), client.ErrUnauthorized)
+	require.ErrorIs(t, startHost(t, api.Cluster, launcher.Channel{ID: "vip", StreamKey: secondKey}, useLowBitrates).waitForRefusal(t), client.ErrUnauthorized)
 	return []string{firstKey, secondKey, token}
 }
 
@@ -165,7 +168,7 @@ func receiveWebhooks(api *apiClient, channel string) (types chan string, secret 
 	return types, secret
 }
 
-// testShow runs a show with a host outage and a bid, and settles the bid from the recording.
+// testShow runs a show with a video outage, a host outage and a bid, and settles the bid from the recording.
 func testShow(api *apiClient) []string {
 	t := api.t
 	notifications, secret := receiveWebhooks(api, "auction")
@@ -181,21 +184,28 @@ func testShow(api *apiClient) []string {
 			}
 		}
 	}
-	streamKey := api.callObject(201, "POST /v1/channels", `{"id":"auction"}`)["stream_key"].(string)
+	channel := createChannel(t, api.Cluster, "auction", "")
 	api.call(409, "POST /v1/channels/auction/events", `{"type":"bid"}`)
 	api.call(404, "GET /v1/channels/auction/recording.mp4", "")
-	first := api.startHost("auction", streamKey, false)
+	var isVideoSuspended atomic.Bool
+	first := startHost(t, api.Cluster, channel, func(options *host.Options) {
+		useLowBitrates(options)
+		options.IsSuspended = func(track media.Track) bool { return track.IsVideo() && isVideoSuspended.Load() }
+	})
+	waitForNotification("channel.live")
+	isVideoSuspended.Store(true)
+	waitForNotification("channel.degraded")
+	api.waitForShowState(channel.ID, "degraded")
+	isVideoSuspended.Store(false)
 	waitForNotification("channel.live")
 	const bid = `{"id":"bid-1","type":"bid","data":{"text":"\"$5\" <b>\n"}}`
 	event := api.callObject(201, "POST /v1/channels/auction/events", bid)
 	require.Equal(t, event, api.callObject(201, "POST /v1/channels/auction/events", bid))
-	first.stop()
-	require.NoError(t, first.wait(t))
+	require.NoError(t, first.stop())
 	waitForNotification("channel.reconnecting")
-	second := api.startHost("auction", streamKey, true)
+	second := startHost(t, api.Cluster, channel, endShowOnStop)
 	waitForNotification("channel.live")
-	second.stop()
-	require.NoError(t, second.wait(t))
+	require.NoError(t, second.stop())
 	waitForNotification("channel.ended")
 	api.call(204, "DELETE /v1/webhook", "")
 
@@ -224,12 +234,12 @@ func testShow(api *apiClient) []string {
 	output, err := exec.Command(requireProgram(t, "ffmpeg"), "-v", "error", "-i", path, "-f", "null", "-").CombinedOutput()
 	require.NoError(t, err)
 	require.Empty(t, string(output))
-	return []string{streamKey, secret}
+	return []string{channel.StreamKey, secret}
 }
 
 func testPlacementRoutes(api *apiClient) []string {
 	t := api.t
-	api.startHost("pinned", api.callObject(201, "POST /v1/channels", `{"id":"pinned"}`)["stream_key"].(string), true)
+	startHost(t, api.Cluster, createChannel(t, api.Cluster, "pinned", "east"), endShowOnStop)
 	api.call(200, "PUT /v1/channels/pinned/placement/pin", `{"cut":4}`)
 	edge := api.InSite("east-1")[0]
 	waitUntil(t, 20*time.Second, func() error {

@@ -10,7 +10,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -19,12 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
-	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
-	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
 var measure = flag.Bool("measure", false, "run the player tests at full length, and hold them to their timing targets")
@@ -54,40 +49,6 @@ func findPercentile(values []float64, percentile float64) float64 {
 		return math.Inf(1)
 	}
 	return slices.Sorted(slices.Values(values))[int(math.Ceil(percentile/100*float64(len(values))))-1]
-}
-
-// startHost publishes the standard ladder from region east until the test ends
-// or the returned function is called. configure may be nil.
-func startHost(t *testing.T, running *launcher.Cluster, channel launcher.Channel, configure func(*host.Options)) (stop func()) {
-	t.Helper()
-	tlsConfig, err := running.LoadTLSConfig()
-	require.NoError(t, err)
-	options := host.Options{
-		Publisher: client.PublisherOptions{
-			Channel: channel.ID, StreamKey: channel.StreamKey, TLSConfig: tlsConfig, Dial: emulator.NewHostDialer(running.ProxyAddress, "east"),
-		},
-		Source:       synthetic.Options{VideoBitrates: []int{2_500_000, 1_200_000, 500_000}, AudioBitrate: 64_000},
-		DrainTimeout: 2 * time.Second,
-	}
-	for _, node := range running.WithRole(cluster.RoleRegional) {
-		options.Publisher.URLs = append(options.Publisher.URLs, node.PublishURL)
-	}
-	if configure != nil {
-		configure(&options)
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var group sync.WaitGroup
-	group.Go(func() {
-		if err := host.Run(ctx, options); err != nil {
-			t.Logf("host of channel %s: %v", channel.ID, err)
-		}
-	})
-	stop = func() {
-		cancel()
-		group.Wait()
-	}
-	t.Cleanup(stop)
-	return stop
 }
 
 // healthyLastMile has a round trip of 40 ms.

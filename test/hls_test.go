@@ -14,12 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
-	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
 func TestFFmpegKeepsAudioWhileVideoIsLost(t *testing.T) {
@@ -27,20 +24,12 @@ func TestFFmpegKeepsAudioWhileVideoIsLost(t *testing.T) {
 	ffmpeg := requireProgram(t, "ffmpeg")
 	running := startCluster(t, launcher.Options{})
 	channel := createChannel(t, running, "ch0", "east")
-	tlsConfig, err := running.LoadTLSConfig()
-	require.NoError(t, err)
-
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
 	defer cancel()
 	var isVideoLost atomic.Bool
-	tasks.Go(func() {
-		assert.NoError(t, host.Run(ctx, host.Options{
-			Publisher:   client.PublisherOptions{URLs: []string{running.WithRole(cluster.RoleRegional)[0].PublishURL}, Channel: channel.ID, StreamKey: channel.StreamKey, TLSConfig: tlsConfig},
-			Source:      synthetic.Options{VideoBitrates: []int{500_000}, AudioBitrate: 64_000},
-			IsSuspended: func(track media.Track) bool { return track.IsVideo() && isVideoLost.Load() },
-		}))
+	publisher := startHost(t, running, channel, func(options *host.Options) {
+		options.Source.VideoBitrates = []int{500_000}
+		options.IsSuspended = func(track media.Track) bool { return track.IsVideo() && isVideoLost.Load() }
 	})
 
 	player := exec.CommandContext(ctx, ffmpeg, "-nostdin", "-nostats", "-loglevel", "level+info", "-copyts",
@@ -80,4 +69,5 @@ func TestFFmpegKeepsAudioWhileVideoIsLost(t *testing.T) {
 	}
 	assert.GreaterOrEqual(t, slateFrameCount, 5*outageSeconds, "every part of the outage has a slate")
 	assert.Greater(t, audioTime, float64(outageSeconds))
+	assert.NoError(t, publisher.stop())
 }

@@ -25,7 +25,6 @@ import (
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/pki"
 	"github.com/sobel-market/livedge/internal/recording"
-	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 
@@ -77,7 +76,7 @@ func TestNodesAndSitesChangeWhileLive(t *testing.T) {
 		operator.call(204, "DELETE /v1/nodes/"+name, "")
 		require.NoError(t, running.Kill(t.Context(), name))
 	}
-	publisher := operator.startHost(channel.ID, channel.StreamKey, true)
+	publisher := startHost(t, running, channel, endShowOnStop)
 	operator.waitForShowState(channel.ID, "live")
 	viewer, listPlayed := watchAudio(t, running.InSite("east-1")[0].HTTPURL, channel.ID)
 
@@ -119,8 +118,7 @@ func TestNodesAndSitesChangeWhileLive(t *testing.T) {
 	})
 	played := listPlayed()
 	require.EqualValues(t, len(played)-1, played[len(played)-1]-played[0], "played parts: %v", played)
-	publisher.stop()
-	require.NoError(t, publisher.wait(t))
+	require.NoError(t, publisher.stop())
 	var manifest recording.Manifest
 	require.NoError(t, json.Unmarshal(operator.call(200, "GET /v1/channels/show/recording.json", ""), &manifest))
 	require.Empty(t, manifest.Gaps)
@@ -187,7 +185,7 @@ sites: [{name: a-1, region: a, hosts: [127.0.0.1]}]
 	}
 	waitUntil(t, 30*time.Second, func() error { return exec.Command(binary, "status", "--state-dir", outputDirectory).Run() })
 	channel := createChannel(t, deployment, "show", "b")
-	startHost(t, deployment, channel, func(options *host.Options) { options.Publisher.Dial = nil })
+	startHost(t, deployment, channel, nil)
 	waitForStatus(t, 15*time.Second, deployment.InSite("a-1")[0].HTTPURL+"/live/show/v2/playlist.m3u8", http.StatusOK)
 }
 

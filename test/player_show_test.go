@@ -28,7 +28,7 @@ func TestPlayerShowsEachStateOfAPrivateChannel(t *testing.T) {
 	tab.waitForText("#notice-title", "No live show")
 
 	var suspended atomic.Int32 // A media.TrackSet.
-	endShow := startHost(t, running, channel, func(options *host.Options) {
+	show := startHost(t, running, channel, func(options *host.Options) {
 		options.EndShow = true
 		options.IsSuspended = func(track media.Track) bool { return media.TrackSet(suspended.Load()).Contains(track) }
 	})
@@ -63,12 +63,12 @@ func TestPlayerShowsEachStateOfAPrivateChannel(t *testing.T) {
 	assert.Error(t, err)
 	assert.Contains(t, string(output), "playback token is missing")
 
-	endShow()
+	require.NoError(t, show.stop())
 	tab.waitForText("#notice-title", "No live show")
 	// The next shows have other tracks.
-	endShow = startHost(t, running, channel, func(options *host.Options) { options.EndShow, options.Source.AudioBitrate = true, 0 })
+	show = startHost(t, running, channel, func(options *host.Options) { options.EndShow, options.Source.AudioBitrate = true, 0 })
 	tab.waitForVideo(time.Now(), 30)
-	endShow()
+	require.NoError(t, show.stop())
 	tab.waitForText("#notice-title", "No live show")
 	startHost(t, running, channel, func(options *host.Options) { options.Source.VideoBitrates = nil })
 	tab.waitForText("#rung", "Audio only")
