@@ -56,14 +56,17 @@ type Viewer struct {
 	// mutex guards the remaining fields, and serialises the callbacks.
 	mutex sync.Mutex
 	// ctx is nil until the join has succeeded. stop ends Run with its cause.
-	ctx   context.Context
-	stop  context.CancelCauseFunc
-	timer *time.Timer
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// timer fires at checkTime.
+	timer     *time.Timer
+	checkTime time.Duration
 
 	clock  playout.Clock
 	buffer playout.Buffer
 	ladder ladder.Ladder
 	viewerRoute
+	viewerHedging
 	viewerPosition
 	streams []*viewerStream
 	// bitrates are in bit/s by track, and available has the tracks that the serving edge can deliver.
@@ -106,6 +109,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		origin:      time.Now(),
 		ladder:      ladder.New(options.InitialBandwidth),
 	}
+	viewer.spreadShare = rand.Float64()
 	viewer.buffer = playout.New((*viewerOutput)(viewer), cmp.Or(options.MinDelay, ladder.DefaultMinDelay))
 	return viewer, nil
 }
@@ -165,6 +169,7 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	}
 	now := v.readClock()
 	change(now)
+	v.observePause(now, now-v.checkTime)
 	v.buffer.Pacer.KeepsReserve = v.ladder.IsConstrained(now) || v.lacksAllVideo()
 	v.buffer.Advance(now)
 	v.releaseEvents(now)
@@ -182,7 +187,11 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	if v.buffer.IsWaiting() || len(v.events) > 0 {
 		next = min(next, now+busyTickInterval)
 	}
-	v.timer.Reset(next - now)
+	// The messages of one read would each move the timer by microseconds.
+	if next < v.checkTime || next-v.checkTime > time.Millisecond || v.checkTime <= now {
+		v.checkTime = next
+		v.timer.Reset(next - now)
+	}
 }
 
 func (v *Viewer) releaseEvents(now time.Duration) {

@@ -52,6 +52,9 @@ type mockEdge struct {
 	accepted                       chan net.Conn
 	closed                         chan struct{}
 	isSilent, isCutOff, isDraining atomic.Bool
+	// During the interval suspension, if set, the edge receives no media but is not isolated.
+	suspension atomic.Pointer[[2]time.Time]
+	dialCount  atomic.Int64
 	// admit, if set, may answer a new join in place of the session.
 	admit func(http.ResponseWriter) bool
 }
@@ -70,6 +73,7 @@ func startMockShow(ctx context.Context) *mockShow {
 
 func (s *mockShow) dial(_ context.Context, _, address string) (net.Conn, error) {
 	edge := s.edges[strings.TrimSuffix(address, ":80")]
+	edge.dialCount.Add(1)
 	near, far := net.Pipe()
 	select {
 	case edge.accepted <- far:
@@ -79,8 +83,12 @@ func (s *mockShow) dial(_ context.Context, _, address string) (net.Conn, error) 
 	}
 }
 
-func (s *mockShow) findNewestIndex() uint64 {
-	return uint64((time.Since(s.start) - mockPipelineDelay) / mockPartDuration)
+func (e *mockEdge) findNewestIndex() uint64 {
+	now := time.Now()
+	if suspension := e.suspension.Load(); suspension != nil && now.Before(suspension[1]) {
+		now = suspension[0]
+	}
+	return uint64((now.Sub(e.show.start) - mockPipelineDelay) / mockPartDuration)
 }
 
 func (s *mockShow) findArrival(index uint64) time.Time {
@@ -145,14 +153,18 @@ func (e *mockEdge) kill() { _ = e.server.Close() }
 
 // waitForPart reports whether the edge has the part before ctx ends. It calls heartbeat while it is cut off.
 func (e *mockEdge) waitForPart(ctx context.Context, index uint64, heartbeat func()) bool {
-	for delay := time.Until(e.show.findArrival(index)); ; delay = push.HeartbeatInterval {
+	for delay := time.Until(e.show.findArrival(index)); ; {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
 			return false
 		}
-		switch {
+		delay = push.HeartbeatInterval
+		switch suspension := e.suspension.Load(); {
 		case e.isSilent.Load():
+		case suspension != nil && e.show.findArrival(index).After(suspension[0]) && time.Now().Before(suspension[1]):
+			heartbeat()
+			delay = min(delay, time.Until(suspension[1]))
 		case e.isCutOff.Load():
 			heartbeat()
 		default:
@@ -182,7 +194,7 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		part, _ := strconv.ParseUint(query.Get("_HLS_part"), 10, 64)
 		e.waitForPart(request.Context(), segment*mockPartsPerSegment+part, func() {})
 		var entries []*media.IndexEntry
-		for index := e.show.findNewestIndex() - 25; index <= e.show.findNewestIndex() && (index <= e.show.lastIndex || e.show.lastIndex == 0); index++ {
+		for index := e.findNewestIndex() - 25; index <= e.findNewestIndex() && (index <= e.show.lastIndex || e.show.lastIndex == 0); index++ {
 			entries = append(entries, e.show.buildEntry(index))
 		}
 		playlist, _ := hls.Render(track, hls.SelectWindow(entries, 6*time.Second))
@@ -199,7 +211,7 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (e *mockEdge) buildSession() push.Session {
-	newest := e.show.buildEntry(e.show.findNewestIndex())
+	newest := e.show.buildEntry(e.findNewestIndex())
 	session := push.Session{
 		Edge: push.Edge{Site: e.name}, ServerTimeMicroseconds: time.Now().UnixMicro(),
 		Position: &push.Position{Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval},
@@ -222,7 +234,9 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		_, _ = writer.Write(data)
 		writer.(http.Flusher).Flush()
 	}
-	sendStatus := func() { send(push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load(), Available: 0xff}) }
+	sendStatus := func() {
+		send(push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load(), Isolated: e.isCutOff.Load(), Available: 0xff})
+	}
 	if !e.isSilent.Load() {
 		sendStatus()
 	}
@@ -239,7 +253,7 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 	}
 	for hasMoved := false; e.waitForPart(ctx, index, sendStatus); index++ {
 		hasAudio := index >= request.From && request.Tracks.Contains(media.TrackAudio)
-		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); hasAudio && index+mockMaxAudioBacklog < e.show.findNewestIndex() {
+		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); hasAudio && index+mockMaxAudioBacklog < e.findNewestIndex() {
 			send(entry, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseExpired})
 		} else if hasAudio {
 			send(entry, push.Part{Track: media.TrackAudio, Index: index, Data: e.show.buildPart(media.TrackAudio, index)})

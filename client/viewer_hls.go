@@ -200,7 +200,7 @@ func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Respon
 		if gap.Cause != "" {
 			r.viewer.reportGap(gap)
 		}
-		r.viewer.observeState(now, r.stream, response.State == push.StateDegraded, r.viewer.findDeclaredVideo())
+		r.viewer.observeState(now, r.stream, push.Status{Degraded: response.State == push.StateDegraded, Available: r.viewer.findDeclaredVideo()})
 	})
 	return nil
 }
@@ -265,7 +265,7 @@ func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
 	}
 	r.position, *nextListed = position, max(*nextListed, last.Index+1)
 	if viewer.listedPosition.isBefore(position) {
-		viewer.listedPosition = position
+		viewer.listedPosition, stream.wasAhead = position, stream.wasAhead || !stream.answered
 	}
 	if !stream.audio {
 		// Filler is independent too, so a run of independent parts says nothing.

@@ -21,6 +21,7 @@ type pushReader struct {
 	stream *viewerStream
 	body   *httpconn.Response
 	// entry is the last entry, which describes the audio part that follows it.
+	// Its byte slices are invalid after handleEntry.
 	entry *media.IndexEntry
 }
 
@@ -53,11 +54,15 @@ func (r *pushReader) readMessage() error {
 		r.stream.meter.begin()
 	}
 	return readBody(r.body, size, func(body []byte) error {
-		if messageType == push.TypeEntry {
-			if !r.stream.audio {
-				return nil
+		if messageType == push.TypeEntry && !r.stream.audio {
+			return nil
+		}
+		if messageType == push.TypePart {
+			part, err := push.DecodePart(body) // Unlike a Message, it needs no allocation.
+			if err != nil {
+				return err
 			}
-			body = bytes.Clone(body) // The entry outlives the buffer.
+			return r.handlePart(part)
 		}
 		message, err := push.DecodeMessage(messageType, body)
 		if err != nil {
@@ -73,15 +78,13 @@ func (r *pushReader) handleMessage(message push.Message) error {
 	case push.Status:
 		viewer.update(stream, func(now time.Duration) {
 			viewer.clock.ObserveServerTime(now, message.ServerTime)
-			viewer.observeState(now, stream, message.Degraded, message.Available)
+			viewer.observeState(now, stream, message)
 		})
 	case push.Entry:
 		r.entry = message.IndexEntry
 		viewer.update(stream, r.handleEntry)
 	case push.Init:
 		viewer.reportInit(stream, message.Track, message.Data)
-	case push.Part:
-		return r.handlePart(message)
 	case push.Gap:
 		viewer.update(stream, func(time.Duration) { viewer.handleGap(stream, message) })
 	case push.Move:
@@ -138,6 +141,7 @@ func (r *pushReader) handleEntry(now time.Duration) {
 
 func (v *Viewer) queueEvent(event TimedEvent, captured time.Duration) {
 	if v.options.Trace.OnTimedEvent != nil {
+		event.Data = bytes.Clone(event.Data) // It aliases a pooled buffer.
 		v.events = append(v.events, pendingEvent{event, captured})
 	}
 }

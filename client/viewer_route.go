@@ -6,32 +6,14 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
-	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
 const (
-	// silenceTimeout without a byte means that the edge or the path has failed.
-	silenceTimeout = push.HeartbeatInterval + 60*time.Millisecond
-	// upstreamTimeout without audio from an edge that answers means that its site may be cut off.
-	upstreamTimeout = 800 * time.Millisecond
-	// While audio is missing, another hedge opens every hedgeInterval, up to maxHedges.
-	hedgeInterval = 300 * time.Millisecond
-	maxHedges     = 3
-	// A stream that has not answered within answerTimeout, or a hedge that has not
-	// won within hedgeTimeout, is replaced by one at the next edge.
+	// A stream that has not answered within answerTimeout is replaced by one at the next edge.
 	answerTimeout = 1500 * time.Millisecond
-	hedgeTimeout  = 3 * time.Second
 	// After outageTimeout, what a connection still holds is too old to play.
 	outageTimeout = 2 * time.Second
-	// Each hedge that an edge answers starts a backoff that doubles between these, so
-	// viewers do not add to an overload by moving between busy sites. During it, a
-	// hedge opens only after audio has been missing for backoffTimeout.
-	minBackoff     = 2 * time.Second
-	maxBackoff     = 32 * time.Second
-	backoffTimeout = 1300 * time.Millisecond
-	// lateAudioAge is the arrival age that leaves no buffer within a 1.5 s budget.
-	lateAudioAge = 1400 * time.Millisecond
 	// maxIdleDuration is less than the time for which an edge waits for a request.
 	maxIdleDuration = 8 * time.Second
 	minRetryDelay   = 100 * time.Millisecond
@@ -53,10 +35,8 @@ type viewerRoute struct {
 	// failureCount counts the failed edges since the last audio part, and
 	// videoFailureCount the failed video streams since the last video part.
 	failureCount, videoFailureCount int
-	// No active stream opens before retryTime, and no hedge before hedgeTime.
-	retryTime, hedgeTime time.Duration
-	// backoff is the length of the last backoff, which lasts until backoffEnd.
-	backoff, backoffEnd time.Duration
+	// No active stream opens before retryTime.
+	retryTime time.Duration
 	// sessionTime is when the session was last requested, and fallbackTime when a slate last arrived.
 	sessionTime, fallbackTime time.Duration
 }
@@ -69,29 +49,25 @@ func (v *Viewer) setDegraded(degraded bool) {
 }
 
 // observeState records the state that the edge of stream has sent.
-func (v *Viewer) observeState(now time.Duration, stream *viewerStream, degraded bool, available media.TrackSet) {
-	if stream.role == roleHedge && !stream.answered {
-		if now-v.backoffEnd > maxBackoff {
-			v.backoff = 0
-		}
-		v.backoff = min(max(2*v.backoff, minBackoff), maxBackoff)
-		v.backoffEnd = now + addJitter(v.backoff)
+func (v *Viewer) observeState(now time.Duration, stream *viewerStream, status push.Status) {
+	if isHedge(stream) && !stream.answered {
+		v.observeHedgeAnswer(now, status.Isolated)
 	}
-	if v.isInOutage && !stream.answered && !degraded {
+	if v.isInOutage && !stream.answered && !status.Degraded {
 		// The first edge to answer gets the last mile to itself.
 		stream.role, v.hedgeTime = roleActive, now+backoffTimeout
 		v.closeStreams(func(other *viewerStream) bool { return other != stream })
 		v.moveTo(stream.edge)
 	}
-	stream.answered, stream.degraded, stream.available = true, degraded, available
+	stream.answered, stream.degraded, stream.isolated, stream.available = true, status.Degraded, status.Isolated, status.Available
 	v.applyState(now, stream)
 }
 
-// takeAlternate returns the first alternate that has no hedge, and moves it to the
-// end of the order. It returns the serving edge if there is none.
-func (v *Viewer) takeAlternate(mustBeOtherSite bool) push.Edge {
+// takeAlternate returns the first alternate that has no hedge and, unless isEligible
+// is nil, passes it. It moves that to the end of the order. It returns the serving edge if there is none.
+func (v *Viewer) takeAlternate(isEligible func(push.Edge) bool) push.Edge {
 	position := slices.IndexFunc(v.alternates, func(edge push.Edge) bool {
-		return (!mustBeOtherSite || edge.Site != v.edge.Site) &&
+		return (isEligible == nil || isEligible(edge)) &&
 			v.findStream(func(stream *viewerStream) bool { return stream.role == roleHedge && stream.edge.URL == edge.URL }) == nil
 	})
 	if position < 0 {
@@ -150,7 +126,7 @@ func (v *Viewer) handleMove(stream *viewerStream, suggestedURL string) {
 		if position := slices.IndexFunc(v.alternates, func(edge push.Edge) bool { return edge.URL == suggestedURL }); position >= 0 {
 			target = v.alternates[position]
 		} else if suggestedURL == "" {
-			target = v.takeAlternate(false)
+			target = v.takeAlternate(nil)
 		}
 		v.moveTo(target)
 	}
@@ -161,113 +137,14 @@ func (v *Viewer) handleEdgeFailure(now time.Duration, edge push.Edge) {
 	if edge.URL != v.edge.URL {
 		return
 	}
-	v.moveTo(v.takeAlternate(false))
+	v.moveTo(v.takeAlternate(nil))
 	if v.failureCount++; v.failureCount > len(v.alternates)+1 {
 		v.retryTime = now + addJitter(minRetryDelay<<min(v.failureCount-len(v.alternates)-2, 2))
 	}
-}
-
-// observeAudio updates the route for an audio part on stream. isFirstCopy is
-// false if another stream has delivered the part already.
-func (v *Viewer) observeAudio(now time.Duration, stream *viewerStream, isFirstCopy bool) {
-	isHedge := func(other *viewerStream) bool { return other.role == roleHedge }
-	switch {
-	case stream.role == roleActive && isFirstCopy:
-		if v.failureCount = 0; !v.isPoorlyServed() {
-			v.closeStreams(isHedge)
-		}
-	case stream.role != roleHedge:
-	case isFirstCopy && now-v.audioTime >= silenceTimeout,
-		stream.nextAudio >= v.nextAudio && !stream.degraded && v.isPoorlyServed() && (v.audioAge >= lateAudioAge || stream.available&v.findDeclaredVideo() != 0):
-		for _, other := range v.streams {
-			if other.role == roleActive && other.audio {
-				other.role, other.roleTime = roleRetired, now
-			}
-		}
-		stream.role = roleActive
-		v.closeStreams(func(other *viewerStream) bool {
-			// A video stream that was silent for as long is in a retransmission backoff.
-			return isHedge(other) || other != stream && now-time.Duration(other.meter.readTime.Load()) >= silenceTimeout
-		})
-		v.moveTo(stream.edge)
-		v.applyState(now, stream)
-	}
-}
-
-// isPoorlyServed reports whether the serving edge is degraded and delivers late audio or no video.
-func (v *Viewer) isPoorlyServed() bool {
-	return v.degraded && (v.audioAge >= lateAudioAge || v.lacksAllVideo())
 }
 
 // lacksAllVideo reports whether the channel has video but the serving edge can deliver none.
 func (v *Viewer) lacksAllVideo() bool {
 	declared := v.findDeclaredVideo()
 	return declared != 0 && declared&v.available == 0
-}
-
-// checkLiveness opens hedges while audio is missing or the edge serves poorly.
-// The serving edge's streams stay open, since the fault may be on the last mile.
-func (v *Viewer) checkLiveness(now time.Duration) {
-	v.isInOutage = v.isInOutage && (v.buffer.IsEmpty() || v.buffer.IsWaiting() && v.buffer.HasStarted())
-	hedgeCount, audioSilence, edgeSilence := 0, time.Duration(0), now
-	for _, stream := range slices.Backward(v.streams) {
-		silence := now - time.Duration(stream.meter.readTime.Load())
-		switch {
-		case stream.role == roleHedge:
-			hedgeCount++
-		case stream.role == roleActive && stream.audio && (silence >= outageTimeout || !stream.answered && silence >= answerTimeout):
-			// If nothing at all arrives, the last mile may be at fault, and the hedges try the other edges.
-			if v.isInOutage = now-time.Duration(v.readTime.Load()) >= answerTimeout; !v.isInOutage {
-				v.handleEdgeFailure(now, stream.edge)
-			}
-			v.closeStreams(func(other *viewerStream) bool { return other == stream || v.isInOutage && other.role != roleHedge })
-			return
-		case stream.role == roleActive:
-			if edgeSilence = min(edgeSilence, silence); stream.audio {
-				audioSilence = silence
-			}
-		}
-	}
-	if hedgeCount > 0 {
-		v.closeStreams(func(stream *viewerStream) bool {
-			return stream.role == roleHedge && (now-stream.roleTime >= hedgeTimeout || !stream.answered && now-stream.roleTime >= answerTimeout)
-		})
-	}
-	edge, missing := v.edge, now-v.audioTime
-	if now < v.hedgeTime || hedgeCount >= maxHedges || now < v.backoffEnd && missing < backoffTimeout {
-		return
-	}
-	switch {
-	case missing >= silenceTimeout && audioSilence >= silenceTimeout:
-		// On a congested last mile, a hedge would only add to the queue.
-		isCongested := v.ladder.IsConstrained(now) || now-time.Duration(v.readTime.Load()) < silenceTimeout/2
-		if isCongested && hedgeCount == 0 && audioSilence < upstreamTimeout {
-			return
-		}
-		if edgeSilence >= silenceTimeout-100*time.Millisecond || hedgeCount > 0 {
-			edge = v.takeAlternate(false)
-		}
-	case hedgeCount == 0 && (missing >= upstreamTimeout || v.isPoorlyServed()):
-		if edge = v.takeAlternate(true); edge.URL == v.edge.URL {
-			return
-		}
-	default:
-		return
-	}
-	v.hedgeTime = now + addJitter(hedgeInterval)
-	v.openStream(now, edge, streamTracks{audio: true}, roleHedge)
-}
-
-// findNextCheck returns the next time at which a timeout can expire.
-func (v *Viewer) findNextCheck(now time.Duration) time.Duration {
-	next := now + idleTickInterval
-	if now-v.audioTime >= silenceTimeout {
-		next = now + 4*busyTickInterval
-	}
-	for _, deadline := range [...]time.Duration{v.audioTime + silenceTimeout, v.retryTime} {
-		if deadline > now {
-			next = min(next, deadline)
-		}
-	}
-	return next
 }

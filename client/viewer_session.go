@@ -200,6 +200,7 @@ func (v *Viewer) start(ctx context.Context, session *push.Session, conn *httpcon
 	}
 	v.timer = time.AfterFunc(idleTickInterval, func() { v.update(nil, func(time.Duration) {}) })
 	now := v.readClock()
+	v.checkTime = now
 	v.setStartPosition(now, session.Position)
 	v.applySession(now, session)
 	v.mutex.Unlock()

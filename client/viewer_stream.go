@@ -56,15 +56,24 @@ type viewerStream struct {
 	closed bool
 	// roleTime is when the stream got its role, and messageTime when its last message was complete.
 	roleTime, messageTime time.Duration
-	// answered is true once the edge has sent a state. degraded and available are its last one.
-	answered, degraded bool
-	available          media.TrackSet
+	// answered is true once the edge has sent a state. degraded, isolated and
+	// available are its last one.
+	answered, degraded, isolated bool
+	available                    media.TrackSet
+	// A hedge has been ahead of the serving edge since leadTime, unless that is 0.
+	// isInBackoff is true if it opened during a backoff, and wasAhead if its first playlist had a new part.
+	leadTime              time.Duration
+	isInBackoff, wasAhead bool
 	// Each next field is one more than the last index of its kind on this stream, or 0.
 	nextEntry, nextAudio, nextVideo uint64
 	// isLive is true once the stream has waited for a part, so its backlog has arrived.
 	isLive, hasVideoPart bool
 	// skipCause explains the video that request leaves out.
 	skipCause string
+}
+
+func (s *viewerStream) measureSilence(now time.Duration) time.Duration {
+	return now - time.Duration(s.meter.readTime.Load())
 }
 
 // selectVideo returns the track that the ladder requests.

@@ -90,8 +90,8 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     if (!first || !last) throw new Error(`playlist of track ${TRACK_NAMES[track]} lists no part`);
     if (!ended) reload = requestPlaylist({ segment: last.segment, part: last.part + 1 });
     meter.readTime = performance.now();
-    sink.onState(response.headers.get("Livedge-State") === "degraded");
     sink.onListed(last);
+    sink.onState({ degraded: response.headers.get("Livedge-State") === "degraded" });
     if (!video) events.forEach(sink.onEvent);
     if (next < first.index) {
       // Only a join asks for a keyframe this old, and the session named it.

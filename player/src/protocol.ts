@@ -14,6 +14,7 @@ const MAX_MESSAGE_SIZE = 16 << 20;
 export interface Edge {
   url: string;
   site: string;
+  region?: string;
 }
 
 export interface SessionTrack {
@@ -59,7 +60,7 @@ export interface Entry {
 export type Bytes = Uint8Array<ArrayBuffer>;
 
 export type Message =
-  | { type: "status"; serverTime: number; degraded: boolean; available: number }
+  | { type: "status"; serverTime: number; degraded: boolean; available: number; isolated: boolean }
   | { type: "entry"; entry: Entry }
   | { type: "init"; track: number; codec: string; data: Bytes }
   | { type: "part"; track: number; index: number; data: Bytes }
@@ -164,7 +165,8 @@ function decodeMessage(type: number, body: Bytes): Message | undefined {
   switch (type) {
     case 1: {
       const [serverTime, _contentAge] = [reader.readVarint() / 1e3, reader.readVarint()];
-      return { type: "status", serverTime, degraded: reader.readByte() !== 0, available: reader.readByte() };
+      const [degraded, available] = [reader.readByte() !== 0, reader.readByte()];
+      return { type: "status", serverTime, degraded, available, isolated: reader.readRemaining()[0] === 1 };
     }
     case 2:
       return { type: "entry", entry: readEntry(reader) };

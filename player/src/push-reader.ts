@@ -52,7 +52,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   const handleMessage = (message: Message) => {
     switch (message.type) {
       case "status":
-        return sink.onState(message.degraded, message.available, message.serverTime);
+        return sink.onState(message);
       case "entry":
         entry = message.entry;
         return stream.hasAudio && handleEntry(entry);

@@ -102,6 +102,15 @@ export interface PlaylistPosition {
   part: number;
 }
 
+/** What an edge reports about itself. LL-HLS has only degraded. */
+export interface EdgeState {
+  degraded: boolean;
+  isolated?: boolean;
+  /** One bit for each track. */
+  available?: number;
+  serverTime?: number;
+}
+
 /** Where a stream starts. */
 export interface StreamStart {
   from: number;
@@ -127,8 +136,12 @@ export interface Stream {
   role: "active" | "hedge" | "retired";
   roleTime: number;
   audioTime: number;
-  /** The last state that the edge sent. available has one bit for each track. */
-  state?: { degraded: boolean; available: number | undefined };
+  /** The last state that the edge sent. */
+  state?: EdgeState;
+  /** Since when a hedge is ahead of the serving edge, whether it opened during a backoff, and whether its first playlist had a new part. */
+  leadTime?: number;
+  isInBackoff?: boolean;
+  wasAhead?: boolean;
   /** One more than the last index of each kind on this stream, or 0. */
   nextAudio: number;
   nextVideo: number;
@@ -140,7 +153,7 @@ export interface Stream {
 export interface StreamSink {
   /** Returns the codec of a track according to the session. */
   findCodec(track: number): string;
-  onState(degraded: boolean, available?: number, serverTime?: number): void;
+  onState(state: EdgeState): void;
   onBitrates(bitrates: Map<number, number>): void;
   onListed(position: PlaylistPosition): void;
   onEvent(event: TimedEvent): void;

@@ -69,6 +69,7 @@ export class Viewer implements RouterHost {
   videoTrack = 0;
   audioTime: number;
   audioAge = 0;
+  audioResumeTime: number;
   available = 0;
   degraded = false;
 
@@ -79,8 +80,6 @@ export class Viewer implements RouterHost {
   #reorderDelay = 0;
   #listed: PlaylistPosition;
   #lastAudio: AudioPart | undefined;
-  /** Audio has arrived without a SILENCE_TIMEOUT since this time. */
-  #audioResumeTime: number;
   #sessionTime = 0;
   #gapTime = -Infinity;
   /** True from a gap in the video until the next keyframe. */
@@ -96,13 +95,17 @@ export class Viewer implements RouterHost {
     this.router = new Router(this, session.edge, []);
     this.nextAudio = this.nextVideo = this.#keyframeIndex = Math.min(keyframe_index, index);
     this.#listed = { segment, part };
-    this.#audioResumeTime = performance.now();
-    this.audioTime = this.#audioResumeTime + 2 * source.clock.roundTrip;
+    this.audioResumeTime = performance.now();
+    this.audioTime = this.audioResumeTime + 2 * source.clock.roundTrip;
     this.#applySession(session);
   }
 
   get declaredVideo(): number {
     return [...this.#bitrates.keys()].reduce((bits, track) => (track >= TRACK_VIDEO_0 ? bits | (1 << track) : bits), 0);
+  }
+
+  get hasHeartbeats(): boolean {
+    return this.protocol !== "hls";
   }
 
   get lacksAllVideo(): boolean {
@@ -191,10 +194,10 @@ export class Viewer implements RouterHost {
     const { source, playout, onEvent } = this.#options;
     return {
       findCodec: (track) => this.tracks.find(({ name }) => name === TRACK_NAMES[track])?.codec ?? "",
-      onState: (degraded, available, serverTime) => {
+      onState: (state) => {
         if (!stream.state) source.clock.observeRoundTrip(performance.now() - stream.roleTime);
-        if (serverTime) source.clock.observeServerTime(performance.now(), serverTime);
-        this.router.observeState(performance.now(), stream, { degraded, available });
+        if (state.serverTime) source.clock.observeServerTime(performance.now(), state.serverTime);
+        this.router.observeState(performance.now(), stream, state);
         this.#applyState(stream);
       },
       onBitrates: (bitrates) => {
@@ -204,7 +207,9 @@ export class Viewer implements RouterHost {
           this.#options.onEnd(new Error("tracks changed"));
       },
       onListed: ({ segment, part }) => {
-        if ((segment - this.#listed.segment || part - this.#listed.part) > 0) this.#listed = { segment, part };
+        if ((segment - this.#listed.segment || part - this.#listed.part) <= 0) return;
+        this.#listed = { segment, part };
+        stream.wasAhead ||= !stream.state;
       },
       onEvent,
       onAudio: (part, transfer = { byteCount: Infinity, duration: 0 }) => {
@@ -215,7 +220,7 @@ export class Viewer implements RouterHost {
       onVideoGap: (to) => {
         [stream.nextVideo, this.#gapTime] = [to, performance.now()];
         this.#hasVideoGap ||= stream.video === this.videoTrack && to > this.nextVideo;
-        playout.isLive ||= to >= this.nextAudio && this.#gapTime - this.#audioResumeTime > 2 * PART_DURATION;
+        playout.isLive ||= to >= this.nextAudio && this.#gapTime - this.audioResumeTime > 2 * PART_DURATION;
       },
       onMove: (url) => this.router.handleMove(stream, url),
     };
@@ -233,7 +238,7 @@ export class Viewer implements RouterHost {
       onEnd(new Error("the channel continues on a new timeline"));
       return;
     }
-    if (now - this.audioTime >= SILENCE_TIMEOUT) this.#audioResumeTime = now;
+    if (now - this.audioTime >= SILENCE_TIMEOUT) this.audioResumeTime = now;
     [this.nextAudio, this.#lastAudio, this.audioTime] = [part.index + 1, part, now];
     this.audioAge = source.clock.measureAge(now, part.captureTime);
     if (stream.isLive) {
@@ -243,7 +248,7 @@ export class Viewer implements RouterHost {
     playout.addAudio(now, part);
     // A video stream that is silent while audio arrives has stalled.
     const video = this.router.streams.find(({ role, hasAudio }) => role === "active" && !hasAudio);
-    const lag = now - Math.max(video?.meter.readTime ?? now, this.#audioResumeTime);
+    const lag = now - Math.max(video?.meter.readTime ?? now, this.audioResumeTime);
     if (video && (video.state || lag >= ANSWER_TIMEOUT)) this.#observeBacklog(now, video, lag, NO_TRANSFER);
     this.update(now);
   }

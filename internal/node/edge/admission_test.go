@@ -83,12 +83,17 @@ func TestFullNodeRedirectsWithinItsNeighborsVacancy(t *testing.T) {
 func TestIsolatedNodeSignalsAndRedirects(t *testing.T) {
 	f := newThreeSiteFixture(t, [3]int{})
 	f.putParts(1)
+	viewer := f.openPush("push?tracks=")
+	viewer.expect("entry 0")
 	f.source.isUnreachable.Store(true)
 	f.service.updateHealth(f.service.now())
 	assert.Equal(t, http.StatusOK, f.get("session").status, "media has just arrived")
 
 	f.advanceClock(isolationTimeout + time.Millisecond)
 	f.service.updateHealth(f.service.now())
+	for isIsolated := false; !isIsolated; {
+		isIsolated = viewer.readMessage().(push.Status).Isolated
+	}
 	response := f.get("index.m3u8")
 	assert.Equal(t, http.StatusTemporaryRedirect, response.status)
 	assert.Equal(t, "unhealthy", response.header.Get(push.HeaderRefusal))

@@ -332,19 +332,22 @@ func (c *channel) updateStatus(now time.Time, wakeup *alarm) {
 		if newest := c.next.newest(); newest != nil && newest.arrivalTime.After(previous.time) {
 			isDue, lastSendTime = newest.entry.PartInSegment == 0, newest.arrivalTime
 		}
-		hasChanged := previous.isDegraded != isDegraded || previous.isMoving != health.isDraining || previous.available != c.next.available
+		hasChanged := previous.isDegraded != isDegraded || previous.isIsolated != health.isIsolated ||
+			previous.isMoving != health.isDraining || previous.available != c.next.available
 		if !isDue && !hasChanged && !wakeup.isDue(lastSendTime.Add(heartbeatInterval), now) {
 			return
 		}
 	}
-	next := &status{time: now, isDegraded: isDegraded, isMoving: health.isDraining, available: c.next.available}
-	next.pushMessage = c.next.appendStatus(nil, isDegraded, now)
+	next := &status{time: now, isDegraded: isDegraded, isIsolated: health.isIsolated, isMoving: health.isDraining, available: c.next.available}
+	next.pushMessage = c.next.encodeStatus(next, now)
 	next.stateField, next.cmsdField = c.service.selectStateFields(isDegraded)
 	c.next.status, c.changed = next, httpserver.AllTopics
 }
 
-func (v *view) appendStatus(buffer []byte, isDegraded bool, now time.Time) []byte {
-	return push.Status{ServerTime: now, Degraded: isDegraded, ContentAge: v.contentAge(now), Available: v.available}.AppendTo(buffer)
+func (v *view) encodeStatus(state *status, now time.Time) []byte {
+	return push.Status{
+		ServerTime: now, Degraded: state.isDegraded, Isolated: state.isIsolated, ContentAge: v.contentAge(now), Available: v.available,
+	}.AppendTo(nil)
 }
 
 // loadPlaylist returns the playlist of track that ends at last, a slot of

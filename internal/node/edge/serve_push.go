@@ -132,7 +132,7 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 		if !e.track.IsVideo() {
 			output.SetUrgent()
 		}
-		output.Write(current.appendStatus(nil, current.status.isDegraded, now))
+		output.Write(current.encodeStatus(current.status, now))
 	} else if stream.sentStatus != current.status {
 		output.Write(current.status.pushMessage)
 	}

@@ -37,12 +37,12 @@ type view struct {
 
 // status is the state that viewers are told.
 type status struct {
-	time                 time.Time
-	isDegraded, isMoving bool
-	available            media.TrackSet
-	pushMessage          []byte
-	stateField           *httpserver.Field
-	cmsdField            *httpserver.Field
+	time                             time.Time
+	isDegraded, isIsolated, isMoving bool
+	available                        media.TrackSet
+	pushMessage                      []byte
+	stateField                       *httpserver.Field
+	cmsdField                        *httpserver.Field
 }
 
 // window has a channel's recent slots in index order. Indexes are consecutive

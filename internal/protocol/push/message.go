@@ -54,6 +54,9 @@ type Status struct {
 	ContentAge time.Duration
 	// Available has the tracks that the site can deliver now.
 	Available media.TrackSet
+	// Isolated is true while the edge reaches no regional node, so another site is
+	// likely to have what it lacks. Earlier versions omit the field.
+	Isolated bool
 }
 
 // Entry is one index entry. It precedes the parts with its index.
@@ -149,7 +152,7 @@ func appendFrame(buffer []byte, messageType Type, body []byte) []byte {
 func (s Status) AppendTo(buffer []byte) []byte {
 	body := binary.AppendUvarint(make([]byte, 0, 24), uint64(s.ServerTime.UnixMicro()))
 	body = binary.AppendUvarint(body, uint64(max(0, s.ContentAge.Milliseconds())))
-	return appendFrame(buffer, TypeStatus, append(wire.AppendBool(body, s.Degraded), byte(s.Available)))
+	return appendFrame(buffer, TypeStatus, wire.AppendBool(append(wire.AppendBool(body, s.Degraded), byte(s.Available)), s.Isolated))
 }
 
 // AppendTo implements Message.

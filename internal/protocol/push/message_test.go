@@ -14,7 +14,7 @@ import (
 )
 
 var sampleMessages = []Message{
-	Status{ServerTime: time.UnixMicro(1_799_388_740_123_456), Degraded: true, ContentAge: 1700 * time.Millisecond, Available: 0b10110},
+	Status{ServerTime: time.UnixMicro(1_799_388_740_123_456), Degraded: true, ContentAge: 1700 * time.Millisecond, Available: 0b10110, Isolated: true},
 	Entry{&media.IndexEntry{Index: 1 << 32, CaptureTime: time.UnixMicro(5), Tracks: []media.TrackEntry{{Track: media.TrackAudio, Timescale: 48000}}}},
 	Init{Track: media.TrackAudio, Version: 0xfedcba98, Codec: "mp4a.40.2", Data: []byte("moov")},
 	Part{Track: media.TrackVideo0, Index: 1<<32 + 1, Data: bytes.Repeat([]byte("mdat"), 300)},

@@ -78,6 +78,7 @@ func DecodeMessage(messageType Type, body []byte) (Message, error) {
 			ContentAge: time.Duration(reader.ReadUvarint()) * time.Millisecond,
 			Degraded:   reader.ReadBool(),
 			Available:  media.TrackSet(reader.ReadUint8()),
+			Isolated:   reader.Len() > 0 && reader.ReadBool(),
 		}
 	case TypeEntry:
 		entry := media.ReadIndexEntry(&reader)
@@ -87,7 +88,7 @@ func DecodeMessage(messageType Type, body []byte) (Message, error) {
 			Track: media.ReadTrack(&reader), Version: uint32(reader.ReadUvarint()), Codec: reader.ReadString(), Data: reader.ReadRemaining(),
 		}
 	case TypePart:
-		message = Part{Track: media.ReadTrack(&reader), Index: reader.ReadUvarint(), Data: reader.ReadRemaining()}
+		message = readPart(&reader)
 	case TypeGap:
 		message = Gap{Track: media.ReadTrack(&reader), Cause: Cause(reader.ReadUint8()), From: reader.ReadUvarint(), To: reader.ReadUvarint()}
 	case TypeMove:
@@ -99,4 +100,18 @@ func DecodeMessage(messageType Type, body []byte) (Message, error) {
 		return nil, fmt.Errorf("decode a %d-byte push message of type %d: %w", len(body), messageType, err)
 	}
 	return message, nil
+}
+
+// DecodePart decodes the body of a message of TypePart. The result aliases body.
+func DecodePart(body []byte) (Part, error) {
+	reader := wire.NewReader(body)
+	part := readPart(&reader)
+	if err := reader.Err(); err != nil {
+		return Part{}, fmt.Errorf("decode a %d-byte part message: %w", len(body), err)
+	}
+	return part, nil
+}
+
+func readPart(reader *wire.Reader) Part {
+	return Part{Track: media.ReadTrack(reader), Index: reader.ReadUvarint(), Data: reader.ReadRemaining()}
 }

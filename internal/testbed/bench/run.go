@@ -68,9 +68,9 @@ func Run(ctx context.Context, options Options) ([]*ShardResult, error) {
 			return nil, fmt.Errorf("create the channels: %w", err)
 		}
 	}
-	tuneRuntime()
 	descriptor.ReserveTable()
 	shards := divideShard(options)
+	tuneRuntime(s, shards[0])
 	if options.Start.IsZero() {
 		options.Start = time.Now().Add(s.Warmup + time.Duration(min(len(shards)-1, 2))*time.Second)
 	}

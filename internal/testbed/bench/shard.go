@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,6 +31,8 @@ const (
 	// over half of a limit of 20,000 open files for failover.
 	viewersPerProcess = 4000
 	hostsPerProcess   = 400
+	// coresPerProcess keeps viewers with costly last miles from saturating a process.
+	coresPerProcess = 2.5
 	// Above maxSharedViewers, hosts get their own processes: a pause of the
 	// viewers' process would otherwise delay the media of every viewer.
 	maxSharedViewers = 500
@@ -67,20 +70,26 @@ func divideShard(options Options) (shards []load.Shard) {
 			shards = append(shards, load.Shard{Index: whole.Index + index*whole.Count, Count: whole.Count * count, Sites: whole.Sites, Only: only})
 		}
 	}
-	appendShards(load.OnlyViewers, cmp.Or(options.ProcessCount, (viewerCount+viewersPerProcess-1)/viewersPerProcess))
+	share := max(1.0/viewersPerProcess, load.EstimateViewerCores(options.Scenario)/coresPerProcess)
+	appendShards(load.OnlyViewers, cmp.Or(options.ProcessCount, int(math.Ceil(share*float64(viewerCount)))))
 	appendShards(load.OnlyHosts, (hostCount+hostsPerProcess-1)/hostsPerProcess)
 	return shards
 }
 
-// tuneRuntime trades memory for fewer collections, during which clients run
-// late, and limits the threads that spin for work. The environment overrides both.
-func tuneRuntime() {
-	const gcPercent, maxThreadCount = 300, 8
+// tuneRuntime trades memory for fewer collections, during which clients run late.
+// It gives viewers twice the threads that they keep busy: more threads spin and
+// wake one another for each part. The environment overrides both.
+func tuneRuntime(s *scenario.Scenario, shard load.Shard) {
+	const gcPercent, minThreadCount, maxThreadCount = 300, 2, 8
+	threadCount := maxThreadCount
+	if _, viewerCount := shard.EstimateSize(s); shard.Only == load.OnlyViewers {
+		threadCount = min(max(int(math.Ceil(2*float64(viewerCount)*load.EstimateViewerCores(s))), minThreadCount), maxThreadCount)
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreadCount))
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), threadCount))
 	}
 }
 

@@ -62,6 +62,23 @@ func (s Shard) EstimateSize(sc *scenario.Scenario) (hostCount, viewerCount int) 
 	return len(listHostedChannels(sc.ListChannels(), s)), int(math.Ceil(viewers))
 }
 
+// EstimateViewerCores returns the CPU that an average viewer of sc costs its
+// generator, in cores. journal/load-generator.md has the measurements.
+func EstimateViewerCores(sc *scenario.Scenario) float64 {
+	const idealCost, emulatorCost, payloadCost, cappedPayloadCost = 220e-6, 400e-6, 500e-6, 2500e-6
+	var total, viewerCount float64
+	for index, cohort := range sc.Viewers {
+		cost, count := idealCost+payloadCost*sc.Scale.Payload, float64(sc.NewAudience(index).ViewerCount())
+		if network := cohort.Network; network.Kbps > 0 || network.Loss > 0 {
+			cost += emulatorCost + cappedPayloadCost*sc.Scale.Payload // It handles each packet.
+		} else if network.RoundTrip+network.Jitter > 0 {
+			cost += emulatorCost
+		}
+		total, viewerCount = total+cost*count, viewerCount+count
+	}
+	return total / max(viewerCount, 1)
+}
+
 func (s Shard) contains(number int, locations ...string) bool {
 	return number%s.Count == s.Index &&
 		(len(s.Sites) == 0 || slices.ContainsFunc(locations, func(name string) bool { return slices.Contains(s.Sites, name) }))
