@@ -2,18 +2,19 @@ package httpserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/sobel-market/livedge/internal/httpserver/tlssession"
 )
 
 const (
@@ -21,20 +22,16 @@ const (
 	// comes into use. A broadcast wakes one thread for each loop with waiters.
 	connectionsPerLoop = 128
 	// acceptsPerTurn bounds the work that a burst of connections puts before a busy loop.
-	acceptsPerTurn = 4
+	acceptsPerTurn = 16
 	// acceptRetryDelay follows a failure such as a lack of file descriptors.
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // server accepts connections and divides them among event loops.
 type server struct {
-	options Options
-	group   *errgroup.Group
-	// connectionCount includes the connections that are in their TLS handshake.
+	options         Options
+	group           *errgroup.Group
 	connectionCount atomic.Int64
-	// handshakeTokens limits the handshakes that compute at once, so a burst of
-	// joins leaves processors to the loops.
-	handshakeTokens chan struct{}
 
 	mutex sync.Mutex // guards loops
 	loops []*loop
@@ -47,7 +44,7 @@ func serveEventLoops(ctx context.Context, options Options, listeners []Listener)
 		options.MaxConnections = min(options.MaxConnections, int(limit.Cur-min(limit.Cur/4, 1024)))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	s := &server{options: options, group: group, handshakeTokens: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	s := &server{options: options, group: group}
 	for _, listener := range listeners {
 		group.Go(func() error { return s.acceptConnections(ctx, listener) })
 	}
@@ -71,9 +68,13 @@ func (s *server) acceptConnections(ctx context.Context, listener Listener) error
 	if err != nil {
 		return err
 	}
-	tlsConfig := listener.TLS.Clone()
-	if tlsConfig != nil {
-		tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{"h2", "http/1.1"}, true
+	// Accepted sockets inherit the options.
+	if err := rawListener.Control(func(descriptor uintptr) { configureSocket(int(descriptor)) }); err != nil {
+		return err
+	}
+	var tlsConfig *tlssession.Config
+	if listener.TLS != nil {
+		tlsConfig = tlssession.NewConfig(listener.TLS, http2.NextProtoTLS, "http/1.1")
 	}
 	for count := 1; ctx.Err() == nil; count++ {
 		if count%acceptsPerTurn == 0 {
@@ -82,7 +83,7 @@ func (s *server) acceptConnections(ctx context.Context, listener Listener) error
 		var descriptor int
 		var acceptErr error
 		err := rawListener.Read(func(listenerDescriptor uintptr) bool {
-			descriptor, _, acceptErr = unix.Accept4(int(listenerDescriptor), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+			descriptor, acceptErr = acceptSocket(int(listenerDescriptor))
 			return !errors.Is(acceptErr, unix.EAGAIN)
 		})
 		switch {
@@ -99,50 +100,21 @@ func (s *server) acceptConnections(ctx context.Context, listener Listener) error
 	return nil
 }
 
-func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig *tls.Config) {
+func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig *tlssession.Config) {
 	if s.connectionCount.Add(1) > int64(s.options.MaxConnections) {
 		s.closeSocket(descriptor)
 		return
 	}
-	configureSocket(descriptor)
 	accepted := &connection{descriptor: descriptor}
-	if tlsConfig == nil {
-		s.assignConnection(ctx, accepted)
-		return
+	if tlsConfig != nil {
+		accepted.tls = tlssession.NewSession(tlsConfig)
 	}
-	s.group.Go(func() error {
-		if err := s.performHandshake(ctx, accepted, tlsConfig); err != nil {
-			s.connectionCount.Add(-1)
-			s.options.Logger.Debug("TLS handshake failed", "error", err)
-		} else {
-			s.assignConnection(ctx, accepted)
-		}
-		return nil
-	})
+	s.assignConnection(ctx, accepted)
 }
 
 func (s *server) closeSocket(descriptor int) {
-	_ = unix.Close(descriptor)
+	closeDescriptor(descriptor)
 	s.connectionCount.Add(-1)
-}
-
-// performHandshake sets accepted.tls, or closes the socket. Go's poller watches
-// the socket during the handshake, and the loop gets a duplicate descriptor.
-func (s *server) performHandshake(ctx context.Context, accepted *connection, config *tls.Config) error {
-	file := os.NewFile(uintptr(accepted.descriptor), "viewer")
-	defer file.Close()
-	if err := file.SetDeadline(time.Now().Add(s.options.HeaderTimeout)); err != nil {
-		return err
-	}
-	defer context.AfterFunc(ctx, func() { _ = file.SetDeadline(time.Unix(1, 0)) })()
-	accepted.tlsSocket = &tlsSocket{connection: accepted, file: file, tokens: s.handshakeTokens}
-	accepted.tls = tls.Server(accepted.tlsSocket, config)
-	err := accepted.tls.Handshake()
-	accepted.tlsSocket.releaseToken()
-	if accepted.tlsSocket.file = nil; err == nil {
-		accepted.descriptor, err = unix.FcntlInt(uintptr(accepted.descriptor), unix.F_DUPFD_CLOEXEC, 0)
-	}
-	return err
 }
 
 // assignConnection passes accepted to the least loaded of the loops in use.

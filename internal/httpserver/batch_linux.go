@@ -1,6 +1,10 @@
 package httpserver
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/sobel-market/livedge/internal/httpserver/tlssession"
+)
 
 const (
 	// maxBatchBytes is the body bytes in one write. It also bounds the ciphertext
@@ -24,6 +28,8 @@ type batch struct {
 	room int
 	// isContiguous copies every chunk, because TLS encrypts from one buffer.
 	isContiguous bool
+	// spare alternates with scratch as the buffer of the ciphertext.
+	spare []byte
 }
 
 func (b *batch) reset(room int, isContiguous bool) {
@@ -40,6 +46,13 @@ func (b *batch) appendShared(chunk []byte) {
 	}
 	b.seal()
 	b.chunks, b.isShared = append(b.chunks, chunk), append(b.isShared, true)
+}
+
+// encrypt replaces the content of a contiguous batch with the output of session.
+func (b *batch) encrypt(session *tlssession.Session) error {
+	ciphertext, err := session.Seal(b.spare[:0], b.scratch)
+	b.scratch, b.spare = ciphertext, b.scratch
+	return err
 }
 
 // seal brings chunks up to date.

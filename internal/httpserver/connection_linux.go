@@ -2,11 +2,13 @@ package httpserver
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
+	"io"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sobel-market/livedge/internal/httpserver/tlssession"
 )
 
 const (
@@ -47,13 +49,14 @@ type connection struct {
 	// next links the loop's queue.
 	next     *connection
 	protocol protocol
-	// tls and tlsSocket are nil on a plain connection.
-	tls        *tls.Conn
-	tlsSocket  *tlsSocket
+	// tls is nil on a plain connection.
+	tls        *tlssession.Session
 	descriptor int
 	key        int32
 
 	isQueued, isClosed bool
+	// Until isAdmitted, input waits in the loop's joining list. isJoining is true while it does.
+	isAdmitted, isJoining bool
 	// isBlocked is true from a short write until the socket is writable again.
 	isBlocked bool
 	// isClosing discards input, and ends the output once the protocol has no
@@ -73,16 +76,8 @@ type connection struct {
 
 func (c *connection) open(loop *loop) {
 	c.loop, c.batchBytes, c.idleDeadline = loop, maxBatchBytes, loop.now.Add(loop.server.options.HeaderTimeout)
-	if c.tls != nil && c.tls.ConnectionState().NegotiatedProtocol == "h2" {
-		c.protocol = newHTTP2(c)
-	} else {
-		c.protocol = newHTTP1(c)
-	}
-	if c.watchSocket(unix.EPOLL_CTL_ADD); c.tls != nil && !c.isClosed {
-		// The handshake may have read the first request.
-		c.decrypt(nil)
-		loop.enqueue(c)
-	}
+	c.protocol = newHTTP1(c)
+	c.watchSocket(unix.EPOLL_CTL_ADD)
 }
 
 // watchSocket also makes epoll report the socket's current state as an event.
@@ -100,6 +95,9 @@ func (c *connection) close() {
 	}
 	c.isClosed = true
 	c.protocol.finishStreams()
+	if c.tls != nil {
+		c.tls.Close()
+	}
 	// A child process between fork and exec may hold the socket open, and with it the registration.
 	_ = unix.EpollCtl(c.loop.epollDescriptor, unix.EPOLL_CTL_DEL, c.descriptor, nil)
 	c.loop.server.closeSocket(c.descriptor)
@@ -124,9 +122,23 @@ func (c *connection) handleEvents(events uint32) {
 		c.isBlocked = false
 		c.loop.enqueue(c)
 	}
-	if events&(unix.EPOLLIN|closeEvents) != 0 {
-		c.receive(events&closeEvents != 0)
+	isEnding := events&closeEvents != 0
+	switch {
+	case events&unix.EPOLLIN == 0 && !isEnding:
+	case c.isAdmitted:
+		c.receive(isEnding)
+	case isEnding && c.tls != nil:
+		c.close()
+	case !c.isJoining:
+		c.isJoining, c.loop.joining = true, append(c.loop.joining, c)
 	}
+}
+
+// admit handles the input of a new connection. The end of the stream may have
+// arrived while it waited.
+func (c *connection) admit() {
+	c.receive(true)
+	c.isJoining, c.isAdmitted = false, c.tls == nil || c.tls.HasAnswered()
 }
 
 // receive reads until the socket is empty. A short read shows that, unless the
@@ -161,22 +173,19 @@ func (c *connection) handleEndOfInput() {
 }
 
 func (c *connection) decrypt(ciphertext []byte) {
-	c.tlsSocket.input = ciphertext
-	for !c.isClosed {
-		count, err := c.tls.Read(c.loop.plaintext[:])
-		if c.deliver(c.loop.plaintext[:count]); err == nil {
-			continue
+	if err := c.tls.Receive(ciphertext, c.deliver); err != nil {
+		if !errors.Is(err, io.EOF) {
+			c.loop.server.options.Logger.Debug("TLS failed", "error", err)
 		}
-		if !errors.Is(err, errWouldBlock) {
-			c.handleEndOfInput()
-		}
-		break
+		c.handleEndOfInput()
 	}
-	c.tlsSocket.input = nil
 }
 
 // deliver passes the buffered input and data to the protocol, and buffers the rest.
 func (c *connection) deliver(data []byte) {
+	if c.isClosed {
+		return
+	}
 	isBuffered := len(c.input) > 0
 	if isBuffered {
 		data = append(c.input, data...)
@@ -218,12 +227,12 @@ func (c *connection) flush() {
 	batch := &c.loop.batch
 	batch.reset(c.batchBytes, c.tls != nil)
 	hasMore := c.protocol.produce(batch)
-	if batch.seal(); len(batch.chunks) > 0 && !c.isClosed {
-		c.sendBatch(batch)
-	}
+	c.sendBatch(batch)
 	if !hasMore && c.isClosing && !c.isClosed {
 		if c.tls != nil {
-			_ = c.tls.CloseWrite() // It adds close_notify to the backlog.
+			c.tls.EndOutput()
+			batch.reset(c.batchBytes, true)
+			c.sendBatch(batch)
 		}
 		c.isLingering, c.idleDeadline, hasMore = true, c.loop.now.Add(lingerTimeout), true
 		c.protocol.finishStreams()
@@ -234,13 +243,11 @@ func (c *connection) flush() {
 }
 
 func (c *connection) sendBatch(batch *batch) {
-	if c.tls != nil {
-		c.loop.ciphertext, c.tlsSocket.output = c.loop.ciphertext[:0], &c.loop.ciphertext
-		_, err := c.tls.Write(batch.scratch)
-		if c.tlsSocket.output, batch.chunks[0] = nil, c.loop.ciphertext; err != nil {
-			c.close()
-			return
-		}
+	if c.tls != nil && batch.encrypt(c.tls) != nil {
+		c.close()
+	}
+	if batch.seal(); len(batch.chunks) == 0 || c.isClosed {
+		return
 	}
 	if unsent := c.send(batch.chunks); len(unsent) > 0 {
 		c.backlog = batch.retain(unsent)
@@ -271,13 +278,7 @@ func (c *connection) send(chunks [][]byte) [][]byte {
 	return nil
 }
 
-func (c *connection) measureRoundTrip() time.Duration {
-	info, err := unix.GetsockoptTCPInfo(c.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(info.Rtt) * time.Microsecond
-}
+func (c *connection) measureRoundTrip() time.Duration { return readRoundTrip(c.descriptor) }
 
 // markIdle starts the idle timeout.
 func (c *connection) markIdle() { c.idleDeadline = c.loop.now.Add(c.loop.server.options.IdleTimeout) }

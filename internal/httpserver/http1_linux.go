@@ -37,7 +37,7 @@ func (p *http1Protocol) consume(input []byte) int {
 	if input[0] == '\r' || input[0] == '\n' {
 		return 1
 	}
-	if connection.tls == nil && p.stream.exchange == nil && bytes.HasPrefix(input, []byte(http2.ClientPreface[:4])) {
+	if p.stream.exchange == nil && selectsHTTP2(connection, input) {
 		connection.protocol = newHTTP2(connection)
 		return connection.protocol.consume(input)
 	}
@@ -51,6 +51,15 @@ func (p *http1Protocol) consume(input []byte) int {
 		p.stream.start(&connection.loop.request.Request)
 	}
 	return size
+}
+
+// selectsHTTP2 reports whether a connection whose first input is input uses
+// HTTP/2, by ALPN or by prior knowledge (RFC 9113 §3.2, §3.3).
+func selectsHTTP2(connection *connection, input []byte) bool {
+	if connection.tls != nil {
+		return connection.tls.Protocol() == http2.NextProtoTLS
+	}
+	return bytes.HasPrefix(input, []byte(http2.ClientPreface[:4]))
 }
 
 // cutLine returns the first line without its terminator.

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -42,22 +41,23 @@ type loop struct {
 	freeKeys    []int32
 	// first and last delimit the queue of connections that may have output.
 	first, last *connection
-	waitLists   map[*Signal]*waitList
+	// joining has the new connections with input, oldest first.
+	joining   []*connection
+	waitLists map[*Signal]*waitList
 
 	// now and dateField are updated once per round.
 	now       time.Time
 	dateField *Field
 
 	// The buffers below are shared by all connections.
-	events              [2 * roundSize]unix.EpollEvent
-	vectors             [maxBatchChunks]unix.Iovec
-	received, plaintext [receiveBytesLimit]byte
-	ciphertext          []byte
-	headerBlock         []byte
-	batch               batch
-	request             requestBuilder
-	output              Output
-	signalled           []*waitList
+	events      [2 * roundSize]unix.EpollEvent
+	vectors     [maxBatchChunks]unix.Iovec
+	received    [receiveBytesLimit]byte
+	headerBlock []byte
+	batch       batch
+	request     requestBuilder
+	output      Output
+	signalled   []*waitList
 }
 
 // mailbox carries work from other goroutines to a loop.
@@ -72,12 +72,9 @@ type mailbox struct {
 // wake must precede an addition. A mailbox that has content is already signalled.
 func (m *mailbox) wake() {
 	if !m.isClosed && len(m.connections)+len(m.signalled) == 0 {
-		// The eventfd is edge-triggered and never read, so any small increment serves.
-		_, _ = unix.Write(m.eventfd, eventfdIncrement)
+		signalEventfd(m.eventfd)
 	}
 }
-
-var eventfdIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 
 func newLoop(server *server) (*loop, error) {
 	epollDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -164,17 +161,34 @@ func (l *loop) runRound() bool {
 	if hasMail {
 		l.readMailbox()
 	}
+	l.admitConnection()
 	for range roundSize {
 		served := l.first
 		if served == nil {
-			return eventCount == len(l.events)
+			break
 		}
 		l.first, served.next, served.isQueued = served.next, nil, false
 		served.flush()
 	}
+	if l.first == nil && len(l.joining) == 0 {
+		return eventCount == len(l.events)
+	}
 	// The goroutines that bring media may be waiting for this processor.
 	runtime.Gosched()
 	return true
+}
+
+// admitConnection reads the first input of one new connection, which costs a TLS
+// handshake or the media of a join. Doing so once a round gives joins all the
+// time that is left over, and about a tenth of a saturated loop.
+func (l *loop) admitConnection() {
+	for len(l.joining) > 0 {
+		admitted := l.joining[0]
+		if l.joining[0], l.joining = nil, l.joining[1:]; !admitted.isClosed {
+			admitted.admit()
+			return
+		}
+	}
 }
 
 func (l *loop) updateTime() {

@@ -29,8 +29,8 @@ type Listener struct {
 type Options struct {
 	NewExchange func() Exchange
 	Logger      *slog.Logger
-	// HeaderTimeout limits a TLS handshake and the arrival of a connection's
-	// first request. The default is 10 s.
+	// HeaderTimeout limits the time from a connection's start until its first
+	// request, the TLS handshake included. The default is 10 s.
 	HeaderTimeout time.Duration
 	// IdleTimeout closes a connection with no request in progress. The default is 60 s.
 	IdleTimeout time.Duration

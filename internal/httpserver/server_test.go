@@ -101,10 +101,14 @@ func (e *testExchange) Poll(output *Output) {
 }
 
 func startTestServer(t testing.TB, options Options) *testServer {
+	return startWrappedServer(t, options, func(exchange Exchange) Exchange { return exchange })
+}
+
+func startWrappedServer(t testing.TB, options Options, wrap func(Exchange) Exchange) *testServer {
 	certificates := httptest.NewTLSServer(nil)
 	certificates.Close()
 	server := &testServer{clientTLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig}
-	options.NewExchange = func() Exchange { return &testExchange{server: server} }
+	options.NewExchange = func() Exchange { return wrap(&testExchange{server: server}) }
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	encrypted, err := net.Listen("tcp", "127.0.0.1:0")

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,7 +29,36 @@ func configureConnection(connection net.Conn) {
 
 // The following calls never block, so they bypass the scheduler's bookkeeping
 // and a signal never interrupts them. Unlike read and writev, the socket calls
-// skip the file system layer.
+// skip the file system layer. That bookkeeping includes waking the runtime's
+// monitor thread, which then polls every 20 µs.
+
+func acceptSocket(listener int) (int, error) {
+	descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(descriptor), nil
+}
+
+// closeDescriptor requires a socket without a positive linger time.
+func closeDescriptor(descriptor int) {
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
+}
+
+// signalEventfd adds 1 to an eventfd that is edge-triggered and never read.
+func signalEventfd(descriptor int) {
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+}
+
+// readRoundTrip returns the kernel's smoothed round-trip time, or 0 if it is unknown.
+func readRoundTrip(descriptor int) time.Duration {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return time.Duration(info.Rtt) * time.Microsecond
+}
 
 func receiveBytes(descriptor int, buffer []byte) (int, syscall.Errno) {
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor),
