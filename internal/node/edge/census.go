@@ -74,6 +74,8 @@ func (c *channel) takeCensus() (census channelCensus) {
 		if newest != nil && newest.formats[track] != nil {
 			census.egressBitsPerSecond += int64(pushReceivers[track]+hlsReceivers[track]) * int64(newest.formats[track].bitrate)
 		}
+		// A viewer that requests video and gets only gaps plays audio alone.
+		pushReceivers[track] = max(pushReceivers[track]-int(c.usage.starvedResponses[track].Load()), 0)
 	}
 	census.pushViewers, census.hlsViewers = newViewerCounts(pushReceivers), newViewerCounts(hlsReceivers)
 	census.playerBuffer, census.roundTrip = c.usage.playerBuffer.takeMean(), c.usage.roundTrip.takeMean()

@@ -55,6 +55,8 @@ type usage struct {
 	// pushResponses counts open responses by each track that they carry.
 	// TrackIndex counts all of them.
 	pushResponses [media.TrackCount]atomic.Int32
+	// starvedResponses counts those of pushResponses whose latest video part was omitted.
+	starvedResponses [media.TrackCount]atomic.Int32
 	// servedParts counts parts served over LL-HLS since the last census.
 	servedParts [media.TrackCount]atomic.Int32
 	// playerBuffer comes from CMCD, and roundTrip from the sockets of joins.

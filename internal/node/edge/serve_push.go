@@ -33,6 +33,8 @@ type pushStream struct {
 	// nextEntry and nextVideo are valid.
 	hasStarted, isPositioned      bool
 	hasSentMove, hasSentLastEntry bool
+	// isStarved is true while the response counts in usage.starvedResponses.
+	isStarved bool
 	// gapCause is set while video waits for a keyframe.
 	gapCause             push.Cause
 	nextEntry, nextVideo uint64
@@ -61,12 +63,25 @@ func (e *exchange) startPush(query []byte) *failure {
 }
 
 func (e *exchange) countPushResponse(change int32) {
+	e.setStarved(false)
 	for track := range e.push.request.Tracks.With(media.TrackIndex).All() {
 		e.channel.usage.pushResponses[track].Add(change)
 	}
 	e.service.pushResponses.Add(int64(change))
 	if e.push.request.Tracks.Contains(media.TrackAudio) {
 		e.service.pushViewers.Add(int64(change))
+	}
+}
+
+// setStarved records whether the latest video part of the response was omitted.
+func (e *exchange) setStarved(isStarved bool) {
+	if isStarved == e.push.isStarved {
+		return
+	}
+	if e.push.isStarved = isStarved; isStarved {
+		e.channel.usage.starvedResponses[e.track].Add(1)
+	} else {
+		e.channel.usage.starvedResponses[e.track].Add(-1)
 	}
 }
 
@@ -240,6 +255,7 @@ func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time
 		default:
 			writePart(output, part, slot.formats[e.track], &stream.videoInit)
 			stream.nextVideo, stream.gapCause = stream.nextVideo+1, 0
+			e.setStarved(false)
 		}
 	}
 	return false
@@ -248,6 +264,8 @@ func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time
 func (e *exchange) omitVideo(output *httpserver.Output, end uint64, cause push.Cause) {
 	e.writeGap(output, push.Gap{Track: e.track, From: e.push.nextVideo, To: end, Cause: cause})
 	e.push.nextVideo, e.push.gapCause = end, cause
+	// A response that waits for its first keyframe is a join or a switch, not a loss of video.
+	e.setStarved(cause != push.CauseKeyframe)
 }
 
 // selectVideo returns the part to send for slot, or the cause for omitting it,

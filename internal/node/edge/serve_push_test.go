@@ -192,3 +192,28 @@ func TestViewersAreCountedByRung(t *testing.T) {
 	}
 	f.waitUntil("the responses end", func() bool { return f.service.pushResponses.Load() == 0 })
 }
+
+func TestViewerWhoseVideoIsOmittedCountsAsAudioOnly(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	waitForRung := func(track media.Track) {
+		var expected [media.TrackCount]int
+		expected[track] = 1
+		f.waitUntil("the viewer counts under "+track.String(), func() bool {
+			var report plan.Report
+			f.service.takeCensus(f.service.now())
+			f.service.fillReport(&report)
+			return report.Channel(testChannel).Viewers == expected
+		})
+	}
+	f.putParts(3)
+	f.openPush("push?tracks=audio,v0&from=%d", media.FirstIndex(1)+2)
+	waitForRung(topTrack)
+
+	absent := f.timeline.Next()
+	absent.Tracks[1].Present = false
+	f.putEntry(absent)
+	waitForRung(media.TrackAudio)
+
+	f.putParts(2)
+	waitForRung(topTrack)
+}
