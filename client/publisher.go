@@ -127,6 +127,9 @@ type Publisher struct {
 	links          []*nodeLink
 	// active is the link to the origin, or nil.
 	active *nodeLink
+	// term is that of the latest Start, and is zero before the first.
+	term                 publish.Term
+	hasChangedGeneration bool
 	// originHeardAt is when an origin was last heard, or is first expected.
 	originHeardAt time.Time
 	replicaURLs   []string

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -135,11 +136,12 @@ func (p *Publisher) handleRoute(link *nodeLink, route publish.Route) {
 }
 
 // selectOrigin makes the origin with the latest term active, and restarts
-// sending from the oldest unacknowledged frames if that is a change.
+// sending from the oldest unacknowledged frames if that is a change. It never
+// returns to an earlier generation, which cannot know what a later one has saved.
 func (p *Publisher) selectOrigin() {
 	var origin *nodeLink
 	for _, link := range p.links {
-		if link.route.IsOrigin && (origin == nil || link.route.Term.After(origin.route.Term)) {
+		if link.route.IsOrigin && link.route.Term.Generation >= p.term.Generation && (origin == nil || link.route.Term.After(origin.route.Term)) {
 			origin = link
 		}
 	}
@@ -154,6 +156,10 @@ func (p *Publisher) selectOrigin() {
 	start := publish.Start{Term: origin.route.Term, Session: p.session}
 	for track := range p.backlog.tracks {
 		start.FirstUnacknowledged[track] = p.backlog.tracks[track].first
+	}
+	p.hasChangedGeneration = p.hasChangedGeneration || p.term != (publish.Term{}) && p.term.Generation != start.Term.Generation
+	if p.term = start.Term; p.hasChangedGeneration {
+		start.FirstUnacknowledged[media.TrackIndex] = 1
 	}
 	origin.control, origin.video = controlSender{}, videoSender{stream: uint64(time.Since(p.startTime))}
 	origin.window, origin.reportedStandbys = newVideoWindow(origin.window.sent, time.Since(p.startTime)), nil

@@ -162,3 +162,24 @@ func TestSilentVideoLaneIsDetectedUnlessTheUplinkHasAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestPublisherNeverReturnsToAnEarlierGeneration(t *testing.T) {
+	newLink := func(generation uint32) *nodeLink {
+		return &nodeLink{linkState: linkState{connection: &linkConnection{}, route: publish.Route{IsOrigin: true, Term: publish.Term{Generation: generation, Epoch: 1}}}}
+	}
+	isResumed := func(link *nodeLink) bool {
+		message, err := publish.NewReader(bytes.NewReader(link.connection.queues[publish.LaneControl])).Read()
+		require.NoError(t, err)
+		return message.(publish.Start).IsResumed()
+	}
+	earlier, later := newLink(1), newLink(2)
+	publisher := &Publisher{session: 1, links: []*nodeLink{earlier}}
+	publisher.selectOrigin()
+	assert.False(t, isResumed(earlier))
+	publisher.links = append(publisher.links, later)
+	publisher.selectOrigin()
+	assert.True(t, isResumed(later))
+	later.route.IsOrigin = false
+	publisher.selectOrigin()
+	assert.Nil(t, publisher.active)
+}

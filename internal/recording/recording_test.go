@@ -78,8 +78,14 @@ func (s *memoryStore) ScanIndex(_ context.Context, _ string, from, to time.Time)
 	}
 }
 
-// exportVideo returns the host's frame index of each video sample, or -1 for the slate.
+// exportVideo returns the video of exportFrames.
 func exportVideo(t *testing.T, store Store, selection Range) (frameIndexes []int, manifest *Manifest) {
+	indexes, manifest := exportFrames(t, store, selection)
+	return indexes[0], manifest
+}
+
+// exportFrames returns the host's frame index of each video and each audio sample, or -1 for filler.
+func exportFrames(t *testing.T, store Store, selection Range) (frameIndexes [2][]int, manifest *Manifest) {
 	export, err := Plan(t.Context(), store, selection)
 	require.NoError(t, err)
 	var file bytes.Buffer
@@ -89,15 +95,17 @@ func exportVideo(t *testing.T, store Store, selection Range) (frameIndexes []int
 	var parts fmp4.Parts
 	require.NoError(t, parts.Unmarshal(file.Bytes()))
 	for _, part := range parts {
-		if track := part.Tracks[0]; track.ID == 1 {
-			require.InDelta(t, len(frameIndexes)*3000, track.BaseTime, 1)
-			for _, sample := range track.Samples {
-				index := -1
-				if stamp, found := synthetic.ReadVideoStamp(sample.Payload); found {
-					index = int(stamp.Index)
-				}
-				frameIndexes = append(frameIndexes, index)
+		track, readStamp := part.Tracks[0], synthetic.ReadAudioStamp
+		if track.ID == 1 {
+			readStamp = synthetic.ReadVideoStamp
+			require.InDelta(t, len(frameIndexes[0])*3000, track.BaseTime, 1)
+		}
+		for _, sample := range track.Samples {
+			index := -1
+			if stamp, found := readStamp(sample.Payload); found {
+				index = int(stamp.Index)
 			}
+			frameIndexes[track.ID-1] = append(frameIndexes[track.ID-1], index)
 		}
 	}
 	return frameIndexes, manifest

@@ -17,6 +17,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media/filler"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // readBatchSize is the number of entries whose parts are read concurrently,
@@ -29,8 +30,11 @@ type fileWriter struct {
 	tracks   []*trackWriter
 	buffer   []byte
 	// shift maps the channel's timeline to the file's.
-	shift         time.Duration
-	previous      *media.IndexEntry
+	shift    time.Duration
+	previous *media.IndexRecord
+	// resentFrom has, for each generation whose end the next one repeats, the
+	// position on its timeline from which it does.
+	resentFrom    map[uint32]time.Duration
 	fragmentCount uint32
 }
 
@@ -40,6 +44,10 @@ type trackWriter struct {
 	timescale uint32
 	// minTicks is the earliest decode time of the next frame.
 	minTicks int64
+	// endTicks is the end of the last frame in the file. frameEnd is the host's
+	// number after that frame, or 0 if it is unknown.
+	endTicks int64
+	frameEnd uint64
 	// reorderTicks is the composition offset of the last keyframe. Filler takes it
 	// over, so that presentation times do not go backward after B-frames.
 	reorderTicks int64
@@ -47,13 +55,14 @@ type trackWriter struct {
 	isDecodable bool
 	// openGap is 1 + the index in Manifest.Gaps of the gap that the previous part was in.
 	openGap int
+	overlap
 }
 
 // Write writes the file to output. Filler replaces parts that are not saved.
 // The same saved parts always give the same bytes.
 func (e *Export) Write(ctx context.Context, output io.Writer) (*Manifest, error) {
 	first, last := &e.records[0].Entry, &e.records[len(e.records)-1].Entry
-	writer := &fileWriter{shift: -getEarliestStart(first), manifest: Manifest{
+	writer := &fileWriter{shift: -getEarliestStart(first), resentFrom: findResentRanges(e.records), manifest: Manifest{
 		Channel: e.selection.Channel, From: first.CaptureTime.UTC(), To: getEndTime(last).UTC(),
 		Events: []Event{}, Gaps: []Gap{}, Parts: []Part{},
 	}}
@@ -74,7 +83,7 @@ func (e *Export) Write(ctx context.Context, output io.Writer) (*Manifest, error)
 			return nil, err
 		}
 		for index, record := range records {
-			if err := writer.appendEntry(&record.Entry, payloads[index]); err != nil {
+			if err := writer.appendEntry(record, payloads[index]); err != nil {
 				return nil, fmt.Errorf("export part %d: %w", record.Entry.Index, err)
 			}
 		}
@@ -120,21 +129,33 @@ func getEarliestStart(entry *media.IndexEntry) time.Duration {
 	return start
 }
 
-func (w *fileWriter) appendEntry(entry *media.IndexEntry, payloads [2][]byte) error {
-	previous := w.previous
-	w.previous = entry
-	if previous != nil && (previous.EndOfShow || entry.Index != previous.Index+1) {
-		w.shift += previous.End() - entry.Start
-		// A new generation can start with media that the previous one also has.
-		resumedAt := slices.MaxFunc([]time.Time{getEndTime(previous), entry.CaptureTime}, time.Time.Compare)
+// joinTimelines makes the file continue with next, which does not follow previous on one timeline.
+func (w *fileWriter) joinTimelines(previous, next *media.IndexRecord) {
+	if position, found := findResentPosition(previous, next); found {
+		w.shift += position - next.Entry.Start
 		for _, track := range w.tracks {
-			track.isDecodable, track.openGap = false, 0
-			w.manifest.Gaps = append(w.manifest.Gaps, Gap{
-				Track: track.config.Track, From: getEndTime(previous).UTC(), To: resumedAt.UTC(),
-				Offset: (entry.Start + w.shift).Seconds(), Cause: CauseOffAir,
-			})
+			track.overlap = overlap{isRepeating: true}
 		}
+		return
 	}
+	w.shift += previous.Entry.End() - next.Entry.Start
+	endedAt := getEndTime(&previous.Entry)
+	// A second publisher's first frames may have been captured before the first one's last.
+	resumedAt := slices.MaxFunc([]time.Time{endedAt, next.Entry.CaptureTime}, time.Time.Compare)
+	for _, track := range w.tracks {
+		track.isDecodable, track.openGap, track.overlap = false, 0, overlap{}
+		w.manifest.Gaps = append(w.manifest.Gaps, Gap{
+			Track: track.config.Track, From: endedAt.UTC(), To: resumedAt.UTC(), Offset: (next.Entry.Start + w.shift).Seconds(), Cause: CauseOffAir,
+		})
+	}
+}
+
+func (w *fileWriter) appendEntry(record *media.IndexRecord, payloads [2][]byte) error {
+	entry := &record.Entry
+	if previous := w.previous; previous != nil && (previous.Entry.EndOfShow || entry.Index != previous.Entry.Index+1) {
+		w.joinTimelines(previous, record)
+	}
+	w.previous = record
 	for _, event := range entry.Events {
 		offset := event.Time + w.shift
 		exported := Event{ID: event.ID, Type: event.Type, Time: entry.CaptureTime.Add(event.Time - entry.Start).UTC(), Offset: offset.Seconds(), Data: event.Data}
@@ -146,14 +167,15 @@ func (w *fileWriter) appendEntry(entry *media.IndexEntry, payloads [2][]byte) er
 		w.buffer = fmp4.AppendEvent(w.buffer, uint32(len(w.manifest.Events)), uint64(offset.Milliseconds()), "", message)
 	}
 	for index, track := range w.tracks {
-		if err := w.appendPart(entry, track, payloads[index]); err != nil {
+		if err := w.appendOrDeferPart(record, track, payloads[index]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *fileWriter) appendPart(entry *media.IndexEntry, track *trackWriter, payload []byte) error {
+func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, payload []byte) error {
+	entry := &record.Entry
 	frames, err := media.DecodeFrames(nil, payload)
 	if err != nil {
 		return err
@@ -167,9 +189,15 @@ func (w *fileWriter) appendPart(entry *media.IndexEntry, track *trackWriter, pay
 		w.manifest.Parts = append(w.manifest.Parts, Part{
 			Track: track.config.Track, Index: entry.Index, Time: entry.CaptureTime.UTC(), Offset: offset, SHA256: hex.EncodeToString(checksum[:]),
 		})
-		for !track.isDecodable && len(frames) > 0 && !frames[0].Keyframe {
-			frames, cause = frames[1:], CauseNoKeyframe
+	}
+	shiftTicks := media.DurationToTicks(w.shift, track.timescale)
+	if track.isRepeating {
+		if frames = track.dropRepeatedFrames(record, frames, shiftTicks); track.isRepeating {
+			return nil
 		}
+	}
+	for !track.isDecodable && len(frames) > 0 && !frames[0].Keyframe {
+		frames, cause = frames[1:], CauseNoKeyframe
 	}
 	if track.isDecodable = len(frames) > 0; track.isDecodable {
 		if track.openGap = 0; frames[0].Keyframe {
@@ -191,8 +219,11 @@ func (w *fileWriter) appendPart(entry *media.IndexEntry, track *trackWriter, pay
 	if len(frames) == 0 {
 		return nil
 	}
+	last := &frames[len(frames)-1]
+	track.endTicks = last.DecodeTime + last.Duration + shiftTicks
+	track.frameEnd = timeline.FindFrameEnd(record, track.config.Track)
 	// A fragment stores only its first decode time, which must not go backward.
-	frames[0].DecodeTime = max(frames[0].DecodeTime+media.DurationToTicks(w.shift, track.timescale), track.minTicks)
+	frames[0].DecodeTime = max(frames[0].DecodeTime+shiftTicks, track.minTicks)
 	track.minTicks = frames[0].DecodeTime + 1
 	for _, frame := range frames[:len(frames)-1] {
 		track.minTicks += frame.Duration

@@ -76,6 +76,9 @@ type Cutter struct {
 	events  []queuedEvent
 	// session is nil until a host connects or the tail names one.
 	session *session
+	// resumedAt is when a session of an earlier generation arrived in this one, or
+	// zero. Viewers may have seen any frame that was captured before it.
+	resumedAt time.Time
 
 	// progressAt is when the host last sent a frame near the end of the
 	// timeline, and progressPosition is how far its frames reached then.
@@ -123,6 +126,9 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 			c.flush(now, false)
 		}
 		c.session = &session{id: start.Session, startedAt: now}
+	}
+	if c.last == nil && start.IsResumed() {
+		c.resumedAt = now
 	}
 	for _, saved := range c.session.savedSlots {
 		if saved.end() > start.FirstUnacknowledged[saved.track] {

@@ -47,6 +47,9 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 		}
 		entry.Tracks = append(entry.Tracks, trackEntry)
 	}
+	if entry.CaptureTime.Before(c.resumedAt) {
+		hideFromViewers(entry)
+	}
 	entry.EndOfShow = next.endsShow && (c.session == nil || !c.session.hasPendingFrames())
 	c.placeInSegment(entry, layout)
 	c.attachEvents(entry)
@@ -65,6 +68,14 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 				c.saveCompleteSlots(input)
 			}
 		}
+	}
+}
+
+// hideFromViewers makes entry a hold entry. Its media is still saved, for the recording.
+func hideFromViewers(entry *media.IndexEntry) {
+	entry.Hold = true
+	for position := range entry.Tracks {
+		entry.Tracks[position].Present, entry.Tracks[position].Keyframe = false, false
 	}
 }
 

@@ -78,7 +78,7 @@ func (s *simulation) checkFrames() (summary result) {
 		entry := &record.Entry
 		for _, track := range entry.Tracks {
 			payload := s.payloads[media.PartKey{Channel: "ch0", Track: track.Track, Index: entry.Index}]
-			if track.Track == media.TrackAudio && track.Present {
+			if track.Track == media.TrackAudio && (track.Present || len(record.Audio) > 0) {
 				s.failUnless(payload == nil, entry, "audio is in both the record and the slot")
 				payload = record.Audio
 			}

@@ -54,10 +54,35 @@ func decodeOriginState(record *media.IndexRecord) (originState, error) {
 	return state, nil
 }
 
+// FindHostTime returns the session that record belongs to, and the decode time
+// of its host at the entry's start. The session is 0 if the entry has no such time.
+func FindHostTime(record *media.IndexRecord) (session uint64, decodeTime time.Duration) {
+	state, err := decodeOriginState(record)
+	if err != nil || !state.isAnchored {
+		return 0, 0
+	}
+	return state.session, record.Entry.Start - state.offset
+}
+
+// FindFrameEnd returns the number after the host's last frame in the part of
+// track, or 0 if record does not name the frames, which then arrived late.
+func FindFrameEnd(record *media.IndexRecord, track media.Track) uint64 {
+	state, _ := decodeOriginState(record)
+	for position, frames := range state.ranges {
+		if record.Entry.Tracks[position].Track == track && frames.count > 0 {
+			return frames.end()
+		}
+	}
+	return 0
+}
+
 // recoverTail restores the timeline and the last session's slots, so that the
 // host's resent frames continue them as they would have on the earlier origin.
 func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 	c.heardAt = findWriteTime(&tail[0].Entry)
+	if first := &tail[0].Entry; first.Hold && first.Index == media.FirstIndex(media.GenerationOf(first.Index)) {
+		c.resumedAt = findWriteTime(first)
+	}
 	var segmentStart *media.IndexEntry
 	for _, record := range tail {
 		state, err := decodeOriginState(record)
@@ -99,7 +124,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 	if trackEntry, found := c.last.FindTrack(media.TrackAudio); found {
 		c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks
 		audio := session.getInput(media.TrackAudio)
-		audio.aligner = audioAligner{nextTicks: c.audioStart, nextNumber: audio.nextUnassigned, isContinuous: trackEntry.Present}
+		audio.aligner = audioAligner{nextTicks: c.audioStart, nextNumber: audio.nextUnassigned, isContinuous: len(tail[len(tail)-1].Audio) > 0}
 	}
 	if session.isAnchored {
 		// The first cut waits for each track that was present, as for one that lags.

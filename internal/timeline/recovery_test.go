@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,5 +33,29 @@ func TestShowContinuesFromTheLastRecordAlone(t *testing.T) {
 			require.Equal(t, last.DiscontinuitySequence+1, next.DiscontinuitySequence)
 			require.Len(t, next.Configs, 2)
 		})
+	}
+}
+
+func TestFramesResentToANewGenerationAreSavedButNotLive(t *testing.T) {
+	const resumedAt = 3 * time.Second
+	s := newSimulation(t)
+	s.hasChangedGeneration = true
+	audio, video := generateAudio(48000, 0, 6*time.Second), generateVideo(30, 30, 0, 6*time.Second)
+	for _, frame := range slices.Concat(audio, video) {
+		// The backlog takes 1 s to arrive, and the origin fails halfway through it.
+		frame.sendAt = max(frame.sendAt, resumedAt+frame.capturedAt/3)
+	}
+	s.failovers = []time.Duration{resumedAt + 500*time.Millisecond}
+	s.publish(audio, video)
+	summary := s.finish(true)
+	require.Zero(t, summary.discardedCount)
+	for _, record := range s.records {
+		entry := &record.Entry
+		switch capturedAt := entry.CaptureTime.Sub(testStart); {
+		case capturedAt < resumedAt:
+			require.True(t, entry.Hold && !entry.Tracks[0].Present && !entry.Tracks[1].Present, "entry at %s", capturedAt)
+		case capturedAt > resumedAt+900*time.Millisecond && !entry.EndOfShow:
+			require.True(t, !entry.Hold && entry.Tracks[0].Present && entry.Tracks[1].Present, "entry at %s", capturedAt)
+		}
 	}
 }

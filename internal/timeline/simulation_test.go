@@ -114,6 +114,8 @@ type simulation struct {
 	configs           [media.TrackCount]*media.TrackConfig
 	failovers         []time.Duration
 	random            *rand.Rand
+	// hasChangedGeneration makes the host resume a session of an earlier generation.
+	hasChangedGeneration bool
 }
 
 func newSimulation(t *testing.T) *simulation {
@@ -220,7 +222,11 @@ func (s *simulation) failOver() {
 
 func (s *simulation) resumeSession() {
 	s.configs = [media.TrackCount]*media.TrackConfig{}
-	s.cutter.Start(publish.Start{Session: s.session}, s.getTime())
+	start := publish.Start{Session: s.session}
+	if s.hasChangedGeneration {
+		start.FirstUnacknowledged[media.TrackIndex] = 1
+	}
+	s.cutter.Start(start, s.getTime())
 	s.sentInOrder = slices.DeleteFunc(s.sentInOrder, func(frame *hostFrame) bool { return frame.outcome != nil })
 	for _, frame := range s.sentInOrder {
 		s.sendFrame(frame)

@@ -29,8 +29,6 @@ const (
 	messageGap    = 5
 )
 
-const causeNewGeneration = 5
-
 // viewer is what both protocols' viewers have. A viewer changes its edge every few seconds.
 type viewer struct {
 	name   string
@@ -178,10 +176,6 @@ func (v *pushViewer) handleGap(message *cursor) {
 	case trackEntries:
 		isInOrder, v.nextEntry, v.hasGap[trackAudio] = from == v.nextEntry, to, true
 		v.skippedEntries = append(v.skippedEntries, [2]uint64{from, to})
-		if cause == causeNewGeneration {
-			// The new timeline starts with what the host has to resend.
-			clear(v.nextFrames)
-		}
 		if v.nextVideo >= from {
 			v.nextVideo, v.needsKeyframe, v.hasGap[v.videoTrack] = max(v.nextVideo, to), true, true
 		}

@@ -173,9 +173,6 @@ func (s *show) readEverything(t *testing.T, running *cluster) {
 				repeatCount++
 			}
 		}
-		// A host resends to a new generation what the previous one saved but did not acknowledge.
-		generationChanges := int(parsed.Parts[len(parsed.Parts)-1].Index >> 32)
-		s.record.check("P1 a recording has each generation's frames once and in order", repeatCount <= generationChanges,
-			"%s/%s goes backward %d times in %d changes of generation", s.ID, formatTrack(track), repeatCount, generationChanges)
+		s.record.check("P1 a recording has its frames once and in order", repeatCount == 0, "%s/%s goes backward %d times", s.ID, formatTrack(track), repeatCount)
 	}
 }

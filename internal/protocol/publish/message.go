@@ -200,9 +200,13 @@ type Start struct {
 	// Session is the cluster time at which the host started, in microseconds
 	// since 1970. The largest session publishes.
 	Session uint64
-	// FirstUnacknowledged is each track's lowest unacknowledged frame number.
+	// FirstUnacknowledged is each track's lowest unacknowledged frame number. That of
+	// media.TrackIndex, which has no frames, is 1 once the session has changed its generation.
 	FirstUnacknowledged [media.TrackCount]uint64
 }
+
+// IsResumed reports whether the session has sent frames to an earlier origin.
+func (m Start) IsResumed() bool { return m.FirstUnacknowledged != [media.TrackCount]uint64{} }
 
 func (m Start) appendBody(buffer []byte) ([]byte, messageType) {
 	buffer = binary.AppendUvarint(m.Term.appendTo(buffer), m.Session)
