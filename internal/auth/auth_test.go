@@ -47,11 +47,13 @@ func TestPlaybackTokenIsBoundToChannelExpiryAndKey(t *testing.T) {
 
 func TestSecretsReloadAndSurviveAnInvalidFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		secrets, err := loadText(t, firstSecret)
+		path := filepath.Join(t.TempDir(), "secrets")
+		require.NoError(t, os.WriteFile(path, []byte(firstSecret), 0o600))
+		secrets, err := LoadSecrets(path)
 		require.NoError(t, err)
 		for _, text := range []string{secondSecret, ""} {
-			require.NoError(t, os.WriteFile(secrets.path, []byte(text), 0o600))
-			time.Sleep(reloadInterval)
+			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+			time.Sleep(time.Second)
 			require.True(t, secrets.Contains(secondSecret))
 			require.False(t, secrets.Contains(firstSecret))
 			require.False(t, secrets.Contains(""))

@@ -14,14 +14,14 @@ const TokenParameter = "token"
 // SignPlaybackToken returns an HS256 JWT that allows watching channel until expiry.
 func (s *Secrets) SignPlaybackToken(channel string, expiry time.Time) (string, error) {
 	claims := jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(s.getValues()[0]))
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(s.values.Get()[0]))
 }
 
 // VerifyPlaybackToken checks that token allows watching channel at now, and
 // returns its expiry. A valid token has only URL-safe characters.
 func (s *Secrets) VerifyPlaybackToken(token, channel string, now time.Time) (expiry time.Time, err error) {
 	var keys jwt.VerificationKeySet
-	for _, value := range s.getValues() {
+	for _, value := range s.values.Get() {
 		keys.Keys = append(keys.Keys, []byte(value))
 	}
 	var claims jwt.RegisteredClaims

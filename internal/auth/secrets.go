@@ -4,42 +4,31 @@ package auth
 import (
 	"crypto/subtle"
 	"fmt"
-	"os"
 	"strings"
-	"sync"
-	"time"
+
+	"github.com/sobel-market/livedge/internal/pki"
 )
 
-const (
-	// MinSecretLength applies to stream keys, API tokens and playback keys.
-	MinSecretLength = 16
-	reloadInterval  = time.Second
-)
+// MinSecretLength applies to stream keys, API tokens and playback keys.
+const MinSecretLength = 16
 
 // Secrets is a file with one secret per line. Changes take effect within a
-// second. While the file is unreadable or invalid, its last valid content stays in force.
+// second. While the file is unreadable or invalid, its last valid content stays
+// in force, with a warning in the log.
 type Secrets struct {
-	path string
-
-	mutex    sync.Mutex // guards the fields below
-	values   []string
-	loadedAt time.Time
+	values *pki.Reloader[[]string]
 }
 
 // LoadSecrets reads the file at path.
 func LoadSecrets(path string) (*Secrets, error) {
-	values, err := readSecrets(path)
+	values, err := pki.NewReloader(func(contents [][]byte) ([]string, error) { return parseSecrets(path, contents[0]) }, path)
 	if err != nil {
 		return nil, err
 	}
-	return &Secrets{path: path, values: values, loadedAt: time.Now()}, nil
+	return &Secrets{values}, nil
 }
 
-func readSecrets(path string) ([]string, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read secrets: %w", err)
-	}
+func parseSecrets(path string, content []byte) ([]string, error) {
 	values := strings.Fields(strings.TrimPrefix(string(content), "\ufeff"))
 	if len(values) == 0 {
 		return nil, fmt.Errorf("%s has no secret", path)
@@ -52,22 +41,10 @@ func readSecrets(path string) ([]string, error) {
 	return values, nil
 }
 
-func (s *Secrets) getValues() []string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if time.Since(s.loadedAt) >= reloadInterval {
-		s.loadedAt = time.Now()
-		if values, err := readSecrets(s.path); err == nil {
-			s.values = values
-		}
-	}
-	return s.values
-}
-
 // Contains reports whether candidate is one of the secrets, in constant time.
 func (s *Secrets) Contains(candidate string) bool {
 	matches := 0
-	for _, value := range s.getValues() {
+	for _, value := range s.values.Get() {
 		matches |= subtle.ConstantTimeCompare([]byte(value), []byte(candidate))
 	}
 	return matches == 1

@@ -100,6 +100,8 @@ func newNode(settings config.Node) (*node, error) {
 		Config: settings, Self: self, Directory: directory, Metrics: metrics, Admin: http.NewServeMux(),
 		Logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
 	}
+	// Packages without an environment, such as pki, log through the default logger.
+	slog.SetDefault(env.Logger)
 	admin, err := newAdminServer(env, metrics)
 	if err != nil {
 		return nil, err
