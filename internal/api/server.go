@@ -58,7 +58,7 @@ func (s *Server) Run(ctx context.Context) error {
 		routes.Handle(pattern, handler)
 	}
 	root := http.NewServeMux()
-	root.Handle("/v1/", httpjson.RequireToken(routes, s.apiTokens.Contains))
+	root.Handle("/v1/", httpjson.RequireToken(httpjson.DescribeRoutingErrors(routes), s.apiTokens.Contains))
 	root.Handle("GET /console/", console.Handler())
 	root.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	return s.env.ServeHTTP(ctx, s.listener, root)

@@ -110,3 +110,25 @@ func RequireToken(next http.Handler, isValid func(token string) bool) HandlerFun
 		return nil
 	}
 }
+
+// DescribeRoutingErrors returns mux with its own answers, 404 and 405, in the format of other errors.
+func DescribeRoutingErrors(mux *http.ServeMux) HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		handler, pattern := mux.Handler(r)
+		if pattern != "" {
+			mux.ServeHTTP(w, r)
+			return nil
+		}
+		handler.ServeHTTP(headerOnlyWriter{w}, r)
+		if allowed := w.Header().Get("Allow"); allowed != "" {
+			return Errorf(http.StatusMethodNotAllowed, "method %.20q of %.200q must be one of %s", r.Method, r.URL.Path, allowed)
+		}
+		return Errorf(http.StatusNotFound, "path %.200q is not in the API", r.URL.Path)
+	}
+}
+
+// headerOnlyWriter lets a handler set headers, and discards its status and body.
+type headerOnlyWriter struct{ http.ResponseWriter }
+
+func (headerOnlyWriter) WriteHeader(int)                {}
+func (headerOnlyWriter) Write(body []byte) (int, error) { return len(body), nil }
