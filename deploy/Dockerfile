@@ -1,6 +1,6 @@
 # From the repository root:
 #   docker build -f deploy/Dockerfile -t livedge .
-#   docker run --network host --user "$(id -u)" -v "$PWD/livedge-cluster/NODE:/node" livedge
+#   docker run --network host --user "$(id -u)" -v "$PWD/livedge-cluster/nodes/NODE:/node" livedge
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
