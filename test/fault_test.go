@@ -25,6 +25,9 @@ func TestFaultCommand(t *testing.T) {
 
 	requireFault("degrade", "site/"+edge.Site, "--id", "slow", "--delay", "50ms", "--mbps", "2")
 	require.JSONEq(t, `{"id": "slow", "target": "site/`+edge.Site+`", "delay": "50ms", "mbps": 2}`, requireFault("list"))
+	output, err := runFault("heal", "slwo")
+	require.Error(t, err)
+	require.Contains(t, output, `no fault has ID "slwo"`)
 	requireFault("heal")
 	require.Empty(t, requireFault("list"))
 	for _, action := range []string{"partition", "kill"} {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 
@@ -43,6 +44,9 @@ func (f *apiFlags) connect() (*launcher.Description, error) {
 	}
 	if url == "" || token == "" {
 		return nil, errors.New("set --state-dir, or --api-url and --api-token-file")
+	}
+	if !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://") {
+		return nil, fmt.Errorf("API URL %q must start with http:// or https://", url)
 	}
 	return &launcher.Description{APIURL: strings.TrimSuffix(url, "/"), APIToken: strings.TrimSpace(token), CAFile: f.caFile}, nil
 }

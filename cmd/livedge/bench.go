@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/pprof"
 	"time"
 
@@ -88,6 +89,12 @@ func runBench(command *cobra.Command, path string, options bench.Options, flags 
 	}
 	if err := parseShardFlags(&options, flags); err != nil {
 		return err
+	}
+	for _, output := range []string{flags.reportFile, flags.resultFile} {
+		// These files are written last, so an error then would lose the run.
+		if _, err := os.Stat(filepath.Dir(output)); err != nil {
+			return fmt.Errorf("cannot write %s: %w", output, err)
+		}
 	}
 	if flags.profileFile != "" {
 		file, err := os.Create(flags.profileFile)

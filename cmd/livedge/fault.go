@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +29,9 @@ links that cross the target's boundary, and a node fault to each of its nodes.`,
   livedge fault heal
   livedge fault kill site/us-east
   livedge fault restart site/us-east --disk empty`,
+		// Without Args and RunE, a misspelled subcommand prints the help and succeeds.
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.PersistentFlags().String("state-dir", "", `state directory of "livedge up" (default $LIVEDGE_STATE_DIR)`)
 	command.AddCommand(newLinkFaultCommand("degrade", "Add delay, jitter, loss or a shared cap to links"))
@@ -36,9 +40,7 @@ links that cross the target's boundary, and a node fault to each of its nodes.`,
 		Use:   "heal [ID]",
 		Short: "Remove one link fault, or all",
 		Args:  cobra.MaximumNArgs(1),
-		RunE: withAttachedCluster(func(command *cobra.Command, attached *launcher.Cluster, id string) error {
-			return emulator.Client{URL: attached.EmulatorURL}.RemoveFault(command.Context(), id)
-		}),
+		RunE:  withAttachedCluster(healFault),
 	})
 	command.AddCommand(&cobra.Command{
 		Use:   "list",
@@ -64,6 +66,19 @@ links that cross the target's boundary, and a node fault to each of its nodes.`,
 		command.AddCommand(newNodeFaultCommand(action, summary))
 	}
 	rootCommand.AddCommand(command)
+}
+
+// healFault removes the link fault called id, or every link fault if id is empty.
+func healFault(command *cobra.Command, attached *launcher.Cluster, id string) error {
+	links := emulator.Client{URL: attached.EmulatorURL}
+	faults, err := links.ListFaults(command.Context())
+	if err != nil {
+		return err
+	}
+	if id != "" && !slices.ContainsFunc(faults, func(fault emulator.Fault) bool { return fault.ID == id }) {
+		return fmt.Errorf(`no fault has ID %q: "livedge fault list" prints the IDs`, id)
+	}
+	return links.RemoveFault(command.Context(), id)
 }
 
 // withAttachedCluster passes run the cluster in --state-dir and the command's argument, if any.

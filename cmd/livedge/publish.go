@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,7 +16,6 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/gateway"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/pki"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 )
 
@@ -48,7 +46,7 @@ The gateway resends its frames until they are saved, so a failover loses none.`,
 	}
 	set := command.Flags()
 	set.StringSliceVar(&flags.urls, "url", nil, "a regional node's livedge:// `URL`, repeatable; a synthetic host also takes rtmp:// or rtmps://")
-	set.StringVar(&flags.caFile, "ca-file", "", "PEM `file` of the authority that signed the nodes' certificates (default: the system's)")
+	set.StringVar(&flags.caFile, "ca-file", "", caFileUsage)
 	set.StringVar(&flags.listenAddress, "listen", "", "run a gateway that accepts RTMP on this `host:port`")
 	set.StringVar(&flags.host.Publisher.Channel, "channel", "", "the channel `ID` of the synthetic show")
 	set.StringVar(&flags.host.Publisher.StreamKey, "key", "", "the channel's stream `key` (default: $"+streamKeyVariable+")")
@@ -65,23 +63,16 @@ The gateway resends its frames until they are saved, so a failover loses none.`,
 }
 
 func runPublish(command *cobra.Command, flags publishFlags) error {
-	ctx := command.Context()
-	if flags.duration > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, flags.duration)
-		defer cancel()
-	}
+	ctx, cancel := limitDuration(command.Context(), flags.duration)
+	defer cancel()
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	options := &flags.host.Publisher
 	options.URLs, options.StreamKey = flags.urls, cmp.Or(options.StreamKey, os.Getenv(streamKeyVariable))
 	options.OnOrigin = func(url string) { logger.Info("publishing", "origin", url) }
 	options.OnConnectionError = func(url string, err error) { logger.Warn("connection failed", "url", url, "error", err) }
-	if flags.caFile != "" {
-		pool, err := pki.LoadPool(flags.caFile)
-		if err != nil {
-			return err
-		}
-		options.TLSConfig = &tls.Config{RootCAs: pool}
+	var err error
+	if options.TLSConfig, err = loadClientTLS(flags.caFile); err != nil {
+		return err
 	}
 	if flags.listenAddress != "" {
 		return runGateway(ctx, command, flags.listenAddress, *options, logger)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"time"
 
@@ -16,7 +17,7 @@ var watchProtocols = map[string]client.Protocol{"push": client.ProtocolPush, "pu
 
 func init() {
 	var options client.ViewerOptions
-	var protocolName string
+	var protocolName, caFile string
 	var duration time.Duration
 	command := &cobra.Command{
 		Use:   "watch CHANNEL --edge URL",
@@ -31,16 +32,17 @@ func init() {
 				return fmt.Errorf("--protocol %q must be push, push-single or hls", protocolName)
 			}
 			options.Channel, options.Protocol, options.Token = arguments[0], protocol, os.Getenv("LIVEDGE_PLAYBACK_TOKEN")
-			ctx := command.Context()
-			if duration > 0 {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(ctx, duration)
-				defer cancel()
+			var err error
+			if options.TLSConfig, err = loadClientTLS(caFile); err != nil {
+				return err
 			}
+			ctx, cancel := limitDuration(command.Context(), duration)
+			defer cancel()
 			return watchChannel(ctx, options, command.OutOrStdout())
 		},
 	}
 	command.Flags().StringSliceVar(&options.EdgeURLs, "edge", nil, "base URL of an edge node; repeat it for fallbacks")
+	command.Flags().StringVar(&caFile, "ca-file", "", caFileUsage)
 	command.Flags().StringVar(&protocolName, "protocol", "push", "push, push-single or hls")
 	command.Flags().DurationVar(&duration, "duration", 0, "stop after this long (default: at the end of the show)")
 	cobra.CheckErr(command.MarkFlagRequired("edge"))
@@ -56,9 +58,11 @@ func watchChannel(ctx context.Context, options client.ViewerOptions, output io.W
 	var printedAt time.Time
 	options.Trace = client.ViewerTrace{
 		OnResponse: func(response client.ViewerResponse) {
-			if response.Err != nil {
+			switch {
+			case ctx.Err() != nil:
+			case response.Err != nil:
 				printLine("%s request failed: %v", response.Kind, response.Err)
-			} else if response.Status != 200 {
+			case response.Status != http.StatusOK:
 				printLine("%s request to %s: status %d %s", response.Kind, response.EdgeURL, response.Status, response.Refusal)
 			}
 		},

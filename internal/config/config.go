@@ -3,7 +3,9 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -93,8 +95,13 @@ func DecodeFile(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	if err := yaml.UnmarshalWithOptions(bytes.TrimPrefix(content, []byte("\ufeff")), target, yaml.Strict()); err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))), yaml.Strict())
+	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	var ignored any
+	if decoder.Decode(&ignored) == nil && ignored != nil {
+		return fmt.Errorf(`%s: the keys after a "---" line are a second document, and only one is read`, path)
 	}
 	return nil
 }

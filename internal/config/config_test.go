@@ -50,3 +50,15 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 }
+
+func TestSecondDocumentIsRefused(t *testing.T) {
+	var node Node
+	decode := func(text string) error {
+		path := filepath.Join(t.TempDir(), "node.yaml")
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		return DecodeFile(path, &node)
+	}
+	require.NoError(t, decode("# A comment.\n---\nname: a\n---\n"))
+	require.Equal(t, "a", node.Name)
+	require.ErrorContains(t, decode("name: a\n---\nretention: 24h\n"), "second document")
+}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/goccy/go-yaml"
@@ -65,6 +66,11 @@ type Node struct {
 // Write creates or updates options.Directory. It keeps the certificate
 // authority, the secrets and the data that an earlier call left there.
 func Write(options Options) (*Deployment, error) {
+	for _, node := range options.Nodes {
+		if err := validateHost(node); err != nil {
+			return nil, err
+		}
+	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -90,9 +96,6 @@ func Write(options Options) (*Deployment, error) {
 	}
 	membership := cluster.Membership{RoundTrips: options.RoundTrips}
 	for _, topologyNode := range options.Nodes {
-		if topologyNode.Host == "" {
-			return nil, fmt.Errorf("site %q has no hosts", topologyNode.Site)
-		}
 		node := assignAddresses(topologyNode, options.AssignPort)
 		if options.SeparateMachines {
 			node.APIURL = strings.Replace(node.APIURL, "http:", "https:", 1)
@@ -110,6 +113,18 @@ func Write(options Options) (*Deployment, error) {
 		}
 	}
 	return deployment, nil
+}
+
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
+
+func validateHost(node topology.Node) error {
+	switch {
+	case node.Host == "":
+		return fmt.Errorf("site %q has no hosts: list the DNS names or IP addresses of its machines", node.Site)
+	case net.ParseIP(node.Host) == nil && !hostNamePattern.MatchString(node.Host):
+		return fmt.Errorf("host %q of site %q must be a DNS name or an IP address, without a scheme or a port", node.Host, node.Site)
+	}
+	return nil
 }
 
 // writeNode writes the directory of node and sets its paths.

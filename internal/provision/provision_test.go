@@ -59,3 +59,13 @@ func TestSecondWriteKeepsSecretsAndAddresses(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, edited, string(content))
 }
+
+func TestInvalidHostIsRefusedBeforeAnyFileIsWritten(t *testing.T) {
+	for host, expected := range map[string]string{"": "has no hosts", "a.example:7000": "without a scheme or a port", "https://a.example": "without a scheme"} {
+		options := newOptions(filepath.Join(t.TempDir(), "output"))
+		options.Nodes[1].Host = host
+		_, err := Write(options)
+		require.ErrorContains(t, err, expected)
+		require.NoDirExists(t, options.Directory)
+	}
+}

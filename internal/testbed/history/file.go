@@ -104,8 +104,8 @@ func Replay(path string, open func(header []byte) (Recorder, error)) (trailer []
 
 func replay(file io.ReadSeeker, open func(header []byte) (Recorder, error)) ([]byte, error) {
 	prefix := make([]byte, len(magic))
-	if _, err := io.ReadFull(file, prefix); err != nil || string(prefix) != magic {
-		return nil, fmt.Errorf("the file starts with %q, expected %q", prefix, magic)
+	if size, err := io.ReadFull(file, prefix); err != nil || string(prefix) != magic {
+		return nil, fmt.Errorf("the file starts with %q, expected %q", prefix[:size], magic)
 	}
 	decompressor, err := zstd.NewReader(file)
 	if err != nil {

@@ -284,7 +284,8 @@ func (s *Scenario) validateSchedule() error {
 	v, channels := newValidator(), s.ListChannels()
 	for _, fault := range s.Faults {
 		if kind, name := fault.Target.Split(); kind == TargetOrigin {
-			v.require(s.findChannel(channels, name) >= 0, "faults", "target %q names no channel", fault.Target)
+			exists := slices.ContainsFunc(channels, func(channel Channel) bool { return channel.ID == name })
+			v.require(exists, "faults", "target %q names no channel ID", fault.Target)
 		}
 	}
 	for index, cohort := range s.Viewers {
