@@ -54,6 +54,8 @@ const (
 	flagOptional
 	// flagIsolated extends a redirect to the sender's whole region.
 	flagIsolated
+	// flagSlowSaves marks an index record or notice of a replica whose own save notices are overdue.
+	flagSlowSaves
 )
 
 // item is the header of a message that travels downstream.

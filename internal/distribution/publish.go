@@ -104,6 +104,9 @@ func (s *stream) newSubscriberItem(sub *subscriber, itemType itemType, r *row, t
 		result.flags |= flagFull
 		result.shed, result.withdrawn = s.getShed()|sub.suspended, s.getWithdrawn()
 	}
+	if s.hasSlowSaves {
+		result.flags |= flagSlowSaves
+	}
 	if sub.peer.isFull() {
 		result.flags |= flagCongested
 	}

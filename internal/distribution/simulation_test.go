@@ -170,6 +170,9 @@ type host struct {
 	// missesVideo makes it miss all video.
 	missedCount atomic.Int32
 	missesVideo atomic.Bool
+	// stalledReplica is the name of a follower that saves no part, or nil. Each
+	// entry tells it that the one before is saved.
+	stalledReplica atomic.Pointer[string]
 	// newest is the newest index that is cut.
 	newest atomic.Uint64
 }
@@ -238,6 +241,9 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 			sleep(ctx, partDelay)
 			for _, part := range parts {
 				hubs[name].OnPart(part, epoch)
+			}
+			if stalled := h.stalledReplica.Load(); stalled != nil && *stalled == name {
+				parts, saveDelay = parts[:1], partDuration
 			}
 			sleep(ctx, saveDelay)
 			for _, part := range parts {

@@ -108,6 +108,9 @@ func (s *stream) observeSource(src *source, r *row, received *item) {
 	if src == nil {
 		return
 	}
+	if isPrimary && received.has(flagSlowSaves) {
+		s.missedAt = now // The relay then takes its notices from the other replicas.
+	}
 	if isPrimary && received.has(flagFull) {
 		r.shed, src.hasRecord = s.getShed(), true
 		s.observeCut(received)

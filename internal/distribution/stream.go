@@ -47,6 +47,8 @@ type stream struct {
 	renditions  media.TrackSet
 	// saveDelay is the smoothed time for which a replica holds a record before it is saved.
 	saveDelay time.Duration
+	// hasSlowSaves is set on a replica while it holds a live part for longer than slowSaveDelay.
+	hasSlowSaves bool
 	// blockedAt is when a later saved row first had to wait for row next.
 	blockedAt time.Time
 
@@ -83,6 +85,7 @@ func (s *stream) maintain(now time.Time, isRefresh bool) {
 	}
 	s.skipLostRows(now)
 	if s.hub.Tier == TierReplica {
+		s.forwardOverdueParts(now)
 		return
 	}
 	if s.isWarm && now.Sub(s.releasedAt) > outageThreshold {

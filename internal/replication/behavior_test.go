@@ -126,6 +126,13 @@ func TestFollowerWithASlowDiskStillAnnouncesEntries(t *testing.T) {
 	require.GreaterOrEqual(t, s.findNode("c").lastAnnouncedIndex+2, s.getStatus("a").Top.Index)
 }
 
+func TestFollowerWhoseDiskRefusesWritesStillPassesVideoOn(t *testing.T) {
+	s := startQuietStream(t)
+	s.findNode("c").fullUntil = time.Hour
+	s.advance(5 * time.Second)
+	require.GreaterOrEqual(t, s.findNode("c").lastHeldVideoIndex+5, s.getStatus("a").Top.Index)
+}
+
 func TestHandOverSurvivesASlowVote(t *testing.T) {
 	s := startQuietStream(t)
 	s.findNode("a").machine.HandOver(simulatedStream, "b", false)

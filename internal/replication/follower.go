@@ -42,6 +42,8 @@ func (s *stream) handleAccept(from *peer, message *Message) {
 	s.learnSavedIndex(message.index)
 	position, found := slices.BinarySearchFunc(state.parked, record.Slot, func(r Record, slot Slot) int { return compareSlots(r.Slot, slot) })
 	if !found {
+		// Relays get the part from here whether or not this disk ever takes it.
+		s.reportArrival(&record)
 		state.parked = slices.Insert(state.parked, position, record)
 	}
 	s.acceptParked()

@@ -18,7 +18,8 @@ type Effects interface {
 	// Write queues write and reports whether the store accepted it. The store may
 	// refuse only a WritePart. Each accepted write is passed to Machine.OnFlushed.
 	Write(write Write) bool
-	// OnHeld reports a record in the live window, with its payload.
+	// OnHeld reports a record in the live window, with its payload, on arrival.
+	// It may repeat, and the record may never be written.
 	OnHeld(stream StreamID, record Record)
 	// OnSaved reports that two replicas have flushed a slot in the live window. It may repeat.
 	OnSaved(stream StreamID, record Record)

@@ -95,6 +95,7 @@ func (s *stream) recoverTail() {
 
 func (s *stream) propose(record Record) bool {
 	record.Epoch, record.Saved = s.promised, false
+	s.reportArrival(&record)
 	return s.write(record)
 }
 

@@ -22,6 +22,7 @@ type simulatedNode struct {
 	disk, unflushed                   [2][]Write
 	directory                         Config
 	monotonicOffset, wallOffset       time.Duration
+	lastHeldVideoIndex                uint64
 	lastAnnouncedIndex                uint64
 	pausedUntil, fullUntil, slowUntil time.Duration
 
@@ -229,8 +230,13 @@ func (n *simulatedNode) scheduleFlush(log int) {
 	})
 }
 
-func (n *simulatedNode) OnHeld(StreamID, Record) {}
 func (n *simulatedNode) OnStatusChange(StreamID) {}
+
+func (n *simulatedNode) OnHeld(_ StreamID, record Record) {
+	if record.Track.IsVideo() {
+		n.lastHeldVideoIndex = max(n.lastHeldVideoIndex, record.Index)
+	}
+}
 
 func (n *simulatedNode) OnSaved(_ StreamID, record Record) {
 	n.lastAnnouncedIndex = max(n.lastAnnouncedIndex, record.Index)

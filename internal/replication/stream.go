@@ -193,7 +193,10 @@ func (s *stream) merge(record Record) bool {
 }
 
 func (s *stream) mergeAll(records []Record) bool {
-	return !slices.ContainsFunc(records, func(record Record) bool { return !s.merge(record) })
+	return !slices.ContainsFunc(records, func(record Record) bool {
+		s.reportArrival(&record)
+		return !s.merge(record)
+	})
 }
 
 // write replaces the replica's copy of a slot, and returns false if the store refused it.
@@ -217,10 +220,14 @@ func (s *stream) write(record Record) bool {
 	}
 	now := s.machine.now
 	pending.Record, pending.flushed, pending.writtenAt, pending.retryAt = record, false, now, now+liveSaveTimeout
-	if kind == WritePart && s.log.isLive(record.Index) {
-		s.machine.effects.OnHeld(s.id, record)
-	}
 	return true
+}
+
+// reportArrival reports a live record whose content is new here, before it is written.
+func (s *stream) reportArrival(record *Record) {
+	if pending := s.log.pending[record.Slot]; s.log.isLive(record.Index) && !s.log.isSaved(record.Slot) && (pending == nil || !pending.hasSameContent(record)) {
+		s.machine.effects.OnHeld(s.id, *record)
+	}
 }
 
 func (s *stream) onFlushed(write *Write) {
