@@ -107,6 +107,7 @@ type Hub struct {
 	backhaulBytes atomic.Int64
 	// routeLimiter limits the route changes that no failure forces.
 	routeLimiter *rate.Limiter
+	entryLimiter plan.EntryLimiter
 	// warmUpCount is the number of placement moves in progress.
 	warmUpCount       atomic.Int64
 	tickCount         atomic.Int64

@@ -37,10 +37,15 @@ type placement struct {
 }
 
 func (s *stream) initPlacement() {
-	if s.hub.Tier == TierEdge {
-		s.active = s.hub.GetPlan().Lookup(s.channel, s.hub.Self.Site)
-		s.target = s.active
+	if s.hub.Tier != TierEdge {
+		return
 	}
+	current := s.hub.GetPlan()
+	s.active = current.Lookup(s.channel, s.hub.Self.Site)
+	if rule, applies := current.FindEntryRule(s.channel, s.hub.Self.Site); applies {
+		s.active.RenditionCap = s.hub.entryLimiter.SelectCap(time.Now(), rule)
+	}
+	s.target = s.active
 }
 
 // isFedByRelay reports whether the stream crosses the backhaul to this node.
@@ -66,8 +71,12 @@ func (s *stream) updatePlacement(now time.Time) {
 		}
 		return
 	}
-	channelPlan := s.hub.GetPlan().FindChannel(s.channel)
+	current := s.hub.GetPlan()
+	channelPlan := current.FindChannel(s.channel)
 	planned := channelPlan.AtSite(s.hub.Self.Site)
+	if _, applies := current.FindEntryRule(s.channel, s.hub.Self.Site); applies {
+		planned.RenditionCap = s.active.RenditionCap
+	}
 	if planned == s.active {
 		return
 	}

@@ -91,3 +91,24 @@ func TestRenditionCapKeepsTracksOffTheBackhaul(t *testing.T) {
 		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
 	})
 }
+
+func TestEntryRuleCapsANewFeedUntilThePlanPlacesIt(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		const site = "b-edge"
+		s.plan.Store(&plan.Plan{EntryRules: map[string]plan.EntryRule{site: {RenditionCap: 1, FeedsPerSecond: 1}}})
+		s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, Demand{Tracks: allTracks})
+		time.Sleep(2 * time.Second)
+		require.Equal(t, newTrackSet(middleTrack, lowTrack), v.Reachable())
+
+		rules := map[string]plan.EntryRule{site: {RenditionCap: plan.LowestRendition}}
+		s.plan.Store(&plan.Plan{EntryRules: rules})
+		time.Sleep(2 * time.Second)
+		require.Equal(t, newTrackSet(middleTrack, lowTrack), v.Available(), "a new rule moves no feed")
+
+		placed := plan.ChannelPlan{Overrides: map[string]plan.Assignment{site: {Cut: plan.DefaultCut}}}
+		s.plan.Store(&plan.Plan{EntryRules: rules, Channels: map[string]plan.ChannelPlan{testChannel: placed}})
+		time.Sleep(2 * time.Second)
+		require.Equal(t, allTracks, v.Available())
+	})
+}

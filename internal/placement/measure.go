@@ -14,8 +14,10 @@ import (
 const (
 	// reportLifetime is how long a node's last report counts as current.
 	reportLifetime = 2500 * time.Millisecond
-	// feedLifetime is how long a feed keeps its placement after its last viewer.
-	feedLifetime = 60 * time.Second
+	// A feed that has ended keeps its placement for minFeedLifetime, or for up to
+	// maxFeedLifetime if it dwells or a node of its site does not report.
+	minFeedLifetime = 3 * time.Second
+	maxFeedLifetime = 60 * time.Second
 	// smoothingWeight is the weight of one round in each average.
 	smoothingWeight = 0.2
 	// forecastHorizon is the time from a move until its forecast is checked.
@@ -48,11 +50,14 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 			site.updateLink(now, weight, !p.testing.IsDisabled(SafeguardLinkDamping))
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(p.channels)) {
-		p.updateChannel(now, p.channels[id], inputs, weight, result)
+	slices.SortFunc(p.sortedChannels, func(a, b *channelState) int { return cmp.Compare(a.ID, b.ID) })
+	for _, channel := range p.sortedChannels {
+		p.updateChannel(now, channel, inputs, weight, result)
 	}
+	p.sortedChannels = slices.DeleteFunc(p.sortedChannels, func(channel *channelState) bool { return len(channel.feeds) == 0 })
 
 	snapshot := &Snapshot{StageCosts: p.updateStageCosts(weight)}
+	p.newFeed = p.describeNewFeed()
 	p.regionalCPU.update(regionalCPU.Used, weight)
 	regionalCPU.Used, regionalCPU.Base = p.regionalCPU.value, p.regionalCPU.value
 	p.plannedSites = nil
@@ -64,6 +69,7 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 		}
 		site.updateTransit(weight)
 		site.updateSwitchRate(weight)
+		site.updateGrowth()
 		site.Feeds = make([]Feed, len(site.feeds))
 		for index, feed := range site.feeds {
 			feed.describe(&site.Site)
@@ -71,6 +77,9 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 			p.checkPrediction(now, site, feed, &predictionError)
 		}
 		regionalCPU.Base = max(regionalCPU.Base-site.calibrate(snapshot, weight), 0)
+		if site.hasBitrateLimit() && !p.testing.IsDisabled(SafeguardReserve) {
+			site.updateReserve(snapshot, &p.newFeed)
+		}
 		snapshot.Sites, p.plannedSites = append(snapshot.Sites, site.Site), append(p.plannedSites, site)
 	}
 	p.predictionError.update(predictionError.get(), weight)
@@ -95,7 +104,9 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 		site := p.sites[node.Site]
 		if site == nil {
 			site = &siteState{Site: Site{Name: node.Site, BackhaulFactor: 1}, burstDelay: defaultBurstDelay}
-			site.entryCap, site.entryCapAt = p.plan.Lookup("", node.Site).RenditionCap, now
+			if rule, found := p.plan.EntryRules[node.Site]; found {
+				site.entryRule = &rule
+			}
 			p.sites[node.Site] = site
 		}
 		site.sample.nodeCount++
@@ -136,6 +147,8 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 	sample.limits[dimensionCPU] += node.Capacity.CPUCores
 	sample.limits[dimensionMemory] += float64(node.Capacity.MemoryBytes)
 	sample.used[dimensionCPU] += report.CPUTime.Seconds() / seconds
+	sample.viewers.Limit += float64(node.Capacity.Viewers)
+	sample.egress.Limit += float64(node.Capacity.EgressBitsPerSecond)
 	sample.used[dimensionMemory] += float64(report.MemoryBytes)
 	feedCounts := map[string]float64{}
 	for id, channelReport := range report.Channels {
@@ -145,6 +158,10 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 		mergeReport(&feed.channel.sample, channelReport)
 		addStageTime(&feed.sample, channelReport, report.Interval)
 		feedCounts[channelReport.Upstream]++
+		for track, count := range &channelReport.Viewers {
+			sample.viewers.Used += float64(count)
+			sample.egress.Used += float64(count * channelReport.Bitrates[track])
+		}
 	}
 	for _, link := range report.Links {
 		sample.used[dimensionBackhaul] += float64(link.ReceivedBytes) * 8 / seconds
@@ -161,12 +178,13 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 func (p *Planner) ensureFeed(id, site string) *feedState {
 	channel := p.channels[id]
 	if channel == nil {
-		channel = &channelState{Channel: Channel{ID: id}, feeds: map[string]*feedState{}, joinSites: p.plan.Channels[id].JoinSites}
-		p.channels[id] = channel
+		channel = &channelState{Channel: Channel{ID: id}, feeds: map[string]*feedState{}, steering: p.plan.Channels[id].Steering}
+		p.channels[id], p.sortedChannels = channel, append(p.sortedChannels, channel)
 	}
 	feed := channel.feeds[site]
 	if feed == nil {
-		feed = &feedState{channel: channel, Feed: Feed{Channel: &channel.Channel, Current: p.plan.Lookup(id, site)}}
+		_, hasEntryCap := p.plan.FindEntryRule(id, site)
+		feed = &feedState{channel: channel, Feed: Feed{Channel: &channel.Channel, Current: p.plan.Lookup(id, site)}, isPlaced: !hasEntryCap}
 		channel.feeds[site] = feed
 	}
 	return feed
@@ -190,7 +208,7 @@ func (p *Planner) applyReservations(now time.Time, inputs Inputs) {
 				continue
 			}
 			feed := p.ensureFeed(reservation.Channel, site)
-			feed.reservedViewers, feed.reportedAt = float64(reservation.Viewers)/float64(len(sites)), now
+			feed.reservedViewers, feed.reportedAt, feed.isPlaced = float64(reservation.Viewers)/float64(len(sites)), now, true
 			if feed.Channel.Ladder == nil {
 				feed.Channel.Ladder = buildLadder(reservation.LadderKbps)
 			}
@@ -210,13 +228,16 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 	hasMoved := false
 	for name, feed := range channel.feeds {
 		switch site := p.sites[name]; {
-		case site == nil, site.isReporting() && now.Sub(feed.reportedAt) > feedLifetime:
+		case site == nil, feed.hasExpired(now, site):
 			delete(channel.feeds, name)
 		case site.isReporting() && feed.reportedAt.Equal(now):
+			if !feed.audience.hasSample {
+				site.sample.startedFeeds++
+			}
+			moved, reversed := feed.observeActive(now)
 			feed.update(weight, site.sample.congested)
 			site.feeds = append(site.feeds, feed)
 			channel.SiteCount++
-			moved, reversed := feed.observeActive(now)
 			hasMoved = hasMoved || moved
 			if reversed && !channel.pin.appliesTo(name) {
 				result.ObservedReversals++
@@ -234,6 +255,13 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 	if len(channel.feeds) == 0 {
 		delete(p.channels, channel.ID)
 	}
+}
+
+// hasExpired reports whether f is forgotten, so that it starts again by the entry rule.
+func (f *feedState) hasExpired(now time.Time, site *siteState) bool {
+	idleTime := now.Sub(f.reportedAt)
+	return site.isReporting() && idleTime > maxFeedLifetime ||
+		site.isFullyReporting() && idleTime > minFeedLifetime && now.Sub(f.movedAt) > dwellTime
 }
 
 // updateStageCosts learns each stage's CPU per track from the sites that run it.

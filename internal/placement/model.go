@@ -52,6 +52,9 @@ const (
 	// capChangeShare of a change in the cap's penalty is added to the move cost, so
 	// that two feeds trade their caps only if one has 1.5 times the other's audience.
 	capChangeShare = 0.2
+	// hlsWithdrawalPenalty is added to the move cost for each LL-HLS viewer that loses
+	// its rendition. No playlist announces that, so the viewer sees a slate first.
+	hlsWithdrawalPenalty = 2000
 	// minViewerWeight keeps a feed without viewers from being free to shed.
 	minViewerWeight = 0.1
 	// congestedWastePenalty is charged for each bit/s that nobody watches on a
@@ -163,6 +166,19 @@ func (s *Snapshot) predictCurrentUse(site *Site) (total solver.Vector) {
 	return total
 }
 
+// predictNewUse returns the resources that feed needs under renditionCap and the default cut.
+func (s *Snapshot) predictNewUse(site *Site, feed *Feed, renditionCap uint8) solver.Vector {
+	return s.predictUse(site, feed, feed.computeDemand(renditionCap), plan.DefaultCut)
+}
+
+// predictLowestBackhaul returns the backhaul of site with every feed at its lowest rendition.
+func (s *Snapshot) predictLowestBackhaul(site *Site) (total float64) {
+	for index := range site.Feeds {
+		total += s.predictNewUse(site, &site.Feeds[index], plan.LowestRendition)[dimensionBackhaul]
+	}
+	return total
+}
+
 // playout has the p99 delay from capture to playout in our players, and in stock
 // LL-HLS players, as which every LL-HLS viewer is budgeted.
 type playout struct{ push, hls, hlsShare float64 }
@@ -226,6 +242,9 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 	}
 	if assignment.RenditionCap != feed.Current.RenditionCap && s.MoveCost > 0 {
 		option.Cost += s.MoveCost*(weight+1) + capChangeShare*weight*math.Abs(served.capPenalty-current.capPenalty)
+		if served.capPenalty > current.capPenalty {
+			option.Cost += hlsWithdrawalPenalty * weight * feed.HLSShare
+		}
 	}
 	return option
 }

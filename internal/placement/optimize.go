@@ -23,6 +23,8 @@ type Decision struct {
 	Solution *solver.Solution
 	// assignments has the meaning of each option, by site and feed.
 	assignments [][][]plan.Assignment
+	// currentUse has each resource's use under the current assignments.
+	currentUse []float64
 }
 
 // GetTarget returns the best assignment of a feed, by its indexes in the snapshot.
@@ -57,26 +59,53 @@ func buildProblem(snapshot *Snapshot) *Decision {
 		const typicalOptionCount = 14
 		capacity := typicalOptionCount * len(site.Feeds)
 		list := optionList{options: make([]solver.Option, 0, capacity), assignments: make([]plan.Assignment, 0, capacity)}
+		maxCap, reserve := snapshot.findMaxCap(site), site.Reserve
 		var floors, current solver.Vector
 		for index := range site.Feeds {
-			start := len(list.options)
-			list.appendFeed(snapshot, site, &site.Feeds[index])
+			feed, start := &site.Feeds[index], len(list.options)
+			list.appendFeed(snapshot, site, feed, maxCap)
 			group.Items[index], siteAssignments[index] = list.options[start:], list.assignments[start:]
 			for dimension, floor := range computeFloors(group.Items[index], siteAssignments[index]) {
 				floors[dimension] += floor
 				current[dimension] += group.Items[index][0].Use[dimension]
 			}
+			if maxCap == plan.AudioOnly || feed.Current.RenditionCap == plan.AudioOnly {
+				clear(reserve[:])
+			}
 		}
 		for dimension, resource := range site.Resources {
+			resource.Base += reserve[dimension]
 			problem.Limits = append(problem.Limits, resource.computePlannedLimit(floors[dimension], current[dimension], snapshot.CapacityBand))
 		}
 		regionalFloor += floors[dimensionRegionalCPU]
 		regionalUse += current[dimensionRegionalCPU]
 		problem.Groups, decision.assignments = append(problem.Groups, group), append(decision.assignments, siteAssignments)
+		decision.currentUse = append(decision.currentUse, current[:siteDimensionCount]...)
 	}
 	problem.Limits = append(problem.Limits, snapshot.RegionalCPU.computePlannedLimit(regionalFloor, regionalUse, snapshot.CapacityBand))
+	decision.currentUse = append(decision.currentUse, regionalUse)
 	return decision
 }
+
+// findMaxCap returns the tightest rendition cap that the feeds of site may get. A
+// feed loses its video only if the lowest renditions of all feeds do not fit.
+func (s *Snapshot) findMaxCap(site *Site) uint8 {
+	switch backhaul := site.Resources[dimensionBackhaul]; {
+	case s.ForbidsCaps || !site.hasBitrateLimit():
+		return 0
+	case backhaul.Limit > 0 && s.predictLowestBackhaul(site) > backhaul.getUsable()+s.CapacityBand*backhaul.Limit:
+		return plan.AudioOnly
+	}
+	return plan.LowestRendition
+}
+
+// hasBitrateLimit reports whether s has a limit that rendition caps relieve.
+func (s *Site) hasBitrateLimit() bool {
+	return s.Resources[dimensionBackhaul].Limit > 0 || s.Resources[dimensionMemory].Limit > 0
+}
+
+// getUsable returns the part of the limit that feeds may use.
+func (r Resource) getUsable() float64 { return r.Limit*usableShare - r.Base }
 
 // computePlannedLimit returns what feeds may use, which is at least floor. Within
 // band of the usable share, it is their current use, so that drift moves nothing.
@@ -85,7 +114,7 @@ func (r Resource) computePlannedLimit(floor, current, band float64) float64 {
 		return solver.Unlimited
 	}
 	const roundingSlack = 1 + 1e-9
-	usable := r.Limit*usableShare - r.Base
+	usable := r.getUsable()
 	return max(min(current*roundingSlack, usable+band*r.Limit), usable-band*r.Limit, floor*floorSlack)
 }
 
@@ -125,17 +154,16 @@ type optionList struct {
 }
 
 // appendFeed appends the current assignment of feed, and then each other one
-// that could be chosen.
-func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed) {
+// up to maxCap that could be chosen.
+func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed, maxCap uint8) {
 	current := feed.computeDemand(feed.Current.RenditionCap)
 	l.options = append(l.options, snapshot.evaluateOption(site, feed, current, current, feed.Current))
 	l.assignments = append(l.assignments, feed.Current)
-	mayShed := site.Resources[dimensionBackhaul].Limit > 0 || site.Resources[dimensionMemory].Limit > 0
 	for renditionCap := range uint8(plan.AudioOnly + 1) {
 		switch {
 		case feed.KeepCap && renditionCap != feed.Current.RenditionCap:
 			continue
-		case !feed.KeepCap && renditionCap > 0 && (!mayShed || renditionCap < plan.AudioOnly && int(renditionCap) >= len(feed.Channel.Ladder)):
+		case !feed.KeepCap && renditionCap > 0 && (renditionCap > maxCap || renditionCap < plan.AudioOnly && int(renditionCap) >= len(feed.Channel.Ladder)):
 			continue
 		}
 		served, start := feed.computeDemand(renditionCap), len(l.options)

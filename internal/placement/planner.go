@@ -17,22 +17,28 @@ type Planner struct {
 	// startedAt is when the planner took over, and holdUntil when it may first move.
 	startedAt, holdUntil time.Time
 
-	reports     map[string]receivedReport
-	sites       map[string]*siteState
-	channels    map[string]*channelState
-	regionalCPU average
-	stageCosts  [plan.StageCount]average
+	reports  map[string]receivedReport
+	sites    map[string]*siteState
+	channels map[string]*channelState
+	// sortedChannels has the values of channels by ID, which makes a round deterministic.
+	sortedChannels []*channelState
+	regionalCPU    average
+	stageCosts     [plan.StageCount]average
 	// predictionError is for cuts in use, and forecastError for cuts that were
 	// not in use when they were chosen.
 	predictionError, forecastError average
 
 	plan     *plan.Plan
 	snapshot *Snapshot
+	// newFeed is the model of a feed that is about to start.
+	newFeed Feed
 	// plannedSites parallels snapshot.Sites.
 	plannedSites []*siteState
 	decision     *Decision
 	moveTokens   float64
-	isBraking    bool
+	// steeringUntil has the time at which each site stops steering joins away.
+	steeringUntil map[string]time.Time
+	isBraking     bool
 }
 
 // RoundResult is the outcome of one round.
@@ -58,6 +64,7 @@ func NewPlanner(now time.Time, region string, inherited *plan.Plan, testing conf
 	planner := &Planner{
 		region: region, testing: testing, plan: inherited, startedAt: now, holdUntil: now.Add(warmUpTime),
 		reports: map[string]receivedReport{}, sites: map[string]*siteState{}, channels: map[string]*channelState{},
+		steeringUntil: map[string]time.Time{},
 	}
 	// The previous controller may have moved any feed a moment ago.
 	if len(inherited.Channels) > 0 {
@@ -66,6 +73,9 @@ func NewPlanner(now time.Time, region string, inherited *plan.Plan, testing conf
 	for id, channelPlan := range inherited.Channels {
 		for site := range channelPlan.Overrides {
 			planner.ensureFeed(id, site).reportedAt = now
+		}
+		for _, site := range channelPlan.SteeredSites {
+			planner.steeringUntil[site] = now.Add(steeringHoldTime)
 		}
 	}
 	return planner, nil
@@ -80,8 +90,11 @@ func (p *Planner) RunRound(now time.Time, inputs Inputs) RoundResult {
 	p.decision = Optimize(p.snapshot)
 	if !inputs.Policy.Frozen && !now.Before(p.holdUntil) {
 		p.moveTowardTargets(now, &result)
+	}
+	// Neither step moves a feed, so they go on while moves are frozen or held.
+	if p.testing.PlacementStrategy == "" && now.Sub(p.startedAt) >= warmUpTime {
+		p.updateEntryRules()
 		p.steerJoins(now)
-		p.updateEntryCaps(now)
 	}
 	if next := p.buildPlan(now, inputs.Policy); !next.HasSamePlacements(p.plan) {
 		next.Version = max(uint64(now.UnixMilli()), p.plan.Version+1)

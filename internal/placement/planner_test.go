@@ -52,21 +52,11 @@ func TestScarceBackhaulShedsTheSmallestAudiences(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
 	s.run(100)
-	require.Less(t, s.measureBackhaul("a"), float64(scarceBackhaul.BackhaulBitsPerSecond))
+	require.Less(t, s.measureBackhaul(), float64(scarceBackhaul.BackhaulBitsPerSecond))
 	require.Less(t, s.plan.Lookup("ch0", "a").RenditionCap, uint8(plan.AudioOnly))
 	require.EqualValues(t, plan.AudioOnly, s.plan.Lookup("ch39", "a").RenditionCap)
 	require.Equal(t, Reason("backhaul"), s.planner.DescribeChannel("ch39").Sites[0].Reason)
 	require.Zero(t, s.reversals)
-}
-
-func TestNewFeedsOfAFullSiteStartAtTheLowestRendition(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 400, scarceBackhaul, config.Testing{})
-	s.run(5)
-	require.EqualValues(t, lowestRendition, s.plan.Lookup("new", "a").RenditionCap)
-	s.channelCount = 2
-	s.run(60)
-	require.Zero(t, s.plan.Lookup("new", "a").RenditionCap)
 }
 
 func TestCongestionNeverCapsARendition(t *testing.T) {
@@ -93,22 +83,6 @@ func TestFlashCrowdLiftsACapWithinTheDwellTime(t *testing.T) {
 	require.Zero(t, s.plan.Lookup(capped, "a").RenditionCap)
 }
 
-func TestSmallChannelsAreSteeredWhileBackhaulIsScarce(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 400, scarceBackhaul, config.Testing{})
-	s.run(10)
-	require.Empty(t, s.plan.Channels["ch0"].JoinSites)
-	require.Len(t, s.plan.Channels["ch399"].JoinSites, 1)
-
-	s.roundTrip = 500 * time.Millisecond
-	s.run(20)
-	require.Empty(t, s.plan.Channels["ch399"].JoinSites, "another site is too far for the budget")
-
-	ample := newSimulation(t, 400, cluster.Capacity{BackhaulBitsPerSecond: 1e10}, config.Testing{})
-	ample.run(10)
-	require.Empty(t, ample.plan.Channels["ch399"].JoinSites)
-}
-
 func TestNewPlannerKeepsTheInheritedPlan(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
@@ -117,7 +91,10 @@ func TestNewPlannerKeepsTheInheritedPlan(t *testing.T) {
 	s.replacePlanner(config.Testing{})
 	s.moves = nil
 	s.run(30)
-	require.Same(t, inherited, s.plan)
+	require.Empty(t, s.moves)
+	for id, channel := range inherited.Channels {
+		require.Equal(t, channel.Overrides, s.plan.Channels[id].Overrides)
+	}
 	s.run(60)
 	require.Less(t, len(s.moves), 10)
 }
@@ -160,11 +137,11 @@ func TestReservationClearsBackhaulBeforeTheShow(t *testing.T) {
 	s.run(100)
 	const showBitrate = 2500e3 + 1200e3 + 500e3
 	limit := (usableShare + capacityBand) * float64(scarceBackhaul.BackhaulBitsPerSecond)
-	require.Greater(t, s.measureBackhaul("a")+showBitrate, limit)
+	require.Greater(t, s.measureBackhaul()+showBitrate, limit)
 	start := s.now.Add(reservationLead)
 	s.inputs.Policy.Reservations = []Reservation{{Channel: "show", Start: start, End: start.Add(time.Hour), Viewers: 100000}}
 	s.run(int(reservationLead / RoundInterval))
-	require.Less(t, s.measureBackhaul("a")+showBitrate, limit)
+	require.Less(t, s.measureBackhaul()+showBitrate, limit)
 	require.Zero(t, s.plan.Lookup("show", "a").RenditionCap)
 }
 

@@ -89,8 +89,12 @@ const (
 	SafeguardBrake = "placement_brake"
 	// SafeguardLinkDamping treats a congested link as congested until it has been clear for a while.
 	SafeguardLinkDamping = "placement_link_damping"
+	// SafeguardRenditionCaps keeps renditions off a backhaul that has no room for them.
+	SafeguardRenditionCaps = "placement_rendition_caps"
 	// SafeguardEntryCap starts the new feeds of a full site at a lower rendition.
 	SafeguardEntryCap = "placement_entry_cap"
+	// SafeguardReserve keeps room for bursts and for the feeds that are expected to start.
+	SafeguardReserve = "placement_reserve"
 	// SafeguardJoinSteering gathers the viewers of small channels at fewer sites.
 	SafeguardJoinSteering = "join_steering"
 )

@@ -8,42 +8,10 @@ import (
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
-const (
-	// lowestRendition is the rendition cap that allows any ladder's lowest rendition.
-	lowestRendition = plan.AudioOnly - 1
-	// singleViewer bounds the smoothed audience of a feed that resembles a new one.
-	singleViewer = 1.5
-)
-
-// updateEntryCaps gives each site's new feeds the cap that the solver gives most
-// of its feeds with one viewer, but always some video. A feed that starts at
-// the right cap needs no move, so this is the fast way to relieve a site.
-func (p *Planner) updateEntryCaps(now time.Time) {
-	if p.testing.PlacementStrategy != "" || p.testing.IsDisabled(SafeguardEntryCap) {
-		return
-	}
-	for siteIndex, site := range p.plannedSites {
-		var caps []uint8
-		for index := range site.Feeds {
-			if feed := &site.Feeds[index]; !feed.KeepCap && feed.Viewers[0] > 0 && feed.countViewers() < singleViewer {
-				caps = append(caps, min(p.decision.GetTarget(siteIndex, index).RenditionCap, lowestRendition))
-			}
-		}
-		slices.Sort(caps)
-		var median uint8
-		if len(caps) > 0 {
-			median = caps[len(caps)/2]
-		}
-		if median >= site.entryCap || now.Sub(site.entryCapAt) > dwellTime {
-			site.entryCap, site.entryCapAt = median, now
-		}
-	}
-}
-
 // buildPlan writes every feed's assignment, and those at which new feeds start.
 func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
-	next := &plan.Plan{Channels: make(map[string]plan.ChannelPlan, len(p.channels))}
-	if now.Sub(p.startedAt) < feedLifetime {
+	next := &plan.Plan{Channels: make(map[string]plan.ChannelPlan, len(p.channels)), EntryRules: map[string]plan.EntryRule{}}
+	if now.Before(p.holdUntil) {
 		maps.Copy(next.Channels, p.plan.Channels)
 	}
 	var regionCounts [plan.CutCount]int
@@ -58,7 +26,7 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 			cut = findCommonCut(counts, cut)
 		}
 		channelPlan := p.buildChannelPlan(cut, channel.pin, channel.feeds)
-		channelPlan.JoinSites = channel.joinSites
+		channelPlan.Steering = channel.steering
 		next.Channels[id] = channelPlan
 	}
 	cut, isFixed := strategyCuts[p.testing.PlacementStrategy]
@@ -67,6 +35,11 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 	}
 	fallback := p.buildChannelPlan(cut, policy.Pin, nil)
 	next.Default, next.DefaultOverrides = &fallback.Assignment, fallback.Overrides
+	for name, site := range p.sites {
+		if site.entryRule != nil {
+			next.EntryRules[name] = *site.entryRule
+		}
+	}
 	return next
 }
 
@@ -77,13 +50,16 @@ func (p *Planner) buildChannelPlan(cut plan.Cut, pin *Pin, feeds map[string]*fee
 		channelPlan.Assignment = pin.Assignment
 	}
 	for name, site := range p.sites {
-		assignment := plan.Assignment{Cut: cut, RenditionCap: site.entryCap}
-		if feed := feeds[name]; feed != nil {
+		var assignment plan.Assignment
+		switch feed := feeds[name]; {
+		case feed != nil && feed.isPlaced:
 			assignment = feed.Current
-		} else if pin.appliesTo(name) {
+		case pin.appliesTo(name):
 			assignment = pin.Assignment
+		default:
+			continue
 		}
-		if assignment != channelPlan.Assignment {
+		if assignment != channelPlan.Assignment || site.entryRule != nil {
 			if channelPlan.Overrides == nil {
 				channelPlan.Overrides = map[string]plan.Assignment{}
 			}

@@ -20,10 +20,9 @@ const (
 	regionalNode = "east-regional-0"
 )
 
-var testSites = []string{"a", "b"}
-
 // simulation is a region whose sites follow the plan at once and report noisy
-// measurements. Channel N has 300/(N+1) viewers at each site, and at least one.
+// measurements. Channel N has 300/(N+1) viewers at each site, and at least one,
+// unless the simulation has an audience.
 type simulation struct {
 	t            testing.TB
 	random       *rand.Rand
@@ -34,6 +33,8 @@ type simulation struct {
 	channelCount int
 	pins         map[string]*Pin
 	viewers      map[string]int
+	audience     *audience
+	sites        []*simulatedSite
 
 	// The conditions of the links to all sites.
 	roundTrip time.Duration
@@ -50,13 +51,29 @@ type simulation struct {
 	peakMoves, reversals int
 }
 
+// simulatedSite is a site of one node.
+type simulatedSite struct {
+	name    string
+	limiter plan.EntryLimiter
+	// active has the assignment of each live feed.
+	active map[string]plan.Assignment
+}
+
+// newSimulation returns a region with the sites a and b, which have the same capacity.
 func newSimulation(t testing.TB, channelCount int, capacity cluster.Capacity, settings config.Testing) *simulation {
+	return newSimulationWithSites(t, channelCount, []cluster.Capacity{capacity, capacity}, settings)
+}
+
+// newSimulationWithSites returns a region whose sites are named from a on.
+func newSimulationWithSites(t testing.TB, channelCount int, capacities []cluster.Capacity, settings config.Testing) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(1, 1)), now: time.Unix(1e9, 0), plan: &plan.Plan{}, channelCount: channelCount,
 		pins: map[string]*Pin{}, viewers: map[string]int{}, roundTrip: 20 * time.Millisecond,
 	}
 	nodes := []cluster.Node{{Name: regionalNode, Role: cluster.RoleRegional, Region: testRegion, Site: testRegion}}
-	for _, site := range testSites {
+	for index, capacity := range capacities {
+		site := string(rune('a' + index))
+		s.sites = append(s.sites, &simulatedSite{name: site, active: map[string]plan.Assignment{}})
 		nodes = append(nodes, cluster.Node{Name: site, Role: cluster.RoleEdge, Region: testRegion, Site: site, Capacity: capacity})
 	}
 	s.inputs = Inputs{
@@ -80,15 +97,38 @@ func (s *simulation) drawDelay(mean time.Duration) plan.Delay {
 	return plan.Delay{Count: 5, Max: sample}
 }
 
-func (s *simulation) buildEdgeReport(site string) *plan.Report {
+func (s *simulation) countViewers(site *simulatedSite, index int) int {
+	if s.audience != nil {
+		return s.audience.counts[viewerPosition{site.name, index}]
+	}
+	return max(int(math.Round(300/float64(index+1)*(1+0.05*s.random.NormFloat64()))), 1, s.viewers[formatChannel(index)])
+}
+
+// followPlan returns the assignment of a live feed, as an edge node selects it.
+func (s *simulation) followPlan(site *simulatedSite, id string) plan.Assignment {
+	assignment := s.plan.Lookup(id, site.name)
+	if rule, applies := s.plan.FindEntryRule(id, site.name); applies {
+		active, isLive := site.active[id]
+		if assignment.RenditionCap = active.RenditionCap; !isLive {
+			assignment.RenditionCap = site.limiter.SelectCap(s.now, rule)
+		}
+	}
+	site.active[id] = assignment
+	return assignment
+}
+
+func (s *simulation) buildEdgeReport(site *simulatedSite) *plan.Report {
 	roundTrip := s.drawDelay(s.roundTrip).Max
 	report := &plan.Report{Interval: time.Second, Links: []plan.LinkReport{{Peer: regionalNode, RoundTrip: roundTrip}}}
 	ladder := buildLadder(nil)
 	for index := range s.channelCount {
-		id := formatChannel(index)
+		id, viewerCount := formatChannel(index), s.countViewers(site, index)
+		if viewerCount == 0 {
+			delete(site.active, id)
+			continue
+		}
 		channel := report.Channel(id)
-		channel.Upstream, channel.Active = regionalNode, s.plan.Lookup(id, site)
-		viewerCount := max(int(math.Round(300/float64(index+1)*(1+0.05*s.random.NormFloat64()))), 1, s.viewers[id])
+		channel.Upstream, channel.Active = regionalNode, s.followPlan(site, id)
 		rendition := int(channel.Active.RenditionCap)
 		if s.switchPeriod > 0 {
 			rendition = max(rendition, (int(s.now.Unix())+index)/s.switchPeriod%2)
@@ -98,6 +138,9 @@ func (s *simulation) buildEdgeReport(site string) *plan.Report {
 			watched = media.TrackAudio
 		}
 		channel.Viewers[watched], channel.HLSViewers = viewerCount, viewerCount
+		if s.audience != nil {
+			s.audience.recordPlayback(viewerCount, watched, ladder)
+		}
 		channel.Bitrates[media.TrackAudio], channel.BackhaulBytes = 64000, 64000/8
 		for rendition, bitrate := range ladder {
 			track := media.VideoTrack(rendition)
@@ -121,11 +164,19 @@ func (s *simulation) run(roundCount int) {
 	for range roundCount {
 		s.now = s.now.Add(RoundInterval)
 		regional := &plan.Report{Interval: time.Second}
-		for _, site := range testSites {
-			regional.Links = append(regional.Links, plan.LinkReport{Peer: site, Congested: s.congested})
-			if site != s.silentSite {
-				s.planner.Observe(s.now, site, s.buildEdgeReport(site))
+		if s.audience != nil {
+			s.audience.advance(s)
+		}
+		for _, site := range s.sites {
+			regional.Links = append(regional.Links, plan.LinkReport{Peer: site.name, Congested: s.congested})
+			if site.name == s.silentSite {
+				continue
 			}
+			report := s.buildEdgeReport(site)
+			if s.audience != nil {
+				report = s.audience.delayReport(site.name, report)
+			}
+			s.planner.Observe(s.now, site.name, report)
 		}
 		s.planner.Observe(s.now, regionalNode, regional)
 		result := s.planner.RunRound(s.now, s.inputs)
@@ -148,9 +199,7 @@ func (s *simulation) runFlappingLink(cycleCount int) {
 	}
 }
 
-func (s *simulation) measureBackhaul(site string) (bitrate float64) {
-	for _, channel := range s.buildEdgeReport(site).Channels {
-		bitrate += 8 * float64(channel.BackhaulBytes)
-	}
-	return bitrate
+// measureBackhaul returns the bitrate that site a receives.
+func (s *simulation) measureBackhaul() float64 {
+	return 8 * float64(s.buildEdgeReport(s.sites[0]).Links[0].ReceivedBytes)
 }

@@ -31,11 +31,12 @@ type siteState struct {
 	extraTransit average
 	// burstDelay is the transit time that sending parts whole adds.
 	burstDelay float64
-	// steeringUntil is when joins stop being steered away from the site.
-	steeringUntil time.Time
-	// entryCap is the rendition cap of a new feed, last confirmed at entryCapAt.
-	entryCap   uint8
-	entryCapAt time.Time
+	// feedCount follows len(feeds), and startRate the feeds that start in a round.
+	feedCount, startRate average
+	// entryRule is nil if new feeds start without a cap.
+	entryRule *plan.EntryRule
+	// isScarce is true if new feeds cannot all start without a cap.
+	isScarce bool
 }
 
 // siteSample merges the round's reports about one site.
@@ -44,9 +45,15 @@ type siteSample struct {
 	degraded, congested    bool
 	roundTrip              ratio
 	limits, used           [siteDimensionCount]float64
+	// startedFeeds counts the feeds that were not live in the previous round.
+	startedFeeds int
+	// viewers and egress, in bit/s, are what admission limits besides CPU.
+	viewers, egress Resource
 }
 
 func (s *siteState) isReporting() bool { return s.sample.reportCount > 0 }
+
+func (s *siteState) isFullyReporting() bool { return s.sample.reportCount == s.sample.nodeCount }
 
 func (s *siteState) isHealthy() bool {
 	return s.isReporting() && !s.sample.degraded && !s.Congested

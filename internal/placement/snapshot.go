@@ -25,6 +25,8 @@ type Snapshot struct {
 	EntryBand float64
 	// CapacityBand is the share of a limit by which use may drift before feeds move.
 	CapacityBand float64
+	// ForbidsCaps excludes every option that adds a rendition cap.
+	ForbidsCaps bool
 	// MoveCost is charged for each viewer, and once more, when a feed changes its
 	// cut, and again when it changes its cap.
 	MoveCost float64
@@ -56,6 +58,9 @@ type Site struct {
 	Name string
 	// Resources are CPU in cores, memory in bytes and backhaul in bit/s.
 	Resources [siteDimensionCount]Resource
+	// Reserve is the part of each resource that renditions above the lowest leave
+	// unused, for bursts and for the feeds that are expected to start.
+	Reserve [siteDimensionCount]float64
 	// BackhaulFactor is the measured traffic over the modelled traffic.
 	BackhaulFactor float64
 	// RoundTrip and Congested describe the link from the regional nodes.

@@ -82,6 +82,7 @@ func (p *Planner) moveFeed(now time.Time, site *siteState, feed *feedState, targ
 	if feed.forecast = 0; target.Cut != feed.Current.Cut {
 		feed.forecast = feed.Upstream + site.Transit[target.Cut]
 	}
+	feed.isPlaced = true
 	feed.Current, feed.reason, feed.movedAt, feed.audienceAtMove = target, reason, now, feed.countViewers()
 }
 
@@ -103,18 +104,22 @@ func (p *Planner) restrictOptions(now time.Time) {
 	if !p.testing.IsDisabled(SafeguardMoveCost) {
 		p.snapshot.MoveCost = moveCost
 	}
+	p.snapshot.ForbidsCaps = p.testing.IsDisabled(SafeguardRenditionCaps)
 	hasDwell := !p.testing.IsDisabled(SafeguardDwell)
 	for _, site := range p.plannedSites {
 		for index, state := range site.feeds {
 			feed := &site.Feeds[index]
 			isPinned, isDwelling := state.channel.pin.appliesTo(site.Name), hasDwell && now.Sub(state.movedAt) < dwellTime
-			// A cap that was set for a few viewers must not hold back a crowd.
-			hasSurged := state.Current.RenditionCap > 0 && feed.countViewers() > surgeFactor*state.audienceAtMove+surgeViewers
 			feed.Current = state.Current
-			feed.KeepCut = isPinned || isDwelling || len(feed.Channel.Ladder) == 0
-			feed.KeepCap = feed.KeepCut && (isPinned || !hasSurged)
+			feed.KeepCut = isPinned || isDwelling || !state.isPlaced || len(feed.Channel.Ladder) == 0
+			feed.KeepCap = feed.KeepCut && (isPinned || !state.hasSurged())
 		}
 	}
+}
+
+// hasSurged reports whether a cap that was set for a few viewers holds back a crowd.
+func (f *feedState) hasSurged() bool {
+	return f.Current.RenditionCap > 0 && f.countViewers() > surgeFactor*f.audienceAtMove+surgeViewers
 }
 
 // candidate is a feed that is not at its target.
@@ -145,7 +150,6 @@ func (p *Planner) moveTowardTargets(now time.Time, result *RoundResult) {
 	}
 	p.isBraking = 2*unhealthyCount > len(p.sites) && !p.testing.IsDisabled(SafeguardBrake)
 
-	spare := p.computeSpareCapacity()
 	for _, move := range p.listChannelMoves() {
 		if p.moveTokens < 1 && !p.testing.IsDisabled(SafeguardMoveLimit) {
 			result.PendingMoves++
@@ -153,8 +157,13 @@ func (p *Planner) moveTowardTargets(now time.Time, result *RoundResult) {
 		}
 		previousCount := len(result.Moves)
 		for _, next := range move.candidates {
-			if site := p.plannedSites[next.site]; spare.take(&p.decision.Problem.Groups[next.site], next) {
-				p.moveFeed(now, site, site.feeds[next.feed], next.target, next.reason, result)
+			site := p.plannedSites[next.site]
+			feed := site.feeds[next.feed]
+			// A move that adds to a full resource waits until others have freed it.
+			mayWait := next.reason.isOptional() || next.reason == ReasonQuality && !feed.hasSurged()
+			if !mayWait || p.decision.hasRoom(next) {
+				p.decision.addUse(next)
+				p.moveFeed(now, site, feed, next.target, next.reason, result)
 			}
 		}
 		if len(result.Moves) > previousCount {
@@ -231,37 +240,19 @@ func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice b
 	return ReasonDelay
 }
 
-// spareCapacity is what is left of each resource of the problem, including the
-// reserve for moves. It is negative for a resource that is overloaded.
-type spareCapacity []float64
-
-func (p *Planner) computeSpareCapacity() spareCapacity {
-	spare := spareCapacity(slices.Clone(p.decision.Problem.Limits))
-	for resource, limit := range spare {
-		if limit != solver.Unlimited {
-			spare[resource] = limit / usableShare
-		}
-	}
-	for _, group := range p.decision.Problem.Groups {
-		for _, options := range group.Items {
-			for dimension, resource := range group.Resources {
-				spare[resource] -= options[0].Use[dimension]
-			}
-		}
-	}
-	return spare
-}
-
-// take deducts the resources of next, unless next is optional and has to wait
-// until other moves have freed them.
-func (s spareCapacity) take(group *solver.Group, next candidate) bool {
-	for dimension, resource := range group.Resources {
-		if next.reason.isOptional() && next.change[dimension] > max(s[resource], 0) {
+// hasRoom reports whether the resources that next adds are within their limits.
+func (d *Decision) hasRoom(next candidate) bool {
+	for dimension, resource := range d.Problem.Groups[next.site].Resources {
+		if next.change[dimension] > max(d.Problem.Limits[resource]-d.currentUse[resource], 0) {
 			return false
 		}
 	}
-	for dimension, resource := range group.Resources {
-		s[resource] -= next.change[dimension]
-	}
 	return true
+}
+
+// addUse records that next has been ordered.
+func (d *Decision) addUse(next candidate) {
+	for dimension, resource := range d.Problem.Groups[next.site].Resources {
+		d.currentUse[resource] += next.change[dimension]
+	}
 }

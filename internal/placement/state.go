@@ -19,7 +19,7 @@ type channelState struct {
 	// regionalStageTime is in milliseconds per second.
 	regionalStageTime [plan.StageCount]average
 	feeds             map[string]*feedState
-	joinSites         []string
+	steering          plan.Steering
 }
 
 // feedState is what the planner knows about one channel at one site.
@@ -29,6 +29,9 @@ type feedState struct {
 	// sample merges the round's reports from the site's nodes.
 	sample     plan.ChannelReport
 	reportedAt time.Time
+	// isPlaced is false while the feed has a cap that its site chose by the entry
+	// rule and has not reported yet.
+	isPlaced bool
 	// reservedViewers is the audience of a reservation that is in effect.
 	reservedViewers float64
 
@@ -188,6 +191,9 @@ func (f *feedState) observeActive(now time.Time) (moved, reversed bool) {
 		return false, false
 	}
 	active := f.sample.Active
+	if !f.isPlaced {
+		f.Current.RenditionCap, f.isPlaced = active.RenditionCap, true
+	}
 	if moved = f.active != nil && *f.active != active; moved {
 		leftAt, found := f.leftAt[active]
 		reversed = found && now.Sub(leftAt) < reversalWindow

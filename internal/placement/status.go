@@ -191,7 +191,7 @@ func (f *feedState) measurePlayout() playout {
 func (p *Planner) DescribeChannel(id string) ChannelStatus {
 	status := ChannelStatus{Sites: []FeedStatus{}}
 	if channel := p.channels[id]; channel != nil {
-		status.JoinSites = channel.joinSites
+		status.JoinSites = channel.steering.JoinSites
 		for _, site := range p.plannedSites {
 			if feed := channel.feeds[site.Name]; slices.Contains(site.feeds, feed) && feed.readyAge.peak.hasSample {
 				status.Sites = append(status.Sites, p.describeFeed(&site.Site, feed))

@@ -7,88 +7,139 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/plan"
 )
 
 const (
 	// steeringAudience is the number of viewers that justifies one more site's
 	// copy of a channel while backhaul is scarce.
 	steeringAudience = 5
-	// steeringLoad is the share of its backhaul at which a site starts to steer.
-	// Steering acts only on later joins, so it has to start well before the limit.
-	steeringLoad = 0.6
 	// steeringHoldTime outlasts the relief that steering itself brings.
 	steeringHoldTime = 10 * time.Minute
+	// maxSteeredLoad is the share of its viewer, CPU or egress limit up to which
+	// steering may fill a site.
+	maxSteeredLoad = 0.7
+	// pressureWeight is the audience that a site with a full backhaul needs more
+	// than an idle one to be preferred to it.
+	pressureWeight = 2 * steeringAudience
 )
 
-// steerJoins gathers the joins of each small channel at a few of the sites that
-// are short of backhaul. It moves no viewer, so it is not rate limited.
+// steeringSite is a site during one round of steering.
+type steeringSite struct {
+	*siteState
+	isSteering bool
+	// pressure is the share of the backhaul that the lowest renditions need.
+	pressure float64
+	// vacancy is the number of viewers that may still be steered to the site.
+	vacancy float64
+	// audience and rating are for the channel that is being steered.
+	audience, rating float64
+}
+
+// steerJoins gathers the joins of each small channel at a few sites, away from
+// those that are short of backhaul. It moves no viewer, so it is not rate limited.
 func (p *Planner) steerJoins(now time.Time) {
-	if p.testing.PlacementStrategy != "" || p.testing.IsDisabled(SafeguardJoinSteering) {
-		return
-	}
-	var scarce, ample []*siteState
-	for index, site := range p.plannedSites {
-		used, limit := site.sample.used[dimensionBackhaul], site.sample.limits[dimensionBackhaul]
-		if limit > 0 && (used > steeringLoad*limit || p.decision.getPrices(index)[dimensionBackhaul] > 0) {
-			site.steeringUntil = now.Add(steeringHoldTime)
+	var sites []*steeringSite
+	isAnySteering := false
+	for index, state := range p.plannedSites {
+		site := &steeringSite{siteState: state, vacancy: state.computeVacancy()}
+		if limit := site.Resources[dimensionBackhaul].Limit; limit > 0 && !p.testing.IsDisabled(SafeguardJoinSteering) {
+			if site.isScarce || p.decision.getPrices(index)[dimensionBackhaul] > 0 {
+				p.steeringUntil[site.Name] = now.Add(steeringHoldTime)
+			}
+			site.isSteering, site.pressure = now.Before(p.steeringUntil[site.Name]), p.snapshot.predictLowestBackhaul(&site.Site)/limit
 		}
-		if now.Before(site.steeringUntil) {
-			scarce = append(scarce, site)
-		} else {
-			ample = append(ample, site)
-		}
+		sites, isAnySteering = append(sites, site), isAnySteering || site.isSteering
 	}
-	for _, channel := range p.channels {
-		channel.joinSites = channel.chooseJoinSites(scarce, ample)
+	for _, channel := range p.sortedChannels {
+		if !isAnySteering {
+			channel.steering = plan.Steering{}
+			continue
+		}
+		channel.steering = channel.chooseSteering(sites)
 	}
 }
 
-// chooseJoinSites returns every site that should take joins, or nil for all. A
-// site is left out only if its viewers stay within the budget at a chosen one.
-func (c *channelState) chooseJoinSites(scarce, ample []*siteState) []string {
+// computeVacancy returns the number of viewers that the site can add within maxSteeredLoad.
+func (s *siteState) computeVacancy() float64 {
+	if s.sample.degraded || !s.isFullyReporting() {
+		return 0
+	}
+	vacancy, viewers := math.Inf(1), s.sample.viewers
+	if viewers.Limit > 0 {
+		vacancy = maxSteeredLoad*viewers.Limit - viewers.Used
+	}
+	cpu := Resource{Limit: s.sample.limits[dimensionCPU], Used: max(s.sample.used[dimensionCPU], s.Resources[dimensionCPU].Used)}
+	for _, resource := range []Resource{cpu, s.sample.egress} {
+		if resource.Limit > 0 && resource.Used > 0 {
+			vacancy = min(vacancy, max(viewers.Used, steeringAudience)*(maxSteeredLoad*resource.Limit/resource.Used-1))
+		}
+	}
+	return vacancy
+}
+
+// chooseSteering selects one join site for each steeringAudience viewers, and
+// deducts the viewers that they will get from their vacancy. It reorders sites.
+func (c *channelState) chooseSteering(sites []*steeringSite) (steering plan.Steering) {
 	audience := 0.0
 	var largest *feedState
-	for _, site := range scarce {
-		if feed := c.feeds[site.Name]; feed != nil && feed.audience.value+feed.reservedViewers > 0 {
-			if audience += feed.countViewers(); largest == nil || feed.countViewers() > largest.countViewers() {
+	for _, site := range sites {
+		feed := c.feeds[site.Name]
+		if site.audience = 0; feed != nil && feed.audience.value+feed.reservedViewers > 0 {
+			site.audience = feed.countViewers()
+			if audience += site.audience; largest == nil || site.audience > largest.countViewers() {
 				largest = feed
 			}
 		}
 	}
-	siteCount := int(math.Ceil(audience / steeringAudience))
-	if largest == nil || siteCount >= len(scarce) {
-		return nil
+	siteCount := max(int(math.Ceil(audience/steeringAudience)), 1)
+	if largest == nil || siteCount >= len(sites) {
+		return steering
 	}
-	ranked := slices.SortedFunc(slices.Values(scarce), func(a, b *siteState) int { return cmp.Compare(c.rateSite(b), c.rateSite(a)) })
-	chosen := ranked[:max(siteCount, 1)]
-	var names []string
-	for _, site := range slices.Concat(ample, scarce) {
-		isSteered := slices.Contains(scarce, site) && !slices.Contains(chosen, site) && !slices.ContainsFunc(chosen, func(target *siteState) bool {
-			// At worst, the way to the other site leads through the regional site.
-			detour := (site.RoundTrip + target.RoundTrip) / 2
-			delays := largest.computePlayout(largest.Upstream + target.Transit[largest.Current.Cut] + detour)
-			return target.sample.degraded || delays.computeLateShare(c.Budget-entryBand) > 0
-		})
-		if !isSteered {
-			names = append(names, site.Name)
+	share := audience / float64(siteCount)
+	for _, site := range sites {
+		site.rating = c.rateSite(site, share)
+	}
+	slices.SortFunc(sites, func(a, b *steeringSite) int { return cmp.Compare(b.rating, a.rating) })
+	targets := sites[:siteCount]
+	if math.IsInf(targets[siteCount-1].rating, -1) {
+		return steering
+	}
+	for _, site := range sites[siteCount:] {
+		if site.isSteering && !slices.ContainsFunc(targets, func(target *steeringSite) bool { return largest.isLateVia(&site.Site, &target.Site) }) {
+			steering.SteeredSites = append(steering.SteeredSites, site.Name)
 		}
 	}
-	if len(names) == len(scarce)+len(ample) {
-		return nil
+	if steering.SteeredSites == nil {
+		return steering
 	}
-	slices.Sort(names)
-	return names
+	for _, target := range targets {
+		target.vacancy -= max(share-target.audience, 0)
+		steering.JoinSites = append(steering.JoinSites, target.Name)
+	}
+	slices.Sort(steering.SteeredSites)
+	slices.Sort(steering.JoinSites)
+	return steering
 }
 
-// rateSite prefers a site that already has the channel's viewers or joins, and
-// otherwise spreads channels by hash.
-func (c *channelState) rateSite(site *siteState) float64 {
-	rating := float64(xxhash.Sum64String(c.ID+"/"+site.Name)) / math.MaxUint64
-	if feed := c.feeds[site.Name]; feed != nil {
-		rating += feed.audience.value
+// rateSite prefers a site that already has the channel's viewers or joins, then
+// one with spare backhaul. It is -Inf if site has no room for share viewers.
+func (c *channelState) rateSite(site *steeringSite, share float64) float64 {
+	if site.vacancy <= max(share-site.audience, 0) {
+		return math.Inf(-1)
 	}
-	if slices.Contains(c.joinSites, site.Name) {
+	const tieBreakerRange = 0.01
+	rating := math.Ceil(site.audience) - pressureWeight*site.pressure + tieBreakerRange*float64(xxhash.Sum64String(c.ID+"/"+site.Name))/math.MaxUint64
+	if slices.Contains(c.steering.JoinSites, site.Name) {
 		rating += steeringAudience / 2
 	}
 	return rating
+}
+
+// isLateVia reports whether a viewer near site could exceed the budget at target.
+// At worst, the way between the two leads through the regional site.
+func (f *Feed) isLateVia(site, target *Site) bool {
+	detour := (site.RoundTrip + target.RoundTrip) / 2
+	return f.computePlayout(f.Upstream+target.Transit[f.Current.Cut]+detour).computeLateShare(f.Channel.Budget-entryBand) > 0
 }

@@ -70,7 +70,7 @@ func (s *Snapshot) selectPopularFeeds(site *Site) []int {
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(site.Feeds[b].getWeight(), site.Feeds[a].getWeight()) })
 	for rank, index := range order {
 		for dimension, resource := range site.Resources {
-			if total[dimension] += increases[index][dimension]; resource.Limit > 0 && total[dimension] > resource.Limit*usableShare-resource.Base {
+			if total[dimension] += increases[index][dimension]; resource.Limit > 0 && total[dimension] > resource.getUsable() {
 				return order[:rank]
 			}
 		}

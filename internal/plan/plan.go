@@ -49,8 +49,12 @@ const (
 // IsRegional reports whether stage runs on the regional node.
 func (c Cut) IsRegional(stage Stage) bool { return uint8(stage) < uint8(c) }
 
-// AudioOnly is the RenditionCap that allows no video.
-const AudioOnly = media.MaxRenditions
+const (
+	// AudioOnly is the RenditionCap that allows no video.
+	AudioOnly = media.MaxRenditions
+	// LowestRendition is the RenditionCap that allows only the lowest rendition of any ladder.
+	LowestRendition = AudioOnly - 1
+)
 
 // Assignment is the placement of one channel at one site.
 type Assignment struct {
@@ -78,13 +82,19 @@ func (a Assignment) Allows(track media.Track, renditionCount int) bool {
 	return !track.IsVideo() || a.RenditionCap < AudioOnly && track.Rendition() >= min(int(a.RenditionCap), renditionCount-1)
 }
 
+// Steering gathers a small channel's new viewers at few sites. The zero value steers none.
+type Steering struct {
+	// SteeredSites redirect the joins that allow it to one of JoinSites.
+	SteeredSites []string `json:"steered_sites,omitempty"`
+	JoinSites    []string `json:"join_sites,omitempty"`
+}
+
 // ChannelPlan is the placement of one channel in one region.
 type ChannelPlan struct {
 	Assignment
 	// Overrides replace Assignment at the sites that they name.
 	Overrides map[string]Assignment `json:"overrides,omitempty"`
-	// JoinSites, unless empty, are the sites that new viewers should join.
-	JoinSites []string `json:"join_sites,omitempty"`
+	Steering
 	// Pinned marks an operator's choice, to which no dwell time applies.
 	Pinned bool `json:"pinned,omitempty"`
 }
@@ -106,6 +116,9 @@ type Plan struct {
 	Default *Assignment `json:"default,omitempty"`
 	// DefaultOverrides replace Default at the sites that they name.
 	DefaultOverrides map[string]Assignment `json:"default_overrides,omitempty"`
+	// EntryRules has the sites with a limited backhaul or memory. Every feed that
+	// the controller has placed at such a site has an override.
+	EntryRules map[string]EntryRule `json:"entry_rules,omitempty"`
 }
 
 // FindChannel returns the placement of channel, or the default placement.
@@ -122,11 +135,21 @@ func (p *Plan) FindChannel(channel string) ChannelPlan {
 // Lookup returns the assignment of channel at site.
 func (p *Plan) Lookup(channel, site string) Assignment { return p.FindChannel(channel).AtSite(site) }
 
+// FindEntryRule returns the rule of site, if that decides the rendition cap of
+// channel there in place of Lookup.
+func (p *Plan) FindEntryRule(channel, site string) (rule EntryRule, applies bool) {
+	if rule, applies = p.EntryRules[site]; !applies {
+		return rule, false
+	}
+	_, isPlaced := p.FindChannel(channel).Overrides[site]
+	return rule, !isPlaced
+}
+
 // FindJoinSites returns the sites that a new viewer of channel should join in
 // preference to site, or nil if site is as good.
 func (p *Plan) FindJoinSites(channel, site string) []string {
-	if sites := p.Channels[channel].JoinSites; !slices.Contains(sites, site) {
-		return sites
+	if steering := p.Channels[channel].Steering; slices.Contains(steering.SteeredSites, site) {
+		return steering.JoinSites
 	}
 	return nil
 }

@@ -35,8 +35,8 @@ func TestReportRoundTrip(t *testing.T) {
 
 func TestUpdateAppliesOnlyToItsBase(t *testing.T) {
 	base := &Plan{Version: 1, Channels: map[string]ChannelPlan{"kept": {}, "changed": {}, "removed": {}}}
-	next := &Plan{Version: 2, Default: &Assignment{Cut: 4}, Channels: map[string]ChannelPlan{
-		"kept": {}, "changed": {Overrides: map[string]Assignment{"site": {Cut: 1}}}, "added": {JoinSites: []string{"site"}},
+	next := &Plan{Version: 2, Default: &Assignment{Cut: 4}, EntryRules: map[string]EntryRule{"site": {RenditionCap: 1, FeedsPerSecond: 0.5}}, Channels: map[string]ChannelPlan{
+		"kept": {}, "changed": {Overrides: map[string]Assignment{"site": {Cut: 1}}}, "added": {Steering: Steering{SteeredSites: []string{"other"}, JoinSites: []string{"site"}}},
 	}}
 	update, err := DecodeUpdate(Diff(base, next).Encode())
 	require.NoError(t, err)
@@ -52,6 +52,17 @@ func TestCapAllowsTheLowestRendition(t *testing.T) {
 	require.True(t, Assignment{RenditionCap: 4}.Allows(media.VideoTrack(1), 2))
 	require.False(t, Assignment{RenditionCap: AudioOnly}.Allows(media.VideoTrack(1), 2))
 	require.True(t, Assignment{RenditionCap: AudioOnly}.Allows(media.TrackAudio, 2))
+}
+
+func TestEntryLimiterStartsABurstAtTheLowestRendition(t *testing.T) {
+	var limiter EntryLimiter
+	now, rule := time.Unix(1e9, 0), EntryRule{RenditionCap: 1, FeedsPerSecond: 1.5}
+	var caps []uint8
+	for _, delay := range []time.Duration{0, 0, 0, 0, time.Second, 0} {
+		now = now.Add(delay)
+		caps = append(caps, limiter.SelectCap(now, rule))
+	}
+	require.Equal(t, []uint8{1, 1, 1, LowestRendition, 1, LowestRendition}, caps)
 }
 
 func FuzzDecode(f *testing.F) {

@@ -18,7 +18,8 @@ type Update struct {
 
 // Diff returns the update from base to next.
 func Diff(base, next *Plan) Update {
-	update := Update{BaseVersion: base.Version, Plan: Plan{Version: next.Version, Default: next.Default, DefaultOverrides: next.DefaultOverrides, Channels: map[string]ChannelPlan{}}}
+	update := Update{BaseVersion: base.Version, Plan: *next}
+	update.Channels = map[string]ChannelPlan{}
 	for id, channel := range next.Channels {
 		if previous, found := base.Channels[id]; !found || !previous.equal(channel) {
 			update.Channels[id] = channel
@@ -34,17 +35,19 @@ func Diff(base, next *Plan) Update {
 
 // HasSamePlacements reports whether p and other differ only in their versions.
 func (p *Plan) HasSamePlacements(other *Plan) bool {
-	return p.FindChannel("").equal(other.FindChannel("")) && maps.EqualFunc(p.Channels, other.Channels, ChannelPlan.equal)
+	return p.FindChannel("").equal(other.FindChannel("")) && maps.Equal(p.EntryRules, other.EntryRules) &&
+		maps.EqualFunc(p.Channels, other.Channels, ChannelPlan.equal)
 }
 
 func (c ChannelPlan) equal(other ChannelPlan) bool {
-	return c.Assignment == other.Assignment && c.Pinned == other.Pinned &&
-		maps.Equal(c.Overrides, other.Overrides) && slices.Equal(c.JoinSites, other.JoinSites)
+	return c.Assignment == other.Assignment && c.Pinned == other.Pinned && maps.Equal(c.Overrides, other.Overrides) &&
+		slices.Equal(c.SteeredSites, other.SteeredSites) && slices.Equal(c.JoinSites, other.JoinSites)
 }
 
 // Apply returns the result of u on base, or false if u is for another version.
 func (u Update) Apply(base *Plan) (*Plan, bool) {
-	next := &Plan{Version: u.Version, Default: u.Default, DefaultOverrides: u.DefaultOverrides, Channels: map[string]ChannelPlan{}}
+	next := new(u.Plan)
+	next.Channels = make(map[string]ChannelPlan, len(base.Channels))
 	if u.BaseVersion != 0 {
 		if u.BaseVersion != base.Version {
 			return nil, false
@@ -83,11 +86,14 @@ func DecodeUpdate(message []byte) (Update, error) {
 	return update, nil
 }
 
-// Validate checks every assignment in p.
+// Validate checks every cut and rendition cap in p.
 func (p *Plan) Validate() error {
 	assignments := slices.Collect(maps.Values(p.DefaultOverrides))
 	if p.Default != nil {
 		assignments = append(assignments, *p.Default)
+	}
+	for _, rule := range p.EntryRules {
+		assignments = append(assignments, Assignment{RenditionCap: rule.RenditionCap})
 	}
 	for _, channel := range p.Channels {
 		assignments = slices.AppendSeq(append(assignments, channel.Assignment), maps.Values(channel.Overrides))

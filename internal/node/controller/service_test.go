@@ -46,7 +46,7 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	f.plans.AddSource(func(report *plan.Report) {
 		channel := report.Channel("show")
-		channel.Upstream, channel.Active = "regional", f.plans.Lookup("show", "site")
+		channel.Upstream, channel.Active = "regional", f.plans.Plan().Lookup("show", "site")
 		channel.Viewers[media.TrackVideo0], channel.Bitrates[media.TrackVideo0] = 3, 1e6
 		channel.ReadyAge.Observe(300 * time.Millisecond)
 	})
@@ -98,7 +98,7 @@ func TestStandbyInheritsThePlanAndHandsItBack(t *testing.T) {
 	f := newFixture(t)
 	pinned := plan.Assignment{Cut: plan.CutAllRegional, RenditionCap: 1}
 	require.Equal(t, http.StatusOK, f.call(http.MethodPut, "/v1/channels/show/placement/pin", `{"cut": 4, "rendition_cap": 1}`).Code)
-	require.Eventually(t, func() bool { return f.plans.Lookup("show", "site") == pinned }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return f.plans.Plan().Lookup("show", "site") == pinned }, testTimeout, pollInterval)
 	var result ChannelPlacement
 	require.NoError(t, json.Unmarshal(f.call(http.MethodGet, "/v1/channels/show/placement", "").Body.Bytes(), &result))
 	require.Equal(t, pinned, result.Regions[0].Sites[0].Assignment)
@@ -109,11 +109,11 @@ func TestStandbyInheritsThePlanAndHandsItBack(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.call(http.MethodDelete, "/v1/channels/show/placement/pin", "").Code)
 	f.waitForController("west-controller")
 	require.Eventually(t, func() bool { return !f.plans.Plan().FindChannel("show").Pinned }, testTimeout, pollInterval)
-	require.Equal(t, pinned, f.plans.Lookup("show", "site"))
+	require.Equal(t, pinned, f.plans.Plan().Lookup("show", "site"))
 
 	f.startController(f.Restart("east-controller"))
 	f.waitForController("east-controller")
-	require.Equal(t, pinned, f.plans.Lookup("show", "site"))
+	require.Equal(t, pinned, f.plans.Plan().Lookup("show", "site"))
 }
 
 func TestRoutes(t *testing.T) {

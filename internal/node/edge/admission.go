@@ -46,6 +46,7 @@ type admission struct {
 	service      *Service
 	neighborhood atomic.Pointer[neighborhood]
 	lastJoin     lastUse
+	steering     steeringLimiter
 
 	mutex sync.Mutex // guards tiers and their targets
 	tiers [][]*redirectTarget
@@ -159,19 +160,6 @@ func (a *admission) checkJoin(request *httpserver.Request, channel string) *fail
 	}
 	a.service.metrics.joins.WithLabelValues("admitted").Inc()
 	return nil
-}
-
-// findSteeringTarget returns the node at which the plan gathers the viewers of channel.
-func (a *admission) findSteeringTarget(channel string) (cluster.Node, bool) {
-	sites := a.service.plans.Plan().FindJoinSites(channel, a.service.env.Self.Site)
-	if len(sites) == 0 {
-		return cluster.Node{}, false
-	}
-	nodes := cluster.RankNodes(channel, a.service.env.Directory.Members().InSite(cluster.RoleEdge, sites[rand.IntN(len(sites))]))
-	if len(nodes) == 0 || nodes[0].Draining || a.service.env.Transport.Peer(nodes[0].Name).Silent {
-		return cluster.Node{}, false
-	}
-	return nodes[0], true
 }
 
 func (a *admission) newRedirect(request *httpserver.Request, node cluster.Node, reason string, redirectCount uint64) *failure {

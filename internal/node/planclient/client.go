@@ -41,7 +41,6 @@ type Client struct {
 
 	mutex      sync.Mutex // guards the fields below
 	sources    []func(*plan.Report)
-	changed    chan struct{}
 	candidates []string
 	// rank is the index in candidates of the controller that gets the reports.
 	rank           int
@@ -50,7 +49,7 @@ type Client struct {
 
 // New returns a client that holds an empty plan.
 func New(env *service.Environment) (*Client, error) {
-	client := &Client{env: env, changed: make(chan struct{})}
+	client := &Client{env: env}
 	client.plan.Store(&plan.Plan{})
 	env.Transport.Handle(KindUpdate, client.handleUpdate)
 	transport.Serve(env.Transport, MethodGetPlan, func(context.Context, string, struct{}) (*plan.Plan, error) {
@@ -61,16 +60,6 @@ func New(env *service.Environment) (*Client, error) {
 
 // Plan returns the last plan of this node's region. It is never nil.
 func (c *Client) Plan() *plan.Plan { return c.plan.Load() }
-
-// Lookup returns the assignment of channel at site.
-func (c *Client) Lookup(channel, site string) plan.Assignment { return c.Plan().Lookup(channel, site) }
-
-// Changed returns a channel that is closed when Plan next changes.
-func (c *Client) Changed() <-chan struct{} {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.changed
-}
 
 // AddSource registers a function that adds its measurements to each report.
 // Sources are called one at a time, once every ReportInterval.
@@ -184,7 +173,5 @@ func (c *Client) handleUpdate(from string, _, payload []byte) {
 	// After a lost update, the version in the next report requests the whole plan.
 	if next, applies := update.Apply(c.Plan()); applies {
 		c.plan.Store(next)
-		close(c.changed)
-		c.changed = make(chan struct{})
 	}
 }

@@ -1,0 +1,110 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+// A link that congests sheds video without warning, which its viewers see as gaps,
+// and moves are too slow to undo a burst of new feeds. So a site keeps a reserve,
+// and its entry rule admits only the renditions that fit beside that reserve.
+
+const (
+	// growthHorizon is the number of rounds of growth that the reserve covers.
+	growthHorizon = 20
+	// burstFeedCount uncapped feeds cover keyframes and the backfill of joins.
+	burstFeedCount = 1.5
+	// entryHorizon is the least number of rounds in which new feeds may use up a
+	// site's spare capacity. It is several times the delay of the control loop.
+	entryHorizon = 12
+)
+
+// bitrateDimensions are the resources whose use follows a feed's bitrate.
+var bitrateDimensions = [...]int{dimensionMemory, dimensionBackhaul}
+
+// describeNewFeed returns a feed with one viewer and the mean bitrates of the
+// region's channels, or the default ladder if none is known.
+func (p *Planner) describeNewFeed() Feed {
+	mean, count := Channel{Ladder: make([]float64, media.MaxRenditions)}, 0.0
+	for _, channel := range p.sortedChannels {
+		if len(channel.Ladder) == 0 {
+			continue
+		}
+		count++
+		mean.AudioBitrate += (channel.AudioBitrate - mean.AudioBitrate) / count
+		for rendition, bitrate := range mean.Ladder {
+			mean.Ladder[rendition] += (channel.Ladder[min(rendition, len(channel.Ladder)-1)] - bitrate) / count
+		}
+	}
+	if count == 0 {
+		mean.Ladder = buildLadder(nil)
+	}
+	return Feed{Channel: &mean, Viewers: [media.MaxRenditions]float64{1}}
+}
+
+// updateGrowth applies the round's number of feeds.
+func (s *siteState) updateGrowth() {
+	// All feeds are new to a planner in its first round.
+	if s.feedCount.hasSample {
+		s.startRate.update(float64(s.sample.startedFeeds), smoothingWeight)
+	}
+	s.feedCount.update(float64(len(s.feeds)), smoothingWeight)
+}
+
+// updateReserve sets Reserve to the lowest rendition of the feeds that growth or
+// chance may add, plus an allowance for bursts.
+func (s *siteState) updateReserve(snapshot *Snapshot, newFeed *Feed) {
+	// An average trails a constant growth by this many rounds.
+	const lag = (1 - smoothingWeight) / smoothingWeight
+	deviation := math.Sqrt(float64(len(s.feeds)))
+	growth := max(float64(len(s.feeds))-s.feedCount.value-deviation/3, 0) / lag
+	lowest, top := snapshot.predictNewUse(&s.Site, newFeed, plan.LowestRendition), snapshot.predictNewUse(&s.Site, newFeed, 0)
+	for _, dimension := range bitrateDimensions {
+		s.Reserve[dimension] = (growth*growthHorizon+deviation)*lowest[dimension] + burstFeedCount*top[dimension]
+	}
+}
+
+// updateEntryRules gives the new feeds of each site the best rendition cap under
+// which they take at least entryHorizon to use up its spare capacity.
+func (p *Planner) updateEntryRules() {
+	isEnabled := !p.testing.IsDisabled(SafeguardEntryCap) && !p.snapshot.ForbidsCaps
+	for index, site := range p.plannedSites {
+		if site.entryRule, site.isScarce = nil, false; !site.hasBitrateLimit() {
+			continue
+		}
+		rule := plan.EntryRule{RenditionCap: plan.LowestRendition}
+		for renditionCap := range uint8(plan.LowestRendition) {
+			count, isBetter := p.countFittingFeeds(index, renditionCap)
+			if !isBetter {
+				break
+			}
+			if count >= 1 {
+				rule = plan.EntryRule{RenditionCap: renditionCap, FeedsPerSecond: count / entryHorizon / float64(site.sample.reportCount)}
+			}
+			if count >= max(site.startRate.value*entryHorizon, 1) {
+				break
+			}
+		}
+		if site.isScarce = rule.RenditionCap > 0; isEnabled {
+			site.entryRule = &rule
+		}
+	}
+}
+
+// countFittingFeeds returns how many new feeds of a site can have renditionCap in
+// place of the lowest rendition, and whether that cap allows more than the lowest.
+func (p *Planner) countFittingFeeds(siteIndex int, renditionCap uint8) (count float64, isBetter bool) {
+	site := p.plannedSites[siteIndex]
+	lowest, use := p.snapshot.predictNewUse(&site.Site, &p.newFeed, plan.LowestRendition), p.snapshot.predictNewUse(&site.Site, &p.newFeed, renditionCap)
+	planned := p.decision.Problem.Groups[siteIndex].Select(p.decision.currentUse)
+	count = math.Inf(1)
+	for _, dimension := range bitrateDimensions {
+		if resource := site.Resources[dimension]; resource.Limit > 0 {
+			spare := resource.getUsable() - site.Reserve[dimension] - planned[dimension]
+			count = min(count, spare/(use[dimension]-lowest[dimension]))
+		}
+	}
+	return count, use[dimensionBackhaul] > lowest[dimensionBackhaul]
+}
