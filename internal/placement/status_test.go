@@ -18,9 +18,9 @@ func describeReportedChannel(t *testing.T, change func(*plan.ChannelReport)) (Si
 	s := newSimulation(t, 1, cluster.Capacity{}, config.Testing{})
 	for range 5 {
 		s.now = s.now.Add(RoundInterval)
-		report := s.buildEdgeReport(testSites[0])
+		report := s.buildEdgeReport(s.sites[0])
 		change(report.Channel("ch0"))
-		s.planner.Observe(s.now, testSites[0], report)
+		s.planner.Observe(s.now, "a", report)
 		s.planner.RunRound(s.now, s.inputs)
 	}
 	return s.planner.DescribeRegion().Sites[0], s.planner.DescribeChannel("ch0").Sites[0]
