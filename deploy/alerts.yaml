@@ -18,10 +18,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} signals degraded state to its viewers."}
       - alert: LivedgeViewersOverBudget
-        expr: max by (region) (livedge_placement_late_viewers) > 0
+        expr: max by (planned_region) (livedge_placement_late_viewers) > 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} viewers in {{ $labels.region }} exceed their channel's delay budget."}
+        annotations: {summary: "{{ $value }} viewers in {{ $labels.planned_region }} exceed their channel's delay budget."}
       - alert: LivedgeJoinsRefused
         expr: sum(rate(livedge_edge_joins_total{result="refused"}[1m])) > 0
         for: 1m

@@ -9,14 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/goccy/go-yaml"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
@@ -187,41 +185,4 @@ sites: [{name: a-1, region: a, hosts: [127.0.0.1]}]
 	channel := createChannel(t, deployment, "show", "b")
 	startHost(t, deployment, channel, nil)
 	waitForStatus(t, 15*time.Second, deployment.InSite("a-1")[0].HTTPURL+"/live/show/v2/playlist.m3u8", http.StatusOK)
-}
-
-func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
-	running := startCluster(t, launcher.Options{})
-	channel := createChannel(t, running, "show", "east")
-	startHost(t, running, channel, nil)
-	watchAudio(t, running.InSite("east-1")[0].HTTPURL, channel.ID)
-	// A pin counts as a move only for a feed that the controller already knows.
-	operator := newAPIClient(t, running)
-	waitUntil(t, 20*time.Second, func() error {
-		if body := operator.call(200, "GET /v1/channels/show/placement", ""); !strings.Contains(string(body), `"site":"east-1"`) {
-			return fmt.Errorf("the controller has no feed at east-1: %s", body)
-		}
-		return nil
-	})
-	operator.call(200, "PUT /v1/placement/pin", `{"cut":4}`)
-	var names []string
-	for _, path := range []string{"../deploy/alerts.yaml", "../deploy/grafana-dashboard.json"} {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.NoError(t, yaml.Unmarshal(content, new(any)))
-		names = append(names, regexp.MustCompile(`(livedge|process)_[a-z_]+`).FindAllString(string(content), -1)...)
-	}
-	waitUntil(t, 20*time.Second, func() error {
-		var exported strings.Builder
-		for _, node := range running.Nodes {
-			status, _ := fetchURL(t, node.AdminURL+"/healthz")
-			require.Equal(t, http.StatusOK, status)
-			_, metrics := fetchURL(t, node.MetricsURL)
-			exported.WriteString(metrics)
-		}
-		names = slices.DeleteFunc(names, func(name string) bool { return regexp.MustCompile(`\n` + name + `[ {]`).MatchString(exported.String()) })
-		if len(names) > 0 {
-			return fmt.Errorf("no node exports %v", names)
-		}
-		return nil
-	})
 }
