@@ -86,13 +86,3 @@ func (c *Cluster) Resume(ctx context.Context, node string) error {
 func (c *Cluster) Restart(ctx context.Context, node string, disk Disk) error {
 	return c.ApplyFault(ctx, NodeFault{Node: node, Action: ActionRestart, Disk: disk})
 }
-
-// SnapshotDisk copies the data directory of node for a Restart with DiskEarlier.
-func (c *Cluster) SnapshotDisk(ctx context.Context, node string) error {
-	return c.ApplyFault(ctx, NodeFault{Node: node, Action: ActionSnapshotDisk})
-}
-
-// LimitCPU limits node to cores, or to the topology's limit if cores is 0.
-func (c *Cluster) LimitCPU(ctx context.Context, node string, cores float64) error {
-	return c.ApplyFault(ctx, NodeFault{Node: node, Action: ActionLimitCPU, CPUCores: cores})
-}
