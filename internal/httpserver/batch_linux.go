@@ -11,7 +11,7 @@ const (
 	// that a slow reader's connection holds.
 	maxBatchBytes = 128 << 10
 	// minSharedBytes is the size below which a copy costs less than an I/O vector.
-	minSharedBytes = 512
+	minSharedBytes = 2048
 	// maxBatchChunks allows a copied chunk before and after each shared chunk.
 	maxBatchChunks = 2*maxBatchBytes/minSharedBytes + 1
 )

@@ -41,6 +41,8 @@ type protocol interface {
 	checkTimeouts()
 	beginShutdown()
 	finishStreams()
+	// prefetchState starts loading what the protocol points to.
+	prefetchState()
 }
 
 // connection is an accepted socket, owned by one loop.

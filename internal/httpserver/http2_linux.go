@@ -24,6 +24,8 @@ const (
 	maxOverheadFrames = 2000
 	// maxSpareStreams is the number of finished streams that are kept for reuse.
 	maxSpareStreams = 6
+	// inlineStreamCount is the number of requests that an LL-HLS player keeps waiting.
+	inlineStreamCount = 4
 )
 
 // http2Protocol serves HTTP/2. This file has its state and output.
@@ -43,10 +45,20 @@ type http2Protocol struct {
 	overheadFrames int
 	// hasPreface and hasSettings track the client's connection preface (§3.4).
 	hasPreface, hasSettings bool
+
+	// inlineStreams are the first spare streams, and inlineLists the first memory
+	// of streams and spareStreams. One prefetch covers them all.
+	inlineLists   [2][maxSpareStreams]*stream
+	inlineStreams [inlineStreamCount]stream
 }
 
 func newHTTP2(connection *connection) *http2Protocol {
 	p := &http2Protocol{connection: connection, sendWindow: initialWindowSize, streamWindow: initialWindowSize}
+	p.streams, p.spareStreams = p.inlineLists[0][:0], p.inlineLists[1][:0]
+	for position := range p.inlineStreams {
+		p.inlineStreams[position].connection = connection
+		p.spareStreams = append(p.spareStreams, &p.inlineStreams[position])
+	}
 	p.decoder.tableLimit = headerTableSize
 	p.control = appendFrameHeader(nil, 12, http2.FrameSettings, 0, 0)
 	for _, setting := range []http2.Setting{

@@ -51,6 +51,7 @@ type loop struct {
 
 	// The buffers below are shared by all connections.
 	events      [2 * roundSize]unix.EpollEvent
+	ready       [2*roundSize + prefetchDistance]*connection
 	vectors     [maxBatchChunks]unix.Iovec
 	received    [receiveBytesLimit]byte
 	headerBlock []byte
@@ -149,14 +150,7 @@ func (l *loop) run(ctx context.Context) error {
 func (l *loop) runRound() bool {
 	eventCount := pollEvents(l.epollDescriptor, l.events[:])
 	l.updateTime()
-	hasMail := false
-	for _, event := range l.events[:eventCount] {
-		if event.Fd == mailboxKey {
-			hasMail = true
-		} else if ready := l.connections[event.Fd]; ready != nil {
-			ready.handleEvents(event.Events)
-		}
-	}
+	hasMail := l.handleEvents(l.events[:eventCount])
 	// A key is reused only here, after the events that could refer to its old connection.
 	if hasMail {
 		l.readMailbox()
@@ -168,6 +162,7 @@ func (l *loop) runRound() bool {
 			break
 		}
 		l.first, served.next, served.isQueued = served.next, nil, false
+		prefetchConnections(l.listQueueHead())
 		served.flush()
 	}
 	if l.first == nil && len(l.joining) == 0 {
@@ -176,6 +171,26 @@ func (l *loop) runRound() bool {
 	// The goroutines that bring media may be waiting for this processor.
 	runtime.Gosched()
 	return true
+}
+
+// handleEvents passes events to their connections, and reports whether one is for the mailbox.
+func (l *loop) handleEvents(events []unix.EpollEvent) (hasMail bool) {
+	ready := l.ready[:len(events)+prefetchDistance]
+	for position, event := range events {
+		if event.Fd == mailboxKey {
+			hasMail = true
+		} else {
+			ready[position] = l.connections[event.Fd]
+		}
+	}
+	for position, event := range events {
+		prefetchConnections([prefetchDistance]*connection(ready[position+1:]))
+		if ready[position] != nil {
+			ready[position].handleEvents(event.Events)
+		}
+	}
+	clear(ready)
+	return hasMail
 }
 
 // admitConnection reads the first input of one new connection, which costs a TLS

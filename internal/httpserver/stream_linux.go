@@ -14,6 +14,8 @@ type stream struct {
 	body         [][]byte
 	bodyPosition int
 	pendingSize  int
+	// inlineBody is the memory of a body with few chunks.
+	inlineBody [2][]byte
 
 	waitList     *waitList
 	waitPosition int
@@ -54,6 +56,9 @@ func (s *stream) poll() *Output {
 	}
 	s.isDone = output.isDone || s.isHead && output.status != 0
 	if !s.isHead {
+		if s.body == nil {
+			s.body = s.inlineBody[:]
+		}
 		s.body, s.bodyPosition, s.pendingSize = append(s.body[:0], output.chunks...), 0, output.size
 	}
 	if s.needsPoll = !s.isDone && output.signal == nil; !s.isDone && output.signal != nil {

@@ -28,7 +28,7 @@ const (
 type alert uint16
 
 const (
-	alertCloseNotify       alert = 1<<8 | 0
+	alertCloseNotify       alert = 1 << 8
 	alertUserCanceled      alert = 1<<8 | 90
 	alertUnexpectedMessage alert = 2<<8 | 10
 	alertBadRecordMAC      alert = 2<<8 | 20

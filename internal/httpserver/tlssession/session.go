@@ -13,6 +13,8 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/sobel-market/livedge/internal/httpserver/prefetch"
 )
 
 const (
@@ -165,6 +167,12 @@ func (s *Session) EndOutput() {
 	} else {
 		_ = s.library.tls.CloseWrite() // It fails only if there is no output to end.
 	}
+}
+
+// PrefetchKeys starts loading the keys into the processor's caches.
+func (s *Session) PrefetchKeys() {
+	prefetch.Target(s.records.receiving.aead)
+	prefetch.Target(s.records.sending.aead)
 }
 
 // Close abandons an incomplete handshake.
