@@ -63,6 +63,7 @@ their delay passes the limit. Linux only; the machine should be otherwise idle.
 	flags.DurationVar(&options.Window, "window", 4*time.Second, "length of each measurement")
 	flags.IntVar(&options.FixedWindows, "fixed-windows", 0, "measure VIEWERS viewers this many times, without searching")
 	flags.DurationVar(&options.SessionLength, "session-length", 0, "mean time after which a new viewer replaces one (default never)")
+	flags.IntVar(&options.BurstViewerCount, "burst", 0, "further push viewers that join in the first second of each window")
 	flags.StringVar(&options.BaselineBinary, "baseline", "", "livedge executable for the server called baseline")
 	flags.StringSliceVar(&options.DisabledSafeguards, "disable", nil, "safeguards to switch off, such as write_coalescing")
 	command.MarkFlagsRequiredTogether("server-cpus", "load-cpus")

@@ -27,7 +27,9 @@ type audience struct {
 	endpoint  endpoint
 	tlsConfig *tls.Config
 	recorder  recorder
-	channels  []*watchedChannel
+	// firstParts has the time from each push viewer's start to its first video part.
+	firstParts recorder
+	channels   []*watchedChannel
 	// cumulativeWeights selects a channel by Zipf's law.
 	cumulativeWeights []float64
 	random            *rand.Rand
@@ -61,6 +63,14 @@ func newAudience(mode Mode, endpoint endpoint, tlsConfig *tls.Config, channels [
 		a.channels, a.cumulativeWeights = append(a.channels, channel), append(a.cumulativeWeights, total)
 	}
 	return a
+}
+
+// newBurst returns an empty audience with a's channels and its own recorders.
+func (a *audience) newBurst() *audience {
+	return &audience{
+		mode: a.mode, endpoint: a.endpoint, tlsConfig: a.tlsConfig, channels: a.channels, cumulativeWeights: a.cumulativeWeights,
+		random: rand.New(rand.NewPCG(a.random.Uint64(), 0)),
+	}
 }
 
 // grow adds viewers evenly over duration until there are viewerCount. They stop
@@ -103,7 +113,9 @@ func (a *audience) startSessions(ctx context.Context, random *rand.Rand) {
 func (a *audience) startViewer(ctx context.Context, channel *watchedChannel) {
 	switch {
 	case a.mode.Protocol == ProtocolPush:
-		a.keepConnected(ctx, func(connection net.Conn) error { return a.watchPush(connection, channel) })
+		startTime := time.Now()
+		recordFirstPart := sync.OnceFunc(func() { a.firstParts.recordDelay(startTime) })
+		a.keepConnected(ctx, func(connection net.Conn) error { return a.watchPush(connection, channel, recordFirstPart) })
 	case a.mode.Transport == TransportHTTP2TLS:
 		a.keepConnected(ctx, func(connection net.Conn) error { return runChainsOverHTTP2(connection, a.newChains(channel)) })
 	default:
@@ -118,7 +130,8 @@ func (a *audience) keepConnected(ctx context.Context, watch func(net.Conn) error
 	a.tasks.Go(func() {
 		for {
 			err := a.watchOnce(ctx, watch)
-			if ctx.Err() != nil {
+			// A dial can reach the deadline of a session before ctx does.
+			if deadline, hasDeadline := ctx.Deadline(); ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline) {
 				return
 			}
 			a.recorder.recordError(err)
@@ -150,7 +163,7 @@ func formatPushPath(channel string) string {
 	return push.ChannelURL("", channel, "") + "push?tracks=audio,v0"
 }
 
-func (a *audience) watchPush(connection net.Conn, channel *watchedChannel) error {
+func (a *audience) watchPush(connection net.Conn, channel *watchedChannel, onVideo func()) error {
 	var body io.Reader
 	var err error
 	if a.mode.Transport == TransportHTTP2TLS {
@@ -174,6 +187,8 @@ func (a *audience) watchPush(connection net.Conn, channel *watchedChannel) error
 			position := 1
 			if message.Track == media.TrackAudio {
 				position = 0
+			} else {
+				onVideo()
 			}
 			if previous[position], err = channel.tracks[position].verify(message.Index, message.Data, previous[position]); err != nil {
 				return err

@@ -102,8 +102,11 @@ type Options struct {
 	// FixedWindows, unless 0, replaces the search with that many measurements of FirstViewerCount viewers.
 	FixedWindows int
 	// SessionLength, unless 0, is the mean time after which a new viewer replaces one.
-	SessionLength  time.Duration
-	BaselineBinary string
+	SessionLength time.Duration
+	// BurstViewerCount further push viewers join in the first second of each window,
+	// and leave at its end. They are reported separately.
+	BurstViewerCount int
+	BaselineBinary   string
 	// DisabledSafeguards applies to every node, to measure what one of them gains.
 	DisabledSafeguards []string
 	// Progress receives a line for each measurement.
@@ -137,6 +140,9 @@ type Result struct {
 func Run(ctx context.Context, options Options) ([]Result, error) {
 	if options.Rounds < 1 || options.ChannelCount < 1 || len(options.ServerCores) == 0 || len(options.LoadCores) == 0 {
 		return nil, errors.New("rounds and channels must be positive, and the server and the load each need a core")
+	}
+	if options.BurstViewerCount > 0 && slices.ContainsFunc(options.Cases, func(measured Case) bool { return measured.Protocol != ProtocolPush }) {
+		return nil, fmt.Errorf("a burst of %d viewers requires protocol %s in every case", options.BurstViewerCount, ProtocolPush)
 	}
 	descriptor.ReserveTable()
 	bench, err := newBench(options)

@@ -24,9 +24,9 @@ type recorder struct {
 
 // observation is what a recorder collected since it was last read.
 type observation struct {
-	p99        time.Duration
-	partCount  int64
-	errorCount int
+	p99                    time.Duration
+	sampleCount, partCount int64
+	errorCount             int
 	// lastError is the last of errorCount. wrongContent is never cleared.
 	lastError, wrongContent error
 }
@@ -60,6 +60,7 @@ func (r *recorder) takeObservation() observation {
 		total += r.buckets[index].Swap(0)
 		cumulative[index] = total
 	}
+	result.sampleCount = total
 	for _, count := range cumulative {
 		if 100*count < 99*total {
 			result.p99 += time.Millisecond

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -110,6 +111,11 @@ func (t *trial) search(ctx context.Context) (best Measurement, err error) {
 func (t *trial) measureWindow(ctx context.Context) (Measurement, error) {
 	t.audience.recorder.takeObservation()
 	startTime, serverBefore, loadBefore := time.Now(), readUsage(t.server.pid), readProcessUsage(os.Getpid())
+	burstContext, endBurst := context.WithCancel(ctx)
+	burst := t.audience.newBurst()
+	defer burst.tasks.Wait()
+	defer endBurst()
+	burst.tasks.Go(func() { burst.grow(burstContext, t.options.BurstViewerCount, time.Second) })
 	select {
 	case <-time.After(t.options.Window):
 	case <-ctx.Done():
@@ -131,5 +137,10 @@ func (t *trial) measureWindow(ctx context.Context) (Measurement, error) {
 		result.Failure = fmt.Sprintf("%.0f%% of the parts delivered", 100*delivered)
 	}
 	fmt.Fprintf(t.options.Progress, "%-25s %s\n", t.measured, result)
-	return result, observed.wrongContent
+	joined, firstParts := burst.recorder.takeObservation(), burst.firstParts.takeObservation()
+	if t.options.BurstViewerCount > 0 {
+		fmt.Fprintf(t.options.Progress, "  burst: %d of %d viewers got video, p99 %d ms after their start; %d errors\n",
+			firstParts.sampleCount, t.options.BurstViewerCount, firstParts.p99.Milliseconds(), joined.errorCount)
+	}
+	return result, cmp.Or(observed.wrongContent, joined.wrongContent)
 }
