@@ -133,19 +133,9 @@ func (m *LastMile) Wrap(dial DialFunc) DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		near, far := net.Pipe()
-		startRelay(context.Background(), far, server, uplink, downlink)
-		return &lastMileConn{Conn: near, local: server.LocalAddr(), remote: server.RemoteAddr()}, nil
+		return newLastMileConn(server, uplink, downlink), nil
 	}
 }
-
-type lastMileConn struct {
-	net.Conn
-	local, remote net.Addr
-}
-
-func (c *lastMileConn) LocalAddr() net.Addr  { return c.local }
-func (c *lastMileConn) RemoteAddr() net.Addr { return c.remote }
 
 // newServerDialer returns a dialer for the server's side of a last mile. Data in
 // its receive buffer looks acknowledged to the server, so behind a cap the

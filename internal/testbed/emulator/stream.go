@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/nonblocking"
 )
 
 const (
@@ -23,19 +26,7 @@ const (
 	// timeout doubles from minRTO up to maxRTO.
 	minRTO = 200 * time.Millisecond
 	maxRTO = time.Second
-	// copyThreshold is the size below which a chunk is copied to free its read buffer.
-	copyThreshold = 16 << 10
 )
-
-var chunkPool = sync.Pool{New: func() any { return new([maxChunkBytes]byte) }}
-
-// chunk is data in flight, or the end of a stream if err is set.
-type chunk struct {
-	data    []byte
-	pooled  *[maxChunkBytes]byte
-	arrival time.Duration
-	err     error
-}
 
 // relay carries both directions between two connections.
 type relay struct {
@@ -58,17 +49,26 @@ type route struct {
 // startRelay carries client to server over upstream and the reverse over
 // downstream, until both end or ctx does.
 func startRelay(ctx context.Context, client, server net.Conn, upstream, downstream route) {
-	r := &relay{ends: [2]net.Conn{client, server}, closed: make(chan struct{}), ctx: ctx}
+	for _, s := range newStreams(ctx, client, server, upstream, downstream) {
+		go s.readSource()
+	}
+}
+
+// newStreams returns the upstream and the downstream direction of a new relay.
+func newStreams(ctx context.Context, client, server net.Conn, upstream, downstream route) (streams [2]*stream) {
+	r := &relay{ends: [2]net.Conn{nonblocking.Wrap(client), nonblocking.Wrap(server)}, closed: make(chan struct{}), ctx: ctx}
 	r.stopWatching = context.AfterFunc(ctx, func() { client.Close(); server.Close() })
 	for index, direction := range []route{upstream, downstream} {
 		s := &stream{relay: r, route: direction, source: r.ends[index], sink: r.ends[1-index], drained: make(chan struct{}, 1)}
-		if tcp, isTCP := s.source.(*net.TCPConn); isTCP {
+		if tcp, isTCP := s.source.(*nonblocking.Conn); isTCP {
 			s.raw, _ = tcp.SyscallConn()
+			s.attemptRead = s.readSocket
 		} else {
-			s.pipeBuffer = make([]byte, 1<<10)
+			s.pipeBufferSize = 1 << 10
 		}
-		go s.readSource()
+		streams[index] = s
 	}
+	return streams
 }
 
 // close closes both connections, with a reset if abortive.
@@ -76,7 +76,7 @@ func (r *relay) close(abortive bool) {
 	r.closeOnce.Do(func() {
 		close(r.closed)
 		for _, end := range r.ends {
-			if tcp, isTCP := end.(*net.TCPConn); isTCP && abortive {
+			if tcp, isTCP := end.(*nonblocking.Conn); isTCP && abortive {
 				_ = tcp.SetLinger(0)
 			}
 			end.Close()
@@ -90,12 +90,17 @@ type stream struct {
 	relay *relay
 	route
 	source, sink net.Conn
-	// raw is set if source is a socket, and pipeBuffer otherwise.
-	raw        syscall.RawConn
-	pipeBuffer []byte
-	path       *path
-	drained    chan struct{}
-	endOnce    sync.Once
+	// receiver, if set, takes the chunks itself, and nothing is written to sink.
+	receiver *lastMileConn
+	// raw and attemptRead, which sets lastRead, are for a source that is a socket,
+	// and pipeBufferSize for any other.
+	raw            syscall.RawConn
+	attemptRead    func(descriptor uintptr) bool
+	lastRead       chunk
+	pipeBufferSize int
+	path           *path
+	drained        chan struct{}
+	endOnce        sync.Once
 
 	mutex         sync.Mutex // guards the fields below
 	inFlight      []chunk
@@ -105,6 +110,9 @@ type stream struct {
 	timer      *time.Timer
 	// writingSince is the arrival time of the chunks that are being written, or 0.
 	writingSince time.Duration
+	// writing and buffers are reused by each write. Only deliver uses them.
+	writing []chunk
+	buffers net.Buffers
 }
 
 func (s *stream) getPath() *path {
@@ -144,34 +152,33 @@ func (s *stream) readSource() {
 }
 
 // readChunk holds no buffer while a socket is idle.
-func (s *stream) readChunk() (next chunk) {
-	var size int
+func (s *stream) readChunk() chunk {
 	if s.raw == nil {
 		// Most in-process clients write only requests, so the buffer starts small.
-		size, next.err = s.source.Read(s.pipeBuffer[:min(len(s.pipeBuffer), s.getPath().getChunkLimit())])
-		if next.data = slices.Clone(s.pipeBuffer[:size]); size == len(s.pipeBuffer) && size < maxChunkBytes {
-			s.pipeBuffer = make([]byte, 2*size)
+		next := allocateChunk(min(s.pipeBufferSize, s.getPath().getChunkLimit()))
+		size, err := s.source.Read(next.data)
+		if next.data, next.err = next.data[:size], err; size == s.pipeBufferSize && size < maxChunkBytes {
+			s.pipeBufferSize *= 2
 		}
 		return next
 	}
-	pollErr := s.raw.Read(func(descriptor uintptr) bool {
-		next.pooled = chunkPool.Get().(*[maxChunkBytes]byte)
-		for next.err = syscall.EINTR; errors.Is(next.err, syscall.EINTR); {
-			size, next.err = syscall.Read(int(descriptor), next.pooled[:s.getPath().getChunkLimit()])
-		}
-		if next.data = next.pooled[:max(size, 0)]; size < copyThreshold {
-			next.data = slices.Clone(next.data)
-			chunkPool.Put(next.pooled)
-			next.pooled = nil
-		}
-		return !errors.Is(next.err, syscall.EAGAIN)
-	})
-	if pollErr != nil {
-		next.err = pollErr
-	} else if size == 0 && next.err == nil {
-		next.err = io.EOF
+	if err := s.raw.Read(s.attemptRead); err != nil {
+		return chunk{err: err}
 	}
-	return next
+	return s.lastRead
+}
+
+// readSocket reports false if the socket has no data.
+func (s *stream) readSocket(descriptor uintptr) bool {
+	next := allocateChunk(s.getPath().getChunkLimit())
+	size, err := nonblocking.Read(descriptor, next.data)
+	if size == 0 {
+		next.release()
+		s.lastRead = chunk{err: cmp.Or(err, io.EOF)}
+		return !errors.Is(err, syscall.EAGAIN)
+	}
+	s.lastRead = next.truncate(size)
+	return true
 }
 
 func (s *stream) isSourceReset() bool { return s.raw != nil && isReset(s.raw) }
@@ -203,7 +210,7 @@ func (s *stream) waitForWindow() bool {
 	for {
 		s.mutex.Lock()
 		limit := maxInFlightBytes
-		if s.writingSince > 0 && readClock()-s.writingSince > overdueThreshold {
+		if s.isReceiverBlocked() {
 			limit = maxOverdueBytes
 		}
 		open := s.inFlightBytes < limit
@@ -221,10 +228,35 @@ func (s *stream) waitForWindow() bool {
 	}
 }
 
+// isReceiverBlocked requires s.mutex.
+func (s *stream) isReceiverBlocked() bool {
+	offeredAt := s.writingSince
+	if s.receiver != nil && len(s.inFlight) > 0 {
+		offeredAt = s.inFlight[0].arrival
+	}
+	return offeredAt > 0 && readClock()-offeredAt > overdueThreshold
+}
+
+// openWindow records that the receiver has taken size bytes. It requires s.mutex.
+func (s *stream) openWindow(size int) {
+	s.inFlightBytes -= size
+	select {
+	case s.drained <- struct{}{}:
+	default:
+	}
+}
+
 func (s *stream) enqueue(next chunk, now time.Duration) {
 	s.mutex.Lock()
 	s.inFlight = append(s.inFlight, next)
 	s.inFlightBytes += len(next.data)
+	if s.receiver != nil {
+		if len(s.inFlight) == 1 {
+			s.receiver.scheduleRead(now)
+		}
+		s.mutex.Unlock()
+		return
+	}
 	idle := !s.delivering
 	s.delivering = true
 	if idle && next.arrival > now {
@@ -258,35 +290,32 @@ func (s *stream) deliver() {
 		} else if count < 0 {
 			count = len(s.inFlight)
 		}
-		arrived := s.inFlight[:count]
-		s.inFlight, s.writingSince = s.inFlight[count:], now
+		s.writing, s.writingSince = append(s.writing[:0], s.inFlight[:count]...), now
+		s.inFlight = slices.Delete(s.inFlight, 0, count)
 		s.mutex.Unlock()
-		size := s.writeChunks(arrived)
+		size := s.writeChunks(s.writing)
 		s.mutex.Lock()
-		s.inFlightBytes, s.writingSince = s.inFlightBytes-size, 0
-		select {
-		case s.drained <- struct{}{}:
-		default:
-		}
+		s.writingSince = 0
+		s.openWindow(size)
 	}
 	s.delivering = false
 }
 
 // writeChunks writes and releases arrived, and returns their size.
 func (s *stream) writeChunks(arrived []chunk) (size int) {
-	buffers := make(net.Buffers, 0, len(arrived))
+	s.buffers = s.buffers[:0]
 	for _, next := range arrived {
 		if len(next.data) > 0 {
-			buffers, size = append(buffers, next.data), size+len(next.data)
+			s.buffers, size = append(s.buffers, next.data), size+len(next.data)
 		}
 	}
 	// The sender learns of a lost receiver only through the other direction, which may be partitioned.
-	if _, err := buffers.WriteTo(s.sink); err != nil {
+	if err := writeBuffers(s.sink, s.buffers); err != nil {
 		s.end()
 	}
 	if err := arrived[len(arrived)-1].err; err != nil {
 		// An in-process pipe cannot be half closed.
-		if tcp, isTCP := s.sink.(*net.TCPConn); isTCP && s.raw != nil && errors.Is(err, io.EOF) {
+		if tcp, isTCP := s.sink.(*nonblocking.Conn); isTCP && s.raw != nil && errors.Is(err, io.EOF) {
 			_ = tcp.CloseWrite()
 			s.end()
 		} else {
@@ -294,12 +323,23 @@ func (s *stream) writeChunks(arrived []chunk) (size int) {
 		}
 	}
 	for _, next := range arrived {
-		if next.pooled != nil {
-			chunkPool.Put(next.pooled)
-		}
+		next.release()
 	}
 	clear(arrived)
+	clear(s.buffers)
 	return size
+}
+
+func writeBuffers(sink net.Conn, buffers net.Buffers) error {
+	if tcp, isTCP := sink.(*nonblocking.Conn); isTCP {
+		return tcp.WriteBuffers(buffers)
+	}
+	for _, buffer := range buffers {
+		if _, err := sink.Write(buffer); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *stream) end() {

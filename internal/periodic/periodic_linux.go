@@ -1,0 +1,61 @@
+package periodic
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/sobel-market/livedge/internal/nonblocking"
+)
+
+// phase spreads the slow tasks of the processes on one machine over a second.
+// Tasks whose interval divides 50 ms coincide in all of them.
+var phase = rand.N[time.Duration](20) * 50 * time.Millisecond
+
+// Run calls task at every interval until ctx ends, first within one interval.
+// Like a time.Ticker, it drops the calls that a slow task has missed.
+//
+// It waits on a kernel timer. A Go timer wakes an idle process four times: the
+// poller twice, because it rounds to milliseconds, and the monitor thread twice.
+func Run(ctx context.Context, interval time.Duration, task func()) {
+	timer, err := startTimer(interval)
+	if err != nil {
+		RunWithTicker(ctx, interval, task)
+		return
+	}
+	defer timer.Close()
+	defer context.AfterFunc(ctx, func() { _ = timer.SetReadDeadline(time.Now()) })()
+	raw, _ := timer.SyscallConn() // It fails only for a nil file.
+	var expirationCount [8]byte
+	// The read returns when ctx ends. Staying inside it saves a failing read for each call.
+	_ = raw.Read(func(descriptor uintptr) bool {
+		if _, err := nonblocking.Read(descriptor, expirationCount[:]); err == nil && ctx.Err() == nil {
+			task()
+		}
+		return ctx.Err() != nil
+	})
+}
+
+// startTimer returns a file that becomes readable at phase plus each multiple
+// of interval on the machine's monotonic clock.
+func startTimer(interval time.Duration) (*os.File, error) {
+	var clock unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock); err != nil {
+		return nil, err
+	}
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	now := time.Duration(clock.Nano())
+	first := now - (now+phase)%interval + interval
+	schedule := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(first)), Interval: unix.NsecToTimespec(int64(interval))}
+	if err := unix.TimerfdSettime(descriptor, unix.TFD_TIMER_ABSTIME, &schedule, nil); err != nil {
+		unix.Close(descriptor)
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), "timer"), nil
+}
