@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/nonblocking"
 )
 
 const (
@@ -22,7 +24,7 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // socket is the layer below TLS. It gathers the records of a batch into one write.
 type socket struct {
-	*net.TCPConn
+	*nonblocking.Conn
 	// readBuffer is set only on connections that receive video or bulk.
 	readBuffer *bufio.Reader
 	// onReceive is set before the reader's goroutine starts. Any byte is a sign of
@@ -37,7 +39,7 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 	if s.readBuffer != nil {
 		size, err = s.readBuffer.Read(buffer)
 	} else {
-		size, err = s.TCPConn.Read(buffer)
+		size, err = s.Conn.Read(buffer)
 	}
 	if size > 0 && s.onReceive != nil {
 		s.onReceive()
@@ -49,7 +51,7 @@ func (s *socket) Write(record []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.gathered == nil {
-		return s.TCPConn.Write(record)
+		return s.Conn.Write(record)
 	}
 	*s.gathered = append(*s.gathered, record...)
 	return len(record), nil
@@ -68,7 +70,7 @@ func (s *socket) gather(write func() error) error {
 	defer s.mutex.Unlock()
 	s.gathered = nil
 	if err == nil {
-		_, err = s.TCPConn.Write(*buffer)
+		_, err = s.Conn.Write(*buffer)
 	}
 	return err
 }
@@ -105,7 +107,7 @@ type connection struct {
 }
 
 func newConnection(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) *connection {
-	created := &connection{socket: &socket{TCPConn: tcp}}
+	created := &connection{socket: &socket{Conn: nonblocking.NewConn(tcp)}}
 	created.tls = secure(created.socket)
 	created.reader = bufio.NewReaderSize(created, 512)
 	return created

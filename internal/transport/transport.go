@@ -19,6 +19,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/pki"
 	"github.com/sobel-market/livedge/internal/transport/clock"
 )
@@ -74,6 +75,7 @@ type Transport struct {
 	loopback        *link
 	warnOnce        sync.Once
 	overloadedUntil atomic.Int64
+	batchGrid       batchGrid
 
 	// lifetime ends when Run is told to stop.
 	lifetime   context.Context
@@ -122,14 +124,8 @@ func (t *Transport) Run(ctx context.Context) error {
 }
 
 func (t *Transport) runTimers(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for previous := t.clock.Monotonic(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	previous := t.clock.Monotonic()
+	periodic.Run(ctx, tickInterval, func() {
 		now := t.clock.Monotonic()
 		// After a pause of this process, the peers' messages are still in the socket buffers.
 		paused := now-previous > 3*tickInterval
@@ -137,6 +133,7 @@ func (t *Transport) runTimers(ctx context.Context) {
 			t.overloadedUntil.Store(int64(now + overloadMemory))
 		}
 		previous = now
+		t.batchGrid.update(now)
 		for _, l := range t.listLinks() {
 			l.mutex.Lock()
 			if paused {
@@ -149,7 +146,7 @@ func (t *Transport) runTimers(ctx context.Context) {
 				t.removeLink(l)
 			}
 		}
-	}
+	})
 }
 
 // isOverloaded reports that this process has recently waited for the CPU. That

@@ -23,6 +23,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/feed"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/player"
 )
 
@@ -155,13 +156,13 @@ func (s *Service) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.env.Directory.Watch(ctx, s.applyUpdate) })
 	tasks.Go(func() {
-		repeatUntilDone(ctx, healthInterval, func() {
+		periodic.Run(ctx, healthInterval, func() {
 			s.updateHealth(s.now())
 			s.directorySignal.Broadcast(httpserver.AllTopics)
 		})
 	})
-	tasks.Go(func() { repeatUntilDone(ctx, censusInterval, func() { s.takeCensus(s.now()) }) })
-	tasks.Go(func() { repeatUntilDone(ctx, vacancyInterval, func() { s.admission.surveyNeighbors(ctx) }) })
+	tasks.Go(func() { periodic.Run(ctx, censusInterval, func() { s.takeCensus(s.now()) }) })
+	tasks.Go(func() { periodic.Run(ctx, vacancyInterval, func() { s.admission.surveyNeighbors(ctx) }) })
 	err := httpserver.Serve(ctx, httpserver.Options{
 		NewExchange:         func() httpserver.Exchange { return &exchange{service: s} },
 		Logger:              s.env.Logger,
@@ -173,19 +174,6 @@ func (s *Service) Run(ctx context.Context) error {
 		channel.retire()
 	}
 	return err
-}
-
-func repeatUntilDone(ctx context.Context, interval time.Duration, task func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			task()
-		}
-	}
 }
 
 // Drain sends new viewers elsewhere and asks push viewers to move. It returns
@@ -207,7 +195,7 @@ func (s *Service) Drain(ctx context.Context) {
 func (s *Service) waitForPushResponses(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	repeatUntilDone(ctx, 20*time.Millisecond, func() {
+	periodic.Run(ctx, 20*time.Millisecond, func() {
 		if s.pushResponses.Load() == 0 {
 			cancel()
 		}

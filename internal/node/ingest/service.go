@@ -20,6 +20,8 @@ import (
 	"github.com/sobel-market/livedge/internal/gateway"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/nonblocking"
+	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/pki"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/transport"
@@ -82,7 +84,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 			}
 			return nil, err
 		}
-		if endpoint.tls != nil {
+		if listener = (nonblocking.Listener{Listener: listener}); endpoint.tls != nil {
 			listener = tls.NewListener(listener, endpoint.tls)
 		}
 		s.listeners = append(s.listeners, boundListener{listener, endpoint.handler})
@@ -119,18 +121,12 @@ func (s *Service) Run(ctx context.Context) error {
 		workers.Go(func() { gateway.Serve(ctx, bound, bound.handler) })
 	}
 	workers.Go(func() { s.env.Directory.Watch(ctx, s.applyDirectoryUpdate) })
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			for _, channel := range s.listChannels() {
-				channel.tick()
-			}
-		case <-ctx.Done():
-			return nil
+	periodic.Run(ctx, tickInterval, func() {
+		for _, channel := range s.listChannels() {
+			channel.tick()
 		}
-	}
+	})
+	return nil
 }
 
 func (s *Service) applyDirectoryUpdate(update cluster.Update) {

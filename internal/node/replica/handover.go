@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/store"
 )
 
@@ -48,7 +49,7 @@ func newHandOverState() handOverState {
 func (s *Service) HandOverAll(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	repeat(ctx, tickInterval, func() {
+	periodic.Run(ctx, tickInterval, func() {
 		s.mutex.Lock()
 		defer s.unlock()
 		s.isStopping = true

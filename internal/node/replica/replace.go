@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/replication"
 	"github.com/sobel-market/livedge/internal/transport"
 )
@@ -65,12 +66,12 @@ func (s *Service) maintainReplicaSets(ctx context.Context) {
 	}
 	baselineContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	repeat(baselineContext, baselineRetryInterval, func() {
+	periodic.Run(baselineContext, baselineRetryInterval, func() {
 		if s.loadBaseline(baselineContext) {
 			cancel()
 		}
 	})
-	repeat(ctx, maintenanceInterval, func() {
+	periodic.Run(ctx, maintenanceInterval, func() {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(maxConcurrentChanges)
 		for _, change := range s.planChanges() {

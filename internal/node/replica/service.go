@@ -15,6 +15,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/replication"
 	"github.com/sobel-market/livedge/internal/store"
 )
@@ -127,8 +128,8 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error { return s.store.Run(ctx, s.handleFlush) })
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
-		func(ctx context.Context) { repeat(ctx, tickInterval, s.tick) },
-		func(ctx context.Context) { repeat(ctx, expiryInterval, s.expire) },
+		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
+		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, s.expire) },
 		s.dispatchEvents, s.loadPayloads, s.maintainReplicaSets,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
@@ -140,20 +141,6 @@ func (s *Service) Run(ctx context.Context) error {
 		s.closeOrigin(origin)
 	}
 	return err
-}
-
-// repeat calls step at every interval until ctx ends.
-func repeat(ctx context.Context, interval time.Duration, step func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			step()
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (s *Service) tick() {
