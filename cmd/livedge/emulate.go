@@ -9,6 +9,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/threads"
 	"github.com/sobel-market/livedge/internal/topology"
 )
 
@@ -40,6 +41,7 @@ func init() {
 				return err
 			}
 			command.Printf("SOCKS5 on %s, control API at %s\n", server.ProxyAddress, server.ControlURL)
+			threads.Adapt(command.Context())
 			<-command.Context().Done()
 			return nil
 		},
@@ -51,7 +53,10 @@ func init() {
 	command.AddCommand(&cobra.Command{
 		Use:    "worker",
 		Hidden: true,
-		RunE:   func(command *cobra.Command, _ []string) error { return emulator.RunWorker(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			go threads.Adapt(command.Context())
+			return emulator.RunWorker(command.Context())
+		},
 	})
 	command.AddCommand(&cobra.Command{
 		Use:   "packets -- COMMAND [ARGUMENT...]",

@@ -20,6 +20,7 @@ import (
 	"github.com/sobel-market/livedge/internal/descriptor"
 	"github.com/sobel-market/livedge/internal/node/health"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/threads"
 )
 
 // drainTimeout bounds each step of a graceful stop.
@@ -50,6 +51,10 @@ func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error
 	group, servicesCtx := errgroup.WithContext(servicesCtx)
 	for _, run := range n.services {
 		group.Go(func() error { return run(servicesCtx) })
+	}
+	// An edge's HTTP server spreads its connections over GOMAXPROCS event loops as they arrive.
+	if n.env.Self.Role != cluster.RoleEdge {
+		group.Go(func() error { threads.Adapt(servicesCtx); return nil })
 	}
 	n.env.Logger.Info("node started", "role", n.env.Self.Role, "region", n.env.Self.Region, "site", n.env.Self.Site)
 	select {

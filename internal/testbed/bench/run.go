@@ -70,7 +70,7 @@ func Run(ctx context.Context, options Options) ([]*ShardResult, error) {
 	}
 	descriptor.ReserveTable()
 	shards := divideShard(options)
-	tuneRuntime(s, shards[0])
+	tuneRuntime(ctx)
 	if options.Start.IsZero() {
 		options.Start = time.Now().Add(s.Warmup + time.Duration(min(len(shards)-1, 2))*time.Second)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/load"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
+	"github.com/sobel-market/livedge/internal/threads"
 )
 
 const (
@@ -76,21 +77,18 @@ func divideShard(options Options) (shards []load.Shard) {
 	return shards
 }
 
-// tuneRuntime trades memory for fewer collections, during which clients run late.
-// It gives viewers twice the threads that they keep busy: more threads spin and
-// wake one another for each part. The environment overrides both.
-func tuneRuntime(s *scenario.Scenario, shard load.Shard) {
-	const gcPercent, minThreadCount, maxThreadCount = 300, 2, 8
-	threadCount := maxThreadCount
-	if _, viewerCount := shard.EstimateSize(s); shard.Only == load.OnlyViewers {
-		threadCount = min(max(int(math.Ceil(2*float64(viewerCount)*load.EstimateViewerCores(s))), minThreadCount), maxThreadCount)
-	}
+// tuneRuntime trades memory for fewer collections, during which clients run
+// late, and adapts the number of threads until ctx ends. The environment
+// overrides the first and sets the limit of the second.
+func tuneRuntime(ctx context.Context) {
+	const gcPercent, maxThreadCount = 300, 8
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), threadCount))
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreadCount))
 	}
+	go threads.Adapt(ctx)
 }
 
 // childJob is what a child process reads from its standard input.
