@@ -17,6 +17,7 @@ import (
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/transport"
 )
@@ -84,6 +85,8 @@ type Options struct {
 	Directory *cluster.Directory
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
+	// RunPeriodically defaults to periodic.RunWithTicker.
+	RunPeriodically periodic.RunFunc
 	// GetPlan returns the placements in force. Only TierEdge calls it.
 	GetPlan func() *plan.Plan
 }
@@ -92,7 +95,7 @@ type Options struct {
 func NewOptions(env *service.Environment, tier Tier) Options {
 	return Options{
 		Tier: tier, Self: env.Self, Config: env.Config, Network: env.Transport,
-		Directory: env.Directory, Logger: env.Logger, Metrics: env.Metrics,
+		Directory: env.Directory, Logger: env.Logger, Metrics: env.Metrics, RunPeriodically: periodic.Run,
 	}
 }
 
@@ -125,6 +128,9 @@ type Hub struct {
 
 // NewHub returns a hub that handles its messages on options.Network.
 func NewHub(options Options) (*Hub, error) {
+	if options.RunPeriodically == nil {
+		options.RunPeriodically = periodic.RunWithTicker
+	}
 	hub := &Hub{
 		Options:      options,
 		routeLimiter: rate.NewLimiter(minRouteChangeRate, minRouteChangeRate),
@@ -145,16 +151,25 @@ func NewHub(options Options) (*Hub, error) {
 
 // Run maintains subscriptions, routes and repairs until ctx ends.
 func (h *Hub) Run(ctx context.Context) error {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	// A flush waits for a tick in progress, whose requests then leave in one batch.
+	var tickMutex sync.Mutex
+	var ticks sync.WaitGroup
+	defer ticks.Wait()
+	ticks.Go(func() {
+		h.RunPeriodically(ctx, tickInterval, func() {
+			tickMutex.Lock()
+			defer tickMutex.Unlock()
+			h.runTick(time.Now())
+		})
+	})
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-h.flushSignal:
+			tickMutex.Lock()
 			h.flushBatches()
-		case <-ticker.C:
-			h.runTick(time.Now())
+			tickMutex.Unlock()
 		}
 	}
 }
