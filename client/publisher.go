@@ -134,6 +134,7 @@ type Publisher struct {
 	originHeardAt time.Time
 	replicaURLs   []string
 	seedCount     int
+	takeoverState
 }
 
 // NewPublisher starts connecting and returns at once. The caller must call Finish or Close.

@@ -46,6 +46,8 @@ type linkState struct {
 
 	roundTrip, minRoundTrip          time.Duration
 	pingedAt, videoPingedAt, heardAt time.Time
+	// pongSentAt is when the last answered ping was sent, and queuedAt when one last showed a queue.
+	pongSentAt, queuedAt time.Time
 	// awaitingSince is when the oldest unanswered ping was sent, at the latest, or zero.
 	awaitingSince time.Time
 	// videoAwaitingSince is since when the video lane has owed an answer that no queue explains, or zero.

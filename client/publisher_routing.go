@@ -34,6 +34,7 @@ func (p *Publisher) maintainLinks() {
 		p.mutex.Lock()
 		now := time.Now()
 		isOriginMissing := now.Sub(p.originHeardAt) > claimAllDelay+p.findOriginRoundTrip()
+		p.checkAudioAcknowledgements(now)
 		for _, link := range p.links {
 			p.maintainLink(link, now, isOriginMissing)
 		}
@@ -62,20 +63,24 @@ func (p *Publisher) findOriginRoundTrip() time.Duration {
 	return p.active.minRoundTrip
 }
 
+func (p *Publisher) isReplica(link *nodeLink) bool {
+	return slices.Contains(p.replicaURLs, link.url) || slices.Contains(p.replicaURLs, link.route.SelfURL)
+}
+
 func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing bool) {
-	isReplica := slices.Contains(p.replicaURLs, link.url) || slices.Contains(p.replicaURLs, link.route.SelfURL)
+	isReplica := p.isReplica(link)
 	switch {
 	case !isReplica && link != p.active && (p.active != nil && !isOriginMissing || len(p.links) >= maxSeedLinks && link.connection == nil):
 		link.stop()
 	case link.connection == nil:
 	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout && now.Sub(link.heardAt) > pongTimeout, link.isVideoLaneSilent(now):
 		link.disconnect(errPongTimeout)
-	case link == p.active || isOriginMissing || now.Sub(link.pingedAt) >= standbyPingInterval:
+	case link == p.active || isOriginMissing || !p.audioLateSince.IsZero() || now.Sub(link.pingedAt) >= standbyPingInterval:
 		p.sendPing(link, now)
 	}
 	// A replica that is silent too suggests an outage of the host's own network.
 	if isOriginMissing && isReplica && link != p.active && now.Sub(link.heardAt) < 2*maintenanceInterval {
-		link.enqueue(publish.LaneControl, publish.Claim{OriginUnreachable: true})
+		link.enqueue(publish.LaneControl, publish.Claim{Reason: publish.ReasonOriginUnreachable})
 	}
 }
 
@@ -152,6 +157,7 @@ func (p *Publisher) selectOrigin() {
 	if origin == p.active && origin.startedTerm == origin.route.Term {
 		return
 	}
+	p.resetTakeover(time.Now())
 	p.active, origin.startedTerm, p.originHeardAt = origin, origin.route.Term, time.Now()
 	start := publish.Start{Term: origin.route.Term, Session: p.session}
 	for track := range p.backlog.tracks {
@@ -180,6 +186,9 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 	}
 	if link.roundTrip = receivedAt - sentAt; link.minRoundTrip == 0 || link.roundTrip < link.minRoundTrip {
 		link.minRoundTrip = link.roundTrip
+	}
+	if link.pongSentAt = p.startTime.Add(sentAt); link.roundTrip-link.minRoundTrip > maxQueueDelay {
+		link.queuedAt = now
 	}
 	// The minimum rises slowly, so that it follows a change of route.
 	link.minRoundTrip += time.Millisecond / 2

@@ -133,6 +133,15 @@ func TestFollowerWhoseDiskRefusesWritesStillPassesVideoOn(t *testing.T) {
 	require.GreaterOrEqual(t, s.findNode("c").lastHeldVideoIndex+5, s.getStatus("a").Top.Index)
 }
 
+func TestTakeOverNeedsNoMessageFromTheOrigin(t *testing.T) {
+	s := startQuietStream(t)
+	s.findNode("c").machine.TakeOver(simulatedStream)
+	s.editLinks("a", func(link *simulatedLink) { link.heldUntil = time.Hour })
+	s.advance(3 * simulatedTick)
+	require.True(t, s.getStatus("c").Leading)
+	require.False(t, s.getStatus("a").Leading)
+}
+
 func TestHandOverSurvivesASlowVote(t *testing.T) {
 	s := startQuietStream(t)
 	s.findNode("a").machine.HandOver(simulatedStream, "b", false)

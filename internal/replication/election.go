@@ -194,12 +194,11 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 }
 
 func (s *stream) mayPromise(request *peerRequest) bool {
-	if s.origin != nil {
-		return s.origin.idle && request.message.hasFlag(flagHostWaiting) ||
-			request.message.hasFlag(flagForced) && s.origin.isSuccessor(request.from, s.machine.now)
-	}
 	if request.message.hasFlag(flagForced) {
 		return true
+	}
+	if s.origin != nil {
+		return s.origin.idle && request.message.hasFlag(flagHostWaiting)
 	}
 	if s.campaign != nil && s.campaign.epoch > request.message.epoch {
 		return false
@@ -306,9 +305,15 @@ func (s *stream) handOver(target string, forced bool) {
 
 func (s *stream) handleHandOver(message *Message) {
 	s.raisePromise(message.epoch)
-	if message.epoch == s.promised && s.origin == nil && !s.machine.reluctant {
-		s.handOverUntil = s.machine.now + handOverLifetime
-		s.handOverFlags = message.flags & flagForced
+	if message.epoch == s.promised {
+		s.takeOver(message.flags & flagForced)
+	}
+}
+
+// takeOver campaigns against the live origin, with the given reason for the voters.
+func (s *stream) takeOver(flags messageFlags) {
+	if s.origin == nil && !s.machine.reluctant {
+		s.handOverUntil, s.handOverFlags = s.machine.now+handOverLifetime, flags
 		s.tickElection()
 	}
 }

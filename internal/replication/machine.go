@@ -235,3 +235,11 @@ func (m *Machine) HandOver(id StreamID, target string, forced bool) {
 		s.handOver(target, forced)
 	}
 }
+
+// TakeOver replaces the origin with this node, unless it is reluctant. It needs
+// no message to or from the origin, and may drop that origin's unsaved entries.
+func (m *Machine) TakeOver(id StreamID) {
+	if s := m.streams[id]; s != nil && s.isVoter() {
+		s.takeOver(flagForced)
+	}
+}

@@ -322,6 +322,10 @@ func (s *simulation) moveHost() {
 }
 
 func (s *simulation) handOver() {
+	if node := s.chooseReplica(); s.random.IntN(3) == 0 && node.isRunning() {
+		node.machine.TakeOver(simulatedStream)
+		return
+	}
 	for _, node := range s.nodes {
 		if node.isRunning() {
 			node.machine.HandOver(simulatedStream, s.chooseReplica().name, s.random.IntN(2) == 0)

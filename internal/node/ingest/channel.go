@@ -155,7 +155,9 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 	}
 	switch message := message.(type) {
 	case publish.Claim:
-		if c.show == nil && !host.isClaiming {
+		if c.show == nil && message.Reason == publish.ReasonLateAudio {
+			c.service.replicas.TakeOver(c.id)
+		} else if c.show == nil && !host.isClaiming {
 			host.isClaiming = true
 			go c.claimOrigin(ctx, host, message)
 		}
@@ -205,7 +207,7 @@ func (c *channel) claimOrigin(ctx context.Context, host *connection, claim publi
 	defer cancel()
 	_, err := c.service.replicas.Acquire(ctx, c.id)
 	var notOrigin replica.NotOriginError
-	if errors.As(err, &notOrigin) && claim.OriginUnreachable && notOrigin.Origin != "" {
+	if errors.As(err, &notOrigin) && claim.Reason != publish.ReasonNoOrigin && notOrigin.Origin != "" {
 		_, err = transport.Call[string, struct{}](ctx, c.service.env.Transport, notOrigin.Origin, methodRequestHandover, c.id)
 	}
 	if err != nil {

@@ -232,19 +232,35 @@ func TestFailoverKeepsFramesAndEvents(t *testing.T) {
 	assert.Equal(t, expectedIDs, ids)
 }
 
-func TestOriginHandsOverWhenTheHostCannotReachIt(t *testing.T) {
-	f := newFixture(t)
+// startHostBehindLink starts a host whose connections to node "a" cross the returned link.
+func (f *fixture) startHostBehindLink() (*testHost, *emulator.LastMile) {
 	pathToOrigin := emulator.NewLastMile(emulator.Profile{})
-	started := f.startHost(func(options *host.Options) {
+	return f.startHost(func(options *host.Options) {
 		options.Publisher.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			if strings.HasSuffix(f.cluster.Node("a").Self.PublishURL, address) {
 				return pathToOrigin.DialContext(ctx, network, address)
 			}
 			return new(net.Dialer).DialContext(ctx, network, address)
 		}
-	})
+	}), pathToOrigin
+}
+
+func TestOriginHandsOverWhenTheHostCannotReachIt(t *testing.T) {
+	f := newFixture(t)
+	started, pathToOrigin := f.startHostBehindLink()
 	f.waitForParts(3)
 	pathToOrigin.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	f.waitUntil(func() bool { return slices.Contains(replicaNames[1:], f.getStatus().Origin) })
+	f.waitForParts(3)
+	f.finishHost(started)
+}
+
+func TestHostLeavesAnOriginWhoseAcknowledgementsAreLate(t *testing.T) {
+	f := newFixture(t)
+	started, pathToOrigin := f.startHostBehindLink()
+	f.waitForParts(3)
+	// The origin still hears the host without a pause, so it sees no reason to hand over.
+	pathToOrigin.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Mbps: 0.06, Queue: emulator.Duration(100 * time.Millisecond)}})
 	f.waitUntil(func() bool { return slices.Contains(replicaNames[1:], f.getStatus().Origin) })
 	f.waitForParts(3)
 	f.finishHost(started)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
@@ -75,6 +76,8 @@ type Service struct {
 	origins  map[string]*Origin
 	// waiters has a channel to close at the next status change of each channel.
 	waiters map[string]chan struct{}
+	// takeOverLimiter limits the origins that this node takes at the request of their hosts.
+	takeOverLimiter *rate.Limiter
 	handOverState
 	pendingEffects
 }
@@ -86,7 +89,8 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		loadQueue: make(chan outgoingMessage, loadQueueSize), eventsQueued: make(chan struct{}, 1),
 		channels: map[string]*cluster.Channel{}, peers: map[string]*peerState{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, waiters: map[string]chan struct{}{},
-		handOverState: newHandOverState(), pendingEffects: pendingEffects{controlBatches: map[string][]byte{}},
+		takeOverLimiter: rate.NewLimiter(takeOverRate, takeOverRate),
+		handOverState:   newHandOverState(), pendingEffects: pendingEffects{controlBatches: map[string][]byte{}},
 	}
 	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
 	var err error

@@ -184,14 +184,23 @@ func (m Pong) appendBody(buffer []byte) ([]byte, messageType) {
 	return binary.AppendVarint(binary.AppendUvarint(buffer, m.Value), m.Time.UnixMicro()), typePong
 }
 
-// Claim asks the node to become the origin if no other node is.
-type Claim struct {
-	// OriginUnreachable also asks for a handover from an origin that does not hear the host.
-	OriginUnreachable bool
-}
+// ClaimReason is why a host sends a Claim. An unknown value counts as ReasonOriginUnreachable.
+type ClaimReason uint8
+
+const (
+	// ReasonNoOrigin asks the node to become the origin if no other node is.
+	ReasonNoOrigin ClaimReason = iota
+	// ReasonOriginUnreachable also asks for a handover from an origin that does not hear the host.
+	ReasonOriginUnreachable
+	// ReasonLateAudio asks the node to replace an origin whose acknowledgements of audio are late.
+	ReasonLateAudio
+)
+
+// Claim asks the node to become the origin.
+type Claim struct{ Reason ClaimReason }
 
 func (m Claim) appendBody(buffer []byte) ([]byte, messageType) {
-	return wire.AppendBool(buffer, m.OriginUnreachable), typeClaim
+	return append(buffer, byte(m.Reason)), typeClaim
 }
 
 // Start precedes media on both lanes. Every unacknowledged frame follows it.

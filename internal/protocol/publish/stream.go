@@ -115,7 +115,7 @@ func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 	case typePong:
 		return Pong{Value: reader.ReadUvarint(), Time: time.UnixMicro(reader.ReadVarint())}
 	case typeClaim:
-		return Claim{OriginUnreachable: reader.ReadBool()}
+		return Claim{Reason: ClaimReason(reader.ReadUint8())}
 	case typeStart:
 		start := Start{Term: readTerm(reader), Session: reader.ReadUvarint()}
 		for track := range start.FirstUnacknowledged {

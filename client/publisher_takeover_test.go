@@ -1,0 +1,51 @@
+package client
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+// simulateLateAudio runs a publisher for 3 s without an acknowledgement, and returns
+// the audio's delay at the first claim, or 0.
+func simulateLateAudio(standbyRoundTrip, videoLag time.Duration) time.Duration {
+	const roundTrip = 40 * time.Millisecond
+	newLink := func(url string) *nodeLink {
+		return &nodeLink{url: url, linkState: linkState{connection: &linkConnection{}, minRoundTrip: roundTrip}}
+	}
+	origin, standby := newLink("origin"), newLink("standby")
+	p := &Publisher{startTime: time.Unix(1_800_000_000, 0), session: 1, active: origin, links: []*nodeLink{origin, standby}, replicaURLs: []string{"origin", "standby"}}
+	for elapsed := time.Duration(0); elapsed < 3*time.Second; elapsed += maintenanceInterval {
+		p.backlog.add(queuedFrame{HostFrame: HostFrame{Track: TrackAudio, DecodeTime: elapsed}, writtenAt: elapsed})
+		p.backlog.add(queuedFrame{HostFrame: HostFrame{Track: VideoTrack(0), DecodeTime: elapsed - videoLag}, writtenAt: elapsed})
+		now := p.startTime.Add(elapsed)
+		p.checkAudioAcknowledgements(now)
+		if message, _ := publish.NewReader(bytes.NewReader(standby.connection.queues[publish.LaneControl])).Read(); message == (publish.Claim{Reason: publish.ReasonLateAudio}) {
+			return elapsed
+		}
+		p.handlePong(standby, publish.Pong{Value: uint64(elapsed)}, now.Add(standbyRoundTrip))
+	}
+	return 0
+}
+
+func TestLateAudioIsClaimedOnlyThroughAFreePath(t *testing.T) {
+	assert.Equal(t, time.Second, simulateLateAudio(40*time.Millisecond, 0))
+	assert.Zero(t, simulateLateAudio(240*time.Millisecond, 0), "the standby shares the bottleneck")
+	assert.Equal(t, 1500*time.Millisecond, simulateLateAudio(40*time.Millisecond, 500*time.Millisecond), "the encoder's video lags")
+}
+
+func TestTakeoverDwellDoublesWhileEveryOriginIsLate(t *testing.T) {
+	var state takeoverState
+	now := time.Unix(1_800_000_000, 0)
+	for _, expected := range []time.Duration{2, 4, 8, 16, 32, 60, 60} {
+		state.resetTakeover(now)
+		assert.Equal(t, expected*time.Second, state.takeoverDwell)
+		state.claimCount, now = 1, now.Add(state.takeoverDwell+time.Second)
+	}
+	state.resetTakeover(now.Add(time.Minute))
+	assert.Equal(t, minTakeoverDwell, state.takeoverDwell)
+}
