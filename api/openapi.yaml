@@ -284,6 +284,13 @@ paths:
         required: true
         content: {application/json: {schema: {type: object, required: [frozen], properties: {frozen: {type: boolean}}}}}
       responses: *policyResponses
+  /v1/placement/strategy:
+    put:
+      summary: Replace the solver with a fixed strategy, for comparison
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {strategy: {$ref: "#/components/schemas/Strategy"}}}}}
+      responses: *policyResponses
   /v1/placement/moves:
     get:
       summary: List recent moves
@@ -479,8 +486,10 @@ components:
       required: [frozen]
       properties:
         frozen: {type: boolean}
+        strategy: {$ref: "#/components/schemas/Strategy"}
         pin: {$ref: "#/components/schemas/Pin"}
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+    Strategy: {type: string, enum: ["", all-edge, all-regional, most-popular-first], description: Empty selects the solver.}
     Moves:
       type: array
       items:

@@ -258,6 +258,7 @@ func testPlacementRoutes(api *apiClient) []string {
 	require.Len(t, api.callObject(200, "PUT /v1/channels/pinned/placement/reservation", reservation)["reservations"], 1)
 	require.Equal(t, true, api.callObject(200, "PUT /v1/placement/freeze", `{"frozen":true}`)["frozen"])
 	require.Contains(t, api.callObject(200, "PUT /v1/placement/pin", `{"cut":1}`), "pin")
+	require.NotContains(t, api.callObject(200, "PUT /v1/placement/strategy", `{"strategy":""}`), "strategy")
 	require.Equal(t, "east", api.callObject(200, "GET /v1/placement/what-if?site=east-1", "")["region"])
 	for _, requestLine := range []string{
 		"DELETE /v1/channels/pinned/placement/reservation", "DELETE /v1/channels/pinned/placement/pin", "DELETE /v1/placement/pin",

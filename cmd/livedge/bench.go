@@ -143,8 +143,8 @@ func parseShardFlags(options *bench.Options, flags benchFlags) (err error) {
 	switch shard, s := &options.Shard, options.Scenario; {
 	case options.ProcessCount < 0:
 		return fmt.Errorf("--processes %d must not be negative", options.ProcessCount)
-	case options.ClusterPath != "" && (s.PlacementStrategy != "" || len(s.DisabledSafeguards) > 0):
-		return errors.New("placement_strategy and disabled_safeguards configure nodes at their start, so they cannot apply to --cluster")
+	case options.ClusterPath != "" && len(s.DisabledSafeguards) > 0:
+		return errors.New("disabled_safeguards configures nodes at their start, so it cannot apply to --cluster")
 	case flags.shard == "" && len(shard.Sites) == 0:
 	case options.ClusterPath == "" || flags.startAt == "" || flags.resultFile == "":
 		return errors.New("--shard and --sites need --cluster, --start-at and --result")

@@ -124,6 +124,8 @@ func formatAssignment(assignment plan.Assignment) string {
 	switch assignment.RenditionCap {
 	case 0:
 		return fmt.Sprint("cut ", assignment.Cut)
+	case plan.LowestRendition:
+		return fmt.Sprintf("cut %d, lowest rendition", assignment.Cut)
 	case plan.AudioOnly:
 		return fmt.Sprintf("cut %d, audio only", assignment.Cut)
 	}

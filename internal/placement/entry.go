@@ -71,7 +71,7 @@ func (s *siteState) updateReserve(snapshot *Snapshot, newFeed *Feed) {
 func (p *Planner) updateEntryRules() {
 	isEnabled := !p.testing.IsDisabled(SafeguardEntryCap) && !p.snapshot.ForbidsCaps
 	for index, site := range p.plannedSites {
-		if site.entryRule, site.isScarce = nil, false; !site.hasBitrateLimit() {
+		if site.entryRule, site.isScarce = nil, false; !site.hasBitrateLimit() || p.strategy != "" {
 			continue
 		}
 		rule := plan.EntryRule{RenditionCap: plan.LowestRendition}

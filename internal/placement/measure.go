@@ -94,7 +94,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 	for _, site := range p.sites {
 		site.sample = siteSample{}
 	}
-	for _, channel := range p.channels {
+	for _, channel := range p.sortedChannels {
 		channel.sample = plan.ChannelReport{}
 		for _, feed := range channel.feeds {
 			feed.sample, feed.reservedViewers = plan.ChannelReport{}, 0
@@ -132,7 +132,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 		for id, channelReport := range report.Channels {
 			if channel := p.channels[id]; channel != nil {
 				mergeReport(&channel.sample, channelReport)
-				addStageTime(&channel.sample, channelReport, report.Interval)
+				addStageTime(&channel.sample, channelReport, report.Interval.Seconds())
 			}
 		}
 	}
@@ -150,14 +150,18 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 	sample.viewers.Limit += float64(node.Capacity.Viewers)
 	sample.egress.Limit += float64(node.Capacity.EgressBitsPerSecond)
 	sample.used[dimensionMemory] += float64(report.MemoryBytes)
-	feedCounts := map[string]float64{}
+	feeds, feedCounts := p.feeds[site.Name], map[string]float64{}
 	for id, channelReport := range report.Channels {
-		feed := p.ensureFeed(id, site.Name)
+		feed := feeds[id]
+		if feed == nil {
+			feed = p.ensureFeed(id, site.Name)
+		}
 		feed.reportedAt = now
 		mergeReport(&feed.sample, channelReport)
-		mergeReport(&feed.channel.sample, channelReport)
-		addStageTime(&feed.sample, channelReport, report.Interval)
-		feedCounts[channelReport.Upstream]++
+		addStageTime(&feed.sample, channelReport, seconds)
+		if channelReport.Upstream != "" {
+			feedCounts[channelReport.Upstream]++
+		}
 		for track, count := range &channelReport.Viewers {
 			sample.viewers.Used += float64(count)
 			sample.egress.Used += float64(count * channelReport.Bitrates[track])
@@ -178,14 +182,17 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 func (p *Planner) ensureFeed(id, site string) *feedState {
 	channel := p.channels[id]
 	if channel == nil {
-		channel = &channelState{Channel: Channel{ID: id}, feeds: map[string]*feedState{}, steering: p.plan.Channels[id].Steering}
+		channel = &channelState{Channel: Channel{ID: id}, steering: p.plan.Channels[id].Steering}
 		p.channels[id], p.sortedChannels = channel, append(p.sortedChannels, channel)
 	}
-	feed := channel.feeds[site]
+	feed := p.feeds[site][id]
 	if feed == nil {
 		_, hasEntryCap := p.plan.FindEntryRule(id, site)
-		feed = &feedState{channel: channel, Feed: Feed{Channel: &channel.Channel, Current: p.plan.Lookup(id, site)}, isPlaced: !hasEntryCap}
-		channel.feeds[site] = feed
+		feed = &feedState{channel: channel, siteName: site, Feed: Feed{Channel: &channel.Channel, Current: p.plan.Lookup(id, site)}, isPlaced: !hasEntryCap}
+		if p.feeds[site] == nil {
+			p.feeds[site] = map[string]*feedState{}
+		}
+		p.feeds[site][id], channel.feeds = feed, append(channel.feeds, feed)
 	}
 	return feed
 }
@@ -219,6 +226,13 @@ func (p *Planner) applyReservations(now time.Time, inputs Inputs) {
 // updateChannel updates channel and its feeds, adds the live feeds to their
 // sites, and forgets what has expired.
 func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inputs, weight float64, result *RoundResult) {
+	channel.feeds = slices.DeleteFunc(channel.feeds, func(feed *feedState) bool {
+		hasExpired := feed.hasExpired(now, p.sites[feed.siteName])
+		if hasExpired {
+			delete(p.feeds[feed.siteName], channel.ID)
+		}
+		return hasExpired
+	})
 	channel.update(weight)
 	record, pin := inputs.FindChannel(channel.ID)
 	channel.Budget, channel.pin, channel.SiteCount = toMilliseconds(cluster.DefaultBudget), cmp.Or(pin, inputs.Policy.Pin), 0
@@ -226,11 +240,8 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 		channel.Budget, channel.Priority = toMilliseconds(cmp.Or(record.Budget, cluster.DefaultBudget)), record.Priority
 	}
 	hasMoved := false
-	for name, feed := range channel.feeds {
-		switch site := p.sites[name]; {
-		case site == nil, feed.hasExpired(now, site):
-			delete(channel.feeds, name)
-		case site.isReporting() && feed.reportedAt.Equal(now):
+	for _, feed := range channel.feeds {
+		if site := p.sites[feed.siteName]; site.isReporting() && feed.reportedAt.Equal(now) {
 			if !feed.audience.hasSample {
 				site.sample.startedFeeds++
 			}
@@ -239,10 +250,10 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 			site.feeds = append(site.feeds, feed)
 			channel.SiteCount++
 			hasMoved = hasMoved || moved
-			if reversed && !channel.pin.appliesTo(name) {
+			if reversed && !channel.pin.appliesTo(site.Name) {
 				result.ObservedReversals++
 			}
-		default:
+		} else {
 			feed.audience, feed.active = average{}, nil
 		}
 	}
@@ -260,7 +271,7 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 // hasExpired reports whether f is forgotten, so that it starts again by the entry rule.
 func (f *feedState) hasExpired(now time.Time, site *siteState) bool {
 	idleTime := now.Sub(f.reportedAt)
-	return site.isReporting() && idleTime > maxFeedLifetime ||
+	return site == nil || site.isReporting() && idleTime > maxFeedLifetime ||
 		site.isFullyReporting() && idleTime > minFeedLifetime && now.Sub(f.movedAt) > dwellTime
 }
 

@@ -56,10 +56,10 @@ func buildProblem(snapshot *Snapshot) *Decision {
 		group := solver.Group{Resources: [...]int{first, first + 1, first + 2, regionalResource}, Items: make([][]solver.Option, len(site.Feeds))}
 		siteAssignments := make([][]plan.Assignment, len(site.Feeds))
 		// All of a site's options share one array, which the solver scans in order.
-		const typicalOptionCount = 14
-		capacity := typicalOptionCount * len(site.Feeds)
-		list := optionList{options: make([]solver.Option, 0, capacity), assignments: make([]plan.Assignment, 0, capacity)}
 		maxCap, reserve := snapshot.findMaxCap(site), site.Reserve
+		const typicalCapCount = 4
+		capacity := len(cutPreference) * min(int(maxCap)+1, typicalCapCount) * len(site.Feeds)
+		list := optionList{options: make([]solver.Option, 0, capacity), assignments: make([]plan.Assignment, 0, capacity)}
 		var floors, current solver.Vector
 		for index := range site.Feeds {
 			feed, start := &site.Feeds[index], len(list.options)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/config"
@@ -14,6 +15,8 @@ const RoundInterval = time.Second
 type Planner struct {
 	region  string
 	testing config.Testing
+	// strategy is the fixed strategy of the current round, or empty for the solver.
+	strategy string
 	// startedAt is when the planner took over, and holdUntil when it may first move.
 	startedAt, holdUntil time.Time
 
@@ -22,8 +25,10 @@ type Planner struct {
 	channels map[string]*channelState
 	// sortedChannels has the values of channels by ID, which makes a round deterministic.
 	sortedChannels []*channelState
-	regionalCPU    average
-	stageCosts     [plan.StageCount]average
+	// feeds indexes the feeds of channels by site and channel ID.
+	feeds       map[string]map[string]*feedState
+	regionalCPU average
+	stageCosts  [plan.StageCount]average
 	// predictionError is for cuts in use, and forecastError for cuts that were
 	// not in use when they were chosen.
 	predictionError, forecastError average
@@ -38,7 +43,9 @@ type Planner struct {
 	moveTokens   float64
 	// steeringUntil has the time at which each site stops steering joins away.
 	steeringUntil map[string]time.Time
-	isBraking     bool
+	// exhaustedUntil is when the region stops steering as if a backhaul were exhausted.
+	exhaustedUntil time.Time
+	isBraking      bool
 }
 
 // RoundResult is the outcome of one round.
@@ -64,7 +71,7 @@ func NewPlanner(now time.Time, region string, inherited *plan.Plan, testing conf
 	planner := &Planner{
 		region: region, testing: testing, plan: inherited, startedAt: now, holdUntil: now.Add(warmUpTime),
 		reports: map[string]receivedReport{}, sites: map[string]*siteState{}, channels: map[string]*channelState{},
-		steeringUntil: map[string]time.Time{},
+		feeds: map[string]map[string]*feedState{}, steeringUntil: map[string]time.Time{},
 	}
 	// The previous controller may have moved any feed a moment ago.
 	if len(inherited.Channels) > 0 {
@@ -84,6 +91,7 @@ func NewPlanner(now time.Time, region string, inherited *plan.Plan, testing conf
 // RunRound measures, solves and returns the next plan.
 func (p *Planner) RunRound(now time.Time, inputs Inputs) RoundResult {
 	var result RoundResult
+	p.strategy = cmp.Or(inputs.Policy.Strategy, p.testing.PlacementStrategy)
 	p.measure(now, inputs, &result)
 	p.applyPins(now, &result)
 	p.restrictOptions(now)
@@ -92,7 +100,7 @@ func (p *Planner) RunRound(now time.Time, inputs Inputs) RoundResult {
 		p.moveTowardTargets(now, &result)
 	}
 	// Neither step moves a feed, so they go on while moves are frozen or held.
-	if p.testing.PlacementStrategy == "" && now.Sub(p.startedAt) >= warmUpTime {
+	if now.Sub(p.startedAt) >= warmUpTime {
 		p.updateEntryRules()
 		p.steerJoins(now)
 	}

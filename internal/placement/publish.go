@@ -15,25 +15,25 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 		maps.Copy(next.Channels, p.plan.Channels)
 	}
 	var regionCounts [plan.CutCount]int
-	for id, channel := range p.channels {
+	for _, channel := range p.sortedChannels {
 		var counts [plan.CutCount]int
 		for _, feed := range channel.feeds {
 			counts[feed.Current.Cut]++
 			regionCounts[feed.Current.Cut]++
 		}
-		cut := p.plan.FindChannel(id).Cut
+		cut := p.plan.FindChannel(channel.ID).Cut
 		if !now.Before(p.holdUntil) {
 			cut = findCommonCut(counts, cut)
 		}
-		channelPlan := p.buildChannelPlan(cut, channel.pin, channel.feeds)
+		channelPlan := p.buildChannelPlan(cut, channel)
 		channelPlan.Steering = channel.steering
-		next.Channels[id] = channelPlan
+		next.Channels[channel.ID] = channelPlan
 	}
-	cut, isFixed := strategyCuts[p.testing.PlacementStrategy]
+	cut, isFixed := strategyCuts[p.strategy]
 	if !isFixed {
 		cut = findCommonCut(regionCounts, p.plan.FindChannel("").Cut)
 	}
-	fallback := p.buildChannelPlan(cut, policy.Pin, nil)
+	fallback := p.buildChannelPlan(cut, &channelState{pin: policy.Pin})
 	next.Default, next.DefaultOverrides = &fallback.Assignment, fallback.Overrides
 	for name, site := range p.sites {
 		if site.entryRule != nil {
@@ -44,14 +44,15 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 }
 
 // buildChannelPlan returns a plan in which a site without a feed starts at cut.
-func (p *Planner) buildChannelPlan(cut plan.Cut, pin *Pin, feeds map[string]*feedState) plan.ChannelPlan {
+func (p *Planner) buildChannelPlan(cut plan.Cut, channel *channelState) plan.ChannelPlan {
+	pin := channel.pin
 	channelPlan := plan.ChannelPlan{Assignment: plan.Assignment{Cut: cut}, Pinned: pin != nil}
 	if pin != nil && len(pin.Sites) == 0 {
 		channelPlan.Assignment = pin.Assignment
 	}
 	for name, site := range p.sites {
 		var assignment plan.Assignment
-		switch feed := feeds[name]; {
+		switch feed := channel.findFeed(name); {
 		case feed != nil && feed.isPlaced:
 			assignment = feed.Current
 		case pin.appliesTo(name):

@@ -113,7 +113,7 @@ func TestNewPlannerGoesOnSteering(t *testing.T) {
 // each safeguard that limits it switched off.
 func BenchmarkScarcity(b *testing.B) {
 	for _, channelCount := range []int{100, 2000} {
-		for _, kbpsPerChannel := range []int{400, 750, 1500} {
+		for _, kbpsPerChannel := range []int{230, 400, 750, 1500} {
 			for _, disabled := range []string{"none", SafeguardEntryCap, SafeguardReserve, SafeguardJoinSteering} {
 				backhaul := int64(1000 * kbpsPerChannel * channelCount)
 				b.Run(fmt.Sprintf("%d-channels/%d-mbps/disabled=%s", channelCount, backhaul/1e6, disabled), func(b *testing.B) {

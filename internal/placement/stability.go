@@ -38,6 +38,8 @@ type Reason string
 const (
 	// ReasonPin follows an operator's pin.
 	ReasonPin Reason = "pin"
+	// ReasonEntry is that of a feed that its site's entry rule capped, until it moves.
+	ReasonEntry Reason = "entry"
 	// ReasonStrategy follows a fixed strategy of a scenario.
 	ReasonStrategy Reason = "strategy"
 	// ReasonBudget brings viewers within the budget.
@@ -87,10 +89,10 @@ func (p *Planner) moveFeed(now time.Time, site *siteState, feed *feedState, targ
 }
 
 func (p *Planner) applyPins(now time.Time, result *RoundResult) {
-	for _, channel := range p.channels {
-		for name, feed := range channel.feeds {
-			if channel.pin.appliesTo(name) && feed.Current != channel.pin.Assignment {
-				p.moveFeed(now, p.sites[name], feed, channel.pin.Assignment, ReasonPin, result)
+	for _, channel := range p.sortedChannels {
+		for _, feed := range channel.feeds {
+			if channel.pin.appliesTo(feed.siteName) && feed.Current != channel.pin.Assignment {
+				p.moveFeed(now, p.sites[feed.siteName], feed, channel.pin.Assignment, ReasonPin, result)
 			}
 		}
 	}
@@ -196,8 +198,8 @@ func (p *Planner) listChannelMoves() []*channelMove {
 
 func (p *Planner) listCandidates(siteIndex int) (candidates []candidate) {
 	site := &p.snapshot.Sites[siteIndex]
-	if p.testing.PlacementStrategy != "" {
-		return p.snapshot.listStrategyCandidates(p.testing.PlacementStrategy, siteIndex)
+	if p.strategy != "" {
+		return p.snapshot.listStrategyCandidates(p.strategy, siteIndex)
 	}
 	prices := p.decision.getPrices(siteIndex)
 	for feedIndex, choice := range p.decision.Solution.Choices[siteIndex] {

@@ -18,14 +18,15 @@ type channelState struct {
 	uplink, savedAge, relayAge delayEstimate
 	// regionalStageTime is in milliseconds per second.
 	regionalStageTime [plan.StageCount]average
-	feeds             map[string]*feedState
+	feeds             []*feedState
 	steering          plan.Steering
 }
 
 // feedState is what the planner knows about one channel at one site.
 type feedState struct {
 	Feed
-	channel *channelState
+	channel  *channelState
+	siteName string
 	// sample merges the round's reports from the site's nodes.
 	sample     plan.ChannelReport
 	reportedAt time.Time
@@ -79,14 +80,28 @@ func mergeReport(total, report *plan.ChannelReport) {
 	total.PlaylistAge.Merge(report.PlaylistAge)
 }
 
-func addStageTime(total, report *plan.ChannelReport, interval time.Duration) {
+// addStageTime adds the stage times of report, which covers seconds, as times per second.
+func addStageTime(total, report *plan.ChannelReport, seconds float64) {
 	for stage, duration := range report.StageTime {
-		total.StageTime[stage] += time.Duration(float64(duration) / interval.Seconds())
+		total.StageTime[stage] += time.Duration(float64(duration) / seconds)
 	}
+}
+
+// findFeed returns the channel's feed at site, or nil.
+func (c *channelState) findFeed(site string) *feedState {
+	for _, feed := range c.feeds {
+		if feed.siteName == site {
+			return feed
+		}
+	}
+	return nil
 }
 
 // update applies the round's sample.
 func (c *channelState) update(weight float64) {
+	for _, feed := range c.feeds {
+		mergeReport(&c.sample, &feed.sample)
+	}
 	c.uplink.update(c.sample.Uplink, weight)
 	c.savedAge.update(c.sample.SavedAge, weight)
 	c.relayAge.update(c.sample.RelayAge, weight)
@@ -193,6 +208,9 @@ func (f *feedState) observeActive(now time.Time) (moved, reversed bool) {
 	active := f.sample.Active
 	if !f.isPlaced {
 		f.Current.RenditionCap, f.isPlaced = active.RenditionCap, true
+		if active.RenditionCap > 0 {
+			f.reason = ReasonEntry
+		}
 	}
 	if moved = f.active != nil && *f.active != active; moved {
 		leftAt, found := f.leftAt[active]

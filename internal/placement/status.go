@@ -193,7 +193,7 @@ func (p *Planner) DescribeChannel(id string) ChannelStatus {
 	if channel := p.channels[id]; channel != nil {
 		status.JoinSites = channel.steering.JoinSites
 		for _, site := range p.plannedSites {
-			if feed := channel.feeds[site.Name]; slices.Contains(site.feeds, feed) && feed.readyAge.peak.hasSample {
+			if feed := channel.findFeed(site.Name); slices.Contains(site.feeds, feed) && feed.readyAge.peak.hasSample {
 				status.Sites = append(status.Sites, p.describeFeed(&site.Site, feed))
 			}
 		}

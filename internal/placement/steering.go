@@ -15,6 +15,10 @@ const (
 	// steeringAudience is the number of viewers that justifies one more site's
 	// copy of a channel while backhaul is scarce.
 	steeringAudience = 5
+	// exhaustedAudience replaces it for exhaustedHoldTime after a backhaul was
+	// expected to have no room for even the lowest renditions.
+	exhaustedAudience = 40
+	exhaustedHoldTime = 2 * time.Minute
 	// steeringHoldTime outlasts the relief that steering itself brings.
 	steeringHoldTime = 10 * time.Minute
 	// maxSteeredLoad is the share of its viewer, CPU or egress limit up to which
@@ -44,20 +48,27 @@ func (p *Planner) steerJoins(now time.Time) {
 	isAnySteering := false
 	for index, state := range p.plannedSites {
 		site := &steeringSite{siteState: state, vacancy: state.computeVacancy()}
-		if limit := site.Resources[dimensionBackhaul].Limit; limit > 0 && !p.testing.IsDisabled(SafeguardJoinSteering) {
+		if limit := site.Resources[dimensionBackhaul].Limit; limit > 0 && p.strategy == "" && !p.testing.IsDisabled(SafeguardJoinSteering) {
 			if site.isScarce || p.decision.getPrices(index)[dimensionBackhaul] > 0 {
 				p.steeringUntil[site.Name] = now.Add(steeringHoldTime)
 			}
 			site.isSteering, site.pressure = now.Before(p.steeringUntil[site.Name]), p.snapshot.predictLowestBackhaul(&site.Site)/limit
+			if site.pressure+site.Reserve[dimensionBackhaul]/limit > usableShare {
+				p.exhaustedUntil = now.Add(exhaustedHoldTime)
+			}
 		}
 		sites, isAnySteering = append(sites, site), isAnySteering || site.isSteering
+	}
+	siteAudience := float64(steeringAudience)
+	if now.Before(p.exhaustedUntil) {
+		siteAudience = exhaustedAudience
 	}
 	for _, channel := range p.sortedChannels {
 		if !isAnySteering {
 			channel.steering = plan.Steering{}
 			continue
 		}
-		channel.steering = channel.chooseSteering(sites)
+		channel.steering = channel.chooseSteering(sites, siteAudience)
 	}
 }
 
@@ -79,13 +90,13 @@ func (s *siteState) computeVacancy() float64 {
 	return vacancy
 }
 
-// chooseSteering selects one join site for each steeringAudience viewers, and
+// chooseSteering selects one join site for each siteAudience viewers, and
 // deducts the viewers that they will get from their vacancy. It reorders sites.
-func (c *channelState) chooseSteering(sites []*steeringSite) (steering plan.Steering) {
+func (c *channelState) chooseSteering(sites []*steeringSite, siteAudience float64) (steering plan.Steering) {
 	audience := 0.0
 	var largest *feedState
 	for _, site := range sites {
-		feed := c.feeds[site.Name]
+		feed := c.findFeed(site.Name)
 		if site.audience = 0; feed != nil && feed.audience.value+feed.reservedViewers > 0 {
 			site.audience = feed.countViewers()
 			if audience += site.audience; largest == nil || site.audience > largest.countViewers() {
@@ -93,7 +104,7 @@ func (c *channelState) chooseSteering(sites []*steeringSite) (steering plan.Stee
 			}
 		}
 	}
-	siteCount := max(int(math.Ceil(audience/steeringAudience)), 1)
+	siteCount := max(int(math.Ceil(audience/siteAudience)), 1)
 	if largest == nil || siteCount >= len(sites) {
 		return steering
 	}

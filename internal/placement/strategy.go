@@ -26,10 +26,10 @@ var strategyCuts = map[string]plan.Cut{
 	StrategyPopularFirst: plan.CutAllRegional,
 }
 
-// ValidateStrategy checks the value of placement_strategy. The empty string selects the solver.
+// ValidateStrategy checks the name of a fixed strategy. The empty string selects the solver.
 func ValidateStrategy(strategy string) error {
 	if _, found := strategyCuts[strategy]; !found && strategy != "" {
-		return fmt.Errorf("placement_strategy %q must be empty, %s, %s or %s", strategy, StrategyAllEdge, StrategyAllRegional, StrategyPopularFirst)
+		return fmt.Errorf("placement strategy %q must be empty, %s, %s or %s", strategy, StrategyAllEdge, StrategyAllRegional, StrategyPopularFirst)
 	}
 	return nil
 }

@@ -64,8 +64,12 @@ func DecodeReport(message []byte) (*Report, error) {
 		decoder.visitLink(&link)
 		report.Links = append(report.Links, link)
 	}
-	for range reader.ReadCount(maxListLength) {
-		channel := report.Channel(reader.ReadString())
+	// One allocation holds all channels: a controller decodes 70,000 of them a second.
+	channels := make([]ChannelReport, reader.ReadCount(maxListLength))
+	report.Channels = make(map[string]*ChannelReport, len(channels))
+	for index := range channels {
+		channel := &channels[index]
+		report.Channels[reader.ReadString()] = channel
 		decoder.visitChannel(channel)
 		if err := channel.Active.Validate(); err != nil {
 			reader.Fail(err)

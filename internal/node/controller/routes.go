@@ -44,6 +44,7 @@ func ListRoutes(env *service.Environment, settings SettingsWriter, findChannel f
 		"PUT /v1/placement/pin":                          a.setClusterPin,
 		"DELETE /v1/placement/pin":                       a.setClusterPin,
 		"PUT /v1/placement/freeze":                       a.setFrozen,
+		"PUT /v1/placement/strategy":                     a.setStrategy,
 		"GET /v1/placement/moves":                        a.listMoves,
 		"GET /v1/placement/what-if":                      a.predictLoss,
 	}
@@ -138,6 +139,19 @@ func (a *routes) setFrozen(writer http.ResponseWriter, request *http.Request) er
 		return httpjson.Errorf(http.StatusBadRequest, "frozen is required")
 	}
 	return a.updatePolicy(writer, request, func(policy *placement.Policy) { policy.Frozen = *body.Frozen })
+}
+
+func (a *routes) setStrategy(writer http.ResponseWriter, request *http.Request) error {
+	var body struct {
+		Strategy string `json:"strategy"`
+	}
+	if err := httpjson.Read(writer, request, &body); err != nil {
+		return err
+	}
+	if err := placement.ValidateStrategy(body.Strategy); err != nil {
+		return httpjson.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	return a.updatePolicy(writer, request, func(policy *placement.Policy) { policy.Strategy = body.Strategy })
 }
 
 func (a *routes) setReservation(writer http.ResponseWriter, request *http.Request) error {

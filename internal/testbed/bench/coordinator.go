@@ -13,8 +13,11 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
-// maxActionLag is how late a fault or a move may start in a valid run.
-const maxActionLag = 500 * time.Millisecond
+const (
+	// maxActionLag is how late a fault or a move may start in a valid run.
+	maxActionLag  = 500 * time.Millisecond
+	actionTimeout = 30 * time.Second
+)
 
 // Observations is what the coordinator learned from the nodes. No promise is checked on it.
 type Observations struct {
@@ -40,6 +43,10 @@ type coordinator struct {
 }
 
 func (c *coordinator) run(ctx context.Context, injectsFaults bool) *Observations {
+	if strategy := c.scenario.PlacementStrategy; strategy != "" {
+		c.setStrategy(ctx, strategy)
+		defer c.setStrategy(context.WithoutCancel(ctx), "")
+	}
 	var workers sync.WaitGroup
 	for index, fault := range c.scenario.Faults {
 		if injectsFaults {
@@ -55,6 +62,15 @@ func (c *coordinator) run(ctx context.Context, injectsFaults bool) *Observations
 	return &c.observations
 }
 
+// setStrategy selects a fixed placement strategy, or the solver if strategy is empty.
+func (c *coordinator) setStrategy(ctx context.Context, strategy string) {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	if err := c.cluster.CallAPI(ctx, http.MethodPut, "/v1/placement/strategy", map[string]string{"strategy": strategy}, nil); err != nil {
+		c.invalidate("setting the placement strategy to %q failed: %v", strategy, err)
+	}
+}
+
 func (c *coordinator) sleepUntil(ctx context.Context, at time.Duration) bool {
 	return load.SleepUntil(ctx, c.start.Add(at))
 }
@@ -67,7 +83,7 @@ func (c *coordinator) performAt(ctx context.Context, at time.Duration, descripti
 	if lag := time.Since(c.start) - at; lag > maxActionLag {
 		c.invalidate("%s started %s late", description, lag.Round(time.Millisecond))
 	}
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	err := action(ctx)
 	if err != nil {

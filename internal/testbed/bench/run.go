@@ -108,7 +108,7 @@ func openCluster(ctx context.Context, options Options) (running *launcher.Cluste
 	running, err = launcher.Start(ctx, launcher.Options{
 		Topology: s.Topology, StateDirectory: directory,
 		ConfigureNode: func(_ cluster.Node, settings *config.Node) {
-			settings.Testing.DisabledSafeguards, settings.Testing.PlacementStrategy = s.DisabledSafeguards, s.PlacementStrategy
+			settings.Testing.DisabledSafeguards = s.DisabledSafeguards
 		},
 	})
 	if err != nil {
