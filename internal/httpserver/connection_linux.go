@@ -41,7 +41,7 @@ type protocol interface {
 	checkTimeouts()
 	beginShutdown()
 	finishStreams()
-	// prefetchState starts loading what the protocol points to.
+	// prefetchState loads what the protocol points to.
 	prefetchState()
 }
 

@@ -1,6 +1,7 @@
 package tlssession
 
 import (
+	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -9,11 +10,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-
-	"github.com/sobel-market/livedge/internal/httpserver/aesgcm"
 )
 
 const (
+	keySize, nonceSize, tagSize = 16, 12, 16
 	// maxRecordsPerKey is below the 2^24.5 records that AES-GCM allows (§5.5).
 	maxRecordsPerKey = 1 << 24
 	// maxIdleRecords bounds consecutive records without application data, as crypto/tls does.
@@ -41,7 +41,7 @@ func (a alert) Error() string { return fmt.Sprintf("TLS alert %d", uint8(a)) }
 // trafficKey protects one direction of a connection.
 type trafficKey struct {
 	aead         cipher.AEAD
-	iv, nonce    [aesgcm.NonceSize]byte
+	iv, nonce    [nonceSize]byte
 	recordNumber uint64
 	secret       []byte
 }
@@ -57,14 +57,15 @@ func (k *trafficKey) setSecret(secret []byte) error {
 	if len(secret) != sha256.Size {
 		return fmt.Errorf("traffic secret has %d bytes, expected %d", len(secret), sha256.Size)
 	}
-	key, keyErr := expandLabel(secret, "key", aesgcm.KeySize)
-	iv, ivErr := expandLabel(secret, "iv", aesgcm.NonceSize)
-	if err := errors.Join(keyErr, ivErr); err != nil {
+	key, keyErr := expandLabel(secret, "key", keySize)
+	iv, ivErr := expandLabel(secret, "iv", nonceSize)
+	block, err := aes.NewCipher(key)
+	if err := errors.Join(keyErr, ivErr, err); err != nil {
 		return err
 	}
-	aead, err := aesgcm.New([aesgcm.KeySize]byte(key))
+	aead, err := cipher.NewGCM(block)
 	if err == nil {
-		*k = trafficKey{aead: aead, iv: [aesgcm.NonceSize]byte(iv), secret: secret}
+		*k = trafficKey{aead: aead, iv: [nonceSize]byte(iv), secret: secret}
 	}
 	return err
 }
@@ -87,8 +88,8 @@ func (k *trafficKey) makeNonce() []byte {
 
 // seal appends the record of inner, which is the content followed by its type (§5.2).
 func (k *trafficKey) seal(output, inner []byte) []byte {
-	output = slices.Grow(output, headerSize+len(inner)+aesgcm.TagSize)
-	output = binary.BigEndian.AppendUint16(append(output, typeApplicationData, 3, 3), uint16(len(inner)+aesgcm.TagSize))
+	output = slices.Grow(output, headerSize+len(inner)+tagSize)
+	output = binary.BigEndian.AppendUint16(append(output, typeApplicationData, 3, 3), uint16(len(inner)+tagSize))
 	output = k.aead.Seal(output, k.makeNonce(), inner, output[len(output)-headerSize:])
 	k.recordNumber++
 	return output

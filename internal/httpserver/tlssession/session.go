@@ -169,7 +169,7 @@ func (s *Session) EndOutput() {
 	}
 }
 
-// PrefetchKeys starts loading the keys into the processor's caches.
+// PrefetchKeys loads the keys into the processor's caches.
 func (s *Session) PrefetchKeys() {
 	prefetch.Target(s.records.receiving.aead)
 	prefetch.Target(s.records.sending.aead)

@@ -1,6 +1,0 @@
-package prefetch
-
-import "unsafe"
-
-//go:noescape
-func loadRange(start unsafe.Pointer, size uintptr)
