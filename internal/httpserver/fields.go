@@ -8,11 +8,9 @@ func (r *Request) addField(name, value []byte) {
 	case equalsFold(name, "accept-encoding"):
 		r.AcceptsGzip = r.AcceptsGzip || acceptsGzip(value)
 	case equalsFold(name, "cmcd-request"), equalsFold(name, "cmcd-status"):
-		r.addCMCD(value)
+		r.CMCD = append(append(r.CMCD, value...), ',')
 	}
 }
-
-func (r *Request) addCMCD(value []byte) { r.CMCD = append(append(r.CMCD, value...), ',') }
 
 // acceptsGzip reports whether an Accept-Encoding value lists gzip with a weight above 0.
 func acceptsGzip(value []byte) bool {

@@ -1,6 +1,12 @@
 package httpserver
 
-import "golang.org/x/net/http2"
+import (
+	"errors"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
 
 // headerState is the field block that is being received.
 type headerState struct {
@@ -9,13 +15,21 @@ type headerState struct {
 	fragments []byte
 	streamID  uint32
 	listSize  int
-	// pseudoFields has a bit for the kind of each pseudo-header field seen.
+	// pseudoFields has a bit for each pseudo-header field seen.
 	pseudoFields                 uint8
 	isOpen, endsStream           bool
 	hasRegularField, isMalformed bool
 }
 
-const requiredPseudoFields = 1<<kindMethod | 1<<kindScheme | 1<<kindPath
+// The bits of headerState.pseudoFields.
+const (
+	pseudoMethod = 1 << iota
+	pseudoScheme
+	pseudoPath
+	pseudoAuthority
+
+	requiredPseudoFields = pseudoMethod | pseudoScheme | pseudoPath
+)
 
 func (p *http2Protocol) handleHeaders(received frame) http2.ErrCode {
 	const prioritySize = 5
@@ -47,7 +61,7 @@ func (p *http2Protocol) handleFragment(received frame) http2.ErrCode {
 	}
 	request := &p.connection.loop.request
 	request.reset(p.connection)
-	if p.decoder.decodeBlock(block, &request.decodedText, p.addField) != nil {
+	if p.decodeBlock(block) != nil {
 		return http2.ErrCodeCompression
 	}
 	id := p.header.streamID
@@ -63,6 +77,23 @@ func (p *http2Protocol) handleFragment(received frame) http2.ErrCode {
 		p.startStream(id, !p.header.endsStream, &request.Request)
 	}
 	return http2.ErrCodeNo
+}
+
+// decodeBlock fills the loop's request and p.header.
+func (p *http2Protocol) decodeBlock(block []byte) error {
+	loop := p.connection.loop
+	shape, path, hasShape := splitBlock(block)
+	if hasShape && p.template.isValid && p.template.shape == shape {
+		if text, isValid := loop.paths.decode(path); isValid {
+			p.template.fillRequest(text, &loop.request, &p.header)
+			return nil
+		}
+	}
+	_, err := p.decoder.Write(block)
+	if p.template = (requestTemplate{}); hasShape {
+		p.template = newRequestTemplate(shape, &loop.request, &p.header)
+	}
+	return errors.Join(err, p.decoder.Close())
 }
 
 // handleTrailers handles a field block on a stream that is not new.
@@ -82,34 +113,42 @@ func (p *http2Protocol) handleTrailers() http2.ErrCode {
 }
 
 // addField validates a decoded field (§8.2, §8.3) and adds it to the loop's request.
-func (p *http2Protocol) addField(field decodedField) {
+func (p *http2Protocol) addField(field hpack.HeaderField) {
 	header, request := &p.header, &p.connection.loop.request
-	if header.listSize += field.size(); header.isMalformed || header.listSize > maxHeaderBytes {
+	if header.listSize += int(field.Size()); header.isMalformed || header.listSize > maxHeaderBytes {
 		header.isMalformed = true
 		return
 	}
-	if field.kind <= kindAuthority {
-		header.isMalformed = header.hasRegularField || header.pseudoFields&(1<<field.kind) != 0
-		header.pseudoFields |= 1 << field.kind
-	} else {
-		header.hasRegularField = true
-	}
-	switch field.kind {
-	case kindMethod:
-		request.Method = append(request.Method, field.value...)
-	case kindPath:
-		request.target = append(request.target, field.value...)
-	case kindAuthority, kindHost:
+	var pseudoField uint8
+	switch field.Name {
+	case ":method":
+		pseudoField, request.Method = pseudoMethod, append(request.Method, field.Value...)
+	case ":scheme":
+		pseudoField = pseudoScheme
+	case ":path":
+		pseudoField, request.target = pseudoPath, append(request.target, field.Value...)
+	case ":authority":
+		pseudoField, request.Host = pseudoAuthority, append(request.Host, field.Value...)
+	case "host":
 		if len(request.Host) == 0 {
-			request.Host = append(request.Host, field.value...)
+			request.Host = append(request.Host, field.Value...)
 		}
-	case kindTE:
-		header.isMalformed = string(field.value) != "trailers"
-	case kindAcceptEncoding:
-		request.AcceptsGzip = request.AcceptsGzip || field.acceptsGzip
-	case kindCMCD:
-		request.addCMCD(field.value)
-	case kindForbidden:
+	case "te":
+		header.isMalformed = field.Value != "trailers"
+	case "", "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
 		header.isMalformed = true
+	default:
+		header.isMalformed = strings.ContainsFunc(field.Name, isForbiddenInName)
+		request.addField([]byte(field.Name), []byte(field.Value))
 	}
+	if pseudoField == 0 {
+		header.hasRegularField = true
+		return
+	}
+	header.isMalformed = header.hasRegularField || header.pseudoFields&pseudoField != 0
+	header.pseudoFields |= pseudoField
+}
+
+func isForbiddenInName(character rune) bool {
+	return character <= ' ' || character >= 0x7f || character == ':' || 'A' <= character && character <= 'Z'
 }

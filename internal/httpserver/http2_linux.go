@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 // Section numbers in the HTTP/2 files refer to RFC 9113.
@@ -39,7 +40,8 @@ type http2Protocol struct {
 	// sendWindow is the connection's window, and streamWindow that of a new stream.
 	sendWindow, streamWindow int
 
-	decoder        fieldDecoder
+	decoder        *hpack.Decoder
+	template       requestTemplate
 	header         headerState
 	lastStreamID   uint32
 	overheadFrames int
@@ -59,7 +61,8 @@ func newHTTP2(connection *connection) *http2Protocol {
 		p.inlineStreams[position].connection = connection
 		p.spareStreams = append(p.spareStreams, &p.inlineStreams[position])
 	}
-	p.decoder.tableLimit = headerTableSize
+	p.decoder = hpack.NewDecoder(headerTableSize, p.addField)
+	p.decoder.SetMaxStringLength(4 * maxHeaderBytes)
 	p.control = appendFrameHeader(nil, 12, http2.FrameSettings, 0, 0)
 	for _, setting := range []http2.Setting{
 		{ID: http2.SettingMaxConcurrentStreams, Val: maxConcurrentStreams}, {ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes},

@@ -57,6 +57,7 @@ type loop struct {
 	headerBlock []byte
 	batch       batch
 	request     requestBuilder
+	paths       pathCache
 	output      Output
 	signalled   []*waitList
 }

@@ -44,5 +44,4 @@ func (p *http2Protocol) prefetchState() {
 		p.inlineStreams[position].prefetchState()
 	}
 	prefetch.Elements(p.encoder.table)
-	prefetch.Elements(p.decoder.table)
 }

@@ -6,8 +6,6 @@ import "bytes"
 type requestBuilder struct {
 	Request
 	target []byte
-	// decodedText holds a Huffman-coded string of an HTTP/2 field.
-	decodedText bytes.Buffer
 }
 
 func (b *requestBuilder) reset(connection *connection) {
