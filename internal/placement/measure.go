@@ -29,11 +29,9 @@ type receivedReport struct {
 	time time.Time
 }
 
-// Observe stores a node's report for the next round.
+// Observe stores a node's report for the next rounds, in place of its previous one.
 func (p *Planner) Observe(now time.Time, node string, report *plan.Report) {
-	if report.Interval > 0 {
-		p.reports[node] = receivedReport{report, now}
-	}
+	p.reports[node] = receivedReport{report, now}
 }
 
 // measure updates every estimate from the current reports and sets p.snapshot.
@@ -45,7 +43,7 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 	regionalCPU := p.collectSamples(now, inputs.Members)
 	p.applyReservations(now, inputs)
 	for _, site := range p.sites {
-		site.feeds = nil
+		site.feeds = site.feeds[:0]
 		if site.isReporting() {
 			site.updateLink(now, weight, !p.testing.IsDisabled(SafeguardLinkDamping))
 		}
@@ -70,10 +68,10 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 		site.updateTransit(weight)
 		site.updateSwitchRate(weight)
 		site.updateGrowth()
-		site.Feeds = make([]Feed, len(site.feeds))
-		for index, feed := range site.feeds {
+		site.Feeds = site.Feeds[:0]
+		for _, feed := range site.feeds {
 			feed.describe(&site.Site)
-			site.Feeds[index] = feed.Feed
+			site.Feeds = append(site.Feeds, feed.Feed)
 			p.checkPrediction(now, site, feed, &predictionError)
 		}
 		regionalCPU.Base = max(regionalCPU.Base-site.calibrate(snapshot, weight), 0)
@@ -90,7 +88,9 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 // collectSamples merges the current reports into the samples of sites, channels
 // and feeds, and returns the regional nodes' CPU.
 func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regionalCPU Resource) {
-	maps.DeleteFunc(p.reports, func(_ string, report receivedReport) bool { return now.Sub(report.time) > reportLifetime })
+	maps.DeleteFunc(p.reports, func(_ string, report receivedReport) bool {
+		return now.Sub(report.time) > reportLifetime || report.Interval <= 0
+	})
 	for _, site := range p.sites {
 		site.sample = siteSample{}
 	}

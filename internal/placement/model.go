@@ -155,17 +155,6 @@ func (s *Site) setTransit(extraTransit, burstDelay float64) {
 	}
 }
 
-// predictCurrentUse returns the resources that the feeds of site need now.
-func (s *Snapshot) predictCurrentUse(site *Site) (total solver.Vector) {
-	for index := range site.Feeds {
-		feed := &site.Feeds[index]
-		for dimension, use := range s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), feed.Current.Cut) {
-			total[dimension] += use
-		}
-	}
-	return total
-}
-
 // predictNewUse returns the resources that feed needs under renditionCap and the default cut.
 func (s *Snapshot) predictNewUse(site *Site, feed *Feed, renditionCap uint8) solver.Vector {
 	return s.predictUse(site, feed, feed.computeDemand(renditionCap), plan.DefaultCut)

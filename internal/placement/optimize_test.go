@@ -149,7 +149,7 @@ func TestGeneratedInstancesAreWithinOnePercentOfCBC(t *testing.T) {
 	for _, shape := range instanceShapes {
 		t.Run(shape.name, func(t *testing.T) {
 			t.Parallel()
-			compareWithCBC(t, buildProblem(generateSnapshot(shape, *oracleSiteCount)).Problem)
+			compareWithCBC(t, Optimize(generateSnapshot(shape, *oracleSiteCount)).Problem)
 		})
 	}
 }
@@ -173,7 +173,7 @@ func TestRecordedInstancesAreWithinOnePercentOfCBC(t *testing.T) {
 
 func TestSevenSitesAreWithinOnePercentOfTheLowerBound(t *testing.T) {
 	for _, shape := range instanceShapes {
-		problem := buildProblem(generateSnapshot(shape, 7)).Problem
+		problem := Optimize(generateSnapshot(shape, 7)).Problem
 		subtractUnavoidableCost(problem)
 		solution := solver.Solve(problem)
 		t.Logf("%s: gap %.3f%% after %d iterations", shape.name, 100*solution.Gap(), solution.Iterations)

@@ -71,7 +71,7 @@ func NewPlanner(now time.Time, region string, inherited *plan.Plan, testing conf
 	planner := &Planner{
 		region: region, testing: testing, plan: inherited, startedAt: now, holdUntil: now.Add(warmUpTime),
 		reports: map[string]receivedReport{}, sites: map[string]*siteState{}, channels: map[string]*channelState{},
-		feeds: map[string]map[string]*feedState{}, steeringUntil: map[string]time.Time{},
+		decision: &Decision{}, feeds: map[string]map[string]*feedState{}, steeringUntil: map[string]time.Time{},
 	}
 	// The previous controller may have moved any feed a moment ago.
 	if len(inherited.Channels) > 0 {
@@ -95,7 +95,7 @@ func (p *Planner) RunRound(now time.Time, inputs Inputs) RoundResult {
 	p.measure(now, inputs, &result)
 	p.applyPins(now, &result)
 	p.restrictOptions(now)
-	p.decision = Optimize(p.snapshot)
+	p.decision.optimize(p.snapshot)
 	if !inputs.Policy.Frozen && !now.Before(p.holdUntil) {
 		p.moveTowardTargets(now, &result)
 	}
@@ -112,5 +112,5 @@ func (p *Planner) RunRound(now time.Time, inputs Inputs) RoundResult {
 	return result
 }
 
-// Decision returns the solver's input and output of the last round.
+// Decision returns the solver's input and output of the last round. The next round overwrites it.
 func (p *Planner) Decision() *Decision { return p.decision }

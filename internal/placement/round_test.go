@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -63,13 +64,14 @@ func BenchmarkRound(b *testing.B) {
 			region, now := newLargeRegion(variant.capacity), time.Unix(1e9, 0)
 			planner, err := NewPlanner(now, testRegion, &plan.Plan{}, config.Testing{})
 			require.NoError(b, err)
+			reports := map[string]*plan.Report{}
 			var roundTime time.Duration
 			for b.Loop() {
 				now = now.Add(RoundInterval)
 				for node, encoded := range region.reports {
-					report, err := plan.DecodeReport(encoded)
-					require.NoError(b, err)
-					planner.Observe(now, node, report)
+					reports[node] = cmp.Or(reports[node], &plan.Report{})
+					require.NoError(b, reports[node].Decode(encoded))
+					planner.Observe(now, node, reports[node])
 				}
 				start := time.Now()
 				planner.RunRound(now, region.inputs)

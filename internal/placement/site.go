@@ -3,6 +3,7 @@ package placement
 import (
 	"time"
 
+	"github.com/sobel-market/livedge/internal/placement/solver"
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
@@ -117,14 +118,16 @@ func (s *siteState) updateSwitchRate(weight float64) {
 // calibrate reconciles the model with the site's measured use, and returns the
 // regional CPU that the site's feeds need.
 func (s *siteState) calibrate(snapshot *Snapshot, weight float64) float64 {
-	measured := s.Site
-	measured.BackhaulFactor, measured.Feeds = 1, nil
+	uncalibrated := Site{BackhaulFactor: 1}
+	var modelled solver.Vector
 	for _, feed := range s.feeds {
-		if feed.reservedViewers <= feed.audience.value || feed.audience.value > 0 {
-			measured.Feeds = append(measured.Feeds, feed.Feed)
+		// A show that is only reserved causes no traffic yet.
+		if feed.reservedViewers == 0 || feed.audience.value > 0 {
+			for dimension, use := range snapshot.predictUse(&uncalibrated, &feed.Feed, feed.computeDemand(feed.Current.RenditionCap), feed.Current.Cut) {
+				modelled[dimension] += use
+			}
 		}
 	}
-	modelled := snapshot.predictCurrentUse(&measured)
 	for _, dimension := range []int{dimensionCPU, dimensionMemory} {
 		s.Resources[dimension].Base = max(s.Resources[dimension].Used-modelled[dimension], 0)
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -49,36 +50,37 @@ func (r *Report) Encode() []byte {
 	return compressMessage(encoder.buffer)
 }
 
-// DecodeReport is the inverse of Report.Encode.
-func DecodeReport(message []byte) (*Report, error) {
+// Decode is the inverse of Encode. It reuses the memory of the report that r
+// held before, because a controller decodes up to 70,000 channels a second.
+func (r *Report) Decode(message []byte) error {
 	content, err := decompressMessage(message)
 	if err != nil {
-		return nil, fmt.Errorf("decode report: %w", err)
+		return fmt.Errorf("decode report: %w", err)
 	}
 	reader := wire.NewReader(content)
 	decoder := fieldCodec{reader: &reader}
-	report := &Report{}
-	decoder.visitReport(report)
-	for range reader.ReadCount(maxListLength) {
-		var link LinkReport
-		decoder.visitLink(&link)
-		report.Links = append(report.Links, link)
+	decoder.visitReport(r)
+	r.Links = make([]LinkReport, reader.ReadCount(maxListLength))
+	for index := range r.Links {
+		decoder.visitLink(&r.Links[index])
 	}
-	// One allocation holds all channels: a controller decodes 70,000 of them a second.
-	channels := make([]ChannelReport, reader.ReadCount(maxListLength))
-	report.Channels = make(map[string]*ChannelReport, len(channels))
-	for index := range channels {
-		channel := &channels[index]
-		report.Channels[reader.ReadString()] = channel
+	channelCount := reader.ReadCount(maxListLength)
+	r.storage = slices.Grow(r.storage[:0], channelCount)[:channelCount]
+	if clear(r.Channels); r.Channels == nil {
+		r.Channels = make(map[string]*ChannelReport, channelCount)
+	}
+	for index := range r.storage {
+		channel := &r.storage[index]
+		r.Channels[reader.ReadString()] = channel
 		decoder.visitChannel(channel)
 		if err := channel.Active.Validate(); err != nil {
 			reader.Fail(err)
 		}
 	}
 	if err := reader.Err(); err != nil {
-		return nil, fmt.Errorf("decode report: %w", err)
+		return fmt.Errorf("decode report: %w", err)
 	}
-	return report, nil
+	return nil
 }
 
 // fieldCodec reads each visited field from reader, or appends it to buffer if

@@ -28,9 +28,12 @@ func newTestReport() *Report {
 }
 
 func TestReportRoundTrip(t *testing.T) {
-	decoded, err := DecodeReport(newTestReport().Encode())
-	require.NoError(t, err)
-	require.Equal(t, newTestReport(), decoded)
+	larger, decoded := newTestReport(), &Report{}
+	*larger.Channel("other") = ChannelReport{Upstream: "q", MoveBytes: 1}
+	for _, report := range []*Report{larger, newTestReport()} {
+		require.NoError(t, decoded.Decode(report.Encode()))
+		require.EqualExportedValues(t, report, decoded)
+	}
 }
 
 func TestUpdateAppliesOnlyToItsBase(t *testing.T) {
@@ -72,9 +75,8 @@ func FuzzDecode(f *testing.F) {
 		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if report, err := DecodeReport(compressMessage(content)); err == nil {
-			_, err = DecodeReport(report.Encode())
-			require.NoError(t, err)
+		if report := new(Report); report.Decode(compressMessage(content)) == nil {
+			require.NoError(t, report.Decode(report.Encode()))
 		}
 		if update, err := DecodeUpdate(compressMessage(content)); err == nil {
 			require.NoError(t, update.Validate())

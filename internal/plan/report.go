@@ -20,6 +20,8 @@ type Report struct {
 	// Links are the node's links with regional and edge nodes of other sites.
 	Links    []LinkReport
 	Channels map[string]*ChannelReport
+	// storage holds the values of Channels after Decode.
+	storage []ChannelReport
 }
 
 // Channel returns the report of the channel called id, and adds it if needed.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"sync"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/placement"
-	"github.com/sobel-market/livedge/internal/placement/solver"
 	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/transport"
 )
@@ -55,6 +55,8 @@ type region struct {
 	metrics *metrics
 	name    string
 	reports chan encodedReport
+	// spareReport is a replaced report, whose memory the next one reuses.
+	spareReport *plan.Report
 	// published is the last plan that was sent, and previousVersion the one before.
 	published       *plan.Plan
 	previousVersion uint64
@@ -74,7 +76,7 @@ type region struct {
 func newRegion(env *service.Environment, metrics *metrics, name string) *region {
 	return &region{
 		env: env, metrics: metrics, name: name, reports: make(chan encodedReport, reportQueueLength),
-		followers: map[string]*follower{},
+		followers: map[string]*follower{}, spareReport: &plan.Report{},
 	}
 }
 
@@ -102,8 +104,8 @@ func (r *region) run(ctx context.Context) {
 }
 
 func (r *region) storeReport(received encodedReport) {
-	report, err := plan.DecodeReport(received.payload)
-	if err != nil {
+	report := r.spareReport
+	if err := report.Decode(received.payload); err != nil {
 		r.env.Logger.Warn("ignoring a report", "from", received.node, "error", err)
 		return
 	}
@@ -112,10 +114,10 @@ func (r *region) storeReport(received encodedReport) {
 	r.traffic.addReport(report)
 	sender := r.followers[received.node]
 	if sender == nil {
-		sender = &follower{}
+		sender = &follower{report: &plan.Report{}}
 		r.followers[received.node] = sender
 	}
-	sender.report, sender.reportedAt = report, time.Now()
+	r.spareReport, sender.report, sender.reportedAt = sender.report, report, time.Now()
 }
 
 // runRound reports whether the region still has followers. The planner gets the
@@ -198,13 +200,15 @@ func (r *region) publish(next *plan.Plan) {
 	r.published, r.previousVersion = next, r.published.Version
 }
 
-func (r *region) getProblem() *solver.Problem {
+// encodeProblem returns the solver's last input as JSON, or nil before the first round.
+func (r *region) encodeProblem() []byte {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.planner == nil {
 		return nil
 	}
-	return r.planner.Decision().Problem
+	content, _ := json.Marshal(r.planner.Decision().Problem) // Every number in it is finite.
+	return content
 }
 
 // appendBounded appends elements and keeps the last limit.

@@ -8,7 +8,6 @@ package controller
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"sync"
 
@@ -104,8 +103,11 @@ func (s *Service) listRegions() []*region {
 // serveProblem writes the solver's last input for the region in the query.
 func (s *Service) serveProblem(writer http.ResponseWriter, request *http.Request) {
 	for _, active := range s.listRegions() {
-		if problem := active.getProblem(); active.name == request.FormValue("region") && problem != nil {
-			_ = json.NewEncoder(writer).Encode(problem) // It fails only if the client has left.
+		if active.name != request.FormValue("region") {
+			continue
+		}
+		if problem := active.encodeProblem(); problem != nil {
+			_, _ = writer.Write(problem) // It fails only if the client has left.
 			return
 		}
 	}
