@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,23 @@ func (e gatedExchange) Start(request *Request) {
 		e.joinsBeforeEcho.Store(e.joinCount.Load())
 	}
 	e.Exchange.Start(request)
+}
+
+func TestPassIncludesTheTimeThatTheLoopWasBusy(t *testing.T) {
+	const busyTime = 50 * time.Millisecond
+	var longPasses atomic.Int64
+	shared := &gate{entered: make(chan struct{}), opened: make(chan struct{})}
+	server := startWrappedServer(t, Options{ObservePass: func(duration time.Duration) {
+		if duration >= busyTime {
+			longPasses.Add(1)
+		}
+	}}, func(exchange Exchange) Exchange { return gatedExchange{exchange, shared} })
+	connection, _ := dialTestServer(t, server.plainAddress)
+	_, err := io.WriteString(connection, "GET /gate HTTP/1.0\r\n\r\n")
+	require.NoError(t, err)
+	<-shared.entered
+	time.AfterFunc(busyTime, func() { close(shared.opened) })
+	require.Eventually(t, func() bool { return longPasses.Load() > 0 }, testTimeout, time.Millisecond)
 }
 
 func TestEstablishedConnectionOvertakesABurstOfJoins(t *testing.T) {

@@ -41,6 +41,9 @@ type loop struct {
 	freeKeys    []int32
 	// first and last delimit the queue of connections that may have output.
 	first, last *connection
+	// passEnd, unless nil, was the last of the queue at passStart.
+	passEnd   *connection
+	passStart time.Time
 	// joining has the new connections with input, oldest first.
 	joining   []*connection
 	waitLists map[*Signal]*waitList
@@ -157,21 +160,31 @@ func (l *loop) runRound() bool {
 		l.readMailbox()
 	}
 	l.admitConnection()
-	for range roundSize {
-		served := l.first
-		if served == nil {
-			break
-		}
-		l.first, served.next, served.isQueued = served.next, nil, false
-		prefetchConnections(l.listQueueHead())
-		served.flush()
-	}
+	l.serveQueue()
 	if l.first == nil && len(l.joining) == 0 {
 		return eventCount == len(l.events)
 	}
 	// The goroutines that bring media may be waiting for this processor.
 	runtime.Gosched()
 	return true
+}
+
+// serveQueue flushes up to roundSize connections.
+func (l *loop) serveQueue() {
+	if l.passEnd == nil && l.first != nil {
+		l.passEnd, l.passStart = l.last, l.now
+	}
+	for count := 0; count < roundSize && l.first != nil; count++ {
+		served := l.first
+		l.first, served.next, served.isQueued = served.next, nil, false
+		prefetchConnections(l.listQueueHead())
+		if served.flush(); served != l.passEnd {
+			continue
+		}
+		if l.passEnd = nil; l.server.options.ObservePass != nil {
+			l.server.options.ObservePass(time.Since(l.passStart))
+		}
+	}
 }
 
 // handleEvents passes events to their connections, and reports whether one is for the mailbox.

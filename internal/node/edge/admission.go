@@ -78,7 +78,7 @@ func newAdmission(service *Service) *admission {
 }
 
 // measureLoad returns the number of viewers and the used share of the scarcest
-// stated capacity. The node is full at 1.
+// stated capacity. The node is full at 1, which saturation also implies.
 func (a *admission) measureLoad() (viewerCount int, utilization float64) {
 	census, capacity := a.service.census.Load(), a.service.env.Self.Capacity
 	viewerCount = int(a.service.pushViewers.Load()) + census.hlsViewers
@@ -91,6 +91,9 @@ func (a *admission) measureLoad() (viewerCount int, utilization float64) {
 	}
 	if capacity.CPUCores > 0 {
 		utilization = max(utilization, float64(a.service.cpuMillicores.Load())/1000/capacity.CPUCores/maxResourceUtilization)
+	}
+	if a.service.saturation.isSaturated.Load() {
+		utilization = max(utilization, 1)
 	}
 	return viewerCount, utilization
 }

@@ -44,6 +44,31 @@ func TestSession(t *testing.T) {
 	}, session.Alternates)
 }
 
+func TestSaturatedNodeIsFullWithoutAStatedCapacity(t *testing.T) {
+	const milliseconds = time.Millisecond
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(1)
+	for name, test := range map[string]struct {
+		pass, cpuTime   time.Duration
+		passCount       int
+		expectedRefusal string
+	}{
+		"busy without lag":          {190 * milliseconds, 2000 * milliseconds, 10, ""},
+		"one lagging pass":          {400 * milliseconds, 2000 * milliseconds, 1, ""},
+		"lag behind other programs": {300 * milliseconds, 1000 * milliseconds, 3, ""},
+		"saturated":                 {300 * milliseconds, 1900 * milliseconds, 3, "full"},
+	} {
+		for range test.passCount {
+			f.service.saturation.observePass(test.pass)
+		}
+		f.service.saturation.update(time.Second, test.cpuTime, 2)
+		assert.Equal(t, test.expectedRefusal, f.get("session").header.Get(push.HeaderRefusal), name)
+		assert.Equal(t, http.StatusOK, f.get("session?from=1").status, name)
+		f.service.saturation.update(time.Second, test.cpuTime, 2)
+		assert.Equal(t, http.StatusOK, f.get("session").status, "after the lag: %s", name)
+	}
+}
+
 func TestFullNodeRedirectsWithinItsNeighborsVacancy(t *testing.T) {
 	f := newThreeSiteFixture(t, [3]int{1, 4, 6})
 	startEdge(t, f.cluster, "edge-b")

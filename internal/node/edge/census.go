@@ -2,6 +2,7 @@ package edge
 
 import (
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -123,6 +124,7 @@ func (s *Service) fillReport(report *plan.Report) {
 	report.Degraded = s.health.Load().isUnhealthy()
 	if report.Interval > 0 {
 		s.cpuMillicores.Store(int64(1000 * report.CPUTime / report.Interval))
+		s.saturation.update(report.Interval, report.CPUTime, runtime.GOMAXPROCS(0))
 	}
 	for id, census := range s.census.Load().channels {
 		channelReport := report.Channel(id)

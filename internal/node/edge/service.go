@@ -81,8 +81,9 @@ type Service struct {
 	// directorySignal is broadcast when the directory changes, and every healthInterval.
 	directorySignal httpserver.Signal
 
-	health atomic.Pointer[health]
-	census atomic.Pointer[nodeCensus]
+	health     atomic.Pointer[health]
+	census     atomic.Pointer[nodeCensus]
+	saturation saturation
 	// lastEntryTime is in Unix nanoseconds.
 	lastEntryTime, cpuMillicores atomic.Int64
 	// pushViewers counts those of pushResponses that carry audio.
@@ -166,6 +167,7 @@ func (s *Service) Run(ctx context.Context) error {
 	err := httpserver.Serve(ctx, httpserver.Options{
 		NewExchange:         func() httpserver.Exchange { return &exchange{service: s} },
 		Logger:              s.env.Logger,
+		ObservePass:         s.saturation.observePass,
 		UsesStandardLibrary: s.env.Config.StandardHTTPServer,
 	}, s.listeners...)
 	cancel()
