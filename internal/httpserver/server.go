@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
-	"os"
 	"time"
 )
 
@@ -55,9 +54,6 @@ func Serve(ctx context.Context, options Options, listeners ...Listener) error {
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, 10*time.Second)
 	options.MaxConnections = cmp.Or(options.MaxConnections, 500_000)
-	if options.UsesStandardLibrary && os.Getenv("LIVEDGE_FASTHTTP") != "" {
-		return serveFastHTTP(ctx, options, listeners)
-	}
 	if options.UsesStandardLibrary {
 		return serveStandard(ctx, options, listeners)
 	}
