@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -72,9 +73,9 @@ func (s *server) acceptConnections(ctx context.Context, listener Listener) error
 	if err := rawListener.Control(func(descriptor uintptr) { configureSocket(int(descriptor)) }); err != nil {
 		return err
 	}
-	var tlsConfig *tlssession.Config
-	if listener.TLS != nil {
-		tlsConfig = tlssession.NewConfig(listener.TLS, http2.NextProtoTLS, "http/1.1")
+	tlsConfig := listener.TLS.Clone()
+	if tlsConfig != nil {
+		tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{http2.NextProtoTLS, "http/1.1"}, true
 	}
 	for count := 1; ctx.Err() == nil; count++ {
 		if count%acceptsPerTurn == 0 {
@@ -100,14 +101,14 @@ func (s *server) acceptConnections(ctx context.Context, listener Listener) error
 	return nil
 }
 
-func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig *tlssession.Config) {
+func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig *tls.Config) {
 	if s.connectionCount.Add(1) > int64(s.options.MaxConnections) {
 		s.closeSocket(descriptor)
 		return
 	}
 	accepted := &connection{descriptor: descriptor}
 	if tlsConfig != nil {
-		accepted.tls = tlssession.NewSession(tlsConfig)
+		accepted.tls = tlssession.New(tlsConfig)
 	}
 	s.assignConnection(ctx, accepted)
 }

@@ -175,7 +175,7 @@ func (c *connection) handleEndOfInput() {
 }
 
 func (c *connection) decrypt(ciphertext []byte) {
-	if err := c.tls.Receive(ciphertext, c.deliver); err != nil {
+	if err := c.tls.Receive(ciphertext, c.loop.plaintext[:], c.deliver); err != nil {
 		if !errors.Is(err, io.EOF) {
 			c.loop.server.options.Logger.Debug("TLS failed", "error", err)
 		}

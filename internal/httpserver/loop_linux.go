@@ -53,16 +53,16 @@ type loop struct {
 	dateField *Field
 
 	// The buffers below are shared by all connections.
-	events      [2 * roundSize]unix.EpollEvent
-	ready       [2*roundSize + prefetchDistance]*connection
-	vectors     [maxBatchChunks]unix.Iovec
-	received    [receiveBytesLimit]byte
-	headerBlock []byte
-	batch       batch
-	request     requestBuilder
-	paths       pathCache
-	output      Output
-	signalled   []*waitList
+	events              [2 * roundSize]unix.EpollEvent
+	ready               [2*roundSize + prefetchDistance]*connection
+	vectors             [maxBatchChunks]unix.Iovec
+	received, plaintext [receiveBytesLimit]byte
+	headerBlock         []byte
+	batch               batch
+	request             requestBuilder
+	paths               pathCache
+	output              Output
+	signalled           []*waitList
 }
 
 // mailbox carries work from other goroutines to a loop.

@@ -17,7 +17,7 @@ func prefetchConnections(upcoming [prefetchDistance]*connection) {
 	}
 	if first := upcoming[0]; first != nil {
 		if first.protocol.prefetchState(); first.tls != nil {
-			first.tls.PrefetchKeys()
+			first.tls.PrefetchState()
 		}
 	}
 }

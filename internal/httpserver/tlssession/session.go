@@ -1,76 +1,42 @@
-// Package tlssession is the server side of a TLS connection for an event loop.
-// It performs no I/O and never blocks.
-//
-// crypto/tls performs every handshake. If the result is TLS 1.3 with
-// TLS_AES_128_GCM_SHA256, as it is for every browser on a processor with AES
-// instructions, the session then protects the records itself: in the caller's
-// buffers, and with a fraction of the state. Any other connection stays with
-// crypto/tls. Section numbers refer to RFC 8446.
+// Package tlssession runs the server side of crypto/tls on an event loop's
+// buffers. It performs no I/O and never blocks.
 package tlssession
 
 import (
-	"bytes"
 	"crypto/tls"
-	"encoding/binary"
-	"fmt"
+	"errors"
+	"iter"
+	"net"
+	"syscall"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/httpserver/prefetch"
 )
 
-const (
-	headerSize = 5
-	// maxPlaintextSize and maxCiphertextSize limit a record's content (§5.1, and
-	// §6.2.3 of RFC 5246 for TLS 1.2).
-	maxPlaintextSize  = 16 << 10
-	maxCiphertextSize = maxPlaintextSize + 2048
-	// maxReplyBytes bounds the replies to a peer that does not read them.
-	maxReplyBytes = 128 << 10
-)
+// maxReplyBytes bounds the replies to a peer that does not read them.
+const maxReplyBytes = 128 << 10
 
-// Content types (§5.1).
-const (
-	typeChangeCipherSpec = 20
-	typeAlert            = 21
-	typeHandshake        = 22
-	typeApplicationData  = 23
-)
-
-// Config is shared by the sessions of one listener.
-type Config struct{ library *tls.Config }
-
-// NewConfig returns a Config that negotiates one of protocols with ALPN. It
-// replaces the GetConfigForClient and KeyLogWriter of base.
-func NewConfig(base *tls.Config, protocols ...string) *Config {
-	template := base.Clone()
-	template.NextProtos, template.DynamicRecordSizingDisabled, template.GetConfigForClient = protocols, true, nil
-	// The session ticket keys are those of the outer configuration, so all sessions share them.
-	outer := template.Clone()
-	outer.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		inner := template.Clone()
-		inner.KeyLogWriter = &hello.Conn.(*libraryConnection).secrets
-		return inner, nil
-	}
-	return &Config{library: outer}
-}
+// errWouldBlock is temporary, so crypto/tls resumes the same record at the next Read.
+var errWouldBlock net.Error = syscall.EAGAIN
 
 // Session is one connection. It must not be used concurrently, and it must be closed.
+//
+// crypto/tls cannot resume a handshake after a Read has failed, so the handshake
+// is a coroutine that yields when it needs input.
 type Session struct {
-	// library is nil once records has taken over.
-	library *libraryConnection
-	// partial is the start of a record.
-	partial []byte
-	// replies are records that precede any other output.
-	replies []byte
-	records recordLayer
-
-	protocol    string
-	hasAnswered bool
+	tls     *tls.Conn
+	buffers buffers
+	// resume and stop are set while the coroutine runs.
+	resume                     func() (struct{}, bool)
+	stop                       func()
+	handshakeErr               error
+	hasAnswered, isEstablished bool
 }
 
-// NewSession returns a session that awaits a ClientHello.
-func NewSession(config *Config) *Session {
+// New returns a session that awaits a ClientHello.
+func New(config *tls.Config) *Session {
 	s := &Session{}
-	s.library = newLibraryConnection(config.library, &s.replies)
+	s.tls = tls.Server(&s.buffers, config)
 	return s
 }
 
@@ -78,106 +44,110 @@ func NewSession(config *Config) *Session {
 // nearly all the computation of a handshake.
 func (s *Session) HasAnswered() bool { return s.hasAnswered }
 
-// Protocol returns the result of ALPN. It is empty until the handshake is complete.
-func (s *Session) Protocol() string { return s.protocol }
+// Protocol returns the result of ALPN. It requires that application data has arrived.
+func (s *Session) Protocol() string { return s.tls.ConnectionState().NegotiatedProtocol }
 
-// Receive passes the application data in input to deliver, and overwrites input.
-// The data is valid only during the call of deliver, which must not call Receive.
-// An error ends the input: it is io.EOF for close_notify. Seal may have
-// output after any call.
-func (s *Session) Receive(input []byte, deliver func([]byte)) error {
-	isBuffered := len(s.partial) > 0
-	if isBuffered {
-		input = append(s.partial, input...)
+// Receive decrypts input into scratch, and passes the application data to
+// deliver, which must not call Receive. An error ends the input: it is io.EOF
+// for close_notify. Seal may have output after any call.
+func (s *Session) Receive(input, scratch []byte, deliver func([]byte)) error {
+	s.buffers.input = input
+	defer func() { s.buffers.input = nil }()
+	if !s.isEstablished {
+		if s.continueHandshake(); !s.isEstablished {
+			return s.handshakeErr
+		}
 	}
-	for len(input) >= headerSize {
-		size := int(binary.BigEndian.Uint16(input[3:]))
-		if input[0] < typeChangeCipherSpec || input[0] > typeApplicationData || size > maxCiphertextSize {
-			return fmt.Errorf("%x is not the header of a TLS record", input[:headerSize])
+	for {
+		count, err := s.tls.Read(scratch)
+		if count > 0 {
+			deliver(scratch[:count])
 		}
-		if size += headerSize; len(input) < size {
-			break
-		}
-		if err := s.receiveRecord(input[:size], deliver); err != nil {
+		if errors.Is(err, errWouldBlock) {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		input, isBuffered = input[size:], false
 	}
-	switch {
-	case len(input) == 0:
-		s.partial = nil
-	case isBuffered:
-		s.partial = input
-	default:
-		s.partial = bytes.Clone(input)
-	}
-	return nil
 }
 
-func (s *Session) receiveRecord(record []byte, deliver func([]byte)) error {
-	switch {
-	case s.library == nil:
-		data, err := s.records.open(record)
-		if len(data) > 0 {
-			deliver(data)
-		}
-		return err
-	case s.library.isEstablished:
-		return s.library.decrypt(record, deliver)
+// continueHandshake runs the handshake until it ends or needs more input.
+func (s *Session) continueHandshake() {
+	if s.resume == nil {
+		s.resume, s.stop = iter.Pull(func(yield func(struct{}) bool) {
+			s.buffers.yield = yield
+			s.handshakeErr = s.tls.Handshake()
+			s.buffers.yield, s.isEstablished = nil, s.handshakeErr == nil
+		})
 	}
-	// crypto/tls gets one record at a time, so it holds no input when the handshake ends.
-	err := s.library.continueHandshake(record)
-	if s.hasAnswered = s.hasAnswered || len(s.replies) > 0; err != nil || !s.library.isEstablished {
-		return err
+	if _, isRunning := s.resume(); !isRunning {
+		s.resume, s.stop = nil, nil
 	}
-	return s.completeHandshake()
-}
-
-func (s *Session) completeHandshake() error {
-	library := s.library
-	state, secrets, sent := library.tls.ConnectionState(), library.secrets, library.handshakeOutput
-	s.protocol, library.secrets, library.handshakeOutput = state.NegotiatedProtocol, trafficSecrets{}, nil
-	if state.Version != tls.VersionTLS13 || state.CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
-		return nil
-	}
-	if err := s.records.start(secrets, sent); err != nil {
-		return err
-	}
-	s.library = nil
-	return nil
+	s.hasAnswered = s.hasAnswered || len(s.buffers.output) > 0
 }
 
 // Seal appends the session's own messages and the records of plaintext to
-// output. plaintext must be empty until application data has arrived. Seal may
-// overwrite one byte of its spare capacity.
-func (s *Session) Seal(output, plaintext []byte) ([]byte, error) {
-	if len(s.replies) > 0 {
-		output, s.replies = append(output, s.replies...), nil
+// output. plaintext must be empty until application data has arrived.
+func (s *Session) Seal(output, plaintext []byte) (sealed []byte, err error) {
+	s.buffers.output = append(output, s.buffers.output...)
+	if len(plaintext) > 0 {
+		s.buffers.isSealing = true
+		_, err = s.tls.Write(plaintext)
 	}
-	if s.library == nil {
-		return s.records.seal(output, plaintext)
-	}
-	return s.library.encrypt(output, plaintext)
+	sealed, s.buffers.output, s.buffers.isSealing = s.buffers.output, nil, false
+	return sealed, err
 }
 
-// EndOutput makes the next Seal send close_notify (§6.1).
+// EndOutput makes the next Seal send close_notify.
 func (s *Session) EndOutput() {
-	if s.library == nil {
-		s.records.queueAlert(alertCloseNotify)
-	} else {
-		_ = s.library.tls.CloseWrite() // It fails only if there is no output to end.
-	}
+	_ = s.tls.CloseWrite() // It fails only if there is no output to end.
 }
 
-// PrefetchKeys loads the keys into the processor's caches.
-func (s *Session) PrefetchKeys() {
-	prefetch.Target(s.records.receiving.aead)
-	prefetch.Target(s.records.sending.aead)
-}
+// PrefetchState loads the state of crypto/tls into the processor's caches.
+func (s *Session) PrefetchState() { prefetch.Object(s.tls) }
 
 // Close abandons an incomplete handshake.
 func (s *Session) Close() {
-	if s.library != nil {
-		s.library.abandonHandshake()
+	if s.stop != nil {
+		s.stop()
 	}
 }
+
+// buffers is the net.Conn under crypto/tls.
+type buffers struct {
+	// input is the ciphertext that crypto/tls has not read yet. output has its
+	// replies or, while isSealing, is the caller's buffer.
+	input, output []byte
+	isSealing     bool
+	// yield is set during the handshake.
+	yield func(struct{}) bool
+}
+
+func (b *buffers) Read(buffer []byte) (int, error) {
+	for len(b.input) == 0 {
+		if b.yield == nil {
+			return 0, errWouldBlock
+		}
+		if !b.yield(struct{}{}) {
+			return 0, net.ErrClosed
+		}
+	}
+	count := copy(buffer, b.input)
+	b.input = b.input[count:]
+	return count, nil
+}
+
+func (b *buffers) Write(records []byte) (int, error) {
+	if !b.isSealing && len(b.output) >= maxReplyBytes {
+		return 0, errors.New("the peer does not read the replies to its TLS messages")
+	}
+	b.output = append(b.output, records...)
+	return len(records), nil
+}
+
+func (*buffers) Close() error                     { return nil }
+func (*buffers) LocalAddr() net.Addr              { return &net.TCPAddr{} }
+func (*buffers) RemoteAddr() net.Addr             { return &net.TCPAddr{} }
+func (*buffers) SetDeadline(time.Time) error      { return nil }
+func (*buffers) SetReadDeadline(time.Time) error  { return nil }
+func (*buffers) SetWriteDeadline(time.Time) error { return nil }

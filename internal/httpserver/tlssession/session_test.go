@@ -23,13 +23,14 @@ type loopback struct {
 	// readSize is the number of bytes that the session gets at a time.
 	readSize         int
 	received, output []byte
+	scratch          [5000]byte
 	err              error
 }
 
 func (l *loopback) Write(input []byte) (int, error) {
-	for chunk := range slices.Chunk(bytes.Clone(input), l.readSize) {
+	for chunk := range slices.Chunk(input, l.readSize) {
 		if l.err == nil {
-			l.err = l.session.Receive(chunk, func(data []byte) { l.received = append(l.received, data...) })
+			l.err = l.session.Receive(chunk, l.scratch[:], func(data []byte) { l.received = append(l.received, data...) })
 		}
 	}
 	return len(input), l.send(nil)
@@ -54,25 +55,14 @@ func newConfigs() (server, client *tls.Config) {
 	certificates.Close()
 	client = certificates.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	client.ServerName, client.NextProtos = "example.com", []string{"h2"}
-	return &tls.Config{Certificates: certificates.TLS.Certificates}, client
+	return &tls.Config{Certificates: certificates.TLS.Certificates, NextProtos: client.NextProtos}, client
 }
 
-func newLoopback(t testing.TB, server *Config, client *tls.Config, readSize int) *loopback {
-	l := &loopback{session: NewSession(server), readSize: readSize}
+func newLoopback(t testing.TB, server, client *tls.Config, readSize int) *loopback {
+	l := &loopback{session: New(server), readSize: readSize}
 	l.Conn, _ = net.Pipe() // It supplies the addresses and deadlines.
 	l.client = tls.Client(l, client)
 	t.Cleanup(l.session.Close)
-	return l
-}
-
-// connectDirectly returns a connection whose records the session protects.
-func connectDirectly(t testing.TB) *loopback {
-	server, client := newConfigs()
-	l := newLoopback(t, NewConfig(server, "h2"), client, 1<<20)
-	require.NoError(t, l.client.Handshake())
-	if l.session.library != nil {
-		t.Skip("crypto/tls prefers ChaCha20 on this processor")
-	}
 	return l
 }
 
@@ -84,7 +74,6 @@ func (l *loopback) exchangeData(t *testing.T, size int) {
 	require.NoError(t, l.err)
 	require.True(t, bytes.Equal(data, l.received), "request of %d bytes", size)
 	require.NoError(t, l.send(l.received))
-	require.True(t, bytes.Equal(data, l.received), "Seal must restore the plaintext")
 	response := make([]byte, size)
 	_, err = io.ReadFull(l.client, response)
 	require.NoError(t, err)
@@ -103,9 +92,8 @@ func TestDataResumptionAndClosure(t *testing.T) {
 			server, client := newConfigs()
 			client.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 			configure(server, client)
-			config := NewConfig(server, "h2")
 			for attempt, readSize := range []int{1 << 20, 1, 1000} {
-				l := newLoopback(t, config, client, readSize)
+				l := newLoopback(t, server, client, readSize)
 				assert.False(t, l.session.HasAnswered())
 				for _, size := range []int{1, 16383, 16384, 16385, 32768, 100_000} {
 					l.exchangeData(t, size)
@@ -113,7 +101,6 @@ func TestDataResumptionAndClosure(t *testing.T) {
 				state := l.client.ConnectionState()
 				assert.True(t, l.session.HasAnswered())
 				assert.Equal(t, "h2", l.session.Protocol())
-				assert.Equal(t, state.CipherSuite == tls.TLS_AES_128_GCM_SHA256, l.session.library == nil)
 				assert.Equal(t, attempt > 0 && !server.SessionTicketsDisabled, state.DidResume)
 
 				require.NoError(t, l.client.CloseWrite())
@@ -127,82 +114,13 @@ func TestDataResumptionAndClosure(t *testing.T) {
 	}
 }
 
-// sendRecords sends each inner plaintext under the client's key, which crypto/tls offers no way to do.
-func (l *loopback) sendRecords(inners ...string) {
-	for _, inner := range inners {
-		key := l.session.records.receiving
-		_, _ = l.Write(key.seal(nil, []byte(inner)))
-	}
-}
-
-func TestSendingKeyChangesBeforeItsLimit(t *testing.T) {
-	l := connectDirectly(t)
-	records := &l.session.records
-	secret := records.sending.secret
-	records.owesKeyUpdate = true
-	l.exchangeData(t, 100)
-	assert.NotEqual(t, secret, records.sending.secret, "crypto/tls must follow a KeyUpdate")
-
-	records.sending.recordNumber = maxRecordsPerKey
-	require.NoError(t, l.send([]byte("data")))
-	assert.EqualValues(t, 1, records.sending.recordNumber)
-}
-
-func TestPaddingAndKeyUpdateOfThePeer(t *testing.T) {
-	l := connectDirectly(t)
-	records := &l.session.records
-	sendingSecret, expected := records.sending.secret, records.receiving
-	l.sendRecords("one\x17\x00\x00", "\x17", "\x01\x5a\x15", "\x18\x00\x00\x01\x00\x16", "two\x17")
-	assert.Equal(t, sendingSecret, records.sending.secret)
-	l.sendRecords("\x18\x00\x16", "\x00\x01\x01\x16", "three\x17")
-	assert.NotEqual(t, sendingSecret, records.sending.secret)
-	require.NoError(t, l.err)
-	assert.Equal(t, "onetwothree", string(l.received))
-	require.NoError(t, expected.update())
-	require.NoError(t, expected.update())
-	assert.Equal(t, expected.secret, records.receiving.secret)
-}
-
-func TestInvalidRecordsEndTheSession(t *testing.T) {
-	inner := func(inners ...string) func(*loopback) { return func(l *loopback) { l.sendRecords(inners...) } }
-	for name, test := range map[string]struct {
-		send     func(*loopback)
-		expected string
-	}{
-		"no content type":        {inner("\x00\x00"), "unexpected message"},
-		"unknown content type":   {inner("data\x18"), "unexpected message"},
-		"oversized":              {inner(string(make([]byte, maxPlaintextSize+1)) + "\x17"), "record overflow"},
-		"endless empty records":  {inner(slices.Repeat([]string{"\x17"}, maxIdleRecords+1)...), "unexpected message"},
-		"other handshake":        {inner("\x01\x00\x00\x01\x00\x16"), "unexpected message"},
-		"data inside KeyUpdate":  {inner("\x18\x00\x16", "data\x17"), "unexpected message"},
-		"bytes after KeyUpdate":  {inner("\x18\x00\x00\x01\x00\x18\x16"), "unexpected message"},
-		"invalid update request": {inner("\x18\x00\x00\x01\x02\x16"), "illegal parameter"},
-		"unprotected":            {func(l *loopback) { _, _ = l.Write([]byte("\x15\x03\x03\x00\x02\x01\x00")) }, "unexpected message"},
-		"replayed": {func(l *loopback) {
-			key := l.session.records.receiving
-			_, _ = l.Write(bytes.Repeat(key.seal(nil, []byte("\x17")), 2))
-		}, "bad record MAC"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := connectDirectly(t)
-			test.send(l)
-			require.Error(t, l.err)
-			assert.NotErrorIs(t, l.err, io.EOF)
-			assert.Empty(t, l.received)
-			_, err := l.client.Read(make([]byte, 1))
-			assert.ErrorContains(t, err, test.expected)
-		})
-	}
-}
-
-func TestRecordsDoNotAllocate(t *testing.T) {
-	l := connectDirectly(t)
-	key, inner, plaintext, buffer := l.session.records.receiving, []byte("request\x17"), make([]byte, 40_000, 40_001), make([]byte, 50_000)
-	assert.Zero(t, testing.AllocsPerRun(10, func() {
-		l.err = l.session.Receive(key.seal(buffer[:0], inner), func([]byte) {})
-		_, _ = l.session.Seal(buffer[:0], plaintext)
-	}))
-	assert.NoError(t, l.err)
+func TestCloseEndsAnIncompleteHandshake(t *testing.T) {
+	server, _ := newConfigs()
+	session := New(server)
+	require.NoError(t, session.Receive([]byte("\x16\x03"), nil, nil))
+	assert.False(t, session.HasAnswered())
+	session.Close()
+	assert.ErrorIs(t, session.handshakeErr, net.ErrClosed)
 }
 
 // FuzzInput checks that input without the keys never yields data.
@@ -211,9 +129,8 @@ func FuzzInput(f *testing.F) {
 	f.Add([]byte("\x16\x03\x01\x00\x04\x01\x00\x01\x00"), false)
 	f.Add([]byte("\x17\x03\x03\x00\x11seventeen bytes.."), true)
 	server, client := newConfigs()
-	config := NewConfig(server, "h2")
 	f.Fuzz(func(t *testing.T, input []byte, isEstablished bool) {
-		l := newLoopback(t, config, client, 7)
+		l := newLoopback(t, server, client, 7)
 		if isEstablished {
 			require.NoError(t, l.client.Handshake())
 		}

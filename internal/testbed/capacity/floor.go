@@ -4,19 +4,27 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/descriptor"
-	"github.com/sobel-market/livedge/internal/httpserver/tlssession"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -29,8 +37,8 @@ type FloorOptions struct {
 }
 
 // floor copies push streams to viewers with the least work possible: one write
-// for each viewer and part, and for TLS one pass of the edge's AES-GCM. It has
-// no flow control, limits, joins or slow-reader handling.
+// for each viewer and part, and for TLS one pass of AES-GCM over a shared
+// plaintext. It has no flow control, limits, joins or slow-reader handling.
 type floor struct {
 	options FloorOptions
 	group   *errgroup.Group
@@ -41,8 +49,10 @@ type floor struct {
 
 type floorViewer struct {
 	connection net.Conn
-	// tls is nil on a plain connection.
-	tls *tlssession.Session
+	// aead is nil on a plain connection.
+	aead         cipher.AEAD
+	iv, nonce    [12]byte
+	recordNumber uint64
 }
 
 // ServeFloor runs the server that measures the floor, until ctx ends.
@@ -54,8 +64,7 @@ func ServeFloor(ctx context.Context, options FloorOptions) error {
 	descriptor.ReserveTable()
 	group, ctx := errgroup.WithContext(ctx)
 	server := &floor{options: options, group: group, viewers: map[string][]*floorViewer{}}
-	tlsConfig := tlssession.NewConfig(&tls.Config{Certificates: []tls.Certificate{certificate}})
-	for address, tlsConfig := range map[string]*tlssession.Config{options.PlainAddress: nil, options.TLSAddress: tlsConfig} {
+	for address, certificates := range map[string][]tls.Certificate{options.PlainAddress: nil, options.TLSAddress: {certificate}} {
 		group.Go(func() error {
 			listener, err := net.Listen("tcp", address)
 			if err != nil {
@@ -68,7 +77,7 @@ func ServeFloor(ctx context.Context, options FloorOptions) error {
 					return err
 				}
 				go func() {
-					if server.addViewer(ctx, connection, tlsConfig) != nil {
+					if server.addViewer(ctx, connection, certificates) != nil {
 						_ = connection.Close()
 					}
 				}()
@@ -78,17 +87,21 @@ func ServeFloor(ctx context.Context, options FloorOptions) error {
 	return group.Wait()
 }
 
-func (f *floor) addViewer(ctx context.Context, connection net.Conn, tlsConfig *tlssession.Config) error {
-	viewer := &floorViewer{connection: connection}
-	if tlsConfig != nil {
-		viewer.tls = tlssession.NewSession(tlsConfig)
-		defer viewer.tls.Close()
+func (f *floor) addViewer(ctx context.Context, connection net.Conn, certificates []tls.Certificate) error {
+	viewer, source := &floorViewer{connection: connection}, io.Reader(connection)
+	var keyLog bytes.Buffer
+	if certificates != nil {
+		source = tls.Server(connection, &tls.Config{Certificates: certificates, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, KeyLogWriter: &keyLog})
 	}
-	request, err := viewer.readRequest()
+	request, err := http.ReadRequest(bufio.NewReader(source))
+	if err == nil && certificates != nil {
+		err = viewer.deriveKey(keyLog.Bytes())
+	}
 	if err != nil {
 		return err
 	}
-	if err := viewer.send([]byte("HTTP/1.0 200 OK\r\n\r\n"), new([]byte)); err != nil {
+	header := []byte("HTTP/1.0 200 OK\r\n\r\n")
+	if err := viewer.send(header, splitRecords(header), new([]byte)); err != nil {
 		return err
 	}
 	f.mutex.Lock()
@@ -100,52 +113,69 @@ func (f *floor) addViewer(ctx context.Context, connection net.Conn, tlsConfig *t
 	return nil
 }
 
-func (v *floorViewer) readRequest() (*http.Request, error) {
-	var header []byte
-	collect := func(data []byte) { header = append(header, data...) }
-	for buffer := make([]byte, 2048); !bytes.HasSuffix(header, []byte("\r\n\r\n")); {
-		count, err := v.connection.Read(buffer)
-		if err == nil && v.tls == nil {
-			collect(buffer[:count])
-		} else if err == nil {
-			err = errors.Join(v.tls.Receive(buffer[:count], collect), v.send(nil, new([]byte)))
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return http.ReadRequest(bufio.NewReader(bytes.NewReader(header)))
-}
+var trafficSecretPattern = regexp.MustCompile(`SERVER_TRAFFIC_SECRET_0 \w+ (\w{64})\n`)
 
-// send writes data, or its records encrypted in scratch.
-func (v *floorViewer) send(data []byte, scratch *[]byte) (err error) {
-	if v.tls != nil {
-		if data, err = v.tls.Seal((*scratch)[:0], data); err != nil {
-			return err
-		}
-		*scratch = data
+// deriveKey takes over the sending direction of TLS_AES_128_GCM_SHA256 (RFC 8446 §7.3).
+func (v *floorViewer) deriveKey(keyLog []byte) error {
+	match := trafficSecretPattern.FindSubmatch(keyLog)
+	if match == nil {
+		return errors.New("the handshake has no SHA-256 traffic secret")
 	}
-	_, err = v.connection.Write(data)
+	secret, decodeErr := hex.DecodeString(string(match[1]))
+	key, keyErr := hkdf.Expand(sha256.New, secret, "\x00\x10\x09tls13 key\x00", 16)
+	iv, ivErr := hkdf.Expand(sha256.New, secret, "\x00\x0c\x08tls13 iv\x00", len(v.iv))
+	block, err := aes.NewCipher(key)
+	if err := errors.Join(decodeErr, keyErr, ivErr, err); err != nil {
+		return err
+	}
+	copy(v.iv[:], iv)
+	v.aead, err = cipher.NewGCM(block)
 	return err
 }
 
-// floorSender has the buffers of one processor. Sealing writes to the plaintext, so each has a copy.
-type floorSender struct{ plaintext, ciphertext []byte }
+// tlsRecord is the header and the inner plaintext of a record (RFC 8446 §5.2).
+type tlsRecord struct{ header, plaintext []byte }
 
-// sendToAll divides viewers among senders.
-func sendToAll(viewers []*floorViewer, data []byte, senders []floorSender) {
-	var tasks sync.WaitGroup
+func splitRecords(data []byte) (records []tlsRecord) {
+	const applicationData, maxRecordSize, tagSize = 23, 16 << 10, 16
+	for chunk := range slices.Chunk(data, maxRecordSize) {
+		header := binary.BigEndian.AppendUint16([]byte{applicationData, 3, 3}, uint16(len(chunk)+1+tagSize))
+		records = append(records, tlsRecord{header, append(chunk, applicationData)})
+	}
+	return records
+}
+
+// send writes data, or its records encrypted in scratch.
+func (v *floorViewer) send(data []byte, records []tlsRecord, scratch *[]byte) error {
+	if v.aead != nil {
+		data = (*scratch)[:0]
+		for _, record := range records {
+			v.nonce = v.iv
+			binary.BigEndian.PutUint64(v.nonce[4:], binary.BigEndian.Uint64(v.iv[4:])^v.recordNumber)
+			data = v.aead.Seal(append(data, record.header...), v.nonce[:], record.plaintext, record.header)
+			v.recordNumber++
+		}
+		*scratch = data
+	}
+	_, err := v.connection.Write(data)
+	return err
+}
+
+// sendToAll divides viewers among as many goroutines as there are scratches.
+func sendToAll(viewers []*floorViewer, data []byte, scratches [][]byte) {
+	records := splitRecords(data)
+	var senders sync.WaitGroup
 	var takenCount atomic.Int64
-	for position := range senders {
-		tasks.Go(func() {
-			sender := &senders[position]
-			sender.plaintext = append(sender.plaintext[:0], data...)
+	for position := range scratches {
+		senders.Go(func() {
+			scratch := scratches[position]
 			for next := int(takenCount.Add(1)); next <= len(viewers); next = int(takenCount.Add(1)) {
-				_ = viewers[next-1].send(sender.plaintext, &sender.ciphertext) // A viewer that has left stays in the list.
+				_ = viewers[next-1].send(data, records, &scratch) // A viewer that has left stays in the list.
 			}
+			scratches[position] = scratch
 		})
 	}
-	tasks.Wait()
+	senders.Wait()
 }
 
 // copyStream sends each video part of path, with the audio before it, to its viewers.
@@ -160,7 +190,7 @@ func (f *floor) copyStream(ctx context.Context, path string) error {
 		return err
 	}
 	var data []byte
-	senders := make([]floorSender, runtime.GOMAXPROCS(0))
+	scratches := make([][]byte, runtime.GOMAXPROCS(0))
 	for reader := push.NewReader(body); ; {
 		message, err := reader.ReadMessage()
 		if err != nil {
@@ -173,7 +203,7 @@ func (f *floor) copyStream(ctx context.Context, path string) error {
 		f.mutex.Lock()
 		viewers := f.viewers[path]
 		f.mutex.Unlock()
-		sendToAll(viewers, data, senders)
+		sendToAll(viewers, data, scratches)
 		data = data[:0]
 	}
 }
