@@ -31,6 +31,8 @@ type trackQueue struct {
 	frames                     []queuedFrame
 	lastKeyframe               uint64
 	savedCount, discardedCount uint64
+	// savedUntil is the writtenAt of the newest saved frame.
+	savedUntil time.Duration
 }
 
 // end returns the number of the next frame to be written.
@@ -76,7 +78,7 @@ func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowl
 		b.bytes -= len(frame.Data)
 		frame.Data = nil
 		if acknowledgement.Saved {
-			queue.savedCount++
+			queue.savedCount, queue.savedUntil = queue.savedCount+1, max(queue.savedUntil, frame.writtenAt)
 		} else {
 			queue.discardedCount++
 		}

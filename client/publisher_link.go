@@ -222,7 +222,7 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 		return link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), p.finish)
 	}
 	// An overdue pong shows a growing queue long before its round-trip time does.
-	if !link.awaitingSince.IsZero() && time.Since(link.awaitingSince) > link.minRoundTrip+2*maxQueueDelay {
+	if !link.awaitingSince.IsZero() && time.Since(link.awaitingSince) > link.minRoundTrip+2*max(maxQueueDelay, findRetransmissionTime(link.minRoundTrip)) {
 		link.window.startDrain(link.awaitingSince.Sub(p.startTime))
 	}
 	window, initialSize, now := &link.window, len(buffer), time.Since(p.startTime)

@@ -34,7 +34,7 @@ func (p *Publisher) maintainLinks() {
 		p.mutex.Lock()
 		now := time.Now()
 		isOriginMissing := now.Sub(p.originHeardAt) > claimAllDelay+p.findOriginRoundTrip()
-		p.checkAudioAcknowledgements(now)
+		p.checkAcknowledgements(now)
 		for _, link := range p.links {
 			p.maintainLink(link, now, isOriginMissing)
 		}
@@ -75,7 +75,7 @@ func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing 
 	case link.connection == nil:
 	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout && now.Sub(link.heardAt) > pongTimeout, link.isVideoLaneSilent(now):
 		link.disconnect(errPongTimeout)
-	case link == p.active || isOriginMissing || !p.audioLateSince.IsZero() || now.Sub(link.pingedAt) >= standbyPingInterval:
+	case link == p.active || isOriginMissing || !p.lateSince.IsZero() || now.Sub(link.pingedAt) >= standbyPingInterval:
 		p.sendPing(link, now)
 	}
 	// A replica that is silent too suggests an outage of the host's own network.

@@ -5,19 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
 // An origin behind a narrow or lossy link keeps answering, so its replicas see no
-// failure. Only the host can tell that audio is late there and that the path to
+// failure. Only the host can tell that media is late there and that the path to
 // another replica is free.
 
 const (
-	// Once audio has waited suspectAudioDelay for its acknowledgement, the standby
-	// links are measured, and after lateAudioDelay one of them is asked to take
+	// Once media has waited suspectDelay for its acknowledgement, the standby
+	// links are measured, and after takeoverDelay one of them is asked to take
 	// over. The round trip to the origin is added to both.
-	suspectAudioDelay = 500 * time.Millisecond
-	lateAudioDelay    = 750 * time.Millisecond
+	suspectDelay  = 500 * time.Millisecond
+	takeoverDelay = 750 * time.Millisecond
 	// maxVideoLag is the longest that an origin lets audio wait for video.
 	maxVideoLag = 700 * time.Millisecond
 	// standbyQueueMemory is how long a standby link must have had no queue. A
@@ -30,12 +31,14 @@ const (
 )
 
 type takeoverState struct {
-	// audioLateSince is when audio passed suspectAudioDelay, or zero.
-	audioLateSince time.Time
+	// lateSince is when the delay passed suspectDelay, or zero.
+	lateSince time.Time
 	// originChangedAt is when the origin last changed, and takeoverDwell how long it is then kept.
 	originChangedAt time.Time
 	takeoverDwell   time.Duration
 	claimCount      int
+	// baseRoundTrip is the shortest round trip to the origin since it changed, or 0.
+	baseRoundTrip time.Duration
 }
 
 // resetTakeover starts the dwell time of a new origin.
@@ -64,31 +67,53 @@ func (b *backlog) measureAudioDelay() time.Duration {
 	return last.writtenAt - audio[0].writtenAt - min(videoLag, maxVideoLag)
 }
 
-// checkAudioAcknowledgements asks a standby to replace an origin that is late with audio.
-func (p *Publisher) checkAudioAcknowledgements(now time.Time) {
+// measureVideoDelay returns the span of the frames after the newest saved one, on the rendition where it is shortest.
+func (b *backlog) measureVideoDelay() (delay time.Duration) {
+	for track := media.TrackVideo0; int(track) < media.TrackCount; track++ {
+		if queue := &b.tracks[track]; len(queue.frames) > 0 {
+			span := queue.frames[len(queue.frames)-1].writtenAt - max(queue.savedUntil, queue.frames[0].writtenAt)
+			delay = min(cmp.Or(delay, span), span)
+		}
+	}
+	return delay
+}
+
+// measureDelay returns how late the origin's acknowledgements are. Video counts only if
+// the path to the origin has become slower: otherwise the origin knows better where to move.
+func (p *Publisher) measureDelay() time.Duration {
+	p.baseRoundTrip = min(cmp.Or(p.baseRoundTrip, p.active.minRoundTrip), p.active.minRoundTrip)
+	delay := p.backlog.measureAudioDelay()
+	if p.active.roundTrip > p.baseRoundTrip+maxQueueDelay {
+		delay = max(delay, p.backlog.measureVideoDelay())
+	}
+	return delay - p.baseRoundTrip
+}
+
+// checkAcknowledgements asks a standby to replace an origin that is late.
+func (p *Publisher) checkAcknowledgements(now time.Time) {
 	var delay time.Duration
-	if p.active != nil && now.Sub(p.originChangedAt) > p.takeoverDwell {
-		delay = p.backlog.measureAudioDelay() - p.active.minRoundTrip
+	if p.active != nil {
+		delay = p.measureDelay()
 	}
 	switch {
-	case delay < suspectAudioDelay:
-		p.audioLateSince = time.Time{}
-	case p.audioLateSince.IsZero():
-		p.audioLateSince = now
-	case delay >= lateAudioDelay:
+	case delay < suspectDelay || now.Sub(p.originChangedAt) < p.takeoverDwell:
+		p.lateSince = time.Time{}
+	case p.lateSince.IsZero():
+		p.lateSince = now
+	case delay >= takeoverDelay:
 		if standby := p.selectStandby(now); standby != nil {
 			p.claimCount++
-			standby.enqueue(publish.LaneControl, publish.Claim{Reason: publish.ReasonLateAudio})
+			standby.enqueue(publish.LaneControl, publish.Claim{Reason: publish.ReasonLateMedia})
 		}
 	}
 }
 
-// selectStandby returns a replica that has answered without a queue since audio
+// selectStandby returns a replica that has answered without a queue since media
 // became late, or nil. The nearest gets two claims, and then the other gets two.
 func (p *Publisher) selectStandby(now time.Time) *nodeLink {
 	var standbys []*nodeLink
 	for _, link := range p.links {
-		if link != p.active && p.isReplica(link) && !link.pongSentAt.Before(p.audioLateSince) && now.Sub(link.queuedAt) > standbyQueueMemory {
+		if link != p.active && p.isReplica(link) && !link.pongSentAt.Before(p.lateSince) && now.Sub(link.queuedAt) > standbyQueueMemory {
 			standbys = append(standbys, link)
 		}
 	}

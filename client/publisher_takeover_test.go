@@ -23,8 +23,8 @@ func simulateLateAudio(standbyRoundTrip, videoLag time.Duration) time.Duration {
 		p.backlog.add(queuedFrame{HostFrame: HostFrame{Track: TrackAudio, DecodeTime: elapsed}, writtenAt: elapsed})
 		p.backlog.add(queuedFrame{HostFrame: HostFrame{Track: VideoTrack(0), DecodeTime: elapsed - videoLag}, writtenAt: elapsed})
 		now := p.startTime.Add(elapsed)
-		p.checkAudioAcknowledgements(now)
-		if message, _ := publish.NewReader(bytes.NewReader(standby.connection.queues[publish.LaneControl])).Read(); message == (publish.Claim{Reason: publish.ReasonLateAudio}) {
+		p.checkAcknowledgements(now)
+		if message, _ := publish.NewReader(bytes.NewReader(standby.connection.queues[publish.LaneControl])).Read(); message == (publish.Claim{Reason: publish.ReasonLateMedia}) {
 			return elapsed
 		}
 		p.handlePong(standby, publish.Pong{Value: uint64(elapsed)}, now.Add(standbyRoundTrip))
@@ -36,6 +36,16 @@ func TestLateAudioIsClaimedOnlyThroughAFreePath(t *testing.T) {
 	assert.Equal(t, time.Second, simulateLateAudio(40*time.Millisecond, 0))
 	assert.Zero(t, simulateLateAudio(240*time.Millisecond, 0), "the standby shares the bottleneck")
 	assert.Equal(t, 1500*time.Millisecond, simulateLateAudio(40*time.Millisecond, 500*time.Millisecond), "the encoder's video lags")
+}
+
+func TestLateVideoCountsOnlyIfThePathToTheOriginHasBecomeSlower(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	top, low := VideoTrack(0), VideoTrack(1)
+	p := &Publisher{backlog: *fillBacklog(8, top, low), active: &nodeLink{linkState: linkState{roundTrip: roundTrip, minRoundTrip: roundTrip}}}
+	p.backlog.acknowledge(nil, Acknowledgement{Track: low, FirstFrame: 4, FrameCount: 1, Saved: true})
+	assert.Negative(t, p.measureDelay())
+	p.active.roundTrip, p.active.minRoundTrip = 5*roundTrip, 5*roundTrip
+	assert.Equal(t, 1500*time.Millisecond-roundTrip, p.measureDelay(), "from the newest saved frame of the best rendition")
 }
 
 func TestTakeoverDwellDoublesWhileEveryOriginIsLate(t *testing.T) {

@@ -108,6 +108,17 @@ func TestVideoWindowTellsAQueueFromALongerRoute(t *testing.T) {
 	}
 }
 
+func TestVideoWindowTellsAQueueFromARetransmission(t *testing.T) {
+	const route, delayed = 200 * time.Millisecond, 450 * time.Millisecond
+	window := newVideoWindow(0, 0)
+	window.addSent(100_000)
+	for number, roundTrip := range []time.Duration{route, delayed, route, delayed, delayed, route, delayed, delayed, delayed} {
+		assert.Equal(t, phaseSending, window.phase, "before ping %d", number)
+		window.adjust(time.Duration(number+1)*maintenanceInterval, roundTrip, route)
+	}
+	assert.Equal(t, phaseDraining, window.phase)
+}
+
 func TestClockEstimatorPrefersShortRoundTripsAndFollowsSteps(t *testing.T) {
 	var clock clockEstimator
 	start := time.Unix(1000, 0)

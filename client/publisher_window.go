@@ -40,6 +40,8 @@ type videoWindow struct {
 	sent, probed, delivered  uint64
 	phase                    windowPhase
 	drainedAt, lastRoundTrip time.Duration
+	// promptAt is when the latest ping that showed no queue was sent.
+	promptAt time.Duration
 	// wasFull is true if size has held back a frame since it last changed.
 	wasFull bool
 	// bytesPerSecond was measured up to measuredAt, when measuredBytes were delivered.
@@ -100,11 +102,17 @@ func (w *videoWindow) startDrain(sentAt time.Duration) {
 	}
 }
 
+// findRetransmissionTime returns how long one lost packet delays a connection. On a
+// long route that exceeds maxQueueDelay, and only a longer or lasting delay shows a queue.
+func findRetransmissionTime(minRoundTrip time.Duration) time.Duration { return minRoundTrip * 5 / 4 }
+
 // adjust takes the round-trip time of the control lane's ping that was sent at
 // sentAt, and returns the path's round-trip time without a queue.
 func (w *videoWindow) adjust(sentAt, roundTrip, minRoundTrip time.Duration) time.Duration {
 	previousRoundTrip := w.lastRoundTrip
-	w.lastRoundTrip = roundTrip
+	if w.lastRoundTrip = roundTrip; roundTrip-minRoundTrip <= maxQueueDelay {
+		w.promptAt = sentAt
+	}
 	switch queueDelay := roundTrip - minRoundTrip; {
 	case w.phase == phaseProbing && sentAt >= w.drainedAt:
 		w.phase = phaseSending
@@ -114,7 +122,9 @@ func (w *videoWindow) adjust(sentAt, roundTrip, minRoundTrip time.Duration) time
 			return roundTrip
 		}
 	case queueDelay > maxQueueDelay:
-		w.startDrain(sentAt)
+		if sentAt-w.promptAt > maintenanceInterval+findRetransmissionTime(minRoundTrip) || queueDelay > findRetransmissionTime(minRoundTrip)*3/2 {
+			w.startDrain(sentAt)
+		}
 	case queueDelay < targetQueueDelay && w.wasFull && w.phase == phaseSending:
 		// The window grows fast on an empty path, and slowly near the target.
 		w.size += int(float64(w.size)*(1-float64(queueDelay)/float64(targetQueueDelay))) + minVideoWindow/4

@@ -155,7 +155,7 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 	}
 	switch message := message.(type) {
 	case publish.Claim:
-		if c.show == nil && message.Reason == publish.ReasonLateAudio {
+		if c.show == nil && message.Reason == publish.ReasonLateMedia {
 			c.service.replicas.TakeOver(c.id)
 		} else if c.show == nil && !host.isClaiming {
 			host.isClaiming = true

@@ -10,7 +10,7 @@ func (s *Service) TakeOver(channel string) {
 	s.mutex.Lock()
 	defer s.unlock()
 	if found && s.takeOverLimiter.Allow() {
-		s.env.Logger.Info("taking over from an origin whose audio is late", "channel", channel)
+		s.env.Logger.Info("taking over from an origin that its host finds too slow", "channel", channel)
 		s.machine.TakeOver(stream)
 	}
 }

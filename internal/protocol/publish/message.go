@@ -192,8 +192,8 @@ const (
 	ReasonNoOrigin ClaimReason = iota
 	// ReasonOriginUnreachable also asks for a handover from an origin that does not hear the host.
 	ReasonOriginUnreachable
-	// ReasonLateAudio asks the node to replace an origin whose acknowledgements of audio are late.
-	ReasonLateAudio
+	// ReasonLateMedia asks the node to replace an origin whose acknowledgements are late.
+	ReasonLateMedia
 )
 
 // Claim asks the node to become the origin.

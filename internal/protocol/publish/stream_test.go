@@ -19,7 +19,7 @@ var testMessages = []Message{
 	Refusal{Code: CodeReplaced, Reason: "replaced"},
 	Ping{Value: 5},
 	Pong{Value: 5, Time: time.UnixMicro(1_800_000_000_000_001)},
-	Claim{Reason: ReasonLateAudio},
+	Claim{Reason: ReasonLateMedia},
 	Start{Term: Term{Epoch: 1}, Session: 99, FirstUnacknowledged: [media.TrackCount]uint64{1: 10, 3: 6}},
 	Config{Track: media.TrackAudio, Data: []byte{0x11, 0x90}, Bitrate: 64000},
 	Frame{Track: media.TrackAudio, Keyframe: true, Number: 3, DecodeTime: -time.Second, CaptureOffset: time.Hour, Size: 2, Data: []byte{1, 2}},
