@@ -99,6 +99,9 @@ func describeFilter(filter scenario.Filter) (text string) {
 			text += " " + pair[0] + "=" + pair[1]
 		}
 	}
+	if filter.SameRegion {
+		text += " same_region"
+	}
 	return text
 }
 

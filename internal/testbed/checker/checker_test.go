@@ -251,6 +251,15 @@ func TestDelayAndAdmission(t *testing.T) {
 	})
 }
 
+func TestSameRegionFilter(t *testing.T) {
+	f := newFixture(t)
+	for site, described := range f.scenario.Topology.Sites {
+		f.session.Site = site
+		sampleCount := f.check().Select(scenario.Filter{SameRegion: true}).Delay.Count
+		assert.Equal(t, described.Region == "eu-west", sampleCount > 0, "site %s", described.Name)
+	}
+}
+
 func TestSamples(t *testing.T) {
 	t.Run("a late first frame counts from 2 s after the join", func(t *testing.T) {
 		f := newFixture(t)

@@ -104,6 +104,7 @@ func (s *session) join(event *history.Event) {
 		Region: c.scenario.Topology.Sites[described.Site].Region, Cohort: s.cohort.Name,
 		Group: s.channel.Group.Name, Popularity: described.Popularity,
 	}
+	s.key.IsSameRegion = s.key.Region == s.channel.Region
 	network := s.cohort.Network
 	s.transit, s.isLastMileOK = network.RoundTrip/2+network.Jitter, network.Loss == 0
 	for index, step := range described.Bandwidth {

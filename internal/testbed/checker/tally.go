@@ -61,10 +61,11 @@ func (t *Tally) Merge(other *Tally) {
 // CellKey names a set of viewing time that every filter of the scenario selects
 // or rejects as a whole. A key with only Region and From is one second of a series.
 type CellKey struct {
-	Region     string `json:"region"`
-	Cohort     string `json:"cohort,omitempty"`
-	Group      string `json:"group,omitempty"`
-	Popularity string `json:"popularity,omitempty"`
+	Region       string `json:"region"`
+	Cohort       string `json:"cohort,omitempty"`
+	Group        string `json:"group,omitempty"`
+	Popularity   string `json:"popularity,omitempty"`
+	IsSameRegion bool   `json:"same_region,omitempty"`
 	// From is the start of the time window.
 	From time.Duration `json:"from"`
 }
@@ -80,7 +81,8 @@ func (k CellKey) isInSeries() bool { return k.Cohort == "" }
 func (k CellKey) matches(filter scenario.Filter) bool {
 	return k.From >= filter.From && (filter.To == 0 || k.From < filter.To) &&
 		cmp.Or(filter.Region, k.Region) == k.Region && cmp.Or(filter.Cohort, k.Cohort) == k.Cohort &&
-		cmp.Or(filter.Channels, k.Group) == k.Group && cmp.Or(filter.Popularity, k.Popularity) == k.Popularity
+		cmp.Or(filter.Channels, k.Group) == k.Group && cmp.Or(filter.Popularity, k.Popularity) == k.Popularity &&
+		(k.IsSameRegion || !filter.SameRegion)
 }
 
 // listWindowStarts returns 0 and every bound of a threshold's time window, in order.

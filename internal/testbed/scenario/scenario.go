@@ -238,6 +238,8 @@ type Filter struct {
 	Cohort   string `json:"cohort,omitempty"`
 	// Popularity is "top" (1% of the channels), "middle" or "tail" (the bottom half).
 	Popularity string `json:"popularity,omitempty"`
+	// SameRegion selects the viewers that are in their host's region.
+	SameRegion bool `json:"same_region,omitempty"`
 }
 
 // Threshold bounds one figure of the report.
