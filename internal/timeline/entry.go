@@ -165,6 +165,7 @@ func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *me
 	input.pending, input.prefix, input.nextUnassigned = input.pending[count:], videoEncoder{}, target.end()
 	input.recentBits, input.recentSeconds = input.recentBits*bitrateDecay, input.recentSeconds*bitrateDecay+trackEntry.Duration().Seconds()
 	for _, source := range target.frames {
+		source.slot = target
 		input.recentBits += float64(8 * source.Size)
 	}
 	input.addSlot(target)

@@ -60,6 +60,8 @@ type frame struct {
 	// format is nil while only the data of a video frame has arrived.
 	format    *format
 	arrivedAt time.Time
+	// slot is nil until the frame is in an entry.
+	slot *slot
 	// audioTicks is an audio frame's position. isSkipped marks one that has none.
 	audioTicks int64
 	isSkipped  bool
@@ -213,8 +215,10 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 	held.Data = data
 	c.session.heldBytes += len(data)
 	input.nextData = max(input.nextData, number+1)
-	if held.format != nil {
+	if held.slot != nil && held.slot.isComplete() {
 		c.saveCompleteSlots(input)
+	}
+	if held.format != nil {
 		c.extendPrefix(input)
 	}
 	return nil

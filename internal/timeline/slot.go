@@ -58,6 +58,11 @@ func (s *slot) findSavedTrack() media.Track {
 	return s.track
 }
 
+// isComplete reports whether s has all its frames, with their data.
+func (s *slot) isComplete() bool {
+	return !s.isOpen && len(s.frames) >= s.count && !slices.ContainsFunc(s.frames, func(source *frame) bool { return source.Data == nil })
+}
+
 // addSlot registers the track's newest slot.
 func (i *input) addSlot(added *slot) {
 	added.isLate, added.isOpen = added.count == 0, added.count == 0
@@ -143,7 +148,7 @@ func (c *Cutter) addLateFrame(input *input, target *slot, added *frame) {
 	if target.count == 0 {
 		target.first = added.Number
 	}
-	target.frames = append(target.frames, added)
+	target.frames, added.slot = append(target.frames, added), target
 	target.count++
 	input.closeSlotsBefore(target.index)
 	target.isOpen = added.Number+1 < target.limit
@@ -154,8 +159,9 @@ func (c *Cutter) addLateFrame(input *input, target *slot, added *frame) {
 func (c *Cutter) refillSlot(input *input, added *frame) {
 	for _, candidate := range input.slots {
 		if !candidate.isLate && added.Number >= candidate.first && added.Number < candidate.end() {
-			candidate.frames = append(candidate.frames, added)
-			c.saveCompleteSlots(input)
+			if candidate.frames, added.slot = append(candidate.frames, added), candidate; candidate.isComplete() {
+				c.saveCompleteSlots(input)
+			}
 			return
 		}
 	}
@@ -185,7 +191,7 @@ func (c *Cutter) discardFrame(input *input, discarded *frame) {
 // saveCompleteSlots appends each slot of the track that has all its frames.
 func (c *Cutter) saveCompleteSlots(input *input) {
 	input.slots = slices.DeleteFunc(input.slots, func(target *slot) bool {
-		if target.isOpen || len(target.frames) < target.count || slices.ContainsFunc(target.frames, func(source *frame) bool { return source.Data == nil }) {
+		if !target.isComplete() {
 			return false
 		}
 		encode := encodeVideo

@@ -94,6 +94,7 @@ func (s *Service) countSharedStreams(set *cluster.ReplicaSet, change int) {
 	if !slices.Contains(names, s.env.Self.Name) {
 		return
 	}
+	s.streamCount.Add(int64(change))
 	for _, name := range names {
 		if name == s.env.Self.Name {
 			continue

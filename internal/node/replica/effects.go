@@ -26,6 +26,10 @@ const (
 	// backgroundBytesPerSecond limits what a node reads for backlog and repair,
 	// which leaves most of a disk's bandwidth to live parts.
 	backgroundBytesPerSecond = 32 << 20
+	// Small parts cost CPU and not bandwidth. A node copies copyRatePerStream parts
+	// a second for each of its streams, half of their live rate, or minCopyRate.
+	copyRatePerStream = 10
+	minCopyRate       = 1000
 )
 
 // priorityClasses has the transport class and lifetime of each replication.Priority.
@@ -132,6 +136,7 @@ func (s *Service) handleMessages(from string, header, payload []byte) {
 // loadPayloads completes the messages in loadQueue from the store, and sends them.
 func (s *Service) loadPayloads(ctx context.Context) {
 	limiter := rate.NewLimiter(backgroundBytesPerSecond, backgroundBytesPerSecond/16)
+	copyLimiter := rate.NewLimiter(minCopyRate, minCopyRate/16)
 	for {
 		var outgoing outgoingMessage
 		select {
@@ -150,6 +155,8 @@ func (s *Service) loadPayloads(ctx context.Context) {
 		case record.Saved:
 			*record = stored
 			record.Saved = true
+			copyLimiter.SetLimit(rate.Limit(max(minCopyRate, copyRatePerStream*s.streamCount.Load())))
+			_ = copyLimiter.Wait(ctx) // It fails only when ctx ends.
 		case record.Hash == stored.Hash:
 			record.Payload = stored.Payload
 		default:
@@ -270,7 +277,10 @@ func (e *effects) OnSaved(stream replication.StreamID, record replication.Record
 
 func (e *effects) OnDurable(stream replication.StreamID, record replication.Record) {
 	if origin := e.origins[stream.Channel]; origin != nil && origin.stream == stream {
-		e.metrics.observeSave(record.Track, e.env.Transport.Now().Sub(time.UnixMilli(record.Time)))
+		delay := e.env.Transport.Now().Sub(time.UnixMilli(record.Time))
+		if e.metrics.observeSave(record.Track, delay); record.IsEntry() {
+			e.observeEntrySave(delay)
+		}
 		e.events = append(e.events, event{kind: eventDurable, notice: buildNotice(stream, &record), origin: origin})
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,8 +59,46 @@ func TestTakeOverReplacesALiveOrigin(t *testing.T) {
 	f := newFixture(t, nil, "a", "b", "c")
 	origin := f.acquire("a")
 	f.publish(origin, 3)
-	f.services["c"].TakeOver(testChannel)
+	f.waitUntil(func() bool {
+		f.services["c"].TakeOver(testChannel)
+		return f.services["c"].getStatus(origin.stream).Leading
+	})
 	f.publish(f.waitForOrigin("c"), 3)
 	<-origin.Done()
 	f.requireSavedPartsReadBack()
+}
+
+func TestNodeTakesOverOnlyIfItWouldSaveSooner(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin, service := f.acquire("a"), f.services["c"]
+	f.publish(origin, 3)
+	canSaveSooner := func() bool {
+		service.mutex.Lock()
+		defer service.unlock()
+		return service.canSaveSooner(origin.stream)
+	}
+	f.waitUntil(canSaveSooner)
+	service.mutex.Lock()
+	for range 2 * entryDelaySmoothing {
+		service.observeEntrySave(2 * lateEntryDelay)
+	}
+	service.unlock()
+	require.False(t, canSaveSooner(), "its own entries are late")
+	f.waitUntil(canSaveSooner)
+	f.cluster.Stop("b")
+	f.waitUntil(func() bool { return !canSaveSooner() })
+}
+
+func TestReplacementsOfALostNodeAreSpreadOverTime(t *testing.T) {
+	t.Parallel()
+	// No spare exists, so every channel stays in need of a replacement.
+	f := newFixture(t, nil, "a", "b", "c")
+	for number := range 4*streamsPerReplacement - 1 {
+		f.createChannel(fmt.Sprint("other", number), []string{"a", "b", "c"})
+	}
+	f.cluster.Stop("b")
+	f.lengthenSilence("a", "b")
+	f.waitUntil(func() bool { return f.services["a"].streamCount.Load() == 4*streamsPerReplacement })
+	require.Len(t, f.services["a"].planChanges(), 4)
 }

@@ -24,6 +24,10 @@ const (
 	replacementDelay = 20 * time.Second
 	// maxConcurrentChanges limits the registry writes of one node.
 	maxConcurrentChanges = 8
+	// Each replacement starts a copy of history, and may move the channel's relay. A node
+	// starts one a second for every streamsPerReplacement of its streams, or minReplacementRate.
+	streamsPerReplacement = 50
+	minReplacementRate    = 3
 	// generationOverlap bounds how long a generation is written after its successor is created.
 	generationOverlap = time.Minute
 
@@ -88,12 +92,18 @@ func (s *Service) planChanges() (changes []setChange) {
 	defer s.unlock()
 	needsReplacement := func(name string) bool { return s.isDraining(name) || s.getSilence(name) >= replacementDelay }
 	hasUnfitPeer := slices.ContainsFunc(slices.Collect(maps.Keys(s.peers)), needsReplacement)
+	budget := max(minReplacementRate, s.streamCount.Load()/streamsPerReplacement)
 	for _, channel := range s.channels {
 		if !hasUnfitPeer && channel.ProposedReplicas == nil && len(channel.EarlierSets) == 0 {
 			continue
 		}
 		for _, set := range listReplicaSets(channel) {
-			if change, found := s.planChange(channel.ID, set); found {
+			change, found := s.planChange(channel.ID, set)
+			if found && change.seat >= 0 {
+				budget--
+				found = budget >= 0
+			}
+			if found {
 				changes = append(changes, change)
 			}
 		}

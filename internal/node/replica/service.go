@@ -8,10 +8,10 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
@@ -63,6 +63,8 @@ type Service struct {
 	// loadQueue has the messages whose payload must be read from the store.
 	loadQueue    chan outgoingMessage
 	eventsQueued chan struct{}
+	// streamCount is the number of streams in which this node has a seat.
+	streamCount atomic.Int64
 
 	mutex   sync.Mutex // guards the fields below; release it with unlock
 	machine *replication.Machine
@@ -76,8 +78,7 @@ type Service struct {
 	origins  map[string]*Origin
 	// waiters has a channel to close at the next status change of each channel.
 	waiters map[string]chan struct{}
-	// takeOverLimiter limits the origins that this node takes at the request of their hosts.
-	takeOverLimiter *rate.Limiter
+	takeOverState
 	handOverState
 	pendingEffects
 }
@@ -89,8 +90,8 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		loadQueue: make(chan outgoingMessage, loadQueueSize), eventsQueued: make(chan struct{}, 1),
 		channels: map[string]*cluster.Channel{}, peers: map[string]*peerState{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, waiters: map[string]chan struct{}{},
-		takeOverLimiter: rate.NewLimiter(takeOverRate, takeOverRate),
-		handOverState:   newHandOverState(), pendingEffects: pendingEffects{controlBatches: map[string][]byte{}},
+		takeOverState: newTakeOverState(),
+		handOverState: newHandOverState(), pendingEffects: pendingEffects{controlBatches: map[string][]byte{}},
 	}
 	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
 	var err error
