@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -111,19 +110,36 @@ func (m *Members) ByDistance(role Role, region, key string) (nodes []Node) {
 // sites then grow with their size, not with the product of their sizes.
 func RankNodes(key string, nodes []Node) []Node {
 	keyHash := xxhash.Sum64String(key)
-	score := func(node Node) uint64 {
-		ordinal := node.Name[len(strings.TrimRight(node.Name, "0123456789")):]
-		mixed := (keyHash ^ xxhash.Sum64String(cmp.Or(ordinal, node.Name))) * 0x9e3779b97f4a7c15
-		mixed = (mixed ^ mixed>>32) * 0xbf58476d1ce4e5b9 >> 1
-		if node.Draining {
-			return mixed | 1<<63
-		}
-		return mixed
+	type scoredNode struct {
+		score uint64
+		node  *Node
 	}
-	return slices.SortedFunc(slices.Values(nodes), func(a, b Node) int {
-		if order := cmp.Compare(score(a), score(b)); order != 0 {
+	scored := make([]scoredNode, len(nodes))
+	for index := range nodes {
+		scored[index] = scoredNode{scoreNode(keyHash, &nodes[index]), &nodes[index]}
+	}
+	slices.SortFunc(scored, func(a, b scoredNode) int {
+		if order := cmp.Compare(a.score, b.score); order != 0 {
 			return order
 		}
-		return cmp.Compare(xxhash.Sum64String(a.Name)^keyHash, xxhash.Sum64String(b.Name)^keyHash)
+		return cmp.Compare(xxhash.Sum64String(a.node.Name)^keyHash, xxhash.Sum64String(b.node.Name)^keyHash)
 	})
+	ranked := slices.Grow([]Node(nil), len(nodes))
+	for _, next := range scored {
+		ranked = append(ranked, *next.node)
+	}
+	return ranked
+}
+
+func scoreNode(keyHash uint64, node *Node) uint64 {
+	start := len(node.Name)
+	for start > 0 && '0' <= node.Name[start-1] && node.Name[start-1] <= '9' {
+		start--
+	}
+	mixed := (keyHash ^ xxhash.Sum64String(cmp.Or(node.Name[start:], node.Name))) * 0x9e3779b97f4a7c15
+	mixed = (mixed ^ mixed>>32) * 0xbf58476d1ce4e5b9 >> 1
+	if node.Draining {
+		return mixed | 1<<63
+	}
+	return mixed
 }

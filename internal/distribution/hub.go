@@ -85,8 +85,6 @@ type Options struct {
 	Directory *cluster.Directory
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
-	// RunPeriodically defaults to periodic.RunWithTicker.
-	RunPeriodically periodic.RunFunc
 	// GetPlan returns the placements in force. Only TierEdge calls it.
 	GetPlan func() *plan.Plan
 }
@@ -95,7 +93,7 @@ type Options struct {
 func NewOptions(env *service.Environment, tier Tier) Options {
 	return Options{
 		Tier: tier, Self: env.Self, Config: env.Config, Network: env.Transport,
-		Directory: env.Directory, Logger: env.Logger, Metrics: env.Metrics, RunPeriodically: periodic.Run,
+		Directory: env.Directory, Logger: env.Logger, Metrics: env.Metrics,
 	}
 }
 
@@ -104,6 +102,7 @@ type Hub struct {
 	Options
 	metrics     *metrics
 	router      router
+	standbys    standbySet
 	fetchBudget fetchBudget
 	detours     detourGuard
 	// backhaulBytes were received from relays since the last refresh.
@@ -128,9 +127,6 @@ type Hub struct {
 
 // NewHub returns a hub that handles its messages on options.Network.
 func NewHub(options Options) (*Hub, error) {
-	if options.RunPeriodically == nil {
-		options.RunPeriodically = periodic.RunWithTicker
-	}
 	hub := &Hub{
 		Options:      options,
 		routeLimiter: rate.NewLimiter(minRouteChangeRate, minRouteChangeRate),
@@ -156,7 +152,7 @@ func (h *Hub) Run(ctx context.Context) error {
 	var ticks sync.WaitGroup
 	defer ticks.Wait()
 	ticks.Go(func() {
-		h.RunPeriodically(ctx, tickInterval, func() {
+		periodic.Run(ctx, tickInterval, func() {
 			tickMutex.Lock()
 			defer tickMutex.Unlock()
 			h.runTick(time.Now())
@@ -182,9 +178,7 @@ func (h *Hub) runTick(now time.Time) {
 	h.tickedAt = now
 	isRefresh := tick%int64(refreshInterval/tickInterval) == 2
 	if isRefresh {
-		for name := range h.router.getStandbys() {
-			h.warmLink(h.getPeer(name))
-		}
+		h.refreshStandbys()
 	}
 	if hasPeerChanged := h.pollPeers(now); !hasPeerChanged && tick%2 != 0 {
 		return
@@ -300,11 +294,12 @@ func (h *Hub) handleItem(from string, header, payload []byte) {
 }
 
 func (h *Hub) handleBatch(from string, header, batch []byte) {
-	p := h.getPeer(from)
 	if len(batch) == 1 {
 		// An empty batch is a warm-up: the answer makes the transport dial its video connection.
 		h.Network.Send(from, transport.Message{Kind: h.Tier.getDownstreamKinds().item, Class: transport.Video})
+		return
 	}
+	p := h.getPeer(from)
 	sentAt, _ := binary.Varint(header)
 	isStale := h.Network.Now().Sub(time.UnixMilli(sentAt)) > outageThreshold
 	err := decodeBatch(batch, func(r *request) {

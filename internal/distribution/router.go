@@ -53,11 +53,6 @@ type router struct {
 	// owners has the edge nodes of this site in their order for each bucket.
 	owners      map[string][]cluster.Node
 	bucketCount uint64
-
-	// standbys are complete for standbyMembers up to standbyRevision. Only Hub.Run uses them.
-	standbys        map[string]bool
-	standbyMembers  *cluster.Members
-	standbyRevision int64
 }
 
 // listCandidates returns the nodes that may feed channel to this one. parent,
@@ -236,41 +231,5 @@ func (r *router) assignBuckets(relays, edges []cluster.Node) {
 			loads[owner]++
 			r.owners[bucket] = moveToFront(ranked, owner)
 		}
-	}
-}
-
-// getStandbys returns the nodes whose links stay open and watched, so that
-// neither a cold join nor a failover waits for a handshake.
-func (r *router) getStandbys() map[string]bool {
-	members := r.directory.Members()
-	if members != r.standbyMembers {
-		r.standbys, r.standbyMembers, r.standbyRevision = map[string]bool{}, members, 0
-		if r.tier == TierEdge {
-			// Any node needs a relay to tell whether its site is cut off.
-			r.addStandbys(r.listRelays(members, r.self.Name, nil))
-		}
-	}
-	if r.tier == TierReplica || r.standbyRevision == r.directory.Revision() {
-		return r.standbys
-	}
-	changes := r.directory.ChangesSince(r.standbyRevision)
-	r.standbyRevision = changes.Revision
-	for _, channel := range changes.Channels {
-		if channel.Deleted || channel.Ended ||
-			r.tier == TierRelay && findHomeRelay(members.InRegion(cluster.RoleRegional, r.self.Region), channel.ID, channel.Replicas) != r.self.Name {
-			continue
-		}
-		candidates := r.listCandidates(channel.ID, "")
-		if len(candidates) > 0 && candidates[0].depth > 0 {
-			candidates = candidates[:1]
-		}
-		r.addStandbys(candidates)
-	}
-	return r.standbys
-}
-
-func (r *router) addStandbys(candidates []candidate) {
-	for _, c := range candidates {
-		r.standbys[c.name] = true
 	}
 }

@@ -7,12 +7,8 @@ import (
 	"time"
 )
 
-// RunFunc is the type of Run and RunWithTicker.
-type RunFunc func(ctx context.Context, interval time.Duration, task func())
-
-// RunWithTicker is Run with a time.Ticker, which shares no wake-ups but follows
-// the virtual time of testing/synctest.
-func RunWithTicker(ctx context.Context, interval time.Duration, task func()) {
+// runWithTicker is Run with a time.Ticker, which shares no wake-ups.
+func runWithTicker(ctx context.Context, interval time.Duration, task func()) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {

@@ -23,7 +23,7 @@ var phase = rand.N[time.Duration](20) * 50 * time.Millisecond
 func Run(ctx context.Context, interval time.Duration, task func()) {
 	timer, err := startTimer(interval)
 	if err != nil {
-		RunWithTicker(ctx, interval, task)
+		runWithTicker(ctx, interval, task)
 		return
 	}
 	defer timer.Close()

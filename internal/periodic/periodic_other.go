@@ -9,5 +9,5 @@ import (
 
 // Run calls task at every interval until ctx ends.
 func Run(ctx context.Context, interval time.Duration, task func()) {
-	RunWithTicker(ctx, interval, task)
+	runWithTicker(ctx, interval, task)
 }

@@ -17,7 +17,7 @@ import (
 // valid JSON would keep its revision, and so would never be replaced.
 func writeCopy(path string, update cluster.Update) error {
 	var content bytes.Buffer
-	compressor := gzip.NewWriter(&content)
+	compressor, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // It fails only for an invalid level.
 	if err := errors.Join(json.NewEncoder(compressor).Encode(update), compressor.Close()); err != nil {
 		return err
 	}

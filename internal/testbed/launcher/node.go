@@ -18,7 +18,9 @@ type runningNode struct {
 	binary string
 	// maxThreads is GOMAXPROCS for a node without a CPU limit.
 	maxThreads int
-	paused     atomic.Bool
+	// niceness is added to the launcher's nice value.
+	niceness int
+	paused   atomic.Bool
 
 	mutex         sync.Mutex // guards the fields below
 	process       *process
@@ -43,6 +45,7 @@ func (n *runningNode) start() (err error) {
 		return err
 	}
 	n.process = started
+	started.lowerPriority(n.niceness)
 	n.paused.Store(false)
 	// A cgroup would also count a regional node's page cache, so only edges get
 	// one. Without cgroups, GOMEMLIMIT is the only limit.

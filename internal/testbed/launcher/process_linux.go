@@ -20,3 +20,11 @@ func readCPUTime(pid int) (time.Duration, error) {
 	err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &value)
 	return time.Duration(value.Nano()), err
 }
+
+// lowerPriority adds niceness to the nice value of every thread of p. A failure leaves it as it is.
+func (p *process) lowerPriority(niceness int) {
+	// The system call returns 20 minus the nice value.
+	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, p.Pid); err == nil && niceness > 0 {
+		_ = unix.Setpriority(unix.PRIO_PGRP, p.Pid, 20-priority+niceness)
+	}
+}

@@ -12,3 +12,5 @@ import (
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 func readCPUTime(int) (time.Duration, error) { return 0, errors.ErrUnsupported }
+
+func (p *process) lowerPriority(int) {}
