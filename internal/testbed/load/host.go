@@ -52,6 +52,7 @@ func (g *Generator) runShow(ctx context.Context, channel *scenario.Channel) {
 	if g.Cluster.ProxyAddress != "" {
 		dialer.next = emulator.NewHostDialer(g.Cluster.ProxyAddress, channel.Region)
 	}
+	dialer.next = dialNonblocking(dialer.next)
 	if steps := group.Network.DrawBandwidth(random, start, channel.End, nil); !isIdeal(group.Network, steps) {
 		lastMile := emulator.NewLastMile(emulator.Profile{})
 		defer g.followSteps(lastMile, group.Network, steps)()

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/nonblocking"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
@@ -53,10 +54,18 @@ func isIdeal(network scenario.Network, steps []scenario.BandwidthStep) bool {
 // idealDialer leaves out TCP keep-alive, whose setup costs four system calls a connection.
 var idealDialer = net.Dialer{KeepAlive: -1}
 
+// dialNonblocking returns dial with the cheaper system calls of nonblocking.Conn.
+func dialNonblocking(dial emulator.DialFunc) emulator.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		return nonblocking.Wrap(conn), err
+	}
+}
+
 // newViewerDialer returns the last mile of one session. An ideal last mile is a
 // plain socket, which needs no goroutine and no copy.
 func (g *Generator) newViewerDialer(v *viewer, session scenario.Session, steps []scenario.BandwidthStep) (dial emulator.DialFunc, stop func()) {
-	dial, stop = idealDialer.DialContext, func() {}
+	dial, stop = dialNonblocking(idealDialer.DialContext), func() {}
 	if egress := g.egressCaps[v.Site]; len(egress) > 0 || !isIdeal(v.cohort.Network, steps) {
 		lastMile := emulator.NewLastMile(emulator.Profile{}, egress...)
 		dial, stop = lastMile.DialContext, g.followSteps(lastMile, v.cohort.Network, steps)
