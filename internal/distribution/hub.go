@@ -331,9 +331,6 @@ func (h *Hub) reportInvalid(origin string, err error) {
 
 // OnPrefix implements replica.Observer for TierReplica.
 func (h *Hub) OnPrefix(key media.PartKey, epoch uint64, prefix []byte) {
-	if len(prefix) < minChunkBytes {
-		return
-	}
 	h.updateRow(key, func(s *stream, r *row) {
 		if partial := r.ensureSlot(key.Track).ensureAssembly(epoch); partial != nil {
 			partial.bytes = prefix

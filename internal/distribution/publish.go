@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// minChunkBytes is the smallest prefix worth a message of its own.
-	minChunkBytes = 16 << 10
 	// minEarlyGain is the least wait for a notice that is worth sending a part ahead of it.
 	minEarlyGain = 5 * time.Millisecond
 	// The transport drops an item that it has not sent within its lifetime. It
@@ -163,7 +161,7 @@ func (s *stream) publishPrefix(r *row, track media.Track) {
 	partial := r.slots[track].prefix
 	for _, sub := range s.subscribers {
 		cut, offset := sub.getCut(r.index), partial.sentSizes[sub]
-		if len(partial.bytes)-offset < minChunkBytes || stage.GetForm(cut, track) != stage.FormSaved ||
+		if len(partial.bytes)-offset < media.MinChunkBytes || stage.GetForm(cut, track) != stage.FormSaved ||
 			!sub.covers(track, r.index) || !sub.carries(track) {
 			continue
 		}

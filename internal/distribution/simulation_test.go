@@ -218,7 +218,7 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 	origin := int(h.origin.Load())
 	hubs, epoch := h.simulation.hubs[TierReplica], uint64(origin+1)
 	if h.channel == testChannel {
-		hubs[replicaNames[origin]].OnPrefix(parts[1].PartKey, epoch, parts[1].Payload[:minChunkBytes])
+		hubs[replicaNames[origin]].OnPrefix(parts[1].PartKey, epoch, parts[1].Payload[:media.MinChunkBytes])
 	}
 	if !sleep(ctx, partDuration/2) {
 		return false

@@ -108,8 +108,14 @@ func (r *row) lacks(track media.Track) bool {
 type window []*row
 
 func (w window) search(index uint64) (int, bool) {
-	if last := len(w) - 1; last >= 0 && w[last].index == index {
-		return last, true
+	// Rows are nearly always consecutive, and each that a search visits is a cache miss.
+	if last := len(w) - 1; last >= 0 {
+		if index > w[last].index {
+			return len(w), false
+		}
+		if distance := w[last].index - index; distance <= uint64(last) && w[last-int(distance)].index == index {
+			return last - int(distance), true
+		}
 	}
 	return slices.BinarySearchFunc(w, index, func(r *row, index uint64) int { return cmp.Compare(r.index, index) })
 }

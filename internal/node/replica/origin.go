@@ -190,8 +190,11 @@ func (o *Origin) Append(part media.Part) {
 	})
 }
 
-// AppendPrefix passes the open video part so far to the observers.
+// AppendPrefix passes the open video part so far to the observers, from media.MinChunkBytes on.
 func (o *Origin) AppendPrefix(key media.PartKey, prefix []byte) {
+	if len(prefix) < media.MinChunkBytes {
+		return
+	}
 	o.withLock(func(s *Service) {
 		s.events = append(s.events, event{kind: eventPrefix, notice: media.SaveNotice{PartKey: key}, epoch: o.Epoch(), payload: prefix})
 	})

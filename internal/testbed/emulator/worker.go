@@ -33,6 +33,13 @@ func getProxyAddress(proxyAddress string, process int) string {
 	return net.JoinHostPort(fmt.Sprintf("127.0.0.%d", process+1), port)
 }
 
+// AssignHostProxy returns the SOCKS5 address for the host with hostNumber in a
+// cluster of nodeCount nodes, whose emulator is at proxyAddress. A host has six
+// connections, so thousands of hosts would exhaust one process's ports and files.
+func AssignHostProxy(proxyAddress string, nodeCount, hostNumber int) string {
+	return getProxyAddress(proxyAddress, hostNumber%countProcesses(nodeCount))
+}
+
 // AssignDialProxies returns the dial_proxy of each of a cluster's nodes, by
 // name, for the emulator at proxyAddress. In a cluster that needs several
 // emulator processes, traffic inside a site bypasses them.
