@@ -509,8 +509,8 @@ components:
     ViewersByRung: {type: object, additionalProperties: {type: integer}, description: "The keys are v0 to v4, audio_only and hold."}
     Resources:
       type: object
-      description: cpu in cores, memory in bytes and backhaul in bit/s. A limit of 0 is none.
-      additionalProperties: {type: object, properties: {limit: {type: number}, used: {type: number}, base: {type: number}, price: {type: number}}}
+      description: cpu in cores, memory in bytes, viewers, and backhaul and egress in bit/s. A limit of 0 is none.
+      additionalProperties: {type: object, properties: {limit: {type: number}, used: {type: number}, base: {type: number}, reserve: {type: number}, price: {type: number}}}
     Placement:
       type: object
       required: [channel, budget_ms, priority, regions, moves]
@@ -519,6 +519,7 @@ components:
         budget_ms: {type: integer}
         priority: {type: integer}
         pin: {$ref: "#/components/schemas/Pin"}
+        reservation: {$ref: "#/components/schemas/Reservation"}
         moves: {$ref: "#/components/schemas/Moves"}
         regions:
           type: array
@@ -579,6 +580,7 @@ components:
           delay_ms: {type: number}
           feeds_by_cut: {type: array, items: {type: integer}}
           moves: {type: integer}
+          overloaded: {type: array, items: {type: string}, description: The resources whose limits no placement keeps.}
           resources: {$ref: "#/components/schemas/Resources"}
     Overview:
       type: object
@@ -626,4 +628,8 @@ components:
                     viewers: {$ref: "#/components/schemas/ViewersByRung"}
                     delay_ms: {type: number}
                     late_viewers: {type: integer}
+                    entry_rule:
+                      type: object
+                      description: Each node starts at most feeds_per_second new feeds at rendition_cap, and the others at the lowest rendition.
+                      properties: {rendition_cap: {type: integer}, feeds_per_second: {type: number}}
                     resources: {$ref: "#/components/schemas/Resources"}

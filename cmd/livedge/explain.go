@@ -50,6 +50,9 @@ func printPlacement(output io.Writer, result controller.ChannelPlacement) error 
 	if result.Pin != nil {
 		fmt.Fprintln(table, "Pinned to", formatAssignment(result.Pin.Assignment), strings.Join(result.Pin.Sites, " "))
 	}
+	if reserved := result.Reservation; reserved != nil {
+		fmt.Fprintf(table, "Reserved for %d viewers from %s to %s\n", reserved.Viewers, reserved.Start.Local().Format(time.DateTime), reserved.End.Local().Format(time.DateTime))
+	}
 	for _, region := range result.Regions {
 		switch {
 		case region.Controller == "":
@@ -95,6 +98,7 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 	}
 	printRow("  p99 delay", func(feed placement.FeedStatus) any { return fmt.Sprintf("%7.1f ms", feed.Delay) })
 	printRow("  in stock LL-HLS players", func(feed placement.FeedStatus) any { return fmt.Sprintf("%7.1f ms", feed.HLSDelay) })
+	printRow("  prediction error", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.1f ms", feed.PredictionError) })
 	for cut := range plan.CutCount {
 		printRow(fmt.Sprint("  predicted at cut ", cut), func(feed placement.FeedStatus) any {
 			return fmt.Sprintf("%7.1f ms, %d kbit/s", feed.Options[cut].Delay, feed.Options[cut].Backhaul/1000)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -59,11 +60,12 @@ func printSizings(output io.Writer, sizings []placement.RegionSizing) error {
 		return fmt.Sprintf("%.1f of %.1f", resource.Used/unit, resource.Limit/unit)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SITE\tVIEWERS\tP99 MS\tLATE\tCAPPED\tAUDIO ONLY\tCORES\tMEMORY GIB\tBACKHAUL MBIT/S\tCHANNELS BY CUT")
+	fmt.Fprintln(table, "SITE\tVIEWERS\tP99 MS\tLATE\tCAPPED\tAUDIO ONLY\tCORES\tMEMORY GIB\tBACKHAUL MBIT/S\tEGRESS GBIT/S\tCHANNELS BY CUT\tOVERLOADED")
 	for _, region := range sizings {
 		for _, site := range region.Sites {
-			fmt.Fprintf(table, "%s\t%d\t%.0f\t%d\t%d\t%d\t%s\t%s\t%s\t%v\n", site.Name, site.Viewers, site.Delay, site.LateViewers, site.CappedViewers, site.AudioOnlyViewers,
-				formatUse(site.Resources["cpu"], 1), formatUse(site.Resources["memory"], 1<<30), formatUse(site.Resources["backhaul"], 1e6), site.FeedsByCut)
+			fmt.Fprintf(table, "%s\t%d\t%.0f\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%v\t%s\n", site.Name, site.Viewers, site.Delay, site.LateViewers, site.CappedViewers, site.AudioOnlyViewers,
+				formatUse(site.Resources["cpu"], 1), formatUse(site.Resources["memory"], 1<<30), formatUse(site.Resources["backhaul"], 1e6),
+				formatUse(site.Resources["egress"], 1e9), site.FeedsByCut, strings.Join(site.Overloaded, ", "))
 		}
 	}
 	fmt.Fprintln(table, "\nREGION\tRELAY CORES\tSOLVER GAP")

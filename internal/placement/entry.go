@@ -41,28 +41,36 @@ func (p *Planner) describeNewFeed() Feed {
 	if count == 0 {
 		mean.Ladder = buildLadder(nil)
 	}
-	return Feed{Channel: &mean, Viewers: [media.MaxRenditions]float64{1}}
+	return newSingleViewerFeed(&mean)
 }
 
-// updateGrowth applies the round's number of feeds.
-func (s *siteState) updateGrowth() {
+func newSingleViewerFeed(channel *Channel) Feed {
+	return Feed{Channel: channel, Viewers: [media.MaxRenditions]float64{1}}
+}
+
+// updateGrowth applies the round's number of feeds, and returns by how many it
+// grows in a round, beyond what chance explains.
+func (s *siteState) updateGrowth() float64 {
 	// All feeds are new to a planner in its first round.
 	if s.feedCount.hasSample {
 		s.startRate.update(float64(s.sample.startedFeeds), smoothingWeight)
 	}
-	s.feedCount.update(float64(len(s.feeds)), smoothingWeight)
-}
-
-// updateReserve sets Reserve to the lowest rendition of the feeds that growth or
-// chance may add, plus an allowance for bursts.
-func (s *siteState) updateReserve(snapshot *Snapshot, newFeed *Feed) {
+	count := float64(len(s.feeds))
+	s.feedCount.update(count, smoothingWeight)
 	// An average trails a constant growth by this many rounds.
 	const lag = (1 - smoothingWeight) / smoothingWeight
-	deviation := math.Sqrt(float64(len(s.feeds)))
-	growth := max(float64(len(s.feeds))-s.feedCount.value-deviation/3, 0) / lag
-	lowest, top := snapshot.predictNewUse(&s.Site, newFeed, plan.LowestRendition), snapshot.predictNewUse(&s.Site, newFeed, 0)
+	return max(count-s.feedCount.value-math.Sqrt(count)/3, 0) / lag
+}
+
+// setReserve reserves the lowest rendition of the feeds that growth or chance may
+// add to site, and an allowance for bursts.
+func (s *Snapshot) setReserve(site *Site, growth float64) {
+	addedCount := growth*growthHorizon + math.Sqrt(float64(len(site.Feeds)))
+	lowest, top := s.predictNewUse(site, &s.NewFeed, plan.LowestRendition), s.predictNewUse(site, &s.NewFeed, 0)
 	for _, dimension := range bitrateDimensions {
-		s.Reserve[dimension] = (growth*growthHorizon+deviation)*lowest[dimension] + burstFeedCount*top[dimension]
+		if resource := &site.Resources[dimension]; resource.Limit > 0 {
+			resource.Reserve = addedCount*lowest[dimension] + burstFeedCount*top[dimension]
+		}
 	}
 }
 
@@ -97,12 +105,12 @@ func (p *Planner) updateEntryRules() {
 // place of the lowest rendition, and whether that cap allows more than the lowest.
 func (p *Planner) countFittingFeeds(siteIndex int, renditionCap uint8) (count float64, isBetter bool) {
 	site := p.plannedSites[siteIndex]
-	lowest, use := p.snapshot.predictNewUse(&site.Site, &p.newFeed, plan.LowestRendition), p.snapshot.predictNewUse(&site.Site, &p.newFeed, renditionCap)
+	lowest, use := p.snapshot.predictNewUse(&site.Site, &p.snapshot.NewFeed, plan.LowestRendition), p.snapshot.predictNewUse(&site.Site, &p.snapshot.NewFeed, renditionCap)
 	planned := p.decision.Problem.Groups[siteIndex].Select(p.decision.currentUse)
 	count = math.Inf(1)
 	for _, dimension := range bitrateDimensions {
 		if resource := site.Resources[dimension]; resource.Limit > 0 {
-			spare := resource.getUsable() - site.Reserve[dimension] - planned[dimension]
+			spare := resource.getUsable() - resource.Reserve - planned[dimension]
 			count = min(count, spare/(use[dimension]-lowest[dimension]))
 		}
 	}

@@ -54,8 +54,7 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 	}
 	p.sortedChannels = slices.DeleteFunc(p.sortedChannels, func(channel *channelState) bool { return len(channel.feeds) == 0 })
 
-	snapshot := &Snapshot{StageCosts: p.updateStageCosts(weight)}
-	p.newFeed = p.describeNewFeed()
+	snapshot := &Snapshot{StageCosts: p.updateStageCosts(weight), NewFeed: p.describeNewFeed()}
 	p.regionalCPU.update(regionalCPU.Used, weight)
 	regionalCPU.Used, regionalCPU.Base = p.regionalCPU.value, p.regionalCPU.value
 	p.plannedSites = nil
@@ -67,7 +66,6 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 		}
 		site.updateTransit(weight)
 		site.updateSwitchRate(weight)
-		site.updateGrowth()
 		site.Feeds = site.Feeds[:0]
 		for _, feed := range site.feeds {
 			feed.describe(&site.Site)
@@ -75,8 +73,8 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 			p.checkPrediction(now, site, feed, &predictionError)
 		}
 		regionalCPU.Base = max(regionalCPU.Base-site.calibrate(snapshot, weight), 0)
-		if site.hasBitrateLimit() && !p.testing.IsDisabled(SafeguardReserve) {
-			site.updateReserve(snapshot, &p.newFeed)
+		if growth := site.updateGrowth(); !p.testing.IsDisabled(SafeguardReserve) {
+			snapshot.setReserve(&site.Site, growth)
 		}
 		snapshot.Sites, p.plannedSites = append(snapshot.Sites, site.Site), append(p.plannedSites, site)
 	}

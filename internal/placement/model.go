@@ -47,8 +47,9 @@ const (
 	latePenalty = 4000
 	// audioOnlyPenalty makes late video better than none.
 	audioOnlyPenalty = 10000
-	// qualityPenalty is charged in proportion to the bitrate that a cap removes.
-	qualityPenalty = 400
+	// qualityPenalty is charged for each halving of the bitrate by a cap, so two
+	// viewers on a middle rendition beat one on the top and one on the lowest.
+	qualityPenalty = 140
 	// capChangeShare of a change in the cap's penalty is added to the move cost, so
 	// that two feeds trade their caps only if one has 1.5 times the other's audience.
 	capChangeShare = 0.2
@@ -88,8 +89,8 @@ func (f *Feed) computeDemand(renditionCap uint8) (result demand) {
 	for rendition, count := range &f.Viewers {
 		chosen := min(rendition, len(ladder)-1)
 		viewers[max(chosen, best)] += count
-		if chosen < best {
-			result.capPenalty += qualityPenalty * max(1-ladder[best]/ladder[chosen], 0) * count / max(f.countViewers(), minViewerWeight)
+		if chosen < best && count > 0 {
+			result.capPenalty += qualityPenalty * max(math.Log2(ladder[chosen]/ladder[best]), 0) * count / max(f.countViewers(), minViewerWeight)
 		}
 	}
 	for rendition := best; rendition < len(ladder); rendition++ {

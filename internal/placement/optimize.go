@@ -61,8 +61,8 @@ func (d *Decision) buildProblem(snapshot *Snapshot) {
 		list.fill(snapshot, site)
 		d.Problem.Groups = append(d.Problem.Groups, solver.Group{Resources: [...]int{first, first + 1, first + 2, regionalResource}, Items: list.items})
 		for dimension, resource := range site.Resources {
-			if !list.lacksVideo {
-				resource.Base += site.Reserve[dimension]
+			if list.lacksVideo {
+				resource.Reserve = 0
 			}
 			d.Problem.Limits = append(d.Problem.Limits, resource.computePlannedLimit(list.floors[dimension], list.currentUse[dimension], snapshot.CapacityBand))
 		}
@@ -82,13 +82,13 @@ func (s *Site) hasBitrateLimit() bool {
 // getUsable returns the part of the limit that feeds may use.
 func (r Resource) getUsable() float64 { return r.Limit*usableShare - r.Base }
 
-// computePlannedLimit returns what feeds may use, which is at least floor. Within
-// band of the usable share, it is their current use, so that drift moves nothing.
+// computePlannedLimit returns what feeds may use, which is at least floor. Their
+// current use may drift by band of the limit and into half of the reserve before they move.
 func (r Resource) computePlannedLimit(floor, current, band float64) float64 {
 	if r.Limit == 0 || floor == 0 {
 		return solver.Unlimited
 	}
 	const roundingSlack = 1 + 1e-9
-	usable := r.getUsable()
-	return max(min(current*roundingSlack, usable+band*r.Limit), usable-band*r.Limit, floor*floorSlack)
+	usable := r.getUsable() - r.Reserve
+	return max(min(current*roundingSlack, usable+r.Reserve/2+band*r.Limit), usable-band*r.Limit, floor*floorSlack)
 }

@@ -51,7 +51,6 @@ func generateSnapshot(shape instanceShape, siteCount int) *Snapshot {
 	workload := DefaultWorkload()
 	workload.ViewerCount, workload.ZipfExponent = 37500*siteCount, shape.zipf
 	snapshot := BuildSnapshot(layout, "us-east", workload)
-	snapshot.EntryBand, snapshot.MoveCost = entryBand, moveCost
 	random := rand.New(rand.NewPCG(1, 2))
 	for siteIndex := range snapshot.Sites {
 		site := &snapshot.Sites[siteIndex]

@@ -21,46 +21,74 @@ type SiteOutcome struct {
 	FeedsByCut       [plan.CutCount]int `json:"feeds_by_cut"`
 	// Moves counts the feeds whose assignment would change.
 	Moves int `json:"moves"`
-	// Resources has cpu in cores, memory in bytes and backhaul in bit/s.
+	// Resources has cpu in cores, memory in bytes, viewers, and backhaul and egress in bit/s.
 	Resources map[string]Resource `json:"resources"`
+	// Overloaded names the resources whose limits no placement keeps.
+	Overloaded []string `json:"overloaded,omitempty"`
 }
 
 // predictOutcomes solves snapshot and returns the outcome at each of its sites.
 func predictOutcomes(snapshot *Snapshot) ([]SiteOutcome, *Decision) {
 	decision := Optimize(snapshot)
 	outcomes := make([]SiteOutcome, len(snapshot.Sites))
-	for siteIndex := range snapshot.Sites {
-		site := &snapshot.Sites[siteIndex]
-		outcome := SiteOutcome{Name: site.Name, Resources: map[string]Resource{}}
-		var all, late, capped, audioOnly float64
-		var delays []weightedDelay
-		for feedIndex := range site.Feeds {
-			feed, target := &site.Feeds[feedIndex], decision.GetTarget(siteIndex, feedIndex)
-			viewers := feed.countViewers()
-			if outcome.FeedsByCut[target.Cut]++; target != feed.Current {
-				outcome.Moves++
-			}
-			if all += viewers; target.RenditionCap == plan.AudioOnly {
-				audioOnly += viewers
-				continue
-			}
-			if target.RenditionCap > 0 {
-				capped += viewers
-			}
-			predicted := feed.predictPlayout(site, target.Cut)
-			late += viewers * predicted.computeLateShare(feed.Channel.Budget)
-			delays = append(delays, weightedDelay{predicted.push, viewers})
-		}
-		outcome.Viewers, outcome.LateViewers = int(math.Round(all)), int(math.Round(late))
-		outcome.CappedViewers, outcome.AudioOnlyViewers = int(math.Round(capped)), int(math.Round(audioOnly))
-		outcome.Delay = roundTenth(findP99(delays))
-		for dimension, resource := range site.Resources {
-			resource.Used = resource.Base + decision.Solution.Use[decision.Problem.Groups[siteIndex].Resources[dimension]]
-			outcome.Resources[dimensionNames[dimension]] = resource
-		}
-		outcomes[siteIndex] = outcome
+	for index, site := range snapshot.Sites {
+		outcomes[index] = decision.predictOutcome(index, site)
 	}
 	return outcomes, decision
+}
+
+// predictOutcome returns the outcome at site, which has siteIndex in the snapshot.
+func (d *Decision) predictOutcome(siteIndex int, site Site) SiteOutcome {
+	outcome := SiteOutcome{Name: site.Name}
+	var late, capped, audioOnly float64
+	var delays []weightedDelay
+	site.Viewers.Used, site.Egress.Used = 0, 0
+	for feedIndex := range site.Feeds {
+		feed, target := &site.Feeds[feedIndex], d.GetTarget(siteIndex, feedIndex)
+		viewers := feed.countViewers()
+		site.Viewers.Used += viewers
+		site.Egress.Used += feed.computeEgress(target)
+		if outcome.FeedsByCut[target.Cut]++; target != feed.Current {
+			outcome.Moves++
+		}
+		if target.RenditionCap == plan.AudioOnly {
+			audioOnly += viewers
+			continue
+		}
+		if target.RenditionCap > 0 {
+			capped += viewers
+		}
+		predicted := feed.predictPlayout(&site, target.Cut)
+		late += viewers * predicted.computeLateShare(feed.Channel.Budget)
+		delays = append(delays, weightedDelay{predicted.push, viewers})
+	}
+	outcome.Viewers, outcome.LateViewers = int(math.Round(site.Viewers.Used)), int(math.Round(late))
+	outcome.CappedViewers, outcome.AudioOnlyViewers = int(math.Round(capped)), int(math.Round(audioOnly))
+	outcome.Delay = roundTenth(findP99(delays))
+	use := d.Problem.Groups[siteIndex].Select(d.Solution.Use)
+	for dimension := range site.Resources {
+		site.Resources[dimension].Used = site.Resources[dimension].Base + use[dimension]
+	}
+	outcome.Resources = site.listResources()
+	for name, resource := range outcome.Resources {
+		if resource.Limit > 0 && resource.Used > resource.Limit {
+			outcome.Overloaded = append(outcome.Overloaded, name)
+		}
+	}
+	slices.Sort(outcome.Overloaded)
+	return outcome
+}
+
+// computeEgress returns the bitrate that the viewers of f receive under assignment.
+func (f *Feed) computeEgress(assignment plan.Assignment) (bitrate float64) {
+	ladder := f.Channel.Ladder
+	for rendition, viewers := range &f.Viewers {
+		bitrate += viewers * f.Channel.AudioBitrate
+		if assignment.RenditionCap < plan.AudioOnly && len(ladder) > 0 {
+			bitrate += viewers * ladder[min(max(rendition, int(assignment.RenditionCap)), len(ladder)-1)]
+		}
+	}
+	return bitrate
 }
 
 // Loss is a hypothetical fault in one region.

@@ -35,8 +35,6 @@ type Planner struct {
 
 	plan     *plan.Plan
 	snapshot *Snapshot
-	// newFeed is the model of a feed that is about to start.
-	newFeed Feed
 	// plannedSites parallels snapshot.Sites.
 	plannedSites []*siteState
 	decision     *Decision
@@ -79,7 +77,10 @@ func NewPlanner(now time.Time, region string, inherited *plan.Plan, testing conf
 	}
 	for id, channelPlan := range inherited.Channels {
 		for site := range channelPlan.Overrides {
-			planner.ensureFeed(id, site).reportedAt = now
+			feed := planner.ensureFeed(id, site)
+			if feed.reportedAt = now; feed.Current != (plan.Assignment{Cut: plan.DefaultCut}) {
+				feed.reason = ReasonInherited
+			}
 		}
 		for _, site := range channelPlan.SteeredSites {
 			planner.steeringUntil[site] = now.Add(steeringHoldTime)

@@ -147,11 +147,13 @@ func TestReservationClearsBackhaulBeforeTheShow(t *testing.T) {
 
 func TestPredictLossMovesViewersAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 40, cluster.Capacity{}, config.Testing{})
+	s := newSimulation(t, 40, cluster.Capacity{Viewers: 2000}, config.Testing{})
 	s.run(20)
 	lostSite, err := s.planner.PredictLoss(Loss{Site: "a"})
 	require.NoError(t, err)
 	require.InDelta(t, lostSite.Before[0].Viewers+lostSite.Before[1].Viewers, lostSite.After[0].Viewers, 2)
+	require.Empty(t, lostSite.Before[1].Overloaded)
+	require.Equal(t, []string{"viewers"}, lostSite.After[0].Overloaded)
 
 	detour, err := s.planner.PredictLoss(Loss{DetouredSites: []string{"b"}, DetourRoundTrip: 2000})
 	require.NoError(t, err)
@@ -189,12 +191,16 @@ func TestSizeTopologyKeepsTheBackhaulLimit(t *testing.T) {
 	t.Parallel()
 	layout := topology.Default()
 	layout.Sites[0].BackhaulMbps = 2000
+	layout.Sites[1].EgressMbps = 1000
 	sizings, err := SizeTopology(layout, DefaultWorkload())
 	require.NoError(t, err)
 	limited, unlimited := sizings[0].Sites[0], sizings[0].Sites[1]
 	require.LessOrEqual(t, limited.Resources["backhaul"].Used, 2000e6)
 	require.Positive(t, limited.CappedViewers)
 	require.Zero(t, unlimited.CappedViewers)
+	require.Empty(t, limited.Overloaded)
+	require.Equal(t, []string{"egress"}, unlimited.Overloaded)
+	require.InEpsilon(t, 1464e3*float64(unlimited.Viewers), unlimited.Resources["egress"].Used, 0.01)
 }
 
 // BenchmarkSafeguards reports each safeguard's own effect on 2,000 channels

@@ -30,7 +30,11 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 		next.Channels[channel.ID] = channelPlan
 	}
 	cut, isFixed := strategyCuts[p.strategy]
-	if !isFixed {
+	switch {
+	case isFixed:
+	case len(p.channels) == 0:
+		cut = plan.DefaultCut
+	default:
 		cut = findCommonCut(regionCounts, p.plan.FindChannel("").Cut)
 	}
 	fallback := p.buildChannelPlan(cut, &channelState{pin: policy.Pin})

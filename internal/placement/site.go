@@ -47,8 +47,7 @@ type siteSample struct {
 	roundTrip              ratio
 	limits, used           [siteDimensionCount]float64
 	// startedFeeds counts the feeds that were not live in the previous round.
-	startedFeeds int
-	// viewers and egress, in bit/s, are what admission limits besides CPU.
+	startedFeeds    int
 	viewers, egress Resource
 }
 
@@ -69,6 +68,7 @@ func (s *siteState) updateLink(now time.Time, weight float64, damped bool) {
 		s.congestedUntil = now.Add(linkHoldTime)
 	}
 	s.RoundTrip, s.Congested = s.roundTrip.value, s.sample.congested || now.Before(s.congestedUntil)
+	s.Viewers, s.Egress = s.sample.viewers, s.sample.egress
 	for dimension := range s.Resources {
 		s.used[dimension].update(s.sample.used[dimension], weight)
 		s.Resources[dimension].Limit, s.Resources[dimension].Used = s.sample.limits[dimension], s.used[dimension].value

@@ -114,7 +114,7 @@ func BuildSnapshot(layout topology.Topology, region string, workload Workload) *
 	for _, site := range layout.Sites {
 		totalShare += site.ViewerShare
 	}
-	snapshot := &Snapshot{StageCosts: defaultStageCosts}
+	snapshot := &Snapshot{StageCosts: defaultStageCosts, EntryBand: entryBand, MoveCost: moveCost, NewFeed: newSingleViewerFeed(&channels[0])}
 	var upstreamDelays []float64
 	for _, origin := range layout.Regions {
 		upstreamDelays = append(upstreamDelays, workload.Uplink+estimateBackboneDelay(layout, origin.Name, region))
@@ -141,6 +141,7 @@ func BuildSnapshot(layout topology.Topology, region string, workload Workload) *
 				feed.Channel.SiteCount++
 			}
 		}
+		snapshot.setReserve(&site, 0)
 		snapshot.Sites = append(snapshot.Sites, site)
 	}
 	return snapshot
@@ -155,6 +156,7 @@ func describeSite(description topology.Site, viewers, hlsShare float64) Site {
 		{Limit: float64(description.MemoryMB<<20) * nodes, Base: viewers * (hlsShare*hlsViewerMemory + (1-hlsShare)*pushViewerMemory)},
 		{Limit: description.BackhaulMbps * 1e6},
 	}
+	site.Viewers.Limit, site.Egress.Limit = float64(description.MaxViewers)*nodes, description.EgressMbps*1e6
 	site.setTransit(0, defaultBurstDelay)
 	return site
 }

@@ -21,6 +21,8 @@ type Snapshot struct {
 	RegionalCPU Resource
 	// StageCosts is the CPU time of each stage for one track, in cores.
 	StageCosts [plan.StageCount]float64
+	// NewFeed is the model of a feed that is about to start.
+	NewFeed Feed
 	// EntryBand is the margin below its budget that a feed needs to enter an option.
 	EntryBand float64
 	// CapacityBand is the share of a limit by which use may drift before feeds move.
@@ -39,6 +41,9 @@ type Resource struct {
 	// Used is measured. Base is the part of it that no placement changes.
 	Used float64 `json:"used"`
 	Base float64 `json:"base"`
+	// Reserve is what renditions above the lowest leave unused, for bursts and for
+	// the feeds that are expected to start.
+	Reserve float64 `json:"reserve,omitempty"`
 }
 
 // The dimensions of a solver.Vector. The first three belong to an edge site.
@@ -58,9 +63,8 @@ type Site struct {
 	Name string
 	// Resources are CPU in cores, memory in bytes and backhaul in bit/s.
 	Resources [siteDimensionCount]Resource
-	// Reserve is the part of each resource that renditions above the lowest leave
-	// unused, for bursts and for the feeds that are expected to start.
-	Reserve [siteDimensionCount]float64
+	// Viewers and Egress, in bit/s, are limited by admission and not by placement.
+	Viewers, Egress Resource
 	// BackhaulFactor is the measured traffic over the modelled traffic.
 	BackhaulFactor float64
 	// RoundTrip and Congested describe the link from the regional nodes.
@@ -72,6 +76,15 @@ type Site struct {
 	// part, for each cut.
 	Transit [plan.CutCount]float64
 	Feeds   []Feed
+}
+
+// listResources returns every resource of s by the name that the API uses.
+func (s *Site) listResources() map[string]Resource {
+	resources := map[string]Resource{"viewers": s.Viewers, "egress": s.Egress}
+	for dimension, resource := range s.Resources {
+		resources[dimensionNames[dimension]] = resource
+	}
+	return resources
 }
 
 // Channel is what the feeds of one channel have in common.

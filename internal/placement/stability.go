@@ -40,6 +40,8 @@ const (
 	ReasonPin Reason = "pin"
 	// ReasonEntry is that of a feed that its site's entry rule capped, until it moves.
 	ReasonEntry Reason = "entry"
+	// ReasonInherited is that of a feed that an earlier controller placed, until it moves.
+	ReasonInherited Reason = "inherited"
 	// ReasonStrategy follows a fixed strategy of a scenario.
 	ReasonStrategy Reason = "strategy"
 	// ReasonBudget brings viewers within the budget.

@@ -34,8 +34,9 @@ type SiteStatus struct {
 	ReportingNodes int     `json:"reporting_nodes"`
 	RoundTrip      float64 `json:"round_trip_ms"`
 	Congested      bool    `json:"congested"`
-	// Resources has cpu in cores, memory in bytes and backhaul in bit/s.
+	// Resources has cpu in cores, memory in bytes, viewers, and backhaul and egress in bit/s.
 	Resources map[string]ResourceStatus `json:"resources"`
+	EntryRule *plan.EntryRule           `json:"entry_rule,omitempty"`
 	// FeedsByCut counts the site's channels by cut, and CappedFeeds those with a rendition cap.
 	FeedsByCut  [plan.CutCount]int `json:"feeds_by_cut"`
 	CappedFeeds int                `json:"capped_feeds"`
@@ -123,7 +124,7 @@ func (p *Planner) DescribeRegion() RegionStatus {
 func (p *Planner) describeSite(site *siteState) SiteStatus {
 	status := SiteStatus{
 		Name: site.Name, State: "healthy", NodeCount: site.sample.nodeCount, ReportingNodes: site.sample.reportCount,
-		RoundTrip: roundTenth(site.RoundTrip), Congested: site.sample.congested,
+		RoundTrip: roundTenth(site.RoundTrip), Congested: site.sample.congested, EntryRule: site.entryRule,
 		Resources: map[string]ResourceStatus{}, Viewers: map[string]int{},
 	}
 	index := slices.Index(p.plannedSites, site)
@@ -134,8 +135,12 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 	if site.sample.degraded {
 		status.State = "degraded"
 	}
-	for dimension, resource := range site.Resources {
-		status.Resources[dimensionNames[dimension]] = ResourceStatus{resource, p.decision.getPrices(index)[dimension]}
+	for name, resource := range site.listResources() {
+		described := ResourceStatus{Resource: resource}
+		if dimension := slices.Index(dimensionNames[:], name); dimension >= 0 {
+			described.Price = p.decision.getPrices(index)[dimension]
+		}
+		status.Resources[name] = described
 	}
 	var delays []weightedDelay
 	for _, feed := range site.feeds {

@@ -53,7 +53,7 @@ func (p *Planner) steerJoins(now time.Time) {
 				p.steeringUntil[site.Name] = now.Add(steeringHoldTime)
 			}
 			site.isSteering, site.pressure = now.Before(p.steeringUntil[site.Name]), p.snapshot.predictLowestBackhaul(&site.Site)/limit
-			if site.pressure+site.Reserve[dimensionBackhaul]/limit > usableShare {
+			if site.pressure+site.Resources[dimensionBackhaul].Reserve/limit > usableShare {
 				p.exhaustedUntil = now.Add(exhaustedHoldTime)
 			}
 		}
@@ -77,12 +77,12 @@ func (s *siteState) computeVacancy() float64 {
 	if s.sample.degraded || !s.isFullyReporting() {
 		return 0
 	}
-	vacancy, viewers := math.Inf(1), s.sample.viewers
+	vacancy, viewers := math.Inf(1), s.Viewers
 	if viewers.Limit > 0 {
 		vacancy = maxSteeredLoad*viewers.Limit - viewers.Used
 	}
 	cpu := Resource{Limit: s.sample.limits[dimensionCPU], Used: max(s.sample.used[dimensionCPU], s.Resources[dimensionCPU].Used)}
-	for _, resource := range []Resource{cpu, s.sample.egress} {
+	for _, resource := range []Resource{cpu, s.Egress} {
 		if resource.Limit > 0 && resource.Used > 0 {
 			vacancy = min(vacancy, max(viewers.Used, steeringAudience)*(maxSteeredLoad*resource.Limit/resource.Used-1))
 		}

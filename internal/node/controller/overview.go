@@ -63,12 +63,13 @@ type LinkOverview struct {
 
 // ChannelPlacement is the answer of GET /v1/channels/{id}/placement.
 type ChannelPlacement struct {
-	Channel  string            `json:"channel"`
-	Budget   int64             `json:"budget_ms"`
-	Priority int               `json:"priority"`
-	Pin      *placement.Pin    `json:"pin,omitempty"`
-	Regions  []RegionPlacement `json:"regions"`
-	Moves    []placement.Move  `json:"moves"`
+	Channel     string                 `json:"channel"`
+	Budget      int64                  `json:"budget_ms"`
+	Priority    int                    `json:"priority"`
+	Pin         *placement.Pin         `json:"pin,omitempty"`
+	Reservation *placement.Reservation `json:"reservation,omitempty"`
+	Regions     []RegionPlacement      `json:"regions"`
+	Moves       []placement.Move       `json:"moves"`
 }
 
 // RegionPlacement is the placement of a channel in one region.
@@ -136,10 +137,16 @@ func (a *routes) getChannelPlacement(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	answers := queryControllers(request.Context(), a.env, query{Channel: channel.ID, MoveLimit: recentMoveCount})
+	policy := readSetting[placement.Policy](a.env, policyKey)
 	result := ChannelPlacement{
 		Channel: channel.ID, Budget: cmp.Or(channel.Budget, cluster.DefaultBudget).Milliseconds(), Priority: channel.Priority,
-		Pin:   cmp.Or(readSetting[*placement.Pin](a.env, formatPinKey(channel.ID)), readSetting[placement.Policy](a.env, policyKey).Pin),
+		Pin:   cmp.Or(readSetting[*placement.Pin](a.env, formatPinKey(channel.ID)), policy.Pin),
 		Moves: mergeMoves(answers, recentMoveCount),
+	}
+	for _, reservation := range policy.Reservations {
+		if reservation.Channel == channel.ID && reservation.End.After(time.Now()) {
+			result.Reservation = &reservation
+		}
 	}
 	for _, name := range a.env.Directory.Members().Regions() {
 		region := RegionPlacement{Name: name, Controller: answers[name].Controller, ChannelStatus: answers[name].Channel}

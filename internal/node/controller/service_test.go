@@ -134,6 +134,7 @@ func TestRoutes(t *testing.T) {
 		{"PUT", "/v1/channels/show/placement/reservation", `{"viewers": 1}`, 400, "start must be set"},
 		{"PUT", "/v1/channels/show/placement/reservation", `{"start": "2100-01-01T00:00:00Z", "end": "2100-01-02T00:00:00Z", "viewers": 9}`, 200, `"viewers":9`},
 		{"GET", "/v1/placement", ``, 200, `"channel":"show"`},
+		{"GET", "/v1/channels/show/placement", ``, 200, `"reservation":{"channel":"show"`},
 		{"DELETE", "/v1/channels/show/placement/reservation", ``, 200, `{"frozen":true}`},
 		{"PUT", "/v1/placement/strategy", `{"strategy": "random"}`, 400, "must be empty, all-edge"},
 		{"PUT", "/v1/placement/strategy", `{"strategy": "all-edge"}`, 200, `"strategy":"all-edge"`},
