@@ -26,6 +26,20 @@ Every frame was saved in every run. At 2.2 Mbit/s the two lower renditions stay 
 - **A level delay is not a route.** A full drop-tail queue is level too, so the third design adopted the queue as its baseline.
 - **The first probe lost a race.** Video resumed at the same moment as the ping on the drained path, got ahead of it, and the queue again looked like a route (367 / 373 ms in the first row). The ping now has a 10 ms lead.
 
+## Loss on a long route
+
+With 90 ms more each way and 3% loss at the origin's site (`random-faults.yaml`, seed 6), shows
+went `degraded` although no link was capped. A retransmission delays a ping by 1.25 round trips,
+260 ms there, and each such ping drained the window. A drain now needs a delay of 1.5
+retransmissions, or one that outlasts a retransmission. On a 60 ms route that changes the threshold
+from 100 to 112 ms. Late video also [moves the show](replication.md#an-origin-that-is-slow-but-not-silent)
+if the route to the origin has become longer. The two were measured only together, at a quarter of the load:
+
+| Seed | Longest absence of video, before and after | Audio-only viewer-seconds |
+|---|---|---|
+| 6 | 5,903 and 3,275 ms | 1,117 and 351 |
+| 3 | 4,654 and 2,113 ms | 519 and 198 |
+
 ## Left open
 
 A sudden drop to 0.25 Mbit/s behind a 2 s queue keeps audio about 2 s late for half of the 15 s, worse than with the second design. The likely cause is the video that is already in flight, up to 256 KiB or 8 s at that rate. Resetting the video connection would discard it, and was not tried.

@@ -113,3 +113,58 @@ reader, which the simulation does not cover.
 A new origin asked for the hash of each video part of the last 30 s, and each answer read
 and hashed the part: 14.9 ms for a full-ladder channel (`BenchmarkReadTail`). The store now
 keeps sizes and hashes in memory, for 12 more bytes a part, and keeps segments open: 0.41 ms.
+
+## The repeat at a new generation
+
+A host resends unacknowledged frames, and the previous generation may have saved and shown
+up to 0.6 s of them. No node can know how much: the replicas that know may be down.
+
+| Option | Why not |
+|---|---|
+| The host discards what it sent to an earlier generation | Exact and 25 lines, but it loses up to 3 s that exist nowhere else, and needs every host to be upgraded |
+| The new origin reads the old tail | Not available without a quorum, and a tentative entry on the survivor may or may not be saved |
+| Edges or players drop by capture time | Each edge has seen a different end, and P3 is checked before any client's deduplication |
+
+The chosen design saves everything and decides twice. Live, the resent frames are hold
+entries, which costs viewers nothing they could have used, since they rejoin at the live
+edge. An export sees both generations, and drops the overlap. Its first version compared
+timestamps, and lost an audio frame in the test: a generation that starts with video alone
+puts audio on a grid that is up to half a frame off, and drift adds 0.6. It now compares
+frame numbers, and timestamps only for a part that was filled late.
+
+The audit's allowance of one backward step for each generation is removed. It passed with
+`two-sites` twice and `all-regionals` three times in one run.
+
+## A follower's stalled disk
+
+In `random-faults.yaml`, seed 16, a follower flushes in 1.9 s. At full size 87 of 100
+channels lost video in some region, but only from 3 s into the fault. That delay was the
+clue: the store's queue of 128 MiB is full after 3 s, and a follower reported a part to its
+relays only once the store had accepted it. The relays then had to change route, which is
+limited to a few channels a second. Raising that limit would have treated the symptom. The
+follower now forwards on arrival, as "send early" always allowed.
+
+| Full size, one run each | Audio-only viewer-seconds | Out of budget while healthy | Longest absence of video | Result |
+|---|--:|--:|--:|---|
+| 4edeb2b | 4,379 | 1,494 s | 4.9 s | fails P5 in two regions |
+| 0a9c58a | 1,036 | 0 | 2.9 s | passes |
+
+## An origin that is slow but not silent
+
+Behind 2 Mbit/s with 3% loss an origin keeps saving, so nobody replaced it. A handover was
+rejected: its three messages cross the slow link. The followers cannot decide either, since
+they cannot tell a slow origin from a slow host uplink. The host can, because its standby
+connections share its uplink and not the origin's link. It asks one standby, which gets
+the vote of the third replica.
+
+`test/audit` with `lossy-links` six times, `-channels 8 -bitrate 800000 -fault-duration 7s`:
+
+| Build | Oldest arriving audio in each run | p99 |
+|---|---|---|
+| Before, on a busy shared machine | 2,146 and 1,793 ms | 1,553 and 1,456 ms |
+| With the takeover and the publisher's change for lossy routes, on an 8-core VM | 1,516 and 1,412 ms | 1,000 and 838 ms |
+
+The first version amplified an overload. In a run in which the emulator ran out of file
+descriptors, every origin was late and idle standby connections looked free: 3,443 origin
+changes for 2,000 channels in 75 s. A node now refuses while its own saves are late or its
+link to the third replica has a queue.
