@@ -107,7 +107,7 @@ func (s *peerState) isStable(now time.Time) bool {
 
 // hasQueue reports whether the link is much slower than it has been, or has stalled.
 func (s *peerState) hasQueue() bool {
-	return s.Alive && (s.MinRTT > 0 && s.RTT > s.MinRTT+queueThreshold || s.quietFor > suspectTimeout)
+	return s.Alive && (s.MinRTT > 0 && s.RTT > s.MinRTT+queueThreshold || s.quietFor > suspectTimeout || s.Stalled)
 }
 
 // isFull reports whether the link to the peer has no room for backfill or repair.

@@ -45,12 +45,14 @@ func (g *batchGrid) update(now time.Duration) {
 	g.doublingCount.Store(doublingCount)
 }
 
-// batcher delays the writes of a busy connection so that each carries several messages.
+// batcher delays the writes of a busy lane so that each carries several messages.
 type batcher struct {
 	// messageCount is the number of messages that were written since windowStart.
 	messageCount int
 	windowStart  time.Duration
 	isBusy       bool
+	// isWaiting is set while a writer sleeps in waitForMoreMessages, so that no other needs to wake.
+	isWaiting bool
 }
 
 // computeDelay returns how long to wait before a write from waiting, or 0 if it starts now.
@@ -74,12 +76,15 @@ func (b *batcher) computeDelay(now time.Duration, waiting *queue, grid *batchGri
 // minBatchInterval, which is therefore the longest that it delays a ping, a pong or a full batch.
 func (l *link) waitForMoreMessages(open *connection) bool {
 	now := l.transport.clock.Monotonic()
-	delay := open.batcher.computeDelay(now, &l.queues[open.lane], &l.transport.batchGrid)
-	if delay == 0 || open.lane == laneControl && (l.pings.due || len(l.pings.urgent) > 0) {
+	state := &l.batchers[open.lane]
+	delay := state.computeDelay(now, &l.queues[open.lane], &l.transport.batchGrid)
+	if delay == 0 || open.lane == laneControl && len(l.pings.urgent) > 0 {
 		return false
 	}
+	state.isWaiting = true
 	l.mutex.Unlock()
-	defer l.mutex.Lock()
 	time.Sleep(min(delay, minBatchInterval-now%minBatchInterval))
+	l.mutex.Lock()
+	state.isWaiting = false
 	return true
 }

@@ -40,6 +40,7 @@ func BenchmarkDegradedLink(b *testing.B) {
 		{"audio-only", 1, 20, 80 * time.Millisecond, emulator.Conditions{Mbps: 2 * 20 * audioMbps}},
 		{"audio-only-loss-delay", 1, 20, 80 * time.Millisecond, emulator.Conditions{Mbps: 2 * 20 * audioMbps, Loss: 0.03, Delay: 50 * millisecond}},
 		{"audio-only-shared", 10, 2, 80 * time.Millisecond, emulator.Conditions{Mbps: 2 * 20 * audioMbps}},
+		{"audio-only-shared-far", 5, 6, 200 * time.Millisecond, emulator.Conditions{Mbps: 2 * 30 * audioMbps}},
 		{"audio-only-one-channel", 1, 1, 20 * time.Millisecond, emulator.Conditions{Mbps: 0.15}},
 	} {
 		b.Run(scenario.name, func(b *testing.B) {

@@ -93,6 +93,8 @@ type connection struct {
 	deliveredFrames uint64
 
 	// The link's mutex guards the fields below.
+	// ready wakes the writer. Only a video connection has its own.
+	ready         *sync.Cond
 	closed        bool
 	establishedAt time.Duration
 	writtenFrames uint64
@@ -101,7 +103,6 @@ type connection struct {
 	flight                         flight
 	// remainder is the unwritten end of the current video or bulk message, or nil.
 	remainder []byte
-	batcher   batcher
 	// duplicates holds the batches that wait for a laneDuplicate or lanePing connection.
 	duplicates []byte
 }

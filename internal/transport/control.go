@@ -31,9 +31,8 @@ const (
 
 // pingState is a link's side of the ping exchange.
 type pingState struct {
-	// due asks the control writer for a ping, and discontinuity for a frame
-	// that tells the peer of dropped messages.
-	due, discontinuity bool
+	// discontinuity asks the control writer for a frame that tells the peer of dropped messages.
+	discontinuity bool
 	// urgent frames are written before the queue.
 	urgent []frame
 	// pending has the sender's half of the feedback for each unanswered ping.
@@ -44,7 +43,7 @@ type pingState struct {
 	answeredSentAt uint64
 	// heartbeatsUntil is the end of the peer's watch.
 	heartbeatsUntil time.Duration
-	// writtenAt is the last write on laneControl, and messageAt the last with a message.
+	// writtenAt is the last write on laneControl or urgent frame, and messageAt the last with a message.
 	writtenAt, messageAt         time.Duration
 	writtenBytes, deliveredBytes int64
 }
@@ -94,7 +93,7 @@ func (l *link) waitForControlBatch(open *connection) *[]byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for !open.closed {
-		hasFrames := l.pings.due || len(l.pings.urgent) > 0 || !l.queues[laneControl].isEmpty()
+		hasFrames := len(l.pings.urgent) > 0 || !l.queues[laneControl].isEmpty()
 		switch {
 		case len(open.duplicates) > 0:
 			buffer := bufferPool.Get().(*[]byte)
@@ -115,14 +114,14 @@ func (l *link) waitForControlBatch(open *connection) *[]byte {
 
 func (l *link) appendControlBatch(buffer []byte) []byte {
 	now := l.transport.clock.Monotonic()
+	// A ping that would be due at the next tick shares this write and saves one of its own.
+	if l.isPingDue(now) {
+		l.sendPing()
+	}
 	for _, urgent := range l.pings.urgent {
 		buffer = urgent.appendTo(buffer)
 	}
 	l.pings.urgent = l.pings.urgent[:0]
-	// A ping that would be due at the next tick shares this write and saves one of its own.
-	if l.pings.due || l.isPingDue(now) {
-		buffer = l.createPing(now).appendTo(buffer)
-	}
 	urgentBytes, firstIndex := len(buffer), l.control.writtenFrames
 	add := func(next frame) {
 		buffer = next.appendTo(buffer)
@@ -138,7 +137,7 @@ func (l *link) appendControlBatch(buffer []byte) []byte {
 		} else {
 			add(next.frame)
 			l.pings.messageAt = now
-			l.control.batcher.messageCount++
+			l.batchers[laneControl].messageCount++
 		}
 	}
 	l.pings.writtenBytes += int64(len(buffer))
@@ -148,34 +147,37 @@ func (l *link) appendControlBatch(buffer []byte) []byte {
 		// Heartbeats and pongs cause no ping, so nothing would remove their records.
 		l.control.flight.writtenBytes += int64(len(buffer))
 	}
-	isCopied := false
-	for _, open := range l.connections {
-		switch {
-		case !open.isWritable() || len(open.duplicates)+len(buffer) > maxDuplicateBytes:
-		case open.lane == laneDuplicate && len(buffer) > urgentBytes:
-			open.duplicates = frame{kindDuplicate, encodeFields(l.control.id, firstIndex), buffer[urgentBytes:]}.appendTo(open.duplicates)
-			l.ready[open.lane].Signal()
-		case open.lane == lanePing && urgentBytes > 0 && !isCopied:
-			// Both ends may have dialed one. Only one carries the copy.
-			isCopied = true
-			open.duplicates = append(open.duplicates, buffer[:urgentBytes]...)
-			l.ready[open.lane].Broadcast()
-		}
+	if open := l.findCopyWriter(laneDuplicate); open != nil && len(buffer) > urgentBytes {
+		open.duplicates = frame{kindDuplicate, encodeFields(l.control.id, firstIndex), buffer[urgentBytes:]}.appendTo(open.duplicates)
+		l.ready[laneDuplicate].Broadcast()
 	}
 	l.pings.writtenAt = now
 	return buffer
 }
 
-func (l *link) requestPing() {
-	l.pings.due = true
-	l.ready[laneControl].Broadcast()
+// findCopyWriter returns a connection of copyLane that is not stalled, or nil.
+// Both ends may have dialed one, and only one carries the copy.
+func (l *link) findCopyWriter(copyLane lane) *connection {
+	for _, open := range l.connections {
+		if open.lane == copyLane && open.isWritable() && len(open.duplicates) < maxDuplicateBytes {
+			return open
+		}
+	}
+	return nil
 }
 
+// sendUrgent writes a frame ahead of the control queue. Its copy on lanePing
+// leaves even while the writer of laneControl is blocked.
 func (l *link) sendUrgent(urgent frame) {
 	if len(l.pings.urgent) < maxUrgentFrames {
 		l.pings.urgent = append(l.pings.urgent, urgent)
 	}
+	l.pings.writtenAt = l.transport.clock.Monotonic()
 	l.ready[laneControl].Broadcast()
+	if open := l.findCopyWriter(lanePing); open != nil {
+		open.duplicates = urgent.appendTo(open.duplicates)
+		l.ready[lanePing].Broadcast()
+	}
 }
 
 func (l *link) isPingDue(now time.Duration) bool {
@@ -196,15 +198,20 @@ func (l *link) isPingDue(now time.Duration) bool {
 func (l *link) schedulePings(now time.Duration) {
 	switch {
 	case l.isPingDue(now):
-		l.requestPing()
-	case now < l.pings.heartbeatsUntil && now-l.pings.writtenAt >= heartbeatInterval-tickInterval/4 && len(l.pings.urgent) == 0:
+		l.sendPing()
+	case now < l.pings.heartbeatsUntil && now-l.pings.writtenAt >= heartbeatInterval-tickInterval/4:
 		l.sendUrgent(frame{kind: kindHeartbeat})
 	}
 }
 
-func (l *link) createPing(now time.Duration) frame {
-	now = now.Truncate(time.Microsecond)
-	l.pings.due, l.pings.sentAt = false, now
+// sendPing does nothing without a control connection, whose adoption sends a ping.
+func (l *link) sendPing() {
+	if l.control == nil {
+		return
+	}
+	// The peer tells a ping from its copy by the time.
+	now := max(l.transport.clock.Monotonic().Truncate(time.Microsecond), l.pings.sentAt+time.Microsecond)
+	l.pings.sentAt = now
 	if len(l.pings.pending) == maxPendingPings {
 		l.pings.pending = slices.Delete(l.pings.pending, 1, 2)
 	}
@@ -218,7 +225,7 @@ func (l *link) createPing(now time.Duration) frame {
 	if now < l.referenceUntil {
 		flags |= pingWantsWallClock
 	}
-	return frame{kind: kindPing, header: encodeFields(encodeDuration(now), flags)}
+	l.sendUrgent(frame{kind: kindPing, header: encodeFields(encodeDuration(now), flags)})
 }
 
 // handlePing answers with the time of arrival and the bytes received on each
@@ -237,7 +244,7 @@ func (l *link) handlePing(fields *wire.Reader, now time.Duration) {
 		wallClock = uint64(l.transport.clock.Wall().UnixMicro())
 	}
 	l.usedAt.Store(int64(now))
-	if len(l.pings.urgent) == maxUrgentFrames {
+	if len(l.pings.urgent) == maxUrgentFrames && l.findCopyWriter(lanePing) == nil {
 		return
 	}
 	header := encodeFields(sentAt, encodeDuration(now), wallClock)

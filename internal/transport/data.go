@@ -49,11 +49,14 @@ func (l *link) waitForData(open *connection, pieces [][]byte) [][]byte {
 			}
 		}
 		if delay == 0 {
-			l.ready[open.lane].Wait()
+			if !l.canTakeMessages(open) && !l.queues[open.lane].isEmpty() {
+				l.wakeWriter(open.lane)
+			}
+			open.ready.Wait()
 			continue
 		}
-		timer := l.runAfter(delay, l.ready[open.lane].Broadcast)
-		l.ready[open.lane].Wait()
+		timer := l.runAfter(delay, open.ready.Broadcast)
+		open.ready.Wait()
 		timer.Stop()
 	}
 	return nil
@@ -61,16 +64,27 @@ func (l *link) waitForData(open *connection, pieces [][]byte) [][]byte {
 
 // The methods below require l.mutex.
 
-// canTakeMessages reports whether open may start a message. A paced link uses
-// one video connection, because several would share the rate and slow every part.
+// canTakeMessages reports whether open may start a message.
 func (l *link) canTakeMessages(open *connection) bool {
-	switch {
-	case open.lane == laneBulk || l.countWriters(laneVideo) == 1:
-		return true
-	case l.isRateLimited():
-		return open == l.findVideoWriter(slices.All(l.connections))
+	return open.lane == laneBulk || open == l.selectVideoWriter()
+}
+
+// selectVideoWriter returns the connection for the next video message: the one
+// with the least data in flight, which avoids those that are slow or wait for a
+// retransmission. A paced link sends one message at a time, because several
+// would share the rate and slow every part, and uses the pool only under loss.
+func (l *link) selectVideoWriter() (selected *connection) {
+	usesPool := !l.isRateLimited() || l.scheduler.probeBytes == 0 && l.controller.IsLossy(l.pings.sentAt)
+	for _, open := range l.connections {
+		switch {
+		case open.lane != laneVideo || !open.dialed || open == l.scheduler.retiring && selected != nil:
+		case l.isRateLimited() && open.remainder != nil:
+			return open
+		case selected == nil || usesPool && open.flight.countUnacknowledged() < selected.flight.countUnacknowledged():
+			selected = open
+		}
 	}
-	return !l.scheduler.shrinking || open != l.findVideoWriter(slices.Backward(l.connections))
+	return selected
 }
 
 // computeBudget returns how many bytes open may write now. If none, delay is
@@ -85,7 +99,7 @@ func (l *link) computeBudget(open *connection, now time.Duration) (budget int, d
 		if budget = min(budget, int(l.controller.BulkWindow()-open.flight.countUnacknowledged())); budget <= 0 {
 			if !l.scheduler.bulkLimited {
 				l.scheduler.bulkLimited = true
-				l.requestPing()
+				l.sendPing()
 			}
 			return 0, 0
 		}
@@ -96,27 +110,30 @@ func (l *link) computeBudget(open *connection, now time.Duration) (budget int, d
 	if wait := l.scheduler.pacedUntil - now; wait > 0 {
 		return 0, wait
 	}
-	if open.lane == laneBulk && now-open.flight.writtenAt < bulkWaitLimit && l.isVideoWaiting() {
+	if open.lane == laneBulk && now-open.flight.writtenAt < bulkWaitLimit && (!l.queues[laneVideo].isEmpty() || l.hasRemainder(laneVideo)) {
 		return 0, pacingQuantum
 	}
 	return min(budget, max(int(l.controller.Rate()*pacingQuantum.Seconds()), minWriteBytes)), 0
 }
 
 func (l *link) isProbeDue(open *connection) bool {
-	return open.lane == laneVideo && l.scheduler.probeBytes > 0 && open.remainder == nil
+	return open.lane == laneVideo && l.scheduler.probeBytes > 0 && open.remainder == nil && l.canTakeMessages(open)
 }
 
-func (l *link) isVideoWaiting() bool {
-	return !l.queues[laneVideo].isEmpty() ||
-		slices.ContainsFunc(l.connections, func(open *connection) bool { return open.lane == laneVideo && open.remainder != nil })
+// hasRemainder reports whether a connection of dataLane is in the middle of a message.
+func (l *link) hasRemainder(dataLane lane) bool {
+	return slices.ContainsFunc(l.connections, func(open *connection) bool { return open.lane == dataLane && open.remainder != nil })
 }
 
 // takeData appends a probe that is due, or else up to budget bytes of the
 // current message and of further ones, and records them as written.
 func (l *link) takeData(open *connection, pieces [][]byte, budget int, now time.Duration) [][]byte {
-	size := 0
+	size, canTake := 0, l.canTakeMessages(open)
 	for size < budget {
 		if open.remainder == nil {
+			if !canTake {
+				break
+			}
 			prefix := l.startMessage(open, size, now)
 			if prefix == nil {
 				break
@@ -146,7 +163,7 @@ func (l *link) takeData(open *connection, pieces [][]byte, budget int, now time.
 		l.scheduler.writtenBytes += int64(size)
 		l.countSent(open.lane, size)
 	}
-	if !l.queues[open.lane].isEmpty() {
+	if !l.queues[open.lane].isEmpty() || l.scheduler.probeBytes > 0 {
 		l.wakeWriter(open.lane)
 	}
 	return pieces
@@ -158,7 +175,7 @@ func (l *link) appendProbe(pieces [][]byte, size int, now time.Duration) ([][]by
 	total, sentAt := l.scheduler.probeBytes, now.Truncate(time.Microsecond)
 	l.scheduler.probeBytes = 0
 	l.controller.StartProbe(sentAt, total)
-	l.runAfter(congestion.ProbePingDelay, l.requestPing)
+	l.runAfter(congestion.ProbePingDelay, l.sendPing)
 	next := total
 	if l.controller.IsLossy(now) {
 		next = min(total, firstProbeFrameBytes)
@@ -181,7 +198,7 @@ func (l *link) computeSendTime(size int) time.Duration {
 // open.remainder to its payload and returns the bytes before that, or nil.
 // batchBytes is what the current write holds so far.
 func (l *link) startMessage(open *connection, batchBytes int, now time.Duration) []byte {
-	for waiting := &l.queues[open.lane]; !waiting.isEmpty() && l.canTakeMessages(open) && !l.isProbeDue(open); {
+	for waiting := &l.queues[open.lane]; !waiting.isEmpty() && (open.lane != laneVideo || l.scheduler.probeBytes == 0); {
 		next := waiting.pop()
 		if sendTime := l.computeSendTime(next.size()); next.isExpired(now+sendTime) || open.lane == laneVideo && sendTime > maxVideoSendTime {
 			l.drop(&next, dropExpired)
@@ -192,7 +209,7 @@ func (l *link) startMessage(open *connection, batchBytes int, now time.Duration)
 			open.flight.messages = append(open.flight.messages, flightMessage{end, next.onDrop})
 		}
 		open.remainder = next.payload
-		open.batcher.messageCount++
+		l.batchers[open.lane].messageCount++
 		return next.appendPrefix(make([]byte, 0, len(next.header)+11))
 	}
 	return nil

@@ -213,7 +213,7 @@ func (t *Transport) admit(tcp *net.TCPConn, config *tls.Config) error {
 	stopAbort()
 	opened.id, opened.lane = greeting.connectionID, greeting.lane
 	if opened.lane >= laneVideo {
-		opened.socket.readBuffer = bufio.NewReaderSize(tcp, dataReadBufferBytes)
+		opened.socket.readBuffer = bufio.NewReaderSize(opened.socket.Conn, dataReadBufferBytes)
 	}
 	l := t.lockLink(peer)
 	defer l.mutex.Unlock()

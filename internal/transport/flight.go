@@ -3,6 +3,8 @@ package transport
 import (
 	"slices"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/transport/congestion"
 )
 
 // flight tracks the bytes of a control, video or bulk connection until the peer acknowledges them.
@@ -16,6 +18,15 @@ type flight struct {
 	advancedAt time.Duration
 	// writtenAt is the time of the last write.
 	writtenAt time.Duration
+	progress  congestion.Progress
+	// refreshedAt is the last successful refreshBBR.
+	refreshedAt time.Duration
+	// pacingRate is the last argument of limitPacingRate.
+	pacingRate float64
+	// packets are the kernel's counts when they were last read.
+	packets congestion.PacketCounts
+	// arrivalCount is the result of countArrivals at the last listenForPackets.
+	arrivalCount uint64
 }
 
 type write struct {

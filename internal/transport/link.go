@@ -30,7 +30,7 @@ type link struct {
 	sentBytes, receivedBytes atomic.Uint64
 
 	mutex sync.Mutex // guards the fields below
-	// ready[lane] wakes the writers of lane.
+	// ready[lane] wakes the writers of lane, except laneVideo.
 	ready            [laneCount]sync.Cond
 	closed           bool
 	incarnation      uint64
@@ -42,8 +42,11 @@ type link struct {
 	dials   [laneCount]dialState
 	// queues[laneDuplicate] and queues[lanePing] are unused.
 	queues   [laneCount]queue
+	batchers [laneCount]batcher
 	calls    map[uint64]*pendingCall
 	detector detector
+	// listenedAt is the last time that listenForPackets read the kernel's counts, and packetAt the last that they had risen.
+	listenedAt, packetAt time.Duration
 	// referenceUntil is the time until which the peer is a reference of the clock.
 	referenceUntil time.Duration
 	controller     congestion.Controller
@@ -85,19 +88,22 @@ func (l *link) enqueue(next item) {
 	if l.control == nil && l != l.transport.loopback {
 		l.startDial(laneControl, next.queuedAt)
 	}
-	if itemLane != laneControl && !l.detector.silent && l.countWriters(itemLane) == 0 {
+	if itemLane != laneControl && !l.detector.silent && l.countWriters(itemLane) == 0 && !l.controller.MayBeSaturated() {
 		l.startDial(itemLane, next.queuedAt)
 	}
 	l.wakeWriter(itemLane)
 }
 
-// wakeWriter wakes the writer that has been idle longest, which spreads video
-// over the pool, or all writers if some of them may not take a message.
+// wakeWriter wakes the writer that takes the next message of writerLane.
 func (l *link) wakeWriter(writerLane lane) {
-	if writerLane == laneControl || l.controller.Congested() || l.scheduler.shrinking {
+	switch {
+	case l.batchers[writerLane].isWaiting:
+	case writerLane != laneVideo:
 		l.ready[writerLane].Broadcast()
-	} else {
-		l.ready[writerLane].Signal()
+	default:
+		if open := l.selectVideoWriter(); open != nil {
+			open.ready.Signal()
+		}
 	}
 }
 
@@ -131,7 +137,10 @@ func (l *link) needsNewControl(now time.Duration) bool {
 
 // addConnection starts the goroutines of an authenticated connection.
 func (l *link) addConnection(opened *connection, now time.Duration) {
-	opened.establishedAt = now
+	opened.establishedAt, opened.ready = now, &l.ready[opened.lane]
+	if opened.lane == laneVideo {
+		opened.ready = sync.NewCond(&l.mutex)
+	}
 	opened.socket.onReceive = func() {
 		heardAt := int64(l.transport.clock.Monotonic())
 		opened.heardAt.Store(heardAt)
@@ -155,9 +164,9 @@ func (l *link) addConnection(opened *connection, now time.Duration) {
 
 func (l *link) adoptControl(adopted *connection, now time.Duration) {
 	l.control = adopted
-	l.pings.pending, l.pings.due = nil, true
+	l.pings.pending = nil
+	l.sendPing()
 	l.detector.postpone(now + l.estimateRoundTrip())
-	l.ready[laneControl].Broadcast()
 }
 
 // closeOlderConnections closes the connections that were established before cutoff.
@@ -178,7 +187,7 @@ func (l *link) closeConnection(closing *connection) {
 	l.transport.metrics.connections.Dec()
 	l.connections = slices.DeleteFunc(l.connections, func(open *connection) bool { return open == closing })
 	l.abandonFlight(closing)
-	l.ready[closing.lane].Broadcast()
+	closing.ready.Broadcast()
 	if closing.lane != laneControl {
 		return
 	}
@@ -218,7 +227,7 @@ func (l *link) handleDialFailure(err error, now time.Duration) {
 		l.transport.logger.Debug("dial failed", "peer", l.name, "error", err)
 	}
 	if l.control == nil {
-		l.detector.update(now, time.Duration(l.heardAt.Load()), 0)
+		l.detector.update(now, l.getHeardAt(), 0)
 		l.detector.silent = true
 		l.failCalls()
 	}
@@ -242,7 +251,7 @@ func (l *link) watch(now time.Duration) {
 		l.startDial(laneControl, now)
 	}
 	if l.detector.watch(now, responseTime) {
-		l.requestPing()
+		l.sendPing()
 	}
 }
 
@@ -253,7 +262,8 @@ func (l *link) getStatus() PeerStatus {
 		Congested: l.isRateLimited(), VideoBitsPerSecond: math.MaxInt64,
 		SentBytes: l.sentBytes.Load(), ReceivedBytes: l.receivedBytes.Load(),
 	}
-	if heardAt := time.Duration(l.heardAt.Load()); heardAt > 0 {
+	if heardAt := l.getHeardAt(); heardAt > 0 {
+		status.Stalled = heardAt-time.Duration(l.heardAt.Load()) > quietThreshold
 		status.LastHeard = l.transport.clock.ToClusterTime(heardAt)
 		status.Alive = !status.Silent && (l.control != nil || l.dials[laneControl].activeCount > 0)
 	}
@@ -261,6 +271,28 @@ func (l *link) getStatus() PeerStatus {
 		status.VideoBitsPerSecond = int64(8 * l.controller.Rate())
 	}
 	return status
+}
+
+// getHeardAt returns the time of the last sign of the peer's process.
+func (l *link) getHeardAt() time.Duration { return max(time.Duration(l.heardAt.Load()), l.packetAt) }
+
+// listenForPackets asks the kernel about a watched peer that has been quiet. Its
+// packets may be arriving behind a lost one, or waiting for a reader without CPU time.
+func (l *link) listenForPackets(now time.Duration) {
+	heardAt := time.Duration(l.heardAt.Load())
+	if !l.detector.isWatched(now) || now-heardAt < quietThreshold {
+		return
+	}
+	// The first count of a quiet period may include packets from before it.
+	hasBaseline := l.listenedAt > heardAt && now-l.listenedAt < quietThreshold
+	l.listenedAt = now
+	for _, open := range l.connections {
+		if count := countArrivals(open.socket.TCPConn); count > open.flight.arrivalCount {
+			if open.flight.arrivalCount = count; hasBaseline {
+				l.packetAt = now
+			}
+		}
+	}
 }
 
 // tick runs the link's timers.
@@ -271,7 +303,8 @@ func (l *link) tick(now time.Duration) {
 	}
 	wasSilent := l.detector.silent
 	l.detector.roundTrip = l.pings.smoothedRTT
-	l.detector.update(now, time.Duration(l.heardAt.Load()), l.pings.measureUnanswered(now))
+	l.listenForPackets(now)
+	l.detector.update(now, l.getHeardAt(), l.pings.measureUnanswered(now))
 	if l.detector.silent && !wasSilent {
 		l.transport.metrics.silences.Inc()
 	}

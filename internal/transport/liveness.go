@@ -8,6 +8,8 @@ const (
 	watchDuration = 3 * time.Second
 	// heartbeatInterval is the longest that a watched node leaves a link quiet.
 	heartbeatInterval = 100 * time.Millisecond
+	// quietThreshold is the gap after which a heartbeat is overdue.
+	quietThreshold = 130 * time.Millisecond
 	// minSilence and maxSilence bound the gap after which a watched peer is silent.
 	minSilence = 325 * time.Millisecond
 	maxSilence = 1200 * time.Millisecond

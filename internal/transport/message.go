@@ -58,6 +58,8 @@ type PeerStatus struct {
 	// Silent reports that the peer has had time to answer and has not. Alive
 	// and Silent are both false while the first connection is being established.
 	Silent bool
+	// Stalled reports that packets of the peer arrive but none can be read yet.
+	Stalled bool
 	// Incarnation is random for each start of the peer's process, and 0 if unknown.
 	Incarnation uint64
 	// Session increases whenever Control or Audio messages to or from the peer

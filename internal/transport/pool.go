@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -13,15 +12,17 @@ const (
 	pingLaneRoundTrip = 5 * time.Millisecond
 	pingLaneRate      = 250_000
 
-	maxVideoConnections = 8
+	maxVideoConnections = 48
 	// poolGrowthInterval is the least time between two additions to the pool.
 	poolGrowthInterval = 500 * time.Millisecond
 	// poolShrinkDelay is how long a connection stays after the last need for it.
 	poolShrinkDelay = 20 * time.Second
 	// maxVideoWait is the time in the queue that shows that all connections are busy.
 	maxVideoWait = 40 * time.Millisecond
-	// lossyConnectionRate is the video, in bytes per second, that a connection on a lossy path is sized for.
-	lossyConnectionRate = 500_000
+	// connectionWindow is the video in flight that one connection is sized for, on
+	// a lossy path or after a rise in delay. A packet that is lost twice holds up
+	// all of it, and a new connection reaches it in two round trips.
+	connectionWindow = 40_000
 )
 
 // The methods in this file require l.mutex.
@@ -37,19 +38,26 @@ func (l *link) closeWriters(matches func(*connection) bool) {
 
 // scheduleData opens and closes the link's other connections and starts probes.
 func (l *link) scheduleData(now time.Duration) {
-	l.detectCollapse(now)
+	if l.scheduler.countUnacknowledged() >= busyBytes || l.controller.IsPaused() || l.pings.measureUnanswered(now) > l.estimateRoundTrip()+tickInterval {
+		l.observePackets(now)
+	}
 	if l.detector.silent {
 		return
 	}
-	lossy, congested, canGrow := l.controller.IsLossy(now), l.controller.Congested(), !l.transport.isOverloaded(now)
-	l.requireWriter(laneBulk, !l.queues[laneBulk].isEmpty(), now)
-	l.requireWriter(lanePing, congested || l.controller.MinRTT() >= pingLaneRoundTrip && (canGrow && l.detector.hasLongGaps() || l.controller.MeasureVideoRate() >= pingLaneRate), now)
+	lossy, congested := l.controller.IsLossy(now), l.controller.Congested()
+	// A handshake takes several kilobytes, which audio needs more on a saturated path.
+	hasRoom := !l.controller.MayBeSaturated()
+	canGrow := hasRoom && !l.transport.isOverloaded(now)
+	l.requireWriter(laneBulk, hasRoom && !l.queues[laneBulk].isEmpty(), now)
+	l.requireWriter(laneVideo, hasRoom && (congested || !l.queues[laneVideo].isEmpty()), now)
+	l.requireWriter(lanePing, hasRoom && (congested || l.controller.MinRTT() >= pingLaneRoundTrip &&
+		(canGrow && l.detector.hasLongGaps() || l.controller.MeasureVideoRate() >= pingLaneRate)), now)
 	if lossy && !congested && !l.transport.testing.IsDisabled(SafeguardAudioDuplication) {
-		l.requireWriter(laneDuplicate, canGrow && now-l.pings.messageAt < time.Second && !l.controller.HasQueue(), now)
+		l.requireWriter(laneDuplicate, canGrow && now-l.pings.messageAt < time.Second, now)
 	} else {
 		l.closeWriters(func(open *connection) bool { return open.lane == laneDuplicate })
 	}
-	l.resizeVideoPool(lossy, now)
+	l.resizeVideoPool(lossy, canGrow, now)
 	l.wakeDataWriters()
 	if l.isRateLimited() {
 		l.scheduleProbe()
@@ -63,41 +71,41 @@ func (l *link) requireWriter(writerLane lane, required bool, now time.Duration) 
 	}
 }
 
-func (l *link) resizeVideoPool(lossy bool, now time.Duration) {
-	size, waiting := l.countWriters(laneVideo), &l.queues[laneVideo]
+func (l *link) resizeVideoPool(lossy, canGrow bool, now time.Duration) {
+	size := l.countWriters(laneVideo)
 	if size == 0 {
-		l.requireWriter(laneVideo, !waiting.isEmpty() || l.controller.Congested(), now)
 		return
 	}
-	required := 1
+	roundTrip := l.controller.GetRoundTrip()
+	required, forWindow := 1, int(math.Ceil(l.controller.MeasureVideoRate()*roundTrip.Seconds()/connectionWindow))
 	switch {
-	case l.controller.Congested() || l.transport.testing.IsDisabled(SafeguardVideoPool):
-	case waiting.measureWait(now) > maxVideoWait && l.controller.MinRTT() > time.Millisecond && !l.controller.HasQueue():
+	case l.transport.testing.IsDisabled(SafeguardVideoPool):
+	case !l.controller.Congested() && l.queues[laneVideo].measureWait(now) > maxVideoWait && l.controller.MinRTT() > time.Millisecond:
 		// On a long path, slow start limits each new connection for seconds.
-		required = size + 1 + int(l.controller.MinRTT()/(50*time.Millisecond))
-	case lossy && !l.controller.HasQueue():
-		required = int(math.Ceil(l.controller.MeasureVideoRate() / lossyConnectionRate))
+		required = max(size+1, min(size+1+int(roundTrip/(50*time.Millisecond)), forWindow))
+	case lossy:
+		required = forWindow
 	}
 	if required >= size {
 		l.scheduler.poolNeededAt = now
 	}
-	if size < min(required, maxVideoConnections) && now-l.scheduler.poolGrownAt > poolGrowthInterval && !l.transport.isOverloaded(now) {
+	if size < min(required, maxVideoConnections) && now-l.scheduler.poolGrownAt > poolGrowthInterval && canGrow {
 		l.scheduler.poolGrownAt = now
 		l.startDials(laneVideo, min(required, maxVideoConnections)-size, now)
 	}
-	if l.scheduler.shrinking = size > 1 && now-l.scheduler.poolNeededAt > poolShrinkDelay; l.scheduler.shrinking {
-		if newest := l.findVideoWriter(slices.Backward(l.connections)); newest.flight.countUnacknowledged() == 0 && newest.remainder == nil {
-			l.closeConnection(newest)
-		}
+	l.scheduler.retiring = nil
+	if size > 1 && now-l.scheduler.poolNeededAt > poolShrinkDelay {
+		l.retireNewestVideoWriter()
 	}
 }
 
-// findVideoWriter returns the first laneVideo connection in order that this node dialed.
-func (l *link) findVideoWriter(order iter.Seq2[int, *connection]) *connection {
-	for _, open := range order {
+func (l *link) retireNewestVideoWriter() {
+	for _, open := range slices.Backward(l.connections) {
 		if open.dialed && open.lane == laneVideo {
-			return open
+			if l.scheduler.retiring = open; open.flight.countUnacknowledged() == 0 && open.remainder == nil {
+				l.closeConnection(open)
+			}
+			return
 		}
 	}
-	return nil
 }

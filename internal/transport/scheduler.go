@@ -11,12 +11,10 @@ import (
 const (
 	// maxVideoBacklog is how much video may be queued on a congested link, as time at its rate.
 	maxVideoBacklog = 600 * time.Millisecond
-	// feedbackTimeout stops video and bulk when a pong is this much later than a round trip.
+	// feedbackTimeout stops video and bulk when a pong is this much later than two retransmissions make it.
 	feedbackTimeout = 400 * time.Millisecond
-	// A path can collapse only with collapseBytes in flight. Pings are late for
-	// that purpose after collapseTimeout more than a round trip.
-	collapseTimeout = 150 * time.Millisecond
-	collapseBytes   = 64 << 10
+	// bbrRefreshInterval is half of the time after which BBR measures the round trip again.
+	bbrRefreshInterval = 5 * time.Second
 	// stallTimeout closes a data connection that delivers nothing while pings are answered.
 	stallTimeout = 3 * time.Second
 )
@@ -40,9 +38,9 @@ type schedulerState struct {
 	probeBytes int
 	// poolGrownAt and poolNeededAt are the last addition to the pool and the last need for its size.
 	poolGrownAt, poolNeededAt time.Duration
-	// shrinking stops the newest video connection from taking messages. It
-	// closes once it has delivered those that it has.
-	shrinking bool
+	// retiring is the newest video connection while the pool is too large, or nil.
+	// It takes no messages, and closes once it has delivered those that it has.
+	retiring *connection
 }
 
 func (s *schedulerState) countUnacknowledged() int64 {
@@ -87,25 +85,33 @@ func (l *link) abandonFlight(closed *connection) {
 // applyFeedback completes feedback with the state of the data connections and acts on it.
 func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
 	feedback.DeliveredBytes = l.scheduler.deliveredBytes + l.pings.deliveredBytes
-	feedback.AudioLag = l.control.flight.measureLag(feedback.SentAt)
-	// The mean discounts a single connection that waits for a retransmission.
-	activeCount := 0
+	var video []congestion.Progress
 	for _, open := range slices.Clone(l.connections) {
 		lag := open.flight.measureLag(feedback.SentAt)
+		open.flight.progress.Observe(&feedback, lag, open.flight.advancedAt == now)
 		feedback.HasBulkBacklog = feedback.HasBulkBacklog || open.lane == laneBulk && lag > 0
 		if min(lag, feedback.SentAt-open.flight.advancedAt) > stallTimeout {
 			l.closeConnection(open)
-		} else if open.lane == laneVideo && (lag > 0 || open.flight.advancedAt == now) {
-			feedback.VideoLag += lag
-			feedback.VideoAdvanced = feedback.VideoAdvanced || open.flight.advancedAt == now
-			activeCount++
+		} else if open.lane == laneVideo && open.dialed {
+			video = append(video, open.flight.progress)
 		}
 	}
-	feedback.VideoLag /= time.Duration(max(activeCount, 1))
+	if l.control == nil {
+		return
+	}
+	feedback.SetProgress(l.control.flight.progress, video)
+	if l.scheduler.countUnacknowledged() < busyBytes {
+		l.observePackets(now)
+	}
 	l.controller.Update(now, feedback, l.scheduler.bulkLimited)
 	l.scheduler.bulkLimited = false
+	l.applyDecision(feedback.SentAt, now)
+}
+
+// applyDecision acts on what the controller has decided at now, from what had been written before cutoff.
+func (l *link) applyDecision(cutoff, now time.Duration) {
 	if l.controller.ShouldDiscard(now, l.scheduler.countUnacknowledged()) {
-		l.discardBacklog(feedback.SentAt)
+		l.discardBacklog(cutoff)
 	}
 	l.applyRate()
 }
@@ -119,7 +125,9 @@ func (l *link) applyRate() {
 	case !congested && l.scheduler.congested:
 		l.transport.logger.Info("link has recovered", "peer", l.name)
 	}
-	l.scheduler.congested = l.controller.Congested()
+	if l.scheduler.congested = l.controller.Congested(); !l.scheduler.congested {
+		l.scheduler.probeBytes = 0
+	}
 	if l.isRateLimited() {
 		l.closeWriters(func(open *connection) bool {
 			return open.lane == laneVideo && l.computeSendTime(len(open.remainder)) > maxVideoSendTime
@@ -142,26 +150,50 @@ func (l *link) discardBacklog(cutoff time.Duration) {
 	}
 }
 
-// detectCollapse covers a queue that overflows so much that pings are lost as
-// well. It must act before TCP retransmits the lost audio into the same queue.
-func (l *link) detectCollapse(now time.Duration) {
-	if l.scheduler.countUnacknowledged() < collapseBytes {
+// observePackets passes the kernel's counts to the controller. A busy link calls
+// it in every tick, and any other for each pong.
+func (l *link) observePackets(now time.Duration) {
+	if l.transport.proxy.scheme == "socks5" {
 		return
 	}
-	arePingsLate := l.pings.measureUnanswered(now) > l.controller.MinRTT()+collapseTimeout
-	if slices.ContainsFunc(l.connections, func(open *connection) bool {
-		return open.dialed && open.lane == laneVideo && isLosingMostPackets(open.socket.TCPConn, arePingsLate)
-	}) {
-		l.controller.Collapse(now)
-		l.discardBacklog(now)
-		l.applyRate()
+	var total congestion.PacketCounts
+	hasCounts := false
+	for _, open := range l.connections {
+		if !open.isWritable() {
+			continue
+		}
+		if open.lane != laneBulk && now-max(open.flight.refreshedAt, open.establishedAt) > bbrRefreshInterval && refreshBBR(open.socket.TCPConn) {
+			open.flight.refreshedAt = now
+		}
+		if counts, isValid := readPacketCounts(open.socket.TCPConn); isValid {
+			previous := open.flight.packets
+			// The kernel's 32-bit counters wrap.
+			total.Delivered += int64(int32(counts.Delivered - previous.Delivered))
+			total.Lost += int64(int32(counts.Lost - previous.Lost))
+			total.Sent += int64(int32(counts.Sent - previous.Sent))
+			total.Outstanding += counts.Outstanding
+			total.DeliveredBytes += counts.DeliveredBytes - previous.DeliveredBytes
+			open.flight.packets, hasCounts = counts, true
+		}
+	}
+	if hasCounts && l.controller.ObservePackets(now, total) {
+		l.applyDecision(now, now)
+	}
+	if rate := l.controller.AudioPacingRate(now); l.control != nil && rate != l.control.flight.pacingRate {
+		l.control.flight.pacingRate = rate
+		limitPacingRate(l.control.socket.TCPConn, rate)
 	}
 }
 
 func (l *link) wakeDataWriters() {
 	for _, open := range l.connections {
-		if open.lane >= laneVideo && (open.remainder != nil || !l.queues[open.lane].isEmpty()) {
-			l.ready[open.lane].Broadcast()
+		if open.remainder != nil {
+			open.ready.Broadcast()
+		}
+	}
+	for _, dataLane := range []lane{laneVideo, laneBulk} {
+		if !l.queues[dataLane].isEmpty() || l.scheduler.probeBytes > 0 {
+			l.wakeWriter(dataLane)
 		}
 	}
 }
@@ -186,7 +218,7 @@ func (l *link) scheduleProbe() {
 	l.runAfter(delay, func() {
 		if now := l.transport.clock.Monotonic(); l.countWriters(laneVideo) > 0 && !l.isFeedbackLate(now) {
 			l.scheduler.probeBytes = l.controller.SizeProbe(now, slot)
-			l.ready[laneVideo].Broadcast()
+			l.wakeWriter(laneVideo)
 		}
 	})
 }
@@ -201,5 +233,6 @@ func (l *link) runAfter(delay time.Duration, action func()) *time.Timer {
 }
 
 func (l *link) isFeedbackLate(now time.Duration) bool {
-	return l.pings.measureUnanswered(now) > l.estimateRoundTrip()+feedbackTimeout
+	return l.controller.IsPaused() && !l.transport.testing.IsDisabled(SafeguardRateControl) ||
+		l.pings.measureUnanswered(now) > l.estimateRoundTrip()*7/2+feedbackTimeout
 }

@@ -3,9 +3,12 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sobel-market/livedge/internal/transport/congestion"
 )
 
 // Options of Linux 6.15 and later. Older kernels refuse them and keep their defaults.
@@ -14,9 +17,13 @@ const (
 	optionMinRTOMicroseconds = 45
 )
 
+// maxUnsentBytes is what a socket takes beyond the data in flight. BBR paces, so
+// with less a writer would wait for the scheduler after every few packets.
+const maxUnsentBytes = 256 << 10
+
 // tuneSocket selects BBR, keeps unsent data in the link's queues where deadlines
 // apply, and shortens retransmission timeouts. It fails if BBR is unavailable.
-// Loopback loses nothing, so there it avoids the CPU cost of pacing and of small writes.
+// Loopback loses nothing, so there it avoids the CPU cost of pacing.
 func tuneSocket(tcp *net.TCPConn, isLoopback bool) error {
 	raw, err := tcp.SyscallConn()
 	if err != nil {
@@ -25,11 +32,10 @@ func tuneSocket(tcp *net.TCPConn, isLoopback bool) error {
 	var bbrErr error
 	err = raw.Control(func(descriptor uintptr) {
 		setOption := func(option, value int) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) }
+		setOption(unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		if isLoopback {
-			setOption(unix.TCP_NOTSENT_LOWAT, 128<<10)
 			return
 		}
-		setOption(unix.TCP_NOTSENT_LOWAT, 16<<10)
 		setOption(optionMaxRTOMilliseconds, 1000)
 		setOption(optionMinRTOMicroseconds, 50_000)
 		bbrErr = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
@@ -40,19 +46,39 @@ func tuneSocket(tcp *net.TCPConn, isLoopback bool) error {
 	return nil
 }
 
-// isLosingMostPackets reports whether the kernel has marked many of the packets
-// in flight as lost while others arrive. A timeout marks all of them, whatever
-// its cause, so it counts only if pings are late as well.
-func isLosingMostPackets(tcp *net.TCPConn, arePingsLate bool) (losing bool) {
-	const stateRecovery = 3 // TCP_CA_Recovery
+// readTCPInfo returns nil if tcp is closed.
+func readTCPInfo(tcp *net.TCPConn) (info *unix.TCPInfo) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-			losing = err == nil && (info.Ca_state == stateRecovery && info.Lost >= 20 && info.Sacked >= 2 && info.Lost >= 3*info.Sacked ||
-				arePingsLate && info.Lost >= 10 && info.Sacked > 0 && 3*info.Lost >= info.Unacked)
+			if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = result
+			}
 		})
 	}
-	return losing
+	return info
+}
+
+// readPacketCounts returns the kernel's counts for tcp since it was opened.
+func readPacketCounts(tcp *net.TCPConn) (counts congestion.PacketCounts, isValid bool) {
+	info := readTCPInfo(tcp)
+	if info == nil || info.Data_segs_out == 0 {
+		return counts, false
+	}
+	return congestion.PacketCounts{
+		Delivered:      int64(info.Delivered),
+		DeliveredBytes: int64(info.Bytes_acked + uint64(info.Sacked)*(info.Bytes_sent/uint64(info.Data_segs_out))),
+		// Lost and Retrans describe the packets in flight. A duplicate acknowledgement disproves a loss.
+		Lost: int64(info.Total_retrans) + int64(info.Lost) - int64(info.Retrans) - int64(info.Dsack_dups),
+		Sent: int64(info.Data_segs_out), Outstanding: int64(info.Unacked) - int64(info.Sacked),
+	}, true
+}
+
+// countArrivals returns a number that rises whenever new data arrives on tcp, in any order.
+func countArrivals(tcp *net.TCPConn) uint64 {
+	if info := readTCPInfo(tcp); info != nil {
+		return info.Bytes_received + uint64(info.Rcv_ooopack)
+	}
+	return 0
 }
 
 // restartBBR makes a BBR socket search for bandwidth exponentially again, as a
@@ -66,4 +92,27 @@ func restartBBR(tcp *net.TCPConn) {
 			}
 		})
 	}
+}
+
+// limitPacingRate limits tcp, retransmissions included, to bytesPerSecond, which may be infinite.
+func limitPacingRate(tcp *net.TCPConn, bytesPerSecond float64) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(bytesPerSecond, math.MaxInt32)))
+		})
+	}
+}
+
+// refreshBBR restarts BBR, which postpones its PROBE_RTT phase. That phase all but
+// stops a connection for 200 ms and a round trip every 10 s, to drain a queue
+// that a connection with live media does not have. A connection that repairs
+// a loss or that its window limits is left alone, and refreshBBR reports false.
+func refreshBBR(tcp *net.TCPConn) bool {
+	const stateOpen = 0 // TCP_CA_Open
+	info := readTCPInfo(tcp)
+	if info == nil || info.Ca_state != stateOpen || info.Unacked >= info.Snd_cwnd {
+		return false
+	}
+	restartBBR(tcp)
+	return true
 }

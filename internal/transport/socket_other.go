@@ -5,6 +5,8 @@ package transport
 import (
 	"errors"
 	"net"
+
+	"github.com/sobel-market/livedge/internal/transport/congestion"
 )
 
 func tuneSocket(_ *net.TCPConn, isLoopback bool) error {
@@ -14,6 +16,14 @@ func tuneSocket(_ *net.TCPConn, isLoopback bool) error {
 	return nil
 }
 
-func isLosingMostPackets(*net.TCPConn, bool) bool { return false }
+func readPacketCounts(*net.TCPConn) (counts congestion.PacketCounts, isValid bool) {
+	return counts, false
+}
 
 func restartBBR(*net.TCPConn) {}
+
+func countArrivals(*net.TCPConn) uint64 { return 0 }
+
+func limitPacingRate(*net.TCPConn, float64) {}
+
+func refreshBBR(*net.TCPConn) bool { return true }

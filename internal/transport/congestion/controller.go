@@ -1,21 +1,20 @@
 // Package congestion decides how much video and bulk data a link may carry. It
 // does no I/O: the caller passes in feedback and times. Rates are in bytes per second.
+//
+// A link becomes congested only when its path delivers less than it offers, and
+// then gets a rate below the delivered one. Delay, loss and pauses alone never
+// limit it. While it is congested it keeps the queue empty and probes for more.
 package congestion
 
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
 const (
 	// queueThreshold is the forward queueing delay that counts as a standing queue.
 	queueThreshold = 60 * time.Millisecond
-	// starvedThreshold is the queueing delay that is congestion even if no video falls behind.
-	starvedThreshold = 600 * time.Millisecond
-	// standingWindow is how long a queue must stand to be congestion by itself.
-	standingWindow = time.Second
 	// decreaseInterval is how long a decrease takes effect before the next is considered.
 	decreaseInterval = 300 * time.Millisecond
 	// discardThreshold is the backlog in flight, as time at the allowed rate, that is discarded.
@@ -26,10 +25,14 @@ const (
 	pacingGain = 1.15
 	// MinimumRate keeps calls and probes moving on a link that has room only for audio.
 	MinimumRate = 1000
-	// doubtDuration is how long a delay that was adopted without evidence stays in
-	// doubt, and doubtDemand the rate that a probe must confirm to end the doubt.
-	doubtDuration = 30 * time.Second
-	doubtDemand   = 500_000
+	// A link whose delay has risen by doubtThreshold while it had no video starts
+	// congested, until a probe confirms doubtDemand.
+	doubtThreshold = 120 * time.Millisecond
+	doubtDemand    = 500_000
+	// For overflowMemory after heavy loss, audio is paced at catchUpGain times its usual rate.
+	overflowMemory     = 1500 * time.Millisecond
+	catchUpGain        = 1.7
+	minAudioPacingRate = 30_000
 	// lossMemory is how long a path counts as lossy after the evidence.
 	lossMemory = 20 * time.Second
 
@@ -42,6 +45,7 @@ const (
 // uncongested link.
 type Controller struct {
 	history
+	packets   packetHistory
 	congested bool
 	// rate is the allowance for video and bulk while congested.
 	rate float64
@@ -51,10 +55,15 @@ type Controller struct {
 	// decreasedAt is the time of the last decrease, and decreasedDelay the forward delay then.
 	decreasedAt, decreasedDelay time.Duration
 	probe                       probe
-	trial                       trial
 	bulkWindow                  int64
-	// Until doubtUntil, a base delay above delayBeforeDoubt may include a queue.
-	doubtUntil, delayBeforeDoubt time.Duration
+	// pausedAt is when acknowledgements became overdue, or 0, and overflowedAt the last time of heavy loss.
+	pausedAt, overflowedAt time.Duration
+	// usualAudioRate is the audio rate before overflowedAt.
+	usualAudioRate float64
+	// rampedAt is the SentAt of the last ping at which detectRamp held, or 0.
+	rampedAt time.Duration
+	// videoOfferedAt is the time of the last call of PrepareForVideo.
+	videoOfferedAt time.Duration
 	// spikes has the SentAt of the last two pings that followed a retransmission.
 	spikes [2]time.Duration
 }
@@ -87,6 +96,38 @@ func (c *Controller) IsLossy(now time.Duration) bool {
 // HasQueue reports whether the last two pings were queued on their way.
 func (c *Controller) HasQueue() bool { return c.measureQueue(0) > queueThreshold }
 
+// MayBeSaturated reports early signs that the path has no room, so that further
+// connections and copies would do harm.
+func (c *Controller) MayBeSaturated() bool {
+	switch {
+	case c.packets.isLosingHeavily():
+		return true
+	case c.congested:
+		last := c.fromEnd(0)
+		return last.SentAt < c.decreasedAt || c.HasQueue() || last.AudioLag > backlogLimit+c.minRTT*5/4
+	}
+	return c.countTrickleIntervals() >= trickleIntervalCount-1
+}
+
+// IsPaused reports that video and bulk must wait for overdue acknowledgements.
+// TCP's window can be several times the data in flight, and if the path has lost
+// its capacity, the queue drops audio for as long as that is sent. A pause needs
+// no certainty: it ends with the acknowledgements and loses nothing.
+func (c *Controller) IsPaused() bool { return c.pausedAt != 0 }
+
+// AudioPacingRate returns the limit of the control connection at now, which is
+// infinite unless the path has recently dropped much. BBR would otherwise keep
+// the queue overflowing while it catches up, and each further loss costs a round trip.
+func (c *Controller) AudioPacingRate(now time.Duration) float64 {
+	if c.overflowedAt == 0 || now-c.overflowedAt > overflowMemory {
+		return math.Inf(1)
+	}
+	return max(catchUpGain*c.usualAudioRate, utilization*c.measureCapacity(backlogWindow), minAudioPacingRate)
+}
+
+// GetRoundTrip returns the lower of the last two round trips.
+func (c *Controller) GetRoundTrip() time.Duration { return c.findMinimum(0, getRoundTrip) }
+
 // MeasureVideoRate returns the rate at which video was written in the last second.
 func (c *Controller) MeasureVideoRate() float64 { return c.measureVideoRate(time.Second) }
 
@@ -97,8 +138,11 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	if len(c.samples) < minSamples {
 		return
 	}
-	if c.detectRepair() {
+	if c.detectRetransmission() && (!c.packets.hasCounts() || c.packets.isLossy()) {
 		c.spikes = [2]time.Duration{c.spikes[1], feedback.SentAt}
+	}
+	if c.detectRamp() {
+		c.rampedAt = feedback.SentAt
 	}
 	switch {
 	case c.measureQueue(0) > queueThreshold/2:
@@ -106,132 +150,81 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	case bulkLimited:
 		c.bulkWindow = min(c.BulkWindow()*3/2, maxBulkWindow)
 	}
-	if !c.congested {
-		c.watchForOnset(now, bulkLimited || feedback.HasBulkBacklog)
-	} else if feedback.SentAt > c.decreasedAt+decreaseInterval {
-		c.reactToQueue(now)
+	// Without anything to shed, probes would only add to the delay.
+	canShed := c.congested || bulkLimited || feedback.HasBulkBacklog || feedback.VideoLag > 0 || c.measureVideoRate(sampleWindow) > 0
+	if canShed && feedback.SentAt > c.decreasedAt+decreaseInterval {
+		if window, isSaturated := c.detectSaturation(); isSaturated {
+			c.decrease(now, c.measureCapacity(window))
+		} else if c.congested && c.isBuildingQueue(now) {
+			c.decrease(now, c.measureCapacity(backlogWindow+2*c.minRTT))
+		}
 	}
 	c.addProbePing(feedback)
 }
 
-// watchForOnset is Update for a link that is not congested.
-func (c *Controller) watchForOnset(now time.Duration, hasBulk bool) {
-	last := c.fromEnd(0)
-	// Without anything to shed, probes would only add to the delay.
-	canShed := hasBulk || last.VideoLag > 0 || c.measureVideoRate(sampleWindow) > 0
-	switch {
-	case !hasBulk && c.detectPathChange():
-		c.adoptDelay(now, last.SentAt-c.fromEnd(c.findStep()-1).SentAt)
-	case canShed && c.detectOnset():
-		c.decrease(now, c.measureDeliveredRate(c.measureQueueAge()))
-	case c.measureQueue(standingWindow) <= queueThreshold:
-	case hasBulk || c.MeasureVideoRate() > c.measureAudioRate():
-		// The link keeps up behind a standing delay. A decrease shows whether that is a queue.
-		c.decrease(now, c.measureDeliveredRate(standingWindow))
-	default:
-		c.adoptDelay(now, standingWindow)
+// ObservePackets applies the kernel's counts since the previous call. It covers
+// a queue that overflows so much that pings are lost as well, and reports whether
+// it has decreased the rate.
+func (c *Controller) ObservePackets(now time.Duration, counts PacketCounts) bool {
+	c.packets.add(now, counts)
+	audio, video := c.measureAudioRate(), min(c.measureVideoRate(sampleWindow), c.Rate())
+	if !c.packets.areAcknowledgementsOverdue(c.GetRoundTrip()) {
+		c.pausedAt = 0
+	} else if c.pausedAt == 0 {
+		c.pausedAt = now
 	}
+	if c.packets.isLosingHeavily() {
+		c.overflowedAt = now
+	} else if now-c.overflowedAt > overflowMemory {
+		c.usualAudioRate = audio
+	}
+	delivered, hasCollapsed := c.packets.detectCollapse(c.decreasedAt+c.minRTT, c.pausedAt, audio+video)
+	if hasCollapsed = hasCollapsed && video > MinimumRate; hasCollapsed {
+		c.decrease(now, delivered)
+	}
+	return hasCollapsed
 }
 
-// adoptDelay takes the delay of window as the path's own. Only a link that
-// carries video has evidence for that: to any other, a full queue looks the same.
-func (c *Controller) adoptDelay(now, window time.Duration) {
-	if c.measureVideoRate(sampleWindow) <= c.measureAudioRate() {
-		if now > c.doubtUntil {
-			c.delayBeforeDoubt = c.baseDelay
-		}
-		c.doubtUntil = now + doubtDuration
+// measureCapacity returns the rate at which the path has delivered for window.
+func (c *Controller) measureCapacity(window time.Duration) float64 {
+	if total, _ := c.packets.sum(window); c.packets.hasCounts() {
+		return total.getDeliveredRate()
 	}
-	c.rebase(window)
+	return c.measureDeliveredRate(window)
 }
 
-// PrepareForVideo is called before video is queued. If the link's delay has
+// PrepareForVideo is called before video is queued at now. If the link's delay has
 // risen while it had none, it starts slowly and probes, because a relay that
 // avoids a congested link often chooses another behind the same bottleneck.
 func (c *Controller) PrepareForVideo(now time.Duration) {
-	if now < c.doubtUntil && !c.congested && c.baseDelay > c.delayBeforeDoubt+queueThreshold {
-		c.congested, c.rate, c.decreasedAt, c.trial = true, MinimumRate, now, trial{}
-		c.demand, c.demandAudio, c.doubtUntil = doubtDemand, 1, 0
+	wasIdle := now-c.videoOfferedAt > sampleWindow
+	c.videoOfferedAt = now
+	if wasIdle && !c.congested && len(c.samples) >= minSamples && c.findMinimum(backlogWindow, Feedback.getForwardDelay) > c.floorDelay+doubtThreshold {
+		c.congested, c.rate, c.decreasedAt = true, MinimumRate, now
+		c.demand, c.demandAudio = doubtDemand, 1
 	}
 }
 
-// Collapse reports that the path drops most packets, pings included.
-func (c *Controller) Collapse(now time.Duration) {
-	if len(c.samples) >= minSamples {
-		c.decrease(now, 0)
-		c.trial.hasOverflowed = true
-	}
-}
-
-// reactToQueue decreases the rate of a congested link that still builds a queue.
-func (c *Controller) reactToQueue(now time.Duration) {
+// isBuildingQueue reports whether a congested link sends more than the path or TCP takes.
+func (c *Controller) isBuildingQueue(now time.Duration) bool {
 	const window = 200 * time.Millisecond
-	queue := c.measureQueue(window)
-	delay, sinceDecrease := queue+c.baseDelay, now-c.decreasedAt
-	if queue <= queueThreshold {
-		c.trial = trial{}
-	}
+	queue, sinceDecrease := c.measureQueue(window), now-c.decreasedAt
 	switch {
-	case c.isBacklogged():
-	case sinceDecrease > 2*time.Second && c.MeasureVideoRate() < c.rate && c.findMinimum(standingWindow, getVideoWait) > window:
-		// TCP takes less than the rate.
+	case sinceDecrease > 2*time.Second && c.MeasureVideoRate() < c.rate && c.findMinimum(time.Second, getVideoWait) > window:
+		return true
 	case queue <= queueThreshold, c.fromEnd(0).SentAt < c.probe.sentAt+c.probe.drainTime+window:
-		return
-	case c.trial.isActive && delay < c.decreasedDelay-queueThreshold/3 && sinceDecrease < standingWindow+c.minRTT:
-		// The queue is draining.
-		return
-	case c.trial.isActive && c.concludeTrial(delay):
-		return
-	}
-	c.decrease(now, c.measureDeliveredRate(500*time.Millisecond+2*c.minRTT))
-}
-
-// trial is a series of decreases in response to one rise in delay. It shows
-// whether that delay is a queue: the path's own does not fall with the rate.
-type trial struct {
-	isActive bool
-	// hasOverflowed is proof of a queue, so nothing is undone.
-	hasOverflowed bool
-	// rate is the allowance before the first decrease, videoRate its use, and delay the forward delay.
-	rate, videoRate  float64
-	startedAt, delay time.Duration
-}
-
-// concludeTrial takes delay for the path's own if it has outlasted a deep
-// decrease while nothing fell behind. If delay has not fallen at all, there was
-// no queue, and the decreases are undone.
-func (c *Controller) concludeTrial(delay time.Duration) bool {
-	const window = 300 * time.Millisecond
-	isDeep := c.rate <= max(c.trial.videoRate*0.6, MinimumRate)
-	isLevel := (delay - c.decreasedDelay).Abs() < queueThreshold/2
-	// A queue starts to drain only when the backlog behind it is gone.
-	wasEmpty := slices.ContainsFunc(c.samples, func(f Feedback) bool {
-		return f.SentAt > c.trial.startedAt && f.SentAt < c.fromEnd(0).SentAt-window && f.getLag() < queueThreshold/2
-	})
-	if !isDeep || !isLevel || !wasEmpty || c.findMinimum(window, Feedback.getLag) > queueThreshold/2 {
 		return false
 	}
-	// After a backlog that took long to clear, other links are likely to have one still.
-	switch age := c.fromEnd(0).SentAt - c.trial.startedAt; {
-	case !c.trial.hasOverflowed && age < standingWindow+2*c.fromEnd(0).RoundTrip && delay > c.trial.delay-queueThreshold/2:
-		c.rate, c.congested = c.trial.rate, !math.IsInf(c.trial.rate, 1)
-	case age < 2*sampleWindow && delay > c.trial.delay-queueThreshold:
-		return false
-	}
-	c.rebase(window)
-	c.trial = trial{}
-	return true
+	isDraining := queue+c.baseDelay < c.decreasedDelay-queueThreshold/3 && sinceDecrease < time.Second+c.minRTT
+	return !isDraining
 }
 
 // decrease sets the rate below delivered, less the audio.
 func (c *Controller) decrease(now time.Duration, delivered float64) {
 	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}
 	if !c.congested {
-		c.congested, c.rate, c.trial = true, math.Inf(1), trial{}
+		c.congested, c.rate = true, math.Inf(1)
 		c.demand, c.demandAudio = c.measureVideoRate(sampleWindow), max(c.measureAudioRate(), 1)
-	}
-	if !c.trial.isActive {
-		c.trial = trial{isActive: true, rate: c.rate, videoRate: c.measureVideoRate(sampleWindow), startedAt: now, delay: c.decreasedDelay}
 	}
 	c.rate = max(min(utilization*c.rate, utilization*delivered-c.measureAudioRate()), MinimumRate)
 }
@@ -240,6 +233,6 @@ func (c *Controller) decrease(now time.Duration, delivered float64) {
 // unacknowledgedBytes of video and bulk would compete with audio for so long
 // that their connections should be reset.
 func (c *Controller) ShouldDiscard(now time.Duration, unacknowledgedBytes int64) bool {
-	return c.congested && c.decreasedAt == now &&
-		float64(unacknowledgedBytes) > max(c.rate, c.measureAudioRate())*(discardThreshold+c.fromEnd(0).RoundTrip).Seconds()
+	return c.congested && c.decreasedAt == now && (c.IsPaused() && c.packets.isLosingHeavily() ||
+		float64(unacknowledgedBytes) > max(c.rate, c.measureAudioRate()/2)*(discardThreshold+c.minRTT).Seconds())
 }

@@ -1,101 +1,103 @@
 package congestion
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // The methods in this file interpret the history and change nothing.
 
-// detectRepair reports that data which was held up without a queue has arrived.
-// A retransmission takes a round trip, so below 20 ms it does no harm.
-func (c *Controller) detectRepair() bool {
+const (
+	// A path is saturated once data has trickled for trickleIntervalCount intervals and lags by trickleLag.
+	trickleIntervalCount = 3
+	trickleLag           = 250 * time.Millisecond
+	// A backlog stands if it has exceeded backlogLimit plus one retransmission for
+	// backlogWindow plus one round trip.
+	backlogLimit  = 250 * time.Millisecond
+	backlogWindow = 500 * time.Millisecond
+	// maxRoundTripAllowance limits the round trip in those sums, which a queue lengthens too.
+	maxRoundTripAllowance = 600 * time.Millisecond
+	// starvedThreshold is the queueing delay that is congestion even without a backlog.
+	starvedThreshold = 600 * time.Millisecond
+	// The delay ramps if its minimum rises by rampStep in each of rampPeriodCount
+	// periods of rampPeriod. A delay of fullQueue within rampMemory of that is a queue.
+	rampStep, rampPeriod, rampPeriodCount = 15 * time.Millisecond, 500 * time.Millisecond, 3
+	fullQueue, rampMemory                 = 140 * time.Millisecond, 5 * time.Second
+	// minHarmfulRoundTrip is the round trip below which a retransmission does no harm.
+	minHarmfulRoundTrip = 20 * time.Millisecond
+)
+
+// detectRetransmission reports that data was held up while pings passed it.
+func (c *Controller) detectRetransmission() bool {
 	last, previous := c.fromEnd(0), c.fromEnd(1)
-	recovered := previous.AudioLag - last.AudioLag
-	if !c.congested {
-		// On a congested link, probes and pacing move these two as well.
-		recovered = max(recovered, previous.getForwardDelay()-last.getForwardDelay(), previous.VideoLag-last.VideoLag)
-	} else if previous.getForwardDelay() > c.baseDelay+queueThreshold {
+	roundTrip := c.findMinimum(0, getRoundTrip)
+	limit := max(roundTrip/2, 30*time.Millisecond)
+	switch {
+	case roundTrip < minHarmfulRoundTrip:
 		return false
+	case c.congested:
+		// Probes and pacing move the other signals as well.
+		return previous.AudioLag-last.AudioLag > limit && previous.getForwardDelay() <= c.baseDelay+queueThreshold
+	case !last.videoAdvanced && last.VideoLag > min(limit, 100*time.Millisecond) && last.ReceivedAt-previous.ReceivedAt > minPongSpacing:
+		return true
 	}
-	return c.minRTT >= 20*time.Millisecond && recovered > max(c.minRTT/2, 30*time.Millisecond)
+	return max(previous.AudioLag-last.AudioLag, previous.VideoLag-last.VideoLag, previous.getForwardDelay()-last.getForwardDelay()) > limit
 }
 
-// isBacklogged reports a lag that retransmissions do not explain. Without a
-// queue it must last longer, because TCP's slow start looks the same.
-func (c *Controller) isBacklogged() bool {
-	limit := 150*time.Millisecond + c.minRTT*3/2
-	if c.measureQueue(0) < queueThreshold/2 {
-		return c.findMinimum(standingWindow+6*c.minRTT, Feedback.getLag) > limit
+// countTrickleIntervals returns for how many consecutive pongs data has trickled through a bottleneck.
+func (c *Controller) countTrickleIntervals() int {
+	if len(c.samples) == 0 || c.packets.hasCounts() && !c.packets.isLosingHeavily() {
+		return 0 // TCP's slow start or the peer's CPU is the limit, and audio is not affected.
 	}
-	return c.findMinimum(standingWindow, Feedback.getLag) > limit ||
-		c.findMinimum(0, Feedback.getLag) > 400*time.Millisecond+2*(c.fromEnd(0).RoundTrip+c.minRTT)
+	return min(c.fromEnd(0).trickleCount, len(c.samples)-1)
 }
 
-// measureQueueAge returns for how long the peer has received queued pings, up
-// to standingWindow. In that time it has received at the path's capacity.
-func (c *Controller) measureQueueAge() (age time.Duration) {
-	for _, past := range slices.Backward(c.samples) {
-		if past.getForwardDelay() < c.baseDelay+queueThreshold/2 {
-			break
-		}
-		age = c.fromEnd(0).ReceivedAt - past.ReceivedAt
-	}
-	if age == 0 {
-		return standingWindow
-	}
-	return min(age, standingWindow)
-}
-
-// findStep returns the number of pings since the delay rose in one step to a
-// level that it has kept, or 0. A queue fills gradually unless the overload is severe.
-func (c *Controller) findStep() int {
-	level := c.measureQueue(0)
-	for index := 1; index < len(c.samples) && level > queueThreshold; index++ {
-		if queue := c.fromEnd(index).getForwardDelay() - c.baseDelay; queue < level/4 {
-			return index
-		} else if queue < level*3/4 {
-			break
+// detectRamp reports a delay that keeps rising, as it does when a path delivers
+// slightly less than it is offered. A longer path raises it only once.
+func (c *Controller) detectRamp() bool {
+	var lowest [rampPeriodCount + 1]time.Duration
+	var isSampled [rampPeriodCount + 1]bool
+	for _, past := range c.samples {
+		period := int((c.fromEnd(0).SentAt - past.SentAt) / rampPeriod)
+		if period < len(lowest) && (!isSampled[period] || past.getForwardDelay() < lowest[period]) {
+			lowest[period], isSampled[period] = past.getForwardDelay(), true
 		}
 	}
-	return 0
-}
-
-// detectPathChange reports a step in delay after which video has been seen to keep up.
-func (c *Controller) detectPathChange() bool {
-	pingCount := c.findStep()
-	if pingCount < 3 {
-		return false
-	}
-	// Under loss, a link that keeps up lags by a retransmission or two.
-	lag := c.fromEnd(0).VideoLag
-	return lag < queueThreshold/2 || lag <= c.fromEnd(2).VideoLag+queueThreshold/3 && lag < 2*c.fromEnd(0).RoundTrip
-}
-
-// isTrickling reports that video keeps arriving at less than half of its rate.
-// While it waits for a retransmission, none arrives.
-func (c *Controller) isTrickling() bool {
-	for index := range 2 {
-		later, earlier := c.fromEnd(index), c.fromEnd(index+1)
-		if !later.VideoAdvanced || later.VideoLag-earlier.VideoLag < (later.SentAt-earlier.SentAt)/2 {
+	for period := range rampPeriodCount {
+		if !isSampled[period+1] || lowest[period] < lowest[period+1]+rampStep {
 			return false
 		}
 	}
-	return c.fromEnd(2).VideoLag > 0
+	return true
 }
 
-// detectOnset requires more than a rise in delay, which a longer path also
-// causes: video must fall behind, unless audio is already starved.
-func (c *Controller) detectOnset() bool {
-	last, previous := c.fromEnd(0), c.fromEnd(1)
-	lagLimit := 100*time.Millisecond + c.minRTT
-	if c.isTrickling() {
-		lagLimit = 2 * queueThreshold
-	} else if c.findStep() > 0 {
-		// The path may have become longer and lossy at once.
-		lagLimit = 100*time.Millisecond + c.findMinimum(0, getRoundTrip)*3/2
+// hasFullQueue reports a standing delay that has built up gradually. Where the
+// kernel can tell, the queue must overflow too: until then it delivers everything.
+func (c *Controller) hasFullQueue() bool {
+	return c.rampedAt != 0 && c.fromEnd(0).SentAt-c.rampedAt < rampMemory && (!c.packets.hasCounts() || c.packets.isLossy()) &&
+		c.findMinimum(backlogWindow, Feedback.getForwardDelay) > c.floorDelay+fullQueue
+}
+
+// detectSaturation reports whether the path delivers less than the link offers,
+// and returns the time over which that has been measured.
+func (c *Controller) detectSaturation() (window time.Duration, isSaturated bool) {
+	last := c.fromEnd(0)
+	if count := c.countTrickleIntervals(); count >= trickleIntervalCount && last.getBacklog() >= trickleLag {
+		// The first interval includes the time before the cap.
+		return last.ReceivedAt - c.fromEnd(count-1).ReceivedAt, true
 	}
-	fallingBehind := last.VideoLag > lagLimit && last.VideoLag > previous.VideoLag && previous.VideoLag > 0
-	return fallingBehind && c.measureQueue(c.minRTT/2) > queueThreshold ||
-		c.isBacklogged() || c.measureQueue(standingWindow/2) > starvedThreshold
+	roundTrip := min(max(c.GetRoundTrip(), c.findUpperRoundTrip()), maxRoundTripAllowance)
+	window, limit := backlogWindow+roundTrip, backlogLimit+roundTrip*5/4
+	if c.IsLossy(last.SentAt) && !c.packets.isLosingHeavily() {
+		limit += roundTrip * 5 / 4 // On a busy connection, some packet is nearly always lost twice.
+	}
+	switch {
+	case c.measureQueue(backlogWindow) > starvedThreshold:
+		return backlogWindow, true
+	case !c.congested && c.hasFullQueue():
+		return window, true
+	case c.packets.isLosingHeavily():
+		return backlogWindow, last.getBacklog() > limit
+	case c.packets.hasCounts():
+		// Slow start and further connections may yet clear the backlog.
+		window = min(2*backlogWindow+4*roundTrip, sampleWindow-backlogWindow)
+	}
+	return backlogWindow + roundTrip, c.findMinimum(window, Feedback.getBacklog) > limit
 }

@@ -17,19 +17,25 @@ type Feedback struct {
 	// AudioLag and VideoLag are how long before the ping the oldest byte that
 	// had not arrived was written. A longer path does not change them. A
 	// retransmission raises them briefly, and a shortage of capacity for good.
+	// VideoLag is the mean of the connections that have advanced since the
+	// previous ping, or of the backlogged ones if none has.
 	AudioLag, VideoLag time.Duration
 	// HasBulkBacklog reports that bulk written before the ping had not arrived with it.
 	HasBulkBacklog bool
-	// VideoAdvanced reports that some video had arrived since the previous ping.
-	VideoAdvanced bool
 	// VideoWait is how long the next video message had been queued at the sender.
 	VideoWait time.Duration
+
+	// videoAdvanced reports that some video had arrived since the previous ping.
+	videoAdvanced bool
+	// trickleCount is that of the control connection or of the median video connection, whichever is higher.
+	trickleCount int
 }
 
 // getForwardDelay includes the unknown offset between the two clocks.
 func (f Feedback) getForwardDelay() time.Duration { return f.ReceivedAt - f.SentAt }
 
-func (f Feedback) getLag() time.Duration { return max(f.AudioLag, f.VideoLag) }
+// getBacklog returns how far delivery is behind the messages that were offered to the link.
+func (f Feedback) getBacklog() time.Duration { return max(f.AudioLag, f.VideoLag+f.VideoWait) }
 
 func getRoundTrip(f Feedback) time.Duration { return f.RoundTrip }
 
@@ -41,41 +47,46 @@ const (
 	// A history keeps the samples of sampleWindow, and minSamples whatever their age.
 	sampleWindow = 3 * time.Second
 	minSamples   = 3
-	// baseDrift is the fraction of elapsed time by which the base delay rises
-	// unless a sample confirms it. It covers clock drift and small route changes.
-	baseDrift = 0.002
+	// floorDrift is the fraction of elapsed time by which floorDelay rises unless a sample confirms it.
+	floorDrift = 0.005
 )
 
 // history is the recent feedback of a link.
 type history struct {
 	samples []Feedback // oldest first
-	// baseDelay and minRTT are those of the path without queues. A windowed
-	// minimum would take a queue that stands for the window as part of the path.
+	// baseDelay and minRTT are the lowest forward delay and round trip of samples.
 	baseDelay, minRTT time.Duration
+	// floorDelay is baseDelay with a memory of tens of seconds.
+	floorDelay time.Duration
+	// baseFellAt is the SentAt of the last sample that lowered baseDelay by more than jitter does.
+	baseFellAt time.Duration
 }
 
 func (h *history) add(feedback Feedback) {
 	if len(h.samples) == 0 {
-		h.baseDelay, h.minRTT = feedback.getForwardDelay(), feedback.RoundTrip
+		h.floorDelay = feedback.getForwardDelay()
 	} else {
-		drift := time.Duration(baseDrift * float64(feedback.SentAt-h.fromEnd(0).SentAt))
-		h.baseDelay, h.minRTT = min(h.baseDelay+drift, feedback.getForwardDelay()), min(h.minRTT+2*drift, feedback.RoundTrip)
+		drift := time.Duration(floorDrift * float64(feedback.SentAt-h.fromEnd(0).SentAt))
+		h.floorDelay = min(h.floorDelay+drift, feedback.getForwardDelay())
 	}
 	for len(h.samples) >= minSamples && feedback.SentAt-h.samples[0].SentAt > sampleWindow {
 		h.samples = slices.Delete(h.samples, 0, 1)
 	}
+	if feedback.getForwardDelay() < h.baseDelay-3*time.Millisecond {
+		h.baseFellAt = feedback.SentAt
+	}
 	h.samples = append(h.samples, feedback)
-}
-
-// rebase takes the lowest delays of window as those of a new path.
-func (h *history) rebase(window time.Duration) {
-	h.baseDelay, h.minRTT = h.findMinimum(window, Feedback.getForwardDelay), h.findMinimum(window, getRoundTrip)
+	h.baseDelay, h.minRTT = feedback.getForwardDelay(), feedback.RoundTrip
+	for _, past := range h.samples {
+		h.baseDelay, h.minRTT = min(h.baseDelay, past.getForwardDelay()), min(h.minRTT, past.RoundTrip)
+	}
 }
 
 func (h *history) fromEnd(index int) Feedback { return h.samples[len(h.samples)-1-index] }
 
-// findMinimum returns the lowest value of the samples that span window and at
-// least two arrivals. That ignores pings that one retransmission held up together.
+// findMinimum returns the lowest value of the last samples that span window on
+// both clocks, and at least two arrivals. Pings that a retransmission or a pause
+// of the peer held up together therefore count as one.
 func (h *history) findMinimum(window time.Duration, valueOf func(Feedback) time.Duration) time.Duration {
 	if len(h.samples) < 2 {
 		return 0
@@ -83,11 +94,21 @@ func (h *history) findMinimum(window time.Duration, valueOf func(Feedback) time.
 	lowest := time.Duration(math.MaxInt64)
 	for index := range h.samples {
 		lowest = min(lowest, valueOf(h.fromEnd(index)))
-		if h.fromEnd(0).SentAt-h.fromEnd(index).SentAt >= window && h.fromEnd(0).ReceivedAt-h.fromEnd(index).ReceivedAt > 2*time.Millisecond {
+		if h.fromEnd(0).SentAt-h.fromEnd(index).SentAt >= window && h.fromEnd(0).ReceivedAt-h.fromEnd(index).ReceivedAt > max(window, 2*time.Millisecond) {
 			break
 		}
 	}
 	return lowest
+}
+
+// findUpperRoundTrip returns the upper quartile, which still describes a longer path that has just ended.
+func (h *history) findUpperRoundTrip() time.Duration {
+	roundTrips := make([]time.Duration, 0, 64)
+	for _, past := range h.samples {
+		roundTrips = append(roundTrips, past.RoundTrip)
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[len(roundTrips)*3/4]
 }
 
 // measureQueue returns the queueing delay that has lasted for window.

@@ -27,11 +27,13 @@ const (
 	assumedGain = 1.7
 	// maxYield is the fraction of its rate that a link gives up after one probe that measures less.
 	maxYield = 0.07
-	// A link probes in every slot while its rate is rising fast. Otherwise it
-	// uses one slot in idleProbeSlots, or in busyProbeSlots while video flows.
-	idleProbeSlots = 2
-	busyProbeSlots = 4
-	risingGain     = 1.3
+	// A link probes in one slot of commonSlotInterval, and in every slot while its
+	// probes build no queue and raise its rate by risingGain. A probe in a slot that
+	// other links skip would measure their share as well.
+	commonSlotInterval = 3
+	risingGain         = 1.3
+	// maxFirstGain is maxGain unless the previous probe built no queue either.
+	maxFirstGain = 2.5
 )
 
 // probe is a burst of padding. The time that it takes to drain gives the capacity.
@@ -48,6 +50,8 @@ type probe struct {
 	// drainTime is how long the bottleneck took for the probes of the slot, or 0 until known.
 	drainTime  time.Duration
 	isComplete bool
+	// maxCapacity limits what the probe may measure.
+	maxCapacity float64
 }
 
 // hasProbeBuiltNoQueue also checks the later pings, because TCP may pace a probe.
@@ -55,6 +59,11 @@ func (c *Controller) hasProbeBuiltNoQueue() bool {
 	return c.probe.drainTime > 0 && c.probe.drainTime < emptyDrainTime && !slices.ContainsFunc(c.samples, func(f Feedback) bool {
 		return f.SentAt > c.probe.sentAt && f.SentAt < c.probe.sentAt+probeDuration+2*c.minRTT && f.getForwardDelay() > c.probe.baseDelay+emptyDrainTime
 	})
+}
+
+// isRising reports whether the last probe has found far more room than the link uses.
+func (c *Controller) isRising() bool {
+	return c.hasProbeBuiltNoQueue() && c.rate+c.measureAudioRate() > risingGain*c.probe.startRate
 }
 
 // IsLimitedByTCP reports whether the last probe was slow although the path had room for it.
@@ -67,12 +76,14 @@ func (c *Controller) IsLimitedByTCP() bool {
 func (c *Controller) SizeProbe(now time.Duration, slot int64) int {
 	total := c.rate + c.measureAudioRate()
 	switch {
-	case !c.congested || c.HasQueue() || c.fromEnd(0).AudioLag > queueThreshold+2*c.minRTT:
+	case !c.congested || c.HasQueue() || max(c.fromEnd(0).AudioLag, c.fromEnd(0).VideoLag) > queueThreshold+2*c.minRTT:
+		return 0
+	case c.baseDelay > c.floorDelay+queueThreshold && now-max(c.decreasedAt, c.baseFellAt) < time.Second+c.minRTT:
+		// baseDelay may include a queue that is draining, which would make a probe look fast.
 		return 0
 	case c.probe.size > 0 && (!c.probe.isComplete || c.probe.sharedCapacity == 0) && now-c.probe.sentAt < probeTimeout:
 		return 0
-	case c.probe.size > 0 && total > risingGain*c.probe.startRate:
-	case slot%idleProbeSlots != 0 || slot%busyProbeSlots != 0 && c.MeasureVideoRate() > c.rate/2:
+	case slot%commonSlotInterval != 0 && !c.isRising():
 		return 0
 	}
 	duration := probeDuration
@@ -94,7 +105,11 @@ func (c *Controller) computeWeight() float64 {
 
 // StartProbe records that a probe of size bytes was written at sentAt.
 func (c *Controller) StartProbe(sentAt time.Duration, size int) {
-	c.probe = probe{sentAt: sentAt, size: size, baseDelay: c.findMinimum(sampleWindow, Feedback.getForwardDelay), startRate: c.rate + c.measureAudioRate()}
+	startRate, gain := c.rate+c.measureAudioRate(), maxFirstGain
+	if c.isRising() {
+		gain = maxGain
+	}
+	c.probe = probe{sentAt: sentAt, size: size, baseDelay: c.baseDelay, startRate: startRate, maxCapacity: gain * startRate}
 }
 
 // AddProbeResult records that the first receivedBytes of the probe that was
@@ -134,7 +149,7 @@ func (c *Controller) addProbePing(feedback Feedback) {
 
 func (c *Controller) applyProbe() {
 	audio := c.measureAudioRate()
-	c.rate = max(c.rate, utilization*min(c.probe.ownCapacity, c.probe.sharedCapacity, maxGain*c.probe.startRate)-audio)
+	c.rate = max(c.rate, utilization*min(c.probe.ownCapacity, c.probe.sharedCapacity, c.probe.maxCapacity)-audio)
 	// Demand falls with the audio as channels leave the link. The lowest rendition is about 8 times the audio.
 	if c.rate > 1.25*max(c.demand*min(audio/c.demandAudio, 1), 8*audio, c.MeasureVideoRate()) {
 		c.congested, c.probe = false, probe{}
