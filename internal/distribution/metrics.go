@@ -77,7 +77,8 @@ func (m *metrics) observeAge(track media.Track, age time.Duration) {
 }
 
 func (m *metrics) observeLinkDelay(track media.Track, delay time.Duration) {
-	selectObserver(track, m.audioLinkDelay, m.videoLinkDelay).Observe(delay.Seconds())
+	// An error of cluster time can make delay negative, and a sum that falls reads as a restart.
+	selectObserver(track, m.audioLinkDelay, m.videoLinkDelay).Observe(max(delay, 0).Seconds())
 }
 
 func selectObserver(track media.Track, audio, video prometheus.Observer) prometheus.Observer {
