@@ -106,7 +106,6 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		options:     options,
 		dialer:      httpconn.Dialer{DialContext: options.Dial, TLSConfig: options.TLSConfig},
 		channelPath: push.ChannelURL("", options.Channel, url.PathEscape(options.Token)),
-		origin:      time.Now(),
 		ladder:      ladder.New(options.InitialBandwidth),
 	}
 	viewer.spreadShare = rand.Float64()
@@ -121,7 +120,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 func (v *Viewer) Run(parent context.Context) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
-	v.stop = stop
+	v.stop, v.origin = stop, time.Now()
 	// The join runs on its own goroutine, so that this one keeps a minimal stack.
 	v.goroutines.Go(func() {
 		if err := v.join(ctx); err != nil {
@@ -172,6 +171,9 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	v.observePause(now, now-v.checkTime)
 	v.buffer.Pacer.KeepsReserve = v.ladder.IsConstrained(now) || v.lacksAllVideo()
 	v.buffer.Advance(now)
+	if v.buffer.HasStarted() {
+		v.ladder.StartPlayout()
+	}
 	v.releaseEvents(now)
 	next := now + idleTickInterval
 	switch {

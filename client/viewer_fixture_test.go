@@ -26,7 +26,8 @@ const (
 	mockPartsPerSegment = 5
 	// mockPipelineDelay runs from the capture of a part's start until an edge has it.
 	mockPipelineDelay = 450 * time.Millisecond
-	// mockEventInterval and mockMaxAudioBacklog are in parts.
+	// mockWindow, mockEventInterval and mockMaxAudioBacklog are in parts.
+	mockWindow          = 20
 	mockMaxAudioBacklog = 10
 	mockEventInterval   = 7
 )
@@ -124,9 +125,10 @@ func (s *mockShow) buildPart(track media.Track, index uint64) []byte {
 		// The bitrate of each keyframe interval varies by up to 20%.
 		size = size * int(80+index/s.keyframeInterval*23%41) / 100
 	}
-	data := make([]byte, size)
-	return fmp4.AppendFragment(nil, 1, 1, []media.Frame{{DecodeTime: timing.StartTicks, Duration: timing.DurationTicks, Keyframe: timing.Keyframe, Data: data}})
+	return fmp4.AppendFragment(make([]byte, 0, size+200), 1, 1, []media.Frame{{DecodeTime: timing.StartTicks, Duration: timing.DurationTicks, Keyframe: timing.Keyframe, Data: mockFrameData[:size]}})
 }
+
+var mockFrameData [128 << 10]byte
 
 var mockInit = sync.OnceValue(func() []byte {
 	data, _ := fmp4.EncodeInit(filler.SlateConfig())
@@ -214,7 +216,10 @@ func (e *mockEdge) buildSession() push.Session {
 	newest := e.show.buildEntry(e.findNewestIndex())
 	session := push.Session{
 		Edge: push.Edge{Site: e.name}, ServerTimeMicroseconds: time.Now().UnixMicro(),
-		Position: &push.Position{Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval},
+		Position: &push.Position{
+			Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, CaptureTimeMicroseconds: newest.CaptureTime.UnixMicro(),
+			KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval, KeyframeInterval: e.show.keyframeInterval,
+		},
 	}
 	for _, track := range newest.Tracks {
 		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: true})
@@ -251,9 +256,17 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 	if videoFrom > request.VideoFrom {
 		send(push.Gap{Track: video, From: request.VideoFrom, To: videoFrom, Cause: push.CauseKeyframe})
 	}
+	firstAudio := e.findNewestIndex() - mockMaxAudioBacklog
+	if request.MaxBacklog > 0 {
+		firstAudio = e.findNewestIndex() - uint64(request.MaxBacklog/mockPartDuration)
+	}
+	if index+mockWindow < e.findNewestIndex() && !e.isSilent.Load() {
+		send(push.Gap{Track: media.TrackIndex, From: index, To: e.findNewestIndex() - mockWindow, Cause: push.CauseExpired})
+		index = e.findNewestIndex() - mockWindow
+	}
 	for hasMoved := false; e.waitForPart(ctx, index, sendStatus); index++ {
 		hasAudio := index >= request.From && request.Tracks.Contains(media.TrackAudio)
-		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); hasAudio && index+mockMaxAudioBacklog < e.findNewestIndex() {
+		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); hasAudio && (index < firstAudio || index+mockMaxAudioBacklog < e.findNewestIndex()) {
 			send(entry, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseExpired})
 		} else if hasAudio {
 			send(entry, push.Part{Track: media.TrackAudio, Index: index, Data: e.show.buildPart(media.TrackAudio, index)})

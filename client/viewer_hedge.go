@@ -151,7 +151,7 @@ func (v *Viewer) isPoorlyServed() bool {
 // checkLiveness replaces streams that have timed out, and opens a hedge if one is due.
 // The serving edge's streams stay open beside it, since the fault may be on the last mile.
 func (v *Viewer) checkLiveness(now time.Duration) {
-	v.isInOutage = v.isInOutage && (v.buffer.IsEmpty() || v.buffer.IsWaiting() && v.buffer.HasStarted())
+	v.isInOutage = v.isInOutage && (v.buffer.IsEmpty() || v.buffer.IsWaiting())
 	if !v.isPoorlyServed() {
 		v.wellServedTime = now
 	}

@@ -26,7 +26,7 @@ const (
 	eventMemory = time.Minute
 	// maxUnlistedParts is how far before a playlist's first part a join's keyframe may be.
 	maxUnlistedParts = 8
-	// Playlists carry no server time, so a request for it follows two early ones
+	// Playlists carry no server time, so a request for it follows several early ones,
 	// and then every clockInterval playlists. It is not reported.
 	clockInterval                   = 60
 	clockRequest  ViewerRequestKind = "time"
@@ -242,7 +242,7 @@ func (r *hlsReader) requestParts() (gap ViewerGap) {
 		}
 		r.requestNextPart(false, part.CaptureTime)
 	}
-	if r.playlistCount++; r.stream.audio && (r.playlistCount == 2 || r.playlistCount%clockInterval == 5) {
+	if r.playlistCount++; r.stream.audio && (r.playlistCount%clockInterval == 2 || r.playlistCount < clockInterval/2 && r.playlistCount%5 == 0) {
 		r.pending = append(r.pending, hlsRequest{kind: clockRequest})
 		r.conn.QueueGet("/time")
 	}

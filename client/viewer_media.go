@@ -13,21 +13,23 @@ import (
 )
 
 const (
-	// nominalPartDuration converts between durations and index differences.
-	nominalPartDuration = 200 * time.Millisecond
 	// minLiveIdle is the wait before a part that shows that it is not part of a backlog.
 	minLiveIdle = 30 * time.Millisecond
 	// maxLiveParts is the most by which live video trails the audio, and
 	// joinAudioParts reaches from the newest part back to the highest playout target.
 	maxLiveParts   = 4
 	joinAudioParts = 5
-	// defaultKeyframeInterval, in parts, applies until two keyframes are known.
+	// defaultKeyframeInterval, in parts, applies until two keyframes are known, or a multiple
+	// of it if the last keyframe is older.
 	defaultKeyframeInterval = 10
 )
 
 // viewerPosition is how far the viewer has received each kind of item, from any stream.
 type viewerPosition struct {
 	nextEntry, nextAudio uint64
+	// The newest part at joinTime had joinIndex, and was captured at joinCaptured.
+	joinIndex              uint64
+	joinTime, joinCaptured time.Duration
 	// nextVideo continues videoTrack, which is noVideo before the first keyframe.
 	nextVideo  uint64
 	videoTrack Track
@@ -49,7 +51,11 @@ type viewerPosition struct {
 
 func (v *Viewer) setStartPosition(now time.Duration, position *push.Position) {
 	// Audio needs no keyframe, but it must reach back to the playout point.
-	v.keyframeIndex, v.nextVideo, v.keyframeInterval = position.KeyframeIndex, position.KeyframeIndex, defaultKeyframeInterval
+	v.keyframeIndex, v.nextVideo, v.keyframeInterval = position.KeyframeIndex, position.KeyframeIndex, position.KeyframeInterval
+	if v.keyframeInterval == 0 {
+		v.keyframeInterval = (position.Index-position.KeyframeIndex)/defaultKeyframeInterval*defaultKeyframeInterval + defaultKeyframeInterval
+	}
+	v.joinIndex, v.joinTime, v.joinCaptured = position.Index, now, v.clock.ToLocal(time.UnixMicro(position.CaptureTimeMicroseconds))
 	v.nextAudio = max(position.KeyframeIndex, max(position.Index, joinAudioParts)-joinAudioParts)
 	v.nextEntry, v.audioTime, v.audioResumeTime = v.nextAudio, now+2*v.clock.RoundTrip(), now
 	v.listedPosition = playlistPosition{position.Segment, position.PartInSegment}
@@ -142,7 +148,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	v.nextAudio, v.lastAudio, v.audioTime, v.audioAge = part.Index+1, part.timing, now, now-part.timing.Captured
 	if stream.isLive {
 		v.buffer.Pacer.ObserveArrival(now, v.audioAge)
-		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo
+		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo || v.isInOutage
 	}
 	v.ladder.ObserveAudio(part.byteCount, part.duration)
 	v.buffer.AddAudio(now, part.timing)
@@ -193,8 +199,12 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 		part.timing.Start, part.timing.End = part.timing.Start+offset, part.timing.End+offset
 		v.buffer.AddVideo(now, part.timing)
 	}
-	if playing, ok := v.buffer.FindPlayingIndex(); ok && part.Index < playing && part.idle < minLiveIdle {
-		v.observeBacklog(now, stream, time.Duration(v.nextAudio-part.Index)*nominalPartDuration, part.transfer)
+	playing, _, isPlaying := v.buffer.FindPlayhead(now)
+	if stream.lateCount++; !isPlaying || part.Index > playing {
+		stream.lateCount = 0
+	}
+	if isPlaying && part.Index < playing && part.idle < minLiveIdle {
+		v.observeBacklog(now, stream, time.Duration(v.nextAudio-part.Index)*ladder.PartDuration, part.transfer)
 	}
 	if !stream.closed {
 		v.ladder.ObserveTransfer(now, part.byteCount, part.duration)
@@ -212,7 +222,7 @@ func (v *Viewer) handleGap(stream *viewerStream, gap push.Gap) {
 	}
 	if gap.Track.IsVideo() && gap.Cause != push.CauseKeyframe {
 		stream.nextVideo = max(stream.nextVideo, gap.To)
-		v.buffer.IsLive = v.buffer.IsLive || gap.To >= v.nextAudio && v.audioAge > 0 && v.readClock()-v.audioResumeTime > 2*nominalPartDuration
+		v.buffer.IsLive = v.buffer.IsLive || gap.To >= v.nextAudio && v.audioAge > 0 && v.readClock()-v.audioResumeTime > 2*ladder.PartDuration
 	}
 	v.reportGap(ViewerGap{Track: gap.Track, From: gap.From, To: gap.To - 1, Cause: gap.Cause.String(), FromEdge: true})
 }

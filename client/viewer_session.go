@@ -161,6 +161,7 @@ func (v *Viewer) join(ctx context.Context) error {
 		v.dialSpare(ctx, strings.TrimSuffix(edgeURLs[0], "/"))
 	}
 	for attempt := 0; ; attempt++ {
+		requested := time.Now()
 		session, conn, err := v.requestAdmission(ctx, strings.TrimSuffix(edgeURLs[attempt%len(edgeURLs)], "/"))
 		if err == nil && session.Position != nil {
 			return v.start(ctx, session, conn)
@@ -169,7 +170,7 @@ func (v *Viewer) join(ctx context.Context) error {
 			errors.Is(err, ErrViewerUnknownChannel) && v.readClock() >= unknownChannelTimeout {
 			return err
 		}
-		delay := min(minJoinDelay<<min(attempt/len(edgeURLs), 8), maxJoinDelay)
+		delay := max(min(minJoinDelay<<min(attempt/len(edgeURLs), 8), maxJoinDelay)-time.Since(requested), minJoinDelay)
 		if status, ok := errors.AsType[*statusError](err); ok {
 			delay = max(delay, status.RetryAfter)
 		}

@@ -68,6 +68,8 @@ type viewerStream struct {
 	nextEntry, nextAudio, nextVideo uint64
 	// isLive is true once the stream has waited for a part, so its backlog has arrived.
 	isLive, hasVideoPart bool
+	// lateCount counts the latest video parts that arrived after they were due.
+	lateCount int
 	// skipCause explains the video that request leaves out.
 	skipCause string
 }

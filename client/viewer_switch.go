@@ -9,11 +9,8 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
-// A rendition starts at a keyframe: the next one, or the previous one, from which
-// the viewer decodes forward to the playhead. This file estimates which is sooner.
-
-// speedMargin allows for parts that are larger than the declared bitrate.
-const speedMargin = 0.88
+// outageBacklog is the audio that fills the buffer after an outage. Older audio would only delay it.
+const outageBacklog = 500 * time.Millisecond
 
 func (v *Viewer) observeKeyframe(index uint64) {
 	const maxInterval = 100
@@ -22,24 +19,26 @@ func (v *Viewer) observeKeyframe(index uint64) {
 	}
 }
 
-// findKeyframe predicts the last keyframe at or before index.
-func (v *Viewer) findKeyframe(index uint64) uint64 {
-	if index >= v.keyframeIndex {
-		return index - (index-v.keyframeIndex)%v.keyframeInterval
+// newPlanner returns the planner for the viewer's present position.
+func (v *Viewer) newPlanner(now time.Duration) ladder.Planner {
+	planner := ladder.Planner{
+		Keyframe: int64(v.keyframeIndex), KeyframeInterval: int64(v.keyframeInterval), Newest: int64(v.nextAudio) - 1, Next: int64(v.nextVideo),
+		HasStarted: v.buffer.HasStarted(), RoundTrip: v.clock.RoundTrip(),
 	}
-	distance := (v.keyframeIndex - index + v.keyframeInterval - 1) / v.keyframeInterval * v.keyframeInterval
-	return v.keyframeIndex - min(distance, v.keyframeIndex-media.FirstIndex(media.GenerationOf(v.keyframeIndex)))
-}
-
-// findPlayhead returns the index of the part that is playing, or that would without a stall.
-func (v *Viewer) findPlayhead(now time.Duration) uint64 {
-	if index, ok := v.buffer.FindPlayingIndex(); ok {
-		return index
+	var index uint64
+	var isPlaying bool
+	switch index, planner.Progress, isPlaying = v.buffer.FindPlayhead(now); {
+	case isPlaying:
+		planner.Playhead = int64(index)
+	case planner.HasStarted:
+		planner.Playhead = int64(v.nextAudio) + int64(max(0, now-v.lastAudio.Captured-ladder.MaxDelay)/ladder.PartDuration)
+	default:
+		// The join's audio may wait behind its video, so the clock predicts both indexes.
+		planner.Newest = int64(v.joinIndex) + int64((now-v.joinTime)/ladder.PartDuration)
+		oldest := math.Floor(float64(now-ladder.MaxTarget-v.joinCaptured) / float64(ladder.PartDuration))
+		planner.Playhead = min(int64(v.joinIndex)+int64(oldest), planner.Newest)
 	}
-	if !v.buffer.HasStarted() {
-		return max(v.keyframeIndex, max(v.nextAudio, joinAudioParts+1)-joinAudioParts-1)
-	}
-	return v.nextAudio + uint64(max(0, now-v.lastAudio.Captured-ladder.MaxDelay)/nominalPartDuration)
+	return planner
 }
 
 // measureSpeed returns the throughput as a multiple of track's bitrate.
@@ -47,38 +46,22 @@ func (v *Viewer) measureSpeed(track Track) float64 {
 	if v.ladder.Bandwidth() == 0 {
 		return math.Inf(1)
 	}
-	return speedMargin * float64(v.ladder.Bandwidth()) / float64(v.bitrates[track]+v.bitrates[media.TrackAudio])
-}
-
-// canDeliver reports whether the parts [from, until) of track arrive before the playhead reaches until.
-func (v *Viewer) canDeliver(track Track, from, until, playhead uint64) bool {
-	return until > playhead && float64(until-from)/v.measureSpeed(track) < float64(until-playhead)
-}
-
-// canCatchUp reports whether track, received from the index from on, reaches the
-// playhead before the playhead reaches the next keyframe.
-func (v *Viewer) canCatchUp(track Track, from, playhead uint64) bool {
-	return from > playhead || v.canDeliver(track, from, v.findKeyframe(playhead)+v.keyframeInterval, playhead)
+	return float64(v.ladder.Bandwidth()) / float64(v.bitrates[track]+v.bitrates[media.TrackAudio])
 }
 
 // abandonLateVideo closes stream if the next keyframe brings video sooner than
 // it does: after a step down, or when it has fallen behind the playhead.
 func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
-	selected, playhead := v.selectVideo(), v.findPlayhead(now)
-	next := max(stream.nextVideo, stream.request.VideoFrom)
+	selected, next := v.selectVideo(), max(stream.nextVideo, stream.request.VideoFrom)
 	switch {
-	case stream.closed || selected != noVideo && stream.video > selected:
+	case stream.closed || selected != noVideo && stream.video > selected && v.buffer.HasStarted():
 		return
 	case stream.video == selected:
-		if next >= playhead || !v.buffer.HasStarted() && next+2 >= playhead || v.canCatchUp(selected, next, playhead-1) {
+		if v.newPlanner(now).KeepsLateStream(int64(next), v.measureSpeed(selected), stream.lateCount) {
 			return
 		}
-	case selected != noVideo && stream.video == v.videoTrack && v.buffer.HasStarted() && next > playhead:
-		// It continues if its parts before the keyframe arrive in time, beside the first ones of its successor.
-		keyframe := v.findKeyframe(next-1) + v.keyframeInterval
-		overlap := uint64(float64(v.nextAudio-playhead) / v.measureSpeed(selected))
-		if v.canDeliver(stream.video, next, keyframe, playhead+1+overlap) ||
-			v.canDeliver(stream.video, next, keyframe, playhead+1) && !v.canDeliver(selected, v.findKeyframe(next), next+1, playhead+2) {
+	case selected != noVideo && stream.video == v.videoTrack:
+		if v.newPlanner(now).KeepsPredecessor(int64(next), v.measureSpeed(stream.video), v.measureSpeed(selected)) {
 			return
 		}
 	}
@@ -111,34 +94,28 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 	request := push.Request{Resume: true, From: v.nextAudio}
 	if tracks.audio {
 		request.Tracks = request.Tracks.With(media.TrackAudio)
+		if now-v.audioTime >= outageTimeout {
+			request.MaxBacklog = outageBacklog
+		}
 	}
 	track := tracks.video
 	if track == noVideo {
 		return request
 	}
-	request.Tracks, request.AlignToKeyframe = request.Tracks.With(track), true
-	playhead := v.findPlayhead(now)
-	needed := max(v.nextVideo, playhead+1)
-	isFed := v.findStream(func(stream *viewerStream) bool { return stream.video == v.videoTrack && v.videoTrack != noVideo }) != nil
-	previous := v.findKeyframe(needed)
+	transition := ladder.TransitionRestart
 	switch {
-	case track == v.videoTrack && v.nextVideo >= previous && v.canCatchUp(track, v.nextVideo, playhead):
-		request.VideoFrom, request.AlignToKeyframe = v.nextVideo, false
-		return request
-	case !v.buffer.HasStarted() && (v.videoTrack == noVideo && v.ladder.Bandwidth() == 0 || v.canCatchUp(track, v.keyframeIndex, playhead)):
-		request.VideoFrom = v.keyframeIndex
-	case isFed && track < v.videoTrack:
-		// A step up leaves the site time to subscribe to the rendition.
-		request.VideoFrom = max(needed, v.nextAudio+1)
-	case !isFed && v.buffer.HasStarted() && v.measureSpeed(track) < 1:
-		// With no capacity to catch up, video that starts near the playhead is late again at once.
-		request.VideoFrom = max(needed, max(v.nextAudio, 1)-1)
-	case !isFed && v.canCatchUp(track, previous, playhead+1): // One part's time passes before the first byte.
-		request.VideoFrom = previous
+	case track == v.videoTrack:
+		transition = ladder.TransitionSameTrack
+	case v.videoTrack == noVideo || v.findStream(func(stream *viewerStream) bool { return stream.video == v.videoTrack }) == nil:
+	case track < v.videoTrack:
+		transition = ladder.TransitionStepUp
 	default:
-		request.VideoFrom = needed
+		transition = ladder.TransitionStepDown
 	}
-	if next := v.nextReceived[track]; request.VideoFrom < next {
+	from, needsKeyframe := v.newPlanner(now).FindStart(transition, v.measureSpeed(track))
+	request.Tracks, request.AlignToKeyframe = request.Tracks.With(track), needsKeyframe
+	request.VideoFrom = uint64(max(from, int64(media.FirstIndex(media.GenerationOf(v.keyframeIndex)))))
+	if next := v.nextReceived[track]; request.VideoFrom < next && needsKeyframe {
 		// These parts arrived but were not decodable then, and are requested again.
 		v.reportGap(ViewerGap{Track: track, From: request.VideoFrom, To: next - 1, Cause: ViewerGapLadderStep})
 		v.nextReceived[track] = request.VideoFrom

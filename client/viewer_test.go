@@ -22,13 +22,14 @@ var protocolNames = map[client.Protocol]string{client.ProtocolPush: "push", clie
 
 // viewing is one viewer of a mockShow behind an emulated last mile, in virtual time.
 type viewing struct {
-	t        *testing.T
-	show     *mockShow
-	lastMile *emulator.LastMile
-	viewer   *client.Viewer
-	joined   time.Time
-	stop     context.CancelFunc
-	result   chan error
+	t                *testing.T
+	show             *mockShow
+	lastMile         *emulator.LastMile
+	viewer           *client.Viewer
+	initialBandwidth int
+	joined           time.Time
+	stop             context.CancelFunc
+	result           chan error
 
 	// The trace writes the remaining fields, which may be read after finish.
 	audio, video []client.ViewerPlayed
@@ -66,7 +67,7 @@ func testProtocols(t *testing.T, test func(*testing.T, *viewing), protocols ...c
 func (v *viewing) createViewer(protocol client.Protocol) {
 	var err error
 	v.viewer, err = client.NewViewer(client.ViewerOptions{
-		EdgeURLs: []string{"http://a"}, Channel: "show", Protocol: protocol, Dial: v.lastMile.Wrap(v.show.dial),
+		EdgeURLs: []string{"http://a"}, Channel: "show", Protocol: protocol, Dial: v.lastMile.Wrap(v.show.dial), InitialBandwidth: v.initialBandwidth,
 		Trace: client.ViewerTrace{
 			OnPlayed: func(played client.ViewerPlayed) {
 				if played.Track == media.TrackAudio {

@@ -1,8 +1,8 @@
-// Package ladder makes a viewer's two decisions: which rendition to request,
-// and how far behind capture to play.
+// Package ladder makes a viewer's decisions: which rendition to request, from
+// which part on, and how far behind capture to play.
 //
 // It has no I/O and no clock: each method takes the time since an arbitrary
-// origin. player/src/ladder.ts and player/src/pacer.ts are the same state
+// origin. player/src/{ladder,planner,pacer}.ts are the same state
 // machines for browsers, and both languages pass the vectors in testdata.
 package ladder
 
@@ -41,11 +41,15 @@ const (
 	minDwell      = 2 * time.Second
 	maxDwell      = 32 * time.Second
 	failureWindow = 8 * time.Second
-	// Each switch after joinDuration costs switchCost of a credit that grows with
+	// A join ends when playout starts, or after joinDuration. Within joinStepUpDuration
+	// it steps up to a rendition that its backlog shows to fit with joinHeadroom.
+	joinDuration       = 1500 * time.Millisecond
+	joinStepUpDuration = 800 * time.Millisecond
+	joinHeadroom       = 1.25
+	// Each switch after the join costs switchCost of a credit that grows with
 	// time up to maxCredit. A step up on a constrained link needs that credit,
 	// and safeHeadroom unless the credit also covers the step back.
-	joinDuration = 1500 * time.Millisecond
-	switchCost   = 18 * time.Second
+	switchCost   = 16 * time.Second
 	safeHeadroom = 1.35
 	maxCredit    = time.Minute
 
@@ -75,6 +79,7 @@ type Ladder struct {
 	current    int
 	throughput throughputWindow
 
+	hasPlayed bool
 	// lastVideo is the last rendition other than AudioOnly.
 	lastVideo int
 	// slowSince is when the current transfer first looked too slow, or never.
@@ -155,7 +160,7 @@ func (l *Ladder) ObserveTransfer(now time.Duration, byteCount int, duration time
 	}
 	l.slowSince = never
 	l.throughput.add(computeRate(byteCount, duration))
-	if l.throughput.count < fastSampleCount {
+	if l.correctJoin(now) || l.throughput.count < fastSampleCount {
 		return
 	}
 	fast, slow := l.throughput.estimate(fastSampleCount), l.throughput.estimate(slowSampleCount)
@@ -164,7 +169,7 @@ func (l *Ladder) ObserveTransfer(now time.Duration, byteCount int, duration time
 		l.constrainedTime = now
 	}
 	bitrate := float64(l.renditions[l.current].Bitrate)
-	if now-l.joinTime < joinDuration && l.current < l.Lowest() {
+	if l.isJoining(now) && l.current < l.Lowest() {
 		bitrate *= upHeadroom // A step down is free before playout starts.
 	}
 	if l.throughput.isBelow(bitrate) {
@@ -187,6 +192,27 @@ func (l *Ladder) ObserveTransfer(now time.Duration, byteCount int, duration time
 	}
 }
 
+// StartPlayout ends the join. From then on, a switch is visible and costs credit.
+func (l *Ladder) StartPlayout() { l.hasPlayed = true }
+
+func (l *Ladder) isJoining(now time.Duration) bool {
+	return !l.hasPlayed && now-l.joinTime < joinDuration
+}
+
+// correctJoin steps up, once, if the join's backlog shows that the first estimate was too low.
+func (l *Ladder) correctJoin(now time.Duration) bool {
+	if l.hasPlayed || now-l.joinTime >= joinStepUpDuration || l.lastStepUp != never || l.throughput.count < 2 {
+		return false
+	}
+	selected := l.selectRendition(l.throughput.estimate(fastSampleCount), joinHeadroom)
+	if selected == AudioOnly || selected >= l.current {
+		return false
+	}
+	l.lastStepUp = now
+	l.switchTo(now, selected)
+	return true
+}
+
 // ObserveBacklog records that video trails audio by lag, and that byteCount bytes
 // of the latest transfer arrived in duration. It reports whether the ladder stepped down.
 func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration time.Duration) bool {
@@ -197,7 +223,7 @@ func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration 
 	isLowest, minRate := l.current >= l.Lowest(), slowRatio*bitrate
 	if isLowest {
 		minRate = lowestSlowRatio * bitrate
-	} else if now-l.joinTime < joinDuration {
+	} else if l.isJoining(now) {
 		minRate = bitrate
 	}
 	switch {
@@ -284,7 +310,7 @@ func (l *Ladder) switchTo(now time.Duration, rendition int) {
 	if rendition == AudioOnly || rendition == l.lastVideo {
 		return
 	}
-	if l.lastVideo = rendition; now-l.joinTime >= joinDuration {
+	if l.lastVideo = rendition; !l.isJoining(now) {
 		l.creditTime = min(max(l.creditTime, now-maxCredit), now) + switchCost
 	}
 }

@@ -12,14 +12,14 @@ const (
 	// newer audio. It is below the 2 s limit on the age of played audio.
 	MaxDelay = 1800 * time.Millisecond
 
-	// maxTarget leaves room for the rate controller's error within a 1.5 s budget.
-	maxTarget = 1380 * time.Millisecond
+	// MaxTarget leaves room for the rate controller's error within a 1.5 s budget.
+	MaxTarget = 1380 * time.Millisecond
 	// arrivalMargin is the buffer that is left when the slowest recent part arrives.
 	arrivalMargin = 100 * time.Millisecond
-	// rerouteMargin covers, with the slower playback of overdue audio, the extra
-	// round trip of an origin handover. It applies as
-	// far as the delay stays under 1 s.
-	rerouteMargin    = 260 * time.Millisecond
+	// rerouteMargin covers, with the slower playback of overdue audio, the extra round
+	// trip of an origin handover. That seldom meets a slow arrival, so it is added to
+	// the fastest one. It applies as far as the delay stays under 1 s.
+	rerouteMargin    = 300 * time.Millisecond
 	maxRerouteTarget = 930 * time.Millisecond
 	// The target covers the arrivals in bucketCount periods of bucketDuration, except
 	// the worst period: one late part costs less than a high delay for all of them.
@@ -64,9 +64,9 @@ func (p *Pacer) ObserveArrival(now, age time.Duration) {
 		highest = worst
 	}
 	// A wide range predicts arrivals beyond it. A path that is always slower than
-	// maxTarget is played late instead of with constant stalls.
-	target := min(highest+arrivalMargin+(highest-lowest)/4, maxTarget)
-	target = max(target, min(highest+rerouteMargin, maxRerouteTarget))
+	// MaxTarget is played late instead of with constant stalls.
+	target := min(highest+arrivalMargin+(highest-lowest)/4, MaxTarget)
+	target = max(target, min(lowest+rerouteMargin, maxRerouteTarget))
 	recentLowest := min(current.lowest, p.buckets[min(1, p.usedCount-1)].lowest)
 	p.minTarget = max(target, recentLowest+arrivalMargin, p.minDelay).Truncate(time.Millisecond)
 }
@@ -74,7 +74,7 @@ func (p *Pacer) ObserveArrival(now, age time.Duration) {
 // Target returns the delay from capture at which to play.
 func (p *Pacer) Target() time.Duration {
 	if p.KeepsReserve {
-		return max(p.MinTarget(), maxTarget)
+		return max(p.MinTarget(), MaxTarget)
 	}
 	return p.MinTarget()
 }

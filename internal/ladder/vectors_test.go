@@ -1,7 +1,9 @@
 package ladder
 
 import (
+	"cmp"
 	"encoding/json"
+	"math"
 	"os"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 type vector[Step any] struct {
 	Name             string
 	InitialBandwidth int `json:"initial_bandwidth"`
+	Position         Planner
 	Steps            []Step
 }
 
@@ -57,6 +60,8 @@ func TestLadderVectors(t *testing.T) {
 					ladder.ObserveAudio(step.Bytes, duration)
 				case "backlog":
 					result = ladder.ObserveBacklog(now, step.Lag*time.Millisecond, step.Bytes, duration)
+				case "start_playout":
+					ladder.StartPlayout()
 				case "start_probe":
 					result = ladder.StartProbe(now)
 				case "probe":
@@ -91,6 +96,37 @@ func TestPacerVectors(t *testing.T) {
 				require.Equal(t, step.Rate, pacer.UpdateRate(step.Delay*time.Millisecond), "rate in step %d", index)
 			}
 			require.Equal(t, step.Target*time.Millisecond, pacer.Target(), "target after step %d", index)
+		}
+	})
+}
+
+// plannerStep calls FindStart if Do is a Transition. A Speed of 0 is unknown.
+type plannerStep struct {
+	Do             string
+	Next, From     int64
+	Speed          float64
+	SuccessorSpeed float64 `json:"successor_speed"`
+	LateCount      int     `json:"late_count"`
+	Result         bool
+}
+
+func TestPlannerVectors(t *testing.T) {
+	runVectors(t, "testdata/planner.json", func(t *testing.T, vector vector[plannerStep]) {
+		planner := vector.Position
+		planner.RoundTrip *= time.Millisecond
+		for index, step := range vector.Steps {
+			var from int64
+			var result bool
+			switch speed := cmp.Or(step.Speed, math.Inf(1)); step.Do {
+			case "late":
+				result = planner.KeepsLateStream(step.Next, speed, step.LateCount)
+			case "predecessor":
+				result = planner.KeepsPredecessor(step.Next, speed, step.SuccessorSpeed)
+			default:
+				from, result = planner.FindStart(Transition(step.Do), speed)
+			}
+			require.Equal(t, step.From, from, "start in step %d", index)
+			require.Equal(t, step.Result, result, "result of step %d", index)
 		}
 	})
 }

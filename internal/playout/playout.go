@@ -2,7 +2,7 @@
 //
 // Audio is the master clock, and video is shown where its timestamps meet that
 // clock. The buffer needs no timer: each call first works out what has played
-// since the previous call. All times are durations since the caller's origin.
+// since the previous call. All times are durations since the viewer asked to join.
 package playout
 
 import (
@@ -19,8 +19,11 @@ import (
 const Hold = -2
 
 const (
-	// joinTimeout is how long the first audio waits for video.
-	joinTimeout = 1400 * time.Millisecond
+	// The first audio waits for video until joinDeadline, but for at least minJoinWait.
+	joinDeadline = 1900 * time.Millisecond
+	minJoinWait  = 300 * time.Millisecond
+	// minJoinVideo ahead of the start position covers the transfer of the next part.
+	minJoinVideo = 180 * time.Millisecond
 	// Audio older than ladder.MaxDelay is the head of a backlog, and is skipped, unless
 	// it keeps arriving that late for steadyDuration with no pause of maxSteadyPause.
 	steadyDuration = 1500 * time.Millisecond
@@ -75,7 +78,7 @@ type Output interface {
 type Buffer struct {
 	Pacer ladder.Pacer
 	// IsLive is set by the caller once the join's backlog has arrived and Pacer has
-	// a sample. The first audio waits for that, for at most joinTimeout.
+	// a sample. The first audio waits for that, at most until joinDeadline.
 	IsLive bool
 
 	output       Output
@@ -123,12 +126,12 @@ func (b *Buffer) FindCaptureTime(now time.Duration) time.Duration {
 	return b.clock - b.delay + time.Duration(float64(now-b.clock)*b.rate)
 }
 
-// FindPlayingIndex returns the index of the audio part at the clock's position.
-func (b *Buffer) FindPlayingIndex() (index uint64, ok bool) {
+// FindPlayhead returns the index of the audio part that is playing, and the share of it that has played by now.
+func (b *Buffer) FindPlayhead(now time.Duration) (index uint64, progress float64, isPlaying bool) {
 	if !b.playing {
-		return 0, false
+		return 0, 0, false
 	}
-	return b.audio[0].Index, true
+	return b.audio[0].Index, float64(b.FindCaptureTime(now)-b.audio[0].Captured) / float64(ladder.PartDuration), true
 }
 
 // RestartJoin drops the video of a join that has not started to play, and waits for other video.
@@ -156,7 +159,7 @@ func (b *Buffer) AddVideo(now time.Duration, part Part) {
 		if b.video[position].Track < part.Track && b.started {
 			return
 		}
-		if playing, ok := b.FindPlayingIndex(); ok && playing >= part.Index {
+		if b.playing && b.audio[0].Index >= part.Index {
 			// The part is already on screen in another rendition.
 			b.video = b.video[:position+1]
 			if b.video[position].Index == part.Index {
@@ -240,11 +243,13 @@ func (b *Buffer) tryStart(now time.Duration) {
 		return
 	}
 	first, position := b.findPosition(now)
-	if now-b.waitingSince < joinTimeout {
+	if now < max(joinDeadline, b.waitingSince+minJoinWait) {
 		for ; len(b.video) > 0 && b.audio[first].Index < b.video[0].Index && first+1 < len(b.audio); first++ {
 			position = b.audio[first+1].Start
 		}
-		if !b.IsLive || now-b.audio[first].Captured < b.Pacer.MinTarget() {
+		// With a reserve the target is known, and a slow link would take long to deliver its backlog.
+		hasVideo := len(b.video) > 0 && b.video[len(b.video)-1].End-position >= minJoinVideo && b.audio[first].Index >= b.video[0].Index
+		if !b.IsLive && (!b.Pacer.KeepsReserve || !hasVideo) || now-b.audio[first].Captured < b.Pacer.MinTarget() {
 			return
 		}
 	}

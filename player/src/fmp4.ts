@@ -1,4 +1,4 @@
-// Reads the timing of fMP4 data, and writes filler video (ISO/IEC 14496-12).
+// Reads the timing of fMP4 data, and writes filler and preroll video (ISO/IEC 14496-12).
 import { type Bytes, VIDEO_TIMESCALE } from "./protocol.js";
 
 /** An initialization section and its RFC 6381 codec. */
@@ -40,12 +40,20 @@ export function readTimescale(init: Bytes): number {
   return read();
 }
 
-/** Returns the timing of a part. Throws RangeError if it is malformed. */
-export function readTiming(part: Bytes, timescale: number): Timing {
+/** One frame. Times are in ticks. */
+interface Sample {
+  duration: number;
+  flags: number;
+  offset: number;
+  data: Bytes;
+}
+
+/** Returns the decode time of a part in ticks, and its samples. Throws RangeError if it is malformed. */
+export function readSamples(part: Bytes): { start: number; samples: Sample[] } {
   const readHeader = openBox(part, "moof", "traf", "tfhd");
   const headerFlags = readHeader();
   for (const isPresent of [true, headerFlags & 1, headerFlags & 1, headerFlags & 2]) readHeader(isPresent);
-  const [defaultDuration, _size, defaultFlags] = [
+  const [defaultDuration, defaultSize, defaultFlags] = [
     readHeader(headerFlags & 8),
     readHeader(headerFlags & 0x10),
     readHeader(headerFlags & 0x20),
@@ -56,22 +64,26 @@ export function readTiming(part: Bytes, timescale: number): Timing {
 
   const readRun = openBox(part, "moof", "traf", "trun");
   const [flags, sampleCount] = [readRun(), readRun()];
-  readRun(flags & 1);
-  let firstFlags = readRun(flags & 4, defaultFlags);
-  let [end, firstOffset] = [start, 0];
-  for (let sample = 0; sample < Math.min(sampleCount, part.length); sample++) {
-    end += readRun(flags & 0x100, defaultDuration);
-    readRun(flags & 0x200);
-    const sampleFlags = readRun(flags & 0x400, firstFlags);
-    const offset = readRun(flags & 0x800) | 0;
-    if (sample === 0) [firstFlags, firstOffset] = [sampleFlags, offset];
-  }
+  let position = readRun(flags & 1);
+  const firstFlags = readRun(flags & 4, defaultFlags);
+  const samples = Array.from({ length: Math.min(sampleCount, part.length) }, (_, index) => {
+    const [duration, size] = [readRun(flags & 0x100, defaultDuration), readRun(flags & 0x200, defaultSize)];
+    const [sampleFlags, offset] = [readRun(flags & 0x400, index === 0 ? firstFlags : defaultFlags), readRun(flags & 0x800) | 0];
+    position += size;
+    return { duration, flags: sampleFlags, offset, data: part.subarray(position - size, position) };
+  });
+  return { start, samples };
+}
+
+/** Returns the timing of a part. Throws RangeError if it is malformed. */
+export function readTiming(part: Bytes, timescale: number): Timing {
+  const { start, samples } = readSamples(part);
   const toTime = (ticks: number) => (ticks * 1000) / timescale;
   return {
     start: toTime(start),
-    end: toTime(end),
-    offset: toTime(firstOffset),
-    keyframe: (firstFlags & SAMPLE_IS_NOT_SYNC) === 0,
+    end: toTime(samples.reduce((end, { duration }) => end + duration, start)),
+    offset: toTime(samples[0]?.offset ?? 0),
+    keyframe: ((samples[0]?.flags ?? 0) & SAMPLE_IS_NOT_SYNC) === 0,
   };
 }
 
@@ -90,6 +102,45 @@ function encodeBox(type: string, ...items: (number | Bytes)[]): Bytes {
     offset += typeof item === "number" ? 4 : item.length;
   }
   return box;
+}
+
+/** Returns a fragment with one track, whose decode time is start ticks. */
+function encodeFragment(start: number, samples: Sample[]): Bytes {
+  const table = samples.flatMap(({ duration, data, flags, offset }) => [duration, data.length, flags, offset]);
+  const encodeHeader = (dataOffset: number) =>
+    encodeBox(
+      "moof",
+      encodeBox("mfhd", 0, 1),
+      encodeBox(
+        "traf",
+        encodeBox("tfhd", 0x020000, 1),
+        encodeBox("tfdt", 1 << 24, Math.floor(start / 2 ** 32), start % 2 ** 32),
+        encodeBox("trun", (1 << 24) | 0xf01, samples.length, dataOffset, ...table),
+      ),
+    );
+  const [header, body] = [encodeHeader(encodeHeader(0).length + 8), encodeBox("mdat", ...samples.map(({ data }) => data))];
+  const fragment = new Uint8Array(header.length + body.length);
+  fragment.set(header);
+  fragment.set(body, header.length);
+  return fragment;
+}
+
+/** The duration of a preroll frame, in ticks. The last is longer, since Chromium drops a frame within 1 ms of its predecessor. */
+const PREROLL_FRAME_DURATION = 2;
+const LAST_PREROLL_FRAME_DURATION = 180;
+
+/** Returns one fragment with the frames of the video parts, shortened so that they last for duration ms and end where next starts. */
+export function encodePreroll(parts: Bytes[], next: Bytes): { data: Bytes; duration: number } {
+  const frames = parts.flatMap((part) => readSamples(part).samples);
+  const keyframeOffset = frames[0]?.offset ?? 0;
+  const samples = frames.map((frame, index) => ({
+    ...frame,
+    duration: index === frames.length - 1 ? LAST_PREROLL_FRAME_DURATION : PREROLL_FRAME_DURATION,
+    // B-frames keep their order of display.
+    offset: keyframeOffset + Math.round((frame.offset - keyframeOffset) / frame.duration) * PREROLL_FRAME_DURATION,
+  }));
+  const ticks = samples.reduce((sum, { duration }) => sum + duration, 0);
+  return { data: encodeFragment(readSamples(next).start - ticks, samples), duration: (ticks * 1000) / VIDEO_TIMESCALE };
 }
 
 /** The filler is the 64x36 slate of internal/media/filler: a keyframe and skip frames. */
@@ -114,21 +165,11 @@ export function encodeFiller(start: number, end: number): Bytes {
   const toTicks = (time: number) => Math.round((time * VIDEO_TIMESCALE) / 1000);
   const frames = FILLER_FRAMES.slice(0, Math.ceil((end - start) / 33.4));
   const findFrameTime = (index: number) => toTicks(start + ((end - start) * index) / frames.length);
-  const samples = frames.flatMap((frame, index) => [
-    findFrameTime(index + 1) - findFrameTime(index),
-    frame.length,
-    index === 0 ? 0 : SAMPLE_IS_NOT_SYNC,
-  ]);
-  const encodeHeader = (dataOffset: number) =>
-    encodeBox(
-      "moof",
-      encodeBox("mfhd", 0, 1),
-      encodeBox(
-        "traf",
-        encodeBox("tfhd", 0x020000, 1),
-        encodeBox("tfdt", 1 << 24, Math.floor(toTicks(start) / 2 ** 32), toTicks(start) % 2 ** 32),
-        encodeBox("trun", 0x701, frames.length, dataOffset, ...samples),
-      ),
-    );
-  return new Uint8Array([...encodeHeader(encodeHeader(0).length + 8), ...encodeBox("mdat", ...frames)]);
+  const samples = frames.map((data, index) => ({
+    duration: findFrameTime(index + 1) - findFrameTime(index),
+    flags: index === 0 ? 0 : SAMPLE_IS_NOT_SYNC,
+    offset: 0,
+    data,
+  }));
+  return encodeFragment(toTicks(start), samples);
 }

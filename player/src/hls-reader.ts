@@ -93,6 +93,10 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     sink.onListed(last);
     sink.onState({ degraded: response.headers.get("Livedge-State") === "degraded" });
     if (!video) events.forEach(sink.onEvent);
+    // Filler is independent too, so a run of independent parts says nothing.
+    for (const [position, { index, independent }] of parts.entries()) {
+      if (video && independent && parts[position - 1]?.independent === false) sink.onKeyframe(index);
+    }
     if (next < first.index) {
       // Only a join asks for a keyframe this old, and the session named it.
       const isJoin = needsKeyframe && next + MAX_UNLISTED_PARTS >= first.index;

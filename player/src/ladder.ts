@@ -19,7 +19,9 @@ const MIN_DWELL = 2000;
 const MAX_DWELL = 32_000;
 const FAILURE_WINDOW = 8000;
 const JOIN_DURATION = 1500;
-const SWITCH_COST = 18_000;
+const JOIN_STEP_UP_DURATION = 800;
+const JOIN_HEADROOM = 1.25;
+const SWITCH_COST = 16_000;
 const SAFE_HEADROOM = 1.35;
 const MAX_CREDIT = 60_000;
 const PROBE_RATIO = 0.9;
@@ -66,6 +68,7 @@ export class Ladder {
   #slowSince: number | undefined;
   #constrainedTime = -Infinity;
   #joinTime = 0;
+  #hasPlayed = false;
   #creditTime = 0;
   #probeInterval = MIN_PROBE_INTERVAL;
   #nextProbe = 0;
@@ -109,11 +112,11 @@ export class Ladder {
     if (this.rendition === AUDIO_ONLY) return;
     this.#slowSince = undefined;
     this.#samples = [computeRate(transfer), ...this.#samples.slice(0, SLOW_SAMPLE_COUNT - 1)];
-    if (this.#samples.length < FAST_SAMPLE_COUNT) return;
+    if (this.#correctJoin(now) || this.#samples.length < FAST_SAMPLE_COUNT) return;
     const [fast, slow] = [this.#estimateRate(FAST_SAMPLE_COUNT), this.#estimateRate(SLOW_SAMPLE_COUNT)];
     const spareRate = CONSTRAINT_RATIO * Math.max(...this.#renditions.map(({ bitrate }) => bitrate));
     if (Math.max(fast, slow) < spareRate) this.#constrainedTime = now;
-    const joinHeadroom = now - this.#joinTime < JOIN_DURATION && this.rendition < this.lowest ? UP_HEADROOM : 1;
+    const joinHeadroom = this.#isJoining(now) && this.rendition < this.lowest ? UP_HEADROOM : 1;
     if (Math.max(...this.#samples.slice(0, FAST_SAMPLE_COUNT)) < joinHeadroom * this.#getBitrate(this.rendition)) {
       if (this.rendition < this.lowest || slow < SLOW_RATIO * this.#getBitrate(this.rendition)) this.#stepDown(now, fast);
       return;
@@ -129,6 +132,11 @@ export class Ladder {
     }
   }
 
+  /** Ends the join. From then on, a switch is visible and costs credit. */
+  startPlayout(): void {
+    this.#hasPlayed = true;
+  }
+
   /** Records that video trails audio by lag, and the progress of the latest transfer. Returns true after a step down. */
   observeBacklog(now: number, lag: number, transfer: Transfer): boolean {
     if (this.rendition === AUDIO_ONLY) return false;
@@ -138,7 +146,7 @@ export class Ladder {
       this.#stepDown(now, this.#estimateRate(FAST_SAMPLE_COUNT));
       return true;
     }
-    const minRatio = isLowest ? LOWEST_SLOW_RATIO : now - this.#joinTime < JOIN_DURATION ? 1 : SLOW_RATIO;
+    const minRatio = isLowest ? LOWEST_SLOW_RATIO : this.#isJoining(now) ? 1 : SLOW_RATIO;
     const isSlow = transfer.duration >= MIN_BACKLOG_DURATION && rate < minRatio * bitrate;
     this.#slowSince = isSlow ? (this.#slowSince ?? now) : undefined;
     if (!isSlow || (rate >= COLLAPSE_RATIO * bitrate && now - (this.#slowSince ?? now) < CONFIRMATION_TIME)) return false;
@@ -175,6 +183,20 @@ export class Ladder {
     }
   }
 
+  #isJoining(now: number): boolean {
+    return !this.#hasPlayed && now - this.#joinTime < JOIN_DURATION;
+  }
+
+  /** Steps up, once, if the join's backlog shows that the first estimate was too low. */
+  #correctJoin(now: number): boolean {
+    if (this.#hasPlayed || now - this.#joinTime >= JOIN_STEP_UP_DURATION || this.#lastStepUp > -Infinity) return false;
+    const selected = this.#selectRendition(this.#estimateRate(FAST_SAMPLE_COUNT), JOIN_HEADROOM);
+    if (this.#samples.length < 2 || selected === AUDIO_ONLY || selected >= this.rendition) return false;
+    this.#lastStepUp = now;
+    this.#switchTo(now, selected);
+    return true;
+  }
+
   #stepDown(now: number, bandwidth: number): void {
     let selected = AUDIO_ONLY;
     for (let index = this.rendition + 1; index < this.#renditions.length; index++) {
@@ -202,7 +224,7 @@ export class Ladder {
     [this.rendition, this.#lastSwitch] = [rendition, now];
     if (rendition === AUDIO_ONLY || rendition === this.#lastVideo) return;
     this.#lastVideo = rendition;
-    if (now - this.#joinTime < JOIN_DURATION) return;
+    if (this.#isJoining(now)) return;
     this.#creditTime = Math.min(Math.max(this.#creditTime, now - MAX_CREDIT), now) + SWITCH_COST;
   }
 

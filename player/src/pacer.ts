@@ -5,9 +5,9 @@ export const DEFAULT_MIN_DELAY = 720;
 /** The delay above which a player skips to its target, if it has newer audio. */
 export const MAX_DELAY = 1800;
 
-const MAX_TARGET = 1380;
+export const MAX_TARGET = 1380;
 const ARRIVAL_MARGIN = 100;
-const REROUTE_MARGIN = 260;
+const REROUTE_MARGIN = 300;
 const MAX_REROUTE_TARGET = 930;
 const BUCKET_DURATION = 2000;
 const BUCKET_COUNT = 8;
@@ -39,7 +39,7 @@ export class Pacer {
     const [worst, highest = worst] = this.#buckets.map(({ highest }) => highest).sort((first, second) => second - first);
     if (highest === undefined) return this.minDelay;
     const target = Math.min(highest + ARRIVAL_MARGIN + (highest - Math.min(...lows)) / 4, MAX_TARGET);
-    const rerouteTarget = Math.min(highest + REROUTE_MARGIN, MAX_REROUTE_TARGET);
+    const rerouteTarget = Math.min(Math.min(...lows) + REROUTE_MARGIN, MAX_REROUTE_TARGET);
     return Math.floor(Math.max(target, rerouteTarget, Math.min(...lows.slice(0, 2)) + ARRIVAL_MARGIN, this.minDelay));
   }
 

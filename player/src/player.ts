@@ -2,8 +2,8 @@
 import { ClusterClock } from "./clock.js";
 import { DEFAULT_MIN_DELAY } from "./pacer.js";
 import { isSupported, Playout } from "./playout.js";
-import { type Session, type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
-import { addJitter, type ChannelSource, joinChannel, sleep } from "./session.js";
+import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
+import { addJitter, type ChannelSource, joinChannel, type LiveSession, sleep } from "./session.js";
 import { StatusError } from "./stream.js";
 import { type Protocol, Viewer } from "./viewer.js";
 
@@ -162,7 +162,7 @@ export class Player {
         this.#state = reason;
       });
       source.signal.throwIfAborted();
-      const reason = await this.#playSession(source, session);
+      const reason = await this.#playSession(source, session, joinTime);
       if (reason instanceof StatusError && reason.status === 401) throw reason;
       isReconnect = !(reason instanceof StatusError);
       // The end of a show plays out first.
@@ -175,7 +175,7 @@ export class Player {
   }
 
   /** Resolves with the reason for which the session cannot go on. */
-  #playSession(source: ChannelSource, session: Session): Promise<unknown> {
+  #playSession(source: ChannelSource, session: LiveSession, joinTime: number): Promise<unknown> {
     return new Promise((resolve) => {
       const onEnd = (reason: unknown) => {
         viewer.close();
@@ -185,6 +185,7 @@ export class Player {
         element: this.#element,
         clock: this.#clock,
         minDelay: this.#options.minDelay ?? DEFAULT_MIN_DELAY,
+        joinTime,
         audioCodec: session.tracks?.find(({ name }) => name === "audio")?.codec,
         hasVideo: session.tracks?.some(({ name }) => name.startsWith("v")) ?? false,
         onError: onEnd,

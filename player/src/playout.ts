@@ -1,24 +1,24 @@
 // Plays parts on a media element. Audio is the master clock and is never re-timed.
-// Missing video is replaced by filler on the same timeline, so it cannot stop the audio.
 import type { ClusterClock } from "./clock.js";
-import { encodeFiller, FILLER_INIT, type Init, MAX_FILLER_DURATION, type Timing } from "./fmp4.js";
+import { FILLER_INIT, type Init, type Timing } from "./fmp4.js";
 import { MAX_DELAY, Pacer } from "./pacer.js";
 import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
 import { TrackBuffer } from "./track-buffer.js";
+import { BACK_BUFFER, FILLER_LEAD, TOLERANCE, VIDEO_GRACE, VideoQueue } from "./video-queue.js";
 
 /** What the browser buffers between a SourceBuffer and its output, in ms. */
 const RENDER_LEAD = 110;
-/** How far filler reaches ahead of the playhead. */
-const FILLER_LEAD = 170;
-/** How long a late video part is awaited while the audio goes on. */
-const VIDEO_GRACE = 400;
 /** The audio that must be buffered ahead to leave a stall. */
 const RESUME_BUFFER = 230;
 /** While audio is overdue and less than LOW_BUFFER is left, slower playback postpones the stall. */
 const OVERDUE_TIMEOUT = 270;
 const LOW_BUFFER = 450;
 const DRAINING_RATE = 0.65;
-const JOIN_TIMEOUT = 1400;
+/** The first audio waits for video until JOIN_DEADLINE after the request to join, but for at least MIN_JOIN_WAIT. */
+const JOIN_DEADLINE = 1900;
+const MIN_JOIN_WAIT = 300;
+/** The video ahead of the start position that covers the transfer of the next part. */
+const MIN_JOIN_VIDEO = 180 + RENDER_LEAD;
 /** Audio older than MAX_DELAY is the head of a backlog, unless it keeps arriving that late for STEADY_DURATION. */
 const STEADY_DURATION = 1500;
 const MAX_STEADY_PAUSE = 1200;
@@ -27,10 +27,6 @@ const BURST_PAUSE = 130;
 /** How long the element may take for a seek, as into a hole, before it skips. */
 const STUCK_TIMEOUT = 700;
 const MIN_SKIP = 300;
-/** The media that is kept behind the playhead. It exceeds any keyframe interval. */
-const BACK_BUFFER = 20_000;
-/** Rounding error between timelines in different timescales. */
-const TOLERANCE = 1;
 
 /** One part. Its track is TRACK_ENTRIES, and it has no data, in the clock of a channel without audio. */
 export interface Part extends Timing {
@@ -53,6 +49,8 @@ export interface PlayoutOptions {
   element: HTMLMediaElement;
   clock: ClusterClock;
   minDelay: number;
+  /** When the viewer asked to join. */
+  joinTime: number;
   audioCodec: string | undefined;
   hasVideo: boolean;
   onError: (error: unknown) => void;
@@ -83,14 +81,12 @@ export class Playout {
   readonly #listeners = new AbortController();
   readonly #sourceUrl: string;
   #audioBuffer: TrackBuffer | undefined;
-  #videoBuffer: TrackBuffer | undefined;
+  #video: VideoQueue | undefined;
   #isOpen = false;
   #audio: AudioRange[] = [];
   #pendingAudio: AudioPart[] = [];
-  /** Decodable video that is not appended yet, and the time from which it may be. */
-  #pendingVideo: { part: Part; isProvisional: boolean }[] = [];
-  /** The track of each appended range. Filler is TRACK_ENTRIES. */
-  #video: { start: number; end: number; track: number; index: number }[] = [];
+  /** Video that arrives before the MediaSource opens. */
+  #earlyVideo: Part[] = [];
   #isPositioned = false;
   /** When the element could last play. */
   #readyTime = 0;
@@ -109,7 +105,8 @@ export class Playout {
     const { signal } = this.#listeners;
     const openBuffers = () => {
       if (audioCodec) this.#audioBuffer = new TrackBuffer(source, "audio", audioCodec, onError);
-      if (hasVideo) this.#videoBuffer = new TrackBuffer(source, "video", FILLER_INIT.codec, onError);
+      if (hasVideo) this.#video = new VideoQueue(new TrackBuffer(source, "video", FILLER_INIT.codec, onError));
+      for (const part of this.#earlyVideo.splice(0)) this.#video?.add(part, false);
       this.#isOpen = true;
     };
     source.addEventListener("sourceopen", openBuffers, { signal, once: true });
@@ -141,7 +138,7 @@ export class Playout {
   /** The video track on screen, or TRACK_ENTRIES for filler. */
   get videoTrack(): number {
     const position = this.position;
-    return this.#video.findLast(({ start }) => start <= position + TOLERANCE)?.track ?? TRACK_ENTRIES;
+    return this.#video?.ranges.findLast(({ start }) => start <= position + TOLERANCE)?.track ?? TRACK_ENTRIES;
   }
 
   /** The audio that is buffered ahead of the playhead. */
@@ -154,10 +151,16 @@ export class Playout {
     return hasAudio === (this.#options.audioCodec !== undefined) && hasVideo === this.#options.hasVideo;
   }
 
-  /** Reports whether a video part can still be appended in order. */
-  canAppendVideo(part: Part): boolean {
-    const last = this.#video.at(-1);
-    return !last || part.start >= last.end - TOLERANCE || (part.index > last.index && last.track !== TRACK_ENTRIES);
+  /** The earliest position at which new video can be shown. */
+  get videoDeadline(): number {
+    const last = this.#video?.ranges.at(-1);
+    return Math.max(this.position + RENDER_LEAD, last?.track === TRACK_ENTRIES ? last.end : 0);
+  }
+
+  /** Drops the video of a join that has not started to play, and waits for other video. */
+  restartJoin(): void {
+    this.#video?.clear();
+    [this.#earlyVideo, this.#isPositioned, this.isLive] = [[], false, false];
   }
 
   /** Records the age at which a live part arrived. */
@@ -177,12 +180,10 @@ export class Playout {
     if (part.track === TRACK_AUDIO) this.#pendingAudio.push(part);
   }
 
-  /**
-   * Adds a decodable part, which replaces pending parts from its index on. A provisional
-   * part is appended as late as possible, since another rendition may replace it.
-   */
+  /** Adds a decodable part. See VideoQueue.add. */
   addVideo(part: Part, isProvisional: boolean): void {
-    this.#pendingVideo = [...this.#pendingVideo.filter((pending) => pending.part.index < part.index), { part, isProvisional }];
+    if (this.#isOpen) this.#video?.add(part, isProvisional);
+    else this.#earlyVideo.push(part);
   }
 
   /** Appends what is due and steers the element. The caller runs it after each change, and every few tens of ms. */
@@ -190,7 +191,7 @@ export class Playout {
     const newest = this.#audio.at(-1);
     if (!this.#isOpen || !newest) return;
     for (const part of this.#pendingAudio.splice(0)) this.#audioBuffer?.append(part.init, part.data);
-    this.#appendVideo();
+    this.#video?.appendParts(this.position, this.isPlaying);
     if (this.isPlaying) this.#steer(now, newest);
     else this.#tryStart(now, newest);
     if (this.hasStarted) this.#fillVideo(newest);
@@ -200,44 +201,21 @@ export class Playout {
   close(): void {
     this.#listeners.abort();
     this.#audioBuffer?.close();
-    this.#videoBuffer?.close();
+    this.#video?.buffer.close();
     this.#isOpen = false;
     URL.revokeObjectURL(this.#sourceUrl);
   }
 
-  #appendVideo(): void {
-    for (let next = this.#pendingVideo[0]; next; next = this.#pendingVideo[0]) {
-      const { part, isProvisional } = next;
-      if (isProvisional && this.isPlaying && part.start - this.position > FILLER_LEAD) return;
-      this.#pendingVideo.shift();
-      if (part.keyframe && this.#video.length > 0) this.#appendFiller(part.start);
-      this.#videoBuffer?.append(part.init, part.data);
-      this.#video.push({ start: part.start, end: part.end, track: part.track, index: part.index });
-    }
-  }
-
-  #appendFiller(end: number): void {
-    // Filler far behind the playhead would never be shown.
-    let start = Math.max(this.#video.at(-1)?.end ?? 0, Math.min(end, this.position) - 2 * VIDEO_GRACE);
-    if (end - start <= TOLERANCE || end - start > BACK_BUFFER) return;
-    this.#video.push({ start, end, track: TRACK_ENTRIES, index: 0 });
-    for (let count = Math.ceil((end - start) / MAX_FILLER_DURATION); count > 0; count--) {
-      const fragmentEnd = start + (end - start) / count;
-      this.#videoBuffer?.append(FILLER_INIT, encodeFiller(start, fragmentEnd));
-      start = fragmentEnd;
-    }
-  }
-
-  /** Filler ends the decodable sequence until the next keyframe, so a part that is merely late is awaited first. */
+  /** After filler, the video since the keyframe must be decoded again, so a part that is merely late is awaited first. */
   #fillVideo(newest: AudioRange): void {
-    const [position, last] = [this.position, this.#video.at(-1)];
+    const [position, last] = [this.position, this.#video?.ranges.at(-1)];
     const videoLead = (last?.end ?? -Infinity) - position;
-    if (!this.#videoBuffer || this.#pendingVideo.length > 0 || videoLead >= FILLER_LEAD) return;
+    if (!this.#video || this.#video.hasPending || videoLead >= FILLER_LEAD) return;
     const blocksAudio = this.#options.element.seeking && this.isPlaying && this.bufferLength > RESUME_BUFFER;
     if (this.isVideoInterrupted || last?.track === TRACK_ENTRIES || videoLead < -VIDEO_GRACE || blocksAudio) {
       // Ending at a part boundary lets a keyframe in the next part follow.
       const covering = this.#audio.find(({ end }) => end > position + FILLER_LEAD) ?? newest;
-      this.#appendFiller(Math.min(covering.end - 25, position + FILLER_LEAD + 70));
+      this.#video.appendFiller(Math.min(covering.end - 25, position + FILLER_LEAD + 70), position);
     }
   }
 
@@ -273,9 +251,9 @@ export class Playout {
   }
 
   #tryStart(now: number, newest: AudioRange): void {
-    const { element, clock } = this.#options;
-    const waited = now - this.#waitingSince;
-    if (element.readyState < element.HAVE_METADATA && this.#video.length > 0) return;
+    const { element, clock, joinTime } = this.#options;
+    const video = this.#video?.ranges ?? [];
+    if (element.readyState < element.HAVE_METADATA && video.length > 0) return;
     const isStale = clock.measureAge(now, newest.captureTime) > MAX_DELAY;
     const pause = now - this.#audioTime;
     const isSteady = this.#audioTime - this.#waitingSince >= STEADY_DURATION && pause >= BURST_PAUSE && pause <= MAX_STEADY_PAUSE;
@@ -284,7 +262,11 @@ export class Playout {
       return;
     }
     element.playbackRate = 1;
-    let position = this.#findTargetPosition(now, newest, this.hasStarted ? this.pacer.target : this.pacer.minTarget);
+    let position = this.#findTargetPosition(
+      now,
+      newest,
+      this.hasStarted || this.pacer.keepsReserve ? this.pacer.target : this.pacer.minTarget,
+    );
     if (this.hasStarted) {
       if (this.bufferLength < RESUME_BUFFER) return;
       const isHole = !this.#audio.some(
@@ -294,14 +276,19 @@ export class Playout {
       // The seek is needed in either case: it resets the buffer threshold that Chromium doubles at each stall.
       position = isHole || isLate ? Math.max(position, this.position) : this.position;
     } else {
-      const first = Math.max(this.#audio[0]?.start ?? 0, this.#video[0]?.start ?? 0) + TOLERANCE;
-      if (!this.#isPositioned && this.#video.length > 0 && first < newest.end) {
+      const first = Math.max(this.#audio[0]?.start ?? 0, video[0]?.start ?? 0) + TOLERANCE;
+      if (!this.#isPositioned && video.length > 0 && first < newest.end) {
         // The keyframe is on screen while the rest of the backlog arrives.
         this.#isPositioned = true;
         element.currentTime = first / 1000;
       }
-      if (waited < JOIN_TIMEOUT && (!this.isLive || position <= first)) return;
-      if (position - first < MIN_SKIP / 3) position = first;
+      // With a reserve the target is known, and a slow link would take long to deliver its backlog.
+      const hasVideo = (video.at(-1)?.end ?? -Infinity) - Math.max(position, first) >= MIN_JOIN_VIDEO;
+      const isReady =
+        (this.isLive || (this.pacer.keepsReserve && hasVideo)) &&
+        this.#findTargetPosition(now, newest, this.pacer.minTarget) > first;
+      if (!isReady && now < Math.max(joinTime + JOIN_DEADLINE, this.#waitingSince + MIN_JOIN_WAIT)) return;
+      if (position - first < MIN_SKIP / 3 && first < newest.end) position = first;
     }
     if (this.hasStarted || !this.#isPositioned || position > this.position + TOLERANCE) element.currentTime = position / 1000;
     const isFirstStart = !this.hasStarted;
@@ -326,8 +313,7 @@ export class Playout {
     if (this.position < end + BACK_BUFFER / 2) this.#options.element.currentTime = newest.start / 1000;
     this.#removedUntil = end;
     this.#audioBuffer?.removeBefore(end);
-    this.#videoBuffer?.removeBefore(end);
+    this.#video?.removeBefore(end);
     this.#audio = this.#audio.filter((range) => range.end > end);
-    this.#video = this.#video.filter((range, index, ranges) => range.end > end || index === ranges.length - 1);
   }
 }

@@ -17,6 +17,16 @@ export interface Edge {
   region?: string;
 }
 
+/** The newest entry at the edge. */
+export interface Position {
+  index: number;
+  segment: number;
+  part: number;
+  capture_time_us: number;
+  keyframe_index: number;
+  keyframe_interval?: number;
+}
+
 export interface SessionTrack {
   name: string;
   codec: string;
@@ -31,7 +41,7 @@ export interface Session {
   state: string;
   server_time_us: number;
   held_us: number;
-  position: { index: number; segment: number; part: number; keyframe_index: number } | null;
+  position: Position | null;
   tracks: SessionTrack[] | null;
   alternates: Edge[] | null;
 }
@@ -51,7 +61,7 @@ export interface Entry {
   start: number;
   duration: number;
   captureTime: number;
-  tracks: { track: number; timescale: number; start: number }[];
+  tracks: { track: number; timescale: number; start: number; keyframe: boolean }[];
   /** In bit/s by track. Empty unless the entry starts a segment. */
   bitrates: Map<number, number>;
   events: TimedEvent[];
@@ -137,7 +147,7 @@ function readEntry(reader: FieldReader): Entry {
   const captureTime = reader.readSignedVarint() / 1e3;
   reader.readSignedVarint(); // Cut delay.
   const tracks = reader.readList(() => {
-    const [track, _flags, timescale, ticks] = [
+    const [track, flags, timescale, ticks] = [
       reader.readByte(),
       reader.readByte(),
       reader.readVarint(),
@@ -145,7 +155,7 @@ function readEntry(reader: FieldReader): Entry {
     ];
     reader.readSignedVarint(); // Duration.
     reader.readVarint(); // Init version.
-    return { track, timescale, start: (ticks * 1000) / timescale };
+    return { track, keyframe: (flags & 2) !== 0, timescale, start: (ticks * 1000) / timescale };
   });
   const configs = reader.readList((): [number, number] => {
     const [track, _data, bitrate] = [reader.readByte(), reader.readBytes(), reader.readVarint()];

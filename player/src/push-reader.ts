@@ -9,6 +9,7 @@ import {
   TRACK_AUDIO,
   TRACK_ENTRIES,
   TRACK_NAMES,
+  TRACK_VIDEO_0,
   VIDEO_TIMESCALE,
 } from "./protocol.js";
 import { EMPTY_INIT, fetchOk, StatusError, type Stream, type StreamSink } from "./stream.js";
@@ -16,7 +17,7 @@ import { EMPTY_INIT, fetchOk, StatusError, type Stream, type StreamSink } from "
 function formatQuery({ hasAudio, video, start }: Stream): string {
   const tracks = [hasAudio && "audio", video && TRACK_NAMES[video]].filter(Boolean);
   const videoQuery = video ? `&video_from=${start.videoFrom}${start.alignToKeyframe ? "&align=keyframe" : ""}` : "";
-  return `tracks=${tracks}&from=${start.from}${videoQuery}`;
+  return `tracks=${tracks}&from=${start.from}${videoQuery}${start.maxBacklog ? `&max_backlog=${start.maxBacklog}` : ""}`;
 }
 
 /** Reads a push response until it ends. The end of the show is a StatusError of 410. */
@@ -28,6 +29,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   const handleEntry = ({ index, hold, start, duration, captureTime, tracks, bitrates, events }: Entry) => {
     if (bitrates.size > 0) sink.onBitrates(bitrates);
     for (const event of events) sink.onEvent(event);
+    if (tracks.findLast(({ track }) => track >= TRACK_VIDEO_0)?.keyframe) sink.onKeyframe(index);
     if (!tracks.some(({ track }) => track === TRACK_AUDIO)) {
       const timing = { start, end: start + duration, keyframe: true, offset: 0 };
       sink.onAudio({ ...timing, track: TRACK_ENTRIES, index, hold, captureTime, init: EMPTY_INIT, data: EMPTY_INIT.data });

@@ -7,7 +7,7 @@ import type { EdgeState, Stream } from "./stream.js";
 
 export const SILENCE_TIMEOUT = 460;
 export const ANSWER_TIMEOUT = 1500;
-const OUTAGE_TIMEOUT = 2000;
+export const OUTAGE_TIMEOUT = 2000;
 const CONGESTED_TIMEOUT = 800;
 const ORIGIN_TIMEOUT = 1400;
 const ORIGIN_SPREAD = 400;

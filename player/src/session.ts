@@ -1,5 +1,5 @@
 import type { ClusterClock } from "./clock.js";
-import { formatChannelUrl, type Session } from "./protocol.js";
+import { formatChannelUrl, type Position, type Session } from "./protocol.js";
 import { fetchOk, StatusError } from "./stream.js";
 
 /** Covers the 800 ms for which an edge waits for a cold channel, and two redirects. */
@@ -14,6 +14,9 @@ export interface ChannelSource {
   clock: ClusterClock;
   signal: AbortSignal;
 }
+
+/** The session of an edge that has live media. */
+export type LiveSession = Session & { position: Position };
 
 /** Returns a random duration from duration to 1.5 times duration. */
 export function addJitter(duration: number): number {
@@ -59,13 +62,15 @@ export async function joinChannel(
   edgeUrls: string[],
   query: string,
   onWaiting: (reason: "offline" | "refused") => void,
-): Promise<Session> {
+): Promise<LiveSession> {
   const candidates = [...edgeUrls];
   for (let attempt = 0; ; attempt++) {
-    let delay = Math.min(MIN_JOIN_DELAY * 2 ** Math.floor(attempt / candidates.length), MAX_JOIN_DELAY);
+    const backoffEnd =
+      performance.now() + Math.min(MIN_JOIN_DELAY * 2 ** Math.floor(attempt / candidates.length), MAX_JOIN_DELAY);
+    let delay = MIN_JOIN_DELAY;
     try {
       const session = await fetchSession(source, candidates[attempt % candidates.length] ?? "", query);
-      if (session.position) return session;
+      if (session.position) return { ...session, position: session.position };
       // The site may be cut off from a channel that is live elsewhere.
       const alternate = session.alternates?.[0]?.url;
       if (alternate && candidates.length === edgeUrls.length && !candidates.includes(alternate)) candidates.push(alternate);
@@ -78,6 +83,6 @@ export async function joinChannel(
         onWaiting(error.status === 503 ? "refused" : "offline");
       }
     }
-    await sleep(addJitter(delay));
+    await sleep(addJitter(Math.max(delay, backoffEnd - performance.now())));
   }
 }

@@ -116,6 +116,8 @@ export interface StreamStart {
   from: number;
   videoFrom: number;
   alignToKeyframe: boolean;
+  /** The value of max_backlog, or 0. */
+  maxBacklog: number;
   listed: PlaylistPosition;
 }
 
@@ -147,6 +149,8 @@ export interface Stream {
   nextVideo: number;
   /** True once the stream has waited for a part, so its backlog has arrived. */
   isLive: boolean;
+  /** The number of latest video parts that arrived after they were due. */
+  lateCount: number;
 }
 
 /** What the reader of a stream delivers. */
@@ -155,6 +159,7 @@ export interface StreamSink {
   findCodec(track: number): string;
   onState(state: EdgeState): void;
   onBitrates(bitrates: Map<number, number>): void;
+  onKeyframe(index: number): void;
   onListed(position: PlaylistPosition): void;
   onEvent(event: TimedEvent): void;
   /** transfer is absent for the entry of a channel without audio. */

@@ -2,7 +2,7 @@
 // ladder and passes decodable media to the playout. Times are in ms.
 import { readHls } from "./hls-reader.js";
 import { AUDIO_ONLY, Ladder, MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
-import { MAX_DELAY } from "./pacer.js";
+import { PART_DURATION, type Transition } from "./planner.js";
 import type { AudioPart, Part, Playout } from "./playout.js";
 import {
   type Edge,
@@ -15,8 +15,8 @@ import {
   TRACK_VIDEO_0,
 } from "./protocol.js";
 import { readPush } from "./push-reader.js";
-import { ANSWER_TIMEOUT, Router, type RouterHost, SILENCE_TIMEOUT, type StreamTracks } from "./router.js";
-import { type ChannelSource, fetchSession, limitSignal } from "./session.js";
+import { ANSWER_TIMEOUT, OUTAGE_TIMEOUT, Router, type RouterHost, SILENCE_TIMEOUT, type StreamTracks } from "./router.js";
+import { type ChannelSource, fetchSession, type LiveSession, limitSignal } from "./session.js";
 import {
   fetchOk,
   NO_TRANSFER,
@@ -27,12 +27,16 @@ import {
   type StreamStart,
   TransferMeter,
 } from "./stream.js";
+import { VideoPosition } from "./video-position.js";
 
-const PART_DURATION = 200;
 /** The wait before a part that shows that it is not part of a backlog. */
 const MIN_LIVE_IDLE = 30;
-/** The longest video backlog that is decoded instead of skipped. */
-const MAX_RESUME_PARTS = 4;
+/** The most by which live video trails the audio. */
+const MAX_LIVE_PARTS = 4;
+/** Reaches from the newest part back to the highest playout target. */
+const JOIN_AUDIO_PARTS = 5;
+/** The audio that fills the buffer after an outage. Older audio would only delay it. */
+const OUTAGE_BACKLOG = 500;
 /** With two round trips, this limits the share of a slow link that a probe takes from audio. */
 const PROBE_TIMEOUT = 330;
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
@@ -47,7 +51,7 @@ export type Protocol = "push" | "push-single" | "hls";
 
 export interface ViewerOptions {
   source: ChannelSource;
-  session: Session;
+  session: LiveSession;
   playout: Playout;
   protocol: Protocol | "auto";
   initialBandwidth: number;
@@ -74,9 +78,8 @@ export class Viewer implements RouterHost {
   degraded = false;
 
   readonly #options: ViewerOptions;
-  readonly #joinTime = performance.now();
+  readonly #position: VideoPosition;
   #bitrates = new Map<number, number>();
-  #keyframeIndex: number;
   #reorderDelay = 0;
   #listed: PlaylistPosition;
   #lastAudio: AudioPart | undefined;
@@ -88,12 +91,14 @@ export class Viewer implements RouterHost {
 
   constructor(options: ViewerOptions) {
     const { session, source, protocol } = options;
-    const { index, keyframe_index, segment, part } = session.position ?? { index: 0, keyframe_index: 0, segment: 0, part: 0 };
+    const { index, segment, part } = session.position;
     this.#options = options;
     this.protocol = protocol === "auto" ? "push" : protocol;
     this.ladder = new Ladder(options.initialBandwidth);
     this.router = new Router(this, session.edge, []);
-    this.nextAudio = this.nextVideo = this.#keyframeIndex = Math.min(keyframe_index, index);
+    this.#position = new VideoPosition(session.position, source.clock, options.playout);
+    this.nextVideo = this.#position.keyframe;
+    this.nextAudio = Math.max(this.nextVideo, index - JOIN_AUDIO_PARTS);
     this.#listed = { segment, part };
     this.audioResumeTime = performance.now();
     this.audioTime = this.audioResumeTime + 2 * source.clock.roundTrip;
@@ -117,15 +122,25 @@ export class Viewer implements RouterHost {
     return this.ladder.rendition === AUDIO_ONLY ? 0 : TRACK_VIDEO_0 + this.ladder.rendition;
   }
 
+  /** Whether a stream delivers the current rendition. */
+  get #isFed(): boolean {
+    return this.router.streams.some(({ video }) => video > 0 && video === this.videoTrack);
+  }
+
   /** Acts on the current state. The caller runs it every few tens of ms. */
   update(now: number): void {
     const { playout, protocol } = this.#options;
     if (!this.#isClosed) {
-      if (protocol === "auto" && this.protocol !== "hls" && !this.#lastAudio && now - this.#joinTime >= FALLBACK_TIMEOUT) {
+      if (
+        protocol === "auto" &&
+        this.protocol !== "hls" &&
+        !this.#lastAudio &&
+        now - this.#position.joinTime >= FALLBACK_TIMEOUT
+      ) {
         this.protocol = "hls";
         this.router.closeStreams(() => true);
       }
-      this.router.isInOutage &&= !playout.isPlaying && (playout.hasStarted || !this.#lastAudio);
+      this.router.isInOutage &&= !playout.isPlaying;
       const video = this.router.isInOutage ? 0 : this.#selectedVideo;
       const isCombined = !video || this.protocol === "push-single";
       const separate = [
@@ -136,10 +151,10 @@ export class Viewer implements RouterHost {
       this.router.reconcile(now, isCombined ? [{ hasAudio: true, video }] : separate);
       this.#startBackgroundRequests(now);
     }
-    const isFed = this.router.streams.some(({ video }) => video > 0 && video === this.videoTrack);
-    playout.isVideoInterrupted = this.#hasVideoGap || !isFed;
+    playout.isVideoInterrupted = this.#hasVideoGap || !this.#isFed;
     playout.pacer.keepsReserve = this.ladder.isConstrained(now) || this.lacksAllVideo;
     playout.update(now);
+    if (playout.hasStarted) this.ladder.startPlayout();
   }
 
   /** Closes all streams. Buffered media plays on. */
@@ -163,6 +178,7 @@ export class Viewer implements RouterHost {
       nextAudio: 0,
       nextVideo: 0,
       isLive: false,
+      lateCount: 0,
     };
     const handleEnd = (reason: unknown) => {
       if (stream.controller.signal.aborted) return;
@@ -176,18 +192,32 @@ export class Viewer implements RouterHost {
   }
 
   #findStart(now: number, video: number): StreamStart {
-    const { playout, source } = this.#options;
-    const start = { from: this.nextAudio, videoFrom: this.nextVideo, alignToKeyframe: false, listed: this.#listed };
-    const isSameTrack = video === this.videoTrack && !this.#hasVideoGap;
-    if (!playout.hasStarted) return isSameTrack ? start : { ...start, videoFrom: this.#keyframeIndex, alignToKeyframe: true };
-    // dueIndex is the part that plays next, or that would without a stall.
-    const excessAge = source.clock.measureAge(now, this.#lastAudio?.captureTime ?? 0) - MAX_DELAY;
-    const playing = playout.isPlaying ? playout.currentAudio : undefined;
-    const dueIndex = playing ? playing.index + 1 : this.nextAudio + Math.floor(Math.max(0, excessAge) / PART_DURATION);
-    if (isSameTrack && this.nextVideo + MAX_RESUME_PARTS >= dueIndex) return start;
-    // A step up leaves the site time to subscribe to the rendition.
-    const isStepUp = video < this.videoTrack && !playout.isVideoInterrupted;
-    return { ...start, videoFrom: Math.max(this.nextVideo, dueIndex, isStepUp ? this.nextAudio + 1 : 0), alignToKeyframe: true };
+    let transition: Transition = "restart";
+    if (video === this.videoTrack) transition = this.#hasVideoGap ? "restart" : "same_track";
+    else if (this.#isFed) transition = video < this.videoTrack ? "step_up" : "step_down";
+    const [videoFrom, alignToKeyframe] = this.#position
+      .createPlanner(now, this.#lastAudio, this.nextVideo)
+      .findStart(transition, this.#measureSpeed(video));
+    const firstIndex = this.nextAudio - (this.nextAudio % GENERATION_SIZE);
+    const maxBacklog = now - this.audioTime >= OUTAGE_TIMEOUT ? OUTAGE_BACKLOG : 0;
+    return {
+      from: this.nextAudio,
+      videoFrom: Math.max(videoFrom, firstIndex),
+      alignToKeyframe,
+      maxBacklog,
+      listed: this.#listed,
+    };
+  }
+
+  /** Returns the throughput as a multiple of the bitrate of track. */
+  #measureSpeed(track: number): number {
+    return (this.ladder.bandwidth || Infinity) / this.#getTotalBitrate(track);
+  }
+
+  /** Returns the bitrate of track with the audio's, or 0 if the host does not declare it. */
+  #getTotalBitrate(track: number): number {
+    const bitrate = this.#bitrates.get(track);
+    return bitrate === undefined ? 0 : Math.max(bitrate, 1) + (this.#bitrates.get(TRACK_AUDIO) ?? 0);
   }
 
   #createSink(stream: Stream): StreamSink {
@@ -211,6 +241,7 @@ export class Viewer implements RouterHost {
         this.#listed = { segment, part };
         stream.wasAhead ||= !stream.state;
       },
+      onKeyframe: (index) => this.#position.observeKeyframe(index),
       onEvent,
       onAudio: (part, transfer = { byteCount: Infinity, duration: 0 }) => {
         this.ladder.observeAudio(transfer);
@@ -243,7 +274,7 @@ export class Viewer implements RouterHost {
     this.audioAge = source.clock.measureAge(now, part.captureTime);
     if (stream.isLive) {
       playout.observeArrival(now, part.captureTime);
-      playout.isLive ||= (this.available & this.declaredVideo) === 0 || !this.#selectedVideo;
+      playout.isLive ||= (this.available & this.declaredVideo) === 0 || !this.#selectedVideo || this.router.isInOutage;
     }
     playout.addAudio(now, part);
     // A video stream that is silent while audio arrives has stalled.
@@ -256,7 +287,7 @@ export class Viewer implements RouterHost {
   #handleVideo(now: number, stream: Stream, part: Part, transfer: Transfer): void {
     const { playout } = this.#options;
     const hasWaited = stream.meter.idle >= MIN_LIVE_IDLE;
-    stream.isLive ||= stream.nextVideo > 0 && hasWaited && part.index + MAX_RESUME_PARTS > this.nextAudio;
+    stream.isLive ||= stream.nextVideo > 0 && hasWaited && part.index + MAX_LIVE_PARTS > this.nextAudio;
     stream.nextVideo = part.index + 1;
     this.router.observeVideo();
     const isSameTrack = part.track === this.videoTrack;
@@ -270,29 +301,50 @@ export class Viewer implements RouterHost {
     // B-frames delay the display of all video by the keyframe's composition offset.
     const offset = part.keyframe ? part.offset : this.#reorderDelay;
     const shown = { ...part, start: part.start + offset, end: part.end + offset };
-    if ((isNext || isSwitch) && playout.canAppendVideo(shown)) {
+    if (isNext || isSwitch) {
       const isProvisional = part.keyframe && part.track !== this.#selectedVideo && part.index === this.nextVideo;
       this.#reorderDelay = offset;
       [this.videoTrack, this.nextVideo, this.#hasVideoGap] = [part.track, part.index + 1, false];
-      if (part.keyframe) this.#keyframeIndex = part.index;
+      if (part.keyframe) this.#position.observeKeyframe(part.index);
       playout.addVideo(shown, isProvisional);
-    } else if (isNext) {
-      this.#hasVideoGap = true;
     }
+    stream.lateCount = playout.isPlaying && shown.start < playout.videoDeadline ? stream.lateCount + 1 : 0;
     if (playout.isPlaying && part.end < playout.position && !hasWaited) {
       this.#observeBacklog(now, stream, (this.nextAudio - part.index) * PART_DURATION, transfer);
     }
     if (!stream.controller.signal.aborted) this.ladder.observeTransfer(now, transfer);
+    this.#abandonLateVideo(now, stream);
     this.update(now);
   }
 
-  /** Steps down if the video of stream is too slow, and abandons it. */
+  /** Passes the progress of the video of stream to the ladder, and abandons it if it is too slow. */
   #observeBacklog(now: number, stream: Stream, lag: number, progress: Transfer): void {
-    const selected = this.#selectedVideo;
-    const isSlowPredecessor = (!selected || stream.video < selected) && progress.duration >= 3 * MIN_BACKLOG_DURATION;
-    if (stream.video === selected ? this.ladder.observeBacklog(now, lag, progress) : isSlowPredecessor) {
-      this.router.closeStreams(({ video }) => video === stream.video);
-    }
+    const isSelected = stream.video === this.#selectedVideo;
+    // A predecessor that was expected to keep up may have slowed further.
+    if (isSelected ? !this.ladder.observeBacklog(now, lag, progress) : progress.duration < 3 * MIN_BACKLOG_DURATION) return;
+    if (isSelected && progress.byteCount === 0) this.router.closeStreams((other) => other === stream);
+    this.#abandonLateVideo(now, stream);
+  }
+
+  /** Closes stream if a keyframe brings video sooner than it does: after a step down, or when it is behind the playhead. */
+  #abandonLateVideo(now: number, stream: Stream): void {
+    const { playout } = this.#options;
+    const [selected, next] = [this.#selectedVideo, Math.max(stream.nextVideo, stream.start.videoFrom)];
+    if (stream.controller.signal.aborted || (selected && stream.video > selected && playout.hasStarted)) return;
+    const [planner, speed] = [
+      this.#position.createPlanner(now, this.#lastAudio, this.nextVideo),
+      this.#measureSpeed(stream.video),
+    ];
+    const isPredecessor = selected > 0 && stream.video === this.videoTrack;
+    const isKept =
+      stream.video === selected
+        ? planner.keepsLateStream(next, speed, stream.lateCount)
+        : isPredecessor && planner.keepsPredecessor(next, speed, this.#measureSpeed(selected));
+    if (isKept) return;
+    this.router.closeStreams(({ video }) => video === stream.video);
+    if (playout.hasStarted) return;
+    playout.restartJoin();
+    this.videoTrack = 0;
   }
 
   #applyState({ role, hasAudio, state, nextAudio }: Stream): void {
@@ -316,9 +368,7 @@ export class Viewer implements RouterHost {
 
   #updateRenditions(): void {
     const renditions = TRACK_NAMES.map((_, track) => ({
-      bitrate: this.#bitrates.has(track)
-        ? Math.max(this.#bitrates.get(track) ?? 0, 1) + (this.#bitrates.get(TRACK_AUDIO) ?? 0)
-        : 0,
+      bitrate: this.#getTotalBitrate(track),
       available: (this.available & (1 << track)) !== 0,
     }));
     this.ladder.setRenditions(performance.now(), renditions.slice(TRACK_VIDEO_0));

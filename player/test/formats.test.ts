@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ClusterClock } from "../src/clock.js";
-import { encodeFiller, FILLER_INIT, readTimescale, readTiming } from "../src/fmp4.js";
+import { encodeFiller, encodePreroll, FILLER_INIT, readSamples, readTimescale, readTiming } from "../src/fmp4.js";
 import { parsePlaylist } from "../src/hls-reader.js";
-import { PushDecoder, VIDEO_TIMESCALE } from "../src/protocol.js";
+import { type Bytes, PushDecoder, VIDEO_TIMESCALE } from "../src/protocol.js";
 
 function encodeVarint(value: number): number[] {
   return value < 128 ? [value] : [(value % 128) + 128, ...encodeVarint(Math.floor(value / 128))];
@@ -60,6 +60,17 @@ test("filler covers its range exactly, after 32 bits of ticks too", () => {
     assert.deepEqual(readTiming(encodeFiller(start, end), VIDEO_TIMESCALE), { start, end, keyframe: true, offset: 0 });
   }
   assert.throws(() => readTiming(encodeFiller(0, 100).slice(0, 60), VIDEO_TIMESCALE), RangeError);
+});
+
+test("a preroll keeps its frames, and ends where the next part starts", () => {
+  const start = 14 * 3600 * 1000;
+  const parts = [encodeFiller(start, start + 130), encodeFiller(start + 130, start + 200)];
+  const { data, duration } = encodePreroll(parts, encodeFiller(start + 200, start + 300));
+  const listFrames = (part: Bytes) => readSamples(part).samples.map(({ flags, data }) => [flags, ...data]);
+  assert.deepEqual(listFrames(data), parts.flatMap(listFrames));
+  const timing = readTiming(data, VIDEO_TIMESCALE);
+  assert.equal(timing.end, start + 200);
+  assert.ok(duration < 3 && Math.abs(timing.end - timing.start - duration) < 1e-3);
 });
 
 test("a playlist gives each part's position and capture time, and its events", () => {

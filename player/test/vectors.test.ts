@@ -3,8 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import ladderVectors from "../../internal/ladder/testdata/ladder.json";
 import pacerVectors from "../../internal/ladder/testdata/pacer.json";
+import plannerVectors from "../../internal/ladder/testdata/planner.json";
 import { Ladder, type Rendition } from "../src/ladder.js";
 import { DEFAULT_MIN_DELAY, Pacer } from "../src/pacer.js";
+import { Planner, type Transition } from "../src/planner.js";
 
 interface LadderStep {
   at: number;
@@ -19,6 +21,16 @@ interface LadderStep {
   rendition: number;
 }
 
+interface PlannerStep {
+  do: Transition | "late" | "predecessor";
+  speed: number;
+  successor_speed?: number;
+  next?: number;
+  late_count?: number;
+  from?: number;
+  result: boolean;
+}
+
 function applyStep(ladder: Ladder, now: number, step: LadderStep): unknown {
   const transfer = { byteCount: step.bytes ?? 0, duration: step.duration ?? 0 };
   const methods: Record<string, () => unknown> = {
@@ -26,6 +38,7 @@ function applyStep(ladder: Ladder, now: number, step: LadderStep): unknown {
     transfer: () => ladder.observeTransfer(now, transfer),
     audio: () => ladder.observeAudio(transfer),
     backlog: () => ladder.observeBacklog(now, step.lag ?? 0, transfer),
+    start_playout: () => ladder.startPlayout(),
     start_probe: () => ladder.startProbe(now),
     probe: () => ladder.observeProbe(now, transfer),
   };
@@ -54,6 +67,25 @@ for (const vector of pacerVectors) {
       if ("age" in step) pacer.observeArrival(step.at, step.age);
       else assert.equal(pacer.updateRate(step.delay), step.rate);
       assert.equal(pacer.target, step.target);
+    }
+  });
+}
+
+for (const { name, position, steps } of plannerVectors) {
+  test(`planner: ${name}`, () => {
+    const { keyframe_interval, has_started, round_trip } = position;
+    const planner = new Planner({
+      ...position,
+      keyframeInterval: keyframe_interval,
+      hasStarted: has_started,
+      roundTrip: round_trip,
+    });
+    for (const step of steps as PlannerStep[]) {
+      const [speed, next] = [step.speed || Infinity, step.next ?? 0];
+      if (step.do === "late") assert.equal(planner.keepsLateStream(next, speed, step.late_count ?? 0), step.result);
+      else if (step.do === "predecessor")
+        assert.equal(planner.keepsPredecessor(next, speed, step.successor_speed ?? 0), step.result);
+      else assert.deepEqual(planner.findStart(step.do, speed), [step.from, step.result]);
     }
   });
 }

@@ -19,6 +19,9 @@ import (
 // Larger reads bypass the buffer.
 const readBufferSize = 4096
 
+// backupDelay replaces the kernel's wait of 1 s after a lost SYN, as browsers do.
+const backupDelay = 350 * time.Millisecond
+
 // Dialer opens connections. Its zero value uses net.Dialer and the system's roots.
 type Dialer struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
@@ -60,11 +63,7 @@ func (d Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
 	if parsed.Port() == "" {
 		address = net.JoinHostPort(parsed.Hostname(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
 	}
-	dial := d.DialContext
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
-	}
-	socket, err := dial(ctx, "tcp", address)
+	socket, err := d.connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +80,37 @@ func (d Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
 	}
 	conn.reader = bufio.NewReaderSize((*socketReader)(conn), readBufferSize)
 	return conn, nil
+}
+
+// connect starts a second attempt if the first takes backupDelay, and returns the first that succeeds.
+func (d Dialer) connect(ctx context.Context, address string) (net.Conn, error) {
+	dial := d.DialContext
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	backups := make(chan net.Conn, 1)
+	timer := time.AfterFunc(backupDelay, func() {
+		backup, err := dial(ctx, "tcp", address)
+		if err == nil {
+			cancel()
+			backups <- backup
+		}
+		close(backups)
+	})
+	socket, err := dial(ctx, "tcp", address)
+	if timer.Stop() {
+		return socket, err
+	}
+	cancel()
+	backup, hasBackup := <-backups
+	if hasBackup && err != nil {
+		return backup, nil
+	} else if hasBackup {
+		backup.Close()
+	}
+	return socket, err
 }
 
 // Rebind makes the connection close when ctx is done, instead of with its earlier context.

@@ -34,7 +34,8 @@ func TestSession(t *testing.T) {
 	var session push.Session
 	require.NoError(t, json.Unmarshal([]byte(f.get("session").body), &session))
 	assert.Equal(t, &push.Position{
-		Index: last.Index, Segment: last.Segment, PartInSegment: 2, CaptureTimeMicroseconds: last.CaptureTime.UnixMicro(), KeyframeIndex: last.Index - 2,
+		Index: last.Index, Segment: last.Segment, PartInSegment: 2, CaptureTimeMicroseconds: last.CaptureTime.UnixMicro(),
+		KeyframeIndex: last.Index - 2, KeyframeInterval: 5,
 	}, session.Position)
 	assert.Len(t, session.Tracks, 4)
 	assert.Equal(t, f.formatURL("push"), session.PushURL)

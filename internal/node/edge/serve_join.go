@@ -103,10 +103,15 @@ func (e *exchange) describeMedia(session *push.Session, current *view, now time.
 			leadingTrack = track
 		}
 	}
+	keyframe := current.findJoinSlot(leadingTrack, now.Add(-e.service.limits.unlist), now).entry
 	session.Position = &push.Position{
 		Index: newest.entry.Index, Segment: newest.entry.Segment, PartInSegment: newest.entry.PartInSegment,
 		CaptureTimeMicroseconds: newest.entry.CaptureTime.UnixMicro(),
-		KeyframeIndex:           current.findJoinSlot(leadingTrack, now.Add(-e.service.limits.unlist), now).entry.Index,
+		KeyframeIndex:           keyframe.Index,
+	}
+	previous := current.findJoinSlot(leadingTrack, time.Time{}, keyframe.CaptureTime.Add(-1))
+	if previous.entry.Index < keyframe.Index && previous.startsVideo(leadingTrack) {
+		session.Position.KeyframeInterval = keyframe.Index - previous.entry.Index
 	}
 }
 

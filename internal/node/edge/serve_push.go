@@ -213,7 +213,11 @@ func (e *exchange) writeAudio(output *httpserver.Output, current *view, slot *sl
 	if isBacklogged {
 		e.push.shedBefore, cause = newest.Index+1, push.CauseSlowReader
 	}
-	if (isBacklogged || e.push.request.Resume) && newest.CaptureTime.Sub(slot.entry.CaptureTime) > maxAudioLag {
+	maxLag := maxAudioLag
+	if limit := e.push.request.MaxBacklog; limit > 0 && !slot.arrivalTime.After(e.startTime) {
+		maxLag = min(maxLag, limit)
+	}
+	if (isBacklogged || e.push.request.Resume) && newest.CaptureTime.Sub(slot.entry.CaptureTime) > maxLag {
 		e.writeGap(output, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: cause})
 	} else {
 		writePart(output, slot.loadPart(media.TrackAudio), slot.formats[media.TrackAudio], &e.push.audioInit)

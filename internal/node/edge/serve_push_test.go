@@ -62,6 +62,7 @@ func TestPushResume(t *testing.T) {
 	f.openPush("push?tracks=&from=%d", first+2).expect("gap index 2-20 expired", "entry 20")
 	f.openPush("push?tracks=&from=2").expect("gap index 2-20 new_generation", "entry 20")
 	f.openPush("push?tracks=audio&from=%d", first+29).expect("entry 29", "gap audio 29-30 expired", "entry 30", "init audio", "audio 30")
+	f.openPush("push?tracks=audio&from=%d&max_backlog=300", first+38).expect("entry 38", "gap audio 38-39 expired", "entry 39", "init audio", "audio 39")
 
 	ahead := f.openPush("push?tracks=v0&from=%d", first+43)
 	f.putParts(3)

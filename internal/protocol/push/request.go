@@ -28,6 +28,9 @@ type Request struct {
 	// Delay applies to a new join, which starts at the last keyframe that was
 	// captured at least Delay ago.
 	Delay time.Duration
+	// MaxBacklog, unless 0, omits the audio that the edge had before the request
+	// and that is further than this behind its newest entry. It needs Resume.
+	MaxBacklog time.Duration
 }
 
 // VideoTrack returns the rendition or slate in Tracks.
@@ -52,6 +55,9 @@ func (r Request) Encode() string {
 	if r.VideoFrom != 0 {
 		query += "&video_from=" + strconv.FormatUint(r.VideoFrom, 10)
 	}
+	if r.MaxBacklog != 0 {
+		query += "&max_backlog=" + strconv.FormatInt(r.MaxBacklog.Milliseconds(), 10)
+	}
 	if r.AlignToKeyframe {
 		query += "&align=keyframe"
 	}
@@ -74,12 +80,14 @@ func ParseRequest(query url.Values) (Request, error) {
 		}
 		request.Tracks = request.Tracks.With(track)
 	}
-	var delayMilliseconds uint64
+	var delayMilliseconds, backlogMilliseconds uint64
 	for _, field := range [...]struct {
 		name    string
 		value   *uint64
 		bitSize int
-	}{{"from", &request.From, 53}, {"video_from", &request.VideoFrom, 53}, {"delay", &delayMilliseconds, 24}} {
+	}{
+		{"from", &request.From, 53}, {"video_from", &request.VideoFrom, 53}, {"delay", &delayMilliseconds, 24}, {"max_backlog", &backlogMilliseconds, 24},
+	} {
 		if !query.Has(field.name) {
 			continue
 		}
@@ -89,6 +97,7 @@ func ParseRequest(query url.Values) (Request, error) {
 		}
 	}
 	request.Delay = time.Duration(delayMilliseconds) * time.Millisecond
+	request.MaxBacklog = time.Duration(backlogMilliseconds) * time.Millisecond
 	return request, nil
 }
 

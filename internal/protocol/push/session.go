@@ -56,6 +56,8 @@ type Position struct {
 	CaptureTimeMicroseconds int64  `json:"capture_time_us"`
 	// KeyframeIndex is the newest index at which video can start.
 	KeyframeIndex uint64 `json:"keyframe_index"`
+	// KeyframeInterval is its distance in parts from the keyframe before it, or 0 if the edge lacks that.
+	KeyframeInterval uint64 `json:"keyframe_interval,omitempty"`
 }
 
 // Track describes one track of a channel.
