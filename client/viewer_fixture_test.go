@@ -53,6 +53,8 @@ type mockEdge struct {
 	accepted                       chan net.Conn
 	closed                         chan struct{}
 	isSilent, isCutOff, isDraining atomic.Bool
+	// isTopWithdrawn makes v0 unavailable, although its parts continue.
+	isTopWithdrawn atomic.Bool
 	// During the interval suspension, if set, the edge receives no media but is not isolated.
 	suspension atomic.Pointer[[2]time.Time]
 	dialCount  atomic.Int64
@@ -201,6 +203,9 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		}
 		playlist, _ := hls.Render(track, hls.SelectWindow(entries, 6*time.Second))
 		writer.Header().Set("Content-Encoding", "gzip")
+		if e.isWithdrawn(track) {
+			writer.Header().Set(push.HeaderWithdrawn, "1")
+		}
 		body = playlist.Gzip
 	case strings.HasPrefix(path[1], hls.InitPrefix):
 		body = mockInit()
@@ -210,6 +215,10 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	}
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = writer.Write(body)
+}
+
+func (e *mockEdge) isWithdrawn(track media.Track) bool {
+	return track == media.TrackVideo0 && e.isTopWithdrawn.Load()
 }
 
 func (e *mockEdge) buildSession() push.Session {
@@ -222,7 +231,7 @@ func (e *mockEdge) buildSession() push.Session {
 		},
 	}
 	for _, track := range newest.Tracks {
-		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: true})
+		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: !e.isWithdrawn(track.Track)})
 	}
 	for _, name := range slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == e.name }) {
 		session.Alternates = append(session.Alternates, push.Edge{Site: name, URL: fmt.Sprint("http://", name)})

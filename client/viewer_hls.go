@@ -200,6 +200,10 @@ func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Respon
 		if gap.Cause != "" {
 			r.viewer.reportGap(gap)
 		}
+		if response.IsWithdrawn && r.viewer.available.Contains(r.track) {
+			r.viewer.available = r.viewer.available.Without(r.track)
+			r.viewer.updateRenditions(now)
+		}
 		r.viewer.observeState(now, r.stream, push.Status{Degraded: response.State == push.StateDegraded, Available: r.viewer.findDeclaredVideo()})
 	})
 	return nil

@@ -179,6 +179,16 @@ func TestViewerFollowsTheBandwidth(t *testing.T) {
 	})
 }
 
+func TestHLSViewerLeavesAWithdrawnRenditionWithoutAGap(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(5 * time.Second)
+		v.show.edges["a"].isTopWithdrawn.Store(true)
+		v.finish(4 * time.Second)
+		assert.Equal(t, []client.Rung{0, 1}, v.rungs)
+		assertGapAtMost(t, 0, v.video)
+	}, client.ProtocolHLS)
+}
+
 func TestViewerKeepsAudioOnASlowLink(t *testing.T) {
 	for phase := range time.Duration(10) {
 		testProtocols(t, func(t *testing.T, v *viewing) {

@@ -54,7 +54,7 @@ const (
 	// that two feeds trade their caps only if one has 1.5 times the other's audience.
 	capChangeShare = 0.2
 	// hlsWithdrawalPenalty is added to the move cost for each LL-HLS viewer that loses
-	// its rendition. No playlist announces that, so the viewer sees a slate first.
+	// its rendition. A stock player ignores the announcement, so it shows a slate.
 	hlsWithdrawalPenalty = 2000
 	// minViewerWeight keeps a feed without viewers from being free to shed.
 	minViewerWeight = 0.1

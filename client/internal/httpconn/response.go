@@ -24,8 +24,8 @@ type Response struct {
 	// State and Refusal are the Livedge-State and Livedge-Refusal headers.
 	State, Refusal, Location string
 	RetryAfter               time.Duration
-	// IsFallback is true if the response has a Livedge-Fallback header.
-	IsGzip, IsFallback bool
+	// IsFallback and IsWithdrawn are true if the response has a Livedge-Fallback or Livedge-Withdrawn header.
+	IsGzip, IsFallback, IsWithdrawn bool
 
 	reader *bufio.Reader
 	// remaining counts the unread bytes of the body, or of the current chunk if isChunked.
@@ -92,6 +92,8 @@ func (r *Response) setField(name, value []byte) error {
 		}
 	case equalFold(name, push.HeaderFallback):
 		r.IsFallback = true
+	case equalFold(name, push.HeaderWithdrawn):
+		r.IsWithdrawn = true
 	case equalFold(name, push.HeaderRefusal):
 		r.Refusal = string(value)
 	case equalFold(name, "Location"):

@@ -19,9 +19,10 @@ var (
 	}
 	fieldAllow = httpserver.NewField("Allow", "GET, HEAD, OPTIONS")
 
-	fieldHealthy  = httpserver.NewConstantField(push.HeaderState, push.StateHealthy)
-	fieldDegraded = httpserver.NewConstantField(push.HeaderState, push.StateDegraded)
-	fieldFallback = httpserver.NewConstantField(push.HeaderFallback, "slate")
+	fieldHealthy   = httpserver.NewConstantField(push.HeaderState, push.StateHealthy)
+	fieldDegraded  = httpserver.NewConstantField(push.HeaderState, push.StateDegraded)
+	fieldFallback  = httpserver.NewConstantField(push.HeaderFallback, "slate")
+	fieldWithdrawn = httpserver.NewField(push.HeaderWithdrawn, "1")
 
 	fieldNoStore = httpserver.NewConstantField("Cache-Control", "no-store")
 	// fieldCacheBriefly lets a cache collapse requests for a URL with one content.

@@ -39,8 +39,8 @@ var (
 
 // fakeSource is a feed of one channel, which the test drives.
 type fakeSource struct {
-	isUnreachable atomic.Bool
-	shedTracks    atomic.Uint32
+	isUnreachable               atomic.Bool
+	shedTracks, withdrawnTracks atomic.Uint32
 
 	mutex    sync.Mutex // guards the fields below
 	demand   feed.Demand
@@ -50,10 +50,12 @@ type fakeSource struct {
 
 func (s *fakeSource) subscribe(string, feed.Sink) subscription { return s }
 func (s *fakeSource) IsUpstreamReachable() bool                { return !s.isUnreachable.Load() }
-func (s *fakeSource) Available() media.TrackSet                { return ^media.TrackSet(s.shedTracks.Load()) }
-func (s *fakeSource) Reachable() media.TrackSet                { return s.Available() }
-func (s *fakeSource) SetDemand(demand feed.Demand)             { s.withLock(func() { s.demand = demand }) }
-func (s *fakeSource) Close()                                   { s.withLock(func() { s.isClosed = true }) }
+func (s *fakeSource) Available() media.TrackSet {
+	return s.Reachable() &^ media.TrackSet(s.withdrawnTracks.Load())
+}
+func (s *fakeSource) Reachable() media.TrackSet    { return ^media.TrackSet(s.shedTracks.Load()) }
+func (s *fakeSource) SetDemand(demand feed.Demand) { s.withLock(func() { s.demand = demand }) }
+func (s *fakeSource) Close()                       { s.withLock(func() { s.isClosed = true }) }
 
 func (s *fakeSource) Backfill(track media.Track, fromIndex uint64) {
 	s.withLock(func() { s.backfill[track] = fromIndex })

@@ -95,6 +95,9 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 	if e.acceptsGzip {
 		output.AddFields(fieldGzip)
 	}
+	if (current.reachable &^ current.available).Contains(e.track) {
+		output.AddFields(fieldWithdrawn)
+	}
 	return nil
 }
 

@@ -215,6 +215,16 @@ func TestShedRenditionFallsBackAtOnce(t *testing.T) {
 	assert.Equal(t, []string{"v1/playlist.m3u8", "slate/playlist.m3u8"}, listURIs(f.get("index.m3u8").body))
 }
 
+func TestPlaylistAnnouncesAWithdrawnRendition(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(10)
+	f.source.withdrawnTracks.Store(1 << topTrack)
+	last := f.putParts(1)
+	assert.Equal(t, "1", f.get(reloadPath, "v0", last.Segment, 0).header.Get(push.HeaderWithdrawn))
+	assert.Empty(t, f.get(reloadPath, "v1", last.Segment, 0).header.Get(push.HeaderWithdrawn))
+	assert.Empty(t, f.get("v0/%d.m4s?fallback=slate", last.Index).header.Get(push.HeaderFallback))
+}
+
 func TestEndOfShow(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	previous := f.putParts(12)

@@ -8,6 +8,8 @@ const (
 	HeaderState = "Livedge-State"
 	// HeaderFallback is "slate" on a response in which the slate replaces video.
 	HeaderFallback = "Livedge-Fallback"
+	// HeaderWithdrawn is "1" on the playlist of a rendition that is about to end at this site.
+	HeaderWithdrawn = "Livedge-Withdrawn"
 	// HeaderRefusal is set on a redirected or refused join: "full", "unhealthy",
 	// "draining" or, on a redirect only, "steered".
 	HeaderRefusal = "Livedge-Refusal"
