@@ -124,7 +124,8 @@ type Publisher struct {
 	session        uint64
 	finish         *publish.Finish
 	isFinishEchoed bool
-	links          []*nodeLink
+	// links are in the order of their round trips.
+	links []*nodeLink
 	// active is the link to the origin, or nil.
 	active *nodeLink
 	// term is that of the latest Start, and is zero before the first.

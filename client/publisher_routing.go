@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	firstOriginDelay = 1500 * time.Millisecond
 	// pongTimeout is how long a ping may be unanswered, with nothing else heard, before the link is replaced.
 	pongTimeout = 3 * time.Second
+	// roundTripResolution keeps links with about the same round trip in their order.
+	roundTripResolution = 10 * time.Millisecond
 	// maxSeedLinks bounds the connections to PublisherOptions.URLs that are not replicas.
 	maxSeedLinks = 6
 )
@@ -84,9 +87,12 @@ func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing 
 	}
 }
 
-// reportStandbys tells the origin where it could hand over to, when that changes.
+// reportStandbys tells the origin where it could hand over to, nearest first, when that changes.
 func (p *Publisher) reportStandbys() {
 	var urls []string
+	slices.SortStableFunc(p.links, func(a, b *nodeLink) int {
+		return cmp.Compare(a.minRoundTrip/roundTripResolution, b.minRoundTrip/roundTripResolution)
+	})
 	for _, link := range p.links {
 		if link != p.active && link.route.SelfURL != "" && link.roundTrip-link.minRoundTrip < maxQueueDelay {
 			urls = append(urls, link.route.SelfURL)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -120,6 +119,5 @@ func (p *Publisher) selectStandby(now time.Time) *nodeLink {
 	if len(standbys) == 0 {
 		return nil
 	}
-	slices.SortFunc(standbys, func(a, b *nodeLink) int { return cmp.Compare(a.minRoundTrip, b.minRoundTrip) })
 	return standbys[p.claimCount/2%len(standbys)]
 }

@@ -59,3 +59,14 @@ func TestTakeoverDwellDoublesWhileEveryOriginIsLate(t *testing.T) {
 	state.resetTakeover(now.Add(time.Minute))
 	assert.Equal(t, minTakeoverDwell, state.takeoverDwell)
 }
+
+func TestStandbysAreReportedNearestFirst(t *testing.T) {
+	p := &Publisher{}
+	for index, milliseconds := range []time.Duration{30, 216, 145} {
+		route, roundTrip := publish.Route{SelfURL: []string{"origin", "far", "near"}[index]}, milliseconds*time.Millisecond
+		p.links = append(p.links, &nodeLink{linkState: linkState{route: route, roundTrip: roundTrip, minRoundTrip: roundTrip}})
+	}
+	p.active = p.links[0]
+	p.reportStandbys()
+	assert.Equal(t, []string{"near", "far"}, p.active.reportedStandbys)
+}

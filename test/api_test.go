@@ -57,7 +57,7 @@ func testChannels(api *apiClient) []string {
 	created := api.callObject(201, "POST /v1/channels", `{"id":"shop","region":"west","stream_key":"`+streamKey+`"}`)
 	origin, _ := api.FindNode("west-regional-0")
 	require.Equal(t, origin.RTMPURL+"/live/shop?key="+streamKey, created["rtmp_urls"].([]any)[0])
-	require.Equal(t, []any{"west-regional-0", "east-regional-0", "north-regional-0"}, created["replicas"])
+	require.Equal(t, []any{"west-regional-0", "north-regional-0", "east-regional-0"}, created["replicas"])
 	for body, expected := range map[string]string{
 		`[]`:                               "the request body cannot be a JSON array",
 		`{"id":"a","private":"yes"}`:       "private cannot be a JSON string",

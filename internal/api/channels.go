@@ -160,7 +160,23 @@ func (s *Server) chooseReplicas(id, region string) (chosenRegion string, replica
 			usedRegions[node.Region], replicas = true, append(replicas, node.Name)
 		}
 	}
+	shareFailover(members, id, replicas)
 	return region, replicas, nil
+}
+
+// shareFailover swaps the two followers for half of the channels, unless the
+// second is much farther from the origin. The first follower wins a failover, so
+// one region would otherwise get every origin of a lost neighbor.
+func shareFailover(members *cluster.Members, id string, replicas []string) {
+	const maxExtraRoundTrip = 100 * time.Millisecond
+	getRoundTrip := func(seat int) time.Duration {
+		origin, _ := members.FindNode(replicas[0])
+		follower, _ := members.FindNode(replicas[seat])
+		return members.RoundTrip(origin.Region, follower.Region)
+	}
+	if getRoundTrip(2)-getRoundTrip(1) <= maxExtraRoundTrip && xxhash.Sum64String("failover/"+id)%2 == 1 {
+		slices.Reverse(replicas[1:])
+	}
 }
 
 // waitForReplicas lets a caller use a change as soon as the response arrives.

@@ -35,11 +35,17 @@ func ValidateConfig(config media.TrackConfig) error {
 }
 
 func newFormat(config media.TrackConfig) (*format, error) {
-	description, err := fmp4.Describe(config)
-	if err != nil {
+	if _, err := fmp4.EncodeInit(config); err != nil {
 		return nil, err
 	}
-	if _, err := fmp4.EncodeInit(config); err != nil {
+	return parseFormat(config)
+}
+
+// parseFormat is newFormat for a configuration that a saved entry has. It leaves
+// out the trial encoding, which would be half of the cost of a failover.
+func parseFormat(config media.TrackConfig) (*format, error) {
+	description, err := fmp4.Describe(config)
+	if err != nil {
 		return nil, err
 	}
 	result := &format{config: config, version: config.Version(), description: description}

@@ -109,7 +109,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 	}
 	c.segmentStart = segmentStart.Start
 	for _, config := range segmentStart.Configs {
-		format, err := newFormat(config)
+		format, err := parseFormat(config)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"maps"
@@ -135,7 +136,11 @@ func (s *session) dropIncompleteFrames() {
 
 // Configure declares a track of the current session or changes its configuration.
 func (c *Cutter) Configure(config media.TrackConfig) error {
-	format, err := newFormat(config)
+	build := newFormat
+	if saved := c.layout[config.Track]; saved != nil && bytes.Equal(saved.config.Data, config.Data) {
+		build = parseFormat
+	}
+	format, err := build(config)
 	if err == nil {
 		c.session.getInput(config.Track).format = format
 	}

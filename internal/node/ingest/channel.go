@@ -221,11 +221,12 @@ func (c *channel) claimOrigin(ctx context.Context, host *connection, claim publi
 	}
 }
 
-// findNodeNames returns the regional nodes that have one of urls as their publish URL.
+// findNodeNames returns the regional nodes whose publish URLs are urls, in that order.
 func findNodeNames(members *cluster.Members, urls []string) (names []string) {
-	for _, node := range members.WithRole(cluster.RoleRegional) {
-		if slices.Contains(urls, node.PublishURL) {
-			names = append(names, node.Name)
+	nodes := members.WithRole(cluster.RoleRegional)
+	for _, url := range urls {
+		if index := slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.PublishURL == url }); index >= 0 {
+			names = append(names, nodes[index].Name)
 		}
 	}
 	return names

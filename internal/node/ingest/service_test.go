@@ -313,3 +313,11 @@ func TestHostsAreRefusedByKey(t *testing.T) {
 	assert.ErrorContains(t, f.waitForHost(encoder), "the channel has ended")
 	f.waitUntil(func() bool { return f.getStatus().State == StateEnded })
 }
+
+func TestStandbysKeepTheOrderOfTheHost(t *testing.T) {
+	var membership cluster.Membership
+	for _, name := range replicaNames {
+		membership.Nodes = append(membership.Nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name, PublishURL: "url-" + name})
+	}
+	require.Equal(t, []string{"c", "a"}, findNodeNames(cluster.NewDirectory(membership).Members(), []string{"url-c", "unknown", "url-a"}))
+}
