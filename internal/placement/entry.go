@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/placement/solver"
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
@@ -74,45 +75,45 @@ func (s *Snapshot) setReserve(site *Site, growth float64) {
 	}
 }
 
-// updateEntryRules gives the new feeds of each site the best rendition cap under
-// which they take at least entryHorizon to use up its spare capacity.
+// updateEntryRules sets the entry rule of each site with a bitrate limit.
 func (p *Planner) updateEntryRules() {
 	isEnabled := !p.testing.IsDisabled(SafeguardEntryCap) && !p.snapshot.ForbidsCaps
 	for index, site := range p.plannedSites {
 		if site.entryRule, site.isScarce = nil, false; !site.hasBitrateLimit() || p.strategy != "" {
 			continue
 		}
-		rule := plan.EntryRule{RenditionCap: plan.LowestRendition}
-		for renditionCap := range uint8(plan.LowestRendition) {
-			count, isBetter := p.countFittingFeeds(index, renditionCap)
-			if !isBetter {
-				break
-			}
-			if count >= 1 {
-				rule = plan.EntryRule{RenditionCap: renditionCap, FeedsPerSecond: count / entryHorizon / float64(site.sample.reportCount)}
-			}
-			if count >= max(site.startRate.value*entryHorizon, 1) {
-				break
-			}
-		}
+		rule := site.chooseEntryRule(p.snapshot, p.decision.Problem.Groups[index].Select(p.decision.currentUse))
 		if site.isScarce = rule.RenditionCap > 0; isEnabled {
 			site.entryRule = &rule
 		}
 	}
 }
 
-// countFittingFeeds returns how many new feeds of a site can have renditionCap in
-// place of the lowest rendition, and whether that cap allows more than the lowest.
-func (p *Planner) countFittingFeeds(siteIndex int, renditionCap uint8) (count float64, isBetter bool) {
-	site := p.plannedSites[siteIndex]
-	lowest, use := p.snapshot.predictNewUse(&site.Site, &p.snapshot.NewFeed, plan.LowestRendition), p.snapshot.predictNewUse(&site.Site, &p.snapshot.NewFeed, renditionCap)
-	planned := p.decision.Problem.Groups[siteIndex].Select(p.decision.currentUse)
-	count = math.Inf(1)
-	for _, dimension := range bitrateDimensions {
-		if resource := site.Resources[dimension]; resource.Limit > 0 {
-			spare := resource.getUsable() - resource.Reserve - planned[dimension]
-			count = min(count, spare/(use[dimension]-lowest[dimension]))
+// chooseEntryRule returns the best rendition cap under which new feeds take at
+// least entryHorizon to use up what plannedUse and the reserve leave.
+func (s *siteState) chooseEntryRule(snapshot *Snapshot, plannedUse solver.Vector) plan.EntryRule {
+	rule := plan.EntryRule{RenditionCap: plan.LowestRendition}
+	lowest := snapshot.predictNewUse(&s.Site, &snapshot.NewFeed, plan.LowestRendition)
+	for renditionCap := range uint8(plan.LowestRendition) {
+		use := snapshot.predictNewUse(&s.Site, &snapshot.NewFeed, renditionCap)
+		if renditionCap > 0 && use == lowest {
+			break
+		}
+		feedCount := math.Inf(1)
+		for _, dimension := range bitrateDimensions {
+			if resource := s.Resources[dimension]; resource.Limit > 0 {
+				// The reserve covers a new feed's lowest rendition. Charging at least that
+				// much keeps the count finite for a ladder of one rendition.
+				charge := max(use[dimension]-lowest[dimension], lowest[dimension])
+				feedCount = min(feedCount, (resource.getUsable()-resource.Reserve-plannedUse[dimension])/charge)
+			}
+		}
+		if feedCount >= 1 {
+			rule = plan.EntryRule{RenditionCap: renditionCap, FeedsPerSecond: feedCount / entryHorizon / float64(s.sample.reportCount)}
+		}
+		if feedCount >= max(s.startRate.value*entryHorizon, 1) {
+			break
 		}
 	}
-	return count, use[dimensionBackhaul] > lowest[dimensionBackhaul]
+	return rule
 }

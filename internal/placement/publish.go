@@ -12,6 +12,7 @@ import (
 func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 	next := &plan.Plan{Channels: make(map[string]plan.ChannelPlan, len(p.channels)), EntryRules: map[string]plan.EntryRule{}}
 	if now.Before(p.holdUntil) {
+		// Inherited channels stay until their sites have had time to report.
 		maps.Copy(next.Channels, p.plan.Channels)
 	}
 	var regionCounts [plan.CutCount]int
@@ -29,15 +30,7 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 		channelPlan.Steering = channel.steering
 		next.Channels[channel.ID] = channelPlan
 	}
-	cut, isFixed := strategyCuts[p.strategy]
-	switch {
-	case isFixed:
-	case len(p.channels) == 0:
-		cut = plan.DefaultCut
-	default:
-		cut = findCommonCut(regionCounts, p.plan.FindChannel("").Cut)
-	}
-	fallback := p.buildChannelPlan(cut, &channelState{pin: policy.Pin})
+	fallback := p.buildChannelPlan(p.selectDefaultCut(regionCounts), &channelState{pin: policy.Pin})
 	next.Default, next.DefaultOverrides = &fallback.Assignment, fallback.Overrides
 	for name, site := range p.sites {
 		if site.entryRule != nil {
@@ -47,7 +40,20 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 	return next
 }
 
+// selectDefaultCut returns the cut of a channel that the plan does not list.
+// counts has the region's feeds by cut.
+func (p *Planner) selectDefaultCut(counts [plan.CutCount]int) plan.Cut {
+	if cut, isFixed := strategyCuts[p.strategy]; isFixed {
+		return cut
+	}
+	if len(p.channels) == 0 {
+		return plan.DefaultCut
+	}
+	return findCommonCut(counts, p.plan.FindChannel("").Cut)
+}
+
 // buildChannelPlan returns a plan in which a site without a feed starts at cut.
+// At a site with an entry rule, every placed feed has an override.
 func (p *Planner) buildChannelPlan(cut plan.Cut, channel *channelState) plan.ChannelPlan {
 	pin := channel.pin
 	channelPlan := plan.ChannelPlan{Assignment: plan.Assignment{Cut: cut}, Pinned: pin != nil}

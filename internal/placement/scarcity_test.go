@@ -55,6 +55,15 @@ func TestAmpleBackhaulCapsAndSteersNothing(t *testing.T) {
 	}
 }
 
+func TestLaddersOfOneRenditionDoNotMakeASiteScarce(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 20, cluster.Capacity{BackhaulBitsPerSecond: 1e9}, config.Testing{})
+	s.ladder = s.ladder[:1]
+	s.run(10)
+	require.Zero(t, s.plan.EntryRules["a"].RenditionCap)
+	require.Less(t, s.plan.EntryRules["a"].FeedsPerSecond, 100.0)
+}
+
 func TestEntryRuleFollowsTheSpareBackhaul(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 400, scarceBackhaul, config.Testing{})

@@ -33,6 +33,7 @@ type simulation struct {
 	channelCount int
 	pins         map[string]*Pin
 	viewers      map[string]int
+	ladder       []float64
 	audience     *audience
 	sites        []*simulatedSite
 
@@ -68,7 +69,7 @@ func newSimulation(t testing.TB, channelCount int, capacity cluster.Capacity, se
 func newSimulationWithSites(t testing.TB, channelCount int, capacities []cluster.Capacity, settings config.Testing) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(1, 1)), now: time.Unix(1e9, 0), plan: &plan.Plan{}, channelCount: channelCount,
-		pins: map[string]*Pin{}, viewers: map[string]int{}, roundTrip: 20 * time.Millisecond,
+		pins: map[string]*Pin{}, viewers: map[string]int{}, ladder: buildLadder(nil), roundTrip: 20 * time.Millisecond,
 	}
 	nodes := []cluster.Node{{Name: regionalNode, Role: cluster.RoleRegional, Region: testRegion, Site: testRegion}}
 	for index, capacity := range capacities {
@@ -120,7 +121,7 @@ func (s *simulation) followPlan(site *simulatedSite, id string) plan.Assignment 
 func (s *simulation) buildEdgeReport(site *simulatedSite) *plan.Report {
 	roundTrip := s.drawDelay(s.roundTrip).Max
 	report := &plan.Report{Interval: time.Second, Links: []plan.LinkReport{{Peer: regionalNode, RoundTrip: roundTrip}}}
-	ladder := buildLadder(nil)
+	ladder := s.ladder
 	for index := range s.channelCount {
 		id, viewerCount := formatChannel(index), s.countViewers(site, index)
 		if viewerCount == 0 {

@@ -2,8 +2,9 @@
 // cross each site's backhaul. It does no I/O and reads no clock.
 //
 // A Planner turns the nodes' reports into a Snapshot, finds the best assignment
-// of every feed with Optimize, and moves toward it at a limited rate. Delays are
-// in milliseconds throughout, and costs in viewer-milliseconds.
+// of every feed with Optimize, and moves toward it at a limited rate. It then sets
+// each site's entry rule and steers joins, which relieves a site without moves.
+// Delays are in milliseconds throughout, and costs in viewer-milliseconds.
 package placement
 
 import (

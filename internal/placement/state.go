@@ -61,32 +61,6 @@ type feedState struct {
 	leftAt map[plan.Assignment]time.Time
 }
 
-// mergeReport adds report, which is from the same round, to total.
-func mergeReport(total, report *plan.ChannelReport) {
-	for track := range total.Viewers {
-		total.Viewers[track] += report.Viewers[track]
-		total.Bitrates[track] = max(total.Bitrates[track], report.Bitrates[track])
-	}
-	total.HLSViewers += report.HLSViewers
-	total.LastMileRoundTrip = max(total.LastMileRoundTrip, report.LastMileRoundTrip)
-	total.PlayerBuffer = max(total.PlayerBuffer, report.PlayerBuffer)
-	if report.Upstream != "" {
-		total.Upstream, total.Active, total.Moving = report.Upstream, report.Active, report.Moving
-	}
-	total.Uplink.Merge(report.Uplink)
-	total.SavedAge.Merge(report.SavedAge)
-	total.RelayAge.Merge(report.RelayAge)
-	total.ReadyAge.Merge(report.ReadyAge)
-	total.PlaylistAge.Merge(report.PlaylistAge)
-}
-
-// addStageTime adds the stage times of report, which covers seconds, as times per second.
-func addStageTime(total, report *plan.ChannelReport, seconds float64) {
-	for stage, duration := range report.StageTime {
-		total.StageTime[stage] += time.Duration(float64(duration) / seconds)
-	}
-}
-
 // findFeed returns the channel's feed at site, or nil.
 func (c *channelState) findFeed(site string) *feedState {
 	for _, feed := range c.feeds {
