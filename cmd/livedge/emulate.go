@@ -50,6 +50,7 @@ func init() {
 	command.Flags().StringVar(&membersFile, "members", "", "members file, for the nodes' addresses")
 	command.Flags().StringVar(&options.ProxyAddress, "proxy", "127.0.0.1:0", "address of the SOCKS5 listener, which does not authenticate")
 	command.Flags().StringVar(&options.ControlAddress, "control", "127.0.0.1:0", "address of the control API, which does not authenticate")
+	command.Flags().IntVar(&options.HostCount, "hosts", 0, "expected number of hosts; each 500 get an emulator process")
 	command.AddCommand(&cobra.Command{
 		Use:    "worker",
 		Hidden: true,

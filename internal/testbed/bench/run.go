@@ -106,7 +106,7 @@ func openCluster(ctx context.Context, options Options) (running *launcher.Cluste
 		fmt.Fprintf(options.Log, "Starting %d nodes in %s\n", len(s.Topology.ListNodes()), directory)
 	}
 	running, err = launcher.Start(ctx, launcher.Options{
-		Topology: s.Topology, StateDirectory: directory,
+		Topology: s.Topology, StateDirectory: directory, HostCount: len(s.ListChannels()),
 		ConfigureNode: func(_ cluster.Node, settings *config.Node) {
 			settings.Testing.DisabledSafeguards = s.DisabledSafeguards
 		},

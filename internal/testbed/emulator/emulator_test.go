@@ -108,12 +108,10 @@ func TestMain(m *testing.M) {
 
 func TestCapIsSharedAcrossProcesses(t *testing.T) {
 	options := newOptions(t)
-	for len(options.Nodes) <= nodesPerProcess {
-		options.Nodes = append(options.Nodes, options.Nodes[0])
-	}
+	options.HostCount = hostsPerProcess + 1
 	options.WorkerCommand = []string{os.Args[0], "worker"}
 	f := startFixture(t, options)
-	first, second := f.dial(t, f.ProxyAddress), f.dial(t, getProxyAddress(f.ProxyAddress, 1))
+	first, second := f.dial(t, f.ProxyAddress), f.dial(t, AssignHostProxy(f.ProxyAddress, CountProcesses(len(options.Nodes), options.HostCount), 1))
 	require.NotEqual(t, first.RemoteAddr(), second.RemoteAddr())
 	require.NoError(t, f.SetFault(Fault{ID: "cap", Target: "region/east", Direction: Outbound, Conditions: Conditions{Mbps: 8}}))
 	require.GreaterOrEqual(t, measureEcho(t, 250_000, first, second), 500*time.Millisecond)

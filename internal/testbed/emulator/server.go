@@ -27,6 +27,8 @@ type Options struct {
 	// WorkerCommand starts a process that calls RunWorker. If it is set, a
 	// large cluster is spread over several processes; see AssignDialProxies.
 	WorkerCommand []string
+	// HostCount is the number of hosts that will connect through AssignHostProxy.
+	HostCount int
 }
 
 // Server is a running emulator.

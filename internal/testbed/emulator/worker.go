@@ -16,11 +16,17 @@ import (
 	"unsafe"
 )
 
-// nodesPerProcess keeps an emulator process below 20,000 open files: a node has
-// about 60 connections, of which it dials half, and each takes two descriptors.
-const nodesPerProcess = 125
+// These counts keep an emulator process below 20,000 open files. Each connection
+// takes two. A node has about 60, of which it dials half, and a host has six.
+const (
+	nodesPerProcess = 125
+	hostsPerProcess = 500
+)
 
-func countProcesses(nodeCount int) int { return 1 + (nodeCount-1)/nodesPerProcess }
+// CountProcesses returns the number of processes that an emulator needs.
+func CountProcesses(nodeCount, hostCount int) int {
+	return 1 + max((nodeCount-1)/nodesPerProcess, (hostCount-1)/hostsPerProcess)
+}
 
 // getProxyAddress returns the SOCKS5 address of one of an emulator's processes.
 // Process N listens on 127.0.0.(N+1), on the port of proxyAddress, which also
@@ -33,18 +39,17 @@ func getProxyAddress(proxyAddress string, process int) string {
 	return net.JoinHostPort(fmt.Sprintf("127.0.0.%d", process+1), port)
 }
 
-// AssignHostProxy returns the SOCKS5 address for the host with hostNumber in a
-// cluster of nodeCount nodes, whose emulator is at proxyAddress. A host has six
-// connections, so thousands of hosts would exhaust one process's ports and files.
-func AssignHostProxy(proxyAddress string, nodeCount, hostNumber int) string {
-	return getProxyAddress(proxyAddress, hostNumber%countProcesses(nodeCount))
+// AssignHostProxy returns the SOCKS5 address for the host with hostNumber, for
+// the emulator at proxyAddress. A processCount of 0 means 1.
+func AssignHostProxy(proxyAddress string, processCount, hostNumber int) string {
+	return getProxyAddress(proxyAddress, hostNumber%max(processCount, 1))
 }
 
 // AssignDialProxies returns the dial_proxy of each of a cluster's nodes, by
-// name, for the emulator at proxyAddress. In a cluster that needs several
+// name, for the emulator at proxyAddress. In a cluster whose nodes need several
 // emulator processes, traffic inside a site bypasses them.
 func AssignDialProxies(proxyAddress string, names []string) map[string]string {
-	proxies, processCount := map[string]string{}, countProcesses(len(names))
+	proxies, processCount := map[string]string{}, CountProcesses(len(names), 0)
 	for index, name := range slices.Sorted(slices.Values(names)) {
 		if proxies[name] = "socks5://" + getProxyAddress(proxyAddress, index%processCount); IsPacketMode() {
 			proxies[name] = "gateway://" + getGateway(index).String()
@@ -86,7 +91,7 @@ func mapCounters(file *os.File, count int) ([]atomic.Int64, error) {
 
 // startNetwork sets s.network and starts the workers that the cluster's size requires.
 func (s *Server) startNetwork(options Options) (err error) {
-	processCount := countProcesses(len(options.Nodes))
+	processCount := CountProcesses(len(options.Nodes), options.HostCount)
 	if processCount == 1 || len(options.WorkerCommand) == 0 {
 		s.network, err = newNetwork(options.Topology, options.Nodes, func(count int) ([]atomic.Int64, error) { return make([]atomic.Int64, count), nil })
 		return err

@@ -25,9 +25,11 @@ type Description struct {
 	// CAFile verifies every TLS listener of the cluster.
 	CAFile string `json:"ca_file"`
 	// EmulatorURL is the link emulator's control API, and ProxyAddress its SOCKS5 listener.
-	EmulatorURL  string            `json:"emulator_url"`
-	ProxyAddress string            `json:"proxy_address"`
-	Topology     topology.Topology `json:"topology"`
+	EmulatorURL  string `json:"emulator_url"`
+	ProxyAddress string `json:"proxy_address"`
+	// ProxyCount is the number of the emulator's processes, each with a listener of its own.
+	ProxyCount int               `json:"proxy_count,omitempty"`
+	Topology   topology.Topology `json:"topology"`
 	// Nodes has the process IDs at the time when the description was made.
 	Nodes []Node `json:"nodes"`
 }

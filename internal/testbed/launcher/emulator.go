@@ -3,6 +3,7 @@ package launcher
 import (
 	"context"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/sobel-market/livedge/internal/provision"
@@ -18,14 +19,15 @@ func (c *Cluster) assignDialProxies(nodes []topology.Node) map[string]string {
 	return emulator.AssignDialProxies(c.ProxyAddress, names)
 }
 
-func (c *Cluster) startEmulator(ctx context.Context, binary string) (err error) {
+func (c *Cluster) startEmulator(ctx context.Context, options Options) (err error) {
+	c.ProxyCount = emulator.CountProcesses(len(c.Nodes), options.HostCount)
 	topologyFile := filepath.Join(c.StateDirectory, "topology.json")
 	if err := writeJSON(topologyFile, c.Topology); err != nil {
 		return err
 	}
-	c.owner.emulator, err = startProcess("the link emulator", filepath.Join(c.StateDirectory, "emulator.log"), nil, binary, "emulate",
+	c.owner.emulator, err = startProcess("the link emulator", filepath.Join(c.StateDirectory, "emulator.log"), nil, options.Binary, "emulate",
 		"--topology", topologyFile, "--members", filepath.Join(c.StateDirectory, provision.MembersFile),
-		"--proxy", c.ProxyAddress, "--control", strings.TrimPrefix(c.EmulatorURL, "http://"))
+		"--hosts", strconv.Itoa(options.HostCount), "--proxy", c.ProxyAddress, "--control", strings.TrimPrefix(c.EmulatorURL, "http://"))
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,8 @@ type Options struct {
 	Topology topology.Topology
 	// StateDirectory holds configurations, data and logs. Stop leaves it in place.
 	StateDirectory string
+	// HostCount is the expected number of hosts, which sizes the link emulator.
+	HostCount int
 	// ConfigureNode, if set, may change each node's configuration.
 	ConfigureNode func(cluster.Node, *config.Node)
 }
@@ -93,7 +95,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if err = started.prepare(options); err == nil {
-		err = started.startProcesses(ctx, options.Binary)
+		err = started.startProcesses(ctx, options)
 	}
 	if err != nil {
 		started.Stop()
@@ -205,10 +207,10 @@ func chooseNiceness(role cluster.Role, nodeCount int) int {
 	return map[cluster.Role]int{cluster.RoleController: 5, cluster.RoleRegional: 5, cluster.RoleEdge: 10}[role]
 }
 
-func (c *Cluster) startProcesses(ctx context.Context, binary string) error {
+func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout+time.Duration(len(c.Nodes))*readyTimeoutPerNode)
 	defer cancel()
-	if err := c.startEmulator(ctx, binary); err != nil {
+	if err := c.startEmulator(ctx, options); err != nil {
 		return err
 	}
 	// Edges start last, so that they find the other nodes listening.

@@ -50,7 +50,7 @@ func (g *Generator) runShow(ctx context.Context, channel *scenario.Channel) {
 	}
 	dialer := &interruptibleDialer{next: idealDialer.DialContext}
 	if g.Cluster.ProxyAddress != "" {
-		dialer.next = emulator.NewHostDialer(emulator.AssignHostProxy(g.Cluster.ProxyAddress, len(g.Cluster.Nodes), channel.Number), channel.Region)
+		dialer.next = emulator.NewHostDialer(emulator.AssignHostProxy(g.Cluster.ProxyAddress, g.Cluster.ProxyCount, channel.Number), channel.Region)
 	}
 	dialer.next = dialNonblocking(dialer.next)
 	if steps := group.Network.DrawBandwidth(random, start, channel.End, nil); !isIdeal(group.Network, steps) {
