@@ -83,6 +83,14 @@ func TestSmallChannelsAreSteeredWithinTheBudget(t *testing.T) {
 	require.Len(t, s.plan.Channels["ch399"].JoinSites, 1)
 	require.Len(t, s.plan.Channels["ch399"].SteeredSites, 1)
 
+	s.congested = true
+	s.run(1)
+	require.Zero(t, s.plan.Channels["ch399"].Steering, "a congested site takes no steered join")
+
+	s.congested = false
+	s.run(1)
+	require.NotZero(t, s.plan.Channels["ch399"].Steering)
+
 	s.roundTrip = 500 * time.Millisecond
 	s.run(20)
 	require.Zero(t, s.plan.Channels["ch399"].Steering)

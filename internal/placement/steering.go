@@ -74,7 +74,7 @@ func (p *Planner) steerJoins(now time.Time) {
 
 // computeVacancy returns the number of viewers that the site can add within maxSteeredLoad.
 func (s *siteState) computeVacancy() float64 {
-	if s.sample.degraded || !s.isFullyReporting() {
+	if s.sample.degraded || s.sample.congested || !s.isFullyReporting() {
 		return 0
 	}
 	vacancy, viewers := math.Inf(1), s.Viewers
