@@ -46,8 +46,8 @@ type peer struct {
 	// backoff is the share of the link's rate that is left unused because the
 	// transport has dropped video. Only Hub.Run uses it.
 	backoff float64
-	// isAllocated is set while subscribers are limited to a rate. Only Hub.Run uses it.
-	isAllocated bool
+	// isAllocated is set while subscribers are limited to a rate.
+	isAllocated atomic.Bool
 	// warmSession is 1 more than the session in which the link was warmed. Only Hub.Run uses it.
 	warmSession uint64
 

@@ -103,10 +103,9 @@ func allocateRenditions(claims []linkClaim, bitsPerSecond int64) (fitsOptional b
 // allocateLink sheds or restores renditions on the link to p. Only Run calls it.
 func (h *Hub) allocateLink(p *peer) {
 	state := p.state.Load()
-	if !state.Congested && !p.isAllocated {
+	if wasAllocated := p.isAllocated.Swap(state.Congested); !state.Congested && !wasAllocated {
 		return
 	}
-	p.isAllocated = state.Congested
 	p.mutex.Lock()
 	subscribers := slices.Collect(maps.Keys(p.subscribers))
 	p.mutex.Unlock()
@@ -167,6 +166,10 @@ func (s *stream) initShedding(sub *subscriber) {
 	sub.linkShed, sub.suspended, sub.isOptionalShed = 0, 0, sub.peer.state.Load().Congested
 	if sub.peer.isShedding.Load() {
 		sub.linkShed, sub.suspended = stage.AllRenditions, stage.AllRenditions
+	}
+	if sub.linkShed != 0 || sub.isOptionalShed {
+		// The last allocation of a congestion may be running without this subscriber.
+		sub.peer.isAllocated.Store(true)
 	}
 }
 

@@ -108,3 +108,20 @@ func TestRelayReportsVideoThatReplicationSheds(t *testing.T) {
 		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
 	})
 }
+
+func TestSubscriberThatMissesTheLastAllocationGetsVideo(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		// The subscription starts after the last allocation has listed the subscribers, and before it ends the shedding.
+		relay := s.hubs[TierRelay]["b-0"].lockStream(testChannel, false)
+		link := relay.subscribers[0].peer
+		link.isShedding.Store(true)
+		relay.initShedding(relay.subscribers[0])
+		link.isShedding.Store(false)
+		relay.mutex.Unlock()
+		time.Sleep(5 * time.Second)
+		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
+	})
+}

@@ -77,7 +77,7 @@ func (b *batcher) computeDelay(now time.Duration, waiting *queue, grid *batchGri
 func (l *link) waitForMoreMessages(open *connection) bool {
 	now := l.transport.clock.Monotonic()
 	state := &l.batchers[open.lane]
-	delay := state.computeDelay(now, &l.queues[open.lane], &l.transport.batchGrid)
+	delay := state.computeDelay(now, l.getDataQueue(open.lane), &l.transport.batchGrid)
 	if delay == 0 || open.lane == laneControl && len(l.pings.urgent) > 0 {
 		return false
 	}

@@ -101,6 +101,7 @@ type connection struct {
 	// reportedBytes and reportedHeardAt are receivedBytes and heardAt at the last pong.
 	reportedBytes, reportedHeardAt int64
 	flight                         flight
+	kernel                         kernelState
 	// remainder is the unwritten end of the current video or bulk message, or nil.
 	remainder []byte
 	// duplicates holds the batches that wait for a laneDuplicate or lanePing connection.

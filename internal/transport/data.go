@@ -49,7 +49,7 @@ func (l *link) waitForData(open *connection, pieces [][]byte) [][]byte {
 			}
 		}
 		if delay == 0 {
-			if !l.canTakeMessages(open) && !l.queues[open.lane].isEmpty() {
+			if !l.canTakeMessages(open) && !l.getDataQueue(open.lane).isEmpty() {
 				l.wakeWriter(open.lane)
 			}
 			open.ready.Wait()
@@ -70,7 +70,7 @@ func (l *link) canTakeMessages(open *connection) bool {
 }
 
 // selectVideoWriter returns the connection for the next video message: the one
-// with the least data in flight, which avoids those that are slow or wait for a
+// with the most room in its window, which avoids those that are slow or wait for a
 // retransmission. A paced link sends one message at a time, because several
 // would share the rate and slow every part, and uses the pool only under loss.
 func (l *link) selectVideoWriter() (selected *connection) {
@@ -80,7 +80,7 @@ func (l *link) selectVideoWriter() (selected *connection) {
 		case open.lane != laneVideo || !open.dialed || open == l.scheduler.retiring && selected != nil:
 		case l.isRateLimited() && open.remainder != nil:
 			return open
-		case selected == nil || usesPool && open.flight.countUnacknowledged() < selected.flight.countUnacknowledged():
+		case selected == nil || usesPool && open.measureWindowUse() < selected.measureWindowUse():
 			selected = open
 		}
 	}
@@ -91,7 +91,7 @@ func (l *link) selectVideoWriter() (selected *connection) {
 // the time until that changes, or 0 if only a message or a pong changes it.
 func (l *link) computeBudget(open *connection, now time.Duration) (budget int, delay time.Duration) {
 	probeDue := l.isProbeDue(open)
-	if open.remainder == nil && (l.queues[open.lane].isEmpty() && !probeDue || !l.canTakeMessages(open)) || l.isFeedbackLate(now) {
+	if open.remainder == nil && (l.getDataQueue(open.lane).isEmpty() && !probeDue || !l.canTakeMessages(open)) || l.isFeedbackLate(now) {
 		return 0, 0
 	}
 	budget = maxBatchBytes
@@ -163,7 +163,7 @@ func (l *link) takeData(open *connection, pieces [][]byte, budget int, now time.
 		l.scheduler.writtenBytes += int64(size)
 		l.countSent(open.lane, size)
 	}
-	if !l.queues[open.lane].isEmpty() || l.scheduler.probeBytes > 0 {
+	if !l.getDataQueue(open.lane).isEmpty() || l.scheduler.probeBytes > 0 {
 		l.wakeWriter(open.lane)
 	}
 	return pieces
@@ -198,8 +198,8 @@ func (l *link) computeSendTime(size int) time.Duration {
 // open.remainder to its payload and returns the bytes before that, or nil.
 // batchBytes is what the current write holds so far.
 func (l *link) startMessage(open *connection, batchBytes int, now time.Duration) []byte {
-	for waiting := &l.queues[open.lane]; !waiting.isEmpty() && (open.lane != laneVideo || l.scheduler.probeBytes == 0); {
-		next := waiting.pop()
+	for !l.getDataQueue(open.lane).isEmpty() && (open.lane != laneVideo || l.scheduler.probeBytes == 0) {
+		next := l.getDataQueue(open.lane).pop()
 		if sendTime := l.computeSendTime(next.size()); next.isExpired(now+sendTime) || open.lane == laneVideo && sendTime > maxVideoSendTime {
 			l.drop(&next, dropExpired)
 			continue

@@ -19,14 +19,6 @@ type flight struct {
 	// writtenAt is the time of the last write.
 	writtenAt time.Duration
 	progress  congestion.Progress
-	// refreshedAt is the last successful refreshBBR.
-	refreshedAt time.Duration
-	// pacingRate is the last argument of limitPacingRate.
-	pacingRate float64
-	// packets are the kernel's counts when they were last read.
-	packets congestion.PacketCounts
-	// arrivalCount is the result of countArrivals at the last listenForPackets.
-	arrivalCount uint64
 }
 
 type write struct {
@@ -72,4 +64,14 @@ func (f *flight) measureLag(instant time.Duration) time.Duration {
 		return 0
 	}
 	return max(instant-f.writes[0].writtenAt, 0)
+}
+
+// countBacklog returns the unacknowledged bytes that were written before instant.
+func (f *flight) countBacklog(instant time.Duration) int64 {
+	for _, past := range slices.Backward(f.writes) {
+		if past.writtenAt < instant {
+			return past.end - f.acknowledgedBytes
+		}
+	}
+	return 0
 }

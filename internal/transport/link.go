@@ -41,7 +41,9 @@ type link struct {
 	control *connection
 	dials   [laneCount]dialState
 	// queues[laneDuplicate] and queues[lanePing] are unused.
-	queues   [laneCount]queue
+	queues [laneCount]queue
+	// spilled is the audio that waits for a video connection, for one tick at most.
+	spilled  queue
 	batchers [laneCount]batcher
 	calls    map[uint64]*pendingCall
 	detector detector
@@ -82,6 +84,9 @@ func (l *link) enqueue(next item) {
 		}
 		waiting.insertByDeadline(next)
 		l.shedVideo()
+	case next.class == Audio && l.shouldSpillAudio():
+		l.spilled.push(next)
+		itemLane = laneVideo
 	default:
 		waiting.push(next)
 	}
@@ -273,28 +278,6 @@ func (l *link) getStatus() PeerStatus {
 	return status
 }
 
-// getHeardAt returns the time of the last sign of the peer's process.
-func (l *link) getHeardAt() time.Duration { return max(time.Duration(l.heardAt.Load()), l.packetAt) }
-
-// listenForPackets asks the kernel about a watched peer that has been quiet. Its
-// packets may be arriving behind a lost one, or waiting for a reader without CPU time.
-func (l *link) listenForPackets(now time.Duration) {
-	heardAt := time.Duration(l.heardAt.Load())
-	if !l.detector.isWatched(now) || now-heardAt < quietThreshold {
-		return
-	}
-	// The first count of a quiet period may include packets from before it.
-	hasBaseline := l.listenedAt > heardAt && now-l.listenedAt < quietThreshold
-	l.listenedAt = now
-	for _, open := range l.connections {
-		if count := countArrivals(open.socket.TCPConn); count > open.flight.arrivalCount {
-			if open.flight.arrivalCount = count; hasBaseline {
-				l.packetAt = now
-			}
-		}
-	}
-}
-
 // tick runs the link's timers.
 func (l *link) tick(now time.Duration) {
 	if now-time.Duration(l.usedAt.Load()) > idleTimeout && now > l.referenceUntil && len(l.calls) == 0 {
@@ -308,6 +291,7 @@ func (l *link) tick(now time.Duration) {
 	if l.detector.silent && !wasSilent {
 		l.transport.metrics.silences.Inc()
 	}
+	l.recallSpilledAudio()
 	needed := l.detector.isWatched(now) || now < l.referenceUntil || len(l.calls) > 0
 	for index := range l.queues {
 		l.queues[index].removeIf(func(queued *item) bool {
@@ -334,6 +318,7 @@ func (l *link) close() {
 	l.closed = true
 	l.closeOlderConnections(math.MaxInt64)
 	l.failCalls()
+	l.recallSpilledAudio()
 	for index := range l.queues {
 		for !l.queues[index].isEmpty() {
 			dropped := l.queues[index].pop()

@@ -26,8 +26,8 @@ const (
 const MaxMessageBytes = 64 << 20
 
 // Message is one unit of best-effort delivery: it may be dropped, reordered or
-// duplicated. Control and Audio messages to one peer stay in order while a
-// connection lasts.
+// duplicated. Control messages to one peer stay in order while a connection
+// lasts, and so do Audio messages unless the path has just become much longer.
 type Message struct {
 	Kind  Kind
 	Class Class

@@ -77,13 +77,14 @@ func (l *link) resizeVideoPool(lossy, canGrow bool, now time.Duration) {
 		return
 	}
 	roundTrip := l.controller.GetRoundTrip()
+	isFull := l.queues[laneVideo].measureWait(now) > maxVideoWait || l.selectVideoWriter().kernel.isBacklogged()
 	required, forWindow := 1, int(math.Ceil(l.controller.MeasureVideoRate()*roundTrip.Seconds()/connectionWindow))
 	switch {
 	case l.transport.testing.IsDisabled(SafeguardVideoPool):
-	case !l.controller.Congested() && l.queues[laneVideo].measureWait(now) > maxVideoWait && l.controller.MinRTT() > time.Millisecond:
+	case !l.controller.Congested() && isFull && l.controller.MinRTT() > time.Millisecond:
 		// On a long path, slow start limits each new connection for seconds.
 		required = max(size+1, min(size+1+int(roundTrip/(50*time.Millisecond)), forWindow))
-	case lossy:
+	case lossy || l.canSpillAudio():
 		required = forWindow
 	}
 	if required >= size {

@@ -13,8 +13,6 @@ const (
 	maxVideoBacklog = 600 * time.Millisecond
 	// feedbackTimeout stops video and bulk when a pong is this much later than two retransmissions make it.
 	feedbackTimeout = 400 * time.Millisecond
-	// bbrRefreshInterval is half of the time after which BBR measures the round trip again.
-	bbrRefreshInterval = 5 * time.Second
 	// stallTimeout closes a data connection that delivers nothing while pings are answered.
 	stallTimeout = 3 * time.Second
 )
@@ -88,7 +86,7 @@ func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
 	var video []congestion.Progress
 	for _, open := range slices.Clone(l.connections) {
 		lag := open.flight.measureLag(feedback.SentAt)
-		open.flight.progress.Observe(&feedback, lag, open.flight.advancedAt == now)
+		open.flight.progress.Observe(&feedback, lag, open.flight.countBacklog(feedback.SentAt), open.flight.advancedAt == now)
 		feedback.HasBulkBacklog = feedback.HasBulkBacklog || open.lane == laneBulk && lag > 0
 		if min(lag, feedback.SentAt-open.flight.advancedAt) > stallTimeout {
 			l.closeConnection(open)
@@ -147,41 +145,6 @@ func (l *link) discardBacklog(cutoff time.Duration) {
 	if l.isRateLimited() && !l.transport.testing.IsDisabled(SafeguardBacklogReset) {
 		l.transport.metrics.resets.Inc()
 		l.closeWriters(func(open *connection) bool { return open.lane == laneDuplicate || open.flight.measureLag(cutoff) > 0 })
-	}
-}
-
-// observePackets passes the kernel's counts to the controller. A busy link calls
-// it in every tick, and any other for each pong.
-func (l *link) observePackets(now time.Duration) {
-	if l.transport.proxy.scheme == "socks5" {
-		return
-	}
-	var total congestion.PacketCounts
-	hasCounts := false
-	for _, open := range l.connections {
-		if !open.isWritable() {
-			continue
-		}
-		if open.lane != laneBulk && now-max(open.flight.refreshedAt, open.establishedAt) > bbrRefreshInterval && refreshBBR(open.socket.TCPConn) {
-			open.flight.refreshedAt = now
-		}
-		if counts, isValid := readPacketCounts(open.socket.TCPConn); isValid {
-			previous := open.flight.packets
-			// The kernel's 32-bit counters wrap.
-			total.Delivered += int64(int32(counts.Delivered - previous.Delivered))
-			total.Lost += int64(int32(counts.Lost - previous.Lost))
-			total.Sent += int64(int32(counts.Sent - previous.Sent))
-			total.Outstanding += counts.Outstanding
-			total.DeliveredBytes += counts.DeliveredBytes - previous.DeliveredBytes
-			open.flight.packets, hasCounts = counts, true
-		}
-	}
-	if hasCounts && l.controller.ObservePackets(now, total) {
-		l.applyDecision(now, now)
-	}
-	if rate := l.controller.AudioPacingRate(now); l.control != nil && rate != l.control.flight.pacingRate {
-		l.control.flight.pacingRate = rate
-		limitPacingRate(l.control.socket.TCPConn, rate)
 	}
 }
 

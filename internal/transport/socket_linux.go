@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -58,18 +59,23 @@ func readTCPInfo(tcp *net.TCPConn) (info *unix.TCPInfo) {
 	return info
 }
 
-// readPacketCounts returns the kernel's counts for tcp since it was opened.
-func readPacketCounts(tcp *net.TCPConn) (counts congestion.PacketCounts, isValid bool) {
+// readSocketState reports false if tcp is closed or has sent nothing.
+func readSocketState(tcp *net.TCPConn) (state socketState, isValid bool) {
+	const stateOpen = 0 // TCP_CA_Open
 	info := readTCPInfo(tcp)
 	if info == nil || info.Data_segs_out == 0 {
-		return counts, false
+		return state, false
 	}
-	return congestion.PacketCounts{
-		Delivered:      int64(info.Delivered),
-		DeliveredBytes: int64(info.Bytes_acked + uint64(info.Sacked)*(info.Bytes_sent/uint64(info.Data_segs_out))),
-		// Lost and Retrans describe the packets in flight. A duplicate acknowledgement disproves a loss.
-		Lost: int64(info.Total_retrans) + int64(info.Lost) - int64(info.Retrans) - int64(info.Dsack_dups),
-		Sent: int64(info.Data_segs_out), Outstanding: int64(info.Unacked) - int64(info.Sacked),
+	return socketState{
+		packets: congestion.PacketCounts{
+			Delivered:      int64(info.Delivered),
+			DeliveredBytes: int64(info.Bytes_acked + uint64(info.Sacked)*(info.Bytes_sent/uint64(info.Data_segs_out))),
+			// Lost and Retrans describe the packets in flight. A duplicate acknowledgement disproves a loss.
+			Lost: int64(info.Total_retrans) + int64(info.Lost) - int64(info.Retrans) - int64(info.Dsack_dups),
+			Sent: int64(info.Data_segs_out), Outstanding: int64(info.Unacked) - int64(info.Sacked),
+		},
+		windowPackets: int(info.Snd_cwnd), segmentBytes: int(info.Snd_mss), unsentBytes: int(info.Notsent_bytes), isRepairing: info.Ca_state != stateOpen,
+		roundTrip: time.Duration(info.Rtt) * time.Microsecond, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, true
 }
 
@@ -101,18 +107,4 @@ func limitPacingRate(tcp *net.TCPConn, bytesPerSecond float64) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(bytesPerSecond, math.MaxInt32)))
 		})
 	}
-}
-
-// refreshBBR restarts BBR, which postpones its PROBE_RTT phase. That phase all but
-// stops a connection for 200 ms and a round trip every 10 s, to drain a queue
-// that a connection with live media does not have. A connection that repairs
-// a loss or that its window limits is left alone, and refreshBBR reports false.
-func refreshBBR(tcp *net.TCPConn) bool {
-	const stateOpen = 0 // TCP_CA_Open
-	info := readTCPInfo(tcp)
-	if info == nil || info.Ca_state != stateOpen || info.Unacked >= info.Snd_cwnd {
-		return false
-	}
-	restartBBR(tcp)
-	return true
 }

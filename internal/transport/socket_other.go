@@ -5,8 +5,6 @@ package transport
 import (
 	"errors"
 	"net"
-
-	"github.com/sobel-market/livedge/internal/transport/congestion"
 )
 
 func tuneSocket(_ *net.TCPConn, isLoopback bool) error {
@@ -16,14 +14,10 @@ func tuneSocket(_ *net.TCPConn, isLoopback bool) error {
 	return nil
 }
 
-func readPacketCounts(*net.TCPConn) (counts congestion.PacketCounts, isValid bool) {
-	return counts, false
-}
+func readSocketState(*net.TCPConn) (state socketState, isValid bool) { return state, false }
 
 func restartBBR(*net.TCPConn) {}
 
 func countArrivals(*net.TCPConn) uint64 { return 0 }
 
 func limitPacingRate(*net.TCPConn, float64) {}
-
-func refreshBBR(*net.TCPConn) bool { return true }

@@ -17,6 +17,8 @@ const (
 	queueThreshold = 60 * time.Millisecond
 	// decreaseInterval is how long a decrease takes effect before the next is considered.
 	decreaseInterval = 300 * time.Millisecond
+	// drainDuration is how long a link that has become congested tries to drain a queue that was there before.
+	drainDuration = 4 * time.Second
 	// discardThreshold is the backlog in flight, as time at the allowed rate, that is discarded.
 	discardThreshold = 600 * time.Millisecond
 	// utilization is the fraction of the measured capacity that the link plans to use.
@@ -52,6 +54,8 @@ type Controller struct {
 	// demand is the video rate before congestion, which rate must exceed to end it.
 	// demandAudio is the audio rate at that time.
 	demand, demandAudio float64
+	// congestedAt is the first decrease of this congestion.
+	congestedAt time.Duration
 	// decreasedAt is the time of the last decrease, and decreasedDelay the forward delay then.
 	decreasedAt, decreasedDelay time.Duration
 	probe                       probe
@@ -135,6 +139,9 @@ func (c *Controller) MeasureVideoRate() float64 { return c.measureVideoRate(time
 // is waiting for BulkWindow.
 func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bool) {
 	c.add(feedback)
+	if c.congested && now-c.congestedAt < drainDuration {
+		c.excludeStandingQueue()
+	}
 	if len(c.samples) < minSamples {
 		return
 	}
@@ -223,7 +230,7 @@ func (c *Controller) isBuildingQueue(now time.Duration) bool {
 func (c *Controller) decrease(now time.Duration, delivered float64) {
 	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}
 	if !c.congested {
-		c.congested, c.rate = true, math.Inf(1)
+		c.congested, c.rate, c.congestedAt = true, math.Inf(1), now
 		c.demand, c.demandAudio = c.measureVideoRate(sampleWindow), max(c.measureAudioRate(), 1)
 	}
 	c.rate = max(min(utilization*c.rate, utilization*delivered-c.measureAudioRate()), MinimumRate)
@@ -233,6 +240,9 @@ func (c *Controller) decrease(now time.Duration, delivered float64) {
 // unacknowledgedBytes of video and bulk would compete with audio for so long
 // that their connections should be reset.
 func (c *Controller) ShouldDiscard(now time.Duration, unacknowledgedBytes int64) bool {
-	return c.congested && c.decreasedAt == now && (c.IsPaused() && c.packets.isLosingHeavily() ||
-		float64(unacknowledgedBytes) > max(c.rate, c.measureAudioRate()/2)*(discardThreshold+c.minRTT).Seconds())
+	if !c.congested || c.decreasedAt != now {
+		return false
+	}
+	isAudioStarved := c.congestedAt == now && c.fromEnd(0).AudioLag > discardThreshold/2+c.minRTT || c.IsPaused() && c.packets.isLosingHeavily()
+	return isAudioStarved || float64(unacknowledgedBytes) > max(c.rate, c.measureAudioRate()/2)*(discardThreshold+c.minRTT).Seconds()
 }

@@ -113,3 +113,21 @@ func TestDeepQueueLimitsOnlyALinkWithSomethingToShed(t *testing.T) {
 		require.Equal(t, hasBulk, controller.Congested())
 	}
 }
+
+func TestBacklogOfAPoolIsCongestionOnlyIfItKeepsGrowing(t *testing.T) {
+	const roundTrip = 230 * time.Millisecond
+	for _, maxBacklog := range []time.Duration{roundTrip * 5 / 4, time.Hour} {
+		var controller Controller
+		for now := time.Duration(0); now < 4*time.Second; now += pingInterval {
+			feedback := Feedback{SentAt: now, ReceivedAt: now, RoundTrip: roundTrip, VideoBytes: int64(videoRate * now.Seconds())}
+			backlog := min(max(now-3*time.Second, 0)*2/3, maxBacklog)
+			pool := make([]Progress, 20)
+			for index := range pool {
+				pool[index].Observe(&feedback, backlog, int64(videoRate*backlog.Seconds())/int64(len(pool)), false)
+			}
+			feedback.SetProgress(Progress{}, pool)
+			controller.Update(now, feedback, false)
+		}
+		require.Equal(t, maxBacklog == time.Hour, controller.Congested())
+	}
+}

@@ -8,18 +8,23 @@ const (
 	// A path is saturated once data has trickled for trickleIntervalCount intervals and lags by trickleLag.
 	trickleIntervalCount = 3
 	trickleLag           = 250 * time.Millisecond
+	// lossyTrickleLag exceeds a few retransmissions that are each shorter than the interval between pings.
+	lossyTrickleLag = 400 * time.Millisecond
 	// A backlog stands if it has exceeded backlogLimit plus one retransmission for
 	// backlogWindow plus one round trip.
 	backlogLimit  = 250 * time.Millisecond
 	backlogWindow = 500 * time.Millisecond
+	// poolBacklogLimit is backlogLimit for the sum of a pool's connections, which varies little.
+	poolBacklogLimit = 100 * time.Millisecond
 	// maxRoundTripAllowance limits the round trip in those sums, which a queue lengthens too.
 	maxRoundTripAllowance = 600 * time.Millisecond
 	// starvedThreshold is the queueing delay that is congestion even without a backlog.
 	starvedThreshold = 600 * time.Millisecond
-	// The delay ramps if its minimum rises by rampStep in each of rampPeriodCount
+	// The delay ramps if its minimum rises by minRampStep to maxRampStep in each of rampPeriodCount
 	// periods of rampPeriod. A delay of fullQueue within rampMemory of that is a queue.
-	rampStep, rampPeriod, rampPeriodCount = 15 * time.Millisecond, 500 * time.Millisecond, 3
-	fullQueue, rampMemory                 = 140 * time.Millisecond, 5 * time.Second
+	minRampStep, maxRampStep    = 15 * time.Millisecond, 130 * time.Millisecond
+	rampPeriod, rampPeriodCount = 500 * time.Millisecond, 3
+	fullQueue, rampMemory       = 140 * time.Millisecond, 5 * time.Second
 	// minHarmfulRoundTrip is the round trip below which a retransmission does no harm.
 	minHarmfulRoundTrip = 20 * time.Millisecond
 )
@@ -49,19 +54,36 @@ func (c *Controller) countTrickleIntervals() int {
 	return min(c.fromEnd(0).trickleCount, len(c.samples)-1)
 }
 
+// measurePoolBacklog returns the backlog of all connections as time at the offered
+// rate. Each of many connections gets its turn too rarely to show a trickle.
+func (c *Controller) measurePoolBacklog() time.Duration {
+	offered := c.measureAudioRate() + max(c.measureVideoRate(backlogWindow), c.measureVideoRate(sampleWindow), MinimumRate)
+	return c.findMinimum(0, func(f Feedback) time.Duration {
+		return time.Duration(float64(f.poolBacklogBytes) / offered * float64(time.Second))
+	})
+}
+
 // detectRamp reports a delay that keeps rising, as it does when a path delivers
 // slightly less than it is offered. A longer path raises it only once.
 func (c *Controller) detectRamp() bool {
 	var lowest [rampPeriodCount + 1]time.Duration
 	var isSampled [rampPeriodCount + 1]bool
-	for _, past := range c.samples {
-		period := int((c.fromEnd(0).SentAt - past.SentAt) / rampPeriod)
-		if period < len(lowest) && (!isSampled[period] || past.getForwardDelay() < lowest[period]) {
-			lowest[period], isSampled[period] = past.getForwardDelay(), true
+	for index := 1; index+1 < len(c.samples); index++ {
+		past := c.fromEnd(index)
+		if min(c.fromEnd(index-1).ReceivedAt-past.ReceivedAt, past.ReceivedAt-c.fromEnd(index+1).ReceivedAt) < minPongSpacing {
+			continue // A retransmission has held it up.
+		}
+		period := int((c.fromEnd(1).SentAt - past.SentAt) / rampPeriod)
+		delay := past.getForwardDelay()
+		if !c.IsLossy(past.SentAt) {
+			delay += past.VideoLag // The ramp continues at the sender once the queue is full.
+		}
+		if period < len(lowest) && (!isSampled[period] || delay < lowest[period]) {
+			lowest[period], isSampled[period] = delay, true
 		}
 	}
 	for period := range rampPeriodCount {
-		if !isSampled[period+1] || lowest[period] < lowest[period+1]+rampStep {
+		if rise := lowest[period] - lowest[period+1]; !isSampled[period+1] || rise < minRampStep || rise > maxRampStep {
 			return false
 		}
 	}
@@ -78,18 +100,25 @@ func (c *Controller) hasFullQueue() bool {
 // detectSaturation reports whether the path delivers less than the link offers,
 // and returns the time over which that has been measured.
 func (c *Controller) detectSaturation() (window time.Duration, isSaturated bool) {
-	last := c.fromEnd(0)
-	if count := c.countTrickleIntervals(); count >= trickleIntervalCount && last.getBacklog() >= trickleLag {
+	last, isLossy, minLag := c.fromEnd(0), c.IsLossy(c.fromEnd(0).SentAt), trickleLag
+	if isLossy {
+		minLag = lossyTrickleLag
+	}
+	if count := c.countTrickleIntervals(); count >= trickleIntervalCount && last.getBacklog() >= minLag {
 		// The first interval includes the time before the cap.
 		return last.ReceivedAt - c.fromEnd(count-1).ReceivedAt, true
 	}
-	roundTrip := min(max(c.GetRoundTrip(), c.findUpperRoundTrip()), maxRoundTripAllowance)
+	roundTrip := min(c.estimateRepairRoundTrip(75), maxRoundTripAllowance)
 	window, limit := backlogWindow+roundTrip, backlogLimit+roundTrip*5/4
-	if c.IsLossy(last.SentAt) && !c.packets.isLosingHeavily() {
-		limit += roundTrip * 5 / 4 // On a busy connection, some packet is nearly always lost twice.
+	queueWindow := backlogWindow
+	if isLossy && !c.packets.isLosingHeavily() {
+		// On a busy connection some packet is nearly always lost twice, and pings are lost too.
+		limit, queueWindow = limit+roundTrip*5/4, queueWindow+3*roundTrip
 	}
 	switch {
-	case c.measureQueue(backlogWindow) > starvedThreshold:
+	case c.measureQueue(queueWindow) > starvedThreshold:
+		return backlogWindow, true
+	case !c.packets.hasCounts() && c.measurePoolBacklog() > poolBacklogLimit+max(c.estimateRepairRoundTrip(50)*5/4, backlogLimit):
 		return backlogWindow, true
 	case !c.congested && c.hasFullQueue():
 		return window, true

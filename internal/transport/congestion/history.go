@@ -27,6 +27,8 @@ type Feedback struct {
 
 	// videoAdvanced reports that some video had arrived since the previous ping.
 	videoAdvanced bool
+	// poolBacklogBytes were written before the ping and had not arrived, if video is spread over minPoolSize connections or more.
+	poolBacklogBytes int64
 	// trickleCount is that of the control connection or of the median video connection, whichever is higher.
 	trickleCount int
 }
@@ -56,18 +58,18 @@ type history struct {
 	samples []Feedback // oldest first
 	// baseDelay and minRTT are the lowest forward delay and round trip of samples.
 	baseDelay, minRTT time.Duration
-	// floorDelay is baseDelay with a memory of tens of seconds.
-	floorDelay time.Duration
+	// floorDelay and floorRTT are the same with a memory of tens of seconds.
+	floorDelay, floorRTT time.Duration
 	// baseFellAt is the SentAt of the last sample that lowered baseDelay by more than jitter does.
 	baseFellAt time.Duration
 }
 
 func (h *history) add(feedback Feedback) {
 	if len(h.samples) == 0 {
-		h.floorDelay = feedback.getForwardDelay()
+		h.floorDelay, h.floorRTT = feedback.getForwardDelay(), feedback.RoundTrip
 	} else {
 		drift := time.Duration(floorDrift * float64(feedback.SentAt-h.fromEnd(0).SentAt))
-		h.floorDelay = min(h.floorDelay+drift, feedback.getForwardDelay())
+		h.floorDelay, h.floorRTT = min(h.floorDelay+drift, feedback.getForwardDelay()), min(h.floorRTT+2*drift, feedback.RoundTrip)
 	}
 	for len(h.samples) >= minSamples && feedback.SentAt-h.samples[0].SentAt > sampleWindow {
 		h.samples = slices.Delete(h.samples, 0, 1)
@@ -80,6 +82,15 @@ func (h *history) add(feedback Feedback) {
 	for _, past := range h.samples {
 		h.baseDelay, h.minRTT = min(h.baseDelay, past.getForwardDelay()), min(h.minRTT, past.RoundTrip)
 	}
+}
+
+// excludeStandingQueue removes from baseDelay and minRTT a rise in the forward
+// direction alone that is older than the samples.
+func (h *history) excludeStandingQueue() {
+	forwardRise := h.baseDelay - h.floorDelay
+	returnRise := h.minRTT - h.floorRTT - forwardRise
+	queue := max(forwardRise-max(returnRise, 0), 0)
+	h.baseDelay, h.minRTT = h.baseDelay-queue, h.minRTT-queue
 }
 
 func (h *history) fromEnd(index int) Feedback { return h.samples[len(h.samples)-1-index] }
@@ -101,14 +112,23 @@ func (h *history) findMinimum(window time.Duration, valueOf func(Feedback) time.
 	return lowest
 }
 
-// findUpperRoundTrip returns the upper quartile, which still describes a longer path that has just ended.
-func (h *history) findUpperRoundTrip() time.Duration {
+// getPathRoundTrip returns the round trip of f without a recent rise in the forward
+// direction alone, which is more likely this link's queue than a longer path.
+func (h *history) getPathRoundTrip(f Feedback) time.Duration {
+	forwardRise := f.getForwardDelay() - h.baseDelay
+	returnRise := f.RoundTrip - h.minRTT - forwardRise
+	return max(f.RoundTrip-max(forwardRise-returnRise, 0), 0)
+}
+
+// estimateRepairRoundTrip returns the round trip of the retransmissions that may be under way:
+// the present one or a percentile of the history, which describes a longer path that has just ended.
+func (h *history) estimateRepairRoundTrip(percentile int) time.Duration {
 	roundTrips := make([]time.Duration, 0, 64)
 	for _, past := range h.samples {
-		roundTrips = append(roundTrips, past.RoundTrip)
+		roundTrips = append(roundTrips, h.getPathRoundTrip(past))
 	}
 	slices.Sort(roundTrips)
-	return roundTrips[len(roundTrips)*3/4]
+	return max(roundTrips[len(roundTrips)*percentile/100], h.findMinimum(0, h.getPathRoundTrip))
 }
 
 // measureQueue returns the queueing delay that has lasted for window.

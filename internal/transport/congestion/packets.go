@@ -17,6 +17,16 @@ type PacketCounts struct {
 	Sent, Outstanding int64
 }
 
+// AddInterval adds what one connection's counts have risen by from previous to current.
+func (p *PacketCounts) AddInterval(previous, current PacketCounts) {
+	// The kernel's 32-bit counters wrap.
+	p.Delivered += int64(int32(current.Delivered - previous.Delivered))
+	p.Lost += int64(int32(current.Lost - previous.Lost))
+	p.Sent += int64(int32(current.Sent - previous.Sent))
+	p.DeliveredBytes += current.DeliveredBytes - previous.DeliveredBytes
+	p.Outstanding += current.Outstanding
+}
+
 const (
 	// packetWindow is how long counts are kept.
 	packetWindow = 1500 * time.Millisecond

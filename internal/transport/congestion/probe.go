@@ -149,7 +149,12 @@ func (c *Controller) addProbePing(feedback Feedback) {
 
 func (c *Controller) applyProbe() {
 	audio := c.measureAudioRate()
-	c.rate = max(c.rate, utilization*min(c.probe.ownCapacity, c.probe.sharedCapacity, c.probe.maxCapacity)-audio)
+	total := utilization * min(c.probe.ownCapacity, c.probe.sharedCapacity, c.probe.maxCapacity)
+	if c.probe.drainTime > emptyDrainTime {
+		// Near the capacity, traffic that does not probe makes the share look larger than it is.
+		total = (total + c.probe.startRate) / 2
+	}
+	c.rate = max(c.rate, total-audio)
 	// Demand falls with the audio as channels leave the link. The lowest rendition is about 8 times the audio.
 	if c.rate > 1.25*max(c.demand*min(audio/c.demandAudio, 1), 8*audio, c.MeasureVideoRate()) {
 		c.congested, c.probe = false, probe{}

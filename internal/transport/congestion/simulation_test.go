@@ -47,6 +47,7 @@ type sender struct {
 	control, video connection
 	totals         Feedback
 	deliveredBytes float64
+	pingArrival    time.Duration
 }
 
 type connection struct {
@@ -187,7 +188,9 @@ func (c *connection) receive(now, sentAt time.Duration) (bytes float64, lag time
 func (s *simulation) sendPing(link *sender) {
 	feedback := link.totals
 	feedback.SentAt = s.now
-	s.events = append(s.events, event{s.drawArrival(segmentBytes), func() bool {
+	// Its connection also carries the answers to the peer's pings.
+	link.pingArrival = max(link.pingArrival, s.drawArrival(2*segmentBytes))
+	s.events = append(s.events, event{link.pingArrival, func() bool {
 		if s.now < s.pausedUntil {
 			return false
 		}
@@ -198,11 +201,11 @@ func (s *simulation) sendPing(link *sender) {
 		s.worstAudioLag = max(s.worstAudioLag, audioLag)
 		s.schedule(s.now+s.delay, func() {
 			if len(link.samples) > 0 && feedback.SentAt < link.fromEnd(0).SentAt {
-				return // A later ping has overtaken this one.
+				return // The path has become shorter.
 			}
 			feedback.RoundTrip = s.now - feedback.SentAt
-			link.control.progress.Observe(&feedback, audioLag, audio > 0)
-			link.video.progress.Observe(&feedback, videoLag, video > 0)
+			link.control.progress.Observe(&feedback, audioLag, 0, audio > 0)
+			link.video.progress.Observe(&feedback, videoLag, 0, video > 0)
 			feedback.SetProgress(link.control.progress, []Progress{link.video.progress})
 			s.applyFeedback(link, feedback)
 		})
