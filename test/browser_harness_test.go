@@ -116,6 +116,8 @@ type pageRecording struct {
 	Silences []struct {
 		Duration float64 `json:"duration"`
 	} `json:"silences"`
+	// Marks are the wall times at which the marks of synthetic.Options.AudioMarkInterval were heard.
+	Marks []float64 `json:"marks"`
 	// States has each change of the page's state and rung, with its time in ms.
 	States []string `json:"states"`
 	Errors []string `json:"errors"`

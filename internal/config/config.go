@@ -70,6 +70,8 @@ type Testing struct {
 	DisabledSafeguards []string `yaml:"disabled_safeguards,omitempty"`
 	// PlacementStrategy replaces the solver with a fixed strategy, for comparison.
 	PlacementStrategy string `yaml:"placement_strategy,omitempty"`
+	// TimelineOffset is added to the start of each new timeline, as if the show had run that long.
+	TimelineOffset time.Duration `yaml:"timeline_offset,omitempty"`
 }
 
 // IsDisabled reports whether DisabledSafeguards lists safeguard.

@@ -51,6 +51,8 @@ type Options struct {
 	Tail []*media.IndexRecord
 	// ReconnectWindow is how long a show holds for a silent host.
 	ReconnectWindow time.Duration
+	// TimelineOffset is added to the start of a timeline without a Tail. Only tests set it.
+	TimelineOffset time.Duration
 	// Acknowledge passes an outcome to the current session's host.
 	Acknowledge func(publish.Acknowledgement)
 	// OnEntrySaved reports each entry that this Cutter wrote, in order.
@@ -189,7 +191,7 @@ func (c *Cutter) HandleSaved(notice media.SaveNotice) {
 // findHead returns the position at which the next entry starts.
 func (c *Cutter) findHead() time.Duration {
 	if c.last == nil {
-		return initialPosition
+		return initialPosition + c.options.TimelineOffset
 	}
 	return c.last.End()
 }

@@ -125,22 +125,26 @@ function encodeFragment(start: number, samples: Sample[]): Bytes {
   return fragment;
 }
 
-/** The duration of a preroll frame, in ticks. The last is longer, since Chromium drops a frame within 1 ms of its predecessor. */
-const PREROLL_FRAME_DURATION = 2;
-const LAST_PREROLL_FRAME_DURATION = 180;
+/** Chromium decodes but never shows a frame within 1 ms of another. This is less, in ticks. */
+const PREROLL_SPAN = 80;
 
-/** Returns one fragment with the frames of the video parts, shortened so that they last for duration ms and end where next starts. */
-export function encodePreroll(parts: Bytes[], next: Bytes): { data: Bytes; duration: number } {
+/**
+ * Returns one fragment with the frames of the video parts, for between the fragments previous and next.
+ * They all start within PREROLL_SPAN of the last frame of previous, and the last one ends where next starts.
+ */
+export function encodePreroll(previous: Bytes, parts: Bytes[], next: Bytes): Bytes {
+  const { start: previousStart, samples: previousSamples } = readSamples(previous);
+  let [time, lastShown] = [previousStart, -Infinity];
+  for (const { duration, offset } of previousSamples) [time, lastShown] = [time + duration, Math.max(lastShown, time + offset)];
   const frames = parts.flatMap((part) => readSamples(part).samples);
-  const keyframeOffset = frames[0]?.offset ?? 0;
-  const samples = frames.map((frame, index) => ({
-    ...frame,
-    duration: index === frames.length - 1 ? LAST_PREROLL_FRAME_DURATION : PREROLL_FRAME_DURATION,
-    // B-frames keep their order of display.
-    offset: keyframeOffset + Math.round((frame.offset - keyframeOffset) / frame.duration) * PREROLL_FRAME_DURATION,
-  }));
-  const ticks = samples.reduce((sum, { duration }) => sum + duration, 0);
-  return { data: encodeFragment(readSamples(next).start - ticks, samples), duration: (ticks * 1000) / VIDEO_TIMESCALE };
+  const [offset, end] = [frames[0]?.offset ?? 0, readSamples(next).start];
+  const start = Math.min(lastShown + 1 - offset, end - 2 * PREROLL_SPAN);
+  const findFrameTime = (index: number) =>
+    index < frames.length ? start + Math.ceil((index * PREROLL_SPAN) / frames.length) : end;
+  return encodeFragment(
+    start,
+    frames.map((frame, index) => ({ ...frame, duration: findFrameTime(index + 1) - findFrameTime(index), offset })),
+  );
 }
 
 /** The filler is the 64x36 slate of internal/media/filler: a keyframe and skip frames. */

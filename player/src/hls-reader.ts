@@ -92,6 +92,7 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     meter.readTime = performance.now();
     sink.onListed(last);
     sink.onState({ degraded: response.headers.get("Livedge-State") === "degraded" });
+    if (video && response.headers.has("Livedge-Withdrawn")) sink.onWithdrawn();
     if (!video) events.forEach(sink.onEvent);
     // Filler is independent too, so a run of independent parts says nothing.
     for (const [position, { index, independent }] of parts.entries()) {

@@ -159,6 +159,8 @@ export interface StreamSink {
   findCodec(track: number): string;
   onState(state: EdgeState): void;
   onBitrates(bitrates: Map<number, number>): void;
+  /** The stream's rendition still flows, but is no longer available. */
+  onWithdrawn(): void;
   onKeyframe(index: number): void;
   onListed(position: PlaylistPosition): void;
   onEvent(event: TimedEvent): void;

@@ -1,8 +1,8 @@
 // Appends video to its SourceBuffer in order. Missing video is replaced by filler on the
 // same timeline, so it cannot stop the audio. Times are in ms.
-import { encodeFiller, encodePreroll, FILLER_INIT, MAX_FILLER_DURATION } from "./fmp4.js";
+import { encodeFiller, encodePreroll, FILLER_INIT, type Init, MAX_FILLER_DURATION } from "./fmp4.js";
 import type { Part } from "./playout.js";
-import { TRACK_ENTRIES } from "./protocol.js";
+import { type Bytes, TRACK_ENTRIES } from "./protocol.js";
 import type { TrackBuffer } from "./track-buffer.js";
 
 /** Rounding error between timelines in different timescales. */
@@ -25,6 +25,7 @@ export class VideoQueue {
   #pending: { part: Part; isProvisional: boolean }[] = [];
   /** The parts from the last keyframe on, whether they were appended or came too late. */
   #sequence: Part[] = [];
+  #lastFragment: Bytes | undefined;
 
   constructor(readonly buffer: TrackBuffer) {}
 
@@ -57,7 +58,7 @@ export class VideoQueue {
     this.ranges.push({ start, end, track: TRACK_ENTRIES, index: 0 });
     for (let count = Math.ceil((end - start) / MAX_FILLER_DURATION); count > 0; count--) {
       const fragmentEnd = start + (end - start) / count;
-      this.buffer.append(FILLER_INIT, encodeFiller(start, fragmentEnd));
+      this.#append(FILLER_INIT, encodeFiller(start, fragmentEnd));
       start = fragmentEnd;
     }
   }
@@ -74,6 +75,11 @@ export class VideoQueue {
     [this.ranges, this.#pending, this.#sequence] = [[], [], []];
   }
 
+  #append(init: Init, fragment: Bytes): void {
+    this.buffer.append(init, fragment);
+    this.#lastFragment = fragment;
+  }
+
   #appendPart(part: Part, position: number): void {
     const [last, earlier] = [this.ranges.at(-1), part.keyframe ? [] : this.#sequence];
     const isDecodable = part.keyframe || earlier.at(-1)?.index === part.index - 1;
@@ -82,19 +88,15 @@ export class VideoQueue {
       const followsLast =
         !last || part.start >= last.end - TOLERANCE || (part.index > last.index && last.track !== TRACK_ENTRIES);
       if (!isDecodable || !followsLast) return;
+      if (last) this.appendFiller(part.start, position);
       // An element decodes forward only in a seek, which interrupts the audio. So the frames
-      // since the keyframe are moved into the few ms before part, where they are never shown.
-      const preroll = earlier[0] && {
-        init: earlier[0].init,
-        ...encodePreroll(
-          earlier.map(({ data }) => data),
-          part.data,
-        ),
-      };
-      if (last) this.appendFiller(part.start - (preroll?.duration ?? 0), position);
-      if (preroll) this.buffer.append(preroll.init, preroll.data);
+      // since the keyframe are moved to just before part, where they are never shown.
+      if (earlier[0] && this.#lastFragment) {
+        const fragments = earlier.map(({ data }) => data);
+        this.#append(earlier[0].init, encodePreroll(this.#lastFragment, fragments, part.data));
+      }
     }
-    this.buffer.append(part.init, part.data);
+    this.#append(part.init, part.data);
     this.ranges.push({ start: part.start, end: part.end, track: part.track, index: part.index });
   }
 }

@@ -241,6 +241,10 @@ export class Viewer implements RouterHost {
         this.#listed = { segment, part };
         stream.wasAhead ||= !stream.state;
       },
+      onWithdrawn: () => {
+        this.available &= ~(1 << stream.video);
+        this.#updateRenditions();
+      },
       onKeyframe: (index) => this.#position.observeKeyframe(index),
       onEvent,
       onAudio: (part, transfer = { byteCount: Infinity, duration: 0 }) => {

@@ -65,12 +65,16 @@ test("filler covers its range exactly, after 32 bits of ticks too", () => {
 test("a preroll keeps its frames, and ends where the next part starts", () => {
   const start = 14 * 3600 * 1000;
   const parts = [encodeFiller(start, start + 130), encodeFiller(start + 130, start + 200)];
-  const { data, duration } = encodePreroll(parts, encodeFiller(start + 200, start + 300));
+  const data = encodePreroll(encodeFiller(start + 100, start + 200), parts, encodeFiller(start + 200, start + 300));
   const listFrames = (part: Bytes) => readSamples(part).samples.map(({ flags, data }) => [flags, ...data]);
   assert.deepEqual(listFrames(data), parts.flatMap(listFrames));
   const timing = readTiming(data, VIDEO_TIMESCALE);
   assert.equal(timing.end, start + 200);
-  assert.ok(duration < 3 && Math.abs(timing.end - timing.start - duration) < 1e-3);
+  const lastFrameStart = timing.end - ((readSamples(data).samples.at(-1)?.duration ?? 0) * 1000) / VIDEO_TIMESCALE;
+  assert.ok(
+    timing.start > start + 166.67 && lastFrameStart < start + 167.66,
+    "all frames start within 1 ms of the last one before",
+  );
 });
 
 test("a playlist gives each part's position and capture time, and its events", () => {

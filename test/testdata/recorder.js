@@ -1,11 +1,12 @@
 // Records what a page shows and sounds, independently of its player: the capture
 // time in each displayed picture (internal/testbed/synthetic), and each silence
-// in the audio output. Times are in ms since 1970.
-const recording = { frames: [], silences: [], states: [], errors: [], silentSince: 0 };
+// and mark in the audio output. Times are in ms since 1970.
+const recording = { frames: [], silences: [], marks: [], states: [], errors: [], silentSince: 0 };
+const SLATE_HEIGHT = 36;
 const toWallTime = (time) => performance.timeOrigin + time;
 
-function readBarcode(context, video) {
-  context.drawImage(video, 0, 0, 32, 16, 0, 0, 32, 16);
+function readBarcode(context, picture) {
+  context.drawImage(picture, 0, 0, 32, 16, 0, 0, 32, 16);
   const { data } = context.getImageData(0, 0, 32, 16);
   let code = 0;
   for (let bit = 0; bit < 32; bit++) {
@@ -20,30 +21,48 @@ function recordFrames(video) {
   const recordFrame = (_, { expectedDisplayTime, mediaTime, height }) => {
     video.requestVideoFrameCallback(recordFrame);
     const audioTime = video.currentTime * 1000 + (expectedDisplayTime - performance.now()) * video.playbackRate;
-    if (height <= 36) return; // The slate.
-    const frame = { shown: toWallTime(expectedDisplayTime), mediaTime: mediaTime * 1000, audioTime, height, paused: video.paused };
-    recording.frames.push({ ...frame, captured: readBarcode(context, video) });
+    // Drawing the element would scale the first picture after the slate to the slate's size.
+    const picture = new VideoFrame(video);
+    if (Math.min(height, picture.displayHeight) > SLATE_HEIGHT) {
+      // In a late callback the element already has a later picture.
+      const captured = readBarcode(context, picture) - Math.round(picture.timestamp / 1000 - mediaTime * 1000);
+      recording.frames.push({ shown: toWallTime(expectedDisplayTime), captured, mediaTime: mediaTime * 1000, audioTime, paused: video.paused });
+    }
+    picture.close();
   };
   video.requestVideoFrameCallback(recordFrame);
 }
 
-const silenceDetector = `registerProcessor("silence", class extends AudioWorkletProcessor {
+/** One and a half times the amplitude of the synthetic tone. */
+const MARK_LEVEL = 0.046;
+
+// The worklet renders several blocks at once, so it dates a sample by its index and the earliest render.
+const audioDetector = `registerProcessor("audio", class extends AudioWorkletProcessor {
   silentCount = 0;
+  origins = [];
+  markTime = 0;
   process([[samples = []]]) {
     const isSilent = samples.every((sample) => Math.abs(sample) < 1e-4);
-    if (isSilent ? this.silentCount === 8 : this.silentCount > 8) this.port.postMessage([isSilent, this.silentCount * 128000 / sampleRate]);
+    if (isSilent ? this.silentCount === 8 : this.silentCount > 8) this.port.postMessage({ isSilent, duration: this.silentCount * 128000 / sampleRate });
     this.silentCount = isSilent ? this.silentCount + 1 : 0;
+    this.origins = [...this.origins.slice(-15), Date.now() - currentTime * 1000];
+    const onset = samples.findIndex((sample) => Math.abs(sample) > ${MARK_LEVEL});
+    if (onset >= 0 && currentTime - this.markTime > 0.15) {
+      this.markTime = currentTime;
+      this.port.postMessage({ mark: Math.min(...this.origins) + (currentTime + onset / sampleRate) * 1000 });
+    }
     return true;
   }
 })`;
 
-async function recordSilences(video) {
+async function recordAudio(video) {
   const context = new AudioContext();
   video.muted = false;
   const source = context.createMediaElementSource(video);
-  await context.audioWorklet.addModule(URL.createObjectURL(new Blob([silenceDetector], { type: "text/javascript" })));
-  const detector = new AudioWorkletNode(context, "silence");
-  detector.port.onmessage = ({ data: [isSilent, duration] }) => {
+  await context.audioWorklet.addModule(URL.createObjectURL(new Blob([audioDetector], { type: "text/javascript" })));
+  const detector = new AudioWorkletNode(context, "audio");
+  detector.port.onmessage = ({ data: { isSilent, duration, mark } }) => {
+    if (mark) return void recording.marks.push(mark);
     recording.silentSince = isSilent ? Date.now() - duration : 0;
     if (!isSilent) recording.silences.push({ end: Date.now(), duration });
   };
@@ -55,7 +74,7 @@ new MutationObserver((_, observer) => {
   if (!video) return;
   observer.disconnect();
   recordFrames(video);
-  recordSilences(video);
+  recordAudio(video);
   video.addEventListener("error", () => recording.errors.push(video.error.message));
   const recordState = () => {
     const state = `${document.body.dataset.state} ${document.body.dataset.rung}`;
@@ -73,6 +92,7 @@ globalThis.readRecording = (since) => {
   return {
     frames: recording.frames.filter(({ shown }) => shown >= since),
     silences: [...recording.silences, ...open].filter(({ end }) => end >= since),
+    marks: recording.marks.filter((heard) => heard >= since),
     states: recording.states.filter(({ time }) => time >= since).map(({ time, state }) => `${time - since}: ${state};`),
     errors: recording.errors,
     joined: toWallTime(join?.startTime ?? 0),

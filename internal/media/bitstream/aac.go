@@ -42,15 +42,16 @@ func EncodeSilence(channelConfig uint8) []byte {
 
 // EncodeTone returns one mono AAC-LC frame, for 32 to 48 kHz, with a single
 // spectral line near 400 Hz. Repeated, it gives a continuous quiet tone.
-func EncodeTone() []byte {
+// Each step of gain adds 1.5 dB.
+func EncodeTone(gain uint8) []byte {
 	var frame writer
 	frame.writeBits(elementSingle<<4, 7)
-	frame.writeBits(180, 8)     // global_gain
-	frame.writeBits(5<<1, 11)   // one long window with max_sfb 5
-	frame.writeBits(0<<5|4, 9)  // four bands with codebook 0
-	frame.writeBits(1<<5|1, 9)  // one band with codebook 1
-	frame.writeBits(0, 4)       // scale factor unchanged, no tools
-	frame.writeBits(0b10000, 5) // one coefficient of magnitude 1
+	frame.writeBits(180+uint64(gain), 8) // global_gain
+	frame.writeBits(5<<1, 11)            // one long window with max_sfb 5
+	frame.writeBits(0<<5|4, 9)           // four bands with codebook 0
+	frame.writeBits(1<<5|1, 9)           // one band with codebook 1
+	frame.writeBits(0, 4)                // scale factor unchanged, no tools
+	frame.writeBits(0b10000, 5)          // one coefficient of magnitude 1
 	frame.writeBits(elementEnd, 3)
 	return frame.buffer
 }

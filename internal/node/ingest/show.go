@@ -78,7 +78,7 @@ func newShow(service *Service, origin *replica.Origin) (*show, error) {
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: origin, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
-		Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved,
+		Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {
 		return nil, err

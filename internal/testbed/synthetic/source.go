@@ -42,6 +42,9 @@ type Options struct {
 	// AudioClockErrorPPM makes the audio device deliver that many more samples
 	// per million than SampleRate declares.
 	AudioClockErrorPPM float64
+	// AudioMarkInterval, unless 0, makes every frame whose index is a multiple of it
+	// eight times as loud, so that a listener can tell the capture time of the audio.
+	AudioMarkInterval uint64
 	// StartTime is the capture time of the first frames.
 	StartTime time.Time
 	Seed      uint64
@@ -89,7 +92,8 @@ const (
 
 var (
 	pictureSizes = [media.MaxRenditions][2]int{{384, 216}, {320, 180}, {256, 144}, {224, 126}, {192, 108}}
-	toneFrame    = bitstream.EncodeTone()
+	toneFrame    = bitstream.EncodeTone(0)
+	markFrame    = bitstream.EncodeTone(12)
 )
 
 // NewSource validates options and returns a Source.
@@ -172,7 +176,11 @@ func (s *Source) Next() Frame {
 	meanSize := float64(state.bitrate) / 8 / state.framesPerSecond
 	if state.video == nil {
 		state.credit += meanSize
-		frame.Keyframe, frame.Data = true, encodeAudioFrame(stamp, toneFrame, int(state.credit), s.random)
+		audio := toneFrame
+		if interval := s.options.AudioMarkInterval; interval > 0 && frame.Index%interval == 0 {
+			audio = markFrame
+		}
+		frame.Keyframe, frame.Data = true, encodeAudioFrame(stamp, audio, int(state.credit), s.random)
 	} else {
 		frame.Keyframe = frame.Index%s.keyframeEvery == 0
 		frame.Data = s.encodeVideoFrame(state, stamp, meanSize)
