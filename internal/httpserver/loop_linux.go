@@ -19,6 +19,10 @@ const (
 	// looks at its sockets and its mailbox.
 	roundSize         = 128
 	receiveBytesLimit = 32 << 10
+	// After maxBusyTime a loop wakes itself through Go's poller. The scheduler
+	// polls only if nothing is runnable, so the links that bring media would
+	// otherwise wait for the runtime's monitor thread, which may be asleep.
+	maxBusyTime = 4 * time.Millisecond
 	// mailboxKey identifies the eventfd among the keys of connections.
 	mailboxKey = -1
 
@@ -125,9 +129,13 @@ func (l *loop) run(ctx context.Context) error {
 	var sweepTime time.Time
 	// serveUntilIdle returns false to wait for an event, and true when a sweep is due.
 	serveUntilIdle := func(uintptr) bool {
-		for l.runRound() {
+		for startTime := time.Now(); l.runRound(); {
 			if l.now.After(sweepTime) {
 				return true
+			}
+			if l.now.Sub(startTime) > maxBusyTime {
+				signalEventfd(l.mailbox.eventfd)
+				break
 			}
 		}
 		return false

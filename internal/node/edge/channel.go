@@ -24,7 +24,7 @@ const (
 	playlistTimeout = 100 * time.Millisecond
 	// coalescingTimeout is how long an entry's audio may wait for its video and
 	// playlists, so that a viewer gets them all in one write.
-	coalescingTimeout = 20 * time.Millisecond
+	coalescingTimeout = 40 * time.Millisecond
 	// heartbeatInterval leaves a margin below push.HeartbeatInterval. It is also
 	// the resolution of request timeouts while no media arrives.
 	heartbeatInterval = 300 * time.Millisecond
