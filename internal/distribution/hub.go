@@ -33,6 +33,9 @@ const (
 	refreshInterval = time.Second
 	// subscriberTimeout ends a subscription that is not repeated.
 	subscriberTimeout = 3500 * time.Millisecond
+	// silentSubscriberTimeout applies to a silent peer, which gets no video. If it still
+	// gets the audio, its viewers stay until the subscription ends.
+	silentSubscriberTimeout = 2200 * time.Millisecond
 )
 
 // Tier is a hub's position in the distribution tree.
@@ -110,6 +113,8 @@ type Hub struct {
 	// routeLimiter limits the route changes that no failure forces.
 	routeLimiter *rate.Limiter
 	entryLimiter plan.EntryLimiter
+	// backlogProbeLimiter limits the probes of streams whose relay has a backlog.
+	backlogProbeLimiter *rate.Limiter
 	// warmUpCount is the number of placement moves in progress.
 	warmUpCount       atomic.Int64
 	tickCount         atomic.Int64
@@ -128,10 +133,11 @@ type Hub struct {
 // NewHub returns a hub that handles its messages on options.Network.
 func NewHub(options Options) (*Hub, error) {
 	hub := &Hub{
-		Options:      options,
-		routeLimiter: rate.NewLimiter(minRouteChangeRate, minRouteChangeRate),
-		flushSignal:  make(chan struct{}, 1),
-		streams:      map[string]*stream{},
+		Options:             options,
+		routeLimiter:        rate.NewLimiter(minRouteChangeRate, minRouteChangeRate),
+		backlogProbeLimiter: rate.NewLimiter(backlogProbeRate, backlogProbeRate),
+		flushSignal:         make(chan struct{}, 1),
+		streams:             map[string]*stream{},
 	}
 	hub.router = router{tier: options.Tier, self: options.Self, directory: options.Directory}
 	var err error

@@ -64,6 +64,9 @@ func (s *stream) measureRelease(r *row) {
 	}
 	age := s.getAge(r.entry)
 	s.uplink.Observe(r.entry.CutDelay)
+	if s.isFedByRelay() {
+		s.observeTransit(age - r.entry.CutDelay)
+	}
 	s.savedAge.Observe(age - r.noticeDelay)
 	if s.playlists != 0 {
 		s.playlistAge.Observe(age)

@@ -41,6 +41,8 @@ type peer struct {
 	// droppedAt is when the transport last dropped video for the peer, which it reports to onDrop.
 	droppedAt atomic.Pointer[time.Time]
 	onDrop    func()
+	// lateScore rises with each late entry that the peer delivers, and falls with each other one.
+	lateScore atomic.Int32
 	// hasSpareRate is set while a congested link carries all demanded video with room to spare.
 	hasSpareRate atomic.Bool
 	// backoff is the share of the link's rate that is left unused because the

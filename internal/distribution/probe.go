@@ -57,7 +57,7 @@ func (s *stream) probeAlternative(now time.Time) {
 		return
 	}
 	isFromRelay := s.primary.depth == 0
-	isStalled := isFromRelay && s.isStalled(edgeStallTimeout, now)
+	isStalled := isFromRelay && (s.isStalled(edgeStallTimeout, now) || s.hasBackloggedRelay() && s.hub.backlogProbeLimiter.TokensAt(now) >= 1)
 	isBad := isFromRelay && (s.primary.isImpaired() || s.linkDelay > slowLinkDelay)
 	if !isStalled && (!isBad && s.primary.name == s.candidates[0].name || now.Sub(s.switchedAt) < s.dwell || s.manifest.Last() == nil) {
 		return
@@ -76,6 +76,9 @@ func (s *stream) probeAlternative(now time.Time) {
 	}
 	if len(choices) > 0 && (isStalled || s.hub.routeLimiter.AllowN(now, 1)) {
 		s.ensureSource(choices[s.probeCount%len(choices)]).expiresAt = now.Add(probeDuration)
+		if s.hasBackloggedRelay() {
+			s.hub.backlogProbeLimiter.AllowN(now, 1)
+		}
 		s.nextProbeAt = now.Add(probeInterval)
 		s.probeCount++
 	}

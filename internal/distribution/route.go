@@ -63,6 +63,10 @@ type upstream struct {
 	// linkDelay is the smoothed one-way delay from the primary, and transit that
 	// of index records from the origin.
 	linkDelay, transit time.Duration
+	// baseTransit is the usual time in which an entry reaches an edge from the origin,
+	// or 0. isLate is set if the last one took lateTransit longer.
+	baseTransit time.Duration
+	isLate      bool
 	// missedAt and isolatedAt are the last times of those conditions.
 	missedAt, isolatedAt time.Time
 }

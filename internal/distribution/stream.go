@@ -77,8 +77,8 @@ func (s *stream) maintain(now time.Time, isRefresh bool) {
 	}
 	if isRefresh {
 		s.evictRows(now)
-		s.expireSubscribers(now)
 	}
+	s.expireSubscribers(now)
 	if len(s.subscribers) == 0 && s.local == nil && (s.hub.Tier != TierReplica || len(s.rows) == 0) {
 		s.remove()
 		return

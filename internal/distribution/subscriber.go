@@ -200,7 +200,10 @@ func (s *stream) findOverflowParent(sub *subscriber) *peer {
 }
 
 func (s *stream) expireSubscribers(now time.Time) {
-	s.removeSubscribers(func(sub *subscriber) bool { return now.Sub(sub.refreshedAt) > subscriberTimeout })
+	s.removeSubscribers(func(sub *subscriber) bool {
+		age := now.Sub(sub.refreshedAt)
+		return age > subscriberTimeout || age > silentSubscriberTimeout && sub.peer.state.Load().Silent
+	})
 }
 
 func (s *stream) removeSubscribers(shouldRemove func(*subscriber) bool) {

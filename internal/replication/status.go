@@ -39,6 +39,8 @@ type Status struct {
 	// NextIndex is saved or, on the origin, proposed.
 	Top       Record
 	NextIndex uint64
+	// FirstIndex is the first index that retention has not removed here.
+	FirstIndex uint64
 	// PendingCount is the number of slots that are held but not known to be saved.
 	PendingCount int
 	// VideoLateFor is how long the origin has proposed video without saving any of it in time.
@@ -58,7 +60,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(),
 		Ambiguous: s.ambiguous, QuorumLost: s.hasLostQuorum(),
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
-		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), PendingCount: len(s.log.pending),
+		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, PendingCount: len(s.log.pending),
 	}
 	if status.Leading {
 		status.NextIndex, status.VideoLateFor = s.origin.nextIndex, s.origin.getVideoLateness(m.now)

@@ -1,23 +1,11 @@
 package replica
 
 import (
-	"context"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/replication"
-)
-
-const (
-	// tailLength is the number of records, about 30 s, that Origin.Tail normally returns.
-	tailLength = 150
-	// minTailLength, about 5 s, is read from other replicas if this one lacks it.
-	minTailLength = 25
-	// maxTailLength, about 5 minutes, is as far back as a host resends.
-	maxTailLength = 1500
 )
 
 // Origin is the right to append to a channel during one epoch. Its methods are
@@ -98,65 +86,6 @@ func (o *Origin) Done() <-chan struct{} { return o.done }
 
 // NextIndex returns the index of the next record to append.
 func (o *Origin) NextIndex() uint64 { return o.service.getStatus(o.stream).NextIndex }
-
-// Tail returns consecutive saved records that end with the last one, oldest
-// first: 30 s of them, or up to 5 minutes to include the video that a host may yet
-// resend. After retention only the last is left. It is empty in a new generation.
-func (o *Origin) Tail() []*media.IndexRecord {
-	top := o.service.getStatus(o.stream).Top
-	var records []*media.IndexRecord
-	var fetched [][]byte
-	for index, payload, length := top.Index, top.Payload, tailLength; len(payload) > 0 && len(records) < length; {
-		record, err := media.DecodeIndexRecord(payload)
-		if err != nil {
-			break
-		}
-		if len(records) == 0 {
-			length = max(length, o.measureUnsavedVideo(&record.Entry))
-		}
-		records = append(records, record)
-		index--
-		payload = o.service.readSaved(o.stream.Key(replication.Slot{Index: index})).Payload
-		if len(payload) == 0 && len(records) < minTailLength && media.GenerationOf(index) == media.GenerationOf(top.Index) {
-			if fetched == nil {
-				fetched = o.fetchTail(top.Index)
-			}
-			payload = fetched[len(records)]
-		}
-	}
-	slices.Reverse(records)
-	return records
-}
-
-// fetchTail reads the minTailLength records up to lastIndex from any replica,
-// newest first. A replica that is not yet repaired lacks them, and without them
-// the cutter would cut the host's resent frames a second time.
-func (o *Origin) fetchTail(lastIndex uint64) [][]byte {
-	payloads := make([][]byte, minTailLength)
-	reader := NewReader(o.service.env)
-	var group sync.WaitGroup
-	for offset := range min(minTailLength, lastIndex-media.FirstIndex(media.GenerationOf(lastIndex))+1) {
-		group.Go(func() {
-			// A record that is past retention or unreachable ends the tail.
-			payloads[offset], _ = reader.ReadPart(context.Background(), o.stream.Key(replication.Slot{Index: lastIndex - offset}))
-		})
-	}
-	group.Wait()
-	return payloads
-}
-
-// measureUnsavedVideo returns the number of entries up to last, at most
-// maxTailLength, from the first one that lacks a rendition of last.
-func (o *Origin) measureUnsavedVideo(last *media.IndexEntry) (length int) {
-	var renditions media.TrackSet
-	for _, track := range last.Tracks {
-		if track.Track.IsVideo() {
-			renditions = renditions.With(track.Track)
-		}
-	}
-	o.withLock(func(s *Service) { length = s.machine.MeasureUnsavedTail(o.stream, renditions, maxTailLength) })
-	return length
-}
 
 // IsSaved reports whether this node knows the slot to be saved.
 func (o *Origin) IsSaved(track media.Track, index uint64) bool {

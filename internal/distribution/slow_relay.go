@@ -1,0 +1,39 @@
+package distribution
+
+import (
+	"cmp"
+	"time"
+)
+
+// A relay that lacks CPU keeps answering and keeps delivering, but each entry is
+// older than the one before. Its link shows nothing, so edges judge it by the
+// entries of all the channels that it feeds.
+
+const (
+	// An entry is late if it takes lateTransit longer than usual from the origin to an edge.
+	lateTransit = 250 * time.Millisecond
+	// baseTransitRise lets the usual time follow a longer route by 25 ms a second.
+	baseTransitRise = 5 * time.Millisecond
+	// A relay has a backlog from a lateScore of backlogScore, which a slow origin of
+	// less than half of its channels does not sustain.
+	backlogScore = 5
+	maxLateScore = 2 * backlogScore
+	// backlogProbeRate limits the probes that backlogs cause, per second and edge node.
+	backlogProbeRate = 100
+)
+
+// observeTransit takes the time in which a live entry came from the origin through the primary.
+func (s *stream) observeTransit(transit time.Duration) {
+	s.baseTransit = min(cmp.Or(s.baseTransit, transit)+baseTransitRise, transit)
+	score := &s.primary.peer.lateScore
+	if s.isLate = transit > s.baseTransit+lateTransit; s.isLate {
+		score.Store(min(score.Load()+1, maxLateScore))
+	} else {
+		score.Store(max(score.Load()-1, 0))
+	}
+}
+
+// hasBackloggedRelay reports whether this stream and most others of its relay are late.
+func (s *stream) hasBackloggedRelay() bool {
+	return s.isLate && s.primary.peer.lateScore.Load() >= backlogScore
+}

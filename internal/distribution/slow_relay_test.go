@@ -1,0 +1,49 @@
+package distribution
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEdgeLeavesARelayWhoseBacklogGrows(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		const channelCount = 20
+		var viewers []*viewer
+		for number := range channelCount {
+			channel := fmt.Sprint("other", number)
+			s.startHost(channel)
+			viewers = append(viewers, s.startViewer("d-edge-0", channel, Demand{}))
+		}
+		time.Sleep(5 * time.Second)
+		// The relays process their input at half of its rate, and their heartbeats are prompt.
+		for backlog := time.Duration(0); backlog < 3*time.Second; backlog += tickInterval {
+			for _, replica := range replicaNames {
+				for _, relay := range []string{"d-0", "d-1"} {
+					s.updateLink(replica, relay, func(link *simulatedLink) { link.delay = regionDelay + backlog })
+				}
+			}
+			time.Sleep(tickInterval)
+			for number, v := range viewers {
+				v.mutex.Lock()
+				age := time.Since(v.entries[len(v.entries)-1].CaptureTime)
+				v.mutex.Unlock()
+				require.Less(t, age, 1500*time.Millisecond, "channel %d at a backlog of %s", number, backlog)
+			}
+		}
+	})
+}
+
+func TestRelayStopsFeedingAnEdgeThatItCannotHear(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		s.startHost(testChannel)
+		s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		relay := s.hubs[TierRelay][s.getPrimary(TierEdge, "b-edge-0")]
+		s.setIsolated(true, "b-edge-0")
+		time.Sleep(silentSubscriberTimeout + 2*tickInterval)
+		require.Empty(t, relay.listStreams())
+	})
+}
