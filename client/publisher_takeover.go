@@ -38,6 +38,8 @@ type takeoverState struct {
 	claimCount      int
 	// baseRoundTrip is the shortest round trip to the origin since it changed, or 0.
 	baseRoundTrip time.Duration
+	// slowPingAt is when a ping last took maxQueueDelay longer than that.
+	slowPingAt time.Time
 }
 
 // resetTakeover starts the dwell time of a new origin.
@@ -77,22 +79,26 @@ func (b *backlog) measureVideoDelay() (delay time.Duration) {
 	return delay
 }
 
-// measureDelay returns how late the origin's acknowledgements are. Video counts only if
-// the path to the origin has become slower: otherwise the origin knows better where to move.
-func (p *Publisher) measureDelay() time.Duration {
-	p.baseRoundTrip = min(cmp.Or(p.baseRoundTrip, p.active.minRoundTrip), p.active.minRoundTrip)
-	delay := p.backlog.measureAudioDelay()
-	if p.active.roundTrip > p.baseRoundTrip+maxQueueDelay {
-		delay = max(delay, p.backlog.measureVideoDelay())
+// measureDelay returns how late the origin's acknowledgements are, or 0 unless the origin
+// also answers pings later than it did. Otherwise the delay is between the regions,
+// and a host that moved would add all its video to those links.
+func (p *Publisher) measureDelay(now time.Time) time.Duration {
+	origin := p.active
+	p.baseRoundTrip = min(cmp.Or(p.baseRoundTrip, origin.minRoundTrip), origin.minRoundTrip)
+	if max(origin.roundTrip, now.Sub(cmp.Or(origin.awaitingSince, now))) > p.baseRoundTrip+maxQueueDelay {
+		p.slowPingAt = now
 	}
-	return delay - p.baseRoundTrip
+	if now.Sub(p.slowPingAt) > takeoverDelay {
+		return 0
+	}
+	return max(p.backlog.measureAudioDelay(), p.backlog.measureVideoDelay()) - p.baseRoundTrip
 }
 
 // checkAcknowledgements asks a standby to replace an origin that is late.
 func (p *Publisher) checkAcknowledgements(now time.Time) {
 	var delay time.Duration
 	if p.active != nil {
-		delay = p.measureDelay()
+		delay = p.measureDelay(now)
 	}
 	switch {
 	case delay < suspectDelay || now.Sub(p.originChangedAt) < p.takeoverDwell:

@@ -18,10 +18,12 @@ func simulateLateAudio(standbyRoundTrip, videoLag time.Duration) time.Duration {
 		return &nodeLink{url: url, linkState: linkState{connection: &linkConnection{}, minRoundTrip: roundTrip}}
 	}
 	origin, standby := newLink("origin"), newLink("standby")
+	origin.roundTrip = 5 * roundTrip
 	p := &Publisher{startTime: time.Unix(1_800_000_000, 0), session: 1, active: origin, links: []*nodeLink{origin, standby}, replicaURLs: []string{"origin", "standby"}}
 	for elapsed := time.Duration(0); elapsed < 3*time.Second; elapsed += maintenanceInterval {
 		p.backlog.add(queuedFrame{HostFrame: HostFrame{Track: TrackAudio, DecodeTime: elapsed}, writtenAt: elapsed})
 		p.backlog.add(queuedFrame{HostFrame: HostFrame{Track: VideoTrack(0), DecodeTime: elapsed - videoLag}, writtenAt: elapsed})
+		p.backlog.tracks[VideoTrack(0)].savedUntil = elapsed
 		now := p.startTime.Add(elapsed)
 		p.checkAcknowledgements(now)
 		if message, _ := publish.NewReader(bytes.NewReader(standby.connection.queues[publish.LaneControl])).Read(); message == (publish.Claim{Reason: publish.ReasonLateMedia}) {
@@ -38,14 +40,14 @@ func TestLateAudioIsClaimedOnlyThroughAFreePath(t *testing.T) {
 	assert.Equal(t, 1500*time.Millisecond, simulateLateAudio(40*time.Millisecond, 500*time.Millisecond), "the encoder's video lags")
 }
 
-func TestLateVideoCountsOnlyIfThePathToTheOriginHasBecomeSlower(t *testing.T) {
+func TestLateMediaCountsOnlyIfThePathToTheOriginHasBecomeSlower(t *testing.T) {
 	const roundTrip = 40 * time.Millisecond
 	top, low := VideoTrack(0), VideoTrack(1)
 	p := &Publisher{backlog: *fillBacklog(8, top, low), active: &nodeLink{linkState: linkState{roundTrip: roundTrip, minRoundTrip: roundTrip}}}
 	p.backlog.acknowledge(nil, Acknowledgement{Track: low, FirstFrame: 4, FrameCount: 1, Saved: true})
-	assert.Negative(t, p.measureDelay())
+	assert.Zero(t, p.measureDelay(time.Now()))
 	p.active.roundTrip, p.active.minRoundTrip = 5*roundTrip, 5*roundTrip
-	assert.Equal(t, 1500*time.Millisecond-roundTrip, p.measureDelay(), "from the newest saved frame of the best rendition")
+	assert.Equal(t, 1500*time.Millisecond-roundTrip, p.measureDelay(time.Now()), "from the newest saved frame of the best rendition")
 }
 
 func TestTakeoverDwellDoublesWhileEveryOriginIsLate(t *testing.T) {

@@ -168,3 +168,12 @@ The first version amplified an overload. In a run in which the emulator ran out 
 descriptors, every origin was late and idle standby connections looked free: 3,443 origin
 changes for 2,000 channels in 75 s. A node now refuses while its own saves are late or its
 link to the third replica has a queue.
+
+It also moved shows for the wrong reason. When a region's links were capped on separate
+machines, with the hosts inside, 45 of 67 shows moved out and their audio stopped for up to
+4.3 s: the cap dropped packets without a visible queue, so the standby looked free. A host now
+moves only if its own round trip to the origin has risen.
+
+In an earlier run of that kind 816 frames were discarded. The likely cause, reproduced only in
+a test: a follower lacked an entry that the capped link had dropped, and as the new origin it
+ended its tail there. It now reads up to 150 missing entries from the other replicas.
