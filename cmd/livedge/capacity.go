@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/testbed/capacity"
 )
 
@@ -26,6 +27,9 @@ their delay passes the limit. Linux only; the machine should be otherwise idle.
 		Example: "  livedge capacity livedge/hls/http2-tls nginx/hls/http2-tls",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := config.ValidateSafeguards(options.DisabledSafeguards); err != nil {
+				return fmt.Errorf("--disable: %w", err)
+			}
 			for _, argument := range arguments {
 				parsed, err := capacity.ParseCase(argument)
 				if err != nil {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/goccy/go-yaml"
@@ -60,23 +59,6 @@ type Node struct {
 	StandardHTTPServer bool `yaml:"standard_http_server,omitempty"`
 
 	Testing Testing `yaml:"testing,omitempty"`
-}
-
-// Testing has the settings that only scenarios use.
-type Testing struct {
-	// FaultInjection enables POST /debug/faults/* on AdminAddress.
-	FaultInjection bool `yaml:"fault_injection,omitempty"`
-	// DisabledSafeguards lets a scenario show the failure that a safeguard prevents.
-	DisabledSafeguards []string `yaml:"disabled_safeguards,omitempty"`
-	// PlacementStrategy replaces the solver with a fixed strategy, for comparison.
-	PlacementStrategy string `yaml:"placement_strategy,omitempty"`
-	// TimelineOffset is added to the start of each new timeline, as if the show had run that long.
-	TimelineOffset time.Duration `yaml:"timeline_offset,omitempty"`
-}
-
-// IsDisabled reports whether DisabledSafeguards lists safeguard.
-func (t Testing) IsDisabled(safeguard string) bool {
-	return slices.Contains(t.DisabledSafeguards, safeguard)
 }
 
 // Default returns the values that apply where a file is silent.
@@ -146,6 +128,9 @@ func (n Node) validate() error {
 		return fmt.Errorf("max_content_age %s must be at least %s", n.MaxContentAge, minimumAge)
 	case n.MaxDiskBytes < 0:
 		return fmt.Errorf("max_disk_bytes %d must not be negative", n.MaxDiskBytes)
+	}
+	if err := ValidateSafeguards(n.Testing.DisabledSafeguards); err != nil {
+		return fmt.Errorf("testing.disabled_safeguards: %w", err)
 	}
 	return cluster.ValidateName("name", n.Name)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/threads"
 	"github.com/sobel-market/livedge/internal/topology"
 )
 
@@ -109,13 +109,13 @@ func measureCut(b *testing.B, cut plan.Cut, demand Demand, conditions emulator.C
 	for _, sink := range sinks {
 		sink.takeAges()
 	}
-	startCPU := getCPUTime(b)
+	startCPU := threads.ReadCPUTime()
 	for b.Loop() {
 		time.Sleep(time.Second)
 	}
 	collect()
 	channelSeconds := float64(b.N * benchmarkChannelCount)
-	b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/channelSeconds, "process-µs/s")
+	b.ReportMetric(float64((threads.ReadCPUTime()-startCPU).Microseconds())/channelSeconds, "process-µs/s")
 	var ages []time.Duration
 	for _, sink := range sinks {
 		ages = append(ages, sink.takeAges()...)
@@ -158,12 +158,6 @@ func measureSwitch(sinks []*timingSink) (total time.Duration) {
 		total += time.Since(start)
 	}
 	return total / time.Duration(len(sinks))
-}
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // publishFrames feeds hub as an origin does. A keyframe is as large as 6 other frames.

@@ -37,9 +37,9 @@ func Adapt(ctx context.Context) {
 	}
 	defer runtime.GOMAXPROCS(limit)
 	startedAt := time.Now()
-	c := controller{limit: limit, count: limit, windowCPUTime: readCPUTime()}
+	c := controller{limit: limit, count: limit, windowCPUTime: ReadCPUTime()}
 	periodic.Run(ctx, sampleInterval, func() {
-		if previous := c.count; c.update(time.Since(startedAt), readCPUTime) != previous {
+		if previous := c.count; c.update(time.Since(startedAt), ReadCPUTime) != previous {
 			runtime.GOMAXPROCS(c.count)
 		}
 	})
@@ -54,14 +54,14 @@ type controller struct {
 }
 
 // update takes a sample that was due sampleInterval after the last, and returns the count.
-func (c *controller) update(now time.Duration, readCPUTime func() time.Duration) int {
+func (c *controller) update(now time.Duration, ReadCPUTime func() time.Duration) int {
 	if now-c.sampledAt > sampleInterval+maxLateness {
 		c.count, c.burstAt = min(burstFactor*c.count, c.limit), now
 	}
 	if c.sampledAt = now; now-c.windowStart < usageWindow {
 		return c.count
 	}
-	cpuTime := readCPUTime()
+	cpuTime := ReadCPUTime()
 	cores := float64(cpuTime-c.windowCPUTime) / float64(now-c.windowStart)
 	c.windowStart, c.windowCPUTime = now, cpuTime
 	required := min(max(int(math.Ceil(cores/targetUtilization)), 1), c.limit)
@@ -75,7 +75,8 @@ func (c *controller) update(now time.Duration, readCPUTime func() time.Duration)
 	return c.count
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the user and system time that this process has used.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

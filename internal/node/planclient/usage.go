@@ -2,8 +2,9 @@ package planclient
 
 import (
 	"runtime/metrics"
-	"syscall"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/threads"
 )
 
 // processUsage is the resource use of this process up to time.
@@ -14,13 +15,11 @@ type processUsage struct {
 }
 
 func readProcessUsage() processUsage {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
 	metrics.Read(samples)
 	return processUsage{
 		time:        time.Now(),
-		cpuTime:     time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
+		cpuTime:     threads.ReadCPUTime(),
 		memoryBytes: int64(samples[0].Value.Uint64() - samples[1].Value.Uint64() - samples[2].Value.Uint64()),
 	}
 }

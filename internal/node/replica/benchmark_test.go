@@ -4,20 +4,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/threads"
 )
-
-func readCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkSave publishes in real time through three replicas, over TLS and to
 // TMPDIR, and reports the CPU of all three. One operation is 200 ms of every channel.
@@ -51,7 +45,7 @@ func benchmarkSave(b *testing.B, channelCount int, payloadScale float64) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	entry := (&media.IndexRecord{Audio: content[:1600]}).Encode()
 
-	startedAt, startCPU, round := time.Now(), readCPUTime(b), 0
+	startedAt, startCPU, round := time.Now(), threads.ReadCPUTime(), 0
 	for ; b.Loop(); round++ {
 		for position, origin := range origins {
 			time.Sleep(time.Until(startedAt.Add(partDuration * time.Duration(round*channelCount+position) / time.Duration(channelCount))))
@@ -66,7 +60,7 @@ func benchmarkSave(b *testing.B, channelCount int, payloadScale float64) {
 	}
 	unsaved.Wait()
 	channelSeconds := float64(round*channelCount) * partDuration.Seconds()
-	b.ReportMetric(float64((readCPUTime(b)-startCPU).Microseconds())/channelSeconds, "cpu-µs/channel-s")
+	b.ReportMetric(float64((threads.ReadCPUTime()-startCPU).Microseconds())/channelSeconds, "cpu-µs/channel-s")
 }
 
 // BenchmarkReadTail measures what a new origin reads before it continues a

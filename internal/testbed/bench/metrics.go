@@ -9,12 +9,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/load"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
+	"github.com/sobel-market/livedge/internal/threads"
 )
 
 const (
@@ -139,9 +139,7 @@ func scrapeMetrics(ctx context.Context, client *http.Client, node launcher.Node)
 func measureOwnUsage(ctx context.Context, start time.Time, duration time.Duration) (cpuSeconds, memoryMB float64) {
 	readCPUTime := func(at time.Time) time.Duration {
 		load.SleepUntil(ctx, at)
-		var usage syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		return threads.ReadCPUTime()
 	}
 	before, after := readCPUTime(start), readCPUTime(start.Add(duration))
 	var memory runtime.MemStats

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/topology"
@@ -101,6 +102,8 @@ func (s *Scenario) validate() error {
 	requireRange(v, "read_back_share", s.ReadBackShare, 1e-4, 1)
 	err := cluster.ValidateName("channel ID", s.ChannelPrefix+"0")
 	v.require(err == nil, "channel_prefix", "%v", err)
+	err = config.ValidateSafeguards(s.DisabledSafeguards)
+	v.require(err == nil, "disabled_safeguards", "%v", err)
 	v.require(len(s.Channels) > 0, "channels", "must have at least one group")
 	v.require(len(s.Viewers) > 0, "viewers", "must have at least one cohort")
 	for index, group := range s.Channels {
