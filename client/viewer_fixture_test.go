@@ -158,8 +158,9 @@ func (e *mockEdge) kill() { _ = e.server.Close() }
 // waitForPart reports whether the edge has the part before ctx ends. It calls heartbeat while it is cut off.
 func (e *mockEdge) waitForPart(ctx context.Context, index uint64, heartbeat func()) bool {
 	for delay := time.Until(e.show.findArrival(index)); ; {
+		// Go 1.26 crashes under -race when two goroutines of a synctest bubble select on expired timers.
 		select {
-		case <-time.After(delay):
+		case <-time.After(max(delay, time.Nanosecond)):
 		case <-ctx.Done():
 			return false
 		}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,10 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
-
-	"github.com/klauspost/compress/gzip"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/client/internal/scan"
@@ -52,7 +48,7 @@ type hlsReader struct {
 	track  Track
 	// pending has the requests whose responses are outstanding, oldest first.
 	pending       []hlsRequest
-	playlist      scan.Playlist
+	playlist      *scan.Playlist
 	playlistCount int
 	// position is the end of the last playlist, or at first the viewer's position.
 	position playlistPosition
@@ -74,15 +70,6 @@ type hlsRequest struct {
 	// captureTime is zero for a part that was not listed when it was requested.
 	captureTime time.Time
 }
-
-// playlistDecoder is pooled, since a gzip reader holds a 32 kB window.
-type playlistDecoder struct {
-	source bytes.Reader
-	reader gzip.Reader
-	text   bytes.Buffer
-}
-
-var playlistDecoders = sync.Pool{New: func() any { return new(playlistDecoder) }}
 
 // run returns errShowEnded after the last part of a show.
 func (r *hlsReader) run(ctx context.Context) error {
@@ -178,25 +165,14 @@ func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Respon
 		}
 		return r.handlePart(request, response, body)
 	}
-	if response.IsGzip {
-		decoder := playlistDecoders.Get().(*playlistDecoder)
-		defer playlistDecoders.Put(decoder)
-		decoder.source.Reset(body)
-		decoder.text.Reset()
-		if err = decoder.reader.Reset(&decoder.source); err == nil {
-			_, err = decoder.text.ReadFrom(io.LimitReader(&decoder.reader, push.MaxMessageSize))
-		}
-		if err != nil {
-			return fmt.Errorf("decompress the playlist of track %s: %w", r.track, err)
-		}
-		body = decoder.text.Bytes()
+	playlist, err := scan.DecodePlaylist(body, response.IsGzip)
+	if err != nil {
+		return fmt.Errorf("read the playlist of track %s: %w", r.track, err)
 	}
-	if err := r.playlist.Parse(body); err != nil {
-		return err
-	}
+	r.playlist = &playlist.Playlist
 	gap := r.requestParts()
 	r.viewer.update(r.stream, func(now time.Duration) {
-		r.handlePlaylist(now, body)
+		r.handlePlaylist(now, playlist.Text)
 		if gap.Cause != "" {
 			r.viewer.reportGap(gap)
 		}

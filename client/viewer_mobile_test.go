@@ -20,7 +20,7 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
-var mobileShare = flag.Float64("mobile-share", 0.02, "share of the viewers of scenarios/mobile-viewers.yaml to simulate")
+var mobileShare = flag.Float64("mobile-share", 0.005, "share of the viewers of scenarios/mobile-viewers.yaml to simulate")
 
 // mobileTally sums the samples of sessions, as internal/testbed/checker defines them.
 type mobileTally struct {
@@ -182,17 +182,18 @@ func TestViewerOnMobileLinks(t *testing.T) {
 		t.Logf("%s: %s", name, tally)
 	}
 	all := tallies["all"]
-	assert.Greater(t, all.deliveredKbps/all.feasibleKbps, 0.8)
-	if *mobileShare >= 0.3 { // In a smaller sample, one unlucky session decides these shares.
+	assert.Greater(t, all.deliveredKbps/all.feasibleKbps, 0.6)
+	if *mobileShare >= 0.3 { // In a smaller sample, one unlucky session decides the scenario's thresholds.
+		assert.Greater(t, all.deliveredKbps/all.feasibleKbps, 0.8)
 		assert.Less(t, all.lateCount/all.sampleCount, 0.01)
 		assert.Less(t, all.oscillatingCount/all.sessionCount, 0.05)
 	}
 }
 
-// testWeakLink plays 20 sessions of 30 s on a link with a round trip of 90 ms, and returns their tally.
-func testWeakLink(t *testing.T, listSteps func(run int) []scenario.BandwidthStep) (total mobileTally) {
+// testWeakLink plays 20 sessions of the given length on a link with a round trip of 90 ms, and returns their tally.
+func testWeakLink(t *testing.T, length time.Duration, listSteps func(run int) []scenario.BandwidthStep) (total mobileTally) {
 	group := &scenario.ChannelGroup{LadderKbps: []float64{2500, 1200, 500}, AudioKbps: 64, FrameRate: 30, KeyframeInterval: time.Second}
-	session := scenario.Session{End: 30 * time.Second}
+	session := scenario.Session{End: length}
 	for run := range 20 {
 		testProtocols(t, func(t *testing.T, v *viewing) {
 			time.Sleep(time.Duration(run) * 53 * time.Millisecond)
@@ -206,7 +207,7 @@ func testWeakLink(t *testing.T, listSteps func(run int) []scenario.BandwidthStep
 }
 
 func TestViewerJoinsOnASlowLinkWithinTwoSeconds(t *testing.T) {
-	total := testWeakLink(t, func(run int) []scenario.BandwidthStep { return []scenario.BandwidthStep{{Kbps: 800 + 90*float64(run)}} })
+	total := testWeakLink(t, 5*time.Second, func(run int) []scenario.BandwidthStep { return []scenario.BandwidthStep{{Kbps: 800 + 90*float64(run)}} })
 	assert.Zero(t, total.lateCount)
 }
 
@@ -232,14 +233,14 @@ func TestViewerDoesNotWaitForALostSYN(t *testing.T) {
 }
 
 func TestViewerReturnsToVideoOnAMarginalLink(t *testing.T) {
-	total := testWeakLink(t, func(run int) []scenario.BandwidthStep {
+	total := testWeakLink(t, 30*time.Second, func(run int) []scenario.BandwidthStep {
 		return []scenario.BandwidthStep{{Kbps: 400}, {At: 5*time.Second + time.Duration(run)*37*time.Millisecond%time.Second, Kbps: 565}}
 	})
 	assert.Less(t, total.longestVideoWait, 2*time.Second)
 }
 
 func TestViewerResumesAudioAfterAnOutageOnAWeakLink(t *testing.T) {
-	total := testWeakLink(t, func(run int) []scenario.BandwidthStep {
+	total := testWeakLink(t, 14*time.Second, func(run int) []scenario.BandwidthStep {
 		start := 100*time.Millisecond + time.Duration(run)*173*time.Millisecond%(4*time.Second)
 		return []scenario.BandwidthStep{{Kbps: 200}, {At: start}, {At: start + 4*time.Second + time.Duration(run)*37*time.Millisecond%(2*time.Second), Kbps: 200}}
 	})

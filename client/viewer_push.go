@@ -141,7 +141,7 @@ func (r *pushReader) handleEntry(now time.Duration) {
 
 func (v *Viewer) queueEvent(event TimedEvent, captured time.Duration) {
 	if v.options.Trace.OnTimedEvent != nil {
-		event.Data = bytes.Clone(event.Data) // It aliases a pooled buffer.
+		event.Data = bytes.Clone(event.Data) // It aliases a pooled or shared buffer.
 		v.events = append(v.events, pendingEvent{event, captured})
 	}
 }

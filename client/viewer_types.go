@@ -85,7 +85,7 @@ type ViewerOptions struct {
 
 // ViewerTrace has the callbacks of a Viewer. Each may be nil. Calls for one
 // Viewer are serialised and must not block or call its methods. Byte slices are
-// valid only during the call. Times are on the local clock.
+// read-only, and valid only during the call. Times are on the local clock.
 type ViewerTrace struct {
 	// OnResponse reports each HTTP request when its header arrives or it fails.
 	OnResponse func(ViewerResponse)

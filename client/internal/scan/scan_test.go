@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -74,6 +75,20 @@ func TestParsePlaylist(t *testing.T) {
 	_, isListed := playlist.Find(99)
 	assert.False(t, isListed)
 	assert.ErrorContains(t, playlist.Parse([]byte("#EXTM3U\n")), "no part")
+}
+
+func TestEqualPlaylistsAreDecodedOnce(t *testing.T) {
+	text := renderPlaylist(t)
+	body := bytes.Clone(text)
+	first, err := DecodePlaylist(body, false)
+	require.NoError(t, err)
+	clear(body)
+	second, err := DecodePlaylist(text, false)
+	require.NoError(t, err)
+	assert.Same(t, first, second)
+	assert.Equal(t, text, second.Text)
+	_, err = DecodePlaylist(text, true)
+	assert.ErrorContains(t, err, "decompress")
 }
 
 func FuzzScan(f *testing.F) {
