@@ -142,6 +142,19 @@ func TestTakeOverNeedsNoMessageFromTheOrigin(t *testing.T) {
 	require.False(t, s.getStatus("a").Leading)
 }
 
+// An origin that stayed would give its own video the term of the other origin's entry.
+func TestOriginStepsDownWhenRepairBringsALaterOriginsEntry(t *testing.T) {
+	s := startQuietStream(t)
+	machine, status := s.findNode("a").machine, s.getStatus("a")
+	slot := Slot{Index: status.NextIndex}
+	require.True(t, machine.Append(simulatedStream, status.Epoch, NewRecord(slot, []byte("own entry"), 1)))
+	later := NewRecord(slot, []byte("later entry"), 1)
+	later.Epoch = s.config.getNextEpoch(status.Epoch, "b")
+	later.Term, later.PreviousTerm = later.Epoch, status.Epoch
+	require.True(t, machine.streams[simulatedStream].mergeAll([]Record{later}))
+	require.False(t, machine.Append(simulatedStream, status.Epoch, NewRecord(Slot{slot.Index, media.TrackVideo0}, []byte("own video"), 1)))
+}
+
 func TestHandOverSurvivesASlowVote(t *testing.T) {
 	s := startQuietStream(t)
 	s.findNode("a").machine.HandOver(simulatedStream, "b", false)

@@ -210,9 +210,10 @@ func (s *stream) write(record Record) bool {
 	}
 	if record.Saved {
 		s.log.setTerms(&record)
-		if s.origin != nil && s.origin.isContradictedBy(&record) {
-			s.stepDown()
-		}
+	}
+	// Repair can bring a later origin's record, also a tentative one, which replaces this origin's own.
+	if s.origin != nil && (record.Epoch > s.promised || record.Saved && s.origin.isContradictedBy(&record)) {
+		s.stepDown()
 	}
 	if pending == nil {
 		pending = &pendingRecord{}
