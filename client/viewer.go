@@ -53,7 +53,7 @@ type Viewer struct {
 	receivedBytes, readTime atomic.Int64
 	goroutines              sync.WaitGroup
 
-	// mutex guards the remaining fields, and serialises the callbacks.
+	// mutex guards the remaining fields, and serializes the callbacks.
 	mutex sync.Mutex
 	// ctx is nil until the join has succeeded. stop ends Run with its cause.
 	ctx  context.Context

@@ -71,7 +71,7 @@ type ViewerOptions struct {
 	// InitialBandwidth is the throughput in bit/s that selects the first
 	// rendition, such as ViewerStatus.Bandwidth of the previous channel.
 	InitialBandwidth int
-	// MinDelay is the lowest playout target, from capture. The default is 700 ms.
+	// MinDelay is the lowest playout target, from capture. The default is 720 ms.
 	MinDelay time.Duration
 	// AcceptSteering lets a healthy edge redirect the join to a site that already
 	// carries the channel, which saves backhaul for channels with few viewers.
@@ -84,7 +84,7 @@ type ViewerOptions struct {
 }
 
 // ViewerTrace has the callbacks of a Viewer. Each may be nil. Calls for one
-// Viewer are serialised and must not block or call its methods. Byte slices are
+// Viewer are serialized and must not block or call its methods. Byte slices are
 // read-only, and valid only during the call. Times are on the local clock.
 type ViewerTrace struct {
 	// OnResponse reports each HTTP request when its header arrives or it fails.

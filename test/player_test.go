@@ -91,6 +91,23 @@ func TestPlayerOnHealthyLastMile(t *testing.T) {
 	assert.True(t, slices.IsSortedFunc(recording.Frames, func(a, b shownFrame) int { return int(a.Captured - b.Captured) }), "pictures are in capture order")
 }
 
+func TestPlayerJoinsOnSlowLink(t *testing.T) {
+	running, channel := startSingleSite(t)
+	startHost(t, running, channel, nil)
+	tab := startBrowser(t)
+	tab.openWatchPage(setLastMile(t, running, "west-1", healthyLastMile), *watchQuery)
+	var motionTimes []float64
+	for run := range chooseLength(1, 20) {
+		lastMile := healthyLastMile
+		lastMile.Mbps = 0.8 + 0.08*float64(run)
+		recording := tab.openWatchPage(setLastMile(t, running, "west-1", lastMile), *watchQuery)
+		moving := slices.IndexFunc(recording.Frames, func(frame shownFrame) bool { return !frame.Paused })
+		motionTimes = append(motionTimes, recording.Frames[moving].Shown-recording.Joined)
+		t.Logf("%.2f Mbit/s: first moving frame after %.0f ms; %v", lastMile.Mbps, motionTimes[run], recording.States)
+	}
+	checkTarget(t, "p95 time to first moving frame", findPercentile(motionTimes, 95), 2000)
+}
+
 func TestPlayerKeepsAudioOnSlowLink(t *testing.T) {
 	running, channel := startSingleSite(t)
 	startHost(t, running, channel, nil)

@@ -37,6 +37,9 @@ const (
 	overdueTimeout = 270 * time.Millisecond
 	lowBuffer      = 450 * time.Millisecond
 	drainingRate   = 0.65
+	// maxTimelyDelay is below the 2 s limit on the age of played audio. Only a path
+	// that is steadily later plays beyond it.
+	maxTimelyDelay = 1900 * time.Millisecond
 	// minSkip is the smallest gain in delay that justifies a skip.
 	minSkip = 300 * time.Millisecond
 	// maxBufferedParts bounds each queue.
@@ -205,6 +208,9 @@ func (b *Buffer) slowDownIfOverdue(now time.Duration) {
 	if b.rate == drainingRate || overdue >= now || position >= b.audio[0].End || newest.End-position >= lowBuffer {
 		return
 	}
+	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > maxTimelyDelay {
+		return
+	}
 	if position > b.position {
 		b.playUntil(position)
 		b.position, b.delay = position, b.clock-b.playedUntil
@@ -230,7 +236,7 @@ func (b *Buffer) tryStart(now time.Duration) {
 		b.audio = b.audio[:0]
 		return
 	}
-	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.delay > ladder.MaxDelay
+	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.delay > maxTimelyDelay
 	if now-newest.Captured > ladder.MaxDelay && (!isSteady || now-newest.arrived < burstPause) {
 		return
 	}
@@ -277,7 +283,8 @@ func (b *Buffer) beginPart(position time.Duration) {
 	b.delay = b.clock - b.audio[0].Captured - (position - b.audio[0].Start)
 	if b.delay > ladder.MaxDelay {
 		first, _ := b.findPosition(b.clock)
-		if b.audio[first].Captured-b.audio[0].Captured >= minSkip {
+		gain := b.audio[first].Captured - b.audio[0].Captured
+		if gain >= minSkip || b.delay > maxTimelyDelay && b.delay-gain <= maxTimelyDelay && first > 0 {
 			b.output.Skip(b.audio[0].Index, b.audio[first-1].Index)
 			b.audio = slices.Delete(b.audio, 0, first)
 			b.position, b.delay = b.audio[0].Start, b.clock-b.audio[0].Captured

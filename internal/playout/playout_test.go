@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -127,6 +128,32 @@ func TestStaleBacklogIsSkipped(t *testing.T) {
 	assert.Equal(t, uint64(5), f.skips[0][0])
 	for _, span := range f.audio {
 		assert.LessOrEqual(t, span.Delay, ladder.MaxDelay)
+	}
+}
+
+func TestStallsNeverMakeAudioTwoSecondsOld(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		f := newFixture()
+		f.receive(0, 5, arrivalAge, media.TrackAudio)
+		// After a stall, five parts arrive at an uneven rate, and then the path recovers.
+		now := 2200*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))
+		for index := uint64(5); index < 30; index++ {
+			part := buildPart(media.TrackAudio, index)
+			f.AddAudio(now, part)
+			next := max(now, part.End+arrivalAge)
+			if index < 10 {
+				next += time.Duration(random.Int64N(int64(300 * time.Millisecond)))
+			}
+			for ; now+25*time.Millisecond < next; now += 25 * time.Millisecond {
+				f.Advance(now)
+			}
+			now = next
+		}
+		for _, span := range f.audio {
+			require.Less(t, span.End-span.MediaEnd, 2*time.Second)
+			require.Less(t, span.Delay, 2*time.Second)
+		}
 	}
 }
 

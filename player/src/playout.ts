@@ -27,6 +27,8 @@ const BURST_PAUSE = 130;
 /** How long the element may take for a seek, as into a hole, before it skips. */
 const STUCK_TIMEOUT = 700;
 const MIN_SKIP = 300;
+/** Below the 2 s limit on the age of played audio. From here on, a skip needs no MIN_SKIP. */
+const MAX_TIMELY_DELAY = 1900;
 
 /** One part. Its track is TRACK_ENTRIES, and it has no data, in the clock of a channel without audio. */
 export interface Part extends Timing {
@@ -227,11 +229,12 @@ export class Playout {
     const delay = clock.measureAge(now, this.programTime ?? newest.captureTime);
     const targetPosition = this.#findTargetPosition(now, newest);
     const shouldSkip = isWaiting ? now - this.#readyTime > STUCK_TIMEOUT : delay > MAX_DELAY;
-    if (shouldSkip && targetPosition - this.position >= MIN_SKIP) {
+    const gain = targetPosition - this.position;
+    if (shouldSkip && (gain >= MIN_SKIP || (delay > MAX_TIMELY_DELAY && delay - gain <= MAX_DELAY && !isWaiting))) {
       this.#readyTime = now;
       element.currentTime = targetPosition / 1000;
     }
-    const isDraining = now - this.#audioTime >= OVERDUE_TIMEOUT && this.bufferLength < LOW_BUFFER;
+    const isDraining = now - this.#audioTime >= OVERDUE_TIMEOUT && this.bufferLength < LOW_BUFFER && delay < MAX_DELAY;
     const rate = isDraining ? DRAINING_RATE : this.pacer.updateRate(delay);
     if (rate !== element.playbackRate) element.playbackRate = rate;
   }

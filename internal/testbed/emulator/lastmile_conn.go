@@ -93,7 +93,8 @@ func (c *lastMileConn) scheduleRead(now time.Duration) {
 	if wakeAt == never {
 		c.wake.Stop()
 	} else {
-		c.wake.Reset(wakeAt - now)
+		// With -race, Go 1.26 crashes if two goroutines of a synctest bubble reset timers to 0.
+		c.wake.Reset(max(wakeAt-now, time.Nanosecond))
 	}
 }
 
