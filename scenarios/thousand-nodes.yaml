@@ -2,13 +2,13 @@
 # payload and with few viewers. It needs about 32 cores and 50 GB. With
 # --scale-nodes it shows how a cluster's overheads grow (docs/scale.md).
 seed: 1
-warmup: 20s
+warmup: 30s
 duration: 30s
 topology_file: topologies/sobel.yaml
 scale: {payload: 0.02}
 read_back_share: 0.002
 channels:
-  - {name: shows, count: 2000, bitrate_variation: 0.2, send_interval: 100ms}
+  - {name: shows, count: 2000, bitrate_variation: 0.2, frame_rate: 15, send_interval: 200ms}
 viewers:
   - {name: push, protocol: push-single, count: 900, ramp: 10s}
   - {name: hls, protocol: hls, count: 100, ramp: 10s}

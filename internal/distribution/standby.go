@@ -15,7 +15,7 @@ const (
 	streamsPerStandby = 4
 	// keepAliveRefreshCount is the number of refreshes in which each standby that
 	// is not watched gets one message. The transport closes a link after 60 s without one.
-	keepAliveRefreshCount = 15
+	keepAliveRefreshCount = 40
 	// watchedOwnerCount is the number of candidates in its site that a stream watches.
 	watchedOwnerCount = 2
 )

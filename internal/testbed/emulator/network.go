@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/topology"
 )
@@ -16,6 +18,10 @@ const (
 	hostPrefix = "region:"
 	// maxFaultCount limits the faults that exist at once.
 	maxFaultCount = 1024
+	// largeClusterDeliveryInterval separates the deliveries to each node of a
+	// cluster with more than nodesPerProcess nodes. A node then wakes once for many
+	// messages, which is most of its cost when hundreds share a machine.
+	largeClusterDeliveryInterval = 20 * time.Millisecond
 )
 
 // activeFault is a fault that applies now. Slot selects the state of its caps.
@@ -36,6 +42,7 @@ type network struct {
 	// byName has the nodes and one host for each region. byAddress has the nodes under every host:port of theirs.
 	byName, byAddress map[string]cluster.Node
 	sites             []string
+	deliveryInterval  time.Duration
 	// counters, faultCaps and backhaulCaps are in memory that the emulator's
 	// processes share. Caps come in pairs, outbound and inbound.
 	counters, faultCaps, backhaulCaps []atomic.Int64
@@ -55,6 +62,9 @@ func newNetwork(description topology.Topology, nodes []cluster.Node, allocate fu
 				n.byAddress[parsed.Host] = node
 			}
 		}
+	}
+	if len(nodes) > nodesPerProcess {
+		n.deliveryInterval = largeClusterDeliveryInterval
 	}
 	slices.Sort(n.sites)
 	n.sites = slices.Compact(n.sites)
@@ -89,6 +99,11 @@ func (n *network) computePath(source, destination cluster.Node) *path {
 	// A host is as far from everything as its region's regional site.
 	roundTrip := n.topology.RoundTrip(strings.TrimPrefix(source.Site, hostPrefix), strings.TrimPrefix(destination.Site, hostPrefix))
 	result := &path{delay: (roundTrip / 2).Round(time.Microsecond), changed: current.changed}
+	if n.deliveryInterval > 0 {
+		// The nodes' phases differ, so that they do not all wake at once.
+		result.deliveryInterval = n.deliveryInterval
+		result.deliveryPhase = time.Duration(xxhash.Sum64String(destination.Name)%4) * n.deliveryInterval / 4
+	}
 	for offset, endpoint := range []cluster.Node{source, destination} {
 		if site, found := n.topology.FindSite(endpoint.Site); found && source.Site != destination.Site {
 			result.add(Conditions{Mbps: site.BackhaulMbps}, &n.backhaulCaps[2*n.findSiteIndex(site.Name)+offset])

@@ -53,6 +53,8 @@ type path struct {
 	delay, jitter time.Duration
 	loss          float64
 	bottlenecks   []bottleneck
+	// If deliveryInterval is set, data arrives only at deliveryPhase before its multiples.
+	deliveryInterval, deliveryPhase time.Duration
 	// changed is closed when the path is out of date.
 	changed <-chan struct{}
 }
@@ -95,6 +97,14 @@ func (p *path) drawDelay() time.Duration {
 		return p.delay
 	}
 	return p.delay + rand.N(p.jitter)
+}
+
+// alignArrival returns the first time from arrival on at which the path delivers.
+func (p *path) alignArrival(arrival time.Duration) time.Duration {
+	if p.deliveryInterval == 0 {
+		return arrival
+	}
+	return (arrival + p.deliveryPhase + p.deliveryInterval - 1).Truncate(p.deliveryInterval) - p.deliveryPhase
 }
 
 // depart returns when size bytes that are sent at now leave the last

@@ -130,7 +130,7 @@ func (s *stream) readSource() {
 		}
 		now := readClock()
 		departure, resume := s.path.depart(now, len(next.data))
-		next.arrival = departure + s.path.drawDelay() + s.path.drawRecoveryDelay(len(next.data))
+		next.arrival = s.path.alignArrival(departure + s.path.drawDelay() + s.path.drawRecoveryDelay(len(next.data)))
 		if s.counter != nil {
 			s.counter.Add(int64(len(next.data)))
 		}
