@@ -11,9 +11,16 @@ import (
 	"github.com/sobel-market/livedge/internal/nonblocking"
 )
 
-// phase spreads the slow tasks of the processes on one machine over a second.
-// Tasks whose interval divides 50 ms coincide in all of them.
-var phase = rand.N[time.Duration](20) * 50 * time.Millisecond
+// phase is added to the monotonic clock before it is divided into intervals.
+// Tasks whose interval divides 50 ms run at multiples of it on the wall clock as
+// it was at the start, in all of a machine's processes. Slower ones are spread over a second.
+var phase = time.Duration(time.Now().UnixNano()) - readMonotonicClock() + rand.N[time.Duration](20)*50*time.Millisecond
+
+func readMonotonicClock() time.Duration {
+	var clock unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock) // It fails only for invalid arguments.
+	return time.Duration(clock.Nano())
+}
 
 // Run calls task at every interval until ctx ends, first within one interval.
 // Like a time.Ticker, it drops the calls that a slow task has missed.
@@ -39,18 +46,13 @@ func Run(ctx context.Context, interval time.Duration, task func()) {
 	})
 }
 
-// startTimer returns a file that becomes readable at phase plus each multiple
-// of interval on the machine's monotonic clock.
+// startTimer returns a file that becomes readable at each interval.
 func startTimer(interval time.Duration) (*os.File, error) {
-	var clock unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock); err != nil {
-		return nil, err
-	}
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	now := time.Duration(clock.Nano())
+	now := readMonotonicClock()
 	first := now - (now+phase)%interval + interval
 	schedule := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(first)), Interval: unix.NsecToTimespec(int64(interval))}
 	if err := unix.TimerfdSettime(descriptor, unix.TFD_TIMER_ABSTIME, &schedule, nil); err != nil {

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/topology"
 )
@@ -21,7 +19,7 @@ const (
 	// largeClusterDeliveryInterval separates the deliveries to each node of a
 	// cluster with more than nodesPerProcess nodes. A node then wakes once for many
 	// messages, which is most of its cost when hundreds share a machine.
-	largeClusterDeliveryInterval = 20 * time.Millisecond
+	largeClusterDeliveryInterval = 50 * time.Millisecond
 )
 
 // activeFault is a fault that applies now. Slot selects the state of its caps.
@@ -99,10 +97,9 @@ func (n *network) computePath(source, destination cluster.Node) *path {
 	// A host is as far from everything as its region's regional site.
 	roundTrip := n.topology.RoundTrip(strings.TrimPrefix(source.Site, hostPrefix), strings.TrimPrefix(destination.Site, hostPrefix))
 	result := &path{delay: (roundTrip / 2).Round(time.Microsecond), changed: current.changed}
-	if n.deliveryInterval > 0 {
-		// The nodes' phases differ, so that they do not all wake at once.
-		result.deliveryInterval = n.deliveryInterval
-		result.deliveryPhase = time.Duration(xxhash.Sum64String(destination.Name)%4) * n.deliveryInterval / 4
+	// Regional nodes and edges take turns, each at an instant at which their timers wake them anyway.
+	if result.deliveryInterval = n.deliveryInterval; destination.Role == cluster.RoleRegional {
+		result.deliveryPhase = n.deliveryInterval / 2
 	}
 	for offset, endpoint := range []cluster.Node{source, destination} {
 		if site, found := n.topology.FindSite(endpoint.Site); found && source.Site != destination.Site {
