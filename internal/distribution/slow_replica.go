@@ -17,7 +17,9 @@ const (
 // to save them at once. Its relays get the notices from the other replicas, so a
 // disk that stalls changes no route.
 func (s *stream) forwardOverdueParts(now time.Time) {
-	s.hasSlowSaves = false
+	if s.hasSlowSaves = false; len(s.subscribers) == 0 {
+		return
+	}
 	for _, r := range s.rows[max(0, len(s.rows)-overdueRowCount):] {
 		if r.announcedAt.IsZero() || now.Sub(r.announcedAt) < tickInterval {
 			continue
