@@ -82,6 +82,13 @@ func (g *detourGuard) isShared(now time.Time) bool {
 	return g.isBackhaulFull || now.Sub(g.sharedAt) < sharedBottleneckMemory
 }
 
+// hasQueue reports whether the link from region has lately had a queue.
+func (g *detourGuard) hasQueue(region string, now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return now.Sub(g.getRegion(region).queuedAt) < queueMemory
+}
+
 // isNarrow reports whether the link from region has lately had a queue or shed video.
 func (g *detourGuard) isNarrow(region string, now time.Time) bool {
 	g.mutex.Lock()

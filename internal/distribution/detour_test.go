@@ -36,3 +36,28 @@ func TestDetoursStartSlowly(t *testing.T) {
 		guard.renew(false)
 	}
 }
+
+func TestRelayLeavesALinkThatDelaysAudioWhileAllLinksShedVideo(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		s.startHost(testChannel)
+		s.startViewer("d-edge-0", testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		for _, replica := range []string{"a-0", "b-0", "c-0"} {
+			for _, relay := range []string{"d-0", "d-1"} {
+				s.updateLink(replica, relay, func(link *simulatedLink) { link.videoBitsPerSecond = 1 })
+			}
+		}
+		time.Sleep(10 * time.Second)
+		relay := s.getPrimary(TierEdge, "d-edge-0")
+		overloaded := s.getPrimary(TierRelay, relay)
+		for range 12 {
+			s.updateLink(overloaded, relay, func(link *simulatedLink) { link.delay += 100 * time.Millisecond })
+			time.Sleep(partDuration)
+		}
+		time.Sleep(2 * time.Second)
+		defer time.Sleep(time.Second) // Lets the slow link deliver.
+		s.updateLink(overloaded, relay, func(link *simulatedLink) { link.delay = 0 })
+		require.Equal(t, relay, s.getPrimary(TierEdge, "d-edge-0"), "the edge needs no copy of its own")
+		require.NotEqual(t, overloaded, s.getPrimary(TierRelay, relay))
+	})
+}

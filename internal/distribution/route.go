@@ -208,6 +208,8 @@ func (s *stream) compareSources(now time.Time) {
 	isLagging := slices.ContainsFunc(s.rows.getRowsFrom(s.primary.newest+1), func(r *row) bool {
 		return !r.announcedAt.IsZero() && now.Sub(r.announcedAt) > maxLag
 	})
+	// A link that sheds video still has room for audio, unless it has a queue.
+	isEscape := func(src *source) bool { return isLagging && !s.hub.detours.hasQueue(src.region, now) }
 	isShared := s.hub.detours.isShared(now)
 	var best *source
 	for _, src := range s.sources {
@@ -215,7 +217,7 @@ func (s *stream) compareSources(now time.Time) {
 		if isLagging {
 			isCurrent = src.newest > s.primary.newest && (src.peer.state.Load().isStable(now) || now.Sub(s.releasedAt) > outageThreshold)
 		}
-		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && s.isWorthTrying(src.candidate, now) &&
+		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && (s.isWorthTrying(src.candidate, now) || isEscape(src)) &&
 			(best == nil || src.getCost(isShared) < best.getCost(isShared)) {
 			best = src
 		}
@@ -223,6 +225,7 @@ func (s *stream) compareSources(now time.Time) {
 	switch {
 	case best == nil:
 	case isLagging && age < s.lagDwell && now.Sub(s.releasedAt) < outageThreshold:
+	case isLagging && !s.isWorthTrying(best.candidate, now) && !s.hub.detours.admit(best.region):
 	case isLagging:
 		if age > maxRouteDwell/2 {
 			s.lagDwell = 0

@@ -25,8 +25,8 @@ const (
 
 // The flags of a ping.
 const (
-	pingWantsHeartbeats = 1 << iota
-	pingWantsWallClock
+	pingRequestsHeartbeats = 1 << iota
+	pingRequestsWallClock
 )
 
 // pingState is a link's side of the ping exchange.
@@ -136,6 +136,9 @@ func (l *link) appendControlBatch(buffer []byte) []byte {
 			l.drop(&next, dropExpired)
 		} else {
 			add(next.frame)
+			if next.class == Audio && l.control.kernel.minRoundTrip > time.Millisecond && l.scheduler.countUnacknowledged() > 0 {
+				l.control.flight.audio = append(l.control.flight.audio, flightAudio{l.control.flight.writtenBytes + int64(len(buffer)), next})
+			}
 			l.pings.messageAt = now
 			l.batchers[laneControl].messageCount++
 		}
@@ -220,10 +223,10 @@ func (l *link) sendPing() {
 	})
 	var flags uint64
 	if l.detector.isWatched(now) {
-		flags |= pingWantsHeartbeats
+		flags |= pingRequestsHeartbeats
 	}
 	if now < l.referenceUntil {
-		flags |= pingWantsWallClock
+		flags |= pingRequestsWallClock
 	}
 	l.sendUrgent(frame{kind: kindPing, header: encodeFields(encodeDuration(now), flags)})
 }
@@ -236,11 +239,11 @@ func (l *link) handlePing(fields *wire.Reader, now time.Duration) {
 		return
 	}
 	l.pings.answeredSentAt = sentAt
-	if flags&pingWantsHeartbeats != 0 {
+	if flags&pingRequestsHeartbeats != 0 {
 		l.pings.heartbeatsUntil = now + watchDuration
 	}
 	var wallClock uint64
-	if flags&pingWantsWallClock != 0 {
+	if flags&pingRequestsWallClock != 0 {
 		wallClock = uint64(l.transport.clock.Wall().UnixMicro())
 	}
 	l.usedAt.Store(int64(now))

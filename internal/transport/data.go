@@ -91,7 +91,7 @@ func (l *link) selectVideoWriter() (selected *connection) {
 // the time until that changes, or 0 if only a message or a pong changes it.
 func (l *link) computeBudget(open *connection, now time.Duration) (budget int, delay time.Duration) {
 	probeDue := l.isProbeDue(open)
-	if open.remainder == nil && (l.getDataQueue(open.lane).isEmpty() && !probeDue || !l.canTakeMessages(open)) || l.isFeedbackLate(now) {
+	if open.remainder == nil && (l.getDataQueue(open.lane).isEmpty() && !probeDue || !l.canTakeMessages(open)) || l.shouldHoldData(now) {
 		return 0, 0
 	}
 	budget = maxBatchBytes
@@ -204,8 +204,9 @@ func (l *link) startMessage(open *connection, batchBytes int, now time.Duration)
 			l.drop(&next, dropExpired)
 			continue
 		}
-		if next.onDrop != nil {
-			end := open.flight.writtenBytes + int64(batchBytes+next.size())
+		if end := open.flight.writtenBytes + int64(batchBytes+next.size()); next.class == Audio {
+			open.flight.audio = append(open.flight.audio, flightAudio{end, next})
+		} else if next.onDrop != nil {
 			open.flight.messages = append(open.flight.messages, flightMessage{end, next.onDrop})
 		}
 		open.remainder = next.payload

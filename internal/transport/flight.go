@@ -14,6 +14,8 @@ type flight struct {
 	writes []write
 	// messages are the unacknowledged messages that have an OnDrop, oldest first.
 	messages []flightMessage
+	// audio are the unacknowledged Audio messages that another connection may repeat, oldest first.
+	audio []flightAudio
 	// advancedAt is the last pong that reported any arrival, even of part of a TLS record.
 	advancedAt time.Duration
 	// writtenAt is the time of the last write.
@@ -29,6 +31,11 @@ type write struct {
 type flightMessage struct {
 	end    int64
 	onDrop func()
+}
+
+type flightAudio struct {
+	end  int64
+	item item
 }
 
 func (f *flight) countUnacknowledged() int64 { return f.writtenBytes - f.acknowledgedBytes }
@@ -55,6 +62,7 @@ func (f *flight) acknowledge(receivedBytes int64, now time.Duration) int64 {
 	f.acknowledgedBytes += increase
 	f.writes = slices.DeleteFunc(f.writes, func(w write) bool { return w.end <= f.acknowledgedBytes })
 	f.messages = slices.DeleteFunc(f.messages, func(m flightMessage) bool { return m.end <= f.acknowledgedBytes })
+	f.audio = slices.DeleteFunc(f.audio, func(a flightAudio) bool { return a.end <= f.acknowledgedBytes })
 	return increase
 }
 

@@ -9,20 +9,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestQueueOrdersByDeadlineAndShedsFromTheTop(t *testing.T) {
+func TestQueueOrdersByDeadlineOrByRankAndShedsFromTheTop(t *testing.T) {
 	var waiting queue
-	for _, next := range []item{{deadline: 4, shedRank: 3}, {deadline: 1, shedRank: 1}, {deadline: 3, shedRank: 2}, {deadline: 5, shedRank: 2}, {deadline: 2, shedRank: 3}} {
+	for _, next := range []item{{deadline: 4, shedOrder: 3}, {deadline: 1, shedOrder: 2}, {deadline: 3, shedOrder: 2}, {deadline: 5, shedOrder: 1}, {deadline: 2, shedOrder: 3}} {
 		next.payload = make([]byte, 97)
-		waiting.insertByDeadline(next)
+		waiting.insertInOrder(next)
 	}
-	var dropped, kept []time.Duration
+	listDeadlines := func() (deadlines []time.Duration) {
+		for _, queued := range waiting.items[waiting.head:] {
+			deadlines = append(deadlines, queued.deadline)
+		}
+		return deadlines
+	}
+	require.Equal(t, []time.Duration{1, 2, 3, 4, 5}, listDeadlines())
+	waiting.setRanked(true)
+	var dropped []time.Duration
 	waiting.shed(200, func(shed *item) { dropped = append(dropped, shed.deadline) })
-	for !waiting.isEmpty() {
-		kept = append(kept, waiting.pop().deadline)
-	}
-	require.Equal(t, []time.Duration{2, 4, 3}, dropped)
-	require.Equal(t, []time.Duration{1, 5}, kept)
-	require.Zero(t, waiting.bytes)
+	require.Equal(t, []time.Duration{4, 2, 3}, dropped)
+	require.Equal(t, []time.Duration{5, 1}, listDeadlines())
+	require.Equal(t, 200, waiting.bytes)
 }
 
 // measureDetection watches a peer that is heard after each of gaps and then

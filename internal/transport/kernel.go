@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/transport/congestion"
@@ -39,6 +40,8 @@ func (s *socketState) isBacklogged() bool { return s.unsentBytes > 2*s.segmentBy
 type kernelState struct {
 	// socketState is from the last observePackets.
 	socketState
+	// isStalled is set if the last pong found the connection repairing a loss for longer than one retransmission takes.
+	isStalled bool
 	// refreshedAt is the last restart of BBR, and pacingRate the last argument of limitPacingRate.
 	refreshedAt time.Duration
 	pacingRate  float64
@@ -51,6 +54,9 @@ type kernelState struct {
 // measureWindowUse returns the unacknowledged data as a share of TCP's window, which counts packets.
 func (c *connection) measureWindowUse() float64 {
 	packets := max(float64(c.flight.countUnacknowledged())/float64(cmp.Or(c.kernel.segmentBytes, defaultSegmentBytes)), float64(len(c.flight.writes)))
+	if c.kernel.isStalled {
+		return math.Inf(1)
+	}
 	return packets / float64(cmp.Or(c.kernel.windowPackets, initialWindowPackets))
 }
 
@@ -84,7 +90,7 @@ func (l *link) observePackets(now time.Duration) {
 		}
 	}
 	if hasCounts && l.controller.ObservePackets(now, total) {
-		l.applyDecision(now, now)
+		l.applyDecision(now)
 	}
 	if rate := l.controller.AudioPacingRate(now); l.control != nil && rate != l.control.kernel.pacingRate {
 		l.control.kernel.pacingRate = rate

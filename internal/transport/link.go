@@ -27,6 +27,7 @@ type link struct {
 	name      string
 	// heardAt is the last reception on any connection, and usedAt the last message or watch.
 	heardAt, usedAt          atomic.Int64
+	rest                     restState
 	sentBytes, receivedBytes atomic.Uint64
 
 	mutex sync.Mutex // guards the fields below
@@ -82,7 +83,7 @@ func (l *link) enqueue(next item) {
 		if len(next.payload) > 0 {
 			l.controller.PrepareForVideo(next.queuedAt)
 		}
-		waiting.insertByDeadline(next)
+		waiting.insertInOrder(next)
 		l.shedVideo()
 	case next.class == Audio && l.shouldSpillAudio():
 		l.spilled.push(next)

@@ -16,7 +16,7 @@ const (
 	Control Class = iota
 	// Audio is for audio parts and index entries.
 	Audio
-	// Video is sent earliest deadline first, and is shed when the link is short of capacity.
+	// Video is sent earliest deadline first. When the link is short of capacity, it is sent and shed by rank.
 	Video
 	// Bulk is for backlog, repair and reads. It uses what Video leaves.
 	Bulk
@@ -27,7 +27,7 @@ const MaxMessageBytes = 64 << 20
 
 // Message is one unit of best-effort delivery: it may be dropped, reordered or
 // duplicated. Control messages to one peer stay in order while a connection
-// lasts, and so do Audio messages unless the path has just become much longer.
+// lasts, and so do Audio messages unless the path has just become much longer or a retransmission is late.
 type Message struct {
 	Kind  Kind
 	Class Class
@@ -36,8 +36,11 @@ type Message struct {
 	// Deadline is the cluster time after which the message is dropped rather
 	// than sent. Zero means none.
 	Deadline time.Time
-	// ShedRank orders Video messages: a higher rank is shed first.
+	// ShedRank and then ShedKey order the Video messages on a congested link: higher
+	// ones are sent last and shed first. With one key for each stream, the same
+	// streams lose their messages all the time, and the others lose none.
 	ShedRank uint8
+	ShedKey  uint16
 	// OnDrop, if set, is called when the message is dropped from a queue, or
 	// when a Video or Bulk message is unacknowledged as its connection closes.
 	// It runs on another goroutine than Send, and must not block.

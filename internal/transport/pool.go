@@ -19,10 +19,12 @@ const (
 	poolShrinkDelay = 20 * time.Second
 	// maxVideoWait is the time in the queue that shows that all connections are busy.
 	maxVideoWait = 40 * time.Millisecond
-	// connectionWindow is the video in flight that one connection is sized for, on
-	// a lossy path or after a rise in delay. A packet that is lost twice holds up
-	// all of it, and a new connection reaches it in two round trips.
+	// connectionWindow is the video in flight that one connection is sized for on a
+	// lossy path of longRoundTrip. A packet that is lost twice holds up all of it.
+	// On a shorter path that does less harm, and the pool is smaller in proportion,
+	// because each connection competes with audio if the path is then capped.
 	connectionWindow = 40_000
+	longRoundTrip    = 400 * time.Millisecond
 )
 
 // The methods in this file require l.mutex.
@@ -38,7 +40,7 @@ func (l *link) closeWriters(matches func(*connection) bool) {
 
 // scheduleData opens and closes the link's other connections and starts probes.
 func (l *link) scheduleData(now time.Duration) {
-	if l.scheduler.countUnacknowledged() >= busyBytes || l.controller.IsPaused() || l.pings.measureUnanswered(now) > l.estimateRoundTrip()+tickInterval {
+	if l.scheduler.countUnacknowledged() >= busyBytes || l.controller.IsPaused() || l.controller.HasOverflowed(now) || l.pings.measureUnanswered(now) > l.estimateRoundTrip()+tickInterval {
 		l.observePackets(now)
 	}
 	if l.detector.silent {
@@ -84,8 +86,8 @@ func (l *link) resizeVideoPool(lossy, canGrow bool, now time.Duration) {
 	case !l.controller.Congested() && isFull && l.controller.MinRTT() > time.Millisecond:
 		// On a long path, slow start limits each new connection for seconds.
 		required = max(size+1, min(size+1+int(roundTrip/(50*time.Millisecond)), forWindow))
-	case lossy || l.canSpillAudio():
-		required = forWindow
+	case lossy || l.needsSpill() && l.canSpillAudio():
+		required = int(math.Ceil(float64(min(forWindow, maxVideoConnections)) * min(float64(roundTrip)/float64(longRoundTrip), 1)))
 	}
 	if required >= size {
 		l.scheduler.poolNeededAt = now

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -16,10 +17,11 @@ const maxQueueBytes = 64 << 20
 // item is a queued Message. Its times are monotonic.
 type item struct {
 	frame
-	class    Class
-	shedRank uint8
-	queuedAt time.Duration
-	deadline time.Duration
+	class Class
+	// shedOrder is the ShedRank and then the ShedKey.
+	shedOrder uint32
+	queuedAt  time.Duration
+	deadline  time.Duration
 	// hasDeadline distinguishes the sender's deadline from maxQueueTime.
 	hasDeadline bool
 	onDrop      func()
@@ -36,6 +38,8 @@ type queue struct {
 	items []item
 	head  int
 	bytes int
+	// isRanked orders the items by shedOrder before their deadline.
+	isRanked bool
 }
 
 func (q *queue) isEmpty() bool { return q.head == len(q.items) }
@@ -57,14 +61,25 @@ func (q *queue) push(next item) {
 	q.bytes += next.size()
 }
 
-// insertByDeadline keeps a queue in deadline order, and equal deadlines in arrival order.
-func (q *queue) insertByDeadline(next item) {
-	index := len(q.items)
-	for index > q.head && q.items[index-1].deadline > next.deadline {
-		index--
+func (q *queue) compare(a, b *item) int {
+	if q.isRanked && a.shedOrder != b.shedOrder {
+		return cmp.Compare(a.shedOrder, b.shedOrder)
 	}
+	return cmp.Compare(a.deadline, b.deadline)
+}
+
+// insertInOrder keeps a queue in the order of compare, and equal items in arrival order.
+func (q *queue) insertInOrder(next item) {
+	index := q.head + sort.Search(len(q.items)-q.head, func(offset int) bool { return q.compare(&q.items[q.head+offset], &next) > 0 })
 	q.items = slices.Insert(q.items, index, next)
 	q.bytes += next.size()
+}
+
+func (q *queue) setRanked(isRanked bool) {
+	if q.isRanked != isRanked {
+		q.isRanked = isRanked
+		slices.SortStableFunc(q.items[q.head:], func(a, b item) int { return q.compare(&a, &b) })
+	}
 }
 
 func (q *queue) pop() item {
@@ -93,18 +108,11 @@ func (q *queue) removeIf(remove func(*item) bool) {
 	q.items, q.head = q.items[:kept], 0
 }
 
-// shed drops the highest ranks, earliest deadline first, until limit bytes or one item remain.
+// shed drops the last items until limit bytes or one item remain.
 func (q *queue) shed(limit int, drop func(*item)) {
-	for q.bytes > limit && len(q.items)-q.head > 1 {
-		rank := slices.MaxFunc(q.items[q.head:], func(a, b item) int { return cmp.Compare(a.shedRank, b.shedRank) }).shedRank
-		remaining := len(q.items) - q.head
-		q.removeIf(func(candidate *item) bool {
-			if candidate.shedRank != rank || q.bytes <= limit || remaining == 1 {
-				return false
-			}
-			remaining--
-			drop(candidate)
-			return true
-		})
+	for last := len(q.items) - 1; q.bytes > limit && last > q.head; last-- {
+		q.bytes -= q.items[last].size()
+		drop(&q.items[last])
+		q.items = slices.Delete(q.items, last, last+1)
 	}
 }

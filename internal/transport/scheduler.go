@@ -53,6 +53,7 @@ func (l *link) isRateLimited() bool {
 
 func (l *link) shedVideo() {
 	limit := maxQueueBytes
+	l.queues[laneVideo].setRanked(l.isRateLimited())
 	if l.isRateLimited() {
 		limit = min(limit, int(l.controller.Rate()*maxVideoBacklog.Seconds()))
 	}
@@ -77,6 +78,9 @@ func (l *link) abandonFlight(closed *connection) {
 	for _, message := range closed.flight.messages {
 		go message.onDrop()
 	}
+	if closed.lane == laneVideo {
+		l.spillAgain(closed)
+	}
 	closed.flight = flight{}
 }
 
@@ -88,6 +92,7 @@ func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
 		lag := open.flight.measureLag(feedback.SentAt)
 		open.flight.progress.Observe(&feedback, lag, open.flight.countBacklog(feedback.SentAt), open.flight.advancedAt == now)
 		feedback.HasBulkBacklog = feedback.HasBulkBacklog || open.lane == laneBulk && lag > 0
+		l.resendStalledAudio(open, lag, now)
 		if min(lag, feedback.SentAt-open.flight.advancedAt) > stallTimeout {
 			l.closeConnection(open)
 		} else if open.lane == laneVideo && open.dialed {
@@ -103,13 +108,13 @@ func (l *link) applyFeedback(feedback congestion.Feedback, now time.Duration) {
 	}
 	l.controller.Update(now, feedback, l.scheduler.bulkLimited)
 	l.scheduler.bulkLimited = false
-	l.applyDecision(feedback.SentAt, now)
+	l.applyDecision(now)
 }
 
-// applyDecision acts on what the controller has decided at now, from what had been written before cutoff.
-func (l *link) applyDecision(cutoff, now time.Duration) {
+// applyDecision acts on what the controller has decided at now.
+func (l *link) applyDecision(now time.Duration) {
 	if l.controller.ShouldDiscard(now, l.scheduler.countUnacknowledged()) {
-		l.discardBacklog(cutoff)
+		l.discardBacklog()
 	}
 	l.applyRate()
 }
@@ -139,12 +144,14 @@ func (l *link) applyRate() {
 }
 
 // discardBacklog resets the connections, other than control and ping, that have
-// not delivered what they wrote before cutoff. TCP would otherwise keep
+// unacknowledged data. TCP would otherwise keep
 // retransmitting seconds of stale video in competition with audio.
-func (l *link) discardBacklog(cutoff time.Duration) {
+func (l *link) discardBacklog() {
 	if l.isRateLimited() && !l.transport.testing.IsDisabled(SafeguardBacklogReset) {
 		l.transport.metrics.resets.Inc()
-		l.closeWriters(func(open *connection) bool { return open.lane == laneDuplicate || open.flight.measureLag(cutoff) > 0 })
+		l.closeWriters(func(open *connection) bool {
+			return open.lane == laneDuplicate || open.lane >= laneVideo && open.flight.countUnacknowledged() > 0
+		})
 	}
 }
 
@@ -179,7 +186,7 @@ func (l *link) scheduleProbe() {
 	}
 	l.scheduler.probeSlot = slot
 	l.runAfter(delay, func() {
-		if now := l.transport.clock.Monotonic(); l.countWriters(laneVideo) > 0 && !l.isFeedbackLate(now) {
+		if now := l.transport.clock.Monotonic(); l.countWriters(laneVideo) > 0 && !l.shouldHoldData(now) {
 			l.scheduler.probeBytes = l.controller.SizeProbe(now, slot)
 			l.wakeWriter(laneVideo)
 		}
@@ -195,7 +202,10 @@ func (l *link) runAfter(delay time.Duration, action func()) *time.Timer {
 	})
 }
 
-func (l *link) isFeedbackLate(now time.Duration) bool {
-	return l.controller.IsPaused() && !l.transport.testing.IsDisabled(SafeguardRateControl) ||
+// shouldHoldData reports that video and bulk must wait, because pongs or
+// acknowledgements are overdue, or because audio is catching up.
+func (l *link) shouldHoldData(now time.Duration) bool {
+	isAudioBehind := l.controller.HasOverflowed(now) && l.control != nil && l.control.kernel.isBacklogged()
+	return (isAudioBehind || l.controller.IsYielding(now) || l.controller.IsPaused()) && !l.transport.testing.IsDisabled(SafeguardRateControl) ||
 		l.pings.measureUnanswered(now) > l.estimateRoundTrip()*7/2+feedbackTimeout
 }

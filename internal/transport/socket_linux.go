@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,9 @@ const (
 // with less a writer would wait for the scheduler after every few packets.
 const maxUnsentBytes = 256 << 10
 
+// initialReceiveWindow covers a path that becomes longer. Autotuning takes several round trips to follow.
+const initialReceiveWindow = 2 << 20
+
 // tuneSocket selects BBR, keeps unsent data in the link's queues where deadlines
 // apply, and shortens retransmission timeouts. It fails if BBR is unavailable.
 // Loopback loses nothing, so there it avoids the CPU cost of pacing.
@@ -37,6 +41,10 @@ func tuneSocket(tcp *net.TCPConn, isLoopback bool) error {
 		if isLoopback {
 			return
 		}
+		// A low-water mark enlarges the receive buffer, beyond net.core.rmem_max and without ending its autotuning.
+		for _, size := range []int{initialReceiveWindow, 1} {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)
+		}
 		setOption(optionMaxRTOMilliseconds, 1000)
 		setOption(optionMinRTOMicroseconds, 50_000)
 		bbrErr = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
@@ -51,7 +59,10 @@ func tuneSocket(tcp *net.TCPConn, isLoopback bool) error {
 func readTCPInfo(tcp *net.TCPConn) (info *unix.TCPInfo) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			// The call never blocks, and a raw one does not wake the runtime's monitor thread.
+			result, size := new(unix.TCPInfo), uint32(unix.SizeofTCPInfo)
+			if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+				uintptr(unsafe.Pointer(result)), uintptr(unsafe.Pointer(&size)), 0); errno == 0 {
 				info = result
 			}
 		})
@@ -70,13 +81,24 @@ func readSocketState(tcp *net.TCPConn) (state socketState, isValid bool) {
 		packets: congestion.PacketCounts{
 			Delivered:      int64(info.Delivered),
 			DeliveredBytes: int64(info.Bytes_acked + uint64(info.Sacked)*(info.Bytes_sent/uint64(info.Data_segs_out))),
-			// Lost and Retrans describe the packets in flight. A duplicate acknowledgement disproves a loss.
-			Lost: int64(info.Total_retrans) + int64(info.Lost) - int64(info.Retrans) - int64(info.Dsack_dups),
-			Sent: int64(info.Data_segs_out), Outstanding: int64(info.Unacked) - int64(info.Sacked),
+			Lost:           countLostPackets(info),
+			Sent:           int64(info.Data_segs_out), Outstanding: int64(info.Unacked) - int64(info.Sacked),
 		},
 		windowPackets: int(info.Snd_cwnd), segmentBytes: int(info.Snd_mss), unsentBytes: int(info.Notsent_bytes), isRepairing: info.Ca_state != stateOpen,
 		roundTrip: time.Duration(info.Rtt) * time.Microsecond, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, true
+}
+
+// countLostPackets leaves out what a timeout alone has marked or sent again: a
+// longer path or a paused machine causes timeouts too, but no selective acknowledgements.
+func countLostPackets(info *unix.TCPInfo) int64 {
+	// A tail loss probe precedes most timeouts, and a duplicate acknowledgement disproves a loss.
+	spuriousCount := max(int64(info.Dsack_dups), int64(info.Total_rto)+int64(info.Total_rto_recoveries))
+	count := int64(info.Total_retrans) - spuriousCount
+	if info.Sacked > 0 {
+		count += int64(info.Lost) - int64(info.Retrans)
+	}
+	return count
 }
 
 // countArrivals returns a number that rises whenever new data arrives on tcp, in any order.

@@ -135,11 +135,15 @@ func (t *Transport) runTimers(ctx context.Context) {
 		previous = now
 		t.batchGrid.update(now)
 		for _, l := range t.listLinks() {
+			if !paused && l.isResting(now) {
+				continue
+			}
 			l.mutex.Lock()
 			if paused {
 				l.detector.postpone(now + tickInterval)
 			}
 			l.tick(t.clock.Monotonic())
+			l.updateRest(now)
 			closed := l.closed
 			l.mutex.Unlock()
 			if closed {
@@ -208,7 +212,7 @@ func (t *Transport) Send(peer string, message Message) {
 func (t *Transport) newItem(message Message) item {
 	now := t.clock.Monotonic()
 	queued := item{
-		frame: frame{message.Kind, message.Header, message.Payload}, class: message.Class, shedRank: message.ShedRank,
+		frame: frame{message.Kind, message.Header, message.Payload}, class: message.Class, shedOrder: uint32(message.ShedRank)<<16 | uint32(message.ShedKey),
 		queuedAt: now, deadline: now + maxQueueTime[message.Class], onDrop: message.OnDrop,
 	}
 	if !message.Deadline.IsZero() {

@@ -95,6 +95,7 @@ func startWorkload(t testing.TB, links *emulatedLinks, channelsPerSender int) *w
 		part := &w.deliveries[index]
 		if !part.arrivedAt.IsZero() {
 			w.duplicateCount++
+			return
 		}
 		if part.arrivedAt = time.Now(); part.class == transport.Audio {
 			if index < lastAudio[from] {

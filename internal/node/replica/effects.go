@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/replication"
 	"github.com/sobel-market/livedge/internal/store"
@@ -111,6 +113,7 @@ func (s *Service) sendAlone(outgoing *outgoingMessage) {
 	message.Header, message.Payload = outgoing.message.AppendTo(newMessageHeader())
 	if outgoing.message.Priority == replication.PriorityVideo {
 		message.ShedRank = uint8(media.MaxRenditions - 1 - outgoing.message.Records[0].Track.Rendition())
+		message.ShedKey = uint16(xxhash.Sum64String(outgoing.message.Stream.Channel))
 	}
 	s.env.Transport.Send(outgoing.to, message)
 }

@@ -19,6 +19,9 @@ const (
 	decreaseInterval = 300 * time.Millisecond
 	// drainDuration is how long a link that has become congested tries to drain a queue that was there before.
 	drainDuration = 4 * time.Second
+	// If audio is starvedAudioDelay late when a link becomes congested, video stops
+	// until audio has caught up, for maxYieldDuration at most.
+	starvedAudioDelay, maxYieldDuration = 300 * time.Millisecond, 2 * time.Second
 	// discardThreshold is the backlog in flight, as time at the allowed rate, that is discarded.
 	discardThreshold = 600 * time.Millisecond
 	// utilization is the fraction of the measured capacity that the link plans to use.
@@ -32,7 +35,7 @@ const (
 	doubtThreshold = 120 * time.Millisecond
 	doubtDemand    = 500_000
 	// For overflowMemory after heavy loss, audio is paced at catchUpGain times its usual rate.
-	overflowMemory     = 1500 * time.Millisecond
+	overflowMemory     = 700 * time.Millisecond
 	catchUpGain        = 1.7
 	minAudioPacingRate = 30_000
 	// lossMemory is how long a path counts as lossy after the evidence.
@@ -56,6 +59,8 @@ type Controller struct {
 	demand, demandAudio float64
 	// congestedAt is the first decrease of this congestion.
 	congestedAt time.Duration
+	// yieldUntil is the end of IsYielding at the latest.
+	yieldUntil time.Duration
 	// decreasedAt is the time of the last decrease, and decreasedDelay the forward delay then.
 	decreasedAt, decreasedDelay time.Duration
 	probe                       probe
@@ -119,14 +124,22 @@ func (c *Controller) MayBeSaturated() bool {
 // no certainty: it ends with the acknowledgements and loses nothing.
 func (c *Controller) IsPaused() bool { return c.pausedAt != 0 }
 
+// IsYielding reports that video and bulk must wait at now for audio to catch up.
+func (c *Controller) IsYielding(now time.Duration) bool { return now < c.yieldUntil }
+
+// HasOverflowed reports that the path has dropped much shortly before now.
+func (c *Controller) HasOverflowed(now time.Duration) bool {
+	return c.overflowedAt != 0 && now-c.overflowedAt < overflowMemory+2*c.minRTT
+}
+
 // AudioPacingRate returns the limit of the control connection at now, which is
-// infinite unless the path has recently dropped much. BBR would otherwise keep
+// infinite unless HasOverflowed. BBR would otherwise keep
 // the queue overflowing while it catches up, and each further loss costs a round trip.
 func (c *Controller) AudioPacingRate(now time.Duration) float64 {
-	if c.overflowedAt == 0 || now-c.overflowedAt > overflowMemory {
+	if !c.HasOverflowed(now) {
 		return math.Inf(1)
 	}
-	return max(catchUpGain*c.usualAudioRate, utilization*c.measureCapacity(backlogWindow), minAudioPacingRate)
+	return max(catchUpGain*max(c.usualAudioRate, c.measureAudioRate()/2), c.measureCapacity(backlogWindow)/2, minAudioPacingRate)
 }
 
 // GetRoundTrip returns the lower of the last two round trips.
@@ -138,6 +151,7 @@ func (c *Controller) MeasureVideoRate() float64 { return c.measureVideoRate(time
 // Update applies feedback that arrived at now. bulkLimited says that bulk data
 // is waiting for BulkWindow.
 func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bool) {
+	feedback.isPaced = c.congested
 	c.add(feedback)
 	if c.congested && now-c.congestedAt < drainDuration {
 		c.excludeStandingQueue()
@@ -147,6 +161,9 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	}
 	if c.detectRetransmission() && (!c.packets.hasCounts() || c.packets.isLossy()) {
 		c.spikes = [2]time.Duration{c.spikes[1], feedback.SentAt}
+	}
+	if feedback.SentAt > c.congestedAt && feedback.AudioLag < queueThreshold && c.measureQueue(0) < starvedAudioDelay/2 {
+		c.yieldUntil = 0
 	}
 	if c.detectRamp() {
 		c.rampedAt = feedback.SentAt
@@ -159,7 +176,7 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	}
 	// Without anything to shed, probes would only add to the delay.
 	canShed := c.congested || bulkLimited || feedback.HasBulkBacklog || feedback.VideoLag > 0 || c.measureVideoRate(sampleWindow) > 0
-	if canShed && feedback.SentAt > c.decreasedAt+decreaseInterval {
+	if canShed && !c.IsYielding(now) && feedback.SentAt > c.decreasedAt+decreaseInterval {
 		if window, isSaturated := c.detectSaturation(); isSaturated {
 			c.decrease(now, c.measureCapacity(window))
 		} else if c.congested && c.isBuildingQueue(now) {
@@ -180,12 +197,15 @@ func (c *Controller) ObservePackets(now time.Duration, counts PacketCounts) bool
 	} else if c.pausedAt == 0 {
 		c.pausedAt = now
 	}
-	if c.packets.isLosingHeavily() {
+	if counts.Lost > 0 && c.packets.isLosingHeavily() {
 		c.overflowedAt = now
-	} else if now-c.overflowedAt > overflowMemory {
+	} else if !c.congested && now-c.overflowedAt > sampleWindow {
 		c.usualAudioRate = audio
 	}
 	delivered, hasCollapsed := c.packets.detectCollapse(c.decreasedAt+c.minRTT, c.pausedAt, audio+video)
+	if !hasCollapsed {
+		delivered, hasCollapsed = c.packets.detectOverflow(c.decreasedAt+c.minRTT, audio+video)
+	}
 	if hasCollapsed = hasCollapsed && video > MinimumRate; hasCollapsed {
 		c.decrease(now, delivered)
 	}
@@ -232,6 +252,9 @@ func (c *Controller) decrease(now time.Duration, delivered float64) {
 	if !c.congested {
 		c.congested, c.rate, c.congestedAt = true, math.Inf(1), now
 		c.demand, c.demandAudio = c.measureVideoRate(sampleWindow), max(c.measureAudioRate(), 1)
+		if lag := c.fromEnd(0).AudioLag; lag > 0 && lag+c.measureQueue(0) > starvedAudioDelay+c.minRTT/2 {
+			c.yieldUntil = now + maxYieldDuration
+		}
 	}
 	c.rate = max(min(utilization*c.rate, utilization*delivered-c.measureAudioRate()), MinimumRate)
 }
@@ -243,6 +266,6 @@ func (c *Controller) ShouldDiscard(now time.Duration, unacknowledgedBytes int64)
 	if !c.congested || c.decreasedAt != now {
 		return false
 	}
-	isAudioStarved := c.congestedAt == now && c.fromEnd(0).AudioLag > discardThreshold/2+c.minRTT || c.IsPaused() && c.packets.isLosingHeavily()
-	return isAudioStarved || float64(unacknowledgedBytes) > max(c.rate, c.measureAudioRate()/2)*(discardThreshold+c.minRTT).Seconds()
+	return c.congestedAt == now && c.IsYielding(now) || c.packets.isLosingHeavily() ||
+		float64(unacknowledgedBytes) > max(c.rate, c.measureAudioRate()/2)*(discardThreshold+c.minRTT).Seconds()
 }

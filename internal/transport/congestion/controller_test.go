@@ -131,3 +131,12 @@ func TestBacklogOfAPoolIsCongestionOnlyIfItKeepsGrowing(t *testing.T) {
 		require.Equal(t, maxBacklog == time.Hour, controller.Congested())
 	}
 }
+
+func TestWaitBehindThePacerDoesNotLowerTheRate(t *testing.T) {
+	s := newSimulation(1, 1)
+	s.setCapacity(videoRate / 3)
+	s.run(8 * time.Second)
+	s.senders[0].totals.VideoWait = 500 * time.Millisecond
+	s.run(10 * time.Second)
+	require.InDelta(t, 0.75, s.measureUtilization(), 0.15)
+}

@@ -63,6 +63,22 @@ func (c *Controller) measurePoolBacklog() time.Duration {
 	})
 }
 
+// detectSteepRamp reports that each of the last pings was much later than the one
+// before it. Pings that a retransmission or a pause holds up are each less late than the first.
+func (c *Controller) detectSteepRamp() bool {
+	const riseCount, minRise, maxRise, minTotal = 3, 35 * time.Millisecond, 300 * time.Millisecond, 220 * time.Millisecond
+	if len(c.samples) <= riseCount || c.packets.hasCounts() && !c.IsPaused() {
+		return false
+	}
+	for index := range riseCount {
+		if rise := c.fromEnd(index).getForwardDelay() - c.fromEnd(index+1).getForwardDelay(); rise < minRise || rise > maxRise {
+			return false
+		}
+	}
+	last := c.fromEnd(0)
+	return last.getForwardDelay() > c.baseDelay+minTotal && last.getBacklog() > 0
+}
+
 // detectRamp reports a delay that keeps rising, as it does when a path delivers
 // slightly less than it is offered. A longer path raises it only once.
 func (c *Controller) detectRamp() bool {
@@ -116,6 +132,8 @@ func (c *Controller) detectSaturation() (window time.Duration, isSaturated bool)
 		limit, queueWindow = limit+roundTrip*5/4, queueWindow+3*roundTrip
 	}
 	switch {
+	case c.detectSteepRamp():
+		return last.ReceivedAt - c.fromEnd(2).ReceivedAt, true
 	case c.measureQueue(queueWindow) > starvedThreshold:
 		return backlogWindow, true
 	case !c.packets.hasCounts() && c.measurePoolBacklog() > poolBacklogLimit+max(c.estimateRepairRoundTrip(50)*5/4, backlogLimit):

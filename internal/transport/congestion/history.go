@@ -25,6 +25,8 @@ type Feedback struct {
 	// VideoWait is how long the next video message had been queued at the sender.
 	VideoWait time.Duration
 
+	// isPaced reports that the link was congested.
+	isPaced bool
 	// videoAdvanced reports that some video had arrived since the previous ping.
 	videoAdvanced bool
 	// poolBacklogBytes were written before the ping and had not arrived, if video is spread over minPoolSize connections or more.
@@ -37,7 +39,13 @@ type Feedback struct {
 func (f Feedback) getForwardDelay() time.Duration { return f.ReceivedAt - f.SentAt }
 
 // getBacklog returns how far delivery is behind the messages that were offered to the link.
-func (f Feedback) getBacklog() time.Duration { return max(f.AudioLag, f.VideoLag+f.VideoWait) }
+// On a paced link, the wait at the sender is not the path's doing.
+func (f Feedback) getBacklog() time.Duration {
+	if f.isPaced {
+		return max(f.AudioLag, f.VideoLag)
+	}
+	return max(f.AudioLag, f.VideoLag+f.VideoWait)
+}
 
 func getRoundTrip(f Feedback) time.Duration { return f.RoundTrip }
 

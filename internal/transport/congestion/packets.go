@@ -115,6 +115,17 @@ func (h *packetHistory) detectCollapse(notBefore, overdueSince time.Duration, of
 	return total.getDeliveredRate(), hasCollapsed && total.getDeliveredRate() < offeredRate/2
 }
 
+// detectOverflow reports that the path has lost heavily in each of the last two
+// periods since notBefore, while it delivered less than offeredRate, at the returned rate.
+func (h *packetHistory) detectOverflow(notBefore time.Duration, offeredRate float64) (deliveredRate float64, hasOverflowed bool) {
+	const period, minActiveCount = 230 * time.Millisecond, 6
+	recent, _ := h.sum(period)
+	total, activeCount := h.sum(2 * period)
+	earlier := packetSample{PacketCounts: PacketCounts{Delivered: total.Delivered - recent.Delivered, Lost: total.Lost - recent.Lost}}
+	return total.getDeliveredRate(), total.from >= notBefore && activeCount >= minActiveCount && total.getDeliveredRate() < utilization*offeredRate &&
+		recent.exceedsLoss(heavyLossRatio, minLostPackets) && earlier.exceedsLoss(heavyLossRatio, minLostPackets)
+}
+
 // areAcknowledgementsOverdue reports that much of what was sent more than
 // roundTrip ago has not been acknowledged.
 func (h *packetHistory) areAcknowledgementsOverdue(roundTrip time.Duration) bool {

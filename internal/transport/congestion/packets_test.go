@@ -52,8 +52,17 @@ func TestCollapseSetsTheRateFromWhatIsDelivered(t *testing.T) {
 	deliveredRate := tickPackets / 5 * segmentBytes / tick.Seconds()
 	require.InDelta(t, utilization*deliveredRate-s.measureAudioRate(), s.Rate(), 1)
 	require.True(t, s.ShouldDiscard(s.now, 1))
-	require.LessOrEqual(t, s.AudioPacingRate(s.now+time.Second), 5*deliveredRate)
+	require.LessOrEqual(t, s.AudioPacingRate(s.now+overflowMemory), 5*deliveredRate)
 	require.Equal(t, math.Inf(1), s.AudioPacingRate(s.now+2*overflowMemory))
+}
+
+func TestLastingHeavyLossIsCongestion(t *testing.T) {
+	s := newPacketScript()
+	for range 12 {
+		s.outstanding = roundTripTicks * tickPackets
+		s.observe(tickPackets*2/3, tickPackets/3)
+	}
+	require.True(t, s.Congested())
 }
 
 func TestPausedMachineOnlyPausesVideo(t *testing.T) {

@@ -115,6 +115,9 @@ func (s *simulation) run(duration time.Duration) {
 func (s *simulation) write(link *sender) {
 	share := step.Seconds() / float64(len(s.senders))
 	audio, video := audioRate*share, min(videoRate*share, link.Rate()*step.Seconds())*(0.5+s.random.Float64())
+	if link.IsYielding(s.now) {
+		video = 0
+	}
 	link.totals.AudioBytes, link.totals.VideoBytes = link.totals.AudioBytes+int64(audio), link.totals.VideoBytes+int64(video)
 	link.control.unsent = append(link.control.unsent, chunk{bytes: audio, writtenAt: s.now})
 	link.video.unsent = append(link.video.unsent, chunk{bytes: video, writtenAt: s.now})
