@@ -246,7 +246,7 @@ func (s *stream) compareSources(now time.Time) {
 // have room, or there is nothing to lose because the stream has stopped.
 func (s *stream) isWorthTrying(c candidate, now time.Time) bool {
 	return c.bias < s.primary.bias || now.Sub(s.releasedAt) > outageThreshold ||
-		s.hub.detours.hasRoom(c.region, now) || s.hub.Config.Testing.IsDisabled("detour_guard")
+		s.hub.detours.hasRoom(c.region, now) || s.shouldRescueAudio(c, now) || s.hub.Config.Testing.IsDisabled("detour_guard")
 }
 
 func (s *stream) receiveRedirect(from, target string, isIsolated bool) {

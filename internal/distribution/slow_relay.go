@@ -20,6 +20,8 @@ const (
 	maxLateScore = 2 * backlogScore
 	// backlogProbeRate limits the probes that backlogs cause, per second and edge node.
 	backlogProbeRate = 100
+	// calmDuration is how long after congestion late audio may try a route that was narrow.
+	calmDuration = 5 * time.Second
 )
 
 // observeTransit takes the time in which a live entry came from the origin through the primary.
@@ -36,4 +38,22 @@ func (s *stream) observeTransit(transit time.Duration) {
 // hasBackloggedRelay reports whether this stream and most others of its relay are late.
 func (s *stream) hasBackloggedRelay() bool {
 	return s.isLate && s.primary.peer.lateScore.Load() >= backlogScore
+}
+
+// shouldRescueAudio reports whether entries are late while no link shows a reason.
+// The memory of an earlier shared bottleneck must then not keep the stream from c.
+func (s *stream) shouldRescueAudio(c candidate, now time.Time) bool {
+	return (s.isStalled(relayStallTimeout, now) || s.hasBackloggedRelay()) && s.hub.detours.isCalm(c.region, now)
+}
+
+// isCalm reports whether no region has shed video for calmDuration, and region's link has no queue.
+func (g *detourGuard) isCalm(region string, now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, link := range g.regions {
+		if now.Sub(link.congestedAt) < calmDuration {
+			return false
+		}
+	}
+	return !g.isBackhaulFull && now.Sub(g.getRegion(region).queuedAt) >= queueMemory
 }

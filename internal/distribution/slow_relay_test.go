@@ -17,7 +17,11 @@ func TestEdgeLeavesARelayWhoseBacklogGrows(t *testing.T) {
 			s.startHost(channel)
 			viewers = append(viewers, s.startViewer("d-edge-0", channel, Demand{}))
 		}
-		time.Sleep(5 * time.Second)
+		// Congestion on every route, which ends before the backlog begins, must not keep the edge there.
+		for _, region := range []string{"a", "b", "c", "d"} {
+			s.hubs[TierEdge]["d-edge-0"].detours.observeCongestion(region, time.Now())
+		}
+		time.Sleep(calmDuration)
 		// The relays process their input at half of its rate, and their heartbeats are prompt.
 		for backlog := time.Duration(0); backlog < 3*time.Second; backlog += tickInterval {
 			for _, replica := range replicaNames {
