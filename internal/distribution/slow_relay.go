@@ -43,11 +43,11 @@ func (s *stream) hasBackloggedRelay() bool {
 // shouldRescueAudio reports whether entries are late while no link shows a reason.
 // The memory of an earlier shared bottleneck must then not keep the stream from c.
 func (s *stream) shouldRescueAudio(c candidate, now time.Time) bool {
-	return (s.isStalled(relayStallTimeout, now) || s.hasBackloggedRelay()) && s.hub.detours.isCalm(c.region, now)
+	return (s.isStalled(relayStallTimeout, now) || s.hasBackloggedRelay()) && s.hub.detours.isCalm(now) && !s.hub.detours.hasQueue(c.region, now)
 }
 
-// isCalm reports whether no region has shed video for calmDuration, and region's link has no queue.
-func (g *detourGuard) isCalm(region string, now time.Time) bool {
+// isCalm reports whether no region has shed video for calmDuration, and the backhaul has room.
+func (g *detourGuard) isCalm(now time.Time) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, link := range g.regions {
@@ -55,5 +55,5 @@ func (g *detourGuard) isCalm(region string, now time.Time) bool {
 			return false
 		}
 	}
-	return !g.isBackhaulFull && now.Sub(g.getRegion(region).queuedAt) >= queueMemory
+	return !g.isBackhaulFull
 }

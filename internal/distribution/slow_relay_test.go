@@ -37,6 +37,8 @@ func TestEdgeLeavesARelayWhoseBacklogGrows(t *testing.T) {
 				require.Less(t, age, 1500*time.Millisecond, "channel %d at a backlog of %s", number, backlog)
 			}
 		}
+		s.setIsolated(true, "d-0", "d-1")
+		time.Sleep(5 * time.Second) // The delayed messages must arrive before the simulation ends.
 	})
 }
 
