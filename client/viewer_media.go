@@ -217,10 +217,12 @@ func (v *Viewer) handleGap(stream *viewerStream, gap push.Gap) {
 	if gap.To <= gap.From {
 		return
 	}
+	// After a gap in the entries, the edge still sends video that was due before it.
+	isVideoPending := gap.Track == media.TrackIndex && gap.From > max(stream.nextVideo, stream.request.VideoFrom)
 	if gap.Track == media.TrackIndex && !stream.audio {
 		gap.Track = stream.video
 	}
-	if gap.Track.IsVideo() && gap.Cause != push.CauseKeyframe {
+	if gap.Track.IsVideo() && gap.Cause != push.CauseKeyframe && !isVideoPending {
 		stream.nextVideo = max(stream.nextVideo, gap.To)
 		v.buffer.IsLive = v.buffer.IsLive || gap.To >= v.nextAudio && v.audioAge > 0 && v.readClock()-v.audioResumeTime > 2*ladder.PartDuration
 	}
