@@ -174,7 +174,7 @@ func (c *Cluster) prepare(options Options) error {
 	for _, provisioned := range deployment.Nodes {
 		node := describeNode(provisioned)
 		c.Nodes = append(c.Nodes, node)
-		c.owner.nodes[node.Name] = &runningNode{Node: node, binary: options.Binary, maxThreads: chooseThreadCount(node.Role, len(nodes)), niceness: chooseNiceness(node.Role, len(nodes))}
+		c.owner.nodes[node.Name] = &runningNode{Node: node, binary: options.Binary, scheduling: chooseScheduling(node.Role, len(nodes), runtime.NumCPU())}
 	}
 	listener, err := net.Listen("tcp", apiAddress)
 	if err != nil {
@@ -183,28 +183,6 @@ func (c *Cluster) prepare(options Options) error {
 	c.owner.server = &http.Server{Handler: c.newAPIHandler(), ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = c.owner.server.Serve(listener) }() // Stop ends it.
 	return nil
-}
-
-// chooseThreadCount returns GOMAXPROCS for one of nodeCount processes. With the
-// default in every process, idle threads of all of them spin on the same cores.
-func chooseThreadCount(role cluster.Role, nodeCount int) int {
-	const oversubscription, maxThreadCount = 4, 8
-	share := oversubscription * runtime.NumCPU() / nodeCount
-	if role == cluster.RoleRegistry || role == cluster.RoleController {
-		return 2
-	}
-	return min(max(share, 1), maxThreadCount, runtime.NumCPU())
-}
-
-// chooseNiceness returns how far below the launcher's priority one of nodeCount
-// processes runs. When hundreds wake together, an equal share would starve the
-// few that all others wait for: the emulator, the hosts and the registry.
-func chooseNiceness(role cluster.Role, nodeCount int) int {
-	const crowdedProcessesPerCore = 8
-	if nodeCount < crowdedProcessesPerCore*runtime.NumCPU() {
-		return 0
-	}
-	return map[cluster.Role]int{cluster.RoleController: 5, cluster.RoleRegional: 5, cluster.RoleEdge: 10}[role]
 }
 
 func (c *Cluster) startProcesses(ctx context.Context, options Options) error {

@@ -16,11 +16,8 @@ import (
 type runningNode struct {
 	Node
 	binary string
-	// maxThreads is GOMAXPROCS for a node without a CPU limit.
-	maxThreads int
-	// niceness is added to the launcher's nice value.
-	niceness int
-	paused   atomic.Bool
+	scheduling
+	paused atomic.Bool
 
 	mutex         sync.Mutex // guards the fields below
 	process       *process
@@ -40,7 +37,9 @@ func (n *runningNode) start() (err error) {
 	if n.Capacity.MemoryBytes > 0 {
 		environment = append(environment, fmt.Sprintf("GOMEMLIMIT=%d", n.Capacity.MemoryBytes/10*9))
 	}
+	restoreTimerSlack := setTimerSlack(n.timerSlack)
 	started, err := startProcess(n.Name, n.LogFile, environment, n.binary, "node", "--config", n.ConfigFile)
+	restoreTimerSlack()
 	if err != nil {
 		return err
 	}

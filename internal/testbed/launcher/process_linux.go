@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"runtime"
 	"syscall"
 	"time"
 
@@ -26,5 +27,16 @@ func (p *process) lowerPriority(niceness int) {
 	// The system call returns 20 minus the nice value.
 	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, p.Pid); err == nil && niceness > 0 {
 		_ = unix.Setpriority(unix.PRIO_PGRP, p.Pid, 20-priority+niceness)
+	}
+}
+
+// setTimerSlack sets the timer slack that the calling goroutine's child processes
+// inherit, until it calls restore. Zero means the default, which a failure also leaves.
+func setTimerSlack(slack time.Duration) (restore func()) {
+	runtime.LockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
+	return func() {
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
+		runtime.UnlockOSThread()
 	}
 }

@@ -14,3 +14,5 @@ func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{S
 func readCPUTime(int) (time.Duration, error) { return 0, errors.ErrUnsupported }
 
 func (p *process) lowerPriority(int) {}
+
+func setTimerSlack(time.Duration) (restore func()) { return func() {} }
