@@ -41,4 +41,5 @@ The first start of 999 processes never finished. Three things multiplied the loa
 - Heartbeats go to every standby relay, ten a second. This remains. Slower heartbeats for standbys were not tried.
 
 The second start, after the first change only, was stopped after 50 s. The machine had other load in both, and 999
-processes were not tried again. [docs/links.md](../docs/links.md#growth-with-the-cluster) has the figures for 109 and 327.
+processes were not tried again. With 20 channels and 200 viewers, 109 nodes took 6.3 cores and 327 took 14.7.
+[wake-ups.md](wake-ups.md) continues from there.

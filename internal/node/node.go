@@ -39,6 +39,7 @@ type node struct {
 // When drain is closed, it first hands its hosts and viewers to other nodes.
 func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error {
 	descriptor.ReserveTable()
+	threads.RaiseTimerSlack()
 	n, err := newNode(settings)
 	if err != nil {
 		return err

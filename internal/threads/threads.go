@@ -1,4 +1,4 @@
-// Package threads keeps GOMAXPROCS near what a process needs.
+// Package threads keeps GOMAXPROCS near what a process needs, and its threads asleep.
 //
 // While Go has an idle processor, nearly every goroutine that becomes runnable
 // wakes another thread, which searches for work and sleeps again. That doubles
@@ -14,6 +14,10 @@ import (
 
 	"github.com/sobel-market/livedge/internal/periodic"
 )
+
+// TimerSlack is how late the kernel may end a node's timeouts. After each disk
+// write, Go's monitor thread polls at 20 µs plus the slack, which is 50 µs by default.
+const TimerSlack = 300 * time.Microsecond
 
 const (
 	sampleInterval = 50 * time.Millisecond

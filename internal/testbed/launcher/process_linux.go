@@ -31,7 +31,7 @@ func (p *process) lowerPriority(niceness int) {
 }
 
 // setTimerSlack sets the timer slack that the calling goroutine's child processes
-// inherit, until it calls restore. Zero means the default, which a failure also leaves.
+// inherit, until it calls restore. A failure leaves the default.
 func setTimerSlack(slack time.Duration) (restore func()) {
 	runtime.LockOSThread()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)

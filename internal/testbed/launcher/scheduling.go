@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/threads"
 )
 
 const (
@@ -26,13 +27,13 @@ type scheduling struct {
 	maxThreads int
 	// niceness is added to the launcher's nice value.
 	niceness int
-	// timerSlack, if set, lets the kernel merge the process's timeouts, and slows
+	// timerSlack lets the kernel merge the process's timeouts, and slows
 	// the 20 µs polling of Go's monitor thread.
 	timerSlack time.Duration
 }
 
 func chooseScheduling(role cluster.Role, nodeCount, coreCount int) scheduling {
-	chosen := scheduling{maxThreads: min(max(oversubscription*coreCount/nodeCount, 1), maxThreadCount, coreCount)}
+	chosen := scheduling{maxThreads: min(max(oversubscription*coreCount/nodeCount, 1), maxThreadCount, coreCount), timerSlack: threads.TimerSlack}
 	if nodeCount >= crowdedProcessesPerCore*coreCount {
 		chosen.niceness, chosen.timerSlack = crowdedNiceness[role], crowdedTimerSlack
 	}
