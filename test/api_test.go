@@ -266,6 +266,11 @@ func testPlacementRoutes(api *apiClient) []string {
 	} {
 		api.call(200, requestLine, "")
 	}
+	api.call(200, "PUT /v1/channels/pinned/placement/pin", `{"cut":4}`)
+	api.call(200, "PUT /v1/channels/pinned/placement/reservation", reservation)
+	api.call(204, "DELETE /v1/channels/pinned", "")
+	api.call(201, "POST /v1/channels", `{"id":"pinned","region":"east"}`)
+	require.NotContains(t, api.callObject(200, "GET /v1/channels/pinned/placement", ""), "pin")
 	require.Equal(t, map[string]any{"frozen": false}, api.callObject(200, "PUT /v1/placement/freeze", `{"frozen":false}`))
 	return nil
 }

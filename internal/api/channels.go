@@ -13,6 +13,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
 )
@@ -264,6 +265,9 @@ func (s *Server) endChannel(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
+	if err := controller.ClearChannel(r.Context(), s.env, s.registry, r.PathValue("id")); err != nil {
+		return err
+	}
 	return s.changeChannel(w, r, "", func(channel *cluster.Channel) error {
 		channel.Deleted, channel.StreamKeyHash = true, ""
 		return nil

@@ -1,12 +1,8 @@
 package controller
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
-	"slices"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -14,14 +10,6 @@ import (
 	"github.com/sobel-market/livedge/internal/placement"
 	"github.com/sobel-market/livedge/internal/plan"
 )
-
-// maxReservationCount bounds the size of the policy, which every node holds.
-const maxReservationCount = 1000
-
-// SettingsWriter stores settings in the registry.
-type SettingsWriter interface {
-	UpdateSetting(ctx context.Context, key string, change func(json.RawMessage) (json.RawMessage, error)) error
-}
 
 type routes struct {
 	env         *service.Environment
@@ -90,8 +78,7 @@ func (a *routes) setChannelPin(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	err = a.settings.UpdateSetting(request.Context(), formatPinKey(channel.ID), func(json.RawMessage) (json.RawMessage, error) { return json.Marshal(pin) })
-	if err != nil {
+	if err := writePin(request.Context(), a.settings, channel.ID, pin); err != nil {
 		return err
 	}
 	return httpjson.Write(writer, http.StatusOK, map[string]any{"pin": pin})
@@ -99,17 +86,7 @@ func (a *routes) setChannelPin(writer http.ResponseWriter, request *http.Request
 
 // updatePolicy stores the result of change and answers with it.
 func (a *routes) updatePolicy(writer http.ResponseWriter, request *http.Request, change func(*placement.Policy)) error {
-	var policy placement.Policy
-	err := a.settings.UpdateSetting(request.Context(), policyKey, func(previous json.RawMessage) (content json.RawMessage, err error) {
-		if policy, err = decodeSetting[placement.Policy](policyKey, previous); err != nil {
-			return nil, err
-		}
-		policy.Reservations = slices.DeleteFunc(policy.Reservations, func(reservation placement.Reservation) bool { return reservation.End.Before(time.Now()) })
-		if change(&policy); len(policy.Reservations) > maxReservationCount {
-			return nil, httpjson.Errorf(http.StatusConflict, "at most %d reservations can exist", maxReservationCount)
-		}
-		return json.Marshal(policy)
-	})
+	policy, err := updatePolicy(request.Context(), a.settings, change)
 	if err != nil {
 		return err
 	}
@@ -172,8 +149,7 @@ func (a *routes) setReservation(writer http.ResponseWriter, request *http.Reques
 		added = append(added, reservation)
 	}
 	return a.updatePolicy(writer, request, func(policy *placement.Policy) {
-		others := slices.DeleteFunc(policy.Reservations, func(reservation placement.Reservation) bool { return reservation.Channel == channel.ID })
-		policy.Reservations = append(others, added...)
+		policy.Reservations = append(removeReservation(policy.Reservations, channel.ID), added...)
 	})
 }
 

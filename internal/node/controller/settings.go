@@ -1,16 +1,30 @@
 package controller
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"slices"
+	"time"
 
+	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/placement"
 )
 
-// policyKey is the registry setting that holds the placement.Policy.
-const policyKey = "placement/policy"
+const (
+	// policyKey is the registry setting that holds the placement.Policy.
+	policyKey = "placement/policy"
+	// maxReservationCount bounds the size of the policy, which every node holds.
+	maxReservationCount = 1000
+)
+
+// SettingsWriter stores settings in the registry.
+type SettingsWriter interface {
+	UpdateSetting(ctx context.Context, key string, change func(json.RawMessage) (json.RawMessage, error)) error
+}
 
 // formatPinKey returns the registry setting that holds a channel's placement.Pin, or null.
 func formatPinKey(channel string) string { return "placement/pins/" + channel }
@@ -32,6 +46,41 @@ func readSetting[T any](env *service.Environment, key string) T {
 		env.Logger.Warn("ignoring a setting", "error", err)
 	}
 	return value
+}
+
+func writePin(ctx context.Context, settings SettingsWriter, channel string, pin *placement.Pin) error {
+	return settings.UpdateSetting(ctx, formatPinKey(channel), func(json.RawMessage) (json.RawMessage, error) { return json.Marshal(pin) })
+}
+
+// updatePolicy stores the result of change, without the reservations that have ended.
+func updatePolicy(ctx context.Context, settings SettingsWriter, change func(*placement.Policy)) (policy placement.Policy, err error) {
+	err = settings.UpdateSetting(ctx, policyKey, func(previous json.RawMessage) (content json.RawMessage, err error) {
+		if policy, err = decodeSetting[placement.Policy](policyKey, previous); err != nil {
+			return nil, err
+		}
+		policy.Reservations = slices.DeleteFunc(policy.Reservations, func(reservation placement.Reservation) bool { return reservation.End.Before(time.Now()) })
+		if change(&policy); len(policy.Reservations) > maxReservationCount {
+			return nil, httpjson.Errorf(http.StatusConflict, "at most %d reservations can exist", maxReservationCount)
+		}
+		return json.Marshal(policy)
+	})
+	return policy, err
+}
+
+func removeReservation(reservations []placement.Reservation, channel string) []placement.Reservation {
+	return slices.DeleteFunc(reservations, func(reservation placement.Reservation) bool { return reservation.Channel == channel })
+}
+
+// ClearChannel removes the pin and the reservation of a channel, so that a later
+// channel with the same ID has neither.
+func ClearChannel(ctx context.Context, env *service.Environment, settings SettingsWriter, channel string) (err error) {
+	if readSetting[*placement.Pin](env, formatPinKey(channel)) != nil {
+		err = writePin(ctx, settings, channel, nil)
+	}
+	if reservations := readSetting[placement.Policy](env, policyKey).Reservations; err == nil && len(removeReservation(reservations, channel)) < len(reservations) {
+		_, err = updatePolicy(ctx, settings, func(policy *placement.Policy) { policy.Reservations = removeReservation(policy.Reservations, channel) })
+	}
+	return err
 }
 
 // readInputs returns what a round needs from this node's copy of the registry.
