@@ -237,6 +237,7 @@ func TestViewerReturnsToVideoOnAMarginalLink(t *testing.T) {
 		return []scenario.BandwidthStep{{Kbps: 400}, {At: 5*time.Second + time.Duration(run)*37*time.Millisecond%time.Second, Kbps: 565}}
 	})
 	assert.Less(t, total.longestVideoWait, 2*time.Second)
+	assert.Less(t, total.lateCount/total.sampleCount, 0.12, "share of the time without video")
 }
 
 func TestViewerResumesAudioAfterAnOutageOnAWeakLink(t *testing.T) {

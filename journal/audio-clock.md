@@ -20,10 +20,25 @@ The Go buffer first paired video with audio by part index, within one. That cann
 | The same with `--disable-safeguard audio_clock` | 641 ms, in all 30 viewers |
 | `go test ./client -run EightHours -v`: 8 h, 44.1 kHz, audio clock 150 ppm fast, 1,000 rejoins, a random placement cut about every 14 s | 14 ms |
 
-The eight-hour run uses the real cutter, stages and playout buffer without I/O, and compares the capture times that are stamped into the frames. The 14 ms is the origin's correction of the drifting audio clock in whole 23 ms frames. It runs the Go buffer, not a browser.
+The eight-hour run uses the real cutter, stages and playout buffer without I/O, and compares the capture times that are stamped into the frames. The 14 ms is the origin's correction of the drifting audio clock in whole 23 ms frames.
 
 ## In the browser
 
 A media element stops when either track has no data, so missing video is replaced by filler frames that the player writes on the same timeline. Filler ends the decodable sequence until the next keyframe. Chromium keeps audio playing while video is briefly late, so the player waits 400 ms for a late part before it fills.
 
 Chromium doubles the audio that it needs to resume after each underflow, and resets that on a seek. The first player waited 150 ms before it seeked: 3 of 5 throttled runs then had a 250 ms gap although the audio had arrived. It now seeks as soon as 230 ms is buffered.
+
+## Eight hours in Chromium
+
+A real cluster cannot run faster than its clock, and an origin refuses media at more than twice real time. `TestPlayerStaysAlignedInALongShow` therefore compresses what eight hours accumulate, for one page and one `MediaSource`:
+
+| What accumulates | How the test gets it |
+|---|---|
+| Large timestamps | `testing.timeline_offset` starts the timeline at 8 h |
+| 4.32 s of drift, from 150 ppm | An audio clock that is 3,000 ppm fast, for about half an hour |
+| 1,000 rejoins | Three of four cut the video responses, and resume between keyframes. The fourth suspends the host's video |
+| Placement moves | Another cut at every fifth rejoin |
+
+The other browser tests take `currentTime` for the audio's position, which cannot show a renderer that counts samples. Here every 16th AAC frame is eight times as loud, and an audio worklet notes when it is heard. The test compares the capture time in each picture with that of the sound beside it. It does not cover a leak that needs eight hours of wall time.
+
+[players.md](../docs/players.md#measured-figures) has the result.

@@ -26,3 +26,19 @@ Stalls clustered in the first 10 s, while viewers arrived. One cause there is th
 ## Cost
 
 With 4,000 viewers (90% push, 10% LL-HLS, sessions of 60 s), `scale.payload` 0.02 and ideal last miles, the viewers' process used 0.64 ms of CPU per viewer-second. Tracing, hashing, parsing and checking were 13% of that. The rest is `client.Viewer` and its system calls, so a cheaper checker would gain little. Parts are hashed and parsed for every viewer; a cache of parsed parts was planned and turned out not to be needed, since parsing is 3%.
+
+## Cutting the cost of a viewer
+
+The workload is 3,500 `push-single` and 390 LL-HLS viewers of 200 channels at 2% payload, with sessions of 60 s, for 40 s on an 8-core virtual machine. The figure is the viewer process's CPU time in its profile. The same binary varied from 34 to 47 core-seconds with what else ran on the host, so only neighboring runs compare.
+
+| Change | Core-seconds |
+|---|---|
+| `GOMAXPROCS` 8, 2 and 1, one run each | 42.6, 32.8 and 30.7. With 1, p99 delay rose by 100 ms |
+| Two threads, no allocation for a part, fewer timer resets; alternating | 40.3, 34.4 and 43.1 before; 34.2, 33.4 and 34.5 after |
+| All changes, with adaptive threads and raw system calls, beside Chromium; alternating | 47.1 and 46.7 before; 39.7, 39.1 and 41.0 after |
+| Of that, decoding each playlist once for all viewers | 39.6 and 41.1 without it: within the noise. It gains more when many viewers share a channel, which was not measured |
+| Transparent huge pages for the heap, two paired runs on an overloaded machine | 6% and 12% less, for more memory. Not built: it is a setting of the machine |
+
+That is 15% in all. What remains is flat. The kernel has 27%, and no function has more than 2.5%. The top ones are the first to touch a viewer's state after 200 ms, so the cost is cache and TLB misses. An LL-HLS viewer costs 4.7 times as much as a push viewer. Going much lower needs one event loop with the state of all viewers in arrays, which would no longer be the public client.
+
+A viewer behind a capped or lossy last mile costs about 3 ms a second at full payload, and one behind a plain delay about 1 ms. `load.EstimateViewerCores` uses these figures to keep a process at 2.5 cores ([viewer-ladder.md](viewer-ladder.md#the-scenario-at-full-size)).

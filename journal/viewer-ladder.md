@@ -29,7 +29,50 @@ The changes within a step were not measured one by one.
 
 With 4 s keyframes, 2.8% of cellular samples still have no video, half of them at the join: neither the backlog nor the next keyframe arrives within 2 s. The scenario passes because three quarters of its channels have keyframes every 1 or 2 s.
 
-At 622 viewers, two runs each had one session of 1,509 whose video stayed away for 7 to 8 s. The simulation reproduced that on links within a few percent of the lowest bitrate: video restarted at a keyframe just ahead of the playhead, was late at once, and restarted again. It now restarts at the live edge when the link has no capacity to catch up. On simulated links of 450 to 680 kbit/s, that cut the time without video from 7.3% to 6.0%, and the next two scenario runs passed. Two runs do not show that so rare a failure is gone, and the browser player does not have this rule.
+At 622 viewers, two runs each had one session of 1,509 whose video stayed away for 7 to 8 s. The simulation reproduced that on links within a few percent of the lowest bitrate: video restarted at a keyframe just ahead of the playhead, was late at once, and restarted again. It now restarts at the live edge when the link has no capacity to catch up. On simulated links of 450 to 680 kbit/s, that cut the time without video from 7.3% to 6.0%, and the next two scenario runs passed. Two runs did not show that so rare a failure was gone, and it was not: see the next section.
+
+## The scenario at full size
+
+It passed with 622 viewers, at 82% of the feasible bitrate, and failed with 2,063, at 76%.
+
+**The generator was the main cause.** A capped, lossy last mile is emulated packet by packet, at about 3 ms of CPU for each viewer-second. All 2,063 viewers ran in one process with 8 threads, since a second process started only above 4,000. Late reads look like a slow link. The run still counted as valid, because timers were under 100 ms late.
+
+| Full size, 32 cores | Timers late at p99 | Bitrate share | Out of budget | Violations |
+|---|--:|--:|--:|--:|
+| One viewer process, beside other jobs | 52 ms | 62.1% | 2.67% | 18 |
+| Processes sized by their viewers' cost (four), the same ladder | 23 ms | 82.7% | 0.65% | 2 |
+| The changes below | 3 ms | 88.0% | 0.33% | 0 |
+
+The rest came from the history, printed as one character a sample, and from `go test ./client -run MobileLinks -v -mobile-share 0.3`, which plays the scenario's own sessions in virtual time. On the old ladder it gave 83.8% and 0.60%, close to the real run. At that share, 0.4 points of bitrate and 0.07 of out-of-budget time are noise.
+
+| Finding | Change | Its gain in the simulation |
+|---|---|---|
+| A join kept a low estimate from the previous channel for 18 s: 4.5 of the 16 lost points | Step up once, before playout, on two samples of the backlog | That loss fell to 1.3 points |
+| A join on a slow link requested a keyframe that could never catch up, abandoned it, and did so up to three times. It assumed keyframes every 2 s, and a restart that takes no time | The session names the keyframe interval. `ladder.Planner` compares the times to the first picture. Playout starts as soon as video covers the target | With the next row: joins without video on 1 s keyframes fell from 0.16% to 0.02% of samples |
+| A lost SYN cost 1 to 1.6 s | A second attempt after 350 ms | Not separated |
+| A step down abandoned the old rendition although it could have reached the keyframe | Keep it while each part is in time and its successor's keyframe still fits | 0.53% without any predecessor, 0.43% if it must reach the keyframe, 0.36% as built (all sessions) |
+| On a link at the lowest bitrate, video settled one part behind the playhead, which the rule tolerated. It was missing for up to 17 s | Restart after three late parts without spare capacity | Such a link: 28.5% to 16.8% without video |
+| That restart was late again, since the newest audio had waited behind the abandoned video | Start two parts later | 16.8% to 8.8%. Gaps of 6 s or more: from 137 in 500 sessions before both changes to 0 in 1,500 |
+| After an outage on 200 kbit/s, 2 s of stale audio came first. During a join, video and a second audio stream came too. These were the two violations | `max_backlog`, and video waits for playout | Silences of 2 s or more, in samples of 200 ms: from 66 in 500 outages to 2 in 1,500 |
+| A step up waited for credit | A switch costs 16 s | See below |
+
+| Switch rule, at half the sessions | Bitrate share | Sessions over 4 switches a minute (5% allowed) |
+|---|--:|--:|
+| 18 s | 87.3% | 1.9% |
+| 15 s | 89.1% | 2.5% |
+| 13 s | 89.8% | 3.6% |
+| 18 s, safe headroom 1.2 instead of 1.35 | 87.7% | 2.5% |
+| 18 s, headroom 1.05 instead of 1.1 | 87.7% | 2.2% |
+
+16 s stays above the 15 s that the limit implies, so that a long session cannot exceed it by steps up alone. Most of the remaining loss is that wait. Most of the remaining time without video is on channels with keyframes every 4 s, where a slow link can neither decode forward nor wait: the bottom half of channels, which has them all, is still 1.2% out of budget.
+
+The virtual-time tests crashed under `-race`, inside the detector. Go 1.26 runs an expired timer of a synctest bubble on the calling goroutine with a context that the bubble shares. The mock edge and the emulator now wait at least 1 ns.
+
+## Decoding forward in a browser
+
+A media element decodes forward only in a seek, which interrupts the audio. So the player rewrites the frames since the keyframe into one fragment whose frames all start within 1 ms of the last frame before it. Chromium decodes them and shows none. With keyframes every 8 s, video returns within 0.9 s of the link, where it waited for the next keyframe before.
+
+The first version put those frames in the last 3 ms before the live part. One rejoin in six then seemed to start with a stale picture, so I blamed the renderer's cadence and moved them. The rate stayed the same. The fault was in the test's recorder, which scaled the first picture to the size of the slate before it. The second version stayed, since it depends on no display timing; there is no evidence against the first.
 
 ## Audio on a collapsing link
 
@@ -49,6 +92,10 @@ Probes are gated by the spacing of each audio part's two packets, which costs no
 ## The playout margin
 
 The target first covered the slowest arrival of the last 8 to 16 s plus 100 ms. One late part then raised the delay for 16 s, so the worst 2 s period is now ignored. An origin handover delays one part by a further round trip, 270 to 300 ms between distant regions: rolling restarts gave 39 viewer-seconds of hold with a margin of 100 ms and 6 with 180 ms. A margin of 310 ms put viewers in Sydney at a p99 of 825 ms for hosts in their own region, above the 800 ms target. So the margin is 260 ms, as far as the delay stays under 930 ms, and playout slows to 0.65 while audio is overdue, which absorbs about 100 ms more. With that, Sydney is at 735 ms, and `rolling-restart.yaml` at a fifth of its size has no hold.
+
+Adding that margin to the slowest arrival made every millisecond of queueing at a busy edge a millisecond of delay. A handover seldom meets a slow arrival, so it is now 300 ms on top of the fastest, and the slowest keeps its own 100 ms. At light load the two differ by under 10 ms. Jitter of up to 160 ms is now free.
+
+Slower playback could take the delay above 1.8 s, which marked the path as steadily late, so that the next stall resumed with audio 2.0 to 2.1 s old. It now stops at 1.9 s.
 
 ## Wrong guesses
 
