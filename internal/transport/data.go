@@ -15,6 +15,8 @@ const (
 	firstProbeFrameBytes = 8 << 10
 	// maxVideoSendTime limits one paced video message, which holds up the probes behind it.
 	maxVideoSendTime = time.Second
+	// maxWindowUse is how many of its windows a video connection may hold when it starts a message.
+	maxWindowUse = 2
 	// bulkWaitLimit is how long bulk yields to video on a congested link before it sends one write.
 	bulkWaitLimit = 200 * time.Millisecond
 )
@@ -95,6 +97,12 @@ func (l *link) computeBudget(open *connection, now time.Duration) (budget int, d
 		return 0, 0
 	}
 	budget = maxBatchBytes
+	if window := open.kernel.windowPackets * open.kernel.segmentBytes; window > 0 {
+		budget = min(budget, max(window, recordBytes))
+	}
+	if open.lane == laneVideo && open.remainder == nil && open.kernel.isBacklogged() && open.measureWindowUse() > maxWindowUse {
+		return 0, 0 // The message waits in the queue, where a new connection can take it.
+	}
 	if open.lane == laneBulk {
 		if budget = min(budget, int(l.controller.BulkWindow()-open.flight.countUnacknowledged())); budget <= 0 {
 			if !l.scheduler.bulkLimited {

@@ -27,6 +27,12 @@ const (
 	longRoundTrip    = 400 * time.Millisecond
 )
 
+// computePoolSize returns the number of connections for bytesPerSecond of video on a path of roundTrip.
+func computePoolSize(bytesPerSecond float64, roundTrip time.Duration) int {
+	forWindow := min(bytesPerSecond*roundTrip.Seconds()/connectionWindow, maxVideoConnections)
+	return int(math.Ceil(forWindow * min(float64(roundTrip)/float64(longRoundTrip), 1)))
+}
+
 // The methods in this file require l.mutex.
 
 // closeWriters closes the connections, other than control, that this node dialed and that match.
@@ -80,14 +86,15 @@ func (l *link) resizeVideoPool(lossy, canGrow bool, now time.Duration) {
 	}
 	roundTrip := l.controller.GetRoundTrip()
 	isFull := l.queues[laneVideo].measureWait(now) > maxVideoWait || l.selectVideoWriter().kernel.isBacklogged()
-	required, forWindow := 1, int(math.Ceil(l.controller.MeasureVideoRate()*roundTrip.Seconds()/connectionWindow))
-	switch {
+	required := 1
+	switch waiting := &l.queues[laneVideo]; {
 	case l.transport.testing.IsDisabled(SafeguardVideoPool):
 	case !l.controller.Congested() && isFull && l.controller.MinRTT() > time.Millisecond:
 		// On a long path, slow start limits each new connection for seconds.
-		required = max(size+1, min(size+1+int(roundTrip/(50*time.Millisecond)), forWindow))
+		queuedRate := float64(waiting.bytes) / max(waiting.measureWait(now), roundTrip).Seconds()
+		required = max(size+1, computePoolSize(l.controller.MeasureVideoRate()+queuedRate, roundTrip))
 	case lossy || l.needsSpill() && l.canSpillAudio():
-		required = int(math.Ceil(float64(min(forWindow, maxVideoConnections)) * min(float64(roundTrip)/float64(longRoundTrip), 1)))
+		required = computePoolSize(l.controller.MeasureVideoRate(), roundTrip)
 	}
 	if required >= size {
 		l.scheduler.poolNeededAt = now

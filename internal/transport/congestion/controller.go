@@ -162,7 +162,7 @@ func (c *Controller) Update(now time.Duration, feedback Feedback, bulkLimited bo
 	if c.detectRetransmission() && (!c.packets.hasCounts() || c.packets.isLossy()) {
 		c.spikes = [2]time.Duration{c.spikes[1], feedback.SentAt}
 	}
-	if feedback.SentAt > c.congestedAt && feedback.AudioLag < queueThreshold && c.measureQueue(0) < starvedAudioDelay/2 {
+	if c.IsYielding(now) && feedback.SentAt > c.congestedAt && feedback.AudioLag < queueThreshold && c.measureQueue(0) < starvedAudioDelay/2 {
 		c.yieldUntil = 0
 	}
 	if c.detectRamp() {
@@ -249,10 +249,14 @@ func (c *Controller) isBuildingQueue(now time.Duration) bool {
 // decrease sets the rate below delivered, less the audio.
 func (c *Controller) decrease(now time.Duration, delivered float64) {
 	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}
+	if c.congested && c.fromEnd(0).VideoLag == 0 && !c.packets.isLosingHeavily() {
+		// The video that the link has sent has arrived, so delivered is no measure of its share.
+		delivered = max(delivered, (c.rate/2+c.measureAudioRate())/utilization)
+	}
 	if !c.congested {
 		c.congested, c.rate, c.congestedAt = true, math.Inf(1), now
 		c.demand, c.demandAudio = c.measureVideoRate(sampleWindow), max(c.measureAudioRate(), 1)
-		if lag := c.fromEnd(0).AudioLag; lag > 0 && lag+c.measureQueue(0) > starvedAudioDelay+c.minRTT/2 {
+		if c.fromEnd(0).AudioLag+c.measureQueue(0) > starvedAudioDelay+c.minRTT/2 {
 			c.yieldUntil = now + maxYieldDuration
 		}
 	}

@@ -34,7 +34,7 @@ func TestRateSettlesBelowTheCapAndRecovers(t *testing.T) {
 
 func TestDelayAndLossAreNotCongestion(t *testing.T) {
 	for seed := range uint64(20) {
-		s := newSimulation([]int{1, 4}[seed%2], seed)
+		s := newSimulation([]int{1, 4, 20}[seed/3%3], seed)
 		for range 4 {
 			s.delay, s.loss = []time.Duration{210, 130, 60}[seed%3]*time.Millisecond, 0.03
 			s.run(4 * time.Second)

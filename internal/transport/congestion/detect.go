@@ -14,6 +14,8 @@ const (
 	// backlogWindow plus one round trip.
 	backlogLimit  = 250 * time.Millisecond
 	backlogWindow = 500 * time.Millisecond
+	// Above busyRate on a lossy path, some packet is nearly always being lost twice.
+	busyRate = 400_000
 	// poolBacklogLimit is backlogLimit for the sum of a pool's connections, which varies little.
 	poolBacklogLimit = 100 * time.Millisecond
 	// maxRoundTripAllowance limits the round trip in those sums, which a queue lengthens too.
@@ -128,8 +130,10 @@ func (c *Controller) detectSaturation() (window time.Duration, isSaturated bool)
 	window, limit := backlogWindow+roundTrip, backlogLimit+roundTrip*5/4
 	queueWindow := backlogWindow
 	if isLossy && !c.packets.isLosingHeavily() {
-		// On a busy connection some packet is nearly always lost twice, and pings are lost too.
-		limit, queueWindow = limit+roundTrip*5/4, queueWindow+3*roundTrip
+		queueWindow += 3 * roundTrip // Pings are lost too.
+		if c.measureAudioRate()+c.measureVideoRate(sampleWindow) > busyRate {
+			limit += roundTrip * 5 / 4
+		}
 	}
 	switch {
 	case c.detectSteepRamp():

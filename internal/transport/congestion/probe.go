@@ -22,7 +22,7 @@ const (
 	probeDuration = 100 * time.Millisecond
 	probeTimeout  = 2 * time.Second
 	// maxGain limits a measured capacity to this multiple of the allowed rate.
-	maxGain = 5
+	maxGain = 4.0
 	// assumedGain is the capacity that is assumed when a probe cannot show it, as the same multiple.
 	assumedGain = 1.7
 	// maxYield is the fraction of its rate that a link gives up after one probe that measures less.
@@ -32,8 +32,8 @@ const (
 	// other links skip would measure their share as well.
 	commonSlotInterval = 3
 	risingGain         = 1.3
-	// maxFirstGain is maxGain unless the previous probe built no queue either.
-	maxFirstGain = 2.5
+	// risingProbeScale enlarges those probes, and the capacity that they may measure.
+	risingProbeScale = 2
 )
 
 // probe is a burst of padding. The time that it takes to drain gives the capacity.
@@ -87,6 +87,9 @@ func (c *Controller) SizeProbe(now time.Duration, slot int64) int {
 		return 0
 	}
 	duration := probeDuration
+	if c.isRising() {
+		duration *= risingProbeScale
+	}
 	if c.IsLimitedByTCP() {
 		// BBR speeds up only if it has data for more than a round trip.
 		duration += c.minRTT * 3 / 2
@@ -105,9 +108,9 @@ func (c *Controller) computeWeight() float64 {
 
 // StartProbe records that a probe of size bytes was written at sentAt.
 func (c *Controller) StartProbe(sentAt time.Duration, size int) {
-	startRate, gain := c.rate+c.measureAudioRate(), maxFirstGain
+	startRate, gain := c.rate+c.measureAudioRate(), maxGain
 	if c.isRising() {
-		gain = maxGain
+		gain *= risingProbeScale
 	}
 	c.probe = probe{sentAt: sentAt, size: size, baseDelay: c.baseDelay, startRate: startRate, maxCapacity: gain * startRate}
 }
