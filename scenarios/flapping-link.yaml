@@ -25,6 +25,5 @@ thresholds:
   - {figure: placement.max_move_traffic_share, max: 0.2}
   - {figure: healthy_gaps, max: 0}
   - {figure: frames.lost, max: 0}
-  # These viewers' paths have no fault. The limit is 50 ms above their p99 in a run
-  # without faults on an idle machine, 720 ms.
-  - {figure: delay_ms.p99, max: 770, cohort: elsewhere}
+  # These viewers' paths have no fault, so their p99 must stay within 50 ms of its value before the first one.
+  - {figure: delay_ms.p99, max: 50, cohort: elsewhere, from: 20s, baseline: {from: 8s, to: 20s}}

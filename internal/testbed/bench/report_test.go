@@ -99,6 +99,14 @@ func TestThresholds(t *testing.T) {
 	assert.Len(t, evaluate("delay_ms.p99", 700, scenario.Filter{Region: scenario.Each}).InvalidReasons, 2, "two regions have no samples")
 }
 
+func TestThresholdWithABaselineBoundsTheDifference(t *testing.T) {
+	limit := 0.5
+	threshold := scenario.Threshold{
+		Figure: "viewer_seconds", Max: &limit, Filter: scenario.Filter{From: time.Second, To: 3 * time.Second}, Baseline: &scenario.Window{To: time.Second},
+	}
+	assert.Equal(t, []string{"viewer_seconds from=1s to=3s above its value from 0s to 1s is 1.6, expected at most 0.5"}, buildReport(t, makeResult(t, threshold)).Failures)
+}
+
 func TestValidateFigures(t *testing.T) {
 	validate := func(figure, region string) error {
 		return ValidateFigures(&scenario.Scenario{Thresholds: []scenario.Threshold{{Figure: figure, Filter: scenario.Filter{Region: region}}}})

@@ -43,7 +43,7 @@ func (t ThresholdResult) String() string {
 func ValidateFigures(s *scenario.Scenario) error {
 	for index, threshold := range s.Thresholds {
 		root, description := reflect.TypeFor[Report](), "the report"
-		if threshold.Filter != (scenario.Filter{}) {
+		if threshold.Filter != (scenario.Filter{}) || threshold.Baseline != nil {
 			root, description = reflect.TypeFor[Section](), "the report that a filter applies to"
 		}
 		if !hasFigure(root, strings.Split(threshold.Figure, ".")) {
@@ -108,24 +108,39 @@ func describeFilter(filter scenario.Filter) (text string) {
 func (r *run) evaluateThreshold(threshold scenario.Threshold, report *Report) (results []ThresholdResult) {
 	for _, filter := range expandFilter(r.scenario, threshold.Filter) {
 		result := ThresholdResult{Name: threshold.Figure + describeFilter(filter), Min: threshold.Min, Max: threshold.Max}
-		var figures any = report
-		section := report.Section
-		if filter != (scenario.Filter{}) {
-			section = r.selectSection(filter)
-			figures = section
+		result.Value, result.Problem = r.measureFigure(threshold.Figure, filter, report)
+		if threshold.Baseline != nil && result.Problem == "" {
+			filter.From, filter.To = threshold.Baseline.From, threshold.Baseline.To
+			result.Name += fmt.Sprintf(" above its value from %s to %s", filter.From, filter.To)
+			var baseline float64
+			if baseline, result.Problem = r.measureFigure(threshold.Figure, filter, report); baseline == checker.Infinite {
+				result.Problem = "the baseline is infinite"
+			} else if result.Value != checker.Infinite {
+				result.Value -= baseline
+			}
 		}
-		var found bool
-		switch result.Value, found = findFigure(figures, threshold.Figure); {
-		case !found:
-			result.Problem = "the report has no such figure"
-		case section.ViewerSeconds == 0:
-			result.Problem = "the filter selects no samples"
-		default:
-			result.Passed = (threshold.Min == nil || result.Value >= *threshold.Min) && (threshold.Max == nil || result.Value <= *threshold.Max)
-		}
+		result.Passed = result.Problem == "" && (threshold.Min == nil || result.Value >= *threshold.Min) && (threshold.Max == nil || result.Value <= *threshold.Max)
 		results = append(results, result)
 	}
 	return results
+}
+
+// measureFigure returns the value of figure under filter, or says why there is none.
+func (r *run) measureFigure(figure string, filter scenario.Filter, report *Report) (value float64, problem string) {
+	var figures any = report
+	section := report.Section
+	if filter != (scenario.Filter{}) {
+		section = r.selectSection(filter)
+		figures = section
+	}
+	value, found := findFigure(figures, figure)
+	switch {
+	case !found:
+		return 0, "the report has no such figure"
+	case section.ViewerSeconds == 0:
+		return value, "the filter selects no samples"
+	}
+	return value, ""
 }
 
 // findFigure returns the number at a dotted path in the JSON form of figures.

@@ -90,6 +90,9 @@ func listWindowStarts(s *scenario.Scenario) []time.Duration {
 	starts := []time.Duration{0}
 	for _, threshold := range s.Thresholds {
 		starts = append(starts, threshold.From, threshold.To)
+		if threshold.Baseline != nil {
+			starts = append(starts, threshold.Baseline.From, threshold.Baseline.To)
+		}
 	}
 	slices.Sort(starts)
 	return slices.Compact(starts)

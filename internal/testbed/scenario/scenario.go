@@ -249,6 +249,14 @@ type Threshold struct {
 	Min    *float64 `json:"min,omitempty"`
 	Max    *float64 `json:"max,omitempty"`
 	Filter `json:",inline"`
+	// Baseline, if set, makes Min and Max bound the difference from the figure in that time window.
+	Baseline *Window `json:"baseline,omitempty"`
+}
+
+// Window is a range of scenario time.
+type Window struct {
+	From time.Duration `json:"from"`
+	To   time.Duration `json:"to"`
 }
 
 // PayloadLabel returns the label that every result of s carries.

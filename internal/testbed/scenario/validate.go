@@ -276,6 +276,9 @@ func (s *Scenario) validateThreshold(v validator, threshold Threshold) {
 	requireRange(v, "to", threshold.To, 0, s.Duration)
 	requireRange(v, "from", threshold.From, 0, s.Duration)
 	v.require(threshold.To == 0 || threshold.From < threshold.To, "from", "%s must be before to %s", threshold.From, threshold.To)
+	if window := threshold.Baseline; window != nil {
+		v.require(window.From >= 0 && window.From < window.To && window.To <= s.Duration, "baseline", "from %s to %s must be a window within the duration", window.From, window.To)
+	}
 	requireOneOf(v, "region", threshold.Region, append(s.RegionNames(), "", Each)...)
 	requireOneOf(v, "channels", threshold.Channels, append(s.GroupNames(), "", Each)...)
 	requireOneOf(v, "cohort", threshold.Cohort, append(s.CohortNames(), "", Each)...)
