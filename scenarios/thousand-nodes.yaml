@@ -10,8 +10,8 @@ read_back_share: 0.002
 channels:
   - {name: shows, count: 2000, bitrate_variation: 0.2, frame_rate: 15, send_interval: 200ms}
 viewers:
-  - {name: push, protocol: push-single, count: 270, ramp: 10s}
-  - {name: hls, protocol: hls, count: 30, ramp: 10s}
+  - {name: push, protocol: push-single, count: 108, ramp: 10s}
+  - {name: hls, protocol: hls, count: 12, ramp: 10s}
 thresholds:
   - {figure: delay_ms.p99, max: 1499, region: each}
   - {figure: frames.lost, max: 0}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/stage"
 )
 
 var (
@@ -46,6 +47,26 @@ func TestEveryCutDeliversIdenticalBytesWithoutExtraDelay(t *testing.T) {
 			require.InEpsilon(t, 40*partSizes[topTrack], report.Bitrates[topTrack], 0.02)
 		})
 	}
+}
+
+func TestRelaySharesThePartsOfItsOwnReplica(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		time.Sleep(3 * time.Second)
+		first := h.newest.Load()
+		v := s.startViewer("a-edge-0", testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		index := h.newest.Load() - 1
+		v.requireComplete(topTrack, first, index, steadyPause)
+		require.Positive(t, s.getLinkSnapshot("a-0", "a-edge-0").itemCounts[itemPrefix])
+		getPayload := func(tier Tier) []byte {
+			held := s.hubs[tier]["a-0"].lockStream(testChannel, false)
+			defer held.mutex.Unlock()
+			payload, _ := held.encodePart(held.rows.findRow(fromMediaIndex(index)), topTrack, stage.FormSaved)
+			return payload
+		}
+		require.Same(t, &getPayload(TierReplica)[0], &getPayload(TierRelay)[0])
+	})
 }
 
 func TestColdJoinTakesOneRoundTripPerHopAndSendsEachPartOnce(t *testing.T) {

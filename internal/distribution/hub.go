@@ -337,12 +337,7 @@ func (h *Hub) reportInvalid(origin string, err error) {
 
 // OnPrefix implements replica.Observer for TierReplica.
 func (h *Hub) OnPrefix(key media.PartKey, epoch uint64, prefix []byte) {
-	h.updateRow(key, func(s *stream, r *row) {
-		if partial := r.ensureSlot(key.Track).ensureAssembly(epoch); partial != nil {
-			partial.bytes = prefix
-			s.publishPrefix(r, key.Track)
-		}
-	})
+	h.updateRow(key, func(s *stream, r *row) { s.putPrefix(r, key.Track, epoch, prefix) })
 }
 
 // OnPart implements replica.Observer for TierReplica.

@@ -125,7 +125,7 @@ func (s *stream) sendPart(sub *subscriber, r *row, track media.Track, flags item
 	if !isValid {
 		return
 	}
-	if partial := current.prefix; partial != nil && form == stage.FormSaved && partial.epoch == current.epoch {
+	if partial := current.prefix; partial != nil && form == stage.FormSaved && partial.epoch == current.epoch && !s.sharesMemory(sub.peer.name) {
 		if size := partial.sentSizes[sub]; bytes.HasPrefix(payload, partial.bytes[:min(size, len(partial.bytes))]) && size <= len(payload) {
 			outgoing.offset = uint64(size)
 		}
@@ -155,6 +155,10 @@ func (s *stream) encodePart(r *row, track media.Track, form stage.Form) (payload
 	return payload, err == nil
 }
 
+// sharesMemory reports whether name is this node, whose replica passes its relay
+// every prefix and part whole. The relay then needs no copy of its own.
+func (s *stream) sharesMemory(name string) bool { return name == s.hub.Self.Name }
+
 // publishPrefix forwards the start of an open part to the subscribers that
 // package it themselves, so that only its end is left to send when it is cut.
 func (s *stream) publishPrefix(r *row, track media.Track) {
@@ -168,7 +172,9 @@ func (s *stream) publishPrefix(r *row, track media.Track) {
 		if partial.sentSizes == nil {
 			partial.sentSizes = map[*subscriber]int{}
 		}
-		partial.sentSizes[sub] = len(partial.bytes)
+		if partial.sentSizes[sub] = len(partial.bytes); s.sharesMemory(sub.peer.name) {
+			offset = 0
+		}
 		s.send(sub.peer, item{
 			PartKey:  media.PartKey{Channel: s.channel, Track: track, Index: r.index},
 			itemType: itemPrefix, cut: cut, epoch: partial.epoch, offset: uint64(offset),

@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -43,6 +44,8 @@ func (s *stream) receiveItem(from string, received *item, payload []byte, size i
 		s.settleSlot(r, received.Track, false)
 	case received.itemType == itemPart && received.offset == 0:
 		s.putPart(r, received, payload)
+	case received.offset == 0 && received.Track.IsVideo() && s.sharesMemory(from):
+		s.putPrefix(r, received.Track, received.epoch, payload)
 	case received.Track.IsVideo():
 		s.putChunk(r, received, payload)
 	}
@@ -96,6 +99,14 @@ func (s *slot) ensureAssembly(epoch uint64) *assembly {
 		s.prefix = &assembly{epoch: epoch}
 	}
 	return s.prefix
+}
+
+// putPrefix stores the whole start of an open part, without a copy.
+func (s *stream) putPrefix(r *row, track media.Track, epoch uint64, prefix []byte) {
+	if partial := r.ensureSlot(track).ensureAssembly(epoch); partial != nil && len(prefix) > len(partial.bytes) {
+		partial.bytes = slices.Clip(prefix)
+		s.publishPrefix(r, track)
+	}
 }
 
 func (s *stream) putChunk(r *row, received *item, payload []byte) {

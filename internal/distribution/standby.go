@@ -16,8 +16,6 @@ const (
 	// keepAliveRefreshCount is the number of refreshes in which each standby that
 	// is not watched gets one message. The transport closes a link after 60 s without one.
 	keepAliveRefreshCount = 40
-	// watchedOwnerCount is the number of candidates in its site that a stream watches.
-	watchedOwnerCount = 2
 )
 
 // standbySet has the nodes whose links stay open, so that neither a cold join
@@ -96,10 +94,11 @@ func (h *Hub) refreshStandbys() {
 	}
 }
 
-// watchCandidates watches the standbys to which the stream would fail over first.
+// watchCandidates watches the stream's first candidate and, if no other node of
+// the site would take over from that one, the relays.
 func (s *stream) watchCandidates(standbys []string) {
 	for position, c := range s.candidates {
-		if c.depth > 0 && position == watchedOwnerCount {
+		if c.depth > 0 && position > 0 {
 			return
 		}
 		if slices.Contains(standbys, c.name) {

@@ -3,6 +3,7 @@ package launcher
 import (
 	"context"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 
@@ -21,11 +22,13 @@ func (c *Cluster) assignDialProxies(nodes []topology.Node) map[string]string {
 
 func (c *Cluster) startEmulator(ctx context.Context, options Options) (err error) {
 	c.ProxyCount = emulator.CountProcesses(len(c.Nodes), options.HostCount)
+	// The processes deliver in bursts, at which each would start a thread for every core.
+	environment := []string{"GOMAXPROCS=" + strconv.Itoa(min(max(runtime.NumCPU()/(2*c.ProxyCount), 2), maxThreadCount))}
 	topologyFile := filepath.Join(c.StateDirectory, "topology.json")
 	if err := writeJSON(topologyFile, c.Topology); err != nil {
 		return err
 	}
-	c.owner.emulator, err = startProcess("the link emulator", filepath.Join(c.StateDirectory, "emulator.log"), nil, options.Binary, "emulate",
+	c.owner.emulator, err = startProcess("the link emulator", filepath.Join(c.StateDirectory, "emulator.log"), environment, options.Binary, "emulate",
 		"--topology", topologyFile, "--members", filepath.Join(c.StateDirectory, provision.MembersFile),
 		"--hosts", strconv.Itoa(options.HostCount), "--proxy", c.ProxyAddress, "--control", strings.TrimPrefix(c.EmulatorURL, "http://"))
 	if err != nil {
