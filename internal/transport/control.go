@@ -27,6 +27,10 @@ const (
 const (
 	pingRequestsHeartbeats = 1 << iota
 	pingRequestsWallClock
+	// pingLacksRoom reports that the sender's link to the receiver is limited below its demand.
+	pingLacksRoom
+	// pingReportsNarrowPeer reports that another peer has lately sent pingLacksRoom to the sender.
+	pingReportsNarrowPeer
 )
 
 // pingState is a link's side of the ping exchange.
@@ -228,6 +232,12 @@ func (l *link) sendPing() {
 	if now < l.referenceUntil {
 		flags |= pingRequestsWallClock
 	}
+	if l.controller.LacksRoom() {
+		flags |= pingLacksRoom
+	}
+	if l.transport.narrowPeers.hasOtherThan(l.name, now) {
+		flags |= pingReportsNarrowPeer
+	}
 	l.sendUrgent(frame{kind: kindPing, header: encodeFields(encodeDuration(now), flags)})
 }
 
@@ -242,6 +252,10 @@ func (l *link) handlePing(fields *wire.Reader, now time.Duration) {
 	if flags&pingRequestsHeartbeats != 0 {
 		l.pings.heartbeatsUntil = now + watchDuration
 	}
+	if flags&pingLacksRoom != 0 {
+		l.transport.narrowPeers.add(l.name, now)
+	}
+	l.controller.SetNarrowNeighbor(flags&pingReportsNarrowPeer != 0, now)
 	var wallClock uint64
 	if flags&pingRequestsWallClock != 0 {
 		wallClock = uint64(l.transport.clock.Wall().UnixMicro())

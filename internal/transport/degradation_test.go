@@ -126,3 +126,20 @@ func TestLargeMessageDoesNotDelayRecovery(t *testing.T) {
 	links.emulator.RemoveFault("")
 	require.Eventually(t, func() bool { return !sender.Peer(receiverName).Congested }, testTimeout, pollPeriod)
 }
+
+func TestFirstVideoBesideACongestedLinkStartsSlowly(t *testing.T) {
+	t.Parallel()
+	links := startEmulatedLinks(t, 2, testRoundTrip)
+	idle := links.Node(links.senders[1]).Transport
+	links.senders = links.senders[:1]
+	startWorkload(t, links, 4).waitForParts(t, transport.Video, time.Time{}, 20)
+	links.setFault(t, "", emulator.Conditions{Mbps: 4})
+	require.Eventually(t, func() bool { return links.Node(links.senders[0]).Transport.Peer(receiverName).Congested }, testTimeout, pollPeriod)
+	// The queue drains, and the idle link gets pings and no sign of the cap.
+	for start := time.Now(); time.Since(start) < 4*time.Second; time.Sleep(pollPeriod) {
+		idle.Peer(receiverName)
+		links.Node(receiverName).Transport.Peer("sender-1")
+	}
+	idle.Send(receiverName, transport.Message{Kind: testKind + 1, Class: transport.Video, Payload: []byte{0}})
+	require.True(t, idle.Peer(receiverName).Congested)
+}

@@ -75,6 +75,7 @@ type Transport struct {
 	loopback        *link
 	warnOnce        sync.Once
 	overloadedUntil atomic.Int64
+	narrowPeers     narrowPeers
 	batchGrid       batchGrid
 
 	// lifetime ends when Run is told to stop.

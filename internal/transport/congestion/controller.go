@@ -30,6 +30,8 @@ const (
 	pacingGain = 1.15
 	// MinimumRate keeps calls and probes moving on a link that has room only for audio.
 	MinimumRate = 1000
+	// lowestRenditionRatio is the video for each byte of audio that is assumed on a link that has had none.
+	lowestRenditionRatio = 8
 	// A link whose delay has risen by doubtThreshold while it had no video starts
 	// congested, until a probe confirms doubtDemand.
 	doubtThreshold = 120 * time.Millisecond
@@ -38,6 +40,8 @@ const (
 	overflowMemory     = 700 * time.Millisecond
 	catchUpGain        = 1.7
 	minAudioPacingRate = 30_000
+	// neighborMemory outlasts the interval between the pings of an idle link.
+	neighborMemory = 2500 * time.Millisecond
 	// lossMemory is how long a path counts as lossy after the evidence.
 	lossMemory = 20 * time.Second
 
@@ -54,9 +58,9 @@ type Controller struct {
 	congested bool
 	// rate is the allowance for video and bulk while congested.
 	rate float64
-	// demand is the video rate before congestion, which rate must exceed to end it.
-	// demandAudio is the audio rate at that time.
-	demand, demandAudio float64
+	// demandRatio is the video for each byte of audio before the congestion, and
+	// minDemand the least video that is assumed whatever the audio.
+	demandRatio, minDemand float64
 	// congestedAt is the first decrease of this congestion.
 	congestedAt time.Duration
 	// yieldUntil is the end of IsYielding at the latest.
@@ -71,6 +75,8 @@ type Controller struct {
 	usualAudioRate float64
 	// rampedAt is the SentAt of the last ping at which detectRamp held, or 0.
 	rampedAt time.Duration
+	// neighborNarrowUntil is the end of the last report that another link to the peer lacks room.
+	neighborNarrowUntil time.Duration
 	// videoOfferedAt is the time of the last call of PrepareForVideo.
 	videoOfferedAt time.Duration
 	// spikes has the SentAt of the last two pings that followed a retransmission.
@@ -79,6 +85,19 @@ type Controller struct {
 
 // Congested reports whether Rate applies.
 func (c *Controller) Congested() bool { return c.congested }
+
+// LacksRoom reports whether Rate is below what the link would send.
+func (c *Controller) LacksRoom() bool { return c.congested && c.rate <= c.computeSufficientRate() }
+
+// SetNarrowNeighbor records whether another link to the same peer lacks room at
+// now. The two may share their bottleneck, so this link then needs less evidence.
+func (c *Controller) SetNarrowNeighbor(isNarrow bool, now time.Duration) {
+	if c.neighborNarrowUntil = 0; isNarrow {
+		c.neighborNarrowUntil = now + neighborMemory
+	}
+}
+
+func (c *Controller) hasNarrowNeighbor() bool { return c.fromEnd(0).SentAt < c.neighborNarrowUntil }
 
 // Rate returns the average that video and bulk may use, which is infinite unless congested.
 func (c *Controller) Rate() float64 {
@@ -221,14 +240,17 @@ func (c *Controller) measureCapacity(window time.Duration) float64 {
 }
 
 // PrepareForVideo is called before video is queued at now. If the link's delay has
-// risen while it had none, it starts slowly and probes, because a relay that
-// avoids a congested link often chooses another behind the same bottleneck.
+// risen while it had none, or its neighbor is narrow, it starts slowly and probes, because
+// a relay that avoids a congested link often chooses another behind the same bottleneck.
 func (c *Controller) PrepareForVideo(now time.Duration) {
 	wasIdle := now-c.videoOfferedAt > sampleWindow
 	c.videoOfferedAt = now
-	if wasIdle && !c.congested && len(c.samples) >= minSamples && c.findMinimum(backlogWindow, Feedback.getForwardDelay) > c.floorDelay+doubtThreshold {
+	if !wasIdle || c.congested || len(c.samples) < minSamples {
+		return
+	}
+	if now < c.neighborNarrowUntil || c.findMinimum(backlogWindow, Feedback.getForwardDelay) > c.floorDelay+doubtThreshold {
 		c.congested, c.rate, c.decreasedAt = true, MinimumRate, now
-		c.demand, c.demandAudio = doubtDemand, 1
+		c.demandRatio, c.minDemand = lowestRenditionRatio, doubtDemand
 	}
 }
 
@@ -255,12 +277,25 @@ func (c *Controller) decrease(now time.Duration, delivered float64) {
 	}
 	if !c.congested {
 		c.congested, c.rate, c.congestedAt = true, math.Inf(1), now
-		c.demand, c.demandAudio = c.measureVideoRate(sampleWindow), max(c.measureAudioRate(), 1)
+		c.recordDemand()
 		if c.fromEnd(0).AudioLag+c.measureQueue(0) > starvedAudioDelay+c.minRTT/2 {
 			c.yieldUntil = now + maxYieldDuration
 		}
 	}
 	c.rate = max(min(utilization*c.rate, utilization*delivered-c.measureAudioRate()), MinimumRate)
+}
+
+// recordDemand estimates what the link would send from the time before its congestion.
+func (c *Controller) recordDemand() {
+	// Above maxRatio, the audio is too little to tell the number of channels.
+	const maxRatio = 100
+	audio, video := max(c.measureAudioRate(), 1), c.measureVideoRate(sampleWindow)
+	switch c.demandRatio, c.minDemand = video/audio, 0; {
+	case c.demandRatio > maxRatio:
+		c.demandRatio, c.minDemand = 0, video
+	case video < audio/4:
+		c.demandRatio = lowestRenditionRatio
+	}
 }
 
 // ShouldDiscard reports whether the rate was decreased at now, and

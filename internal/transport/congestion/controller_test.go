@@ -140,3 +140,29 @@ func TestWaitBehindThePacerDoesNotLowerTheRate(t *testing.T) {
 	s.run(10 * time.Second)
 	require.InDelta(t, 0.75, s.measureUtilization(), 0.15)
 }
+
+func TestNarrowNeighborMakesAQueueCongestion(t *testing.T) {
+	for _, isNarrow := range []bool{false, true} {
+		s := newSimulation(1, 1)
+		s.senders[0].SetNarrowNeighbor(isNarrow, s.now)
+		s.run(500 * time.Millisecond)
+		require.False(t, s.wasCongested, "the neighbor's bottleneck may be its own")
+		s.delay += queueLimit
+		s.run(time.Second)
+		require.Equal(t, isNarrow, s.wasCongested)
+	}
+}
+
+func TestLinkWithAsMuchAudioAsVideoRecoversAtHalfItsCapacity(t *testing.T) {
+	s := newSimulation(2, 1)
+	s.videoShare = audioRate / videoRate
+	s.run(4 * time.Second)
+	s.setCapacity(audioRate / 2)
+	s.run(2 * time.Second)
+	require.True(t, s.wasCongested)
+	s.setCapacity(4 * audioRate)
+	s.run(8 * time.Second)
+	s.resetStatistics()
+	s.run(5 * time.Second)
+	require.False(t, s.wasCongested)
+}

@@ -108,11 +108,12 @@ func (c *Controller) detectRamp() bool {
 	return true
 }
 
-// hasFullQueue reports a standing delay that has built up gradually. Where the
-// kernel can tell, the queue must overflow too: until then it delivers everything.
+// hasFullQueue reports a standing delay that has built up gradually or beside
+// a narrow neighbor. Where the kernel can tell, the queue must overflow too: until then it delivers everything.
 func (c *Controller) hasFullQueue() bool {
-	return c.rampedAt != 0 && c.fromEnd(0).SentAt-c.rampedAt < rampMemory && (!c.packets.hasCounts() || c.packets.isLossy()) &&
-		c.findMinimum(backlogWindow, Feedback.getForwardDelay) > c.floorDelay+fullQueue
+	hasRamped := c.rampedAt != 0 && c.fromEnd(0).SentAt-c.rampedAt < rampMemory
+	return (!c.packets.hasCounts() || c.packets.isLossy()) &&
+		(hasRamped && c.findMinimum(backlogWindow, Feedback.getForwardDelay) > c.floorDelay+fullQueue || c.hasNarrowNeighbor() && c.measureQueue(backlogWindow/2) > fullQueue)
 }
 
 // detectSaturation reports whether the path delivers less than the link offers,

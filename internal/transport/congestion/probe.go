@@ -158,8 +158,18 @@ func (c *Controller) applyProbe() {
 		total = (total + c.probe.startRate) / 2
 	}
 	c.rate = max(c.rate, total-audio)
-	// Demand falls with the audio as channels leave the link. The lowest rendition is about 8 times the audio.
-	if c.rate > 1.25*max(c.demand*min(audio/c.demandAudio, 1), 8*audio, c.MeasureVideoRate()) {
+	sufficient := c.computeSufficientRate()
+	if c.hasNarrowNeighbor() {
+		// A small share of a shared bottleneck may be enough for now, but not for what moves here next.
+		sufficient *= maxGain
+	}
+	if c.rate > sufficient {
 		c.congested, c.probe = false, probe{}
 	}
+}
+
+// computeSufficientRate returns the rate above which the link needs no limit.
+// Demand follows the audio, as channels join and leave the link.
+func (c *Controller) computeSufficientRate() float64 {
+	return 1.25 * max(c.demandRatio*c.measureAudioRate(), c.minDemand, c.MeasureVideoRate())
 }

@@ -27,6 +27,8 @@ type simulation struct {
 	random         *rand.Rand
 	now, delay     time.Duration
 	capacity, loss float64
+	// videoShare scales videoRate.
+	videoShare float64
 	// The receiver's process does not run before pausedUntil.
 	pausedUntil time.Duration
 	queuedBytes float64
@@ -63,7 +65,7 @@ type chunk struct {
 }
 
 func newSimulation(senderCount int, seed uint64) *simulation {
-	s := &simulation{delay: 40 * time.Millisecond, capacity: 100 * videoRate, random: rand.New(rand.NewPCG(seed, 0))}
+	s := &simulation{delay: 40 * time.Millisecond, capacity: 100 * videoRate, videoShare: 1, random: rand.New(rand.NewPCG(seed, 0))}
 	for range senderCount {
 		s.senders = append(s.senders, &sender{})
 	}
@@ -114,7 +116,7 @@ func (s *simulation) run(duration time.Duration) {
 // write adds one step of audio and variable-bitrate video, and a probe if one is due.
 func (s *simulation) write(link *sender) {
 	share := step.Seconds() / float64(len(s.senders))
-	audio, video := audioRate*share, min(videoRate*share, link.Rate()*step.Seconds())*(0.5+s.random.Float64())
+	audio, video := audioRate*share, min(s.videoShare*videoRate*share, link.Rate()*step.Seconds())*(0.5+s.random.Float64())
 	if link.IsYielding(s.now) {
 		video = 0
 	}
