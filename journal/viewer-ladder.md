@@ -95,7 +95,7 @@ The target first covered the slowest arrival of the last 8 to 16 s plus 100 ms. 
 
 Adding that margin to the slowest arrival made every millisecond of queueing at a busy edge a millisecond of delay. A handover seldom meets a slow arrival, so it is now 300 ms on top of the fastest, and the slowest keeps its own 100 ms. At light load the two differ by under 10 ms. Jitter of up to 160 ms is now free.
 
-Slower playback could take the delay above 1.8 s, which marked the path as steadily late, so that the next stall resumed with audio 2.0 to 2.1 s old. It now stops at 1.9 s.
+Slower playback could take the delay above 1.8 s, which marked the path as steadily late, so that the next stall resumed with audio 2.0 to 2.1 s old. A limit of 1.9 s was not enough on separate machines, where the checker saw ages about 115 ms above the viewer's own estimate, so nothing now raises the delay above 1.8 s. In the same run a site loss that spanned two periods of 2 s held 3% of viewers at the 1.38 s target for 16 s, which that error put out of budget. Two adjacent late periods now count as one after 4 to 6 s.
 
 ## Wrong guesses
 

@@ -1,7 +1,6 @@
 package ladder
 
 import (
-	"math"
 	"time"
 )
 
@@ -9,7 +8,7 @@ const (
 	// DefaultMinDelay is the lowest playout target unless the caller sets another.
 	DefaultMinDelay = 720 * time.Millisecond
 	// MaxDelay is the delay above which a player skips to its target, if it has
-	// newer audio. It is below the 2 s limit on the age of played audio.
+	// newer audio. It leaves 200 ms of the 2 s limit on the age of played audio for clock error.
 	MaxDelay = 1800 * time.Millisecond
 
 	// MaxTarget leaves room for the rate controller's error within a 1.5 s budget.
@@ -25,6 +24,9 @@ const (
 	// the worst period: one late part costs less than a high delay for all of them.
 	bucketDuration = 2 * time.Second
 	bucketCount    = 8
+	// One fault can span two periods. Once incidentAge periods have followed, the
+	// neighbors of the worst period are ignored too.
+	incidentAge = 3
 )
 
 // Pacer adapts the playout target to the age at which parts arrive, and steers
@@ -56,12 +58,19 @@ func (p *Pacer) ObserveArrival(now, age time.Duration) {
 	}
 	current.lowest, current.highest = min(current.lowest, age), max(current.highest, age)
 
-	lowest, worst, highest := current.lowest, current.highest, time.Duration(math.MinInt64)
-	for _, bucket := range p.buckets[1:p.usedCount] {
-		lowest, worst, highest = min(lowest, bucket.lowest), max(worst, bucket.highest), max(highest, min(worst, bucket.highest))
+	used := p.buckets[:p.usedCount]
+	lowest, worst := current.lowest, 0
+	for position, bucket := range used {
+		if lowest = min(lowest, bucket.lowest); bucket.highest > used[worst].highest {
+			worst = position
+		}
 	}
-	if p.usedCount == 1 {
-		highest = worst
+	highest := lowest
+	for position, bucket := range used {
+		isSameIncident := min(position, worst) >= incidentAge && max(position-worst, worst-position) == 1
+		if len(used) == 1 || position != worst && !isSameIncident {
+			highest = max(highest, bucket.highest)
+		}
 	}
 	// A wide range predicts arrivals beyond it. A path that is always slower than
 	// MaxTarget is played late instead of with constant stalls.

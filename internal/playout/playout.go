@@ -37,10 +37,7 @@ const (
 	overdueTimeout = 270 * time.Millisecond
 	lowBuffer      = 450 * time.Millisecond
 	drainingRate   = 0.65
-	// maxTimelyDelay is below the 2 s limit on the age of played audio. Only a path
-	// that is steadily later plays beyond it.
-	maxTimelyDelay = 1900 * time.Millisecond
-	// minSkip is the smallest gain in delay that justifies a skip.
+	// minSkip is the smallest gain in delay that justifies a skip which ends above ladder.MaxDelay.
 	minSkip = 300 * time.Millisecond
 	// maxBufferedParts bounds each queue.
 	maxBufferedParts = 128
@@ -208,7 +205,7 @@ func (b *Buffer) slowDownIfOverdue(now time.Duration) {
 	if b.rate == drainingRate || overdue >= now || position >= b.audio[0].End || newest.End-position >= lowBuffer {
 		return
 	}
-	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > maxTimelyDelay {
+	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > ladder.MaxDelay {
 		return
 	}
 	if position > b.position {
@@ -236,7 +233,7 @@ func (b *Buffer) tryStart(now time.Duration) {
 		b.audio = b.audio[:0]
 		return
 	}
-	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.delay > maxTimelyDelay
+	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.delay > ladder.MaxDelay
 	if now-newest.Captured > ladder.MaxDelay && (!isSteady || now-newest.arrived < burstPause) {
 		return
 	}
@@ -284,7 +281,7 @@ func (b *Buffer) beginPart(position time.Duration) {
 	if b.delay > ladder.MaxDelay {
 		first, _ := b.findPosition(b.clock)
 		gain := b.audio[first].Captured - b.audio[0].Captured
-		if gain >= minSkip || b.delay > maxTimelyDelay && b.delay-gain <= maxTimelyDelay && first > 0 {
+		if gain >= minSkip || b.delay-gain <= ladder.MaxDelay && first > 0 {
 			b.output.Skip(b.audio[0].Index, b.audio[first-1].Index)
 			b.audio = slices.Delete(b.audio, 0, first)
 			b.position, b.delay = b.audio[0].Start, b.clock-b.audio[0].Captured

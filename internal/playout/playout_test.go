@@ -131,7 +131,7 @@ func TestStaleBacklogIsSkipped(t *testing.T) {
 	}
 }
 
-func TestStallsNeverMakeAudioTwoSecondsOld(t *testing.T) {
+func TestStallsNeverRaiseTheDelayAboveItsLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
 		f := newFixture()
@@ -151,8 +151,8 @@ func TestStallsNeverMakeAudioTwoSecondsOld(t *testing.T) {
 			now = next
 		}
 		for _, span := range f.audio {
-			require.Less(t, span.End-span.MediaEnd, 2*time.Second)
-			require.Less(t, span.Delay, 2*time.Second)
+			require.LessOrEqual(t, span.End-span.MediaEnd, ladder.MaxDelay+time.Microsecond)
+			require.LessOrEqual(t, span.Delay, ladder.MaxDelay+time.Microsecond)
 		}
 	}
 }

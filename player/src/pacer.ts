@@ -11,6 +11,7 @@ const REROUTE_MARGIN = 300;
 const MAX_REROUTE_TARGET = 930;
 const BUCKET_DURATION = 2000;
 const BUCKET_COUNT = 8;
+const INCIDENT_AGE = 3;
 
 interface AgeRange {
   lowest: number;
@@ -36,8 +37,12 @@ export class Pacer {
   /** The target without a reserve. */
   get minTarget(): number {
     const lows = this.#buckets.map(({ lowest }) => lowest);
-    const [worst, highest = worst] = this.#buckets.map(({ highest }) => highest).sort((first, second) => second - first);
-    if (highest === undefined) return this.minDelay;
+    const highs = this.#buckets.map(({ highest }) => highest);
+    if (highs.length === 0) return this.minDelay;
+    const worst = highs.indexOf(Math.max(...highs));
+    const isIgnored = (position: number) =>
+      highs.length > 1 && Math.abs(position - worst) <= (Math.min(position, worst) >= INCIDENT_AGE ? 1 : 0);
+    const highest = Math.max(...highs.filter((_, position) => !isIgnored(position)));
     const target = Math.min(highest + ARRIVAL_MARGIN + (highest - Math.min(...lows)) / 4, MAX_TARGET);
     const rerouteTarget = Math.min(Math.min(...lows) + REROUTE_MARGIN, MAX_REROUTE_TARGET);
     return Math.floor(Math.max(target, rerouteTarget, Math.min(...lows.slice(0, 2)) + ARRIVAL_MARGIN, this.minDelay));

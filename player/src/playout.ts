@@ -27,8 +27,8 @@ const BURST_PAUSE = 130;
 /** How long the element may take for a seek, as into a hole, before it skips. */
 const STUCK_TIMEOUT = 700;
 const MIN_SKIP = 300;
-/** Below the 2 s limit on the age of played audio. From here on, a skip needs no MIN_SKIP. */
-const MAX_TIMELY_DELAY = 1900;
+/** What slower playback adds to the delay within one part. */
+const DRAINING_DELAY = 110;
 
 /** One part. Its track is TRACK_ENTRIES, and it has no data, in the clock of a channel without audio. */
 export interface Part extends Timing {
@@ -230,11 +230,12 @@ export class Playout {
     const targetPosition = this.#findTargetPosition(now, newest);
     const shouldSkip = isWaiting ? now - this.#readyTime > STUCK_TIMEOUT : delay > MAX_DELAY;
     const gain = targetPosition - this.position;
-    if (shouldSkip && (gain >= MIN_SKIP || (delay > MAX_TIMELY_DELAY && delay - gain <= MAX_DELAY && !isWaiting))) {
+    if (shouldSkip && (gain >= MIN_SKIP || (delay - gain <= MAX_DELAY - DRAINING_DELAY && !isWaiting))) {
       this.#readyTime = now;
       element.currentTime = targetPosition / 1000;
     }
-    const isDraining = now - this.#audioTime >= OVERDUE_TIMEOUT && this.bufferLength < LOW_BUFFER && delay < MAX_DELAY;
+    const isDraining =
+      now - this.#audioTime >= OVERDUE_TIMEOUT && this.bufferLength < LOW_BUFFER && delay < MAX_DELAY - DRAINING_DELAY;
     const rate = isDraining ? DRAINING_RATE : this.pacer.updateRate(delay);
     if (rate !== element.playbackRate) element.playbackRate = rate;
   }
