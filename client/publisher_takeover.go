@@ -24,14 +24,14 @@ const (
 	// bottleneck that all paths share shows on it at least when it begins.
 	standbyQueueMemory = 3 * time.Second
 	// A new origin has minTakeoverDwell to save the backlog. That time doubles with
-	// each origin that is late too, up to maxTakeoverDwell.
+	// each origin that is never in time for that long, up to maxTakeoverDwell.
 	minTakeoverDwell = 2 * time.Second
 	maxTakeoverDwell = time.Minute
 )
 
 type takeoverState struct {
-	// lateSince is when the delay passed suspectDelay, or zero.
-	lateSince time.Time
+	// lateSince is when the delay passed suspectDelay, or zero. suspectedAt is when it last was above.
+	lateSince, suspectedAt time.Time
 	// originChangedAt is when the origin last changed, and takeoverDwell how long it is then kept.
 	originChangedAt time.Time
 	takeoverDwell   time.Duration
@@ -45,10 +45,20 @@ type takeoverState struct {
 // resetTakeover starts the dwell time of a new origin.
 func (s *takeoverState) resetTakeover(now time.Time) {
 	dwell := minTakeoverDwell
-	if s.claimCount > 0 && now.Sub(s.originChangedAt) < s.takeoverDwell+maxTakeoverDwell/4 {
-		dwell = min(2*s.takeoverDwell, maxTakeoverDwell)
+	if s.claimCount > 0 {
+		dwell = min(max(2*s.takeoverDwell, minTakeoverDwell), maxTakeoverDwell)
 	}
-	*s = takeoverState{originChangedAt: now, takeoverDwell: dwell}
+	*s = takeoverState{originChangedAt: now, suspectedAt: now, takeoverDwell: dwell}
+}
+
+// observeDelay reports whether the origin is suspect and its dwell time has ended.
+func (s *takeoverState) observeDelay(delay time.Duration, now time.Time) bool {
+	if delay >= suspectDelay {
+		s.suspectedAt = now
+	} else if now.Sub(s.suspectedAt) >= minTakeoverDwell {
+		s.takeoverDwell = 0
+	}
+	return delay >= suspectDelay && now.Sub(s.originChangedAt) >= s.takeoverDwell
 }
 
 // measureAudioDelay returns the span of the unacknowledged audio, without the end
@@ -101,7 +111,7 @@ func (p *Publisher) checkAcknowledgements(now time.Time) {
 		delay = p.measureDelay(now)
 	}
 	switch {
-	case delay < suspectDelay || now.Sub(p.originChangedAt) < p.takeoverDwell:
+	case !p.observeDelay(delay, now):
 		p.lateSince = time.Time{}
 	case p.lateSince.IsZero():
 		p.lateSince = now

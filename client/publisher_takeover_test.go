@@ -58,7 +58,12 @@ func TestTakeoverDwellDoublesWhileEveryOriginIsLate(t *testing.T) {
 		assert.Equal(t, expected*time.Second, state.takeoverDwell)
 		state.claimCount, now = 1, now.Add(state.takeoverDwell+time.Second)
 	}
-	state.resetTakeover(now.Add(time.Minute))
+	state.resetTakeover(now)
+	assert.False(t, state.observeDelay(takeoverDelay, now.Add(time.Second)))
+	assert.False(t, state.observeDelay(0, now.Add(time.Second+minTakeoverDwell)))
+	assert.True(t, state.observeDelay(takeoverDelay, now.Add(4*time.Second)), "an origin that was in time has no dwell time left")
+	state.claimCount = 1
+	state.resetTakeover(now.Add(5 * time.Second))
 	assert.Equal(t, minTakeoverDwell, state.takeoverDwell)
 }
 
