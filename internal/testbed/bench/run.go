@@ -105,6 +105,7 @@ func openCluster(ctx context.Context, options Options) (running *launcher.Cluste
 	if !options.IsQuiet {
 		fmt.Fprintf(options.Log, "Starting %d nodes in %s\n", len(s.Topology.ListNodes()), directory)
 	}
+	startedAt := time.Now()
 	running, err = launcher.Start(ctx, launcher.Options{
 		Topology: s.Topology, StateDirectory: directory, HostCount: len(s.ListChannels()),
 		ConfigureNode: func(_ cluster.Node, settings *config.Node) {
@@ -114,6 +115,9 @@ func openCluster(ctx context.Context, options Options) (running *launcher.Cluste
 	if err != nil {
 		removeDirectory()
 		return nil, nil, err
+	}
+	if !options.IsQuiet {
+		fmt.Fprintf(options.Log, "All nodes are ready after %.1f s\n", time.Since(startedAt).Seconds())
 	}
 	return running, func() { running.Stop(); removeDirectory() }, nil
 }
