@@ -179,6 +179,8 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 	switch {
 	case message.nonce == s.promisedNonce && s.machine.now < s.repeatPromiseAt:
 		// The promise is probably queued on a slow link, where copies would delay it further.
+	case message.epoch == s.promised && s.campaign != nil:
+		// This replica's own campaign has a later epoch, and a promise would end it.
 	case message.epoch == s.promised, message.epoch > s.promised && s.mayPromise(request):
 		s.promise(request)
 	case message.epoch > s.promised && s.origin != nil && s.origin.isSuccessor(from, s.machine.now):
@@ -201,6 +203,10 @@ func (s *stream) mayPromise(request *peerRequest) bool {
 		return s.origin.idle && request.message.hasFlag(flagHostWaiting)
 	}
 	if s.campaign != nil && s.campaign.epoch > request.message.epoch {
+		return false
+	}
+	// When a partition ends, the requests of campaigns that are long over arrive first.
+	if request.from.Silent || request.receivedAt < request.from.staleUntil {
 		return false
 	}
 	origin := s.findLiveOriginPeer()
@@ -237,6 +243,13 @@ func (s *stream) onPromiseFlushed() {
 
 func (s *stream) handlePromise(message *Message) {
 	state := s.campaign
+	if state == nil && message.epoch > s.promised && s.origin == nil {
+		// A vote for a campaign that has ended still fences the origin, and the voter now waits for this node.
+		s.raisePromise(message.epoch)
+		s.campaignAfter = 0
+		s.tickElection()
+		return
+	}
 	if state == nil || message.nonce != state.nonce || !s.mergeAll(message.Records) {
 		return
 	}

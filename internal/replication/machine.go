@@ -46,11 +46,15 @@ const (
 	sweepInterval      = 500 * time.Millisecond
 	// timerInterval is how often the streams' timers are checked. A peer's failure is acted on at once.
 	timerInterval = 100 * time.Millisecond
+	// staleMessagePeriod is how long after a peer's return its messages may be from before its silence.
+	staleMessagePeriod = 100 * time.Millisecond
 )
 
 type peer struct {
 	name string
 	PeerState
+	// staleUntil is when the messages that waited for the peer's return have arrived.
+	staleUntil time.Duration
 	// backlog and fetches have the deadline of each background transfer.
 	backlog, fetches map[media.PartKey]time.Duration
 }
@@ -129,7 +133,7 @@ func (m *Machine) Remove(id StreamID) {
 func (m *Machine) SetPeer(name string, state PeerState) {
 	target := m.getOrAddPeer(name)
 	if target.Silent != state.Silent {
-		m.timersDueAt = 0
+		m.timersDueAt, target.staleUntil = 0, m.now+staleMessagePeriod
 		for _, s := range m.order {
 			if slices.Contains(s.peers, target) {
 				s.scheduleRepair(time.Second + m.drawDelay(2*time.Second))

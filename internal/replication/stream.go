@@ -189,6 +189,10 @@ func (s *stream) merge(record Record) bool {
 	if current := s.log.pending[record.Slot]; current != nil && (current.Saved || !record.Saved && current.Epoch >= record.Epoch) {
 		return true
 	}
+	// Repair can bring a later origin's record, also a tentative one, which replaces this origin's own.
+	if record.Epoch > s.promised {
+		s.stepDown()
+	}
 	return s.write(record)
 }
 
@@ -210,10 +214,9 @@ func (s *stream) write(record Record) bool {
 	}
 	if record.Saved {
 		s.log.setTerms(&record)
-	}
-	// Repair can bring a later origin's record, also a tentative one, which replaces this origin's own.
-	if s.origin != nil && (record.Epoch > s.promised || record.Saved && s.origin.isContradictedBy(&record)) {
-		s.stepDown()
+		if s.origin != nil && s.origin.isContradictedBy(&record) {
+			s.stepDown()
+		}
 	}
 	if pending == nil {
 		pending = &pendingRecord{}
