@@ -2,6 +2,7 @@
 package service
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -48,5 +49,8 @@ func (e *Environment) Listen(addressOrURL string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on %q: %w", addressOrURL, err)
 	}
-	return net.Listen("tcp", net.JoinHostPort(e.Config.ListenHost, port))
+	// Connections inherit TCP options such as TCP_NOTSENT_LOWAT only from a plain TCP listener.
+	var listenConfig net.ListenConfig
+	listenConfig.SetMultipathTCP(false)
+	return listenConfig.Listen(context.Background(), "tcp", net.JoinHostPort(e.Config.ListenHost, port))
 }
