@@ -267,3 +267,20 @@ func TestFailoverIsSharedBetweenNearbyRegions(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayPrefersTheOriginUnlessItIsMuchFarther(t *testing.T) {
+	for originRoundTripMS, expected := range map[float64][]string{160: {"origin", "near", "far"}, 250: {"near", "origin", "far"}} {
+		membership := cluster.Membership{RoundTrips: []cluster.RoundTrip{
+			{From: "relay", To: "origin", Milliseconds: originRoundTripMS}, {From: "relay", To: "near", Milliseconds: 100}, {From: "relay", To: "far", Milliseconds: 140},
+		}}
+		for _, name := range []string{"relay", "origin", "near", "far"} {
+			membership.Nodes = append(membership.Nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name, Site: name})
+		}
+		r := router{tier: TierRelay, self: membership.Nodes[0]}
+		var names []string
+		for _, c := range r.listReplicas(cluster.NewDirectory(membership).Members(), []string{"origin", "far", "near"}) {
+			names = append(names, c.name)
+		}
+		require.Equal(t, expected, names)
+	}
+}

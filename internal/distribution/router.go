@@ -22,6 +22,9 @@ const (
 	// maxSpreadDelay is the one-way delay that sharing a failover between them may add.
 	maxSpreadDelay = 60 * time.Millisecond
 
+	// maxOriginDetour is how much longer than the shortest a relay's round trip to the origin may be.
+	maxOriginDetour = 70 * time.Millisecond
+
 	// Biases are added to a source's measured lag. Each step exceeds
 	// switchMargin, so a stream returns to the node that is preferred.
 	biasStep = 60 * time.Millisecond
@@ -89,7 +92,7 @@ func (r *router) listCandidates(channel, parent string) []candidate {
 	return candidates
 }
 
-// listReplicas orders the replicas by distance, since the nearest answers a cold
+// listReplicas orders the replicas mostly by distance, since the nearest answers a cold
 // join first. One in this region is preferred for good: replication has already
 // brought the parts to it.
 func (r *router) listReplicas(members *cluster.Members, replicas []string) (candidates []candidate) {
@@ -104,6 +107,16 @@ func (r *router) listReplicas(members *cluster.Members, replicas []string) (cand
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
 		return cmp.Compare(members.RoundTrip(r.self.Region, a.region), members.RoundTrip(r.self.Region, b.region))
 	})
+	// The loss of a follower costs its relays a keyframe interval of video, so the
+	// first replica, which is normally the origin, moves ahead unless it is much farther.
+	if position := slices.IndexFunc(candidates, func(c candidate) bool { return c.name == replicas[0] }); position > 0 {
+		origin, target := candidates[position], 1
+		extra := members.RoundTrip(r.self.Region, origin.region) - members.RoundTrip(r.self.Region, candidates[0].region)
+		if candidates[0].bias > 0 && extra <= maxOriginDetour {
+			target = 0
+		}
+		candidates = slices.Insert(slices.Delete(candidates, position, position+1), target, origin)
+	}
 	return candidates
 }
 
