@@ -56,6 +56,7 @@ origin happens to write again with the same bytes would revive a fenced origin's
 | 2,015 | A crash that kept a later entry of a commit and lost an earlier one left a hole | The store drops the rest of a torn commit, and the simulated disk does the same |
 | 6,738 | A false alarm: an entry was on disk as saved, but the crash came before its announcement | The checker treats a saved record on disk as announced, which is stricter |
 | 158,191 | **A saved entry reported as absent.** Both retained replicas had adopted a new set only in memory. They restarted together with an older copy of the registry, and rejoined the replaced node | The version is flushed before a catch-up is answered. I had reasoned that peers always repeat it |
+| 306,092, once takeovers had changed the schedules | **Video saved under another origin's entry.** An origin that had been replaced without knowing it fetched its successor's tentative entry by repair. That overwrote its own, and its late video took the new entry's term. The first release has this bug, and passed its million schedules | An origin steps down when it merges a record of a later epoch. My first fix checked every write, and crashed in the next long run: a new origin stepped down inside its own recovery |
 
 The first version missed one of the 12 planted bugs in 3,000 schedules, a promise counted
 from a voter's earlier process, and needed 2,357 for the unfenced epoch. Uniformly random
@@ -177,3 +178,72 @@ moves only if its own round trip to the origin has risen.
 In an earlier run of that kind 816 frames were discarded. The likely cause, reproduced only in
 a test: a follower lacked an entry that the capped link had dropped, and as the new origin it
 ended its tail there. It now reads up to 150 missing entries from the other replicas.
+
+An audit of 16 injections in a row then found shows that stayed on a capped origin. The time for
+which a host keeps a new origin doubled after every takeover, so separate faults added up to 32 s.
+It now doubles only if the new origin was never in time.
+
+## A stale vote after a partition
+
+Seed 13 failed in two of three scaled-down runs: when a 7 s partition ended, shows that had failed over
+long before were silent for up to 6.5 s. A log of every election message showed three defects in a row.
+
+1. TCP delivered a vote request from the start of the partition. The returning replica voted, which fenced the working origin.
+2. The candidate had given up that campaign and ignored the vote, so each replica waited for another.
+3. Two later campaigns crossed, and a repeated request of the earlier one ended the later one.
+
+A replica now gives no vote to a peer that was silent 100 ms ago, a vote for an ended campaign starts a new
+one, and a repeated request does not end a later campaign. Each has a test that fails without it; the scenario was
+rerun only with all three. The simulation could not see this, because it requires progress only after the faults end.
+
+## A relay without CPU
+
+With a regional node limited to a quarter of a core (seed 18), its edges got every entry, each older than the last.
+They probe only after 1 s without an entry, so audio stopped for up to 2.7 s. An edge now probes when most entries of
+a relay are 250 ms late: 1.4 s in the next run. Judging each channel alone was rejected, because a slow origin would
+then make every edge probe.
+
+In seed 8 the same limit made the node see congestion on all its links, and so assume a shared bottleneck for a minute.
+It then stayed with a slow replica during the next fault. Late audio now overrides that assumption once no link has
+been congested for 5 s.
+
+When an edge can hear its relay and not the reverse, it gets audio and no video until its subscription expires.
+Video returned after up to 5.7 s of the permitted 6. The subscription of a silent peer now expires after 2.2 s: 3.2 s.
+
+## Which replica feeds a relay
+
+`power-loss.yaml` on separate machines (8 cores for each regional site) kept P1 to P4 and failed P5 in Tokyo and Sydney.
+Their relays took most channels from the nearest replica, a follower in Dallas and then one in Washington. A follower
+is on nobody's path, so its loss excuses nothing, and it costs a keyframe interval of video. A relay now takes the
+origin if that is at most 70 ms farther, and otherwise fails over to it. The next run passed. Always taking the origin
+was rejected: a capped region would then send each channel five times. That run's first attempt also had 7 refused reads,
+because the node was started late and took 4.7 s to scan its unsealed segments.
+
+## The loss of a regional site under many channels
+
+1,200 channels at 2% payload on six regional nodes, one of them killed silently, on one 32-core machine: no frame was
+lost, and the longest audio gap was 1,049 ms. The profile of the node that took over showed what to fix.
+
+| Finding | Change | Gain |
+|---|---|---|
+| One neighbor took all 200 origins: 1.5 to 2.2 cores, for good | Each follower is first for half of the channels | Each takes half; not profiled again |
+| 0.29 of the 0.54 CPU-seconds that 200 new origins took went into encoding initialization sections, only to validate them | Saved configurations are not validated again | That share |
+| With a long backlog, each resent frame scanned every open slot: 11% of an overloaded node | A frame knows its slot | Not measured by itself |
+| Every replacement started at 20 s, and copies were limited only in bytes | Both have a rate | In the run above: at most 55 replacements a second, 6 MB/s of copies, and no visible CPU |
+
+A first run with 2,000 channels lost 8 million frames. The emulator had run out of file descriptors.
+
+## Handover to the nearest replica
+
+`rolling-restart.yaml` at 0.3 scale, with six busy loops on its 8 cores, stalled at the restart of Sydney. The show had
+moved to Dallas, 186 ms away, and not to Tokyo, 115 ms: the origin listed the host's standbys in the order of the
+membership. With that fixed, no restart stalled a viewer. The run still had 1.0 viewer-second on hold, from one pause of
+about 340 ms that hit unrelated regions at once. No margin that fits the delay budget covers every such pause.
+
+## Invalid distribution messages
+
+One overloaded run had counted 2,186, all on edges, and its logs were not kept. Its report showed that no part had
+travelled in chunks, which left one cause in the code of that hour. A fetch took its cut from the last request to the
+upstream node. Right after a route change there was none, so it asked a node of its own site for the saved form, which edges
+do not keep. The run had 53,000 route changes. An unrelated commit, ad8c30e, had already removed the cause; a test now fails
+with the old line. No fault run since has counted one.
