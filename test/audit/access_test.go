@@ -37,7 +37,7 @@ func expectStatus(received response, expected int) error {
 }
 
 func TestPrivateMediaAndSecretsStayPrivate(t *testing.T) {
-	running, history := startCluster(t), newRecord(t)
+	running, history := startCluster(t, ""), newRecord(t)
 	live := &show{channel: running.createChannel(t, "private", "east", true), record: history}
 	live.startNativeHost(t, running, encodings[0], 0)
 	running.createChannel(t, "other", "east", true)

@@ -5,6 +5,7 @@ package audit
 
 import (
 	"context"
+	"crypto/tls"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
 )
 
 var (
@@ -29,6 +32,7 @@ var (
 	viewersFlag       = flag.Int("viewers", 1, "viewers of each protocol and channel")
 	bitrateFlag       = flag.Int("bitrate", 200_000, "bit/s of a native host's top rendition")
 	binaryFlag        = flag.String("binary", "", "livedge binary (default: build one)")
+	releaseFlag       = flag.String("release", "", "binary of an earlier release that starts the cluster, so that each restart is an upgrade")
 	logsFlag          = flag.String("logs", "", "directory that receives the nodes' logs after a failure")
 	clusterFlag       = flag.String("cluster", "", `cluster.json of a running cluster, such as one from "livedge init", into which the caller injects the faults`)
 	durationFlag      = flag.Duration("duration", time.Minute, "duration of a run with -cluster")
@@ -49,7 +53,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if *clusterFlag != "" {
 		running = attachCluster(t, *clusterFlag)
 	} else {
-		running = startCluster(t)
+		running = startCluster(t, "")
 	}
 	history, random := newRecord(t), rand.New(rand.NewPCG(*seedFlag, 0))
 	defer history.report()
@@ -115,7 +119,7 @@ func startClients(running *cluster, shows []*show, random *rand.Rand) (stop func
 	var group sync.WaitGroup
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
 	newViewer := func(live *show, name string) viewer {
-		created := viewer{name: live.ID + " " + name, show: live, record: live.record, client: running.newHTTPClient(), random: newRandom()}
+		created := viewer{name: live.ID + " " + name, show: live, record: live.record, client: running.newHTTPClient(), random: newRandom(), cluster: running}
 		for _, edge := range running.listNodes("edge") {
 			created.edgeURLs = append(created.edgeURLs, []string{edge.HTTPURL, edge.HTTPSURL}[random.IntN(2)])
 		}
@@ -132,6 +136,11 @@ func startClients(running *cluster, shows []*show, random *rand.Rand) (stop func
 			hls := &hlsViewer{viewer: newViewer(live, fmt.Sprint("hls ", index)), track: []int{trackVideo0, videoTrack, trackAudio}[(showIndex+index)%3]}
 			group.Go(func() { push.run(ctx) })
 			group.Go(func() { hls.run(ctx) })
+			if live.isNative() {
+				protocol := []client.Protocol{client.ProtocolPush, client.ProtocolHLS}[(showIndex+index)%2]
+				player := &playerViewer{viewer: newViewer(live, fmt.Sprintf("player %d (protocol %d)", index, protocol)), protocol: protocol, tlsConfig: &tls.Config{RootCAs: running.authorities}}
+				group.Go(func() { player.run(ctx) })
+			}
 		}
 		apiClients := []func(context.Context, *cluster, *rand.Rand){live.readPartsContinuously, live.sendEventsContinuously}
 		if showIndex < 3 {
@@ -165,7 +174,7 @@ func waitForVideo(t *testing.T, shows []*show) {
 func selectFaults(t *testing.T, random *rand.Rand) (selected []fault) {
 	if *faultsFlag == "all" || *faultsFlag == "single" {
 		for _, index := range random.Perm(len(faults)) {
-			if (*faultsFlag == "all" || !faults[index].isBeyondModel) && (*spareRegionFlag || !faults[index].needsSpareRegion) {
+			if (*faultsFlag == "all" || faults[index].severity != severityBeyondModel) && (*spareRegionFlag || !faults[index].needsSpareRegion) {
 				selected = append(selected, faults[index])
 			}
 		}
@@ -184,13 +193,17 @@ func injectFaults(target faultTarget) {
 	for _, next := range selectFaults(target.t, target.random) {
 		regions, order := []string{"east", "west", "north"}, target.random.Perm(3)
 		target.first, target.second, target.third = regions[order[0]], regions[order[1]], regions[order[2]]
+		if next.severity == severityHealthy {
+			// P4 allows this long for the recovery from the previous fault.
+			time.Sleep(map[bool]time.Duration{true: videoReturnLimit}[*timingFlag])
+		}
 		target.record.logEvent("fault %s on %s, then %s", next.name, target.first, target.second)
-		target.record.setBeyondModel(next.isBeyondModel)
+		target.record.setSeverity(next.severity)
 		next.run(target)
 		target.waitForRepair(target.t)
 		repairTime := time.Now()
 		waitForVideo(target.t, target.shows)
 		target.record.checkLimit("P4 time until video returns", time.Since(repairTime), videoReturnLimit, next.name)
-		target.record.setBeyondModel(false)
+		target.record.setSeverity(severitySingle)
 	}
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -34,13 +35,14 @@ sites:
   - {name: east-1, region: east}
   - {name: west-1, region: west}
   - {name: north-1, region: north}
-`
+%s`
 
 // node is an element of cluster.json.
 type node struct {
 	Name, Role, Region, Site string
 	DataDirectory            string `json:"data_dir"`
 	LogFile                  string `json:"log_file"`
+	PublishURL               string `json:"publish_url"`
 	APIURL                   string `json:"api_url"`
 	AdminURL                 string `json:"admin_url"`
 	MetricsURL               string `json:"metrics_url"`
@@ -62,8 +64,8 @@ type cluster struct {
 	client                 *http.Client
 }
 
-// startCluster runs "livedge up" until the test ends.
-func startCluster(t *testing.T) *cluster {
+// startCluster runs "livedge up" until the test ends. extraSites continues the topology's list of sites.
+func startCluster(t *testing.T, extraSites string) *cluster {
 	if testing.Short() {
 		t.Skip("-short excludes tests that run the binary")
 	}
@@ -74,8 +76,11 @@ func startCluster(t *testing.T) *cluster {
 		require.NoError(t, err, "%s", output)
 	}
 	topologyFile, stateDirectory := filepath.Join(directory, "topology.yaml"), filepath.Join(directory, "state")
-	require.NoError(t, os.WriteFile(topologyFile, fmt.Appendf(nil, topologyText, map[bool]string{true: ", {name: south}"}[*spareRegionFlag]), 0o600))
-	command := exec.Command(binary, "up", "--no-demo", "--topology", topologyFile, "--state-dir", stateDirectory)
+	require.NoError(t, os.WriteFile(topologyFile, fmt.Appendf(nil, topologyText, map[bool]string{true: ", {name: south}"}[*spareRegionFlag], extraSites), 0o600))
+	// The launcher starts every node from the path at which it was started itself.
+	installedBinary := filepath.Join(directory, "installed")
+	installBinary(t, cmp.Or(*releaseFlag, binary), installedBinary)
+	command := exec.Command(installedBinary, "up", "--no-demo", "--topology", topologyFile, "--state-dir", stateDirectory)
 	command.Stderr = os.Stderr
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
@@ -92,8 +97,18 @@ func startCluster(t *testing.T) *cluster {
 	descriptionFile := filepath.Join(stateDirectory, "cluster.json")
 	waitUntil(t, func() error { _, err := os.Stat(descriptionFile); return err })
 	running := attachCluster(t, descriptionFile)
-	running.binary = binary
+	if running.binary = binary; *releaseFlag != "" {
+		installBinary(t, binary, installedBinary)
+	}
 	return running
+}
+
+// installBinary replaces the file at path, which running processes keep.
+func installBinary(t *testing.T, source, path string) {
+	content, err := os.ReadFile(source)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path+".new", content, 0o700))
+	require.NoError(t, os.Rename(path+".new", path))
 }
 
 func attachCluster(t *testing.T, descriptionFile string) *cluster {
@@ -124,6 +139,16 @@ func (c *cluster) listNodes(role string) []node {
 
 func (c *cluster) findRegional(region string) node {
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(candidate node) bool { return candidate.Role == "regional" && candidate.Region == region })]
+}
+
+// findSiteName returns the site of the node that has url, or else url.
+func (c *cluster) findSiteName(url string) string {
+	for _, member := range c.Nodes {
+		if slices.Contains([]string{member.HTTPURL, member.HTTPSURL, member.PublishURL}, url) {
+			return member.Site
+		}
+	}
+	return url
 }
 
 // response is a complete HTTP response. Its status is 0 if the request failed.

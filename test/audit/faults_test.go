@@ -25,9 +25,8 @@ type faultTarget struct {
 
 // fault injects a failure and removes it again.
 type fault struct {
-	name string
-	// isBeyondModel marks a fault under which only the absence of wrong answers is promised.
-	isBeyondModel bool
+	name     string
+	severity severity
 	// needsSpareRegion marks a fault that needs -spare-region.
 	needsSpareRegion bool
 	run              func(faultTarget)
@@ -37,6 +36,23 @@ type fault struct {
 const defaultFaults = "old-disk,inbound-partition,torn-disk,edge-kill,corrupt-disk,empty-disk-and-partition"
 
 var faults = []fault{
+	{name: "placement-moves", severity: severityHealthy, run: func(f faultTarget) {
+		for _, cut := range f.random.Perm(5) {
+			received := f.requireAPI(f.t, http.MethodPut, "/v1/placement/pin", fmt.Sprintf(`{"cut": %d}`, cut))
+			require.Equal(f.t, 2, received.status/100, "%s", received)
+			f.waitForRandomDuration()
+		}
+		f.requireAPI(f.t, http.MethodDelete, "/v1/placement/pin", "")
+	}},
+	{name: "controllers", severity: severityHealthy, run: func(f faultTarget) { f.applyTemporarily("kill role/controller", "restart role/controller") }},
+	{name: "rolling-restart", run: func(f faultTarget) {
+		for _, index := range f.random.Perm(len(f.Nodes)) {
+			f.record.logEvent("restart %s", f.Nodes[index].Name)
+			f.runFault(f.t, "stop node/%s", f.Nodes[index].Name)
+			f.runFault(f.t, "restart node/%s", f.Nodes[index].Name)
+			f.waitForRepair(f.t)
+		}
+	}},
 	{name: "empty-disk", run: func(f faultTarget) {
 		f.applyTemporarily("kill site/"+f.first, "restart site/"+f.first+" --disk empty")
 	}},
@@ -91,6 +107,8 @@ var faults = []fault{
 	{name: "edge-kill", run: func(f faultTarget) { f.applyTemporarily("kill site/"+f.first+"-1", "restart site/"+f.first+"-1") }},
 	{name: "edge-pause", run: func(f faultTarget) { f.applyTemporarily("pause site/"+f.first+"-1", "resume site/"+f.first+"-1") }},
 	{name: "edge-partition", run: func(f faultTarget) { f.applyTemporarily("partition site/"+f.first+"-1", "heal") }},
+	{name: "edge-inbound-partition", run: func(f faultTarget) { f.applyTemporarily("partition site/"+f.first+"-1 --direction inbound", "heal") }},
+	{name: "edge-outbound-partition", run: func(f faultTarget) { f.applyTemporarily("partition site/"+f.first+"-1 --direction outbound", "heal") }},
 	{name: "control-plane-and-origin", run: func(f faultTarget) {
 		f.runFault(f.t, "kill role/registry")
 		f.runFault(f.t, "kill role/controller")
@@ -131,7 +149,7 @@ var faults = []fault{
 		f.runFault(f.t, "restart node/%s --disk empty", name)
 		f.requireAPI(f.t, http.MethodDelete, "/v1/nodes/"+name+"/drain", "")
 	}},
-	{name: "host-stall", isBeyondModel: true, run: func(f faultTarget) {
+	{name: "host-stall", severity: severityBeyondModel, run: func(f faultTarget) {
 		for _, isStalled := range []bool{true, false} {
 			for _, live := range f.shows {
 				live.isStalled.Store(isStalled)
@@ -139,18 +157,18 @@ var faults = []fault{
 			f.waitForRandomDuration()
 		}
 	}},
-	{name: "flapping-links", isBeyondModel: true, run: func(f faultTarget) {
+	{name: "flapping-links", severity: severityBeyondModel, run: func(f faultTarget) {
 		f.runFault(f.t, "partition site/%s --on 500ms --off 300ms", f.first)
 		f.applyTemporarily("partition site/"+f.second+" --on 700ms --off 600ms", "heal")
 	}},
-	{name: "two-sites", isBeyondModel: true, run: func(f faultTarget) {
+	{name: "two-sites", severity: severityBeyondModel, run: func(f faultTarget) {
 		f.runFault(f.t, "kill site/%s", f.first)
 		f.applyTemporarily("kill site/"+f.second, "restart site/"+f.first+" --disk empty")
 		f.runFault(f.t, "restart site/%s", f.second)
 	}},
-	{name: "all-regionals", isBeyondModel: true, run: func(f faultTarget) { f.applyTemporarily("kill role/regional", "restart role/regional") }},
+	{name: "all-regionals", severity: severityBeyondModel, run: func(f faultTarget) { f.applyTemporarily("kill role/regional", "restart role/regional") }},
 	// The third region saves parts with the first. Then the first loses them, and only the second is reachable.
-	{name: "empty-disk-and-partition", isBeyondModel: true, run: func(f faultTarget) {
+	{name: "empty-disk-and-partition", severity: severityBeyondModel, run: func(f faultTarget) {
 		f.runFault(f.t, "partition site/%s --id second", f.second)
 		f.waitForRandomDuration()
 		f.runFault(f.t, "partition site/%s", f.third)

@@ -33,7 +33,9 @@ type show struct {
 	encoding  encoding
 	startTime time.Time
 	publisher *client.Publisher
-	uplink    uplink
+	// refusal is set once the cluster has refused the native host.
+	refusal atomic.Pointer[error]
+	uplink  uplink
 	// stopCapture returns once the host sends no further frame.
 	stopCapture func()
 	// isStalled makes the native host hold its frames back, as a stalled uplink does.
@@ -72,7 +74,7 @@ func (s *show) startNativeHost(t *testing.T, running *cluster, settings encoding
 		Dial:              s.uplink.dialContext,
 		Now:               func() time.Time { return time.Now().Add(clockError) },
 		OnAcknowledgement: s.addAcknowledgement,
-		OnOrigin:          func(string) { s.record.countEvent("changes of origin") },
+		OnOrigin:          func(url string) { s.record.logEvent("%s has its origin at %s", s.ID, running.findSiteName(url)) },
 	})
 	require.NoError(t, err)
 	for _, track := range nativeTracks {
@@ -109,10 +111,11 @@ func (s *show) sendFrames(ctx context.Context, clockError time.Duration) {
 		}
 		for s.isStalled.Load() && sleepContext(ctx, 10*time.Millisecond) {
 		}
-		if s.publisher.WriteFrame(client.HostFrame{
+		if err := s.publisher.WriteFrame(client.HostFrame{
 			Track: client.Track(track), DecodeTime: s.encoding.getDecodeTime(track, number), Keyframe: s.encoding.isKeyframe(track, number),
 			CaptureTime: captureTime.Add(clockError), Data: s.encoding.encodeFrame(track, number),
-		}) != nil {
+		}); err != nil {
+			s.refusal.Store(&err)
 			return
 		}
 	}

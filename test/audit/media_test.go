@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ const stampPrefix = "<audit "
 type encoding struct {
 	channel                               string
 	frameRate, keyframeFrames, sampleRate int
+	// bitrate is that of the top rendition in bit/s, or 0 for -bitrate.
+	bitrate int
 }
 
 // getDecodeTime returns the time of a frame since the start of the show.
@@ -60,7 +63,7 @@ func (e encoding) encodeFrame(track, number int) []byte {
 	random := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE(data)), 0))
 	size, unitHeader := 64_000/8*1024/e.sampleRate, byte(0x41)
 	if track != trackAudio {
-		size = *bitrateFlag / 8 / e.frameRate >> (track - trackVideo0)
+		size = cmp.Or(e.bitrate, *bitrateFlag) / 8 / e.frameRate >> (track - trackVideo0)
 	}
 	for size = size/2 + random.IntN(size); len(data) < size; {
 		data = binary.BigEndian.AppendUint64(data, random.Uint64()|0x8080808080808080)

@@ -16,6 +16,9 @@ import (
 const (
 	audioLimit      = 2 * time.Second
 	contentAgeLimit = 6 * time.Second
+	delayBudget     = 1500 * time.Millisecond
+	// healthyDelayFigure is the age of a part's first frame on arrival, which no playout can undercut.
+	healthyDelayFigure = "P5 delay of video while every region is healthy"
 	// failoverTimeout is how long a viewer waits for a new entry before it tries another edge.
 	failoverTimeout = 700 * time.Millisecond
 )
@@ -29,6 +32,12 @@ const (
 	messageGap    = 5
 )
 
+// Causes of a gap.
+const (
+	causeSlowReader = 3
+	causeKeyframe   = 6
+)
+
 // viewer is what both protocols' viewers have. A viewer changes its edge every few seconds.
 type viewer struct {
 	name   string
@@ -39,11 +48,20 @@ type viewer struct {
 	// edgeURLs has one base URL of each edge, and edgeIndex selects the current one.
 	edgeURLs  []string
 	edgeIndex int
+	cluster   *cluster
+	// route has the last edges and the times of the moves to them, for messages.
+	route []string
+}
+
+func (v *viewer) addToRoute(edgeURL string) {
+	const maxLength = 4
+	v.route = append(v.route[max(0, len(v.route)-maxLength+1):], fmt.Sprintf("%s at %.2fs", v.cluster.findSiteName(edgeURL), time.Since(v.record.startTime).Seconds()))
 }
 
 // selectNextEdge returns the channel's URL at another edge, and how long to stay there.
 func (v *viewer) selectNextEdge() (channelURL string, stay time.Duration) {
 	v.edgeIndex = (v.edgeIndex + 1) % len(v.edgeURLs)
+	v.addToRoute(v.edgeURLs[v.edgeIndex])
 	return v.edgeURLs[v.edgeIndex] + "/live/" + v.show.ID + "/", time.Second + time.Duration(v.random.Int64N(int64(8*time.Second)))
 }
 
@@ -67,11 +85,11 @@ type pushViewer struct {
 	// skippedEntries has the start and the end of each gap on the entries.
 	skippedEntries [][2]uint64
 	// nextFrames has the number of each track's next frame, and hasGap whether a skip was signalled.
-	nextFrames                 map[int]int
-	hasGap                     map[int]bool
-	hasInit                    map[int]bool
-	seenEvents                 map[string]bool
-	joinTime, audioArrivalTime time.Time
+	nextFrames                                   map[int]int
+	hasGap                                       map[int]bool
+	hasInit                                      map[int]bool
+	seenEvents                                   map[string]bool
+	joinTime, audioArrivalTime, videoArrivalTime time.Time
 }
 
 func (v *pushViewer) run(ctx context.Context) {
@@ -112,16 +130,10 @@ func (v *pushViewer) readResponse(ctx context.Context, url string, stay time.Dur
 	}
 	v.hasInit = map[int]bool{}
 	for reader, isFirst := bufio.NewReader(received.Body), true; ; isFirst = false {
-		messageType, _ := reader.ReadByte()
-		size, err := binary.ReadUvarint(reader)
+		messageType, message, err := readPushMessage(reader)
 		if err != nil {
 			return
 		}
-		body := make([]byte, size)
-		if _, err := io.ReadFull(reader, body); err != nil {
-			return
-		}
-		message := &cursor{rest: body}
 		switch messageType {
 		case messageEntry:
 			watchdog.Reset(failoverTimeout)
@@ -135,6 +147,17 @@ func (v *pushViewer) readResponse(ctx context.Context, url string, stay time.Dur
 		}
 		v.record.check("a push message is well-formed", !message.hasOverrun && (!isFirst || messageType == messageStatus), "%s: type %d", url, messageType)
 	}
+}
+
+func readPushMessage(reader *bufio.Reader) (messageType byte, message *cursor, err error) {
+	messageType, _ = reader.ReadByte() // The next read repeats the error.
+	size, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return 0, nil, err
+	}
+	message = &cursor{rest: make([]byte, size)}
+	_, err = io.ReadFull(reader, message.rest)
+	return messageType, message, err
 }
 
 func (v *pushViewer) handleEntry(message *cursor) {
@@ -171,6 +194,9 @@ func (v *pushViewer) handleEntry(message *cursor) {
 func (v *pushViewer) handleGap(message *cursor) {
 	track, cause, from, to := message.readUint8(), message.readUint8(), message.readVarint(), message.readVarint()
 	v.record.countEvent(fmt.Sprintf("push gaps on track %d with cause %d", min(track, trackVideo0), cause))
+	if v.record.getSeverity() == severityHealthy {
+		v.record.checkTimed("P3 no gap while every region is healthy", cause == causeKeyframe, "%s: track %d, %d to %d, cause %d", v.name, track, from, to, cause)
+	}
 	isInOrder := true
 	switch v.hasGap[track] = true; track {
 	case trackEntries:
@@ -187,7 +213,7 @@ func (v *pushViewer) handleGap(message *cursor) {
 
 func (v *pushViewer) handlePart(message *cursor) {
 	track, index := message.readUint8(), message.readVarint()
-	subject, entry := fmt.Sprintf("%s %s/%d", v.name, formatTrack(track), index), v.entries[index]
+	subject, entry := fmt.Sprintf("%s %s/%d via %s", v.name, formatTrack(track), index, v.route), v.entries[index]
 	// Video that trails the entries can reach an index that a gap on the entries has passed over.
 	if entry == nil && track != trackAudio && slices.ContainsFunc(v.skippedEntries, func(gap [2]uint64) bool { return gap[0] <= index && index < gap[1] }) {
 		v.record.countEvent("video parts whose entry was in a gap")
@@ -202,7 +228,7 @@ func (v *pushViewer) handlePart(message *cursor) {
 		v.record.check("P3 video parts are consecutive", index == v.nextVideo, "%s, expected %d", subject, v.nextVideo)
 		v.record.check("P3 video resumes at a keyframe", !v.needsKeyframe || len(samples) > 0 && samples[0].isSync, "%s", subject)
 		v.nextVideo, v.needsKeyframe = index+1, false
-		v.record.countEvent("video parts of " + v.show.ID)
+		v.observeVideo(numbers)
 	}
 	if len(numbers) == 0 {
 		return
@@ -221,6 +247,19 @@ func (v *pushViewer) handlePart(message *cursor) {
 	v.hasGap[track] = false
 	if len(numbers) == len(samples) {
 		v.checkTiming(subject, entry, track, samples[len(samples)-1], numbers[len(numbers)-1])
+	}
+}
+
+// observeVideo records the arrival of a video part whose frames have numbers.
+func (v *pushViewer) observeVideo(numbers []int) {
+	const minLoggedOutage = 5 * time.Second
+	v.record.countEvent("video parts of " + v.show.ID)
+	if outage := time.Since(v.videoArrivalTime); outage > minLoggedOutage && !v.videoArrivalTime.IsZero() {
+		v.record.logEvent("%s has video again after %s", v.name, outage.Round(time.Millisecond))
+	}
+	v.videoArrivalTime = time.Now()
+	if v.record.getSeverity() == severityHealthy && len(numbers) > 0 {
+		v.record.addDuration(healthyDelayFigure, time.Since(v.show.getCaptureTime(v.videoTrack, numbers[0])))
 	}
 }
 

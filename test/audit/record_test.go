@@ -11,6 +11,18 @@ import (
 	"time"
 )
 
+// severity selects the promises that hold during a fault.
+type severity int
+
+const (
+	// severitySingle is a fault within the model.
+	severitySingle severity = iota
+	// severityHealthy leaves every region healthy, so it excuses no gap and no delay.
+	severityHealthy
+	// severityBeyondModel suspends the time limits. Only the absence of wrong answers is promised.
+	severityBeyondModel
+)
+
 // record holds what all clients sent and received, and the violations in it.
 type record struct {
 	t         *testing.T
@@ -24,8 +36,7 @@ type record struct {
 	violationCounts map[string]int
 	// durations has the measurements of each timed figure.
 	durations map[string][]time.Duration
-	// isBeyondModel suspends the time limits, which hold only for a single fault.
-	isBeyondModel bool
+	severity  severity
 }
 
 func newRecord(t *testing.T) *record {
@@ -51,10 +62,16 @@ func (r *record) getCount(name string) int {
 	return r.counts[name]
 }
 
-func (r *record) setBeyondModel(isBeyondModel bool) {
+func (r *record) setSeverity(current severity) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isBeyondModel = isBeyondModel
+	r.severity = current
+}
+
+func (r *record) getSeverity() severity {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.severity
 }
 
 // check records one sample of a rule that holds on a machine of any speed, and returns isMet.
@@ -72,21 +89,22 @@ func (r *record) check(rule string, isMet bool, format string, values ...any) bo
 
 // checkTimed is check for a rule that needs a machine with spare CPU.
 func (r *record) checkTimed(rule string, isMet bool, format string, values ...any) {
-	r.mutex.Lock()
-	isEnabled := *timingFlag && !r.isBeyondModel
-	r.mutex.Unlock()
-	if isEnabled {
+	if *timingFlag && r.getSeverity() != severityBeyondModel {
 		r.check(rule, isMet, format, values...)
+	}
+}
+
+func (r *record) addDuration(figure string, measured time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.severity != severityBeyondModel {
+		r.durations[figure] = append(r.durations[figure], measured)
 	}
 }
 
 // checkLimit records a duration that has a promised limit.
 func (r *record) checkLimit(rule string, measured, limit time.Duration, subject string) {
-	r.mutex.Lock()
-	if !r.isBeyondModel {
-		r.durations[rule] = append(r.durations[rule], measured)
-	}
-	r.mutex.Unlock()
+	r.addDuration(rule, measured)
 	r.checkTimed(rule, measured <= limit, "%s: %s exceeds %s", subject, measured.Round(time.Millisecond), limit)
 }
 
@@ -120,8 +138,11 @@ func (r *record) report() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.durations)) {
 		sorted := slices.Sorted(slices.Values(r.durations[name]))
-		fmt.Fprintf(&text, "\n%s: p50 %d ms, p99 %d ms, max %d ms", name,
-			sorted[len(sorted)/2].Milliseconds(), sorted[len(sorted)*99/100].Milliseconds(), sorted[len(sorted)-1].Milliseconds())
+		p99 := sorted[len(sorted)*99/100]
+		fmt.Fprintf(&text, "\n%s: p50 %d ms, p99 %d ms, max %d ms", name, sorted[len(sorted)/2].Milliseconds(), p99.Milliseconds(), sorted[len(sorted)-1].Milliseconds())
+		if *timingFlag && (name == healthyDelayFigure || name == playoutDelayFigure) && p99 > delayBudget {
+			r.t.Errorf("p99 %s of %q exceeds %s", p99, name, delayBudget)
+		}
 	}
 	r.t.Log(text.String())
 }

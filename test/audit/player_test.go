@@ -1,0 +1,79 @@
+package audit
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/client"
+)
+
+// playoutDelayFigure is the delay from capture to playout in livedge's own viewer.
+const playoutDelayFigure = "P5 delay of playout while every region is healthy"
+
+// playerViewer runs client.Viewer as a subject, and checks what it plays against the host's frames and clock.
+type playerViewer struct {
+	viewer
+	protocol  client.Protocol
+	tlsConfig *tls.Config
+	// offsets has the timeline's time minus the host's time, for each recent audio part without filler.
+	offsets    map[uint64]time.Duration
+	lastPlayed client.ViewerPlayed
+}
+
+// run joins at another edge every 10 to 30 s, so that failovers do not gather all viewers at one edge.
+func (v *playerViewer) run(ctx context.Context) {
+	for sleepContext(ctx, 50*time.Millisecond) {
+		v.selectNextEdge()
+		v.offsets, v.lastPlayed = map[uint64]time.Duration{}, client.ViewerPlayed{}
+		player, err := client.NewViewer(client.ViewerOptions{
+			EdgeURLs: slices.Concat(v.edgeURLs[v.edgeIndex:], v.edgeURLs[:v.edgeIndex]), Channel: v.show.ID, Protocol: v.protocol, TLSConfig: v.tlsConfig,
+			Trace: client.ViewerTrace{OnPart: v.handlePart, OnPlayed: v.handlePlayed, OnState: func(edgeURL string, _ bool) { v.addToRoute(edgeURL) }},
+		})
+		if !v.record.check("a viewer's options are valid", err == nil, "%s: %v", v.name, err) {
+			return
+		}
+		session, cancel := context.WithTimeout(ctx, 10*time.Second+time.Duration(v.random.Int64N(int64(20*time.Second))))
+		err = player.Run(session)
+		v.record.checkTimed("a viewer runs until it is stopped", session.Err() != nil, "%s: %v", v.name, err)
+		cancel()
+		// A span is reported up to 500 ms after its end.
+		v.checkSilence(time.Now().Add(-500 * time.Millisecond))
+	}
+}
+
+func (v *playerViewer) handlePart(part client.ViewerPart) {
+	if part.Fallback || part.Track != trackAudio && part.Track < trackVideo0 {
+		return
+	}
+	samples, numbers := v.show.checkPart(int(part.Track), part.Index, part.Data)
+	if part.Track == trackAudio && len(numbers) > 0 && len(numbers) == len(samples) {
+		const retainedCount = 100
+		v.offsets[part.Index] = time.Duration(samples[0].decodeTicks)*time.Second/time.Duration(v.show.encoding.sampleRate) - v.show.encoding.getDecodeTime(trackAudio, numbers[0])
+		maps.DeleteFunc(v.offsets, func(index uint64, _ time.Duration) bool { return index+retainedCount < part.Index })
+	}
+}
+
+func (v *playerViewer) handlePlayed(played client.ViewerPlayed) {
+	offset, isHostAudio := v.offsets[played.Index]
+	if played.Track != trackAudio || !isHostAudio {
+		return
+	}
+	subject, delay := fmt.Sprintf("%s audio/%d via %s", v.name, played.Index, v.route), played.Start.Sub(v.show.startTime.Add(played.MediaStart-offset))
+	v.record.check("P3 playout never goes backward", played.Index >= v.lastPlayed.Index, "%s after %d", subject, v.lastPlayed.Index)
+	v.record.checkLimit("P4 age of played audio", delay, audioLimit, subject)
+	if v.record.getSeverity() == severityHealthy {
+		v.record.addDuration(playoutDelayFigure, delay)
+	}
+	v.checkSilence(played.Start)
+	v.lastPlayed = played
+}
+
+func (v *playerViewer) checkSilence(end time.Time) {
+	if !v.lastPlayed.End.IsZero() {
+		v.record.checkLimit("P4 silence in playout", max(end.Sub(v.lastPlayed.End), 0), audioLimit, fmt.Sprintf("%s after audio/%d via %s", v.name, v.lastPlayed.Index, v.route))
+	}
+}
