@@ -61,6 +61,6 @@ func (s *Service) canSaveSooner(stream replication.StreamID) bool {
 			return false
 		}
 		link := s.env.Transport.Peer(name)
-		return link.Alive && !link.Congested && link.RTT < link.MinRTT+maxVoterQueueDelay
+		return link.Alive && link.RTT < link.MinRTT+maxVoterQueueDelay
 	})
 }
