@@ -15,8 +15,11 @@ import (
 const (
 	// growthHorizon is the number of rounds of growth that the reserve covers.
 	growthHorizon = 20
-	// burstFeedCount uncapped feeds cover keyframes and the backfill of joins.
+	// The allowance for bursts is burstFeedCount uncapped feeds, for keyframes and
+	// the backfill of joins. It is at least burstShare of the limit, for packet
+	// headers and for the backlog after a short stall upstream.
 	burstFeedCount = 1.5
+	burstShare     = 0.1
 	// entryHorizon is the least number of rounds in which new feeds may use up a
 	// site's spare capacity. It is several times the delay of the control loop.
 	entryHorizon = 12
@@ -70,7 +73,7 @@ func (s *Snapshot) setReserve(site *Site, growth float64) {
 	lowest, top := s.predictNewUse(site, &s.NewFeed, plan.LowestRendition), s.predictNewUse(site, &s.NewFeed, 0)
 	for _, dimension := range bitrateDimensions {
 		if resource := &site.Resources[dimension]; resource.Limit > 0 {
-			resource.Reserve = addedCount*lowest[dimension] + burstFeedCount*top[dimension]
+			resource.Reserve = addedCount*lowest[dimension] + max(burstFeedCount*top[dimension], burstShare*resource.Limit)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func TestGrowingAudienceNeverFillsTheBackhaul(t *testing.T) {
 	const channelCount = 200
 	for _, backhaul := range []int64{80e6, 150e6, 300e6} {
 		s := runAudience(t, channelCount, listEqualSites(backhaul))
-		require.Less(t, s.audience.findPeakBackhaul(), float64(backhaul))
+		require.Less(t, s.audience.findPeakBackhaul(), usableShare*float64(backhaul))
 		require.Zero(t, s.audience.audioOnlyViewers)
 		require.Zero(t, s.reversals)
 		require.LessOrEqual(t, s.peakMoves, channelCount/100)
