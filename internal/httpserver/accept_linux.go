@@ -69,10 +69,6 @@ func (s *server) acceptConnections(ctx context.Context, listener Listener) error
 	if err != nil {
 		return err
 	}
-	// Accepted sockets inherit the options.
-	if err := rawListener.Control(func(descriptor uintptr) { configureSocket(int(descriptor)) }); err != nil {
-		return err
-	}
 	tlsConfig := listener.TLS.Clone()
 	if tlsConfig != nil {
 		tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{http2.NextProtoTLS, "http/1.1"}, true
@@ -106,6 +102,8 @@ func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig 
 		s.closeSocket(descriptor)
 		return
 	}
+	// A socket does not inherit TCP_NOTSENT_LOWAT from a Multipath TCP listener, which is Go's default.
+	configureSocket(descriptor)
 	accepted := &connection{descriptor: descriptor}
 	if tlsConfig != nil {
 		accepted.tls = tlssession.New(tlsConfig)

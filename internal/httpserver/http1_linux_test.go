@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
 )
 
 func TestHTTP1Statuses(t *testing.T) {
@@ -56,6 +57,27 @@ func TestConnectionLimit(t *testing.T) {
 		_, err := reader.ReadString('\n')
 		assert.Equal(t, index < 2, err == nil, "connection %d: %v", index, err)
 	}
+}
+
+// watermarkExchange reports the TCP_NOTSENT_LOWAT of each request's socket.
+type watermarkExchange struct {
+	Exchange
+	watermarks chan int
+}
+
+func (e watermarkExchange) Start(request *Request) {
+	watermark, _ := unix.GetsockoptInt(request.socket.(*connection).descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
+	e.watermarks <- watermark
+	e.Exchange.Start(request)
+}
+
+func TestAcceptedSocketHasTheLowWatermark(t *testing.T) {
+	watermarks := make(chan int, 1)
+	server := startWrappedServer(t, Options{}, func(exchange Exchange) Exchange { return watermarkExchange{exchange, watermarks} })
+	connection, _ := dialTestServer(t, server.plainAddress)
+	_, err := io.WriteString(connection, "GET /bytes HTTP/1.0\r\n\r\n")
+	require.NoError(t, err)
+	assert.Equal(t, unsentLowWatermark, <-watermarks)
 }
 
 // FuzzConnection checks that no input crashes the server or leaves an exchange open.

@@ -12,8 +12,8 @@ import (
 
 // configureSocket ignores errors, because the options affect only delay.
 func configureSocket(descriptor int) {
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLowWatermark)
+	setTCPOption(descriptor, unix.TCP_NODELAY, 1)
+	setTCPOption(descriptor, unix.TCP_NOTSENT_LOWAT, unsentLowWatermark)
 }
 
 func configureConnection(connection net.Conn) {
@@ -38,6 +38,11 @@ func acceptSocket(listener int) (int, error) {
 		return 0, errno
 	}
 	return int(descriptor), nil
+}
+
+func setTCPOption(descriptor, option int, value int32) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, uintptr(option),
+		uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }
 
 // closeDescriptor requires a socket without a positive linger time.

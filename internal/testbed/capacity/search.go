@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// joinBitsPerCoreSecond paces the growth of an audience. At least settleTime follows it.
+	// joinBitsPerCoreSecond paces the growth of an audience. A pause
+	// of the same length follows it, from settleTime to maxSettleTime.
 	joinBitsPerCoreSecond = 1_200_000_000
 	settleTime            = time.Second
+	maxSettleTime         = 3 * time.Second
 	// partsPerViewerSecond is five parts each of audio and video.
 	partsPerViewerSecond = 10
 	// minDeliveredShare allows for the parts that are in flight at a window's ends.
@@ -77,7 +79,7 @@ func (t *trial) growAudience(ctx context.Context, viewerCount int) {
 	joinRate := max(1, joinBitsPerCoreSecond*len(t.options.ServerCores)/max(t.options.VideoBitrate, 1_000_000))
 	joinTime := time.Second * time.Duration(viewerCount-t.audience.viewerCount) / time.Duration(joinRate)
 	t.audience.grow(ctx, viewerCount, max(joinTime, settleTime))
-	time.Sleep(max(joinTime, settleTime))
+	time.Sleep(min(max(joinTime, settleTime), maxSettleTime))
 }
 
 // search adds viewers until two windows in a row fail.
