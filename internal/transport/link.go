@@ -265,7 +265,7 @@ func (l *link) getStatus() PeerStatus {
 	status := PeerStatus{
 		Name: l.name, Silent: l.detector.silent, Incarnation: l.incarnation, Session: l.session,
 		RTT: l.pings.smoothedRTT, MinRTT: l.controller.MinRTT(),
-		Congested: l.isRateLimited(), VideoBitsPerSecond: math.MaxInt64,
+		Congested: l.isRateLimited(), Precautionary: l.controller.IsPrecaution(), VideoBitsPerSecond: math.MaxInt64,
 		SentBytes: l.sentBytes.Load(), ReceivedBytes: l.receivedBytes.Load(),
 	}
 	if heardAt := l.getHeardAt(); heardAt > 0 {

@@ -74,6 +74,9 @@ type PeerStatus struct {
 	RTT, MinRTT time.Duration
 	// Congested reports that VideoBitsPerSecond limits the link.
 	Congested bool
+	// Precautionary reports that the only cause of Congested is another link to the
+	// peer, and that this one has shown no queue so far.
+	Precautionary bool
 	// VideoBitsPerSecond is the rate of Video that the link may carry. It is
 	// math.MaxInt64 unless Congested.
 	VideoBitsPerSecond int64

@@ -117,7 +117,7 @@ func (s *Service) updatePeers() {
 		status := s.env.Transport.Peer(name)
 		s.machine.SetPeer(name, replication.PeerState{Silent: status.Silent, Congested: status.Congested, RoundTrip: status.RTT})
 		node, _ := members.FindNode(name)
-		if !status.Alive || status.Congested || status.MinRTT > members.RoundTrip(s.env.Self.Region, node.Region)+maxHealthyQueueDelay {
+		if !status.Alive || status.Congested && !status.Precautionary || status.MinRTT > members.RoundTrip(s.env.Self.Region, node.Region)+maxHealthyQueueDelay {
 			state.unhealthyAt = time.Now()
 		}
 		s.noteSilence(name, &status)

@@ -56,6 +56,8 @@ type Controller struct {
 	history
 	packets   packetHistory
 	congested bool
+	// isPrecaution is set by PrepareForVideo, until the link itself shows a limit.
+	isPrecaution bool
 	// rate is the allowance for video and bulk while congested.
 	rate float64
 	// demandRatio is the video for each byte of audio before the congestion, and
@@ -86,8 +88,13 @@ type Controller struct {
 // Congested reports whether Rate applies.
 func (c *Controller) Congested() bool { return c.congested }
 
-// LacksRoom reports whether Rate is below what the link would send.
-func (c *Controller) LacksRoom() bool { return c.congested && c.rate <= c.computeSufficientRate() }
+// IsPrecaution reports that Rate applies only because the link has not been probed yet.
+func (c *Controller) IsPrecaution() bool { return c.congested && c.isPrecaution }
+
+// LacksRoom reports whether the link has shown a limit below what it would send.
+func (c *Controller) LacksRoom() bool {
+	return c.congested && !c.isPrecaution && c.rate <= c.computeSufficientRate()
+}
 
 // SetNarrowNeighbor records whether another link to the same peer lacks room at
 // now. The two may share their bottleneck, so this link then needs less evidence.
@@ -248,8 +255,8 @@ func (c *Controller) PrepareForVideo(now time.Duration) {
 	if !wasIdle || c.congested || len(c.samples) < minSamples {
 		return
 	}
-	if now < c.neighborNarrowUntil || c.findMinimum(backlogWindow, Feedback.getForwardDelay) > c.floorDelay+doubtThreshold {
-		c.congested, c.rate, c.decreasedAt = true, MinimumRate, now
+	if hasRisen := c.findMinimum(backlogWindow, Feedback.getForwardDelay) > c.floorDelay+doubtThreshold; hasRisen || now < c.neighborNarrowUntil {
+		c.congested, c.isPrecaution, c.rate, c.decreasedAt = true, !hasRisen, MinimumRate, now
 		c.demandRatio, c.minDemand = lowestRenditionRatio, doubtDemand
 	}
 }
@@ -271,6 +278,7 @@ func (c *Controller) isBuildingQueue(now time.Duration) bool {
 // decrease sets the rate below delivered, less the audio.
 func (c *Controller) decrease(now time.Duration, delivered float64) {
 	c.decreasedAt, c.decreasedDelay, c.probe = now, c.measureQueue(0)+c.baseDelay, probe{}
+	c.isPrecaution = false
 	if c.congested && c.fromEnd(0).VideoLag == 0 && !c.packets.isLosingHeavily() {
 		// The video that the link has sent has arrived, so delivered is no measure of its share.
 		delivered = max(delivered, (c.rate/2+c.measureAudioRate())/utilization)

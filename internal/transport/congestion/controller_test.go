@@ -153,6 +153,21 @@ func TestNarrowNeighborMakesAQueueCongestion(t *testing.T) {
 	}
 }
 
+func TestPrecautionIsNotReportedAsLackOfRoom(t *testing.T) {
+	s := newSimulation(1, 1)
+	s.run(time.Second)
+	sender := s.senders[0]
+	now := s.now + 2*sampleWindow
+	sender.SetNarrowNeighbor(true, now)
+	sender.PrepareForVideo(now)
+	require.True(t, sender.Congested())
+	require.True(t, sender.IsPrecaution())
+	require.False(t, sender.LacksRoom())
+	sender.decrease(now, audioRate)
+	require.False(t, sender.IsPrecaution())
+	require.True(t, sender.LacksRoom())
+}
+
 func TestLinkWithAsMuchAudioAsVideoRecoversAtHalfItsCapacity(t *testing.T) {
 	s := newSimulation(2, 1)
 	s.videoShare = audioRate / videoRate

@@ -145,6 +145,7 @@ func (c *Controller) addProbePing(feedback Feedback) {
 	otherBytes := (c.MeasureVideoRate() + c.measureAudioRate()) * ProbePingDelay.Seconds()
 	c.probe.sharedCapacity = (float64(c.probe.size) + otherBytes) / c.probe.drainTime.Seconds()
 	if c.probe.drainTime > emptyDrainTime {
+		c.isPrecaution = false
 		c.rate = max(min(c.rate, utilization*c.probe.sharedCapacity-c.measureAudioRate()), (1-maxYield)*c.rate, MinimumRate)
 	}
 	c.applyProbe()
