@@ -99,7 +99,8 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 		index := current.findJoinSlot(leadingTrack, now.Add(-e.service.limits.unlist), now.Add(-stream.request.Delay)).entry.Index
 		stream.isPositioned, stream.nextEntry, stream.nextVideo = true, index, index
 	}
-	if !stream.isPositioned || len(current.window) == 0 {
+	// While a cold channel receives its backlog, the newest entry says nothing about what is too old.
+	if !stream.isPositioned || len(current.window) == 0 || !current.isWarm && stream.request.MaxBacklog > 0 {
 		e.channel.requireVideo(current, e.track, noIndex, now)
 		output.Wait(&e.channel.signal, httpserver.Topic(e.track))
 		return
@@ -214,7 +215,7 @@ func (e *exchange) writeAudio(output *httpserver.Output, current *view, slot *sl
 		e.push.shedBefore, cause = newest.Index+1, push.CauseSlowReader
 	}
 	maxLag := maxAudioLag
-	if limit := e.push.request.MaxBacklog; limit > 0 && !slot.arrivalTime.After(e.startTime) {
+	if limit := e.push.request.MaxBacklog; limit > 0 && e.push.audioInit == nil {
 		maxLag = min(maxLag, limit)
 	}
 	if (isBacklogged || e.push.request.Resume) && newest.CaptureTime.Sub(slot.entry.CaptureTime) > maxLag {

@@ -69,6 +69,20 @@ func TestPushResume(t *testing.T) {
 	ahead.expect("entry 43", "init v0", "v0 43")
 }
 
+func TestMaxBacklogAppliesToAColdChannel(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	client := f.openPush("push?tracks=audio&from=%d&max_backlog=100", media.FirstIndex(1))
+	var backlog []*media.IndexEntry
+	for range 15 {
+		backlog = append(backlog, f.timeline.Next())
+	}
+	f.clock.Store(backlog[14].CaptureTime.Add(backlog[14].Duration + pipelineDelay).UnixNano())
+	for _, entry := range backlog {
+		f.putEntry(entry)
+	}
+	client.expect("entry 0", "gap audio 0-1 expired", "entry 1", "gap audio 1-2 expired")
+}
+
 func TestPushGapsHaveCauses(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	f.putParts(3)

@@ -28,8 +28,8 @@ type Request struct {
 	// Delay applies to a new join, which starts at the last keyframe that was
 	// captured at least Delay ago.
 	Delay time.Duration
-	// MaxBacklog, unless 0, omits the audio that the edge had before the request
-	// and that is further than this behind its newest entry. It needs Resume.
+	// MaxBacklog, unless 0, starts audio at most this far behind the edge's newest
+	// entry. It needs Resume.
 	MaxBacklog time.Duration
 }
 
