@@ -43,3 +43,21 @@ Twelve instances recorded from `scarce-edge.yaml` at 300 channels had a binding 
 CBC's solution of the worst instance changed nine nearly tied feeds at once to use a site's last 39 kbit/s. That is a subset-sum problem, which no single exchange finds. Ranking by priced cost alone filled the core with changes of cut that hardly use any backhaul.
 
 The reported gap on these instances is up to 2.2% where the true difference is 0.06%, because the lower bound may split a feed.
+
+## Instances with 2,000 channels
+
+Four instances were recorded from `scarce-edge.yaml` at 2,000 channels and 4 sites. The solver took 1 to 11 ms, and differed from CBC by -0.056%, -0.043%, -0.002% and +0.056%. CBC took 1 to 56 s. The smallest is in `testdata`.
+
+## The time of a whole round
+
+A run with a million viewers showed rounds of 268 to 690 ms, on machines that the controller shared with busy nodes. `BenchmarkRound` rebuilds that size: 2,000 channels on all nodes of 7 sites of 5 nodes, so 70,000 channel reports a second. The solver was only a third of a round. The rest is waiting for memory, and garbage collection: `GOGC=400` alone took the backhaul case from 118 to 76 ms.
+
+One core of an 8-core virtual machine. Each cell is the round / all the work of a second, with the decoding of reports, in ms.
+
+| Version | No limit | CPU limit | Backhaul limit | Garbage a round |
+|---|---|---|---|--:|
+| Before, three runs | 79 to 116 / 169 to 217 | 77 to 78 / 146 to 154 | 123 to 148 / 187 to 207 | 53 to 59 MB |
+| One map lookup for each report in place of three, and one allocation for a node's reports, three runs | 81 to 92 / 157 to 167 | 74 to 93 / 152 to 176 | 110 to 126 / 193 to 216 | 43 to 56 MB |
+| Reports, options and feeds reuse their memory, one run (two with backhaul) | 71 / 130 | 86 / 146 | 87 to 110 / 130 to 159 | 10 to 16 MB |
+
+The first change looked like a gain of a third on a busy machine, and was none when the two versions alternated on a quiet one. What is left is mostly cache misses in the merge of 26 MB of reports. Nodes that are fed from inside their site could send a shorter report, which needs a new wire format. It was not done, since a controller needs about 0.15 cores.
