@@ -28,9 +28,15 @@ func (c *Cluster) startEmulator(ctx context.Context, options Options) (err error
 	if err := writeJSON(topologyFile, c.Topology); err != nil {
 		return err
 	}
-	c.owner.emulator, err = startProcess("the link emulator", filepath.Join(c.StateDirectory, "emulator.log"), environment, options.Binary, "emulate",
-		"--topology", topologyFile, "--members", filepath.Join(c.StateDirectory, provision.MembersFile),
-		"--hosts", strconv.Itoa(options.HostCount), "--proxy", c.ProxyAddress, "--control", strings.TrimPrefix(c.EmulatorURL, "http://"))
+	arguments := []string{
+		"emulate", "--topology", topologyFile, "--members", filepath.Join(c.StateDirectory, provision.MembersFile),
+		"--proxy", c.ProxyAddress, "--control", strings.TrimPrefix(c.EmulatorURL, "http://"),
+	}
+	// "livedge capacity --baseline" starts a binary that does not have this flag.
+	if options.HostCount > 0 {
+		arguments = append(arguments, "--hosts", strconv.Itoa(options.HostCount))
+	}
+	c.owner.emulator, err = startProcess("the link emulator", filepath.Join(c.StateDirectory, "emulator.log"), environment, options.Binary, arguments...)
 	if err != nil {
 		return err
 	}
