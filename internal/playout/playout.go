@@ -26,7 +26,8 @@ const (
 	minJoinVideo = 180 * time.Millisecond
 	// Audio older than ladder.MaxDelay is the head of a backlog, and is skipped, unless
 	// it keeps arriving that late for steadyDuration with no pause of maxSteadyPause.
-	steadyDuration = 1500 * time.Millisecond
+	// By then the silence is too long anyway, and late audio is better than none.
+	steadyDuration = 2 * time.Second
 	maxSteadyPause = 1200 * time.Millisecond
 	// burstPause without another part shows that a burst has ended.
 	burstPause = 130 * time.Millisecond
@@ -37,6 +38,8 @@ const (
 	overdueTimeout = 270 * time.Millisecond
 	lowBuffer      = 450 * time.Millisecond
 	drainingRate   = 0.65
+	// maxSlowdown is what the pacer's lowest rate adds to the delay in one part.
+	maxSlowdown = 40 * time.Millisecond
 	// minSkip is the smallest gain in delay that justifies a skip which ends above ladder.MaxDelay.
 	minSkip = 300 * time.Millisecond
 	// maxBufferedParts bounds each queue.
@@ -89,6 +92,10 @@ type Buffer struct {
 	rate             float64
 	// waitingSince and waitingAge track the progress of a backlog during a stall.
 	waitingSince, waitingAge time.Duration
+	// isLate is true while such steadily late audio plays. Otherwise the delay stays
+	// within maxDelay, which is ladder.MaxDelay unless the caller asks for a higher target.
+	isLate   bool
+	maxDelay time.Duration
 	// playedUntil is the capture time of the end of the last played span.
 	delay, playedUntil time.Duration
 	rung               int
@@ -98,7 +105,10 @@ type Buffer struct {
 
 // New returns an empty buffer whose playout target is at least minDelay.
 func New(output Output, minDelay time.Duration) Buffer {
-	return Buffer{Pacer: ladder.NewPacer(minDelay), output: output, rung: Hold, playedUntil: math.MinInt64}
+	return Buffer{
+		Pacer: ladder.NewPacer(minDelay), output: output, rung: Hold, playedUntil: math.MinInt64,
+		maxDelay: max(ladder.MaxDelay, minDelay+ladder.PartDuration+maxSlowdown),
+	}
 }
 
 // Rung returns the rung of the most recently played part.
@@ -205,7 +215,7 @@ func (b *Buffer) slowDownIfOverdue(now time.Duration) {
 	if b.rate == drainingRate || overdue >= now || position >= b.audio[0].End || newest.End-position >= lowBuffer {
 		return
 	}
-	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > ladder.MaxDelay {
+	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > b.maxDelay {
 		return
 	}
 	if position > b.position {
@@ -233,12 +243,14 @@ func (b *Buffer) tryStart(now time.Duration) {
 		b.audio = b.audio[:0]
 		return
 	}
-	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.delay > ladder.MaxDelay
-	if now-newest.Captured > ladder.MaxDelay && (!isSteady || now-newest.arrived < burstPause) {
+	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.isLate
+	isStale := now-newest.Captured > b.maxDelay
+	if isStale && (!isSteady || now-newest.arrived < burstPause) {
 		return
 	}
+	b.isLate = isStale
 	if b.started {
-		if now-b.audio[0].Captured > ladder.MaxDelay && now-newest.arrived < burstPause/10 {
+		if now-b.audio[0].Captured > b.maxDelay && now-newest.arrived < burstPause/10 {
 			return // The skip lands nearer to the target after the rest of this burst.
 		}
 		b.playing, b.clock = true, now
@@ -266,6 +278,9 @@ func (b *Buffer) tryStart(now time.Duration) {
 func (b *Buffer) findPosition(now time.Duration) (audioIndex int, position time.Duration) {
 	limit := len(b.audio) - 1
 	captured := now - b.Pacer.Target()
+	if !b.isLate {
+		captured = max(captured, now-b.maxDelay+ladder.PartDuration+maxSlowdown) // A skip lands on the start of a part.
+	}
 	for index, part := range b.audio[:limit] {
 		if offset := captured - part.Captured; offset < part.End-part.Start {
 			return index, part.Start + max(offset, 0)
@@ -278,10 +293,10 @@ func (b *Buffer) findPosition(now time.Duration) (audioIndex int, position time.
 func (b *Buffer) beginPart(position time.Duration) {
 	b.position = position
 	b.delay = b.clock - b.audio[0].Captured - (position - b.audio[0].Start)
-	if b.delay > ladder.MaxDelay {
+	if b.delay > b.maxDelay {
 		first, _ := b.findPosition(b.clock)
 		gain := b.audio[first].Captured - b.audio[0].Captured
-		if gain >= minSkip || b.delay-gain <= ladder.MaxDelay && first > 0 {
+		if gain >= minSkip || b.delay-gain <= b.maxDelay && first > 0 {
 			b.output.Skip(b.audio[0].Index, b.audio[first-1].Index)
 			b.audio = slices.Delete(b.audio, 0, first)
 			b.position, b.delay = b.audio[0].Start, b.clock-b.audio[0].Captured
@@ -290,7 +305,10 @@ func (b *Buffer) beginPart(position time.Duration) {
 	if b.rate == drainingRate {
 		b.flushVideo() // A span has one rate.
 	}
-	b.rate = b.Pacer.UpdateRate(b.delay)
+	b.isLate = b.isLate && b.delay > b.maxDelay
+	if b.rate = b.Pacer.UpdateRate(b.delay); !b.isLate && b.delay > b.maxDelay-maxSlowdown {
+		b.rate = max(b.rate, 1)
+	}
 }
 
 func (b *Buffer) toWallTime(position time.Duration) time.Duration {

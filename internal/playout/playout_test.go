@@ -2,6 +2,7 @@ package playout
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,6 +156,36 @@ func TestStallsNeverRaiseTheDelayAboveItsLimit(t *testing.T) {
 			require.LessOrEqual(t, span.Delay, ladder.MaxDelay+time.Microsecond)
 		}
 	}
+}
+
+func TestOldAudioPlaysOnlyAfterALongSilence(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 500 {
+		f := newFixture()
+		f.receive(0, 5, arrivalAge, media.TrackAudio)
+		// The age of the parts takes a random walk around the limit, and the pacer follows it.
+		now, age := 1500*time.Millisecond, 1700*time.Millisecond
+		for index := uint64(5); index < 80; index++ {
+			part := buildPart(media.TrackAudio, index)
+			age = min(max(age+time.Duration(random.NormFloat64()*float64(100*time.Millisecond)), 1600*time.Millisecond), 2800*time.Millisecond)
+			for ; now+25*time.Millisecond < part.Captured+age; now += 25 * time.Millisecond {
+				f.Advance(now)
+			}
+			f.Pacer.ObserveArrival(now, now-part.Captured)
+			f.AddAudio(now, part)
+		}
+		if first := slices.IndexFunc(f.audio, func(span Span) bool { return span.Delay > 1850*time.Millisecond }); first > 0 {
+			require.GreaterOrEqual(t, f.audio[first].Start-f.audio[first-1].End, 2*time.Second)
+		}
+	}
+}
+
+func TestMinDelayMayExceedTheUsualLimit(t *testing.T) {
+	f := newFixture()
+	f.Buffer = New(f, 3*time.Second)
+	f.receive(0, 150, arrivalAge, media.TrackAudio)
+	assert.InDelta(t, 3000, f.Delay().Milliseconds(), 50)
+	assert.Empty(t, f.skips)
 }
 
 func TestSteadilyLatePathPlaysUntilMaxAge(t *testing.T) {

@@ -20,7 +20,7 @@ const MIN_JOIN_WAIT = 300;
 /** The video ahead of the start position that covers the transfer of the next part. */
 const MIN_JOIN_VIDEO = 180 + RENDER_LEAD;
 /** Audio older than MAX_DELAY is the head of a backlog, unless it keeps arriving that late for STEADY_DURATION. */
-const STEADY_DURATION = 1500;
+const STEADY_DURATION = 2000;
 const MAX_STEADY_PAUSE = 1200;
 /** The pause that shows that a burst has ended. */
 const BURST_PAUSE = 130;
@@ -236,7 +236,9 @@ export class Playout {
     }
     const isDraining =
       now - this.#audioTime >= OVERDUE_TIMEOUT && this.bufferLength < LOW_BUFFER && delay < MAX_DELAY - DRAINING_DELAY;
-    const rate = isDraining ? DRAINING_RATE : this.pacer.updateRate(delay);
+    // A target above MAX_DELAY must not slow timely audio into being late.
+    const minRate = delay > MAX_DELAY - DRAINING_DELAY && delay < MAX_DELAY + DRAINING_DELAY ? 1 : 0;
+    const rate = isDraining ? DRAINING_RATE : Math.max(this.pacer.updateRate(delay), minRate);
     if (rate !== element.playbackRate) element.playbackRate = rate;
   }
 
