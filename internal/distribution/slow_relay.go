@@ -35,9 +35,11 @@ func (s *stream) observeTransit(transit time.Duration) {
 	}
 }
 
-// hasBackloggedRelay reports whether this stream and most others of its relay are late.
+// hasBackloggedRelay reports whether this stream and most others of its relay are late,
+// or an entry is overdue while the link from the relay has a queue.
 func (s *stream) hasBackloggedRelay() bool {
-	return s.isLate && s.primary.peer.lateScore.Load() >= backlogScore
+	return s.isLate && s.primary.peer.lateScore.Load() >= backlogScore ||
+		s.primary.peer.state.Load().hasQueue() && s.isStalled(relayStallTimeout, time.Now())
 }
 
 // shouldRescueAudio reports whether entries are late while no link shows a reason.

@@ -53,3 +53,24 @@ func TestRelayStopsFeedingAnEdgeThatItCannotHear(t *testing.T) {
 		require.Empty(t, relay.listStreams())
 	})
 }
+
+func TestEdgeLeavesARelayWhoseLinkQueuesEntries(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("d-edge-0", testChannel, Demand{})
+		time.Sleep(5 * time.Second)
+		for _, relay := range []string{"d-0", "d-1"} {
+			s.updateLink(relay, "d-edge-0", func(link *simulatedLink) { link.queueDelay = 300 * time.Millisecond })
+			for _, replica := range replicaNames {
+				s.updateLink(replica, relay, func(link *simulatedLink) { link.delay = 3 * time.Second })
+			}
+		}
+		time.Sleep(8 * time.Second)
+		v.mutex.Lock()
+		require.Less(t, v.maxPause, edgeStallTimeout+partDuration)
+		require.GreaterOrEqual(t, v.entries[len(v.entries)-1].Index+1, h.newest.Load())
+		v.mutex.Unlock()
+		s.setIsolated(true, "d-0", "d-1")
+		time.Sleep(5 * time.Second) // The delayed messages must arrive before the simulation ends.
+	})
+}
