@@ -8,13 +8,16 @@ import (
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
-// findMaxCap returns the tightest rendition cap that the feeds of site may get. A
-// feed loses its video only if the lowest renditions of all feeds do not fit.
+// findMaxCap returns the tightest rendition cap that the feeds of site may get.
+//
+// A cap lasts for dwellTime, so a feed loses its video only if the lowest renditions
+// of all feeds exceed the whole backhaul. BackhaulFactor is left out, because
+// congestion raises it. Below that, the link scheduler sheds for as long as it must.
 func (s *Snapshot) findMaxCap(site *Site) uint8 {
 	switch backhaul := site.Resources[dimensionBackhaul]; {
 	case s.ForbidsCaps || !site.hasBitrateLimit():
 		return 0
-	case backhaul.Limit > 0 && s.predictLowestBackhaul(site) > backhaul.getUsable()+s.CapacityBand*backhaul.Limit:
+	case backhaul.Limit > 0 && s.predictLowestBackhaul(site)/site.BackhaulFactor > backhaul.Limit:
 		return plan.AudioOnly
 	}
 	return plan.LowestRendition

@@ -46,6 +46,18 @@ func TestGrowingAudienceNeverFillsTheBackhaul(t *testing.T) {
 	require.Greater(t, s.audience.findPeakBackhaul(), 80e6, "moves alone are too slow")
 }
 
+func TestCongestionOfAFullLinkTakesNoVideoAway(t *testing.T) {
+	t.Parallel()
+	// The lowest renditions need 85% of the backhaul.
+	s := newSimulation(t, 40, cluster.Capacity{BackhaulBitsPerSecond: 27e6}, config.Testing{})
+	s.run(100)
+	s.congested = true
+	s.run(60)
+	for _, move := range s.moves {
+		require.Less(t, move.To.RenditionCap, uint8(plan.AudioOnly))
+	}
+}
+
 func TestAmpleBackhaulCapsAndSteersNothing(t *testing.T) {
 	t.Parallel()
 	s := runAudience(t, 200, listEqualSites(2e9))
