@@ -148,6 +148,7 @@ func TestDisabledSafeguardListsExpiredParts(t *testing.T) {
 	}})
 	f.putParts(20)
 	pending := f.startGet("audio/playlist.m3u8?")
+	f.waitUntil("the playlist is demanded", func() bool { return f.openChannel().view.Load().demandedPlaylists != 0 })
 	f.advanceClock(time.Second)
 	<-pending
 	f.advanceClock(2 * time.Second)

@@ -137,7 +137,9 @@ func TestBadDiskLosesNoAcknowledgedWrite(t *testing.T) {
 
 			c.start("m1")
 			c.start("m2")
-			require.Never(t, func() bool { return c.members["m1"].CheckLeader() == nil || c.members["m2"].CheckLeader() == nil },
+			// The condition can outlive Never, so it must not read c.members.
+			damaged, stale := c.members["m1"], c.members["m2"]
+			require.Never(t, func() bool { return damaged.CheckLeader() == nil || stale.CheckLeader() == nil },
 				2500*time.Millisecond, 50*time.Millisecond)
 			c.start("m0")
 			for member := range c.members {
