@@ -1,4 +1,4 @@
-# Failure F3: audio-only playout that drifts from video. The run passes, and fails
+# Audio-only playout that drifts from video. The run passes, and fails
 # with --disable-safeguard audio_clock.
 seed: 1
 duration: 35s

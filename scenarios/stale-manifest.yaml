@@ -1,4 +1,4 @@
-# Failure F2: an edge that caches playlists by time. The run passes, and fails with
+# An edge that caches playlists by time. The run passes, and fails with
 # --disable-safeguard playlist_freshness.
 seed: 1
 duration: 35s

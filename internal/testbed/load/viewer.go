@@ -12,7 +12,7 @@ import (
 )
 
 // AudioClockSafeguard is the name under which a scenario disables the viewers'
-// audio clock, to show failure F3.
+// audio clock, to show video that rejoins out of sync.
 const AudioClockSafeguard = "audio_clock"
 
 var protocols = map[scenario.Protocol]client.Protocol{
