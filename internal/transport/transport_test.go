@@ -147,10 +147,12 @@ func TestRestartChangesIncarnationAndSession(t *testing.T) {
 	nodes.Stop("b")
 	require.Eventually(t, func() bool { return watcher.Peer("b").Silent }, testTimeout, pollPeriod)
 	messages := collectMessages(nodes.Restart("b"))
-	require.Eventually(t, func() bool { return watcher.Peer("b").Alive }, testTimeout, pollPeriod)
-	after := watcher.Peer("b")
-	require.NotEqual(t, before.Incarnation, after.Incarnation)
-	require.Greater(t, after.Session, before.Session)
+	// The first bytes of a hello show a live peer before its incarnation is read.
+	require.Eventually(t, func() bool {
+		status := watcher.Peer("b")
+		return status.Alive && status.Incarnation != before.Incarnation
+	}, testTimeout, pollPeriod)
+	require.Greater(t, watcher.Peer("b").Session, before.Session)
 	watcher.Send("b", transport.Message{Kind: testKind, Class: transport.Video})
 	receive(t, messages)
 }
