@@ -61,3 +61,21 @@ func TestRelayLeavesALinkThatDelaysAudioWhileAllLinksShedVideo(t *testing.T) {
 		require.NotEqual(t, overloaded, s.getPrimary(TierRelay, relay))
 	})
 }
+
+func TestEdgeLeavesAStalledRelaySoonerIfItsLinkHasAQueue(t *testing.T) {
+	const stallDuration = 3 * time.Second
+	for name, queueDelay := range map[string]time.Duration{"no queue": 0, "queue": 2 * queueThreshold} {
+		simulateCase(t, name, 1, func(s *simulation) {
+			s.startHost(testChannel)
+			s.startViewer("d-edge-0", testChannel, topDemand)
+			time.Sleep(5 * time.Second)
+			relay := s.getPrimary(TierEdge, "d-edge-0")
+			s.updateLink(relay, "d-edge-0", func(link *simulatedLink) { link.delay, link.queueDelay = stallDuration, queueDelay })
+			time.Sleep(edgeStallTimeout + partDuration)
+			hasLeft := relay != s.getPrimary(TierEdge, "d-edge-0")
+			s.setIsolated(true, relay)
+			time.Sleep(2 * stallDuration) // The delayed messages must arrive before the simulation ends.
+			require.Equal(t, queueDelay > 0, hasLeft)
+		})
+	}
+}

@@ -22,6 +22,12 @@ func (s *stream) isStalled(timeout time.Duration, now time.Time) bool {
 	return last != nil && !last.EndOfShow && now.Sub(s.releasedAt) > timeout
 }
 
+// isBlocked reports that entries have stopped while the link from an edge's relay has a
+// queue. That link is then the likely cause, not a failover of the origin, which no route avoids.
+func (s *stream) isBlocked(now time.Time) bool {
+	return s.hub.Tier == TierEdge && s.primary.depth == 0 && s.isStalled(relayStallTimeout, now) && s.primary.peer.state.Load().hasQueue()
+}
+
 // watchReplicas keeps a subscription at every replica, unless this node's own
 // replica feeds the stream well.
 func (s *stream) watchReplicas(now time.Time) {
@@ -53,11 +59,12 @@ func (s *stream) watchReplicas(now time.Time) {
 // itself lacks is no reason: every site would then pull its own copy of the
 // channel over the links that the relay finds too narrow.
 func (s *stream) probeAlternative(now time.Time) {
-	if now.Before(s.nextProbeAt) || s.hub.isOverloaded() && now.Sub(s.releasedAt) < outageThreshold {
+	isUrgent := len(s.sources) == 1 && s.isBlocked(now)
+	if now.Before(s.nextProbeAt) && !isUrgent || s.hub.isOverloaded() && now.Sub(s.releasedAt) < outageThreshold {
 		return
 	}
 	isFromRelay := s.primary.depth == 0
-	isStalled := isFromRelay && (s.isStalled(edgeStallTimeout, now) || s.hasBackloggedRelay() && s.hub.backlogProbeLimiter.TokensAt(now) >= 1)
+	isStalled := isFromRelay && (s.isStalled(edgeStallTimeout, now) || s.isBlocked(now) || s.hasBackloggedRelay() && s.hub.backlogProbeLimiter.TokensAt(now) >= 1)
 	isBad := isFromRelay && (s.primary.isImpaired() || s.linkDelay > slowLinkDelay)
 	if !isStalled && (!isBad && s.primary.name == s.candidates[0].name || now.Sub(s.switchedAt) < s.dwell || s.manifest.Last() == nil) {
 		return

@@ -26,6 +26,8 @@ const (
 	// replaced regardless of dwell time: after minPrimaryAge, doubling if it recurs.
 	maxLag        = 400 * time.Millisecond
 	minPrimaryAge = time.Second
+	// maxBlockedLag replaces maxLag while the stream isBlocked.
+	maxBlockedLag = 100 * time.Millisecond
 	// handoverTimeout limits the overlap of the old and the new primary.
 	handoverTimeout = 2 * time.Second
 	audioFirstTime  = 1500 * time.Millisecond
@@ -205,8 +207,12 @@ func (s *stream) compareSources(now time.Time) {
 	if age < minPrimaryAge || s.hub.isOverloaded() && now.Sub(s.releasedAt) < outageThreshold {
 		return
 	}
+	lagLimit, isBlocked := maxLag, s.isBlocked(now)
+	if isBlocked {
+		lagLimit = maxBlockedLag
+	}
 	isLagging := slices.ContainsFunc(s.rows.getRowsFrom(s.primary.newest+1), func(r *row) bool {
-		return !r.announcedAt.IsZero() && now.Sub(r.announcedAt) > maxLag
+		return !r.announcedAt.IsZero() && now.Sub(r.announcedAt) > lagLimit
 	})
 	// A link that sheds video still has room for audio, unless it has a queue.
 	isEscape := func(src *source) bool { return isLagging && !s.hub.detours.hasQueue(src.region, now) }
@@ -224,7 +230,7 @@ func (s *stream) compareSources(now time.Time) {
 	}
 	switch {
 	case best == nil:
-	case isLagging && age < s.lagDwell && now.Sub(s.releasedAt) < outageThreshold:
+	case isLagging && !isBlocked && age < s.lagDwell && now.Sub(s.releasedAt) < outageThreshold:
 	case isLagging && !s.isWorthTrying(best.candidate, now) && !s.hub.detours.admit(best.region):
 	case isLagging:
 		if age > maxRouteDwell/2 {
