@@ -41,6 +41,7 @@ A model that wrote none of them compared each correction with the promises (a mo
 | A jump during a pause is no skip | No. It relied on the pause making a sample infinite, but a sample may lack one frame: two missing frames across a sample boundary went uncounted | The pause excuses the jump only if it is longer than twice a sample's tolerance |
 | Both ends of a link fault count alike (bfc3377) | Yes. The result had depended on which end the file named as `target` | None |
 | Viewers outside a fault may be 50 ms slower than before it, in place of a p99 of 770 ms (13ff34c) | Only if the earlier p99 is 720 ms. That window follows the joins, and a high value in it would forgive any harm | It is limited to 850 ms, so the effective limit is from 770 to 900 ms. No run without faults has shown that the window is representative |
+| After a partition, the emulator resumes a connection with one segment | Yes. It had charged up to 16 segments to a cap as one unit, which stopped a 207 kbit/s link for 890 ms. The same bytes are still charged, and no check changed | None |
 
 ## Is `mobile-viewers.yaml` feasible?
 
