@@ -81,6 +81,9 @@ func (p *path) isCurrent() bool {
 
 // getChunkLimit returns how many bytes may travel as one unit.
 func (p *path) getChunkLimit() int {
+	if p.blocked {
+		return segmentBytes // TCP resumes with one segment, and the cap after the partition is unknown.
+	}
 	limit := maxChunkBytes
 	if p.loss > 0 {
 		limit = 16 * segmentBytes
