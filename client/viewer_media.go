@@ -35,8 +35,8 @@ type viewerPosition struct {
 	videoTrack Track
 	// reorderDelay is the last keyframe's composition offset. B-frames delay the display of all video by it.
 	reorderDelay time.Duration
-	// nextReceived follows the last reported part of each track.
-	nextReceived [media.TrackCount]uint64
+	// reported has the reported parts of each video track.
+	reported [media.TrackCount]recentIndexes
 	// keyframeIndex is the newest known keyframe, and keyframeInterval its distance from the one before.
 	keyframeIndex, keyframeInterval uint64
 	// lastAudio arrived at audioTime, audioAge after its capture. Audio has arrived
@@ -97,6 +97,23 @@ func (v *Viewer) applyState(now time.Duration, stream *viewerStream) {
 func isOverlap(index, streamFrom, streamNext, viewerNext uint64) bool {
 	return index >= max(streamFrom, streamNext) && index < viewerNext
 }
+
+// recentIndexes is a set of the 64 indexes before next. Bit n stands for next-1-n.
+type recentIndexes struct{ next, bits uint64 }
+
+func (r *recentIndexes) contains(index uint64) bool {
+	return index < r.next && r.bits>>(r.next-1-index)&1 == 1
+}
+
+func (r *recentIndexes) add(index uint64) {
+	if index >= r.next {
+		r.next, r.bits = index+1, r.bits<<(index+1-r.next)
+	}
+	r.bits |= 1 << (r.next - 1 - index)
+}
+
+// removeFrom removes index, which must be less than next, and all later ones.
+func (r *recentIndexes) removeFrom(index uint64) { r.next, r.bits = index, r.bits>>(r.next-index) }
 
 // receivedPart is a part with what its stream knows about it.
 type receivedPart struct {
@@ -174,8 +191,9 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 	if from := stream.request.VideoFrom; !stream.hasVideoPart && from > v.nextVideo {
 		v.reportGap(ViewerGap{Track: part.Track, From: v.nextVideo, To: from - 1, Cause: stream.skipCause})
 	}
-	if !isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, v.nextReceived[part.Track]) {
-		v.nextReceived[part.Track] = max(v.nextReceived[part.Track], part.Index+1)
+	// Video streams start at different keyframes, so one can deliver a part that another has passed.
+	if reported := &v.reported[part.Track]; !isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, reported.next) || !reported.contains(part.Index) {
+		reported.add(part.Index)
 		v.reportPart(now, stream, part)
 	}
 	isRecent := part.Index+maxLiveParts > v.nextAudio

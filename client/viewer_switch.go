@@ -115,10 +115,10 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 	from, needsKeyframe := v.newPlanner(now).FindStart(transition, v.measureSpeed(track))
 	request.Tracks, request.AlignToKeyframe = request.Tracks.With(track), needsKeyframe
 	request.VideoFrom = uint64(max(from, int64(media.FirstIndex(media.GenerationOf(v.keyframeIndex)))))
-	if next := v.nextReceived[track]; request.VideoFrom < next && needsKeyframe {
+	if next := v.reported[track].next; request.VideoFrom < next && needsKeyframe {
 		// These parts arrived but were not decodable then, and are requested again.
 		v.reportGap(ViewerGap{Track: track, From: request.VideoFrom, To: next - 1, Cause: ViewerGapLadderStep})
-		v.nextReceived[track] = request.VideoFrom
+		v.reported[track].removeFrom(request.VideoFrom)
 	}
 	return request
 }
