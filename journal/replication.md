@@ -210,6 +210,10 @@ been congested for 5 s.
 When an edge can hear its relay and not the reverse, it gets audio and no video until its subscription expires.
 Video returned after up to 5.7 s of the permitted 6. The subscription of a silent peer now expires after 2.2 s: 3.2 s.
 
+With a regional site capped, that site's own edges still got audio up to 2.2 s old, in 3 of 32 injections. An edge now
+also probes after 450 ms without an entry if its relay's link has a queue. In two more runs of 16 injections on a busy
+machine, one passed (1.8 s) and one failed at a single moment in which every host and edge stood still for 2 s.
+
 ## Which replica feeds a relay
 
 `power-loss.yaml` on separate machines (8 cores for each regional site) kept P1 to P4 and failed P5 in Tokyo and Sydney.
@@ -247,3 +251,29 @@ travelled in chunks, which left one cause in the code of that hour. A fetch took
 upstream node. Right after a route change there was none, so it asked a node of its own site for the saved form, which edges
 do not keep. The run had 53,000 route changes. An unrelated commit, ad8c30e, had already removed the cause; a test now fails
 with the old line. No fault run since has counted one.
+
+## Full-size runs
+
+Each ran once, alone on 22 cores, on main as it was at that moment. All passed, lost no frame and counted no invalid message.
+
+| Run | Commit | Worst region's healthy p99 | Longest audio gap | Longest absence of video |
+|---|---|--:|--:|--:|
+| seed 2 | 5a0288d | 870 ms | 916 ms | 2,685 ms |
+| seed 3 | 5a0288d | 880 ms | 679 ms | 2,178 ms |
+| seed 6 | a42ccdf | 925 ms | 747 ms | 2,133 ms |
+| seed 7 | db190f6 | 845 ms | 1,089 ms | 1,955 ms |
+| seed 8 | 9b0b280 | 895 ms | 499 ms | 1,773 ms |
+| seed 10 | f44e16d | 895 ms | 456 ms | 1,220 ms |
+| seed 12 | db190f6 | 930 ms | 589 ms | 1,400 ms |
+| seed 13 | a42ccdf | 940 ms | 691 ms | 744 ms |
+| seed 14 | f44e16d | 875 ms | 1,064 ms | 2,673 ms |
+| seed 15 | db190f6 | 865 ms | 367 ms | 1,694 ms |
+| seed 16 | 5a0288d | 870 ms | 1,047 ms | 2,829 ms |
+| seed 18 | 9b0b280 | 835 ms | 1,740 ms | 4,313 ms |
+| seed 20 | f44e16d | 870 ms | 1,329 ms | 3,418 ms |
+| `old-disk` | 6100adb | 865 ms | 414 ms | 1,423 ms |
+
+Earlier full-size runs failed: seed 16 on 4edeb2b, seed 6 on 270a55f (8.1 s without video, under the old link controller), seed 18
+once and seed 8 three times, for the causes above. To save time, some of them ran two at once. Those pairs stalled each other for up to
+2 s: one of the failures of seed 8 had no other cause, and neither had a failure of `old-disk`. Scaled to a quarter, the first release
+had passed the same seeds, because a CPU limit and the store's queue do not scale with the load.

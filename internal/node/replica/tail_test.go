@@ -20,11 +20,14 @@ func TestTailIncludesEntriesThatOnlyOtherReplicasHave(t *testing.T) {
 	// Neither the origin nor repair brings that entry to c.
 	successor.env.Transport.Handle(messageKind, func(from string, header, payload []byte) {
 		reader := wire.NewReader(header[1:])
-		if records := replication.ReadMessage(&reader, payload).Records; len(records) != 1 || records[0].Index != missedIndex {
+		if records := replication.ReadMessage(&reader, payload).Records; len(records) != 1 || records[0].Slot != (replication.Slot{Index: missedIndex}) {
 			successor.handleMessages(from, header, payload)
 		}
 	})
-	f.publish(origin, 2*replication.LiveWindow)
+	// A larger burst would leave its video to the backlog, which retries only every 5 s.
+	for range 2 * replication.LiveWindow / 5 {
+		f.publish(origin, 5)
+	}
 	origin.HandOver("c")
 	taken := f.waitForOrigin("c")
 	require.False(t, taken.IsSaved(media.TrackIndex, missedIndex))
