@@ -109,4 +109,4 @@ A strategy used to be a node setting. It is now a policy in the API, so the stra
 
 ## Audio only after congestion
 
-In the full-payload run at 40 Mbit/s, one link congested at 22 s and one viewer then had no video for 36.9 s, about the dwell time. Congestion raises the controller's estimate of the traffic, so the lowest renditions seemed not to fit. The simulation reproduced that. Audio only now needs the nominal bitrates to exceed the whole backhaul. The tables are from before this change.
+In the full-payload run at 40 Mbit/s, one link congested at 22 s and one viewer then had no video for 36.9 s, about the dwell time. Congestion raises the controller's estimate of the traffic, so the lowest renditions seemed not to fit. The simulation reproduced that. Audio only now needs the nominal bitrates to exceed the whole backhaul. The tables are from before this change. After it, seeds 1 to 4 at 40 Mbit/s passed with no out-of-budget time. No link congested in them, so only the simulation shows the change at work.
