@@ -32,7 +32,7 @@ def plot_report(report: dict, axes: list[pyplot.Axes]) -> None:
 
 def main(output_path: str, report_paths: list[str]) -> None:
     pyplot.rcParams.update({"svg.fonttype": "none", "font.size": 9})
-    figure, axes = pyplot.subplots(3, len(report_paths), figsize=(4 * len(report_paths), 6.5), sharex="col", sharey="row", squeeze=False)
+    figure, axes = pyplot.subplots(3, len(report_paths), figsize=(max(9, 4 * len(report_paths)), 6.5), sharex="col", sharey="row", squeeze=False)
     for column, path in enumerate(report_paths):
         with open(path, encoding="utf-8") as file:
             plot_report(json.load(file), list(axes[:, column]))

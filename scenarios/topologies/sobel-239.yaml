@@ -1,12 +1,14 @@
-# Sobel Market's cluster: 6 regions, 40 edge sites and 259 nodes. The round trips
-# between regions are those of six-regions.yaml.
+# Sobel Market's cluster: 6 regions, 40 edge sites and 239 nodes, each sized for
+# a machine of 8 cores that also runs its viewers. Osaka, which sobel-reduced.yaml
+# loses, has twice the machines for the same audience, because its viewers then
+# need the network. The round trips between regions are those of six-regions.yaml.
 regions:
-  - {name: washington, nodes: 8}
-  - {name: dallas, nodes: 8}
-  - {name: frankfurt, nodes: 8}
-  - {name: tokyo, nodes: 8}
-  - {name: sao-paulo, nodes: 8}
-  - {name: sydney, nodes: 8}
+  - {name: washington, nodes: 5, controllers: 1}
+  - {name: dallas, nodes: 5, controllers: 1}
+  - {name: frankfurt, nodes: 4, controllers: 1}
+  - {name: tokyo, nodes: 3, controllers: 1}
+  - {name: sao-paulo, nodes: 3, controllers: 1}
+  - {name: sydney, nodes: 3, controllers: 1}
 round_trips:
   - {from: washington, to: dallas, ms: 31}
   - {from: washington, to: frankfurt, ms: 91}
@@ -47,7 +49,7 @@ sites:
   - {name: warsaw, region: frankfurt, nodes: 5, round_trip_ms: 24}
   - {name: stockholm, region: frankfurt, nodes: 5, round_trip_ms: 12}
   - {name: vienna, region: frankfurt, nodes: 5, round_trip_ms: 22}
-  - {name: osaka, region: tokyo, nodes: 5, round_trip_ms: 8}
+  - {name: osaka, region: tokyo, nodes: 10, round_trip_ms: 8}
   - {name: seoul, region: tokyo, nodes: 5, round_trip_ms: 28}
   - {name: sapporo, region: tokyo, nodes: 5, round_trip_ms: 14}
   - {name: fukuoka, region: tokyo, nodes: 5, round_trip_ms: 18}
