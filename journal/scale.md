@@ -72,6 +72,10 @@ With 400 channels and 14,000 viewers, capping the links between one region and e
 - All 18 channels that we sampled from the violations after 126 s were saved between the second regional nodes of Washington and Dallas. Those machines were 47 to 66% busy, with up to 13% of their time stolen. The nodes' logs were not kept, so packet loss in the tunnel and a wrong rate limit are both possible.
 - Starting the machines and copying files took half of the time that could be afforded, so there was no second run.
 
+## Doubling the edges
+
+The first series, on edge machines of 3 cores, ended its ramp at 3,800 viewers a machine. That did not saturate 3 edges (over 11,093 viewers), so it gives no ratio to them; 6 edges held 21,039 and 12 held 33,695, which is 80% of linear. The series in docs/scale.md uses 2 cores so that every run saturates. Its runs are invalid by the bench's rule once the generators lag, which is the point that they measure. An edge counts itself as full only from its own CPU use, so it admits joins when its neighbour on the machine takes the rest.
+
 ## Rejected
 
 - **A longer wait for video before a write.** We guessed that audio and video arrive too far apart in a cluster to share a write. With 50 ms in place of 20 on half of the edges of one run, the packets to and from 1,670 viewers fell only from 27,400 to 25,800 a second. (The wait is now 40 ms, for the reasons in [edge-http-server.md](edge-http-server.md).)
