@@ -23,6 +23,7 @@ func TestDataFromDuringAPartitionResumesSegmentBySegment(t *testing.T) {
 	defer server.Close()
 
 	link.SetProfile(Profile{Conditions: Conditions{Partition: true}})
+	time.Sleep(minRTO / 2) // The emulator's first read chose its size before the partition.
 	buffer := make([]byte, 16*segmentBytes)
 	_, err = server.Write(buffer)
 	require.NoError(t, err)
