@@ -9,14 +9,27 @@ The first edge served with `net/http`. `livedge capacity` gave it 1,000 LL-HLS v
 | Option | Result |
 |---|---|
 | `net/http`, a goroutine per request | The `baseline` tag. Kept behind `standard_http_server`, and used outside Linux |
-| A library server such as fasthttp | Not built and not measured here. It has no HTTP/2, which browsers need for LL-HLS, and it still parks a goroutine per request |
+| A library server, fasthttp | Half of the event loops' LL-HLS viewers ([below](#a-library-server)), and no HTTP/2, which browsers need for LL-HLS |
 | Own event loops with HTTP/1.1 and HTTP/2 | Chosen |
 
 The handler interface was written for the event loops from the start: an exchange is polled, writes references to shared buffers, and names the signal that it waits for. Both servers therefore run the same edge code and the same tests.
 
+## A library server
+
+Commit `1c23654` serves the same edge code with fasthttp 1.80.0 when `LIVEDGE_FASTHTTP=1` and `standard_http_server` are set. The next commit removes it. We gave it every advantage: one exchange and one subscription for each connection, no header normalization, no write timeout, and a hijacked connection with one `writev` a part for push.
+
+| Server, plain HTTP/1.1 | Viewers per core in rounds 1, 2, 3 | CPU µs per viewer-second | kB per viewer |
+|---|---|--:|--:|
+| `net/http`, LL-HLS | 974, 974, 744 | 1,027 | 216 |
+| fasthttp, LL-HLS | 1,838, 1,604, 1,604 | 606 | 150 |
+| Event loops, LL-HLS | 3,322, 3,107, 3,197 | 300 | 19 |
+| fasthttp, push | 8,590, 8,404, 6,421 | 114 | 30 |
+
+The event loops of that commit lacked `TCP_NOTSENT_LOWAT` ([why](#what-went-wrong)), and the other two servers had it.
+
 ## Each change's gain
 
-Viewers per core are medians of three rounds; docs/performance.md has every round.
+This section is about the first version. [edge-cpu.md](edge-cpu.md) has the later changes. Viewers per core are medians of three rounds.
 
 | Change | Without | With |
 |---|---|---|
@@ -30,15 +43,9 @@ Viewers per core are medians of three rounds; docs/performance.md has every roun
 
 The event loops were not measured without the other two changes. `--disable write_coalescing` repeats the second comparison.
 
-**Coalescing.** With it, `perf stat` counted 77,495 writes in 2 s for 8,000 push viewers: one per viewer and part. The p99 arrival delay did not rise (69 to 87 ms with it, 79 to 92 without). It bends the rule that audio never waits for video, so the wait is bounded and happens only while the previous part's video came within it. A channel whose video is late pays it once.
+**Coalescing.** With it, `perf stat` counted 77,495 writes in 2 s for 8,000 push viewers: one per viewer and part. The p99 arrival delay did not rise (69 to 87 ms with it, 79 to 92 without). It bends the rule that audio never waits for video, so the wait is bounded and happens only while the previous part's video came within it. A channel whose video is late pays it once. The limit is now 40 ms: in a cluster with 1,200 channels, 8% of the parts were complete more than 20 ms after their entry, and 1.7% after more than 40 ms. Each miss costs a second write for that part and the next. The gain in CPU was not measured.
 
-**HPACK.** The library's decoder was 12% of the profile, and we expected most of that back. The two ranges overlap, so the gain is unproven. Much of the 12% was probably cache misses on the connection's table, which any decoder has. The decoder stays because it allocates nothing for a browser's request. `crypto/tls` still allocates a few bytes for each read, so LL-HLS over TLS is not free of allocation. A test holds plain HTTP/1.1 playlist and part requests at zero.
-
-## Where the time goes now
-
-- Plain push: 83% is in the kernel, and 38% of the total is the loopback receive path.
-- LL-HLS over HTTP/2 and TLS: 39% kernel, 16% AES-GCM, 6% copies around `crypto/tls`. The rest is flat; no function of ours exceeds 4%. Each connection is visited twice per part, once to write and once to read, with a cold cache both times. That case reaches 2.8 times nginx, short of the target of 3. Not tried: keeping a connection's streams in one allocation, prefetching, and sealing TLS records outside `crypto/tls`.
-- Eight cores give 6.0 to 6.3 times one core, short of 6.5. The profile of one hot channel on eight cores shows no lock or shared counter of ours. `openssl speed` on the same machine gave 3.4 to 3.8 GB/s per process alone or in pairs, and 2.6 GB/s each with 20 processes, which would account for the loss.
+**HPACK.** The library's decoder was 12% of the profile, and we expected most of that back. The two ranges overlap, so the gain is unproven. Much of the 12% was probably cache misses on the connection's table, which any decoder has. It has since been replaced by the library's decoder behind a cache. `crypto/tls` allocates a few bytes for each read, so LL-HLS over TLS is not free of allocation. A test holds plain HTTP/1.1 playlist and part requests at zero.
 
 ## What went wrong
 
@@ -50,7 +57,9 @@ The event loops were not measured without the other two changes. `--disable writ
 | And a yield after each acquisition | 580 and 624 ms | Only 131 and 677 done after 4 s |
 | A token only for the reply to ClientHello, and a yield every fourth accept | 187 ms; 467 ms with gaps | All done in 7.9 s |
 
-The semaphore alone bounded nothing: Go hands the processor directly from the goroutine that releases to the one that acquires, for a whole time slice. With a token for every step, all handshakes advanced together and none finished. The gaps in one run of the last version had the cause `upstream`, and were not traced.
+The semaphore alone bounded nothing: Go hands the processor directly from the goroutine that releases to the one that acquires, for a whole time slice. With a token for every step, all handshakes advanced together and none finished. The gaps in one run of the last version had the cause `upstream`, and were not traced. The tokens are now gone: handshakes run inside the loops ([edge-cpu.md](edge-cpu.md#bursts-of-joins)).
+
+**The low watermark was lost for an hour.** To save two system calls a join, commit `593b876` set the socket options on the listener, for accepted sockets to inherit. Go's listeners use Multipath TCP by default, and their sockets do not inherit `TCP_NOTSENT_LOWAT`. The kernel then buffered old video ahead of audio for a slow viewer. No test failed; a model-made audit found it. The options are set on each connection again, and `TestAcceptedSocketHasTheLowWatermark` reads the value back.
 
 **Small writes after a stall.** A connection that blocked for 100 ms wrote 4 KiB at a time for 3 s, so that audio could overtake video on a slow link. On a saturated loop that limits a fast link to 4 KiB per pass. The amount now doubles after each write that leaves at once. We found this by reading, after an eight-core run collapsed; its own effect was not measured.
 
@@ -58,4 +67,4 @@ The semaphore alone bounded nothing: Go hands the processor directly from the go
 
 ## Tests
 
-The same tests run against both servers over HTTP/1.1 and HTTP/2, with and without TLS. Frame-level tests cover flow control, continuation and protocol errors, and curl, nghttp and h2load are test clients. The HPACK decoder is compared with the library's on generated and fuzzed input. h2spec was not run.
+The same tests run against both servers over HTTP/1.1 and HTTP/2, with and without TLS. Frame-level tests cover flow control, continuation and protocol errors, and curl, nghttp and h2load are test clients. Requests that the HPACK cache answers are compared with the library's decoding, on generated and fuzzed input. h2spec was not run.

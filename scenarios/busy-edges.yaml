@@ -1,5 +1,5 @@
-# The load of steady.yaml on edges at 80% of their capacity: with
-# --scale-viewers 1.25 the edges are full. That depends on the processor, so
+# The load of steady.yaml on edges at 80% of their capacity or more: with
+# --scale-viewers 1.25 they refuse joins. That depends on the processor, so
 # docs/performance.md says how to find cpu_cores for another one.
 seed: 1
 duration: 60s

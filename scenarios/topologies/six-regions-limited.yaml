@@ -23,15 +23,15 @@ round_trips:
   - {from: tokyo, to: sao-paulo, ms: 284}
   - {from: sydney, to: sao-paulo, ms: 328}
 sites:
-  - {name: new-york, region: washington, round_trip_ms: 8, cpu_cores: 0.24}
-  - {name: miami, region: washington, round_trip_ms: 28, cpu_cores: 0.24}
-  - {name: chicago, region: dallas, round_trip_ms: 22, cpu_cores: 0.24}
-  - {name: los-angeles, region: dallas, round_trip_ms: 34, cpu_cores: 0.24}
-  - {name: london, region: frankfurt, round_trip_ms: 14, cpu_cores: 0.24}
-  - {name: madrid, region: frankfurt, round_trip_ms: 30, cpu_cores: 0.24}
-  - {name: osaka, region: tokyo, round_trip_ms: 9, cpu_cores: 0.24}
-  - {name: seoul, region: tokyo, round_trip_ms: 32, cpu_cores: 0.24}
-  - {name: rio, region: sao-paulo, round_trip_ms: 8, cpu_cores: 0.24}
-  - {name: buenos-aires, region: sao-paulo, round_trip_ms: 30, cpu_cores: 0.24}
-  - {name: melbourne, region: sydney, round_trip_ms: 13, cpu_cores: 0.24}
-  - {name: auckland, region: sydney, round_trip_ms: 26, cpu_cores: 0.24}
+  - {name: new-york, region: washington, round_trip_ms: 8, cpu_cores: 0.26}
+  - {name: miami, region: washington, round_trip_ms: 28, cpu_cores: 0.26}
+  - {name: chicago, region: dallas, round_trip_ms: 22, cpu_cores: 0.26}
+  - {name: los-angeles, region: dallas, round_trip_ms: 34, cpu_cores: 0.26}
+  - {name: london, region: frankfurt, round_trip_ms: 14, cpu_cores: 0.26}
+  - {name: madrid, region: frankfurt, round_trip_ms: 30, cpu_cores: 0.26}
+  - {name: osaka, region: tokyo, round_trip_ms: 9, cpu_cores: 0.26}
+  - {name: seoul, region: tokyo, round_trip_ms: 32, cpu_cores: 0.26}
+  - {name: rio, region: sao-paulo, round_trip_ms: 8, cpu_cores: 0.26}
+  - {name: buenos-aires, region: sao-paulo, round_trip_ms: 30, cpu_cores: 0.26}
+  - {name: melbourne, region: sydney, round_trip_ms: 13, cpu_cores: 0.26}
+  - {name: auckland, region: sydney, round_trip_ms: 26, cpu_cores: 0.26}
