@@ -269,7 +269,17 @@ func TestHostLeavesAnOriginWhoseAcknowledgementsAreLate(t *testing.T) {
 func TestOutageOfTheHostHoldsAndLosesNoFrame(t *testing.T) {
 	f := newFixture(t)
 	uplink := emulator.NewLastMile(emulator.Profile{})
-	started := f.startHost(func(options *host.Options) { options.Publisher.Dial = uplink.DialContext })
+	started := f.startHost(func(options *host.Options) {
+		originURL := f.cluster.Node("a").Self.PublishURL
+		options.Publisher.URLs = []string{originURL}
+		// A standby that recovers first would take over, and a change of state during a handover has no event.
+		options.Publisher.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if !strings.HasSuffix(originURL, address) {
+				return nil, net.ErrClosed
+			}
+			return uplink.DialContext(ctx, network, address)
+		}
+	})
 	f.waitForParts(3)
 	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
 	f.waitUntil(func() bool { return f.getStatus().State == StateReconnecting })
