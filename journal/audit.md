@@ -1,11 +1,12 @@
 # Audit
 
-`test/audit` checks the promises from outside. It was written from the docs, without any of livedge's code except the public `client.Publisher`. It has its own push and LL-HLS viewers, MP4 parser and checker. Judgements that come from reading are model-labelled.
+`test/audit` checks the promises from outside. It was written from the docs, without any of livedge's code except the public `client` package. It has its own push and LL-HLS viewers, MP4 parser and checker. Both audits are model-made, by models that wrote none of the product.
 
 ```sh
 go test ./test/audit                                                   # six faults, no time limits
 go test ./test/audit -run Promises -v -timing -faults single -seed 4   # each fault within the model
 go test ./test/audit -run Promises -v -faults all -spare-region        # also those beyond it
+go test ./test/audit -run Promises -v -release OLD_BINARY -faults stop,partition,rolling-restart   # an upgrade
 go test ./test/audit -run Promises -v -timing -cluster DIR/cluster.json -duration 100s
 ```
 
@@ -16,6 +17,7 @@ Rules that hold on a machine of any speed are always on. `-timing` adds the time
 - Native hosts at 15, 24, 30 and 60 frames a second, with keyframes every 1 to 4 s, audio at 16 to 48 kHz, two renditions, and clocks that are up to an hour wrong. Each frame's bytes follow from its number.
 - One ffmpeg host over RTMP, with B-frames.
 - Push and LL-HLS viewers over HTTP/1.1 and HTTP/2, which change their edge every 1 to 9 s.
+- `client.Viewer` over push and LL-HLS, as a subject: what it plays is checked against the host's frames and clock.
 - API clients that read acknowledged parts and recordings through random nodes, and repeat events after short timeouts, all during the faults.
 - At the end the hosts leave, one site is killed, and everything is read back.
 
@@ -30,21 +32,28 @@ Rules that hold on a machine of any speed are always on. `-timing` adds the time
 | P2: a listed URI answers 200 until 5.5 s, and nothing is listed at 5 s | Every part, segment and initialization section of the viewer's playlist |
 | P2: a part URL has one content | One hash across edges, protocols, the API and recordings |
 | P3: no skip or duplicate, and each gap has a signal and a cause | Part indexes and the host's frame numbers |
-| P4: no silence over 2 s, and no audio older than 2 s | Arrival times, not playout |
+| P3: placement is never the cause of a gap | Fault `placement-moves` pins every channel to each of the five cuts |
+| P4: no silence over 2 s, and no audio older than 2 s | Arrival times at the audit's viewer, and playout in `client.Viewer` |
+| P4: video does not queue ahead of a slow viewer's audio | A viewer that stops reading gets a gap within 600 kB |
 | P4: audio and video align within one frame | Decode times against the host's |
 | P4: video returns within a keyframe interval plus 5 s | From the end of each repair |
 | P5: nothing older than 6 s, a state on every response, no refusal of a reconnect | Push parts, playlists, push requests |
-| P5: p99 delay under 1.5 s; redirects within 1 s, at most two | Not checked: these viewers have no playout clock, and no edge is full |
+| P5: p99 delay under 1.5 s in healthy regions | Arrival of video, and playout in `client.Viewer`, during `placement-moves` and `controllers` |
+| P5: a full or cut-off site redirects or refuses within 1 s, at most twice, evicts nobody, and signals before 6 s | `TestEdgesProtectTheirViewers` |
 | Live channels and failover go on without controllers and registry | Fault `control-plane-and-origin` |
-| Replacement, drain and SIGTERM lose nothing | Faults `replacement`, `drain`, `stop` |
+| Replacement, drain and SIGTERM lose nothing | Faults `replacement`, `drain`, `stop`, `rolling-restart` |
+| A cluster of the first release upgrades node by node, and keeps its parts | `-release`: that binary starts the cluster, and each restart is an upgrade |
 | An event is saved once, also when it is repeated across a failover | API responses, push entries, recordings |
 | A recording has every saved part and matches its manifest | `recording.json`, `recording.mp4` |
 | Playlists follow the HLS draft, and parts CMAF | Target durations, the 85% rule, independence, segment equals parts, box layout |
 | A private channel needs its token, the API needs its own, and no log or metric has a secret | `TestPrivateMediaAndSecretsStayPrivate` |
 | Bad input is refused with a message | Tried once with curl and ffmpeg; not in the test |
-| Webhooks, key rotation, retention, connection limits, secret reloading, placement stability, F1 to F3, capacity | Not checked |
+| Webhooks are signed and retried. Ending a channel stops every site within 2 s. Token expiry, key rotation and a changed `api-token` take effect | `TestOperatorActionsTakeEffect` |
+| HTTP/2 and TLS follow their specifications | Tried once with h2spec and OpenSSL; not in the test |
+| P2: another site supplies a listed URI within 2 s | Only through the viewers' failover, which P4 limits |
+| Retention, connection limits, certificate rotation, the gateway, the browser player, 80% of the bitrate, placement flapping, audio drift over hours, capacity | Not checked here. Package tests and `livedge bench` cover them |
 
-## Findings
+## First audit
 
 | Finding | Found by | State |
 |---|---|---|
@@ -59,18 +68,18 @@ Rules that hold on a machine of any speed are always on. `-timing` adds the time
 | A second `livedge init` moved the ports of running nodes and reset `node.yaml` | Following operations.md | Fixed |
 | A new generation repeats up to 0.6 s that the previous one saved without acknowledging it | `two-sites` | Documented. It needs two faults, and viewers get a gap with the cause `new_generation` |
 | In a recording with B-frames, presentation time went backward at a slate. An unknown query parameter was ignored | ffmpeg, curl | Changed; not checked again |
-| **A regional site behind 2 Mbit/s with 3% loss, shared by its hosts, replication and backhaul, gives audio up to 3.6 s old and once a 2.3 s silence** | `lossy-links` with `-channels 6 -bitrate 800000 -fault-duration 7s`: 2 of about 23 injections. With `-channels 4` at the default bitrate, once 2.3 s | **Open.** The origin stays while audio is slow but advancing |
-| **After one outbound partition, a viewer had audio but no video for 36 s.** After another, the RTMP show had none for over 6 s | `outbound-partition`, on a busy machine | **Open, cause unknown.** Not seen in 39 injections on an idle machine after the other fixes |
+| **A regional site behind 2 Mbit/s with 3% loss, shared by its hosts, replication and backhaul, gives audio up to 3.6 s old and once a 2.3 s silence** | `lossy-links` with `-channels 6 -bitrate 800000 -fault-duration 7s`: 2 of about 23 injections. With `-channels 4` at the default bitrate, once 2.3 s | See the second audit |
+| **After one outbound partition, a viewer had audio but no video for 36 s.** After another, the RTMP show had none for over 6 s | `outbound-partition`, on a busy machine | Cause unknown. Not seen in 39 injections on an idle machine after the other fixes, nor in the second audit |
 
 Reading found no mismatch with HTTP/2, RTMP chunking, Enhanced RTMP, the Raft library's order of saving and sending, or the use of `fdatasync` and direct I/O. The HLS deviations are those that docs/hls.md states. Video below 5 frames a second, which is outside the documented range, is accepted and becomes a slate. The placement solver, the browser player and most of the replication state machine were not read.
 
-## Mistakes in the checker
+### Mistakes in the checker
 
 - It counted the audio that a join starts with, from a keyframe up to 4 s earlier, as late. Age now starts no earlier than the join.
-- It forbade a repeated frame across a new generation. It now allows one step backward for each.
+- It forbade a repeated frame across a new generation. It then allowed one step backward for each, until the repeat itself was removed.
 - It rejected a video part whose entry lay in a signalled gap, which happened once. It now counts such parts. The likely cause, not confirmed, is video that trails the entries across a gap.
 
-## Last audit
+### Last runs
 
 On commit 9708b66, at reduced payload, each run once. No run lost a saved part or gave a wrong answer. **One run violates P4**, under the fault of the first open finding.
 
@@ -84,3 +93,70 @@ On commit 9708b66, at reduced payload, each run once. No run lost a saved part o
 | `-timing -cluster`, 16 channels, 8 machines with real disks: power loss at two regional sites and an edge, an empty disk, a one-way partition | 1.3 s | 1.4 s | Passes: 25,424 reads of saved parts, the slowest timed one 0.8 s |
 
 The audio figures leave out faults beyond the model. RTMP was not run on separate machines.
+
+## Second audit
+
+It covers the changes since the first release, 4edeb2b. Seeds 1101 to 1123 were chosen before their runs, and payloads are reduced.
+
+### Findings
+
+`lossy-links` caps a regional site at 2 Mbit/s with 3% loss, shared by its hosts, replication and backhaul. Each cap starts about 1 s after the last has ended.
+
+| Finding | Found by | State |
+|---|---|---|
+| Viewers' sockets had no `TCP_NOTSENT_LOWAT`, so the kernel queued seconds of video ahead of a slow viewer's audio. The option had moved to the listener. Go listens with Multipath TCP, and an accepted TCP socket does not inherit it from such a listener | Reading, then a stalled viewer, which 4edeb2b passes | Fixed |
+| A host's dwell time doubled with each takeover, also after an origin that had been in time. After two or three caps a show stayed on the capped origin: 2.5 s of silence | `lossy-links` | Fixed |
+| A precautionary limit marked a healthy link as congested, and that blocked takeovers for 1.5 s: audio up to 2.8 s old | `lossy-links` | Fixed |
+| `client.Viewer` played audio that was 2.1 and 2.8 s old, because late arrivals had raised its target | `lossy-links` | Fixed: at most 1.8 s since |
+| The edge of the capped region stayed on its relay until 2.1 s after the cap, 1.1 to 1.3 s after the new origin had started | `lossy-links` | **Open, but smaller.** An edge now leaves a relay sooner if its link has a queue. In the last runs, 2 of 64 caps still gave arriving audio 2.02 and 2.05 s old |
+| An HTTP/2 request whose `content-length` differs from its body gets a response instead of an error | h2spec: 143 of 145 cases pass | Left. The edge answers before the body arrives, which RFC 9113 §8.1 allows, and reads no body |
+
+Reading covered the changes to the HTTP server, transport, replication, timeline, recording, distribution, edge and Go client. It found no other mismatch with HPACK, HTTP/2, TLS, timerfd or `TCP_INFO`. The changes to the placement solver, the rate controller's arithmetic and the browser player were not read. RTMP parsing, the part log and the registry have no change of behaviour.
+
+OpenSSL's client works with TLS 1.2 and 1.3, a HelloRetryRequest, resumption, key updates and 512-byte records, and TLS 1.1 is refused. Replication schedules 7,000,001 to 7,030,000 pass on 6100adb.
+
+### Compatibility with 4edeb2b
+
+| Check | Commit | Result |
+|---|---|---|
+| `-release`, eight faults on a mixed cluster and a rolling restart, seed 1106 | 27e499b | Passes; no audio gap over 0.6 s |
+| `-release`, all regional nodes upgraded at once, seed 1109 | 13ff34c | Passes: every part that the release saved reads back |
+| The audit and publisher of 4edeb2b, all 30 of its faults, without `-timing`, seed 1115 | a42ccdf | Passes |
+| `livedge watch` (three protocols), `status` and `explain` of 4edeb2b | 2b5c44a | Work |
+| Its scenario files, with `--dry-run`, and the exported names of `client` | 98ec37b | All load, and none has changed |
+
+### Runs
+
+All have `-timing`. No run lost a saved part or gave a wrong answer. Every failure is of P4, under `lossy-links`. The times are the worst of the runs in a row, for arrival at the audit's viewer and for playout in `client.Viewer`.
+
+`lossy-links` 16 times with `-channels 6 -viewers 3 -bitrate 800000 -fault-duration 7s`. The first two rows had fewer viewers, and the first had 12 caps. Runs on the 8-core VM had no RTMP host.
+
+| Commit | Machine | Seeds that pass | Seeds that fail | Oldest arriving audio | Oldest played audio | Longest silence |
+|---|---|---|---|--:|--:|--:|
+| 2b5c44a | 32 cores | | 1102 | 2.00 s | | |
+| 27e499b | VM | | 1105 | 2.15 s | | |
+| 98ec37b | VM | 1111 | 1112 | 2.63 s | 1.93 s | 2.48 s |
+| b3f7d1c | VM | | 1112, 1113, 1114 | 2.78 s | 2.75 s | 1.82 s |
+| 5a0288d | VM | 1114 | 1112, 1113, 1118 | 2.19 s | 2.05 s | 1.53 s |
+| f44e16d | 32 cores | 1112, 1113, 1116 | 1114 | 2.48 s | 1.79 s | 1.24 s |
+| **c39083d, the last** | 32 cores | 1112, 1120 | **1113, 1114** | 2.05 s | 1.80 s | 1.35 s |
+
+In both of the last failures, the audit's viewer had changed its edge twice during the failover, as it does after 700 ms without an entry. `client.Viewer` has kept P4 in all 128 caps since f44e16d.
+
+The other runs:
+
+| Commit | Faults | Seed | Oldest arriving audio | Oldest played audio | Longest silence | Result |
+|---|---|--:|--:|--:|--:|---|
+| 2b5c44a | `single` | 1101 | 1.53 s | | | Passes |
+| 2b5c44a | 16 one-way partitions of regional sites | 1103 | 1.80 s | | | Passes |
+| 2b5c44a | `all`, with `-spare-region` | 1104 | 1.10 s | | | Passes |
+| 13ff34c | 17 kills, pauses and partitions of edge sites, 8 of them one-way | 1107 | 0.95 s | 1.76 s | 1.10 s | Passes |
+| 13ff34c | `single` | 1108 | 1.50 s | 1.74 s | 0.49 s | Passes |
+| 13ff34c | 13 partitions, pauses and caps to audio alone, of about 6 s | 1110 | 1.14 s | 1.40 s | 0.47 s | Passes |
+| d7e1910 | Separate machines, below | 1117 | 1.39 s | 1.84 s | 1.01 s | Passes |
+| f44e16d | `single`, with `-spare-region`, on the VM | 1119 | 1.60 s | 1.73 s | 1.11 s | Passes |
+| **c39083d** | `single` | 1121 | 1.46 s | 1.51 s | 0.64 s | Passes; healthy p99 at playout is 744 ms |
+| **c39083d** | `all`, with `-spare-region` | 1122 | 1.11 s | 1.43 s | 0.43 s | Passes |
+| **c39083d** | The upgrade from 4edeb2b, with the faults of seed 1106 | 1123 | 1.26 s | 1.49 s | 0.56 s | Passes |
+
+The run on separate machines had three regional and three edge machines with real disks and round trips of 31 to 123 ms, and a seventh for six native hosts, ffmpeg over RTMP and the viewers. In 150 s it had a 2 Mbit/s cap with 3% loss at each regional machine in turn, two one-way partitions, and power loss at an edge and at two regional machines, one of which returned with an empty disk. All 20,643 reads of saved parts were right.
