@@ -1,4 +1,4 @@
-# Audio as the master clock (failure F3)
+# Audio as the master clock
 
 ## Problem
 
@@ -41,4 +41,4 @@ A real cluster cannot run faster than its clock, and an origin refuses media at 
 
 The other browser tests take `currentTime` for the audio's position, which cannot show a renderer that counts samples. Here every 16th AAC frame is eight times as loud, and an audio worklet notes when it is heard. The test compares the capture time in each picture with that of the sound beside it. It does not cover a leak that needs eight hours of wall time.
 
-[players.md](../docs/players.md#measured-figures) has the result.
+Two runs of 1,000 rejoins gave a largest misalignment of 26 and 24 ms, and 32 and 35 ms for a first picture alone. Three and four rejoins were not measured, because a correction of the drift had removed the mark beside them. A third run was stopped when the player changed.

@@ -35,8 +35,8 @@ The workload is 3,500 `push-single` and 390 LL-HLS viewers of 200 channels at 2%
 |---|---|
 | `GOMAXPROCS` 8, 2 and 1, one run each | 42.6, 32.8 and 30.7. With 1, p99 delay rose by 100 ms |
 | Two threads, no allocation for a part, fewer timer resets; alternating | 40.3, 34.4 and 43.1 before; 34.2, 33.4 and 34.5 after |
-| All changes, with adaptive threads and raw system calls, beside Chromium; alternating | 47.1 and 46.7 before; 39.7, 39.1 and 41.0 after |
-| Of that, decoding each playlist once for all viewers | 39.6 and 41.1 without it: within the noise. It gains more when many viewers share a channel, which was not measured |
+| All changes, with adaptive threads and raw system calls, beside Chromium; alternating | 47.1, 46.7 and 46.4 before; 39.7, 39.1 and 41.0 after |
+| Of that, decoding each playlist once for all viewers | 39.6, 41.1 and 42.9 without it: 3%, near the noise. It gains more when many viewers share a channel, which was not measured |
 | Transparent huge pages for the heap, two paired runs on an overloaded machine | 6% and 12% less, for more memory. Not built: it is a setting of the machine |
 
 That is 15% in all. What remains is flat. The kernel has 27%, and no function has more than 2.5%. The top ones are the first to touch a viewer's state after 200 ms, so the cost is cache and TLB misses. An LL-HLS viewer costs 4.7 times as much as a push viewer. Going much lower needs one event loop with the state of all viewers in arrays, which would no longer be the public client.

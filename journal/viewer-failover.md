@@ -26,4 +26,4 @@ The other rules followed from reading the code for loops:
 
 In virtual time (`client/viewer_hedge_test.go`), a push viewer opens no connection to another edge during an origin outage of 1.1 s, at most 7 during one of 20 s, and at most 8 in 20 s in which no edge answers. No viewer of any protocol moves when the parts reach another edge 20 ms before its own. The rules were added together, and their effect at a million viewers is not separated from that of the changes to the nodes.
 
-The cost is a later move from a site that really is cut off. The longest audio gap in `isolated-site.yaml` was 467 ms before; [players.md](../docs/players.md#measured-figures) has the present figure.
+The cost is a later move from a site that really is cut off. The longest audio gap in `isolated-site.yaml` was 467 ms before; it is now 838 ms.

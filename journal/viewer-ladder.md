@@ -66,11 +66,21 @@ The rest came from the history, printed as one character a sample, and from `go 
 
 16 s stays above the 15 s that the limit implies, so that a long session cannot exceed it by steps up alone. Most of the remaining loss is that wait. Most of the remaining time without video is on channels with keyframes every 4 s, where a slow link can neither decode forward nor wait: the bottom half of channels, which has them all, is still 1.2% out of budget.
 
+Two later runs each failed on one silence after a viewer's outage:
+
+| Seed, commit | Result | Cause |
+|---|---|---|
+| 1 and 2, 0a3ee2f; 3, 71e35f2; 4, f40c8d0 | Passed, with 87.6 to 88.0% of the bitrate | |
+| 5, f40c8d0 | Failed: 2.06 s | The edge had dropped the channel during the outage, and `max_backlog` did not apply to the 4.5 s that it then fetched. The response now waits until the channel is warm |
+| 5, f44e16d | Passed, with 88.1% | |
+| 1, f44e16d | Failed: 2.12 s | The emulator. A blocked path has no cap, so it read 23 kB of a closed video connection as one unit, which then held the 207 kbit/s link for 883 ms. It now resumes with one segment, as TCP does; a model-made review accepted that. In a run of the weak cohort alone, the same session was then silent for 1.45 s |
+| 1, 937dcbd | Passed, with 87.9% and a longest silence of 1.44 s | The only full-size run after the change to the emulator |
+
 The virtual-time tests crashed under `-race`, inside the detector. Go 1.26 runs an expired timer of a synctest bubble on the calling goroutine with a context that the bubble shares. The mock edge and the emulator now wait at least 1 ns.
 
 ## Decoding forward in a browser
 
-A media element decodes forward only in a seek, which interrupts the audio. So the player rewrites the frames since the keyframe into one fragment whose frames all start within 1 ms of the last frame before it. Chromium decodes them and shows none. With keyframes every 8 s, video returns within 0.9 s of the link, where it waited for the next keyframe before.
+A media element decodes forward only in a seek, which interrupts the audio. So the player rewrites the frames since the keyframe into one fragment whose frames all start within 1 ms of the last frame before it. Chromium decodes them and shows none. With keyframes every 8 s, video returns within 0.7 s of the link, where it waited for the next keyframe before.
 
 The first version put those frames in the last 3 ms before the live part. One rejoin in six then seemed to start with a stale picture, so I blamed the renderer's cadence and moved them. The rate stayed the same. The fault was in the test's recorder, which scaled the first picture to the size of the slate before it. The second version stayed, since it depends on no display timing; there is no evidence against the first.
 
@@ -95,7 +105,7 @@ The target first covered the slowest arrival of the last 8 to 16 s plus 100 ms. 
 
 Adding that margin to the slowest arrival made every millisecond of queueing at a busy edge a millisecond of delay. A handover seldom meets a slow arrival, so it is now 300 ms on top of the fastest, and the slowest keeps its own 100 ms. At light load the two differ by under 10 ms. Jitter of up to 160 ms is now free.
 
-Slower playback could take the delay above 1.8 s, which marked the path as steadily late, so that the next stall resumed with audio 2.0 to 2.1 s old. A limit of 1.9 s was not enough on separate machines, where the checker saw ages about 115 ms above the viewer's own estimate, so nothing now raises the delay above 1.8 s. In the same run a site loss that spanned two periods of 2 s held 3% of viewers at the 1.38 s target for 16 s, which that error put out of budget. Two adjacent late periods now count as one after 4 to 6 s.
+Slower playback could take the delay above 1.8 s, which marked the path as steadily late, so that the next stall resumed with audio 2.0 to 2.1 s old. A limit of 1.9 s was not enough on separate machines, where the checker saw ages about 115 ms above the viewer's own estimate, so nothing now raises the delay above 1.8 s. In the same run a site loss that spanned two periods of 2 s held 3% of viewers at the 1.38 s target for 16 s, which that error put out of budget. Two adjacent late periods now count as one after 4 to 6 s. The audit then saw 2.06 and 2.75 s: late arrivals had raised the target itself above the limit. Whether a path is steadily late is now explicit state, which only 2 s of silence sets.
 
 ## Wrong guesses
 
