@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -79,7 +80,8 @@ func DecodeFile(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))), yaml.Strict())
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	decoder := yaml.NewDecoder(bytes.NewReader(content), yaml.Strict())
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -87,7 +89,20 @@ func DecodeFile(path string, target any) error {
 	if decoder.Decode(&ignored) == nil && ignored != nil {
 		return fmt.Errorf(`%s: the keys after a "---" line are a second document, and only one is read`, path)
 	}
+	// This is a second pass, because a custom unmarshaler hides the position of other errors.
+	if err := yaml.UnmarshalWithOptions(content, target, yaml.CustomUnmarshaler(decodeInteger[int]), yaml.CustomUnmarshaler(decodeInteger[int64])); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	return nil
+}
+
+// decodeInteger rejects a fraction, which the YAML decoder would truncate.
+func decodeInteger[Integer int | int64](target *Integer, text []byte) error {
+	var number float64
+	if yaml.Unmarshal(text, &number) == nil && number != math.Trunc(number) {
+		return fmt.Errorf("%v must be a whole number", number)
+	}
+	return yaml.Unmarshal(text, target)
 }
 
 // Load reads and validates the configuration file at path.

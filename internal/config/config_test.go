@@ -62,3 +62,19 @@ func TestSecondDocumentIsRefused(t *testing.T) {
 	require.Equal(t, "a", node.Name)
 	require.ErrorContains(t, decode("name: a\n---\nretention: 24h\n"), "second document")
 }
+
+func TestDecodeFileRejectsFractionalIntegers(t *testing.T) {
+	var target struct {
+		Count, Copy int
+		Size        int64
+	}
+	path := filepath.Join(t.TempDir(), "file.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("count: &count 3 # comment\ncopy: *count\nsize: 2.0\n"), 0o600))
+	require.NoError(t, DecodeFile(path, &target))
+	require.Equal(t, []int64{3, 3, 2}, []int64{int64(target.Count), int64(target.Copy), target.Size})
+
+	for _, key := range []string{"count", "size"} {
+		require.NoError(t, os.WriteFile(path, []byte(key+": 1.5\n"), 0o600))
+		require.ErrorContains(t, DecodeFile(path, &target), "1.5 must be a whole number")
+	}
+}
