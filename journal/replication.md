@@ -258,22 +258,32 @@ Each ran once, alone on 22 cores, on main as it was at that moment. All passed, 
 
 | Run | Commit | Worst region's healthy p99 | Longest audio gap | Longest absence of video |
 |---|---|--:|--:|--:|
+| seed 1 | 2c5ebf2 | 875 ms | 363 ms | 767 ms |
 | seed 2 | 5a0288d | 870 ms | 916 ms | 2,685 ms |
 | seed 3 | 5a0288d | 880 ms | 679 ms | 2,178 ms |
+| seed 4 | 0fdec93 | 835 ms | 338 ms | 934 ms |
+| seed 5 | 9101b7f | 870 ms | 733 ms | 2,313 ms |
 | seed 6 | a42ccdf | 925 ms | 747 ms | 2,133 ms |
 | seed 7 | db190f6 | 845 ms | 1,089 ms | 1,955 ms |
 | seed 8 | 9b0b280 | 895 ms | 499 ms | 1,773 ms |
+| seed 9 | 9101b7f | 835 ms | 319 ms | 1,000 ms |
 | seed 10 | f44e16d | 895 ms | 456 ms | 1,220 ms |
+| seed 11 | 9101b7f | 920 ms | 588 ms | 1,108 ms |
 | seed 12 | db190f6 | 930 ms | 589 ms | 1,400 ms |
 | seed 13 | a42ccdf | 940 ms | 691 ms | 744 ms |
 | seed 14 | f44e16d | 875 ms | 1,064 ms | 2,673 ms |
 | seed 15 | db190f6 | 865 ms | 367 ms | 1,694 ms |
 | seed 16 | 5a0288d | 870 ms | 1,047 ms | 2,829 ms |
+| seed 17 | 0fdec93 | 1,040 ms | 91 ms | 1,050 ms |
 | seed 18 | 9b0b280 | 835 ms | 1,740 ms | 4,313 ms |
+| seed 19 | 2c5ebf2 | 850 ms | 283 ms | 865 ms |
 | seed 20 | f44e16d | 870 ms | 1,329 ms | 3,418 ms |
 | `old-disk` | 6100adb | 865 ms | 414 ms | 1,423 ms |
+| `site-loss` | 0fdec93 | 845 ms | 295 ms | 526 ms |
 
 Earlier full-size runs failed: seed 16 on 4edeb2b, seed 6 on 270a55f (8.1 s without video, under the old link controller), seed 18
 once and seed 8 three times, for the causes above. To save time, some of them ran two at once. Those pairs stalled each other for up to
-2 s: one of the failures of seed 8 had no other cause, and neither had a failure of `old-disk`. Scaled to a quarter, the first release
-had passed the same seeds, because a CPU limit and the store's queue do not scale with the load.
+2 s: one of the failures of seed 8 had no other cause, and probably neither had the failure of `old-disk` beside it. Scaled to a quarter, the first release
+had passed seeds 6, 8 and 18: a CPU limit and the store's queue do not scale with the load.
+A first start of seed 4 was aborted before its first fault, to free the machine. `rolling-restart` ran at full size only
+before the changes to elections and to the order of replicas.
