@@ -84,7 +84,7 @@ Push over TLS at 6 Mbit/s, quiet, commit `b450519`. The floor server now divides
 | 20 channels, Zipf | livedge | 1,661, 1,661, 1,661 | 10,647, 9,594, 9,509 | 6.4, 5.8, 5.7 | 575, 821 |
 | | Floor | 2,114, 1,450, 1,561 | 11,581, 10,701, 13,111 | 5.5, 7.4, 8.4 | 490, 626 |
 
-With the low watermark restored (`ab82281`), livedge's ratios were 5.5, 6.8 and 5.9 for one channel and 7.0, 6.3 and 5.5 for Zipf traffic, so the target is missed. In that run push over TLS on one core also cost 141, 170 and 162 µs, against 139 for the first release in an earlier run, while the floor stayed at 135. We did not run the two versions side by side on that case, so a regression is possible. Prefetching is the first suspect: it is 2 to 3% of that profile and has little to load there.
+With the low watermark restored (`ab82281`), livedge's ratios were 5.5, 6.8 and 5.9 for one channel and 7.0, 6.3 and 5.5 for Zipf traffic, so the target is missed. In that run push over TLS on one core also cost 141, 170 and 162 µs, against 139 for the first release in an earlier run, while the floor stayed at 135. We suspected a regression from prefetching, wrongly. Run alternately on one machine with `livedge capacity --rounds 1 --fixed-windows 3 livedge/push/http2-tls@5000`, the last windows of three runs cost 182, 178 and 176 µs on the first release and 163, 159 and 164 on `5501890`.
 
 The floor's ratios above 7 are searches on one core that ended at 72 to 77% of it. Its CPU time is the better guide: a viewer costs 19% more on 8 cores with one channel and 28% more with Zipf traffic, which allows ratios of 6.7 and 6.3. The server and its load keep 22 vCPUs busy, and the profiles on 1 and 8 cores have the same shape, with no lock. Only the kernel's clearing and freeing of pages grows. With Zipf traffic on 8 cores, AES-GCM was 37% of the profile, socket writes 42%, copies 8%, and the scheduler and the garbage collector 1% together.
 

@@ -55,3 +55,7 @@ A first simulation, with independent bandwidth draws every 10 s, said that no la
 | never | 0.81 | 3 |
 
 So the workload stayed as it was.
+
+## A false `P1.content` that is not fixed
+
+One invalid run, in which the generator lagged by 3.5 s, had seven `P1.content` reports. In each, the host had discarded one audio frame in the middle of a part, so the part was acknowledged as two ranges, such as frame 2408 and nine frames from 2410. The checker compares each range with the whole part, which read back as those ten frames. The counts agree in all seven; the bytes were not compared. The checker should join a part's ranges first.

@@ -32,3 +32,7 @@ What the scenarios found, failed runs included. All are full-payload unless they
 | `rolling-restart` | 9708b66 | shared, idle | Passed: no stall or violation, p99 925 ms |
 | `isolated-site` | 9708b66 | shared, idle | Passed: p99 815 ms |
 | `mobile-viewers` | 9708b66 | shared, idle | Failed at full size: 76% of the feasible bitrate, 3 violations of P4, and P5 in two regions. Not diagnosed |
+| `mass-switch` | first release | shared | Passed three times: first frame at p99 515, 525 and 505 ms |
+| `stale-manifest`, `audio-drift`, `unreliable-hosts` | 75578a7 | shared, 10 cores | Passed |
+| `steady`, `control-plane-outage`, `mass-switch` | bc5ec2f | shared, during tests | Passed: p99 825 ms in each |
+| `forced-moves` | 5501890 | shared, during tests | Passed: 20,072 moves, no gap |
