@@ -36,3 +36,5 @@ What the scenarios found, failed runs included. All are full-payload unless they
 | `stale-manifest`, `audio-drift`, `unreliable-hosts` | 75578a7 | shared, 10 cores | Passed |
 | `steady`, `control-plane-outage`, `mass-switch` | bc5ec2f | shared, during tests | Passed: p99 825 ms in each |
 | `forced-moves` | 5501890 | shared, during tests | Passed: 20,072 moves, no gap |
+| `cut-comparison` | 5501890 | shared | Passed |
+| `rolling-restart` | 43f0b00 | shared, idle | Passed: no hold or audio gap, p99 850 ms |
