@@ -27,5 +27,5 @@ thresholds:
   - {figure: frames.lost, max: 0}
   # These viewers' paths have no fault, so their p99 must stay within 50 ms of its value before the first one.
   - {figure: delay_ms.p99, max: 50, cohort: elsewhere, from: 20s, baseline: {from: 8s, to: 20s}}
-  # A high baseline would forgive harm.
-  - {figure: delay_ms.p99, max: 850, cohort: elsewhere, from: 8s, to: 20s}
+  # A high baseline would forgive harm, so the limit is also 50 ms above their minimum delay of 720 ms.
+  - {figure: delay_ms.p99, max: 770, cohort: elsewhere}

@@ -88,6 +88,7 @@ func TestPlayerOnHealthyLastMile(t *testing.T) {
 	checkTarget(t, "p99 delay", findPercentile(recording.listDelays(), 99), 1000)
 	checkTarget(t, "longest audio gap", recording.findLongestSilence(), 0)
 	assert.NotEmpty(t, recording.Frames)
+	assert.Less(t, findPercentile(recording.listDelays(), 50), 2000.0)
 	assert.True(t, slices.IsSortedFunc(recording.Frames, func(a, b shownFrame) int { return int(a.Captured - b.Captured) }), "pictures are in capture order")
 }
 
@@ -146,6 +147,7 @@ func TestPlayerKeepsAudioOnSlowLink(t *testing.T) {
 			checkTarget(t, "longest audio gap", slices.Max(gaps), 300)
 			checkTarget(t, "slowest return of video", slices.Max(returnTimes), 3000)
 			checkTarget(t, "largest misalignment", slices.Max(misalignments), frameDuration)
+			assert.Less(t, slices.Max(gaps), 2000.0)
 		})
 	}
 }

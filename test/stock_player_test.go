@@ -37,7 +37,7 @@ func TestFFmpegPatternPlaysInBrowsers(t *testing.T) {
 		tab.openWatchPage(edgeURL, "player="+player)
 		recording := tab.waitForVideo(time.Now(), 90)
 		assert.Zero(t, evaluate[int](tab, `document.querySelector("video").getVideoPlaybackQuality().corruptedVideoFrames`), player)
-		assert.Less(t, recording.findLongestSilence(), recording.Frames[89].Shown-recording.Frames[0].Shown, "%s plays audio", player)
+		assert.Less(t, recording.findLongestSilence(), 2000.0, "%s plays audio", player)
 	}
 }
 
@@ -85,7 +85,7 @@ func TestDefaultHLSJSSurvivesVideoLoss(t *testing.T) {
 	resumed := tab.waitForVideo(restored, 30).Frames[0]
 	gap := tab.readRecording(lost).findLongestSilence()
 	t.Logf("hls.js: audio gap %.0f ms, video back after %.0f ms", gap, resumed.Shown-toMilliseconds(restored))
-	assert.Less(t, gap, 3500.0, "audio plays on while video is lost")
+	assert.Less(t, gap, 2000.0, "audio plays on while video is lost")
 }
 
 func TestHLSJSFailsOverByContentSteering(t *testing.T) {
