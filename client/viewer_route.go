@@ -68,7 +68,7 @@ func (v *Viewer) observeState(now time.Duration, stream *viewerStream, status pu
 func (v *Viewer) takeAlternate(isEligible func(push.Edge) bool) push.Edge {
 	position := slices.IndexFunc(v.alternates, func(edge push.Edge) bool {
 		return (isEligible == nil || isEligible(edge)) &&
-			v.findStream(func(stream *viewerStream) bool { return stream.role == roleHedge && stream.edge.URL == edge.URL }) == nil
+			v.findStream(func(stream *viewerStream) bool { return isHedge(stream) && stream.edge.URL == edge.URL }) == nil
 	})
 	if position < 0 {
 		return v.edge
@@ -119,7 +119,7 @@ func (v *Viewer) takeIdleConn(ctx context.Context, edgeURL string) *httpconn.Con
 
 // handleMove leaves a draining edge for suggestedURL, or for an alternate if it is empty.
 func (v *Viewer) handleMove(stream *viewerStream, suggestedURL string) {
-	if stream.role == roleHedge {
+	if isHedge(stream) {
 		v.closeStreams(func(other *viewerStream) bool { return other == stream })
 	} else if stream.edge.URL == v.edge.URL {
 		target := push.Edge{URL: suggestedURL}

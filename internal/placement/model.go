@@ -2,7 +2,9 @@ package placement
 
 import (
 	"math"
+	"time"
 
+	"github.com/sobel-market/livedge/internal/ladder"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/placement/solver"
 	"github.com/sobel-market/livedge/internal/plan"
@@ -14,7 +16,7 @@ const (
 	// Our players play playerMargin after the latest arrival that they have seen,
 	// and never sooner than playerMinDelay after capture.
 	playerMargin   = 100
-	playerMinDelay = 720
+	playerMinDelay = float64(ladder.DefaultMinDelay / time.Millisecond)
 	// defaultBurstDelay is the transit time that packaging on the regional node adds,
 	// because a part is sent whole.
 	defaultBurstDelay = 2

@@ -58,14 +58,14 @@ type controller struct {
 }
 
 // update takes a sample that was due sampleInterval after the last, and returns the count.
-func (c *controller) update(now time.Duration, ReadCPUTime func() time.Duration) int {
+func (c *controller) update(now time.Duration, readCPUTime func() time.Duration) int {
 	if now-c.sampledAt > sampleInterval+maxLateness {
 		c.count, c.burstAt = min(burstFactor*c.count, c.limit), now
 	}
 	if c.sampledAt = now; now-c.windowStart < usageWindow {
 		return c.count
 	}
-	cpuTime := ReadCPUTime()
+	cpuTime := readCPUTime()
 	cores := float64(cpuTime-c.windowCPUTime) / float64(now-c.windowStart)
 	c.windowStart, c.windowCPUTime = now, cpuTime
 	required := min(max(int(math.Ceil(cores/targetUtilization)), 1), c.limit)
