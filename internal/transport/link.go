@@ -71,7 +71,7 @@ func newLink(transport *Transport, name string) *link {
 // enqueue adds next to its lane's queue and makes sure that a connection will take it.
 func (l *link) enqueue(next item) {
 	l.usedAt.Store(int64(next.queuedAt))
-	itemLane := [...]lane{Control: laneControl, Audio: laneControl, Video: laneVideo, Bulk: laneBulk}[next.class]
+	itemLane := [...]lane{Control: laneControl, Audio: laneControl, Video: laneVideo, RedundantAudio: laneVideo, Bulk: laneBulk}[next.class]
 	if l == l.transport.loopback {
 		itemLane = laneControl
 	}
@@ -265,7 +265,7 @@ func (l *link) getStatus() PeerStatus {
 	status := PeerStatus{
 		Name: l.name, Silent: l.detector.silent, Incarnation: l.incarnation, Session: l.session,
 		RTT: l.pings.smoothedRTT, MinRTT: l.controller.MinRTT(),
-		Congested: l.isRateLimited(), Precautionary: l.controller.IsPrecaution(), VideoBitsPerSecond: math.MaxInt64,
+		Congested: l.isRateLimited(), Precautionary: l.controller.IsPrecaution(), VideoBitsPerSecond: math.MaxInt64, BitsPerSecond: math.MaxInt64, Cutoff: NoCutoff, PeerCutoff: NoCutoff,
 		SentBytes: l.sentBytes.Load(), ReceivedBytes: l.receivedBytes.Load(),
 	}
 	if heardAt := l.getHeardAt(); heardAt > 0 {

@@ -19,7 +19,7 @@ const (
 
 var (
 	laneNames  = [laneCount]string{"control", "duplicate", "ping", "video", "bulk"}
-	classNames = [...]string{"control", "audio", "video", "bulk"}
+	classNames = [...]string{"control", "audio", "video", "redundant_audio", "bulk"}
 )
 
 type metrics struct {

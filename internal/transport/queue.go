@@ -9,7 +9,7 @@ import (
 )
 
 // maxQueueTime is how long a message of each class may wait for its connection.
-var maxQueueTime = [...]time.Duration{Control: 5 * time.Second, Audio: 5 * time.Second, Video: 5 * time.Second, Bulk: 30 * time.Second}
+var maxQueueTime = [...]time.Duration{Control: 5 * time.Second, Audio: 5 * time.Second, Video: 5 * time.Second, RedundantAudio: 5 * time.Second, Bulk: 30 * time.Second}
 
 // maxQueueBytes limits each of a link's queues. An empty queue accepts any message.
 const maxQueueBytes = 64 << 20

@@ -1,0 +1,2 @@
+// Package link is the protocol between two nodes, without I/O.
+package link
