@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"log/slog"
@@ -23,9 +24,9 @@ import (
 )
 
 const (
-	// tickInterval is the period of failure detection. Streams are maintained
+	// TickInterval is the period of failure detection. Streams are maintained
 	// at every second tick, and at once when a peer fails.
-	tickInterval = 50 * time.Millisecond
+	TickInterval = 50 * time.Millisecond
 	// A tick that is maxTickDelay late marks the node as overloaded for overloadMemory.
 	maxTickDelay   = 200 * time.Millisecond
 	overloadMemory = 2 * time.Second
@@ -123,10 +124,13 @@ type Hub struct {
 	overloadedUntil atomic.Int64
 	tickedAt        time.Time
 	isDraining      atomic.Bool
+	isFlushPending  atomic.Bool
+	sourceCount     atomic.Uint64
 	flushSignal     chan struct{}
 	peers           sync.Map // node name to *peer
 
-	mutex   sync.RWMutex // guards streams
+	mutex   sync.RWMutex // guards streams and changed
+	changed []*Subscription
 	streams map[string]*stream
 }
 
@@ -158,10 +162,10 @@ func (h *Hub) Run(ctx context.Context) error {
 	var ticks sync.WaitGroup
 	defer ticks.Wait()
 	ticks.Go(func() {
-		periodic.Run(ctx, tickInterval, func() {
+		periodic.Run(ctx, TickInterval, func() {
 			tickMutex.Lock()
 			defer tickMutex.Unlock()
-			h.runTick(time.Now())
+			h.Tick()
 		})
 	})
 	for {
@@ -170,19 +174,22 @@ func (h *Hub) Run(ctx context.Context) error {
 			return nil
 		case <-h.flushSignal:
 			tickMutex.Lock()
-			h.flushBatches()
+			h.Flush()
 			tickMutex.Unlock()
 		}
 	}
 }
 
-func (h *Hub) runTick(now time.Time) {
+// Tick runs the hub's timers. Run calls it every TickInterval, and Flush when
+// there is work for it. A simulation calls both itself, never concurrently.
+func (h *Hub) Tick() {
+	now := h.Network.Now()
 	tick := h.tickCount.Add(1)
-	if tick > 1 && now.Sub(h.tickedAt) > tickInterval+maxTickDelay {
-		h.overloadedUntil.Store(tick + int64(overloadMemory/tickInterval))
+	if tick > 1 && now.Sub(h.tickedAt) > TickInterval+maxTickDelay {
+		h.overloadedUntil.Store(tick + int64(overloadMemory/TickInterval))
 	}
 	h.tickedAt = now
-	isRefresh := tick%int64(refreshInterval/tickInterval) == 2
+	isRefresh := tick%int64(refreshInterval/TickInterval) == 2
 	if isRefresh {
 		h.refreshStandbys()
 	}
@@ -195,8 +202,8 @@ func (h *Hub) runTick(now time.Time) {
 		s.maintain(now, isRefresh)
 		s.mutex.Unlock()
 	}
-	for _, value := range h.peers.Range {
-		h.allocateLink(value.(*peer))
+	for _, p := range h.listPeers() {
+		h.allocateLink(p)
 	}
 	if isRefresh {
 		self, _ := h.Directory.Members().FindNode(h.Self.Name)
@@ -216,7 +223,7 @@ func (h *Hub) isOverloaded() bool { return h.tickCount.Load() < h.overloadedUnti
 // has. It returns when no subscriber is left or when ctx ends.
 func (h *Hub) Drain(ctx context.Context) {
 	h.isDraining.Store(true)
-	ticker := time.NewTicker(2 * tickInterval)
+	ticker := time.NewTicker(2 * TickInterval)
 	defer ticker.Stop()
 	for {
 		isNeeded := false
@@ -242,8 +249,7 @@ func (h *Hub) Drain(ctx context.Context) {
 // IsUpstreamReachable reports whether some regional node that the hub watches is not silent.
 func (h *Hub) IsUpstreamReachable() bool {
 	tick, members := h.tickCount.Load(), h.Directory.Members()
-	for _, value := range h.peers.Range {
-		p := value.(*peer)
+	for _, p := range h.listPeers() {
 		if node, _ := members.FindNode(p.name); node.Role == cluster.RoleRegional && !isIdle(p.usedAt.Load(), tick) {
 			if state := p.state.Load(); !state.Silent || h.Network.Now().Sub(state.LastHeard) < time.Second {
 				return true
@@ -256,7 +262,7 @@ func (h *Hub) IsUpstreamReachable() bool {
 func (h *Hub) listStreams() []*stream {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return slices.AppendSeq(make([]*stream, 0, len(h.streams)), maps.Values(h.streams))
+	return slices.SortedFunc(maps.Values(h.streams), func(a, b *stream) int { return cmp.Compare(a.channel, b.channel) })
 }
 
 // lockStream returns the stream of channel, locked. If there is none, it
@@ -345,7 +351,7 @@ func (h *Hub) OnPart(part media.Part, epoch uint64) {
 	received := item{PartKey: media.PartKey{Track: part.Track}, hash: media.HashPayload(part.Payload), epoch: epoch}
 	h.updateRow(part.PartKey, func(s *stream, r *row) {
 		if part.Track == media.TrackIndex {
-			r.announcedAt = time.Now()
+			r.announcedAt = h.Network.Now()
 		}
 		s.putPart(r, &received, part.Payload)
 	})

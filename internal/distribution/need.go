@@ -2,7 +2,6 @@ package distribution
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/plan"
@@ -56,7 +55,7 @@ func (s *stream) requireTrack(track media.Track, fromIndex uint64, isJoin bool) 
 
 // finishJoins marks the stream warm and gives each joining track its position.
 func (s *stream) finishJoins() {
-	s.isWarm, s.warmAt = true, time.Now()
+	s.isWarm, s.warmAt = true, s.hub.Network.Now()
 	for track := range s.demanded.All() {
 		if s.joining.Contains(track) || s.cursors[track] == 0 {
 			s.requireTrack(track, s.getJoinIndex(track), false)
@@ -75,7 +74,7 @@ func (s *stream) finishJoins() {
 // applyNeed tells the upstream about a change of need without waiting for a tick.
 func (s *stream) applyNeed() {
 	if s.hub.Tier != TierReplica {
-		s.ensurePrimary(time.Now())
+		s.ensurePrimary(s.hub.Network.Now())
 		s.sendRequests(false)
 	}
 }
@@ -113,7 +112,7 @@ func (s *stream) getInterest(src *source) interest {
 	if src == s.primary && s.isAudioFirst {
 		result.demanded, result.optional = 0, 0
 	}
-	if result.mode != modeFull || src.region != s.hub.Self.Region && s.isWarm && s.hub.detours.isNarrow(src.region, time.Now()) {
+	if result.mode != modeFull || src.region != s.hub.Self.Region && s.isWarm && s.hub.detours.isNarrow(src.region, s.hub.Network.Now()) {
 		result.optional = 0
 	}
 	if result.mode == modeFull && (result.cut == plan.CutAllRegional || result.nextCut == plan.CutAllRegional) {
@@ -131,7 +130,7 @@ func (s *stream) getRange(track media.Track) trackRange {
 		lacking.from = s.cursors[track]
 	} else if track.IsVideo() && !s.isWarm {
 		lacking.from = 0
-	} else if track.IsVideo() && s.hub.Tier == TierRelay && time.Since(s.warmAt) < refreshInterval {
+	} else if track.IsVideo() && s.hub.Tier == TierRelay && s.hub.Network.Now().Sub(s.warmAt) < refreshInterval {
 		lacking.from = s.getJoinIndex(track) // The track's backfill may still be on its way.
 	}
 	if lacking.from == 0 {
@@ -154,7 +153,7 @@ func (s *stream) sendRequests(isRefresh bool) {
 			hasChanged = hasChanged || next.mode == modeFull && s.cursors[track] != 0 && s.cursors[track] < src.sent.ranges[track].from
 		}
 		if session := src.peer.state.Load().Session; session != src.session {
-			src.session, src.sent.id, hasChanged = session, newSubscriptionID(), true
+			src.session, src.sent.id, hasChanged = session, s.hub.newSubscriptionID(), true
 		}
 		if !hasChanged && !isRefresh {
 			continue

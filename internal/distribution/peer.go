@@ -1,7 +1,9 @@
 package distribution
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,7 @@ const (
 // peer is another node, upstream or downstream. A hub never removes one.
 type peer struct {
 	name         string
+	now          func() time.Time
 	state        atomic.Pointer[peerState]
 	fetchLimiter *rate.Limiter
 	// usedAt is the tick count at the last use.
@@ -115,17 +118,17 @@ func (s *peerState) hasQueue() bool {
 // isFull reports whether the link to the peer has no room for backfill or repair.
 func (p *peer) isFull() bool { return p.state.Load().Congested && !p.hasSpareRate.Load() }
 
-func (p *peer) recordDrop() { p.droppedAt.Store(new(time.Now())) }
+func (p *peer) recordDrop() { p.droppedAt.Store(new(p.now())) }
 
 func (p *peer) hasDroppedWithin(duration time.Duration) bool {
 	droppedAt := p.droppedAt.Load()
-	return droppedAt != nil && time.Since(*droppedAt) < duration
+	return droppedAt != nil && p.now().Sub(*droppedAt) < duration
 }
 
 // pollPeer updates the state of p and reports whether subscriptions through it
 // need attention. isNewWatch is set if p was not polled before.
 func (h *Hub) pollPeer(p *peer, isNewWatch bool) bool {
-	now, clusterTime := time.Now(), h.Network.Now()
+	now, clusterTime := h.Network.Now(), h.Network.Now()
 	status := transport.PeerStatus{Name: p.name, Alive: true, LastHeard: clusterTime}
 	if p.name != h.Self.Name {
 		status = h.Network.Peer(p.name)
@@ -154,7 +157,7 @@ func (h *Hub) pollPeer(p *peer, isNewWatch bool) bool {
 func (h *Hub) getPeer(name string) *peer {
 	value, found := h.peers.Load(name)
 	if !found {
-		created := &peer{name: name, fetchLimiter: rate.NewLimiter(maxFetchRate, maxFetchBurst), subscribers: map[*subscriber]struct{}{}}
+		created := &peer{name: name, now: h.Network.Now, fetchLimiter: rate.NewLimiter(maxFetchRate, maxFetchBurst), subscribers: map[*subscriber]struct{}{}}
 		created.onDrop = created.recordDrop
 		created.state.Store(&peerState{})
 		h.pollPeer(created, true)
@@ -176,13 +179,13 @@ func (h *Hub) touchPeer(p *peer) {
 	}
 }
 
-func isIdle(usedAt, tick int64) bool { return tick-usedAt > int64(peerIdleTimeout/tickInterval) }
+func isIdle(usedAt, tick int64) bool { return tick-usedAt > int64(peerIdleTimeout/TickInterval) }
 
 // pollPeers refreshes the peers in use and reports whether any has changed.
 func (h *Hub) pollPeers(now time.Time) (hasChanged bool) {
 	tick, members := h.tickCount.Load(), h.Directory.Members()
-	for _, value := range h.peers.Range {
-		if p := value.(*peer); !isIdle(p.usedAt.Load(), tick) {
+	for _, p := range h.listPeers() {
+		if !isIdle(p.usedAt.Load(), tick) {
 			hasChanged = h.pollPeer(p, false) || hasChanged
 			if node, _ := members.FindNode(p.name); node.Role == cluster.RoleRegional {
 				h.detours.observeLink(node.Region, p.state.Load(), now)
@@ -198,10 +201,7 @@ func (h *Hub) queueRecord(p *peer, record interface{ appendTo([]byte) []byte }) 
 	defer p.mutex.Unlock()
 	if p.batch == nil {
 		p.batch = []byte{formatVersion}
-		select {
-		case h.flushSignal <- struct{}{}:
-		default:
-		}
+		h.requestFlush()
 	}
 	if p.batch = record.appendTo(p.batch); len(p.batch) >= maxBatchBytes {
 		h.sendBatch(p)
@@ -230,9 +230,39 @@ func (h *Hub) sendBatch(p *peer) {
 	}
 }
 
-func (h *Hub) flushBatches() {
+func (h *Hub) listPeers() (peers []*peer) {
 	for _, value := range h.peers.Range {
-		p := value.(*peer)
+		peers = append(peers, value.(*peer))
+	}
+	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.name, b.name) })
+	return peers
+}
+
+func (h *Hub) requestFlush() {
+	if !h.isFlushPending.Swap(true) {
+		select {
+		case h.flushSignal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Flush applies the changes of Subscriptions and sends the queued messages. It
+// returns at once if there are none.
+func (h *Hub) Flush() {
+	if !h.isFlushPending.Swap(false) {
+		return
+	}
+	h.mutex.Lock()
+	changed := h.changed
+	h.changed = nil
+	h.mutex.Unlock()
+	for _, subscription := range changed {
+		target := h.lockStream(subscription.channel, true)
+		target.applySubscription(subscription)
+		target.mutex.Unlock()
+	}
+	for _, p := range h.listPeers() {
 		p.mutex.Lock()
 		h.sendBatch(p)
 		p.mutex.Unlock()

@@ -43,7 +43,7 @@ func (s *stream) initPlacement() {
 	current := s.hub.GetPlan()
 	s.active = current.Lookup(s.channel, s.hub.Self.Site)
 	if rule, applies := current.FindEntryRule(s.channel, s.hub.Self.Site); applies {
-		s.active.RenditionCap = s.hub.entryLimiter.SelectCap(time.Now(), rule)
+		s.active.RenditionCap = s.hub.entryLimiter.SelectCap(s.hub.Network.Now(), rule)
 	}
 	s.target = s.active
 }
@@ -107,7 +107,7 @@ func (s *stream) finishMove() {
 		return
 	}
 	if s.target.Cut != s.active.Cut {
-		s.leftAt[s.active.Cut] = time.Now()
+		s.leftAt[s.active.Cut] = s.hub.Network.Now()
 	}
 	wasCapped := s.getCapped()
 	s.active, s.moveIndex, s.withdrawn = s.target, 0, 0

@@ -55,7 +55,7 @@ func TestEdgeEnforcesDwellTimeAndWarmUpLimit(t *testing.T) {
 		time.Sleep(time.Second)
 		s.setAssignment(plan.Assignment{Cut: plan.CutAllRegional}, false)
 		for range 40 {
-			time.Sleep(tickInterval)
+			time.Sleep(TickInterval)
 			require.LessOrEqual(t, countChannels(func(report *plan.ChannelReport) bool { return report.Moving }), maxWarmUps)
 		}
 		require.Equal(t, channelCount, countChannels(isRegional))

@@ -32,7 +32,7 @@ func (s *stream) isBlocked(now time.Time) bool {
 // replica feeds the stream well.
 func (s *stream) watchReplicas(now time.Time) {
 	isLocal := s.primary.name == s.hub.Self.Name
-	hasNothing := s.manifest.Last() == nil && now.Sub(s.switchedAt) > 2*tickInterval
+	hasNothing := s.manifest.Last() == nil && now.Sub(s.switchedAt) > 2*TickInterval
 	if !isLocal || hasNothing || s.isStalled(relayStallTimeout, now) || s.transit > slowTransit || s.starved != 0 || now.Sub(s.missedAt) < refreshInterval {
 		for _, c := range s.candidates {
 			// A congested link has no room even for notices that lead nowhere.

@@ -3,7 +3,6 @@ package distribution
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -68,7 +67,7 @@ func (s *stream) receivePosition(src *source, received *item) {
 	if !s.isWarm && (s.warmIndex == 0 || received.has(flagBackfill)) {
 		s.warmIndex = max(s.warmIndex, received.newest)
 	}
-	if received.oldest > s.next && (s.next == 0 || s.isInOutage() && (s.manifest.Last() != nil || time.Since(s.releasedAt) > outageThreshold)) {
+	if received.oldest > s.next && (s.next == 0 || s.isInOutage() && (s.manifest.Last() != nil || s.hub.Network.Now().Sub(s.releasedAt) > outageThreshold)) {
 		s.jumpTo(received.oldest)
 	}
 }
@@ -179,7 +178,7 @@ func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
 	if isNewlySaved {
 		s.newestSaved = max(s.newestSaved, r.index)
 		if s.hub.Tier == TierReplica {
-			smooth(&s.saveDelay, min(time.Since(r.announcedAt), 4*minEarlyGain))
+			smooth(&s.saveDelay, min(s.hub.Network.Now().Sub(r.announcedAt), 4*minEarlyGain))
 		}
 		isNewTimeline := media.GenerationOf(r.index) > media.GenerationOf(s.next) && s.next != 0 || s.next == 0 && s.hub.Tier == TierReplica
 		if isNewTimeline && current.part.Entry().PartInSegment == 0 {

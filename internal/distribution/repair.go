@@ -206,9 +206,9 @@ func (h *Hub) admitFetch(holder *peer, isForVideo bool) bool {
 		return true
 	}
 	if holder.state.Load().hasQueue() || h.isOverloaded() {
-		return !isForVideo && holder.fetchLimiter.AllowN(time.Now(), backlogFetchCost)
+		return !isForVideo && holder.fetchLimiter.AllowN(h.Network.Now(), backlogFetchCost)
 	}
-	return holder.fetchLimiter.Allow()
+	return holder.fetchLimiter.AllowN(h.Network.Now(), 1)
 }
 
 // findOtherReplica returns the remote replica whose turn attempt is, or nil if all are silent.

@@ -256,7 +256,7 @@ func (s *stream) isWorthTrying(c candidate, now time.Time) bool {
 }
 
 func (s *stream) receiveRedirect(from, target string, isIsolated bool) {
-	now := time.Now()
+	now := s.hub.Network.Now()
 	hasRoom := func(c candidate) bool { return c.region != s.hub.Self.Region && s.isWorthTrying(c, now) }
 	if isIsolated && !slices.ContainsFunc(s.candidates, hasRoom) {
 		return // Whatever cuts the relay off affects this node too.

@@ -13,7 +13,7 @@ import (
 )
 
 // failoverPause is a part, the detection of silence, and a cold subscription through another region.
-const failoverPause = partDuration + silenceTimeout + tickInterval + 4*regionDelay
+const failoverPause = partDuration + silenceTimeout + TickInterval + 4*regionDelay
 
 func TestSilentFailuresLoseNoPart(t *testing.T) {
 	listLost := map[string]func(*simulation, string) []string{

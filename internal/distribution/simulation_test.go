@@ -107,15 +107,15 @@ func (s *simulation) startHub(tier Tier, node cluster.Node) {
 	s.hubs[tier][node.Name] = hub
 	// This is Hub.Run without a timer channel, which can crash the race detector inside a bubble.
 	go func() {
-		for sleep(s.ctx, tickInterval) {
-			hub.runTick(time.Now())
+		for sleep(s.ctx, TickInterval) {
+			hub.Tick()
 		}
 	}()
 	go func() {
 		for {
 			select {
 			case <-hub.flushSignal:
-				hub.flushBatches()
+				hub.Flush()
 			case <-s.ctx.Done():
 				return
 			}

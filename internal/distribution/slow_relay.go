@@ -39,7 +39,7 @@ func (s *stream) observeTransit(transit time.Duration) {
 // or an entry is overdue while the link from the relay has a queue.
 func (s *stream) hasBackloggedRelay() bool {
 	return s.isLate && s.primary.peer.lateScore.Load() >= backlogScore ||
-		s.primary.peer.state.Load().hasQueue() && s.isStalled(relayStallTimeout, time.Now())
+		s.primary.peer.state.Load().hasQueue() && s.isStalled(relayStallTimeout, s.hub.Network.Now())
 }
 
 // shouldRescueAudio reports whether entries are late while no link shows a reason.

@@ -23,13 +23,13 @@ func TestEdgeLeavesARelayWhoseBacklogGrows(t *testing.T) {
 		}
 		time.Sleep(calmDuration)
 		// The relays process their input at half of its rate, and their heartbeats are prompt.
-		for backlog := time.Duration(0); backlog < 3*time.Second; backlog += tickInterval {
+		for backlog := time.Duration(0); backlog < 3*time.Second; backlog += TickInterval {
 			for _, replica := range replicaNames {
 				for _, relay := range []string{"d-0", "d-1"} {
 					s.updateLink(replica, relay, func(link *simulatedLink) { link.delay = regionDelay + backlog })
 				}
 			}
-			time.Sleep(tickInterval)
+			time.Sleep(TickInterval)
 			for number, v := range viewers {
 				v.mutex.Lock()
 				age := time.Since(v.entries[len(v.entries)-1].CaptureTime)
@@ -49,7 +49,7 @@ func TestRelayStopsFeedingAnEdgeThatItCannotHear(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		relay := s.hubs[TierRelay][s.getPrimary(TierEdge, "b-edge-0")]
 		s.setIsolated(true, "b-edge-0")
-		time.Sleep(silentSubscriberTimeout + 2*tickInterval)
+		time.Sleep(silentSubscriberTimeout + 2*TickInterval)
 		require.Empty(t, relay.listStreams())
 	})
 }

@@ -21,7 +21,7 @@ func (s *stream) forwardOverdueParts(now time.Time) {
 		return
 	}
 	for _, r := range s.rows[max(0, len(s.rows)-overdueRowCount):] {
-		if r.announcedAt.IsZero() || now.Sub(r.announcedAt) < tickInterval {
+		if r.announcedAt.IsZero() || now.Sub(r.announcedAt) < TickInterval {
 			continue
 		}
 		for track, current := range r.slots {

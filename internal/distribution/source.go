@@ -1,7 +1,6 @@
 package distribution
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -41,7 +40,9 @@ func smooth(average *time.Duration, sample time.Duration) {
 }
 
 // newSubscriptionID returns a nonzero id that takes at most 5 bytes on the wire.
-func newSubscriptionID() uint64 { return uint64(rand.Uint32()) + 1 }
+func (h *Hub) newSubscriptionID() uint64 {
+	return uint64(uint32(uint64(h.Network.Now().UnixMilli())+h.sourceCount.Add(1)*2654435761)) + 1
+}
 
 func (s *stream) findSource(name string) *source {
 	for _, src := range s.sources {
@@ -56,7 +57,7 @@ func (s *stream) findSource(name string) *source {
 func (s *stream) ensureSource(c candidate) *source {
 	src := s.findSource(c.name)
 	if src == nil {
-		src = &source{peer: s.hub.getPeer(c.name), sent: request{channel: s.channel, id: newSubscriptionID()}}
+		src = &source{peer: s.hub.getPeer(c.name), sent: request{channel: s.channel, id: s.hub.newSubscriptionID()}}
 		src.session = src.peer.state.Load().Session
 		s.sources = append(s.sources, src)
 	}
@@ -101,7 +102,7 @@ func (s *stream) observeSource(src *source, r *row, received *item) {
 		}
 		return
 	}
-	now := time.Now()
+	now := s.hub.Network.Now()
 	if r.announcedAt.IsZero() {
 		r.announcedAt, r.shed = now, s.getShed()
 	}

@@ -65,7 +65,7 @@ type stream struct {
 
 func newStream(hub *Hub, channel string) *stream {
 	s := &stream{hub: hub, channel: channel, manifest: stage.Manifest{MaxContentAge: hub.Config.MaxContentAge}}
-	s.releasedAt, s.saveDelay = time.Now(), minEarlyGain
+	s.releasedAt, s.saveDelay = hub.Network.Now(), minEarlyGain
 	s.initPlacement()
 	return s
 }
@@ -118,7 +118,7 @@ func (s *stream) ensureRow(index uint64) *row {
 		if index < s.next {
 			return nil
 		}
-		s.rows = slices.Insert(s.rows, position, &row{index: index, createdAt: time.Now()})
+		s.rows = slices.Insert(s.rows, position, &row{index: index, createdAt: s.hub.Network.Now()})
 	}
 	return s.rows[position]
 }
@@ -150,7 +150,7 @@ func (s *stream) releaseRows() {
 		}
 		r.entry, r.audioConfig = entry, s.audioConfig
 		s.next, s.renditions = r.index+1, stage.ListRenditions(entry)
-		s.releasedAt, s.blockedAt = time.Now(), time.Time{}
+		s.releasedAt, s.blockedAt = s.hub.Network.Now(), time.Time{}
 		s.manifest.Append(entry)
 		s.publishPlaylists(r)
 		s.measureRelease(r)
@@ -173,7 +173,7 @@ func (s *stream) jumpTo(index uint64) {
 	if s.next != 0 && media.GenerationOf(index) == media.GenerationOf(s.next) {
 		s.hub.metrics.skippedEntries.Add(float64(index - s.next))
 	}
-	s.next, s.blockedAt, s.releasedAt = index, time.Time{}, time.Now()
+	s.next, s.blockedAt, s.releasedAt = index, time.Time{}, s.hub.Network.Now()
 	s.manifest.DropThrough(toMediaIndex(index))
 	s.releaseRows()
 	s.deliverRows()
@@ -182,7 +182,7 @@ func (s *stream) jumpTo(index uint64) {
 // getWindowStart returns the index at which a subscriber starts that gets span
 // of the past, or 0 if the stream has no segment start to offer.
 func (s *stream) getWindowStart(span time.Duration) uint64 {
-	if s.manifest.Last() == nil && time.Since(s.releasedAt) < outageThreshold {
+	if s.manifest.Last() == nil && s.hub.Network.Now().Sub(s.releasedAt) < outageThreshold {
 		return s.next
 	}
 	if mediaIndex, found := s.manifest.FindSegmentStart(span); found {

@@ -69,7 +69,7 @@ func (s *stream) receiveRequest(p *peer, next *request) {
 	case !isSame || next.mode != previous.mode:
 		previous, sub.floors, sub.windowStart = request{}, [media.TrackCount]uint64{}, 0
 	}
-	sub.request, sub.refreshedAt = *next, time.Now()
+	sub.request, sub.refreshedAt = *next, s.hub.Network.Now()
 	if previous.interest != next.interest {
 		s.updateNeed()
 	}
@@ -117,7 +117,7 @@ func (s *stream) resendLastRecord(sub *subscriber) {
 	lacking := sub.ranges[media.TrackIndex]
 	if sub.floors[media.TrackIndex] == 0 {
 		s.startIndexTrack(sub)
-	} else if lacking.from < s.next && time.Since(s.releasedAt) > refreshInterval {
+	} else if lacking.from < s.next && s.hub.Network.Now().Sub(s.releasedAt) > refreshInterval {
 		s.sendRange(sub, media.TrackIndex, trackRange{from: s.next - 1}, s.next)
 	}
 }

@@ -116,18 +116,17 @@ func (s *Subscription) Close() {
 	})
 }
 
-// update applies a change on another goroutine, because the caller may be inside
+// update leaves a change to Flush, because the caller may be inside
 // a call of the Sink or hold a lock that the Sink takes.
 func (s *Subscription) update(change func() bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isClosed && change() && !s.isScheduled {
 		s.isScheduled = true
-		go func() {
-			target := s.hub.lockStream(s.channel, true)
-			defer target.mutex.Unlock()
-			target.applySubscription(s)
-		}()
+		s.hub.mutex.Lock()
+		s.hub.changed = append(s.hub.changed, s)
+		s.hub.mutex.Unlock()
+		s.hub.requestFlush()
 	}
 }
 
