@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -47,14 +46,14 @@ func (p Profile) GetMbps(elapsed time.Duration) (mbps float64, until time.Durati
 // SharedCap is a cap that the downlinks of several last miles share, such as a site's egress.
 type SharedCap struct {
 	// Mbps must not change after the first use.
-	Mbps      float64
-	busyUntil atomic.Int64
+	Mbps  float64
+	state capState
 }
 
 // LastMile is an access link in this process. All its connections share its cap.
 type LastMile struct {
 	sharedCaps []*SharedCap
-	busyUntil  [2]atomic.Int64
+	capStates  [2]capState
 
 	mutex   sync.Mutex // guards the fields below
 	profile Profile
@@ -103,10 +102,10 @@ func (m *LastMile) findPath(direction int) *path {
 		})
 		for index := range m.paths {
 			m.paths[index] = &path{changed: m.changed}
-			m.paths[index].add(conditions, &m.busyUntil[index])
+			m.paths[index].add(conditions, &m.capStates[index])
 		}
 		for _, shared := range m.sharedCaps {
-			m.paths[1].add(Conditions{Mbps: shared.Mbps}, &shared.busyUntil)
+			m.paths[1].add(Conditions{Mbps: shared.Mbps}, &shared.state)
 		}
 	}
 	return m.paths[direction]

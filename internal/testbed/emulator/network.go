@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/topology"
@@ -43,8 +44,9 @@ type network struct {
 	deliveryInterval  time.Duration
 	// counters, faultCaps and backhaulCaps are in memory that the emulator's
 	// processes share. Caps come in pairs, outbound and inbound.
-	counters, faultCaps, backhaulCaps []atomic.Int64
-	current                           atomic.Pointer[snapshot]
+	counters                []atomic.Int64
+	faultCaps, backhaulCaps []capState
+	current                 atomic.Pointer[snapshot]
 }
 
 // newNetwork takes the memory for its shared state from allocate.
@@ -66,12 +68,13 @@ func newNetwork(description topology.Topology, nodes []cluster.Node, allocate fu
 	}
 	slices.Sort(n.sites)
 	n.sites = slices.Compact(n.sites)
-	memory, err := allocate(2*maxFaultCount + 2*len(n.sites) + len(n.sites)*len(n.sites))
+	capCount, counterCount := 2*maxFaultCount+2*len(n.sites), len(n.sites)*len(n.sites)
+	memory, err := allocate(counterCount + capCount*int(unsafe.Sizeof(capState{})/unsafe.Sizeof(atomic.Int64{})))
 	if err != nil {
 		return nil, err
 	}
-	n.faultCaps, memory = memory[:2*maxFaultCount], memory[2*maxFaultCount:]
-	n.backhaulCaps, n.counters = memory[:2*len(n.sites)], memory[2*len(n.sites):]
+	caps := unsafe.Slice((*capState)(unsafe.Pointer(&memory[counterCount])), capCount)
+	n.counters, n.faultCaps, n.backhaulCaps = memory[:counterCount], caps[:2*maxFaultCount], caps[2*maxFaultCount:]
 	n.current.Store(&snapshot{changed: make(chan struct{})})
 	return n, nil
 }

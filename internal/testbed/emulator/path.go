@@ -24,27 +24,26 @@ func readClock() time.Duration {
 	return time.Duration(processStart.UnixNano()) + time.Since(processStart)
 }
 
-// bottleneck is a FIFO queue served at a fixed rate. Its whole state is the time
-// at which the queue will be empty, so processes can share it without a lock.
+// capState is the times at which the queue before a cap will be empty: with all
+// of its traffic, and with only its packets. Processes share it without a lock.
+type capState struct{ busyUntil, packetsBusyUntil atomic.Int64 }
+
+// bottleneck is a FIFO queue served at a fixed rate.
 type bottleneck struct {
 	bytesPerSecond float64
 	queue          time.Duration
-	busyUntil      *atomic.Int64
+	*capState
 }
 
-// reserve queues size bytes and returns when the last of them leaves.
-func (b bottleneck) reserve(now time.Duration, size int) time.Duration {
+// reserve adds size bytes to the queue that is empty at busyUntil, and returns when the last of them leaves.
+func (b bottleneck) reserve(busyUntil *atomic.Int64, now time.Duration, size int) time.Duration {
 	for {
-		busyUntil := b.busyUntil.Load()
-		departure := max(now, time.Duration(busyUntil)) + time.Duration(float64(size)/b.bytesPerSecond*float64(time.Second))
-		if b.busyUntil.CompareAndSwap(busyUntil, int64(departure)) {
+		previous := busyUntil.Load()
+		departure := max(now, time.Duration(previous)) + time.Duration(float64(size)/b.bytesPerSecond*float64(time.Second))
+		if busyUntil.CompareAndSwap(previous, int64(departure)) {
 			return departure
 		}
 	}
-}
-
-func (b bottleneck) isFull(now time.Duration) bool {
-	return time.Duration(b.busyUntil.Load())-now > b.queue
 }
 
 // path is the combined conditions of one direction between two endpoints.
@@ -59,14 +58,14 @@ type path struct {
 	changed <-chan struct{}
 }
 
-// add applies conditions, whose cap keeps its state in busyUntil.
-func (p *path) add(conditions Conditions, busyUntil *atomic.Int64) {
+// add applies conditions, whose cap keeps its queue in state.
+func (p *path) add(conditions Conditions, state *capState) {
 	p.blocked = p.blocked || conditions.Partition
 	p.delay += time.Duration(conditions.Delay)
 	p.jitter += time.Duration(conditions.Jitter)
 	p.loss = 1 - (1-p.loss)*(1-conditions.Loss)
 	if conditions.Mbps > 0 {
-		p.bottlenecks = append(p.bottlenecks, bottleneck{conditions.Mbps * 1e6 / 8, conditions.getQueue(), busyUntil})
+		p.bottlenecks = append(p.bottlenecks, bottleneck{conditions.Mbps * 1e6 / 8, conditions.getQueue(), state})
 	}
 }
 
@@ -110,13 +109,27 @@ func (p *path) alignArrival(arrival time.Duration) time.Duration {
 	return (arrival + p.deliveryPhase + p.deliveryInterval - 1).Truncate(p.deliveryInterval) - p.deliveryPhase
 }
 
+// admitPacket reports false if packets alone fill a queue. Streams delay packets and
+// displace none, because they keep a queue full without ever losing their own data.
+func (p *path) admitPacket(now time.Duration, size int) bool {
+	for _, shared := range p.bottlenecks {
+		if time.Duration(shared.packetsBusyUntil.Load())-now > shared.queue {
+			return false
+		}
+	}
+	for _, shared := range p.bottlenecks {
+		shared.reserve(&shared.packetsBusyUntil, now, size)
+	}
+	return true
+}
+
 // depart returns when size bytes that are sent at now leave the last
 // bottleneck, and when the sender may continue. A sender that finds a queue full waits for its turn, so
 // backlogged connections share a bottleneck equally, as TCP connections roughly do.
 func (p *path) depart(now time.Duration, size int) (departure, resume time.Duration) {
 	departure = now
 	for _, shared := range p.bottlenecks {
-		leaves := shared.reserve(now, size)
+		leaves := shared.reserve(&shared.busyUntil, now, size)
 		departure, resume = max(departure, leaves), max(resume, leaves-shared.queue)
 	}
 	return departure, resume

@@ -134,8 +134,10 @@ func (s *Server) selectSlot(id string) (int, error) {
 	if slot < 0 {
 		return 0, fmt.Errorf("the limit of %d faults is reached", maxFaultCount)
 	}
-	s.network.faultCaps[2*slot].Store(0)
-	s.network.faultCaps[2*slot+1].Store(0)
+	for offset := range 2 {
+		s.network.faultCaps[2*slot+offset].busyUntil.Store(0)
+		s.network.faultCaps[2*slot+offset].packetsBusyUntil.Store(0)
+	}
 	return slot, nil
 }
 

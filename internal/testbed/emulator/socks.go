@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"time"
@@ -21,6 +22,7 @@ const (
 	methodUserPassword  = 2
 	methodNone          = 0xff
 	commandConnect      = 1
+	commandAssociate    = 3
 	addressIPv4         = 1
 	addressDomain       = 3
 	addressIPv6         = 4
@@ -57,11 +59,14 @@ func acceptConnections(listener net.Listener, handle func(net.Conn) error) {
 func (n *network) serveProxy(ctx context.Context, listener net.Listener) {
 	acceptConnections(listener, func(client net.Conn) error {
 		_ = client.SetDeadline(time.Now().Add(connectTimeout))
-		user, address, err := readSOCKSRequest(client)
+		command, user, address, err := readSOCKSRequest(client)
 		if err != nil {
 			return err
 		}
 		source, isKnownSource := n.byName[user]
+		if isKnownSource && command == commandAssociate {
+			return n.serveAssociation(ctx, client, source)
+		}
 		destination, isKnownDestination := n.byAddress[address]
 		if !isKnownSource || !isKnownDestination {
 			return errors.Join(fmt.Errorf("source %q or destination %q is not in the cluster", user, address), writeSOCKSReply(client, replyNotAllowed))
@@ -111,12 +116,12 @@ func (r *socksReader) read(size int) []byte {
 
 func (r *socksReader) readPrefixed() []byte { return r.read(int(r.read(1)[0])) }
 
-// readSOCKSRequest returns the user name and the destination of a CONNECT request.
-func readSOCKSRequest(client io.ReadWriter) (user, address string, err error) {
+// readSOCKSRequest returns the command, the user name and the address of a CONNECT or UDP ASSOCIATE request.
+func readSOCKSRequest(client io.ReadWriter) (command byte, user, address string, err error) {
 	reader := socksReader{client: client}
 	if reader.read(1)[0] != socksVersion || !slices.Contains(reader.readPrefixed(), methodUserPassword) {
 		_, _ = client.Write([]byte{socksVersion, methodNone})
-		return "", "", errors.New("client does not offer SOCKS5 with a user name")
+		return 0, "", "", errors.New("client does not offer SOCKS5 with a user name")
 	}
 	_, _ = client.Write([]byte{socksVersion, methodUserPassword})
 	reader.read(1)
@@ -134,14 +139,19 @@ func readSOCKSRequest(client io.ReadWriter) (user, address string, err error) {
 		host = string(reader.readPrefixed())
 	}
 	port := binary.BigEndian.Uint16(reader.read(2))
-	if reader.err == nil && request[1] != commandConnect {
-		reader.err = fmt.Errorf("SOCKS command %d is not CONNECT", request[1])
+	if reader.err == nil && request[1] != commandConnect && request[1] != commandAssociate {
+		reader.err = fmt.Errorf("SOCKS command %d is neither CONNECT nor UDP ASSOCIATE", request[1])
 	}
-	return user, net.JoinHostPort(host, strconv.Itoa(int(port))), reader.err
+	return request[1], user, net.JoinHostPort(host, strconv.Itoa(int(port))), reader.err
 }
 
 func writeSOCKSReply(client io.Writer, reply byte) error {
-	_, err := client.Write([]byte{socksVersion, reply, 0, addressIPv4, 0, 0, 0, 0, 0, 0})
+	return writeSOCKSAddress(client, reply, netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
+}
+
+func writeSOCKSAddress(client io.Writer, reply byte, bound netip.AddrPort) error {
+	host := bound.Addr().As4()
+	_, err := client.Write(binary.BigEndian.AppendUint16(append([]byte{socksVersion, reply, 0, addressIPv4}, host[:]...), bound.Port()))
 	return err
 }
 

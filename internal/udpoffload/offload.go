@@ -1,0 +1,47 @@
+// Package udpoffload moves several UDP datagrams of one size in one system call,
+// with Linux's UDP_SEGMENT and UDP_GRO (udp(7)).
+package udpoffload
+
+import (
+	"net"
+	"net/netip"
+)
+
+// The kernel's limits for one call.
+const (
+	MaxSegmentCount = 64
+	MaxBatchBytes   = 65507
+)
+
+// Reader reads batches from one socket, on one goroutine.
+type Reader struct {
+	conn            *net.UDPConn
+	buffer, control []byte
+}
+
+// NewReader lets the kernel coalesce the datagrams that arrive on conn.
+func NewReader(conn *net.UDPConn) (*Reader, error) {
+	return &Reader{conn: conn, buffer: make([]byte, 1<<16), control: make([]byte, 64)}, enableCoalescing(conn)
+}
+
+// ReadBatch returns consecutive datagrams of segmentSize bytes, of which the last
+// may be shorter. They are valid until the next call.
+func (r *Reader) ReadBatch() (batch []byte, segmentSize int, err error) {
+	size, controlSize, _, _, err := r.conn.ReadMsgUDPAddrPort(r.buffer, r.control)
+	if err != nil {
+		return nil, 0, err
+	}
+	if segmentSize = parseSegmentSize(r.control[:controlSize]); segmentSize == 0 {
+		segmentSize = max(size, 1)
+	}
+	return r.buffer[:size], segmentSize, nil
+}
+
+// WriteBatch sends batch as datagrams of segmentSize bytes, of which the last may be shorter.
+func WriteBatch(conn *net.UDPConn, batch []byte, segmentSize int, destination netip.AddrPort) error {
+	if len(batch) > segmentSize {
+		return writeSegments(conn, batch, segmentSize, destination)
+	}
+	_, err := conn.WriteToUDPAddrPort(batch, destination)
+	return err
+}
