@@ -1,0 +1,246 @@
+// Package admission decides which viewers an edge node serves: where each join
+// goes, how many present viewers move to another node, and the highest bitrate
+// that viewers are offered.
+//
+// It has no I/O, clock or randomness: each method takes the time since an
+// arbitrary origin. The caller runs one Controller for each node, and serializes
+// its calls:
+//
+//  1. Every Interval it calls Update, and applies MaxBitrate.
+//  2. It sends the Request of PlanPoll to the neighbors that PlanPoll names. It
+//     passes each one's MakeOffer to SetOffer, or a failure to SetUnreachable.
+//  3. For each new join it calls DecideJoin.
+//  4. While MoveCount is positive, it calls TakeMove for one viewer after another.
+//
+// A viewer is sent to a neighbor only within that neighbor's offer, unless the
+// node has had no chance to ask.
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// Interval is the time between two calls of Update.
+const Interval = 200 * time.Millisecond
+
+// MaxRedirects is the number of redirects that one join may take.
+const MaxRedirects = 2
+
+const (
+	// From handoverLoad a node hands joins to a node of its site whose load is
+	// below handoverRatio times its own.
+	handoverLoad  = 0.8
+	handoverRatio = 0.9
+	// A node whose lag is overloadLag moves viewers until its load would be targetLoad.
+	overloadLag = 300 * time.Millisecond
+	targetLoad  = 0.6
+	// maxMovedShare of a node's viewers may move in one Interval.
+	maxMovedShare = 0.15
+	// impairmentDelay lets every site behind one bottleneck notice it before any moves viewers.
+	impairmentDelay = 2 * time.Second
+	// A node makes no offer for recoveryTime after a fault, so the first site that
+	// recovers does not get the viewers of those that are about to.
+	recoveryTime = 3 * time.Second
+
+	never = time.Duration(math.MinInt64 / 2)
+)
+
+// Condition is the state of a node apart from its load.
+type Condition uint8
+
+const (
+	// Healthy is any state but those below.
+	Healthy Condition = iota
+	// AudioOnly means that the node's links carry no video. Its viewers may go to
+	// a healthy node of the region. No other region has capacity for all of them.
+	AudioOnly
+	// Late means that media reaches the node after its budget. Its viewers may go to any healthy node.
+	Late
+	// Isolated means that no media reaches the node. It admits nobody.
+	Isolated
+	// Draining means that the node is about to stop. It admits nobody.
+	Draining
+)
+
+// Limits are the capacities that a node states. A zero field is no limit.
+type Limits struct {
+	Viewers             int
+	EgressBitsPerSecond int64
+	// HasCPULimit makes the node full at a high Sample.CPUUtilization. Without
+	// it only lag does, because a busy event loop serves each viewer more cheaply.
+	HasCPULimit bool
+}
+
+// Sample is a node's measurement of one Interval.
+type Sample struct {
+	// Lag is the longest time for which an event loop kept a viewer waiting,
+	// whatever the cause. A node that gets 1/n of the CPU time that it needs has a
+	// Lag of about n part durations.
+	Lag time.Duration
+	// CPUUtilization is the process's CPU time as a share of its cores.
+	CPUUtilization float64
+	ViewerCount    int
+	// Audiences may be empty if Limits.EgressBitsPerSecond is 0. Update does not retain it.
+	Audiences []Audience
+	Condition Condition
+}
+
+// Reason explains a redirect or a refusal. Its values are those of the Livedge-Refusal header.
+type Reason string
+
+// The reasons. ReasonBalanced is a redirect to a less loaded node of the same site.
+const (
+	ReasonBalanced  Reason = "balanced"
+	ReasonFull      Reason = "full"
+	ReasonUnhealthy Reason = "unhealthy"
+	ReasonDraining  Reason = "draining"
+)
+
+// Decision is the answer to a join. The zero value admits it.
+type Decision struct {
+	Reason Reason
+	// Target names the neighbor of a redirect. It is empty in a refusal.
+	Target string
+}
+
+// Controller makes the decisions of one node.
+type Controller struct {
+	load      loadEstimator
+	egress    egressAllocator
+	neighbors neighborTable
+	senders   senderSet
+
+	condition Condition
+	// healthyTime is when condition was last Healthy, and faultTime when the
+	// node was last saturated or not Healthy.
+	healthyTime, faultTime time.Duration
+	// viewerCount is that of the last Sample, plus the joins that were admitted since.
+	viewerCount int
+	joinTime    time.Duration
+	// moveCount viewers remain to be moved in this Interval. recentMoves have
+	// been told to, and may still be counted as viewers.
+	moveCount   int
+	recentMoves recentCount
+}
+
+// New returns the Controller of an idle, healthy node without neighbors.
+func New(limits Limits) *Controller {
+	return &Controller{
+		load:      loadEstimator{limits: limits, saturationTime: never},
+		egress:    egressAllocator{capacity: float64(limits.EgressBitsPerSecond), maxBitrate: NoMaxBitrate, changeTime: never},
+		senders:   senderSet{},
+		faultTime: never, joinTime: never,
+	}
+}
+
+// Update takes the measurement of the Interval that ends at now.
+func (c *Controller) Update(now time.Duration, sample Sample) {
+	c.egress.update(now, sample.Audiences, sample.ViewerCount)
+	c.load.update(now, sample)
+	c.neighbors.advance(now)
+	c.senders.expire(now)
+	c.recentMoves.advance()
+	c.condition, c.viewerCount = sample.Condition, sample.ViewerCount
+	if c.condition == Healthy {
+		c.healthyTime = now
+	}
+	if c.condition != Healthy || c.load.isSaturated() {
+		c.faultTime = now
+	}
+	c.moveCount = c.planMoves(now)
+}
+
+// planMoves returns the number of viewers that should leave in the next Interval.
+// The viewers of an Isolated or Draining node all leave without a grant.
+func (c *Controller) planMoves(now time.Duration) int {
+	viewerCount, excess := float64(c.viewerCount), 0.0
+	switch {
+	case c.condition == Late, c.condition == AudioOnly && now-c.healthyTime >= impairmentDelay:
+		excess = math.Inf(1)
+	case c.load.lag >= overloadLag:
+		excess = viewerCount * (1 - targetLoad/c.load.lagLoad())
+	}
+	// The bound includes those who have just left, so that it does not shrink with the audience.
+	movedCount := float64(c.recentMoves.sum())
+	return int(math.Ceil(max(0, min(excess-movedCount/2, maxMovedShare*(viewerCount+movedCount), viewerCount))))
+}
+
+// Load returns the demand for the node's scarcest resource, as a share of that
+// resource. Egress counts as if no rendition were withheld, so Load can exceed 1
+// at a node that is not full.
+func (c *Controller) Load() float64 {
+	return max(c.load.measure(c.viewerCount), c.egress.load)
+}
+
+// Lag returns the lag that has lasted for several samples.
+func (c *Controller) Lag() time.Duration { return c.load.lag }
+
+// MaxBitrate returns the bitrate, in the unit of Audience.Bitrates, above which
+// a rendition is withheld unless it is its channel's lowest.
+func (c *Controller) MaxBitrate() int { return c.egress.maxBitrate }
+
+// IsFull reports whether the node has no capacity for another viewer.
+func (c *Controller) IsFull(now time.Duration) bool { return c.viewerCount >= c.findViewerLimit(now) }
+
+func (c *Controller) findViewerLimit(now time.Duration) int {
+	return min(c.load.findViewerLimit(now), c.egress.viewerLimit())
+}
+
+// DecideJoin decides a new join that has taken redirectCount redirects.
+func (c *Controller) DecideJoin(now time.Duration, redirectCount int) Decision {
+	c.joinTime = now
+	var reason Reason
+	var target *neighbor
+	mustLeave := true
+	switch {
+	case c.condition == Draining:
+		reason, target = ReasonDraining, c.neighbors.selectForEvacuation(SameSite)
+	case c.condition == Isolated:
+		// The other nodes of the site share this one's links.
+		reason, target = ReasonUnhealthy, c.neighbors.selectForEvacuation(SameRegion)
+	case c.IsFull(now):
+		if reason, target = ReasonFull, c.neighbors.selectByOffer(OtherRegion); target == nil {
+			target = c.neighbors.selectUnpolled()
+		}
+	case c.condition != Healthy:
+		// Late or audio-only media is better than none.
+		reason, target, mustLeave = ReasonUnhealthy, c.neighbors.selectByOffer(c.findMaxDistance()), false
+	default:
+		if mustLeave = false; redirectCount == 0 && c.Load() >= handoverLoad {
+			reason, target = ReasonBalanced, c.neighbors.selectLessLoaded(handoverRatio*c.Load(), c.Load()/float64(max(c.viewerCount, 1)))
+		}
+	}
+	if target != nil && redirectCount < MaxRedirects {
+		target.sent.add()
+		return Decision{Reason: reason, Target: target.Name}
+	}
+	if mustLeave {
+		return Decision{Reason: reason}
+	}
+	c.viewerCount++
+	return Decision{}
+}
+
+func (c *Controller) findMaxDistance() Distance {
+	if c.condition == AudioOnly {
+		return SameRegion
+	}
+	return OtherRegion
+}
+
+// MoveCount returns the number of times that TakeMove may still succeed in this Interval.
+func (c *Controller) MoveCount() int { return c.moveCount }
+
+// TakeMove returns the neighbor to which one present viewer should move.
+func (c *Controller) TakeMove() (target string, found bool) {
+	selected := c.neighbors.selectByOffer(c.findMaxDistance())
+	if selected == nil || c.moveCount == 0 {
+		c.moveCount = 0
+		return "", false
+	}
+	c.moveCount--
+	c.recentMoves.add()
+	selected.sent.add()
+	return selected.Name, true
+}
