@@ -64,7 +64,7 @@ func (c *connection) measureWindowUse() float64 {
 // for 200 ms and a round trip every 10 s, to drain a queue that a connection with
 // live media does not have. A restart during a repair would lose the window.
 func (c *connection) refreshBBR(now time.Duration) {
-	needsProbe := c.lane == laneBulk || c.kernel.hasStaleWindow() && c.measureWindowUse() > 0.75
+	needsProbe := c.lane == laneBulk || c.lane == laneControl || c.kernel.hasStaleWindow() && c.measureWindowUse() > 0.75
 	if now-max(c.kernel.refreshedAt, c.establishedAt) > bbrRefreshInterval && !c.kernel.isRepairing && !needsProbe {
 		c.kernel.refreshedAt = now
 		restartBBR(c.socket.TCPConn)

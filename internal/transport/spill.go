@@ -13,7 +13,7 @@ const stallMargin = 120 * time.Millisecond
 
 // canSpillAudio reports whether the video connections are a safe way for audio.
 func (l *link) canSpillAudio() bool {
-	return l.control != nil && !l.controller.Congested() && !l.controller.IsPaused() &&
+	return l.control != nil && (!l.controller.Congested() || !l.controller.HasQueue()) && !l.controller.IsPaused() &&
 		!l.controller.MayBeSaturated() && !l.transport.testing.IsDisabled(SafeguardVideoPool)
 }
 

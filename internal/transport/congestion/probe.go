@@ -76,7 +76,7 @@ func (c *Controller) IsLimitedByTCP() bool {
 func (c *Controller) SizeProbe(now time.Duration, slot int64) int {
 	total := c.rate + c.measureAudioRate()
 	switch {
-	case !c.congested || c.HasQueue() || max(c.fromEnd(0).AudioLag, c.fromEnd(0).VideoLag) > queueThreshold+2*c.minRTT:
+	case !c.congested || c.HasQueue() || c.fromEnd(0).VideoLag > queueThreshold+2*c.minRTT:
 		return 0
 	case c.baseDelay > c.floorDelay+queueThreshold && now-max(c.decreasedAt, c.baseFellAt) < time.Second+c.minRTT:
 		// baseDelay may include a queue that is draining, which would make a probe look fast.
