@@ -168,6 +168,14 @@ func TestSequence(t *testing.T) {
 		}, []Rule{RuleGapCause}},
 		{"ladder step", nil, omitWithCause("ladder-step"), nil},
 		{"placement as the cause", nil, omitWithCause("placement"), []Rule{RuleGapCause}},
+		{"upstream without a fault", nil, omitWithCause("upstream"), []Rule{RuleGapCause}},
+		{"slow reader without a fault", nil, omitWithCause("slow_reader"), []Rule{RuleGapCause}},
+		{"slow reader on a lossy last mile", nil, func(f *fixture) { f.scenario.Viewers[0].Network.Loss = 0.01; omitWithCause("slow_reader")(f) }, nil},
+		{"slow reader of a lossy host", nil, func(f *fixture) {
+			f.scenario.Channels[0].Network.Loss = 0.01
+			omitWithCause("slow_reader")(f)
+		}, []Rule{RuleGapCause}},
+		{"host outage on a lossy last mile", nil, func(f *fixture) { f.scenario.Viewers[0].Network.Loss = 0.01; omitWithCause("host")(f) }, []Rule{RuleGapCause}},
 		{"catch-up without a fault", nil, omitWithCause("catch-up"), []Rule{RuleGapCause}},
 		{"catch-up after a fault", []scenario.Fault{makeFault(scenario.FaultPause, "site/eu-west", 0, second)}, omitWithCause("catch-up"), nil},
 		{"reordered parts", nil, func(f *fixture) {

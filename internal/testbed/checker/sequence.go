@@ -212,30 +212,34 @@ func (s *session) checkGap(event *history.Event) {
 }
 
 // checkGapCause accepts a ladder step at any time, because its samples count as
-// infinite. Any other cause needs a fault in the schedule. It returns false if it
-// counted or reported the gap.
+// infinite. Any other cause needs a fault in the schedule that can produce it. It
+// returns false if it counted or reported the gap.
 func (s *session) checkGapCause(event *history.Event) (isExplained bool) {
-	c, from := s.checker, event.Time-maxContentAge
-	isExplained = s.path.unhealthy.overlaps(from, event.Time) || !s.isLastMileClean(from, event.Time) ||
-		s.path.findBestRendition(event.Time) > 0 || s.channel.Group.Network.Loss+s.channel.Group.Network.Kbps > 0
+	c, from, hostNetwork := s.checker, event.Time-maxContentAge, s.channel.Group.Network
+	isPathImpaired := s.path.unhealthy.overlaps(from, event.Time) || s.path.findBestRendition(event.Time) > 0
+	isHostImpaired, isViewerImpaired := hostNetwork.Loss+hostNetwork.Kbps > 0, !s.isLastMileClean(from, event.Time)
 	switch event.Text {
 	case "keyframe":
 		// The viewer asked to start a track at a keyframe.
 		return true
-	case "ladder-step", "upstream", "slow_reader":
-		if !isExplained {
-			s.pending[countHealthyGaps]++
-		}
-	case "host", "expired", "new_generation", "catch-up", "viewer-outage":
-		if !isExplained {
-			s.pending[countHealthyGaps]++
-			c.report(RuleGapCause, s.locate(event, event.Time), "the gap %s/%d to %d has cause %q, but the schedule has no fault on this path",
-				event.Track, event.Index, event.LastIndex, event.Text)
-		}
+	case "ladder-step", "upstream", "expired", "catch-up":
+		isExplained = isPathImpaired || isHostImpaired || isViewerImpaired
+	case "host", "new_generation":
+		isExplained = s.path.unhealthy.overlaps(from, event.Time) || isHostImpaired
+	case "slow_reader", "viewer-outage":
+		isExplained = isPathImpaired || isViewerImpaired
 	default:
 		c.report(RuleGapCause, s.locate(event, event.Time), "the gap %s/%d to %d has cause %q, which is not a permitted cause",
 			event.Track, event.Index, event.LastIndex, event.Text)
 		return false
 	}
-	return isExplained
+	if isExplained {
+		return true
+	}
+	s.pending[countHealthyGaps]++
+	if event.Text != "ladder-step" {
+		c.report(RuleGapCause, s.locate(event, event.Time), "the gap %s/%d to %d has cause %q, but the schedule has no fault on this path that explains it",
+			event.Track, event.Index, event.LastIndex, event.Text)
+	}
+	return false
 }
