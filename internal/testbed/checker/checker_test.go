@@ -334,3 +334,24 @@ func TestHistogramNeverUnderstates(t *testing.T) {
 		require.LessOrEqual(t, float64(median), 1.05*float64(value))
 	}
 }
+
+func TestCapExcusesVideoOnlyWithoutADetour(t *testing.T) {
+	capLinks := func(target, peer scenario.Target, direction string) []scenario.Fault {
+		return []scenario.Fault{{Kind: scenario.FaultDegrade, Target: target, Peer: peer, Direction: direction, At: 4 * second, For: 16 * second, Mbps: 0.2}}
+	}
+	loseVideo := func(f *fixture) { f.remove(selectEvents(history.KindPlayed, 20, 90, video)) }
+	late := []Rule{RuleVideoReturn}
+	runRuleCases(t, []ruleCase{
+		{"the viewer's region", capLinks("region/us-east", "", ""), loseVideo, nil},
+		{"the host's region", capLinks("region/eu-west", "", ""), loseVideo, nil},
+		{"only into the host's region", capLinks("region/eu-west", "", scenario.DirectionInbound), func(f *fixture) {
+			f.addChannelIn("us-west")
+			loseVideo(f)
+		}, late},
+		{"the viewer's regional site", capLinks("site/us-east", "", ""), loseVideo, late},
+		{"the origin's site", capLinks("site/eu-west", "", ""), loseVideo, late},
+		{"one pair of regions", capLinks("region/us-east", "region/eu-west", ""), loseVideo, late},
+		{"the viewer's site", capLinks("site/new-york", "", ""), func(f *fixture) { f.confineToSite(false); loseVideo(f) }, late},
+		{"the viewer's only site", capLinks("site/new-york", "", ""), func(f *fixture) { f.confineToSite(true); loseVideo(f) }, nil},
+	})
+}

@@ -147,3 +147,14 @@ func (f *fixture) check() *Result { return Conclude(f.scenario, f.replay()) }
 func makeFault(kind scenario.FaultKind, target scenario.Target, at, length time.Duration) scenario.Fault {
 	return scenario.Fault{Kind: kind, Target: target, At: at, For: length}
 }
+
+// addChannelIn adds a channel that nobody watches.
+func (f *fixture) addChannelIn(region string) {
+	f.scenario.Channels[0].Count++
+	f.scenario.Channels[0].Regions = append(f.scenario.Channels[0].Regions, region)
+}
+
+// confineToSite starts every viewer at new-york, and with singleSite keeps it there.
+func (f *fixture) confineToSite(singleSite bool) {
+	f.scenario.Viewers[0].Sites, f.scenario.Viewers[0].SingleSite = []string{"new-york"}, singleSite
+}

@@ -26,9 +26,10 @@ type renditionLimit struct {
 	rendition int
 }
 
-// The rendition limits below the lowest rendition.
+// The rendition limits from the lowest rendition of any ladder down.
 const (
-	limitAudioOnly = media.MaxRenditions + iota
+	limitLowestRendition = media.MaxRenditions - 1 + iota
+	limitAudioOnly
 	limitNothing
 )
 
@@ -246,17 +247,34 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 	return p
 }
 
-// findFaultLimit returns the rendition limit that a fault on the path imposes.
+// findFaultLimit returns the rendition limit that a fault on the path imposes. A
+// fault that leaves another route free leaves a path for the lowest rendition.
 func (h *health) findFaultLimit(fault locatedFault, site topology.Site, channel scenario.Channel, singleSite bool) int {
-	kind, name := fault.Target.Split()
-	// Hosts and viewers are inside their region, and so behind its links.
-	isRegionCutOff := fault.Kind == scenario.FaultPartition && kind == scenario.TargetRegion && (name == site.Region || name == channel.Region)
-	isSiteCutOff := fault.sites[site.Name] && (singleSite || len(h.scenario.Topology.Sites) == 1 || kind == scenario.TargetRole) &&
-		(kind != scenario.TargetNode || site.Nodes == 1)
-	if fault.isLoss() && (isRegionCutOff || isSiteCutOff) {
+	switch {
+	case h.hasDetour(fault, site, channel, singleSite):
+		return min(fault.limit, limitLowestRendition)
+	case fault.isLoss():
 		return limitNothing
 	}
 	return fault.limit
+}
+
+// hasDetour reports whether the host can save its parts, and the viewer receive
+// them, without the links or nodes that fault acts on.
+func (h *health) hasDetour(fault locatedFault, site topology.Site, channel scenario.Channel, singleSite bool) bool {
+	if kind, _ := fault.Peer.Split(); fault.Peer != "" && kind != scenario.TargetRole {
+		return true
+	}
+	kind, name := fault.Target.Split()
+	// A partition in one direction also stops the acknowledgements of the other.
+	limitsInbound := fault.isLoss() || fault.Direction != scenario.DirectionOutbound
+	limitsOutbound := fault.isLoss() || fault.Direction != scenario.DirectionInbound
+	// Hosts and viewers are inside their region, and so behind its links.
+	isRegionEnclosed := fault.IsLinkFault() && kind == scenario.TargetRegion &&
+		(name == site.Region && limitsInbound || name == channel.Region && limitsOutbound)
+	isSiteEnclosed := fault.sites[site.Name] && limitsInbound && (singleSite || len(h.scenario.Topology.Sites) == 1 || kind == scenario.TargetRole) &&
+		(kind != scenario.TargetNode || site.Nodes == 1)
+	return !isRegionEnclosed && !isSiteEnclosed
 }
 
 func addHostEvents(p *path, group *scenario.ChannelGroup) {
