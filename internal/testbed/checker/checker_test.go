@@ -155,7 +155,7 @@ func TestSequence(t *testing.T) {
 			f.omit(4, video)
 			f.signalGap(video, 1, math.MaxUint64, "ladder-step")
 		}, []Rule{RuleSkip}},
-		{"a long gap, signalled part by part", []scenario.Fault{makeFault(scenario.FaultPause, "site/us-east", 0, 20*second)}, func(f *fixture) {
+		{"a long gap, signalled part by part", []scenario.Fault{makeFault(scenario.FaultPause, "site/us-east", 0, 4*second)}, func(f *fixture) {
 			for index := uint64(10); index < 35; index++ {
 				f.remove(selectEvents(history.KindPart, index, index, video), selectEvents(history.KindPlayed, index, index, video))
 				f.signalGap(video, index, index, "upstream")
@@ -228,6 +228,9 @@ func TestDelayAndAdmission(t *testing.T) {
 	cutLink := func(target, peer scenario.Target) []scenario.Fault {
 		return []scenario.Fault{{Kind: scenario.FaultPartition, Target: target, Peer: peer}}
 	}
+	loseAtStart := func(target scenario.Target) []scenario.Fault {
+		return []scenario.Fault{makeFault(scenario.FaultKill, target, 0, 0)}
+	}
 	isolation := []scenario.Fault{makeFault(scenario.FaultPartition, "site/new-york", 4*second, 0)}
 	stopListing := func(f *fixture) { f.remove(selectEvents(history.KindListing, 20, partCount)) }
 	runRuleCases(t, []ruleCase{
@@ -240,6 +243,13 @@ func TestDelayAndAdmission(t *testing.T) {
 		{"a link on the path, named from its other end", cutLink("site/us-west", "site/eu-west"), loseVideo, nil},
 		{"a link off the path", cutLink("site/eu-west", "site/london"), loseVideo, []Rule{RuleDelay}},
 		{"a failover excuses only 5 s", []scenario.Fault{makeFault(scenario.FaultKill, "site/eu-west", 0, 0)}, loseVideo, []Rule{RuleDelay}},
+		{"a lost regional site excuses its edges for only 5 s", loseAtStart("site/us-east"), loseVideo, []Rule{RuleDelay}},
+		{"a lost edge site excuses its viewers for only 5 s", loseAtStart("site/new-york"), loseVideo, []Rule{RuleDelay}},
+		{"a lost edge site excuses viewers that cannot leave", loseAtStart("site/new-york"), func(f *fixture) { f.confineToSite(true); loseVideo(f) }, nil},
+		{"redirect long after the loss of the regional site", loseAtStart("site/us-east"), func(f *fixture) {
+			f.remove(selectEvents(history.KindListing, 0, 40))
+			f.addRedirect(6*second, 6*second, history.FlagRefusal)
+		}, []Rule{RuleAdmission}},
 		{"redirect by a healthy site", nil, redirect(1, 0, history.FlagRefusal), []Rule{RuleAdmission}},
 		{"steering that the viewer did not allow", nil, redirect(1, 0, history.FlagRefusal|history.FlagSteered), []Rule{RuleAdmission}},
 		{"two redirects by an unhealthy site", ownSiteSlow, redirect(2, 0, history.FlagRefusal), nil},

@@ -157,6 +157,15 @@ func (f locatedFault) isLoss() bool {
 	return f.StopsNodes() || f.Kind == scenario.FaultPartition && f.Peer == ""
 }
 
+// listUnhealthy returns when f makes a path unhealthy. If other nodes can replace
+// lost ones, that is only the failover, and the move back after their return.
+func (f locatedFault) listUnhealthy(isReplaceable bool) []interval {
+	if isReplaceable && f.isLoss() {
+		return []interval{{f.from, f.from + recoveryTime}, {f.to, f.to + recoveryTime}}
+	}
+	return []interval{{f.from, f.to + recoveryTime}}
+}
+
 // countLostRegions counts a regional site as lost if any of its regional nodes is.
 func (h *health) countLostRegions(faults ...locatedFault) (count int) {
 	for _, region := range h.scenario.Topology.Regions {
@@ -187,7 +196,8 @@ func (h *health) describeSite(site topology.Site, traffic *scenario.Traffic, vie
 	var described siteHealth
 	for _, fault := range h.faults {
 		if fault.touches(site.Name, site.Region) {
-			described.unhealthy = described.unhealthy.with(interval{fault.from, fault.to + recoveryTime})
+			// The site's own nodes are not replaced: an isolated node still answers joins.
+			described.unhealthy = described.unhealthy.with(fault.listUnhealthy(!fault.touches(site.Name))...)
 		}
 	}
 	getEgress := func(getKbps func(*scenario.ChannelGroup) float64) (kbps float64) {
@@ -223,21 +233,15 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 	for _, fault := range h.faults {
 		isAtViewer, isAtOrigin := fault.touches(site.Name, site.Region), fault.touches(origins...)
 		ends := slices.Concat([]string{site.Name, site.Region, channel.Region}, followers)
-		switch {
-		case fault.Peer != "" && (!containsAny(fault.sites, ends) || !containsAny(fault.peerSites, ends)):
+		if !isAtViewer && !isAtOrigin || fault.Peer != "" && (!containsAny(fault.sites, ends) || !containsAny(fault.peerSites, ends)) {
 			continue
-		case !isAtViewer && !isAtOrigin:
-			continue
-		case isAtViewer || !fault.isLoss():
-			p.unhealthy = p.unhealthy.with(interval{fault.from, fault.to + recoveryTime})
-		default:
-			// Another replica takes over, and may hand back when the origin returns.
-			p.unhealthy = p.unhealthy.with(interval{fault.from, fault.from + recoveryTime}, interval{fault.to, fault.to + recoveryTime})
 		}
+		limit := h.findFaultLimit(fault, site, channel, singleSite)
+		p.unhealthy = p.unhealthy.with(fault.listUnhealthy(limit != limitNothing)...)
 		if isAtOrigin && len(origins) == 1 {
 			origins = append(origins, followers...)
 		}
-		p.addLimit(fault.interval, h.findFaultLimit(fault, site, channel, singleSite))
+		p.addLimit(fault.interval, limit)
 	}
 	for _, during := range h.multipleLoss {
 		p.unhealthy = p.unhealthy.with(interval{during.from, during.to + recoveryTime})
