@@ -79,8 +79,8 @@ type health struct {
 	nodes    []topology.Node
 	faults   []locatedFault
 	sites    []siteHealth
-	// nodeDown is when each node does not answer viewers.
-	nodeDown []intervals
+	// nodeDown is when each node does not answer viewers, and nodeFaulty when any fault is on it.
+	nodeDown, nodeFaulty []intervals
 	// multipleLoss is when two regional sites are lost at once.
 	multipleLoss intervals
 }
@@ -97,22 +97,26 @@ type locatedFault struct {
 type siteHealth struct {
 	// unhealthy is when a fault is on the site or on its region's regional site.
 	unhealthy intervals
-	// limit is the result of findLimit for the site's backhaul and egress.
-	limit int
-	// mayBeFull is true if the offered load can reach one of the site's limits.
-	mayBeFull bool
+	// full is when the offered load can reach the site's capacity, and egressBusy
+	// when it can fill the site's egress at the top rendition.
+	full, egressBusy intervals
+	// backhaulLimit is the result of findLimit for the site's backhaul.
+	backhaulLimit int
+	// egressLimits has, for each rendition, when the site's egress has no room for it.
+	egressLimits [limitLowestRendition]intervals
 }
 
 func newHealth(s *scenario.Scenario) *health {
 	h := &health{scenario: s, nodes: s.Topology.ListNodes()}
-	h.nodeDown = make([]intervals, len(h.nodes))
+	h.nodeDown, h.nodeFaulty = make([]intervals, len(h.nodes)), make([]intervals, len(h.nodes))
 	traffic := s.EstimateTraffic()
 	for _, fault := range s.Faults {
 		h.addFault(fault, traffic)
 	}
-	for index, site := range s.Topology.Sites {
-		h.sites = append(h.sites, h.describeSite(site, traffic, traffic.SiteViewers[index]))
+	for _, site := range s.Topology.Sites {
+		h.sites = append(h.sites, h.describeSite(site, traffic))
 	}
+	h.addCapacityLimits(traffic)
 	return h
 }
 
@@ -127,8 +131,12 @@ func (h *health) addFault(fault scenario.Fault, traffic *scenario.Traffic) {
 		})
 	}
 	for index, node := range h.nodes {
-		if fault.StopsNodes() && fault.Target.Contains(node.Node) {
-			h.nodeDown[index] = h.nodeDown[index].with(interval{fault.At, fault.End() + recoveryTime})
+		if !fault.Target.Contains(node.Node) {
+			continue
+		}
+		during := interval{fault.At, fault.End() + recoveryTime}
+		if h.nodeFaulty[index] = h.nodeFaulty[index].with(during); fault.StopsNodes() {
+			h.nodeDown[index] = h.nodeDown[index].with(during)
 		}
 	}
 	for _, earlier := range h.faults {
@@ -192,34 +200,21 @@ func (h *health) findSites(target scenario.Target) map[string]bool {
 	return sites
 }
 
-func (h *health) describeSite(site topology.Site, traffic *scenario.Traffic, viewersByGroup []float64) siteHealth {
+func (h *health) describeSite(site topology.Site, traffic *scenario.Traffic) siteHealth {
 	var described siteHealth
 	for _, fault := range h.faults {
 		if fault.touches(site.Name, site.Region) {
-			// The site's own nodes are not replaced: an isolated node still answers joins.
-			described.unhealthy = described.unhealthy.with(fault.listUnhealthy(!fault.touches(site.Name))...)
+			kind, _ := fault.Target.Split()
+			isReplaceable := !fault.touches(site.Name) || kind == scenario.TargetNode && site.Nodes > 1
+			described.unhealthy = described.unhealthy.with(fault.listUnhealthy(isReplaceable)...)
 		}
-	}
-	getEgress := func(getKbps func(*scenario.ChannelGroup) float64) (kbps float64) {
-		for group, viewers := range viewersByGroup {
-			kbps += viewers * getKbps(&h.scenario.Channels[group])
-		}
-		return kbps
 	}
 	if site.BackhaulMbps > 0 {
 		backhaul := scenario.Fault{Target: scenario.NewTarget(scenario.TargetSite, site.Name)}
-		described.limit = findLimit(site.BackhaulMbps*1000, func(getKbps func(*scenario.ChannelGroup) float64) float64 {
+		described.backhaulLimit = findLimit(site.BackhaulMbps*1000, func(getKbps func(*scenario.ChannelGroup) float64) float64 {
 			return traffic.EstimateKbps(backhaul, getKbps)
 		})
 	}
-	if site.EgressMbps > 0 {
-		described.limit = max(described.limit, findLimit(site.EgressMbps*1000, getEgress))
-	}
-	// A site also takes the viewers of a lost or full neighbour, up to as many again.
-	viewers := 2 * getEgress(func(*scenario.ChannelGroup) float64 { return 1 })
-	topKbps := 2 * getEgress(func(group *scenario.ChannelGroup) float64 { return group.GetKbps(0) })
-	described.mayBeFull = site.CPUCores > 0 || site.MemoryMB > 0 || described.limit > 0 ||
-		site.MaxViewers > 0 && viewers >= float64(site.MaxViewers*site.Nodes) || site.EgressMbps > 0 && topKbps >= site.EgressMbps*1000
 	return described
 }
 
@@ -228,7 +223,12 @@ func (h *health) describeSite(site topology.Site, traffic *scenario.Traffic, vie
 func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite bool) *path {
 	site, p := h.scenario.Topology.Sites[siteIndex], &path{}
 	always := interval{-scenario.Never, scenario.Never}
-	p.addLimit(always, h.sites[siteIndex].limit)
+	p.addLimit(always, h.sites[siteIndex].backhaulLimit)
+	for rendition, times := range h.sites[siteIndex].egressLimits {
+		for _, during := range times {
+			p.addLimit(during, rendition+1)
+		}
+	}
 	origins, followers := []string{channel.Region}, h.scenario.ListFollowerRegions(channel.Region)
 	for _, fault := range h.faults {
 		isAtViewer, isAtOrigin := fault.touches(site.Name, site.Region), fault.touches(origins...)

@@ -216,7 +216,8 @@ func (s *session) checkGap(event *history.Event) {
 // returns false if it counted or reported the gap.
 func (s *session) checkGapCause(event *history.Event) (isExplained bool) {
 	c, from, hostNetwork := s.checker, event.Time-maxContentAge, s.channel.Group.Network
-	isPathImpaired := s.path.unhealthy.overlaps(from, event.Time) || s.path.findBestRendition(event.Time) > 0
+	isPathImpaired := s.path.unhealthy.overlaps(from, event.Time) || s.path.findBestRendition(event.Time) > 0 ||
+		slices.ContainsFunc(s.sites, func(site int) bool { return c.health.sites[site].egressBusy.overlaps(from, event.Time) })
 	isHostImpaired, isViewerImpaired := hostNetwork.Loss+hostNetwork.Kbps > 0, !s.isLastMileClean(from, event.Time)
 	switch event.Text {
 	case "keyframe":

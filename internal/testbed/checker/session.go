@@ -300,12 +300,7 @@ func (s *session) checkAdmission(event *history.Event, isRedirect bool) {
 	case elapsed > maxRefusalTime && s.isLastMileClean(event.Requested, event.Time) && !c.isNodeDown(event.Node, event.Requested, event.Time):
 		c.report(RuleAdmission, event, "a join was %s after %s", action, round(elapsed))
 	case event.Flags.Has(history.FlagSteered) && s.cohort.AcceptSteering:
-	case event.Node != history.UnknownNode:
-		site := c.siteOfNode[event.Node]
-		isUnhealthy := c.health.sites[site].unhealthy.overlaps(event.Requested, event.Time) ||
-			c.getPath(site, *s.channel, true).unhealthy.overlaps(event.Requested, event.Time)
-		if !isUnhealthy && !c.health.sites[site].mayBeFull {
-			c.report(RuleAdmission, event, "a join was %s with status %d by a site that is healthy and not full", action, event.Status)
-		}
+	case event.Node != history.UnknownNode && !c.mayTurnAway(event.Node, *s.channel, event.Requested, event.Time):
+		c.report(RuleAdmission, event, "a join was %s with status %d by a site that is healthy and not full", action, event.Status)
 	}
 }

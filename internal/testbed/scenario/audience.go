@@ -79,8 +79,8 @@ func (a *Audience) getArrivalPeriod() time.Duration {
 // each channel at the site with index site, by channel number.
 func (a *Audience) EstimateViewers(site int) []float64 {
 	viewers := make([]float64, len(a.allChannels))
-	position := slices.Index(a.sites, site)
-	if position < 0 {
+	siteShare := a.getSiteShare(site)
+	if siteShare == 0 {
 		return viewers
 	}
 	peak := float64(a.ViewerCount())
@@ -88,9 +88,16 @@ func (a *Audience) EstimateViewers(site int) []float64 {
 		peak = min(peak, a.cohort.ArrivalsPerSecond*a.cohort.SessionLength.Seconds())
 	}
 	for rank, channel := range a.channels {
-		viewers[channel.Number] = peak * getShare(a.siteWeights, position) * getShare(a.channelWeights, rank)
+		viewers[channel.Number] = peak * siteShare * getShare(a.channelWeights, rank)
 	}
 	return viewers
+}
+
+func (a *Audience) getSiteShare(site int) float64 {
+	if position := slices.Index(a.sites, site); position >= 0 {
+		return getShare(a.siteWeights, position)
+	}
+	return 0
 }
 
 func getShare(cumulativeWeights []float64, index int) float64 {

@@ -26,6 +26,7 @@ type Scenario struct {
 	// neither, the topology is that of "livedge up".
 	TopologyFile string            `json:"topology_file,omitempty"`
 	Topology     topology.Topology `json:"topology"`
+	EdgeCapacity EdgeCapacity      `json:"edge_capacity,omitzero"`
 
 	// ChannelPrefix precedes a channel's number in its ID.
 	ChannelPrefix string         `json:"channel_prefix"`

@@ -100,6 +100,8 @@ func (s *Scenario) validate() error {
 	requireAtLeast(v, "warmup", s.Warmup, 0)
 	requireRange(v, "probes_per_second", s.ProbesPerSecond, 0.1, 1e5)
 	requireRange(v, "read_back_share", s.ReadBackShare, 1e-4, 1)
+	requireAtLeast(v, "edge_capacity.viewers_per_node", s.EdgeCapacity.ViewersPerNode, 0)
+	requireAtLeast(v, "edge_capacity.viewers_per_core", s.EdgeCapacity.ViewersPerCore, 0)
 	err := cluster.ValidateName("channel ID", s.ChannelPrefix+"0")
 	v.require(err == nil, "channel_prefix", "%v", err)
 	err = config.ValidateSafeguards(s.DisabledSafeguards)

@@ -1,0 +1,64 @@
+package checker
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/testbed/history"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
+)
+
+// offerViewers starts count viewers at new-york, over ramp.
+func (f *fixture) offerViewers(count int, ramp time.Duration) {
+	f.confineToSite(false)
+	f.scenario.Viewers[0].Count, f.scenario.Viewers[0].Ramp = count, ramp
+}
+
+func (f *fixture) addRefusal(at time.Duration) {
+	f.add(history.Event{Kind: history.KindResponse, Text: "session", Requested: at, Time: at, Status: http.StatusServiceUnavailable, Flags: history.FlagRefusal})
+}
+
+func TestSiteIsFullOnlyAtItsCapacity(t *testing.T) {
+	const newYork, miami = 0, 1
+	refuseWith := func(count int, change func(*scenario.Scenario)) func(*fixture) {
+		return func(f *fixture) {
+			f.offerViewers(count, 0)
+			change(f.scenario)
+			f.addRefusal(100 * time.Millisecond)
+		}
+	}
+	limitCPU := func(s *scenario.Scenario) {
+		s.Topology.Sites[newYork].CPUCores, s.EdgeCapacity.ViewersPerCore = 0.5, 200
+	}
+	limitViewers := func(s *scenario.Scenario) { s.Topology.Sites[newYork].MaxViewers = 100 }
+	limitEgress := func(s *scenario.Scenario) { s.Topology.Sites[newYork].EgressMbps = 56.4 }
+	addNeighbors := func(s *scenario.Scenario) {
+		limitViewers(s)
+		s.Viewers = append(s.Viewers, s.Viewers[0])
+		s.Viewers[1].Sites = []string{s.Topology.Sites[miami].Name}
+	}
+	refused := []Rule{RuleAdmission}
+	runRuleCases(t, []ruleCase{
+		{"a CPU limit alone", nil, refuseWith(1000, func(s *scenario.Scenario) { s.Topology.Sites[newYork].CPUCores = 0.5 }), refused},
+		{"a memory limit alone", nil, refuseWith(1000, func(s *scenario.Scenario) { s.Topology.Sites[newYork].MemoryMB = 500 }), refused},
+		{"below the capacity of its cores", nil, refuseWith(80, limitCPU), refused},
+		{"at the capacity of its cores", nil, refuseWith(95, limitCPU), nil},
+		{"below max_viewers", nil, refuseWith(60, limitViewers), refused},
+		{"at max_viewers", nil, refuseWith(100, limitViewers), nil},
+		{"egress has room at the lowest rendition", nil, refuseWith(60, limitEgress), refused},
+		{"egress is full at the lowest rendition", nil, refuseWith(100, limitEgress), nil},
+		{"beside a healthy site", nil, refuseWith(60, addNeighbors), refused},
+		{"beside a lost site", []scenario.Fault{makeFault(scenario.FaultKill, "site/miami", 0, 0)}, refuseWith(60, addNeighbors), nil},
+		{"before the crowd arrives", nil, func(f *fixture) {
+			f.offerViewers(150, 20*second)
+			limitViewers(f.scenario)
+			f.addRefusal(100 * time.Millisecond)
+		}, refused},
+		{"too little egress is no excuse for missing video", nil, func(f *fixture) {
+			f.offerViewers(150, 0)
+			limitEgress(f.scenario)
+			f.remove(selectEvents(history.KindPlayed, 25, 35, video))
+		}, []Rule{RuleDelay}},
+	})
+}
