@@ -223,6 +223,7 @@ func TestDelayAndAdmission(t *testing.T) {
 			for range count {
 				f.addRedirect(100*time.Millisecond-elapsed, 100*time.Millisecond, flags)
 			}
+			f.addAnswerFrom("miami-edge-0", 200*time.Millisecond)
 		}
 	}
 	cutLink := func(target, peer scenario.Target) []scenario.Fault {
@@ -249,8 +250,14 @@ func TestDelayAndAdmission(t *testing.T) {
 		{"redirect long after the loss of the regional site", loseAtStart("site/us-east"), func(f *fixture) {
 			f.remove(selectEvents(history.KindListing, 0, 40))
 			f.addRedirect(6*second, 6*second, history.FlagRefusal)
+			f.addAnswerFrom("miami-edge-0", 6100*time.Millisecond)
 		}, []Rule{RuleAdmission}},
 		{"redirect by a healthy site", nil, redirect(1, 0, history.FlagRefusal), []Rule{RuleAdmission}},
+		{"redirect within a healthy site", nil, func(f *fixture) {
+			f.scenario.Topology.Sites[0].Nodes = 2
+			f.addRedirect(0, 100*time.Millisecond, history.FlagRefusal)
+			f.addAnswerFrom("new-york-edge-1", 200*time.Millisecond)
+		}, nil},
 		{"steering that the viewer did not allow", nil, redirect(1, 0, history.FlagRefusal|history.FlagSteered), []Rule{RuleAdmission}},
 		{"two redirects by an unhealthy site", ownSiteSlow, redirect(2, 0, history.FlagRefusal), nil},
 		{"three redirects", ownSiteSlow, redirect(3, 0, history.FlagRefusal), []Rule{RuleAdmission}},

@@ -119,6 +119,12 @@ func (f *fixture) signalGap(track media.Track, first, last uint64, cause string)
 	f.add(history.Event{Kind: history.KindGap, Time: time.Duration(first) * partLength, Track: track, Index: first, LastIndex: last, Text: cause})
 }
 
+// addAnswerFrom adds the admission of the viewer by the node called name.
+func (f *fixture) addAnswerFrom(name string, at time.Duration) {
+	f.add(history.Event{Kind: history.KindResponse, Text: "session", Requested: at, Time: at, Status: http.StatusOK})
+	f.events[len(f.events)-1].Node = slices.IndexFunc(f.scenario.Topology.ListNodes(), func(node topology.Node) bool { return node.Name == name })
+}
+
 func (f *fixture) addRedirect(requested, answered time.Duration, flags history.Flags) {
 	f.add(history.Event{Kind: history.KindResponse, Text: "session", Requested: requested, Time: answered, Status: http.StatusTemporaryRedirect, Flags: flags})
 }

@@ -49,10 +49,10 @@ type session struct {
 	checkCount [promiseCount]int64
 
 	// node is the edge that sent the latest listing or part.
-	node          int
-	listings      [laneCount]listing
-	redirectCount int
-	hasJoined     bool
+	node      int
+	listings  [laneCount]listing
+	hasJoined bool
+	admission admission
 	// isDegraded is the latest signal, which node sent.
 	isDegraded bool
 	// staleAt is when the newest listed media becomes too old to serve, or 0.
@@ -255,14 +255,8 @@ func (s *session) checkResponse(event *history.Event) {
 	if !s.hasJoined && event.Status == http.StatusOK {
 		s.useNode(event.Node)
 	}
-	isRedirect := event.Status/100 == 3
-	if isRedirect || event.Flags.Has(history.FlagRefusal) {
-		s.checkAdmission(event, isRedirect)
+	if s.checkAdmission(event) {
 		return
-	}
-	if event.Status != http.StatusOK {
-		// The viewer starts another attempt to join.
-		s.redirectCount = 0
 	}
 	if event.Text != "part" || event.Status == http.StatusOK || event.Status == 0 || event.Flags.Has(history.FlagHinted) {
 		return
@@ -275,32 +269,5 @@ func (s *session) checkResponse(event *history.Event) {
 	age := event.Time - listed.lastCapture + time.Duration(listed.last-event.Index)*media.MaxPartDuration
 	if age < maxFetchableAge && !s.checker.isNodeDown(event.Node, event.Requested, event.Time) {
 		s.checker.report(RuleFetchable, event, "listed part %s/%d answers status %d at age %s", event.Track, event.Index, event.Status, round(age))
-	}
-}
-
-func (s *session) checkAdmission(event *history.Event, isRedirect bool) {
-	c, action := s.checker, "refused"
-	if isRedirect {
-		action = "redirected"
-		s.pending[countRedirects]++
-		s.redirectCount++
-	} else {
-		s.pending[countRefusals]++
-		s.redirectCount = 0
-	}
-	s.checkCount[promiseDelay]++
-	elapsed := event.Time - event.Requested
-	switch {
-	case s.hasJoined || event.Flags.Has(history.FlagReconnect):
-		c.report(RuleAdmission, event, "a reconnecting viewer's %s request was %s with status %d", event.Text, action, event.Status)
-	case !event.Flags.Has(history.FlagRefusal):
-		c.report(RuleAdmission, event, "a join was redirected with status %d and no reason", event.Status)
-	case s.redirectCount > maxRedirectHops:
-		c.report(RuleAdmission, event, "a join was redirected %d times", s.redirectCount)
-	case elapsed > maxRefusalTime && s.isLastMileClean(event.Requested, event.Time) && !c.isNodeDown(event.Node, event.Requested, event.Time):
-		c.report(RuleAdmission, event, "a join was %s after %s", action, round(elapsed))
-	case event.Flags.Has(history.FlagSteered) && s.cohort.AcceptSteering:
-	case event.Node != history.UnknownNode && !c.mayTurnAway(event.Node, *s.channel, event.Requested, event.Time):
-		c.report(RuleAdmission, event, "a join was %s with status %d by a site that is healthy and not full", action, event.Status)
 	}
 }

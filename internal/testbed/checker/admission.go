@@ -1,0 +1,59 @@
+package checker
+
+import (
+	"net/http"
+
+	"github.com/sobel-market/livedge/internal/testbed/history"
+)
+
+// admission is the state of the P5.admission checks of one session.
+type admission struct {
+	redirectCount int
+	// localRedirect is a redirect by a healthy site that is not full. The next
+	// response must come from the same site.
+	localRedirect *history.Event
+}
+
+// checkAdmission reports whether event is a redirect or a refusal, and checks it.
+func (s *session) checkAdmission(event *history.Event) (isTurnedAway bool) {
+	c, a, action := s.checker, &s.admission, "refused"
+	if redirect := a.localRedirect; redirect != nil && (event.Node == history.UnknownNode || c.siteOfNode[event.Node] != c.siteOfNode[redirect.Node]) {
+		c.report(RuleAdmission, redirect, "a join was redirected to %s by a site that is healthy and not full", c.getNodeName(event.Node))
+	}
+	a.localRedirect = nil
+	isRedirect := event.Status/100 == 3
+	switch {
+	case isRedirect:
+		action = "redirected"
+		s.pending[countRedirects]++
+		a.redirectCount++
+	case event.Flags.Has(history.FlagRefusal):
+		s.pending[countRefusals]++
+		a.redirectCount = 0
+	default:
+		if event.Status != http.StatusOK {
+			// The viewer starts another attempt to join.
+			a.redirectCount = 0
+		}
+		return false
+	}
+	s.checkCount[promiseDelay]++
+	elapsed := event.Time - event.Requested
+	switch {
+	case s.hasJoined || event.Flags.Has(history.FlagReconnect):
+		c.report(RuleAdmission, event, "a reconnecting viewer's %s request was %s with status %d", event.Text, action, event.Status)
+	case !event.Flags.Has(history.FlagRefusal):
+		c.report(RuleAdmission, event, "a join was redirected with status %d and no reason", event.Status)
+	case a.redirectCount > maxRedirectHops:
+		c.report(RuleAdmission, event, "a join was redirected %d times", a.redirectCount)
+	case elapsed > maxRefusalTime && s.isLastMileClean(event.Requested, event.Time) && !c.isNodeDown(event.Node, event.Requested, event.Time):
+		c.report(RuleAdmission, event, "a join was %s after %s", action, round(elapsed))
+	case event.Flags.Has(history.FlagSteered) && s.cohort.AcceptSteering:
+	case event.Node == history.UnknownNode || c.mayTurnAway(event.Node, *s.channel, event.Requested, event.Time):
+	case isRedirect:
+		a.localRedirect = new(*event)
+	default:
+		c.report(RuleAdmission, event, "a join was refused with status %d by a site that is healthy and not full", event.Status)
+	}
+	return true
+}
