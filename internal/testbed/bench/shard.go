@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	resultVersion = 1
+	resultVersion = 2
 	// A viewer has two connections and a host about eight, so these counts leave
 	// over half of a limit of 20,000 open files for failover.
 	viewersPerProcess = 4000

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/testbed/history"
 )
@@ -12,6 +13,19 @@ type admission struct {
 	// localRedirect is a redirect by a healthy site that is not full. The next
 	// response must come from the same site.
 	localRedirect *history.Event
+	// attemptStart is when the viewer sent the first request of its latest attempt to join.
+	attemptStart time.Duration
+	// isRefused is true from a refusal by a full site until the viewer's next request.
+	isRefused bool
+	// refused has each refused attempt, the wait after it and the time that the next may take.
+	refused intervals
+}
+
+// endRefusal records that a viewer has stopped waiting after a refusal, if there was one.
+func (a *admission) endRefusal(at time.Duration) {
+	if a.isRefused {
+		a.isRefused, a.refused = false, a.refused.with(interval{a.attemptStart, at + maxJoinTime})
+	}
 }
 
 // checkAdmission reports whether event is a redirect or a refusal, and checks it.
@@ -21,6 +35,9 @@ func (s *session) checkAdmission(event *history.Event) (isTurnedAway bool) {
 		c.report(RuleAdmission, redirect, "a join was redirected to %s by a site that is healthy and not full", c.getNodeName(event.Node))
 	}
 	a.localRedirect = nil
+	if a.endRefusal(event.Requested); a.redirectCount == 0 {
+		a.attemptStart = event.Requested
+	}
 	isRedirect := event.Status/100 == 3
 	switch {
 	case isRedirect:
@@ -49,7 +66,9 @@ func (s *session) checkAdmission(event *history.Event) (isTurnedAway bool) {
 	case elapsed > maxRefusalTime && s.isLastMileClean(event.Requested, event.Time) && !c.isNodeDown(event.Node, event.Requested, event.Time):
 		c.report(RuleAdmission, event, "a join was %s after %s", action, round(elapsed))
 	case event.Flags.Has(history.FlagSteered) && s.cohort.AcceptSteering:
-	case event.Node == history.UnknownNode || c.mayTurnAway(event.Node, *s.channel, event.Requested, event.Time):
+	case event.Node == history.UnknownNode:
+	case c.mayTurnAway(event.Node, *s.channel, event.Requested, event.Time):
+		a.isRefused = !isRedirect && c.health.sites[c.siteOfNode[event.Node]].full.overlaps(event.Requested, event.Time)
 	case isRedirect:
 		a.localRedirect = new(*event)
 	default:

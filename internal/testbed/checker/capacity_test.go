@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/sobel-market/livedge/internal/testbed/history"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
@@ -61,4 +63,33 @@ func TestSiteIsFullOnlyAtItsCapacity(t *testing.T) {
 			f.remove(selectEvents(history.KindPlayed, 25, 35, video))
 		}, []Rule{RuleDelay}},
 	})
+}
+
+func TestViewerThatAFullSiteRefusesIsOutOfBudgetButNoViolation(t *testing.T) {
+	// The viewer is admitted at 10 s, and plays from 10.8 s.
+	admitLate := func(f *fixture) {
+		f.offerViewers(150, 0)
+		f.scenario.EdgeCapacity.ViewersPerNode = 100
+		f.remove(selectEvents(history.KindListing, 0, 49), selectEvents(history.KindPart, 0, 49), selectEvents(history.KindPlayed, 0, 49))
+		f.addRefusal(100 * time.Millisecond)
+		f.addAnswerFrom(ownNodeName, 10*second)
+	}
+	runRuleCases(t, []ruleCase{
+		{"refused until it is admitted", nil, admitLate, nil},
+		{"the second attempt gets no answer", nil, func(f *fixture) {
+			admitLate(f)
+			f.add(history.Event{Kind: history.KindResponse, Text: "session", Requested: second, Time: 9 * second})
+		}, []Rule{RuleSilence, RuleVideoReturn, RuleDelay}},
+		{"video stops after the admission", nil, func(f *fixture) {
+			admitLate(f)
+			f.remove(selectEvents(history.KindPlayed, 52, 54, video))
+		}, []Rule{RuleDelay}},
+	})
+	f := newFixture(t)
+	admitLate(f)
+	figures := f.check().Select(scenario.Filter{})
+	assert.InDelta(t, 8.8, figures.RefusedSeconds, 1e-9)
+	assert.InDelta(t, 8.8, figures.OutOfBudgetSeconds, 1e-9)
+	assert.EqualValues(t, 800, figures.HealthyDelay.Max)
+	assert.InDelta(t, 1, figures.BitrateShare, 1e-9)
 }

@@ -41,6 +41,8 @@ type playout struct {
 	// set, to the time from which the lane is expected to play.
 	last       [laneCount]span
 	hasStarted [laneCount]bool
+	// firstFrameAt is when video started.
+	firstFrameAt time.Duration
 	// nextSample is the start of the first sample that has not been taken.
 	nextSample   time.Duration
 	switchCount  int
@@ -125,7 +127,7 @@ func (s *session) checkAudio(event *history.Event, played span) {
 func (s *session) checkSilence(event *history.Event, until time.Duration) {
 	p := &s.playout
 	from := p.last[laneAudio].to
-	silence := s.path.noAudio.findLongestOutside(from, until)
+	silence := s.path.noAudio.with(s.admission.refused...).findLongestOutside(from, until)
 	if silence <= audioTolerance {
 		return
 	}
@@ -142,6 +144,7 @@ func (s *session) checkVideo(event *history.Event, played span) {
 		if played.from < s.joined+maxJoinTime {
 			p.nextSample = played.from
 		}
+		p.firstFrameAt = played.from
 		s.measureFirstFrame(played.from, toMilliseconds(played.from-s.joined))
 	} else if played.track != p.last[laneVideo].track {
 		p.switchCount++
@@ -172,7 +175,7 @@ func (s *session) measureFirstFrame(until time.Duration, milliseconds int64) {
 func (s *session) checkVideoReturn(event *history.Event, until time.Duration) {
 	p := &s.playout
 	from := p.last[laneVideo].to
-	absence := s.path.noVideo.findLongestOutside(from, until)
+	absence := s.path.noVideo.with(s.admission.refused...).findLongestOutside(from, until)
 	if p.hasStarted[laneVideo] && absence > s.getFrameInterval() {
 		s.measure(until, measureVideoReturn, toMilliseconds(absence))
 	}
@@ -227,6 +230,11 @@ func (s *session) cover(lane int, sample interval) (covered coverage) {
 	return covered
 }
 
+// isWaitingForAdmission reports whether sample follows a refusal by a full site and precedes the first frame.
+func (s *session) isWaitingForAdmission(sample interval) bool {
+	return s.admission.refused.overlaps(sample.from, sample.to) && (!s.playout.hasStarted[laneVideo] || sample.from < s.playout.firstFrameAt)
+}
+
 // takeSamples takes every sample that ends by until.
 func (s *session) takeSamples(until time.Duration) {
 	p, group := &s.playout, s.channel.Group
@@ -237,6 +245,8 @@ func (s *session) takeSamples(until time.Duration) {
 		switch {
 		case s.path.noVideo.overlaps(sample.from-pathGrace, sample.to):
 			defect = countExcludedSamples
+		case sampleLength-video.played > s.getHoleTolerance(laneVideo) && s.isWaitingForAdmission(sample):
+			defect = countRefusedSamples
 		case sampleLength-audio.played > s.getHoleTolerance(laneAudio):
 			defect = countHoldSamples
 		case sampleLength-video.played > s.getHoleTolerance(laneVideo):
@@ -246,7 +256,7 @@ func (s *session) takeSamples(until time.Duration) {
 		default:
 			delay = toMilliseconds(max(audio.maxDelay, video.maxDelay))
 		}
-		isHealthy := !s.path.unhealthy.overlaps(sample.from, sample.to)
+		isHealthy := defect != countRefusedSamples && !s.path.unhealthy.overlaps(sample.from, sample.to)
 		feasibleKbps := group.GetKbps(s.path.findBestRendition(sample.from))
 		deliveredKbps := (video.kilobits + audio.played.Seconds()*group.AudioKbps) / sampleLength.Seconds()
 		addSample := func(tally *Tally) {
@@ -257,9 +267,11 @@ func (s *session) takeSamples(until time.Duration) {
 			if defect == countExcludedSamples {
 				return
 			}
+			if tally.Histograms[measureDelay].Add(delay); defect == countRefusedSamples {
+				return
+			}
 			tally.Counts[countFeasibleKbps] += int64(math.Round(feasibleKbps))
 			tally.Counts[countDeliveredKbps] += int64(math.Round(min(deliveredKbps, feasibleKbps)))
-			tally.Histograms[measureDelay].Add(delay)
 			if isHealthy {
 				tally.Histograms[measureHealthyDelay].Add(delay)
 			}

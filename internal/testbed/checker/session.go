@@ -137,6 +137,7 @@ func (s *session) leave(event *history.Event) {
 	if event.Text != "" {
 		s.checker.report(RuleAdmission, event, "the session was rejected: %s", event.Text)
 	}
+	s.admission.endRefusal(event.Time)
 	s.resolveHoles(event, event.Time)
 	s.finishPlayout(event)
 	for promise, count := range s.checkCount {

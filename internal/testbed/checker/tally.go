@@ -26,6 +26,7 @@ const (
 	countHealthyGaps
 	countParts
 	countBytes
+	countRefusedSamples
 	counterCount
 )
 
@@ -115,6 +116,7 @@ type Figures struct {
 	OutOfBudgetSeconds float64 `json:"out_of_budget_seconds"`
 	HoldSeconds        float64 `json:"hold_seconds"`
 	AudioOnlySeconds   float64 `json:"audio_only_seconds"`
+	RefusedSeconds     float64 `json:"refused_seconds"`
 
 	Sessions        int64 `json:"sessions"`
 	Skips           int64 `json:"skips"`
@@ -141,6 +143,7 @@ func (t *Tally) Summarize() Figures {
 		ViewerSeconds: toSeconds(counts[countSamples]), ExcludedSeconds: toSeconds(counts[countExcludedSamples]),
 		OutOfBudgetSeconds: toSeconds(histograms[measureDelay].CountAbove(delayBudget.Milliseconds())),
 		HoldSeconds:        toSeconds(counts[countHoldSamples]), AudioOnlySeconds: toSeconds(counts[countAudioOnlySamples]),
+		RefusedSeconds: toSeconds(counts[countRefusedSamples]),
 
 		Sessions: counts[countSessions], Skips: counts[countSkipSamples], Gaps: counts[countGaps], HealthyGaps: counts[countHealthyGaps],
 		Redirects: counts[countRedirects], Refusals: counts[countRefusals], DegradedSignals: counts[countDegradedSignals],
