@@ -58,10 +58,11 @@ type Report struct {
 // Section has the figures that a threshold can filter.
 type Section struct {
 	checker.Figures
-	ViewersPerEdgeCore float64           `json:"viewers_per_edge_core,omitempty"`
-	Placement          *Placement        `json:"placement,omitempty"`
-	Tiers              map[string]Tier   `json:"tiers,omitempty"`
-	Metrics            map[string]Metric `json:"metrics,omitempty"`
+	ServedCapacityShare *float64          `json:"served_capacity_share,omitempty"`
+	ViewersPerEdgeCore  float64           `json:"viewers_per_edge_core,omitempty"`
+	Placement           *Placement        `json:"placement,omitempty"`
+	Tiers               map[string]Tier   `json:"tiers,omitempty"`
+	Metrics             map[string]Metric `json:"metrics,omitempty"`
 }
 
 // Breakdown has the figures of a region, in total and by popularity.
@@ -96,6 +97,7 @@ type Frames struct {
 // run is the merged result of every shard.
 type run struct {
 	scenario     *scenario.Scenario
+	traffic      *scenario.Traffic
 	start        time.Time
 	checked      *checker.Result
 	observations *Observations
@@ -107,7 +109,7 @@ func BuildReport(results []*ShardResult) (*Report, error) {
 		return nil, err
 	}
 	s := results[0].Scenario
-	r := &run{scenario: s, start: results[0].Start}
+	r := &run{scenario: s, traffic: s.EstimateTraffic(), start: results[0].Start}
 	report := &Report{
 		Scenario: s.Name, Seed: s.Seed, Payload: s.PayloadLabel(), Scale: s.Scale, Start: r.start, Seconds: s.Duration.Seconds(),
 		Load: Load{Nodes: len(s.Topology.ListNodes()), Channels: len(s.ListChannels()), Processes: len(results)}, Failures: []string{},
@@ -141,10 +143,27 @@ func (r *run) selectSection(filter scenario.Filter) Section {
 		Figures: r.checked.Select(filter), Placement: r.observations.Placement.summarize(r.start, len(r.scenario.ListChannels()), filter),
 		Tiers: r.observations.summarizeTiers(filter), Metrics: r.observations.summarizeMetrics(filter),
 	}
+	section.ServedCapacityShare = r.findServedShare(section.Figures, filter)
 	if seconds := section.Tiers["edge"].CPUSeconds; seconds > 0 {
 		section.ViewersPerEdgeCore = math.Round(section.ViewerSeconds / seconds)
 	}
 	return section
+}
+
+// findServedShare returns the mean number of viewers within budget over the capacity
+// of the edge sites that filter selects, or nil if one of them has no limit.
+func (r *run) findServedShare(figures checker.Figures, filter scenario.Filter) *float64 {
+	s, capacity := r.scenario, 0.0
+	for index, site := range s.Topology.Sites {
+		if cmp.Or(filter.Region, site.Region) == site.Region {
+			capacity += s.GetSiteCapacity(site, r.traffic.SiteViewers[index])
+		}
+	}
+	seconds := (cmp.Or(filter.To, s.Duration) - filter.From).Seconds()
+	if capacity*seconds == 0 || math.IsInf(capacity, 1) {
+		return nil
+	}
+	return new((figures.ViewerSeconds - figures.ExcludedSeconds - figures.OutOfBudgetSeconds) / seconds / capacity)
 }
 
 func (r *run) splitByPopularity(region string) map[string]checker.Figures {

@@ -107,6 +107,31 @@ func TestThresholdWithABaselineBoundsTheDifference(t *testing.T) {
 	assert.Equal(t, []string{"viewer_seconds from=1s to=3s above its value from 0s to 1s is 1.6, expected at most 0.5"}, buildReport(t, makeResult(t, threshold)).Failures)
 }
 
+func TestThresholdForEverySecondFindsTheWorstOne(t *testing.T) {
+	// The viewer plays from 0.7 s to 4.7 s.
+	threshold := scenario.Threshold{Figure: "viewer_seconds", Min: new(0.9), Filter: scenario.Filter{From: time.Second, To: 4 * time.Second}, EverySecond: true}
+	assert.True(t, buildReport(t, makeResult(t, threshold)).Passed)
+	threshold.From = 0
+	assert.Equal(t, []string{"viewer_seconds to=4s in its worst second, at 0s, is 0.4, expected at least 0.9"}, buildReport(t, makeResult(t, threshold)).Failures)
+	threshold.Figure = "refusals"
+	assert.ErrorContains(t, ValidateFigures(&scenario.Scenario{Thresholds: []scenario.Threshold{threshold}}), `"refusals" is not measured by the second`)
+}
+
+func TestHostRegionFilter(t *testing.T) {
+	report := buildReport(t, makeResult(t, scenario.Threshold{Figure: "delay_ms.p99", Max: new(699.0), Filter: scenario.Filter{HostRegion: scenario.Each}}))
+	assert.Equal(t, []string{"delay_ms.p99 host_region=us-east is 700, expected at most 699"}, report.Failures)
+	assert.Len(t, report.InvalidReasons, 2, "two regions have no hosts")
+}
+
+func TestServedShareOfCapacity(t *testing.T) {
+	result := makeResult(t, scenario.Threshold{
+		Figure: "served_capacity_share", Min: new(0.9), Filter: scenario.Filter{From: time.Second, To: 4 * time.Second, Region: "us-east"},
+	})
+	assert.Len(t, buildReport(t, result).InvalidReasons, 1, "the scenario states no capacity")
+	result.Scenario.EdgeCapacity.ViewersPerNode = 2
+	assert.Equal(t, []string{"served_capacity_share region=us-east from=1s to=4s is 0.25, expected at least 0.9"}, buildReport(t, result).Failures)
+}
+
 func TestValidateFigures(t *testing.T) {
 	validate := func(figure, region string) error {
 		return ValidateFigures(&scenario.Scenario{Thresholds: []scenario.Threshold{{Figure: figure, Filter: scenario.Filter{Region: region}}}})

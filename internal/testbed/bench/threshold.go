@@ -1,12 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/testbed/checker"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
@@ -38,6 +41,12 @@ func (t ThresholdResult) String() string {
 	return text
 }
 
+// secondFigures are the figures that the checker also counts for each second.
+var secondFigures = []string{
+	"delay_ms", "healthy_delay_ms", "bitrate_share", "out_of_budget_share", "served_capacity_share", "viewer_seconds",
+	"excluded_seconds", "out_of_budget_seconds", "hold_seconds", "audio_only_seconds", "refused_seconds", "skips", "sessions",
+}
+
 // ValidateFigures returns an error if a threshold names a figure that no report
 // has, so that a misspelling does not cost a whole run.
 func ValidateFigures(s *scenario.Scenario) error {
@@ -45,6 +54,9 @@ func ValidateFigures(s *scenario.Scenario) error {
 		root, description := reflect.TypeFor[Report](), "the report"
 		if threshold.Filter != (scenario.Filter{}) || threshold.Baseline != nil {
 			root, description = reflect.TypeFor[Section](), "the report that a filter applies to"
+		}
+		if name, _, _ := strings.Cut(threshold.Figure, "."); threshold.EverySecond && !slices.Contains(secondFigures, name) {
+			return fmt.Errorf("thresholds[%d].figure: %q is not measured by the second; every_second takes %q", index, threshold.Figure, secondFigures)
 		}
 		if !hasFigure(root, strings.Split(threshold.Figure, ".")) {
 			return fmt.Errorf("thresholds[%d].figure: %q is not a number in %s", index, threshold.Figure, description)
@@ -77,7 +89,7 @@ func expandFilter(s *scenario.Scenario, filter scenario.Filter) []scenario.Filte
 		values []string
 	}{
 		{&filter.Region, s.RegionNames()}, {&filter.Channels, s.GroupNames()}, {&filter.Cohort, s.CohortNames()},
-		{&filter.Popularity, []string{scenario.PopularityTop, scenario.PopularityTail}},
+		{&filter.HostRegion, s.RegionNames()}, {&filter.Popularity, []string{scenario.PopularityTop, scenario.PopularityTail}},
 	} {
 		if *dimension.field == scenario.Each {
 			var filters []scenario.Filter
@@ -93,7 +105,7 @@ func expandFilter(s *scenario.Scenario, filter scenario.Filter) []scenario.Filte
 func describeFilter(filter scenario.Filter) (text string) {
 	for _, pair := range [][2]string{
 		{"region", filter.Region}, {"channels", filter.Channels}, {"cohort", filter.Cohort}, {"popularity", filter.Popularity},
-		{"from", filter.From.String()}, {"to", filter.To.String()},
+		{"host_region", filter.HostRegion}, {"from", filter.From.String()}, {"to", filter.To.String()},
 	} {
 		if pair[1] != "" && pair[1] != "0s" {
 			text += " " + pair[0] + "=" + pair[1]
@@ -108,36 +120,85 @@ func describeFilter(filter scenario.Filter) (text string) {
 func (r *run) evaluateThreshold(threshold scenario.Threshold, report *Report) (results []ThresholdResult) {
 	for _, filter := range expandFilter(r.scenario, threshold.Filter) {
 		result := ThresholdResult{Name: threshold.Figure + describeFilter(filter), Min: threshold.Min, Max: threshold.Max}
-		result.Value, result.Problem = r.measureFigure(threshold.Figure, filter, report)
-		if threshold.Baseline != nil && result.Problem == "" {
-			filter.From, filter.To = threshold.Baseline.From, threshold.Baseline.To
-			result.Name += fmt.Sprintf(" above its value from %s to %s", filter.From, filter.To)
-			var baseline float64
-			if baseline, result.Problem = r.measureFigure(threshold.Figure, filter, report); baseline == checker.Infinite {
+		var baseline float64
+		if window := threshold.Baseline; window != nil {
+			earlier := filter
+			earlier.From, earlier.To = window.From, window.To
+			result.Name += fmt.Sprintf(" above its value from %s to %s", window.From, window.To)
+			if baseline, result.Problem = r.measureFigure(threshold.Figure, earlier, report); baseline == checker.Infinite {
 				result.Problem = "the baseline is infinite"
-			} else if result.Value != checker.Infinite {
-				result.Value -= baseline
 			}
 		}
-		result.Passed = result.Problem == "" && (threshold.Min == nil || result.Value >= *threshold.Min) && (threshold.Max == nil || result.Value <= *threshold.Max)
+		switch {
+		case result.Problem != "":
+		case threshold.EverySecond:
+			result = r.findWorstSecond(result, threshold.Figure, filter, baseline)
+		default:
+			result.Value, result.Problem = r.measureFigure(threshold.Figure, filter, report)
+			result.Value = subtractBaseline(result.Value, baseline)
+		}
+		result.Passed = result.Problem == "" && result.getExcess() <= 0
 		results = append(results, result)
 	}
 	return results
 }
 
+func subtractBaseline(value, baseline float64) float64 {
+	if value == checker.Infinite {
+		return value
+	}
+	return value - baseline
+}
+
+// getExcess returns how far Value is outside its limits. It is negative within them.
+func (t ThresholdResult) getExcess() float64 {
+	excess := math.Inf(-1)
+	if t.Min != nil {
+		excess = *t.Min - t.Value
+	}
+	if t.Max != nil {
+		excess = max(excess, t.Value-*t.Max)
+	}
+	return excess
+}
+
+// findWorstSecond returns limits with the value of the second of filter that is furthest outside them.
+func (r *run) findWorstSecond(limits ThresholdResult, figure string, filter scenario.Filter, baseline float64) (worst ThresholdResult) {
+	seconds := r.checked.ListSeconds(filter.Region)
+	worst, worst.Problem = limits, "the filter selects no whole second"
+	for from := filter.From; from+time.Second <= cmp.Or(filter.To, r.scenario.Duration); from += time.Second {
+		var section Section
+		if index := int(from / time.Second); index < len(seconds) {
+			section.Figures = seconds[index]
+		}
+		section.ServedCapacityShare = r.findServedShare(section.Figures, scenario.Filter{From: from, To: from + time.Second, Region: filter.Region})
+		result := limits
+		result.Name += fmt.Sprintf(" in its worst second, at %s,", from)
+		if result.Value, result.Problem = readFigure(section, section.ViewerSeconds, figure); result.Problem != "" {
+			return result
+		}
+		if result.Value = subtractBaseline(result.Value, baseline); worst.Problem != "" || result.getExcess() > worst.getExcess() {
+			worst = result
+		}
+	}
+	return worst
+}
+
 // measureFigure returns the value of figure under filter, or says why there is none.
 func (r *run) measureFigure(figure string, filter scenario.Filter, report *Report) (value float64, problem string) {
-	var figures any = report
-	section := report.Section
-	if filter != (scenario.Filter{}) {
-		section = r.selectSection(filter)
-		figures = section
+	if filter == (scenario.Filter{}) {
+		return readFigure(report, report.ViewerSeconds, figure)
 	}
+	section := r.selectSection(filter)
+	return readFigure(section, section.ViewerSeconds, figure)
+}
+
+func readFigure(figures any, viewerSeconds float64, figure string) (value float64, problem string) {
 	value, found := findFigure(figures, figure)
 	switch {
 	case !found:
 		return 0, "the report has no such figure"
-	case section.ViewerSeconds == 0:
+	case viewerSeconds == 0:
 		return value, "the filter selects no samples"
 	}
 	return value, ""

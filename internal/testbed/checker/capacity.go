@@ -34,7 +34,7 @@ func (h *health) addCapacityLimits(traffic *scenario.Traffic) {
 		for index, site := range s.Topology.Sites {
 			mean, bound := estimateLoad(audiences, index, second)
 			loads[index] = bound
-			capacities[index] = fullShare * h.getRunningShare(site, second) * s.GetSiteCapacity(site, s.GetMeanKbps(traffic.SiteViewers[index], limitLowestRendition))
+			capacities[index] = fullShare * h.getRunningShare(site, second) * s.GetSiteCapacity(site, traffic.SiteViewers[index])
 			if h.sites[index].unhealthy.overlaps(second.from, second.to) {
 				displaced[index] = max(displaced[index], bound)
 			} else {

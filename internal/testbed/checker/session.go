@@ -105,6 +105,9 @@ func (s *session) join(event *history.Event) {
 		Group: s.channel.Group.Name, Popularity: described.Popularity,
 	}
 	s.key.IsSameRegion = s.key.Region == s.channel.Region
+	if slices.ContainsFunc(c.scenario.Thresholds, func(threshold scenario.Threshold) bool { return threshold.HostRegion != "" }) {
+		s.key.HostRegion = s.channel.Region
+	}
 	network := s.cohort.Network
 	s.transit, s.isLastMileOK = network.RoundTrip/2+network.Jitter, network.Loss == 0
 	for index, step := range described.Bandwidth {

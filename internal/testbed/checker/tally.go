@@ -62,10 +62,12 @@ func (t *Tally) Merge(other *Tally) {
 // CellKey names a set of viewing time that every filter of the scenario selects
 // or rejects as a whole. A key with only Region and From is one second of a series.
 type CellKey struct {
-	Region       string `json:"region"`
-	Cohort       string `json:"cohort,omitempty"`
-	Group        string `json:"group,omitempty"`
-	Popularity   string `json:"popularity,omitempty"`
+	Region     string `json:"region"`
+	Cohort     string `json:"cohort,omitempty"`
+	Group      string `json:"group,omitempty"`
+	Popularity string `json:"popularity,omitempty"`
+	// HostRegion is set only if a threshold filters by it.
+	HostRegion   string `json:"host_region,omitempty"`
 	IsSameRegion bool   `json:"same_region,omitempty"`
 	// From is the start of the time window.
 	From time.Duration `json:"from"`
@@ -83,7 +85,7 @@ func (k CellKey) matches(filter scenario.Filter) bool {
 	return k.From >= filter.From && (filter.To == 0 || k.From < filter.To) &&
 		cmp.Or(filter.Region, k.Region) == k.Region && cmp.Or(filter.Cohort, k.Cohort) == k.Cohort &&
 		cmp.Or(filter.Channels, k.Group) == k.Group && cmp.Or(filter.Popularity, k.Popularity) == k.Popularity &&
-		(k.IsSameRegion || !filter.SameRegion)
+		cmp.Or(filter.HostRegion, k.HostRegion) == k.HostRegion && (k.IsSameRegion || !filter.SameRegion)
 }
 
 // listWindowStarts returns 0 and every bound of a threshold's time window, in order.
@@ -110,6 +112,7 @@ type Figures struct {
 	Alignment         Distribution `json:"alignment_ms"`
 	SwitchesPerMinute Distribution `json:"switches_per_minute"`
 	BitrateShare      float64      `json:"bitrate_share"`
+	OutOfBudgetShare  float64      `json:"out_of_budget_share"`
 
 	ViewerSeconds      float64 `json:"viewer_seconds"`
 	ExcludedSeconds    float64 `json:"excluded_seconds"`
@@ -133,15 +136,17 @@ type Figures struct {
 func (t *Tally) Summarize() Figures {
 	toSeconds := func(sampleCount int64) float64 { return (time.Duration(sampleCount) * sampleLength).Seconds() }
 	histograms, counts := &t.Histograms, &t.Counts
+	outOfBudgetCount := histograms[measureDelay].CountAbove(delayBudget.Milliseconds())
 	return Figures{
 		Delay: histograms[measureDelay].Summarize(), HealthyDelay: histograms[measureHealthyDelay].Summarize(),
 		FirstFrame: histograms[measureFirstFrame].Summarize(), AudioGap: histograms[measureAudioGap].Summarize(),
 		VideoReturn: histograms[measureVideoReturn].Summarize(), Alignment: histograms[measureAlignment].Summarize(),
 		SwitchesPerMinute: histograms[measureSwitchRate].Summarize(),
 		BitrateShare:      float64(counts[countDeliveredKbps]) / float64(max(counts[countFeasibleKbps], 1)),
+		OutOfBudgetShare:  float64(outOfBudgetCount) / float64(max(counts[countSamples]-counts[countExcludedSamples], 1)),
 
 		ViewerSeconds: toSeconds(counts[countSamples]), ExcludedSeconds: toSeconds(counts[countExcludedSamples]),
-		OutOfBudgetSeconds: toSeconds(histograms[measureDelay].CountAbove(delayBudget.Milliseconds())),
+		OutOfBudgetSeconds: toSeconds(outOfBudgetCount),
 		HoldSeconds:        toSeconds(counts[countHoldSamples]), AudioOnlySeconds: toSeconds(counts[countAudioOnlySamples]),
 		RefusedSeconds: toSeconds(counts[countRefusedSamples]),
 

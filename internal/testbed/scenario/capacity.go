@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/topology"
 )
 
@@ -15,13 +16,13 @@ type EdgeCapacity struct {
 	ViewersPerCore float64 `json:"viewers_per_core,omitempty"`
 }
 
-// GetSiteCapacity returns the number of viewers that site can serve if each needs
-// viewerKbps, or +Inf if s states no limit.
-func (s *Scenario) GetSiteCapacity(site topology.Site, viewerKbps float64) float64 {
+// GetSiteCapacity returns the number of viewers that site can serve at the lowest
+// rendition, or +Inf if s states no limit. viewersByGroup is as in GetMeanKbps.
+func (s *Scenario) GetSiteCapacity(site topology.Site, viewersByGroup []float64) float64 {
 	capacity, nodeCount := math.Inf(1), float64(site.Nodes)
 	for _, limit := range []float64{
 		float64(site.MaxViewers) * nodeCount, s.EdgeCapacity.ViewersPerNode * nodeCount,
-		s.EdgeCapacity.ViewersPerCore * site.CPUCores * nodeCount, site.EgressMbps * 1000 / viewerKbps,
+		s.EdgeCapacity.ViewersPerCore * site.CPUCores * nodeCount, site.EgressMbps * 1000 / s.GetMeanKbps(viewersByGroup, media.MaxRenditions-1),
 	} {
 		if limit > 0 {
 			capacity = min(capacity, limit)

@@ -234,6 +234,8 @@ type Filter struct {
 	From   time.Duration `json:"from,omitempty"`
 	To     time.Duration `json:"to,omitempty"`
 	Region string        `json:"region,omitempty"`
+	// HostRegion selects the channels whose host is in that region.
+	HostRegion string `json:"host_region,omitempty"`
 	// Channels is the name of a channel group.
 	Channels string `json:"channels,omitempty"`
 	Cohort   string `json:"cohort,omitempty"`
@@ -252,6 +254,8 @@ type Threshold struct {
 	Filter `json:",inline"`
 	// Baseline, if set, makes Min and Max bound the difference from the figure in that time window.
 	Baseline *Window `json:"baseline,omitempty"`
+	// EverySecond makes Min and Max hold for each second of the filter's window.
+	EverySecond bool `json:"every_second,omitempty"`
 }
 
 // Window is a range of scenario time.

@@ -282,6 +282,11 @@ func (s *Scenario) validateThreshold(v validator, threshold Threshold) {
 		v.require(window.From >= 0 && window.From < window.To && window.To <= s.Duration, "baseline", "from %s to %s must be a window within the duration", window.From, window.To)
 	}
 	requireOneOf(v, "region", threshold.Region, append(s.RegionNames(), "", Each)...)
+	requireOneOf(v, "host_region", threshold.HostRegion, append(s.RegionNames(), "", Each)...)
+	if threshold.EverySecond {
+		v.require(threshold.Filter == Filter{From: threshold.From, To: threshold.To, Region: threshold.Region}, "every_second", "takes no filter but from, to and region")
+		v.require(threshold.From%time.Second == 0 && threshold.To%time.Second == 0, "every_second", "needs from %s and to %s in whole seconds", threshold.From, threshold.To)
+	}
 	requireOneOf(v, "channels", threshold.Channels, append(s.GroupNames(), "", Each)...)
 	requireOneOf(v, "cohort", threshold.Cohort, append(s.CohortNames(), "", Each)...)
 	requireOneOf(v, "popularity", threshold.Popularity, "", Each, PopularityTop, PopularityMiddle, PopularityTail)
