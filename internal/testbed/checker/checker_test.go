@@ -372,3 +372,22 @@ func TestCapExcusesVideoOnlyWithoutADetour(t *testing.T) {
 		{"the viewer's only site", capLinks("site/new-york", "", ""), func(f *fixture) { f.confineToSite(true); loseVideo(f) }, nil},
 	})
 }
+
+func TestAlignmentWhenAPublisherIsReplaced(t *testing.T) {
+	// From part 50 on, the new publisher's capture times are 300 ms later against the timeline.
+	replace := func(audioOverhang time.Duration, shiftedTracks ...media.Track) func(*fixture) {
+		return func(f *fixture) {
+			f.scenario.Channels[0].Events = []scenario.HostEvent{{At: 10 * second, Action: scenario.HostDuplicate}}
+			f.change(selectEvents(history.KindPart, 50, partCount, shiftedTracks...), func(event *history.Event) { event.Frames.Capture += 300 * time.Millisecond })
+			f.change(selectEvents(history.KindPart, 49, 49, audio), func(event *history.Event) { event.Frames.MediaEnd += audioOverhang })
+			f.change(selectEvents(history.KindPlayed, 49, 49, audio), func(event *history.Event) {
+				event.End, event.MediaEnd = event.End+audioOverhang, event.MediaEnd+audioOverhang
+			})
+		}
+	}
+	runRuleCases(t, []ruleCase{
+		{"the last old audio frame crosses the cut", nil, replace(15*time.Millisecond, audio, video), nil},
+		{"old audio goes on beside new video", nil, replace(60*time.Millisecond, audio, video), []Rule{RuleAlignment}},
+		{"the new publisher is out of sync", nil, replace(15*time.Millisecond, video), []Rule{RuleAlignment}},
+	})
+}

@@ -7,11 +7,14 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/history"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
 const (
 	// audioTolerance is the largest hole in audio that is taken for rounding.
 	audioTolerance = 2 * time.Millisecond
+	// audioFrameSamples is the length of an AAC frame.
+	audioFrameSamples = 1024
 	// settleTime is how far samples trail the newest span, so that the spans of
 	// the other lane have been reported.
 	settleTime = time.Second
@@ -150,7 +153,13 @@ func (s *session) checkVideo(event *history.Event, played span) {
 		p.switchCount++
 	}
 	s.checkVideoReturn(event, played.from)
-	index := slices.IndexFunc(p.spans[laneAudio], func(audio span) bool { return audio.from < played.to && played.from < audio.to })
+	// An audio part ends up to one audio frame after the cut. Where a publisher is
+	// replaced, that frame of the old one plays beside the new one's video.
+	var minOverlap time.Duration
+	if s.hasHostEvent(scenario.HostDuplicate, played.capture) {
+		minOverlap = audioFrameSamples * time.Second / time.Duration(s.channel.Group.AudioSampleRate)
+	}
+	index := slices.IndexFunc(p.spans[laneAudio], func(audio span) bool { return min(audio.to, played.to)-max(audio.from, played.from) > minOverlap })
 	if index < 0 {
 		return
 	}
