@@ -32,14 +32,6 @@ type show struct {
 	err    error
 }
 
-// sentFrame is a frame that awaits its acknowledgement.
-type sentFrame struct{ index, hash uint64 }
-
-type frameKey struct {
-	track  media.Track
-	number uint64
-}
-
 func (g *Generator) runShow(ctx context.Context, channel *scenario.Channel) {
 	s, group := &show{Generator: g, channel: channel}, channel.Group
 	random := g.Scenario.NewRandom(scenario.StreamHosts, channel.Number)
@@ -97,7 +89,7 @@ func (s *show) listPublishURLs() (urls []string) {
 }
 
 func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
-	group, pending := s.channel.Group, map[frameKey]sentFrame{}
+	group, ledger := s.channel.Group, newFrameLedger(s.channel.Number, s.keepForReadBack)
 	source := synthetic.Options{
 		Channel: s.channel.ID, AudioBitrate: int(group.AudioKbps * 1000), SampleRate: group.AudioSampleRate, FrameRate: group.FrameRate,
 		KeyframeInterval: group.KeyframeInterval, KeyframeSizeFactor: group.KeyframeSize, BitrateVariation: group.BitrateVariation, Seed: s.Scenario.Seed,
@@ -110,24 +102,25 @@ func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
 		Publisher: client.PublisherOptions{
 			URLs: s.listPublishURLs(), Channel: s.channel.ID, StreamKey: deriveStreamKey(s.Cluster, s.channel.ID), TLSConfig: s.tlsConfig, Dial: dial,
 			Now:               func() time.Time { return time.Now().Add(group.ClockError) },
-			OnAcknowledgement: func(acknowledgement client.Acknowledgement) { s.handleAcknowledgement(pending, acknowledgement) },
+			OnAcknowledgement: func(acknowledgement client.Acknowledgement) { s.handleAcknowledgement(ledger, acknowledgement) },
 		},
 		OnFrame: func(frame synthetic.Frame, number uint64) {
 			hash := xxhash.Sum64(frame.Data)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			pending[frameKey{frame.Track, number}] = sentFrame{frame.Index, hash}
+			ledger.pending[frameKey{frame.Track, number}] = sentFrame{frame.Index, hash}
 			s.counts.Sent++
 			if time.Since(frame.CaptureTime) > host.EncoderDelay+group.SendInterval+maxFrameLag {
 				s.counts.Late++
 			}
 		},
 	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ledger.closeParts()
 	isDuplicated := slices.ContainsFunc(group.Events, func(event scenario.HostEvent) bool { return event.Action == scenario.HostDuplicate })
 	// After the show, frames that the cluster did not save in time count as lost, not as an error.
 	if err != nil && ctx.Err() == nil && (!isDuplicated || !errors.Is(err, client.ErrReplaced)) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		s.err = err
 	}
 }
@@ -139,22 +132,13 @@ func (s *show) isSuspended(track media.Track) bool {
 	})
 }
 
-func (s *show) handleAcknowledgement(pending map[frameKey]sentFrame, acknowledgement client.Acknowledgement) {
+func (s *show) handleAcknowledgement(ledger *frameLedger, acknowledgement client.Acknowledgement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !acknowledgement.Saved {
 		// The frames stay pending: a late answer of a former origin can still report them as saved.
 		return
 	}
-	part := acknowledgedPart{
-		channel: int32(s.channel.Number), track: acknowledgement.Track, index: acknowledgement.PartIndex, frameCount: int32(acknowledgement.FrameCount),
-		firstFrame: pending[frameKey{acknowledgement.Track, acknowledgement.FirstFrame}].index,
-	}
-	for offset := range uint64(acknowledgement.FrameCount) {
-		key := frameKey{acknowledgement.Track, acknowledgement.FirstFrame + offset}
-		part.digest = chainDigest(part.digest, pending[key].hash)
-		delete(pending, key)
-	}
 	s.counts.Saved += acknowledgement.FrameCount
-	s.keepForReadBack(part)
+	ledger.addSavedRange(acknowledgement, s.readClock())
 }

@@ -32,6 +32,7 @@ type acknowledgedPart struct {
 	index, firstFrame, digest uint64
 	channel, frameCount       int32
 	track                     media.Track
+	savedAt                   time.Duration
 }
 
 type acknowledgedParts struct {
@@ -47,8 +48,7 @@ func (a *acknowledgedParts) list() []acknowledgedPart {
 
 // keepForReadBack stores part if it is in the scenario's sample.
 func (g *Generator) keepForReadBack(part acknowledgedPart) {
-	now := g.readClock()
-	isNearFault := slices.ContainsFunc(g.Scenario.Faults, func(fault scenario.Fault) bool { return (now - fault.At).Abs() <= faultWindow })
+	isNearFault := slices.ContainsFunc(g.Scenario.Faults, func(fault scenario.Fault) bool { return (part.savedAt - fault.At).Abs() <= faultWindow })
 	if isNearFault || float64(part.digest>>11)/(1<<53) < g.Scenario.ReadBackShare {
 		g.acknowledged.mutex.Lock()
 		defer g.acknowledged.mutex.Unlock()
