@@ -107,8 +107,10 @@ type Generator struct {
 	nodes     []launcher.Node
 	nodeByURL map[string]int
 	siteNodes [][]int
-	// egressCaps has this shard's part of each edge site's egress cap, if it has one.
-	egressCaps [][]*emulator.SharedCap
+	// siteByAddress has the edge site of each viewer port, as host:port.
+	siteByAddress map[string]int
+	// egressLinks has this shard's part of the egress of each edge site that has a cap.
+	egressLinks map[int]*emulator.LastMile
 
 	viewerCount  atomic.Int64
 	sessions     activeSessions
@@ -141,12 +143,7 @@ func New(options Options) (*Generator, error) {
 			}
 		}
 	}
-	g.egressCaps = make([][]*emulator.SharedCap, len(s.Topology.Sites))
-	for index, site := range s.Topology.Sites {
-		if site.EgressMbps > 0 {
-			g.egressCaps[index] = []*emulator.SharedCap{{Mbps: site.EgressMbps / float64(options.Shard.Count)}}
-		}
-	}
+	g.indexSites()
 	for _, name := range options.Shard.Sites {
 		if !knownNames[name] {
 			return nil, fmt.Errorf("the shard's site %q is not a site or a node of the topology", name)

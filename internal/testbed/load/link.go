@@ -5,8 +5,7 @@ import (
 	"errors"
 	"math"
 	"net"
-	"net/url"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,17 +64,20 @@ func dialNonblocking(dial emulator.DialFunc) emulator.DialFunc {
 // newViewerDialer returns the last mile of one session. An ideal last mile is a
 // plain socket, which needs no goroutine and no copy.
 func (g *Generator) newViewerDialer(v *viewer, session scenario.Session, steps []scenario.BandwidthStep) (dial emulator.DialFunc, stop func()) {
-	dial, stop = dialNonblocking(idealDialer.DialContext), func() {}
-	if egress := g.egressCaps[v.Site]; len(egress) > 0 || !isIdeal(v.cohort.Network, steps) {
-		lastMile := emulator.NewLastMile(emulator.Profile{}, egress...)
-		dial, stop = lastMile.DialContext, g.followSteps(lastMile, v.cohort.Network, steps)
+	var lastMile *emulator.LastMile
+	if stop = func() {}; !isIdeal(v.cohort.Network, steps) {
+		lastMile = emulator.NewLastMile(emulator.Profile{})
+		stop = g.followSteps(lastMile, v.cohort.Network, steps)
+	}
+	dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		return g.selectDialer(lastMile, address)(ctx, network, address)
 	}
 	if !v.cohort.SingleSite && !session.Vanishes {
 		return dial, stop
 	}
 	next := dial
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		if v.cohort.SingleSite && !g.isInSite(address, v.Site) {
+		if v.cohort.SingleSite && g.findSite(address) != v.Site {
 			return nil, errUnreachable
 		}
 		conn, err := next(ctx, network, address)
@@ -86,10 +88,26 @@ func (g *Generator) newViewerDialer(v *viewer, session scenario.Session, steps [
 	}, stop
 }
 
-func (g *Generator) isInSite(address string, site int) bool {
-	return slices.ContainsFunc([]string{"http", "https"}, func(scheme string) bool {
-		return slices.Contains(g.siteNodes[site], g.findNode((&url.URL{Scheme: scheme, Host: address}).String()))
-	})
+// selectDialer returns the way to address: lastMile, which is nil if it is ideal,
+// and then the egress of the site that has that address.
+func (g *Generator) selectDialer(lastMile *emulator.LastMile, address string) emulator.DialFunc {
+	switch egress := g.egressLinks[g.findSite(address)]; {
+	case egress != nil && lastMile != nil:
+		return lastMile.Wrap(egress.DialContext)
+	case egress != nil:
+		return egress.DialContext
+	case lastMile != nil:
+		return lastMile.DialContext
+	}
+	return dialNonblocking(idealDialer.DialContext)
+}
+
+// findSite returns the index of the edge site that listens on address, or -1.
+func (g *Generator) findSite(address string) int {
+	if site, found := g.siteByAddress[address]; found {
+		return site
+	}
+	return -1
 }
 
 // vanishingConn sends no FIN when it is closed after vanishAt. It only stops reading.
@@ -136,4 +154,20 @@ func (d *interruptibleDialer) interrupt(length time.Duration) {
 		conn.Close()
 	}
 	d.conns = nil
+}
+
+// indexSites sets g.siteByAddress and g.egressLinks.
+func (g *Generator) indexSites() {
+	g.siteByAddress, g.egressLinks = map[string]int{}, map[int]*emulator.LastMile{}
+	for index, site := range g.Scenario.Topology.Sites {
+		for _, node := range g.siteNodes[index] {
+			for _, url := range []string{g.nodes[node].HTTPURL, g.nodes[node].HTTPSURL} {
+				_, address, _ := strings.Cut(url, "://")
+				g.siteByAddress[address] = index
+			}
+		}
+		if site.EgressMbps > 0 {
+			g.egressLinks[index] = emulator.NewLastMile(emulator.Profile{}, &emulator.SharedCap{Mbps: site.EgressMbps / float64(g.Shard.Count)})
+		}
+	}
 }
