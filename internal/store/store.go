@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,10 @@ type Store struct {
 	// usedBytes includes the queued payloads.
 	usedBytes, capacityBytes atomic.Int64
 	fault                    atomic.Pointer[Fault]
+
+	faultMutex sync.Mutex // guards busyUntil
+	// busyUntil is when a disk with Fault.WriteBytesPerSecond is idle again.
+	busyUntil time.Time
 }
 
 // Open opens or creates the store and passes every stored write to restore,

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/store"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
@@ -79,12 +81,13 @@ type injection struct {
 	scenario.Fault
 	id    string
 	nodes []launcher.Node
+	// usedCores has the CPU that each of nodes used before a fault with CPUShare.
+	usedCores sync.Map
 }
 
 func (c *coordinator) runFault(ctx context.Context, id string, fault scenario.Fault) {
 	// The target is resolved ahead of time, so that the fault starts on time.
-	const resolveTime = 2500 * time.Millisecond
-	i, resolveAt := &injection{coordinator: c, Fault: fault, id: id}, fault.At-resolveTime
+	i, resolveAt := &injection{coordinator: c, Fault: fault, id: id}, fault.At-scenario.PreparationTime
 	if fault.Disk == scenario.DiskEarlier {
 		resolveAt = min(resolveAt, fault.SnapshotAt)
 	}
@@ -93,6 +96,9 @@ func (c *coordinator) runFault(ctx context.Context, id string, fault scenario.Fa
 	}
 	description := fmt.Sprintf("%s of %s", fault.Kind, i.Target)
 	if fault.Disk == scenario.DiskEarlier && !c.performAt(ctx, fault.SnapshotAt, "the disk snapshot of "+string(i.Target), i.snapshot) {
+		return
+	}
+	if fault.CPUShare > 0 && !c.performAt(ctx, resolveAt, "the CPU measurement of "+string(i.Target), i.measureCPU) {
 		return
 	}
 	isApplied := c.performAt(ctx, fault.At, description, func(ctx context.Context) error {
@@ -148,8 +154,40 @@ func (i *injection) postHook(ctx context.Context, role cluster.Role, name string
 		if cmp.Or(role, node.Role) != node.Role {
 			return nil
 		}
-		admin := launcher.Description{APIURL: node.AdminURL}
-		return admin.CallAPI(ctx, http.MethodPost, "/debug/faults/"+name, body, nil)
+		return postNodeHook(ctx, node, name, body)
+	})
+}
+
+func postNodeHook(ctx context.Context, node launcher.Node, name string, body any) error {
+	admin := launcher.Description{APIURL: node.AdminURL}
+	return admin.CallAPI(ctx, http.MethodPost, "/debug/faults/"+name, body, nil)
+}
+
+func (i *injection) slowDownDisks(ctx context.Context) error {
+	return i.forEachNode(func(node launcher.Node) error {
+		if node.Role != cluster.RoleRegional {
+			return nil
+		}
+		region := i.scenario.Topology.Regions[slices.Index(i.scenario.RegionNames(), node.Region)]
+		return postNodeHook(ctx, node, "disk", store.Fault{
+			FlushDelayMilliseconds: int(i.FlushDelay.Milliseconds()), WriteBytesPerSecond: int64(i.scenario.GetWriteCapKbps(i.Fault, region) * 1000 / 8),
+		})
+	})
+}
+
+// measureCPU sets i.usedCores, and returns shortly before the fault is due.
+func (i *injection) measureCPU(ctx context.Context) error {
+	const measurementTime = scenario.PreparationTime - 500*time.Millisecond
+	client := &http.Client{Timeout: time.Second}
+	return i.forEachNode(func(node launcher.Node) error {
+		before, startedAt := scrapeMetrics(ctx, client, node), time.Now()
+		time.Sleep(measurementTime)
+		seconds := scrapeMetrics(ctx, client, node)[cpuMetric] - before[cpuMetric]
+		if before == nil || seconds <= 0 {
+			return fmt.Errorf("%s reports no increase of %s", node.Name, cpuMetric)
+		}
+		i.usedCores.Store(node.Name, seconds/time.Since(startedAt).Seconds())
+		return nil
 	})
 }
 
@@ -181,9 +219,15 @@ func (i *injection) apply(ctx context.Context) error {
 	case scenario.FaultPause:
 		return i.applyAction(ctx, launcher.NodeFault{Action: launcher.ActionPause})
 	case scenario.FaultCPULimit:
-		return i.applyAction(ctx, launcher.NodeFault{Action: launcher.ActionLimitCPU, CPUCores: i.CPUCores})
+		return i.forEachNode(func(node launcher.Node) error {
+			cores := i.CPUCores
+			if used, isMeasured := i.usedCores.Load(node.Name); isMeasured {
+				cores = i.CPUShare * used.(float64)
+			}
+			return i.cluster.ApplyFault(ctx, launcher.NodeFault{Node: node.Name, Action: launcher.ActionLimitCPU, CPUCores: cores})
+		})
 	case scenario.FaultSlowDisk:
-		return i.postHook(ctx, cluster.RoleRegional, "disk", map[string]int64{"flush_delay_ms": i.FlushDelay.Milliseconds()})
+		return i.slowDownDisks(ctx)
 	default:
 		return i.postHook(ctx, "", "clock", transport.ClockFault{StepMilliseconds: float64(i.ClockStep.Milliseconds()), DriftPPM: i.ClockDrift})
 	}
@@ -196,7 +240,7 @@ func (i *injection) kill(ctx context.Context) error {
 		}
 	}
 	if i.LoseUnflushed {
-		if err := i.postHook(ctx, cluster.RoleRegional, "disk", map[string]bool{"power_loss": true}); err != nil {
+		if err := i.postHook(ctx, cluster.RoleRegional, "disk", store.Fault{PowerLoss: true}); err != nil {
 			return err
 		}
 	}
@@ -219,7 +263,7 @@ func (i *injection) remove(ctx context.Context) (err error) {
 	case scenario.FaultCPULimit:
 		err = i.applyAction(ctx, launcher.NodeFault{Action: launcher.ActionLimitCPU})
 	case scenario.FaultSlowDisk:
-		err = i.postHook(ctx, cluster.RoleRegional, "disk", map[string]int64{"flush_delay_ms": 0})
+		err = i.postHook(ctx, cluster.RoleRegional, "disk", store.Fault{})
 	case scenario.FaultClock:
 		err = i.postHook(ctx, "", "clock", transport.ClockFault{StepMilliseconds: -float64(i.ClockStep.Milliseconds())})
 	}

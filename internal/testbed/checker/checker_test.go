@@ -391,3 +391,13 @@ func TestAlignmentWhenAPublisherIsReplaced(t *testing.T) {
 		{"the new publisher is out of sync", nil, replace(15*time.Millisecond, video), []Rule{RuleAlignment}},
 	})
 }
+
+func TestSlowDisksLimitTheRenditionButLeaveAPath(t *testing.T) {
+	f := newFixture(t, scenario.Fault{Kind: scenario.FaultSlowDisk, Target: "role/regional", WriteShare: 0.5})
+	for _, kind := range []history.Kind{history.KindPart, history.KindPlayed} {
+		f.change(selectEvents(kind, 0, partCount, video), func(event *history.Event) { event.Track += 2 })
+	}
+	figures := f.check().Select(scenario.Filter{})
+	assert.InDelta(t, 564.0/1264, figures.BitrateShare, 1e-9)
+	assert.Zero(t, figures.ExcludedSeconds)
+}

@@ -90,7 +90,7 @@ type locatedFault struct {
 	interval
 	// sites and peerSites are the sites with a regional or edge node in Target and Peer.
 	sites, peerSites map[string]bool
-	// limit is the result of findLimit for a capped link.
+	// limit is the best rendition that a capped link or disk has room for.
 	limit int
 }
 
@@ -130,6 +130,9 @@ func (h *health) addFault(fault scenario.Fault, traffic *scenario.Traffic) {
 			return traffic.EstimateKbps(fault, getKbps)
 		})
 	}
+	if fault.WriteMbps+fault.WriteShare > 0 && fault.Target == scenario.NewTarget(scenario.TargetRole, string(cluster.RoleRegional)) {
+		located.limit = h.findDiskLimit(fault)
+	}
 	for index, node := range h.nodes {
 		if !fault.Target.Contains(node.Node) {
 			continue
@@ -149,6 +152,23 @@ func (h *health) addFault(fault scenario.Fault, traffic *scenario.Traffic) {
 		h.multipleLoss = h.multipleLoss.with(located.interval)
 	}
 	h.faults = append(h.faults, located)
+}
+
+// findDiskLimit returns the best rendition that every disk has the throughput for,
+// with all below it. A fault on fewer disks leaves other replicas, and so no limit.
+func (h *health) findDiskLimit(fault scenario.Fault) (limit int) {
+	for _, region := range h.scenario.Topology.Regions {
+		fits := func(getKbps func(*scenario.ChannelGroup) float64) bool {
+			return h.scenario.EstimateDiskKbps(region, getKbps) <= h.scenario.GetWriteCapKbps(fault, region)
+		}
+		for limit < limitAudioOnly && !fits(func(group *scenario.ChannelGroup) float64 { return group.GetSavedKbps(limit) }) {
+			limit++
+		}
+		if limit == limitAudioOnly && !fits(func(group *scenario.ChannelGroup) float64 { return 2 * group.AudioKbps }) {
+			return limitNothing
+		}
+	}
+	return limit
 }
 
 func containsAny(set map[string]bool, names []string) bool {
@@ -268,6 +288,9 @@ func (h *health) findFaultLimit(fault locatedFault, site topology.Site, channel 
 func (h *health) hasDetour(fault locatedFault, site topology.Site, channel scenario.Channel, singleSite bool) bool {
 	if kind, _ := fault.Peer.Split(); fault.Peer != "" && kind != scenario.TargetRole {
 		return true
+	}
+	if fault.Kind == scenario.FaultSlowDisk && fault.limit > 0 {
+		return false
 	}
 	kind, name := fault.Target.Split()
 	// A partition in one direction also stops the acknowledgements of the other.

@@ -55,6 +55,15 @@ func (g *ChannelGroup) GetKbps(rendition int) float64 {
 	return g.LadderKbps[min(rendition, len(g.LadderKbps)-1)] + g.AudioKbps
 }
 
+// GetSavedKbps returns the bitrate of the audio, rendition and every rendition below it.
+func (g *ChannelGroup) GetSavedKbps(rendition int) float64 {
+	kbps := g.AudioKbps
+	for _, videoKbps := range g.LadderKbps[min(rendition, len(g.LadderKbps)-1):] {
+		kbps += videoKbps
+	}
+	return kbps
+}
+
 // Suspends reports whether e stops track.
 func (e HostEvent) Suspends(track media.Track) bool {
 	return slices.Contains(e.Tracks, track.String()) || track.IsVideo() && slices.Contains(e.Tracks, "video")

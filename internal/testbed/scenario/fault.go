@@ -45,6 +45,9 @@ const (
 // Never is later than any time of a run, and still safe to add to.
 const Never = 1000 * 24 * time.Hour
 
+// PreparationTime is how long before a fault its target is resolved and measured.
+const PreparationTime = 2500 * time.Millisecond
+
 // Fault is a timed fault.
 type Fault struct {
 	At time.Duration `json:"at"`
@@ -78,7 +81,13 @@ type Fault struct {
 	Disk       string        `json:"disk,omitempty"`
 	SnapshotAt time.Duration `json:"snapshot_at,omitempty"`
 
-	CPUCores   float64       `json:"cpu_cores,omitempty"`
+	CPUCores float64 `json:"cpu_cores,omitempty"`
+	// CPUShare limits each node to that share of the CPU that it used just before the fault.
+	CPUShare float64 `json:"cpu_share,omitempty"`
+	// WriteMbps caps each regional node's disk writes. WriteShare sets that cap to
+	// a share of the media that the node is expected to save.
+	WriteMbps  float64       `json:"write_mbps,omitempty"`
+	WriteShare float64       `json:"write_share,omitempty"`
 	FlushDelay time.Duration `json:"flush_delay,omitempty"`
 	ClockStep  time.Duration `json:"clock_step,omitempty"`
 	// ClockDrift is in parts per million.

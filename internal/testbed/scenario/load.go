@@ -186,5 +186,6 @@ func (s *Scenario) scaleLoad() {
 	}
 	for index := range s.Faults {
 		s.Faults[index].Mbps *= payload
+		s.Faults[index].WriteMbps *= payload
 	}
 }

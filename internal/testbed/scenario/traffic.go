@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/topology"
 )
 
 // Traffic is the expected number of channels that cross each link between
@@ -120,4 +121,22 @@ func (t *Traffic) GetCapKbps(fault Fault) float64 {
 		return fault.Mbps * 1000
 	}
 	return fault.AudioMultiple * t.EstimateKbps(fault, func(group *ChannelGroup) float64 { return group.AudioKbps })
+}
+
+// EstimateDiskKbps returns what one regional node of region writes, if each channel of a group needs getKbps.
+func (s *Scenario) EstimateDiskKbps(region topology.Region, getKbps func(*ChannelGroup) float64) (kbps float64) {
+	for _, channel := range s.ListChannels() {
+		if channel.Region == region.Name || slices.Contains(s.ListFollowerRegions(channel.Region), region.Name) {
+			kbps += getKbps(channel.Group)
+		}
+	}
+	return kbps / float64(region.Nodes)
+}
+
+// GetWriteCapKbps returns the cap that fault puts on the disk of a node in region, or 0 if it has none.
+func (s *Scenario) GetWriteCapKbps(fault Fault, region topology.Region) float64 {
+	if fault.WriteShare == 0 {
+		return fault.WriteMbps * 1000
+	}
+	return fault.WriteShare * s.EstimateDiskKbps(region, func(group *ChannelGroup) float64 { return group.GetSavedKbps(0) })
 }

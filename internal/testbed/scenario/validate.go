@@ -240,6 +240,14 @@ func (s *Scenario) validateFault(v validator, fault Fault) {
 	requireAtLeast(v, "jitter", fault.Jitter, 0)
 	requireAtLeast(v, "mbps", fault.Mbps, 0)
 	requireAtLeast(v, "audio_multiple", fault.AudioMultiple, 0)
+	requireAtLeast(v, "cpu_cores", fault.CPUCores, 0)
+	requireRange(v, "cpu_share", fault.CPUShare, 0, 1)
+	v.require(fault.CPUCores == 0 || fault.CPUShare == 0, "cpu_share", "excludes cpu_cores")
+	v.require(fault.CPUShare == 0 || fault.At >= PreparationTime, "at", "%s must be at least %s with cpu_share, which measures the node first", fault.At, PreparationTime)
+	requireAtLeast(v, "flush_delay", fault.FlushDelay, 0)
+	requireAtLeast(v, "write_mbps", fault.WriteMbps, 0)
+	requireAtLeast(v, "write_share", fault.WriteShare, 0)
+	v.require(fault.WriteMbps == 0 || fault.WriteShare == 0, "write_share", "excludes write_mbps")
 	for _, rule := range []struct {
 		kind              FaultKind
 		keys              string
@@ -247,8 +255,8 @@ func (s *Scenario) validateFault(v validator, fault Fault) {
 	}{
 		{FaultDegrade, "delay, jitter, loss, mbps or audio_multiple", fault.Delay+fault.Jitter > 0 || fault.Loss+fault.Mbps+fault.AudioMultiple > 0, true},
 		{FaultKill, "silent, lose_unflushed or disk", fault.Silent || fault.LoseUnflushed || fault.Disk != "", false},
-		{FaultCPULimit, "cpu_cores", fault.CPUCores > 0, true},
-		{FaultSlowDisk, "flush_delay", fault.FlushDelay > 0, true},
+		{FaultCPULimit, "cpu_cores or cpu_share", fault.CPUCores+fault.CPUShare > 0, true},
+		{FaultSlowDisk, "flush_delay, write_mbps or write_share", fault.FlushDelay > 0 || fault.WriteMbps+fault.WriteShare > 0, true},
 		{FaultClock, "clock_step or clock_drift_ppm", fault.ClockStep != 0 || fault.ClockDrift != 0, true},
 	} {
 		v.require(!rule.isSet || fault.Kind == rule.kind, "kind", "%q does not take %s", fault.Kind, rule.keys)
