@@ -56,15 +56,32 @@ A first simulation, with independent bandwidth draws every 10 s, said that no la
 
 So the workload stayed as it was.
 
-## A false `P1.content` that is not fixed
+## Third reading: what the checker excused and the promises do not
 
-One invalid run, in which the generator lagged by 3.5 s, had seven `P1.content` reports. In each, the host had discarded one audio frame in the middle of a part, so the part was acknowledged as two ranges, such as frame 2408 and nine frames from 2410. The checker compares each range with the whole part, which read back as those ten frames. The counts agree in all seven; the bytes were not compared. The checker should join a part's ranges first.
+Each row has a case in `checker_test.go` or `capacity_test.go`.
+
+| Excused | Now | Rejected |
+|---|---|---|
+| A site with a CPU or memory limit, or with half of `max_viewers`, could refuse at any load and time | Full is derived for each second from the offered load and a capacity that the scenario states | The node's CPU metric: it is the system's own report. Counting sessions as they run: shards would disagree |
+| Egress that was short at the top rendition made a site full. Egress that was short at the lowest removed every sample of the run | Egress is full only at the lowest rendition, and admitted viewers always have a path | |
+| Any cap that touched the path was "no path" | Only a cap that encloses the viewer or the host, in the direction of the media. With a detour, the lowest rendition must arrive | Requiring the top rendition over a detour: each site would pull its own copy, which adds load to a fault |
+| A lost regional site's edges, and a lost edge site's viewers, were unhealthy for the rest of the run | 5 s after the loss and after the return | |
+| `upstream` and `slow_reader` gaps needed no fault, and any impairment explained any cause | Each cause needs a fault that can produce it | |
+
+Still lax: a slow node marks its whole site as unhealthy, since only the system knows which node served a viewer. Thresholds with `every_second` state the recovery instead.
+
+| False alarm | Cause | Now |
+|---|---|---|
+| `P1.content`, seven times in one invalid run | The host discarded an audio frame in the middle of a part, which was acknowledged as two ranges. Each was compared with the whole part | The ranges are joined first |
+| `P4.alignment` when a publisher is replaced | The old publisher's last audio frame crosses the cut. It was found by reading and shown on a constructed history: 88 replacements on a real cluster did not produce it | An overlap of at most one audio frame is skipped there, and the next audio part is compared |
+| Egress after a redirect | The generator charged the home site | It charges the site that sends |
+| `P5.admission` for a redirect within a healthy site, and P4 and P5 for a viewer that a full site refuses | The promises permit both | The refused time is still infinite in `delay_ms` |
 
 ## Limits that were loosened, and restored
 
 | Test | Loosened | Now |
 |---|---|---|
-| `flapping-link`, `regional-degradation` | Other regions' p99 of 770 ms became 770 to 900 ms (13ff34c) | 770 ms again, beside the limit on the rise. The scenarios were not run again |
+| `flapping-link`, `regional-degradation` | Other regions' p99 of 770 ms became 770 to 900 ms (13ff34c) | 770 ms again, beside the limit on the rise. The scenarios were not run again. In `regional-degradation` that limit was wrong: the fault makes Dallas save 92 ms farther away and Frankfurt 32 ms, so those round trips are now added while it lasts |
 | Browser tests without `-measure` | Three limits of 2 s were removed and one became 3.5 s (6d76c76) | All four are 2 s again. One run passed, with audio gaps of at most 46 ms |
 
 Two changes are not undone. `TestControlledHLSJSHoldsItsDelay` throttles the last mile only with `-measure`, because hls.js sometimes stalls before it reaches the slate. The ingest test of an outage keeps its host on one origin (4f1d50a), which avoids a real bug: a change of state during a handover sends no webhook.

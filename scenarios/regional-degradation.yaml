@@ -26,7 +26,10 @@ thresholds:
   - {figure: placement.max_move_traffic_share, max: 0.2}
   - {figure: healthy_gaps, max: 0}
   - {figure: frames.lost, max: 0}
-  # These viewers' paths have no fault, so their p99 must stay within 50 ms of its value before the first one.
-  - {figure: delay_ms.p99, max: 50, cohort: elsewhere, from: 20s, baseline: {from: 8s, to: 20s}}
-  # A high baseline would forgive harm, so the limit is also 50 ms above their minimum delay of 720 ms.
-  - {figure: delay_ms.p99, max: 770, cohort: elsewhere}
+  # These viewers' p99 must stay within 50 ms of its value before the first fault. Until 5 s after the last one,
+  # their hosts cannot save in Washington, and the next replica adds 92 ms for Dallas and 32 ms for Frankfurt.
+  - {figure: delay_ms.p99, max: 142, cohort: elsewhere, host_region: dallas, from: 20s, to: 85s, baseline: &before {from: 8s, to: 20s}}
+  - {figure: delay_ms.p99, max: 82, cohort: elsewhere, host_region: frankfurt, from: 20s, to: 85s, baseline: *before}
+  - {figure: delay_ms.p99, max: 50, cohort: elsewhere, from: 85s, baseline: *before}
+  # A high baseline would forgive harm, so it must be within 50 ms of their minimum delay of 720 ms.
+  - {figure: delay_ms.p99, max: 770, cohort: elsewhere, from: 8s, to: 20s}
