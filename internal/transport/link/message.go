@@ -54,22 +54,25 @@ func (p Priority) Rank() uint8 { return uint8(p >> 16) }
 // MaxMessageBytes limits the sum of a Message's Header and Payload.
 const MaxMessageBytes = 64 << 20
 
-// Message is one unit of best-effort delivery. The link repairs lost datagrams
-// until the deadline, and delivers a message at most once. Control messages to one
+// Message is one unit of best-effort delivery. The link repairs lost datagrams,
+// and delivers a message at most once. Control messages to one
 // peer stay in order. The others are delivered as they become complete.
 type Message struct {
 	Kind  Kind
 	Class Class
 	// Header and Payload are not copied, and must not change after Send.
 	Header, Payload []byte
-	// Deadline is the cluster time after which the message is dropped rather
-	// than sent or repaired. Zero means 5 s from now, or 30 s for Bulk, which are also the limits.
+	// Deadline is the cluster time after which the message is dropped unless it has been
+	// started. It is then completed and repaired for another second.
+	// Zero means 5 s from now, or 30 s for Bulk, which are also the limits.
 	Deadline time.Time
 	// ShedRank is 0 for a channel's lowest rendition, 1 for the next, and so on.
 	// ShedKey is a hash of the channel, uniform over all 16 bits. With one key for
 	// each channel, the same channels are shed all the time, and the others lose nothing.
 	ShedRank uint8
 	ShedKey  uint16
+	// IsCanceled, if set, lets the message expire early. Its drop never changes Status.Session.
+	IsCanceled func() bool
 	// OnDrop, if set, is called when the link gives up on the message, which
 	// may have arrived nevertheless. It runs on another goroutine than Send, and must not block.
 	OnDrop func()

@@ -1,0 +1,161 @@
+package link
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// demandTime is the time constant of the demand's average. It spans a keyframe interval.
+	demandTime = 2 * time.Second
+	// maxBacklog is the sender's queue, as time at the budget, above which the cutoff falls.
+	maxBacklog = 200 * time.Millisecond
+	// utilization is the part of the budget that a new cutoff fills. The rest drains bursts.
+	utilization = 0.96
+	// raiseDelay is the time after a fall of the cutoff in which it does not rise.
+	raiseDelay = time.Second
+
+	// A level is one rank of Video, or RedundantAudio. Its keys are divided into bucketCount ranges.
+	levelCount, bucketCount = 9, 256
+)
+
+// allocator measures demand by priority, and sets the cutoff so that the admitted demand fits a budget.
+type allocator struct {
+	// The sums of bytes are weighted: each byte counts as weight, which grows exponentially in place of a decay of the sums.
+	weight       float64
+	essentialSum float64
+	levelSums    [levelCount]float64
+	bucketSums   [levelCount]*[bucketCount]float64
+	// totalTime is the sum of the elapsed time, weighted likewise.
+	totalTime float64
+	// cutoff is the first bucket that is shed, counted across levels.
+	cutoff    int
+	loweredAt time.Duration
+}
+
+const noCutoffBucket = levelCount * bucketCount
+
+func newAllocator() allocator {
+	return allocator{weight: 1, totalTime: maxBacklog.Seconds(), cutoff: noCutoffBucket}
+}
+
+func isSheddable(class Class) bool { return class == Video || class == RedundantAudio }
+
+func findBucket(priority Priority) int {
+	level := levelCount - 1
+	if priority.Class() == Video {
+		level = min(int(priority.Rank()), levelCount-2)
+	}
+	return level*bucketCount + int(uint16(priority))*bucketCount>>16
+}
+
+func (a *allocator) admits(priority Priority) bool {
+	return !isSheddable(priority.Class()) || findBucket(priority) < a.cutoff
+}
+
+func (a *allocator) isShedding() bool { return a.cutoff != noCutoffBucket }
+
+func convertBucket(bucket int) Priority {
+	level, key := bucket/bucketCount, uint16(bucket%bucketCount<<16/bucketCount)
+	switch {
+	case level >= levelCount:
+		return NoCutoff
+	case level == levelCount-1:
+		return NewPriority(RedundantAudio, 0, key)
+	}
+	return NewPriority(Video, uint8(level), key)
+}
+
+func (a *allocator) addDemand(priority Priority, byteCount float64) {
+	switch weighted := a.weight * byteCount; {
+	case priority.Class() <= Audio:
+		a.essentialSum += weighted
+	case isSheddable(priority.Class()):
+		bucket := findBucket(priority)
+		level := bucket / bucketCount
+		if a.bucketSums[level] == nil {
+			a.bucketSums[level] = new([bucketCount]float64)
+		}
+		a.levelSums[level] += weighted
+		a.bucketSums[level][bucket%bucketCount] += weighted
+	}
+}
+
+// advance ages the demand.
+func (a *allocator) advance(elapsed time.Duration) {
+	const maxWeight = 1e6
+	factor := math.Exp(min(elapsed.Seconds()/demandTime.Seconds(), math.Log(maxWeight)))
+	a.totalTime += a.weight * (factor - 1) * demandTime.Seconds()
+	if a.weight *= factor; a.weight < maxWeight {
+		return
+	}
+	for level, sums := range a.bucketSums {
+		if a.levelSums[level] /= a.weight; a.levelSums[level] < 1 {
+			a.levelSums[level], a.bucketSums[level] = 0, nil
+			continue
+		}
+		for index := range sums {
+			sums[index] /= a.weight
+		}
+	}
+	a.essentialSum, a.totalTime, a.weight = a.essentialSum/a.weight, a.totalTime/a.weight, 1
+}
+
+// measureEssentialRate returns the demand of Control and Audio.
+func (a *allocator) measureEssentialRate() float64 { return a.essentialSum / a.totalTime }
+
+// findCutoff returns the first bucket whose demand does not fit into rate.
+func (a *allocator) findCutoff(rate float64) int {
+	remaining := max(rate*a.totalTime-a.essentialSum, 0)
+	for level, levelSum := range a.levelSums {
+		if levelSum <= remaining {
+			remaining -= levelSum
+			continue
+		}
+		for index, sum := range a.bucketSums[level] {
+			if remaining -= sum; remaining < 0 {
+				return level*bucketCount + index
+			}
+		}
+		remaining = 0
+	}
+	return noCutoffBucket
+}
+
+// update moves the cutoff, and reports whether it fell. It falls only when backlogBytes show
+// that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
+func (a *allocator) update(now time.Duration, budget float64, backlogBytes int) bool {
+	backlog := time.Duration(float64(backlogBytes) / budget * float64(time.Second))
+	if backlog > maxBacklog {
+		cutoff := a.findCutoff(utilization * budget)
+		if cutoff >= a.cutoff {
+			// The demand fits, so it must make room for the backlog.
+			cutoff = a.findCutoff(budget * (1 - (backlog-maxBacklog).Seconds()/raiseDelay.Seconds()))
+		}
+		if cutoff < a.cutoff {
+			a.cutoff, a.loweredAt = cutoff, now
+			return true
+		}
+	} else if a.isShedding() && backlog < maxBacklog/4 && now-a.loweredAt > raiseDelay {
+		a.cutoff = max(a.cutoff, a.findCutoff(utilization*budget))
+	}
+	return false
+}
+
+// measureUrgency describes the traffic at the cutoff, or the least urgent if nothing is shed: 1 at the start of
+// the lowest renditions, 1/2 at the start of the next, and so on.
+func (a *allocator) measureUrgency() float64 {
+	bucket := a.cutoff
+	if !a.isShedding() {
+		total := 0.0
+		for _, sum := range a.levelSums {
+			total += sum
+		}
+		// Demand that has ended remains as a small part of the sums.
+		bucket = a.findCutoff((a.essentialSum + utilization*total) / a.totalTime)
+		if total <= a.essentialSum*(1-utilization) {
+			return 1
+		}
+	}
+	return 1 / (1 + float64(bucket)/bucketCount)
+}

@@ -1,0 +1,100 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/transport/ratecontrol"
+)
+
+const (
+	// essentialHeadroom is the multiple of their demand that Control and Audio may always use, for repair and to catch up.
+	essentialHeadroom = 1.4
+	// averageTime is the time constant of the average of the rate, which the allocator spends.
+	averageTime = time.Second
+	// maxAverageRatio bounds that average in multiples of the rate, so that it follows a steep fall at once.
+	maxAverageRatio = 1.25
+	// idleBulkRate is where the rate of Bulk starts, in bytes per second. It rises further only while it is used.
+	idleBulkRate = 2e6
+)
+
+// budget owns a link's rate, and grants every datagram. Rates are in bytes per second, with all headers.
+type budget struct {
+	estimator ratecontrol.Estimator
+	// total limits all classes together. bulk limits Bulk within it, and yields to any queue.
+	total, bulk ratecontrol.Controller
+	// essentialPacer grants Control and Audio, and totalPacer the other classes.
+	essentialPacer, totalPacer, bulkPacer ratecontrol.Pacer
+	ceiling, essentialFloor               float64
+	averageRate, averageLoss              float64
+}
+
+func newBudget(ceiling float64) budget {
+	return budget{
+		total: ratecontrol.NewController(ratecontrol.MaxRate), bulk: ratecontrol.NewController(idleBulkRate),
+		ceiling: ceiling, averageRate: ceiling,
+	}
+}
+
+func (b *budget) getRate() float64 { return min(b.total.Rate(), b.ceiling) }
+
+// getAllocatableRate returns the rate that messages may fill: what repair leaves of the average.
+func (b *budget) getAllocatableRate() float64 { return b.averageRate * (1 - b.averageLoss) }
+
+// needsPadding reports that only more traffic can show whether the path has room for what is shed.
+func (b *budget) needsPadding(demand *allocator) bool {
+	return demand.isShedding() && b.total.Rate() < b.ceiling
+}
+
+// observe reports whether feedback has started a drain because of loss.
+func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator, roundTrip time.Duration) bool {
+	wasDraining := b.total.IsDraining()
+	if !b.estimator.Observe(feedback, !wasDraining && !demand.isShedding()) {
+		return false
+	}
+	path, urgency := &b.estimator.Estimate, 1.0
+	if path.Congestion > ackInterval || wasDraining {
+		urgency = demand.measureUrgency()
+	}
+	b.total.Observe(now, path.Congestion, path.Throughput, urgency, roundTrip)
+	b.bulk.Observe(now, path.Congestion, path.BulkThroughput, 0, roundTrip)
+	return !wasDraining && b.total.IsDraining() && path.IsOverflowing()
+}
+
+func (b *budget) advance(now, elapsed, roundTrip time.Duration, essentialRate float64, isBulkWaiting bool) {
+	bulkLimit := idleBulkRate
+	if isBulkWaiting && b.bulkPacer.ReadyAt() > now-ackInterval/4 {
+		bulkLimit = ratecontrol.MaxRate
+	}
+	isBulkStuck := b.bulk.Advance(now, elapsed, roundTrip, bulkLimit)
+	if b.total.Advance(now, elapsed, roundTrip, b.ceiling) || isBulkStuck && isBulkWaiting && !b.total.IsDraining() {
+		b.estimator.AdoptDelay()
+	}
+	b.essentialFloor = min(essentialHeadroom*essentialRate, b.ceiling)
+	weight := 1 - math.Exp(-elapsed.Seconds()/averageTime.Seconds())
+	b.averageRate = min(b.averageRate+weight*(b.getRate()-b.averageRate), maxAverageRatio*b.getRate(), b.ceiling)
+	b.averageLoss += weight * (b.estimator.LossRatio - b.averageLoss)
+}
+
+// findGrantTime returns the time from which a datagram of class may be sent.
+func (b *budget) findGrantTime(class Class, demand *allocator) time.Duration {
+	switch {
+	case class <= Audio:
+		return b.essentialPacer.ReadyAt()
+	case class == Bulk && !b.needsPadding(demand):
+		return max(b.totalPacer.ReadyAt(), b.bulkPacer.ReadyAt())
+	}
+	return b.totalPacer.ReadyAt()
+}
+
+// spend accounts for a datagram of byteCount bytes, of which essentialBytes and bulkBytes belong to those classes.
+func (b *budget) spend(now time.Duration, byteCount, essentialBytes, bulkBytes int) {
+	rate := b.getRate()
+	b.totalPacer.Spend(now, byteCount, rate)
+	if essentialBytes > 0 {
+		b.essentialPacer.Spend(now, essentialBytes, max(rate, b.essentialFloor))
+	}
+	if bulkBytes > 0 {
+		b.bulkPacer.Spend(now, bulkBytes, b.bulk.Rate())
+	}
+}

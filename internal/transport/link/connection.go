@@ -1,0 +1,271 @@
+package link
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/wire"
+)
+
+// connection is the state of a link that both ends discard together.
+type connection struct {
+	link     *Link
+	flight   flight
+	arrivals arrivals
+	inboxes  [ClassCount]inbox
+	budget   budget
+	size     sizeSearch
+
+	// The times of the last datagram, the last with a message or padding, and the last with each kind of frame.
+	sentAt, dataSentAt, pingedAt, watchSentAt, reportedAt time.Duration
+	// watchedUntil is the time until which the peer expects heartbeats.
+	watchedUntil time.Duration
+	// discontinuities count the drops that change Status.Session, here and by the peer's report.
+	discontinuities, peerDiscontinuities uint64
+	needsFloors, needsPing               bool
+	peerLag                              time.Duration
+	peerCutoff, reportedCutoff           int
+	// minRTTs are the lowest round trips of the previous and the present period of watchDuration.
+	minRTTs  [2]time.Duration
+	minRTTAt time.Duration
+}
+
+func newConnection(l *Link, now time.Duration) *connection {
+	c := &connection{
+		link: l, budget: newBudget(l.ceiling), size: sizeSearch{limit: cmp.Or(l.config.MaxPacketBytes, math.MaxUint16)},
+		needsPing: true, peerCutoff: noCutoffBucket, reportedCutoff: noCutoffBucket, minRTTs: [2]time.Duration{Never, Never},
+		dataSentAt: now - watchDuration, pingedAt: now - watchDuration, watchSentAt: now - watchDuration,
+	}
+	c.flight = flight{smoothedRTT: l.config.RoundTrip, onAcknowledgedOrLost: c.handleOutcome}
+	if l.config.TrustsPacketLimit {
+		c.size.confirm(c.size.limit)
+	}
+	return c
+}
+
+func (c *connection) getPacketSize() int { return c.size.getSize(c.budget.getRate()) }
+
+// handleOutcome ends or repairs the content of a datagram that was acknowledged or lost.
+func (c *connection) handleOutcome(datagram *sentDatagram) {
+	isLost := datagram.state == stateLost
+	for number := range uint64(datagram.fragmentCount) {
+		sent := *c.flight.fragments.get(datagram.firstFragment + number)
+		switch source := &c.link.outboxes[sent.message.Class]; {
+		case !isLost:
+			source.acknowledge(sent)
+		case !c.link.demand.admits(sent.message.Priority()):
+			source.drop(sent.message, DropShed)
+		default:
+			source.repair(sent)
+		}
+	}
+	if isLost {
+		c.needsFloors = c.needsFloors || datagram.hasFloors
+		c.link.counters.LostDatagrams++
+	} else {
+		c.size.confirm(int(datagram.probeBytes))
+	}
+}
+
+func (c *connection) receive(now time.Duration, datagram []byte, deliveries []Delivery) ([]Delivery, error) {
+	l, byteCount := c.link, len(datagram)+c.link.config.OverheadBytes
+	if len(datagram) < NumberBytes {
+		return deliveries, errInvalidFrame
+	}
+	number := ReadNumber(datagram)
+	if !c.arrivals.add(now, number, byteCount) {
+		return deliveries, nil
+	}
+	l.counters.ReceivedBytes += uint64(byteCount)
+	frames := wire.NewReader(datagram[NumberBytes:])
+	for frames.Len() > 0 && frames.Err() == nil {
+		frameType := frames.ReadUint8()
+		switch class := Class(frameType & classMask); {
+		case frameType == frameAck:
+			c.readAck(now, &frames)
+			continue
+		case frameType == frameReport:
+			if lag, cutoff := frames.ReadUvarint(), frames.ReadUvarint(); number+1 == c.arrivals.next {
+				c.peerLag, c.peerCutoff = time.Duration(lag)*time.Millisecond, int(min(cutoff, noCutoffBucket))
+			}
+			continue
+		case frameType == framePadding:
+			frames.ReadRemaining()
+		case frameType == framePing:
+		case frameType == frameWatch:
+			c.watchedUntil = now + watchDuration
+		case frameType == frameFloors:
+			deliveries = c.readFloors(&frames, deliveries)
+		case class < ClassCount && (frameType&^classMask == frameMessage || frameType&^classMask == frameFragment):
+			deliveries = c.inboxes[class].readFragment(&frames, frameType, deliveries)
+		default:
+			frames.Fail(errInvalidFrame)
+		}
+		c.arrivals.requestAck(now)
+	}
+	l.detector.hear(now, c.flight.measureWait(now))
+	return deliveries, frames.Err()
+}
+
+func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
+	feedback, isNew := c.flight.readAck(now, frames)
+	if !isNew {
+		return
+	}
+	if now-c.minRTTAt > watchDuration {
+		c.minRTTs, c.minRTTAt = [2]time.Duration{c.minRTTs[1], Never}, now
+	}
+	c.minRTTs[1] = min(c.minRTTs[1], c.flight.latestRTT)
+	if !c.link.config.IgnoresCongestion && c.budget.observe(now, feedback, &c.link.demand, min(c.minRTTs[0], c.minRTTs[1])) && !c.link.config.TrustsPacketLimit {
+		// The path may have stopped carrying packets of this size.
+		c.size.index = 0
+	}
+}
+
+func (c *connection) readFloors(frames *wire.Reader, deliveries []Delivery) []Delivery {
+	if count := frames.ReadUvarint(); count > c.peerDiscontinuities {
+		c.peerDiscontinuities = count
+		c.link.session++
+	}
+	for class := range c.inboxes {
+		deliveries = c.inboxes[class].advance(frames.ReadUvarint(), deliveries)
+	}
+	return deliveries
+}
+
+func (c *connection) hasFloorsToSend() bool {
+	hasDropped := c.needsFloors
+	for class := range c.link.outboxes {
+		hasDropped = hasDropped || c.link.outboxes[class].hasDropped
+	}
+	return hasDropped
+}
+
+// findPingTime returns when the peer must next be asked for an acknowledgement. Nothing is sent
+// again on a timeout: the answer to a ping shows what was lost. The interval never backs off.
+func (c *connection) findPingTime(now time.Duration) time.Duration {
+	switch {
+	case c.needsPing:
+		return 0
+	case c.link.detector.isWatching(now) && now-c.watchSentAt >= watchDuration:
+		return 0
+	case c.hasFloorsToSend():
+		return c.pingedAt + ackInterval
+	case c.flight.awaitedCount > 0:
+		return max(max(c.dataSentAt, c.flight.waitingSince-c.flight.smoothedRTT)+c.flight.getAckTimeout(), c.pingedAt+heartbeatInterval)
+	}
+	return Never
+}
+
+// findSignalTime returns when the next acknowledgement, ping or heartbeat is due.
+func (c *connection) findSignalTime(now time.Duration) time.Duration {
+	due := min(c.findPingTime(now), cmp.Or(c.arrivals.ackAt, Never))
+	if renewAt := roundUp(c.watchSentAt+watchDuration/3, heartbeatInterval); c.link.detector.isWatching(max(now, renewAt)) {
+		due = min(due, renewAt)
+	}
+	if heartbeatAt := (c.sentAt + heartbeatInterval + ackInterval/2) / ackInterval * ackInterval; heartbeatAt < c.watchedUntil {
+		due = min(due, heartbeatAt)
+	}
+	return due
+}
+
+// findGrantTime returns when the budget grants class. Only Control and Audio are sent into a path that has stopped answering.
+func (c *connection) findGrantTime(now time.Duration, class Class) time.Duration {
+	if class > Audio && c.flight.measureWait(now) > c.flight.getAckTimeout()+maxBacklog {
+		return Never
+	}
+	return c.budget.findGrantTime(class, &c.link.demand)
+}
+
+// findDataTime returns when the next datagram with a message or padding is due.
+func (c *connection) findDataTime(now time.Duration) time.Duration {
+	l, due := c.link, Never
+	if c.budget.needsPadding(&l.demand) {
+		due = c.findGrantTime(now, Video)
+	}
+	for class := range ClassCount {
+		if l.outboxes[class].pendingBytes > 0 {
+			due = min(due, c.findGrantTime(now, class))
+		}
+	}
+	if l.batchInterval > 0 && due != Never {
+		due = max(due, roundUp(c.dataSentAt+1, l.batchInterval))
+	}
+	return due
+}
+
+// appendSignals appends the frames that are due and need no grant of their own.
+func (c *connection) appendSignals(now time.Duration, buffer []byte, record *sentDatagram, hasData bool) []byte {
+	l := c.link
+	if c.arrivals.hasNews && (!hasData || now-c.arrivals.ackedAt >= ackInterval/2) || c.arrivals.ackAt != 0 && now >= c.arrivals.ackAt {
+		buffer = c.arrivals.appendAck(now, buffer)
+	}
+	if now-c.reportedAt >= heartbeatInterval-ackInterval {
+		buffer, c.reportedAt = appendFields(buffer, frameReport, uint64(l.lag/time.Millisecond), uint64(l.demand.cutoff)), now
+	}
+	if now >= c.findPingTime(now) {
+		buffer, c.pingedAt, c.needsPing, record.needsAck = append(buffer, framePing), now, false, true
+		if c.hasFloorsToSend() {
+			buffer, c.needsFloors, record.hasFloors = appendFields(buffer, frameFloors, c.discontinuities), false, true
+			for class := range l.outboxes {
+				buffer, l.outboxes[class].hasDropped = binary.AppendUvarint(buffer, l.outboxes[class].open.head), false
+			}
+		}
+	}
+	// A ping repeats the request for heartbeats, which may have been lost.
+	if l.detector.isWatching(now) && (record.needsAck || now-c.watchSentAt >= watchDuration/3) {
+		buffer, c.watchSentAt, record.needsAck = append(buffer, frameWatch), now, true
+	}
+	return buffer
+}
+
+func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
+	l, start := c.link, len(buffer)
+	var isGranted [ClassCount]bool
+	isPadded := c.budget.needsPadding(&l.demand) && now >= c.findGrantTime(now, Video)
+	hasData := isPadded
+	for class := range ClassCount {
+		source := &l.outboxes[class]
+		isGranted[class] = source.pendingBytes > 0 && now >= c.findGrantTime(now, class) && source.findSource(now) != nil
+		hasData = hasData || isGranted[class]
+	}
+	if !hasData && now < c.findSignalTime(now) {
+		return buffer
+	}
+	record := sentDatagram{sentAt: now, firstFragment: c.flight.fragments.tail}
+	buffer = c.appendSignals(now, appendNumber(buffer, c.flight.datagrams.tail), &record, hasData)
+	protocolBytes := len(buffer) - start + l.config.OverheadBytes
+	limit := start + c.getPacketSize() - l.config.OverheadBytes
+	if hasData {
+		record.needsAck, c.dataSentAt = true, now
+		// A probe carries no message, because it may be too large for the path.
+		if size := c.size.takeProbe(c.flight.totalBytes, c.budget.getRate()); size > 0 {
+			record.probeBytes, limit, isPadded, isGranted = uint16(size), start+size-l.config.OverheadBytes, true, [ClassCount]bool{}
+		}
+	}
+	var classBytes [ClassCount]int
+	for class := range ClassCount {
+		if before := len(buffer); isGranted[class] {
+			buffer = l.outboxes[class].appendFragments(now, buffer, limit, &c.flight.fragments)
+			classBytes[class] = len(buffer) - before
+			l.counters.SentBytes[class] += uint64(classBytes[class])
+		}
+	}
+	// Datagrams of equal length can share a system call.
+	if remaining := limit - len(buffer); hasData && (isPadded || remaining <= maxFragmentHeaderBytes) && remaining > 0 {
+		buffer = appendPadding(buffer, limit)
+		l.counters.PaddingBytes += uint64(remaining)
+	}
+	byteCount, essentialBytes := len(buffer)-start+l.config.OverheadBytes, classBytes[Control]+classBytes[Audio]
+	if essentialBytes > 0 {
+		essentialBytes += protocolBytes
+	}
+	c.budget.spend(now, byteCount, essentialBytes, classBytes[Bulk])
+	c.flight.add(record, byteCount, classBytes[Bulk])
+	c.sentAt = now
+	l.counters.ProtocolBytes += uint64(protocolBytes)
+	l.counters.SentDatagrams++
+	return buffer
+}

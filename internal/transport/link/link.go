@@ -1,0 +1,290 @@
+package link
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/transport/ratecontrol"
+)
+
+// Never is the NextWake of a link that has nothing to do.
+const Never time.Duration = math.MaxInt64
+
+const (
+	// maxLifetime and maxBulkLifetime bound the time from Offer to a message's deadline.
+	maxLifetime, maxBulkLifetime = 5 * time.Second, 30 * time.Second
+	// tickInterval is the time between updates of the rate and the cutoff.
+	tickInterval = 20 * time.Millisecond
+)
+
+// Config is the argument of New.
+type Config struct {
+	// Name is that of the peer.
+	Name string
+	// RoundTrip is assumed until it is measured.
+	RoundTrip time.Duration
+	// OverheadBytes are added to each datagram on the path, by IP, UDP and encryption.
+	OverheadBytes int
+	// MaxPacketBytes, unless 0, limits a datagram with its overhead. The link finds the path's own limit below that.
+	MaxPacketBytes int
+	// TrustsPacketLimit skips that search. It is for simulations.
+	TrustsPacketLimit bool
+	// FirstSession is the initial Status.Session.
+	FirstSession uint64
+	// IgnoresCongestion switches rate control off, for tests.
+	IgnoresCongestion bool
+	// ClusterTime converts a monotonic time.
+	ClusterTime func(time.Duration) time.Time
+	// OnDrop is called for each message that the link gives up on. It must not call the link, and is
+	// responsible for message.OnDrop.
+	OnDrop func(message *Message, reason DropReason)
+}
+
+// Link is one end of the protocol with one peer. It is not safe for concurrent use.
+type Link struct {
+	config   Config
+	outboxes [ClassCount]outbox
+	demand   allocator
+	detector detector
+	// connection is nil until Connect, and after Disconnect.
+	connection           *connection
+	ceiling              float64
+	lag, batchInterval   time.Duration
+	tickedAt             time.Duration
+	incarnation, session uint64
+	counters             Counters
+}
+
+// Counters are the totals of a link. Bytes include Config.OverheadBytes.
+type Counters struct {
+	// SentBytes are by class, with repairs and frame headers. ProtocolBytes are all others but PaddingBytes.
+	SentBytes                   [ClassCount]uint64
+	ProtocolBytes, PaddingBytes uint64
+	ReceivedBytes               uint64
+	SentDatagrams               uint64
+	LostDatagrams               uint64
+	// Silences and Congestions count the times that Status.Silent and Status.Congested became true.
+	Silences, Congestions uint64
+}
+
+// New returns a link that queues messages until Connect.
+func New(now time.Duration, config Config) *Link {
+	l := &Link{config: config, demand: newAllocator(), ceiling: ratecontrol.MaxRate, session: config.FirstSession, tickedAt: now}
+	for class := range ClassCount {
+		l.outboxes[class] = outbox{class: class, onDrop: l.handleDrop}
+	}
+	return l
+}
+
+// Connect starts a connection with the peer's process incarnation, and ends any earlier one. Both ends must call
+// it for the same connection, and no datagram of another connection may reach Receive. A partition needs no new one.
+func (l *Link) Connect(now time.Duration, incarnation uint64) {
+	l.Disconnect()
+	l.connection, l.incarnation = newConnection(l, now), incarnation
+	l.detector.expectedFrom, l.detector.confirmAt = now+l.connection.flight.getAckTimeout(), 0
+}
+
+// Disconnect ends the connection, if there is one. Messages that have not been started wait for the next.
+func (l *Link) Disconnect() {
+	if l.connection != nil {
+		for class := range l.outboxes {
+			l.outboxes[class].reset()
+		}
+		l.connection, l.demand.cutoff = nil, noCutoffBucket
+		l.session++
+	}
+}
+
+// MarkSilent records that the peer refuses connections.
+func (l *Link) MarkSilent() {
+	if !l.detector.isSilent {
+		l.detector.isSilent = true
+		l.counters.Silences++
+	}
+}
+
+// Close drops all messages.
+func (l *Link) Close() {
+	l.Disconnect()
+	for class := range l.outboxes {
+		l.outboxes[class].dropIf(DropConnection, func(*outgoing) bool { return true })
+	}
+}
+
+func (l *Link) handleDrop(message *outgoing, reason DropReason) {
+	if message.Class <= Audio && message.IsCanceled == nil && (reason != DropExpired || !message.hasOwnDeadline) {
+		if l.session++; l.connection != nil {
+			l.connection.discontinuities++
+			l.connection.needsFloors = true
+		}
+	}
+	l.config.OnDrop(&message.Message, reason)
+}
+
+// SetCeiling limits the rate to a declared one. Zero removes the limit.
+func (l *Link) SetCeiling(bitsPerSecond int64) {
+	l.ceiling = min(max(cmp.Or(float64(bitsPerSecond)/8, ratecontrol.MaxRate), ratecontrol.MinRate), ratecontrol.MaxRate)
+	if l.connection != nil {
+		l.connection.budget.ceiling = l.ceiling
+	}
+}
+
+// SetLag sets how late this node's event loop runs. The peer is told, and gets that much more time to be heard.
+func (l *Link) SetLag(lag time.Duration) { l.lag = lag }
+
+// SetBatchInterval makes messages that closely follow others wait for a multiple of interval, to share datagrams.
+func (l *Link) SetBatchInterval(interval time.Duration) { l.batchInterval = interval }
+
+// Watch asks the peer for heartbeats for the next 3 s, so that its silence is detected in about 350 ms.
+func (l *Link) Watch(now time.Duration) {
+	responseTime := l.config.RoundTrip
+	if l.connection != nil {
+		responseTime = l.connection.flight.smoothedRTT
+	}
+	l.detector.watch(now, responseTime)
+}
+
+// ReportDemand counts byteCount bytes that the caller withholds as demand, and reports whether priority is inside the cutoff.
+func (l *Link) ReportDemand(now time.Duration, priority Priority, byteCount int) bool {
+	l.tick(now)
+	packetBytes, overhead := packetSizes[0], l.config.OverheadBytes+NumberBytes+maxFragmentHeaderBytes/2
+	if l.connection != nil {
+		packetBytes = l.connection.getPacketSize()
+	}
+	// The last datagram of a message is shared with the next message about every other time.
+	l.demand.addDemand(priority, float64(byteCount)*float64(packetBytes)/float64(packetBytes-overhead)+float64(overhead)/2)
+	return l.demand.admits(priority)
+}
+
+// Offer counts message as demand, and queues it if its priority is inside the cutoff. Otherwise it returns false.
+func (l *Link) Offer(now time.Duration, message Message) bool {
+	size := len(message.Header) + len(message.Payload)
+	if !l.ReportDemand(now, message.Priority(), size) {
+		return false
+	}
+	lifetime, hasOwnDeadline := maxLifetime, false
+	if message.Class == Bulk {
+		lifetime = maxBulkLifetime
+	}
+	if !message.Deadline.IsZero() {
+		if remaining := message.Deadline.Sub(l.config.ClusterTime(now)); remaining < lifetime {
+			lifetime, hasOwnDeadline = remaining, true
+		}
+	}
+	if queued := newOutgoing(message, now+lifetime, hasOwnDeadline); size > MaxMessageBytes {
+		l.outboxes[message.Class].drop(queued, DropOverflow)
+	} else {
+		l.outboxes[message.Class].push(queued)
+	}
+	return true
+}
+
+// tick runs the timers that need no precision.
+func (l *Link) tick(now time.Duration) {
+	elapsed := now - l.tickedAt
+	if elapsed < tickInterval {
+		return
+	}
+	l.tickedAt = now
+	l.demand.advance(elapsed)
+	backlogBytes := 0
+	for class := range ClassCount {
+		if l.outboxes[class].findSource(now) != nil && class != Bulk {
+			backlogBytes += l.outboxes[class].pendingBytes
+		}
+	}
+	c := l.connection
+	if c == nil {
+		return
+	}
+	c.flight.expire(now)
+	c.budget.advance(now, elapsed, c.flight.smoothedRTT, l.demand.measureEssentialRate(), l.outboxes[Bulk].pendingBytes > 0)
+	wasCongested := l.isCongested()
+	if l.demand.update(now, c.budget.getAllocatableRate(), backlogBytes) {
+		for _, class := range [...]Class{Video, RedundantAudio} {
+			l.outboxes[class].dropIf(DropShed, func(message *outgoing) bool { return !l.demand.admits(message.Priority()) })
+		}
+		if !wasCongested && l.isCongested() {
+			l.counters.Congestions++
+		}
+	}
+}
+
+func (l *Link) isCongested() bool { return convertBucket(l.demand.cutoff).Class() == Video }
+
+// HasPendingMessages reports whether any message waits to be sent or repaired.
+func (l *Link) HasPendingMessages() bool {
+	for class := range l.outboxes {
+		if l.outboxes[class].pendingBytes > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// AppendDatagram runs the link's timers, and appends the next datagram to buffer if one is due.
+// Datagrams that follow each other without a pause mostly have the same length.
+func (l *Link) AppendDatagram(now time.Duration, buffer []byte) []byte {
+	l.tick(now)
+	if l.connection == nil {
+		return buffer
+	}
+	wasSilent := l.detector.isSilent
+	if l.detector.update(now, l.lag, &l.connection.flight); l.detector.isSilent && !wasSilent {
+		l.counters.Silences++
+	}
+	return l.connection.appendDatagram(now, buffer)
+}
+
+// Receive applies an authentic datagram, which it does not retain, and appends the messages that it completes
+// to deliveries. It ignores a datagram that it has seen. An error means that the peer violates the protocol.
+func (l *Link) Receive(now time.Duration, datagram []byte, deliveries []Delivery) ([]Delivery, error) {
+	if l.connection == nil {
+		return deliveries, nil
+	}
+	l.tick(now)
+	return l.connection.receive(now, datagram, deliveries)
+}
+
+// NextWake returns the time at which AppendDatagram must be called next. It may be in the past, or Never.
+func (l *Link) NextWake(now time.Duration) time.Duration {
+	wake := Never
+	if l.HasPendingMessages() || l.demand.isShedding() && l.connection != nil {
+		wake = roundUp(l.tickedAt+tickInterval, tickInterval)
+	}
+	if c := l.connection; c != nil {
+		wake = min(wake, l.detector.findDeadline(&c.flight), c.findSignalTime(now), c.findDataTime(now))
+	}
+	return wake
+}
+
+// Counters returns the link's totals.
+func (l *Link) Counters() Counters { return l.counters }
+
+// Status returns the state of the link.
+func (l *Link) Status(now time.Duration) Status {
+	l.tick(now)
+	status := Status{
+		Name: l.config.Name, Silent: l.detector.isSilent, Incarnation: l.incarnation, Session: l.session,
+		Congested: l.isCongested(), BitsPerSecond: math.MaxInt64, Cutoff: convertBucket(l.demand.cutoff), PeerCutoff: NoCutoff,
+		QueuedBulkBytes: l.outboxes[Bulk].pendingBytes, ReceivedBytes: l.counters.ReceivedBytes,
+		SentBytes: l.counters.ProtocolBytes + l.counters.PaddingBytes,
+	}
+	for _, byteCount := range l.counters.SentBytes {
+		status.SentBytes += byteCount
+	}
+	if l.detector.wasHeard {
+		status.LastHeard, status.Alive = l.config.ClusterTime(l.detector.heardAt), !status.Silent
+	}
+	if c := l.connection; c != nil {
+		status.QueueDelay, status.PeerLag, status.PeerCutoff = c.budget.estimator.QueueDelay, c.peerLag, convertBucket(c.peerCutoff)
+		if c.flight.hasRTT {
+			status.RTT, status.MinRTT = max(c.flight.smoothedRTT, 1), max(min(c.minRTTs[0], c.minRTTs[1]), 1)
+		}
+		if c.budget.getRate() < ratecontrol.MaxRate {
+			status.BitsPerSecond = int64(8 * max(c.budget.averageRate, c.budget.essentialFloor))
+		}
+	}
+	return status
+}

@@ -1,0 +1,186 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+const (
+	// maxQueueBytes limits the unsent bytes of each class. An empty queue accepts any message.
+	maxQueueBytes = 64 << 20
+	// repairTime is how long after its deadline a message that has been started is completed and repaired.
+	repairTime = time.Second
+	// maxOpenMessages limits the span of the IDs of one class that are neither acknowledged nor dropped.
+	maxOpenMessages = 1 << 20
+)
+
+// DropReason says why a link gave up on a message.
+type DropReason string
+
+// The values of DropReason.
+const (
+	DropExpired    DropReason = "expired"
+	DropShed       DropReason = "shed"
+	DropOverflow   DropReason = "overflow"
+	DropConnection DropReason = "connection"
+)
+
+// outgoing is a message from Offer until it is acknowledged or dropped. Its
+// content is the kind, the length of the header, the header and the payload.
+type outgoing struct {
+	Message
+	deadline time.Duration
+	// id is assigned with the first fragment.
+	id                      uint64
+	size, unacknowledged    int
+	prefix                  [1 + binary.MaxVarintLen32]byte
+	prefixLength            uint8
+	hasOwnDeadline, isEnded bool
+}
+
+func newOutgoing(message Message, deadline time.Duration, hasOwnDeadline bool) *outgoing {
+	o := &outgoing{Message: message, deadline: deadline, hasOwnDeadline: hasOwnDeadline}
+	o.prefixLength = uint8(len(binary.AppendUvarint(append(o.prefix[:0], byte(message.Kind)), uint64(len(message.Header)))))
+	o.size = int(o.prefixLength) + len(message.Header) + len(message.Payload)
+	o.unacknowledged = o.size
+	return o
+}
+
+func (o *outgoing) isExpired(now time.Duration) bool {
+	return now > o.deadline || o.IsCanceled != nil && o.IsCanceled()
+}
+
+func (o *outgoing) end() { o.isEnded, o.Header, o.Payload = true, nil, nil }
+
+// fragment is a range of a message's content. Each unacknowledged byte is in one fragment, queued or in flight.
+type fragment struct {
+	message        *outgoing
+	offset, length int
+}
+
+func (f fragment) appendContent(buffer []byte) []byte {
+	for _, piece := range [...][]byte{f.message.prefix[:f.message.prefixLength], f.message.Header, f.message.Payload} {
+		start := min(f.offset, len(piece))
+		count := min(f.length, len(piece)-start)
+		buffer = append(buffer, piece[start:start+count]...)
+		f.offset, f.length = f.offset-start, f.length-count
+	}
+	return buffer
+}
+
+// outbox holds the messages of one class, first in, first out, and lost fragments before them.
+type outbox struct {
+	class          Class
+	queue, repairs deque[fragment]
+	// open are the messages that have been started, by ID. The peer waits for none below open.head.
+	open deque[*outgoing]
+	// pendingBytes are in queue and repairs.
+	pendingBytes int
+	// hasDropped is set while the peer must be told open.head.
+	hasDropped bool
+	onDrop     func(*outgoing, DropReason)
+}
+
+func (o *outbox) push(message *outgoing) {
+	if o.pendingBytes > 0 && o.pendingBytes+message.size > maxQueueBytes || o.open.tail-o.open.head+o.queue.tail-o.queue.head >= maxOpenMessages {
+		o.drop(message, DropOverflow)
+		return
+	}
+	o.queue.push(fragment{message, 0, message.size})
+	o.pendingBytes += message.size
+}
+
+func (o *outbox) drop(message *outgoing, reason DropReason) {
+	if !message.isEnded {
+		o.onDrop(message, reason)
+		message.end()
+		o.closeEnded()
+	}
+}
+
+func (o *outbox) closeEnded() {
+	for !o.open.isEmpty() && (*o.open.front()).isEnded {
+		o.hasDropped = o.open.pop().unacknowledged > 0 || o.hasDropped
+	}
+}
+
+func (o *outbox) acknowledge(sent fragment) {
+	if message := sent.message; !message.isEnded {
+		if message.unacknowledged -= sent.length; message.unacknowledged == 0 {
+			message.end()
+			o.closeEnded()
+		}
+	}
+}
+
+func (o *outbox) repair(lost fragment) {
+	o.repairs.push(lost)
+	o.pendingBytes += lost.length
+}
+
+// findSource drops what has expired, and returns the list whose front is sent next, or nil.
+func (o *outbox) findSource(now time.Duration) *deque[fragment] {
+	for _, source := range [...]*deque[fragment]{&o.repairs, &o.queue} {
+		for !source.isEmpty() {
+			next := source.front().message
+			if !next.isEnded && !next.isExpired(now) {
+				return source
+			}
+			o.pendingBytes -= source.pop().length
+			o.drop(next, DropExpired)
+		}
+	}
+	return nil
+}
+
+// dropIf drops the messages that match and have pending bytes.
+func (o *outbox) dropIf(reason DropReason, matches func(*outgoing) bool) {
+	for _, source := range [...]*deque[fragment]{&o.repairs, &o.queue} {
+		source.removeIf(func(pending fragment) bool {
+			if !pending.message.isEnded && !matches(pending.message) {
+				return false
+			}
+			o.pendingBytes -= pending.length
+			o.drop(pending.message, reason)
+			return true
+		})
+	}
+}
+
+// reset drops the messages that have been started, and numbers the others from zero.
+func (o *outbox) reset() {
+	for !o.open.isEmpty() {
+		o.drop(*o.open.front(), DropConnection)
+	}
+	o.dropIf(DropConnection, func(*outgoing) bool { return false })
+	o.open, o.hasDropped = deque[*outgoing]{}, false
+}
+
+// appendFragments extends buffer up to limit, and adds what it appends to sent.
+func (o *outbox) appendFragments(now time.Duration, buffer []byte, limit int, sent *deque[fragment]) []byte {
+	for o.pendingBytes > 0 && limit-len(buffer) > maxFragmentHeaderBytes {
+		source := o.findSource(now)
+		if source == nil {
+			break
+		}
+		pending := source.front()
+		next, message := *pending, pending.message
+		if source == &o.queue && next.offset == 0 {
+			message.id, message.deadline = o.open.tail, message.deadline+repairTime
+			o.open.push(message)
+		}
+		if next.length == message.size && message.size <= limit-len(buffer)-maxFragmentHeaderBytes {
+			buffer = appendFields(buffer, frameMessage+byte(o.class), message.id)
+		} else {
+			buffer = appendFields(buffer, frameFragment+byte(o.class), message.id, uint64(message.size), uint64(next.offset))
+			next.length = min(next.length, limit-len(buffer)-2)
+		}
+		buffer = next.appendContent(binary.BigEndian.AppendUint16(buffer, uint16(next.length)))
+		sent.push(next)
+		o.pendingBytes -= next.length
+		if pending.offset, pending.length = pending.offset+next.length, pending.length-next.length; pending.length == 0 {
+			source.pop()
+		}
+	}
+	return buffer
+}

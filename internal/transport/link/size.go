@@ -1,0 +1,48 @@
+package link
+
+import "time"
+
+const (
+	// probeSpacing is the traffic between two probes of a size, in multiples of that size.
+	probeSpacing = 64
+	// maxDatagramTime keeps a large datagram from delaying audio on a slow link.
+	maxDatagramTime = 4 * time.Millisecond
+)
+
+// packetSizes are the sizes of IP packets that a link tries: the least that IPv6
+// allows, and sizes that fit most tunnels, Ethernet, jumbo frames and loopback.
+var packetSizes = [...]int{1280, 1400, 1500, 8800, 30000, 59000}
+
+// sizeSearch finds the largest packet that the path delivers, by probes as in RFC 8899.
+type sizeSearch struct {
+	limit int
+	// index is that of the largest size in packetSizes that has been acknowledged.
+	index int
+	// probedAtBytes is the link's count of sent bytes at the last probe.
+	probedAtBytes uint64
+}
+
+// getSize returns the size of packets at rate.
+func (s *sizeSearch) getSize(rate float64) int {
+	return min(packetSizes[s.index], s.limit, max(int(rate*maxDatagramTime.Seconds()), packetSizes[2]))
+}
+
+// takeProbe returns the size of the probe that is due, or 0.
+func (s *sizeSearch) takeProbe(sentBytes uint64, rate float64) int {
+	if s.index == len(packetSizes)-1 {
+		return 0
+	}
+	larger := sizeSearch{limit: s.limit, index: s.index + 1}
+	size := min(packetSizes[larger.index], s.limit)
+	if sentBytes-s.probedAtBytes < uint64(probeSpacing*size) || size <= packetSizes[s.index] || larger.getSize(rate) < size {
+		return 0
+	}
+	s.probedAtBytes = sentBytes
+	return size
+}
+
+func (s *sizeSearch) confirm(size int) {
+	for s.index < len(packetSizes)-1 && packetSizes[s.index] < size {
+		s.index++
+	}
+}
