@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,8 +42,6 @@ type protocol interface {
 	checkTimeouts()
 	beginShutdown()
 	finishStreams()
-	// prefetchState loads what the protocol points to.
-	prefetchState()
 }
 
 // connection is an accepted socket, owned by one loop.
@@ -55,6 +54,8 @@ type connection struct {
 	tls        *tlssession.Session
 	descriptor int
 	key        int32
+	// handlerValue is Request.ConnectionValue.
+	handlerValue atomic.Int64
 
 	isQueued, isClosed bool
 	// Until isAdmitted, input waits in the loop's joining list. isJoining is true while it does.

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
@@ -24,9 +25,14 @@ type Request struct {
 	Path, Query []byte
 	Host        []byte
 	// CMCD joins the CMCD-Request and CMCD-Status headers with a comma.
-	CMCD        []byte
-	AcceptsGzip bool
-	IsTLS       bool
+	CMCD []byte
+	// BearerToken is from the Authorization header. Cookie may be omitted unless ConnectionValue is nil.
+	BearerToken, Cookie []byte
+	AcceptsGzip         bool
+	IsTLS               bool
+	// ConnectionValue is for the handler, and all requests of a connection share
+	// it. It stays valid after Exchange.Start, and is nil if the request is the connection's last.
+	ConnectionValue *atomic.Int64
 
 	// socket is nil if the server does not expose it.
 	socket interface{ measureRoundTrip() time.Duration }
@@ -44,7 +50,7 @@ func (r *Request) MeasureRoundTrip() time.Duration {
 // Clone returns a copy of r that stays valid.
 func (r *Request) Clone() *Request {
 	clone := *r
-	for _, field := range []*[]byte{&clone.Method, &clone.Path, &clone.Query, &clone.Host, &clone.CMCD} {
+	for _, field := range []*[]byte{&clone.Method, &clone.Path, &clone.Query, &clone.Host, &clone.CMCD, &clone.BearerToken, &clone.Cookie} {
 		*field = bytes.Clone(*field)
 	}
 	return &clone

@@ -9,6 +9,10 @@ func (r *Request) addField(name, value []byte) {
 		r.AcceptsGzip = r.AcceptsGzip || acceptsGzip(value)
 	case equalsFold(name, "cmcd-request"), equalsFold(name, "cmcd-status"):
 		r.CMCD = append(append(r.CMCD, value...), ',')
+	case equalsFold(name, "authorization"):
+		if scheme, token, _ := bytes.Cut(value, []byte(" ")); equalsFold(scheme, "bearer") {
+			r.BearerToken = append(r.BearerToken[:0], bytes.TrimSpace(token)...)
+		}
 	}
 }
 

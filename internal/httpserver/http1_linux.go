@@ -41,6 +41,11 @@ func (p *http1Protocol) consume(input []byte) int {
 		connection.protocol = newHTTP2(connection)
 		return connection.protocol.consume(input)
 	}
+	if p.stream.exchange == nil && isOtherProtocol(input) {
+		// The peer does not speak HTTP/1, and may take a response for frames (RFC 9113 §3.4).
+		connection.isClosing = true
+		return len(input)
+	}
 	size, rejection := p.parseRequest(input[:min(len(input), maxHeaderBytes)])
 	if size == 0 && rejection == 0 && len(input) >= maxHeaderBytes {
 		rejection = http.StatusRequestHeaderFieldsTooLarge
@@ -60,6 +65,12 @@ func selectsHTTP2(connection *connection, input []byte) bool {
 		return connection.tls.Protocol() == http2.NextProtoTLS
 	}
 	return bytes.HasPrefix(input, []byte(http2.ClientPreface[:4]))
+}
+
+// isOtherProtocol reports whether input starts with a complete line that names no HTTP version.
+func isOtherProtocol(input []byte) bool {
+	line, _, isComplete := cutLine(input)
+	return isComplete && !bytes.Contains(line, []byte("HTTP/"))
 }
 
 // cutLine returns the first line without its terminator.
@@ -90,13 +101,18 @@ func (p *http1Protocol) parseRequest(input []byte) (size, rejection int) {
 	request.reset(p.stream.connection)
 	request.Method, request.target = append(request.Method, method...), append(request.target, target...)
 	p.isLast = p.isVersion10
+	contentLength, isEncoded := int64(noContentLength), false
 	for hostCount := 0; ; {
 		if line, rest, found = cutLine(rest); !found {
 			return 0, 0
 		}
 		if len(line) == 0 {
-			if hostCount > 1 || hostCount == 0 && !p.isVersion10 || !request.complete() {
+			if hostCount > 1 || hostCount == 0 && !p.isVersion10 || isEncoded && contentLength != noContentLength || !request.complete() {
 				return 0, http.StatusBadRequest
+			}
+			// A body is never parsed, so nothing after it can be taken for a request.
+			if p.isLast = p.isLast || isEncoded || contentLength > 0; p.isLast {
+				request.ConnectionValue = nil
 			}
 			return len(input) - len(rest), 0
 		}
@@ -109,9 +125,14 @@ func (p *http1Protocol) parseRequest(input []byte) (size, rejection int) {
 			request.Host, hostCount = append(request.Host[:0], value...), hostCount+1
 		case equalsFold(name, "connection"):
 			p.isLast = p.isLast || listsClose(value)
-		case equalsFold(name, "transfer-encoding"), equalsFold(name, "content-length") && string(value) != "0":
-			// A body is never parsed, so nothing after it can be taken for a request.
-			p.isLast = true
+		case equalsFold(name, "transfer-encoding"):
+			isEncoded = true
+		case equalsFold(name, "content-length"):
+			if !mergeContentLength(&contentLength, value) {
+				return 0, http.StatusBadRequest
+			}
+		case equalsFold(name, "cookie"):
+			request.Cookie = value
 		default:
 			request.addField(name, value)
 		}

@@ -124,18 +124,36 @@ func removePadding(received frame) (payload []byte, isValid bool) {
 // handleData discards a request body. It reopens only the connection's window,
 // which limits each body to the initial window of its stream.
 func (p *http2Protocol) handleData(received frame, isIdle bool) http2.ErrCode {
-	if _, isValid := removePadding(received); isIdle || !isValid {
+	body, isValid := removePadding(received)
+	if isIdle || !isValid {
 		return http2.ErrCodeProtocol
 	}
 	if size := len(received.payload); size > 0 {
 		p.control = appendIntegerFrame(p.control, http2.FrameWindowUpdate, 0, uint32(size))
 	}
-	if stream := p.findStream(received.streamID); stream != nil && stream.isReceiving {
-		stream.isReceiving = !received.flags.Has(http2.FlagDataEndStream)
-	} else {
+	stream := p.findStream(received.streamID)
+	switch {
+	case stream == nil || !stream.isReceiving:
 		p.resetStream(received.streamID, http2.ErrCodeStreamClosed)
+	case len(received.payload) > int(stream.receiveWindow):
+		p.resetStream(stream.id, http2.ErrCodeFlowControl)
+	default:
+		stream.receiveWindow, stream.receivedSize = stream.receiveWindow-int32(len(received.payload)), stream.receivedSize+int32(len(body))
+		p.checkBody(stream, received.flags.Has(http2.FlagDataEndStream))
 	}
 	return http2.ErrCodeNo
+}
+
+// checkBody compares the body so far with its declared length (§8.1.1). It
+// starts the response at the body's end, or when no further frame may fit the window.
+func (p *http2Protocol) checkBody(stream *stream, isEnd bool) {
+	if size := int64(stream.receivedSize); stream.contentLength != noContentLength && (size > stream.contentLength || isEnd && size < stream.contentLength) {
+		p.resetStream(stream.id, http2.ErrCodeProtocol)
+		return
+	}
+	if stream.isReceiving = !isEnd; stream.awaitsBody && (isEnd || stream.receiveWindow < maxFramePayload) {
+		stream.awaitsBody, stream.needsPoll = false, true
+	}
 }
 
 func (p *http2Protocol) handleWindowUpdate(received frame, isIdle bool) http2.ErrCode {

@@ -15,6 +15,8 @@ type headerState struct {
 	fragments []byte
 	streamID  uint32
 	listSize  int
+	// contentLength is noContentLength unless the block declares one.
+	contentLength int64
 	// pseudoFields has a bit for each pseudo-header field seen.
 	pseudoFields                 uint8
 	isOpen, endsStream           bool
@@ -37,7 +39,7 @@ func (p *http2Protocol) handleHeaders(received frame) http2.ErrCode {
 	if !isValid || received.streamID%2 == 0 {
 		return http2.ErrCodeProtocol
 	}
-	p.header = headerState{streamID: received.streamID, endsStream: received.flags.Has(http2.FlagHeadersEndStream)}
+	p.header = headerState{streamID: received.streamID, contentLength: noContentLength, endsStream: received.flags.Has(http2.FlagHeadersEndStream)}
 	if received.flags.Has(http2.FlagHeadersPriority) {
 		if len(fragment) < prioritySize {
 			return http2.ErrCodeFrameSize
@@ -69,12 +71,13 @@ func (p *http2Protocol) handleFragment(received frame) http2.ErrCode {
 		return p.handleTrailers()
 	}
 	switch p.lastStreamID = id; {
-	case p.header.isMalformed || p.header.pseudoFields&requiredPseudoFields != requiredPseudoFields || !request.complete():
+	case p.header.isMalformed || p.header.pseudoFields&requiredPseudoFields != requiredPseudoFields || !request.complete(),
+		p.header.endsStream && p.header.contentLength > 0:
 		p.resetStream(id, http2.ErrCodeProtocol)
 	case len(p.streams) >= maxConcurrentStreams:
 		p.resetStream(id, http2.ErrCodeRefusedStream)
 	default:
-		p.startStream(id, !p.header.endsStream, &request.Request)
+		p.startStream(id, &request.Request)
 	}
 	return http2.ErrCodeNo
 }
@@ -107,7 +110,7 @@ func (p *http2Protocol) handleTrailers() http2.ErrCode {
 	case !p.header.endsStream || p.header.isMalformed || p.header.pseudoFields != 0:
 		p.resetStream(stream.id, http2.ErrCodeProtocol)
 	default:
-		stream.isReceiving = false
+		p.checkBody(stream, true)
 	}
 	return http2.ErrCodeNo
 }
@@ -133,6 +136,8 @@ func (p *http2Protocol) addField(field hpack.HeaderField) {
 		if len(request.Host) == 0 {
 			request.Host = append(request.Host, field.Value...)
 		}
+	case "content-length":
+		header.isMalformed = !mergeContentLength(&header.contentLength, []byte(field.Value))
 	case "te":
 		header.isMalformed = field.Value != "trailers"
 	case "", "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":

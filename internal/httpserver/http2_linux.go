@@ -49,7 +49,7 @@ type http2Protocol struct {
 	hasPreface, hasSettings bool
 
 	// inlineStreams are the first spare streams, and inlineLists the first memory
-	// of streams and spareStreams. One prefetch covers them all.
+	// of streams and spareStreams. They share one allocation with p.
 	inlineLists   [2][maxSpareStreams]*stream
 	inlineStreams [inlineStreamCount]stream
 }
@@ -124,16 +124,21 @@ func (p *http2Protocol) findStream(id uint32) *stream {
 	return nil
 }
 
-func (p *http2Protocol) startStream(id uint32, isReceiving bool, request *Request) {
+func (p *http2Protocol) startStream(id uint32, request *Request) {
 	var started *stream
 	if last := len(p.spareStreams) - 1; last >= 0 {
 		started, p.spareStreams = p.spareStreams[last], p.spareStreams[:last]
 	} else {
 		started = &stream{connection: p.connection}
 	}
-	started.id, started.sendWindow, started.isReceiving = id, p.streamWindow, isReceiving
+	started.id, started.sendWindow, started.isReceiving = id, p.streamWindow, !p.header.endsStream
 	p.streams = append(p.streams, started)
 	started.start(request)
+	if started.isReceiving {
+		// The response waits for the body, which may make the request malformed (§8.1.1).
+		started.awaitsBody, started.needsPoll, started.progressTime = true, false, p.connection.loop.now
+		started.contentLength, started.receivedSize, started.receiveWindow = p.header.contentLength, 0, initialWindowSize
+	}
 }
 
 func (p *http2Protocol) removeFinishedStreams() {
@@ -146,12 +151,13 @@ func (p *http2Protocol) removeFinishedStreams() {
 	p.connection.markIdle()
 }
 
-// checkTimeouts cancels the streams whose flow-control window stays closed.
+// checkTimeouts cancels the streams whose flow-control window stays closed, or whose request does not end.
 func (p *http2Protocol) checkTimeouts() {
 	p.overheadFrames = 0
 	loop := p.connection.loop
 	for index := len(p.streams) - 1; index >= 0; index-- {
-		if stream := p.streams[index]; stream.pendingSize > 0 && loop.now.Sub(stream.progressTime) > loop.server.options.WriteTimeout {
+		stream, options := p.streams[index], &loop.server.options
+		if waitTime := loop.now.Sub(stream.progressTime); stream.pendingSize > 0 && waitTime > options.WriteTimeout || stream.awaitsBody && waitTime > options.HeaderTimeout {
 			p.resetStream(stream.id, http2.ErrCodeCancel)
 			loop.enqueue(p.connection)
 		}

@@ -3,10 +3,12 @@ package httpserver
 import (
 	"bytes"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -151,6 +153,13 @@ func TestHTTP2Errors(t *testing.T) {
 			}
 		}},
 		{"data after the end", reset, http2.ErrCodeStreamClosed, func(c frameClient) { c.writeRequest(1, "/wait?1"); _ = c.WriteData(1, true, nil) }},
+		{"invalid content-length", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "content-length", "abc") }},
+		{"content-length without a body", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "content-length", "1") }},
+		{"short body", reset, http2.ErrCodeProtocol, func(c frameClient) {
+			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: encodeRequest("/", "content-length", "2"), EndHeaders: true})
+			c.readData()
+			_ = c.WriteData(1, true, []byte("a"))
+		}},
 		{"uppercase name", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "Name", "a") }},
 		{"connection field", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "connection", "close") }},
 		{"repeated path", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", ":path", "/") }},
@@ -163,6 +172,34 @@ func TestHTTP2Errors(t *testing.T) {
 			assert.Equal(t, test.frameType, frameType)
 			assert.Equal(t, test.code, code)
 		})
+	}
+}
+
+func TestHTTP2RequestBodies(t *testing.T) {
+	client := dialFrameClient(t, startTestServer(t, Options{HeaderTimeout: time.Second}))
+	for _, id := range []uint32{1, 3, 5} {
+		require.NoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: encodeRequest("/bytes?7"), EndHeaders: true}))
+	}
+	require.NoError(t, client.WriteData(1, true, []byte("a")))
+	for range 3 {
+		require.NoError(t, client.WriteData(3, false, make([]byte, maxFramePayload)))
+	}
+	assert.Equal(t, map[uint32]int{1: 7, 3: 7}, client.readData(), "a body that ends, and one that fills its window")
+	frameType, code := client.readError()
+	assert.Equal(t, http2.FrameRSTStream, frameType)
+	assert.Equal(t, http2.ErrCodeCancel, code, "a body that never arrives")
+}
+
+func TestH2Spec(t *testing.T) {
+	if _, err := exec.LookPath("h2spec"); err != nil && os.Getenv("CI") != "true" {
+		t.Skip("h2spec is not installed")
+	}
+	server := startTestServer(t, Options{})
+	for address, flags := range map[string][]string{server.plainAddress: nil, server.tlsAddress: {"--tls", "--insecure"}} {
+		host, port, _ := net.SplitHostPort(address)
+		output, err := exec.CommandContext(t.Context(), "h2spec", append(flags, "--strict", "--host", host, "--port", port, "--path", "/bytes?100")...).CombinedOutput()
+		require.NoError(t, err, "h2spec %v:\n%s", flags, output)
+		assert.Regexp(t, `passed, 0 skipped, 0 failed\n$`, string(output))
 	}
 }
 

@@ -72,6 +72,7 @@ type requestTemplate struct {
 	shape                blockShape
 	isValid, acceptsGzip bool
 	host                 unique.Handle[string]
+	bearerToken          string
 }
 
 // newRequestTemplate returns the template of a block that was decoded to request and header.
@@ -79,15 +80,18 @@ func newRequestTemplate(shape blockShape, request *requestBuilder, header *heade
 	// Huffman coding shrinks text to 5/8 at most.
 	hasRoomForPath := header.listSize+2*maxTemplatePathSize <= maxHeaderBytes
 	if header.isMalformed || header.pseudoFields&requiredPseudoFields != requiredPseudoFields || !hasRoomForPath ||
-		string(request.Method) != http.MethodGet || len(request.CMCD) > 0 {
+		string(request.Method) != http.MethodGet || header.contentLength > 0 || len(request.CMCD) > 0 {
 		return requestTemplate{}
 	}
-	return requestTemplate{shape: shape, isValid: true, acceptsGzip: request.AcceptsGzip, host: unique.Make(string(request.Host))}
+	return requestTemplate{
+		shape: shape, isValid: true, acceptsGzip: request.AcceptsGzip, host: unique.Make(string(request.Host)), bearerToken: string(request.BearerToken),
+	}
 }
 
 // fillRequest does what decoding a block with t's shape and path would do.
 func (t *requestTemplate) fillRequest(path []byte, request *requestBuilder, header *headerState) {
 	request.Method, request.Host = append(request.Method, http.MethodGet...), append(request.Host, t.host.Value()...)
+	request.BearerToken = append(request.BearerToken, t.bearerToken...)
 	request.target, request.AcceptsGzip, header.pseudoFields = append(request.target, path...), t.acceptsGzip, requiredPseudoFields
 }
 

@@ -58,7 +58,6 @@ type loop struct {
 
 	// The buffers below are shared by all connections.
 	events              [2 * roundSize]unix.EpollEvent
-	ready               [2*roundSize + prefetchDistance]*connection
 	vectors             [maxBatchChunks]unix.Iovec
 	received, plaintext [receiveBytesLimit]byte
 	headerBlock         []byte
@@ -185,7 +184,6 @@ func (l *loop) serveQueue() {
 	for count := 0; count < roundSize && l.first != nil; count++ {
 		served := l.first
 		l.first, served.next, served.isQueued = served.next, nil, false
-		prefetchConnections(l.listQueueHead())
 		if served.flush(); served != l.passEnd {
 			continue
 		}
@@ -197,21 +195,13 @@ func (l *loop) serveQueue() {
 
 // handleEvents passes events to their connections, and reports whether one is for the mailbox.
 func (l *loop) handleEvents(events []unix.EpollEvent) (hasMail bool) {
-	ready := l.ready[:len(events)+prefetchDistance]
-	for position, event := range events {
+	for _, event := range events {
 		if event.Fd == mailboxKey {
 			hasMail = true
-		} else {
-			ready[position] = l.connections[event.Fd]
+		} else if ready := l.connections[event.Fd]; ready != nil {
+			ready.handleEvents(event.Events)
 		}
 	}
-	for position, event := range events {
-		prefetchConnections([prefetchDistance]*connection(ready[position+1:]))
-		if ready[position] != nil {
-			ready[position].handleEvents(event.Events)
-		}
-	}
-	clear(ready)
 	return hasMail
 }
 

@@ -1,6 +1,11 @@
 package httpserver
 
-import "bytes"
+import (
+	"bytes"
+	"strconv"
+)
+
+const noContentLength = -1
 
 // requestBuilder assembles a Request in buffers that it reuses.
 type requestBuilder struct {
@@ -9,7 +14,10 @@ type requestBuilder struct {
 }
 
 func (b *requestBuilder) reset(connection *connection) {
-	b.Request = Request{Method: b.Method[:0], Host: b.Host[:0], CMCD: b.CMCD[:0], IsTLS: connection.tls != nil, socket: connection}
+	b.Request = Request{
+		Method: b.Method[:0], Host: b.Host[:0], CMCD: b.CMCD[:0], BearerToken: b.BearerToken[:0],
+		IsTLS: connection.tls != nil, ConnectionValue: &connection.handlerValue, socket: connection,
+	}
 	b.target = b.target[:0]
 }
 
@@ -39,4 +47,13 @@ func isVisible(text []byte) bool {
 		}
 	}
 	return len(text) > 0
+}
+
+// mergeContentLength stores a Content-Length value in length. It reports false
+// unless value is a decimal number that equals any earlier one (RFC 9110 §8.6).
+func mergeContentLength(length *int64, value []byte) bool {
+	parsed, err := strconv.ParseUint(string(value), 10, 63)
+	isValid := err == nil && (*length == noContentLength || *length == int64(parsed))
+	*length = int64(parsed)
+	return isValid
 }

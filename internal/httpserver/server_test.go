@@ -37,6 +37,7 @@ var (
 //
 //	/bytes?N, /urgent?N  the first N bytes of testContent
 //	/echo                the request's fields
+//	/identity            the bearer token, and the count of such requests on the connection
 //	/wait?N              one response once version reaches N
 //	/stream?N            N bytes for each version, until version is negative
 //	/endless             testContent repeatedly, as fast as the client reads
@@ -61,6 +62,9 @@ func (e *testExchange) Start(request *Request) {
 	*e = testExchange{server: e.server, path: string(request.Path)}
 	e.argument, _ = strconv.Atoi(string(request.Query))
 	e.echo = fmt.Appendf(nil, "%s %s %s %s %t %t", request.Method, request.Query, request.Host, request.CMCD, request.AcceptsGzip, request.IsTLS)
+	if e.path == "/identity" {
+		e.path, e.echo = "/echo", fmt.Appendf(nil, "%s %d", request.BearerToken, request.ConnectionValue.Add(1))
+	}
 	e.server.activeCount.Add(1)
 }
 
@@ -208,6 +212,21 @@ func TestRequestFields(t *testing.T) {
 			body, _ := io.ReadAll(response.Body)
 			require.NoError(t, response.Body.Close())
 			assert.Equal(t, fmt.Sprintf("GET a=%%20 edge.example bl=100, %t %t", acceptsGzip, response.TLS != nil), string(body))
+		}
+	})
+}
+
+func TestBearerTokenAndConnectionValue(t *testing.T) {
+	forEachVariant(t, Options{}, func(t *testing.T, _ *testServer, client testClient) {
+		for index, test := range [][2]string{{"Bearer a.b", "a.b"}, {"Bearer a.b", "a.b"}, {"Basic a", ""}, {"bEARER  c", "c"}, {"", ""}} {
+			request, err := http.NewRequest(http.MethodGet, client.baseURL+"/identity", nil)
+			require.NoError(t, err)
+			request.Header.Set("Authorization", test[0])
+			response, err := client.Do(request)
+			require.NoError(t, err)
+			body, _ := io.ReadAll(response.Body)
+			require.NoError(t, response.Body.Close())
+			assert.Equal(t, fmt.Sprint(test[1], " ", index+1), string(body))
 		}
 	})
 }

@@ -28,7 +28,7 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 			ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 			ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 				configureConnection(connection)
-				return ctx
+				return context.WithValue(ctx, connectionValueKey{}, new(atomic.Int64))
 			},
 		}
 		server.Protocols.SetHTTP1(true)
@@ -48,13 +48,19 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 	return nil
 }
 
+// connectionValueKey is the context key of Request.ConnectionValue.
+type connectionValueKey struct{}
+
 type standardHandler struct{ options Options }
 
 func (h standardHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	exchange := h.options.NewExchange()
 	converted := Request{
 		Method: []byte(request.Method), Path: []byte(request.URL.EscapedPath()), Query: []byte(request.URL.RawQuery),
-		Host: []byte(request.Host), IsTLS: request.TLS != nil,
+		Host: []byte(request.Host), IsTLS: request.TLS != nil, Cookie: []byte(request.Header.Get("Cookie")),
+	}
+	if !request.Close {
+		converted.ConnectionValue = request.Context().Value(connectionValueKey{}).(*atomic.Int64)
 	}
 	for name, values := range request.Header {
 		for _, value := range values {

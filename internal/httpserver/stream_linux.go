@@ -29,8 +29,12 @@ type stream struct {
 	id         uint32
 	sendWindow int
 	// isReceiving is true until the client ends its half of the stream.
-	isReceiving  bool
-	progressTime time.Time
+	isReceiving bool
+	// awaitsBody postpones the first poll. contentLength is noContentLength unless it was declared.
+	awaitsBody                  bool
+	contentLength               int64
+	receivedSize, receiveWindow int32
+	progressTime                time.Time
 }
 
 func (s *stream) start(request *Request) {
@@ -94,7 +98,7 @@ func (s *stream) finish() {
 	}
 	if s.isActive {
 		clear(s.body)
-		s.isActive, s.needsPoll, s.pendingSize = false, false, 0
+		s.isActive, s.needsPoll, s.awaitsBody, s.pendingSize = false, false, false, 0
 		s.exchange.Finish()
 	}
 }

@@ -9,8 +9,6 @@ import (
 	"net"
 	"syscall"
 	"time"
-
-	"github.com/sobel-market/livedge/internal/httpserver/prefetch"
 )
 
 // maxReplyBytes bounds the replies to a peer that does not read them.
@@ -102,9 +100,6 @@ func (s *Session) Seal(output, plaintext []byte) (sealed []byte, err error) {
 func (s *Session) EndOutput() {
 	_ = s.tls.CloseWrite() // It fails only if there is no output to end.
 }
-
-// PrefetchState loads the state of crypto/tls into the processor's caches.
-func (s *Session) PrefetchState() { prefetch.Object(s.tls) }
 
 // Close abandons an incomplete handshake.
 func (s *Session) Close() {
