@@ -22,7 +22,8 @@ func init() {
 their hosts. Copy a node's directory to its host and run
 "livedge node --config DIRECTORY/node.yaml" there. Run again on the same output
 directory, init keeps the certificate authority, the secrets, the ports and each
-node.yaml, and issues new certificates.`,
+node.yaml, and issues new certificates. An api-token, playback-key or ca.pem that
+was edited anywhere in the output directory replaces the other copies there.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			layout, err := topology.Load(arguments[0])

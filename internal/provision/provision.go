@@ -30,6 +30,8 @@ const (
 	APITokenFile    = "api-token"
 	PlaybackKeyFile = "playback-key"
 	portsFile       = "ports.json"
+	digestsFile     = "digests.json"
+	nodesDirectory  = "nodes"
 )
 
 // Options configures Write.
@@ -74,6 +76,15 @@ func Write(options Options) (*Deployment, error) {
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
+	copies, err := loadSharedCopies(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if options.SeparateMachines {
+		if err := copies.adoptEdits(); err != nil {
+			return nil, err
+		}
+	}
 	authority, err := loadOrCreateAuthority(options.Directory)
 	if err != nil {
 		return nil, err
@@ -86,10 +97,8 @@ func Write(options Options) (*Deployment, error) {
 		return nil, err
 	}
 	ports, portsPath := portTable{}, filepath.Join(options.Directory, portsFile)
-	if content, err := os.ReadFile(portsPath); !errors.Is(err, fs.ErrNotExist) {
-		if err := errors.Join(err, json.Unmarshal(content, &ports)); err != nil {
-			return nil, fmt.Errorf("read %s: %w", portsPath, err)
-		}
+	if err := readOptionalJSON(portsPath, &ports); err != nil {
+		return nil, err
 	}
 	if options.AssignPort == nil {
 		options.AssignPort = ports.assignPort
@@ -108,11 +117,11 @@ func Write(options Options) (*Deployment, error) {
 	}
 	for index := range deployment.Nodes {
 		node := &deployment.Nodes[index]
-		if err := writeNode(options, authority, node, options.Nodes[index].Host); err != nil {
+		if err := writeNode(options, authority, copies, node, options.Nodes[index].Host); err != nil {
 			return nil, fmt.Errorf("write the files of node %q: %w", node.Name, err)
 		}
 	}
-	return deployment, nil
+	return deployment, copies.save()
 }
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
@@ -128,8 +137,8 @@ func validateHost(node topology.Node) error {
 }
 
 // writeNode writes the directory of node and sets its paths.
-func writeNode(options Options, authority *pki.Authority, node *Node, host string) error {
-	directory := filepath.Join(options.Directory, "nodes", node.Name)
+func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, node *Node, host string) error {
+	directory := filepath.Join(options.Directory, nodesDirectory, node.Name)
 	settings := config.Default()
 	settings.Name, settings.AdminAddress, settings.DataDirectory = node.Name, node.AdminAddress, "data"
 	settings.CertificateFile, settings.KeyFile = "certificate.pem", "key.pem"
@@ -145,7 +154,7 @@ func writeNode(options Options, authority *pki.Authority, node *Node, host strin
 		*path = filepath.Join("..", "..", name)
 		if options.SeparateMachines {
 			*path = name
-			if err := copyFile(filepath.Join(options.Directory, name), filepath.Join(directory, name)); err != nil {
+			if err := copies.copyToNode(name, node.Name); err != nil {
 				return err
 			}
 		}
@@ -176,20 +185,23 @@ func writeNode(options Options, authority *pki.Authority, node *Node, host strin
 		os.WriteFile(node.ConfigFile, content, 0o644))
 }
 
+// readOptionalJSON leaves target unchanged if path does not exist.
+func readOptionalJSON(path string, target any) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err := errors.Join(err, json.Unmarshal(content, target)); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
 func writeJSON(path string, value any) error {
 	content, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(path, content, 0o644)
-}
-
-func copyFile(source, destination string) error {
-	content, err := os.ReadFile(source)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(destination, content, 0o600)
 }
 
 func loadOrCreateAuthority(directory string) (*pki.Authority, error) {

@@ -69,3 +69,39 @@ func TestInvalidHostIsRefusedBeforeAnyFileIsWritten(t *testing.T) {
 		require.NoDirExists(t, options.Directory)
 	}
 }
+
+func TestRotatedSecretReplacesEveryCopy(t *testing.T) {
+	const rotated = "rotated-secret-0123456789\n"
+	for _, pattern := range []string{".", "nodes/*", "nodes/us-east-regional-0"} {
+		for _, name := range []string{APITokenFile, PlaybackKeyFile} {
+			options := newOptions(t.TempDir())
+			_, err := Write(options)
+			require.NoError(t, err)
+			editedPaths, _ := filepath.Glob(filepath.Join(options.Directory, pattern, name))
+			require.NotEmpty(t, editedPaths)
+			for _, path := range editedPaths {
+				require.NoError(t, os.WriteFile(path, []byte(rotated), 0o600))
+			}
+			options.Nodes = append(options.Nodes, options.Nodes[0])
+			options.Nodes[len(options.Nodes)-1].Name = "added"
+			_, err = Write(options)
+			require.NoError(t, err)
+			for _, directory := range []string{".", "nodes/added", "nodes/" + options.Nodes[0].Name} {
+				content, err := os.ReadFile(filepath.Join(options.Directory, directory, name))
+				require.NoError(t, err)
+				require.Equal(t, rotated, string(content), "%s in %s after an edit in %s", name, directory, pattern)
+			}
+		}
+	}
+}
+
+func TestConflictingEditsOfASecretAreRefused(t *testing.T) {
+	options := newOptions(t.TempDir())
+	_, err := Write(options)
+	require.NoError(t, err)
+	for _, directory := range []string{".", "nodes/" + options.Nodes[0].Name} {
+		require.NoError(t, os.WriteFile(filepath.Join(options.Directory, directory, PlaybackKeyFile), []byte("rotated-secret-in-"+directory), 0o600))
+	}
+	_, err = Write(options)
+	require.ErrorContains(t, err, "delete the outdated copies")
+}
