@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 )
 
@@ -65,4 +66,16 @@ func TestShortSecretIsRefusedWithoutQuotingIt(t *testing.T) {
 	_, err := loadText(t, "hunter2")
 	require.ErrorContains(t, err, "secret 1 has 7 characters")
 	require.NotContains(t, err.Error(), "hunter2")
+}
+
+func TestPlaybackTokenForAnotherAudienceIsRefused(t *testing.T) {
+	secrets, err := loadText(t, firstSecret)
+	require.NoError(t, err)
+	for audience, isValid := range map[string]bool{"livedge": true, "checkout": false} {
+		claims := jwt.MapClaims{"sub": "ch0", "exp": time.Now().Add(time.Hour).Unix(), "aud": audience}
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(firstSecret))
+		require.NoError(t, err)
+		_, err = secrets.VerifyPlaybackToken(token, "ch0", time.Now())
+		require.Equal(t, isValid, err == nil, "audience %s: %v", audience, err)
+	}
 }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 
 // TokenParameter is the query parameter that carries a playback token.
 const TokenParameter = "token"
+
+// playbackAudience is the value that a token's "aud" claim must have, if it has that claim.
+const playbackAudience = "livedge"
 
 // SignPlaybackToken returns an HS256 JWT that allows watching channel until expiry.
 func (s *Secrets) SignPlaybackToken(channel string, expiry time.Time) (string, error) {
@@ -30,6 +34,10 @@ func (s *Secrets) VerifyPlaybackToken(token, channel string, now time.Time) (exp
 		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
 	if err != nil {
 		return time.Time{}, fmt.Errorf("playback token for channel %s: %w", channel, err)
+	}
+	// RFC 7519, section 4.1.3.
+	if claims.Audience != nil && !slices.Contains(claims.Audience, playbackAudience) {
+		return time.Time{}, fmt.Errorf("playback token for channel %s has an audience other than %q", channel, playbackAudience)
 	}
 	// Base64 decoding ignores line breaks, which must not reach a playlist.
 	if strings.ContainsAny(token, "\r\n") {
