@@ -64,6 +64,10 @@ groups:
         expr: livedge_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 14 days."}
+      - alert: LivedgePublicCertificateExpires
+        expr: livedge_public_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate that {{ $labels.instance }} presents to hosts and viewers expires within 14 days."}
       - alert: LivedgeWebhooksDiscarded
         expr: increase(livedge_webhooks_total{result="discarded"}[10m]) > 0
         labels: {severity: warning}

@@ -83,6 +83,7 @@ func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
 	if err := node.Validate(); err != nil {
 		return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
 	}
+	requestsDrain := node.Draining
 	if err := s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
 		index := slices.IndexFunc(membership.Nodes, func(member cluster.Node) bool { return member.Name == node.Name })
 		if index < 0 {
@@ -93,6 +94,8 @@ func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
 		if current := membership.Nodes[index]; current.Role != node.Role || current.Region != node.Region || current.Site != node.Site {
 			return httpjson.Errorf(http.StatusConflict, "node %q is %s in site %q of region %q, and that cannot change", node.Name, current.Role, current.Site, current.Region)
 		}
+		// A member.json says nothing about a drain, which only DELETE on its own path ends.
+		node.Draining = requestsDrain || membership.Nodes[index].Draining
 		membership.Nodes[index] = node
 		return nil
 	}); err != nil {

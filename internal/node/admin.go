@@ -64,6 +64,15 @@ func newAdminServer(env *service.Environment, metrics *prometheus.Registry) (*ad
 	return a, nil
 }
 
+func registerPublicCertificateExpiry(env *service.Environment) {
+	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "livedge_public_certificate_expiry_timestamp_seconds", Help: "End of the validity of the certificate that hosts, viewers and operators get.",
+	}, func() float64 {
+		certificate, _ := env.PublicTLS.GetCertificate(nil) // It returns the last valid certificate.
+		return float64(certificate.Leaf.NotAfter.Unix())
+	}))
+}
+
 func (a *adminServer) run(ctx context.Context) error {
 	return a.env.ServeHTTP(ctx, a.listener, a.env.Admin)
 }

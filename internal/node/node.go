@@ -115,6 +115,7 @@ func newNode(settings config.Node) (*node, error) {
 	if err := env.OpenTransport(); err != nil {
 		return nil, err
 	}
+	registerPublicCertificateExpiry(env)
 	health.Serve(env.Transport, admin.getStatus)
 	return &node{env: env, admin: admin, services: []func(context.Context) error{admin.run, env.Transport.Run}}, nil
 }
