@@ -168,22 +168,25 @@ func receiveWebhooks(api *apiClient, channel string) (types chan string, secret 
 	return types, secret
 }
 
+// waitForNotification discards notifications up to the next one of type expected.
+func waitForNotification(t *testing.T, notifications <-chan string, expected string) {
+	t.Helper()
+	for timeout := time.After(15 * time.Second); ; {
+		select {
+		case received := <-notifications:
+			if received == expected {
+				return
+			}
+		case <-timeout:
+			t.Fatalf("no %s notification after 15s", expected)
+		}
+	}
+}
+
 // testShow runs a show with a video outage, a host outage and a bid, and settles the bid from the recording.
 func testShow(api *apiClient) []string {
 	t := api.t
 	notifications, secret := receiveWebhooks(api, "auction")
-	waitForNotification := func(expected string) {
-		for timeout := time.After(15 * time.Second); ; {
-			select {
-			case received := <-notifications:
-				if received == expected {
-					return
-				}
-			case <-timeout:
-				t.Fatalf("no %s notification after 15s", expected)
-			}
-		}
-	}
 	channel := createChannel(t, api.Cluster, "auction", "")
 	api.call(409, "POST /v1/channels/auction/events", `{"type":"bid"}`)
 	api.call(404, "GET /v1/channels/auction/recording.mp4", "")
@@ -192,21 +195,21 @@ func testShow(api *apiClient) []string {
 		useLowBitrates(options)
 		options.IsSuspended = func(track media.Track) bool { return track.IsVideo() && isVideoSuspended.Load() }
 	})
-	waitForNotification("channel.live")
+	waitForNotification(t, notifications, "channel.live")
 	isVideoSuspended.Store(true)
-	waitForNotification("channel.degraded")
+	waitForNotification(t, notifications, "channel.degraded")
 	api.waitForShowState(channel.ID, "degraded")
 	isVideoSuspended.Store(false)
-	waitForNotification("channel.live")
+	waitForNotification(t, notifications, "channel.live")
 	const bid = `{"id":"bid-1","type":"bid","data":{"text":"\"$5\" <b>\n"}}`
 	event := api.callObject(201, "POST /v1/channels/auction/events", bid)
 	require.Equal(t, event, api.callObject(201, "POST /v1/channels/auction/events", bid))
 	require.NoError(t, first.stop())
-	waitForNotification("channel.reconnecting")
+	waitForNotification(t, notifications, "channel.reconnecting")
 	second := startHost(t, api.Cluster, channel, endShowOnStop)
-	waitForNotification("channel.live")
+	waitForNotification(t, notifications, "channel.live")
 	require.NoError(t, second.stop())
-	waitForNotification("channel.ended")
+	waitForNotification(t, notifications, "channel.ended")
 	api.call(204, "DELETE /v1/webhook", "")
 
 	var manifest recording.Manifest

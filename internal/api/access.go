@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/rand"
 	"net/http"
 	"regexp"
@@ -9,12 +10,15 @@ import (
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
 )
 
 const (
 	maxStreamKeyLength  = 128
 	defaultTokenSeconds = 4 * 3600
 	maxTokenSeconds     = 7 * 24 * 3600
+	// enforcementTimeout covers a direct and a forwarded call to a node that is silent.
+	enforcementTimeout = 6 * time.Second
 )
 
 // streamKeyPattern allows the characters that encoders pass through a URL unchanged.
@@ -33,6 +37,27 @@ func chooseStreamKey(requested *string) (string, error) {
 	return *requested, nil
 }
 
+// enforceForHosts returns nil once no host can publish against channel.
+func (s *Server) enforceForHosts(ctx context.Context, channel *cluster.Channel) error {
+	ctx, cancel := context.WithTimeout(ctx, enforcementTimeout)
+	defer cancel()
+	return directory.Enforce(ctx, s.env, channel, nil)
+}
+
+// enforceForViewers also requires every edge, and the regional nodes from which
+// an edge that restarts gets its directory.
+func (s *Server) enforceForViewers(ctx context.Context, channel *cluster.Channel) error {
+	ctx, cancel := context.WithTimeout(ctx, enforcementTimeout)
+	defer cancel()
+	var names []string
+	for _, node := range s.env.Directory.Members().Nodes {
+		if node.Role == cluster.RoleEdge || node.Role == cluster.RoleRegional {
+			names = append(names, node.Name)
+		}
+	}
+	return directory.Enforce(ctx, s.env, channel, names)
+}
+
 func (s *Server) rotateStreamKey(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
 		StreamKey *string `json:"stream_key"`
@@ -44,14 +69,14 @@ func (s *Server) rotateStreamKey(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.changeChannel(w, r, streamKey, func(channel *cluster.Channel) error {
+	return s.changeChannel(w, r, streamKey, s.enforceForHosts, func(channel *cluster.Channel) error {
 		channel.StreamKeyHash = cluster.HashStreamKey(streamKey)
 		return nil
 	})
 }
 
 func (s *Server) revokeStreamKey(w http.ResponseWriter, r *http.Request) error {
-	return s.changeChannel(w, r, "", func(channel *cluster.Channel) error {
+	return s.changeChannel(w, r, "", s.enforceForHosts, func(channel *cluster.Channel) error {
 		channel.StreamKeyHash = ""
 		return nil
 	})

@@ -3,10 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,8 +20,8 @@ import (
 
 const (
 	replicaCount = 3
-	// propagationTimeout bounds the wait for a change to reach a channel's replicas.
-	propagationTimeout = time.Second
+	// announcementTimeout bounds the wait for a channel's replicas after a change that withdraws no access.
+	announcementTimeout = time.Second
 	// refreshTimeout bounds the wait for the registry in requests that can do without it.
 	refreshTimeout = 2 * time.Second
 	minBudget      = 300 * time.Millisecond
@@ -133,7 +133,7 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	s.waitForReplicas(r.Context(), channel)
+	s.announceChannel(r.Context(), channel)
 	return httpjson.Write(w, http.StatusCreated, s.describeChannel(channel, streamKey))
 }
 
@@ -180,16 +180,11 @@ func shareFailover(members *cluster.Members, id string, replicas []string) {
 	}
 }
 
-// waitForReplicas lets a caller use a change as soon as the response arrives.
-// A replica that does not confirm in time gets the change later.
-func (s *Server) waitForReplicas(ctx context.Context, channel *cluster.Channel) {
-	ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
+// announceChannel lets a caller use a change as soon as the response arrives.
+func (s *Server) announceChannel(ctx context.Context, channel *cluster.Channel) {
+	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 	defer cancel()
-	var group sync.WaitGroup
-	for _, name := range channel.Replicas {
-		group.Go(func() { _ = directory.WaitForRevision(ctx, s.env, name, channel.Revision) })
-	}
-	group.Wait()
+	directory.Announce(ctx, s.env, channel)
 }
 
 // refreshDirectory makes this node see every committed change. Without a
@@ -238,13 +233,18 @@ func (s *Server) getChannel(w http.ResponseWriter, r *http.Request) error {
 	return httpjson.Write(w, http.StatusOK, s.describeChannel(channel, ""))
 }
 
-// changeChannel commits change to the channel of the request's path and writes the result.
-func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey string, change func(*cluster.Channel) error) error {
+// propagation passes a committed record on, and fails if the request must not report success yet.
+type propagation func(context.Context, *cluster.Channel) error
+
+// changeChannel commits change to the channel of the request's path, propagates it and writes the result.
+func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey string, propagate propagation, change func(*cluster.Channel) error) error {
 	channel, err := s.registry.UpdateChannel(r.Context(), r.PathValue("id"), change)
 	if err != nil {
 		return addStatus(err)
 	}
-	s.waitForReplicas(r.Context(), channel)
+	if err := propagate(r.Context(), channel); err != nil {
+		return err
+	}
 	if channel.Deleted {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
@@ -257,19 +257,34 @@ func (s *Server) updateChannel(w http.ResponseWriter, r *http.Request) error {
 	if err := httpjson.Read(w, r, &settings); err != nil {
 		return err
 	}
-	return s.changeChannel(w, r, "", settings.applyTo)
+	propagate := func(ctx context.Context, channel *cluster.Channel) error {
+		switch {
+		case settings.Private != nil && *settings.Private:
+			return s.enforceForViewers(ctx, channel)
+		case settings.Ended != nil && *settings.Ended:
+			return s.enforceForHosts(ctx, channel)
+		}
+		s.announceChannel(ctx, channel)
+		return nil
+	}
+	return s.changeChannel(w, r, "", propagate, settings.applyTo)
 }
 
 func (s *Server) endChannel(w http.ResponseWriter, r *http.Request) error {
-	return s.changeChannel(w, r, "", channelSettings{Ended: new(true)}.applyTo)
+	return s.changeChannel(w, r, "", s.enforceForHosts, channelSettings{Ended: new(true)}.applyTo)
 }
 
 func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
 	if err := controller.ClearChannel(r.Context(), s.env, s.registry, r.PathValue("id")); err != nil {
 		return err
 	}
-	return s.changeChannel(w, r, "", func(channel *cluster.Channel) error {
+	err := s.changeChannel(w, r, "", s.enforceForHosts, func(channel *cluster.Channel) error {
 		channel.Deleted, channel.StreamKeyHash = true, ""
 		return nil
 	})
+	// The 404 of a repeated request also tells the caller that the deletion is in force.
+	if tombstone := s.env.Directory.GetChannelRecord(r.PathValue("id")); errors.Is(err, registry.ErrUnknownChannel) && tombstone.Deleted {
+		return cmp.Or(s.enforceForHosts(r.Context(), &tombstone), err)
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
@@ -39,8 +40,16 @@ func (s *Server) createEvent(w http.ResponseWriter, r *http.Request) error {
 	if request.Data == nil {
 		request.Data = []byte("null")
 	}
-	saved, err := ingest.AppendEvent(r.Context(), s.env, channel.ID, media.Event{ID: cmp.Or(request.ID, rand.Text()), Type: request.Type, Data: request.Data})
-	if err != nil {
+	event := media.Event{ID: cmp.Or(request.ID, rand.Text()), Type: request.Type, Data: request.Data}
+	saved, err := ingest.AppendEvent(r.Context(), s.env, channel.ID, event)
+	switch {
+	case errors.Is(err, ingest.ErrUnknownOutcome):
+		// Without the ID, a caller that chose none could not repeat the request safely.
+		return httpjson.Write(w, http.StatusServiceUnavailable, map[string]string{"error": err.Error(), "id": event.ID})
+	case errors.Is(err, ingest.ErrTooManyEvents):
+		w.Header().Set("Retry-After", "1")
+		return addStatus(err)
+	case err != nil:
 		return addStatus(err)
 	}
 	return httpjson.Write(w, http.StatusCreated, map[string]any{

@@ -12,7 +12,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/relay"
 	"github.com/sobel-market/livedge/internal/node/replica"
-	"github.com/sobel-market/livedge/internal/node/webhook"
 )
 
 func (n *node) addRoleServices() error {
@@ -89,11 +88,7 @@ func (n *node) addRegionalServices() error {
 	if err != nil {
 		return err
 	}
-	webhooks := webhook.New(n.env)
-	hosts.OnShowEvent(func(event ingest.ShowEvent) {
-		webhooks.Send(webhook.Notification{Type: "channel." + string(event.State), Channel: event.Channel, Time: event.Time.UTC(), PartIndex: event.PartIndex})
-	})
-	n.services = append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run, webhooks.Run)
+	n.services = append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run)
 	n.drainSteps = append(n.drainSteps, replicas.HandOverAll, relays.Drain)
 	return n.addAPI()
 }

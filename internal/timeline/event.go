@@ -8,11 +8,8 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-const (
-	maxQueuedEvents = 256
-	// maxEventBytesPerEntry bounds what events add to the audio's share of a link.
-	maxEventBytesPerEntry = 4096
-)
+// maxQueuedEvents is several seconds of events at the highest rate that ingest accepts.
+const maxQueuedEvents = 1024
 
 // The errors of AddEvent.
 var (
@@ -25,30 +22,29 @@ type queuedEvent struct {
 	addedAt time.Time
 }
 
-// AddEvent attaches event to the media that is captured now, or to later media
-// if that entry is full. The entry that carries it sets its Time.
-func (c *Cutter) AddEvent(event media.Event, now time.Time) error {
+// AddEvent attaches event to the media that was captured at addedAt, or to the
+// start of the next entry if that media is already cut. The entry that carries it sets its Time.
+func (c *Cutter) AddEvent(event media.Event, addedAt time.Time) error {
 	switch {
 	case !c.IsLive():
 		return ErrNotLive
 	case len(c.events) >= maxQueuedEvents:
 		return ErrTooManyEvents
 	}
-	c.events = append(c.events, queuedEvent{Event: event, addedAt: now})
+	c.events = append(c.events, queuedEvent{Event: event, addedAt: addedAt})
 	return nil
 }
 
 func (c *Cutter) attachEvents(entry *media.IndexEntry) {
 	position := entry.Start
-	for size := 0; len(c.events) > 0; c.events = c.events[1:] {
+	for ; len(c.events) > 0; c.events = c.events[1:] {
 		event := c.events[0]
 		sinceStart := event.addedAt.Sub(entry.CaptureTime)
-		if !entry.EndOfShow && (sinceStart >= entry.Duration || size >= maxEventBytesPerEntry) {
+		if !entry.EndOfShow && sinceStart >= entry.Duration {
 			break
 		}
 		position = min(max(position, entry.Start+sinceStart), entry.End()-1)
 		event.Time = position
 		entry.Events = append(entry.Events, event.Event)
-		size += len(event.ID) + len(event.Type) + len(event.Data)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,8 @@ type Service struct {
 	// checkRegistry is set on registry nodes, which need no source.
 	checkRegistry func() error
 	connected     atomic.Bool
+	// saveMutex keeps an older copy from replacing a newer one.
+	saveMutex sync.Mutex
 }
 
 // New loads a regional node's saved copy. On a registry node, checkRegistry
@@ -59,6 +62,8 @@ func New(env *service.Environment, checkRegistry func() error) (*Service, error)
 		env.Directory.Apply(saved)
 	}
 	transport.Serve(env.Transport, methodPoll, s.handlePoll)
+	transport.Serve(env.Transport, methodPutRecord, s.handlePutRecord)
+	transport.Serve(env.Transport, methodGetRecord, s.handleGetRecord)
 	env.Ready("directory", func() error {
 		if env.Directory.Revision() == 0 {
 			return errors.New("no copy of the registry has arrived")
@@ -79,12 +84,6 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	<-ctx.Done()
 	return group.Wait()
-}
-
-// WaitForRevision returns when the directory of node has revision, or ctx ends.
-func WaitForRevision(ctx context.Context, env *service.Environment, node string, revision int64) error {
-	_, err := transport.Call[int64, pollResponse](ctx, env.Transport, node, methodPoll, revision-1)
-	return err
 }
 
 func (s *Service) handlePoll(ctx context.Context, _ string, revision int64) (pollResponse, error) {
@@ -145,16 +144,22 @@ func (s *Service) saveChanges(ctx context.Context) {
 		case <-ctx.Done():
 		case <-ticker.C:
 		}
-		if s.env.Directory.Revision() == savedRevision {
+		revision := s.env.Directory.Revision()
+		if revision == savedRevision {
 			continue
 		}
-		update := s.env.Directory.ChangesSince(0)
-		if err := writeCopy(s.getPath(), update); err != nil {
+		if err := s.save(); err != nil {
 			s.env.Logger.Warn("cannot save the directory", "error", err)
 			continue
 		}
-		savedRevision = update.Revision
+		savedRevision = revision
 	}
+}
+
+func (s *Service) save() error {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	return writeCopy(s.getPath(), s.env.Directory.ChangesSince(0))
 }
 
 func (s *Service) getPath() string { return filepath.Join(s.env.Config.DataDirectory, fileName) }

@@ -148,6 +148,11 @@ func (c *channel) tick() {
 
 // handleMessage returns a publish.Refusal if the host must stop.
 func (c *channel) handleMessage(ctx context.Context, host *connection, message publish.Message) error {
+	if start, isStart := message.(publish.Start); isStart {
+		if err := c.authorizeSession(ctx, host, start); err != nil {
+			return err
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, isAttached := c.connections[host]; !isAttached {
@@ -173,6 +178,21 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 		return publish.Refusal{Code: publish.CodeInvalidMedia, Reason: err.Error()}
 	}
 	return nil
+}
+
+// authorizeSession checks the key of a host that begins a session against a
+// current record. A session that resumes after a failover does not wait.
+func (c *channel) authorizeSession(ctx context.Context, host *connection, start publish.Start) error {
+	c.mutex.Lock()
+	isNew := c.show != nil && start.Session > c.show.cutter.Session()
+	c.mutex.Unlock()
+	if isNew {
+		if err := c.service.refreshRecord(ctx, c.id); err != nil {
+			return err
+		}
+	}
+	record, _ := c.service.env.Directory.FindChannel(c.id)
+	return checkStreamKey(record, host.hello.StreamKey)
 }
 
 // startSession handles a Start on either lane, since either may arrive first.

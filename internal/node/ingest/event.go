@@ -8,17 +8,21 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/time/rate"
+
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 const (
 	// eventIDLifetime is how long a repeated event ID returns the first event.
-	eventIDLifetime   = 5 * time.Minute
-	maxEventNameSize  = 128
-	maxEventDataSize  = 2048
-	maxRememberedIDs  = 20000
+	eventIDLifetime  = 5 * time.Minute
+	maxEventNameSize = 128
+	maxEventDataSize = 2048
+	// A channel accepts these rates, and two seconds' worth at once.
+	maxEventsPerSecond     = 100
+	maxEventBytesPerSecond = 40 << 10
+
 	eventStatusSaved  = "saved"
 	eventStatusNoShow = "not_live"
 	eventStatusFull   = "full"
@@ -27,7 +31,9 @@ const (
 // The errors of AppendEvent, besides ErrNotLive.
 var (
 	ErrInvalidEvent  = errors.New("invalid event")
-	ErrTooManyEvents = timeline.ErrTooManyEvents
+	ErrTooManyEvents = fmt.Errorf("the event is not saved: a channel accepts %d events and %d bytes of id, type and data a second", maxEventsPerSecond, maxEventBytesPerSecond)
+	// ErrUnknownOutcome is the only one after which the event may be saved.
+	ErrUnknownOutcome = errors.New("the event may or may not be saved: repeat the request with the same id")
 )
 
 // SavedEvent is an event that is saved in two regions.
@@ -42,6 +48,8 @@ type SavedEvent struct {
 type appendEventRequest struct {
 	Channel string
 	Event   media.Event
+	// ReceivedAt is the cluster time of the first attempt.
+	ReceivedAt time.Time
 }
 
 type appendEventResult struct {
@@ -56,11 +64,12 @@ func AppendEvent(ctx context.Context, env *service.Environment, channel string, 
 	if err := validateEvent(event); err != nil {
 		return SavedEvent{}, fmt.Errorf("%w: %w", ErrInvalidEvent, err)
 	}
-	result, err := callOrigin[appendEventRequest, appendEventResult](ctx, env, channel, methodAppendEvent, appendEventRequest{channel, event})
+	request := appendEventRequest{channel, event, env.Transport.Now()}
+	result, _, err := callOrigin[appendEventRequest, appendEventResult](ctx, env, channel, methodAppendEvent, request)
 	switch {
 	case err != nil:
-		return SavedEvent{}, err
-	case result.Status == eventStatusNoShow:
+		return SavedEvent{}, fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+	case result == nil || result.Status == eventStatusNoShow:
 		return SavedEvent{}, ErrNotLive
 	case result.Status == eventStatusFull:
 		return SavedEvent{}, ErrTooManyEvents
@@ -82,25 +91,20 @@ func validateEvent(event media.Event) error {
 
 // serveAppendEvent returns no result if the origin moves first. The caller then
 // repeats the event at the new origin, whose tail has it if it was saved.
-func (s *Service) serveAppendEvent(ctx context.Context, _ string, request appendEventRequest) (originReply[appendEventResult], error) {
-	reply := originReply[appendEventResult]{HasOrigin: s.hasOrigin(request.Channel)}
+func (s *Service) serveAppendEvent(ctx context.Context, _ string, request appendEventRequest) (reply originReply[appendEventResult], err error) {
 	var current *show
-	var needsHistory bool
-	if !s.withShow(request.Channel, func(show *show) { current, needsHistory = show, !show.events.isComplete }) {
-		return reply, nil
+	if !s.withShow(request.Channel, func(show *show) { current = show }) {
+		return s.findEventOfEndedShow(request)
 	}
-	var history []*media.IndexEntry
-	if needsHistory {
-		var err error
-		if history, err = s.readEventHistory(ctx, request.Channel); err != nil {
+	if time.Since(current.startedAt) < eventIDLifetime {
+		if reply.Result, err = s.findEarlierEvent(historyKey{request.Channel, current.firstIndex}, request.Event.ID); reply.Result != nil || err != nil {
 			return reply, err
 		}
 	}
 	var record *eventRecord
-	var err error
 	s.withShow(request.Channel, func(show *show) {
 		if show == current {
-			record, err = show.addEvent(request.Event, history)
+			record, err = show.addEvent(request.Event, request.ReceivedAt)
 		}
 	})
 	switch {
@@ -116,75 +120,52 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 		case <-ctx.Done():
 		}
 	}
-	reply.HasOrigin = true
 	return reply, nil
 }
 
-// readEventHistory returns the saved entries whose event IDs are still reserved.
-func (s *Service) readEventHistory(ctx context.Context, channel string) (entries []*media.IndexEntry, err error) {
-	for record, err := range s.reader.ScanIndex(ctx, channel, s.env.Transport.Now().Add(-eventIDLifetime), time.Time{}) {
-		if err != nil {
-			return nil, fmt.Errorf("read the recent events of channel %s: %w", channel, err)
-		}
-		if len(record.Entry.Events) > 0 {
-			entries = append(entries, &record.Entry)
-		}
+// findEventOfEndedShow answers on a replica that is not the origin. A repeated
+// request must not be told that there is no show for an event that was saved.
+func (s *Service) findEventOfEndedShow(request appendEventRequest) (reply originReply[appendEventResult], err error) {
+	log := s.replicas.GetLogStatus(request.Channel)
+	if reply.State = s.findStateWithoutOrigin(request.Channel, log); reply.State != StateEnded {
+		return originReply[appendEventResult]{}, nil
 	}
-	return entries, nil
+	key := historyKey{request.Channel, media.FirstIndex(log.Generation)}
+	if log.Last != nil {
+		key.nextIndex = log.Last.Index + 1
+	}
+	reply.Result, err = s.findEarlierEvent(key, request.Event.ID)
+	return reply, err
 }
 
-func (s *show) addEvent(event media.Event, history []*media.IndexEntry) (*eventRecord, error) {
-	for _, entry := range history {
-		s.events.recordEntry(entry)
-	}
-	s.events.isComplete = true
-	if record := s.events.byID[event.ID]; record != nil {
+// addEvent returns no record and no error while a show is moving to this generation.
+func (s *show) addEvent(event media.Event, receivedAt time.Time) (*eventRecord, error) {
+	switch record := s.events.byID[event.ID]; {
+	case record != nil:
 		return record, nil
-	}
-	if len(s.events.byID) >= maxRememberedIDs {
+	case !s.cutter.IsLive() && s.findState() == StateReconnecting:
+		return nil, nil
+	case !s.cutter.IsLive():
+		return nil, ErrNotLive
+	case !s.eventLimiter.allow(time.Now(), len(event.ID)+len(event.Type)+len(event.Data)):
 		return nil, ErrTooManyEvents
 	}
-	if err := s.cutter.AddEvent(event, s.service.env.Transport.Now()); err != nil {
+	if now := s.service.env.Transport.Now(); receivedAt.IsZero() || receivedAt.After(now) {
+		receivedAt = now
+	}
+	if err := s.cutter.AddEvent(event, receivedAt); err != nil {
 		return nil, err
 	}
 	return s.events.getRecord(event.ID), nil
 }
 
-// eventLog holds a show's queued events and its recently saved ones.
-type eventLog struct {
-	byID map[string]*eventRecord
-	// saved is about in order of program time.
-	saved []*eventRecord
-	// isComplete is true once the log has the events that precede the tail.
-	isComplete bool
+// eventLimiter bounds what events add to the audio's share of every link.
+type eventLimiter struct{ count, bytes *rate.Limiter }
+
+func newEventLimiter() eventLimiter {
+	return eventLimiter{rate.NewLimiter(maxEventsPerSecond, 2*maxEventsPerSecond), rate.NewLimiter(maxEventBytesPerSecond, 2*maxEventBytesPerSecond)}
 }
 
-type eventRecord struct {
-	// done is closed when saved is set.
-	done  chan struct{}
-	saved SavedEvent
-}
-
-func (l *eventLog) getRecord(id string) *eventRecord {
-	if l.byID[id] == nil {
-		l.byID[id] = &eventRecord{done: make(chan struct{})}
-	}
-	return l.byID[id]
-}
-
-func (l *eventLog) recordEntry(entry *media.IndexEntry) {
-	for _, event := range entry.Events {
-		if record := l.getRecord(event.ID); record.saved.ID == "" {
-			record.saved = SavedEvent{Event: event, PartIndex: entry.Index, ProgramTime: entry.CaptureTime.Add(event.Time - entry.Start).UTC()}
-			l.saved = append(l.saved, record)
-			close(record.done)
-		}
-	}
-}
-
-func (l *eventLog) expire(now time.Time) {
-	for len(l.saved) > 0 && now.Sub(l.saved[0].saved.ProgramTime) > eventIDLifetime {
-		delete(l.byID, l.saved[0].saved.ID)
-		l.saved = l.saved[1:]
-	}
+func (l eventLimiter) allow(now time.Time, size int) bool {
+	return l.count.TokensAt(now) >= 1 && l.bytes.AllowN(now, size) && l.count.AllowN(now, 1)
 }

@@ -1,11 +1,13 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/timeline"
 	"github.com/sobel-market/livedge/internal/transport"
@@ -31,42 +33,51 @@ var ErrNotLive = timeline.ErrNotLive
 type originReply[Result any] struct {
 	// Result is nil if the replica is not the origin.
 	Result *Result
-	// HasOrigin is true if the replica believes that some node is.
-	HasOrigin bool
+	// State is set if the replica expects no origin.
+	State ShowState
 }
 
-// callOrigin tries the channel's replicas until the origin answers. It returns
-// ErrNotLive if a majority knows of no origin.
-func callOrigin[Request, Result any](ctx context.Context, env *service.Environment, channel, method string, request Request) (*Result, error) {
+// callOrigin tries the channel's replicas until the origin answers, or until a
+// majority expects no origin. It then returns no result and the state of the show.
+func callOrigin[Request, Result any](ctx context.Context, env *service.Environment, channel, method string, request Request) (*Result, ShowState, error) {
 	ctx, cancel := context.WithTimeout(ctx, originCallTimeout)
 	defer cancel()
 	for {
 		record, found := env.Directory.FindChannel(channel)
 		if !found {
-			return nil, ErrNotLive
+			return nil, StateEnded, nil
 		}
 		var lastError error
-		idleCount, hasOrigin := 0, false
-		for _, name := range listVoters(record) {
+		stateCounts := map[ShowState]int{}
+		for _, name := range sortSilentLast(env, listVoters(record)) {
 			reply, err := transport.Call[Request, originReply[Result]](ctx, env.Transport, name, method, request)
-			switch {
+			switch stateCounts[reply.State]++; {
 			case err != nil:
 				lastError = err
 			case reply.Result != nil:
-				return reply.Result, nil
-			default:
-				idleCount, hasOrigin = idleCount+1, hasOrigin || reply.HasOrigin
+				return reply.Result, "", nil
+			case reply.State != "" && stateCounts[reply.State] > len(record.Replicas)/2:
+				return nil, reply.State, nil
 			}
-		}
-		if !hasOrigin && idleCount > len(record.Replicas)/2 {
-			return nil, ErrNotLive
 		}
 		select {
 		case <-time.After(originCallRetryDelay):
 		case <-ctx.Done():
-			return nil, fmt.Errorf("reach the origin of channel %s: %w", channel, errors.Join(ctx.Err(), lastError))
+			return nil, "", fmt.Errorf("reach the origin of channel %s: %w", channel, errors.Join(ctx.Err(), lastError))
 		}
 	}
+}
+
+func sortSilentLast(env *service.Environment, names []string) (sorted []string) {
+	var silent []string
+	for _, name := range names {
+		if name != env.Self.Name && env.Transport.Peer(name).Silent {
+			silent = append(silent, name)
+		} else {
+			sorted = append(sorted, name)
+		}
+	}
+	return append(sorted, silent...)
 }
 
 // withShow calls use, with the channel locked, if this node is the channel's origin.
@@ -83,11 +94,6 @@ func (s *Service) withShow(id string, use func(*show)) bool {
 	return channel.show != nil
 }
 
-func (s *Service) hasOrigin(id string) bool {
-	_, found := s.replicas.FindOrigin(id)
-	return found
-}
-
 // ShowStatus describes a channel's show.
 type ShowStatus struct {
 	State ShowState `json:"state"`
@@ -101,21 +107,28 @@ type ShowStatus struct {
 	Tracks               []timeline.TrackStatus `json:"tracks,omitempty"`
 }
 
-// GetShowStatus asks the channel's origin, from any node. A channel without an origin has StateEnded.
+// GetShowStatus asks the channel's origin, from any node. Without an origin only State is set.
 func GetShowStatus(ctx context.Context, env *service.Environment, channel string) (ShowStatus, error) {
-	status, err := callOrigin[string, ShowStatus](ctx, env, channel, methodGetShowStatus, channel)
-	if errors.Is(err, ErrNotLive) {
-		return ShowStatus{State: StateEnded}, nil
-	} else if err != nil {
-		return ShowStatus{}, err
+	status, state, err := callOrigin[string, ShowStatus](ctx, env, channel, methodGetShowStatus, channel)
+	if status == nil {
+		return ShowStatus{State: state}, err
 	}
 	return *status, nil
 }
 
-func (s *Service) serveGetShowStatus(_ context.Context, _, channel string) (originReply[ShowStatus], error) {
-	reply := originReply[ShowStatus]{HasOrigin: s.hasOrigin(channel)}
+// findState returns the show's state. Before the generation's first entry, that
+// depends on whether a show was interrupted in the previous one.
+func (s *show) findState() ShowState {
+	if s.lastSaved != nil {
+		return s.state
+	}
+	return cmp.Or(s.service.findStateWithoutOrigin(s.origin.Channel(), replica.LogStatus{Generation: s.term.Generation, IsCaughtUp: true}), s.state)
+}
+
+func (s *Service) serveGetShowStatus(_ context.Context, _, channel string) (reply originReply[ShowStatus], err error) {
+	reply.State = s.findStateWithoutOrigin(channel, s.replicas.GetLogStatus(channel))
 	s.withShow(channel, func(show *show) {
-		reply.Result = &ShowStatus{State: show.state, Origin: s.env.Self.Name, HostConnected: show.host != nil, Tracks: show.cutter.DescribeTracks()}
+		reply.Result = &ShowStatus{State: show.findState(), Origin: s.env.Self.Name, HostConnected: show.host != nil, Tracks: show.cutter.DescribeTracks()}
 		if entry := show.lastSaved; entry != nil {
 			reply.Result.PartIndex, reply.Result.CaptureTime = entry.Index, entry.CaptureTime.UTC()
 			reply.Result.CutDelayMilliseconds = entry.CutDelay.Milliseconds()

@@ -18,8 +18,11 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/gateway"
+	"github.com/sobel-market/livedge/internal/node/directory"
+	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/nonblocking"
 	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/pki"
@@ -31,6 +34,8 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// directoryLag is how long a new channel or key may take to reach this node.
 	directoryLag = 700 * time.Millisecond
+	// refreshTimeout covers a call to a silent replica and one to the registry.
+	refreshTimeout = 5 * time.Second
 )
 
 // Service is the ingest of one regional node.
@@ -42,7 +47,10 @@ type Service struct {
 	// authorities verify other nodes' publish listeners.
 	authorities *pki.Reloader[*x509.CertPool]
 	listeners   []boundListener
-	onShowEvent func(ShowEvent)
+	outbox      *webhook.Outbox
+	registry    *registry.Client
+	// histories maps a historyKey to the read of its events.
+	histories sync.Map
 
 	mutex    sync.Mutex // guards channels and their referenceCount
 	channels map[string]*channel
@@ -57,7 +65,7 @@ type boundListener struct {
 func New(env *service.Environment, replicas *replica.Service) (*Service, error) {
 	s := &Service{
 		env: env, replicas: replicas, reader: replica.NewReader(env), metrics: newMetrics(env.Metrics),
-		onShowEvent: func(ShowEvent) {}, channels: map[string]*channel{},
+		outbox: webhook.NewOutbox(env), registry: registry.NewClient(env), channels: map[string]*channel{},
 	}
 	var err error
 	if s.authorities, err = pki.NewReloader(parseAuthorities, env.Config.CAFile); err != nil {
@@ -109,10 +117,6 @@ func parseAuthorities(contents [][]byte) (*x509.CertPool, error) {
 	return pool, nil
 }
 
-// OnShowEvent sets the function that is told when a show whose origin is this
-// node changes state. Call it before Run. callback must not block.
-func (s *Service) OnShowEvent(callback func(ShowEvent)) { s.onShowEvent = callback }
-
 // Run serves hosts until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
@@ -121,6 +125,8 @@ func (s *Service) Run(ctx context.Context) error {
 		workers.Go(func() { gateway.Serve(ctx, bound, bound.handler) })
 	}
 	workers.Go(func() { s.env.Directory.Watch(ctx, s.applyDirectoryUpdate) })
+	workers.Go(func() { s.outbox.Run(ctx) })
+	workers.Go(func() { periodic.Run(ctx, unattendedShowInterval, s.reportUnattendedShows) })
 	periodic.Run(ctx, tickInterval, func() {
 		for _, channel := range s.listChannels() {
 			channel.tick()
@@ -170,6 +176,8 @@ func (s *Service) releaseChannel(released *channel) {
 
 func (s *Service) adoptOrigin(origin *replica.Origin) {
 	channel := s.retainChannel(origin.Channel())
+	// A node that was cut off may have missed the revocation of its host's key.
+	go s.refreshRecord(context.Background(), origin.Channel()) //nolint:errcheck // The directory's poll follows.
 	channel.startOrigin(origin)
 	go func() {
 		<-origin.Done()
@@ -192,6 +200,18 @@ func (s *Service) authenticate(ctx context.Context, channel, streamKey string) e
 		return errNotReady
 	}
 	return refusal
+}
+
+// refreshRecord makes the directory have every withdrawal of access to channel
+// that the API has confirmed. It asks the registry only if no other replica answers.
+func (s *Service) refreshRecord(ctx context.Context, channel string) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	err := directory.Refresh(ctx, s.env, channel)
+	if err != nil {
+		_, err = s.registry.GetRevision(ctx)
+	}
+	return err
 }
 
 // checkStreamKey returns a publish.Refusal unless record, which may be nil, accepts streamKey.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"net"
 	"slices"
@@ -19,8 +20,10 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
@@ -40,7 +43,11 @@ type fixture struct {
 	cluster *servicetest.Cluster
 	record  cluster.Channel
 	reader  *replica.Reader
-	states  chan ShowState
+	// states has the state of each notification that the receiver at webhookURL accepts, without repetitions.
+	states     chan ShowState
+	webhookURL string
+	// rejectsWebhooks makes that receiver fail.
+	rejectsWebhooks atomic.Bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -51,15 +58,9 @@ func newFixture(t *testing.T) *fixture {
 	}
 	configure := func(node *config.Node) { node.ReconnectWindow = 4 * time.Second }
 	f := &fixture{T: t, cluster: servicetest.Start(t, servicetest.Options{Nodes: nodes, Configure: configure}), states: make(chan ShowState, 100)}
+	f.webhookURL = f.startWebhookReceiver()
 	for _, member := range nodes {
-		node := f.cluster.Node(member.Name)
-		replicas, err := replica.New(node.Environment, nil)
-		require.NoError(t, err)
-		hosts, err := New(node.Environment, replicas)
-		require.NoError(t, err)
-		hosts.OnShowEvent(func(event ShowEvent) { f.states <- event.State })
-		node.Run(replicas.Run)
-		node.Run(hosts.Run)
+		f.startServices(f.cluster.Node(member.Name))
 	}
 	f.reader = replica.NewReader(f.cluster.Node("d").Environment)
 	for _, member := range nodes {
@@ -71,6 +72,20 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f.cluster.PutChannel(f.record)
 	return f
+}
+
+func (f *fixture) startServices(node *servicetest.Node) {
+	target, err := json.Marshal(webhook.Target{URL: f.webhookURL})
+	require.NoError(f, err)
+	node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{{Key: webhook.SettingKey, Revision: 1, Value: target}}})
+	_, err = directory.New(node.Environment, nil)
+	require.NoError(f, err)
+	replicas, err := replica.New(node.Environment, nil)
+	require.NoError(f, err)
+	hosts, err := New(node.Environment, replicas)
+	require.NoError(f, err)
+	node.Run(replicas.Run)
+	node.Run(hosts.Run)
 }
 
 func (f *fixture) waitUntil(condition func() bool) {
@@ -269,24 +284,14 @@ func TestHostLeavesAnOriginWhoseAcknowledgementsAreLate(t *testing.T) {
 func TestOutageOfTheHostHoldsAndLosesNoFrame(t *testing.T) {
 	f := newFixture(t)
 	uplink := emulator.NewLastMile(emulator.Profile{})
-	started := f.startHost(func(options *host.Options) {
-		originURL := f.cluster.Node("a").Self.PublishURL
-		options.Publisher.URLs = []string{originURL}
-		// A standby that recovers first would take over, and a change of state during a handover has no event.
-		options.Publisher.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-			if !strings.HasSuffix(originURL, address) {
-				return nil, net.ErrClosed
-			}
-			return uplink.DialContext(ctx, network, address)
-		}
-	})
+	started := f.startHost(func(options *host.Options) { options.Publisher.Dial = uplink.DialContext })
 	f.waitForParts(3)
 	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
 	f.waitUntil(func() bool { return f.getStatus().State == StateReconnecting })
 	uplink.SetProfile(emulator.Profile{})
 	f.waitUntil(func() bool { return f.getStatus().State == StateLive })
 	f.finishHost(started)
-	assert.Equal(t, []ShowState{StateLive, StateReconnecting, StateLive}, []ShowState{<-f.states, <-f.states, <-f.states})
+	f.expectStates(StateLive, StateReconnecting, StateLive)
 }
 
 func TestNewerPublisherReplacesTheOlder(t *testing.T) {

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -10,37 +9,8 @@ import (
 	"github.com/sobel-market/livedge/internal/timeline"
 )
 
-const (
-	// releaseDelay is how long an origin is kept with no host and no live show.
-	releaseDelay = 5 * time.Second
-	// stateChangeEntries is the number of consecutive entries that move a show
-	// between live and degraded.
-	stateChangeEntries = 5
-)
-
-// ShowState is the state of a channel's show, as its saved entries give it.
-type ShowState string
-
-// The states of a show.
-const (
-	// StateLive: the host's media arrives in time on every track.
-	StateLive ShowState = "live"
-	// StateDegraded: viewers have had filler on some track for a second.
-	StateDegraded ShowState = "degraded"
-	// StateReconnecting: the host has been silent for 2 s, and viewers hold.
-	StateReconnecting ShowState = "reconnecting"
-	// StateEnded: the last show has ended, or there has been none.
-	StateEnded ShowState = "ended"
-)
-
-// ShowEvent is a change of a show's state.
-type ShowEvent struct {
-	Channel string    `json:"channel"`
-	State   ShowState `json:"state"`
-	// PartIndex and Time, its capture time, name the entry that caused the change.
-	PartIndex uint64    `json:"part_index"`
-	Time      time.Time `json:"time"`
-}
+// releaseDelay is how long an origin is kept with no host and no live show.
+const releaseDelay = 5 * time.Second
 
 // show is a channel's state while this node is its origin. channel.mutex guards it.
 type show struct {
@@ -57,11 +27,13 @@ type show struct {
 	neededAt     time.Time
 	handedOverAt time.Time
 
-	state ShowState
-	// contraryCount is the number of latest entries that disagree with a live or degraded state.
-	contraryCount int
-	lastSaved     *media.IndexEntry
-	events        eventLog
+	stateTracker
+	lastSaved *media.IndexEntry
+	// firstIndex is the index of this origin's first entry. events has those of the tail and later ones.
+	firstIndex   uint64
+	startedAt    time.Time
+	events       *eventLog
+	eventLimiter eventLimiter
 	// closed is closed when this node is no longer the origin.
 	closed chan struct{}
 }
@@ -70,10 +42,12 @@ func newShow(service *Service, origin *replica.Origin) (*show, error) {
 	now, tail, nextIndex := service.env.Transport.Now(), origin.Tail(), origin.NextIndex()
 	s := &show{
 		service: service, origin: origin, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
-		hostHeardAt: now, neededAt: now, state: StateEnded, events: eventLog{byID: map[string]*eventRecord{}}, closed: make(chan struct{}),
+		hostHeardAt: now, neededAt: now, closed: make(chan struct{}),
+		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(), eventLimiter: newEventLimiter(),
 	}
 	for _, record := range tail {
-		s.observeEntry(&record.Entry)
+		s.lastSaved = &record.Entry
+		s.events.recordEntry(s.lastSaved)
 	}
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
@@ -155,40 +129,14 @@ func (s *show) tick() bool {
 
 func (s *show) handleEntrySaved(entry *media.IndexEntry) {
 	previous := s.state
-	s.observeEntry(entry)
+	s.lastSaved = entry
+	s.events.recordEntry(entry)
 	s.service.metrics.observeEntry(entry)
-	if s.state == previous {
+	if !s.observeEntry(entry) {
 		return
 	}
 	s.service.metrics.shows.WithLabelValues(string(previous)).Dec()
 	s.service.metrics.shows.WithLabelValues(string(s.state)).Inc()
 	s.service.env.Logger.Info("show changed state", "channel", s.origin.Channel(), "state", s.state, "part_index", entry.Index)
-	s.service.onShowEvent(ShowEvent{Channel: s.origin.Channel(), State: s.state, PartIndex: entry.Index, Time: entry.CaptureTime})
-}
-
-// observeEntry updates the state and the events from a saved entry.
-func (s *show) observeEntry(entry *media.IndexEntry) {
-	s.lastSaved = entry
-	s.events.recordEntry(entry)
-	indicated := StateLive
-	if hasFiller(entry) {
-		indicated = StateDegraded
-	}
-	switch s.contraryCount++; {
-	case entry.EndOfShow:
-		s.state = StateEnded
-	case entry.Hold:
-		s.state = StateReconnecting
-	case s.state == StateEnded || s.state == StateReconnecting:
-		s.state = StateLive
-	case s.state == indicated || s.contraryCount >= stateChangeEntries:
-		s.state = indicated
-	default:
-		return
-	}
-	s.contraryCount = 0
-}
-
-func hasFiller(entry *media.IndexEntry) bool {
-	return slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return !track.Present })
+	s.service.outbox.Send(newNotification(s.origin.Channel(), s.state, entry.Index, entry.CaptureTime))
 }

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -13,10 +12,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sobel-market/livedge/internal/node/service"
@@ -26,9 +23,6 @@ import (
 const SettingKey = "webhook"
 
 const (
-	// A channel's notifications go through one queue, which keeps them in order.
-	queueCount     = 8
-	queueLength    = 1024
 	requestTimeout = 5 * time.Second
 	firstBackoff   = 500 * time.Millisecond
 	maxBackoff     = 15 * time.Second
@@ -52,17 +46,15 @@ type Notification struct {
 	PartIndex uint64 `json:"part_index"`
 }
 
-// Sender delivers the notifications of one node.
-type Sender struct {
+// sender makes the HTTP requests of one node.
+type sender struct {
 	env     *service.Environment
 	client  *http.Client
-	queues  [queueCount]chan Notification
 	results *prometheus.CounterVec
 }
 
-// New returns a Sender whose queues are empty.
-func New(env *service.Environment) *Sender {
-	s := &Sender{
+func newSender(env *service.Environment) *sender {
+	s := &sender{
 		env: env,
 		client: &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error {
 			return http.ErrUseLastResponse
@@ -73,9 +65,6 @@ func New(env *service.Environment) *Sender {
 	}
 	env.Metrics.MustRegister(s.results)
 	s.results.WithLabelValues("discarded") // An alert on its increase needs the initial 0.
-	for index := range s.queues {
-		s.queues[index] = make(chan Notification, queueLength)
-	}
 	return s
 }
 
@@ -85,62 +74,46 @@ func GetTarget(env *service.Environment) (target Target) {
 	return target
 }
 
-// Send queues notification and never blocks.
-func (s *Sender) Send(notification Notification) {
-	select {
-	case s.queues[xxhash.Sum64String(notification.Channel)%queueCount] <- notification:
-	default:
-		s.discard(notification, "the queue is full")
-	}
+// computeID returns the same Webhook-Id on every node.
+func (n Notification) computeID() string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %s %d", n.Channel, n.Type, n.PartIndex))
+	return fmt.Sprintf("msg_%x", sum[:16])
 }
 
-// Run delivers notifications until ctx ends.
-func (s *Sender) Run(ctx context.Context) error {
-	var group sync.WaitGroup
-	for _, queue := range s.queues {
-		group.Go(func() {
-			for {
-				select {
-				case notification := <-queue:
-					s.deliver(ctx, notification)
-				case <-ctx.Done():
-					return
-				}
-			}
-		})
-	}
-	group.Wait()
-	return nil
-}
-
-func (s *Sender) deliver(ctx context.Context, notification Notification) {
-	id := "msg_" + rand.Text()
-	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+// deliver posts notification until the receiver accepts it, or at least once
+// and until maxAge. It returns false if ctx ends or isSettled holds first.
+func (s *sender) deliver(ctx context.Context, notification Notification, isSettled func() bool) bool {
+	for backoff := firstBackoff; !isSettled(); backoff = min(2*backoff, maxBackoff) {
+		// A node without a directory cannot tell whether there is a target.
+		if !s.env.Directory.WaitUntil(ctx, func() bool { return s.env.Directory.Revision() > 0 }) {
+			break
+		}
 		target := GetTarget(s.env)
 		if target.URL == "" {
-			return
+			return true
 		}
-		failure := s.post(ctx, target, id, notification)
+		failure := s.post(ctx, target, notification)
 		if failure == "" {
 			s.results.WithLabelValues("delivered").Inc()
-			return
+			return true
 		}
 		s.results.WithLabelValues("failed").Inc()
-		if s.env.Transport.Now().Sub(notification.Time) > maxAge {
+		if ctx.Err() == nil && s.env.Transport.Now().Sub(notification.Time) > maxAge {
 			s.discard(notification, failure)
-			return
+			return true
 		}
 		select {
 		case <-time.After(backoff):
 		case <-ctx.Done():
-			return
+			return false
 		}
 	}
+	return false
 }
 
 // post signs by the Standard Webhooks scheme. It describes a failure without
 // quoting the URL, which may hold a credential.
-func (s *Sender) post(ctx context.Context, target Target, id string, notification Notification) (failure string) {
+func (s *sender) post(ctx context.Context, target Target, notification Notification) (failure string) {
 	body, err := json.Marshal(notification)
 	if err != nil {
 		return err.Error()
@@ -149,7 +122,7 @@ func (s *Sender) post(ctx context.Context, target Target, id string, notificatio
 	if err != nil {
 		return "the URL is invalid"
 	}
-	timestamp := strconv.FormatInt(s.env.Transport.Now().Unix(), 10)
+	id, timestamp := notification.computeID(), strconv.FormatInt(s.env.Transport.Now().Unix(), 10)
 	signature := hmac.New(sha256.New, target.Secret)
 	fmt.Fprintf(signature, "%s.%s.%s", id, timestamp, body)
 	request.Header.Set("Content-Type", "application/json")
@@ -167,7 +140,7 @@ func (s *Sender) post(ctx context.Context, target Target, id string, notificatio
 	return ""
 }
 
-func (s *Sender) discard(notification Notification, cause string) {
+func (s *sender) discard(notification Notification, cause string) {
 	s.results.WithLabelValues("discarded").Inc()
 	s.env.Logger.Warn("webhook notification discarded", "channel", notification.Channel, "type", notification.Type, "cause", cause)
 }

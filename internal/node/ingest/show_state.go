@@ -1,0 +1,180 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/node/webhook"
+)
+
+const (
+	// stateChangeEntries is the number of consecutive entries that move a show
+	// between live and degraded.
+	stateChangeEntries = 5
+	// unattendedShowInterval is how often a replica looks for shows that ended without an origin to report it.
+	unattendedShowInterval = time.Second
+)
+
+// ShowState is the state of a channel's show, as its saved entries give it.
+type ShowState string
+
+// The states of a show.
+const (
+	// StateLive: the host's media arrives in time on every track.
+	StateLive ShowState = "live"
+	// StateDegraded: viewers have had filler on some track for a second.
+	StateDegraded ShowState = "degraded"
+	// StateReconnecting: the host has been silent for 2 s, and viewers hold.
+	StateReconnecting ShowState = "reconnecting"
+	// StateEnded: the last show has ended, or there has been none.
+	StateEnded ShowState = "ended"
+)
+
+const notificationPrefix = "channel."
+
+func newNotification(channel string, state ShowState, partIndex uint64, captureTime time.Time) webhook.Notification {
+	return webhook.Notification{Type: notificationPrefix + string(state), Channel: channel, Time: captureTime.UTC(), PartIndex: partIndex}
+}
+
+func getNotifiedState(notification webhook.Notification) ShowState {
+	return ShowState(notification.Type[len(notificationPrefix):])
+}
+
+// stateTracker derives a show's state from its saved entries, in the same way on every origin.
+type stateTracker struct {
+	state ShowState
+	// contraryCount is the number of latest entries that disagree with a live or degraded state.
+	contraryCount int
+}
+
+// observeEntry reports whether entry changes the state.
+func (t *stateTracker) observeEntry(entry *media.IndexEntry) (hasChanged bool) {
+	previous, indicated := t.state, StateLive
+	if hasFiller(entry) {
+		indicated = StateDegraded
+	}
+	switch t.contraryCount++; {
+	case entry.EndOfShow:
+		t.state = StateEnded
+	case entry.Hold:
+		t.state = StateReconnecting
+	case t.state == StateEnded || t.state == StateReconnecting:
+		t.state = StateLive
+	case t.state == indicated || t.contraryCount >= stateChangeEntries:
+		t.state = indicated
+	default:
+		return false
+	}
+	t.contraryCount = 0
+	return t.state != previous
+}
+
+func hasFiller(entry *media.IndexEntry) bool {
+	return slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return !track.Present })
+}
+
+// replayTail returns the state after tail. It sends the changes in tail again,
+// since the origin that wrote an entry may never have learned that it was saved.
+func replayTail(outbox *webhook.Outbox, channel string, tail []*media.IndexRecord) stateTracker {
+	tracker := stateTracker{state: StateEnded}
+	if len(tail) == 0 {
+		return tracker
+	}
+	// Unless the state before tail is known, its first entries only establish one.
+	first := tail[0].Entry.Index
+	firstReported := first + stateChangeEntries + 1
+	latest, found := outbox.FindLatest(channel)
+	switch found = found && media.GenerationOf(latest.PartIndex) == media.GenerationOf(first); {
+	case found && latest.PartIndex >= first:
+		tracker.state, first, firstReported = getNotifiedState(latest), latest.PartIndex+1, 0
+	case found:
+		tracker.state = getNotifiedState(latest)
+	case first == media.FirstIndex(media.GenerationOf(first)):
+		firstReported = 0
+	}
+	for _, record := range tail {
+		if entry := &record.Entry; entry.Index >= first && tracker.observeEntry(entry) && entry.Index >= firstReported {
+			outbox.Send(newNotification(channel, tracker.state, entry.Index, entry.CaptureTime))
+		}
+	}
+	return tracker
+}
+
+// findStateWithoutOrigin returns the state of a show that no origin will
+// continue unless a host asks for one. It returns "" if an origin is due, or if
+// this replica cannot tell.
+func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) ShowState {
+	record, found := s.env.Directory.FindChannel(channel)
+	latest, hasLatest := s.outbox.FindLatest(channel)
+	isRunning := log.Last != nil && !log.Last.EndOfShow
+	var interruptedAt time.Time
+	switch {
+	case !found:
+		return StateEnded
+	case !log.IsCaughtUp, hasLatest && media.GenerationOf(latest.PartIndex) > log.Generation:
+		return ""
+	case !log.IsClosed && (log.HasPending || isRunning):
+		return ""
+	case isRunning:
+		interruptedAt = log.Last.CaptureTime
+	case log.Last != nil || !hasLatest || getNotifiedState(latest) == StateEnded || isOfDeletedChannel(latest, record):
+	case !log.IsClosed && media.GenerationOf(latest.PartIndex) == log.Generation:
+		return "" // The notification has overtaken its entry.
+	default:
+		interruptedAt = record.CreatedAt
+	}
+	if !record.Ended && s.env.Transport.Now().Sub(interruptedAt) < s.env.Config.ReconnectWindow {
+		return StateReconnecting
+	}
+	return StateEnded
+}
+
+// isOfDeletedChannel reports whether the channel of notification is deleted, or has been created again as record.
+func isOfDeletedChannel(notification webhook.Notification, record *cluster.Channel) bool {
+	generation := media.GenerationOf(notification.PartIndex)
+	return record.Deleted && generation <= record.Generation || generation < record.Generation && len(record.EarlierSets) == 0
+}
+
+// reportUnattendedShows reports the changes that no origin will: the origin
+// was lost as it saved the last entry, the generation was closed, or the channel was deleted.
+func (s *Service) reportUnattendedShows() {
+	for _, latest := range s.outbox.ListLatest() {
+		record := s.env.Directory.GetChannelRecord(latest.Channel)
+		isDeleted, hasEnded := isOfDeletedChannel(latest, &record), getNotifiedState(latest) == StateEnded
+		switch {
+		case record.Revision == 0 || record.Generation < media.GenerationOf(latest.PartIndex):
+		case isDeleted && !hasEnded:
+			s.reportInterruption(latest.Channel, media.GenerationOf(latest.PartIndex), StateEnded)
+		case isDeleted || !slices.Contains(listVoters(&record), s.env.Self.Name):
+			s.outbox.Forget(latest.Channel)
+		case !hasEnded:
+			s.reportUnattendedShow(latest)
+		}
+	}
+}
+
+func (s *Service) reportUnattendedShow(latest webhook.Notification) {
+	log := s.replicas.GetLogStatus(latest.Channel)
+	switch state := s.findStateWithoutOrigin(latest.Channel, log); {
+	case state == "" || state == getNotifiedState(latest):
+	case log.Last == nil:
+		s.reportInterruption(latest.Channel, media.GenerationOf(latest.PartIndex), state)
+	case log.Last.EndOfShow:
+		s.outbox.Hold(newNotification(latest.Channel, state, log.Last.Index, log.Last.CaptureTime))
+	default:
+		s.reportInterruption(latest.Channel, log.Generation, state)
+	}
+}
+
+// reportInterruption reports a state that no entry marks, at one of the last two
+// indexes of generation. Every replica therefore makes the same notification.
+func (s *Service) reportInterruption(channel string, generation uint32, state ShowState) {
+	index := media.FirstIndex(generation+1) - 1
+	if state == StateReconnecting {
+		index--
+	}
+	s.outbox.Hold(newNotification(channel, state, index, s.env.Transport.Now()))
+}

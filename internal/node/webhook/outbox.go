@@ -1,0 +1,242 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/periodic"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+const (
+	methodMerge = "webhook.merge"
+	fileName    = "webhooks.v1.json"
+	// checkInterval is how often changes are saved and deliveries are resumed.
+	checkInterval = 100 * time.Millisecond
+	// takeoverDelay is how often a replica asks whether another one is delivering what it holds.
+	takeoverDelay = 3 * time.Second
+	mergeTimeout  = 2 * time.Second
+	// maxPendingCount exceeds the changes that a show can have within maxAge.
+	maxPendingCount = 512
+)
+
+// Outbox holds the notifications of the channels that a regional node
+// replicates. A channel's replicas each keep a copy on disk, and any of them
+// delivers what the origin has not.
+type Outbox struct {
+	env    *service.Environment
+	sender *sender
+
+	mutex     sync.Mutex // guards the fields below
+	channels  map[string]*channelState
+	isUnsaved bool
+	// waiting has the time from which each channel with pending notifications is served.
+	waiting map[string]time.Time
+}
+
+type channelState struct {
+	queue
+	// hasWorker is true while serveChannel runs, and isSending once that has decided to deliver.
+	hasWorker, isSending bool
+	// isUrgent makes the worker deliver even if another replica is doing so.
+	isUrgent bool
+}
+
+type mergeMessage struct {
+	Channel   string `json:"channel"`
+	Queue     queue  `json:"queue"`
+	IsSending bool   `json:"sending,omitempty"`
+}
+
+// NewOutbox loads the node's saved notifications.
+func NewOutbox(env *service.Environment) *Outbox {
+	o := &Outbox{env: env, sender: newSender(env), channels: map[string]*channelState{}, waiting: map[string]time.Time{}}
+	var saved map[string]queue
+	content, err := os.ReadFile(o.getPath())
+	if err == nil {
+		err = json.Unmarshal(content, &saved)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		env.Logger.Warn("ignoring a damaged copy of the webhook notifications", "path", o.getPath(), "error", err)
+	}
+	for channel, known := range saved {
+		o.merge(channel, known)
+	}
+	transport.Serve(env.Transport, methodMerge, func(_ context.Context, _ string, request mergeMessage) (mergeMessage, error) {
+		return o.merge(request.Channel, request.Queue), nil
+	})
+	return o
+}
+
+func (o *Outbox) getPath() string { return filepath.Join(o.env.Config.DataDirectory, fileName) }
+
+// Hold adds notification, unless it is known. It is delivered if no other replica does so.
+func (o *Outbox) Hold(notification Notification) {
+	o.merge(notification.Channel, queue{Pending: []Notification{notification}})
+}
+
+// Send adds notification, unless it is known, and starts to deliver it. It never blocks.
+func (o *Outbox) Send(notification Notification) {
+	o.Hold(notification)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if _, isWaiting := o.waiting[notification.Channel]; isWaiting {
+		o.waiting[notification.Channel], o.channels[notification.Channel].isUrgent = time.Now(), true
+	}
+}
+
+// FindLatest returns the channel's latest notification that this node knows.
+func (o *Outbox) FindLatest(channel string) (Notification, bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if state := o.channels[channel]; state != nil {
+		return state.findLatest()
+	}
+	return Notification{}, false
+}
+
+// ListLatest returns the result of FindLatest for every channel.
+func (o *Outbox) ListLatest() (latest []Notification) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, state := range o.channels {
+		if notification, found := state.findLatest(); found {
+			latest = append(latest, notification)
+		}
+	}
+	return latest
+}
+
+// Forget removes channel, unless it has undelivered notifications.
+func (o *Outbox) Forget(channel string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if state := o.channels[channel]; state != nil && len(state.Pending) == 0 && !state.hasWorker {
+		delete(o.channels, channel)
+		o.isUnsaved = true
+	}
+}
+
+// merge adds other to the channel's queue and returns the result.
+func (o *Outbox) merge(channel string, other queue) mergeMessage {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	state := o.channels[channel]
+	if state == nil {
+		state = &channelState{}
+		o.channels[channel] = state
+	}
+	o.isUnsaved = state.merge(other) || o.isUnsaved
+	if _, isWaiting := o.waiting[channel]; len(state.Pending) == 0 {
+		delete(o.waiting, channel)
+	} else if !isWaiting {
+		o.waiting[channel] = time.Now().Add(takeoverDelay)
+	}
+	return mergeMessage{Channel: channel, Queue: state.queue, IsSending: state.isSending}
+}
+
+// Run saves and delivers notifications until ctx ends.
+func (o *Outbox) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer o.save()
+	defer workers.Wait()
+	workers.Go(func() { periodic.Run(ctx, checkInterval, o.save) })
+	periodic.Run(ctx, checkInterval, func() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		for channel, dueAt := range o.waiting {
+			state := o.channels[channel]
+			if time.Now().Before(dueAt) {
+				continue
+			}
+			if o.waiting[channel] = time.Now().Add(takeoverDelay); !state.hasWorker {
+				state.hasWorker = true
+				workers.Go(func() { o.serveChannel(ctx, channel, state) })
+			} else if state.isUrgent {
+				// The worker may be waiting for the receiver, and the replicas need the new notification now.
+				workers.Go(func() { o.exchange(ctx, channel) })
+			}
+			state.isSending, state.isUrgent = state.isSending || state.isUrgent, false
+		}
+	})
+}
+
+func (o *Outbox) save() {
+	o.mutex.Lock()
+	if !o.isUnsaved {
+		o.mutex.Unlock()
+		return
+	}
+	queues := make(map[string]queue, len(o.channels))
+	for channel, state := range o.channels {
+		queues[channel] = state.queue
+	}
+	o.isUnsaved = false
+	o.mutex.Unlock()
+	content, err := json.Marshal(queues)
+	if err == nil {
+		err = renameio.WriteFile(o.getPath(), content, 0o600)
+	}
+	if err != nil {
+		o.env.Logger.Warn("cannot save the webhook notifications", "error", err)
+	}
+}
+
+// exchange merges the channel's queue with those of its other replicas, and reports whether one of them is delivering.
+func (o *Outbox) exchange(ctx context.Context, channel string) bool {
+	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
+	defer cancel()
+	record, request := o.env.Directory.GetChannelRecord(channel), o.merge(channel, queue{})
+	var isOtherSending atomic.Bool
+	var group sync.WaitGroup
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(record.Replicas, record.ProposedReplicas)))) {
+		if name == o.env.Self.Name || o.env.Transport.Peer(name).Silent {
+			continue
+		}
+		group.Go(func() {
+			if response, err := transport.Call[mergeMessage, mergeMessage](ctx, o.env.Transport, name, methodMerge, request); err == nil {
+				o.merge(channel, response.Queue)
+				isOtherSending.CompareAndSwap(false, response.IsSending)
+			}
+		})
+	}
+	group.Wait()
+	return isOtherSending.Load()
+}
+
+// serveChannel delivers the channel's pending notifications in order, unless another replica is doing so.
+func (o *Outbox) serveChannel(ctx context.Context, channel string, state *channelState) {
+	isOtherSending := o.exchange(ctx, channel)
+	for {
+		o.mutex.Lock()
+		if state.isSending = (state.isSending || !isOtherSending) && len(state.Pending) > 0 && ctx.Err() == nil; !state.isSending {
+			state.hasWorker = false
+			o.mutex.Unlock()
+			return
+		}
+		notification, isOverfull := state.Pending[0], len(state.Pending) > maxPendingCount
+		o.mutex.Unlock()
+		isSettled := func() bool {
+			pending := o.merge(channel, queue{}).Queue.Pending
+			return len(pending) == 0 || pending[0].PartIndex > notification.PartIndex
+		}
+		if isOverfull {
+			o.sender.discard(notification, "the channel's queue is full")
+		}
+		if isOverfull || o.sender.deliver(ctx, notification, isSettled) {
+			o.merge(channel, queue{Settled: &notification})
+			o.exchange(ctx, channel)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+)
+
+func TestRejectedChannelsBlockNoOtherAndSurviveARestart(t *testing.T) {
+	const rejectedCount, acceptedChannel = 64, "accepted"
+	var acceptsAll atomic.Bool
+	received := make(chan Notification, 4*rejectedCount)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var notification Notification
+		if json.NewDecoder(r.Body).Decode(&notification) != nil || notification.Channel != acceptedChannel && !acceptsAll.Load() {
+			w.WriteHeader(http.StatusInternalServerError)
+			return
+		}
+		received <- notification
+	}))
+	defer receiver.Close()
+	receive := func() Notification {
+		select {
+		case notification := <-received:
+			return notification
+		case <-time.After(15 * time.Second):
+			require.FailNow(t, "no notification after 15s")
+			return Notification{}
+		}
+	}
+	nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{{Name: "a", Role: cluster.RoleRegional, Region: "a"}}})
+	startOutbox := func(node *servicetest.Node) *Outbox {
+		node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{{Key: SettingKey, Revision: 1, Value: fmt.Appendf(nil, `{"url":%q}`, receiver.URL)}}})
+		outbox := NewOutbox(node.Environment)
+		node.Run(func(ctx context.Context) error { outbox.Run(ctx); return nil })
+		return outbox
+	}
+
+	outbox := startOutbox(nodes.Node("a"))
+	for index := range 2 * rejectedCount {
+		outbox.Send(Notification{Channel: fmt.Sprint("rejected-", index/2), Time: time.Now(), PartIndex: uint64(index % 2)})
+	}
+	outbox.Send(Notification{Channel: acceptedChannel, Time: time.Now()})
+	require.Equal(t, acceptedChannel, receive().Channel)
+
+	restarted := nodes.Restart("a")
+	acceptsAll.Store(true)
+	startOutbox(restarted)
+	nextIndexes := map[string]uint64{}
+	for count := 0; count < 2*rejectedCount; {
+		if notification := receive(); notification.Channel != acceptedChannel {
+			require.Equal(t, nextIndexes[notification.Channel], notification.PartIndex)
+			nextIndexes[notification.Channel]++
+			count++
+		}
+	}
+}
