@@ -6,7 +6,8 @@
 // arbitrary origin. The caller runs one Controller for each node, and serializes
 // its calls:
 //
-//  1. Every Interval it calls Update, and applies MaxBitrate.
+//  1. Every Interval it calls Update, and applies MaxBitrate. It reports each
+//     change of the node's health to SetCondition.
 //  2. It sends the Request of PlanPoll to the neighbors that PlanPoll names. It
 //     passes each one's MakeOffer to SetOffer, or a failure to SetUnreachable.
 //  3. For each new join it calls DecideJoin.
@@ -83,7 +84,6 @@ type Sample struct {
 	ViewerCount    int
 	// Audiences may be empty if Limits.EgressBitsPerSecond is 0. Update does not retain it.
 	Audiences []Audience
-	Condition Condition
 }
 
 // Reason explains a redirect or a refusal. Its values are those of the Livedge-Refusal header.
@@ -134,6 +134,9 @@ func New(limits Limits) *Controller {
 	}
 }
 
+// SetCondition takes a change of the node's condition, which applies to the next join.
+func (c *Controller) SetCondition(condition Condition) { c.condition = condition }
+
 // Update takes the measurement of the Interval that ends at now.
 func (c *Controller) Update(now time.Duration, sample Sample) {
 	c.egress.update(now, sample.Audiences, sample.ViewerCount)
@@ -141,7 +144,7 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	c.neighbors.advance(now)
 	c.senders.expire(now)
 	c.recentMoves.advance()
-	c.condition, c.viewerCount = sample.Condition, sample.ViewerCount
+	c.viewerCount = sample.ViewerCount
 	if c.condition == Healthy {
 		c.healthyTime = now
 	}

@@ -102,9 +102,10 @@ func (m *model) run(duration time.Duration, step func()) {
 			node.arrivals = [3]int{node.arrivals[1], node.arrivals[2]}
 			audience := Audience{Bitrates: testLadder, ViewerCounts: make([]int, len(testLadder))}
 			audience.ViewerCounts[audience.selectRendition(node.MaxBitrate())] = node.viewerCount
+			node.SetCondition(node.condition)
 			node.Update(m.now, Sample{
 				Lag: node.measureLag() + node.pause, CPUUtilization: min(float64(node.viewerCount), node.speed) / node.cores,
-				ViewerCount: node.viewerCount, Audiences: []Audience{audience}, Condition: node.condition,
+				ViewerCount: node.viewerCount, Audiences: []Audience{audience},
 			})
 			node.pause = 0
 		}
@@ -301,7 +302,7 @@ func TestImpairedSiteSendsViewersToAHealthyOne(t *testing.T) {
 func TestNodeThatCannotServeRedirectsWithoutAnOffer(t *testing.T) {
 	for condition, expected := range map[Condition]Decision{Isolated: {ReasonUnhealthy, "wb0"}, Draining: {ReasonDraining, "wa1"}} {
 		node := newModel(Limits{}, 1, "wa0", "wa1", "wb0", "ea0").nodes[0]
-		node.Update(0, Sample{Condition: condition})
+		node.SetCondition(condition)
 		node.SetUnreachable(0, "wb0")
 		assert.Equal(t, expected, node.DecideJoin(0, 0))
 		assert.Equal(t, Decision{Reason: expected.Reason}, node.DecideJoin(0, MaxRedirects))

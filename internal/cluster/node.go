@@ -40,9 +40,12 @@ type Node struct {
 	RTMPSURL   string `json:"rtmps_url,omitempty"`
 	PublishURL string `json:"publish_url,omitempty"`
 	// HTTPURL and HTTPSURL are set on edge nodes and have no path.
-	HTTPURL  string   `json:"http_url,omitempty"`
-	HTTPSURL string   `json:"https_url,omitempty"`
-	Capacity Capacity `json:"capacity,omitzero"`
+	HTTPURL  string `json:"http_url,omitempty"`
+	HTTPSURL string `json:"https_url,omitempty"`
+	// PublicURL, if set, is where other edges send this edge's viewers: a proxy,
+	// or the load balancer of its site. It has no path.
+	PublicURL string   `json:"public_url,omitempty"`
+	Capacity  Capacity `json:"capacity,omitzero"`
 	// Draining nodes get no new work and hand over what they have.
 	Draining bool `json:"draining,omitempty"`
 }
@@ -54,8 +57,7 @@ func (n Node) Validate() error {
 		failures = append(failures, fmt.Errorf("peer_address %.80q must be host:port", n.PeerAddress))
 	}
 	checkURL := func(parameter, value string, schemes ...string) {
-		parsed, err := url.Parse(value)
-		if err != nil || !slices.Contains(schemes, parsed.Scheme) || parsed.Port() == "" || value != parsed.Scheme+"://"+parsed.Host || strings.ContainsAny(value, `"<>,`) {
+		if port, isOrigin := parseOrigin(value, schemes...); !isOrigin || port == "" {
 			failures = append(failures, fmt.Errorf("%s %.80q must be %s://host:port", parameter, value, schemes[0]))
 		}
 	}
@@ -63,6 +65,9 @@ func (n Node) Validate() error {
 	case RoleEdge:
 		checkURL("http_url", n.HTTPURL, "http")
 		checkURL("https_url", n.HTTPSURL, "https")
+		if _, isOrigin := parseOrigin(n.PublicURL, "https", "http"); n.PublicURL != "" && !isOrigin {
+			failures = append(failures, fmt.Errorf("public_url %.80q must be https://host[:port] or http://host[:port]", n.PublicURL))
+		}
 	case RoleRegional:
 		checkURL("rtmp_url", n.RTMPURL, "rtmp")
 		checkURL("rtmps_url", n.RTMPSURL, "rtmps")
@@ -74,6 +79,15 @@ func (n Node) Validate() error {
 		failures = append(failures, fmt.Errorf("role %.80q must be regional, edge, controller or registry", n.Role))
 	}
 	return errors.Join(failures...)
+}
+
+// parseOrigin reports whether value is one of schemes and a host with no path, and returns its port.
+func parseOrigin(value string, schemes ...string) (port string, isOrigin bool) {
+	parsed, err := url.Parse(value)
+	if err != nil {
+		return "", false
+	}
+	return parsed.Port(), slices.Contains(schemes, parsed.Scheme) && parsed.Host != "" && value == parsed.Scheme+"://"+parsed.Host && !strings.ContainsAny(value, `"<>,`)
 }
 
 // Capacity is what one node may use. Zero means no stated limit.

@@ -29,7 +29,8 @@ type Request struct {
 	// BearerToken is from the Authorization header. Cookie may be omitted unless ConnectionValue is nil.
 	BearerToken, Cookie []byte
 	AcceptsGzip         bool
-	IsTLS               bool
+	// IsTLS is true if the connection has TLS, or X-Forwarded-Proto is https.
+	IsTLS bool
 	// ConnectionValue is for the handler, and all requests of a connection share
 	// it. It stays valid after Exchange.Start, and is nil if the request is the connection's last.
 	ConnectionValue *atomic.Int64

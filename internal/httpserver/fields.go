@@ -7,6 +7,8 @@ func (r *Request) addField(name, value []byte) {
 	switch {
 	case equalsFold(name, "accept-encoding"):
 		r.AcceptsGzip = r.AcceptsGzip || acceptsGzip(value)
+	case equalsFold(name, "x-forwarded-proto"):
+		r.IsTLS = r.IsTLS || equalsFold(value, "https")
 	case equalsFold(name, "cmcd-request"), equalsFold(name, "cmcd-status"):
 		r.CMCD = append(append(r.CMCD, value...), ',')
 	case equalsFold(name, "authorization"):

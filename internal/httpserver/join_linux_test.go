@@ -41,19 +41,16 @@ func (e gatedExchange) Start(request *Request) {
 
 func TestPassIncludesTheTimeThatTheLoopWasBusy(t *testing.T) {
 	const busyTime = 50 * time.Millisecond
-	var longPasses atomic.Int64
+	var monitor LagMonitor
 	shared := &gate{entered: make(chan struct{}), opened: make(chan struct{})}
-	server := startWrappedServer(t, Options{ObservePass: func(duration time.Duration) {
-		if duration >= busyTime {
-			longPasses.Add(1)
-		}
-	}}, func(exchange Exchange) Exchange { return gatedExchange{exchange, shared} })
+	server := startWrappedServer(t, Options{Lag: &monitor}, func(exchange Exchange) Exchange { return gatedExchange{exchange, shared} })
 	connection, _ := dialTestServer(t, server.plainAddress)
 	_, err := io.WriteString(connection, "GET /gate HTTP/1.0\r\n\r\n")
 	require.NoError(t, err)
 	<-shared.entered
-	time.AfterFunc(busyTime, func() { close(shared.opened) })
-	require.Eventually(t, func() bool { return longPasses.Load() > 0 }, testTimeout, time.Millisecond)
+	assert.Eventually(t, func() bool { return monitor.TakeLag() >= busyTime }, testTimeout, time.Millisecond)
+	close(shared.opened)
+	require.Eventually(t, func() bool { return monitor.TakeLag() == 0 }, testTimeout, time.Millisecond)
 }
 
 func TestEstablishedConnectionOvertakesABurstOfJoins(t *testing.T) {

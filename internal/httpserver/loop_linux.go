@@ -45,9 +45,9 @@ type loop struct {
 	freeKeys    []int32
 	// first and last delimit the queue of connections that may have output.
 	first, last *connection
-	// passEnd, unless nil, was the last of the queue at passStart.
+	// passEnd, unless nil, was the last of the queue when the pass started.
 	passEnd   *connection
-	passStart time.Time
+	passTimer *passTimer
 	// joining has the new connections with input, oldest first.
 	joining   []*connection
 	waitLists map[*Signal]*waitList
@@ -98,7 +98,7 @@ func newLoop(server *server) (*loop, error) {
 		return nil, errors.Join(fmt.Errorf("configure epoll: %w", err), unix.Close(epollDescriptor), unix.Close(eventfd))
 	}
 	return &loop{
-		server: server, mailbox: mailbox{eventfd: eventfd}, waitLists: map[*Signal]*waitList{},
+		server: server, passTimer: server.options.Lag.newTimer(), mailbox: mailbox{eventfd: eventfd}, waitLists: map[*Signal]*waitList{},
 		epollFile: os.NewFile(uintptr(epollDescriptor), "epoll"), epollDescriptor: epollDescriptor,
 	}, nil
 }
@@ -160,7 +160,9 @@ func (l *loop) run(ctx context.Context) error {
 // work may remain.
 func (l *loop) runRound() bool {
 	eventCount := pollEvents(l.epollDescriptor, l.events[:])
-	l.updateTime()
+	if l.updateTime(); l.passEnd == nil {
+		l.passTimer.startPass(l.now)
+	}
 	hasMail := l.handleEvents(l.events[:eventCount])
 	// A key is reused only here, after the events that could refer to its old connection.
 	if hasMail {
@@ -179,17 +181,17 @@ func (l *loop) runRound() bool {
 // serveQueue flushes up to roundSize connections.
 func (l *loop) serveQueue() {
 	if l.passEnd == nil && l.first != nil {
-		l.passEnd, l.passStart = l.last, l.now
+		l.passEnd = l.last
 	}
 	for count := 0; count < roundSize && l.first != nil; count++ {
 		served := l.first
 		l.first, served.next, served.isQueued = served.next, nil, false
-		if served.flush(); served != l.passEnd {
-			continue
+		if served.flush(); served == l.passEnd {
+			l.passEnd = nil
 		}
-		if l.passEnd = nil; l.server.options.ObservePass != nil {
-			l.server.options.ObservePass(time.Since(l.passStart))
-		}
+	}
+	if l.passEnd == nil {
+		l.passTimer.endPass(l.first == nil)
 	}
 }
 

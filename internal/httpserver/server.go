@@ -39,10 +39,8 @@ type Options struct {
 	// MaxConnections makes the event loops close further connections at once. The
 	// default is 500,000, or what the limit on file descriptors allows.
 	MaxConnections int
-	// ObservePass, if set, gets the time that an event loop took to serve the
-	// connections that were waiting for it at some moment. The passes of one loop
-	// do not overlap, and loops call it concurrently.
-	ObservePass func(time.Duration)
+	// Lag, if set, measures the event loops.
+	Lag *LagMonitor
 	// UsesStandardLibrary serves with net/http, as on systems other than Linux.
 	UsesStandardLibrary bool
 }

@@ -1,19 +1,26 @@
 package edge
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
+	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // newThreeSiteFixture returns the edge of site a. Site b is in its region, and site c is not.
@@ -24,6 +31,19 @@ func newThreeSiteFixture(t *testing.T, capacities [3]int) *fixture {
 		nodes = append(nodes, cluster.Node{Name: "edge-" + site, Role: cluster.RoleEdge, Region: region, Site: site, Capacity: cluster.Capacity{Viewers: capacities[index]}})
 	}
 	return newFixture(t, servicetest.Options{Nodes: nodes})
+}
+
+// newEdgesFixture starts an edge for each of nodes, and returns the first. The default region is west.
+func newEdgesFixture(t *testing.T, nodes ...cluster.Node) *fixture {
+	for index := range nodes {
+		nodes[index].Role, nodes[index].Region = cluster.RoleEdge, cmp.Or(nodes[index].Region, "west")
+	}
+	testCluster := servicetest.Start(t, servicetest.Options{Nodes: nodes})
+	testCluster.PutChannel(cluster.Channel{ID: testChannel, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
+	for _, node := range nodes[1:] {
+		startEdge(t, testCluster, node.Name)
+	}
+	return startEdge(t, testCluster, nodes[0].Name)
 }
 
 func (f *fixture) findURL(name string) string { return f.cluster.Node(name).Self.HTTPURL }
@@ -45,35 +65,59 @@ func TestSession(t *testing.T) {
 	}, session.Alternates)
 }
 
-func TestSaturatedNodeIsFullWithoutAStatedCapacity(t *testing.T) {
-	const milliseconds = time.Millisecond
-	f := newFixture(t, servicetest.Options{})
-	f.putParts(1)
-	for name, test := range map[string]struct {
-		pass, cpuTime   time.Duration
-		passCount       int
-		expectedRefusal string
-	}{
-		"busy without lag":          {190 * milliseconds, 2000 * milliseconds, 10, ""},
-		"one lagging pass":          {400 * milliseconds, 2000 * milliseconds, 1, ""},
-		"lag behind other programs": {300 * milliseconds, 1000 * milliseconds, 3, ""},
-		"saturated":                 {300 * milliseconds, 1900 * milliseconds, 3, "full"},
-	} {
-		for range test.passCount {
-			f.service.saturation.observePass(test.pass)
-		}
-		f.service.saturation.update(time.Second, test.cpuTime, 2)
-		assert.Equal(t, test.expectedRefusal, f.get("session").header.Get(push.HeaderRefusal), name)
-		assert.Equal(t, http.StatusOK, f.get("session?from=1").status, name)
-		f.service.saturation.update(time.Second, test.cpuTime, 2)
-		assert.Equal(t, http.StatusOK, f.get("session").status, "after the lag: %s", name)
+// reportLag gives the node enough samples of lag to count it.
+func (f *fixture) reportLag(lag time.Duration) {
+	for range 4 {
+		f.service.admission.update(lag)
 	}
 }
 
-func TestFullNodeRedirectsWithinItsNeighborsVacancy(t *testing.T) {
-	f := newThreeSiteFixture(t, [3]int{1, 4, 6})
-	startEdge(t, f.cluster, "edge-b")
-	startEdge(t, f.cluster, "edge-c")
+// pollNeighbors waits for the offers of the neighbors that are called names.
+func (f *fixture) pollNeighbors(names ...string) {
+	for _, name := range names {
+		f.waitUntil(name+" answers", func() bool {
+			_, err := transport.Call[admission.Request, admission.Offer](f.t.Context(), f.service.env.Transport, name, methodGetOffer, admission.Request{})
+			return err == nil
+		})
+	}
+	var polls sync.WaitGroup
+	f.service.admission.startPolls(f.t.Context(), &polls)
+	polls.Wait()
+}
+
+// joinSites returns the site to which each join is redirected, until one is not.
+func (f *fixture) joinSites(neighbors ...string) (sites string) {
+	for {
+		location := f.get("session").header.Get("Location")
+		index := slices.IndexFunc(neighbors, func(name string) bool { return strings.HasPrefix(location, f.findURL(name)+"/") })
+		if index < 0 {
+			return sites
+		}
+		sites += f.cluster.Node(neighbors[index]).Self.Site
+	}
+}
+
+func TestLaggingNodeIsFullWhateverItsCPUTime(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"})
+	f.putParts(1)
+	f.service.pushViewers.Store(1000)
+	f.service.admission.update(3 * time.Second)
+	assert.Equal(t, http.StatusOK, f.get("session").status, "after one pause")
+	f.reportLag(150 * time.Millisecond)
+	assert.Equal(t, http.StatusOK, f.get("session").status, "busy")
+	f.reportLag(300 * time.Millisecond)
+	assert.Equal(t, "full", f.get("session").header.Get(push.HeaderRefusal))
+	assert.Equal(t, http.StatusOK, f.get("session?from=1").status)
+	f.service.pushViewers.Store(900)
+	f.reportLag(0)
+	assert.Equal(t, http.StatusOK, f.get("session").status, "after the lag")
+}
+
+func TestFullNodeRedirectsWithinItsNeighborsOffers(t *testing.T) {
+	f := newEdgesFixture(t,
+		cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 1}},
+		cluster.Node{Name: "edge-b", Site: "b", Capacity: cluster.Capacity{Viewers: 4}},
+		cluster.Node{Name: "edge-c", Site: "c", Region: "east", Capacity: cluster.Capacity{Viewers: 6}})
 	last := f.putParts(1)
 	viewer := f.openPush("push?tracks=audio")
 	viewer.expect("entry 0", "init audio", "audio 0")
@@ -86,24 +130,91 @@ func TestFullNodeRedirectsWithinItsNeighborsVacancy(t *testing.T) {
 	assert.Equal(t, http.StatusServiceUnavailable, response.status)
 	assert.NotEmpty(t, response.header.Get("Retry-After"))
 
-	// A separate admission has no periodic survey that would renew the quotas.
-	admission := &admission{service: f.service}
-	admission.surveyNeighbors(t.Context())
-	assert.Nil(t, admission.tiers, "a node without joins asks nobody")
-	admission.lastJoin.renew(f.service.now())
-	f.waitUntil("both neighbors answer", func() bool {
-		admission.surveyNeighbors(t.Context())
-		return admission.tiers[1][0].hasAnswered && admission.tiers[2][0].hasAnswered
-	})
-	var sites string
-	for node, found := admission.takeRedirectTarget(true); found; node, found = admission.takeRedirectTarget(true) {
-		sites += node.Site
-	}
-	assert.Equal(t, "bbccc", sites, "half of each vacancy, nearest first")
+	f.pollNeighbors("edge-b", "edge-c")
+	assert.Equal(t, "bbbccc", f.joinSites("edge-b", "edge-c"), "the rest of the region's capacity, then half of another region's")
 
 	f.openPush("push?tracks=audio&from=%d", last.Index).expect("entry 0")
 	f.putParts(1)
 	viewer.expect("entry 1", "audio 1")
+}
+
+func TestBusyNodeHandsJoinsToItsSite(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"}, cluster.Node{Name: "edge-b", Site: "a"})
+	f.putParts(1)
+	f.service.pushViewers.Store(1000)
+	f.reportLag(180 * time.Millisecond)
+	f.pollNeighbors("edge-b")
+	response := f.get("session")
+	assert.Equal(t, "balanced", response.header.Get(push.HeaderRefusal))
+	assert.Equal(t, f.findURL("edge-b")+"/live/ch0/session?redirects=1", response.header.Get("Location"))
+	assert.Equal(t, http.StatusOK, f.get("session?redirects=1").status, "a join is handed over only once")
+}
+
+func TestSlowNodeMovesViewersWhileMediaContinues(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"}, cluster.Node{Name: "edge-b", Site: "a"})
+	last := f.putParts(6)
+	viewer := f.openPush("push?tracks=audio&from=%d", last.Index)
+	viewer.expect("entry 5", "init audio", "audio 5")
+	f.service.pushViewers.Add(10)
+	f.reportLag(600 * time.Millisecond)
+	f.pollNeighbors("edge-b")
+	f.putParts(1)
+	viewer.expect("move "+f.findURL("edge-b"), "entry 6", "audio 6")
+
+	assert.Empty(t, f.get(reloadPath, "audio", last.Segment, 0).header.Get(push.HeaderMove), "a stock player does not follow a move")
+	assert.Equal(t, f.findURL("edge-b"), f.get(reloadPath+"&move=1", "audio", last.Segment, 0).header.Get(push.HeaderMove))
+	assert.Empty(t, f.get(reloadPath+"&move=1", "audio", last.Segment, 0).header.Get(push.HeaderMove), "2 of 11 viewers move in one interval")
+}
+
+func TestShortEgressWithholdsTheTopRendition(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{EgressBitsPerSecond: 1}})
+	f.putParts(1)
+	viewer := f.openPush("push?tracks=audio,v0")
+	f.service.admission.update(0)
+	f.putParts(1)
+	for available := media.TrackSet(0); available == 0 || available.Contains(topTrack); {
+		if status, isStatus := viewer.readMessage().(push.Status); isStatus {
+			available = status.Available
+			require.True(t, available.Contains(lowTrack), "the lowest rendition is always offered")
+		}
+	}
+}
+
+func TestURLsBehindAProxy(t *testing.T) {
+	f := newEdgesFixture(t,
+		cluster.Node{Name: "edge-a", Site: "a"}, cluster.Node{Name: "edge-b", Site: "b"},
+		cluster.Node{Name: "edge-c", Site: "c", Region: "east", PublicURL: "https://c.example"})
+	f.putParts(1)
+	expected := []push.Edge{
+		{Node: "edge-b", Site: "b", Region: "west", URL: f.cluster.Node("edge-b").Self.HTTPSURL},
+		{Node: "edge-c", Site: "c", Region: "east", URL: "https://c.example"},
+	}
+	for query, forwardedProtocol := range map[string]string{"": "https", "?tls=1": ""} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.formatURL("session%s", query), nil)
+		require.NoError(t, err)
+		request.Header.Set("X-Forwarded-Proto", forwardedProtocol)
+		response, err := f.client.Do(request)
+		require.NoError(t, err)
+		var session push.Session
+		require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&session), response.Body.Close()))
+		assert.Equal(t, expected, session.Alternates)
+		assert.True(t, strings.HasPrefix(session.PushURL, "https://"), session.PushURL)
+	}
+
+	response, err := f.client.Get(f.formatURL("push?tracks=audio"))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	assert.Equal(t, "no", response.Header.Get("X-Accel-Buffering"))
+
+	var list struct{ Edges []push.Edge }
+	require.NoError(t, json.Unmarshal([]byte(f.getURL(f.findURL("edge-a")+"/edges?region=east").body), &list))
+	require.Len(t, list.Edges, 3)
+	assert.Equal(t, expected[1], list.Edges[0])
+	assert.Equal(t, http.StatusBadRequest, f.getURL(f.findURL("edge-a")+"/edges?region=north").status)
+
+	assert.Equal(t, http.StatusOK, f.getURL(f.findURL("edge-a")+"/healthz").status)
+	f.source.isUnreachable.Store(true)
+	assert.Equal(t, http.StatusServiceUnavailable, f.getURL(f.findURL("edge-a")+"/healthz").status)
 }
 
 func TestIsolatedNodeSignalsAndRedirects(t *testing.T) {
@@ -144,7 +255,7 @@ func TestDrainAsksViewersToMoveWhileMediaContinues(t *testing.T) {
 
 func TestPrivateChannel(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
-	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: true})
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
 	last := f.putParts(8)
 	token, err := f.service.playbackKeys.SignPlaybackToken(testChannel, f.service.now().Add(2*time.Second))
 	require.NoError(t, err)
@@ -188,7 +299,7 @@ func TestEndedChannelStopsEveryResponse(t *testing.T) {
 	viewer := f.openPush("push?tracks=")
 	viewer.expect("entry 0")
 	pending := f.startGet(reloadPath, "audio", last.Segment, 1)
-	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Ended: true})
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Ended: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
 	viewer.expect("end channel_closed")
 	assert.Equal(t, http.StatusGone, (<-pending).status)
 	assert.Equal(t, http.StatusGone, f.get("audio/%d.m4s", last.Index).status)

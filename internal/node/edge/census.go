@@ -2,7 +2,6 @@ package edge
 
 import (
 	"math"
-	"runtime"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -54,7 +53,6 @@ type channelCensus struct {
 	channelDelays
 	pushViewers, hlsViewers viewerCounts
 	playerBuffer, roundTrip time.Duration
-	egressBitsPerSecond     int64
 }
 
 // nominalPartsPerCensus is the least number of parts that an LL-HLS viewer is
@@ -67,14 +65,10 @@ func (c *channel) takeCensus() (census channelCensus) {
 	c.mutex.Lock()
 	census.channelDelays, c.delays = c.delays, channelDelays{}
 	c.mutex.Unlock()
-	newest := c.view.Load().newest()
 	var pushReceivers, hlsReceivers [media.TrackCount]int
 	for track := range media.TrackCount {
 		pushReceivers[track] = int(c.usage.pushResponses[track].Load())
 		hlsReceivers[track] = int(math.Round(float64(c.usage.servedParts[track].Swap(0)) / float64(max(census.entryCount, nominalPartsPerCensus))))
-		if newest != nil && newest.formats[track] != nil {
-			census.egressBitsPerSecond += int64(pushReceivers[track]+hlsReceivers[track]) * int64(newest.formats[track].bitrate)
-		}
 		// A viewer that requests video and gets only gaps plays audio alone.
 		pushReceivers[track] = max(pushReceivers[track]-int(c.usage.starvedResponses[track].Load()), 0)
 	}
@@ -85,10 +79,8 @@ func (c *channel) takeCensus() (census channelCensus) {
 
 // nodeCensus is the state of the node at one census.
 type nodeCensus struct {
-	channels            map[string]channelCensus
-	hlsViewers          int
-	pushViewers         int
-	egressBitsPerSecond int64
+	channels   map[string]channelCensus
+	hlsViewers int
 }
 
 // takeCensus counts viewers, releases what they no longer use and updates the gauges.
@@ -104,13 +96,12 @@ func (s *Service) takeCensus(now time.Time) {
 		census := channel.takeCensus()
 		channel.releaseIdleTracks(census.pushViewers.sum()+census.hlsViewers.sum(), now)
 		result.channels[channel.id] = census
-		result.egressBitsPerSecond += census.egressBitsPerSecond
 		for track := range media.TrackCount {
 			pushViewers[track] += census.pushViewers[track]
 			hlsViewers[track] += census.hlsViewers[track]
 		}
 	}
-	result.pushViewers, result.hlsViewers = pushViewers.sum(), hlsViewers.sum()
+	result.hlsViewers = hlsViewers.sum()
 	s.census.Store(result)
 	s.metrics.channels.Set(float64(len(result.channels)))
 	for track := media.TrackAudio; int(track) < media.TrackCount; track++ {
@@ -122,10 +113,6 @@ func (s *Service) takeCensus(now time.Time) {
 // fillReport adds the latest census to the controller's report.
 func (s *Service) fillReport(report *plan.Report) {
 	report.Degraded = s.health.Load().isUnhealthy()
-	if report.Interval > 0 {
-		s.cpuMillicores.Store(int64(1000 * report.CPUTime / report.Interval))
-		s.saturation.update(report.Interval, report.CPUTime, runtime.GOMAXPROCS(0))
-	}
 	for id, census := range s.census.Load().channels {
 		channelReport := report.Channel(id)
 		for track := range media.TrackCount {

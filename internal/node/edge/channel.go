@@ -117,6 +117,7 @@ func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 	c.next.window = append(slices.Clip(c.trimWindow(now)), added)
 	c.next.reachable = c.subscription.Reachable().With(media.TrackAudio).With(media.TrackSlate)
 	c.next.available = c.subscription.Available().With(media.TrackAudio).With(media.TrackSlate) &^ c.absences.update(entry)
+	c.next.available = c.service.admission.withholdRenditions(c.next.available, added.formats)
 	if c.next.demandedTracks == 0 {
 		c.observeReady(added, now)
 	}

@@ -49,7 +49,7 @@ type requestState struct {
 	// allowsSlate is fallback=slate.
 	allowsSlate bool
 	reload      reloadPosition
-	// join is set on entry points and the steering manifest.
+	// join is set on entry points, the steering manifest and playlists that accept a move.
 	join *joinRequest
 	push *pushStream
 	// respond, if set, replaces the resource's response.
@@ -72,10 +72,8 @@ func (e *exchange) Start(request *httpserver.Request) {
 		if e.failure = e.startLive(request, parseRoute(livePath)); e.failure == failureUnknownChannel {
 			e.deferred = request.Clone()
 		}
-	case string(request.Path) == "/time":
-		e.respond = e.service.respondWithTime
 	default:
-		e.respond = e.service.assets.newResponder(request)
+		e.respond = e.service.newResponder(request)
 	}
 }
 
@@ -93,8 +91,8 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	if e.grant.token != string(route.token) {
 		e.grant = grant{token: string(route.token)}
 	}
-	if e.resource <= resourceSteering {
-		e.join = &joinRequest{host: string(request.Host), isTLS: request.IsTLS}
+	if e.resource <= resourceSteering || e.resource == resourcePlaylist && acceptsMove(request) {
+		e.join = newJoinRequest(request)
 	}
 	if e.resource.isEntryPoint() || e.channel == nil || !e.channel.usage.channel.renew(e.startTime) {
 		if failure := e.openChannel(request, string(route.channel)); failure != nil {
@@ -194,6 +192,7 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 	}
 	switch e.resource {
 	case resourcePlaylist:
+		defer e.addMoveField(output, current)
 		return e.pollPlaylist(output, current, now)
 	case resourcePart:
 		return e.pollPart(output, current, now)

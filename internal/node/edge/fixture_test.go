@@ -104,7 +104,9 @@ func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fix
 	listener, err := node.Listen(node.Self.HTTPURL)
 	require.NoError(t, err)
 	f.service.listeners = []httpserver.Listener{{Listener: listener}}
-	node.Run(f.service.Run)
+	// The test decides the node's load, whatever the machine's.
+	f.service.admission.readCPUTime = func() time.Duration { return 0 }
+	node.Run(f.service.serve)
 	f.client = &http.Client{
 		Transport: &http.Transport{}, Timeout: testTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -21,21 +22,35 @@ const (
 
 // health is the node's own view of its state. No controller takes part in it.
 type health struct {
-	isIsolated, isImpaired, isDraining bool
+	// isLate implies isImpaired.
+	isIsolated, isImpaired, isLate, isDraining bool
+}
+
+func (h *health) getCondition() admission.Condition {
+	switch {
+	case h.isDraining:
+		return admission.Draining
+	case h.isIsolated:
+		return admission.Isolated
+	case h.isLate:
+		return admission.Late
+	case h.isImpaired:
+		return admission.AudioOnly
+	}
+	return admission.Healthy
 }
 
 func (h *health) isUnhealthy() bool { return h.isIsolated || h.isImpaired }
 
-// isImpaired reports whether the path to this node delays the show beyond its
-// budget, or carries none of its video.
-func (v *view) isImpaired(now time.Time) bool {
+// lacksVideo reports whether the path to this node carries none of the show's video.
+func (v *view) lacksVideo() bool {
 	var declared media.TrackSet
 	for _, trackEntry := range v.newest().entry.Tracks {
 		if trackEntry.Track.IsVideo() {
 			declared = declared.With(trackEntry.Track)
 		}
 	}
-	return v.lag(now) > v.budget || v.demandedTracks != 0 && declared != 0 && declared&v.reachable == 0
+	return v.demandedTracks != 0 && declared != 0 && declared&v.reachable == 0
 }
 
 // updateHealth measures the node's state, and tells the viewers if it changed.
@@ -43,7 +58,7 @@ func (s *Service) updateHealth(now time.Time) {
 	s.healthMutex.Lock()
 	defer s.healthMutex.Unlock()
 	channels := s.listChannels()
-	var showCount, impairedCount, degradedCount int
+	var showCount, lateCount, audioOnlyCount, degradedCount int
 	var maxContentAge time.Duration
 	for _, channel := range channels {
 		current := channel.view.Load()
@@ -53,18 +68,25 @@ func (s *Service) updateHealth(now time.Time) {
 		if current.isWarm && !current.isClosed && !current.newest().entry.EndOfShow {
 			showCount++
 			maxContentAge = max(maxContentAge, current.contentAge(now))
-			if current.isImpaired(now) {
-				impairedCount++
+			if current.lag(now) > current.budget {
+				lateCount++
+			} else if current.lacksVideo() {
+				audioOnlyCount++
 			}
 		}
 	}
-	if impairedCount < minImpairedChannels || 4*impairedCount < 3*showCount {
-		s.lastUnimpairedTime = now
+	isMost := func(count int) bool { return count >= minImpairedChannels && 4*count >= 3*showCount }
+	if !isMost(lateCount + audioOnlyCount) {
+		s.unimpairedTime = now
+	}
+	if !isMost(lateCount) {
+		s.punctualTime = now
 	}
 	self, _ := s.env.Directory.Members().FindNode(s.env.Self.Name)
 	next := &health{
 		isIsolated: !s.source.IsUpstreamReachable() && now.UnixNano()-s.lastEntryTime.Load() > int64(isolationTimeout),
-		isImpaired: now.Sub(s.lastUnimpairedTime) > impairmentTimeout,
+		isImpaired: now.Sub(s.unimpairedTime) > impairmentTimeout,
+		isLate:     now.Sub(s.punctualTime) > impairmentTimeout,
 		isDraining: self.Draining || s.isLeaving.Load(),
 	}
 	s.metrics.maxContentAge.Set(maxContentAge.Seconds())
@@ -72,7 +94,8 @@ func (s *Service) updateHealth(now time.Time) {
 	if *s.health.Swap(next) == *next {
 		return
 	}
-	s.env.Logger.Info("edge state changed", "isolated", next.isIsolated, "impaired", next.isImpaired, "draining", next.isDraining)
+	s.admission.setCondition(next.getCondition())
+	s.env.Logger.Info("edge state changed", "isolated", next.isIsolated, "impaired", next.isImpaired, "late", next.isLate, "draining", next.isDraining)
 	if s.metrics.isDegraded.Set(0); next.isUnhealthy() {
 		s.metrics.isDegraded.Set(1)
 	}

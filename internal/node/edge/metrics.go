@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
@@ -20,10 +21,12 @@ type metrics struct {
 	gaps      [push.CauseKeyframe + 1]prometheus.Counter
 	failures  *prometheus.CounterVec
 	joins     *prometheus.CounterVec
+	moves     prometheus.Counter
 
 	viewers                    *prometheus.GaugeVec
 	channels, degradedChannels prometheus.Gauge
 	maxContentAge, isDegraded  prometheus.Gauge
+	load, loopLag, maxBitrate  prometheus.Gauge
 	contentAge                 prometheus.Histogram
 	playerBuffer, playerDelay  prometheus.Histogram
 	playerStalls               prometheus.Counter
@@ -41,9 +44,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: []float64{.1, .2, .3, .4, .6, .8, 1, 1.25, 1.5, 2, 3, 6}})
 	}
 	m := &metrics{
-		fallbacks: newCounters("slate_fallbacks_total", "Responses in which the slate replaced video.").WithLabelValues(),
-		failures:  newCounters("failed_requests_total", "Responses with a status other than 200.", "status"),
-		joins:     newCounters("joins_total", "Join requests by result: admitted, redirected or refused.", "result"),
+		fallbacks:  newCounters("slate_fallbacks_total", "Responses in which the slate replaced video.").WithLabelValues(),
+		failures:   newCounters("failed_requests_total", "Responses with a status other than 200.", "status"),
+		joins:      newCounters("joins_total", "Join requests by result: admitted, redirected or refused.", "result"),
+		moves:      newCounters("moves_total", "Viewers that the node asked to continue elsewhere because it is slow or impaired.").WithLabelValues(),
+		load:       newGauge("load_ratio", "Demand for the node's scarcest resource, as a share of it."),
+		loopLag:    newGauge("loop_lag_seconds", "Time for which the event loops have kept viewers waiting throughout the last 800 ms."),
+		maxBitrate: newGauge("max_bitrate_bits_per_second", "Bitrate above which the node withholds renditions for lack of egress, or 0 if it withholds none."),
 		viewers: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "viewers", Help: "Viewers by protocol and by the track that they play."},
 			[]string{"protocol", "rung"}),
 		channels:         newGauge("channels", "Channels that the node is subscribed to."),
@@ -62,6 +69,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Body bytes of live responses."},
 		func() float64 { return float64(m.sentBytes.Load()) })
 	return m
+}
+
+func (m *metrics) observeAdmission(controller *admission.Controller) {
+	m.load.Set(controller.Load())
+	m.loopLag.Set(controller.Lag().Seconds())
+	if maxBitrate := controller.MaxBitrate(); maxBitrate == admission.NoMaxBitrate {
+		m.maxBitrate.Set(0)
+	} else {
+		m.maxBitrate.Set(float64(max(maxBitrate, 1)))
+	}
 }
 
 func (m *metrics) countFailure(status int) { m.failures.WithLabelValues(strconv.Itoa(status)).Inc() }

@@ -1,13 +1,23 @@
 package edge
 
 import (
+	"math/rand/v2"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/cluster"
 )
 
-// neighborSiteCount is the number of other sites that a node sends viewers to.
-const neighborSiteCount = 6
+const (
+	// neighborSiteCount is the number of other sites that a node sends viewers to.
+	neighborSiteCount = 6
+	// These bound the nodes that a node polls for offers: in its site, in its region and beyond.
+	maxSiteNeighbors    = 8
+	maxRegionNeighbors  = 6
+	minDistantNeighbors = 2
+)
 
 // neighborhood has the edges to which this node sends viewers, without the draining ones.
 type neighborhood struct {
@@ -66,14 +76,47 @@ func (n *neighborhood) listAlternates(selectIndex func(count int) int) []cluster
 	return alternates
 }
 
-// listRedirectTiers returns up to 8 nodes that may get the joins of the node
-// called name, nearest tier first. They differ from node to node and do not
-// change, which bounds the node's links.
-func (n *neighborhood) listRedirectTiers(name string) [][]cluster.Node {
-	sample := func(count int, sites ...[]cluster.Node) []cluster.Node {
-		nodes := cluster.RankNodes(name, slices.Concat(sites...))
-		return nodes[:min(count, len(nodes))]
+// listNeighbors returns the nodes that may get the joins and the viewers of the
+// node called name. They differ from node to node and do not change, which bounds its links.
+func (n *neighborhood) listNeighbors(name string) (neighbors []admission.Neighbor) {
+	add := func(distance admission.Distance, count int, sites ...[]cluster.Node) {
+		nodes := slices.Concat(sites...)
+		newRandom(name).Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		for _, node := range nodes[:min(count, len(nodes))] {
+			neighbors = append(neighbors, admission.Neighbor{Name: node.Name, Distance: distance, ViewerLimit: node.Capacity.Viewers})
+		}
 	}
-	siblings, regional := sample(2, n.siblings), sample(4, n.regionSites...)
-	return [][]cluster.Node{siblings, regional, sample(8-len(siblings)-len(regional), n.distantSites...)}
+	add(admission.SameSite, maxSiteNeighbors, n.siblings)
+	add(admission.SameRegion, maxRegionNeighbors, n.regionSites...)
+	add(admission.OtherRegion, max(minDistantNeighbors, maxRegionNeighbors-len(neighbors)), n.distantSites...)
+	return neighbors
+}
+
+func newRandom(seed string) *rand.Rand { return rand.New(rand.NewPCG(xxhash.Sum64String(seed), 0)) }
+
+func (a *admitter) loadNeighborhood() *neighborhood {
+	current, members := a.neighborhood.Load(), a.service.env.Directory.Members()
+	if current == nil || current.members != members {
+		current = newNeighborhood(members, a.service.env.Self)
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.controller.SetNeighbors(current.listNeighbors(a.service.env.Self.Name))
+		a.neighborhood.Store(current)
+	}
+	return current
+}
+
+func (a *admitter) hasNeighbors() bool {
+	n := a.loadNeighborhood()
+	return len(n.siblings)+len(n.regionSites)+len(n.distantSites) > 0
+}
+
+// listAlternates draws one viewer's alternates, so a lost node's viewers spread out.
+func (a *admitter) listAlternates() []cluster.Node {
+	return a.loadNeighborhood().listAlternates(rand.IntN)
+}
+
+// listStableAlternates returns the same alternates for every viewer of channel.
+func (a *admitter) listStableAlternates(channel string) []cluster.Node {
+	return a.loadNeighborhood().listAlternates(newRandom(channel + "/" + a.service.env.Self.Name).IntN)
 }

@@ -3,11 +3,9 @@ package edge
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -17,28 +15,6 @@ import (
 // sessionTimeout is how long a session request waits for a cold channel. The
 // next heartbeat ends the wait.
 const sessionTimeout = 800 * time.Millisecond
-
-// joinRequest is what a response with absolute URLs needs of its request.
-type joinRequest struct {
-	host  string
-	isTLS bool
-}
-
-// baseURL returns the URL at which the viewer reaches this node, which may be a proxy's.
-func (j *joinRequest) baseURL() string {
-	if j.isTLS {
-		return "https://" + j.host
-	}
-	return "http://" + j.host
-}
-
-// selectURL returns the base URL of node, with TLS if isTLS is set or node has no other.
-func selectURL(node cluster.Node, isTLS bool) string {
-	if node.HTTPSURL != "" && (isTLS || node.HTTPURL == "") {
-		return node.HTTPSURL
-	}
-	return node.HTTPURL
-}
 
 // selectToken returns the token that URLs in the response carry.
 func (e *exchange) selectToken(current *view) string {
@@ -68,20 +44,18 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 		return
 	}
 	self := e.service.env.Self
-	channelURL := push.ChannelURL(e.join.baseURL(), e.channel.id, e.selectToken(current))
+	baseURL := e.join.getBaseURL(self)
+	channelURL := push.ChannelURL(baseURL, e.channel.id, e.selectToken(current))
 	session := push.Session{
 		Version: push.Version, Channel: e.channel.id, State: push.StateHealthy,
-		Edge:                   push.Edge{Node: self.Name, Site: self.Site, Region: self.Region, URL: e.join.baseURL()},
+		Edge:                   describeEdge(self, baseURL),
 		ServerTimeMicroseconds: now.UnixMicro(), HeldMicroseconds: now.Sub(e.startTime).Microseconds(),
 		BudgetMilliseconds: current.budget.Milliseconds(),
 		PushURL:            channelURL + "push", HLSURL: channelURL + hls.MultivariantName,
-		Tracks: []push.Track{}, Alternates: []push.Edge{},
+		Tracks: []push.Track{}, Alternates: describeEdges(e.service.admission.listAlternates(), e.join.isTLS),
 	}
 	if current.status.isDegraded {
 		session.State = push.StateDegraded
-	}
-	for _, node := range e.service.admission.listAlternates() {
-		session.Alternates = append(session.Alternates, push.Edge{Node: node.Name, Site: node.Site, Region: node.Region, URL: selectURL(node, e.join.isTLS)})
 	}
 	if current.isLive(now, e.service.limits) {
 		e.describeMedia(&session, current, now)
@@ -161,7 +135,7 @@ func (e *exchange) sendSteering(output *httpserver.Output, current *view) {
 		manifest.AddPathway("node-"+node.Name, push.ChannelURL(selectURL(node, e.join.isTLS), e.channel.id, e.selectToken(current)), tracks)
 	}
 	position := 0
-	if health := e.service.health.Load(); health.isDraining || health.isIsolated {
+	if health := e.service.health.Load(); health.isDraining || health.isIsolated || e.service.admission.hasMoves.Load() {
 		position = len(manifest.Priority)
 	}
 	manifest.Priority = slices.Insert(manifest.Priority, position, hls.LocalPathway)
@@ -174,11 +148,4 @@ func (e *exchange) sendJSON(output *httpserver.Output, value any) {
 		panic(fmt.Errorf("encode %T: %w", value, err))
 	}
 	e.sendBody(output, body, typeJSON, fieldNoStore)
-}
-
-func (s *Service) respondWithTime(output *httpserver.Output) {
-	output.Respond(http.StatusOK, typeJSON, fieldNoStore, fieldAllowOrigin)
-	output.SetUrgent()
-	output.Write(fmt.Appendf(nil, `{"server_time_us":%d}`, s.now().UnixMicro()))
-	output.Close()
 }

@@ -26,6 +26,9 @@ const (
 	maxPushBatchBytes = 32 << 10
 )
 
+// fieldNoProxyBuffering makes nginx pass on each message when it arrives.
+var fieldNoProxyBuffering = httpserver.NewField("X-Accel-Buffering", "no")
+
 // pushStream is the position of one push response. It holds no media.
 type pushStream struct {
 	request push.Request
@@ -144,7 +147,7 @@ func endPush(output *httpserver.Output, reason push.EndReason) {
 func (e *exchange) writeStatus(output *httpserver.Output, current *view, now time.Time) {
 	stream := e.push
 	if !stream.hasStarted {
-		e.sendHeader(output, http.StatusOK, typePush, fieldNoStore)
+		e.sendHeader(output, http.StatusOK, typePush, fieldNoStore, fieldNoProxyBuffering)
 		if !e.track.IsVideo() {
 			output.SetUrgent()
 		}
@@ -153,14 +156,7 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 		output.Write(current.status.pushMessage)
 	}
 	stream.hasStarted, stream.sentStatus = true, current.status
-	if current.status.isMoving && !stream.hasSentMove {
-		var move push.Move
-		if alternates := e.service.admission.listAlternates(); len(alternates) > 0 {
-			move.URL = selectURL(alternates[0], e.join.isTLS)
-		}
-		output.Write(move.AppendTo(nil))
-		stream.hasSentMove = true
-	}
+	e.writeMove(output, current)
 }
 
 // explainJump returns the cause of a jump from index to first.

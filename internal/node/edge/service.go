@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
@@ -69,7 +71,7 @@ type Service struct {
 	playbackKeys *auth.Secrets
 	listeners    []httpserver.Listener
 	metrics      *metrics
-	admission    *admission
+	admission    *admitter
 	assets       assets
 	// healthyCMSD and degradedCMSD are the values of CMSD-Dynamic (CTA-5006).
 	healthyCMSD, degradedCMSD *httpserver.Field
@@ -81,19 +83,19 @@ type Service struct {
 	// directorySignal is broadcast when the directory changes, and every healthInterval.
 	directorySignal httpserver.Signal
 
-	health     atomic.Pointer[health]
-	census     atomic.Pointer[nodeCensus]
-	saturation saturation
+	health atomic.Pointer[health]
+	census atomic.Pointer[nodeCensus]
 	// lastEntryTime is in Unix nanoseconds.
-	lastEntryTime, cpuMillicores atomic.Int64
+	lastEntryTime atomic.Int64
 	// pushViewers counts those of pushResponses that carry audio.
 	pushResponses, pushViewers atomic.Int64
 	// isLeaving asks push viewers to move, and isStopping ends their responses.
 	isLeaving, isStopping atomic.Bool
 
-	censusMutex        sync.Mutex // serializes takeCensus
-	healthMutex        sync.Mutex // guards lastUnimpairedTime and changes of health
-	lastUnimpairedTime time.Time
+	censusMutex sync.Mutex // serializes takeCensus
+	healthMutex sync.Mutex // guards the times below, and changes of health
+	// At unimpairedTime most shows last had video in time, and at punctualTime audio.
+	unimpairedTime, punctualTime time.Time
 
 	mutex    sync.RWMutex // guards channels
 	channels map[string]*channel
@@ -145,7 +147,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 	s.health.Store(&health{})
 	s.census.Store(&nodeCensus{})
 	s.lastEntryTime.Store(s.now().UnixNano())
-	s.admission = newAdmission(s)
+	s.admission = newAdmitter(s)
 	plans.AddSource(s.fillReport)
 	env.Ready("edge", s.checkReadiness)
 	return s, nil
@@ -153,6 +155,14 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 
 // Run serves viewers until ctx ends. Call Drain first to let them move.
 func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { s.admission.run(ctx); return nil })
+	group.Go(func() error { return s.serve(ctx) })
+	return group.Wait()
+}
+
+// serve is Run without the measurement of the node's load.
+func (s *Service) serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.env.Directory.Watch(ctx, s.applyUpdate) })
@@ -163,11 +173,10 @@ func (s *Service) Run(ctx context.Context) error {
 		})
 	})
 	tasks.Go(func() { periodic.Run(ctx, censusInterval, func() { s.takeCensus(s.now()) }) })
-	tasks.Go(func() { periodic.Run(ctx, vacancyInterval, func() { s.admission.surveyNeighbors(ctx) }) })
 	err := httpserver.Serve(ctx, httpserver.Options{
 		NewExchange:         func() httpserver.Exchange { return &exchange{service: s} },
 		Logger:              s.env.Logger,
-		ObservePass:         s.saturation.observePass,
+		Lag:                 &s.admission.lag,
 		UsesStandardLibrary: s.env.Config.StandardHTTPServer,
 	}, s.listeners...)
 	cancel()

@@ -35,7 +35,7 @@ func (l *steeringLimiter) allowJoin(now time.Time, channel string) bool {
 }
 
 // findSteeringTarget returns the node at which the plan gathers the viewers of channel.
-func (a *admission) findSteeringTarget(channel string) (cluster.Node, bool) {
+func (a *admitter) findSteeringTarget(channel string) (cluster.Node, bool) {
 	env := a.service.env
 	sites := a.service.plans.Plan().FindJoinSites(channel, env.Self.Site)
 	if len(sites) == 0 || !a.steering.allowJoin(a.service.now(), channel) {

@@ -89,8 +89,8 @@ type Gap struct {
 // Move asks the viewer to continue at another edge. The response goes on until
 // the viewer closes it or the edge stops.
 type Move struct {
-	// URL is the base URL of a suggested edge. It may be empty.
-	URL string
+	// URL is the base URL of a suggested edge, and Site its site. Both may be empty.
+	URL, Site string
 }
 
 // End is the last message of a response.
@@ -184,7 +184,7 @@ func (g Gap) AppendTo(buffer []byte) []byte {
 
 // AppendTo implements Message.
 func (m Move) AppendTo(buffer []byte) []byte {
-	return appendFrame(buffer, TypeMove, wire.AppendBytes(nil, m.URL))
+	return appendFrame(buffer, TypeMove, wire.AppendBytes(wire.AppendBytes(nil, m.URL), m.Site))
 }
 
 // AppendTo implements Message.

@@ -92,7 +92,11 @@ func DecodeMessage(messageType Type, body []byte) (Message, error) {
 	case TypeGap:
 		message = Gap{Track: media.ReadTrack(&reader), Cause: Cause(reader.ReadUint8()), From: reader.ReadUvarint(), To: reader.ReadUvarint()}
 	case TypeMove:
-		message = Move{URL: reader.ReadString()}
+		move := Move{URL: reader.ReadString()}
+		if reader.Len() > 0 {
+			move.Site = reader.ReadString()
+		}
+		message = move
 	case TypeEnd:
 		message = End{Reason: EndReason(reader.ReadUint8())}
 	}

@@ -11,11 +11,21 @@ const (
 	// HeaderWithdrawn is "1" on the playlist of a rendition that is about to end at this site.
 	HeaderWithdrawn = "Livedge-Withdrawn"
 	// HeaderRefusal is set on a redirected or refused join: "full", "unhealthy",
-	// "draining" or, on a redirect only, "steered".
+	// "draining" or, on a redirect only, "balanced" or "steered".
 	HeaderRefusal = "Livedge-Refusal"
+	// HeaderMove is the URL of a Move, on a playlist that was requested with MoveParameter.
+	HeaderMove = "Livedge-Move"
 
 	StateHealthy  = "healthy"
 	StateDegraded = "degraded"
+)
+
+// Query parameters whose value is 1.
+const (
+	// TLSParameter asks for https URLs, although a proxy may have terminated the viewer's TLS.
+	TLSParameter = "tls"
+	// MoveParameter declares that the viewer follows HeaderMove.
+	MoveParameter = "move"
 )
 
 // Session is the body of GET /live/{channel}/session.
@@ -46,7 +56,7 @@ type Edge struct {
 	Node   string `json:"node"`
 	Site   string `json:"site"`
 	Region string `json:"region"`
-	// URL has the scheme of the request, and no path.
+	// URL is the site's public URL, or else has the scheme of the request. It has no path.
 	URL string `json:"url"`
 }
 

@@ -1,0 +1,62 @@
+package edge
+
+import (
+	"github.com/sobel-market/livedge/internal/admission"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// getTotalBitrate returns the bit/s of a viewer that plays track, with the audio.
+func (f *formats) getTotalBitrate(track media.Track) int {
+	bitrate := f[track].bitrate
+	if audio := f[media.TrackAudio]; audio != nil && track != media.TrackAudio {
+		bitrate += audio.bitrate
+	}
+	return bitrate
+}
+
+// withholdRenditions returns available without the renditions that the node's
+// egress cannot carry. The lowest of them always remains.
+func (a *admitter) withholdRenditions(available media.TrackSet, formats *formats) media.TrackSet {
+	maxBitrate, hasLower := int(a.maxBitrate.Load()), false
+	for rendition := media.MaxRenditions - 1; rendition >= 0; rendition-- {
+		if track := media.VideoTrack(rendition); formats[track] != nil && available.Contains(track) {
+			if hasLower && formats.getTotalBitrate(track) > maxBitrate {
+				available = available.Without(track)
+			}
+			hasLower = true
+		}
+	}
+	return available
+}
+
+// listAudiences returns the viewers of each channel by the rendition that they request.
+func (s *Service) listAudiences() (audiences []admission.Audience) {
+	census := s.census.Load()
+	for _, channel := range s.listChannels() {
+		if newest := channel.view.Load().newest(); newest != nil && !newest.entry.EndOfShow {
+			audiences = channel.appendAudiences(audiences, newest.formats, census.channels[channel.id].hlsViewers)
+		}
+	}
+	return audiences
+}
+
+func (c *channel) appendAudiences(audiences []admission.Audience, formats *formats, hlsViewers viewerCounts) []admission.Audience {
+	var video admission.Audience
+	// A viewer that is changing renditions has a response for each, and counts under the lower.
+	remaining := int(c.usage.pushResponses[media.TrackAudio].Load())
+	for rendition := media.MaxRenditions - 1; rendition >= 0; rendition-- {
+		if track := media.VideoTrack(rendition); formats[track] != nil {
+			pushCount := min(int(c.usage.pushResponses[track].Load()), remaining)
+			remaining -= pushCount
+			video.Bitrates = append([]int{formats.getTotalBitrate(track)}, video.Bitrates...)
+			video.ViewerCounts = append([]int{pushCount + hlsViewers[track]}, video.ViewerCounts...)
+		}
+	}
+	if len(video.Bitrates) > 0 {
+		audiences = append(audiences, video)
+	}
+	if count := remaining + hlsViewers[media.TrackAudio] + hlsViewers[media.TrackSlate]; count > 0 && formats[media.TrackAudio] != nil {
+		audiences = append(audiences, admission.Audience{Bitrates: []int{formats[media.TrackAudio].bitrate}, ViewerCounts: []int{count}})
+	}
+	return audiences
+}

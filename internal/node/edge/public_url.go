@@ -1,0 +1,54 @@
+package edge
+
+import (
+	"cmp"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// joinRequest is what a response with absolute URLs needs of its request.
+type joinRequest struct {
+	host  string
+	isTLS bool
+}
+
+func newJoinRequest(request *httpserver.Request) *joinRequest {
+	return &joinRequest{host: string(request.Host), isTLS: usesTLS(request)}
+}
+
+// usesTLS reports whether the viewer's own connection has TLS, which a proxy may have terminated.
+func usesTLS(request *httpserver.Request) bool {
+	_, isDeclared := findParameter(request.Query, push.TLSParameter)
+	return request.IsTLS || isDeclared
+}
+
+// getBaseURL returns the URL at which the viewer reaches self, which may be a proxy's.
+func (j *joinRequest) getBaseURL(self cluster.Node) string {
+	if j.isTLS {
+		return cmp.Or(self.PublicURL, "https://"+j.host)
+	}
+	return cmp.Or(self.PublicURL, "http://"+j.host)
+}
+
+// selectURL returns the base URL at which viewers reach node: its public URL, or
+// else the one with TLS if isTLS is set or node has no other.
+func selectURL(node cluster.Node, isTLS bool) string {
+	if isTLS {
+		return cmp.Or(node.PublicURL, node.HTTPSURL, node.HTTPURL)
+	}
+	return cmp.Or(node.PublicURL, node.HTTPURL, node.HTTPSURL)
+}
+
+func describeEdge(node cluster.Node, url string) push.Edge {
+	return push.Edge{Node: node.Name, Site: node.Site, Region: node.Region, URL: url}
+}
+
+func describeEdges(nodes []cluster.Node, isTLS bool) []push.Edge {
+	edges := make([]push.Edge, len(nodes))
+	for index, node := range nodes {
+		edges[index] = describeEdge(node, selectURL(node, isTLS))
+	}
+	return edges
+}
