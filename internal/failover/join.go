@@ -1,0 +1,82 @@
+package failover
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A join is retried at an interval that doubles from minJoinInterval to
+	// maxJoinInterval each time that every edge has been tried.
+	minJoinInterval = 100 * time.Millisecond
+	maxJoinInterval = time.Second
+	// showSpreadTime lets a show that has just started at one edge reach the others.
+	showSpreadTime = 300 * time.Millisecond
+)
+
+// Outcome is the result of a request for admission.
+type Outcome string
+
+// The outcomes. OutcomeFailed is any error or refusal other than OutcomeFull.
+const (
+	OutcomeLive    Outcome = "live"
+	OutcomeOffline Outcome = "offline"
+	OutcomeFull    Outcome = "full"
+	OutcomeFailed  Outcome = "failed"
+)
+
+// Attempt describes one request for admission, with its redirects.
+type Attempt struct {
+	Outcome  Outcome       `json:"outcome"`
+	Duration time.Duration `json:"duration"`
+	// RetryAfter is the response's Retry-After.
+	RetryAfter time.Duration `json:"retry_after"`
+	// Alternate is the first alternate of a session without a show, or empty.
+	Alternate string `json:"alternate"`
+}
+
+// Joiner decides at which edge a viewer asks for admission, and when.
+type Joiner struct {
+	edgeURLs []string
+	spread   float64
+	// index selects the next of edgeURLs. waitIndex is the first that had no show, or -1.
+	index, waitIndex, attemptCount int
+	hasAlternate, hasReturned      bool
+}
+
+// NewJoiner returns a Joiner for edgeURLs, which are in order of preference and
+// must not be empty. spread is a random value in [0, 1).
+func NewJoiner(edgeURLs []string, spread float64) Joiner {
+	return Joiner{edgeURLs: slices.Clone(edgeURLs), spread: spread, waitIndex: -1}
+}
+
+// EdgeURL returns the edge for the next attempt.
+func (j *Joiner) EdgeURL() string { return j.edgeURLs[j.index] }
+
+// Observe takes the result of an attempt at EdgeURL. It reports whether the viewer
+// plays that session, and otherwise returns the wait before the next attempt.
+func (j *Joiner) Observe(attempt Attempt) (delay time.Duration, isAccepted bool) {
+	switch attempt.Outcome {
+	case OutcomeLive:
+		if j.waitIndex < 0 || j.index <= j.waitIndex || j.hasReturned {
+			return 0, true
+		}
+		// The show may have started since the preferred edge was last asked.
+		j.index, j.hasReturned = j.waitIndex, true
+		return showSpreadTime, false
+	case OutcomeFull:
+		// That edge knows where there is capacity. Asking others would take what they reserve for their own viewers.
+		return addJitter(max(attempt.RetryAfter, maxJoinInterval), j.spread), false
+	case OutcomeOffline:
+		if j.waitIndex < 0 || j.index < j.waitIndex {
+			j.waitIndex = j.index
+		}
+		// The site may be cut off from a channel that is live elsewhere.
+		if attempt.Alternate != "" && !j.hasAlternate && !slices.Contains(j.edgeURLs, attempt.Alternate) {
+			j.edgeURLs, j.hasAlternate = slices.Insert(j.edgeURLs, j.index+1, attempt.Alternate), true
+		}
+	}
+	interval := min(minJoinInterval<<min(j.attemptCount/len(j.edgeURLs), 8), maxJoinInterval)
+	j.attemptCount, j.index = j.attemptCount+1, (j.index+1)%len(j.edgeURLs)
+	return addJitter(max(interval-attempt.Duration, minJoinInterval, attempt.RetryAfter), j.spread), false
+}
