@@ -5,14 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/url"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/failover"
 	"github.com/sobel-market/livedge/internal/ladder"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/playout"
@@ -42,10 +46,8 @@ const (
 // A Viewer has one goroutine for each connection and one timer, which fires only
 // when a part is late. It retains no payload.
 type Viewer struct {
-	options ViewerOptions
-	dialer  httpconn.Dialer
-	// channelPath is the path under which edges serve the channel.
-	channelPath string
+	options   ViewerOptions
+	requester requester
 	// origin is the zero of every time that is a time.Duration.
 	origin time.Time
 	// receivedBytes counts the bytes of all connections, which share the last mile.
@@ -62,28 +64,25 @@ type Viewer struct {
 	timer     *time.Timer
 	checkTime time.Duration
 
-	clock  playout.Clock
-	buffer playout.Buffer
-	ladder ladder.Ladder
-	viewerRoute
-	viewerHedging
+	clock   playout.Clock
+	buffer  playout.Buffer
+	ladder  ladder.Ladder
+	hedger  failover.Hedger
+	route   viewerRoute
+	streams streamSet
+	events  eventQueue
 	viewerPosition
-	streams []*viewerStream
-	// bitrates are in bit/s by track, and available has the tracks that the serving edge can deliver.
-	bitrates  [media.TrackCount]int
-	available media.TrackSet
-	events    []pendingEvent
-	// seenEvents has the capture time of each recent event, by ID. Only playlists repeat events.
-	seenEvents map[string]time.Duration
+	viewerTracks
+	sessionState
+	// degraded is the serving edge's state, and reportedEdge the URL in the last OnState.
+	degraded     bool
+	reportedEdge string
+	// isInOutage withholds video from an outage of the last mile until audio plays again.
+	isInOutage bool
 	// audioDrift is the error that DisableAudioClock has accumulated.
 	audioDrift time.Duration
 	// showEnded is true once the last part has arrived.
 	showEnded bool
-}
-
-type pendingEvent struct {
-	TimedEvent
-	captured time.Duration
 }
 
 // NewViewer validates options and returns a Viewer that has not joined yet.
@@ -97,18 +96,34 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	if options.Protocol > ProtocolHLS {
 		return nil, fmt.Errorf("unknown Protocol %d", options.Protocol)
 	}
-	for _, edgeURL := range options.EdgeURLs {
+	if options.MaxBitrate < 0 {
+		return nil, fmt.Errorf("MaxBitrate %d must not be negative", options.MaxBitrate)
+	}
+	options.EdgeURLs = slices.Clone(options.EdgeURLs)
+	for index, edgeURL := range options.EdgeURLs {
 		if _, err := httpconn.ParseBaseURL(edgeURL); err != nil {
 			return nil, err
 		}
+		options.EdgeURLs[index] = strings.TrimSuffix(edgeURL, "/")
 	}
 	viewer := &Viewer{
-		options:     options,
-		dialer:      httpconn.Dialer{DialContext: options.Dial, TLSConfig: options.TLSConfig},
-		channelPath: push.ChannelURL("", options.Channel, url.PathEscape(options.Token)),
-		ladder:      ladder.New(options.InitialBandwidth),
+		options: options,
+		requester: requester{
+			dialer:      httpconn.Dialer{DialContext: options.Dial, TLSConfig: options.TLSConfig},
+			channelPath: push.ChannelURL("", options.Channel, url.PathEscape(options.Token)),
+		},
+		ladder: ladder.New(options.InitialBandwidth),
+		hedger: failover.NewHedger(rand.Float64()),
+		events: eventQueue{deliver: options.Trace.OnTimedEvent},
 	}
-	viewer.spreadShare = rand.Float64()
+	viewer.ladder.MaxBitrate = options.MaxBitrate
+	if options.Trace.OnResponse != nil {
+		viewer.requester.onResponse = func(response ViewerResponse) {
+			viewer.mutex.Lock()
+			defer viewer.mutex.Unlock()
+			options.Trace.OnResponse(response)
+		}
+	}
 	viewer.buffer = playout.New((*viewerOutput)(viewer), cmp.Or(options.MinDelay, ladder.DefaultMinDelay))
 	return viewer, nil
 }
@@ -123,7 +138,7 @@ func (v *Viewer) Run(parent context.Context) error {
 	v.stop, v.origin = stop, time.Now()
 	// The join runs on its own goroutine, so that this one keeps a minimal stack.
 	v.goroutines.Go(func() {
-		if err := v.join(ctx); err != nil {
+		if err := v.start(ctx); err != nil {
 			stop(err)
 		}
 	})
@@ -143,7 +158,7 @@ func (v *Viewer) Run(parent context.Context) error {
 
 // Reconnect closes the viewer's connections. It continues from its last part on new ones.
 func (v *Viewer) Reconnect() {
-	v.update(nil, func(time.Duration) { v.closeStreams(func(*viewerStream) bool { return true }) })
+	v.update(nil, func(time.Duration) { v.streams.close(func(*viewerStream) bool { return true }) })
 }
 
 // Status returns the current state of the viewer.
@@ -151,7 +166,7 @@ func (v *Viewer) Status() ViewerStatus {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return ViewerStatus{
-		EdgeURL: v.edge.URL, Rung: Rung(v.buffer.Rung()), Degraded: v.degraded,
+		EdgeURL: v.route.edge.URL, Rung: Rung(v.buffer.Rung()), Degraded: v.degraded,
 		Delay: v.buffer.Delay(), TargetDelay: v.buffer.Pacer.Target(), Bandwidth: v.ladder.Bandwidth(),
 	}
 }
@@ -168,16 +183,19 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	}
 	now := v.readClock()
 	change(now)
-	v.observePause(now, now-v.checkTime)
+	v.hedger.ObservePause(now, now-v.checkTime, time.Duration(v.readTime.Load()))
 	v.buffer.Pacer.KeepsReserve = v.ladder.IsConstrained(now) || v.lacksAllVideo()
 	v.buffer.Advance(now)
 	if v.buffer.HasStarted() {
 		v.ladder.StartPlayout()
 	}
-	v.releaseEvents(now)
+	if len(v.events.pending) > 0 {
+		v.events.release(v.buffer.FindCaptureTime(now))
+	}
 	next := now + idleTickInterval
 	switch {
 	case v.showEnded && v.buffer.IsEmpty():
+		v.events.release(math.MaxInt64)
 		v.stop(errShowEnded)
 		return
 	case !v.showEnded:
@@ -186,7 +204,7 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 		v.startBackgroundRequests(now)
 		next = min(next, v.findNextCheck(now))
 	}
-	if v.buffer.IsWaiting() || len(v.events) > 0 {
+	if v.buffer.IsWaiting() || len(v.events.pending) > 0 {
 		next = min(next, now+busyTickInterval)
 	}
 	// The messages of one read would each move the timer by microseconds.
@@ -196,11 +214,11 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	}
 }
 
-func (v *Viewer) releaseEvents(now time.Duration) {
-	for len(v.events) > 0 && v.events[0].captured <= v.buffer.FindCaptureTime(now) {
-		v.options.Trace.OnTimedEvent(v.events[0].TimedEvent)
-		v.events = v.events[1:]
+func (v *Viewer) setDegraded(degraded bool) {
+	if v.options.Trace.OnState != nil && (degraded != v.degraded || v.route.edge.URL != v.reportedEdge) {
+		v.options.Trace.OnState(v.route.edge.URL, degraded)
 	}
+	v.degraded, v.reportedEdge = degraded, v.route.edge.URL
 }
 
 func (v *Viewer) reportGap(gap ViewerGap) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -18,8 +17,6 @@ import (
 )
 
 const (
-	// eventMemory is longer than any playlist lists an event.
-	eventMemory = time.Minute
 	// maxUnlistedParts is how far before a playlist's first part a join's keyframe may be.
 	maxUnlistedParts = 8
 	// Playlists carry no server time, so a request for it follows several early ones,
@@ -91,7 +88,7 @@ func (r *hlsReader) run(ctx context.Context) error {
 			EdgeURL: r.stream.edge.URL, Kind: request.kind, Track: r.track, Index: request.index,
 			Hinted: request.hinted, Reconnect: true, Requested: request.requested,
 		}
-		response, err := r.viewer.readResponse(ctx, r.conn, &report)
+		response, err := r.viewer.requester.readResponse(ctx, r.conn, &report)
 		if err != nil {
 			return err
 		}
@@ -135,12 +132,16 @@ func (r *hlsReader) readServerTime() error {
 func (r *hlsReader) queueRequest(request hlsRequest, target ...string) {
 	request.requested = time.Now()
 	r.pending = append(r.pending, request)
-	r.conn.QueueGet(append([]string{r.viewer.channelPath}, target...)...)
+	r.conn.QueueGet(append([]string{r.viewer.requester.channelPath}, target...)...)
 }
 
 func (r *hlsReader) requestPlaylist(position playlistPosition) {
+	query := ""
+	if r.stream.audio {
+		query = formatTLSQuery(r.stream.edge.URL) + push.MoveParameter + "=1&"
+	}
 	r.queueRequest(hlsRequest{kind: ViewerRequestPlaylist},
-		hls.MediaPlaylistURI(r.track), "?_HLS_msn=", strconv.FormatUint(position.segment, 10), "&_HLS_part=", strconv.Itoa(position.part))
+		hls.MediaPlaylistURI(r.track), "?", query, "_HLS_msn=", strconv.FormatUint(position.segment, 10), "&_HLS_part=", strconv.Itoa(position.part))
 }
 
 func (r *hlsReader) requestNextPart(hinted bool, captureTime time.Time) {
@@ -180,7 +181,10 @@ func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Respon
 			r.viewer.available = r.viewer.available.Without(r.track)
 			r.viewer.updateRenditions(now)
 		}
-		r.viewer.observeState(now, r.stream, push.Status{Degraded: response.State == push.StateDegraded, Available: r.viewer.findDeclaredVideo()})
+		r.viewer.observeState(now, r.stream, push.Status{Degraded: response.State == push.StateDegraded})
+		if response.MoveURL != "" {
+			r.viewer.handleMove(now, r.stream, push.Move{URL: response.MoveURL})
+		}
 	})
 	return nil
 }
@@ -259,17 +263,9 @@ func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
 		return
 	}
 	for _, event := range r.playlist.Events {
-		if _, isSeen := viewer.seenEvents[event.ID]; isSeen {
-			continue
-		}
-		if viewer.seenEvents == nil {
-			viewer.seenEvents = map[string]time.Duration{}
-		}
-		maps.DeleteFunc(viewer.seenEvents, func(_ string, captured time.Duration) bool { return now-captured > eventMemory })
 		captured := viewer.clock.ToLocal(event.CaptureTime)
-		viewer.seenEvents[event.ID] = captured
 		eventTime := viewer.lastAudio.Start + captured - viewer.lastAudio.Captured
-		viewer.queueEvent(TimedEvent{ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, captured)
+		viewer.events.addOnce(now, TimedEvent{ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, captured)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/scan"
+	"github.com/sobel-market/livedge/internal/failover"
 	"github.com/sobel-market/livedge/internal/ladder"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/playout"
@@ -20,8 +21,9 @@ const (
 	maxLiveParts   = 4
 	joinAudioParts = 5
 	// defaultKeyframeInterval, in parts, applies until two keyframes are known, or a multiple
-	// of it if the last keyframe is older.
-	defaultKeyframeInterval = 10
+	// of it if the last keyframe is older. An edge that has only one keyframe
+	// has had no other for most of its window, so the next may be seconds away.
+	defaultKeyframeInterval = 25
 )
 
 // viewerPosition is how far the viewer has received each kind of item, from any stream.
@@ -40,7 +42,7 @@ type viewerPosition struct {
 	// keyframeIndex is the newest known keyframe, and keyframeInterval its distance from the one before.
 	keyframeIndex, keyframeInterval uint64
 	// lastAudio arrived at audioTime, audioAge after its capture. Audio has arrived
-	// without a silenceTimeout since audioResumeTime.
+	// without a failover.SilenceTimeout since audioResumeTime.
 	lastAudio                            playout.Part
 	audioTime, audioAge, audioResumeTime time.Duration
 	// listedPosition is the newest part in any playlist, and nextListed follows
@@ -61,14 +63,27 @@ func (v *Viewer) setStartPosition(now time.Duration, position *push.Position) {
 	v.listedPosition = playlistPosition{position.Segment, position.PartInSegment}
 }
 
+// viewerTracks is what the viewer knows of the channel's tracks.
+type viewerTracks struct {
+	// bitrates are in bit/s by track, and available has the tracks that the serving edge can deliver.
+	bitrates  [media.TrackCount]int
+	available media.TrackSet
+}
+
 // findDeclaredVideo returns the renditions that the host has declared.
-func (v *Viewer) findDeclaredVideo() (tracks media.TrackSet) {
+func (t *viewerTracks) findDeclaredVideo() (tracks media.TrackSet) {
 	for rendition := range media.MaxRenditions {
-		if track := media.VideoTrack(rendition); v.bitrates[track] > 0 {
+		if track := media.VideoTrack(rendition); t.bitrates[track] > 0 {
 			tracks = tracks.With(track)
 		}
 	}
 	return tracks
+}
+
+// lacksAllVideo reports whether the channel has video but the serving edge can deliver none.
+func (t *viewerTracks) lacksAllVideo() bool {
+	declared := t.findDeclaredVideo()
+	return declared != 0 && declared&t.available == 0
 }
 
 func (v *Viewer) updateRenditions(now time.Duration) {
@@ -159,7 +174,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	if !isFirstCopy {
 		return
 	}
-	if now-v.audioTime >= silenceTimeout {
+	if now-v.audioTime >= failover.SilenceTimeout {
 		v.audioResumeTime = now
 	}
 	v.nextAudio, v.lastAudio, v.audioTime, v.audioAge = part.Index+1, part.timing, now, now-part.timing.Captured
@@ -174,7 +189,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 		v.audioDrift += part.timing.End - part.timing.Start - countedDuration
 	}
 	// A video stream that is silent while audio arrives has stalled.
-	if video := v.findStream(func(other *viewerStream) bool { return other.role == roleActive && !other.audio }); video != nil {
+	if video := v.streams.find(func(other *viewerStream) bool { return other.role == roleActive && !other.audio }); video != nil {
 		if lag := now - max(time.Duration(video.meter.readTime.Load()), v.audioResumeTime); video.answered || lag >= answerTimeout {
 			v.observeBacklog(now, video, lag, transfer{})
 		}
@@ -198,7 +213,7 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 	}
 	isRecent := part.Index+maxLiveParts > v.nextAudio
 	stream.isLive = stream.isLive || stream.hasVideoPart && part.idle >= minLiveIdle && isRecent
-	stream.nextVideo, stream.messageTime, v.videoFailureCount = max(stream.nextVideo, part.Index+1), now, 0
+	stream.nextVideo, stream.messageTime, v.route.videoFailureCount = max(stream.nextVideo, part.Index+1), now, 0
 	if stream.hasVideoPart = true; part.isFallback {
 		v.fallbackTime, v.buffer.IsLive = now, v.buffer.IsLive || stream.isLive
 		return

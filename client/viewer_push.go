@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -27,8 +26,8 @@ type pushReader struct {
 
 func (v *Viewer) readPush(ctx context.Context, stream *viewerStream, conn *httpconn.Conn, report ViewerResponse) error {
 	sent := time.Now()
-	conn.QueueGet(v.channelPath, "push?", stream.request.Encode())
-	response, err := v.readResponse(ctx, conn, &report)
+	conn.QueueGet(v.requester.channelPath, "push?", formatTLSQuery(stream.edge.URL), stream.request.Encode())
+	response, err := v.requester.readResponse(ctx, conn, &report)
 	if err != nil {
 		return err
 	}
@@ -88,7 +87,7 @@ func (r *pushReader) handleMessage(message push.Message) error {
 	case push.Gap:
 		viewer.update(stream, func(time.Duration) { viewer.handleGap(stream, message) })
 	case push.Move:
-		viewer.update(stream, func(time.Duration) { viewer.handleMove(stream, message.URL) })
+		viewer.update(stream, func(now time.Duration) { viewer.handleMove(now, stream, message) })
 	case push.End:
 		switch message.Reason {
 		case push.EndOfShow, push.EndChannelClosed:
@@ -127,7 +126,7 @@ func (r *pushReader) handleEntry(now time.Duration) {
 			viewer.observeKeyframe(entry.Index)
 		}
 		for _, event := range entry.Events {
-			viewer.queueEvent(event, captured+event.Time-entry.Start)
+			viewer.events.add(event, captured+event.Time-entry.Start)
 		}
 	}
 	if _, hasAudio := entry.FindTrack(media.TrackAudio); !hasAudio {
@@ -136,13 +135,6 @@ func (r *pushReader) handleEntry(now time.Duration) {
 			transfer: transfer{byteCount: push.MaxMessageSize}, // An entry is too small to limit a probe.
 			timing:   playout.Part{Hold: entry.Hold, Index: entry.Index, Start: entry.Start, End: entry.End(), Captured: captured},
 		})
-	}
-}
-
-func (v *Viewer) queueEvent(event TimedEvent, captured time.Duration) {
-	if v.options.Trace.OnTimedEvent != nil {
-		event.Data = bytes.Clone(event.Data) // It aliases a pooled or shared buffer.
-		v.events = append(v.events, pendingEvent{event, captured})
 	}
 }
 

@@ -12,10 +12,10 @@ import (
 // outageBacklog is the audio that fills the buffer after an outage. Older audio would only delay it.
 const outageBacklog = 500 * time.Millisecond
 
-func (v *Viewer) observeKeyframe(index uint64) {
+func (p *viewerPosition) observeKeyframe(index uint64) {
 	const maxInterval = 100
-	if index > v.keyframeIndex {
-		v.keyframeIndex, v.keyframeInterval = index, min(index-v.keyframeIndex, maxInterval)
+	if index > p.keyframeIndex {
+		p.keyframeIndex, p.keyframeInterval = index, min(index-p.keyframeIndex, maxInterval)
 	}
 }
 
@@ -66,7 +66,7 @@ func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 		}
 	}
 	v.reportGap(ViewerGap{Track: stream.video, From: next, To: math.MaxUint64, Cause: ViewerGapLadderStep})
-	v.closeStreams(func(other *viewerStream) bool { return other.video == stream.video })
+	v.streams.close(func(other *viewerStream) bool { return other.video == stream.video })
 	if !v.buffer.HasStarted() {
 		v.buffer.RestartJoin()
 		v.videoTrack = noVideo
@@ -84,7 +84,7 @@ func (v *Viewer) observeBacklog(now time.Duration, stream *viewerStream, lag tim
 	case !v.ladder.ObserveBacklog(now, lag, progress.byteCount, progress.duration):
 		return
 	case progress.byteCount == 0:
-		v.closeStreams(func(other *viewerStream) bool { return other == stream })
+		v.streams.close(func(other *viewerStream) bool { return other == stream })
 	}
 	v.abandonLateVideo(now, stream)
 }
@@ -106,7 +106,7 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 	switch {
 	case track == v.videoTrack:
 		transition = ladder.TransitionSameTrack
-	case v.videoTrack == noVideo || v.findStream(func(stream *viewerStream) bool { return stream.video == v.videoTrack }) == nil:
+	case v.videoTrack == noVideo || v.streams.find(func(stream *viewerStream) bool { return stream.video == v.videoTrack }) == nil:
 	case track < v.videoTrack:
 		transition = ladder.TransitionStepUp
 	default:

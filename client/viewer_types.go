@@ -71,6 +71,9 @@ type ViewerOptions struct {
 	// InitialBandwidth is the throughput in bit/s that selects the first
 	// rendition, such as ViewerStatus.Bandwidth of the previous channel.
 	InitialBandwidth int
+	// MaxBitrate, unless 0, excludes the renditions that exceed it in bit/s, audio
+	// included. The lowest rendition is never excluded.
+	MaxBitrate int
 	// MinDelay is the lowest playout target, from capture. The default is 720 ms.
 	MinDelay time.Duration
 	// AcceptSteering lets a healthy edge redirect the join to a site that already

@@ -75,6 +75,9 @@ type Rendition struct {
 // Ladder selects the rendition to request. It steps down at once, and up after
 // a measurement shows room. The caller applies each step at a keyframe.
 type Ladder struct {
+	// MaxBitrate, unless 0, makes SetRenditions omit those with a higher Bitrate, except the lowest.
+	MaxBitrate int
+
 	renditions []Rendition
 	current    int
 	throughput throughputWindow
@@ -129,6 +132,11 @@ func (l *Ladder) IsConstrained(now time.Duration) bool {
 func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	hadVideo := l.findLowest(false) != AudioOnly
 	l.renditions = append(l.renditions[:0], renditions...)
+	for index := range l.findLowest(false) {
+		if l.MaxBitrate > 0 && l.renditions[index].Bitrate > l.MaxBitrate {
+			l.renditions[index] = Rendition{}
+		}
+	}
 	if l.current == AudioOnly && hadVideo || l.current != AudioOnly && l.isAvailable(l.current) {
 		return
 	}

@@ -21,9 +21,9 @@ type Response struct {
 	Status int
 	// ContentLength is -1 if the body is chunked or ends with the connection.
 	ContentLength int64
-	// State and Refusal are the Livedge-State and Livedge-Refusal headers.
-	State, Refusal, Location string
-	RetryAfter               time.Duration
+	// State, Refusal and MoveURL are the Livedge-State, Livedge-Refusal and Livedge-Move headers.
+	State, Refusal, MoveURL, Location string
+	RetryAfter                        time.Duration
 	// IsFallback and IsWithdrawn are true if the response has a Livedge-Fallback or Livedge-Withdrawn header.
 	IsGzip, IsFallback, IsWithdrawn bool
 
@@ -96,6 +96,8 @@ func (r *Response) setField(name, value []byte) error {
 		r.IsWithdrawn = true
 	case equalFold(name, push.HeaderRefusal):
 		r.Refusal = string(value)
+	case equalFold(name, push.HeaderMove):
+		r.MoveURL = string(value)
 	case equalFold(name, "Location"):
 		r.Location = string(value)
 	case equalFold(name, "Retry-After"):

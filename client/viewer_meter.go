@@ -1,0 +1,101 @@
+package client
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/ladder"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// maxReadGap caps each wait for bytes in a transfer's duration. A longer wait
+// is a retransmission or an outage, and says nothing about the bandwidth.
+const maxReadGap = 120 * time.Millisecond
+
+// transfer is the measurement of one part.
+type transfer struct {
+	// idle is the wait before the first byte, which arrived at started.
+	idle, started time.Duration
+	// byteCount bytes arrived on all connections in duration, after the first read.
+	byteCount int
+	duration  time.Duration
+}
+
+// transferMeter times the socket reads of one connection.
+type transferMeter struct {
+	viewer *Viewer
+	// stream is nil for a probe.
+	stream   *viewerStream
+	readTime atomic.Int64
+	// finishTime is when the previous transfer ended.
+	finishTime, checkedDuration time.Duration
+	baseBytes                   int64
+	isActive                    bool
+	current                     transfer
+	// beforePause is the part of current before its first long wait. If the link
+	// collapses during a transfer, those bytes would hide how slow it has become.
+	beforePause transfer
+	hasPaused   bool
+}
+
+func (m *transferMeter) begin() {
+	started := time.Duration(m.readTime.Load())
+	m.current, m.baseBytes, m.isActive, m.checkedDuration = transfer{started: started}, m.viewer.receivedBytes.Load(), true, 0
+	if m.beforePause, m.hasPaused = (transfer{}), false; m.finishTime > 0 {
+		m.current.idle = started - m.finishTime
+	}
+}
+
+func (m *transferMeter) observeRead(byteCount int) {
+	now, total := m.viewer.readClock(), m.viewer.receivedBytes.Add(int64(byteCount))
+	m.viewer.readTime.Store(int64(now))
+	gap := now - time.Duration(m.readTime.Swap(int64(now)))
+	if !m.isActive {
+		return
+	}
+	if gap >= maxReadGap/2 && !m.hasPaused {
+		m.beforePause, m.hasPaused = m.current, true
+	}
+	m.current.byteCount = int(total - m.baseBytes)
+	m.current.duration += min(gap, maxReadGap)
+	if m.stream != nil && m.stream.video != noVideo && m.current.duration >= max(ladder.MinBacklogDuration, m.checkedDuration+busyTickInterval) {
+		m.checkedDuration = m.current.duration
+		progress := transfer{byteCount: m.current.byteCount - m.beforePause.byteCount, duration: m.current.duration - m.beforePause.duration}
+		m.viewer.update(m.stream, func(now time.Duration) { m.viewer.observeBacklog(now, m.stream, 0, progress) })
+	}
+}
+
+// finish ends a transfer of size bytes.
+func (m *transferMeter) finish(size int) transfer {
+	m.isActive, m.finishTime = false, time.Duration(m.readTime.Load())
+	if m.current.duration < 5*time.Millisecond {
+		m.current.byteCount = size // Most of it arrived with the first read.
+	}
+	return m.current
+}
+
+// bodyPools hold message bodies by size class, so an idle viewer holds none.
+var bodyPools [2]sync.Pool
+
+// readBody reads size bytes and passes them to consume, which must not retain them.
+func readBody(reader io.Reader, size uint64, consume func(body []byte) error) error {
+	const smallSize = 8 << 10
+	if size > push.MaxMessageSize {
+		return fmt.Errorf("body size %d exceeds the limit %d", size, push.MaxMessageSize)
+	}
+	pool := &bodyPools[min(size/smallSize, 1)]
+	buffer, _ := pool.Get().(*[]byte)
+	if buffer == nil {
+		buffer = new([]byte)
+	}
+	defer pool.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], max(int(size), smallSize))[:size]
+	if _, err := io.ReadFull(reader, *buffer); err != nil {
+		return err
+	}
+	return consume(*buffer)
+}
