@@ -50,9 +50,7 @@ type channel struct {
 	subscription subscription
 	// next becomes the view at the next publish.
 	next view
-	// firstIndex excludes the media of a deleted channel with the same ID, which
-	// may have been private.
-	firstIndex uint64
+	access
 	// changed has the topics to broadcast at the next publish.
 	changed httpserver.TopicSet
 	// requestTime is when each video track was first requested from the feed.
@@ -91,11 +89,11 @@ func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 	if audio != nil {
 		added.tracks[media.TrackAudio].part.Store(newPart(media.TrackAudio, entry.Index, audio))
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if entry.Index < c.firstIndex {
-		return
-	}
+	c.put(entry.Index, func() { c.addSlot(added) })
+}
+
+func (c *channel) addSlot(added *slot) {
+	entry, now := added.entry, c.service.now()
 	if newest := c.next.newest(); newest == nil {
 		c.firstEntryTime = now
 	} else if entry.Index > newest.entry.Index {
@@ -139,9 +137,11 @@ func (c *channel) trimWindow(now time.Time) window {
 
 // PutVideo implements feed.Sink.
 func (c *channel) PutVideo(track media.Track, index uint64, data []byte) {
+	c.put(index, func() { c.addVideo(track, index, data) })
+}
+
+func (c *channel) addVideo(track media.Track, index uint64, data []byte) {
 	now := c.service.now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if slot := c.next.find(index); slot != nil {
 		slot.tracks[track].part.Store(newPart(track, index, data))
 		if slot.arrivalTime.Sub(c.requestTime[track]) > backfillTimeout {
@@ -154,9 +154,11 @@ func (c *channel) PutVideo(track media.Track, index uint64, data []byte) {
 
 // PutPlaylist implements feed.Sink.
 func (c *channel) PutPlaylist(track media.Track, index uint64, playlist hls.Playlist) {
+	c.put(index, func() { c.addPlaylist(track, index, playlist) })
+}
+
+func (c *channel) addPlaylist(track media.Track, index uint64, playlist hls.Playlist) {
 	now := c.service.now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if first, last := c.next.find(playlist.FirstIndex), c.next.find(index); first != nil && last != nil {
 		last.tracks[track].playlist.CompareAndSwap(nil, newPlaylistVersion(playlist, first))
 		c.delays.playlistAge.Observe(last.age(now) - last.entry.Duration)
@@ -176,23 +178,13 @@ func (c *channel) setRecord(record *cluster.Channel) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.applyRecord(record)
-	c.changed = httpserver.AllTopics
-	c.publish(c.service.now())
+	c.publishToAll()
 }
 
-func (c *channel) applyRecord(record *cluster.Channel) {
-	c.next.isClosed, c.next.isPrivate, c.next.budget = record.Ended || record.Deleted, record.Private, record.Budget
-	if record.Budget <= 0 {
-		c.next.budget = cluster.DefaultBudget
-	}
-	oldest := record.ReplicaSet
-	if len(record.EarlierSets) > 0 {
-		oldest = record.EarlierSets[0]
-	}
-	c.firstIndex = max(c.firstIndex, media.FirstIndex(oldest.Generation))
-	if position, _ := c.next.search(c.firstIndex); position > 0 {
-		c.dropSlots(position)
-	}
+// publishToAll publishes, and wakes every exchange.
+func (c *channel) publishToAll() {
+	c.changed = httpserver.AllTopics
+	c.publish(c.service.now())
 }
 
 // dropSlots removes the first count slots, whatever their age.
@@ -263,7 +255,7 @@ func (c *channel) publish(now time.Time) {
 // waits only while waiting has been paying off.
 func (c *channel) awaitsCompletion(now time.Time, wakeup *alarm) bool {
 	slot := c.incomplete
-	if slot == nil {
+	if slot == nil || c.next.isClosed {
 		return false
 	}
 	deadline := slot.arrivalTime.Add(c.service.coalescingTimeout)

@@ -86,7 +86,7 @@ func newFixture(t *testing.T, options servicetest.Options) *fixture {
 		options.Nodes = []cluster.Node{{Name: "edge-a", Role: cluster.RoleEdge, Region: "west"}}
 	}
 	testCluster := servicetest.Start(t, options)
-	testCluster.PutChannel(cluster.Channel{ID: testChannel})
+	testCluster.PutChannel(cluster.Channel{ID: testChannel, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
 	return startEdge(t, testCluster, options.Nodes[0].Name)
 }
 

@@ -1,0 +1,90 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// closeDelay is how long a channel that an operator has ended stays open for
+	// its viewers, so that they get the last saved entries and the events in them.
+	closeDelay = time.Second
+	// maxDeferredPuts is about 3 s of the entries, parts and playlists of every track.
+	maxDeferredPuts = 200
+)
+
+// access is what a channel's directory record allows the edge to serve.
+type access struct {
+	// firstIndex and endIndex span the record's generations. Any other generation
+	// may belong to a channel with the same ID that is private.
+	firstIndex, endIndex uint64
+	// deferredPuts are the feed's latest calls from endIndex on. Media can overtake the record of its generation.
+	deferredPuts []deferredPut
+	// closeTimer is set from an operator's end of the channel until it is opened again.
+	closeTimer *time.Timer
+}
+
+type deferredPut struct {
+	index uint64
+	apply func()
+}
+
+// put applies a call of the feed for index, once the record authorizes its generation.
+func (c *channel) put(index uint64, apply func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.putLocked(deferredPut{index, apply})
+}
+
+func (c *channel) putLocked(call deferredPut) {
+	switch {
+	case call.index < c.firstIndex:
+	case call.index < c.endIndex:
+		call.apply()
+	default:
+		c.deferredPuts = append(c.deferredPuts[max(0, len(c.deferredPuts)+1-maxDeferredPuts):], call)
+	}
+}
+
+func (c *channel) applyRecord(record *cluster.Channel) {
+	c.next.isPrivate, c.next.budget = record.Private, record.Budget
+	if record.Budget <= 0 {
+		c.next.budget = cluster.DefaultBudget
+	}
+	c.applyClosure(record)
+	oldest := record.ReplicaSet
+	if len(record.EarlierSets) > 0 {
+		oldest = record.EarlierSets[0]
+	}
+	c.firstIndex, c.endIndex = max(c.firstIndex, media.FirstIndex(oldest.Generation)), media.FirstIndex(record.Generation+1)
+	if position, _ := c.next.search(c.firstIndex); position > 0 {
+		c.dropSlots(position)
+	}
+	calls := c.deferredPuts
+	c.deferredPuts = nil
+	for _, call := range calls {
+		c.putLocked(call)
+	}
+}
+
+func (c *channel) applyClosure(record *cluster.Channel) {
+	if record.Deleted || !record.Ended || len(c.next.window) == 0 {
+		c.next.isClosed, c.closeTimer = record.Deleted || record.Ended, nil
+		return
+	}
+	if c.closeTimer != nil {
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(closeDelay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.closeTimer == timer {
+			c.next.isClosed = true
+			c.publishToAll()
+		}
+	})
+	c.closeTimer = timer
+}

@@ -1,0 +1,47 @@
+package edge
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+)
+
+// putNextGeneration delivers the next entry as the first one of the generation after the record's.
+func (f *fixture) putNextGeneration() *media.IndexEntry {
+	entry := *f.timeline.Next()
+	entry.Index = media.FirstIndex(media.GenerationOf(entry.Index) + 1)
+	entry.Segment = entry.Index
+	f.openChannel().PutEntry(&entry, f.makePart(media.TrackAudio, entry.Index))
+	return &entry
+}
+
+func TestGenerationIsWithheldUntilItsRecordArrives(t *testing.T) {
+	for name, isPrivate := range map[string]bool{"created again as private": true, "continued after a lost quorum": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, servicetest.Options{})
+			last := f.putParts(5)
+			entry := f.putNextGeneration()
+			require.Equal(t, last.Index, f.openChannel().view.Load().newest().entry.Index)
+
+			f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: isPrivate, ReplicaSet: cluster.ReplicaSet{Generation: media.GenerationOf(entry.Index)}})
+			f.waitUntil("the entry is published", func() bool { return f.openChannel().view.Load().find(entry.Index) != nil })
+			expected := map[bool]int{true: http.StatusUnauthorized, false: http.StatusOK}[isPrivate]
+			require.Equal(t, expected, f.get("audio/%d.m4s", entry.Index).status)
+		})
+	}
+}
+
+func TestEntryInTransitReachesViewersOfAnEndedChannel(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(1)
+	viewer := f.openPush("push?tracks=")
+	viewer.expect("entry 0")
+	f.openChannel().setRecord(&cluster.Channel{ID: testChannel, Ended: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
+	f.putParts(1)
+	viewer.expect("entry 1", "end channel_closed")
+}
