@@ -3,8 +3,10 @@ info:
   title: livedge management API
   version: "1"
   description: >-
-    Every node except edges serves this API. A request body is at most 64 KiB, and
-    unknown keys are rejected. A 503 means that too few nodes answered; a change
+    Every node except edges serves this API. A request must arrive within 10 s with
+    a body of at most 64 KiB, and unknown keys are rejected. A request that withdraws
+    access succeeds only once the change is in force.
+    A 503 means that too few nodes answered; a change
     may or may not have been made, and the request can be repeated.
   license: {name: Apache-2.0}
 security: [{apiToken: []}]
@@ -73,7 +75,7 @@ paths:
       summary: Get the state of the channel's current show
       responses:
         "200":
-          description: The origin's view of the show.
+          description: The origin's view of the show. Without an origin, only the state is known.
           content: {application/json: {schema: {$ref: "#/components/schemas/Show"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/stream-key:
@@ -95,7 +97,7 @@ paths:
   /v1/channels/{id}/playback-tokens:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
-      summary: Sign a playback token, for the `token` query parameter of live URLs
+      summary: Sign a playback token, for the `token` query parameter or the Bearer header of live URLs
       requestBody:
         content:
           application/json:
@@ -114,7 +116,9 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
       summary: Attach a timed event to the live timeline
-      description: The response comes once the event is saved in two regions. A channel that is not live answers 409.
+      description: >-
+        The response comes once the event is saved in two regions. It is not saved after 409
+        (no live show) or 429 (over 100 events or 40 KiB of id, type and data a second).
       requestBody:
         required: true
         content:
@@ -123,13 +127,16 @@ paths:
               type: object
               required: [type]
               properties:
-                id: {type: string, description: Makes a repeated request safe. The default is random.}
-                type: {type: string, example: bid}
-                data: {nullable: true, description: Any JSON value.}
+                id: {type: string, maxLength: 128, description: Makes a repeated request safe for five minutes. The default is random.}
+                type: {type: string, minLength: 1, maxLength: 128, example: bid}
+                data: {nullable: true, description: Any JSON value of at most 2048 bytes.}
       responses:
         "201":
           description: The saved event.
           content: {application/json: {schema: {$ref: "#/components/schemas/Event"}}}
+        "503":
+          description: The event may or may not be saved. Repeat the request with this id.
+          content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}, id: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/parts/{track}/{index}:
     parameters:
@@ -202,6 +209,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
       summary: Add a member, or change its addresses or capacity
+      description: A draining member stays so.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
