@@ -59,15 +59,20 @@ func putRecord(ctx context.Context, env *service.Environment, names []string, re
 			forwarded, err := transport.Call[putRequest, map[string]outcome](ctx, env.Transport, name, methodPutRecord, request)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err == nil {
+			switch {
+			case err == nil:
 				outcomes[name] = outcomeStored
-			} else if !errors.Is(err, transport.ErrUnreachable) {
+			case errors.Is(err, transport.ErrUnreachable):
+				outcomes[name] = outcomeUnreachable
+			default:
 				outcomes[name] = outcomeUnconfirmed
 			}
 			for _, target := range request.ForwardTo {
-				if outcomes[target] = max(outcomes[target], forwarded[target]); err != nil {
-					outcomes[target] = max(outcomes[target], outcomeUnconfirmed)
+				result := outcomeUnconfirmed
+				if err == nil {
+					result = forwarded[target]
 				}
+				outcomes[target] = max(outcomes[target], result)
 			}
 		})
 	}
