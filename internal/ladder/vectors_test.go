@@ -16,6 +16,7 @@ import (
 type vector[Step any] struct {
 	Name             string
 	InitialBandwidth int `json:"initial_bandwidth"`
+	MaxBitrate       int `json:"max_bitrate"`
 	Position         Planner
 	Steps            []Step
 }
@@ -47,6 +48,7 @@ type ladderStep struct {
 func TestLadderVectors(t *testing.T) {
 	runVectors(t, "testdata/ladder.json", func(t *testing.T, vector vector[ladderStep]) {
 		ladder := New(vector.InitialBandwidth)
+		ladder.MaxBitrate = vector.MaxBitrate
 		for _, step := range vector.Steps {
 			result := false
 			for repetition := range time.Duration(max(step.Repeat, 1)) {

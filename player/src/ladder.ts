@@ -74,8 +74,11 @@ export class Ladder {
   #nextProbe = 0;
   #audioRates: number[] = [];
 
-  /** With an initialBandwidth of 0 the ladder starts at the top. */
-  constructor(initialBandwidth: number) {
+  /** With an initialBandwidth of 0 the ladder starts at the top. maxBitrate excludes higher renditions, except the lowest. */
+  constructor(
+    initialBandwidth: number,
+    readonly maxBitrate = 0,
+  ) {
     this.#initialRate = initialBandwidth > 0 ? initialBandwidth : Infinity;
   }
 
@@ -99,7 +102,10 @@ export class Ladder {
   /** Replaces the renditions, and leaves the current one if it is unavailable. */
   setRenditions(now: number, renditions: Rendition[]): void {
     const hadVideo = this.#findLowest(false) !== AUDIO_ONLY;
-    this.#renditions = renditions;
+    const lowest = renditions.findLastIndex(({ bitrate }) => bitrate > 0);
+    this.#renditions = renditions.map((rendition, index) =>
+      index < lowest && rendition.bitrate > (this.maxBitrate || Infinity) ? { bitrate: 0, available: false } : rendition,
+    );
     if (this.rendition === AUDIO_ONLY ? hadVideo : this.#isAvailable(this.rendition)) return;
     let selected = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT));
     if (selected === AUDIO_ONLY) selected = this.lowest;

@@ -75,12 +75,17 @@ export type Message =
   | { type: "init"; track: number; codec: string; data: Bytes }
   | { type: "part"; track: number; index: number; data: Bytes }
   | { type: "gap"; track: number; cause: number; from: number; to: number }
-  | { type: "move"; url: string }
+  | { type: "move"; url: string; site: string }
   | { type: "end"; reason: number };
 
 /** Returns the URL, with a trailing slash, under which an edge serves a channel. */
 export function formatChannelUrl(edgeUrl: string, channel: string, token?: string): string {
   return `${edgeUrl}/live/${encodeURIComponent(channel)}/${token ? `token/${encodeURIComponent(token)}/` : ""}`;
+}
+
+/** Returns the parameter, with a trailing ampersand, that keeps the URLs in a response from url https behind a proxy. */
+export function formatTlsQuery(url: string): string {
+  return url.startsWith("https:") ? "tls=1&" : "";
 }
 
 /** Decodes the JSON data of a timed event. */
@@ -195,7 +200,7 @@ function decodeMessage(type: number, body: Bytes): Message | undefined {
         to: reader.readVarint(),
       };
     case 6:
-      return { type: "move", url: reader.readString() };
+      return { type: "move", url: reader.readString(), site: reader.readRemaining().length > 0 ? reader.readString() : "" };
     case 7:
       return { type: "end", reason: reader.readByte() };
     default:

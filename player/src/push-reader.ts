@@ -4,6 +4,7 @@ import {
   END_SHUTDOWN,
   END_UNAUTHORIZED,
   type Entry,
+  formatTlsQuery,
   type Message,
   PushDecoder,
   TRACK_AUDIO,
@@ -66,14 +67,17 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
       case "gap":
         return message.track === stream.video && message.cause !== CAUSE_KEYFRAME && stream.video && sink.onVideoGap(message.to);
       case "move":
-        return sink.onMove(message.url);
+        return sink.onMove(message.url, message.site);
       case "end":
         throw new StatusError({ [END_UNAUTHORIZED]: 401, [END_SHUTDOWN]: 503 }[message.reason] ?? 410);
     }
   };
 
   const decoder = new PushDecoder(() => meter.begin());
-  const response = await fetchOk(`${stream.channelUrl}push?${formatQuery(stream)}&${cmcdQuery}`, controller.signal);
+  const response = await fetchOk(
+    `${stream.channelUrl}push?${formatTlsQuery(stream.channelUrl)}${formatQuery(stream)}&${cmcdQuery}`,
+    controller.signal,
+  );
   await meter.readBody(response, (chunk) => {
     for (const message of decoder.decode(chunk)) {
       controller.signal.throwIfAborted();

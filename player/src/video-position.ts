@@ -6,7 +6,7 @@ import type { AudioPart, Playout } from "./playout.js";
 import type { Position } from "./protocol.js";
 
 /** In parts. The default applies until two keyframes are known, or a multiple of it if the last one is older. */
-const DEFAULT_KEYFRAME_INTERVAL = 10;
+const DEFAULT_KEYFRAME_INTERVAL = 25;
 const MAX_KEYFRAME_INTERVAL = 100;
 
 export class VideoPosition {

@@ -1,5 +1,6 @@
 // One viewing of one timeline: takes parts from the router's streams, feeds the
 // ladder and passes decodable media to the playout. Times are in ms.
+import { SILENCE_TIMEOUT } from "./failover.js";
 import { readHls } from "./hls-reader.js";
 import { AUDIO_ONLY, Ladder, MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
 import { PART_DURATION, type Transition } from "./planner.js";
@@ -15,7 +16,7 @@ import {
   TRACK_VIDEO_0,
 } from "./protocol.js";
 import { readPush } from "./push-reader.js";
-import { ANSWER_TIMEOUT, OUTAGE_TIMEOUT, Router, type RouterHost, SILENCE_TIMEOUT, type StreamTracks } from "./router.js";
+import { ANSWER_TIMEOUT, OUTAGE_TIMEOUT, Router, type RouterHost, type StreamTracks } from "./router.js";
 import { type ChannelSource, fetchSession, type LiveSession, limitSignal } from "./session.js";
 import {
   fetchOk,
@@ -55,6 +56,7 @@ export interface ViewerOptions {
   playout: Playout;
   protocol: Protocol | "auto";
   initialBandwidth: number;
+  maxBitrate?: number | undefined;
   formatCmcd: () => string;
   onEvent: (event: TimedEvent) => void;
   /** The viewer cannot go on: the show ended (410), the token failed (401), or a new timeline needs a new join. */
@@ -72,7 +74,6 @@ export class Viewer implements RouterHost {
   nextVideo: number;
   videoTrack = 0;
   audioTime: number;
-  audioAge = 0;
   audioResumeTime: number;
   available = 0;
   degraded = false;
@@ -94,7 +95,7 @@ export class Viewer implements RouterHost {
     const { index, segment, part } = session.position;
     this.#options = options;
     this.protocol = protocol === "auto" ? "push" : protocol;
-    this.ladder = new Ladder(options.initialBandwidth);
+    this.ladder = new Ladder(options.initialBandwidth, options.maxBitrate);
     this.router = new Router(this, session.edge, []);
     this.#position = new VideoPosition(session.position, source.clock, options.playout);
     this.nextVideo = this.#position.keyframe;
@@ -257,12 +258,12 @@ export class Viewer implements RouterHost {
         this.#hasVideoGap ||= stream.video === this.videoTrack && to > this.nextVideo;
         playout.isLive ||= to >= this.nextAudio && this.#gapTime - this.audioResumeTime > 2 * PART_DURATION;
       },
-      onMove: (url) => this.router.handleMove(stream, url),
+      onMove: (url, site = "") => this.router.handleMove(performance.now(), stream, { url, site }),
     };
   }
 
   #handleAudio(now: number, stream: Stream, part: AudioPart): void {
-    const { playout, source, onEnd } = this.#options;
+    const { playout, onEnd } = this.#options;
     const isFirstCopy = part.index >= this.nextAudio;
     stream.isLive ||= stream.nextAudio > 0 && now - stream.audioTime >= MIN_LIVE_IDLE;
     [stream.nextAudio, stream.audioTime] = [part.index + 1, now];
@@ -275,7 +276,6 @@ export class Viewer implements RouterHost {
     }
     if (now - this.audioTime >= SILENCE_TIMEOUT) this.audioResumeTime = now;
     [this.nextAudio, this.#lastAudio, this.audioTime] = [part.index + 1, part, now];
-    this.audioAge = source.clock.measureAge(now, part.captureTime);
     if (stream.isLive) {
       playout.observeArrival(now, part.captureTime);
       playout.isLive ||= (this.available & this.declaredVideo) === 0 || !this.#selectedVideo || this.router.isInOutage;

@@ -47,7 +47,7 @@ function applyStep(ladder: Ladder, now: number, step: LadderStep): unknown {
 
 for (const vector of ladderVectors) {
   test(`ladder: ${vector.name}`, () => {
-    const ladder = new Ladder(vector.initial_bandwidth);
+    const ladder = new Ladder(vector.initial_bandwidth, vector.max_bitrate);
     for (const step of vector.steps as LadderStep[]) {
       const results = Array.from({ length: step.repeat ?? 1 }, (_, repetition) =>
         applyStep(ladder, step.at + 200 * repetition, step),

@@ -1,0 +1,162 @@
+// A viewer's decisions about edges. internal/failover has the same rules and
+// explains each; both pass internal/failover/testdata. Times are in ms.
+
+export const SILENCE_TIMEOUT = 460;
+const CONGESTED_TIMEOUT = 800;
+const ORIGIN_TIMEOUT = 1400;
+const ORIGIN_SPREAD = 400;
+const MAX_HEDGES = 3;
+const MIN_INTERVAL = 300;
+const MAX_INTERVAL = 4800;
+const MIN_LEAD = 300;
+const BACKOFF_DURATION = 3000;
+const BACKOFF_TIMEOUT = 1300;
+const MIN_PAUSE = 50;
+const MAX_GRACE = 300;
+const MIN_JOIN_INTERVAL = 100;
+const MAX_JOIN_INTERVAL = 1000;
+const SHOW_SPREAD_TIME = 300;
+
+/** Returns from 1 to 1.5 times duration. spread is in [0, 1). */
+export function addJitter(duration: number, spread = Math.random()): number {
+  return duration * (1 + spread / 2);
+}
+
+/** Where a hedge goes. "" is nowhere. */
+export type HedgeTarget = "" | "serving_edge" | "alternate" | "other_site";
+
+/** A snapshot of what a viewer receives. */
+export interface Reception {
+  /** The time since the last new audio part. */
+  missing: number;
+  /** The time since the last byte of the serving edge's audio stream, of any of its streams, and of any edge. */
+  silence: number;
+  edgeSilence: number;
+  linkSilence: number;
+  isConstrained: boolean;
+  isIsolated: boolean;
+  hedgeCount: number;
+}
+
+/** Decides when a viewer whose audio is missing requests it from a second edge. */
+export class Hedger {
+  #nextTime = 0;
+  #interval = 0;
+  #count = 0;
+  #backoffEnd = 0;
+  #graceEnd = 0;
+
+  constructor(readonly spread = Math.random()) {}
+
+  /** Returns where to open a hedge now. If the caller opens one, it calls observeHedge. */
+  selectTarget(now: number, reception: Reception): HedgeTarget {
+    const { missing, silence, hedgeCount } = reception;
+    if (missing < SILENCE_TIMEOUT || now < this.#nextTime || this.isInGrace(now) || hedgeCount >= MAX_HEDGES) return "";
+    if (this.isInBackoff(now) && missing < BACKOFF_TIMEOUT) return "";
+    if (silence < SILENCE_TIMEOUT)
+      return reception.isIsolated || missing >= ORIGIN_TIMEOUT + this.spread * ORIGIN_SPREAD ? "other_site" : "";
+    if (hedgeCount > 0) return "alternate";
+    const isCongested = reception.isConstrained || reception.linkSilence < SILENCE_TIMEOUT / 2;
+    if (isCongested && silence < CONGESTED_TIMEOUT) return "";
+    return reception.edgeSilence < SILENCE_TIMEOUT - 100 ? "serving_edge" : "alternate";
+  }
+
+  observeHedge(now: number): void {
+    if (++this.#count === 1) this.#interval = MIN_INTERVAL;
+    else if (this.#count >= MAX_HEDGES) this.#interval = Math.min(2 * this.#interval, MAX_INTERVAL);
+    this.#nextTime = now + addJitter(this.#interval, this.spread);
+  }
+
+  /** Records a hedge's first status. */
+  observeAnswer(now: number, isIsolated: boolean): void {
+    this.#backoffEnd = now + addJitter(BACKOFF_DURATION, this.spread);
+    if (isIsolated) return;
+    this.#interval = Math.min(2 * this.#interval, MAX_INTERVAL);
+    this.#nextTime = Math.max(this.#nextTime, now + addJitter(this.#interval, this.spread));
+  }
+
+  /** Records a new audio part, which ends the fault. */
+  observeAudio(now: number): void {
+    if (this.#count > 0) [this.#count, this.#nextTime] = [0, Math.min(this.#nextTime, now + MIN_INTERVAL)];
+  }
+
+  /** Records the first answer after an outage of the last mile. */
+  observeReconnect(now: number): void {
+    this.#nextTime = now + BACKOFF_TIMEOUT;
+  }
+
+  /** Records that a timer fired late by lateness. The last read was at readTime. */
+  observePause(now: number, lateness: number, readTime: number): void {
+    if (lateness >= MIN_PAUSE && this.#graceEnd <= readTime) this.#graceEnd = now + Math.min(lateness, MAX_GRACE);
+  }
+
+  isInGrace(now: number): boolean {
+    return now < this.#graceEnd;
+  }
+
+  isInBackoff(now: number): boolean {
+    return now < this.#backoffEnd;
+  }
+}
+
+/** Describes a hedge that has just delivered a new audio part. */
+export interface Lead {
+  duration: number;
+  silence: number;
+  isIsolated: boolean;
+  isInBackoff: boolean;
+  hasWaited: boolean;
+}
+
+export function replacesServingEdge({ duration, silence, isIsolated, isInBackoff, hasWaited }: Lead): boolean {
+  return isIsolated || duration >= MIN_LEAD || (silence >= SILENCE_TIMEOUT && !isInBackoff && !hasWaited);
+}
+
+/** One request for admission, with its redirects. */
+export interface Attempt {
+  outcome: "live" | "offline" | "full" | "failed";
+  duration: number;
+  retryAfter?: number | undefined;
+  /** The first alternate of a session without a show. */
+  alternate?: string | undefined;
+}
+
+/** Decides at which edge a viewer asks for admission, and when. */
+export class Joiner {
+  readonly #edgeUrls: string[];
+  #index = 0;
+  #waitIndex = Infinity;
+  #attemptCount = 0;
+  #hasAlternate = false;
+  #hasReturned = false;
+
+  constructor(
+    edgeUrls: string[],
+    readonly spread = Math.random(),
+  ) {
+    this.#edgeUrls = [...edgeUrls];
+  }
+
+  get edgeUrl(): string {
+    return this.#edgeUrls[this.#index] ?? "";
+  }
+
+  /** Returns the wait before the next attempt, or 0 if the viewer plays this attempt's session. */
+  observe({ outcome, duration, retryAfter = 0, alternate }: Attempt): number {
+    const urls = this.#edgeUrls;
+    if (outcome === "live") {
+      if (this.#index <= this.#waitIndex || this.#hasReturned) return 0;
+      [this.#index, this.#hasReturned] = [this.#waitIndex, true];
+      return SHOW_SPREAD_TIME;
+    }
+    if (outcome === "full") return addJitter(Math.max(retryAfter, MAX_JOIN_INTERVAL), this.spread);
+    if (outcome === "offline") this.#waitIndex = Math.min(this.#waitIndex, this.#index);
+    if (outcome === "offline" && alternate && !this.#hasAlternate && !urls.includes(alternate)) {
+      urls.splice(this.#index + 1, 0, alternate);
+      this.#hasAlternate = true;
+    }
+    const interval = Math.min(MIN_JOIN_INTERVAL * 2 ** Math.floor(this.#attemptCount++ / urls.length), MAX_JOIN_INTERVAL);
+    this.#index = (this.#index + 1) % urls.length;
+    return addJitter(Math.max(interval - duration, MIN_JOIN_INTERVAL, retryAfter), this.spread);
+  }
+}

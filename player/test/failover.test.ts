@@ -1,0 +1,56 @@
+// The vectors are shared with internal/failover/vectors_test.go, which describes their fields.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import hedgerVectors from "../../internal/failover/testdata/hedger.json";
+import joinerVectors from "../../internal/failover/testdata/joiner.json";
+import { type Attempt, Hedger, Joiner, type Lead, type Reception, replacesServingEdge } from "../src/failover.js";
+
+interface HedgerStep {
+  at: number;
+  do: string;
+  reception?: object;
+  target?: string;
+  lead?: object;
+  replaces?: boolean;
+  isolated?: boolean;
+  lateness?: number;
+  read?: number;
+}
+
+/** Returns fields with their snake_case keys in camelCase. */
+function convertKeys<Result>(fields: object = {}): Result {
+  const convertKey = (key: string) => key.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+  return Object.fromEntries(Object.entries(fields).map(([key, value]) => [convertKey(key), value])) as Result;
+}
+
+function applyStep(hedger: Hedger, step: HedgerStep): void {
+  const methods: Record<string, () => void> = {
+    select: () => {
+      assert.equal(hedger.selectTarget(step.at, convertKeys<Reception>(step.reception)), step.target, `target at ${step.at}`);
+      if (step.target) hedger.observeHedge(step.at);
+    },
+    answer: () => hedger.observeAnswer(step.at, step.isolated ?? false),
+    audio: () => hedger.observeAudio(step.at),
+    reconnect: () => hedger.observeReconnect(step.at),
+    pause: () => hedger.observePause(step.at, step.lateness ?? 0, step.read ?? 0),
+    lead: () => assert.equal(replacesServingEdge(convertKeys<Lead>(step.lead)), step.replaces, JSON.stringify(step.lead)),
+  };
+  (methods[step.do] ?? assert.fail(`unknown step ${step.do}`))();
+}
+
+for (const { name, spread, steps } of hedgerVectors) {
+  test(`hedger: ${name}`, () => {
+    const hedger = new Hedger(spread);
+    for (const step of steps) applyStep(hedger, step);
+  });
+}
+
+for (const { name, spread, edge_urls, steps } of joinerVectors) {
+  test(`joiner: ${name}`, () => {
+    const joiner = new Joiner(edge_urls, spread);
+    for (const [index, { url, attempt, delay }] of steps.entries()) {
+      assert.equal(joiner.edgeUrl, url, `edge of step ${index}`);
+      assert.equal(joiner.observe(convertKeys<Attempt>(attempt)), delay, `delay after step ${index}`);
+    }
+  });
+}
