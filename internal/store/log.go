@@ -18,8 +18,6 @@ import (
 
 const (
 	maxSegmentBytes = 256 << 20
-	// maxBatchBytes keeps one flush short while a backlog drains.
-	maxBatchBytes = 4 << 20
 	// noSpaceRetryInterval separates attempts to write to a file system that is full.
 	noSpaceRetryInterval = 100 * time.Millisecond
 	// blockSize is the number of consecutive slots of a track whose locations are allocated together.
@@ -47,6 +45,8 @@ type logSettings struct {
 	commitInterval time.Duration
 	// isDirect makes writes bypass the page cache where the file system allows it.
 	isDirect bool
+	// isOrdered makes the log flush every write in order of arrival.
+	isOrdered bool
 }
 
 // partLog is a sequence of segments with one writer.
@@ -55,12 +55,9 @@ type partLog struct {
 	logSettings
 	wake chan struct{}
 
-	mutex sync.Mutex // guards the fields below
-	// queue has the writes that are not yet flushed, and queuedAt the time of each.
-	queue       []replication.Write
-	queuedAt    []time.Time
-	queuedBytes int
-	segments    map[uint32]*segment
+	mutex    sync.Mutex // guards the fields below
+	queue    writeQueue
+	segments map[uint32]*segment
 	// blocks is keyed by the first slot of each block.
 	blocks map[media.PartKey]*locationBlock
 
@@ -72,7 +69,7 @@ type partLog struct {
 func newPartLog(store *Store, settings logSettings) *partLog {
 	return &partLog{
 		store: store, logSettings: settings, wake: make(chan struct{}, 1),
-		segments: map[uint32]*segment{}, blocks: map[media.PartKey]*locationBlock{},
+		queue: writeQueue{deferred: map[media.PartKey]*deferredSlot{}}, segments: map[uint32]*segment{}, blocks: map[media.PartKey]*locationBlock{},
 	}
 }
 
@@ -155,15 +152,19 @@ func (l *partLog) read(key media.PartKey) (replication.Record, error) {
 	return write.Record, nil
 }
 
-// enqueue reports whether the queue had room for write.
-func (l *partLog) enqueue(write replication.Write) bool {
-	size := getPayloadSize(&write)
+// enqueue reports whether the queue had room for write. Each lower priority may fill
+// a tenth less of it, so a backlog does not crowd out what the disk can keep up with.
+func (l *partLog) enqueue(write *replication.Write, priority Priority) bool {
+	size := getPayloadSize(write)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if size > 0 && l.queuedBytes >= l.queueLimit {
+	if size > 0 && l.queue.unflushedBytes >= l.queueLimit-int(priority)*l.queueLimit/10 {
 		return false
 	}
-	l.queue, l.queuedAt, l.queuedBytes = append(l.queue, write), append(l.queuedAt, time.Now()), l.queuedBytes+size
+	if l.isOrdered {
+		priority = PriorityLowestRendition
+	}
+	l.queue.push(write, priority, time.Now())
 	l.store.usedBytes.Add(int64(size))
 	select {
 	case l.wake <- struct{}{}:
@@ -172,14 +173,12 @@ func (l *partLog) enqueue(write replication.Write) bool {
 	return true
 }
 
-// getLag returns the age of the oldest write that is not flushed.
-func (l *partLog) getLag() time.Duration {
+// getDelays returns the results of writeQueue.getLag and writeQueue.getBacklogBytes.
+func (l *partLog) getDelays() (lag time.Duration, backlogBytes int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queuedAt) == 0 {
-		return 0
-	}
-	return time.Since(l.queuedAt[0])
+	now := time.Now()
+	return l.queue.getLag(now), l.queue.getBacklogBytes(now)
 }
 
 // run commits the queue in groups until ctx ends or the disk fails.
@@ -187,17 +186,27 @@ func (l *partLog) run(ctx context.Context, onFlushed func([]replication.Write)) 
 	var batch []replication.Write
 	var buffers commitBuffers
 	var nextCommitAt time.Time
+	sizer := commitSizer{limit: maxBatchBytes}
 	for ctx.Err() == nil {
 		time.Sleep(time.Until(nextCommitAt))
-		if batch = l.peekBatch(batch); len(batch) == 0 {
+		clear(batch)
+		startedAt, urgentCount := time.Now(), 0
+		l.mutex.Lock()
+		batch, urgentCount = l.queue.takeBatch(batch[:0], sizer.getLimit(), startedAt)
+		isQueueTaken := len(l.queue.deferred) == 0
+		l.mutex.Unlock()
+		if len(batch) == 0 {
 			select {
 			case <-l.wake:
 			case <-ctx.Done():
 			}
 			continue
 		}
-		nextCommitAt = time.Now().Add(l.commitInterval)
-		if err := l.commit(ctx, batch, &buffers); err == nil {
+		if isQueueTaken {
+			nextCommitAt = startedAt.Add(l.commitInterval)
+		}
+		if err := l.commit(ctx, batch, urgentCount, &buffers); err == nil {
+			sizer.observe(sumPayloadSizes(batch), time.Since(startedAt))
 			onFlushed(batch)
 		} else if !errors.Is(err, context.Canceled) {
 			return fmt.Errorf("write the %s log in %s: %w", l.name, l.store.options.Directory, err)
@@ -206,21 +215,9 @@ func (l *partLog) run(ctx context.Context, onFlushed func([]replication.Write)) 
 	return nil
 }
 
-// peekBatch copies the front of the queue into batch.
-func (l *partLog) peekBatch(batch []replication.Write) []replication.Write {
-	clear(batch)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	count := 0
-	for size := 0; count < len(l.queue) && size < maxBatchBytes; count++ {
-		size += getPayloadSize(&l.queue[count])
-	}
-	return append(batch[:0], l.queue[:count]...)
-}
-
 // commit writes and flushes batch, and removes it from the queue. A failed flush
 // is fatal: the kernel may have dropped the pages, and reports that only once.
-func (l *partLog) commit(ctx context.Context, batch []replication.Write, buffers *commitBuffers) error {
+func (l *partLog) commit(ctx context.Context, batch []replication.Write, urgentCount int, buffers *commitBuffers) error {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
 	if err := retryWhileFull(ctx, l.openSegment); err != nil {
@@ -242,15 +239,13 @@ func (l *partLog) commit(ctx context.Context, batch []replication.Write, buffers
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	payloadBytes := 0
+	payloadBytes := sumPayloadSizes(batch)
 	for position := range batch {
 		l.addFrame(target.segment, &batch[position], buffers.locations[position])
-		payloadBytes += getPayloadSize(&batch[position])
 	}
 	l.store.usedBytes.Add(target.writtenSize - target.size - int64(payloadBytes))
 	target.size = target.writtenSize
-	l.queue, l.queuedAt = slices.Delete(l.queue, 0, len(batch)), slices.Delete(l.queuedAt, 0, len(batch))
-	l.queuedBytes -= payloadBytes
+	l.queue.finishBatch(urgentCount, payloadBytes)
 	return nil
 }
 

@@ -32,8 +32,8 @@ const (
 // commits larger. Video is rarely read, and allocating page cache for it took
 // over a quarter of a regional node's CPU. See journal/part-log.md.
 var (
-	indexSettings = logSettings{name: "index", queueLimit: 32 << 20, commitInterval: 5 * time.Millisecond}
-	mediaSettings = logSettings{name: "media", queueLimit: 128 << 20, commitInterval: 10 * time.Millisecond, isDirect: true}
+	indexSettings = logSettings{name: "index", queueLimit: 32 << 20, commitInterval: 5 * time.Millisecond, isOrdered: true}
+	mediaSettings = logSettings{name: "media", queueLimit: 256 << 20, commitInterval: 10 * time.Millisecond, isDirect: true}
 )
 
 // ErrLost reports a part that the store does not have or that fails its checksum.
@@ -108,13 +108,17 @@ func (s *Store) Run(ctx context.Context, onFlushed func([]replication.Write)) er
 	return errors.Join(group.Wait(), s.lockFile.Close())
 }
 
-// Write queues write without blocking. It returns false for a part that the
-// disk has no room for or is too slow for.
-func (s *Store) Write(write replication.Write) bool {
-	if write.Kind == replication.WritePart && !s.hasRoom(write.Track) {
+// Write is Enqueue with PriorityLowestRendition.
+func (s *Store) Write(write replication.Write) bool { return s.Enqueue(write, PriorityLowestRendition) }
+
+// Enqueue queues write without blocking. It returns false for a part that the disk
+// has no room for or is too slow for, and for a background part while it is behind.
+// Entries and promises are flushed in order, and other writes in order within a slot.
+func (s *Store) Enqueue(write replication.Write, priority Priority) bool {
+	if write.Kind == replication.WritePart && (!s.hasRoom(write.Track) || priority >= PriorityBackground && s.GetHealth().BacklogBytes > 0) {
 		return false
 	}
-	return s.selectLog(write.Track).enqueue(write)
+	return s.selectLog(write.Track).enqueue(&write, priority)
 }
 
 func (s *Store) hasRoom(track media.Track) bool {
@@ -161,14 +165,19 @@ type Health struct {
 	UsedBytes, CapacityBytes int64
 	// Full reports that video is refused for lack of space.
 	Full bool
-	// IndexLag and MediaLag are the age of each log's oldest write that is not flushed.
+	// IndexLag is the age of the oldest entry that is not flushed, and MediaLag
+	// that of the oldest write with PriorityLowestRendition.
 	IndexLag, MediaLag time.Duration
+	// BacklogBytes is what is queued while the disk is behind: any write has waited for 700 ms. Otherwise it is 0.
+	BacklogBytes int
 }
 
 // GetHealth returns the current state of the disk.
 func (s *Store) GetHealth() Health {
+	indexLag, indexBacklog := s.indexLog.getDelays()
+	mediaLag, mediaBacklog := s.mediaLog.getDelays()
 	return Health{
 		UsedBytes: s.usedBytes.Load(), CapacityBytes: s.capacityBytes.Load(), Full: !s.hasRoom(media.TrackVideo0),
-		IndexLag: s.indexLog.getLag(), MediaLag: s.mediaLog.getLag(),
+		IndexLag: indexLag, MediaLag: mediaLag, BacklogBytes: indexBacklog + mediaBacklog,
 	}
 }

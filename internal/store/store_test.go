@@ -62,7 +62,7 @@ func buildWrite(track media.Track, offset int) replication.Write {
 // commit writes each of writes in a commit of its own.
 func (s *runningStore) commit(writes ...replication.Write) {
 	for _, write := range writes {
-		require.True(s.test, s.Write(write))
+		require.True(s.test, s.Enqueue(write, PriorityLowestRendition))
 		require.Equal(s.test, write, <-s.flushed)
 	}
 }
@@ -219,7 +219,7 @@ func TestFullDiskRefusesVideoFirstAndRetentionFreesIt(t *testing.T) {
 	options.MaxBytes, options.SegmentDuration = 200_000, time.Nanosecond
 	s := startStore(t, options)
 	fill := func(track media.Track) (count int) {
-		for ; s.Write(buildWrite(track, count)); count++ {
+		for ; s.Enqueue(buildWrite(track, count), PriorityLowestRendition); count++ {
 			<-s.flushed
 		}
 		return count
@@ -252,9 +252,9 @@ func TestEntriesDoNotWaitForVideo(t *testing.T) {
 	video := buildWrite(media.TrackVideo0, 0)
 	video.Record = replication.NewRecord(video.Slot, make([]byte, mediaSettings.queueLimit/8), 1)
 	for range 8 {
-		require.True(t, s.Write(video))
+		require.True(t, s.Enqueue(video, PriorityLowestRendition))
 	}
-	require.False(t, s.Write(video), "the queue is bounded")
+	require.False(t, s.Enqueue(video, PriorityLowestRendition), "the queue is bounded")
 	s.commit(buildWrite(media.TrackIndex, 0))
 	health := s.GetHealth()
 	require.Positive(t, health.MediaLag)
@@ -268,7 +268,7 @@ func TestPowerLossKeepsFlushedWrites(t *testing.T) {
 	first.commit(flushed)
 	flushedSize := first.GetHealth().UsedBytes
 	first.SetFault(Fault{PowerLoss: true})
-	require.True(t, first.Write(unflushed))
+	require.True(t, first.Enqueue(unflushed, PriorityLowestRendition))
 	require.Eventually(t, func() bool {
 		info, err := os.Stat(findFile(t, options.Directory, "index-*.log"))
 		return err == nil && info.Size() > flushedSize
@@ -304,7 +304,7 @@ func BenchmarkOpen(b *testing.B) {
 				write := replication.Write{Kind: replication.WritePart, Stream: replication.StreamID{Channel: fmt.Sprint("ch", channel)}}
 				write.Record = replication.NewRecord(replication.Slot{Index: uint64(offset), Track: track}, []byte("part"), 1)
 				write.Saved = true
-				require.True(b, s.Write(write))
+				require.True(b, s.Enqueue(write, PriorityLowestRendition))
 			}
 		}
 		for range 4 * channelCount {
