@@ -44,6 +44,8 @@ type Options struct {
 	Directory string
 	// MaxBytes limits the logs. Zero means the space in the file system.
 	MaxBytes int64
+	// Retention is how long AdvanceCutoff keeps a record.
+	Retention time.Duration
 	// SegmentDuration is how long a segment takes writes, and so how far deletion may lag.
 	SegmentDuration time.Duration
 	Logger          *slog.Logger
@@ -56,6 +58,7 @@ type Store struct {
 	options            Options
 	lockFile           *os.File
 	indexLog, mediaLog *partLog
+	guard              *retentionGuard
 	// usedBytes includes the queued payloads.
 	usedBytes, capacityBytes atomic.Int64
 	fault                    atomic.Pointer[Fault]
@@ -84,7 +87,14 @@ func Open(options Options, restore func(replication.Write)) (*Store, error) {
 	s := &Store{options: options, lockFile: lockFile}
 	s.fault.Store(&Fault{})
 	s.indexLog, s.mediaLog = newPartLog(s, indexSettings), newPartLog(s, mediaSettings)
-	if err := errors.Join(s.indexLog.replay(restore), s.mediaLog.replay(restore), s.measureCapacity()); err != nil {
+	if err = errors.Join(s.indexLog.replay(restore), s.mediaLog.replay(restore), s.measureCapacity()); err == nil {
+		var newestTime int64
+		for _, stored := range s.indexLog.segments {
+			newestTime = max(newestTime, stored.newestTime)
+		}
+		s.guard, err = loadRetentionGuard(options.Directory, options.Retention, newestTime)
+	}
+	if err != nil {
 		return nil, errors.Join(err, lockFile.Close())
 	}
 	return s, nil
@@ -105,7 +115,11 @@ func (s *Store) Run(ctx context.Context, onFlushed func([]replication.Write)) er
 	for _, log := range []*partLog{s.indexLog, s.mediaLog} {
 		group.Go(func() error { return errors.Join(log.run(ctx, onFlushed), log.close()) })
 	}
-	return errors.Join(group.Wait(), s.lockFile.Close())
+	err := group.Wait()
+	if saveErr := s.guard.save(true); saveErr != nil {
+		s.options.Logger.Warn("parts will be kept for longer after the next start", "error", saveErr)
+	}
+	return errors.Join(err, s.lockFile.Close())
 }
 
 // Write is Enqueue with PriorityLowestRendition.
@@ -117,6 +131,9 @@ func (s *Store) Write(write replication.Write) bool { return s.Enqueue(write, Pr
 func (s *Store) Enqueue(write replication.Write, priority Priority) bool {
 	if write.Kind == replication.WritePart && (!s.hasRoom(write.Track) || priority >= PriorityBackground && s.GetHealth().BacklogBytes > 0) {
 		return false
+	}
+	if write.Kind == replication.WritePart && write.IsEntry() && priority < PriorityBackground {
+		s.guard.observe(write.Time)
 	}
 	return s.selectLog(write.Track).enqueue(&write, priority)
 }
@@ -141,10 +158,15 @@ func (s *Store) Describe(key media.PartKey) (size int, hash uint64, found bool) 
 	return int(part.payloadSize), part.hash, source != nil
 }
 
-// Expire deletes the segments whose records were all created before cutoff, in
-// Unix milliseconds, and measures the free space. Call it about once a second.
+// AdvanceCutoff returns the time, in Unix milliseconds, before which records have
+// expired: Options.Retention before clusterTime, as far as the time in which this
+// store has been open justifies that. It does no I/O.
+func (s *Store) AdvanceCutoff(clusterTime time.Time) int64 { return s.guard.advance(clusterTime) }
+
+// Expire deletes the segments whose records were all created before cutoff, a
+// result of AdvanceCutoff, and measures the free space. Call it about once a second.
 func (s *Store) Expire(cutoff int64) error {
-	return errors.Join(s.indexLog.expire(cutoff), s.mediaLog.expire(cutoff), s.measureCapacity())
+	return errors.Join(s.indexLog.expire(cutoff), s.mediaLog.expire(cutoff), s.guard.save(false), s.measureCapacity())
 }
 
 func (s *Store) measureCapacity() error {

@@ -30,7 +30,7 @@ type runningStore struct {
 }
 
 func buildOptions(directory string) Options {
-	return Options{Directory: directory, SegmentDuration: time.Hour, Logger: slog.New(slog.DiscardHandler), ObserveFlush: func(string, time.Duration) {}}
+	return Options{Directory: directory, Retention: time.Hour, SegmentDuration: time.Hour, Logger: slog.New(slog.DiscardHandler), ObserveFlush: func(string, time.Duration) {}}
 }
 
 func startStore(t testing.TB, options Options) *runningStore {
@@ -240,7 +240,7 @@ func TestFullDiskRefusesVideoFirstAndRetentionFreesIt(t *testing.T) {
 
 	require.NoError(t, s.Expire(2000))
 	require.Zero(t, s.GetHealth().UsedBytes)
-	files, err := os.ReadDir(options.Directory)
+	files, err := filepath.Glob(filepath.Join(options.Directory, "*-*"))
 	require.NoError(t, err)
 	require.Empty(t, files)
 }
