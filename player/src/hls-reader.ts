@@ -1,6 +1,6 @@
 // LL-HLS for networks that buffer a long response, such as some proxies.
 import { decodeBase64, type Init, readTimescale, readTiming } from "./fmp4.js";
-import { decodeEventData, type TimedEvent, TRACK_AUDIO, TRACK_NAMES } from "./protocol.js";
+import { decodeEventData, formatTlsQuery, type TimedEvent, TRACK_AUDIO, TRACK_NAMES } from "./protocol.js";
 import { fetchOk, type PlaylistPosition, StatusError, type Stream, type StreamSink } from "./stream.js";
 
 /** How far before a playlist's first part a join's keyframe may be. */
@@ -55,7 +55,9 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     response.catch(() => {}); // A prefetched response may never be awaited.
     return response;
   };
-  const requestPlaylist = ({ segment, part }: PlaylistPosition) => request(`playlist.m3u8?_HLS_msn=${segment}&_HLS_part=${part}`);
+  const moveQuery = video ? "" : `${formatTlsQuery(stream.channelUrl)}move=1&`;
+  const requestPlaylist = ({ segment, part }: PlaylistPosition) =>
+    request(`playlist.m3u8?${moveQuery}_HLS_msn=${segment}&_HLS_part=${part}`);
   const responses = new Map<number, Promise<Response>>();
   const requestPart = (index: number) => {
     const response = responses.get(index) ?? request(`${index}.m4s${video ? "?fallback=slate" : ""}`);
@@ -93,6 +95,8 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     sink.onListed(last);
     sink.onState({ degraded: response.headers.get("Livedge-State") === "degraded" });
     if (video && response.headers.has("Livedge-Withdrawn")) sink.onWithdrawn();
+    const moveUrl = response.headers.get("Livedge-Move");
+    if (moveUrl) sink.onMove(moveUrl);
     if (!video) events.forEach(sink.onEvent);
     // Filler is independent too, so a run of independent parts says nothing.
     for (const [position, { index, independent }] of parts.entries()) {

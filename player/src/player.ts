@@ -1,9 +1,10 @@
 // The public API of the livedge browser player. docs/players.md describes it.
 import { ClusterClock } from "./clock.js";
+import { addJitter } from "./failover.js";
 import { DEFAULT_MIN_DELAY } from "./pacer.js";
 import { isSupported, Playout } from "./playout.js";
 import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
-import { addJitter, type ChannelSource, joinChannel, type LiveSession, sleep } from "./session.js";
+import { type ChannelSource, joinChannel, type LiveSession, sleep } from "./session.js";
 import { StatusError } from "./stream.js";
 import { type Protocol, Viewer } from "./viewer.js";
 
@@ -24,6 +25,8 @@ export interface PlayerOptions {
   protocol?: Protocol | "auto";
   /** The lowest playout target in ms from capture. The default is 720. */
   minDelay?: number;
+  /** Excludes the renditions above this many bit/s, audio included. The lowest is never excluded. */
+  maxBitrate?: number;
   /** Lets a healthy edge redirect a join to a site that already carries the channel. */
   acceptSteering?: boolean;
 }
@@ -90,6 +93,7 @@ export class Player {
 
   constructor(element: HTMLMediaElement, options: PlayerOptions) {
     if (options.edgeUrls.length === 0) throw new RangeError("edgeUrls must not be empty");
+    if (!((options.maxBitrate ?? 0) >= 0)) throw new RangeError(`maxBitrate ${options.maxBitrate} must not be negative`);
     this.#element = element;
     this.#options = options;
     this.#edgeUrls = options.edgeUrls.map((url) => url.replace(/\/$/, ""));
@@ -196,6 +200,7 @@ export class Player {
         playout,
         protocol: this.#options.protocol ?? "auto",
         initialBandwidth: this.#bandwidth,
+        maxBitrate: this.#options.maxBitrate,
         formatCmcd: () => this.#formatCmcd(source.channel),
         onEvent: (event) => this.#queueEvent(event),
         onEnd,

@@ -1,11 +1,10 @@
 import type { ClusterClock } from "./clock.js";
-import { formatChannelUrl, type Position, type Session } from "./protocol.js";
+import { type Attempt, Joiner } from "./failover.js";
+import { formatChannelUrl, formatTlsQuery, type Position, type Session } from "./protocol.js";
 import { fetchOk, StatusError } from "./stream.js";
 
 /** Covers the 800 ms for which an edge waits for a cold channel, and two redirects. */
 const SESSION_TIMEOUT = 2500;
-const MIN_JOIN_DELAY = 100;
-const MAX_JOIN_DELAY = 1000;
 
 /** A channel and the means to reach it. */
 export interface ChannelSource {
@@ -17,11 +16,6 @@ export interface ChannelSource {
 
 /** The session of an edge that has live media. */
 export type LiveSession = Session & { position: Position };
-
-/** Returns a random duration from duration to 1.5 times duration. */
-export function addJitter(duration: number): number {
-  return duration * (1 + Math.random() / 2);
-}
 
 export function sleep(duration: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, duration));
@@ -37,7 +31,7 @@ export function limitSignal(parent: AbortSignal, timeout: number): AbortSignal {
 
 /** Fetches the session document, following redirects, and takes a clock sample from it. */
 export async function fetchSession(source: ChannelSource, edgeUrl: string, query: string): Promise<Session> {
-  const url = `${formatChannelUrl(edgeUrl, source.channel, source.token)}session?${query}`;
+  const url = `${formatChannelUrl(edgeUrl, source.channel, source.token)}session?${formatTlsQuery(edgeUrl)}${query}`;
   const requested = performance.now();
   const response = await fetchOk(url, limitSignal(source.signal, SESSION_TIMEOUT));
   const received = performance.now();
@@ -63,26 +57,25 @@ export async function joinChannel(
   query: string,
   onWaiting: (reason: "offline" | "refused") => void,
 ): Promise<LiveSession> {
-  const candidates = [...edgeUrls];
-  for (let attempt = 0; ; attempt++) {
-    const backoffEnd =
-      performance.now() + Math.min(MIN_JOIN_DELAY * 2 ** Math.floor(attempt / candidates.length), MAX_JOIN_DELAY);
-    let delay = MIN_JOIN_DELAY;
+  const joiner = new Joiner(edgeUrls);
+  for (let attemptCount = 0; ; attemptCount++) {
+    const requested = performance.now();
+    const attempt: Attempt = { outcome: "failed", duration: 0 };
+    let session: Session | undefined;
     try {
-      const session = await fetchSession(source, candidates[attempt % candidates.length] ?? "", query);
-      if (session.position) return { ...session, position: session.position };
-      // The site may be cut off from a channel that is live elsewhere.
-      const alternate = session.alternates?.[0]?.url;
-      if (alternate && candidates.length === edgeUrls.length && !candidates.includes(alternate)) candidates.push(alternate);
-      onWaiting("offline");
+      session = await fetchSession(source, joiner.edgeUrl, query);
+      [attempt.outcome, attempt.alternate] = [session.position ? "live" : "offline", session.alternates?.[0]?.url];
+      if (!session.position) onWaiting("offline");
     } catch (error) {
       source.signal.throwIfAborted();
       if (error instanceof StatusError) {
-        if (error.status === 401 || error.status === 400 || (error.status === 404 && attempt >= 3)) throw error;
-        delay = Math.max(delay, error.retryAfter);
+        if (error.status === 401 || error.status === 400 || (error.status === 404 && attemptCount >= 3)) throw error;
+        [attempt.outcome, attempt.retryAfter] = [error.refusal === "full" ? "full" : "failed", error.retryAfter];
         onWaiting(error.status === 503 ? "refused" : "offline");
       }
     }
-    await sleep(addJitter(Math.max(delay, backoffEnd - performance.now())));
+    const delay = joiner.observe({ ...attempt, duration: performance.now() - requested });
+    if (delay === 0 && session?.position) return { ...session, position: session.position };
+    await sleep(delay);
   }
 }

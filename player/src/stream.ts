@@ -17,6 +17,8 @@ export class StatusError extends Error {
     readonly status: number,
     /** Retry-After, in ms. */
     readonly retryAfter = 0,
+    /** Livedge-Refusal. */
+    readonly refusal: string | null = null,
   ) {
     super(`edge answered with status ${status}`);
   }
@@ -26,7 +28,8 @@ export class StatusError extends Error {
 export async function fetchOk(url: string, signal: AbortSignal): Promise<Response> {
   // Without no-store, a request can wait for the cache's lock on an equal URL.
   const response = await fetch(url, { signal, cache: "no-store" });
-  if (!response.ok) throw new StatusError(response.status, Number(response.headers.get("Retry-After")) * 1000 || 0);
+  const { ok, status, headers } = response;
+  if (!ok) throw new StatusError(status, Number(headers.get("Retry-After")) * 1000 || 0, headers.get("Livedge-Refusal"));
   return response;
 }
 
@@ -169,5 +172,5 @@ export interface StreamSink {
   onVideo(part: Part, transfer: Transfer): void;
   /** The stream omits video up to the index to. */
   onVideoGap(to: number): void;
-  onMove(url: string): void;
+  onMove(url: string, site?: string): void;
 }
