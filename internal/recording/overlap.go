@@ -64,12 +64,12 @@ func (w *fileWriter) appendOrDeferPart(record *media.IndexRecord, track *trackWr
 		return nil
 	}
 	for _, deferred := range track.deferred {
-		if err := w.appendPart(deferred, track, nil); err != nil {
+		if err := w.appendOrHoldPart(deferred, track, nil); err != nil {
 			return err
 		}
 	}
 	track.deferred = nil
-	return w.appendPart(record, track, payload)
+	return w.appendOrHoldPart(record, track, payload)
 }
 
 // dropRepeatedFrames returns the frames of record that the track does not have. It

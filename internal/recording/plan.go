@@ -3,6 +3,7 @@
 package recording
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,12 +17,11 @@ import (
 // keyframeSearchWindow is how far before Range.From an export looks for a keyframe.
 const keyframeSearchWindow = 12 * time.Second
 
-var (
-	// ErrEmpty reports a range without saved media.
-	ErrEmpty = errors.New("no saved media")
-	// ErrAudioFormatChange reports a range that one MP4 audio track cannot hold.
-	ErrAudioFormatChange = errors.New("audio format changes")
-)
+// ErrEmpty reports a range without saved media.
+var ErrEmpty = errors.New("no saved media")
+
+// ErrAudioFormatChange is no longer returned.
+var ErrAudioFormatChange = errors.New("audio format changes")
 
 // Store reads saved parts. ReadPart returns replica.ErrAbsent for a slot that is not saved.
 type Store interface {
@@ -41,25 +41,28 @@ type Range struct {
 type Export struct {
 	store     Store
 	selection Range
-	records   []*media.IndexRecord
+	// records are without their audio, which would be most of their size. hasAudio has the indexes of those that had any.
+	records  []*media.IndexRecord
+	hasAudio map[uint64]bool
 	// configs has the first configuration of each exported track, video first.
-	configs []media.TrackConfig
+	configs          []media.TrackConfig
+	configsByVersion map[uint32]media.TrackConfig
 }
 
 // Plan reads the index of selection. The export starts at the last keyframe at or before From.
 func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
-	export := &Export{store: store, selection: selection}
-	scanFrom := selection.From
-	if !scanFrom.IsZero() {
-		scanFrom = scanFrom.Add(-keyframeSearchWindow)
-	}
-	configs := map[uint32]media.TrackConfig{}
-	for record, err := range store.ScanIndex(ctx, selection.Channel, scanFrom, selection.To) {
+	export := &Export{store: store, selection: selection, hasAudio: map[uint64]bool{}, configsByVersion: map[uint32]media.TrackConfig{}}
+	for record, err := range export.scanIndex(ctx) {
+		if err == nil {
+			export.hasAudio[record.Entry.Index] = len(record.Audio) > 0
+			// Encoding makes a copy that does not retain the buffer of the whole record.
+			record, err = media.DecodeIndexRecord(bytes.Clone((&media.IndexRecord{Entry: record.Entry, OriginState: record.OriginState}).Encode()))
+		}
 		if err != nil {
 			return nil, fmt.Errorf("read the index of channel %s: %w", selection.Channel, err)
 		}
 		for _, config := range record.Entry.Configs {
-			configs[config.Version()] = config
+			export.configsByVersion[config.Version()] = config
 		}
 		video, hasVideo := record.Entry.FindTrack(selection.Rendition)
 		if !record.Entry.CaptureTime.After(selection.From) && (!hasVideo || video.Keyframe || !video.Track.IsVideo()) {
@@ -68,9 +71,7 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		export.records = append(export.records, record)
 	}
 	for _, track := range slices.Compact([]media.Track{selection.Rendition, media.TrackAudio}) {
-		if err := export.addTrack(track, configs); err != nil {
-			return nil, err
-		}
+		export.addTrack(track)
 	}
 	if err := export.trimHolds(ctx); err != nil {
 		return nil, err
@@ -85,6 +86,14 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 	return export, nil
 }
 
+func (e *Export) scanIndex(ctx context.Context) iter.Seq2[*media.IndexRecord, error] {
+	from := e.selection.From
+	if !from.IsZero() {
+		from = from.Add(-keyframeSearchWindow)
+	}
+	return e.store.ScanIndex(ctx, e.selection.Channel, from, e.selection.To)
+}
+
 // trimHolds removes the hold entries without media or events at the end of each
 // show and of the range: the wait for a host that did not return.
 func (e *Export) trimHolds(ctx context.Context) error {
@@ -93,41 +102,38 @@ func (e *Export) trimHolds(ctx context.Context) error {
 		if end < recordCount && !e.records[end-1].Entry.EndOfShow {
 			continue
 		}
-		start := end
-		for start > 0 && e.records[start-1].Entry.Hold && len(e.records[start-1].Entry.Events) == 0 {
-			start--
+		var holds []*media.IndexRecord
+		for _, record := range slices.Backward(e.records[:end]) {
+			if !record.Entry.Hold || len(record.Entry.Events) > 0 || e.hasAudio[record.Entry.Index] {
+				break
+			}
+			holds = append(holds, record)
 		}
-		payloads, err := e.readPayloads(ctx, e.records[start:end])
-		if err != nil {
-			return err
+		emptyCount := 0
+		for parts, err := range e.readParts(ctx, holds) {
+			if err != nil {
+				return err
+			} else if parts[0] != nil || parts[1] != nil {
+				break
+			}
+			emptyCount++
 		}
-		for len(payloads) > 0 && payloads[len(payloads)-1][0] == nil && payloads[len(payloads)-1][1] == nil {
-			payloads = payloads[:len(payloads)-1]
-		}
-		e.records = slices.Delete(e.records, start+len(payloads), end)
-		end = min(start+1, end)
+		e.records = slices.Delete(e.records, end-emptyCount, end)
+		end = min(end-len(holds)+1, end)
 	}
 	return nil
 }
 
-// addTrack exports track if the range has it. Video may change its
-// configuration, because keyframes repeat it in-band.
-func (e *Export) addTrack(track media.Track, configs map[uint32]media.TrackConfig) error {
-	var first *media.TrackConfig
+// addTrack exports track if the range has it. Later configurations of the track go in-band.
+func (e *Export) addTrack(track media.Track) {
 	for _, record := range e.records {
 		trackEntry, _ := record.Entry.FindTrack(track)
-		config, found := configs[trackEntry.InitVersion]
-		switch {
-		case !found:
-		case first == nil:
-			config.Track, first = track, &config
+		if config, found := e.configsByVersion[trackEntry.InitVersion]; found {
+			config.Track = track
 			e.configs = append(e.configs, config)
-		case track == media.TrackAudio && trackEntry.InitVersion != first.Version():
-			return fmt.Errorf("%w at %s: export the ranges before and after that time separately",
-				ErrAudioFormatChange, record.Entry.CaptureTime.UTC().Format(time.RFC3339Nano))
+			return
 		}
 	}
-	return nil
 }
 
 func getEndTime(entry *media.IndexEntry) time.Time { return entry.CaptureTime.Add(entry.Duration) }

@@ -153,12 +153,6 @@ func TestExportFailsRatherThanGuess(t *testing.T) {
 	require.NoError(t, err)
 	_, err = export.Write(t.Context(), &bytes.Buffer{})
 	require.ErrorIs(t, err, replica.ErrUnknown)
-
-	stereo := media.TrackConfig{Track: media.TrackAudio, Data: []byte{0x11, 0x90}}
-	store.records[10].Entry.Configs, store.records[10].Entry.Tracks[0].InitVersion = []media.TrackConfig{stereo}, stereo.Version()
-	_, err = Plan(t.Context(), store, Range{Rendition: media.TrackVideo0})
-	require.ErrorIs(t, err, ErrAudioFormatChange)
-	require.ErrorContains(t, err, "2027-01-02T12:00:02Z")
 }
 
 func TestTrailingHoldsAreTrimmedUnlessTheirMediaArrivedLate(t *testing.T) {

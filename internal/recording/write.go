@@ -5,24 +5,19 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"iter"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/filler"
-	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/timeline"
 )
 
-// readBatchSize is the number of entries whose parts are read concurrently,
-// which hides the round trip to a distant replica.
-const readBatchSize = 50
+// writeBufferSize is the size at which the file's next bytes are written.
+const writeBufferSize = 256 << 10
 
 // fileWriter is the state of one Export.Write.
 type fileWriter struct {
@@ -34,8 +29,9 @@ type fileWriter struct {
 	previous *media.IndexRecord
 	// resentFrom has, for each generation whose end the next one repeats, the
 	// position on its timeline from which it does.
-	resentFrom    map[uint32]time.Duration
-	fragmentCount uint32
+	resentFrom       map[uint32]time.Duration
+	fragmentCount    uint32
+	configsByVersion map[uint32]media.TrackConfig
 }
 
 type trackWriter struct {
@@ -55,6 +51,12 @@ type trackWriter struct {
 	isDecodable bool
 	// openGap is 1 + the index in Manifest.Gaps of the gap that the previous part was in.
 	openGap int
+	// emptyParts are the latest parts of a video track, if the host may have had no
+	// picture for them. nextFrame is the host's number after the frames before them.
+	emptyParts []*media.IndexRecord
+	nextFrame  uint64
+	// audio is nil for a video track.
+	audio *audioConverter
 	overlap
 }
 
@@ -62,7 +64,7 @@ type trackWriter struct {
 // The same saved parts always give the same bytes.
 func (e *Export) Write(ctx context.Context, output io.Writer) (*Manifest, error) {
 	first, last := &e.records[0].Entry, &e.records[len(e.records)-1].Entry
-	writer := &fileWriter{shift: -getEarliestStart(first), resentFrom: findResentRanges(e.records), manifest: Manifest{
+	writer := &fileWriter{shift: -getEarliestStart(first), resentFrom: findResentRanges(e.records), configsByVersion: e.configsByVersion, manifest: Manifest{
 		Channel: e.selection.Channel, From: first.CaptureTime.UTC(), To: getEndTime(last).UTC(),
 		Events: []Event{}, Gaps: []Gap{}, Parts: []Part{},
 	}}
@@ -75,49 +77,41 @@ func (e *Export) Write(ctx context.Context, output io.Writer) (*Manifest, error)
 		if err != nil {
 			return nil, err
 		}
-		writer.tracks = append(writer.tracks, &trackWriter{id: uint32(index + 1), config: config, timescale: description.Timescale})
-	}
-	for records := range slices.Chunk(e.records, readBatchSize) {
-		payloads, err := e.readPayloads(ctx, records)
-		if err != nil {
-			return nil, err
-		}
-		for index, record := range records {
-			if err := writer.appendEntry(record, payloads[index]); err != nil {
-				return nil, fmt.Errorf("export part %d: %w", record.Entry.Index, err)
+		track := &trackWriter{id: uint32(index + 1), config: config, timescale: description.Timescale}
+		if writer.tracks = append(writer.tracks, track); config.Track == media.TrackAudio {
+			track.audio = &audioConverter{}
+			if err := track.audio.setConfig(config); err != nil {
+				return nil, err
 			}
 		}
-		if _, err := output.Write(writer.buffer); err != nil {
-			return nil, err
+	}
+	pull, stop := iter.Pull2(e.scanIndex(ctx))
+	defer stop()
+	audio, records := audioReader{pull: pull}, e.records
+	for parts, err := range e.readParts(ctx, e.records) {
+		record := records[0]
+		records = records[1:]
+		if last := len(e.configs) - 1; err == nil && e.configs[last].Track == media.TrackAudio && e.hasAudio[record.Entry.Index] {
+			parts[last], err = audio.readAudio(record.Entry.Index)
 		}
-		writer.manifest.Size += int64(len(writer.buffer))
-		writer.buffer = writer.buffer[:0]
+		if err == nil {
+			err = writer.appendEntry(record, parts)
+		}
+		if err == nil && len(records) == 0 {
+			err = writer.fillEmptyParts()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("export part %d: %w", record.Entry.Index, err)
+		}
+		if len(writer.buffer) >= writeBufferSize || len(records) == 0 {
+			if _, err := output.Write(writer.buffer); err != nil {
+				return nil, err
+			}
+			writer.manifest.Size += int64(len(writer.buffer))
+			writer.buffer = writer.buffer[:0]
+		}
 	}
 	return &writer.manifest, nil
-}
-
-// readPayloads returns the payload of each record and track, or nil where none is saved.
-func (e *Export) readPayloads(ctx context.Context, records []*media.IndexRecord) ([][2][]byte, error) {
-	payloads := make([][2][]byte, len(records))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(2 * readBatchSize)
-	for recordIndex, record := range records {
-		for trackIndex, config := range e.configs {
-			payload := &payloads[recordIndex][trackIndex]
-			if config.Track == media.TrackAudio && len(record.Audio) > 0 {
-				*payload = record.Audio
-			} else if _, found := record.Entry.FindTrack(config.Track); found {
-				key := media.PartKey{Channel: e.selection.Channel, Track: config.Track, Index: record.Entry.Index}
-				group.Go(func() (err error) {
-					if *payload, err = e.store.ReadPart(ctx, key); err != nil && !errors.Is(err, replica.ErrAbsent) {
-						return fmt.Errorf("read part %s: %w", key, err)
-					}
-					return nil
-				})
-			}
-		}
-	}
-	return payloads, group.Wait()
 }
 
 // getEarliestStart allows for tracks that start up to one frame before their entry.
@@ -129,35 +123,16 @@ func getEarliestStart(entry *media.IndexEntry) time.Duration {
 	return start
 }
 
-// joinTimelines makes the file continue with next, which does not follow previous on one timeline.
-func (w *fileWriter) joinTimelines(previous, next *media.IndexRecord) {
-	if position, found := findResentPosition(previous, next); found {
-		w.shift += position - next.Entry.Start
-		for _, track := range w.tracks {
-			track.overlap = overlap{isRepeating: true}
-		}
-		return
-	}
-	w.shift += previous.Entry.End() - next.Entry.Start
-	endedAt := getEndTime(&previous.Entry)
-	// A second publisher's first frames may have been captured before the first one's last.
-	resumedAt := slices.MaxFunc([]time.Time{endedAt, next.Entry.CaptureTime}, time.Time.Compare)
-	for _, track := range w.tracks {
-		track.isDecodable, track.openGap, track.overlap = false, 0, overlap{}
-		w.manifest.Gaps = append(w.manifest.Gaps, Gap{
-			Track: track.config.Track, From: endedAt.UTC(), To: resumedAt.UTC(), Offset: (next.Entry.Start + w.shift).Seconds(), Cause: CauseOffAir,
-		})
-	}
-}
-
-func (w *fileWriter) appendEntry(record *media.IndexRecord, payloads [2][]byte) error {
+func (w *fileWriter) appendEntry(record *media.IndexRecord, payloads entryParts) error {
 	entry := &record.Entry
-	if previous := w.previous; previous != nil && (previous.Entry.EndOfShow || entry.Index != previous.Entry.Index+1) {
-		w.joinTimelines(previous, record)
+	if w.previous != nil {
+		if err := w.joinRecords(w.previous, record); err != nil {
+			return err
+		}
 	}
 	w.previous = record
 	for _, event := range entry.Events {
-		offset := event.Time + w.shift
+		offset := max(event.Time+w.shift, 0)
 		exported := Event{ID: event.ID, Type: event.Type, Time: entry.CaptureTime.Add(event.Time - entry.Start).UTC(), Offset: offset.Seconds(), Data: event.Data}
 		message, err := json.Marshal(exported)
 		if err != nil {
@@ -174,12 +149,9 @@ func (w *fileWriter) appendEntry(record *media.IndexRecord, payloads [2][]byte) 
 	return nil
 }
 
-func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, payload []byte) error {
+// appendPart writes frames, or filler if none of them is decodable.
+func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, frames []media.Frame) (err error) {
 	entry := &record.Entry
-	frames, err := media.DecodeFrames(nil, payload)
-	if err != nil {
-		return err
-	}
 	offset, cause := (entry.Start + w.shift).Seconds(), CauseNotSaved
 	if entry.Hold {
 		cause = CauseHostOutage
@@ -190,7 +162,12 @@ func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, p
 			Track: track.config.Track, Index: entry.Index, Time: entry.CaptureTime.UTC(), Offset: offset, SHA256: hex.EncodeToString(checksum[:]),
 		})
 	}
-	shiftTicks := media.DurationToTicks(w.shift, track.timescale)
+	if track.audio != nil {
+		if frames, err = w.convertAudio(entry, track.audio, frames); err != nil {
+			return err
+		}
+	}
+	shiftTicks, followsFiller := media.DurationToTicks(w.shift, track.timescale), !track.isDecodable
 	if track.isRepeating {
 		if frames = track.dropRepeatedFrames(record, frames, shiftTicks); track.isRepeating {
 			return nil
@@ -200,8 +177,12 @@ func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, p
 		frames, cause = frames[1:], CauseNoKeyframe
 	}
 	if track.isDecodable = len(frames) > 0; track.isDecodable {
+		restoreDecodeTimes(frames, track.minTicks-shiftTicks)
+		for index := 0; followsFiller && index < len(frames) && frames[index].CompositionOffset < 0; index++ {
+			frames[index].CompositionOffset = 0
+		}
 		if track.openGap = 0; frames[0].Keyframe {
-			track.reorderTicks = frames[0].CompositionOffset
+			track.reorderTicks = max(frames[0].CompositionOffset, 0)
 		}
 	} else {
 		if track.openGap == 0 || w.manifest.Gaps[track.openGap-1].Cause != cause {
@@ -209,11 +190,8 @@ func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, p
 			track.openGap = len(w.manifest.Gaps)
 		}
 		w.manifest.Gaps[track.openGap-1].To = getEndTime(entry).UTC()
-		if frames, err = media.DecodeFrames(nil, track.encodeFiller(entry)); err != nil {
+		if frames, err = track.buildFiller(entry, w.shift); err != nil {
 			return err
-		}
-		for index := range frames {
-			frames[index].CompositionOffset = track.reorderTicks
 		}
 	}
 	if len(frames) == 0 {
@@ -233,14 +211,35 @@ func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, p
 	return nil
 }
 
-func (t *trackWriter) encodeFiller(entry *media.IndexEntry) []byte {
-	if t.config.Track != media.TrackAudio {
-		return filler.SlatePayload(entry, t.config.Track)
+// convertAudio returns frames, which are in the format of entry, in that of the file.
+func (w *fileWriter) convertAudio(entry *media.IndexEntry, converter *audioConverter, frames []media.Frame) ([]media.Frame, error) {
+	trackEntry, _ := entry.FindTrack(media.TrackAudio)
+	if config, found := w.configsByVersion[trackEntry.InitVersion]; found {
+		if err := converter.setConfig(config); err != nil {
+			return nil, err
+		}
+	}
+	return frames, converter.convertFrames(frames)
+}
+
+func (t *trackWriter) buildFiller(entry *media.IndexEntry, shift time.Duration) ([]media.Frame, error) {
+	if t.audio == nil {
+		frames, err := media.DecodeFrames(nil, filler.SlatePayload(entry, t.config.Track))
+		for index := range frames {
+			frames[index].CompositionOffset = t.reorderTicks
+		}
+		return frames, err
 	}
 	timeRange, found := entry.FindTrack(media.TrackAudio)
-	if !found {
-		timeRange.StartTicks = media.DurationToTicks(entry.Start, t.timescale)
-		timeRange.DurationTicks = media.DurationToTicks(entry.End(), t.timescale) - timeRange.StartTicks
+	if sampleRate := uint32(t.audio.format.SampleRate); !found {
+		// Silence continues the track in whole frames, so that its samples add up to its duration.
+		timeRange.StartTicks = media.DurationToTicks(media.TicksToDuration(t.endTicks, t.timescale)-shift, sampleRate)
+		missingTicks := media.DurationToTicks(entry.End(), sampleRate) - timeRange.StartTicks
+		timeRange.DurationTicks = (missingTicks + media.AudioFrameSamples/2) / media.AudioFrameSamples * media.AudioFrameSamples
 	}
-	return filler.SilencePayload(timeRange, t.config)
+	frames, err := media.DecodeFrames(nil, filler.SilencePayload(timeRange, t.audio.config))
+	if err != nil {
+		return nil, err
+	}
+	return frames, t.audio.convertFrames(frames)
 }

@@ -69,6 +69,10 @@ type Cutter struct {
 	// last is the latest entry, or nil if the generation has none.
 	last         *media.IndexEntry
 	segmentStart time.Duration
+	// segmentHasKeyframe is true if the current segment starts with a keyframe of its top present rendition.
+	segmentHasKeyframe bool
+	// lag is the constant lag of the latest entry's host, which its next session probably has too.
+	lag time.Duration
 	// layout has the format of each track of the current segment.
 	layout [media.TrackCount]*format
 	// audioStart is the position of the next audio part, in samples.
@@ -158,7 +162,7 @@ func (c *Cutter) Tick(now time.Time) {
 	if c.tickedAt = now; c.session != nil {
 		c.expireSlots(now)
 	}
-	if now.Sub(c.progressAt) < HoldDelay {
+	if c.cutIdleTracks(now) || now.Sub(c.progressAt) < HoldDelay {
 		return
 	}
 	c.cutPendingFrames(now, false)
@@ -170,7 +174,7 @@ func (c *Cutter) Tick(now time.Time) {
 		c.endShow(now)
 		return
 	}
-	target := c.progressPosition + now.Sub(c.progressAt) - holdMargin
+	target := c.progressPosition + now.Sub(c.progressAt) - holdMargin - c.lag
 	for c.findHead()+targetPartDuration <= target {
 		c.writeEntry(cut{end: min(c.findHead()+targetPartDuration, c.findLatestEnd()), isHold: true}, now)
 	}
@@ -194,44 +198,6 @@ func (c *Cutter) findHead() time.Duration {
 		return initialPosition + c.options.TimelineOffset
 	}
 	return c.last.End()
-}
-
-// TrackStatus describes one track of the current show.
-type TrackStatus struct {
-	Track      media.Track `json:"track"`
-	Codec      string      `json:"codec"`
-	Width      int         `json:"width,omitempty"`
-	Height     int         `json:"height,omitempty"`
-	SampleRate int         `json:"sample_rate,omitempty"`
-	Channels   int         `json:"channels,omitempty"`
-	// Bitrate is measured, in bit/s.
-	Bitrate                 int     `json:"bitrate"`
-	FrameRate               float64 `json:"frame_rate,omitempty"`
-	KeyframeIntervalSeconds float64 `json:"keyframe_interval_seconds,omitempty"`
-	// Present is false if the latest entry has filler on this track.
-	Present bool `json:"present"`
-}
-
-// DescribeTracks returns the tracks of the latest entry of a live show.
-func (c *Cutter) DescribeTracks() (tracks []TrackStatus) {
-	if !c.IsLive() {
-		return nil
-	}
-	for _, trackEntry := range c.last.Tracks {
-		description := c.layout[trackEntry.Track].description
-		status := TrackStatus{
-			Track: trackEntry.Track, Codec: description.Codec, Width: description.Width, Height: description.Height,
-			SampleRate: description.SampleRate, Channels: description.Channels, Present: trackEntry.Present,
-		}
-		if input := c.findInput(trackEntry.Track); input != nil {
-			status.Bitrate, status.KeyframeIntervalSeconds = input.measureBitrate(), input.keyframeInterval.Seconds()
-			if input.frameInterval > 0 {
-				status.FrameRate = float64(time.Second) / float64(input.frameInterval)
-			}
-		}
-		tracks = append(tracks, status)
-	}
-	return tracks
 }
 
 func (c *Cutter) findInput(track media.Track) *input {

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A segment ends at the first keyframe after minSegmentDuration, and
-	// without one after maxSegmentDuration. Either way it rounds to at most 1 s.
+	// minSegmentDuration is how long a segment that starts with a keyframe lasts before another one ends it.
 	minSegmentDuration = 500 * time.Millisecond
-	maxSegmentDuration = 950 * time.Millisecond
+	// maxCaptureError is how far an entry's capture time may be from the host's while it waits for a keyframe.
+	maxCaptureError = 100 * time.Millisecond
 	// maxDataDelay is how long a video frame's data may follow its header
 	// before the track is no longer present for live viewers.
 	maxDataDelay = time.Second
@@ -26,13 +26,13 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	entry := &record.Entry
 	entry.Duration = next.end - entry.Start
 	entry.CaptureTime = c.findCaptureTime(entry).Truncate(time.Microsecond)
-	entry.CutDelay = now.Sub(entry.CaptureTime.Add(entry.Duration)).Truncate(time.Microsecond)
 
 	isAnchored := c.session != nil && c.session.isAnchored
 	layout, state := c.layout, originState{session: c.Session(), isAnchored: isAnchored}
 	if isAnchored {
 		layout, state.offset = c.selectLayout(next.end), c.session.offset
 		c.session.cutDuration += entry.Duration
+		c.lag = c.session.findLag()
 	}
 	for track, format := range layout {
 		if format == nil {
@@ -40,7 +40,9 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 		}
 		trackEntry := c.measureTrack(media.Track(track), format, entry)
 		if isAnchored {
-			state.ranges = append(state.ranges, c.cutTrack(c.session.getInput(trackEntry.Track), &trackEntry, record, now))
+			input := c.session.getInput(trackEntry.Track)
+			state.ranges = append(state.ranges, c.cutTrack(input, &trackEntry, record, now))
+			state.lags[track] = input.lag.findReported()
 		}
 		if trackEntry.Track == media.TrackAudio {
 			c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks
@@ -52,8 +54,10 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	}
 	entry.EndOfShow = next.endsShow && (c.session == nil || !c.session.hasPendingFrames())
 	c.placeInSegment(entry, layout)
+	c.deferCaptureCorrection(entry)
+	entry.CutDelay = now.Sub(entry.CaptureTime.Add(entry.Duration)).Truncate(time.Microsecond)
 	c.attachEvents(entry)
-	record.OriginState = state.encode()
+	record.OriginState = state.encode(entry)
 
 	c.last, c.layout, c.unsaved = entry, layout, append(c.unsaved, entry)
 	c.nextIndex++
@@ -93,6 +97,19 @@ func (c *Cutter) findCaptureTime(entry *media.IndexEntry) time.Time {
 	return captureTime
 }
 
+// deferCaptureCorrection keeps the difference between capture time and position
+// until a segment at which every present track can start. At any change of
+// that difference Shaka Player resets its decoder, and waits for a keyframe.
+func (c *Cutter) deferCaptureCorrection(entry *media.IndexEntry) {
+	isDependent := func(track media.TrackEntry) bool { return track.Present && !track.Keyframe }
+	if c.last == nil || entry.DiscontinuitySequence != c.last.DiscontinuitySequence || entry.PartInSegment == 0 && !slices.ContainsFunc(entry.Tracks, isDependent) {
+		return
+	}
+	if continued := c.last.CaptureTime.Add(c.last.Duration).Round(time.Microsecond); continued.Sub(entry.CaptureTime).Abs() <= maxCaptureError {
+		entry.CaptureTime = continued
+	}
+}
+
 // selectLayout returns the format of each track in the entry that ends at end.
 func (c *Cutter) selectLayout(end time.Duration) (layout [media.TrackCount]*format) {
 	if !c.session.isDiscontinuous {
@@ -115,7 +132,7 @@ func (c *Cutter) selectLayout(end time.Duration) (layout [media.TrackCount]*form
 func (c *Cutter) countVideoFrames(input *input, end time.Duration) int {
 	for index, pending := range input.pending {
 		position := pending.DecodeTime + c.session.offset
-		if index == 0 && c.wasPresent(input.track) && position < end+targetPartDuration {
+		if index == 0 && c.wasPresent(input.track) && position < end+targetPartDuration && !c.canRepeat(input) {
 			// An empty part would put viewers on the slate until the next keyframe.
 			continue
 		}
@@ -154,7 +171,10 @@ func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *me
 		}
 	}
 	if count == 0 {
-		target.first = input.nextUnassigned
+		if target.first = input.nextUnassigned; !record.Entry.Hold && c.canRepeat(input) {
+			trackEntry.Present = true
+			c.repeatPicture(input, target)
+		}
 		input.addSlot(target)
 		return target.frameRange
 	}
@@ -186,16 +206,21 @@ func (i *input) checkStarved(now time.Time) bool {
 	return now.Sub(i.starvedAt) < maxDataDelay
 }
 
+// startsWithKeyframe reports whether the top present rendition of entry does.
+func startsWithKeyframe(entry *media.IndexEntry) bool {
+	top := slices.IndexFunc(entry.Tracks, func(track media.TrackEntry) bool { return track.Track.IsVideo() && track.Present })
+	return top >= 0 && entry.Tracks[top].Keyframe
+}
+
 // placeInSegment sets the entry's segment, discontinuity sequence and configurations.
 func (c *Cutter) placeInSegment(entry *media.IndexEntry, layout [media.TrackCount]*format) {
 	// No earlier segment of the generation has a number as large as its first unused index.
 	entry.Segment = entry.Index
 	if last := c.last; last != nil {
 		isDiscontinuity := last.EndOfShow || c.session != nil && c.session.isDiscontinuous || !slices.EqualFunc(layout[:], c.layout[:], (*format).isSame)
-		hasKeyframe := slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return track.Track.IsVideo() && track.Keyframe })
-		segmentDuration := entry.Start - c.segmentStart
+		startsSegment := startsWithKeyframe(entry) && (!c.segmentHasKeyframe || entry.Start-c.segmentStart >= minSegmentDuration)
 		entry.Segment, entry.DiscontinuitySequence = last.Segment, last.DiscontinuitySequence
-		if !isDiscontinuity && last.Duration >= minPartDuration && segmentDuration < maxSegmentDuration && (!hasKeyframe || segmentDuration < minSegmentDuration) {
+		if !isDiscontinuity && !last.EndsSegment(c.segmentStart) && !startsSegment {
 			entry.PartInSegment = last.PartInSegment + 1
 			return
 		}
@@ -204,7 +229,7 @@ func (c *Cutter) placeInSegment(entry *media.IndexEntry, layout [media.TrackCoun
 			entry.DiscontinuitySequence++
 		}
 	}
-	c.segmentStart = entry.Start
+	c.segmentStart, c.segmentHasKeyframe = entry.Start, startsWithKeyframe(entry)
 	for _, trackEntry := range entry.Tracks {
 		config := layout[trackEntry.Track].config
 		if input := c.findInput(trackEntry.Track); input != nil {

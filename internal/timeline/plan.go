@@ -8,9 +8,6 @@ import (
 
 const (
 	targetPartDuration = 200 * time.Millisecond
-	// minPartDuration is 85% of the part target. A shorter part ends its
-	// segment (draft-pantos-hls-rfc8216bis, 4.4.4.9).
-	minPartDuration = 182 * time.Millisecond
 	// minCutDuration is the length of the shortest part of any kind.
 	minCutDuration = 10 * time.Millisecond
 	// timestampTolerance covers RTMP's rounding to milliseconds.
@@ -33,7 +30,8 @@ type cut struct {
 
 // planCut chooses the end of the next entry, and reports whether the frames
 // for it have arrived. If isFinal is true, it expects no further frames.
-func (c *Cutter) planCut(isFinal bool) (next cut, isReady bool) {
+// idleTime is how long the session has sent nothing.
+func (c *Cutter) planCut(isFinal bool, idleTime time.Duration) (next cut, isReady bool) {
 	session, head, latestEnd := c.session, c.findHead(), c.findLatestEnd()
 	end := c.findFrameBoundary(latestEnd)
 	if isFinal {
@@ -51,10 +49,10 @@ func (c *Cutter) planCut(isFinal bool) (next cut, isReady bool) {
 	}
 	isReady = isFinal
 	for input := range session.listInputs() {
-		switch isStalled := isFinal || !input.hasFrames || session.lead-input.lastDecodeTime > input.lag+trackLagMargin; {
-		case c.isComplete(input, end):
+		switch {
+		case c.isComplete(input, end), c.isIdle(input, end, idleTime):
 			isReady = true
-		case !isStalled:
+		case !isFinal && !c.isStalled(input, end):
 			return cut{}, false
 		case input.track == media.TrackAudio && len(input.pending) > 0:
 			// The rest of this audio may come later and needs a slot of its own.
@@ -115,7 +113,7 @@ func (c *Cutter) findFrameBoundary(latestEnd time.Duration) time.Duration {
 	target := min(head+targetPartDuration, latestEnd)
 	boundary, distance := target, media.MaxPartDuration
 	considerPosition := func(position time.Duration) {
-		if position >= head+minPartDuration && position <= latestEnd && (position-target).Abs() < distance {
+		if position >= head+media.MinPartDuration && position <= latestEnd && (position-target).Abs() < distance {
 			boundary, distance = position, (position - target).Abs()
 		}
 	}
@@ -149,7 +147,7 @@ func (c *Cutter) findForcedCut(input *input) time.Duration {
 				return position
 			}
 		case !pending.format.isSame(input.pending[0].format),
-			pending.Keyframe && (!input.pending[0].Keyframe || position >= head+minPartDuration):
+			pending.Keyframe && (!input.pending[0].Keyframe || position >= head+media.MinPartDuration):
 			return position
 		}
 	}
@@ -194,7 +192,7 @@ func (c *Cutter) cutPendingFrames(now time.Time, endShow bool) {
 		if !c.session.isAnchored {
 			c.anchorSession()
 		}
-		next, _ := c.planCut(true)
+		next, _ := c.planCut(true, 0)
 		next.endsShow = endShow
 		c.writeEntry(next, now)
 	}

@@ -3,6 +3,7 @@ package timeline
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -17,11 +18,13 @@ type originState struct {
 	// offset and ranges are set if isAnchored is true.
 	isAnchored bool
 	offset     time.Duration
-	// ranges has one element for each track of the entry. A count of 0 is a late slot.
+	// ranges has one element for each track of the entry. A count of 0 is a late slot, or a repeat.
 	ranges []frameRange
+	// lags has each track's constant lag.
+	lags [media.TrackCount]time.Duration
 }
 
-func (s originState) encode() []byte {
+func (s originState) encode(entry *media.IndexEntry) []byte {
 	buffer := append(make([]byte, 0, 48), originStateVersion)
 	buffer = wire.AppendBool(binary.AppendUvarint(buffer, s.session), s.isAnchored)
 	if !s.isAnchored {
@@ -32,7 +35,14 @@ func (s originState) encode() []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, frames.first), uint64(frames.count))
 	}
 	// Only audio, which is the first track, skips frames.
-	return binary.AppendUvarint(buffer, s.ranges[0].skippedMask)
+	buffer = binary.AppendUvarint(buffer, s.ranges[0].skippedMask)
+	// The optional end lists the tracks that have a lag or a repeat.
+	for position, frames := range s.ranges {
+		if lag := s.lags[entry.Tracks[position].Track]; lag > 0 || frames.repeat != nil {
+			buffer = wire.AppendBytes(binary.AppendUvarint(append(buffer, byte(position)), uint64(lag.Milliseconds())), frames.repeat)
+		}
+	}
+	return buffer
 }
 
 func decodeOriginState(record *media.IndexRecord) (originState, error) {
@@ -47,6 +57,13 @@ func decodeOriginState(record *media.IndexRecord) (originState, error) {
 			state.ranges = append(state.ranges, frameRange{first: reader.ReadUvarint(), count: int(reader.ReadUvarint())})
 		}
 		state.ranges[0].skippedMask = reader.ReadUvarint()
+		for reader.Len() > 0 && reader.Err() == nil {
+			position := reader.ReadCount(len(state.ranges) - 1)
+			state.lags[record.Entry.Tracks[position].Track] = time.Duration(reader.ReadUvarint()) * time.Millisecond
+			if repeat := reader.ReadBytes(); len(repeat) > 0 {
+				state.ranges[position].repeat = repeat
+			}
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return state, fmt.Errorf("decode the origin state of entry %d: %w", record.Entry.Index, err)
@@ -64,14 +81,32 @@ func FindHostTime(record *media.IndexRecord) (session uint64, decodeTime time.Du
 	return state.session, record.Entry.Start - state.offset
 }
 
-// FindFrameEnd returns the number after the host's last frame in the part of
-// track, or 0 if record does not name the frames, which then arrived late.
-func FindFrameEnd(record *media.IndexRecord, track media.Track) uint64 {
+// PartFrames describes the host's frames in a part.
+type PartFrames struct {
+	// First is the number of the first frame that no earlier part had at the cut.
+	First uint64
+	// Count is 0 if the record does not name the frames, which then arrived late or do not exist.
+	Count int
+	// IsRepeat is true if the part only repeats the previous picture.
+	IsRepeat bool
+}
+
+// FindPartFrames returns what record states about the part of track.
+func FindPartFrames(record *media.IndexRecord, track media.Track) PartFrames {
 	state, _ := decodeOriginState(record)
 	for position, frames := range state.ranges {
-		if record.Entry.Tracks[position].Track == track && frames.count > 0 {
-			return frames.end()
+		if record.Entry.Tracks[position].Track == track {
+			return PartFrames{First: frames.first, Count: frames.count, IsRepeat: frames.repeat != nil}
 		}
+	}
+	return PartFrames{}
+}
+
+// FindFrameEnd returns the number after the host's last frame in the part of
+// track, or 0 if record does not name the frames.
+func FindFrameEnd(record *media.IndexRecord, track media.Track) uint64 {
+	if frames := FindPartFrames(record, track); frames.Count > 0 {
+		return frames.First + uint64(frames.Count)
 	}
 	return 0
 }
@@ -84,6 +119,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		c.resumedAt = findWriteTime(first)
 	}
 	var segmentStart *media.IndexEntry
+	var lags [media.TrackCount]time.Duration
 	for _, record := range tail {
 		state, err := decodeOriginState(record)
 		if err != nil {
@@ -95,6 +131,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		if c.last.PartInSegment == 0 {
 			segmentStart = c.last
 		}
+		lags = state.lags
 		c.recoverSlots(record, state, now)
 	}
 	if segmentStart == nil {
@@ -107,7 +144,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		c.last, c.session = &last, nil
 		return nil
 	}
-	c.segmentStart = segmentStart.Start
+	c.segmentStart, c.segmentHasKeyframe, c.lag = segmentStart.Start, startsWithKeyframe(segmentStart), slices.Max(lags[:])
 	for _, config := range segmentStart.Configs {
 		format, err := parseFormat(config)
 		if err != nil {
@@ -115,7 +152,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		}
 		c.layout[config.Track] = format
 	}
-	c.progressPosition = c.last.End() + min(now.Sub(findWriteTime(c.last)), c.options.ReconnectWindow)
+	c.progressPosition = c.last.End() + c.lag + min(now.Sub(findWriteTime(c.last)), c.options.ReconnectWindow)
 
 	session := c.session
 	session.audioFormat, session.hasFrames = c.layout[media.TrackAudio], session.isAnchored
@@ -130,10 +167,15 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		// The first cut waits for each track that was present, as for one that lags.
 		for _, trackEntry := range c.last.Tracks {
 			input := session.getInput(trackEntry.Track)
-			input.format, input.lag = c.layout[trackEntry.Track], maxTrackLag/4
+			input.format, input.lag = c.layout[trackEntry.Track], newLagMeter(lags[trackEntry.Track], session.lead)
+			input.lag.allowance += maxTrackJitter / 4
 			if trackEntry.Present {
 				input.hasFrames, input.lastDecodeTime = true, session.lead-maxEdgeMismatch
 				input.lastKeyframeAt = input.lastDecodeTime
+			}
+			input.repeater.longestInterval = maxEdgeMismatch
+			if input.repeater.isKnown {
+				input.repeater.longestInterval = minRepeatDuration
 			}
 		}
 	}
@@ -159,6 +201,7 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, state originState, now 
 		input := session.getInput(entry.Tracks[position].Track)
 		recovered := newSlot(entry, entry.Tracks[position], state.offset, now)
 		recovered.frameRange, input.nextUnassigned = frames, frames.end()
+		input.repeater = repeater{isKnown: frames.repeat != nil, nextNumber: frames.end(), accessUnit: frames.repeat}
 		input.addSlot(recovered)
 		if recovered.findSavedTrack() == media.TrackIndex {
 			recovered.hash = media.HashPayload(record.Audio)

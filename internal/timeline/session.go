@@ -20,10 +20,6 @@ const (
 	maxBackwardStep = 100 * time.Millisecond
 	// maxCaptureOverlap is how far capture times may move back at a discontinuity.
 	maxCaptureOverlap = time.Second
-	// maxTrackLag is the longest that a cut waits for a track, in media time.
-	maxTrackLag = 700 * time.Millisecond
-	// trackLagMargin is how long a cut waits for a track beyond its usual lag.
-	trackLagMargin = 150 * time.Millisecond
 
 	maxHeldFrames = 1 << 15
 	maxHeldBytes  = 96 << 20
@@ -50,6 +46,7 @@ type session struct {
 	startedAt   time.Time
 	cutDuration time.Duration
 	heldBytes   int
+	limiter     bitrateLimiter
 	// unsavedSlots wait for a save notice. savedSlots are kept to repeat their acknowledgements.
 	unsavedSlots []*slot
 	savedSlots   []*slot
@@ -95,9 +92,9 @@ type input struct {
 	frameInterval time.Duration
 	regularCount  int
 	// deltaFrameSize is a moving average of the sizes of frames other than keyframes.
-	deltaFrameSize int
-	// lag is a decaying maximum of how far other tracks lead this one.
-	lag                              time.Duration
+	deltaFrameSize                   int
+	lag                              lagMeter
+	repeater                         repeater
 	lastKeyframeAt, keyframeInterval time.Duration
 	// recentBits and recentSeconds are decaying sums over the track's parts.
 	recentBits, recentSeconds float64
@@ -182,10 +179,13 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		c.discardFrame(input, added)
 		return nil
 	}
+	if err := session.limiter.addFrame(added.Size, session.findAdvance(added)); err != nil {
+		return err
+	}
 	session.measureFrame(input, added)
 	if session.isAnchored {
 		c.assignFrame(input, added)
-	} else if input.pending = append(input.pending, added); session.canAnchor() {
+	} else if input.pending = append(input.pending, added); c.canAnchor() {
 		c.anchorSession()
 	}
 	switch {
@@ -193,7 +193,7 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		c.progressAt, c.progressPosition = now, c.findHead()
 	case session.lead+session.offset > c.findHead()-maxLiveLateness:
 		c.progressAt, c.progressPosition = now, session.lead+session.offset
-		for next, isReady := c.planCut(false); isReady; next, isReady = c.planCut(false) {
+		for next, isReady := c.planCut(false, 0); isReady; next, isReady = c.planCut(false, 0) {
 			c.writeEntry(next, now)
 		}
 		c.extendPrefix(input)
@@ -297,6 +297,14 @@ func (s *session) resetAnchor() {
 	}
 }
 
+// findAdvance returns how far added moves the session's largest decode time.
+func (s *session) findAdvance(added *frame) time.Duration {
+	if !s.hasFrames {
+		return 0
+	}
+	return max(added.DecodeTime-s.lead, 0)
+}
+
 func (s *session) measureFrame(input *input, added *frame) {
 	if !s.hasFrames || added.DecodeTime > s.lead {
 		s.lead = added.DecodeTime
@@ -305,9 +313,7 @@ func (s *session) measureFrame(input *input, added *frame) {
 	if !input.hasFrames {
 		input.hasFrames, input.lastDecodeTime, input.lastKeyframeAt = true, added.DecodeTime, added.DecodeTime
 	}
-	if lag := s.lead - input.lastDecodeTime; lag < 2*maxTrackLag {
-		input.lag = min(max(lag, input.lag-time.Millisecond), maxTrackLag-trackLagMargin)
-	}
+	input.lag.addFrame(s.lead, added.DecodeTime, input.lastDecodeTime)
 	if !added.Keyframe {
 		input.deltaFrameSize += (added.Size - input.deltaFrameSize) / 4
 	}
@@ -321,21 +327,12 @@ func (s *session) measureFrame(input *input, added *frame) {
 	input.regularCount = min(input.regularCount+1, 32)
 	input.frameInterval += (interval - input.frameInterval) / time.Duration(input.regularCount)
 	input.lastDecodeTime = added.DecodeTime
+	input.repeater.addInterval(interval)
 	if sinceKeyframe := added.DecodeTime - input.lastKeyframeAt; input.track.IsVideo() && added.Keyframe {
 		input.keyframeInterval, input.lastKeyframeAt = sinceKeyframe, added.DecodeTime
 	} else if input.track.IsVideo() {
 		input.keyframeInterval = max(input.keyframeInterval, sinceKeyframe)
 	}
-}
-
-// canAnchor reports whether every declared track has a frame or has had time to send one.
-func (s *session) canAnchor() bool {
-	for input := range s.listInputs() {
-		if len(input.pending) == 0 {
-			return s.lead-s.findFirstDecodeTime() > maxTrackLag
-		}
-	}
-	return true
 }
 
 func (s *session) findFirstDecodeTime() time.Duration {

@@ -18,6 +18,8 @@ type frameRange struct {
 	count int
 	// skippedMask has bit i set if audio frame first+i is left out of the part.
 	skippedMask uint64
+	// repeat is the access unit of a video slot that has no frame of the host, or nil.
+	repeat []byte
 }
 
 func (r frameRange) end() uint64 { return r.first + uint64(r.count) }
@@ -65,7 +67,8 @@ func (s *slot) isComplete() bool {
 
 // addSlot registers the track's newest slot.
 func (i *input) addSlot(added *slot) {
-	added.isLate, added.isOpen = added.count == 0, added.count == 0
+	added.isLate = added.count == 0 && added.repeat == nil
+	added.isOpen = added.isLate
 	if !added.isLate {
 		i.slots = slices.DeleteFunc(i.slots, func(earlier *slot) bool {
 			earlier.limit = min(earlier.limit, added.first)
@@ -86,6 +89,16 @@ func (i *input) closeSlotsBefore(index uint64) {
 		earlier.isOpen = false
 		return earlier.count == 0
 	})
+}
+
+// findSlotAfter returns the index of the first open audio slot that starts after added, or otherwise nextIndex.
+func (i *input) findSlotAfter(added *frame, nextIndex uint64) uint64 {
+	for _, candidate := range i.slots {
+		if i.track == media.TrackAudio && candidate.isOpen && candidate.startTicks > added.audioTicks {
+			return candidate.index
+		}
+	}
+	return nextIndex
 }
 
 // findOpenSlot returns the open slot that takes added, or nil.
@@ -116,7 +129,8 @@ func (c *Cutter) assignFrame(input *input, added *frame) {
 			c.addLateFrame(input, target, added)
 			return
 		}
-		input.closeSlotsBefore(c.nextIndex)
+		// Audio from before an open slot does not end that slot's wait.
+		input.closeSlotsBefore(input.findSlotAfter(added, c.nextIndex))
 		c.saveCompleteSlots(input)
 	}
 	if input.track == media.TrackAudio && len(input.pending) == 0 && added.audioTicks < c.audioStart && !added.isSkipped {
@@ -194,11 +208,17 @@ func (c *Cutter) saveCompleteSlots(input *input) {
 		if !target.isComplete() {
 			return false
 		}
-		encode := encodeVideo
-		if target.track == media.TrackAudio {
-			encode = encodeAudio
+		var payload []byte
+		switch {
+		case target.track == media.TrackAudio:
+			payload = encodeAudio(target)
+		case target.repeat != nil:
+			payload = encodeRepeat(target)
+		default:
+			if payload = encodeVideo(target); target.end() == input.nextUnassigned {
+				input.repeater.setPicture(target.frames[len(target.frames)-1])
+			}
 		}
-		payload := encode(target)
 		c.session.releaseFrames(input, target.frames...)
 		target.frames, target.prefix = nil, videoEncoder{}
 		if target.isLate {

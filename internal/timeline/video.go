@@ -74,7 +74,7 @@ func (c *Cutter) extendPrefix(input *input) {
 	initialCount := prefix.frameCount
 	for prefix.frameCount+1 < len(input.pending) {
 		source, next := input.pending[prefix.frameCount], input.pending[prefix.frameCount+1]
-		if source.Data == nil || next.Keyframe || !next.follows(source) || next.DecodeTime+c.session.offset >= head+minPartDuration-timestampTolerance {
+		if source.Data == nil || next.Keyframe || !next.follows(source) || next.DecodeTime+c.session.offset >= head+media.MinPartDuration-timestampTolerance {
 			break
 		}
 		if prefix.frameCount == 0 {

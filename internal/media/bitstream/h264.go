@@ -39,17 +39,20 @@ func NewVideoWriter(width, height int) *VideoWriter {
 	sps.writeBits(0b1_0000_0000_11, 11)
 	sps.writeGolomb(0, 0, 8, 8, 0, 1)
 	video.sps = finishNALUnit(&sps)
+	video.pps = encodePictureSet(0, 0)
+	return video
+}
 
-	// H.264, 7.3.2.2: CAVLC, default quantizers, deblocking controlled per slice.
+// encodePictureSet returns a PPS (H.264, 7.3.2.2) with CAVLC, default quantizers and deblocking controlled per slice.
+func encodePictureSet(id, sequenceSetID int) []byte {
 	pps := writer{buffer: []byte{0x68}}
-	pps.writeGolomb(0, 0)
+	pps.writeGolomb(id, sequenceSetID)
 	pps.writeBits(0, 2)
 	pps.writeGolomb(0, 0, 0)
 	pps.writeBits(0, 3)
 	pps.writeGolomb(0, 0, 0)
 	pps.writeBits(0b100, 3)
-	video.pps = finishNALUnit(&pps)
-	return video
+	return finishNALUnit(&pps)
 }
 
 // Columns returns the picture's width in macroblocks.

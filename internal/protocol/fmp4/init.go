@@ -3,6 +3,7 @@
 package fmp4
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -23,6 +24,8 @@ type Description struct {
 	// Width and Height are set for video, SampleRate and Channels for audio.
 	Width, Height        int
 	SampleRate, Channels int
+	// SequenceSet is the SPS of a video track.
+	SequenceSet *h264.SPS
 
 	codec codecs.Codec
 }
@@ -42,7 +45,7 @@ func Describe(config media.TrackConfig) (Description, error) {
 	}
 	return Description{
 		Codec: fmt.Sprintf("avc1.%x", sequenceSets[0][1:4]), Timescale: media.VideoTimescale,
-		Width: sps.Width(), Height: sps.Height(),
+		Width: sps.Width(), Height: sps.Height(), SequenceSet: &sps,
 		codec: &codecs.H264{SPS: sequenceSets[0], PPS: pictureSets[0]},
 	}, nil
 }
@@ -57,7 +60,7 @@ func describeAudio(data []byte) (Description, error) {
 		channels = 8
 	}
 	return Description{
-		Codec: fmt.Sprintf("mp4a.40.%d", config.Type), Timescale: uint32(config.SampleRate),
+		Codec: fmt.Sprintf("mp4a.40.%d", cmp.Or(config.ExtensionType, config.Type)), Timescale: uint32(config.SampleRate),
 		SampleRate: config.SampleRate, Channels: channels,
 		codec: &codecs.MPEG4Audio{Config: config},
 	}, nil

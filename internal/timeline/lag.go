@@ -1,0 +1,94 @@
+package timeline
+
+import "time"
+
+const (
+	// MaxTrackLag is the longest constant lag of one track behind another that is absorbed as delay.
+	MaxTrackLag = 3 * time.Second
+	// maxTrackJitter is the longest that a cut waits for a track beyond its constant lag, in media time.
+	maxTrackJitter = 700 * time.Millisecond
+	// trackLagMargin is how long a cut waits for a track beyond its usual lag.
+	trackLagMargin = 150 * time.Millisecond
+	// lagWindow is the media time in which a lag must recur to count as constant.
+	lagWindow = 1500 * time.Millisecond
+	// minReportedLag exceeds the lag that interleaving gives every track.
+	minReportedLag = 200 * time.Millisecond
+)
+
+// lagMeter measures how far the other tracks of a session lead one track when its frames arrive.
+type lagMeter struct {
+	isStarted bool
+	// latest is the lag of the latest frame.
+	latest time.Duration
+	// peaks has the largest lag of the current window, and of the two before it.
+	peaks       [3]time.Duration
+	windowStart time.Duration
+	// allowance is a decaying maximum of how far the other tracks lead just before a frame arrives.
+	allowance time.Duration
+}
+
+// newLagMeter returns the state after a constant lag.
+func newLagMeter(lag, lead time.Duration) lagMeter {
+	return lagMeter{isStarted: true, latest: lag, peaks: [3]time.Duration{lag, lag, lag}, windowStart: lead, allowance: lag}
+}
+
+// addFrame takes the session's largest decode time, and the decode times of the track's new and previous frame.
+func (m *lagMeter) addFrame(lead, decodeTime, previousDecodeTime time.Duration) {
+	lag := lead - decodeTime
+	if lag > MaxTrackLag {
+		return
+	}
+	if !m.isStarted {
+		*m = newLagMeter(lag, lead)
+	}
+	if (lead - m.windowStart).Abs() >= lagWindow {
+		m.peaks, m.windowStart = [3]time.Duration{0, m.peaks[0], m.peaks[1]}, lead
+	}
+	m.latest, m.peaks[0] = lag, max(m.peaks[0], lag)
+	if decodeTime-previousDecodeTime < 2*maxTrackJitter {
+		m.allowance = max(lead-previousDecodeTime, m.allowance-time.Millisecond)
+	}
+	// A single late frame must not make audio wait long when the track next stops.
+	m.allowance = min(max(m.allowance, lag), max(lag, m.findConstant())+maxTrackJitter-trackLagMargin)
+}
+
+// findConstant returns the lag that has recurred in the last two windows.
+func (m *lagMeter) findConstant() time.Duration { return min(m.peaks[1], m.peaks[2]) }
+
+// findReported returns findConstant in whole milliseconds, or 0 for an ordinary track.
+func (m *lagMeter) findReported() time.Duration {
+	if lag := m.findConstant(); lag >= minReportedLag {
+		return lag.Round(time.Millisecond)
+	}
+	return 0
+}
+
+// findLag returns the largest constant lag of the session's tracks.
+func (s *session) findLag() (lag time.Duration) {
+	for input := range s.listInputs() {
+		lag = max(lag, input.lag.findReported())
+	}
+	return lag
+}
+
+// isStalled reports whether the entry that ends at end should not wait for input any longer.
+func (c *Cutter) isStalled(input *input, end time.Duration) bool {
+	lead := c.session.lead
+	// Cuts keep a constant lag during a gap, or the track's next keyframe would miss its part.
+	return !input.hasFrames || lead-input.lastDecodeTime > input.lag.allowance+trackLagMargin && lead+c.session.offset >= end+input.lag.findReported()-maxEdgeMismatch
+}
+
+// canAnchor reports whether every declared track has a frame or has had time to send one.
+func (c *Cutter) canAnchor() bool {
+	timeout := maxTrackJitter + c.lag
+	if !c.IsLive() && c.resumedAt.IsZero() {
+		// No viewer waits for this show's audio yet.
+		timeout = MaxTrackLag
+	}
+	for input := range c.session.listInputs() {
+		if len(input.pending) == 0 {
+			return c.session.lead-c.session.findFirstDecodeTime() > timeout
+		}
+	}
+	return true
+}

@@ -1,0 +1,66 @@
+package timeline
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// maxAdvisedKeyframeInterval is 2 s and a tolerance for frame rates such as 29.97.
+const maxAdvisedKeyframeInterval = 2100 * time.Millisecond
+
+// TrackStatus describes one track of the current show.
+type TrackStatus struct {
+	Track      media.Track `json:"track"`
+	Codec      string      `json:"codec"`
+	Width      int         `json:"width,omitempty"`
+	Height     int         `json:"height,omitempty"`
+	SampleRate int         `json:"sample_rate,omitempty"`
+	Channels   int         `json:"channels,omitempty"`
+	// Bitrate is measured, in bit/s.
+	Bitrate                 int     `json:"bitrate"`
+	FrameRate               float64 `json:"frame_rate,omitempty"`
+	KeyframeIntervalSeconds float64 `json:"keyframe_interval_seconds,omitempty"`
+	// LagMilliseconds is how long the track constantly arrives after the others. It adds to the show's delay.
+	LagMilliseconds int64 `json:"lag_ms,omitempty"`
+	// Present is false if the latest entry has filler on this track.
+	Present bool `json:"present"`
+	// Warnings name the encoder settings that the host should change.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// DescribeTracks returns the tracks of the latest entry of a live show.
+func (c *Cutter) DescribeTracks() (tracks []TrackStatus) {
+	if !c.IsLive() {
+		return nil
+	}
+	for _, trackEntry := range c.last.Tracks {
+		description := c.layout[trackEntry.Track].description
+		status := TrackStatus{
+			Track: trackEntry.Track, Codec: description.Codec, Width: description.Width, Height: description.Height,
+			SampleRate: description.SampleRate, Channels: description.Channels, Present: trackEntry.Present,
+		}
+		if input := c.findInput(trackEntry.Track); input != nil {
+			status.Bitrate, status.KeyframeIntervalSeconds = input.measureBitrate(), input.keyframeInterval.Seconds()
+			status.LagMilliseconds, status.Warnings = input.lag.findReported().Milliseconds(), input.listWarnings()
+			if input.frameInterval > 0 {
+				status.FrameRate = float64(time.Second) / float64(input.frameInterval)
+			}
+		}
+		tracks = append(tracks, status)
+	}
+	return tracks
+}
+
+func (i *input) listWarnings() (warnings []string) {
+	if i.keyframeInterval > maxAdvisedKeyframeInterval {
+		warnings = append(warnings, fmt.Sprintf("the keyframe interval is %.1f s or more, and viewers who join wait for a keyframe: "+
+			"set it to 1 or 2 s (OBS: Settings > Output > Output Mode: Advanced > Keyframe Interval)", i.keyframeInterval.Seconds()))
+	}
+	if lag := i.lag.findReported(); lag > 0 {
+		warnings = append(warnings, fmt.Sprintf("the track arrives %d ms after the others, which adds to the delay: "+
+			"turn off the encoder's lookahead and buffering (x264: tune zerolatency)", lag.Milliseconds()))
+	}
+	return warnings
+}
