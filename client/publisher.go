@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/bbr"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
@@ -158,7 +159,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 		options.Now = time.Now
 	}
 	if options.Dial == nil {
-		options.Dial = (&net.Dialer{Control: selectCongestionControl}).DialContext
+		options.Dial = (&net.Dialer{Control: bbr.Select}).DialContext
 	}
 	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{})}
 	p.originHeardAt = p.startTime.Add(firstOriginDelay)

@@ -61,7 +61,7 @@ func BenchmarkDegradedLink(b *testing.B) {
 			end := time.Now()
 			// The link has recovered when every channel may send its lowest rendition.
 			for _, name := range links.senders {
-				for links.Node(name).Transport.Peer(receiverName).VideoBitsPerSecond < int64(scenario.channelCount)*renditionBitrates[2] && time.Since(end) < recoveryTimeout {
+				for links.Node(name).Transport.Peer(receiverName).Cutoff < transport.NewPriority(transport.Video, 1, 0) && time.Since(end) < recoveryTimeout {
 					time.Sleep(pollPeriod)
 				}
 			}

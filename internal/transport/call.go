@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/transport/link"
 	"github.com/sobel-market/livedge/internal/wire"
 )
 
@@ -94,15 +96,17 @@ type callResult struct {
 }
 
 type pendingCall struct {
+	peer      string
 	startedAt time.Duration
 	result    chan callResult
+	// hasEnded keeps a request that is still queued from being sent.
+	hasEnded atomic.Bool
 }
 
 // finish sets the result unless one is set.
 func (p *pendingCall) finish(result callResult) {
-	select {
-	case p.result <- result:
-	default:
+	if !p.hasEnded.Swap(true) {
+		p.result <- result
 	}
 }
 
@@ -112,29 +116,25 @@ func (t *Transport) call(ctx context.Context, peer, method string, body []byte, 
 	deadline, _ := ctx.Deadline()
 	// The incarnation keeps the ID from matching a response to this node's previous process.
 	id := t.incarnation>>32 + t.sequence.Add(1)
-	pending := &pendingCall{startedAt: t.clock.Monotonic(), result: make(chan callResult, 1)}
-	request := t.newItem(Message{
+	pending := &pendingCall{peer: peer, startedAt: t.clock.Monotonic(), result: make(chan callResult, 1)}
+	defer t.trackCall(id, pending)()
+	t.Send(peer, Message{
 		Kind: kindRequest, Class: classifyBody(preferred, body), Payload: body,
-		Header: wire.AppendBytes(encodeFields(id, encodeDuration(max(time.Until(deadline), 0))), method),
-		OnDrop: func() { pending.finish(callResult{err: ErrUnreachable}) },
+		Header:     wire.AppendBytes(encodeFields(id, uint64(max(time.Until(deadline), 0).Microseconds())), method),
+		IsCanceled: pending.hasEnded.Load, OnDrop: func() { pending.finish(callResult{err: ErrUnreachable}) },
 	})
-	request.call = ctx
-	l := t.lockLink(peer)
-	l.calls[id] = pending
-	l.enqueue(request)
-	l.mutex.Unlock()
-	var result callResult
 	select {
-	case result = <-pending.result:
 	case <-ctx.Done():
-		result.err = ctx.Err()
+		pending.finish(callResult{err: ctx.Err()})
+	case <-t.lifetime.Done():
+		pending.finish(callResult{err: ErrUnreachable})
+	case result := <-pending.result:
+		pending.result <- result
 	}
-	l.mutex.Lock()
-	delete(l.calls, id)
-	if errors.Is(ctx.Err(), context.Canceled) && (l.control != nil || l == t.loopback) {
-		l.enqueue(t.newItem(Message{Kind: kindCancel, Header: encodeFields(id), Deadline: t.Now().Add(time.Second)}))
+	result := <-pending.result
+	if errors.Is(result.err, context.Canceled) {
+		t.Send(peer, Message{Kind: kindCancel, Header: encodeFields(id), Deadline: t.Now().Add(time.Second)})
 	}
-	l.mutex.Unlock()
 	if errors.Is(result.err, ErrUnreachable) && ctx.Err() != nil {
 		result.err = ctx.Err()
 	}
@@ -144,20 +144,45 @@ func (t *Transport) call(ctx context.Context, peer, method string, body []byte, 
 	return result.body, result.err
 }
 
-// failCalls requires l.mutex.
-func (l *link) failCalls() {
-	for _, pending := range l.calls {
-		pending.finish(callResult{err: ErrUnreachable})
+// trackCall lets a response, or the failure of the link, finish pending until untrack is called.
+func (t *Transport) trackCall(id uint64, pending *pendingCall) (untrack func()) {
+	t.calls.Store(id, pending)
+	if pending.peer == t.self.Name {
+		return func() { t.calls.Delete(id) }
+	}
+	p, now := t.lockPeer(pending.peer)
+	defer p.unlock(now)
+	p.calls[id] = pending
+	return func() {
+		t.calls.Delete(id)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.calls, id)
 	}
 }
 
-// expireCalls requires l.mutex.
-func (l *link) expireCalls(now time.Duration) {
-	if !l.detector.silent {
+// failCalls requires p.mutex, as do the next two methods.
+func (p *peer) failCalls() {
+	for _, pending := range p.calls {
+		pending.finish(callResult{err: ErrUnreachable})
+	}
+	clear(p.calls)
+}
+
+// findCallExpiry returns when expireCalls must run next.
+func (p *peer) findCallExpiry(now time.Duration) time.Duration {
+	if len(p.calls) == 0 || !p.link.IsSilent() {
+		return link.Never
+	}
+	return now.Truncate(tickInterval) + tickInterval
+}
+
+func (p *peer) expireCalls(now time.Duration) {
+	if !p.link.IsSilent() || p.link.MeasureOutage(now) < callSilenceTimeout {
 		return
 	}
-	for _, pending := range l.calls {
-		if now-pending.startedAt > callSilenceTimeout && (now-l.detector.heardAt > callSilenceTimeout || l.pings.measureUnanswered(now) > pongTimeout) {
+	for _, pending := range p.calls {
+		if now-pending.startedAt > callSilenceTimeout {
 			pending.finish(callResult{err: ErrUnreachable})
 		}
 	}
@@ -212,7 +237,7 @@ func (s *callServer) endCall(key callKey) {
 
 func (t *Transport) handleRequest(from string, header, body []byte) {
 	fields := wire.NewReader(header)
-	id, timeout, method := fields.ReadUvarint(), readDuration(&fields), fields.ReadString()
+	id, timeout, method := fields.ReadUvarint(), time.Duration(fields.ReadUvarint())*time.Microsecond, fields.ReadString()
 	if fields.Err() != nil {
 		return
 	}
@@ -251,10 +276,9 @@ func (t *Transport) respond(peer string, id uint64, preferred Class, body []byte
 func (t *Transport) handleResponse(from string, header, body []byte) {
 	fields := wire.NewReader(header)
 	id, outcome := fields.ReadUvarint(), fields.ReadUvarint()
-	l := t.lockLink(from)
-	defer l.mutex.Unlock()
-	switch pending := l.calls[id]; {
-	case pending == nil || fields.Err() != nil:
+	stored, _ := t.calls.Load(id)
+	switch pending, _ := stored.(*pendingCall); {
+	case pending == nil || pending.peer != from || fields.Err() != nil:
 	case outcome == outcomeSuccess:
 		pending.finish(callResult{body: body})
 	case outcome == outcomeError:

@@ -1,162 +1,173 @@
 package transport
 
 import (
-	"bufio"
+	"context"
 	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"net"
-	"sync"
-	"sync/atomic"
+	"strings"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/nonblocking"
+	"github.com/sobel-market/livedge/internal/pki"
 )
 
 const (
-	// maxBatchBytes is the size at which a writer stops adding messages to one system call.
-	maxBatchBytes = 256 << 10
-	// dataReadBufferBytes lets one read system call return several TLS records.
-	dataReadBufferBytes = 64 << 10
-	// recordBytes is the most plaintext that a TLS record holds.
-	recordBytes = 16 << 10
+	// protocolName is negotiated by ALPN. Nodes of different versions refuse each other.
+	protocolName     = "livedge-link/2"
+	handshakeTimeout = 10 * time.Second
+	maxHelloBytes    = 4096
+	// maxPendingHandshakes bounds the memory that unauthenticated clients can hold.
+	maxPendingHandshakes = 1024
 )
 
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-// socket is the layer below TLS. It gathers the records of a batch into one write.
-type socket struct {
-	*nonblocking.Conn
-	// readBuffer is set only on connections that receive video or bulk.
-	readBuffer *bufio.Reader
-	// onReceive is set before the reader's goroutine starts. Any byte is a sign of
-	// life, because a whole TLS record can take seconds on a congested link.
-	onReceive func()
-
-	mutex    sync.Mutex // guards gathered; TLS also writes from the reading goroutine
-	gathered *[]byte
+// hello is all that a node writes to a TLS connection. The dialer writes first.
+type hello struct {
+	Incarnation uint64 `json:"incarnation"`
+	// Address is the writer's peer address, for a reader that does not know it as a member yet.
+	Address string `json:"address"`
+	// ConnectionID starts each datagram to the writer.
+	ConnectionID uint32 `json:"connection_id"`
+	// IsDuplicate refuses a connection, because the writer's own has won.
+	IsDuplicate bool `json:"is_duplicate,omitempty"`
 }
 
-func (s *socket) Read(buffer []byte) (size int, err error) {
-	if s.readBuffer != nil {
-		size, err = s.readBuffer.Read(buffer)
-	} else {
-		size, err = s.Conn.Read(buffer)
-	}
-	if size > 0 && s.onReceive != nil {
-		s.onReceive()
-	}
-	return size, err
-}
-
-func (s *socket) Write(record []byte) (int, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.gathered == nil {
-		return s.Conn.Write(record)
-	}
-	*s.gathered = append(*s.gathered, record...)
-	return len(record), nil
-}
-
-// gather sends everything that write produces in one system call.
-func (s *socket) gather(write func() error) error {
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
-	*buffer = (*buffer)[:0]
-	s.mutex.Lock()
-	s.gathered = buffer
-	s.mutex.Unlock()
-	err := write()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.gathered = nil
-	if err == nil {
-		_, err = s.Conn.Write(*buffer)
-	}
-	return err
-}
-
-// connection is one TLS connection of a link.
+// connection is a mutual TLS connection and the datagram keys that derive from it. After the
+// hellos it carries nothing, and its end tells each node at once that the other's process has gone.
 type connection struct {
-	socket *socket
-	tls    *tls.Conn
-	reader *bufio.Reader
-	// id is random and chosen by the dialer.
-	id     uint64
-	lane   lane
-	dialed bool
-	// receivedBytes counts plaintext from the start, incomplete frames included.
-	receivedBytes atomic.Int64
-	heardAt       atomic.Int64
-
-	// deliveryMutex serializes the frames of laneControl with their duplicates.
-	deliveryMutex   sync.Mutex
-	deliveredFrames uint64
-
-	// The link's mutex guards the fields below.
-	// ready wakes the writer. Only a video connection has its own.
-	ready         *sync.Cond
-	closed        bool
+	tcp           net.Conn
+	tls           *tls.Conn
+	peerName      string
+	local, remote hello
+	route         route
+	// sendKeys belongs to the peer's goroutine. receiveKeys and opened are guarded by its deliveryMutex.
+	sendKeys, receiveKeys *keySchedule
+	opened                [][]byte
+	// The fields below are set by peer.connect.
+	peer          *peer
 	establishedAt time.Duration
-	writtenFrames uint64
-	// reportedBytes and reportedHeardAt are receivedBytes and heardAt at the last pong.
-	reportedBytes, reportedHeardAt int64
-	flight                         flight
-	kernel                         kernelState
-	// remainder is the unwritten end of the current video or bulk message, or nil.
-	remainder []byte
-	// duplicates holds the batches that wait for a laneDuplicate or lanePing connection.
-	duplicates []byte
 }
 
-func newConnection(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) *connection {
-	created := &connection{socket: &socket{Conn: nonblocking.NewConn(tcp)}}
-	created.tls = secure(created.socket)
-	created.reader = bufio.NewReaderSize(created, 512)
-	return created
+func (t *Transport) warn(message string, arguments ...any) {
+	t.warnings.Do(func() { t.logger.Warn(message, arguments...) })
 }
 
-func (c *connection) isWritable() bool {
-	return c.dialed || c.lane == laneControl || c.lane == lanePing
-}
-
-// Read counts the plaintext that it returns.
-func (c *connection) Read(buffer []byte) (int, error) {
-	size, err := c.tls.Read(buffer)
-	c.receivedBytes.Add(int64(size))
-	return size, err
-}
-
-// write sends pieces in one system call. It merges small pieces into one
-// record, and passes large ones to TLS without a copy.
-func (c *connection) write(pieces ...[]byte) error {
-	if len(pieces) == 1 && len(pieces[0]) <= recordBytes {
-		_, err := c.tls.Write(pieces[0])
+// secure runs the TLS handshake, and then exchange, which writes and reads the hellos. It closes tcp unless both succeed.
+func (t *Transport) secure(tcp net.Conn, secured *tls.Conn, exchange func(context.Context, *connection) error) (err error) {
+	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
+	defer cancel()
+	stopClosing := context.AfterFunc(ctx, func() { tcp.Close() })
+	defer func() {
+		if err == nil {
+			stopClosing()
+		}
+	}()
+	err = secured.Handshake()
+	state := secured.ConnectionState()
+	// crypto/tls has no error type for a failed negotiation.
+	if err == nil && state.NegotiatedProtocol != protocolName || err != nil && strings.Contains(err.Error(), "application protocol") {
+		err = fmt.Errorf("the peer does not speak %s: upgrade all nodes to one version", protocolName)
+		t.warn("refused a link", "address", tcp.RemoteAddr(), "error", err)
+	}
+	if err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	opened := &connection{tcp: tcp, tls: secured, peerName: pki.PeerName(state)}
+	if opened.peerName == "" || opened.peerName == t.self.Name {
+		return fmt.Errorf("certificate name %q is not a peer's", opened.peerName)
+	}
+	opened.local = hello{Incarnation: t.incarnation, Address: t.self.PeerAddress, ConnectionID: t.allocateConnectionID()}
+	if opened.sendKeys, err = exportKeys(state, t.self.Name); err != nil {
 		return err
 	}
-	merged := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(merged)
-	*merged = (*merged)[:0]
-	return c.socket.gather(func() error {
-		for _, piece := range pieces {
-			if len(piece) < recordBytes/4 {
-				*merged = append(*merged, piece...)
-				continue
-			}
-			if _, err := c.tls.Write(*merged); err != nil {
-				return err
-			}
-			*merged = (*merged)[:0]
-			if _, err := c.tls.Write(piece); err != nil {
-				return err
-			}
-		}
-		_, err := c.tls.Write(*merged)
+	if opened.receiveKeys, err = exportKeys(state, opened.peerName); err != nil {
 		return err
-	})
+	}
+	return exchange(ctx, opened)
 }
 
-// abort closes the connection with a reset, which discards its unsent bytes.
-func (c *connection) abort() {
-	_ = c.socket.SetLinger(0)
-	_ = c.socket.Close()
+// allocateConnectionID returns consecutive IDs, which spread evenly over the sockets. They start at random for each process.
+func (t *Transport) allocateConnectionID() uint32 {
+	for {
+		id := uint32(t.incarnation>>32) + t.connectionCount.Add(1)
+		if _, isUsed := t.connections.Load(id); !isUsed {
+			return id
+		}
+	}
+}
+
+func (c *connection) writeHello() error { return json.NewEncoder(c.tls).Encode(c.local) }
+
+func (c *connection) readHello() error {
+	if err := json.NewDecoder(io.LimitReader(c.tls, maxHelloBytes)).Decode(&c.remote); err != nil {
+		return fmt.Errorf("read the hello: %w", err)
+	}
+	return nil
+}
+
+// waitForClose returns when either end has closed the connection, or its route has ended.
+func (c *connection) waitForClose() {
+	defer context.AfterFunc(c.route.lifetime, func() { c.tcp.Close() })()
+	_, _ = io.Copy(io.Discard, c.tcp)
+	c.route.close()
+}
+
+func (t *Transport) register(opened *connection) {
+	t.connections.Store(opened.local.ConnectionID, opened)
+	t.metrics.connections.Inc()
+}
+
+func (t *Transport) unregister(closing *connection) {
+	closing.tcp.Close()
+	t.connections.Delete(closing.local.ConnectionID)
+	t.metrics.connections.Dec()
+}
+
+// acceptConnections returns when the listener is closed.
+func (t *Transport) acceptConnections() {
+	config := t.identity.ServerConfig(protocolName)
+	pending := make(chan struct{}, maxPendingHandshakes)
+	for {
+		accepted, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			t.logger.Warn("accept a peer connection", "error", err)
+			time.Sleep(maxRedialDelay)
+			continue
+		}
+		pending <- struct{}{}
+		t.goroutines.Go(func() {
+			defer func() { <-pending }()
+			if err := t.secure(accepted, tls.Server(accepted, config), t.answerHello); err != nil {
+				t.logger.Debug("peer connection rejected", "address", accepted.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+// answerHello adopts an accepted connection. If both nodes dial at once, that of the lower name wins.
+func (t *Transport) answerHello(ctx context.Context, opened *connection) (err error) {
+	if err := opened.readHello(); err != nil {
+		return err
+	}
+	if opened.route, err = t.openRoute(ctx, t.findNode(opened.peerName, opened.remote.Address), opened.local.ConnectionID); err != nil {
+		return err
+	}
+	p, now := t.lockPeer(opened.peerName)
+	defer p.unlock(now)
+	isFresh := p.connection != nil && p.connection.remote.Incarnation == opened.remote.Incarnation && now-p.connection.establishedAt < redialSilence
+	opened.local.IsDuplicate = t.self.Name < p.name && (p.dialer.hasSentHello || isFresh)
+	// The socket's buffer is empty, so the write does not block.
+	if err = opened.writeHello(); err == nil && (opened.local.IsDuplicate || p.isClosed) {
+		err = errDuplicate
+	}
+	if err != nil {
+		opened.route.close()
+		return err
+	}
+	p.connect(opened, now)
+	return nil
 }

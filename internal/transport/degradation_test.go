@@ -24,7 +24,7 @@ func (w *workload) waitForParts(t *testing.T, class transport.Class, from time.T
 	require.Eventually(t, func() bool { return len(w.summarize(class, from, time.Now()).delays) >= count }, 2*testTimeout, 10*pollPeriod)
 }
 
-// requireAllAudio stops the workload and checks that its audio arrived once, in order and within maxDelay.
+// requireAllAudio stops the workload and checks that its audio arrived once and within maxDelay.
 func (w *workload) requireAllAudio(t *testing.T, maxDelay time.Duration) {
 	t.Helper()
 	w.stop()
@@ -33,7 +33,6 @@ func (w *workload) requireAllAudio(t *testing.T, maxDelay time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	require.Zero(t, w.duplicateCount)
-	require.Zero(t, w.reorderCount)
 }
 
 func TestAudioSurvivesACapOfTwiceItsRate(t *testing.T) {
@@ -44,8 +43,7 @@ func TestAudioSurvivesACapOfTwiceItsRate(t *testing.T) {
 	load.waitForParts(t, transport.Video, time.Time{}, 5*channelCount)
 	links.setFault(t, "", emulator.Conditions{Mbps: 2 * channelCount * audioMbps})
 	load.waitForParts(t, transport.Audio, time.Now(), 20*channelCount)
-	lowestBitrate := renditionBitrates[len(renditionBitrates)-1]
-	require.Eventually(t, func() bool { return sender.Peer(receiverName).VideoBitsPerSecond < lowestBitrate }, testTimeout, pollPeriod)
+	require.Eventually(t, func() bool { return sender.Peer(receiverName).Cutoff < transport.NewPriority(transport.Video, 1, 0) }, testTimeout, pollPeriod)
 
 	links.emulator.RemoveFault("")
 	require.Eventually(t, func() bool { return !sender.Peer(receiverName).Congested }, testTimeout, pollPeriod)
@@ -53,23 +51,13 @@ func TestAudioSurvivesACapOfTwiceItsRate(t *testing.T) {
 	load.requireAllAudio(t, 2*time.Second)
 }
 
-func TestLossDuplicatesAudioAndDeliversItOnce(t *testing.T) {
+func TestLossIsRepairedAndShedsNothing(t *testing.T) {
 	t.Parallel()
 	links := startEmulatedLinks(t, 1, 2*testRoundTrip)
 	links.setFault(t, "", emulator.Conditions{Loss: 0.05})
 	load := startWorkload(t, links, 4)
-	require.Eventually(t, func() bool {
-		families, err := links.Node(receiverName).Registry.Gather()
-		require.NoError(t, err)
-		for _, family := range families {
-			for _, metric := range family.Metric {
-				if family.GetName() == "livedge_link_received_bytes_total" && metric.Label[0].GetValue() == "duplicate" {
-					return metric.Counter.GetValue() > 50*audioPartBytes
-				}
-			}
-		}
-		return false
-	}, 2*testTimeout, 10*pollPeriod)
+	load.waitForParts(t, transport.Audio, time.Time{}, 50)
+	require.False(t, links.Node(links.senders[0]).Transport.Peer(receiverName).Congested)
 	load.requireAllAudio(t, 2*time.Second)
 }
 
@@ -125,21 +113,4 @@ func TestLargeMessageDoesNotDelayRecovery(t *testing.T) {
 	receive(t, dropped)
 	links.emulator.RemoveFault("")
 	require.Eventually(t, func() bool { return !sender.Peer(receiverName).Congested }, testTimeout, pollPeriod)
-}
-
-func TestFirstVideoBesideACongestedLinkStartsSlowly(t *testing.T) {
-	t.Parallel()
-	links := startEmulatedLinks(t, 2, testRoundTrip)
-	idle := links.Node(links.senders[1]).Transport
-	links.senders = links.senders[:1]
-	startWorkload(t, links, 4).waitForParts(t, transport.Video, time.Time{}, 20)
-	links.setFault(t, "", emulator.Conditions{Mbps: 4})
-	require.Eventually(t, func() bool { return links.Node(links.senders[0]).Transport.Peer(receiverName).Congested }, testTimeout, pollPeriod)
-	// The queue drains, and the idle link gets pings and no sign of the cap.
-	for start := time.Now(); time.Since(start) < 4*time.Second; time.Sleep(pollPeriod) {
-		idle.Peer(receiverName)
-		links.Node(receiverName).Transport.Peer("sender-1")
-	}
-	idle.Send(receiverName, transport.Message{Kind: testKind + 1, Class: transport.Video, Payload: []byte{0}})
-	require.True(t, idle.Peer(receiverName).Congested)
 }

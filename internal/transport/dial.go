@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,141 +10,156 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/pki"
+	"github.com/sobel-market/livedge/internal/transport/link"
 )
 
 const (
 	// A connection attempt ends after connectTimeout plus two round trips. Another
 	// one starts beside it each attemptInterval plus one round trip, because a new
 	// SYN finds a healed path sooner than the kernel's exponential backoff does.
-	connectTimeout   = time.Second
-	attemptInterval  = 200 * time.Millisecond
-	handshakeTimeout = 10 * time.Second
-	minRedialDelay   = 25 * time.Millisecond
-	maxRedialDelay   = 400 * time.Millisecond
+	connectTimeout  = time.Second
+	attemptInterval = 200 * time.Millisecond
+	minRedialDelay  = 25 * time.Millisecond
+	maxRedialDelay  = 400 * time.Millisecond
 	// After slowRedialFailures consecutive failures the delay is slowRedialDelay.
 	slowRedialFailures = 60
 	slowRedialDelay    = 1500 * time.Millisecond
-	// maxPendingHandshakes bounds the memory that unauthenticated clients can hold.
-	maxPendingHandshakes = 1024
+	// redialSilence is the silence after which a new connection is dialed, in case the
+	// peer's machine has restarted. A partition needs none: datagrams pass again when it ends.
+	redialSilence = 1500 * time.Millisecond
 )
 
-// DialContext opens a plain TCP connection to another node's public listener,
-// by the same route and with the same socket options as a link.
+var errDuplicate = errors.New("the link has another connection")
+
+// DialContext opens a plain TCP connection to another node's public listener, by the same route as a link.
 func (t *Transport) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
-	opened, err := t.proxy.connect(ctx, address, false)
-	if err == nil {
-		t.tune(opened.(*net.TCPConn))
-	}
-	return opened, err
+	return t.proxy.connect(ctx, address, false)
 }
 
-func (t *Transport) tune(tcp *net.TCPConn) {
-	if err := tuneSocket(tcp, tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
-		t.warnOnce.Do(func() {
-			t.logger.Warn("BBR is unavailable, so 1% packet loss limits a link to about 2 Mbit/s; load the tcp_bbr module and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
-		})
-	}
-}
-
-// handshake secures tcp, or closes it and returns an error.
-func (t *Transport) handshake(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) (*connection, error) {
-	t.tune(tcp)
-	opened := newConnection(tcp, secure)
-	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
-	defer cancel()
-	err := opened.tls.HandshakeContext(ctx)
-	if err == nil && opened.tls.ConnectionState().NegotiatedProtocol != protocolName {
-		err = fmt.Errorf("peer does not speak %s", protocolName)
-	}
-	if err != nil {
-		opened.abort()
-		return nil, fmt.Errorf("TLS handshake: %w", err)
-	}
-	return opened, nil
-}
-
-// dialState is the retry state of one lane of a link.
+// dialState is the state of the dials to one peer. At most one runs.
 type dialState struct {
-	activeCount int
-	failures    int
-	notBefore   time.Duration
+	isActive, hasSentHello bool
+	failureCount           int
+	notBefore              time.Duration
+	// announcedAddress is from the peer's last hello.
+	announcedAddress string
 }
 
-// fail schedules the dial after the one that began at startedAt, with exponential backoff and jitter.
-func (d *dialState) fail(startedAt time.Duration) {
-	delay := min(minRedialDelay<<min(d.failures, 8), maxRedialDelay)
-	if d.failures++; d.failures > slowRedialFailures {
+// backOff schedules the dial after the one that began at startedAt, with exponential backoff and jitter.
+func (d *dialState) backOff(startedAt time.Duration) {
+	delay := min(minRedialDelay<<min(d.failureCount, 8), maxRedialDelay)
+	if d.failureCount++; d.failureCount > slowRedialFailures {
 		delay = slowRedialDelay
 	}
 	d.notBefore = startedAt + delay/2 + rand.N(delay/2)
 }
 
-// startDial opens a connection for dialLane unless a dial is running or backing
-// off. The caller holds l.mutex.
-func (l *link) startDial(dialLane lane, now time.Duration) { l.startDials(dialLane, 1, now) }
-
-// startDials is startDial for count connections at once.
-func (l *link) startDials(dialLane lane, count int, now time.Duration) {
-	state := &l.dials[dialLane]
-	if state.activeCount >= count || now < state.notBefore || l.closed {
-		return
+// findConnectTime returns from when the peer needs a new connection. It requires p.mutex, as do the next two methods.
+func (p *peer) findConnectTime() time.Duration {
+	switch {
+	case p.isClosed || p.connection != nil && !p.link.IsSilent():
+		return link.Never
+	case p.connection == nil:
+		return 0
 	}
-	address, roundTrip, startedAt := l.announcedAddress, l.estimateRoundTrip(), now
-	run := func() {
-		opened, err := l.transport.dial(l.name, address, roundTrip)
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		state.activeCount--
-		now := l.transport.clock.Monotonic()
-		switch {
-		case err != nil:
-			state.fail(startedAt)
-			if dialLane == laneControl {
-				l.handleDialFailure(err, now)
-			}
-		case l.closed, dialLane == laneControl && !l.needsNewControl(now):
-			opened.abort()
-		default:
-			opened.id, opened.lane, opened.dialed = uint64(rand.Uint32()), dialLane, true
-			l.addConnection(opened, now)
-		}
-	}
-	for ; state.activeCount < count; state.activeCount++ {
-		l.transport.goroutines.Go(run)
-	}
+	return max(p.link.HeardAt(), p.connection.establishedAt) + redialSilence
 }
 
-// dial connects to peer at its address in the membership, or else at announcedAddress.
-func (t *Transport) dial(peer, announcedAddress string, roundTrip time.Duration) (*connection, error) {
-	node, found := t.directory.Members().FindNode(peer)
-	if !found {
-		if node.PeerAddress = announcedAddress; announcedAddress == "" {
-			return nil, fmt.Errorf("node %q is not a member", peer)
+func (p *peer) findDialTime(now time.Duration) time.Duration {
+	connectAt := p.findConnectTime()
+	if connectAt == link.Never || p.dialer.isActive || !p.link.IsNeeded(now) && len(p.calls) == 0 {
+		return link.Never
+	}
+	return max(connectAt, p.dialer.notBefore)
+}
+
+func (p *peer) startDial(startedAt time.Duration) {
+	t := p.transport
+	p.dialer.isActive = true
+	node := t.findNode(p.name, p.dialer.announcedAddress)
+	t.goroutines.Go(func() {
+		err := p.dial(node)
+		p.mutex.Lock()
+		defer p.unlock(t.clock.Monotonic())
+		p.dialer.isActive, p.dialer.hasSentHello = false, false
+		if p.dialer.backOff(startedAt); err == nil || errors.Is(err, errDuplicate) || p.connection != nil {
+			return
 		}
+		if !p.link.IsSilent() && !p.isClosed {
+			t.logger.Debug("dial failed", "peer", p.name, "error", err)
+		}
+		p.link.MarkSilent()
+		p.failCalls()
+	})
+}
+
+// findNode returns the member called name, or else a node at announcedAddress.
+func (t *Transport) findNode(name, announcedAddress string) cluster.Node {
+	if node, isMember := t.directory.Members().FindNode(name); isMember {
+		return node
 	}
-	tcp, err := t.connect(node, roundTrip)
+	return cluster.Node{Name: name, PeerAddress: announcedAddress}
+}
+
+func (p *peer) dial(node cluster.Node) error {
+	t := p.transport
+	if node.PeerAddress == "" {
+		return fmt.Errorf("node %q is not a member", node.Name)
+	}
+	tcp, err := t.connect(node)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	config := t.identity.ClientConfig(peer)
+	config := t.identity.ClientConfig(node.Name)
 	config.NextProtos = []string{protocolName}
-	return t.handshake(tcp.(*net.TCPConn), func(below net.Conn) *tls.Conn { return tls.Client(below, config) })
+	return t.secure(tcp, tls.Client(tcp, config), func(ctx context.Context, opened *connection) (err error) {
+		if opened.route, err = t.openRoute(ctx, node, opened.local.ConnectionID); err != nil {
+			return err
+		}
+		if err = p.sendHello(opened); err != nil {
+			opened.route.close()
+		}
+		return err
+	})
+}
+
+// sendHello adopts a dialed connection, unless the need for it has passed or the peer refuses it.
+func (p *peer) sendHello(opened *connection) error {
+	clock := p.transport.clock
+	p.mutex.Lock()
+	isNeeded := clock.Monotonic() >= p.findConnectTime()
+	p.dialer.hasSentHello = isNeeded
+	p.mutex.Unlock()
+	if !isNeeded {
+		return errDuplicate
+	}
+	if err := opened.writeHello(); err != nil {
+		return err
+	}
+	if err := opened.readHello(); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	now := clock.Monotonic()
+	defer p.unlock(now)
+	if opened.remote.IsDuplicate || p.isClosed {
+		return errDuplicate
+	}
+	p.connect(opened, now)
+	return nil
 }
 
 // connect returns the outcome of the first of its staggered attempts that has one.
-func (t *Transport) connect(node cluster.Node, roundTrip time.Duration) (net.Conn, error) {
+func (t *Transport) connect(node cluster.Node) (net.Conn, error) {
 	type outcome struct {
 		opened net.Conn
 		err    error
 	}
 	outcomes, decided := make(chan outcome), make(chan struct{})
 	defer close(decided)
-	timeout, interval := connectTimeout+2*roundTrip, attemptInterval+roundTrip
-	if t.isOverloaded(t.clock.Monotonic()) {
-		timeout, interval = timeout+2*connectTimeout, interval+connectTimeout
-	}
-	ctx, cancel := context.WithTimeout(t.lifetime, timeout)
+	// A node that is short of CPU time notices an answer late, and further attempts would make that worse.
+	responseTime := t.directory.Members().RoundTrip(t.self.Region, node.Region) + 10*t.GetLag()
+	ctx, cancel := context.WithTimeout(t.lifetime, connectTimeout+2*responseTime)
 	defer cancel()
 	for {
 		t.goroutines.Go(func() {
@@ -161,68 +175,7 @@ func (t *Transport) connect(node cluster.Node, roundTrip time.Duration) (net.Con
 		select {
 		case first := <-outcomes:
 			return first.opened, first.err
-		case <-time.After(interval):
+		case <-time.After(attemptInterval + responseTime):
 		}
 	}
-}
-
-// acceptConnections returns when the listener is closed.
-func (t *Transport) acceptConnections() {
-	config := t.identity.ServerConfig(protocolName)
-	pending := make(chan struct{}, maxPendingHandshakes)
-	for {
-		accepted, err := t.listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			t.logger.Warn("accept a peer connection", "error", err)
-			time.Sleep(maxRedialDelay)
-			continue
-		}
-		pending <- struct{}{}
-		t.goroutines.Go(func() {
-			defer func() { <-pending }()
-			if err := t.admit(accepted.(*net.TCPConn), config); err != nil {
-				t.logger.Debug("peer connection rejected", "address", accepted.RemoteAddr(), "error", err)
-			}
-		})
-	}
-}
-
-// admit authenticates an accepted connection and adds it to its peer's link.
-func (t *Transport) admit(tcp *net.TCPConn, config *tls.Config) error {
-	opened, err := t.handshake(tcp, func(below net.Conn) *tls.Conn { return tls.Server(below, config) })
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
-	defer cancel()
-	stopAbort := context.AfterFunc(ctx, opened.abort)
-	first, err := readFrame(opened.reader)
-	if err != nil {
-		return err
-	}
-	greeting, err := decodeHello(first)
-	if err != nil {
-		return err
-	}
-	peer := pki.PeerName(opened.tls.ConnectionState())
-	if peer == "" || peer == t.self.Name {
-		return fmt.Errorf("certificate name %q is not a peer's", peer)
-	}
-	stopAbort()
-	opened.id, opened.lane = greeting.connectionID, greeting.lane
-	if opened.lane >= laneVideo {
-		opened.socket.readBuffer = bufio.NewReaderSize(opened.socket.Conn, dataReadBufferBytes)
-	}
-	l := t.lockLink(peer)
-	defer l.mutex.Unlock()
-	if l.closed {
-		opened.abort()
-		return net.ErrClosed
-	}
-	now := t.clock.Monotonic()
-	l.handleHello(opened, greeting, now)
-	l.addConnection(opened, now)
-	return nil
 }

@@ -3,21 +3,18 @@
 package transport
 
 import (
-	"errors"
 	"net"
+	"syscall"
 )
 
-func tuneSocket(_ *net.TCPConn, isLoopback bool) error {
-	if !isLoopback {
-		return errors.New("BBR requires Linux")
-	}
-	return nil
-}
+const (
+	maxSocketCount = 1
+	// maxPacketBytes fits most paths. A probe cannot tell, because its packet may be fragmented.
+	maxPacketBytes = 1400
+)
 
-func readSocketState(*net.TCPConn) (state socketState, isValid bool) { return state, false }
+func newSocketControl(int) func(string, string, syscall.RawConn) error { return nil }
 
-func restartBBR(*net.TCPConn) {}
+func steerDatagrams(*net.UDPConn, int) error { return nil }
 
-func countArrivals(*net.TCPConn) uint64 { return 0 }
-
-func limitPacingRate(*net.TCPConn, float64) {}
+func getReadBuffer(*net.UDPConn) int { return socketBufferBytes }

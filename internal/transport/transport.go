@@ -1,6 +1,5 @@
-// Package transport carries messages and calls between nodes over TCP with
-// mutual TLS, schedules them by priority, and keeps cluster time.
-// docs/links.md describes the design and the wire format.
+// Package transport carries messages and calls between nodes in encrypted datagrams, and keeps cluster time.
+// It owns the sockets, keys and goroutines. Package link makes the decisions, and docs/links.md describes both.
 package transport
 
 import (
@@ -16,27 +15,25 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/pki"
 	"github.com/sobel-market/livedge/internal/transport/clock"
+	"github.com/sobel-market/livedge/internal/transport/link"
 )
 
-// The safeguards of this package that config.Testing can disable.
-const (
-	SafeguardRateControl      = "link_rate_control"
-	SafeguardBacklogReset     = "link_backlog_reset"
-	SafeguardAudioDuplication = "link_audio_duplication"
-	SafeguardVideoPool        = "link_video_pool"
-)
+// SafeguardRateControl is the safeguard of this package that config.Testing can disable.
+const SafeguardRateControl = "link_rate_control"
 
+// The kinds of this package's own messages.
 const (
-	// tickInterval is the resolution of the links' timers.
-	tickInterval = 50 * time.Millisecond
-	// overloadMemory is how long one late tick counts as a shortage of CPU.
-	overloadMemory = 2 * time.Second
+	kindRequest Kind = iota + 1
+	kindResponse
+	kindCancel
+	kindClockRequest
+	kindClockResponse
 )
 
 // Options are the arguments of New.
@@ -44,7 +41,7 @@ type Options struct {
 	Self      cluster.Node
 	Directory *cluster.Directory
 	Identity  *pki.Identity
-	// Listener is a TCP listener on the port of Self.PeerAddress. Run closes it.
+	// Listener is a TCP listener on the port of Self.PeerAddress. New binds the same UDP address, and Run closes both.
 	Listener net.Listener
 	// DialProxy is empty, socks5://[user[:password]@]host:port or gateway://host.
 	// The user defaults to Self.Name. A gateway is dialed on the peer's port.
@@ -61,30 +58,34 @@ type Transport struct {
 	directory   *cluster.Directory
 	identity    *pki.Identity
 	listener    net.Listener
-	proxy       proxySettings
+	sockets     []*socket
+	proxy       *proxy
 	testing     config.Testing
 	logger      *slog.Logger
 	metrics     *metrics
 	clock       *clock.Clock
 	incarnation uint64
-	// sequence numbers sessions and calls.
+	// sequence numbers peers and calls.
 	sequence atomic.Uint64
 	handlers [math.MaxUint8 + 1]atomic.Pointer[Handler]
 	server   callServer
-	// loopback queues the messages that the node sends to itself.
-	loopback        *link
-	warnOnce        sync.Once
-	overloadedUntil atomic.Int64
-	narrowPeers     narrowPeers
-	batchGrid       batchGrid
+	// calls maps the ID of each call of this node to its *pendingCall.
+	calls    sync.Map
+	loopback *loopback
+	load     loadMonitor
+	// connections maps the ID in a received datagram to its *connection.
+	connections     sync.Map
+	connectionCount atomic.Uint32
+	// warnings limits the log lines about misconfigured peers, which are dialed again and again.
+	warnings rate.Sometimes
 
 	// lifetime ends when Run is told to stop.
 	lifetime   context.Context
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex sync.RWMutex // guards links; never acquired while a link's mutex is held
-	links map[string]*link
+	mutex sync.RWMutex // guards peers; never acquired while a peer's mutex is held
+	peers map[string]*peer
 }
 
 // New returns a transport that accepts connections once Run is called. Set the
@@ -93,164 +94,128 @@ func New(options Options) (*Transport, error) {
 	t := &Transport{
 		self: options.Self, directory: options.Directory, identity: options.Identity, listener: options.Listener,
 		testing: options.Testing, logger: options.Logger, clock: clock.New(), incarnation: rand.Uint64() | 1,
-		links: map[string]*link{},
+		peers: map[string]*peer{}, warnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	var err error
 	if t.proxy, err = parseProxy(options.DialProxy, t.self.Name); err != nil {
 		return nil, err
 	}
+	if t.sockets, err = openSockets(t.listener.Addr().String(), t.logger); err != nil {
+		return nil, err
+	}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
 	t.metrics = newMetrics(t, options.Metrics)
-	t.loopback = newLink(t, t.self.Name)
+	t.loopback = newLoopback(t)
 	t.registerCallHandlers()
+	t.registerClockHandlers()
 	return t, nil
 }
 
 // Run serves links until ctx ends, and then closes them.
 func (t *Transport) Run(ctx context.Context) error {
-	t.goroutines.Go(t.acceptConnections)
-	t.goroutines.Go(t.deliverLoopback)
-	t.goroutines.Go(t.synchronizeClock)
-	t.runTimers(ctx)
-	t.stop()
-	t.listener.Close()
-	for _, l := range append(t.listLinks(), t.loopback) {
-		l.mutex.Lock()
-		l.close()
-		l.ready[laneControl].Broadcast()
-		l.mutex.Unlock()
+	for _, open := range t.sockets {
+		t.goroutines.Go(func() { t.readDatagrams(open) })
 	}
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.loopback.run)
+	t.goroutines.Go(t.synchronizeClock)
+	t.monitorLoad(ctx)
+	// No peer starts its goroutine after this.
+	t.mutex.Lock()
+	t.stop()
+	t.mutex.Unlock()
+	t.listener.Close()
+	closeSockets(t.sockets)
 	t.goroutines.Wait()
 	return nil
 }
 
-func (t *Transport) runTimers(ctx context.Context) {
-	previous := t.clock.Monotonic()
-	periodic.Run(ctx, tickInterval, func() {
-		now := t.clock.Monotonic()
-		// After a pause of this process, the peers' messages are still in the socket buffers.
-		paused := now-previous > 3*tickInterval
-		if now-previous > tickInterval*3/2 {
-			t.overloadedUntil.Store(int64(now + overloadMemory))
-		}
-		previous = now
-		t.batchGrid.update(now)
-		for _, l := range t.listLinks() {
-			if !paused && l.isResting(now) {
-				continue
-			}
-			l.mutex.Lock()
-			if paused {
-				l.detector.postpone(now + tickInterval)
-			}
-			l.tick(t.clock.Monotonic())
-			l.updateRest(now)
-			closed := l.closed
-			l.mutex.Unlock()
-			if closed {
-				t.removeLink(l)
-			}
-		}
-	})
-}
-
-// isOverloaded reports that this process has recently waited for the CPU. That
-// delays messages as loss does, but further connections would make it worse.
-func (t *Transport) isOverloaded(now time.Duration) bool {
-	return int64(now) < t.overloadedUntil.Load()
-}
-
-func (t *Transport) listLinks() []*link {
+func (t *Transport) listPeers() []*peer {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.AppendSeq(make([]*link, 0, len(t.links)+1), maps.Values(t.links))
+	return slices.Collect(maps.Values(t.peers))
 }
 
-func (t *Transport) removeLink(closed *link) {
+func (t *Transport) removePeer(closed *peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.links[closed.name] == closed {
-		delete(t.links, closed.name)
+	if t.peers[closed.name] == closed {
+		delete(t.peers, closed.name)
 	}
 }
 
-// lockLink returns the link to peer with its mutex held, and creates it if
-// necessary. The link is closed only if the transport has stopped.
-func (t *Transport) lockLink(peer string) *link {
-	if peer == t.self.Name {
-		t.loopback.mutex.Lock()
-		return t.loopback
-	}
+// lockPeer returns the peer called name with its mutex held, and creates it if
+// necessary. The peer is closed only if the transport has stopped.
+func (t *Transport) lockPeer(name string) (p *peer, now time.Duration) {
 	for {
 		t.mutex.RLock()
-		l := t.links[peer]
+		p = t.peers[name]
 		t.mutex.RUnlock()
-		if l == nil {
+		if p == nil {
 			t.mutex.Lock()
-			if l = t.links[peer]; l == nil {
-				l = newLink(t, peer)
-				l.closed = t.lifetime.Err() != nil
-				t.links[peer] = l
+			if p = t.peers[name]; p == nil {
+				p = startPeer(t, name)
+				t.peers[name] = p
 			}
 			t.mutex.Unlock()
 		}
-		l.mutex.Lock()
-		if !l.closed || t.lifetime.Err() != nil {
-			return l
+		p.mutex.Lock()
+		if !p.isClosed || t.lifetime.Err() != nil {
+			p.usedAt = t.clock.Monotonic()
+			return p, p.usedAt
 		}
-		l.mutex.Unlock()
-		t.removeLink(l)
+		p.mutex.Unlock()
+		t.removePeer(p)
 	}
 }
 
-// Send queues message for peer, which may be this node. It never blocks.
+// Offer counts message as demand on the link to peer, which may be this node, and queues it if its
+// priority is inside the link's cutoff. Otherwise it returns false, and does not call OnDrop. It never blocks.
+func (t *Transport) Offer(peer string, message Message) bool {
+	if peer == t.self.Name {
+		t.loopback.push(message)
+		return true
+	}
+	p, now := t.lockPeer(peer)
+	defer p.unlock(now)
+	if p.isClosed {
+		t.handleDrop(&message, link.DropConnection)
+		return true
+	}
+	return p.link.Offer(now, message)
+}
+
+// Send is Offer for a caller that treats a refusal as a drop.
 func (t *Transport) Send(peer string, message Message) {
-	l := t.lockLink(peer)
-	defer l.mutex.Unlock()
-	l.enqueue(t.newItem(message))
+	if !t.Offer(peer, message) {
+		t.handleDrop(&message, link.DropShed)
+	}
 }
 
-func (t *Transport) newItem(message Message) item {
-	now := t.clock.Monotonic()
-	queued := item{
-		frame: frame{message.Kind, message.Header, message.Payload}, class: message.Class, shedOrder: uint32(message.ShedRank)<<16 | uint32(message.ShedKey),
-		queuedAt: now, deadline: now + maxQueueTime[message.Class], onDrop: message.OnDrop,
+// ReportDemand counts byteCount bytes that the caller withholds, for example until the next
+// keyframe, as demand on the link to peer. It reports whether priority is inside the link's cutoff.
+func (t *Transport) ReportDemand(peer string, priority Priority, byteCount int) bool {
+	if peer == t.self.Name {
+		return true
 	}
-	if !message.Deadline.IsZero() {
-		if remaining := message.Deadline.Sub(t.clock.ToClusterTime(now)); remaining < maxQueueTime[message.Class] {
-			queued.deadline, queued.hasDeadline = now+remaining, true
-		}
+	p, now := t.lockPeer(peer)
+	defer p.unlock(now)
+	return p.link.ReportDemand(now, priority, byteCount)
+}
+
+func (t *Transport) handleDrop(message *Message, reason link.DropReason) {
+	t.metrics.drops.WithLabelValues(message.Class.String(), string(reason)).Inc()
+	if message.OnDrop != nil {
+		go message.OnDrop()
 	}
-	return queued
 }
 
 // Handle sets the handler of kind.
 func (t *Transport) Handle(kind Kind, handler Handler) { t.handlers[kind].Store(&handler) }
 
-func (t *Transport) deliver(from string, received frame) {
-	if handler := t.handlers[received.kind].Load(); handler != nil {
-		(*handler)(from, received.header, received.payload)
-	}
-}
-
-// deliverLoopback delivers the node's messages to itself, all classes in the order sent.
-func (t *Transport) deliverLoopback() {
-	l := t.loopback
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for !l.closed {
-		if l.queues[laneControl].isEmpty() {
-			l.ready[laneControl].Wait()
-			continue
-		}
-		next := l.queues[laneControl].pop()
-		if next.isExpired(t.clock.Monotonic()) {
-			l.drop(&next, dropExpired)
-			continue
-		}
-		l.mutex.Unlock()
-		t.deliver(l.name, next.frame)
-		l.mutex.Lock()
+func (t *Transport) deliver(from string, delivery link.Delivery) {
+	if handler := t.handlers[delivery.Kind].Load(); handler != nil {
+		(*handler)(from, delivery.Header, delivery.Payload)
 	}
 }
 
@@ -258,24 +223,22 @@ func (t *Transport) deliverLoopback() {
 // caller is watching the peer: for 3 s after each call, heartbeats are fast
 // enough to detect silence in about 350 ms.
 func (t *Transport) Peer(name string) PeerStatus {
-	l := t.lockLink(name)
-	defer l.mutex.Unlock()
-	if l == t.loopback {
-		status := l.getStatus()
-		status.Alive, status.Incarnation, status.LastHeard = true, t.incarnation, t.Now()
-		return status
+	if name == t.self.Name {
+		return t.loopback.getStatus()
 	}
-	l.watch(t.clock.Monotonic())
-	return l.getStatus()
+	p, now := t.lockPeer(name)
+	defer p.unlock(now)
+	p.link.Watch(now)
+	return p.getStatus(now)
 }
 
 // Peers returns the status of every open link, and has no side effects.
 func (t *Transport) Peers() []PeerStatus {
 	var statuses []PeerStatus
-	for _, l := range t.listLinks() {
-		l.mutex.Lock()
-		statuses = append(statuses, l.getStatus())
-		l.mutex.Unlock()
+	for _, p := range t.listPeers() {
+		p.mutex.Lock()
+		statuses = append(statuses, p.getStatus(t.clock.Monotonic()))
+		p.mutex.Unlock()
 	}
 	return statuses
 }

@@ -72,7 +72,7 @@ func TestControlStaysInOrderWhenBothEndsDial(t *testing.T) {
 	atA, atB := collectMessages(nodes.Node("a")), collectMessages(nodes.Node("b"))
 	const messageCount = 5000
 	for index := range uint64(messageCount) {
-		message := transport.Message{Kind: testKind, Class: transport.Class(index % 2), Header: binary.BigEndian.AppendUint64(nil, index)}
+		message := transport.Message{Kind: testKind, Class: transport.Control, Header: binary.BigEndian.AppendUint64(nil, index)}
 		nodes.Node("a").Transport.Send("b", message)
 		nodes.Node("b").Transport.Send("a", message)
 	}

@@ -29,8 +29,8 @@ const (
 	receiverName   = "receiver"
 )
 
-// renditionBitrates is the ladder, highest first.
-var renditionBitrates = []int64{2_500_000, 1_200_000, 500_000}
+// renditionBitrates is the ladder, by rank.
+var renditionBitrates = []float64{500_000, 1_200_000, 2_500_000}
 
 // emulatedLinks is a receiver in one region and senders in another.
 type emulatedLinks struct {
@@ -74,21 +74,18 @@ type delivery struct {
 	sentAt, arrivedAt time.Time
 }
 
-// workload sends each channel's audio and the best rendition that its link
-// allows, as a relay does, and records every part.
+// workload offers each channel's audio and renditions, as an origin does, and records every admitted part.
 type workload struct {
 	stop func()
 
-	mutex      sync.Mutex // guards the fields below
-	deliveries []delivery
-	// duplicateCount and reorderCount are for audio.
-	duplicateCount, reorderCount int
+	mutex          sync.Mutex // guards the fields below
+	deliveries     []delivery
+	duplicateCount int
 }
 
 func startWorkload(t testing.TB, links *emulatedLinks, channelsPerSender int) *workload {
 	w := &workload{}
-	lastAudio := map[string]uint64{}
-	links.Node(receiverName).Transport.Handle(testKind, func(from string, header, _ []byte) {
+	links.Node(receiverName).Transport.Handle(testKind, func(_ string, header, _ []byte) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		index := binary.BigEndian.Uint64(header)
@@ -97,12 +94,7 @@ func startWorkload(t testing.TB, links *emulatedLinks, channelsPerSender int) *w
 			w.duplicateCount++
 			return
 		}
-		if part.arrivedAt = time.Now(); part.class == transport.Audio {
-			if index < lastAudio[from] {
-				w.reorderCount++
-			}
-			lastAudio[from] = index
-		}
+		part.arrivedAt = time.Now()
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
@@ -117,38 +109,28 @@ func startWorkload(t testing.TB, links *emulatedLinks, channelsPerSender int) *w
 }
 
 func (w *workload) sendParts(ctx context.Context, sender *transport.Transport, channelCount int, random *rand.Rand) {
-	payload := make([]byte, 1<<18)
-	send := func(class transport.Class, size int, rank uint8, deadline time.Time) {
+	payload, keys := make([]byte, 1<<18), make([]uint16, channelCount)
+	for channel := range keys {
+		keys[channel] = uint16(random.Uint32())
+	}
+	offer := func(message transport.Message, size int) {
 		w.mutex.Lock()
-		header := binary.BigEndian.AppendUint64(nil, uint64(len(w.deliveries)))
-		w.deliveries = append(w.deliveries, delivery{class: class, size: size, sentAt: time.Now()})
-		w.mutex.Unlock()
-		sender.Send(receiverName, transport.Message{Kind: testKind, Class: class, Header: header, Payload: payload[:size], ShedRank: rank, Deadline: deadline})
+		defer w.mutex.Unlock()
+		message.Kind, message.Header, message.Payload = testKind, binary.BigEndian.AppendUint64(nil, uint64(len(w.deliveries))), payload[:size]
+		if sender.Offer(receiverName, message) {
+			w.deliveries = append(w.deliveries, delivery{class: message.Class, size: size, sentAt: time.Now()})
+		}
 	}
 	ticker := time.NewTicker(partDuration / time.Duration(channelCount))
 	defer ticker.Stop()
 	for count := 0; ctx.Err() == nil; count++ {
 		<-ticker.C
-		send(transport.Audio, audioPartBytes, 0, time.Time{})
-		if rendition, found := selectRendition(sender.Peer(receiverName).VideoBitsPerSecond, count%channelCount, channelCount); found {
-			size := float64(renditionBitrates[rendition]) / 8 * partDuration.Seconds() * (0.5 + random.Float64())
-			send(transport.Video, int(size), uint8(len(renditionBitrates)-rendition), sender.Now().Add(videoDeadline))
+		offer(transport.Message{Class: transport.Audio}, audioPartBytes)
+		for rank, bitrate := range renditionBitrates {
+			message := transport.Message{Class: transport.Video, ShedRank: uint8(rank), ShedKey: keys[count%channelCount], Deadline: sender.Now().Add(videoDeadline)}
+			offer(message, int(bitrate/8*partDuration.Seconds()*(0.5+random.Float64())))
 		}
 	}
-}
-
-// selectRendition gives every channel one rendition before any gets the next higher one.
-func selectRendition(allowed int64, channel, channelCount int) (int, bool) {
-	for rendition, bitrate := range renditionBitrates {
-		var lower int64
-		if rendition+1 < len(renditionBitrates) {
-			lower = renditionBitrates[rendition+1]
-		}
-		if int64(channel+1)*bitrate+int64(channelCount-channel-1)*lower <= allowed {
-			return rendition, true
-		}
-	}
-	return 0, false
 }
 
 // summary describes the parts of one class that were sent in an interval.

@@ -28,10 +28,10 @@ def summarize_role(metrics_by_region: list[dict], node_count: int) -> str:
     def find_largest(name: str) -> float:
         return max((max(values) for values in list_series(name)), default=0)
 
-    received, sent = (find_mean(f"livedge_link_{direction}_bytes_total{{lane=control}}") / 1e3 for direction in ("received", "sent"))
+    sent = sum(find_mean(f"livedge_link_sent_bytes_total{{class={name}}}") for name in ("control", "protocol")) / 1e3
     summary = (
         f"{node_count} nodes, each {find_mean('process_cpu_seconds_total'):.4f} cores, "
-        f"{find_mean('process_resident_memory_bytes') / 2**20:.0f} MB, control {received:.1f} kB/s in and {sent:.1f} out, "
+        f"{find_mean('process_resident_memory_bytes') / 2**20:.0f} MB, control {sent:.1f} kB/s out, "
         f"at most {find_largest('livedge_link_peers'):.0f} peers and {find_largest('livedge_link_connections'):.0f} connections"
     )
     if round_seconds := find_largest("livedge_placement_round_seconds"):

@@ -122,7 +122,7 @@ func (c *Client) measureLinks() (links []plan.LinkReport) {
 		c.receivedBytes[peer.Name] = peer.ReceivedBytes
 		if node, _ := members.FindNode(peer.Name); peer.Alive && node.Site != c.env.Self.Site && (node.Role == cluster.RoleRegional || node.Role == cluster.RoleEdge) {
 			links = append(links, plan.LinkReport{
-				Peer: peer.Name, RoundTrip: peer.RTT, Congested: peer.Congested && !peer.Precautionary,
+				Peer: peer.Name, RoundTrip: peer.RTT, Congested: peer.Congested,
 				ReceivedBytes: int64(peer.ReceivedBytes - min(previous[peer.Name], peer.ReceivedBytes)),
 			})
 		}

@@ -16,7 +16,7 @@ const (
 	raiseDelay = time.Second
 
 	// A level is one rank of Video, or RedundantAudio. Its keys are divided into bucketCount ranges.
-	levelCount, bucketCount = 9, 256
+	levelCount, bucketCount = bandCount*RanksPerBand + 1, 256
 )
 
 // allocator measures demand by priority, and sets the cutoff so that the admitted demand fits a budget.
@@ -124,19 +124,26 @@ func (a *allocator) findCutoff(rate float64) int {
 
 // update moves the cutoff, and reports whether it fell. It falls only when backlogBytes show
 // that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
-func (a *allocator) update(now time.Duration, budget float64, backlogBytes int) bool {
-	backlog := time.Duration(float64(backlogBytes) / budget * float64(time.Second))
-	if backlog > maxBacklog {
-		cutoff := a.findCutoff(utilization * budget)
+func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[laneCount]int) bool {
+	var backlog time.Duration
+	for index := range laneBulk {
+		if backlog += time.Duration(float64(backlogBytes[index]) / budget * float64(time.Second)); backlog <= maxBacklog || index < laneVideo {
+			continue
+		}
+		// The lanes before this one do not wait for it.
+		laneStart := int(index-laneVideo) * RanksPerBand * bucketCount
+		cutoff := max(a.findCutoff(utilization*budget), laneStart)
 		if cutoff >= a.cutoff {
 			// The demand fits, so it must make room for the backlog.
-			cutoff = a.findCutoff(budget * (1 - (backlog-maxBacklog).Seconds()/raiseDelay.Seconds()))
+			cutoff = max(a.findCutoff(budget*(1-(backlog-maxBacklog).Seconds()/raiseDelay.Seconds())), laneStart)
 		}
-		if cutoff < a.cutoff {
-			a.cutoff, a.loweredAt = cutoff, now
-			return true
+		if cutoff >= a.cutoff {
+			return false
 		}
-	} else if a.isShedding() && backlog < maxBacklog/4 && now-a.loweredAt > raiseDelay {
+		a.cutoff, a.loweredAt = cutoff, now
+		return true
+	}
+	if a.isShedding() && backlog < maxBacklog/4 && now-a.loweredAt > raiseDelay {
 		a.cutoff = max(a.cutoff, a.findCutoff(utilization*budget))
 	}
 	return false

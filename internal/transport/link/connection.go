@@ -9,12 +9,15 @@ import (
 	"github.com/sobel-market/livedge/internal/wire"
 )
 
+// maxBatchBytes fill a system call, so they do not wait for the batch interval.
+const maxBatchBytes = 48 << 10
+
 // connection is the state of a link that both ends discard together.
 type connection struct {
 	link     *Link
 	flight   flight
 	arrivals arrivals
-	inboxes  [ClassCount]inbox
+	inboxes  [laneCount]inbox
 	budget   budget
 	size     sizeSearch
 
@@ -52,7 +55,7 @@ func (c *connection) handleOutcome(datagram *sentDatagram) {
 	isLost := datagram.state == stateLost
 	for number := range uint64(datagram.fragmentCount) {
 		sent := *c.flight.fragments.get(datagram.firstFragment + number)
-		switch source := &c.link.outboxes[sent.message.Class]; {
+		switch source := &c.link.outboxes[sent.message.lane]; {
 		case !isLost:
 			source.acknowledge(sent)
 		case !c.link.demand.admits(sent.message.Priority()):
@@ -63,7 +66,9 @@ func (c *connection) handleOutcome(datagram *sentDatagram) {
 	}
 	if isLost {
 		c.needsFloors = c.needsFloors || datagram.hasFloors
-		c.link.counters.LostDatagrams++
+		if datagram.needsAck {
+			c.link.counters[LostDatagrams]++
+		}
 	} else {
 		c.size.confirm(int(datagram.probeBytes))
 	}
@@ -78,11 +83,11 @@ func (c *connection) receive(now time.Duration, datagram []byte, deliveries []De
 	if !c.arrivals.add(now, number, byteCount) {
 		return deliveries, nil
 	}
-	l.counters.ReceivedBytes += uint64(byteCount)
+	l.counters[ReceivedBytes] += uint64(byteCount)
 	frames := wire.NewReader(datagram[NumberBytes:])
 	for frames.Len() > 0 && frames.Err() == nil {
 		frameType := frames.ReadUint8()
-		switch class := Class(frameType & classMask); {
+		switch {
 		case frameType == frameAck:
 			c.readAck(now, &frames)
 			continue
@@ -98,8 +103,8 @@ func (c *connection) receive(now time.Duration, datagram []byte, deliveries []De
 			c.watchedUntil = now + watchDuration
 		case frameType == frameFloors:
 			deliveries = c.readFloors(&frames, deliveries)
-		case class < ClassCount && (frameType&^classMask == frameMessage || frameType&^classMask == frameFragment):
-			deliveries = c.inboxes[class].readFragment(&frames, frameType, deliveries)
+		case frameType&^laneMask == frameMessage || frameType&^laneMask == frameFragment:
+			deliveries = c.inboxes[frameType&laneMask].readFragment(&frames, frameType, deliveries)
 		default:
 			frames.Fail(errInvalidFrame)
 		}
@@ -129,16 +134,16 @@ func (c *connection) readFloors(frames *wire.Reader, deliveries []Delivery) []De
 		c.peerDiscontinuities = count
 		c.link.session++
 	}
-	for class := range c.inboxes {
-		deliveries = c.inboxes[class].advance(frames.ReadUvarint(), deliveries)
+	for index := range c.inboxes {
+		deliveries = c.inboxes[index].advance(frames.ReadUvarint(), deliveries)
 	}
 	return deliveries
 }
 
 func (c *connection) hasFloorsToSend() bool {
 	hasDropped := c.needsFloors
-	for class := range c.link.outboxes {
-		hasDropped = hasDropped || c.link.outboxes[class].hasDropped
+	for index := range c.link.outboxes {
+		hasDropped = hasDropped || c.link.outboxes[index].hasDropped
 	}
 	return hasDropped
 }
@@ -181,16 +186,17 @@ func (c *connection) findGrantTime(now time.Duration, class Class) time.Duration
 
 // findDataTime returns when the next datagram with a message or padding is due.
 func (c *connection) findDataTime(now time.Duration) time.Duration {
-	l, due := c.link, Never
+	l, due, pendingBytes := c.link, Never, 0
 	if c.budget.needsPadding(&l.demand) {
 		due = c.findGrantTime(now, Video)
 	}
-	for class := range ClassCount {
-		if l.outboxes[class].pendingBytes > 0 {
-			due = min(due, c.findGrantTime(now, class))
+	for index := range laneCount {
+		if l.outboxes[index].pendingBytes > 0 {
+			pendingBytes += l.outboxes[index].pendingBytes
+			due = min(due, c.findGrantTime(now, index.getClass()))
 		}
 	}
-	if l.batchInterval > 0 && due != Never {
+	if l.batchInterval > 0 && due != Never && (due > now || pendingBytes < maxBatchBytes) {
 		due = max(due, roundUp(c.dataSentAt+1, l.batchInterval))
 	}
 	return due
@@ -209,8 +215,8 @@ func (c *connection) appendSignals(now time.Duration, buffer []byte, record *sen
 		buffer, c.pingedAt, c.needsPing, record.needsAck = append(buffer, framePing), now, false, true
 		if c.hasFloorsToSend() {
 			buffer, c.needsFloors, record.hasFloors = appendFields(buffer, frameFloors, c.discontinuities), false, true
-			for class := range l.outboxes {
-				buffer, l.outboxes[class].hasDropped = binary.AppendUvarint(buffer, l.outboxes[class].open.head), false
+			for index := range l.outboxes {
+				buffer, l.outboxes[index].hasDropped = binary.AppendUvarint(buffer, l.outboxes[index].open.head), false
 			}
 		}
 	}
@@ -223,13 +229,13 @@ func (c *connection) appendSignals(now time.Duration, buffer []byte, record *sen
 
 func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	l, start := c.link, len(buffer)
-	var isGranted [ClassCount]bool
+	var isGranted [laneCount]bool
 	isPadded := c.budget.needsPadding(&l.demand) && now >= c.findGrantTime(now, Video)
 	hasData := isPadded
-	for class := range ClassCount {
-		source := &l.outboxes[class]
-		isGranted[class] = source.pendingBytes > 0 && now >= c.findGrantTime(now, class) && source.findSource(now) != nil
-		hasData = hasData || isGranted[class]
+	for index := range laneCount {
+		source := &l.outboxes[index]
+		isGranted[index] = source.pendingBytes > 0 && now >= c.findGrantTime(now, index.getClass()) && source.findSource(now) != nil
+		hasData = hasData || isGranted[index]
 	}
 	if !hasData && now < c.findSignalTime(now) {
 		return buffer
@@ -242,21 +248,22 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 		record.needsAck, c.dataSentAt = true, now
 		// A probe carries no message, because it may be too large for the path.
 		if size := c.size.takeProbe(c.flight.totalBytes, c.budget.getRate()); size > 0 {
-			record.probeBytes, limit, isPadded, isGranted = uint16(size), start+size-l.config.OverheadBytes, true, [ClassCount]bool{}
+			record.probeBytes, limit, isPadded, isGranted = uint16(size), start+size-l.config.OverheadBytes, true, [laneCount]bool{}
 		}
 	}
 	var classBytes [ClassCount]int
-	for class := range ClassCount {
-		if before := len(buffer); isGranted[class] {
-			buffer = l.outboxes[class].appendFragments(now, buffer, limit, &c.flight.fragments)
-			classBytes[class] = len(buffer) - before
-			l.counters.SentBytes[class] += uint64(classBytes[class])
+	for index := range laneCount {
+		if before := len(buffer); isGranted[index] {
+			buffer = l.outboxes[index].appendFragments(now, buffer, limit, &c.flight.fragments)
+			class := index.getClass()
+			classBytes[class] += len(buffer) - before
+			l.counters[class] += uint64(len(buffer) - before)
 		}
 	}
 	// Datagrams of equal length can share a system call.
 	if remaining := limit - len(buffer); hasData && (isPadded || remaining <= maxFragmentHeaderBytes) && remaining > 0 {
 		buffer = appendPadding(buffer, limit)
-		l.counters.PaddingBytes += uint64(remaining)
+		l.counters[PaddingBytes] += uint64(remaining)
 	}
 	byteCount, essentialBytes := len(buffer)-start+l.config.OverheadBytes, classBytes[Control]+classBytes[Audio]
 	if essentialBytes > 0 {
@@ -265,7 +272,7 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	c.budget.spend(now, byteCount, essentialBytes, classBytes[Bulk])
 	c.flight.add(record, byteCount, classBytes[Bulk])
 	c.sentAt = now
-	l.counters.ProtocolBytes += uint64(protocolBytes)
-	l.counters.SentDatagrams++
+	l.counters[ProtocolBytes] += uint64(protocolBytes)
+	l.counters[SentDatagrams]++
 	return buffer
 }

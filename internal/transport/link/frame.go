@@ -11,7 +11,7 @@ import (
 // NumberBytes is the length of the number with which a datagram starts. Frames follow it.
 const NumberBytes = 6
 
-// The types of frames. A class is added to frameMessage and frameFragment.
+// The types of frames. A lane is added to frameMessage and frameFragment.
 const (
 	framePadding  = 0
 	framePing     = 1
@@ -21,7 +21,7 @@ const (
 	frameFloors   = 5
 	frameMessage  = 16
 	frameFragment = 24
-	classMask     = 7
+	laneMask      = 7
 )
 
 // maxFragmentHeaderBytes bounds the type, ID, message size, offset and length of a fragment.

@@ -55,7 +55,7 @@ func (a *assembly) deliver(deliveries []Delivery) []Delivery {
 	return append(deliveries, delivery)
 }
 
-// inbox assembles the messages of one class, and delivers each at most once.
+// inbox assembles the messages of one lane, and delivers each at most once.
 type inbox struct {
 	// open holds the messages by ID, from the first that is neither delivered nor dropped.
 	open deque[assembly]
@@ -87,7 +87,7 @@ func (i *inbox) readFragment(frames *wire.Reader, frameType byte, deliveries []D
 	if uint64(len(message.content)) != size {
 		return deliveries
 	}
-	if message.add(int(offset), data); message.isComplete() && Class(frameType&classMask) != Control {
+	if message.add(int(offset), data); message.isComplete() && lane(frameType&laneMask) != laneControl {
 		deliveries = message.deliver(deliveries)
 	}
 	return i.advance(0, deliveries)

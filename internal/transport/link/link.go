@@ -44,7 +44,7 @@ type Config struct {
 // Link is one end of the protocol with one peer. It is not safe for concurrent use.
 type Link struct {
 	config   Config
-	outboxes [ClassCount]outbox
+	outboxes [laneCount]outbox
 	demand   allocator
 	detector detector
 	// connection is nil until Connect, and after Disconnect.
@@ -56,23 +56,11 @@ type Link struct {
 	counters             Counters
 }
 
-// Counters are the totals of a link. Bytes include Config.OverheadBytes.
-type Counters struct {
-	// SentBytes are by class, with repairs and frame headers. ProtocolBytes are all others but PaddingBytes.
-	SentBytes                   [ClassCount]uint64
-	ProtocolBytes, PaddingBytes uint64
-	ReceivedBytes               uint64
-	SentDatagrams               uint64
-	LostDatagrams               uint64
-	// Silences and Congestions count the times that Status.Silent and Status.Congested became true.
-	Silences, Congestions uint64
-}
-
 // New returns a link that queues messages until Connect.
 func New(now time.Duration, config Config) *Link {
 	l := &Link{config: config, demand: newAllocator(), ceiling: ratecontrol.MaxRate, session: config.FirstSession, tickedAt: now}
-	for class := range ClassCount {
-		l.outboxes[class] = outbox{class: class, onDrop: l.handleDrop}
+	for index := range laneCount {
+		l.outboxes[index] = outbox{lane: index, onDrop: l.handleDrop}
 	}
 	return l
 }
@@ -88,8 +76,8 @@ func (l *Link) Connect(now time.Duration, incarnation uint64) {
 // Disconnect ends the connection, if there is one. Messages that have not been started wait for the next.
 func (l *Link) Disconnect() {
 	if l.connection != nil {
-		for class := range l.outboxes {
-			l.outboxes[class].reset()
+		for index := range l.outboxes {
+			l.outboxes[index].reset()
 		}
 		l.connection, l.demand.cutoff = nil, noCutoffBucket
 		l.session++
@@ -100,15 +88,15 @@ func (l *Link) Disconnect() {
 func (l *Link) MarkSilent() {
 	if !l.detector.isSilent {
 		l.detector.isSilent = true
-		l.counters.Silences++
+		l.counters[Silences]++
 	}
 }
 
 // Close drops all messages.
 func (l *Link) Close() {
 	l.Disconnect()
-	for class := range l.outboxes {
-		l.outboxes[class].dropIf(DropConnection, func(*outgoing) bool { return true })
+	for index := range l.outboxes {
+		l.outboxes[index].dropIf(DropConnection, func(*outgoing) bool { return true })
 	}
 }
 
@@ -173,9 +161,9 @@ func (l *Link) Offer(now time.Duration, message Message) bool {
 		}
 	}
 	if queued := newOutgoing(message, now+lifetime, hasOwnDeadline); size > MaxMessageBytes {
-		l.outboxes[message.Class].drop(queued, DropOverflow)
+		l.outboxes[queued.lane].drop(queued, DropOverflow)
 	} else {
-		l.outboxes[message.Class].push(queued)
+		l.outboxes[queued.lane].push(queued)
 	}
 	return true
 }
@@ -188,10 +176,10 @@ func (l *Link) tick(now time.Duration) {
 	}
 	l.tickedAt = now
 	l.demand.advance(elapsed)
-	backlogBytes := 0
-	for class := range ClassCount {
-		if l.outboxes[class].findSource(now) != nil && class != Bulk {
-			backlogBytes += l.outboxes[class].pendingBytes
+	var backlogBytes [laneCount]int
+	for index := range l.outboxes {
+		if source := &l.outboxes[index]; source.pendingBytes > 0 && source.findSource(now) != nil {
+			backlogBytes[index] = source.pendingBytes
 		}
 	}
 	c := l.connection
@@ -199,24 +187,42 @@ func (l *Link) tick(now time.Duration) {
 		return
 	}
 	c.flight.expire(now)
-	c.budget.advance(now, elapsed, c.flight.smoothedRTT, l.demand.measureEssentialRate(), l.outboxes[Bulk].pendingBytes > 0)
+	c.budget.advance(now, elapsed, c.flight.smoothedRTT, l.demand.measureEssentialRate(), l.outboxes[laneBulk].pendingBytes > 0)
 	wasCongested := l.isCongested()
-	if l.demand.update(now, c.budget.getAllocatableRate(), backlogBytes) {
-		for _, class := range [...]Class{Video, RedundantAudio} {
-			l.outboxes[class].dropIf(DropShed, func(message *outgoing) bool { return !l.demand.admits(message.Priority()) })
+	if l.demand.update(now, c.budget.getAllocatableRate(), &backlogBytes) {
+		for index := laneVideo; index < laneBulk; index++ {
+			l.outboxes[index].dropIf(DropShed, func(message *outgoing) bool { return !l.demand.admits(message.Priority()) })
 		}
 		if !wasCongested && l.isCongested() {
-			l.counters.Congestions++
+			l.counters[Congestions]++
 		}
 	}
 }
 
-func (l *Link) isCongested() bool { return convertBucket(l.demand.cutoff).Class() == Video }
+func (l *Link) isCongested() bool { return l.demand.cutoff < liveBands*RanksPerBand*bucketCount }
 
-// HasPendingMessages reports whether any message waits to be sent or repaired.
-func (l *Link) HasPendingMessages() bool {
-	for class := range l.outboxes {
-		if l.outboxes[class].pendingBytes > 0 {
+// IsSilent returns Status.Silent.
+func (l *Link) IsSilent() bool { return l.detector.isSilent }
+
+// HeardAt returns the time of the last datagram from the peer, or 0.
+func (l *Link) HeardAt() time.Duration { return l.detector.heardAt }
+
+// MeasureOutage returns for how long either direction has carried nothing.
+func (l *Link) MeasureOutage(now time.Duration) time.Duration {
+	if l.connection == nil {
+		return now - l.detector.heardAt
+	}
+	return max(now-l.detector.heardAt, l.connection.flight.measureWait(now))
+}
+
+// IsNeeded reports that the peer is watched, or that messages wait for it.
+func (l *Link) IsNeeded(now time.Duration) bool {
+	return l.detector.isWatching(now) || l.hasPendingMessages()
+}
+
+func (l *Link) hasPendingMessages() bool {
+	for index := range l.outboxes {
+		if l.outboxes[index].pendingBytes > 0 {
 			return true
 		}
 	}
@@ -232,7 +238,7 @@ func (l *Link) AppendDatagram(now time.Duration, buffer []byte) []byte {
 	}
 	wasSilent := l.detector.isSilent
 	if l.detector.update(now, l.lag, &l.connection.flight); l.detector.isSilent && !wasSilent {
-		l.counters.Silences++
+		l.counters[Silences]++
 	}
 	return l.connection.appendDatagram(now, buffer)
 }
@@ -250,7 +256,7 @@ func (l *Link) Receive(now time.Duration, datagram []byte, deliveries []Delivery
 // NextWake returns the time at which AppendDatagram must be called next. It may be in the past, or Never.
 func (l *Link) NextWake(now time.Duration) time.Duration {
 	wake := Never
-	if l.HasPendingMessages() || l.demand.isShedding() && l.connection != nil {
+	if l.hasPendingMessages() || l.demand.isShedding() && l.connection != nil {
 		wake = roundUp(l.tickedAt+tickInterval, tickInterval)
 	}
 	if c := l.connection; c != nil {
@@ -267,11 +273,10 @@ func (l *Link) Status(now time.Duration) Status {
 	l.tick(now)
 	status := Status{
 		Name: l.config.Name, Silent: l.detector.isSilent, Incarnation: l.incarnation, Session: l.session,
-		Congested: l.isCongested(), BitsPerSecond: math.MaxInt64, Cutoff: convertBucket(l.demand.cutoff), PeerCutoff: NoCutoff,
-		QueuedBulkBytes: l.outboxes[Bulk].pendingBytes, ReceivedBytes: l.counters.ReceivedBytes,
-		SentBytes: l.counters.ProtocolBytes + l.counters.PaddingBytes,
+		Congested: l.isCongested(), BitsPerSecond: math.MaxInt64, Cutoff: convertBucket(l.demand.cutoff), VideoBitsPerSecond: math.MaxInt64, PeerCutoff: NoCutoff,
+		QueuedBulkBytes: l.outboxes[laneBulk].pendingBytes, ReceivedBytes: l.counters[ReceivedBytes],
 	}
-	for _, byteCount := range l.counters.SentBytes {
+	for _, byteCount := range l.counters[:PaddingBytes+1] {
 		status.SentBytes += byteCount
 	}
 	if l.detector.wasHeard {
@@ -284,6 +289,7 @@ func (l *Link) Status(now time.Duration) Status {
 		}
 		if c.budget.getRate() < ratecontrol.MaxRate {
 			status.BitsPerSecond = int64(8 * max(c.budget.averageRate, c.budget.essentialFloor))
+			status.VideoBitsPerSecond = int64(8 * max(c.budget.averageRate-l.demand.measureEssentialRate(), 0))
 		}
 	}
 	return status

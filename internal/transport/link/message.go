@@ -19,7 +19,7 @@ const (
 	Control Class = iota
 	// Audio is for one copy of audio parts and index entries. It is never shed.
 	Audio
-	// Video is ordered and shed by ShedRank and ShedKey.
+	// Video is shed by ShedRank and ShedKey.
 	Video
 	// RedundantAudio is for further copies of audio. It is shed by ShedKey.
 	RedundantAudio
@@ -50,6 +50,42 @@ func (p Priority) Class() Class { return Class(p >> 24) }
 
 // Rank returns the rank of p.
 func (p Priority) Rank() uint8 { return uint8(p >> 16) }
+
+// The ranks of Video form bands. A band is sent before the next, and its admitted messages
+// in the order offered. The first liveBands are live media. Ranks beyond the last band count as its last.
+const (
+	RanksPerBand         = 5
+	bandCount, liveBands = 4, 2
+)
+
+// lane is a queue of a link, with its own message IDs: a class, or one band of Video.
+type lane uint8
+
+const (
+	laneControl lane = iota
+	laneAudio
+	laneVideo
+	laneRedundantAudio = laneVideo + bandCount
+	laneBulk           = laneRedundantAudio + 1
+	laneCount          = laneBulk + 1
+)
+
+func findLane(priority Priority) lane {
+	switch class := priority.Class(); {
+	case class < Video:
+		return lane(class)
+	case class > Video:
+		return lane(class) + bandCount - 1
+	}
+	return laneVideo + lane(min(priority.Rank()/RanksPerBand, bandCount-1))
+}
+
+func (l lane) getClass() Class {
+	if l < laneRedundantAudio {
+		return min(Class(l), Video)
+	}
+	return Class(l - bandCount + 1)
+}
 
 // MaxMessageBytes limits the sum of a Message's Header and Payload.
 const MaxMessageBytes = 64 << 20

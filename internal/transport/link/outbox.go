@@ -6,11 +6,11 @@ import (
 )
 
 const (
-	// maxQueueBytes limits the unsent bytes of each class. An empty queue accepts any message.
+	// maxQueueBytes limits the unsent bytes of each lane. An empty queue accepts any message.
 	maxQueueBytes = 64 << 20
 	// repairTime is how long after its deadline a message that has been started is completed and repaired.
 	repairTime = time.Second
-	// maxOpenMessages limits the span of the IDs of one class that are neither acknowledged nor dropped.
+	// maxOpenMessages limits the span of the IDs of one lane that are neither acknowledged nor dropped.
 	maxOpenMessages = 1 << 20
 )
 
@@ -34,12 +34,13 @@ type outgoing struct {
 	id                      uint64
 	size, unacknowledged    int
 	prefix                  [1 + binary.MaxVarintLen32]byte
+	lane                    lane
 	prefixLength            uint8
 	hasOwnDeadline, isEnded bool
 }
 
 func newOutgoing(message Message, deadline time.Duration, hasOwnDeadline bool) *outgoing {
-	o := &outgoing{Message: message, deadline: deadline, hasOwnDeadline: hasOwnDeadline}
+	o := &outgoing{Message: message, lane: findLane(message.Priority()), deadline: deadline, hasOwnDeadline: hasOwnDeadline}
 	o.prefixLength = uint8(len(binary.AppendUvarint(append(o.prefix[:0], byte(message.Kind)), uint64(len(message.Header)))))
 	o.size = int(o.prefixLength) + len(message.Header) + len(message.Payload)
 	o.unacknowledged = o.size
@@ -68,9 +69,9 @@ func (f fragment) appendContent(buffer []byte) []byte {
 	return buffer
 }
 
-// outbox holds the messages of one class, first in, first out, and lost fragments before them.
+// outbox holds the messages of one lane, first in, first out, and lost fragments before them.
 type outbox struct {
-	class          Class
+	lane           lane
 	queue, repairs deque[fragment]
 	// open are the messages that have been started, by ID. The peer waits for none below open.head.
 	open deque[*outgoing]
@@ -170,9 +171,9 @@ func (o *outbox) appendFragments(now time.Duration, buffer []byte, limit int, se
 			o.open.push(message)
 		}
 		if next.length == message.size && message.size <= limit-len(buffer)-maxFragmentHeaderBytes {
-			buffer = appendFields(buffer, frameMessage+byte(o.class), message.id)
+			buffer = appendFields(buffer, frameMessage+byte(o.lane), message.id)
 		} else {
-			buffer = appendFields(buffer, frameFragment+byte(o.class), message.id, uint64(message.size), uint64(next.offset))
+			buffer = appendFields(buffer, frameFragment+byte(o.lane), message.id, uint64(message.size), uint64(next.offset))
 			next.length = min(next.length, limit-len(buffer)-2)
 		}
 		buffer = next.appendContent(binary.BigEndian.AppendUint16(buffer, uint16(next.length)))

@@ -42,3 +42,23 @@ type Status struct {
 	Stalled, Precautionary bool
 	VideoBitsPerSecond     int64
 }
+
+// Counter is an index of Counters. Below ClassCount it is the Class whose sent bytes it counts, with repairs.
+type Counter uint8
+
+// The other values of Counter. Bytes include Config.OverheadBytes.
+const (
+	// ProtocolBytes are sent in headers, acknowledgements, pings and heartbeats.
+	ProtocolBytes = Counter(ClassCount) + iota
+	PaddingBytes
+	ReceivedBytes
+	SentDatagrams
+	LostDatagrams
+	// Silences and Congestions count the times that Status.Silent and Status.Congested became true.
+	Silences
+	Congestions
+	counterCount
+)
+
+// Counters are the totals of a link.
+type Counters [counterCount]uint64

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// maxBurst is the unused time that a Pacer makes up for.
-	maxBurst = 10 * time.Millisecond
+	maxBurst = 20 * time.Millisecond
 	// maxDebt bounds the wait that traffic above the rate causes.
 	maxDebt = 400 * time.Millisecond
 )

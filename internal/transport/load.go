@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// tickInterval is the time between measurements of the node's load.
+	tickInterval = 50 * time.Millisecond
+	// lagSamples measurements make up most of the average lag.
+	lagSamples = 8
+	// Links gather messages for between these intervals, for as long as keeps the node under maxWriteRate writes a second.
+	minBatchInterval, maxBatchInterval = 4 * time.Millisecond, 16 * time.Millisecond
+	maxWriteRate                       = 4000
+)
+
+// loadMonitor holds what the node's links share about its load.
+type loadMonitor struct {
+	// lag is a time.Duration, and batchShift the number of times that minBatchInterval is doubled.
+	lag, batchShift atomic.Int64
+	// writeCount counts the batches since the last measurement.
+	writeCount atomic.Int64
+}
+
+func (m *loadMonitor) getBatchInterval() time.Duration {
+	return minBatchInterval << m.batchShift.Load()
+}
+
+// GetLag returns how late this node's goroutines have recently run, on average. Its peers see it as PeerStatus.PeerLag.
+func (t *Transport) GetLag() time.Duration { return time.Duration(t.load.lag.Load()) }
+
+// monitorLoad returns when ctx ends.
+func (t *Transport) monitorLoad(ctx context.Context) {
+	var averageLag time.Duration
+	var averageWriteRate float64
+	for timer := time.NewTimer(0); ; {
+		dueAt := t.clock.Monotonic().Truncate(tickInterval) + tickInterval
+		timer.Reset(dueAt - t.clock.Monotonic())
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		// A goroutine that a timer wakes runs before those that already wait.
+		runtime.Gosched()
+		now := t.clock.Monotonic()
+		averageLag += (now - dueAt - averageLag) / lagSamples
+		lag := averageLag
+		for _, open := range t.sockets {
+			if busySince := time.Duration(open.busySince.Load()); busySince != 0 {
+				lag = max(lag, now-busySince)
+			}
+		}
+		t.load.lag.Store(int64(lag))
+		averageWriteRate += (float64(t.load.writeCount.Swap(0))/(now-dueAt+tickInterval).Seconds() - averageWriteRate) / lagSamples
+		if interval := t.load.getBatchInterval(); averageWriteRate > maxWriteRate && interval < maxBatchInterval {
+			t.load.batchShift.Add(1)
+			averageWriteRate /= 2
+		} else if averageWriteRate < maxWriteRate/3 && interval > minBatchInterval {
+			t.load.batchShift.Add(-1)
+			averageWriteRate *= 2
+		}
+	}
+}
