@@ -3,43 +3,19 @@ package transport
 import (
 	"encoding/json"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/transport/clock"
 )
 
-const (
-	// referenceCount clocks and the node's own outvote two wrong ones.
-	referenceCount = 4
-	// synchronizeInterval is the time between corrections of cluster time.
-	synchronizeInterval = time.Second
-)
-
-// selectReferences returns the nodes whose wall clocks self compares with its
-// own: one per region in turn, nearest first. They are never edges, and never in
-// the site of self, whose clocks are likely to share a fault with its own.
-func selectReferences(members *cluster.Members, self cluster.Node) []string {
-	var byRegion [][]cluster.Node
-	for _, region := range members.RegionsByDistance(self.Region) {
-		candidates := slices.Concat(members.InRegion(cluster.RoleRegional, region), members.InRegion(cluster.RoleController, region), members.InRegion(cluster.RoleRegistry, region))
-		byRegion = append(byRegion, cluster.RankNodes(self.Name, slices.DeleteFunc(candidates, func(node cluster.Node) bool { return node.Site == self.Site })))
-	}
-	var references []string
-	for rank := range referenceCount {
-		for _, candidates := range byRegion {
-			if rank < len(candidates) && len(references) < referenceCount {
-				references = append(references, candidates[rank].Name)
-			}
-		}
-	}
-	return references
-}
+// synchronizeInterval is the time between corrections of cluster time.
+const synchronizeInterval = time.Second
 
 // synchronizeClock keeps links to the references open and corrects cluster time.
 func (t *Transport) synchronizeClock() {
 	var members *cluster.Members
-	var references []string
+	var references []cluster.Node
 	for interval := 2 * tickInterval; ; interval = min(2*interval, synchronizeInterval) {
 		select {
 		case <-t.lifetime.Done():
@@ -47,14 +23,15 @@ func (t *Transport) synchronizeClock() {
 		case <-time.After(interval):
 		}
 		if current := t.directory.Members(); current != members {
-			members, references = current, selectReferences(current, t.self)
+			members, references = current, clock.SelectReferences(current, t.self)
+			t.clock.SetReferences(references)
 		}
 		for _, reference := range references {
-			l := t.lockLink(reference)
+			l := t.lockLink(reference.Name)
 			l.referenceUntil = t.clock.Monotonic() + 3*synchronizeInterval
 			l.mutex.Unlock()
 		}
-		t.clock.Synchronize(min(len(references), 2))
+		t.clock.Synchronize()
 	}
 }
 

@@ -1,13 +1,14 @@
 // Package clock keeps cluster time: the local monotonic clock plus an offset
-// that follows the majority of the wall clocks of this node and its references.
+// that follows the wall clocks of a majority of regions. It does no I/O.
 package clock
 
 import (
-	"cmp"
-	"slices"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
 )
 
 const (
@@ -47,8 +48,10 @@ type Clock struct {
 	correction atomic.Pointer[line]
 	wallStep   atomic.Int64
 
-	mutex        sync.Mutex // guards the fields below and stores to the pointers above
-	samples      map[string]sample
+	mutex   sync.Mutex // guards the fields below and stores to the pointers above
+	samples map[string]sample
+	// references has the names of the references in each region.
+	references   map[string][]string
 	synchronized bool
 }
 
@@ -101,25 +104,31 @@ func (c *Clock) AddSample(reference string, wall time.Time, roundTrip time.Durat
 	}
 }
 
-// Synchronize corrects cluster time if at least minimumSamples references have
-// recent samples. Otherwise cluster time stays on the local oscillator.
-func (c *Clock) Synchronize(minimumSamples int) {
+// SetReferences replaces the nodes whose samples vote.
+func (c *Clock) SetReferences(references []cluster.Node) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.references = map[string][]string{}
+	for _, reference := range references {
+		c.references[reference.Region] = append(c.references[reference.Region], reference.Name)
+	}
+}
+
+// Synchronize corrects cluster time if a majority of the regions has a recent
+// sample. Otherwise cluster time stays on the local oscillator.
+func (c *Clock) Synchronize() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.oscillator.Load().evaluate(c.Monotonic())
-	var samples []sample
-	for reference, sample := range c.samples {
-		if now-sample.measuredAt > sampleLifetime {
-			delete(c.samples, reference)
-		} else {
-			samples = append(samples, sample)
-		}
-	}
-	if len(samples) < minimumSamples {
+	maps.DeleteFunc(c.samples, func(_ string, old sample) bool { return now-old.measuredAt > sampleLifetime })
+	current := c.correction.Load().evaluate(now) - now
+	// The node's own wall clock is the vote of its region.
+	votes := append(c.listVotes(current), sample{offset: time.Duration(c.Wall().UnixNano()) - now})
+	majority := (1+len(c.references))/2 + 1
+	if len(votes) < majority {
 		return
 	}
-	current := c.correction.Load().evaluate(now) - now
-	target := selectOffset(append(samples, sample{offset: time.Duration(c.Wall().UnixNano()) - now}), current)
+	target := selectOffset(votes, majority, current)
 	next := &line{start: now, end: now, offset: current}
 	switch difference := target - current; {
 	case difference.Abs() > stepThreshold, !c.synchronized && difference.Abs() > tolerance:
@@ -131,23 +140,4 @@ func (c *Clock) Synchronize(minimumSamples int) {
 	}
 	c.synchronized = true
 	c.correction.Store(next)
-}
-
-// selectOffset returns the offset of the most precise sample that agrees with a
-// majority, or else the median that is nearest to current.
-func selectOffset(samples []sample, current time.Duration) time.Duration {
-	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.uncertainty, b.uncertainty) })
-	for _, candidate := range samples {
-		votes := 0
-		for _, other := range samples {
-			if (candidate.offset - other.offset).Abs() <= candidate.uncertainty+other.uncertainty+tolerance {
-				votes++
-			}
-		}
-		if 2*votes > len(samples) {
-			return candidate.offset
-		}
-	}
-	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.offset, b.offset) })
-	return min(max(current, samples[(len(samples)-1)/2].offset), samples[len(samples)/2].offset)
 }

@@ -6,18 +6,27 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
 )
 
-// runClock synchronizes clock each second with references whose wall clocks are
+// runClock synchronizes clock each second with references in different regions, whose wall clocks are
 // off by errors, and returns the largest error of its cluster time. The caller is in a synctest bubble.
 func runClock(t *testing.T, clock *Clock, seconds int, errors ...time.Duration) (worst time.Duration) {
 	const roundTrip = 20 * time.Millisecond
+	var references []cluster.Node
+	for index := range errors {
+		references = append(references, cluster.Node{Name: string(rune('a' + index)), Region: string(rune('a' + index))})
+	}
+	if len(references) > 0 {
+		clock.SetReferences(references)
+	}
 	for range seconds {
 		for index, offset := range errors {
-			clock.AddSample(string(rune('a'+index)), time.Now().Add(offset-roundTrip/2), roundTrip)
+			clock.AddSample(references[index].Name, time.Now().Add(offset-roundTrip/2), roundTrip)
 		}
 		before := clock.Now()
-		clock.Synchronize(2)
+		clock.Synchronize()
 		if clock.Now().Sub(before).Abs() < stepThreshold {
 			require.False(t, clock.Now().Before(before), "cluster time went backward")
 		}
