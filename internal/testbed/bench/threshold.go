@@ -13,6 +13,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/testbed/checker"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
+	"github.com/sobel-market/livedge/internal/topology"
 )
 
 // ThresholdResult is the outcome of a threshold for one filter.
@@ -84,11 +85,14 @@ func hasFigure(container reflect.Type, path []string) bool {
 
 // expandFilter returns one filter for each combination of the values that "each" stands for.
 func expandFilter(s *scenario.Scenario, filter scenario.Filter) []scenario.Filter {
+	viewerRegions := slices.DeleteFunc(s.RegionNames(), func(region string) bool {
+		return !slices.ContainsFunc(s.Topology.Sites, func(site topology.Site) bool { return site.Region == region })
+	})
 	for _, dimension := range []struct {
 		field  *string
 		values []string
 	}{
-		{&filter.Region, s.RegionNames()}, {&filter.Channels, s.GroupNames()}, {&filter.Cohort, s.CohortNames()},
+		{&filter.Region, viewerRegions}, {&filter.Channels, s.GroupNames()}, {&filter.Cohort, s.CohortNames()},
 		{&filter.HostRegion, s.RegionNames()}, {&filter.Popularity, []string{scenario.PopularityTop, scenario.PopularityTail}},
 	} {
 		if *dimension.field == scenario.Each {

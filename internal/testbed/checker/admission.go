@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"net/http"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/testbed/history"
@@ -48,10 +47,8 @@ func (s *session) checkAdmission(event *history.Event) (isTurnedAway bool) {
 		s.pending[countRefusals]++
 		a.redirectCount = 0
 	default:
-		if event.Status != http.StatusOK {
-			// The viewer starts another attempt to join.
-			a.redirectCount = 0
-		}
+		// The attempt has ended. Without a live show, the viewer starts another even after a 200.
+		a.redirectCount = 0
 		return false
 	}
 	s.checkCount[promiseDelay]++

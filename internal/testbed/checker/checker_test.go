@@ -400,4 +400,6 @@ func TestSlowDisksLimitTheRenditionButLeaveAPath(t *testing.T) {
 	figures := f.check().Select(scenario.Filter{})
 	assert.InDelta(t, 564.0/1264, figures.BitrateShare, 1e-9)
 	assert.Zero(t, figures.ExcludedSeconds)
+	f.scenario.Viewers[0].MaxKbps = 600
+	assert.InDelta(t, 1, f.check().Select(scenario.Filter{}).BitrateShare, 1e-9, "the viewer selects only the lowest rendition")
 }

@@ -266,7 +266,7 @@ func (s *session) takeSamples(until time.Duration) {
 			delay = toMilliseconds(max(audio.maxDelay, video.maxDelay))
 		}
 		isHealthy := defect != countRefusedSamples && !s.path.unhealthy.overlaps(sample.from, sample.to)
-		feasibleKbps := group.GetKbps(s.path.findBestRendition(sample.from))
+		feasibleKbps := group.GetKbps(max(s.path.findBestRendition(sample.from), s.bestSelectable))
 		deliveredKbps := (video.kilobits + audio.played.Seconds()*group.AudioKbps) / sampleLength.Seconds()
 		addSample := func(tally *Tally) {
 			tally.Counts[countSamples]++

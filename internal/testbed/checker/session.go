@@ -32,6 +32,8 @@ type session struct {
 	cohort  *scenario.Cohort
 	joined  time.Duration
 	path    path
+	// bestSelectable is the best rendition that the cohort's max_kbps allows.
+	bestSelectable int
 	// sites are those whose faults path includes.
 	sites []int
 	// transit bounds the time from a response's start to its arrival, unless
@@ -107,6 +109,9 @@ func (s *session) join(event *history.Event) {
 	s.key.IsSameRegion = s.key.Region == s.channel.Region
 	if slices.ContainsFunc(c.scenario.Thresholds, func(threshold scenario.Threshold) bool { return threshold.HostRegion != "" }) {
 		s.key.HostRegion = s.channel.Region
+	}
+	if s.cohort.MaxKbps > 0 {
+		s.bestSelectable = findOwnLimit(s.cohort.MaxKbps, s.channel.Group)
 	}
 	network := s.cohort.Network
 	s.transit, s.isLastMileOK = network.RoundTrip/2+network.Jitter, network.Loss == 0

@@ -178,6 +178,7 @@ func (s *Scenario) scaleLoad() {
 		cohort := &s.Viewers[index]
 		cohort.Count = scaleCount(cohort.Count, s.Scale.Viewers)
 		cohort.ArrivalsPerSecond *= s.Scale.Viewers
+		cohort.MaxKbps *= payload
 		cohort.Network.Kbps *= payload
 		cohort.Network.MinKbps *= payload
 		for index := range cohort.Events {

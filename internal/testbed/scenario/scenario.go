@@ -159,6 +159,8 @@ type Cohort struct {
 	Sites []string `json:"sites,omitempty"`
 	// MinDelay is the lowest playout delay. Zero means the viewer's default.
 	MinDelay time.Duration `json:"min_delay"`
+	// MaxKbps limits the bitrate that viewers select. Zero means no limit.
+	MaxKbps float64 `json:"max_kbps,omitempty"`
 	// AcceptSteering allows a healthy site to redirect a join, to save backhaul.
 	AcceptSteering bool `json:"accept_steering"`
 	// SingleSite keeps each viewer from reaching any site but its own.

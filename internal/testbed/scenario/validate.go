@@ -198,6 +198,7 @@ func (s *Scenario) validateCohort(v validator, cohort Cohort) {
 	requireRange(v, "start", cohort.Start, 0, cohort.End)
 	requireRange(v, "ramp", cohort.Ramp, 0, cohort.End-cohort.Start)
 	requireAtLeast(v, "min_delay", cohort.MinDelay, 0)
+	requireAtLeast(v, "max_kbps", cohort.MaxKbps, 0)
 	requireAtLeast(v, "session_length", cohort.SessionLength, 0)
 	requireEachOf(v, "channels", cohort.Channels, s.GroupNames()...)
 	requireEachOf(v, "sites", cohort.Sites, s.listSiteNames()...)
