@@ -76,7 +76,7 @@ func TestEventsAreOnTimeOrRefused(t *testing.T) {
 			f := newFixture(t)
 			started := f.startHost(nil)
 			f.waitForParts(3)
-			const eventCount, interval = 180, time.Second / 60
+			const eventCount, interval = 360, time.Second / 60
 			savedIDs := make(chan string, eventCount)
 			var bids sync.WaitGroup
 			for index := range eventCount {
