@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
 const (
@@ -24,6 +26,8 @@ type access struct {
 	deferredPuts []deferredPut
 	// closeTimer is set from an operator's end of the channel until it is opened again.
 	closeTimer *time.Timer
+	// isEnded is true from an operator's end on, before the view is closed. It needs no mutex.
+	isEnded atomic.Bool
 }
 
 type deferredPut struct {
@@ -69,7 +73,16 @@ func (c *channel) applyRecord(record *cluster.Channel) {
 	}
 }
 
+// explainEndOfShow returns the reason for a push response that has sent a show's last entry.
+func (c *channel) explainEndOfShow() push.EndReason {
+	if c.isEnded.Load() {
+		return push.EndChannelClosed
+	}
+	return push.EndOfShow
+}
+
 func (c *channel) applyClosure(record *cluster.Channel) {
+	c.isEnded.Store(record.Ended)
 	if record.Deleted || !record.Ended || len(c.next.window) == 0 {
 		c.next.isClosed, c.closeTimer = record.Deleted || record.Ended, nil
 		return

@@ -121,7 +121,7 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 		}
 	}
 	if stream.hasSentLastEntry && (e.track == media.TrackIndex || stream.nextVideo >= stream.nextEntry) {
-		endPush(output, push.EndOfShow)
+		endPush(output, e.channel.explainEndOfShow())
 		return
 	}
 	output.Wait(&e.channel.signal, httpserver.Topic(e.track))
