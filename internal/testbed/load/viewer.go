@@ -102,7 +102,7 @@ func (g *Generator) runSession(ctx context.Context, v *viewer, session scenario.
 	player, err := client.NewViewer(client.ViewerOptions{
 		EdgeURLs: g.listEdgeURLs(v), Channel: trace.channel.ID, Protocol: protocols[v.cohort.Protocol], Dial: dial,
 		TLSConfig: g.tlsConfig, InitialBandwidth: v.bandwidth, AcceptSteering: v.cohort.AcceptSteering, Trace: trace.getCallbacks(),
-		MinDelay: v.cohort.MinDelay, DisableAudioClock: slices.Contains(g.Scenario.DisabledSafeguards, AudioClockSafeguard),
+		MaxBitrate: int(1000 * v.cohort.MaxKbps), MinDelay: v.cohort.MinDelay, DisableAudioClock: slices.Contains(g.Scenario.DisabledSafeguards, AudioClockSafeguard),
 	})
 	if err != nil {
 		g.invalidate("create a viewer: %v", err)
