@@ -58,16 +58,7 @@ valid and every promise and threshold holds. docs/scenarios.md describes the fil
 	set.BoolVar(&options.Coordinate, "coordinate", false, "make this shard inject the faults and moves and read the nodes' metrics")
 	set.BoolVar(&options.ExternalFaults, "external-faults", false, "leave the injection of the scenario's faults to another program")
 
-	overrides := &flags.overrides
-	set.Uint64Var(&overrides.Seed, "seed", 0, "replace the scenario's seed")
-	set.StringVar(&overrides.PlacementStrategy, "strategy", "", "replace the scenario's placement_strategy")
-	set.StringSliceVar(&overrides.DisabledSafeguards, "disable-safeguard", nil, "add to the scenario's disabled_safeguards")
-	set.Float64Var(&overrides.Scale.Viewers, "scale-viewers", 0, "replace the scenario's scale.viewers")
-	set.Float64Var(&overrides.Scale.Channels, "scale-channels", 0, "replace the scenario's scale.channels")
-	set.Float64Var(&overrides.Scale.Sites, "scale-sites", 0, "replace the scenario's scale.sites")
-	set.Float64Var(&overrides.Scale.Nodes, "scale-nodes", 0, "replace the scenario's scale.nodes")
-	set.Float64Var(&overrides.Scale.Payload, "scale-payload", 0, "replace the scenario's scale.payload")
-	set.Float64Var(&overrides.Scale.Audio, "scale-audio", 0, "replace the scenario's scale.audio")
+	addOverrideFlags(set, &flags.overrides)
 
 	rootCommand.AddCommand(command, &cobra.Command{
 		Use: bench.ChildCommand, Hidden: true, Args: cobra.NoArgs,
@@ -118,6 +109,18 @@ func runBench(command *cobra.Command, path string, options bench.Options, flags 
 		}
 	}
 	return concludeRun(command, results, flags.reportFile)
+}
+
+func addOverrideFlags(set *pflag.FlagSet, overrides *scenario.Scenario) {
+	set.Uint64Var(&overrides.Seed, "seed", 0, "replace the scenario's seed")
+	set.StringVar(&overrides.PlacementStrategy, "strategy", "", "replace the scenario's placement_strategy")
+	set.StringSliceVar(&overrides.DisabledSafeguards, "disable-safeguard", nil, "add to the scenario's disabled_safeguards")
+	set.Float64Var(&overrides.Scale.Viewers, "scale-viewers", 0, "replace the scenario's scale.viewers")
+	set.Float64Var(&overrides.Scale.Channels, "scale-channels", 0, "replace the scenario's scale.channels")
+	set.Float64Var(&overrides.Scale.Sites, "scale-sites", 0, "replace the scenario's scale.sites")
+	set.Float64Var(&overrides.Scale.Nodes, "scale-nodes", 0, "replace the scenario's scale.nodes")
+	set.Float64Var(&overrides.Scale.Payload, "scale-payload", 0, "replace the scenario's scale.payload")
+	set.Float64Var(&overrides.Scale.Audio, "scale-audio", 0, "replace the scenario's scale.audio")
 }
 
 func overrideScenario(s *scenario.Scenario, overrides scenario.Scenario, set *pflag.FlagSet) {

@@ -44,7 +44,7 @@ func (b *datagramBatch) canAppend(destination netip.AddrPort, size int, arrival 
 type association struct {
 	network *network
 	source  cluster.Node
-	flows   map[netip.AddrPort]*flow
+	flows   map[netip.AddrPort]*Flow
 	queue   *delayQueue[datagramBatch]
 }
 
@@ -62,7 +62,7 @@ func (n *network) serveAssociation(ctx context.Context, client net.Conn, source 
 	if err := errors.Join(err, socket.SetReadBuffer(associationBufferBytes), client.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
-	a := &association{network: n, source: source, flows: map[netip.AddrPort]*flow{}}
+	a := &association{network: n, source: source, flows: map[netip.AddrPort]*Flow{}}
 	a.queue = startDelayQueue(ctx, func(batch datagramBatch) {
 		_ = udpoffload.WriteBatch(socket, batch.data, batch.segmentSize, batch.destination) // A datagram that the kernel refuses is lost.
 		batch.release()
@@ -84,10 +84,10 @@ func (n *network) serveAssociation(ctx context.Context, client net.Conn, source 
 }
 
 // findFlow returns nil unless destination is the address of a node.
-func (a *association) findFlow(destination netip.AddrPort) *flow {
+func (a *association) findFlow(destination netip.AddrPort) *Flow {
 	if a.flows[destination] == nil {
 		if node, isKnown := a.network.byAddress[destination.String()]; isKnown {
-			a.flows[destination] = &flow{route: a.network.newRoute(a.source, node)}
+			a.flows[destination] = newFlow(a.network.newRoute(a.source, node))
 		}
 	}
 	return a.flows[destination]
@@ -112,7 +112,7 @@ func (a *association) forwardDatagrams(received []byte, segmentSize int) {
 		if current == nil {
 			continue
 		}
-		arrival, isDelivered := current.transmit(now, len(payload)+udpOverheadBytes)
+		arrival, isDelivered := current.Transmit(now, len(payload)+udpOverheadBytes)
 		if !isDelivered {
 			continue
 		}

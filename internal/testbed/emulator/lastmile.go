@@ -160,7 +160,7 @@ func waitForHandshake(ctx context.Context, forward, backward route) error {
 			if answered = answered && !direction.blocked && rand.Float64() >= direction.loss; answered {
 				now := readClock()
 				departure, _ := direction.depart(now, synBytes)
-				duration += departure - now + direction.drawDelay()
+				duration += departure - now + direction.drawDelay(rand.Float64())
 			}
 		}
 		if !answered {

@@ -82,7 +82,7 @@ func (r *packetRouter) classifyPacket(packet []byte) (flowKey, bool) {
 
 // readPackets serves one queue of the TUN device, until device is closed. The kernel spreads flows over the queues.
 func (r *packetRouter) readPackets(ctx context.Context, device io.ReadWriter) {
-	flows := map[flowKey]*flow{}
+	flows := map[flowKey]*Flow{}
 	queue := startDelayQueue(ctx, func(packet []byte) { _, _ = device.Write(packet) }) // A packet that the kernel refuses is lost.
 	for buffer := make([]byte, packetBytes); ; {
 		size, err := device.Read(buffer)
@@ -98,9 +98,9 @@ func (r *packetRouter) readPackets(ctx context.Context, device io.ReadWriter) {
 			if key.isReverse {
 				source, destination = destination, source
 			}
-			flows[key] = &flow{route: r.network.newRoute(source, destination)}
+			flows[key] = newFlow(r.network.newRoute(source, destination))
 		}
-		if arrival, isDelivered := flows[key].transmit(readClock(), size); isDelivered {
+		if arrival, isDelivered := flows[key].Transmit(readClock(), size); isDelivered {
 			queue.push(slices.Concat(buffer[:12], buffer[16:20], buffer[12:16], buffer[20:size]), arrival)
 		}
 	}

@@ -93,12 +93,9 @@ func (p *path) getChunkLimit() int {
 	return limit
 }
 
-// drawDelay returns the propagation delay of one packet.
-func (p *path) drawDelay() time.Duration {
-	if p.jitter == 0 {
-		return p.delay
-	}
-	return p.delay + rand.N(p.jitter)
+// drawDelay returns the propagation delay of one packet, for a uniform random number below 1.
+func (p *path) drawDelay(uniform float64) time.Duration {
+	return p.delay + time.Duration(uniform*float64(p.jitter))
 }
 
 // alignArrival returns the first time from arrival on at which the path delivers.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -130,7 +131,7 @@ func (s *stream) readSource() {
 		}
 		now := readClock()
 		departure, resume := s.path.depart(now, len(next.data))
-		next.arrival = s.path.alignArrival(departure + s.path.drawDelay() + s.path.drawRecoveryDelay(len(next.data)))
+		next.arrival = s.path.alignArrival(departure + s.path.drawDelay(rand.Float64()) + s.path.drawRecoveryDelay(len(next.data)))
 		if s.counter != nil {
 			s.counter.Add(int64(len(next.data)))
 		}

@@ -93,7 +93,7 @@ func mapCounters(file *os.File, count int) ([]atomic.Int64, error) {
 func (s *Server) startNetwork(options Options) (err error) {
 	processCount := CountProcesses(len(options.Nodes), options.HostCount)
 	if processCount == 1 || len(options.WorkerCommand) == 0 {
-		s.network, err = newNetwork(options.Topology, options.Nodes, func(count int) ([]atomic.Int64, error) { return make([]atomic.Int64, count), nil })
+		s.network, err = newNetwork(options.Topology, options.Nodes, allocatePrivateMemory)
 		return err
 	}
 	file, err := os.CreateTemp("/dev/shm", "livedge-emulator-")

@@ -1,0 +1,160 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
+)
+
+const (
+	partDuration    = 200 * time.Millisecond
+	partsPerSegment = 5
+	encoderDelay    = 100 * time.Millisecond
+	// originPollInterval is how often a host without an origin looks for one.
+	originPollInterval = 50 * time.Millisecond
+	timescale          = 1000
+)
+
+// host publishes one channel. Part i is captured from start + i x partDuration, whoever the origin is.
+type host struct {
+	scenario.Channel
+	world    *world
+	stream   replication.StreamID
+	start    time.Duration
+	replicas []*node
+	uplinks  []*emulator.Flow
+	// origin is an index in replicas.
+	origin int
+	// bitrates has each rendition with the audio, in bit/s, highest first.
+	bitrates []int
+}
+
+// startHost places the channel's replicas as the API does, and returns its record.
+func (w *world) startHost(channel scenario.Channel) *cluster.Channel {
+	h := &host{Channel: channel, world: w, stream: replication.StreamID{Channel: channel.ID}, start: w.drawPhase(partsPerSegment * partDuration)}
+	var names []string
+	for _, region := range append([]string{channel.Region}, w.scenario.ListFollowerRegions(channel.Region)...) {
+		member := cluster.RankNodes(channel.ID, w.directory.Members().InRegion(cluster.RoleRegional, region))[0]
+		names, h.replicas = append(names, member.Name), append(h.replicas, w.nodeByName[member.Name])
+		h.uplinks = append(h.uplinks, w.network.NewHostFlow(channel.Region, member))
+	}
+	for _, n := range h.replicas {
+		n.replica.configureStream(h.stream, names)
+	}
+	for rendition := range channel.Group.LadderKbps {
+		h.bitrates = append(h.bitrates, int(1000*channel.Group.GetKbps(rendition)))
+	}
+	w.hosts, w.hostByChannel[channel.ID] = append(w.hosts, h), h
+	w.scheduler.schedule(h.start, h.publish)
+	return &cluster.Channel{
+		ID: channel.ID, Revision: 1, Region: channel.Region, Budget: delayBudget, ReplicaSet: cluster.ReplicaSet{Replicas: names},
+	}
+}
+
+// findIndex returns the index of the part that is captured at the time at, which is negative before the show.
+func (h *host) findIndex(at time.Duration) int {
+	return int((at-h.start+time.Hour)/partDuration - time.Hour/partDuration)
+}
+
+// publish sends the origin every part that it lacks, and schedules the next call.
+func (h *host) publish() {
+	s := h.world.scheduler
+	delay, found := h.findOrigin()
+	if !found {
+		s.schedule(s.now+originPollInterval, h.publish)
+		return
+	}
+	partCount, origin := h.findIndex(s.now-delay-encoderDelay), h.replicas[h.origin]
+	origin.submit(appendCost, func() { h.appendParts(origin, partCount) })
+	s.schedule(h.start+time.Duration(partCount+1)*partDuration+encoderDelay+delay, h.publish)
+}
+
+// findOrigin sets h.origin to the reachable replica that leads in the highest epoch, and
+// returns the delay to it. If there is none, it asks the first reachable one to lead.
+func (h *host) findOrigin() (delay time.Duration, found bool) {
+	var first *node
+	var epoch uint64
+	for index, n := range h.replicas {
+		uplinkDelay, isOpen := h.uplinks[index].GetDelay()
+		if !isOpen || n.isStopped {
+			continue
+		} else if first == nil {
+			first = n
+		}
+		if status := n.replica.machine.GetStatus(h.stream); status.Leading && status.Epoch > epoch {
+			h.origin, delay, epoch, found = index, uplinkDelay, status.Epoch, true
+		}
+	}
+	if !found && first != nil {
+		first.replica.machine.RequestOrigin(h.stream)
+	}
+	return delay, found
+}
+
+func (h *host) appendParts(origin *node, partCount int) {
+	machine := origin.replica.machine
+	status := machine.GetStatus(h.stream)
+	for index := status.NextIndex; status.Leading && int(index) < partCount; index++ {
+		for track := range h.listVideoTracks().With(media.TrackIndex).All() {
+			slot := replication.Slot{Index: index, Track: track}
+			machine.Append(h.stream, status.Epoch, replication.NewRecord(slot, h.generatePayload(slot), origin.Now().UnixMilli()))
+		}
+	}
+	origin.requestFlush()
+}
+
+func (h *host) listVideoTracks() (tracks media.TrackSet) {
+	for rendition := range h.bitrates {
+		tracks = tracks.With(media.TrackVideo0 + media.Track(rendition))
+	}
+	return tracks
+}
+
+func (h *host) getKbps(track media.Track) float64 {
+	if track.IsVideo() {
+		return h.Group.LadderKbps[track.Rendition()]
+	}
+	return h.Group.AudioKbps
+}
+
+func (h *host) isKeyframe(index uint64) bool {
+	return index%uint64(max(h.Group.KeyframeInterval/partDuration, 1)) == 0
+}
+
+// generatePayload returns the same content for a slot every time.
+func (h *host) generatePayload(slot replication.Slot) []byte {
+	if !slot.IsEntry() {
+		return h.generateFrame(slot.Track, slot.Index)
+	}
+	start := time.Duration(slot.Index) * partDuration
+	record := media.IndexRecord{Audio: h.generateFrame(media.TrackAudio, slot.Index), Entry: media.IndexEntry{
+		Index: slot.Index, Segment: slot.Index / partsPerSegment, PartInSegment: int(slot.Index % partsPerSegment),
+		Start: start, Duration: partDuration, CaptureTime: h.world.toClusterTime(h.start + start), CutDelay: encoderDelay,
+	}}
+	for track := range h.listVideoTracks().With(media.TrackAudio).All() {
+		record.Entry.Tracks = append(record.Entry.Tracks, media.TrackEntry{
+			Track: track, Timescale: timescale, StartTicks: start.Milliseconds(), DurationTicks: partDuration.Milliseconds(),
+			Present: true, Keyframe: !track.IsVideo() || h.isKeyframe(slot.Index),
+		})
+		if record.Entry.PartInSegment == 0 {
+			const aacLowComplexityStereo = "\x11\x90"
+			record.Entry.Configs = append(record.Entry.Configs, media.TrackConfig{Track: track, Data: []byte(aacLowComplexityStereo), Bitrate: int(1000 * h.getKbps(track))})
+		}
+	}
+	return record.Encode()
+}
+
+// generateFrame returns a part of one frame.
+func (h *host) generateFrame(track media.Track, index uint64) []byte {
+	data := make([]byte, max(int(h.getKbps(track)*1000/8*partDuration.Seconds()), 8))
+	binary.BigEndian.PutUint64(data, index<<8|uint64(track))
+	return media.Frame{
+		DecodeTime: int64(index) * partDuration.Milliseconds(), Duration: partDuration.Milliseconds(),
+		Keyframe: !track.IsVideo() || h.isKeyframe(index), Data: data,
+	}.AppendTo(nil)
+}

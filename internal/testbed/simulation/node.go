@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/distribution"
+	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/transport/link"
+)
+
+const lagAveragingTime = 400 * time.Millisecond
+
+// node is one process. It implements distribution.Network.
+type node struct {
+	cluster.Node
+	processor
+	world    *world
+	handlers [256]transport.Handler
+	// peers is in the order of first use, and peerByName indexes it.
+	peers      []*peer
+	peerByName map[string]*peer
+	hubs       []*distribution.Hub
+	registry   *prometheus.Registry
+	// A regional node has a replica, and an edge node an edge.
+	replica *replica
+	edge    *edge
+	// lag is the recent delay of the node's timers.
+	lag            time.Duration
+	isFlushPending bool
+}
+
+func (w *world) newNode(member cluster.Node) *node {
+	n := &node{
+		Node: member, world: w, processor: processor{scheduler: w.scheduler, cores: getNominalCores(member)},
+		peerByName: map[string]*peer{}, registry: prometheus.NewRegistry(),
+	}
+	n.repeat(w.drawPhase(distribution.TickInterval), distribution.TickInterval, func(lag time.Duration) {
+		n.lag += (lag - n.lag) / (lagAveragingTime / distribution.TickInterval)
+		for _, p := range n.peers {
+			p.link.SetLag(n.lag)
+		}
+		for _, hub := range n.hubs {
+			hub.Tick()
+		}
+		n.requestFlush()
+	})
+	return n
+}
+
+func (n *node) startHub(tier distribution.Tier) (*distribution.Hub, error) {
+	settings, emptyPlan := config.Default(), &plan.Plan{}
+	settings.Testing.DisabledSafeguards = n.world.scenario.DisabledSafeguards
+	hub, err := distribution.NewHub(distribution.Options{
+		Tier: tier, Self: n.Node, Config: settings, Network: n, Directory: n.world.directory,
+		Logger: slog.New(slog.DiscardHandler), Metrics: n.registry, GetPlan: func() *plan.Plan { return emptyPlan },
+	})
+	n.hubs = append(n.hubs, hub)
+	return hub, err
+}
+
+// requestFlush lets the node's services send what the work of this instant has left in their batches.
+func (n *node) requestFlush() {
+	if n.isFlushPending {
+		return
+	}
+	n.isFlushPending = true
+	n.scheduler.schedule(n.scheduler.now, func() {
+		if n.isFlushPending = false; n.isStopped {
+			return
+		}
+		if n.replica != nil {
+			n.replica.flush()
+		}
+		for _, hub := range n.hubs {
+			hub.Flush()
+		}
+	})
+}
+
+func (n *node) deliver(from string, delivery link.Delivery) {
+	n.charge(messageCost)
+	n.handlers[delivery.Kind](from, delivery.Header, delivery.Payload)
+	n.requestFlush()
+}
+
+func (n *node) Now() time.Time { return n.world.toClusterTime(n.scheduler.now) }
+
+func (n *node) Handle(kind link.Kind, handler transport.Handler) {
+	n.handlers[kind] = handler
+}
+
+func (n *node) Offer(name string, message link.Message) bool {
+	if name == n.Name {
+		n.scheduler.schedule(n.scheduler.now, func() {
+			n.submit(0, func() {
+				n.deliver(name, link.Delivery{Kind: message.Kind, Header: message.Header, Payload: message.Payload})
+			})
+		})
+		return true
+	}
+	p := n.findPeer(name)
+	defer p.scheduleWake()
+	n.charge(messageCost / 2)
+	return p.link.Offer(n.scheduler.now, message)
+}
+
+func (n *node) Send(name string, message link.Message) {
+	if !n.Offer(name, message) {
+		n.reportDrop(&message, link.DropShed)
+	}
+}
+
+func (n *node) reportDrop(message *link.Message, _ link.DropReason) {
+	if onDrop := message.OnDrop; onDrop != nil {
+		n.scheduler.schedule(n.scheduler.now, func() { n.submit(0, onDrop) })
+	}
+}
+
+func (n *node) ReportDemand(name string, priority link.Priority, byteCount int) bool {
+	if name == n.Name {
+		return true
+	}
+	p := n.findPeer(name)
+	defer p.scheduleWake()
+	return p.link.ReportDemand(n.scheduler.now, priority, byteCount)
+}
+
+func (n *node) GetLag() time.Duration { return n.lag }
+
+func (n *node) Peer(name string) link.Status {
+	if name == n.Name {
+		return link.Status{Name: name, Alive: true, Incarnation: 1, LastHeard: n.Now(), PeerLag: n.lag, Cutoff: link.NoCutoff, PeerCutoff: link.NoCutoff}
+	}
+	p := n.findPeer(name)
+	defer p.scheduleWake()
+	p.link.Watch(n.scheduler.now)
+	return p.link.Status(n.scheduler.now)
+}
