@@ -30,6 +30,8 @@ const (
 	mockWindow          = 20
 	mockMaxAudioBacklog = 10
 	mockEventInterval   = 7
+	// mockRetainedParts is how far back an edge knows of keyframes.
+	mockRetainedParts = 28
 )
 
 var mockBitrates = map[media.Track]int{media.TrackAudio: 64_000, media.VideoTrack(0): 2_500_000, media.VideoTrack(1): 1_200_000, media.VideoTrack(2): 500_000}
@@ -55,6 +57,10 @@ type mockEdge struct {
 	isSilent, isCutOff, isDraining atomic.Bool
 	// isTopWithdrawn makes v0 unavailable, although its parts continue.
 	isTopWithdrawn atomic.Bool
+	// isAudioOnly makes the edge degraded, and replaces all video in push responses with gaps.
+	isAudioOnly atomic.Bool
+	// moveURL, if set, is sent once to the next viewer.
+	moveURL atomic.Pointer[string]
 	// During the interval suspension, if set, the edge receives no media but is not isolated.
 	suspension atomic.Pointer[[2]time.Time]
 	dialCount  atomic.Int64
@@ -207,6 +213,11 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		if e.isWithdrawn(track) {
 			writer.Header().Set(push.HeaderWithdrawn, "1")
 		}
+		if query.Has(push.MoveParameter) {
+			if moveURL := e.moveURL.Swap(nil); moveURL != nil {
+				writer.Header().Set(push.HeaderMove, *moveURL)
+			}
+		}
 		body = playlist.Gzip
 	case strings.HasPrefix(path[1], hls.InitPrefix):
 		body = mockInit()
@@ -231,6 +242,9 @@ func (e *mockEdge) buildSession() push.Session {
 			KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval, KeyframeInterval: e.show.keyframeInterval,
 		},
 	}
+	if newest.Index%e.show.keyframeInterval+e.show.keyframeInterval > mockRetainedParts {
+		session.Position.KeyframeInterval = 0 // The keyframe before it has expired.
+	}
 	for _, track := range newest.Tracks {
 		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: !e.isWithdrawn(track.Track)})
 	}
@@ -250,7 +264,11 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		writer.(http.Flusher).Flush()
 	}
 	sendStatus := func() {
-		send(push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load(), Isolated: e.isCutOff.Load(), Available: 0xff})
+		status := push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load(), Isolated: e.isCutOff.Load(), Available: 0xff}
+		if e.isAudioOnly.Load() {
+			status.Degraded, status.Available = true, media.TrackSet(0).With(media.TrackAudio)
+		}
+		send(status)
 	}
 	if !e.isSilent.Load() {
 		sendStatus()
@@ -283,8 +301,19 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		} else if index >= request.From {
 			send(entry)
 		}
-		if hasVideo && index >= videoFrom {
+		isAudioOnly := e.isAudioOnly.Load()
+		if isAudioOnly {
+			sendStatus()
+		}
+		if hasVideo && index >= videoFrom && isAudioOnly {
+			send(push.Gap{Track: video, From: index, To: index + 1, Cause: push.CauseUpstream})
+		} else if hasVideo && index >= videoFrom {
 			send(push.Part{Track: video, Index: index, Data: e.show.buildPart(video, index)})
+		}
+		if hasAudio {
+			if moveURL := e.moveURL.Swap(nil); moveURL != nil {
+				send(push.Move{URL: *moveURL})
+			}
 		}
 		if e.isDraining.Load() && !hasMoved {
 			hasMoved = true

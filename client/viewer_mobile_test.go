@@ -146,7 +146,7 @@ func TestViewerOnMobileLinks(t *testing.T) {
 		for _, session := range viewer.ListSessions() {
 			ctx, cancel := context.WithCancel(t.Context())
 			group, steps := s.ListChannels()[session.Channel].Group, cohort.Network.DrawBandwidth(viewer.Random, session.Start, session.End, session.Events)
-			v := &viewing{t: t, show: startMockShow(ctx), lastMile: emulator.NewLastMile(emulator.Profile{}), initialBandwidth: bandwidth}
+			v := &viewing{t: t, edgeOrder: []string{"http://a"}, show: startMockShow(ctx), lastMile: emulator.NewLastMile(emulator.Profile{}), initialBandwidth: bandwidth}
 			v.show.keyframeInterval = uint64(group.KeyframeInterval / mockPartDuration)
 			time.Sleep(session.Start % (4 * time.Second))
 			v.createViewer(map[scenario.Protocol]client.Protocol{scenario.ProtocolHLS: client.ProtocolHLS}[cohort.Protocol])

@@ -27,9 +27,11 @@ type viewing struct {
 	lastMile         *emulator.LastMile
 	viewer           *client.Viewer
 	initialBandwidth int
-	joined           time.Time
-	stop             context.CancelFunc
-	result           chan error
+	// edgeOrder is the viewer's EdgeURLs.
+	edgeOrder []string
+	joined    time.Time
+	stop      context.CancelFunc
+	result    chan error
 
 	// The trace writes the remaining fields, which may be read after finish.
 	audio, video []client.ViewerPlayed
@@ -54,7 +56,7 @@ func testProtocols(t *testing.T, test func(*testing.T, *viewing), protocols ...c
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
-				v := &viewing{t: t, show: startMockShow(ctx), lastMile: emulator.NewLastMile(newLastMileProfile(20))}
+				v := &viewing{t: t, show: startMockShow(ctx), lastMile: emulator.NewLastMile(newLastMileProfile(20)), edgeOrder: []string{"http://a"}}
 				v.createViewer(protocol)
 				test(t, v)
 				cancel()
@@ -67,7 +69,7 @@ func testProtocols(t *testing.T, test func(*testing.T, *viewing), protocols ...c
 func (v *viewing) createViewer(protocol client.Protocol) {
 	var err error
 	v.viewer, err = client.NewViewer(client.ViewerOptions{
-		EdgeURLs: []string{"http://a"}, Channel: "show", Protocol: protocol, Dial: v.lastMile.Wrap(v.show.dial), InitialBandwidth: v.initialBandwidth,
+		EdgeURLs: v.edgeOrder, Channel: "show", Protocol: protocol, Dial: v.lastMile.Wrap(v.show.dial), InitialBandwidth: v.initialBandwidth,
 		Trace: client.ViewerTrace{
 			OnPlayed: func(played client.ViewerPlayed) {
 				if played.Track == media.TrackAudio {
