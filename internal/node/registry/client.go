@@ -88,7 +88,7 @@ func (c *Client) UpdateMembership(ctx context.Context, change func(*cluster.Memb
 	return c.commit(ctx, func() (command, error) {
 		membership, revision := c.env.Directory.GetMembership()
 		membership.Nodes, membership.RoundTrips = slices.Clone(membership.Nodes), slices.Clone(membership.RoundTrips)
-		return command{Membership: &membership, MembershipRevision: revision}, change(&membership)
+		return command{Membership: &membership, MembershipRevision: revision, AssignsIDs: true}, change(&membership)
 	})
 }
 

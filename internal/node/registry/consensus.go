@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -26,14 +25,11 @@ const (
 	compactionEntries = 2000
 )
 
-// getRaftID avoids 0 and the largest values, which Raft reserves.
-func getRaftID(name string) uint64 { return xxhash.Sum64String(name)>>1 | 1 }
-
 // newInitialImage returns the log of a new cluster, which is the same on every member.
 func newInitialImage(members *cluster.Members) (*raftpb.Message, error) {
 	voters := &raftpb.ConfState{}
 	for _, node := range members.WithRole(cluster.RoleRegistry) {
-		voters.Voters = append(voters.Voters, getRaftID(node.Name))
+		voters.Voters = append(voters.Voters, getRaftID(node.Name, nil))
 	}
 	state, err := json.Marshal(cluster.Update{Revision: 1, Membership: &members.Membership, MembershipRevision: 1})
 	one := new(uint64(1))
@@ -126,27 +122,41 @@ func (s *Service) sendRaftMessage(message *raftpb.Message) {
 	if err != nil {
 		panic(err) // Raft's own messages always encode.
 	}
-	for _, node := range s.getMembers().WithRole(cluster.RoleRegistry) {
-		if getRaftID(node.Name) == message.GetTo() {
-			s.env.Transport.Send(node.Name, transport.Message{Kind: kindRaft, Class: transport.Control, Payload: encoded})
-		}
+	if name := s.findRecipient(message); name != "" {
+		s.env.Transport.Send(name, transport.Message{Kind: kindRaft, Class: transport.Control, Payload: encoded})
 	}
 }
 
-// getMembers returns the newest membership that this node knows.
-func (s *Service) getMembers() *cluster.Members {
-	if s.state.Revision() > s.env.Directory.Revision() {
-		return s.state.Members()
+// findRecipient returns the name of the member that message is for, or "". A member
+// that lags must answer a leader whose ID it has not learned yet.
+func (s *Service) findRecipient(message *raftpb.Message) string {
+	if raft.IsResponseMsg(message.GetType()) {
+		if name, found := s.senders[message.GetTo()]; found {
+			return name
+		}
 	}
-	return s.env.Directory.Members()
+	directory := s.getNewestDirectory()
+	incarnations := readIncarnations(directory)
+	for _, node := range directory.Members().WithRole(cluster.RoleRegistry) {
+		if getRaftID(node.Name, incarnations) == message.GetTo() {
+			return node.Name
+		}
+	}
+	return ""
+}
+
+// getNewestDirectory returns the newest copy of the registry that this node has.
+func (s *Service) getNewestDirectory() *cluster.Directory {
+	if s.state.Revision() > s.env.Directory.Revision() {
+		return s.state
+	}
+	return s.env.Directory
 }
 
 func (s *Service) applySnapshot(snapshot *raftpb.Snapshot) error {
-	var update cluster.Update
-	if err := json.Unmarshal(snapshot.GetData(), &update); err != nil {
-		return fmt.Errorf("decode the registry snapshot: %w", err)
+	if err := loadSnapshot(s.state, snapshot); err != nil {
+		return err
 	}
-	s.state.Apply(update)
 	s.appliedIndex, s.voters = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetConfState()
 	return nil
 }
@@ -161,11 +171,11 @@ func (s *Service) applyEntry(entry *raftpb.Entry) error {
 		}
 		s.voters = s.raft.ApplyConfChange(change)
 	case len(entry.GetData()) > 0:
-		var change command
-		if err := json.Unmarshal(entry.GetData(), &change); err != nil {
+		id, isApplied, err := applyCommand(s.state, entry)
+		if err != nil {
 			return err
 		}
-		s.complete(change.ID, change.apply(s.state, int64(entry.GetIndex())))
+		s.complete(id, isApplied)
 	}
 	return nil
 }
@@ -177,9 +187,9 @@ func (s *Service) reconcileVoters() {
 	if s.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
-	extraVoters := slices.Clone(s.voters.GetVoters())
+	extraVoters, incarnations := slices.Clone(s.voters.GetVoters()), readIncarnations(s.state)
 	for _, node := range s.state.Members().WithRole(cluster.RoleRegistry) {
-		id := getRaftID(node.Name)
+		id := getRaftID(node.Name, incarnations)
 		if index := slices.Index(extraVoters, id); index >= 0 {
 			extraVoters = slices.Delete(extraVoters, index, index+1)
 		} else if s.env.Transport.Peer(node.Name).Alive {

@@ -100,6 +100,9 @@ func (s *Service) recoverLog(ctx context.Context) error {
 	newest := slices.MaxFunc(images, func(a, b *raftpb.Message) int {
 		return cmp.Or(cmp.Compare(a.GetLogTerm(), b.GetLogTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
 	})
+	if s.id, err = findRaftID(s.env.Self.Name, newest); err != nil {
+		return err
+	}
 	newest.Term, newest.Vote = &term, &s.id
 	if err := s.log.replace(newest); err != nil {
 		return err
@@ -112,7 +115,7 @@ func (s *Service) collectFenceResponses(ctx context.Context, request fenceReques
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.mutex.Lock()
-	members := s.getMembers().WithRole(cluster.RoleRegistry)
+	members := s.getNewestDirectory().Members().WithRole(cluster.RoleRegistry)
 	s.mutex.Unlock()
 	results := make(chan fenceResponse, len(members))
 	for _, member := range members {

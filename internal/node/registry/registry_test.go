@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -196,4 +199,64 @@ func TestVotersFollowMembership(t *testing.T) {
 	c.Stop("m1")
 	c.putPriority("ch0", 4)
 	c.requirePriority("m2", "ch0", 4)
+}
+
+func TestMemberThatIsAddedAgainGetsANewRaftID(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, 3)
+			listVoters := func() []uint64 {
+				member := c.members["m0"]
+				member.mutex.Lock()
+				defer member.mutex.Unlock()
+				return slices.Clone(member.voters.GetVoters())
+			}
+			c.putPriority("ch0", 1)
+			c.requirePriority("m0", "ch0", 1)
+			firstVoters := listVoters()
+			// The second change does not wait until the leader has removed the voter.
+			for _, nodes := range [][]cluster.Node{c.Membership.Nodes[:4], c.Membership.Nodes} {
+				require.NoError(t, c.client.UpdateMembership(t.Context(), func(membership *cluster.Membership) error {
+					membership.Nodes = nodes
+					return nil
+				}))
+			}
+			if isRestarted {
+				c.start("m2")
+			}
+			require.Eventually(t, func() bool {
+				voters := listVoters()
+				return len(voters) == 3 && len(slices.DeleteFunc(voters, func(id uint64) bool { return slices.Contains(firstVoters, id) })) == 1
+			}, waitTimeout, 20*time.Millisecond)
+			c.requirePriority("m2", "ch0", 1)
+
+			// A cold start finds the new ID, and the member then counts in a quorum.
+			for name := range c.members {
+				c.Stop(name)
+			}
+			for _, name := range []string{"m0", "m1", "m2"} {
+				c.start(name)
+			}
+			c.requirePriority("m2", "ch0", 1)
+			c.requirePriority("m0", "ch0", 1)
+			c.Stop("m1")
+			c.putPriority("ch0", 2)
+			c.requirePriority("m2", "ch0", 2)
+		})
+	}
+}
+
+func TestMemberThatAnEarlierReleaseAddedKeepsItsRaftID(t *testing.T) {
+	first := cluster.Node{Name: "m0", Role: cluster.RoleRegistry}
+	image, err := newInitialImage(cluster.NewMembers(cluster.Membership{Nodes: []cluster.Node{first}}))
+	require.NoError(t, err)
+	image.Entries = []*raftpb.Entry{{
+		Index: new(uint64(2)),
+		Data:  []byte(`{"id":1,"membership":{"nodes":[{"name":"m0","role":"registry"},{"name":"m1","role":"registry"}]},"membership_revision":1}`),
+	}}
+	id, err := findRaftID("m1", image)
+	require.NoError(t, err)
+	require.Equal(t, xxhash.Sum64String("m1")>>1|1, id)
 }

@@ -32,19 +32,27 @@ const (
 
 var (
 	errRecovering = errors.New("registry member is recovering its log")
+	errAddedAgain = errors.New("registry member was added under a new Raft ID")
 	errNoLeader   = errors.New("registry has no leader")
 )
+
+type receivedMessage struct {
+	from string
+	*raftpb.Message
+}
 
 // Service is one member of the registry.
 type Service struct {
 	env      *service.Environment
-	id       uint64
 	state    *cluster.Directory
-	messages chan *raftpb.Message
+	messages chan receivedMessage
 	wakeup   chan struct{}
 
-	mutex        sync.Mutex // guards the fields below
-	log          *raftLog
+	mutex sync.Mutex // guards the fields below
+	log   *raftLog
+	id    uint64 // set by recovery
+	// senders has the name of each Raft ID that has sent a message.
+	senders      map[uint64]string
 	raft         *raft.RawNode // nil until recovery is complete
 	failure      error
 	appliedIndex uint64
@@ -64,13 +72,13 @@ func New(env *service.Environment) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{
-		env: env, id: getRaftID(env.Self.Name), state: cluster.NewDirectory(cluster.Membership{}), log: log,
-		messages: make(chan *raftpb.Message, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan bool{},
+		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log,
+		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan bool{},
 	}
-	env.Transport.Handle(kindRaft, func(_ string, _, payload []byte) {
+	env.Transport.Handle(kindRaft, func(from string, _, payload []byte) {
 		if message := (&raftpb.Message{}); proto.Unmarshal(payload, message) == nil {
 			select {
-			case s.messages <- message:
+			case s.messages <- receivedMessage{from, message}:
 			default: // Raft retransmits.
 			}
 		}
@@ -99,14 +107,23 @@ func (s *Service) Run(ctx context.Context) error {
 		s.failure = context.Canceled
 		s.log.close()
 	}()
-	if err := s.recoverLog(ctx); err != nil && ctx.Err() == nil {
-		return err
-	}
 	go s.state.Watch(ctx, s.env.Directory.Apply)
+	for {
+		if err := s.recoverLog(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+		if err := s.runRaft(ctx); !errors.Is(err, errAddedAgain) {
+			return err
+		}
+		s.env.Logger.Info("recovering the registry log again", "reason", errAddedAgain)
+	}
+}
+
+func (s *Service) runRaft(ctx context.Context) error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		var message *raftpb.Message
+		var message receivedMessage
 		isTick := false
 		select {
 		case <-ctx.Done():
@@ -124,21 +141,34 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // step passes every queued message to Raft, so that they share one flush.
-func (s *Service) step(message *raftpb.Message, isTick bool) error {
+func (s *Service) step(message receivedMessage, isTick bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isTick {
 		s.raft.Tick()
 		s.reconcileVoters()
 	}
-	// Step fails only for messages that Raft ignores, such as those of a removed member.
-	if message != nil {
-		_ = s.raft.Step(message)
-	}
+	isAddedAgain := message.Message != nil && s.receive(message)
 	for range len(s.messages) {
-		_ = s.raft.Step(<-s.messages)
+		isAddedAgain = s.receive(<-s.messages) || isAddedAgain
 	}
-	return s.processReady()
+	if err := s.processReady(); err != nil || !isAddedAgain {
+		return err
+	}
+	s.raft, s.reads = nil, nil
+	return errAddedAgain
+}
+
+// receive passes message to Raft if it is for this member's ID. It reports whether
+// a current leader knows this node under another ID.
+func (s *Service) receive(message receivedMessage) (isAddedAgain bool) {
+	if message.GetTo() != s.id {
+		return message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= s.raft.BasicStatus().GetTerm()
+	}
+	s.senders[message.GetFrom()] = message.from
+	// Step fails only for messages that Raft ignores, such as those of a removed member.
+	_ = s.raft.Step(message.Message)
+	return false
 }
 
 // CheckLeader returns an error unless this member has recovered and knows a leader.
@@ -211,7 +241,10 @@ func (s *Service) submit(ctx context.Context, start func(id uint64) error) (bool
 	}()
 	s.mutex.Lock()
 	s.waiters[id] = result
-	err := start(id)
+	err := errRecovering
+	if s.raft != nil {
+		err = start(id)
+	}
 	s.mutex.Unlock()
 	if err != nil {
 		return false, err

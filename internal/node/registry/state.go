@@ -3,6 +3,9 @@ package registry
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 )
@@ -16,6 +19,9 @@ type command struct {
 	Setting            *cluster.Setting    `json:"setting,omitempty"`
 	Membership         *cluster.Membership `json:"membership,omitempty"`
 	MembershipRevision int64               `json:"membership_revision,omitempty"`
+	// AssignsIDs gives the members that Membership adds a new Raft ID. It is false
+	// in the entries of earlier releases, whose members keep the ID of their name.
+	AssignsIDs bool `json:"assigns_ids,omitempty"`
 }
 
 // apply runs c as the log entry at index, which becomes the element's revision,
@@ -42,11 +48,32 @@ func (c command) apply(state *cluster.Directory, index int64) bool {
 			return isEqual(current, c.Membership)
 		}
 		update.Membership, update.MembershipRevision = c.Membership, index
+		if c.AssignsIDs {
+			update.Settings = []cluster.Setting{buildIncarnations(state, c.Membership, index)}
+		}
 	default:
 		return false
 	}
 	state.Apply(update)
 	return true
+}
+
+// applyCommand applies the command in entry, and returns its ID and the result of command.apply.
+func applyCommand(state *cluster.Directory, entry *raftpb.Entry) (id uint64, isApplied bool, err error) {
+	var change command
+	if err := json.Unmarshal(entry.GetData(), &change); err != nil {
+		return 0, false, err
+	}
+	return change.ID, change.apply(state, int64(entry.GetIndex())), nil
+}
+
+func loadSnapshot(state *cluster.Directory, snapshot *raftpb.Snapshot) error {
+	var update cluster.Update
+	if err := json.Unmarshal(snapshot.GetData(), &update); err != nil {
+		return fmt.Errorf("decode the registry snapshot: %w", err)
+	}
+	state.Apply(update)
+	return nil
 }
 
 func isEqual(a, b any) bool {
