@@ -18,3 +18,6 @@ func setDirect(file *os.File, isDirect bool) error {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
 	return err
 }
+
+// evictCache drops the clean pages of file from the page cache.
+func evictCache(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -80,11 +80,7 @@ func (s *segment) loadTable() (table []byte, damagedBytes int, err error) {
 			return table, 0, checkFileHeader(table, tableMagic)
 		}
 	}
-	// The previous process may have written frames that only the page cache holds.
-	if err := flushPath(s.path + segmentSuffix); err != nil {
-		return nil, 0, err
-	}
-	content, err := os.ReadFile(s.path + segmentSuffix)
+	content, err := readFromDisk(s.path + segmentSuffix)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -175,6 +171,20 @@ func (a *activeSegment) seal() error {
 	}
 	a.isActive.Store(false)
 	return a.file.Close()
+}
+
+// readFromDisk returns what the disk holds of the file at path. An earlier process may
+// have left pages unflushed, and after a failed flush the kernel keeps pages that it
+// never wrote, as clean ones. So the file is flushed, and then evicted from the cache.
+func readFromDisk(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Sync(), evictCache(file), file.Close()); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
 }
 
 func flushPath(path string) error {
