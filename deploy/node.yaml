@@ -29,9 +29,9 @@ public_key_file: ""
 api_token_file: api-token
 playback_key_file: playback-key
 
-# How long a regional node keeps saved parts.
+# How long a regional node keeps saved parts, such as 90m or 7d.
 retention: 1h
-# Limits the part log. 0 means the size of the file system.
+# Limits the part log, such as 500GB or 2TiB. 0 means the size of the file system.
 max_disk_bytes: 0
 # How long a show holds for a host that has disconnected.
 reconnect_window: 30s

@@ -2,16 +2,9 @@
 package config
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
-	"math"
-	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/goccy/go-yaml"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 )
@@ -48,7 +41,7 @@ type Node struct {
 	// Retention is how long a regional node keeps saved parts.
 	Retention time.Duration `yaml:"retention,omitempty"`
 	// MaxDiskBytes limits the part log. Zero means the file system's size.
-	MaxDiskBytes int64 `yaml:"max_disk_bytes,omitempty"`
+	MaxDiskBytes int64 `yaml:"max_disk_bytes,omitempty" unit:"bytes"`
 	// ReconnectWindow is how long a show holds for a host that has disconnected.
 	ReconnectWindow time.Duration `yaml:"reconnect_window,omitempty"`
 	// MaxContentAge is the age at which live URLs answer 410.
@@ -72,37 +65,6 @@ func Default() Node {
 		ReconnectWindow: 30 * time.Second,
 		MaxContentAge:   6 * time.Second,
 	}
-}
-
-// DecodeFile decodes the YAML or JSON file at path into target and rejects unknown keys.
-func DecodeFile(path string, target any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
-	decoder := yaml.NewDecoder(bytes.NewReader(content), yaml.Strict())
-	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	var ignored any
-	if decoder.Decode(&ignored) == nil && ignored != nil {
-		return fmt.Errorf(`%s: the keys after a "---" line are a second document, and only one is read`, path)
-	}
-	// This is a second pass, because a custom unmarshaler hides the position of other errors.
-	if err := yaml.UnmarshalWithOptions(content, target, yaml.CustomUnmarshaler(decodeInteger[int]), yaml.CustomUnmarshaler(decodeInteger[int64])); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// decodeInteger rejects a fraction, which the YAML decoder would truncate.
-func decodeInteger[Integer int | int64](target *Integer, text []byte) error {
-	var number float64
-	if yaml.Unmarshal(text, &number) == nil && number != math.Trunc(number) {
-		return fmt.Errorf("%v must be a whole number", number)
-	}
-	return yaml.Unmarshal(text, target)
 }
 
 // Load reads and validates the configuration file at path.

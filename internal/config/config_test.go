@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -42,12 +43,35 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{"retention: 1h", "retension: 1h", `unknown field "retension"`},
 		{"retention: 1h", "retention: 1s", "retention 1s must be at least 10s"},
+		{"retention: 1h", "retention: 7x", `: retention: "7x" must be a duration`},
+		{"retention: 1h", "retention: 3600", `: retention: "3600" must be a duration`},
+		{"max_disk_bytes: 0", "max_disk_bytes: lots", `: max_disk_bytes: "lots" must be a size`},
+		{"max_disk_bytes: 0", "max_disk_bytes: 1,5TB", `: max_disk_bytes: "1,5TB" must be a size`},
+		{"max_disk_bytes: 0", "max_disk_bytes: -1GB", `: max_disk_bytes: "-1GB" must be a size`},
+		{"max_disk_bytes: 0", "max_disk_bytes: 10EB", `: max_disk_bytes: "10EB" must be a size`},
+		{"max_disk_bytes: 0", "testing: {fault_injection: maybe}", `: testing.fault_injection: "maybe" must be true or false`},
 		{"max_content_age: 6s", "max_content_age: 2s", "max_content_age 2s must be at least 6s"},
 		{"ca_file: ca.pem", "", "ca_file is required"},
 		{"name: us-east-regional-0", "name: a/b", `name "a/b" must be`},
 	} {
 		_, _, err := loadText(t, strings.Replace(readExample(t), test.old, test.replacement, 1))
 		require.ErrorContains(t, err, test.expected)
+	}
+}
+
+func TestRetentionAndDiskLimitTakeUnits(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, test := range []struct {
+		retention, size   string
+		expectedRetention time.Duration
+		expectedSize      int64
+	}{
+		{"7d", "500GB", 7 * day, 500e9}, {"1d12h", `"1.5 TiB"`, 36 * time.Hour, 3 << 39}, {"1.5h", "1000000", 90 * time.Minute, 1e6}, {"2w", "1_000", 14 * day, 1000},
+	} {
+		text := strings.NewReplacer("retention: 1h", "retention: "+test.retention, "max_disk_bytes: 0", "max_disk_bytes: "+test.size).Replace(readExample(t))
+		node, _, err := loadText(t, text)
+		require.NoError(t, err)
+		require.Equal(t, []any{test.expectedRetention, test.expectedSize}, []any{node.Retention, node.MaxDiskBytes})
 	}
 }
 
@@ -75,6 +99,6 @@ func TestDecodeFileRejectsFractionalIntegers(t *testing.T) {
 
 	for _, key := range []string{"count", "size"} {
 		require.NoError(t, os.WriteFile(path, []byte(key+": 1.5\n"), 0o600))
-		require.ErrorContains(t, DecodeFile(path, &target), "1.5 must be a whole number")
+		require.ErrorContains(t, DecodeFile(path, &target), key+`: "1.5" must be a whole number`)
 	}
 }
