@@ -159,6 +159,7 @@ paths:
       - {name: rendition, in: query, description: The default is v0., schema: {$ref: "#/components/schemas/Track"}}
     get:
       summary: Export saved media as one fragmented MP4 file
+      description: A node that is serving 24 recordings answers 429.
       responses:
         "200":
           description: The file starts at the last keyframe at or before `from`. A failure during the transfer breaks the connection.

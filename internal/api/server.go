@@ -27,6 +27,7 @@ type Server struct {
 	env          *service.Environment
 	registry     *registry.Client
 	parts        *replica.Reader
+	recordings   *recording.Limiter
 	apiTokens    *auth.Secrets
 	playbackKeys *auth.Secrets
 	listener     net.Listener
@@ -35,6 +36,7 @@ type Server struct {
 // New binds the node's APIURL.
 func New(env *service.Environment, registryClient *registry.Client) (*Server, error) {
 	s := &Server{env: env, registry: registryClient, parts: replica.NewReader(env)}
+	s.recordings = recording.NewLimiter(s.parts)
 	var err error
 	if s.apiTokens, err = auth.LoadSecrets(env.Config.APITokenFile); err != nil {
 		return nil, fmt.Errorf("api_token_file: %w", err)
@@ -97,13 +99,13 @@ func (s *Server) listRoutes() map[string]httpjson.HandlerFunc {
 }
 
 var statusByError = map[error]int{
-	registry.ErrUnknownChannel:     http.StatusNotFound,
-	replica.ErrAbsent:              http.StatusNotFound,
-	recording.ErrEmpty:             http.StatusNotFound,
-	recording.ErrAudioFormatChange: http.StatusConflict,
-	ingest.ErrInvalidEvent:         http.StatusBadRequest,
-	ingest.ErrNotLive:              http.StatusConflict,
-	ingest.ErrTooManyEvents:        http.StatusTooManyRequests,
+	registry.ErrUnknownChannel: http.StatusNotFound,
+	replica.ErrAbsent:          http.StatusNotFound,
+	recording.ErrEmpty:         http.StatusNotFound,
+	recording.ErrBusy:          http.StatusTooManyRequests,
+	ingest.ErrInvalidEvent:     http.StatusBadRequest,
+	ingest.ErrNotLive:          http.StatusConflict,
+	ingest.ErrTooManyEvents:    http.StatusTooManyRequests,
 }
 
 // addStatus gives the errors of other packages their HTTP status.

@@ -37,6 +37,10 @@ func (c *Cutter) AddEvent(event media.Event, addedAt time.Time) error {
 
 func (c *Cutter) attachEvents(entry *media.IndexEntry) {
 	position := entry.Start
+	if c.IsLive() {
+		// A host that reconnects before the hold starts leaves capture time without an entry.
+		position -= max(0, entry.CaptureTime.Sub(c.last.CaptureTime.Add(c.last.Duration)))
+	}
 	for ; len(c.events) > 0; c.events = c.events[1:] {
 		event := c.events[0]
 		sinceStart := event.addedAt.Sub(entry.CaptureTime)
