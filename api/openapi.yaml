@@ -391,7 +391,7 @@ components:
         part_index: {type: integer, format: int64, description: Of the latest saved entry.}
         capture_time: {$ref: "#/components/schemas/Time"}
         cut_delay_ms: {type: integer, description: From capture until the origin cut the part.}
-        tracks: {type: array, items: {type: object}, description: "Each track's format, bitrate and keyframe interval."}
+        tracks: {type: array, items: {type: object}, description: "Each track's format, bitrate and keyframe interval, and optionally lag_ms (integer) and warnings (strings)."}
     Event:
       type: object
       required: [id, type, time]

@@ -1,0 +1,24 @@
+package timeline
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+func TestEventDuringAShortReconnectKeepsItsTime(t *testing.T) {
+	s := newSimulation(t)
+	s.publish(generateAudio(48000, 0, 2*time.Second))
+	s.advance(2500 * time.Millisecond)
+	addedAt := s.getTime()
+	require.NoError(t, s.cutter.AddEvent(media.Event{ID: "bid"}, addedAt))
+	s.publish(generateAudio(48000, 3500*time.Millisecond, 5*time.Second))
+	position := slices.IndexFunc(s.savedEntries, func(entry *media.IndexEntry) bool { return len(entry.Events) > 0 })
+	require.GreaterOrEqual(t, position, 0)
+	entry := s.savedEntries[position]
+	require.WithinDuration(t, addedAt, entry.CaptureTime.Add(entry.Events[0].Time-entry.Start), time.Millisecond)
+}
