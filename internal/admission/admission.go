@@ -2,7 +2,7 @@
 // goes, how many present viewers move to another node, and the highest bitrate
 // that viewers are offered.
 //
-// It has no I/O, clock or randomness: each method takes the time since an
+// It has no I/O or clock, and is deterministic: each method takes the time since an
 // arbitrary origin. The caller runs one Controller for each node, and serializes
 // its calls:
 //
@@ -45,23 +45,6 @@ const (
 	recoveryTime = 3 * time.Second
 
 	never = time.Duration(math.MinInt64 / 2)
-)
-
-// Condition is the state of a node apart from its load.
-type Condition uint8
-
-const (
-	// Healthy is any state but those below.
-	Healthy Condition = iota
-	// AudioOnly means that the node's links carry no video. Its viewers may go to
-	// a healthy node of the region. No other region has capacity for all of them.
-	AudioOnly
-	// Late means that media reaches the node after its budget. Its viewers may go to any healthy node.
-	Late
-	// Isolated means that no media reaches the node. It admits nobody.
-	Isolated
-	// Draining means that the node is about to stop. It admits nobody.
-	Draining
 )
 
 // Limits are the capacities that a node states. A zero field is no limit.

@@ -10,6 +10,9 @@ const (
 	// saturationLag is the duration of a part. An event loop that takes longer to
 	// serve its viewers once never empties its queue.
 	saturationLag = 200 * time.Millisecond
+	// busyLag counts as a load of 1 when nodes compare their loads. Lag stays low
+	// until a node is nearly saturated, so it must act early.
+	busyLag = 100 * time.Millisecond
 	// Lag counts once lagSampleCount samples in a row have it. A pause, however
 	// long, is one sample.
 	lagSampleCount = 4
@@ -55,14 +58,14 @@ func (e *loadEstimator) isSaturated() bool { return e.lag >= saturationLag }
 
 // isLagRising reports whether the two newest samples may be the start of saturation.
 func (e *loadEstimator) isLagRising() bool {
-	return min(e.lagSamples[0], e.lagSamples[1]) >= saturationLag/2
+	return min(e.lagSamples[0], e.lagSamples[1]) >= busyLag
 }
 
 func (e *loadEstimator) lagLoad() float64 { return float64(e.lag) / float64(saturationLag) }
 
-// measure returns the load of the node with viewerCount viewers. It is saturated at 1.
+// measure returns the load of the node with viewerCount viewers.
 func (e *loadEstimator) measure(viewerCount int) float64 {
-	load := max(e.lagLoad(), e.cpuUtilization/maxCPUUtilization)
+	load := max(float64(e.lag)/float64(busyLag), e.cpuUtilization/maxCPUUtilization)
 	if e.limits.Viewers > 0 {
 		load = max(load, float64(viewerCount)/float64(e.limits.Viewers))
 	}

@@ -35,7 +35,7 @@ const (
 // neighbors and its requests.
 type admitter struct {
 	service      *Service
-	neighborhood atomic.Pointer[neighborhood]
+	neighborhood atomic.Pointer[admission.Neighborhood]
 	steering     steeringLimiter
 	lag          httpserver.LagMonitor
 	readCPUTime  func() time.Duration
@@ -146,7 +146,7 @@ func (a *admitter) checkJoin(request *httpserver.Request, channel string) *failu
 	digits, _ := findParameter(request.Query, redirectsParameter)
 	redirectCount, _ := parseNumber(digits, 10)
 	redirectCount = min(redirectCount, admission.MaxRedirects)
-	members := a.loadNeighborhood().members
+	members := a.loadNeighborhood().Members
 	a.mutex.Lock()
 	decision := a.controller.DecideJoin(a.readClock(), int(redirectCount))
 	a.mutex.Unlock()

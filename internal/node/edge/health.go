@@ -13,17 +13,13 @@ const (
 	// isolationTimeout is how long no entry must have arrived before an
 	// unreachable regional tier means that the node is cut off.
 	isolationTimeout = time.Second
-	// A node is impaired when, for impairmentTimeout, at least minImpairedChannels
-	// and three quarters of its shows are late or without video. Fewer point to
-	// a host or an origin, which a viewer cannot avoid by going elsewhere.
-	impairmentTimeout   = time.Second
-	minImpairedChannels = 3
 )
 
 // health is the node's own view of its state. No controller takes part in it.
 type health struct {
-	// isLate implies isImpaired.
-	isIsolated, isImpaired, isLate, isDraining bool
+	isIsolated, isDraining bool
+	// impairment is Healthy, AudioOnly or Late.
+	impairment admission.Condition
 }
 
 func (h *health) getCondition() admission.Condition {
@@ -32,15 +28,11 @@ func (h *health) getCondition() admission.Condition {
 		return admission.Draining
 	case h.isIsolated:
 		return admission.Isolated
-	case h.isLate:
-		return admission.Late
-	case h.isImpaired:
-		return admission.AudioOnly
 	}
-	return admission.Healthy
+	return h.impairment
 }
 
-func (h *health) isUnhealthy() bool { return h.isIsolated || h.isImpaired }
+func (h *health) isUnhealthy() bool { return h.isIsolated || h.impairment != admission.Healthy }
 
 // lacksVideo reports whether the path to this node carries none of the show's video.
 func (v *view) lacksVideo() bool {
@@ -58,7 +50,8 @@ func (s *Service) updateHealth(now time.Time) {
 	s.healthMutex.Lock()
 	defer s.healthMutex.Unlock()
 	channels := s.listChannels()
-	var showCount, lateCount, audioOnlyCount, degradedCount int
+	var shows admission.ShowCounts
+	var degradedCount int
 	var maxContentAge time.Duration
 	for _, channel := range channels {
 		current := channel.view.Load()
@@ -66,27 +59,19 @@ func (s *Service) updateHealth(now time.Time) {
 			degradedCount++
 		}
 		if current.isWarm && !current.isClosed && !current.newest().entry.EndOfShow {
-			showCount++
+			shows.Total++
 			maxContentAge = max(maxContentAge, current.contentAge(now))
 			if current.lag(now) > current.budget {
-				lateCount++
+				shows.Late++
 			} else if current.lacksVideo() {
-				audioOnlyCount++
+				shows.AudioOnly++
 			}
 		}
-	}
-	isMost := func(count int) bool { return count >= minImpairedChannels && 4*count >= 3*showCount }
-	if !isMost(lateCount + audioOnlyCount) {
-		s.unimpairedTime = now
-	}
-	if !isMost(lateCount) {
-		s.punctualTime = now
 	}
 	self, _ := s.env.Directory.Members().FindNode(s.env.Self.Name)
 	next := &health{
 		isIsolated: !s.source.IsUpstreamReachable() && now.UnixNano()-s.lastEntryTime.Load() > int64(isolationTimeout),
-		isImpaired: now.Sub(s.unimpairedTime) > impairmentTimeout,
-		isLate:     now.Sub(s.punctualTime) > impairmentTimeout,
+		impairment: s.impairment.Update(time.Duration(now.UnixNano()), shows),
 		isDraining: self.Draining || s.isLeaving.Load(),
 	}
 	s.metrics.maxContentAge.Set(maxContentAge.Seconds())
@@ -95,7 +80,7 @@ func (s *Service) updateHealth(now time.Time) {
 		return
 	}
 	s.admission.setCondition(next.getCondition())
-	s.env.Logger.Info("edge state changed", "isolated", next.isIsolated, "impaired", next.isImpaired, "late", next.isLate, "draining", next.isDraining)
+	s.env.Logger.Info("edge state changed", "isolated", next.isIsolated, "audio_only", next.impairment == admission.AudioOnly, "late", next.impairment == admission.Late, "draining", next.isDraining)
 	if s.metrics.isDegraded.Set(0); next.isUnhealthy() {
 		s.metrics.isDegraded.Set(1)
 	}

@@ -2,121 +2,30 @@ package edge
 
 import (
 	"math/rand/v2"
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/cluster"
 )
 
-const (
-	// neighborSiteCount is the number of other sites that a node sends viewers to.
-	neighborSiteCount = 6
-	// These bound the nodes that a node polls for offers: in its site, in its region and beyond.
-	maxSiteNeighbors    = 8
-	maxRegionNeighbors  = 6
-	minDistantNeighbors = 2
-)
-
-// neighborhood has the edges to which this node sends viewers, without the draining ones.
-type neighborhood struct {
-	members *cluster.Members
-	// siblings are the other nodes of this site.
-	siblings []cluster.Node
-	// regionSites are other sites of this region. distantSites are the nearest
-	// sites of other regions, and include at least two if there are any.
-	regionSites, distantSites [][]cluster.Node
-}
-
-func newNeighborhood(members *cluster.Members, self cluster.Node) *neighborhood {
-	result := &neighborhood{members: members}
-	for _, region := range members.RegionsByDistance(self.Region) {
-		// Each site ranks the others differently, which spreads its viewers' load.
-		nodesBySite, sites := map[string][]cluster.Node{}, []string(nil)
-		for _, node := range cluster.RankNodes(self.Site, members.InRegion(cluster.RoleEdge, region)) {
-			switch {
-			case node.Draining || node.Name == self.Name:
-			case node.Site == self.Site:
-				result.siblings = append(result.siblings, node)
-			default:
-				if nodesBySite[node.Site] == nil {
-					sites = append(sites, node.Site)
-				}
-				nodesBySite[node.Site] = append(nodesBySite[node.Site], node)
-			}
-		}
-		for _, site := range sites {
-			if region == self.Region && len(result.regionSites) < neighborSiteCount {
-				result.regionSites = append(result.regionSites, nodesBySite[site])
-			} else if region != self.Region && len(result.distantSites) < max(2, neighborSiteCount-len(result.regionSites)) {
-				result.distantSites = append(result.distantSites, nodesBySite[site])
-			}
-		}
-	}
-	return result
-}
-
-// listAlternates returns a node of another site, a sibling, a node of a second
-// site and nodes of other regions, as far as they exist. selectIndex returns a
-// value in [0, count).
-func (n *neighborhood) listAlternates(selectIndex func(count int) int) []cluster.Node {
-	alternates := make([]cluster.Node, 0, 5)
-	addSites := func(sites [][]cluster.Node, first int) {
-		for offset := range min(2, len(sites)) {
-			nodes := sites[(first+offset)%len(sites)]
-			alternates = append(alternates, nodes[selectIndex(len(nodes))])
-		}
-	}
-	addSites(n.regionSites, selectIndex(max(1, len(n.regionSites))))
-	addSites(n.distantSites, 0)
-	if len(n.siblings) > 0 {
-		alternates = slices.Insert(alternates, min(1, len(alternates)), n.siblings[selectIndex(len(n.siblings))])
-	}
-	return alternates
-}
-
-// listNeighbors returns the nodes that may get the joins and the viewers of the
-// node called name. They differ from node to node and do not change, which bounds its links.
-func (n *neighborhood) listNeighbors(name string) (neighbors []admission.Neighbor) {
-	add := func(distance admission.Distance, count int, sites ...[]cluster.Node) {
-		nodes := slices.Concat(sites...)
-		newRandom(name).Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-		for _, node := range nodes[:min(count, len(nodes))] {
-			neighbors = append(neighbors, admission.Neighbor{Name: node.Name, Distance: distance, ViewerLimit: node.Capacity.Viewers})
-		}
-	}
-	add(admission.SameSite, maxSiteNeighbors, n.siblings)
-	add(admission.SameRegion, maxRegionNeighbors, n.regionSites...)
-	add(admission.OtherRegion, max(minDistantNeighbors, maxRegionNeighbors-len(neighbors)), n.distantSites...)
-	return neighbors
-}
-
-func newRandom(seed string) *rand.Rand { return rand.New(rand.NewPCG(xxhash.Sum64String(seed), 0)) }
-
-func (a *admitter) loadNeighborhood() *neighborhood {
+func (a *admitter) loadNeighborhood() *admission.Neighborhood {
 	current, members := a.neighborhood.Load(), a.service.env.Directory.Members()
-	if current == nil || current.members != members {
-		current = newNeighborhood(members, a.service.env.Self)
+	if current == nil || current.Members != members {
+		current = admission.NewNeighborhood(members, a.service.env.Self)
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.controller.SetNeighbors(current.listNeighbors(a.service.env.Self.Name))
+		a.controller.SetNeighbors(current.ListNeighbors())
 		a.neighborhood.Store(current)
 	}
 	return current
 }
 
-func (a *admitter) hasNeighbors() bool {
-	n := a.loadNeighborhood()
-	return len(n.siblings)+len(n.regionSites)+len(n.distantSites) > 0
-}
+func (a *admitter) hasNeighbors() bool { return !a.loadNeighborhood().IsEmpty() }
 
 // listAlternates draws one viewer's alternates, so a lost node's viewers spread out.
 func (a *admitter) listAlternates() []cluster.Node {
-	return a.loadNeighborhood().listAlternates(rand.IntN)
+	return a.loadNeighborhood().ListAlternates(rand.IntN)
 }
 
-// listStableAlternates returns the same alternates for every viewer of channel.
 func (a *admitter) listStableAlternates(channel string) []cluster.Node {
-	return a.loadNeighborhood().listAlternates(newRandom(channel + "/" + a.service.env.Self.Name).IntN)
+	return a.loadNeighborhood().ListStableAlternates(channel)
 }

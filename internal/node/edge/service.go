@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
@@ -93,9 +94,8 @@ type Service struct {
 	isLeaving, isStopping atomic.Bool
 
 	censusMutex sync.Mutex // serializes takeCensus
-	healthMutex sync.Mutex // guards the times below, and changes of health
-	// At unimpairedTime most shows last had video in time, and at punctualTime audio.
-	unimpairedTime, punctualTime time.Time
+	healthMutex sync.Mutex // guards impairment, and changes of health
+	impairment  admission.ImpairmentDetector
 
 	mutex    sync.RWMutex // guards channels
 	channels map[string]*channel

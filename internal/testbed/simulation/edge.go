@@ -1,12 +1,11 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/admission"
-	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/distribution"
+	"github.com/sobel-market/livedge/internal/failover"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -15,10 +14,13 @@ const writeBatchCount = 40
 
 // edge serves viewers as counts, and lets admission decide where they are.
 type edge struct {
-	node       *node
-	hub        *distribution.Hub
-	controller *admission.Controller
-	neighbors  []admission.Neighbor
+	node         *node
+	hub          *distribution.Hub
+	controller   *admission.Controller
+	neighborhood *admission.Neighborhood
+	impairment   admission.ImpairmentDetector
+	// hedgers has the state that the viewers of each audience with missing audio share.
+	hedgers map[*audience]*failover.Hedger
 	// audiences is indexed by channel number.
 	audiences []*audience
 	viewers   []*viewer
@@ -29,34 +31,16 @@ type edge struct {
 }
 
 func (n *node) startEdge() (err error) {
-	e := &edge{node: n, audiences: make([]*audience, len(n.world.scenario.ListChannels())), neighbors: listNeighbors(n.world.directory.Members(), n.Node)}
+	e := &edge{node: n, audiences: make([]*audience, len(n.world.scenario.ListChannels())), hedgers: map[*audience]*failover.Hedger{}}
+	e.neighborhood = admission.NewNeighborhood(n.world.directory.Members(), n.Node)
 	n.edge, e.controller = e, admission.New(admission.Limits{Viewers: n.Capacity.Viewers, EgressBitsPerSecond: n.Capacity.EgressBitsPerSecond})
-	e.controller.SetNeighbors(e.neighbors)
+	e.controller.SetNeighbors(e.neighborhood.ListNeighbors())
 	for batch := range time.Duration(writeBatchCount) {
 		e.scheduleWrites(batch * partDuration / writeBatchCount)
 	}
 	n.repeat(n.world.drawPhase(admission.Interval), admission.Interval, func(time.Duration) { e.update() })
 	e.hub, err = n.startHub(distribution.TierEdge)
 	return err
-}
-
-// listNeighbors returns the other edges of self's region and those of the nearest region, nearest first.
-func listNeighbors(members *cluster.Members, self cluster.Node) (neighbors []admission.Neighbor) {
-	for _, region := range members.RegionsByDistance(self.Region)[:2] {
-		for _, other := range cluster.RankNodes(self.Site, members.InRegion(cluster.RoleEdge, region)) {
-			neighbor := admission.Neighbor{Name: other.Name, Distance: admission.OtherRegion, ViewerLimit: other.Capacity.Viewers}
-			if other.Site == self.Site {
-				neighbor.Distance = admission.SameSite
-			} else if region == self.Region {
-				neighbor.Distance = admission.SameRegion
-			}
-			if other.Name != self.Name {
-				neighbors = append(neighbors, neighbor)
-			}
-		}
-	}
-	slices.SortStableFunc(neighbors, func(a, b admission.Neighbor) int { return int(a.Distance) - int(b.Distance) })
-	return neighbors
 }
 
 // scheduleWrites serves one batch of viewers at the time at, and again a part later. A
@@ -79,13 +63,14 @@ func (e *edge) update() {
 		Lag: e.lag, CPUUtilization: float64(n.used-e.usedAtUpdate) / float64(now-e.updatedAt) / getNominalCores(n.Node), ViewerCount: len(e.viewers),
 	}
 	e.updatedAt, e.usedAtUpdate = now, n.used
-	var audienceCount, lateCount, audioOnlyCount int
+	var shows admission.ShowCounts
 	for number, a := range e.audiences {
 		if a == nil {
 			continue
 		} else if a.viewerCount == 0 && now-a.usedAt > channelIdleTimeout {
 			a.subscription.Close()
 			e.audiences[number] = nil
+			delete(e.hedgers, a)
 			continue
 		}
 		a.selectRendition(now, e.controller.MaxBitrate())
@@ -94,22 +79,18 @@ func (e *edge) update() {
 			counts[a.rendition] = a.viewerCount
 			sample.Audiences = append(sample.Audiences, admission.Audience{Bitrates: a.host.bitrates, ViewerCounts: counts})
 		}
-		if audienceCount++; a.entryAt > 0 && !a.findTracks(delayBudget).Contains(media.TrackAudio) {
-			lateCount++
+		if shows.Total++; a.entryAt > 0 && !a.findTracks(delayBudget).Contains(media.TrackAudio) {
+			shows.Late++
 		} else if a.entryAt > 0 && a.subscription.Reachable() == 0 {
-			audioOnlyCount++
+			shows.AudioOnly++
 		}
 	}
-	switch {
-	case !e.hub.IsUpstreamReachable():
-		e.controller.SetCondition(admission.Isolated)
-	case 4*lateCount > 3*audienceCount:
-		e.controller.SetCondition(admission.Late)
-	case 4*audioOnlyCount > 3*audienceCount:
-		e.controller.SetCondition(admission.AudioOnly)
-	default:
-		e.controller.SetCondition(admission.Healthy)
+	condition := e.impairment.Update(now, shows)
+	if !e.hub.IsUpstreamReachable() {
+		condition = admission.Isolated
 	}
+	e.controller.SetCondition(condition)
+	e.hedge(now, condition == admission.Isolated)
 	e.controller.Update(now, sample)
 	e.pollNeighbors(now)
 	for len(e.viewers) > 0 && e.controller.MoveCount() > 0 {

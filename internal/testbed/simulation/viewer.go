@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/failover"
 )
 
 // failoverDelay runs from the loss of an edge until its viewers have reached another.
@@ -82,22 +82,67 @@ func (v *viewer) moveTo(target *edge, joinedAt time.Duration) {
 	v.enter(target.findAudience(source, joinedAt))
 }
 
-// findRunningEdge returns e, or if it has stopped a random one of its nearest running neighbors.
+// findRunningEdge returns e, or if it has stopped its first alternate that has not.
 func (e *edge) findRunningEdge() *edge {
-	w := e.node.world
 	if !e.node.isStopped {
 		return e
 	}
-	running := slices.DeleteFunc(slices.Clone(e.neighbors), func(neighbor admission.Neighbor) bool { return w.nodeByName[neighbor.Name].isStopped })
-	distance := running[0].Distance
-	nearest := slices.DeleteFunc(running, func(neighbor admission.Neighbor) bool { return neighbor.Distance > distance })
-	return w.nodeByName[nearest[w.random.IntN(len(nearest))].Name].edge
+	return e.drawAlternate(failover.TargetAlternate)
+}
+
+// drawAlternate returns the first of a viewer's alternates for target that is running, or else e.
+func (e *edge) drawAlternate(target failover.Target) *edge {
+	w := e.node.world
+	for _, alternate := range e.neighborhood.ListAlternates(w.random.IntN) {
+		if other := w.nodeByName[alternate.Name]; !other.isStopped && (target != failover.TargetOtherSite || other.Site != e.node.Site) {
+			return other.edge
+		}
+	}
+	return e
+}
+
+// hedge lets the viewers whose audio is missing request it from an alternate. They
+// move if e is silent, or if the alternate has the audio.
+func (e *edge) hedge(now time.Duration, isIsolated bool) {
+	targets := map[*audience]failover.Target{}
+	for _, a := range e.audiences {
+		if a == nil || a.viewerCount == 0 || a.entryAt == 0 {
+			continue
+		}
+		reception := failover.Reception{Missing: max(now-a.entryAt, e.lag), Silence: e.lag, EdgeSilence: e.lag, LinkSilence: e.lag, IsIsolated: isIsolated}
+		hedger := e.hedgers[a]
+		if reception.Missing < failover.SilenceTimeout {
+			if hedger != nil {
+				hedger.ObserveAudio(now)
+			}
+			continue
+		} else if hedger == nil {
+			hedger = new(failover.NewHedger(e.node.world.random.Float64()))
+			e.hedgers[a] = hedger
+		}
+		if target := hedger.SelectTarget(now, reception); target != failover.TargetNone {
+			hedger.ObserveHedge(now)
+			hedger.ObserveAnswer(now, false)
+			targets[a] = target
+		}
+	}
+	for position := len(e.viewers) - 1; position >= 0 && len(targets) > 0; position-- {
+		v := e.viewers[position]
+		if target, isHedging := targets[v.audience]; isHedging {
+			other := e.drawAlternate(target)
+			if hedged := other.findAudience(v.audience.host, now); target == failover.TargetAlternate || now-hedged.entryAt < failover.SilenceTimeout {
+				v.moveTo(other, now)
+			} else {
+				hedged.usedAt = now
+				other.node.charge(joinCost)
+			}
+		}
+	}
 }
 
 // failOver moves the viewers of a stopped edge. They get no time to join.
 func (e *edge) failOver() {
-	for len(e.viewers) > 0 {
-		v := e.viewers[0]
+	for _, v := range slices.Clone(e.viewers) {
 		silence := v.audience.silence
 		if v.moveTo(e.findRunningEdge(), e.node.scheduler.now-joinTimeout); v.audience.viewerCount == 1 {
 			v.audience.silence = silence
