@@ -23,6 +23,8 @@ import (
 // Each holds what "livedge up --state-dir" of one release left behind, without
 // its keys and logs: the part logs, the registry logs and the directory copies of
 // a cluster with one show. recording.json is that release's answer for the show.
+// In state-v1-after-crash, a registry member was removed and added again, and two
+// regional nodes were killed, so their segments have no tables.
 // The registry stores the nodes' addresses, so layout.json fixes the ports.
 func TestOpensStateDirectoriesOfEarlierReleases(t *testing.T) {
 	directories, err := filepath.Glob("testdata/state-*")
