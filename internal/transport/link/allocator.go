@@ -7,9 +7,9 @@ import (
 
 const (
 	// demandTime is the time constant of the demand's average. It spans a keyframe interval.
-	demandTime = 2 * time.Second
+	demandTime = 3 * time.Second
 	// maxBacklog is the sender's queue, as time at the budget, above which the cutoff falls.
-	maxBacklog = 200 * time.Millisecond
+	maxBacklog = 250 * time.Millisecond
 	// utilization is the part of the budget that a new cutoff fills. The rest drains bursts.
 	utilization = 0.96
 	// raiseDelay is the time after a fall of the cutoff in which it does not rise.
@@ -133,15 +133,14 @@ func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[lan
 		// The lanes before this one do not wait for it.
 		laneStart := int(index-laneVideo) * RanksPerBand * bucketCount
 		cutoff := max(a.findCutoff(utilization*budget), laneStart)
-		if cutoff >= a.cutoff {
-			// The demand fits, so it must make room for the backlog.
+		if cutoff >= a.cutoff && backlog > 2*maxBacklog {
+			// The demand fits, but must make room for the backlog.
 			cutoff = max(a.findCutoff(budget*(1-(backlog-maxBacklog).Seconds()/raiseDelay.Seconds())), laneStart)
 		}
-		if cutoff >= a.cutoff {
-			return false
+		if cutoff < a.cutoff {
+			a.cutoff, a.loweredAt = cutoff, now
+			return true
 		}
-		a.cutoff, a.loweredAt = cutoff, now
-		return true
 	}
 	if a.isShedding() && backlog < maxBacklog/4 && now-a.loweredAt > raiseDelay {
 		a.cutoff = max(a.cutoff, a.findCutoff(utilization*budget))

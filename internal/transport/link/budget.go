@@ -13,7 +13,7 @@ const (
 	// averageTime is the time constant of the average of the rate, which the allocator spends.
 	averageTime = time.Second
 	// maxAverageRatio bounds that average in multiples of the rate, so that it follows a steep fall at once.
-	maxAverageRatio = 1.25
+	maxAverageRatio = 1.15
 	// idleBulkRate is where the rate of Bulk starts, in bytes per second. It rises further only while it is used.
 	idleBulkRate = 2e6
 )
@@ -26,7 +26,9 @@ type budget struct {
 	// essentialPacer grants Control and Audio, and totalPacer the other classes.
 	essentialPacer, totalPacer, bulkPacer ratecontrol.Pacer
 	ceiling, essentialFloor               float64
-	averageRate, averageLoss              float64
+	// heldUntil is the time until which only Control and Audio are granted.
+	heldUntil   time.Duration
+	averageRate float64
 }
 
 func newBudget(ceiling float64) budget {
@@ -39,7 +41,9 @@ func newBudget(ceiling float64) budget {
 func (b *budget) getRate() float64 { return min(b.total.Rate(), b.ceiling) }
 
 // getAllocatableRate returns the rate that messages may fill: what repair leaves of the average.
-func (b *budget) getAllocatableRate() float64 { return b.averageRate * (1 - b.averageLoss) }
+func (b *budget) getAllocatableRate() float64 {
+	return b.averageRate * (1 - max(b.estimator.LossRatio, 0))
+}
 
 // needsPadding reports that only more traffic can show whether the path has room for what is shed.
 func (b *budget) needsPadding(demand *allocator) bool {
@@ -47,21 +51,26 @@ func (b *budget) needsPadding(demand *allocator) bool {
 }
 
 // observe reports whether feedback has started a drain because of loss.
-func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator, roundTrip time.Duration) bool {
+func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator) bool {
 	wasDraining := b.total.IsDraining()
 	if !b.estimator.Observe(feedback, !wasDraining && !demand.isShedding()) {
 		return false
 	}
-	path, urgency := &b.estimator.Estimate, 1.0
-	if path.Congestion > ackInterval || wasDraining {
+	path, urgency := b.estimator.Estimate, 1.0
+	if path.Congestion > ackInterval || b.total.Rate() < ratecontrol.MaxRate {
 		urgency = demand.measureUrgency()
 	}
-	b.total.Observe(now, path.Congestion, path.Throughput, urgency, roundTrip)
-	b.bulk.Observe(now, path.Congestion, path.BulkThroughput, 0, roundTrip)
-	return !wasDraining && b.total.IsDraining() && path.IsOverflowing()
+	// That may be the onset of a severe cap. Waiting for the next sample loses nothing.
+	if b.heldUntil = 0; path.HasLossBurst {
+		b.heldUntil = now + maxBacklog
+	}
+	b.total.Observe(now, path, urgency, demand.isShedding())
+	path.Throughput = path.BulkThroughput
+	b.bulk.Observe(now, path, 0, true)
+	return !wasDraining && b.total.IsDraining() && path.IsOverflowing
 }
 
-func (b *budget) advance(now, elapsed, roundTrip time.Duration, essentialRate float64, isBulkWaiting bool) {
+func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocator, isBulkWaiting bool) {
 	bulkLimit := idleBulkRate
 	if isBulkWaiting && b.bulkPacer.ReadyAt() > now-ackInterval/4 {
 		bulkLimit = ratecontrol.MaxRate
@@ -70,10 +79,10 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, essentialRate fl
 	if b.total.Advance(now, elapsed, roundTrip, b.ceiling) || isBulkStuck && isBulkWaiting && !b.total.IsDraining() {
 		b.estimator.AdoptDelay()
 	}
-	b.essentialFloor = min(essentialHeadroom*essentialRate, b.ceiling)
+	b.essentialFloor = min(essentialHeadroom*demand.measureEssentialRate(), b.ceiling)
 	weight := 1 - math.Exp(-elapsed.Seconds()/averageTime.Seconds())
-	b.averageRate = min(b.averageRate+weight*(b.getRate()-b.averageRate), maxAverageRatio*b.getRate(), b.ceiling)
-	b.averageLoss += weight * (b.estimator.LossRatio - b.averageLoss)
+	share := min(b.total.Share(), b.ceiling)
+	b.averageRate = min(b.averageRate+weight*(share-b.averageRate), maxAverageRatio*share, b.ceiling)
 }
 
 // findGrantTime returns the time from which a datagram of class may be sent.
@@ -82,9 +91,9 @@ func (b *budget) findGrantTime(class Class, demand *allocator) time.Duration {
 	case class <= Audio:
 		return b.essentialPacer.ReadyAt()
 	case class == Bulk && !b.needsPadding(demand):
-		return max(b.totalPacer.ReadyAt(), b.bulkPacer.ReadyAt())
+		return max(b.totalPacer.ReadyAt(), b.bulkPacer.ReadyAt(), b.heldUntil)
 	}
-	return b.totalPacer.ReadyAt()
+	return max(b.totalPacer.ReadyAt(), b.heldUntil)
 }
 
 // spend accounts for a datagram of byteCount bytes, of which essentialBytes and bulkBytes belong to those classes.

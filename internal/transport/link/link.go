@@ -187,7 +187,7 @@ func (l *Link) tick(now time.Duration) {
 		return
 	}
 	c.flight.expire(now)
-	c.budget.advance(now, elapsed, c.flight.smoothedRTT, l.demand.measureEssentialRate(), l.outboxes[laneBulk].pendingBytes > 0)
+	c.budget.advance(now, elapsed, c.flight.smoothedRTT, &l.demand, l.outboxes[laneBulk].pendingBytes > 0)
 	wasCongested := l.isCongested()
 	if l.demand.update(now, c.budget.getAllocatableRate(), &backlogBytes) {
 		for index := laneVideo; index < laneBulk; index++ {

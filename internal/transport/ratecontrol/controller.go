@@ -9,74 +9,102 @@ const (
 	// MinRate keeps acknowledgements coming, and MaxRate stands for no limit.
 	MinRate, MaxRate = 4e3, 5e9
 	// The congestion threshold rises from minThreshold to maxThreshold with the urgency of the traffic.
-	minThreshold, maxThreshold = 30 * time.Millisecond, 150 * time.Millisecond
+	minThreshold, maxThreshold = 35 * time.Millisecond, 125 * time.Millisecond
 	// drainedDelay is the congestion at which a drain ends.
 	drainedDelay = 10 * time.Millisecond
-	// drainTime, plus two round trips, is the time constant of a drain at an urgency of one half.
-	drainTime = 300 * time.Millisecond
+	// Above queuedDelay the rate stays within maxOverload of the throughput.
+	queuedDelay, maxOverload = 30 * time.Millisecond, 0.12
+	// drainTime is the time constant of a drain. It must exceed the round trip.
+	drainTime = 600 * time.Millisecond
 	// drainTimeout, plus two round trips, ends a drain that does not lower the congestion.
 	drainTimeout = 600 * time.Millisecond
-	// After a drain the rate grows by initialGrowth a second, and that growth by a factor of e every growthTime.
-	initialGrowth = 0.1
-	growthTime    = 600 * time.Millisecond
+	// A second of draining takes up to maxYield of a link's share, and a second of growth
+	// adds up to maxGrowth. Both depend on the urgency alone, and not on the round trip.
+	maxYield, maxGrowth = 0.5, 0.3
+	// If no queue has formed steadyTime after a drain, the capacity has risen, and the growth accelerates by acceleration a second.
+	steadyTime, acceleration = time.Second, 3
 	// reactionTime, plus a round trip, is how long an overshoot goes unnoticed. The rate at most doubles in that time.
 	reactionTime = 100 * time.Millisecond
 )
 
 // Controller alternates between two phases. The rate increases on a timer until the congestion
-// exceeds a threshold, and then stays below the throughput until the queue has drained.
+// exceeds a threshold, and then stays below the link's share of the path until the queue has drained.
 //
-// Urgency, from 0 to 1, describes the traffic that a change of the rate would add or remove. A more
-// urgent link tolerates a longer queue and yields less, so links behind one bottleneck converge on one cutoff.
+// Urgency, from 0 to 1, describes the traffic that a change of the rate would add or remove. A more urgent link
+// tolerates a longer queue, yields less and grows faster, so links behind one bottleneck converge on one cutoff.
 type Controller struct {
-	rate       float64
-	isDraining bool
-	// growth is the present relative increase a second.
-	growth float64
+	// share is the link's part of the path's capacity. It equals rate unless there is a queue.
+	rate, share float64
+	urgency     float64
+	isDraining  bool
+	drainedAt   time.Duration
 	// lowestCongestion is the lowest signal of the present drain, and improvedAt its time.
 	congestion, lowestCongestion, improvedAt time.Duration
 }
 
 // NewController returns a controller that starts at rate, and grows as fast as it can.
-func NewController(rate float64) Controller { return Controller{rate: rate, growth: math.Inf(1)} }
+func NewController(rate float64) Controller {
+	return Controller{rate: rate, share: rate, drainedAt: -time.Hour}
+}
 
 // Rate returns the allowed rate.
 func (c *Controller) Rate() float64 { return c.rate }
 
-// IsDraining reports that the rate follows the throughput.
+// Share returns the rate that the path can sustain. Rate is above it while it probes, and below it while it drains.
+func (c *Controller) Share() float64 { return c.share }
+
+// IsDraining reports that the rate is below the share.
 func (c *Controller) IsDraining() bool { return c.isDraining }
 
-// Observe applies a new estimate of the path.
-func (c *Controller) Observe(now, congestion time.Duration, throughput, urgency float64, roundTrip time.Duration) {
-	threshold := minThreshold + time.Duration(urgency*float64(maxThreshold-minThreshold))
-	switch c.congestion = congestion; {
-	case !c.isDraining && congestion <= threshold:
-		if congestion > threshold/2 {
-			c.growth = min(c.growth, 4*initialGrowth)
+// Observe applies a new estimate of the path. isSaturated says that the link sends all that the rate allows.
+func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, isSaturated bool) {
+	throughput := max(path.Throughput, MinRate)
+	c.congestion, c.urgency = path.Congestion, urgency
+	switch threshold := minThreshold + time.Duration(urgency*float64(maxThreshold-minThreshold)); {
+	case !c.isDraining && c.congestion <= threshold:
+		if c.congestion > queuedDelay && isSaturated {
+			c.rate, c.share = min(c.rate, throughput*(1+maxOverload*(0.5+urgency))), min(c.rate, throughput)
 		}
 		return
-	case !c.isDraining, congestion < c.lowestCongestion-drainedDelay:
-		c.lowestCongestion, c.improvedAt = congestion, now
+	case !c.isDraining:
+		c.share, c.lowestCongestion, c.improvedAt = throughput, c.congestion, now
+	case c.congestion < c.lowestCongestion-drainedDelay:
+		c.lowestCongestion, c.improvedAt = c.congestion, now
 	}
-	reduction := (congestion + drainedDelay).Seconds() / (drainTime + 2*roundTrip).Seconds() * (1.5 - urgency)
-	c.rate = max(throughput*max(1-reduction, 0.5), MinRate)
-	c.isDraining, c.growth = congestion > drainedDelay, initialGrowth
+	// A lower throughput is mostly the drain's own effect. Following it would make links yield the faster, the shorter their round trip.
+	if path.IsOverflowing || throughput > c.share || throughput < c.share/2 {
+		c.share = throughput
+	}
+	c.isDraining, c.drainedAt, c.rate = c.congestion > drainedDelay, now, c.share
+	if c.isDraining {
+		// A drain that has no effect gets deeper, so that its timeout proves that there is no queue.
+		reduction := ((1.5-urgency)*(c.congestion+queuedDelay).Seconds() + max(now-c.improvedAt-drainTimeout/2, 0).Seconds()/2) / drainTime.Seconds()
+		c.rate = max(c.share*max(1-reduction, 0.5), MinRate)
+	}
 }
 
 // Advance runs the timers for the elapsed time before now, and raises the rate no further than
 // limit. It reports a drain that has timed out: the delay is then the path's own.
 func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float64) (hasTimedOut bool) {
 	if c.isDraining {
+		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*min(elapsed, drainTimeout).Seconds()), MinRate)
 		if now-c.improvedAt > drainTimeout+2*roundTrip {
 			// A queue that has grown meanwhile is being filled by more urgent links.
 			c.isDraining = c.congestion > c.lowestCongestion+drainedDelay
 			c.lowestCongestion, c.improvedAt = c.congestion, now
 		}
+		if !c.isDraining {
+			c.rate, c.congestion, c.drainedAt = c.share, 0, now-steadyTime
+		}
 		return !c.isDraining
 	}
+	growth := min(acceleration*max((now-c.drainedAt).Seconds()-(2-c.urgency)*steadyTime.Seconds(), 0), math.Ln2/(reactionTime+roundTrip).Seconds())
+	growth = maxGrowth*max(c.urgency*c.urgency, 0.1) + growth*max(1-c.congestion.Seconds()/queuedDelay.Seconds(), 0)
 	if c.rate < limit {
-		c.growth = min(c.growth*math.Exp(elapsed.Seconds()/growthTime.Seconds()), math.Ln2/(reactionTime+roundTrip).Seconds())
-		c.rate = min(c.rate*math.Exp(c.growth*elapsed.Seconds()), limit)
+		c.rate = min(c.rate*math.Exp(growth*elapsed.Seconds()), limit)
+	}
+	if c.congestion <= queuedDelay {
+		c.share = c.rate
 	}
 	return false
 }

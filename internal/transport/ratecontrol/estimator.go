@@ -2,7 +2,11 @@
 // arguments, on the sender's monotonic clock unless stated. Rates are in bytes per second.
 package ratecontrol
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 const (
 	// sampleInterval is the least time between two samples, on the receiver's clock.
@@ -11,14 +15,18 @@ const (
 	persistentSamples = 3
 	// lossSamples is the number of samples over which loss is measured.
 	lossSamples = 8
+	// lossDatagrams make up most of the average of the random loss.
+	lossDatagrams = 500
 	// historySamples is the most samples over which throughput is measured.
 	historySamples = 32
+	// throughputTime spans two parts of each track. A throughput below severeRatio of that over this time is a new one.
+	throughputTime, severeRatio = 400 * time.Millisecond, 0.7
 	// randomLoss is the loss ratio that is no sign of congestion. Each percent above it counts as 10 ms of queue.
 	randomLoss = 0.08
 	// minPathStep is the least rise of the delay between two samples that counts as a longer path.
 	minPathStep = 40 * time.Millisecond
-	// baseDrift is the fraction of elapsed time by which the base delay rises. It exceeds the drift of any two clocks.
-	baseDrift = 0.002
+	// A delay whose minimum stays within flatDelay for three periods of throughputTime is no queue: senders make a queue grow or drain.
+	flatDelay = 3 * time.Millisecond
 )
 
 // Totals count a link's datagrams since it connected.
@@ -46,14 +54,14 @@ type Estimate struct {
 	QueueDelay time.Duration
 	// Congestion is the one congestion signal: QueueDelay, or the equivalent of the loss if that is higher.
 	Congestion time.Duration
-	// LossRatio is the fraction of recent datagrams that was lost.
-	LossRatio float64
+	// IsOverflowing reports more loss than randomLoss, or a queue that keeps growing far beyond any threshold.
+	IsOverflowing bool
+	// LossRatio is the average of the random loss. HasLossBurst reports that the last sample has lost most of its datagrams.
+	LossRatio    float64
+	HasLossBurst bool
 	// Throughput is the rate of delivery since the congestion began, and BulkThroughput the part of it that was bulk.
 	Throughput, BulkThroughput float64
 }
-
-// IsOverflowing reports that the congestion signal comes from loss.
-func (e Estimate) IsOverflowing() bool { return e.Congestion > e.QueueDelay }
 
 // Estimator turns Feedback into an Estimate. The zero value is ready for use.
 //
@@ -66,8 +74,16 @@ type Estimator struct {
 	// pendingDelay is the lowest delay since the last sample, if hasPendingDelay.
 	pendingDelay    time.Duration
 	hasPendingDelay bool
-	// The delay without a queue is baseDelay + pathStep.
-	baseDelay, pathStep time.Duration
+	// The delay without a queue is the sum of these. The last two are assumptions, which are dropped
+	// when a queue shows: adoptedDelay is from AdoptDelay, and pathStep from a rise in one sample.
+	baseDelay, adoptedDelay, pathStep time.Duration
+	// minima are the lowest delays of the last periods, newest first. minimumCount counts all periods.
+	minima       [3]time.Duration
+	lostCounts   [3]uint64
+	minimumCount int
+	periodStart  time.Duration
+	// lossDelay is the congestion that the loss is equivalent to.
+	lossDelay time.Duration
 }
 
 // getSample returns the sample that is age samples older than the newest.
@@ -89,31 +105,67 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 		if e.pendingDelay, e.hasPendingDelay = delay, elapsed < sampleInterval; e.hasPendingDelay {
 			return false
 		}
-		e.baseDelay = min(e.baseDelay+time.Duration(baseDrift*float64(elapsed)), delay)
 		if rise := delay - previous.delay; mayStep && rise > max(minPathStep, e.pathStep) && e.QueueDelay < minPathStep {
 			e.pathStep = rise
 		}
-		e.pathStep = min(e.pathStep, delay-e.baseDelay)
+		e.setBaseDelay(min(e.baseDelay, delay), delay)
 	}
 	e.sampleCount++
 	*e.getSample(0) = sample{feedback, delay}
 	if e.sampleCount < persistentSamples {
 		return false
 	}
+	e.followFlatDelay()
 	e.QueueDelay = e.measureQueueDelay(0)
 	for age := 1; age < persistentSamples; age++ {
 		e.QueueDelay = min(e.QueueDelay, e.measureQueueDelay(age))
 	}
-	e.LossRatio = e.measureLoss()
-	e.Congestion = max(e.QueueDelay, convertLoss(e.LossRatio))
-	e.measureThroughput()
+	e.lossDelay = convertLoss(e.measureLoss())
+	e.Congestion = max(e.QueueDelay, e.lossDelay)
+	e.IsOverflowing = e.lossDelay > 0 || e.QueueDelay > 2*maxThreshold
+	if e.Congestion > maxThreshold/2 {
+		// The step was the beginning of a queue.
+		e.pathStep = 0
+	}
+	if e.lossDelay > 0 {
+		e.adoptedDelay = 0
+	}
+	sent, lost := e.countLoss(0)
+	if e.HasLossBurst = lost > sent/2+persistentSamples; !e.HasLossBurst && e.lossDelay == 0 {
+		weight := min(sent/lossDatagrams, 1.0/lossSamples)
+		e.LossRatio += weight * (lost/max(sent, 1) - e.LossRatio)
+	}
+	e.updateThroughput()
 	return true
+}
+
+// setBaseDelay keeps the delay without a queue at or below limit.
+func (e *Estimator) setBaseDelay(base, limit time.Duration) {
+	e.baseDelay, e.adoptedDelay = base, min(e.adoptedDelay, limit-base)
+	e.pathStep = min(e.pathStep, limit-base-e.adoptedDelay)
+}
+
+// followFlatDelay follows a longer path, and the drift of the clocks.
+func (e *Estimator) followFlatDelay() {
+	newest := e.getSample(0)
+	if e.minimumCount > 0 && newest.ArrivedAt-e.periodStart < throughputTime {
+		e.minima[0] = min(e.minima[0], newest.delay)
+		return
+	}
+	if lowest := slices.Min(e.minima[:]); e.minimumCount >= len(e.minima) && slices.Max(e.minima[:])-lowest < flatDelay && newest.Sent.Datagrams-newest.Received.Datagrams == e.lostCounts[2] {
+		lowest = min(lowest, newest.delay)
+		e.setBaseDelay(lowest, max(lowest, e.baseDelay+e.adoptedDelay+e.pathStep))
+	}
+	copy(e.minima[1:], e.minima[:])
+	e.minima[0], e.periodStart = newest.delay, newest.ArrivedAt
+	e.lostCounts = [3]uint64{newest.Sent.Datagrams - newest.Received.Datagrams, e.lostCounts[0], e.lostCounts[1]}
+	e.minimumCount++
 }
 
 // AdoptDelay takes the present delay for that of a longer path.
 func (e *Estimator) AdoptDelay() {
-	e.baseDelay, e.pathStep = e.baseDelay+e.pathStep+e.QueueDelay, 0
-	e.QueueDelay, e.Congestion = 0, convertLoss(e.LossRatio)
+	e.adoptedDelay, e.pathStep = e.adoptedDelay+e.pathStep+e.QueueDelay, 0
+	e.QueueDelay, e.Congestion = 0, e.lossDelay
 }
 
 func convertLoss(ratio float64) time.Duration {
@@ -121,7 +173,7 @@ func convertLoss(ratio float64) time.Duration {
 }
 
 func (e *Estimator) measureQueueDelay(age int) time.Duration {
-	return max(e.getSample(age).delay-e.baseDelay-e.pathStep, 0)
+	return max(e.getSample(age).delay-e.baseDelay-e.adoptedDelay-e.pathStep, 0)
 }
 
 // countLoss returns the datagrams of one sample. Reordering can make lost negative.
@@ -131,27 +183,40 @@ func (e *Estimator) countLoss(age int) (sent, lost float64) {
 	return sent, sent - float64(newer.Received.Datagrams-older.Received.Datagrams)
 }
 
-func (e *Estimator) measureLoss() float64 {
+// measureLoss returns the highest loss ratio that chance does not explain, over any number of recent samples.
+func (e *Estimator) measureLoss() (ratio float64) {
 	var sentTotal, lostTotal, worstLost float64
 	for age := range min(lossSamples, e.sampleCount-1) {
 		sent, lost := e.countLoss(age)
 		sentTotal, lostTotal, worstLost = sentTotal+sent, lostTotal+lost, max(worstLost, lost)
+		count := max(sentTotal-worstLost, 1)
+		ratio = max(ratio, (lostTotal-worstLost-1-2*math.Sqrt(randomLoss*count))/count)
 	}
-	// One more loss is forgiven, because a few datagrams say little about a ratio.
-	return max(lostTotal-worstLost-1, 0) / max(sentTotal-worstLost, 1)
+	return ratio
 }
 
-// measureThroughput uses the samples with at least half of the present congestion.
-// They are few after the onset of a severe cap, and many otherwise.
-func (e *Estimator) measureThroughput() {
-	age := persistentSamples - 1
-	for ; age < min(e.sampleCount, historySamples)-1; age++ {
+// measureThroughput returns the rates over the samples up to age.
+func (e *Estimator) measureThroughput(age int) (total, bulk float64) {
+	newest, oldest := e.getSample(0), e.getSample(age)
+	total = float64(newest.Received.Bytes-oldest.Received.Bytes) / (newest.ArrivedAt - oldest.ArrivedAt).Seconds()
+	return total, total * float64(newest.BulkBytes-oldest.BulkBytes) / float64(max(newest.Sent.Bytes-oldest.Sent.Bytes, 1))
+}
+
+// updateThroughput measures over throughputTime, which evens out bursts. After the onset of a severe
+// cap that is too long, and only the samples with at least half of the present congestion count.
+func (e *Estimator) updateThroughput() {
+	const first = persistentSamples - 1
+	age, onsetAge := first, 0
+	for ; age < min(e.sampleCount, historySamples)-1 && e.getSample(0).ArrivedAt-e.getSample(age).ArrivedAt < throughputTime; age++ {
 		sent, lost := e.countLoss(age)
-		if max(e.measureQueueDelay(age+1), convertLoss(lost/max(sent, 1))) < e.Congestion/2 {
-			break
+		if onsetAge == 0 && max(e.measureQueueDelay(age+1), convertLoss(lost/max(sent, 1))) < e.Congestion/2 {
+			onsetAge = age
 		}
 	}
-	newest, oldest := e.getSample(0), e.getSample(age)
-	e.Throughput = float64(newest.Received.Bytes-oldest.Received.Bytes) / (newest.ArrivedAt - oldest.ArrivedAt).Seconds()
-	e.BulkThroughput = e.Throughput * float64(newest.BulkBytes-oldest.BulkBytes) / float64(max(newest.Sent.Bytes-oldest.Sent.Bytes, 1))
+	e.Throughput, e.BulkThroughput = e.measureThroughput(age)
+	if onsetAge > 0 {
+		if total, bulk := e.measureThroughput(onsetAge); total < e.Throughput*severeRatio {
+			e.Throughput, e.BulkThroughput = total, bulk
+		}
+	}
 }

@@ -6,7 +6,7 @@ const (
 	// maxBurst is the unused time that a Pacer makes up for.
 	maxBurst = 20 * time.Millisecond
 	// maxDebt bounds the wait that traffic above the rate causes.
-	maxDebt = 400 * time.Millisecond
+	maxDebt = 100 * time.Millisecond
 )
 
 // Pacer spaces datagrams at a rate. The zero value is ready for use.
@@ -20,5 +20,5 @@ func (p *Pacer) ReadyAt() time.Duration { return p.readyAt }
 // Spend accounts for byteCount bytes that were sent at now.
 func (p *Pacer) Spend(now time.Duration, byteCount int, rate float64) {
 	duration := time.Duration(float64(byteCount) / rate * float64(time.Second))
-	p.readyAt = min(max(p.readyAt, now-maxBurst)+duration, now+maxDebt)
+	p.readyAt = min(max(p.readyAt, now-maxBurst)+duration, now+duration+maxDebt)
 }
