@@ -1,6 +1,6 @@
-// Keeps hls.js at a fixed delay, and brings it back from the slate variant.
-// Alone, hls.js keeps the delay that each stall adds, and the slate's tiny parts
-// never raise its bandwidth estimate.
+// Keeps hls.js at a fixed delay, gives it the slate as an audio-only variant, and
+// brings it back from there. Alone, hls.js keeps the delay that each stall adds,
+// and the slate's tiny parts never raise its bandwidth estimate.
 import type Hls from "hls.js";
 import type { HlsConfig } from "hls.js";
 import { ClusterClock } from "./clock.js";
@@ -36,6 +36,13 @@ export interface HlsController {
 
 /** Controls hls, which has loaded a livedge playlist. targetDelay is in ms from capture. */
 export function controlHls(hls: Hls, targetDelay = DEFAULT_TARGET_DELAY): HlsController {
+  const source = new URL(hls.url ?? "", location.href);
+  if (source.searchParams.get("slate") !== "1") {
+    source.searchParams.set("slate", "1");
+    hls.loadSource(source.href);
+  }
+  // A proxy may have added a prefix to the path.
+  const timeUrl = source.origin + source.pathname.replace(/\/live\/[^/]+\/(token\/[^/]+\/)?[^/]+$/, "/time");
   const clock = new ClusterClock();
   const pacer = new Pacer(targetDelay);
   const controller = new AbortController();
@@ -46,7 +53,7 @@ export function controlHls(hls: Hls, targetDelay = DEFAULT_TARGET_DELAY): HlsCon
     // The first request may have to open a connection.
     for (let count = 0; count < 2; count++) {
       const requested = performance.now();
-      const response = await fetchOk(new URL("/time", hls.url ?? "").href, controller.signal);
+      const response = await fetchOk(timeUrl, controller.signal);
       const received = performance.now();
       clock.observeRoundTrip(received - requested);
       clock.observeServerTime(received, (await response.json()).server_time_us / 1000);

@@ -1,5 +1,6 @@
 // The public API of the livedge browser player. docs/players.md describes it.
 import { ClusterClock } from "./clock.js";
+import { EventQueue } from "./event-queue.js";
 import { addJitter } from "./failover.js";
 import { DEFAULT_MIN_DELAY } from "./pacer.js";
 import { isSupported, Playout } from "./playout.js";
@@ -13,8 +14,6 @@ export { isSupported };
 
 const TICK_INTERVAL = 25;
 const PROGRESS_INTERVAL = 250;
-/** Longer than any playlist lists an event, or any reconnect repeats one. */
-const EVENT_MEMORY = 60_000;
 /** A rejoin waits this long if the previous viewing lasted less, so a permanent error cannot cause a busy loop. */
 const MIN_REJOIN_INTERVAL = 1000;
 
@@ -84,9 +83,7 @@ export class Player {
   /** What the next channel inherits from the last one. */
   #bandwidth = 0;
   #edgeUrls: string[];
-  #pendingEvents: TimedEvent[] = [];
-  /** The program time of each recent event, by ID. */
-  #seenEvents = new Map<string, number>();
+  readonly #events = new EventQueue();
   #reportedState = "";
   #progressTime = 0;
   #hasStarved = false;
@@ -171,6 +168,8 @@ export class Player {
       isReconnect = !(reason instanceof StatusError);
       // The end of a show plays out first.
       if (!isReconnect) await sleep(this.#playout?.bufferLength ?? 0);
+      // The playhead stops short of a show's last events.
+      if (!isReconnect && !source.signal.aborted) this.#emitEvents(Infinity);
       source.signal.throwIfAborted();
       this.#closeSession();
       this.#state = isReconnect ? "hold" : "offline";
@@ -202,7 +201,7 @@ export class Player {
         initialBandwidth: this.#bandwidth,
         maxBitrate: this.#options.maxBitrate,
         formatCmcd: () => this.#formatCmcd(source.channel),
-        onEvent: (event) => this.#queueEvent(event),
+        onEvent: (event) => this.#events.add(event),
         onEnd,
       });
       [this.#viewer, this.#playout, this.#state] = [viewer, playout, "joining"];
@@ -226,17 +225,11 @@ export class Player {
     this.#closeSession();
     this.#controller.abort();
     this.#controller = new AbortController();
-    this.#pendingEvents = [];
-    this.#seenEvents.clear();
+    this.#events.clear();
   }
 
-  #queueEvent(event: TimedEvent): void {
-    if (this.#seenEvents.has(event.id)) return;
-    for (const [id, programTime] of this.#seenEvents) {
-      if (event.programTime - programTime > EVENT_MEMORY) this.#seenEvents.delete(id);
-    }
-    this.#seenEvents.set(event.id, event.programTime);
-    this.#pendingEvents.push(event);
+  #emitEvents(programTime: number): void {
+    for (const event of this.#events.release(programTime)) this.#emit("timedevent", event);
   }
 
   #update(): void {
@@ -253,14 +246,7 @@ export class Player {
       this.#progressTime = now;
       this.#emit("progress", status);
     }
-    for (
-      let event = this.#pendingEvents[0];
-      event && event.programTime <= (status.programTime ?? 0);
-      event = this.#pendingEvents[0]
-    ) {
-      this.#pendingEvents.shift();
-      this.#emit("timedevent", event);
-    }
+    this.#emitEvents(status.programTime ?? 0);
   }
 
   /** Returns the CMCD query parameter (CTA-5004). Keys are in alphabetical order, and sizes in the specified units. */

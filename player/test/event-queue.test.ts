@@ -1,0 +1,10 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { EventQueue } from "../src/event-queue.js";
+
+test("a repeated event is released once, and a reused ID again", () => {
+  const queue = new EventQueue();
+  for (const programTime of [1000, 1000, 302_000, 302_000]) queue.add({ id: "lot-1", type: "bid", programTime, data: null });
+  const releaseTimes = (until: number): number[] => [...queue.release(until)].map(({ programTime }) => programTime);
+  assert.deepEqual([releaseTimes(999), releaseTimes(1000), releaseTimes(Infinity)], [[], [1000], [302_000]]);
+});
