@@ -28,7 +28,9 @@ type Request struct {
 	CMCD []byte
 	// BearerToken is from the Authorization header. Cookie may be omitted unless ConnectionValue is nil.
 	BearerToken, Cookie []byte
-	AcceptsGzip         bool
+	// HasRange is true if there is a Range header, which the server ignores.
+	HasRange    bool
+	AcceptsGzip bool
 	// IsTLS is true if the connection has TLS, or X-Forwarded-Proto is https.
 	IsTLS bool
 	// ConnectionValue is for the handler, and all requests of a connection share

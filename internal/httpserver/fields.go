@@ -11,6 +11,8 @@ func (r *Request) addField(name, value []byte) {
 		r.IsTLS = r.IsTLS || equalsFold(value, "https")
 	case equalsFold(name, "cmcd-request"), equalsFold(name, "cmcd-status"):
 		r.CMCD = append(append(r.CMCD, value...), ',')
+	case equalsFold(name, "range"):
+		r.HasRange = true
 	case equalsFold(name, "authorization"):
 		if scheme, token, _ := bytes.Cut(value, []byte(" ")); equalsFold(scheme, "bearer") {
 			r.BearerToken = append(r.BearerToken[:0], bytes.TrimSpace(token)...)

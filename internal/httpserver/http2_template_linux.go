@@ -69,10 +69,10 @@ func splitBlock(block []byte) (shape blockShape, path pathLiteral, hasShape bool
 
 // requestTemplate is the last block of a connection, if that was a GET request with a shape.
 type requestTemplate struct {
-	shape                blockShape
-	isValid, acceptsGzip bool
-	host                 unique.Handle[string]
-	bearerToken          string
+	shape                          blockShape
+	isValid, acceptsGzip, hasRange bool
+	host                           unique.Handle[string]
+	bearerToken                    string
 }
 
 // newRequestTemplate returns the template of a block that was decoded to request and header.
@@ -84,14 +84,15 @@ func newRequestTemplate(shape blockShape, request *requestBuilder, header *heade
 		return requestTemplate{}
 	}
 	return requestTemplate{
-		shape: shape, isValid: true, acceptsGzip: request.AcceptsGzip, host: unique.Make(string(request.Host)), bearerToken: string(request.BearerToken),
+		shape: shape, isValid: true, acceptsGzip: request.AcceptsGzip, hasRange: request.HasRange,
+		host: unique.Make(string(request.Host)), bearerToken: string(request.BearerToken),
 	}
 }
 
 // fillRequest does what decoding a block with t's shape and path would do.
 func (t *requestTemplate) fillRequest(path []byte, request *requestBuilder, header *headerState) {
 	request.Method, request.Host = append(request.Method, http.MethodGet...), append(request.Host, t.host.Value()...)
-	request.BearerToken = append(request.BearerToken, t.bearerToken...)
+	request.BearerToken, request.HasRange = append(request.BearerToken, t.bearerToken...), t.hasRange
 	request.target, request.AcceptsGzip, header.pseudoFields = append(request.target, path...), t.acceptsGzip, requiredPseudoFields
 }
 

@@ -54,7 +54,7 @@ func renderPlaylist(t testing.TB) []byte {
 			Index: uint64(100 + position), Segment: 20 + segment, PartInSegment: position % 5, DiscontinuitySequence: segment,
 			Start: start, Duration: 200 * time.Millisecond, CaptureTime: captureStart.Add(start),
 			Tracks: []media.TrackEntry{{
-				Track: media.TrackVideo0, Timescale: 1000, DurationTicks: 200, InitVersion: 0xa0 + uint32(segment), Present: true, Keyframe: position%5 == 0,
+				Track: media.TrackVideo0, Timescale: 1000, StartTicks: start.Milliseconds(), DurationTicks: 200, InitVersion: 0xa0 + uint32(segment), Present: true, Keyframe: position%5 == 0,
 			}},
 		})
 	}

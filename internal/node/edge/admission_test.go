@@ -54,7 +54,7 @@ func TestSession(t *testing.T) {
 	var session push.Session
 	require.NoError(t, json.Unmarshal([]byte(f.get("session").body), &session))
 	assert.Equal(t, &push.Position{
-		Index: last.Index, Segment: last.Segment, PartInSegment: 2, CaptureTimeMicroseconds: last.CaptureTime.UnixMicro(),
+		Index: last.Index, Segment: hls.ToSequenceNumber(last.Segment), PartInSegment: 2, CaptureTimeMicroseconds: last.CaptureTime.UnixMicro(),
 		KeyframeIndex: last.Index - 2, KeyframeInterval: 5,
 	}, session.Position)
 	assert.Len(t, session.Tracks, 4)
@@ -263,7 +263,7 @@ func TestPrivateChannel(t *testing.T) {
 	require.NoError(t, err)
 
 	// A stock player only follows URIs.
-	playlistURL := f.findURL("edge-a") + listURIs(f.get("index.m3u8?token=%s", token).body)[0]
+	playlistURL := f.formatURL("%s", listURIs(f.get("index.m3u8?token=%s", token).body)[0])
 	playlist := f.getURL(playlistURL + "?_HLS_msn=0")
 	assertEndsAt(t, playlist, last)
 	partURL := strings.TrimSuffix(playlistURL, hls.MediaPlaylistName) + listURIs(playlist.body)[1]

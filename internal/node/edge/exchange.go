@@ -46,9 +46,13 @@ type requestState struct {
 	track       media.Track
 	number      uint64
 	acceptsGzip bool
-	// allowsSlate is fallback=slate.
+	// allowsSlate is fallback=slate on media, and slate=1 on the multivariant playlist.
 	allowsSlate bool
-	reload      reloadPosition
+	// readsSegments is true for a player that does not read parts.
+	readsSegments  bool
+	hasTokenInPath bool
+	continuity     continuity
+	reload         reloadPosition
 	// join is set on entry points, the steering manifest and playlists that accept a move.
 	join *joinRequest
 	push *pushStream
@@ -85,8 +89,11 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	if e.channel == nil || e.channel.id != string(route.channel) {
 		e.channel, e.grant = nil, grant{}
 	}
-	if route.token == nil {
+	if e.hasTokenInPath = route.token != nil; !e.hasTokenInPath {
 		route.token, _ = findParameter(request.Query, auth.TokenParameter)
+	}
+	if route.token == nil {
+		route.token = request.BearerToken
 	}
 	if e.grant.token != string(route.token) {
 		e.grant = grant{token: string(route.token)}
@@ -103,11 +110,21 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 		e.channel.usage.roundTrip.observe(request.MeasureRoundTrip())
 	}
 	e.service.metrics.recordCMCD(request, &e.channel.usage)
+	e.continuity.freshTime = request.ConnectionValue
 	switch e.resource {
+	case resourceMultivariant, resourceAudioOnly:
+		// Browsers' own players and ffmpeg request a playlist as they do a media file.
+		e.readsSegments = request.HasRange
+		slate, _ := findParameter(request.Query, hls.SlateParameter)
+		e.allowsSlate = string(slate) == "1"
 	case resourcePush:
 		return e.startPush(request.Query)
 	case resourcePlaylist:
-		return e.reload.parse(request.Query)
+		failure := e.reload.parse(request.Query)
+		if !e.reload.hasSegment {
+			e.continuity.checkReload(request, e.service.env.Self.Name, e.startTime)
+		}
+		return failure
 	case resourcePart, resourceSegment:
 		fallback, _ := findParameter(request.Query, "fallback")
 		e.allowsSlate = string(fallback) == "slate"

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -14,7 +15,7 @@ var (
 	fieldExposeHeaders = httpserver.NewConstantField("Access-Control-Expose-Headers", "*")
 	preflightFields    = []*httpserver.Field{
 		httpserver.NewField("Access-Control-Allow-Methods", "GET, HEAD, OPTIONS"),
-		httpserver.NewField("Access-Control-Allow-Headers", "*"),
+		httpserver.NewField("Access-Control-Allow-Headers", "*, Authorization"),
 		httpserver.NewField("Access-Control-Max-Age", "86400"),
 	}
 	fieldAllow = httpserver.NewField("Allow", "GET, HEAD, OPTIONS")
@@ -22,16 +23,20 @@ var (
 	fieldHealthy   = httpserver.NewConstantField(push.HeaderState, push.StateHealthy)
 	fieldDegraded  = httpserver.NewConstantField(push.HeaderState, push.StateDegraded)
 	fieldFallback  = httpserver.NewConstantField(push.HeaderFallback, "slate")
+	fieldHold      = httpserver.NewField(hls.HeaderHold, "1")
 	fieldWithdrawn = httpserver.NewField(push.HeaderWithdrawn, "1")
 
 	fieldNoStore = httpserver.NewConstantField("Cache-Control", "no-store")
 	// fieldCacheBriefly lets a cache collapse requests for a URL with one content.
 	fieldCacheBriefly = httpserver.NewConstantField("Cache-Control", "max-age=1")
-	fieldImmutable    = httpserver.NewField("Cache-Control", "max-age=86400, immutable")
-	fieldGzip         = httpserver.NewConstantField("Content-Encoding", "gzip")
-	fieldVary         = httpserver.NewConstantField("Vary", "Accept-Encoding")
-	fieldRetryAfter   = httpserver.NewField("Retry-After", "1")
-	fieldChallenge    = httpserver.NewField("WWW-Authenticate", `Bearer realm="livedge"`)
+	// fieldCacheInProxies is for a playlist that ends with a complete segment. video.js
+	// requests its URL again, and would get it from the browser's cache for 1 s.
+	fieldCacheInProxies = httpserver.NewConstantField("Cache-Control", "max-age=0, s-maxage=1")
+	fieldImmutable      = httpserver.NewField("Cache-Control", "max-age=86400, immutable")
+	fieldGzip           = httpserver.NewConstantField("Content-Encoding", "gzip")
+	fieldVary           = httpserver.NewConstantField("Vary", "Accept-Encoding")
+	fieldRetryAfter     = httpserver.NewField("Retry-After", "1")
+	fieldChallenge      = httpserver.NewField("WWW-Authenticate", `Bearer realm="livedge"`)
 
 	typePlaylist = httpserver.NewConstantField("Content-Type", "application/vnd.apple.mpegurl")
 	typeAudio    = httpserver.NewConstantField("Content-Type", "audio/mp4")

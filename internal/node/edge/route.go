@@ -26,6 +26,9 @@ const (
 // isEntryPoint reports whether viewers join at r.
 func (r resource) isEntryPoint() bool { return resourceSession <= r && r <= resourceAudioOnly }
 
+// tokenDirectory precedes a playback token in a path.
+const tokenDirectory = "token/"
+
 // route is a parsed path. Its slices alias the path.
 type route struct {
 	channel, token []byte
@@ -38,7 +41,7 @@ type route struct {
 // parseRoute parses what follows /live/, without allocating.
 func parseRoute(path []byte) (result route) {
 	result.channel, path, _ = bytes.Cut(path, []byte("/"))
-	if afterKeyword, hasToken := bytes.CutPrefix(path, []byte("token/")); hasToken {
+	if afterKeyword, hasToken := bytes.CutPrefix(path, []byte(tokenDirectory)); hasToken {
 		result.token, path, _ = bytes.Cut(afterKeyword, []byte("/"))
 	}
 	directory, name, hasDirectory := bytes.Cut(path, []byte("/"))

@@ -20,43 +20,8 @@ const (
 	currentLag = time.Second
 )
 
-// reloadPosition is the position that a blocking playlist request waits for.
-type reloadPosition struct {
-	hasSegment, hasPart bool
-	segment, part       uint64
-}
-
-func (p *reloadPosition) parse(query []byte) *failure {
-	segment, hasSegment := findParameter(query, "_HLS_msn")
-	part, hasPart := findParameter(query, "_HLS_part")
-	var isSegmentValid, isPartValid bool
-	p.hasSegment, p.hasPart = hasSegment, hasPart
-	p.segment, isSegmentValid = parseNumber(segment, 10)
-	p.part, isPartValid = parseNumber(part, 10)
-	if hasSegment && !isSegmentValid || hasPart && (!isPartValid || !hasSegment) {
-		return failureInvalidReload
-	}
-	return nil
-}
-
-// isReachedBy reports whether a playlist that ends at entry answers the request.
-func (p reloadPosition) isReachedBy(entry *media.IndexEntry) bool {
-	if entry.EndOfShow {
-		// A later position belongs to a show that this node has not seen yet.
-		return p.segment <= entry.Segment || p.segment == entry.Segment+1 && p.part == 0
-	}
-	return p.segment < entry.Segment || p.segment == entry.Segment && p.hasPart && p.part <= uint64(entry.PartInSegment)
-}
-
-func (p reloadPosition) isFarBeyond(entry *media.IndexEntry) bool {
-	return p.segment > entry.Segment+maxSegmentsAhead || p.segment >= entry.Segment && p.part > uint64(entry.PartInSegment)+maxPartsAhead
-}
-
-// isCurrent reports whether no node can be far ahead of v at number, a part
-// index or a segment number.
-func (v *view) isCurrent(number uint64, now time.Time) bool {
-	return v.isWarm && v.lag(now) < currentLag && media.GenerationOf(number) != media.GenerationOf(v.newest().entry.Index)+1
-}
+// isCurrent reports whether no node can be far ahead of v in its generation.
+func (v *view) isCurrent(now time.Time) bool { return v.isWarm && v.lag(now) < currentLag }
 
 func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now time.Time) *failure {
 	if current.isWarm && current.newest().formats[e.track] == nil {
@@ -64,7 +29,7 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 	}
 	current = e.channel.requirePlaylist(current, e.track, now)
 	last := current.listed[e.track]
-	if e.reload.hasSegment && current.isCurrent(e.reload.segment, now) && e.reload.isFarBeyond(current.newest().entry) {
+	if e.reload.hasSegment && current.isCurrent(now) && e.reload.isFarBeyond(current.newest().entry) {
 		return failureDistantReload
 	}
 	if last == nil || !current.isWarm || !e.isAnsweredBy(current, last) {
@@ -82,7 +47,9 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 	}
 	body, cacheControl := version.Gzip, fieldNoStore
 	if e.reload.hasSegment {
-		cacheControl = fieldCacheBriefly
+		if cacheControl = fieldCacheBriefly; current.endsSegment(last) {
+			cacheControl = fieldCacheInProxies
+		}
 	}
 	if !e.acceptsGzip {
 		var err error
@@ -92,6 +59,9 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 	}
 	e.sendBody(output, body, typePlaylist, cacheControl)
 	output.AddFields(fieldVary)
+	if !e.reload.hasSegment {
+		e.continuity.addCookie(output, e.service.env.Self.Name)
+	}
 	if e.acceptsGzip {
 		output.AddFields(fieldGzip)
 	}
@@ -99,23 +69,6 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 		output.AddFields(fieldWithdrawn)
 	}
 	return nil
-}
-
-// isAnsweredBy reports whether the playlist that ends at last may be the response.
-//
-// A request without a position may come from a viewer that has just left
-// another node or rendition. All that it has seen was cut before the request
-// arrived, so it gets the first version that was cut later. That version must
-// have a complete segment, because ffmpeg gives up on a playlist without one.
-func (e *exchange) isAnsweredBy(current *view, last *slot) bool {
-	switch {
-	case e.reload.hasSegment:
-		return e.reload.isReachedBy(last.entry)
-	case last.entry.EndOfShow || e.service.cachesPlaylists:
-		return true
-	}
-	segmentStart, found := current.search(last.entry.Index - uint64(last.entry.PartInSegment))
-	return found && current.continuesAt(segmentStart) && !last.cutTime().Before(e.startTime)
 }
 
 // explainNoShow returns the failure for a channel of which the node has no live media.
@@ -129,7 +82,7 @@ func (v *view) explainNoShow() *failure {
 // waitForNewer handles a request for e.number, which is beyond the window.
 // isNear is whether a viewer can know that number from a current playlist.
 func (e *exchange) waitForNewer(output *httpserver.Output, current *view, isNear bool, now time.Time) *failure {
-	if current.isCurrent(e.number, now) && (!isNear || current.newest().entry.EndOfShow) {
+	if current.isCurrent(now) && media.GenerationOf(e.number) != media.GenerationOf(current.newest().entry.Index)+1 && (!isNear || current.newest().entry.EndOfShow) {
 		return failureUnknownMedia
 	}
 	if e.track.IsVideo() {
@@ -142,6 +95,7 @@ func (e *exchange) pollPart(output *httpserver.Output, current *view, now time.T
 	position, found := current.search(e.number)
 	switch {
 	case position == len(current.window):
+		e.continuity.isFresh = true
 		return e.waitForNewer(output, current, position > 0 && e.number <= current.newest().entry.Index+maxPartsAhead, now)
 	case !found:
 		return failureExpired
@@ -156,9 +110,9 @@ func (e *exchange) pollSegment(output *httpserver.Output, current *view, now tim
 	start, found := search(e.number)
 	end, _ := search(e.number + 1)
 	switch {
-	case end == len(current.window) && (!found || !current.newest().entry.EndOfShow):
+	case end == len(current.window) && (!found || !current.endsSegment(current.newest())):
 		return e.waitForNewer(output, current, end > 0 && e.number <= current.newest().entry.Segment+maxSegmentsAhead, now)
-	case !found || current.window[start].entry.PartInSegment != 0 || !current.window[end-1].entry.EndOfShow && !current.continuesAt(end):
+	case !found || current.window[start].entry.PartInSegment != 0 || !current.endsSegment(current.window[end-1]) && !current.continuesAt(end):
 		return failureExpired
 	}
 	return e.pollSlots(output, current, current.window[start:end], now)
@@ -193,10 +147,14 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 	} else {
 		e.sendBody(output, nil, selectMediaType(e.track), fieldCacheBriefly)
 	}
+	if slots.newest().entry.Hold {
+		output.AddFields(fieldHold)
+	}
 	for _, slot := range slots {
 		part, _ := e.selectPart(slot)
 		output.Write(part.data)
 	}
+	e.continuity.recordResponse(now)
 	e.channel.usage.servedParts[servedTrack].Add(int32(len(slots)))
 	return nil
 }

@@ -37,7 +37,8 @@ func assertEndsAt(t *testing.T, response result, entry *media.IndexEntry) {
 func TestEveryListedURIIsFetchable(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	last := f.putParts(42)
-	playlists := listURIs(f.get("index.m3u8").body)
+	require.Equal(t, []string{"v0/playlist.m3u8", "v1/playlist.m3u8"}, listURIs(f.get("index.m3u8").body))
+	playlists := listURIs(f.get("index.m3u8?slate=1").body)
 	require.Equal(t, []string{"v0/playlist.m3u8", "v1/playlist.m3u8", "slate/playlist.m3u8"}, playlists)
 	require.Equal(t, []string{"audio/playlist.m3u8"}, listURIs(f.get("audio.m3u8").body))
 	for _, playlist := range append(playlists, "audio/playlist.m3u8") {
@@ -70,9 +71,14 @@ func TestBlockingRequests(t *testing.T) {
 	next := f.putParts(1)
 	assertEndsAt(t, <-nextPart, next)
 	assert.Equal(t, string(f.makePart(topTrack, next.Index)), (<-hintedPart).body)
-	next = f.putParts(2)
+	next = f.putParts(1)
+	response := <-wholeSegment
+	assertEndsAt(t, response, next)
+	assert.Equal(t, "max-age=0, s-maxage=1", response.header.Get("Cache-Control"))
+	assert.Contains(t, listURIs(response.body), fmt.Sprintf("s%d.m4s", next.Segment))
+	assert.Equal(t, http.StatusOK, f.get("audio/s%d.m4s", next.Segment).status, "a segment is fetchable with its last part")
+	next = f.putParts(1)
 	assertEndsAt(t, <-beyondSegment, next)
-	assertEndsAt(t, <-wholeSegment, next)
 	assertEndsAt(t, f.get(reloadPath, "audio", 0, 0), next)
 }
 
@@ -213,7 +219,7 @@ func TestShedRenditionFallsBackAtOnce(t *testing.T) {
 	entry := f.putEntry(f.timeline.Next())
 	assertEndsAt(t, f.get(reloadPath, "v0", entry.Segment, 0), entry)
 	assert.Equal(t, "slate", f.get("v0/%d.m4s?fallback=slate", entry.Index).header.Get(push.HeaderFallback))
-	assert.Equal(t, []string{"v1/playlist.m3u8", "slate/playlist.m3u8"}, listURIs(f.get("index.m3u8").body))
+	assert.Equal(t, []string{"v1/playlist.m3u8"}, listURIs(f.get("index.m3u8").body))
 }
 
 func TestPlaylistAnnouncesAWithdrawnRendition(t *testing.T) {

@@ -79,7 +79,7 @@ func (e *exchange) describeMedia(session *push.Session, current *view, now time.
 	}
 	keyframe := current.findJoinSlot(leadingTrack, now.Add(-e.service.limits.unlist), now).entry
 	session.Position = &push.Position{
-		Index: newest.entry.Index, Segment: newest.entry.Segment, PartInSegment: newest.entry.PartInSegment,
+		Index: newest.entry.Index, Segment: hls.ToSequenceNumber(newest.entry.Segment), PartInSegment: newest.entry.PartInSegment,
 		CaptureTimeMicroseconds: newest.entry.CaptureTime.UnixMicro(),
 		KeyframeIndex:           keyframe.Index,
 	}
@@ -87,37 +87,6 @@ func (e *exchange) describeMedia(session *push.Session, current *view, now time.
 	if previous.entry.Index < keyframe.Index && previous.startsVideo(leadingTrack) {
 		session.Position.KeyframeInterval = keyframe.Index - previous.entry.Index
 	}
-}
-
-func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, now time.Time) *failure {
-	if !current.isLive(now, e.service.limits) {
-		return e.waitOrFail(output, now, current.explainNoShow())
-	}
-	formats := current.newest().formats
-	var renditions []hls.Rendition
-	tracks := formats.listTracks()
-	for position, track := range tracks {
-		// A player cannot tell a shed rendition from a fast one. The lowest is
-		// always listed, so that video can return.
-		isLowest := position+1 == len(tracks) || !tracks[position+1].IsVideo()
-		if e.resource == resourceAudioOnly && track != media.TrackAudio || !current.available.Contains(track) && !isLowest {
-			continue
-		}
-		description := formats[track].description
-		renditions = append(renditions, hls.Rendition{
-			Track: track, Codec: description.Codec, Bitrate: formats[track].bitrate,
-			Width: description.Width, Height: description.Height, Channels: description.Channels,
-		})
-	}
-	if len(renditions) == 0 {
-		return failureUnknownMedia
-	}
-	prefix := ""
-	if token := e.selectToken(current); token != "" {
-		prefix = push.ChannelURL("", e.channel.id, token)
-	}
-	e.sendBody(output, hls.RenderMultivariant(renditions, prefix, e.service.admission.hasNeighbors()), typePlaylist, fieldNoStore)
-	return nil
 }
 
 // sendSteering ranks this node first, unless its viewers should leave it. Every

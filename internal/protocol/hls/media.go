@@ -123,7 +123,10 @@ func (r *mediaRenderer) compressText() []byte {
 func appendMediaPlaylist(text []byte, track media.Track, window []*media.IndexEntry) []byte {
 	last := window[len(window)-1]
 	text = append(text, mediaPlaylistHeader...)
-	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", window[0].Segment, window[0].DiscontinuitySequence)
+	if offset, found := findStartOffset(window); found {
+		text = append(appendSeconds(append(text, "#EXT-X-START:TIME-OFFSET="...), offset), ",PRECISE=YES\n"...)
+	}
+	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", ToSequenceNumber(window[0].Segment), window[0].DiscontinuitySequence)
 	for start := 0; start < len(window); {
 		end := start + 1
 		for end < len(window) && window[end].PartInSegment != 0 {
@@ -139,7 +142,7 @@ func appendMediaPlaylist(text []byte, track media.Track, window []*media.IndexEn
 			text = fmt.Appendf(text, "#EXT-X-MAP:URI=%q\n", formatInitName(trackEntry.InitVersion))
 		}
 		listsParts := last.End()-window[end-1].End() < partWindow
-		text = appendSegment(text, track, window[start:end], listsParts, end < len(window) || last.EndOfShow)
+		text = appendSegment(text, track, window[start:end], listsParts, end < len(window) || last.EndsSegment(first.Start))
 		start = end
 	}
 	if last.EndOfShow {
@@ -148,7 +151,7 @@ func appendMediaPlaylist(text []byte, track media.Track, window []*media.IndexEn
 	text = append(appendMediaName(append(text, `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`...), track, "", last.Index+1), "\"\n"...)
 	for other := range listTracks(last).Without(track).All() {
 		text = append(append(text, `#EXT-X-RENDITION-REPORT:URI="../`...), other.String()...)
-		text = strconv.AppendUint(append(text, "/"+MediaPlaylistName+`",LAST-MSN=`...), last.Segment, 10)
+		text = strconv.AppendUint(append(text, "/"+MediaPlaylistName+`",LAST-MSN=`...), ToSequenceNumber(last.Segment), 10)
 		text = append(strconv.AppendInt(append(text, ",LAST-PART="...), int64(last.PartInSegment), 10), '\n')
 	}
 	return text
@@ -167,14 +170,16 @@ func listTracks(entry *media.IndexEntry) (tracks media.TrackSet) {
 }
 
 func appendSegment(text []byte, track media.Track, entries []*media.IndexEntry, listsParts, isComplete bool) []byte {
-	text = append(entries[0].CaptureTime.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), dateLayout), '\n')
-	var duration time.Duration
+	// The date is that of the track's own first sample, which for audio is up to half a
+	// frame from the cut. Shaka splices a track wherever its date and its timestamps diverge.
+	first, _ := FindTrack(entries[0], track)
+	date := entries[0].CaptureTime.Add(first.Start() - entries[0].Start)
+	text = append(date.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), dateLayout), '\n')
 	for _, entry := range entries {
 		for _, event := range entry.Events {
 			text = appendDateRange(text, event, entries[0].CaptureTime.Add(event.Time-entries[0].Start))
 		}
 		trackEntry, _ := FindTrack(entry, track)
-		duration += trackEntry.Duration()
 		if !listsParts {
 			continue
 		}
@@ -187,6 +192,9 @@ func appendSegment(text []byte, track media.Track, entries []*media.IndexEntry, 
 		text = append(text, '\n')
 	}
 	if isComplete {
+		// All tracks state the same duration. video.js discards video up to the start of the
+		// audio playlist, which must therefore not be after the first keyframe.
+		duration := entries[len(entries)-1].End() - entries[0].Start
 		text = append(appendSeconds(append(text, "#EXTINF:"...), duration), ",\n"...)
 		text = append(appendMediaName(text, track, SegmentPrefix, entries[0].Segment), '\n')
 	}

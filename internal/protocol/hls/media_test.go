@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -38,7 +39,8 @@ func TestRenderVideoPlaylist(t *testing.T) {
 		entry.DiscontinuitySequence, entry.Tracks[1].InitVersion = 1, 0xab
 	}
 	timeline.Entries[6].Tracks[1].DurationTicks = 18018
-	assert.Equal(t, mediaPlaylistHeader+fmt.Sprintf(`#EXT-X-MEDIA-SEQUENCE:4294967296
+	assert.Equal(t, mediaPlaylistHeader+fmt.Sprintf(`#EXT-X-START:TIME-OFFSET=0.70000,PRECISE=YES
+#EXT-X-MEDIA-SEQUENCE:67108864
 #EXT-X-DISCONTINUITY-SEQUENCE:0
 #EXT-X-MAP:URI="init-%08x.mp4"
 #EXT-X-PROGRAM-DATE-TIME:2027-01-08T12:00:00.000Z
@@ -56,17 +58,18 @@ s4294967296.m4s?fallback=slate
 #EXT-X-PART:DURATION=0.20000,URI="4294967301.m4s?fallback=slate",INDEPENDENT=YES
 #EXT-X-PART:DURATION=0.20020,URI="4294967302.m4s?fallback=slate"
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="4294967303.m4s?fallback=slate"
-#EXT-X-RENDITION-REPORT:URI="../audio/playlist.m3u8",LAST-MSN=4294967297,LAST-PART=1
-#EXT-X-RENDITION-REPORT:URI="../slate/playlist.m3u8",LAST-MSN=4294967297,LAST-PART=1
-#EXT-X-RENDITION-REPORT:URI="../v1/playlist.m3u8",LAST-MSN=4294967297,LAST-PART=1
+#EXT-X-RENDITION-REPORT:URI="../audio/playlist.m3u8",LAST-MSN=67108865,LAST-PART=1
+#EXT-X-RENDITION-REPORT:URI="../slate/playlist.m3u8",LAST-MSN=67108865,LAST-PART=1
+#EXT-X-RENDITION-REPORT:URI="../v1/playlist.m3u8",LAST-MSN=67108865,LAST-PART=1
 `, timeline.Configs[1].Version()), renderText(t, media.TrackVideo0, timeline.Entries))
 }
 
-func TestWindowHasThreeSegmentsAndDependsOnlyOnRecentEntries(t *testing.T) {
+func TestWindowHasFourSegmentsAndDependsOnlyOnRecentEntries(t *testing.T) {
 	entries := newTimeline(60).Entries
 	for end := 30; end <= len(entries); end++ {
 		text := renderText(t, media.TrackSlate, entries[:end])
-		assert.Equal(t, 3, strings.Count(text, "#EXTINF"))
+		// The fourth segment is complete with its last part, so the hint is always in the open one.
+		assert.Equal(t, 3+entries[end-1].PartInSegment/4, strings.Count(text, "#EXTINF"))
 		assert.Equal(t, text, renderText(t, media.TrackSlate, entries[end-25:end]))
 	}
 }
@@ -92,10 +95,60 @@ func TestRenderMultivariant(t *testing.T) {
 	assert.Equal(t, `#EXTM3U
 #EXT-X-VERSION:6
 #EXT-X-CONTENT-STEERING:SERVER-URI="/p/steering.json",PATHWAY-ID="local"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="/p/audio/playlist.m3u8"
-#EXT-X-STREAM-INF:BANDWIDTH=1250000,AVERAGE-BANDWIDTH=1000000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=720x1280,CLOSED-CAPTIONS=NONE,STABLE-VARIANT-ID="v0",PATHWAY-ID="local",AUDIO="audio"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="local",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="/p/audio/playlist.m3u8"
+#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",AUTOSELECT=YES,INSTREAM-ID="CC1"
+#EXT-X-STREAM-INF:BANDWIDTH=1250000,AVERAGE-BANDWIDTH=1000000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=720x1280,CLOSED-CAPTIONS="cc",STABLE-VARIANT-ID="v0",PATHWAY-ID="local",AUDIO="local"
 /p/v0/playlist.m3u8
 `, string(RenderMultivariant([]Rendition{audio, video}, "/p/", true)))
 	assert.NotContains(t, string(RenderMultivariant([]Rendition{video}, "", false)), "AUDIO")
 	assert.True(t, strings.HasSuffix(string(RenderMultivariant([]Rendition{audio}, "", true)), "CODECS=\"mp4a.40.2\"\naudio/playlist.m3u8\n"))
+}
+
+func TestStartIsInASegmentWithAKeyframe(t *testing.T) {
+	entries := newTimeline(40).Entries
+	for position := 5; position < len(entries); position += 10 {
+		entries[position].Tracks[1].Keyframe = false
+	}
+	for end := 20; end <= len(entries); end++ {
+		window := SelectWindow(entries[:end], maxContentAge)
+		offset, found := findStartOffset(window)
+		require.True(t, found)
+		start := window[0].Start + offset
+		assert.InDelta(t, 700, (start % (2 * time.Second)).Milliseconds(), 200, "start %s is in the last three parts of an even second", start)
+		assert.InDelta(t, 1400, (entries[end-1].End() - start).Milliseconds(), 750, "distance of start %s from the end", start)
+	}
+	_, found := findStartOffset(entries[5:10])
+	assert.False(t, found)
+}
+
+func TestAudioHasItsOwnDateAndTheCommonDuration(t *testing.T) {
+	entries := newTimeline(6).Entries
+	entries[4].Tracks[0].DurationTicks += 480
+	entries[5].Tracks[0].StartTicks += 480
+	assert.Contains(t, renderText(t, media.TrackAudio, entries),
+		"DURATION=0.21000,URI=\"4294967300.m4s\",INDEPENDENT=YES\n#EXTINF:1.00000,\ns4294967296.m4s\n#EXT-X-PROGRAM-DATE-TIME:2027-01-08T12:00:01.010Z\n")
+}
+
+func TestSequenceNumbersFitIn31BitsAndFollowGenerations(t *testing.T) {
+	assert.EqualValues(t, 7, ToSequenceNumber(7))
+	for generation := range uint32(100) {
+		last, next := media.FirstIndex(generation)+5_000_000, media.FirstIndex(generation+1)
+		assert.Less(t, ToSequenceNumber(last), uint64(1<<31))
+		assert.Equal(t, ToSequenceNumber(last), ToSequenceNumber(ToSequenceNumber(last)))
+		assert.EqualValues(t, 2, CountSegmentsAfter(ToSequenceNumber(last)+2, last))
+		assert.Positive(t, CountSegmentsAfter(ToSequenceNumber(next), last))
+		assert.Negative(t, CountSegmentsAfter(ToSequenceNumber(last), next))
+		assert.True(t, StartsNextGeneration(ToSequenceNumber(next+3), last))
+		assert.False(t, StartsNextGeneration(ToSequenceNumber(last+3), last))
+	}
+}
+
+func TestSteeringCloneHasEveryReplacement(t *testing.T) {
+	manifest := NewSteeringManifest()
+	manifest.AddPathway("b", "https://b.example:8443/live/c/", media.TrackSet(0).With(media.TrackVideo0))
+	text, err := json.Marshal(manifest.Clones)
+	require.NoError(t, err)
+	assert.JSONEq(t, `[{"BASE-ID": "local", "ID": "b", "URI-REPLACEMENT": {"HOST": "b.example", "PARAMS": {},
+		"PER-VARIANT-URIS": {"v0": "https://b.example:8443/live/c/v0/playlist.m3u8"},
+		"PER-RENDITION-URIS": {"audio": "https://b.example:8443/live/c/audio/playlist.m3u8"}}}]`, string(text))
 }

@@ -2,6 +2,8 @@ package hls
 
 import (
 	"fmt"
+	"net/url"
+	"strings"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -10,6 +12,8 @@ const (
 	// LocalPathway is the content steering pathway of the edge that served the
 	// multivariant playlist.
 	LocalPathway = "local"
+	// audioGroup has the pathway's name, because video.js clones no other group.
+	audioGroup = LocalPathway
 	// steeringTTLSeconds bounds the time until a stock player leaves a draining edge.
 	steeringTTLSeconds = 10
 )
@@ -39,13 +43,15 @@ func RenderMultivariant(renditions []Rendition, prefix string, isSteered bool) [
 		sharedAttributes = fmt.Sprintf(",PATHWAY-ID=%q", LocalPathway)
 	}
 	if audio := renditions[0]; audio.Track == media.TrackAudio {
-		text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,`+
-			`CHANNELS="%d",STABLE-RENDITION-ID="audio",URI=%q`+"\n", audio.Channels, prefix+MediaPlaylistURI(audio.Track))
-		sharedAttributes += `,AUDIO="audio"`
+		text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,NAME="audio",DEFAULT=YES,AUTOSELECT=YES,`+
+			`CHANNELS="%d",STABLE-RENDITION-ID="audio",URI=%q`+"\n", audioGroup, audio.Channels, prefix+MediaPlaylistURI(audio.Track))
+		sharedAttributes += fmt.Sprintf(",AUDIO=%q", audioGroup)
 		audioCodec, audioBitrate, renditions = ","+audio.Codec, audio.Bitrate, renditions[1:]
 	}
+	// Any video may carry captions. Without a declaration Shaka probes for them, and fails on an open segment.
+	text = append(text, `#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",AUTOSELECT=YES,INSTREAM-ID="CC1"`+"\n"...)
 	for _, video := range renditions {
-		attributes := fmt.Sprintf("CODECS=%q,RESOLUTION=%dx%d,CLOSED-CAPTIONS=NONE,STABLE-VARIANT-ID=%q%s",
+		attributes := fmt.Sprintf("CODECS=%q,RESOLUTION=%dx%d,CLOSED-CAPTIONS=\"cc\",STABLE-VARIANT-ID=%q%s",
 			video.Codec+audioCodec, video.Width, video.Height, video.Track, sharedAttributes)
 		text = appendVariant(text, video.Bitrate+audioBitrate, attributes, prefix+MediaPlaylistURI(video.Track))
 	}
@@ -69,6 +75,9 @@ type pathwayClone struct {
 	BaseID      string `json:"BASE-ID"`
 	ID          string `json:"ID"`
 	Replacement struct {
+		Host string `json:"HOST"`
+		// Parameters is empty, but video.js requires it.
+		Parameters    struct{}          `json:"PARAMS"`
 		VariantURIs   map[string]string `json:"PER-VARIANT-URIS"`
 		RenditionURIs map[string]string `json:"PER-RENDITION-URIS"`
 	} `json:"URI-REPLACEMENT"`
@@ -80,9 +89,13 @@ func NewSteeringManifest() *SteeringManifest {
 }
 
 // AddPathway appends a pathway that fetches tracks from channelURL, which ends
-// with a slash. It lists whole URIs, because HOST cannot change the port.
+// with a slash. Shaka and video.js replace only the host name. Players that
+// read the whole URIs also follow a change of the scheme or the port.
 func (m *SteeringManifest) AddPathway(id, channelURL string, tracks media.TrackSet) {
 	clone := pathwayClone{BaseID: LocalPathway, ID: id}
+	if parsed, err := url.Parse(channelURL); err == nil {
+		clone.Replacement.Host = strings.TrimSuffix(parsed.Host, ":"+parsed.Port())
+	}
 	clone.Replacement.RenditionURIs = map[string]string{media.TrackAudio.String(): channelURL + MediaPlaylistURI(media.TrackAudio)}
 	clone.Replacement.VariantURIs = map[string]string{}
 	for track := range tracks.Without(media.TrackAudio).All() {

@@ -26,7 +26,12 @@ const (
 	InitSuffix = ".mp4"
 	// FallbackQuery allows the slate in place of video that the site lacks.
 	FallbackQuery = "fallback=slate"
+	// SlateParameter, on MultivariantName, adds the slate as the lowest variant.
+	SlateParameter = "slate"
 )
+
+// HeaderHold marks a part or a segment that ends while the host is silent.
+const HeaderHold = "Livedge-Hold"
 
 // MediaPlaylistURI returns the URI of track's playlist, relative to the channel.
 func MediaPlaylistURI(track media.Track) string { return track.String() + "/" + MediaPlaylistName }
