@@ -1,12 +1,16 @@
 // LL-HLS for networks that buffer a long response, such as some proxies.
 import { decodeBase64, type Init, readTimescale, readTiming } from "./fmp4.js";
-import { decodeEventData, formatTlsQuery, type TimedEvent, TRACK_AUDIO, TRACK_NAMES } from "./protocol.js";
+import { decodeEventData, formatTlsQuery, type TimedEvent, TRACK_AUDIO, TRACK_ENTRIES, TRACK_NAMES } from "./protocol.js";
 import { fetchOk, type PlaylistPosition, StatusError, type Stream, type StreamSink } from "./stream.js";
 
 /** How far before a playlist's first part a join's keyframe may be. */
 const MAX_UNLISTED_PARTS = 8;
 /** Parts that are requested ahead of the one being read. HTTP/1.1 allows a browser six connections. */
 const MAX_PREFETCHED_PARTS = 2;
+
+const TRACK_SLATE = TRACK_NAMES.indexOf("slate");
+/** Marks a part that the origin wrote while the host was silent. */
+export const HEADER_HOLD = "Livedge-Hold";
 
 export interface ListedPart extends PlaylistPosition {
   index: number;
@@ -49,7 +53,8 @@ export function parsePlaylist(text: string): { parts: ListedPart[]; events: Time
 /** Follows one media playlist with blocking reloads and preload hints. The end of the show is a StatusError of 410. */
 export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
   const { meter, start, video } = stream;
-  const track = video || TRACK_AUDIO;
+  // The slate, which never waits for the host's video, is the clock of a channel without audio.
+  const track = video || (sink.findCodec(TRACK_AUDIO) ? TRACK_AUDIO : TRACK_SLATE);
   const request = (name: string) => {
     const response = fetchOk(`${stream.channelUrl}${TRACK_NAMES[track]}/${name}`, stream.controller.signal);
     response.catch(() => {}); // A prefetched response may never be awaited.
@@ -78,7 +83,9 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     const { data, transfer } = await meter.readTransfer(response);
     stream.controller.signal.throwIfAborted();
     const part = { ...readTiming(data, init.timescale), track, index, data, init };
-    if (!video) sink.onAudio({ ...part, captureTime, hold: false }, transfer);
+    const hold = response.headers.has(HEADER_HOLD);
+    if (track === TRACK_SLATE) sink.onAudio({ ...part, track: TRACK_ENTRIES, captureTime, hold });
+    else if (!video) sink.onAudio({ ...part, captureTime, hold }, transfer);
     else if (response.headers.has("Livedge-Fallback")) sink.onVideoGap(index + 1);
     else sink.onVideo(part, transfer);
   };

@@ -5,7 +5,7 @@ import { addJitter } from "./failover.js";
 import { DEFAULT_MIN_DELAY } from "./pacer.js";
 import { isSupported, Playout } from "./playout.js";
 import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
-import { type ChannelSource, joinChannel, type LiveSession, sleep } from "./session.js";
+import { type ChannelSource, explainJoinError, joinChannel, type LiveSession, sleep } from "./session.js";
 import { StatusError } from "./stream.js";
 import { type Protocol, Viewer } from "./viewer.js";
 
@@ -115,11 +115,7 @@ export class Player {
       this.#closeChannel();
       this.#state = "failed";
       this.#update();
-      const messages: Record<number, string> = {
-        401: "playback token is missing, invalid or expired",
-        404: `unknown channel ${channel}`,
-      };
-      this.#emit("error", new Error((error instanceof StatusError && messages[error.status]) || error.message, { cause: error }));
+      this.#emit("error", explainJoinError(error, channel));
     });
   }
 

@@ -29,6 +29,9 @@ const STUCK_TIMEOUT = 700;
 const MIN_SKIP = 300;
 /** What slower playback adds to the delay within one part. */
 const DRAINING_DELAY = 110;
+/** Each error in the video interrupts the audio briefly, so video is withheld for longer after each further one. */
+const MIN_ERROR_BACKOFF = 2000;
+const MAX_ERROR_BACKOFF = 32_000;
 
 /** One part. Its track is TRACK_ENTRIES, and it has no data, in the clock of a channel without audio. */
 export interface Part extends Timing {
@@ -44,8 +47,6 @@ export interface AudioPart extends Part {
   /** True if the origin wrote it while the host was silent. */
   hold: boolean;
 }
-
-type AudioRange = Pick<AudioPart, "index" | "start" | "end" | "captureTime" | "hold">;
 
 export interface PlayoutOptions {
   element: HTMLMediaElement;
@@ -80,31 +81,42 @@ export class Playout {
   hasStarted = false;
 
   readonly #options: PlayoutOptions;
-  readonly #listeners = new AbortController();
-  readonly #sourceUrl: string;
+  #listeners = new AbortController();
+  #sourceUrl = "";
   #audioBuffer: TrackBuffer | undefined;
   #video: VideoQueue | undefined;
   #isOpen = false;
-  #audio: AudioRange[] = [];
+  #audio: AudioPart[] = [];
   #pendingAudio: AudioPart[] = [];
   /** Video that arrives before the MediaSource opens. */
   #earlyVideo: Part[] = [];
   #isPositioned = false;
+  #isPausedByUser = false;
   /** When the element could last play. */
   #readyTime = 0;
   #waitingSince = Infinity;
   #waitingAge = Infinity;
   #audioTime = 0;
   #removedUntil = 0;
+  /** The position before which video is withheld after an error, and the backoff for the next error. */
+  #videoResumePosition = -Infinity;
+  #errorBackoff = 0;
 
   constructor(options: PlayoutOptions) {
     this.#options = options;
     this.pacer = new Pacer(options.minDelay);
+    this.#openSource();
+  }
+
+  #openSource(): void {
     const Source = findMediaSource();
     if (!Source) throw new Error("this browser has neither MediaSource nor ManagedMediaSource");
     const source = new Source();
-    const { element, audioCodec, hasVideo, onError } = options;
+    const { element, audioCodec, hasVideo } = this.#options;
+    this.#listeners = new AbortController();
     const { signal } = this.#listeners;
+    // The error may come from an append that is still on the stack.
+    const onError = (error: unknown) => queueMicrotask(() => signal.aborted || this.#handleError(error));
     const openBuffers = () => {
       if (audioCodec) this.#audioBuffer = new TrackBuffer(source, "audio", audioCodec, onError);
       if (hasVideo) this.#video = new VideoQueue(new TrackBuffer(source, "video", FILLER_INIT.codec, onError));
@@ -120,13 +132,38 @@ export class Playout {
     element.src = this.#sourceUrl;
   }
 
+  /** Any error ends a MediaSource. If video may have caused it, the audio continues on a new one. */
+  #handleError(error: unknown): void {
+    const { element, audioCodec, onError } = this.#options;
+    const lastVideo = this.#video?.ranges.findLast(({ track }) => track !== TRACK_ENTRIES);
+    if (!audioCodec || !lastVideo) {
+      onError(error);
+      return;
+    }
+    const position = this.position;
+    if (position - this.#videoResumePosition > MAX_ERROR_BACKOFF) this.#errorBackoff = 0;
+    this.#videoResumePosition = lastVideo.end - TOLERANCE + this.#errorBackoff;
+    this.#errorBackoff = Math.min(Math.max(2 * this.#errorBackoff, MIN_ERROR_BACKOFF), MAX_ERROR_BACKOFF);
+    this.close();
+    this.#video = undefined;
+    this.#pendingAudio = this.#audio.filter(({ end }) => end > position - RENDER_LEAD);
+    this.#openSource();
+    if (!this.hasStarted) {
+      this.#isPositioned = false;
+      return;
+    }
+    element.currentTime = position / 1000;
+    this.#readyTime = performance.now();
+    if (!this.#isPausedByUser) this.#play();
+  }
+
   /** The playhead on the timeline. */
   get position(): number {
     return this.#options.element.currentTime * 1000;
   }
 
   /** The audio part at the playhead. */
-  get currentAudio(): AudioRange | undefined {
+  get currentAudio(): AudioPart | undefined {
     const position = this.position;
     return this.hasStarted ? this.#audio.findLast(({ start }) => start <= position + TOLERANCE) : undefined;
   }
@@ -177,13 +214,13 @@ export class Playout {
       [this.#waitingSince, this.#waitingAge] = [now, age];
     }
     this.#audioTime = now;
-    const { index, start, end, captureTime, hold } = part;
-    this.#audio.push({ index, start, end, captureTime, hold });
+    this.#audio.push(part);
     if (part.track === TRACK_AUDIO) this.#pendingAudio.push(part);
   }
 
   /** Adds a decodable part. See VideoQueue.add. */
   addVideo(part: Part, isProvisional: boolean): void {
+    if (part.start < this.#videoResumePosition) return;
     if (this.#isOpen) this.#video?.add(part, isProvisional);
     else this.#earlyVideo.push(part);
   }
@@ -191,7 +228,8 @@ export class Playout {
   /** Appends what is due and steers the element. The caller runs it after each change, and every few tens of ms. */
   update(now: number): void {
     const newest = this.#audio.at(-1);
-    if (!this.#isOpen || !newest) return;
+    if (!this.#isOpen || !newest || this.#options.element.error) return;
+    this.#isPausedByUser = this.#options.element.paused && this.hasStarted;
     for (const part of this.#pendingAudio.splice(0)) this.#audioBuffer?.append(part.init, part.data);
     this.#video?.appendParts(this.position, this.isPlaying);
     if (this.isPlaying) this.#steer(now, newest);
@@ -209,7 +247,7 @@ export class Playout {
   }
 
   /** After filler, the video since the keyframe must be decoded again, so a part that is merely late is awaited first. */
-  #fillVideo(newest: AudioRange): void {
+  #fillVideo(newest: AudioPart): void {
     const [position, last] = [this.position, this.#video?.ranges.at(-1)];
     const videoLead = (last?.end ?? -Infinity) - position;
     if (!this.#video || this.#video.hasPending || videoLead >= FILLER_LEAD) return;
@@ -221,7 +259,7 @@ export class Playout {
     }
   }
 
-  #steer(now: number, newest: AudioRange): void {
+  #steer(now: number, newest: AudioPart): void {
     const { element, clock } = this.#options;
     const isWaiting = element.seeking || element.readyState < element.HAVE_FUTURE_DATA;
     if (!isWaiting) this.#readyTime = now;
@@ -250,13 +288,13 @@ export class Playout {
   }
 
   /** Returns the point that was captured the target ago, with enough audio after it to play. */
-  #findTargetPosition(now: number, newest: AudioRange, target = this.pacer.target): number {
+  #findTargetPosition(now: number, newest: AudioPart, target = this.pacer.target): number {
     const position = newest.start + this.#options.clock.measureAge(now, newest.captureTime) - target;
     const latest = Math.min(position, newest.end - RESUME_BUFFER);
     return Math.max(latest, this.#audio.find(({ end }) => end > latest)?.start ?? latest);
   }
 
-  #tryStart(now: number, newest: AudioRange): void {
+  #tryStart(now: number, newest: AudioPart): void {
     const { element, clock, joinTime } = this.#options;
     const video = this.#video?.ranges ?? [];
     if (element.readyState < element.HAVE_METADATA && video.length > 0) return;
@@ -312,7 +350,7 @@ export class Playout {
     });
   }
 
-  #trimBuffers(newest: AudioRange): void {
+  #trimBuffers(newest: AudioPart): void {
     // A paused element keeps a bounded buffer too, and resumes at the live point.
     const end = newest.end - BACK_BUFFER;
     if (!this.hasStarted || end < this.#removedUntil + BACK_BUFFER / 2) return;

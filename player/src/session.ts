@@ -79,3 +79,12 @@ export async function joinChannel(
     await sleep(delay);
   }
 }
+
+/** Returns error with a message for the viewer. */
+export function explainJoinError(error: Error, channel: string): Error {
+  const messages: Record<number, string> = {
+    401: "playback token is missing, invalid or expired",
+    404: `unknown channel ${channel}`,
+  };
+  return new Error((error instanceof StatusError && messages[error.status]) || error.message, { cause: error });
+}

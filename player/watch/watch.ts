@@ -92,7 +92,7 @@ function loadChannel(): void {
 getElement("channel-form").addEventListener("submit", (event) => {
   event.preventDefault();
   const input = getElement<HTMLInputElement>("channel-input");
-  history.pushState(null, "", `/watch/${encodeURIComponent(input.value.trim())}${location.search}`);
+  history.pushState(null, "", `./${encodeURIComponent(input.value.trim())}${location.search}`);
   input.value = "";
   loadChannel();
 });
