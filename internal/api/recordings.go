@@ -3,15 +3,21 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/recording"
 )
+
+// recordingWriteTimeout frees the export of a client that has stopped reading.
+const recordingWriteTimeout = time.Minute
 
 // parseSavedTrack accepts the names of the tracks that are saved.
 func parseSavedTrack(parameter, name string) (media.Track, error) {
@@ -78,38 +84,62 @@ func (s *Server) readRecordingRange(r *http.Request) (recording.Range, error) {
 	return selection, err
 }
 
-// planRecording reports every error that can be known before the first byte.
-func (s *Server) planRecording(r *http.Request) (*recording.Export, error) {
+// exportRecording calls write with the export that r selects. It reports every error that can be known before the first byte.
+func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, write func(*recording.Export) error) error {
 	selection, err := s.readRecordingRange(r)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	export, err := recording.Plan(r.Context(), s.parts, selection)
-	return export, addStatus(err)
+	err = s.recordings.Run(func(store recording.Store) error {
+		export, err := recording.Plan(r.Context(), store, selection)
+		if err != nil {
+			return err
+		}
+		return write(export)
+	})
+	if errors.Is(err, recording.ErrBusy) {
+		w.Header().Set("Retry-After", "5")
+	}
+	return addStatus(err)
+}
+
+// deadlineWriter fails a write that the client does not take within recordingWriteTimeout.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (size int, err error) {
+	for chunk := range slices.Chunk(data, 64<<10) {
+		if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(recordingWriteTimeout)); err != nil {
+			return size, err
+		}
+		written, err := w.ResponseWriter.Write(chunk)
+		if size += written; err != nil {
+			return size, err
+		}
+	}
+	// An HTTP/2 stream is reset at its deadline, even between writes.
+	return size, http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Time{})
 }
 
 func (s *Server) getRecording(w http.ResponseWriter, r *http.Request) error {
-	export, err := s.planRecording(r)
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "video/mp4")
-	w.Header().Set("Content-Disposition", `attachment; filename="`+r.PathValue("id")+`.mp4"`)
-	if _, err := export.Write(r.Context(), w); err != nil {
-		s.env.Logger.Warn("recording export failed", "channel", r.PathValue("id"), "error", err)
-		// Break the connection, so that the client cannot mistake the file for a complete one.
-		panic(http.ErrAbortHandler)
-	}
-	return nil
+	return s.exportRecording(w, r, func(export *recording.Export) error {
+		w.Header().Set("Content-Type", "video/mp4")
+		w.Header().Set("Content-Disposition", `attachment; filename="`+r.PathValue("id")+`.mp4"`)
+		if _, err := export.Write(r.Context(), deadlineWriter{w}); err != nil {
+			s.env.Logger.Warn("recording export failed", "channel", r.PathValue("id"), "error", err)
+			// Break the connection, so that the client cannot mistake the file for a complete one.
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	})
 }
 
 func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) error {
-	export, err := s.planRecording(r)
-	if err != nil {
-		return err
-	}
+	var manifest *recording.Manifest
 	checksum := sha256.New()
-	manifest, err := export.Write(r.Context(), checksum)
+	err := s.exportRecording(w, r, func(export *recording.Export) (err error) {
+		manifest, err = export.Write(r.Context(), checksum)
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,9 @@ type Gateway struct {
 	Authorize func(ctx context.Context, channel, streamKey string) (client.PublisherOptions, error)
 	// OnRefused, if set, reports each stream that is refused or ends with an error.
 	OnRefused func(error)
-	Logger    *slog.Logger
+	// OnDefect, if set, reports each packet that is dropped or repaired.
+	OnDefect func(Defect)
+	Logger   *slog.Logger
 }
 
 // ServeConn relays one encoder until it leaves, is refused, or ctx ends, and
@@ -52,7 +54,18 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 		markAuthenticated()
 		logger = logger.With("channel", channel)
 		logger.Info("RTMP encoder connected")
-		err = relayPackets(conn, server, publisher)
+		defectCounts := map[Defect]int{}
+		stream := newStream(publisher, func(defect Defect, cause error) {
+			if defectCounts[defect]++; defectCounts[defect] == 1 {
+				logger.Warn("the encoder's stream has a defect; further ones of its kind are only counted", "defect", defect, "error", cause)
+			}
+			if g.OnDefect != nil {
+				g.OnDefect(defect)
+			}
+		})
+		err = relayPackets(conn, server, stream)
+		_ = stream.flush() // Its error is that of the publisher, or repeats err.
+		logger = logger.With("defects", defectCounts)
 	}
 	var drain sync.WaitGroup
 	defer drain.Wait()
@@ -70,10 +83,20 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 		g.OnRefused(err)
 	}
 	_ = conn.SetDeadline(time.Now().Add(refusalTimeout)) // A failure shows in the next write.
-	server.Refuse(err)
+	server.Refuse(selectRefusalCode(err), err)
 	// Closing with unread input resets the connection, and the encoder would not see the reason.
 	_, _ = io.Copy(io.Discard, conn)
 	conn.Close()
+}
+
+func selectRefusalCode(reason error) rtmp.RefusalCode {
+	switch {
+	case errors.Is(reason, client.ErrUnauthorized):
+		return rtmp.CodeDenied
+	case errors.Is(reason, client.ErrUnknownChannel):
+		return rtmp.CodeBadName
+	}
+	return rtmp.CodeRejected
 }
 
 func (g *Gateway) startPublisher(ctx context.Context, channel, streamKey string) (*client.Publisher, error) {
@@ -102,11 +125,10 @@ func (g *Gateway) startPublisher(ctx context.Context, channel, streamKey string)
 	}
 }
 
-func relayPackets(conn net.Conn, server *rtmp.ServerConn, publisher *client.Publisher) error {
+func relayPackets(conn net.Conn, server *rtmp.ServerConn, stream *stream) error {
 	if err := server.Accept(); err != nil {
 		return err
 	}
-	stream := newStream(publisher)
 	for extendedAt := (time.Time{}); ; {
 		if time.Since(extendedAt) > time.Second {
 			extendedAt = time.Now()
@@ -117,6 +139,8 @@ func relayPackets(conn net.Conn, server *rtmp.ServerConn, publisher *client.Publ
 		packet, err := server.ReadPacket()
 		if err == nil {
 			err = stream.writePacket(packet, time.Now())
+		} else if bad, isBad := errors.AsType[rtmp.MessageError](err); isBad {
+			err = stream.dropMessage(bad, time.Now())
 		}
 		if err != nil {
 			return err

@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	keyframeUnit = bitstream.AppendNALUnit(nil, []byte{0x65, 1})
-	deltaUnit    = bitstream.AppendNALUnit(nil, []byte{0x41, 2})
+	keyframeUnit = bitstream.AppendNALUnit(nil, []byte{0x65, 0xb8})
+	deltaUnit    = bitstream.AppendNALUnit(nil, []byte{0x41, 0xe2})
 )
 
 // recordingWriter keeps each track's latest picture width, and every frame.
@@ -42,13 +42,13 @@ func (w *recordingWriter) WriteFrame(frame client.HostFrame) error {
 
 func writePackets(packets ...rtmp.Packet) (*recordingWriter, error) {
 	writer := &recordingWriter{}
-	converter := newStream(writer)
+	converter := newStream(writer, func(Defect, error) {})
 	for _, packet := range packets {
-		if err := converter.writePacket(packet, time.Unix(1, 0)); err != nil {
+		if err := converter.writePacket(packet, time.UnixMilli(int64(packet.Timestamp))); err != nil {
 			return writer, err
 		}
 	}
-	return writer, nil
+	return writer, converter.flush()
 }
 
 func newConfigPacket(trackID uint8, width int) rtmp.Packet {
@@ -71,7 +71,7 @@ func TestParameterSetsInTheirOwnPacketChangeTheConfiguration(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, 640, writer.widths[media.TrackVideo0])
 	require.Len(t, writer.frames, 2)
-	assert.False(t, writer.frames[0].Keyframe, "only an IDR frame is a keyframe, whatever its flag says")
+	assert.False(t, writer.frames[0].Keyframe, "a P picture without a recovery point is no keyframe, whatever its flag says")
 	assert.True(t, writer.frames[1].Keyframe)
 	assert.Equal(t, slices.Concat(parameterSets, keyframeUnit), writer.frames[1].Data)
 }
@@ -79,17 +79,24 @@ func TestParameterSetsInTheirOwnPacketChangeTheConfiguration(t *testing.T) {
 func TestShortNALUnitLengthsAreWidened(t *testing.T) {
 	config := newConfigPacket(0, 320)
 	config.Data[4] = 0xfd
-	writer, err := writePackets(config, rtmp.Packet{IsVideo: true, Data: []byte{0, 2, 0x65, 1, 0, 2, 0x41, 2}})
+	writer, err := writePackets(config, rtmp.Packet{IsVideo: true, Data: []byte{0, 2, 0x41, 0xe2, 0, 2, 0x41, 0xe2}})
 	require.NoError(t, err)
-	assert.Equal(t, slices.Concat(keyframeUnit, deltaUnit), writer.frames[0].Data)
+	assert.Equal(t, slices.Concat(deltaUnit, deltaUnit), writer.frames[0].Data)
 }
 
-func TestMalformedMediaIsAnError(t *testing.T) {
+func TestUnusableMediaIsRefusedWithItsCause(t *testing.T) {
+	repeatPacket := func(packet rtmp.Packet) (packets []rtmp.Packet) {
+		for ; time.Duration(packet.Timestamp)*time.Millisecond <= maxUnusableDuration+2*time.Second; packet.Timestamp += 1000 {
+			packets = append(packets, packet)
+		}
+		return packets
+	}
 	for expected, packets := range map[string][]rtmp.Packet{
-		"precedes the AAC sequence header": {{Data: []byte{1}}},
-		"precedes its AVC sequence header": {{IsVideo: true, Data: keyframeUnit}},
-		"NAL unit length 9 exceeds":        {newConfigPacket(0, 320), {IsVideo: true, Data: []byte{0, 0, 0, 9, 0x65}}},
-		"sample rate 8000 Hz":              {{IsConfig: true, Data: []byte{0x15, 0x88}}},
+		"no AAC sequence header":     repeatPacket(rtmp.Packet{Data: []byte{1}}),
+		"PPS 0, which is missing":    repeatPacket(rtmp.Packet{IsVideo: true, Data: keyframeUnit}),
+		"NAL unit length 9 exceeds":  repeatPacket(rtmp.Packet{IsVideo: true, Data: []byte{0, 0, 0, 9, 0x65}}),
+		"unsupported object type: 1": {{IsConfig: true, Data: []byte{0x09, 0x90}}, {Data: []byte{1}}},
+		"sample rate 8000 Hz":        {{IsConfig: true, Data: []byte{0x15, 0x88}}},
 		"limit of 5 renditions": {
 			newConfigPacket(0, 32), newConfigPacket(1, 32), newConfigPacket(2, 32), newConfigPacket(3, 32), newConfigPacket(4, 32), newConfigPacket(5, 32),
 		},
@@ -104,7 +111,7 @@ func FuzzStream(f *testing.F) {
 	f.Add(false, []byte{0x11, 0x90}, []byte{1})
 	f.Fuzz(func(t *testing.T, isVideo bool, config, frame []byte) {
 		writer, _ := writePackets(rtmp.Packet{IsVideo: isVideo, IsConfig: true, Data: config}, rtmp.Packet{IsVideo: isVideo, Data: frame})
-		require.LessOrEqual(t, len(writer.frames), 1)
+		require.LessOrEqual(t, len(writer.frames), len(config)+len(frame))
 	})
 }
 

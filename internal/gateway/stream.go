@@ -3,24 +3,25 @@ package gateway
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/media/bitstream"
-	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 	"github.com/sobel-market/livedge/internal/timeline"
 )
 
-// maxLeadingBytes limits the NAL units that wait for the next picture.
-const maxLeadingBytes = 64 << 10
+const (
+	// maxUnusableDuration is how long every packet of a track may be dropped before the encoder is refused.
+	maxUnusableDuration = 10 * time.Second
+	// maxSliceDistance is how far other tracks may advance between two slices of one picture.
+	maxSliceDistance = 100 * time.Millisecond
+)
 
 // frameWriter is the part of client.Publisher that a stream uses.
 type frameWriter interface {
@@ -28,54 +29,115 @@ type frameWriter interface {
 	WriteFrame(client.HostFrame) error
 }
 
-// stream converts one RTMP connection's packets to frames.
+// stream converts one RTMP connection's packets to well-formed frames with continuous times.
 type stream struct {
-	writer      frameWriter
-	clock       timeline.EncoderClock
-	audioConfig []byte
+	writer frameWriter
+	// onDefect takes each defect, with the error if it cost a packet.
+	onDefect func(Defect, error)
+	// now is when the current packet arrived.
+	now   time.Time
+	clock encoderClock
+	audio audioTrack
 	// renditions are in track order once isRanked is true.
 	renditions []*rendition
 	isRanked   bool
+	// videoLosses covers the video messages that cannot be assigned to a rendition.
+	videoLosses lossStreak
+	// refusal is set when a loss streak has become too long.
+	refusal error
+}
+
+// lossStreak is a run of dropped packets.
+type lossStreak struct {
+	// cause is the first error of the streak, or nil.
+	cause     error
+	startedAt time.Time
+}
+
+type audioTrack struct {
+	reader  aacReader
+	clock   trackClock
+	retimer audioRetimer
+	// declared is the configuration that the writer has.
+	declared mpeg4audio.AudioSpecificConfig
+	losses   lossStreak
 }
 
 // rendition is one RTMP video track.
 type rendition struct {
-	trackID uint8
-	// config has 4-byte NAL unit lengths. lengthSize is the encoder's.
-	config                    []byte
-	lengthSize                int
-	sequenceSets, pictureSets [][]byte
-	pixelCount                int
-	// leading is NAL units that arrived in a packet without a picture.
-	leading []byte
+	trackID   uint8
+	assembler *pictureAssembler
+	retimer   videoRetimer
+	// declared is the configuration that the writer has.
+	declared []byte
+	losses   lossStreak
+	// leadAtSlice is the clock's lead when the track's latest packet arrived.
+	leadAtSlice time.Duration
 }
 
-func newStream(writer frameWriter) *stream { return &stream{writer: writer} }
+func newStream(writer frameWriter, onDefect func(Defect, error)) *stream {
+	s := &stream{writer: writer, onDefect: onDefect}
+	s.audio.reader.report = func(defect Defect, cause error) { s.report(&s.audio.losses, defect, cause) }
+	return s
+}
 
-func (s *stream) writePacket(packet rtmp.Packet, now time.Time) error {
-	if !packet.IsConfig && !s.isRanked {
-		if err := s.rankRenditions(); err != nil {
-			return err
-		}
-	}
-	frame := client.HostFrame{Track: media.TrackAudio, Keyframe: true, Data: packet.Data}
+func (s *stream) report(streak *lossStreak, defect Defect, cause error) {
+	s.onDefect(defect, cause)
 	switch {
-	case packet.IsVideo:
-		var err error
-		if frame, err = s.convertVideo(packet); err != nil || frame.Data == nil {
-			return err
-		}
-	case packet.TrackID != 0:
-		// A further audio track is an alternative mix, such as the one OBS sends for recordings.
-		return nil
-	case packet.IsConfig:
-		s.audioConfig = packet.Data
-		return s.configureTrack(media.TrackAudio, packet.Data)
-	case s.audioConfig == nil:
-		return errors.New("an AAC frame precedes the AAC sequence header")
+	case cause == nil:
+	case streak.cause == nil:
+		*streak = lossStreak{cause, s.now}
+	case s.now.Sub(streak.startedAt) > maxUnusableDuration:
+		s.refusal = fmt.Errorf("a track has had no usable frame for %s: %w", maxUnusableDuration, streak.cause)
 	}
-	frame.DecodeTime, frame.CaptureTime = s.clock.Convert(frame.Track, packet.Timestamp, now)
-	return s.writer.WriteFrame(frame)
+}
+
+// dropMessage takes a message that has no packet. It returns an error if the encoder must be refused.
+func (s *stream) dropMessage(bad rtmp.MessageError, now time.Time) error {
+	s.now = now
+	streak, isDeclared := &s.audio.losses, s.audio.declared.SampleRate != 0
+	if bad.IsVideo {
+		streak, isDeclared = &s.videoLosses, len(s.clock.tracks) > 0 && len(s.renditions) > 0
+	}
+	// Another codec in a running track is more likely one damaged byte.
+	if !isDeclared && errors.As(bad, new(rtmp.UnsupportedCodecError)) {
+		return bad
+	}
+	s.report(streak, DefectMalformed, bad)
+	return s.refusal
+}
+
+func (s *stream) writePacket(packet rtmp.Packet, now time.Time) (err error) {
+	if s.now = now; !packet.IsConfig && !s.isRanked {
+		err = s.rankRenditions()
+	}
+	switch {
+	case err != nil:
+	case packet.IsVideo:
+		s.videoLosses = lossStreak{}
+		err = s.writeVideo(packet)
+	case packet.TrackID == 0:
+		// A further audio track is an alternative mix, such as the one OBS sends for recordings.
+		err = s.writeAudio(packet)
+	}
+	for rank, source := range s.renditions {
+		if err == nil && source.assembler.open != nil && s.clock.lead-source.leadAtSlice > maxSliceDistance {
+			source.assembler.flush()
+			err = s.writePictures(rank)
+		}
+	}
+	return cmp.Or(err, s.refusal)
+}
+
+// flush writes the frames that wait for a next packet.
+func (s *stream) flush() error {
+	s.audio.retimer.flush()
+	err := s.writeAudioFrames()
+	for rank, source := range s.renditions {
+		source.assembler.flush()
+		err = cmp.Or(err, s.writePictures(rank))
+	}
+	return err
 }
 
 func (s *stream) configureTrack(track media.Track, data []byte) error {
@@ -86,127 +148,111 @@ func (s *stream) configureTrack(track media.Track, data []byte) error {
 	return s.writer.Configure(config)
 }
 
-// rankRenditions orders the video tracks that are declared before the first
-// frame by picture size. Later ones follow in order of arrival.
-func (s *stream) rankRenditions() error {
-	s.isRanked = true
-	slices.SortFunc(s.renditions, func(a, b *rendition) int { return cmp.Or(b.pixelCount-a.pixelCount, cmp.Compare(a.trackID, b.trackID)) })
-	for rank, source := range s.renditions {
-		if err := s.configureTrack(media.VideoTrack(rank), source.config); err != nil {
-			return err
-		}
-	}
-	return nil
+func (s *stream) writeFrame(frame client.HostFrame) error {
+	frame.CaptureTime = s.clock.findCaptureTime(frame.DecodeTime)
+	return s.writer.WriteFrame(frame)
 }
 
-// convertVideo returns a frame without Data if packet has no picture.
-func (s *stream) convertVideo(packet rtmp.Packet) (frame client.HostFrame, err error) {
-	rank := slices.IndexFunc(s.renditions, func(source *rendition) bool { return source.trackID == packet.TrackID })
-	if rank < 0 {
-		if rank = len(s.renditions); rank == media.MaxRenditions {
-			return frame, fmt.Errorf("video track %d exceeds the limit of %d renditions", packet.TrackID, media.MaxRenditions)
-		}
-		s.renditions = append(s.renditions, &rendition{trackID: packet.TrackID, lengthSize: 4})
+func (s *stream) writeAudio(packet rtmp.Packet) error {
+	audio := &s.audio
+	frames, err := audio.reader.readPacket(packet)
+	if config := audio.reader.config; err == nil && config != audio.declared {
+		audio.retimer.flush()
+		err = cmp.Or(s.writeAudioFrames(), s.declareAudio(config))
 	}
-	source := s.renditions[rank]
-	previousConfig := source.config
-	if packet.IsConfig {
-		err = source.readConfig(packet.Data)
-	} else {
-		frame, err = source.readAccessUnit(packet.Data)
-	}
-	frame.Track, frame.CompositionOffset = media.VideoTrack(rank), time.Duration(packet.CompositionOffset)*time.Millisecond
-	if err == nil && s.isRanked && !bytes.Equal(source.config, previousConfig) {
-		err = s.configureTrack(frame.Track, source.config)
-	}
-	return frame, err
-}
-
-func (r *rendition) readConfig(record []byte) (err error) {
-	if r.sequenceSets, r.pictureSets, err = bitstream.ParseAVCConfig(record); err != nil {
+	if err != nil || len(frames) == 0 {
 		return err
 	}
-	r.lengthSize = int(record[4]&3) + 1
-	return r.encodeConfig()
+	timestamp, hasJumped := s.clock.convert(&audio.clock, packet.Timestamp, s.now, false)
+	videoTime := timestamp
+	if len(s.renditions) > 0 && s.renditions[0].retimer.pictureCount > 0 {
+		videoTime = s.clock.findPresentTime(&s.renditions[0].retimer.clock, s.now)
+	}
+	if hasJumped || audio.clock.interval == 0 && audio.retimer.isBunched {
+		s.onDefect(DefectTimestamp, nil)
+	}
+	for index, data := range frames {
+		audio.retimer.addFrame(data, timestamp+time.Duration(index)*audio.retimer.frameDuration, videoTime)
+	}
+	audio.losses = lossStreak{}
+	return s.writeAudioFrames()
 }
 
-// encodeConfig builds the AVCDecoderConfigurationRecord from the parameter
-// sets alone, so that it is the same whether they came in-band or in a sequence header.
-func (r *rendition) encodeConfig() error {
-	if len(r.sequenceSets[0]) < 4 || len(r.sequenceSets) > 31 || len(r.pictureSets) > 255 {
-		return fmt.Errorf("video track %d has a truncated SPS or too many parameter sets", r.trackID)
+func (s *stream) declareAudio(config mpeg4audio.AudioSpecificConfig) error {
+	data, err := config.Marshal()
+	if err == nil {
+		err = s.configureTrack(media.TrackAudio, data)
 	}
-	record := append(append([]byte{1}, r.sequenceSets[0][1:4]...), 0xff, 0xe0|byte(len(r.sequenceSets)))
-	appendSets := func(sets [][]byte) {
-		for _, set := range sets {
-			record = append(binary.BigEndian.AppendUint16(record, uint16(len(set))), set...)
-		}
+	if err == nil {
+		s.audio.declared = config
+		s.audio.retimer = audioRetimer{frameDuration: media.TicksToDuration(media.AudioFrameSamples, uint32(config.SampleRate))}
 	}
-	appendSets(r.sequenceSets)
-	record = append(record, byte(len(r.pictureSets)))
-	appendSets(r.pictureSets)
-	description, err := fmp4.Describe(media.TrackConfig{Track: media.TrackVideo0, Data: record})
-	r.config, r.pixelCount = record, description.Width*description.Height
 	return err
 }
 
-func (r *rendition) readAccessUnit(data []byte) (frame client.HostFrame, err error) {
-	if data, err = widenLengths(data, r.lengthSize); err != nil {
-		return frame, fmt.Errorf("video track %d: %w", r.trackID, err)
+func (s *stream) writeAudioFrames() (err error) {
+	retimer := &s.audio.retimer
+	for _, frame := range retimer.released {
+		err = cmp.Or(err, s.writeFrame(client.HostFrame{Track: media.TrackAudio, Keyframe: true, DecodeTime: frame.decodeTime, Data: frame.data}))
 	}
-	if r.leading != nil {
-		data, r.leading = append(r.leading, data...), nil
-	}
-	var sequenceSets, pictureSets [][]byte
-	hasPicture := false
-	for unit := range bitstream.NALUnits(data) {
-		switch unitType := h264.NALUType(unit[0] & 0x1f); {
-		case unitType == h264.NALUTypeSPS:
-			sequenceSets = append(sequenceSets, bytes.Clone(unit))
-		case unitType == h264.NALUTypePPS:
-			pictureSets = append(pictureSets, bytes.Clone(unit))
-		case unitType >= h264.NALUTypeNonIDR && unitType <= h264.NALUTypeIDR:
-			hasPicture, frame.Keyframe = true, frame.Keyframe || unitType == h264.NALUTypeIDR
-		}
-	}
-	if !hasPicture {
-		if len(data) <= maxLeadingBytes {
-			r.leading = data
-		}
-		return frame, nil
-	}
-	// Some encoders change the picture size in-band, without a new sequence header.
-	if frame.Keyframe && len(sequenceSets) > 0 && len(pictureSets) > 0 && (r.config == nil || !bytes.Equal(sequenceSets[0], r.sequenceSets[0])) {
-		r.sequenceSets, r.pictureSets = sequenceSets, pictureSets
-		if err := r.encodeConfig(); err != nil {
-			return frame, err
-		}
-	}
-	if r.config == nil {
-		return frame, fmt.Errorf("a frame of video track %d precedes its AVC sequence header", r.trackID)
-	}
-	frame.Data = data
-	return frame, nil
+	retimer.released = retimer.released[:0]
+	return err
 }
 
-// widenLengths validates an access unit, and returns it with 4-byte NAL unit lengths.
-func widenLengths(accessUnit []byte, lengthSize int) ([]byte, error) {
-	var widened []byte
-	for rest := accessUnit; len(rest) > 0; {
-		size := 0
-		for _, digit := range rest[:min(lengthSize, len(rest))] {
-			size = size<<8 | int(digit)
+// rankRenditions orders the video tracks that are declared before the first
+// frame by picture size. Later ones follow in order of arrival.
+func (s *stream) rankRenditions() (err error) {
+	s.isRanked = true
+	countPixels := func(source *rendition) int {
+		if sps := source.assembler.configured; sps != nil {
+			return sps.parsed.Width() * sps.parsed.Height()
 		}
-		if lengthSize+size > len(rest) {
-			return nil, fmt.Errorf("NAL unit length %d exceeds the remaining %d bytes of its frame", size, len(rest))
-		}
-		if lengthSize != 4 {
-			widened = bitstream.AppendNALUnit(widened, rest[lengthSize:lengthSize+size])
-		}
-		rest = rest[lengthSize+size:]
+		return 0
 	}
-	if lengthSize == 4 {
-		return accessUnit, nil
+	slices.SortFunc(s.renditions, func(a, b *rendition) int {
+		return cmp.Or(countPixels(b)-countPixels(a), cmp.Compare(a.trackID, b.trackID))
+	})
+	for rank := range s.renditions {
+		err = cmp.Or(err, s.writePictures(rank))
 	}
-	return widened, nil
+	return err
+}
+
+func (s *stream) writeVideo(packet rtmp.Packet) error {
+	rank := slices.IndexFunc(s.renditions, func(source *rendition) bool { return source.trackID == packet.TrackID })
+	if rank < 0 {
+		if rank = len(s.renditions); rank == media.MaxRenditions {
+			return fmt.Errorf("video track %d exceeds the limit of %d renditions", packet.TrackID, media.MaxRenditions)
+		}
+		added := &rendition{trackID: packet.TrackID}
+		added.assembler = newPictureAssembler(func(defect Defect, cause error) { s.report(&added.losses, defect, cause) })
+		s.renditions = append(s.renditions, added)
+	}
+	s.renditions[rank].leadAtSlice = s.clock.lead
+	if err := s.renditions[rank].assembler.addPacket(packet, s.now); err != nil || !s.isRanked {
+		return err
+	}
+	return s.writePictures(rank)
+}
+
+// writePictures writes a rendition's completed pictures, and declares it as soon as it has a configuration.
+func (s *stream) writePictures(rank int) (err error) {
+	source, track := s.renditions[rank], media.VideoTrack(rank)
+	declare := func(config []byte) {
+		if err == nil && !bytes.Equal(config, source.declared) {
+			source.declared, err = config, s.configureTrack(track, config)
+		}
+	}
+	for _, completed := range source.assembler.completed {
+		declare(completed.config)
+		frame := client.HostFrame{Track: track, Keyframe: completed.isJoinPoint, Data: completed.encode()}
+		var isRepaired bool
+		if frame.DecodeTime, frame.CompositionOffset, isRepaired = source.retimer.retime(&s.clock, completed); isRepaired {
+			s.onDefect(DefectTimestamp, nil)
+		}
+		source.losses, err = lossStreak{}, cmp.Or(err, s.writeFrame(frame))
+	}
+	source.assembler.completed = source.assembler.completed[:0]
+	declare(source.assembler.config)
+	return err
 }

@@ -102,6 +102,8 @@ func (w *fileWriter) appendOrHoldPart(record *media.IndexRecord, track *trackWri
 	}
 	if isNext && len(frames) > 0 && (!frames[0].Keyframe || distance < maxKeyframeDistance) {
 		track.emptyParts = nil
+	} else if entry.Hold {
+		track.dropFinalPart()
 	}
 	if err := w.fillTrack(track); err != nil {
 		return err
@@ -116,11 +118,19 @@ func (w *fileWriter) appendOrHoldPart(record *media.IndexRecord, track *trackWri
 // fillEmptyParts writes filler for the parts that were waiting for a next picture.
 func (w *fileWriter) fillEmptyParts() error {
 	for _, track := range w.tracks {
+		track.dropFinalPart()
 		if err := w.fillTrack(track); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// dropFinalPart leaves out a single empty part before the host stops: its tracks never end at the same instant.
+func (t *trackWriter) dropFinalPart() {
+	if len(t.emptyParts) == 1 {
+		t.emptyParts = nil
+	}
 }
 
 func (w *fileWriter) fillTrack(track *trackWriter) error {

@@ -35,10 +35,11 @@ func ValidateConfig(config media.TrackConfig) error {
 }
 
 func newFormat(config media.TrackConfig) (*format, error) {
-	if _, err := fmp4.EncodeInit(config); err != nil {
-		return nil, err
+	result, err := parseFormat(config)
+	if err == nil {
+		_, err = fmp4.EncodeInit(config)
 	}
-	return parseFormat(config)
+	return result, err
 }
 
 // parseFormat is newFormat for a configuration that a saved entry has. It leaves
@@ -79,7 +80,7 @@ func validateAudioConfig(data []byte) error {
 	case config.SampleRate < minSampleRate || config.SampleRate > maxSampleRate:
 		return fmt.Errorf("AAC sample rate %d Hz is not supported, expected %d to %d Hz", config.SampleRate, minSampleRate, maxSampleRate)
 	case config.ChannelConfig < 1 || config.ChannelConfig > 7:
-		return fmt.Errorf("AAC channel configuration %d is not supported, expected 1 to 7", config.ChannelConfig)
+		return fmt.Errorf("AAC channel configuration %d is not supported, expected 1 to 7: mono, stereo or standard surround channels", config.ChannelConfig)
 	}
 	return nil
 }

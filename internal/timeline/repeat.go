@@ -22,6 +22,8 @@ type repeater struct {
 	order      bitstream.PictureOrder
 	isKnown    bool
 	nextNumber uint64
+	// isReordered is true once a picture had a composition offset.
+	isReordered bool
 	// accessUnit is the encoded repeat, or nil until it is needed.
 	accessUnit []byte
 	// longestInterval is a decaying maximum of the frame intervals. It is 0 until the second frame.
@@ -36,6 +38,7 @@ func (r *repeater) addInterval(interval time.Duration) {
 func (r *repeater) setPicture(last *frame) {
 	r.order, r.isKnown = bitstream.FindPictureOrder(last.Data, last.format.description.SequenceSet)
 	// With reordering, the last picture in decoding order is not the one on screen.
+	r.isReordered = r.isReordered || last.CompositionOffset != 0
 	r.isKnown, r.nextNumber, r.accessUnit = r.isKnown && last.CompositionOffset == 0, last.Number+1, nil
 }
 
@@ -58,7 +61,7 @@ func (c *Cutter) canRepeat(input *input) bool {
 // idleTime is how long the session has sent nothing.
 func (c *Cutter) isIdle(input *input, end, idleTime time.Duration) bool {
 	return input.isSparse() && (len(input.pending) > 0 || c.canRepeat(input)) &&
-		c.session.lead+c.session.offset+idleTime >= end+max(input.lag.latest, input.lag.findConstant())+maxEdgeMismatch
+		c.session.lead+c.session.offset+idleTime >= end+max(input.lag.latest, input.lag.findReported())+maxEdgeMismatch
 }
 
 // cutIdleTracks advances a show that has only video at a low frame rate, in

@@ -271,6 +271,10 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 			return true
 		}
 	}
+	if audio := session.inputs[media.TrackAudio]; session.isAnchored && added.Keyframe && audio != nil && audio.format != nil && !audio.format.isSame(session.audioFormat) {
+		// An encoder that restarts with another audio format may send its keyframe first.
+		return true
+	}
 	if session.isAnchored && !c.IsLive() && !session.hasPendingFrames() && added.DecodeTime+session.offset > c.findHead()+maxLiveLateness {
 		// A new show does not start with filler for the time since the last one.
 		return true

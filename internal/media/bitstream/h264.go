@@ -1,7 +1,5 @@
 package bitstream
 
-import "encoding/binary"
-
 // MacroblockSize is the width and height of a macroblock in luma samples.
 const MacroblockSize = 16
 
@@ -62,11 +60,7 @@ func (v *VideoWriter) Columns() int { return v.columns }
 func (v *VideoWriter) Rows() int { return v.rows }
 
 // EncodeConfig returns the AVCDecoderConfigurationRecord.
-func (v *VideoWriter) EncodeConfig() []byte {
-	record := []byte{1, v.sps[1], v.sps[2], v.sps[3], 0xff, 0xe1}
-	record = append(binary.BigEndian.AppendUint16(record, uint16(len(v.sps))), v.sps...)
-	return append(binary.BigEndian.AppendUint16(append(record, 1), uint16(len(v.pps))), v.pps...)
-}
+func (v *VideoWriter) EncodeConfig() []byte { return EncodeAVCConfig(v.sps, v.pps) }
 
 // AppendParameterSets appends the SPS and PPS to an access unit.
 func (v *VideoWriter) AppendParameterSets(accessUnit []byte) []byte {

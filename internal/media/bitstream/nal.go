@@ -27,6 +27,13 @@ func NALUnits(accessUnit []byte) iter.Seq[[]byte] {
 	}
 }
 
+// EncodeAVCConfig returns an AVCDecoderConfigurationRecord with 4-byte NAL unit lengths. sps has at least 4 bytes.
+func EncodeAVCConfig(sps, pps []byte) []byte {
+	record := []byte{1, sps[1], sps[2], sps[3], 0xff, 0xe1}
+	record = append(binary.BigEndian.AppendUint16(record, uint16(len(sps))), sps...)
+	return append(binary.BigEndian.AppendUint16(append(record, 1), uint16(len(pps))), pps...)
+}
+
 // ParseAVCConfig returns the parameter sets of an AVCDecoderConfigurationRecord
 // (ISO 14496-15, 5.3.3.1). Both lists have at least one non-empty element.
 func ParseAVCConfig(record []byte) (sequenceSets, pictureSets [][]byte, err error) {
@@ -55,9 +62,13 @@ func ParseAVCConfig(record []byte) (sequenceSets, pictureSets [][]byte, err erro
 // finishNALUnit adds the trailing bits and emulation prevention bytes (H.264, 7.4.1).
 func finishNALUnit(w *writer) []byte {
 	w.writeBits(1, 1)
-	unit := make([]byte, 0, len(w.buffer)+8)
+	return addEmulationPrevention(w.buffer)
+}
+
+func addEmulationPrevention(payload []byte) []byte {
+	unit := make([]byte, 0, len(payload)+8)
 	zeroCount := 0
-	for _, value := range w.buffer {
+	for _, value := range payload {
 		if zeroCount == 2 && value <= 3 {
 			unit, zeroCount = append(unit, 3), 0
 		}

@@ -23,6 +23,14 @@ func (w *writer) writeBits(value uint64, count int) {
 	}
 }
 
+// writeFlag writes one bit, and returns value.
+func (w *writer) writeFlag(value bool) bool {
+	if w.writeBits(0, 1); value {
+		w.buffer[len(w.buffer)-1] |= 1 << w.freeBits
+	}
+	return value
+}
+
 // writeGolomb writes each value as an unsigned Exp-Golomb code, ue(v).
 func (w *writer) writeGolomb(values ...int) {
 	for _, value := range values {

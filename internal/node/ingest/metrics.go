@@ -4,13 +4,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/sobel-market/livedge/internal/gateway"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
 type metrics struct {
 	connections                                 prometheus.Gauge
 	shows                                       *prometheus.GaugeVec
-	refusals                                    *prometheus.CounterVec
+	refusals, defects                           *prometheus.CounterVec
 	audioBytes, videoBytes, discardedFrames     prometheus.Counter
 	completeEntries, fillerEntries, holdEntries prometheus.Counter
 	cutDelay                                    prometheus.Histogram
@@ -31,6 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "livedge_ingest_shows", Help: "Channels whose origin is this node, by the state of their show.",
 		}, []string{"state"}),
 		refusals:   newCounters("livedge_ingest_refusals_total", "Hosts that were refused for their key or their media.", "protocol"),
+		defects:    newCounters("livedge_ingest_media_defects_total", "Packets of RTMP encoders that were dropped or repaired.", "defect"),
 		audioBytes: received.WithLabelValues("audio"), videoBytes: received.WithLabelValues("video"),
 		discardedFrames: factory.NewCounter(prometheus.CounterOpts{
 			Name: "livedge_ingest_discarded_frames_total", Help: "Frames that are in no part: surplus audio, or too late for any slot.",
@@ -42,6 +44,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 	}
 }
+
+func (m *metrics) countDefect(defect gateway.Defect) { m.defects.WithLabelValues(string(defect)).Inc() }
 
 func (m *metrics) observeEntry(entry *media.IndexEntry) {
 	switch {

@@ -71,6 +71,17 @@ func (e UnsupportedCodecError) Error() string {
 	return "audio codec " + e.Codec + " is not supported, expected AAC"
 }
 
+// MessageError reports a media message that is malformed or has another codec.
+type MessageError struct {
+	IsVideo bool
+	cause   error
+}
+
+func (e MessageError) Error() string { return e.cause.Error() }
+
+// Unwrap returns the cause, which may be an UnsupportedCodecError.
+func (e MessageError) Unwrap() error { return e.cause }
+
 // appendPackets appends the packets of a media or aggregate message.
 func appendPackets(packets []Packet, received message) ([]Packet, error) {
 	if len(received.body) == 0 {

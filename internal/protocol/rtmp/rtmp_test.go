@@ -81,7 +81,7 @@ func TestClientPublishesToServer(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected, packet)
 	}
-	server.Refuse(io.ErrNoProgress)
+	server.Refuse(CodeRejected, io.ErrNoProgress)
 	assert.Equal(t, RefusalError(io.ErrNoProgress.Error()), <-clientError)
 }
 

@@ -72,12 +72,12 @@ func (s *ServerConn) readRequest() (channel, streamKey string, err error) {
 			err = s.chunks.writeCommand(0, "_result", transaction, nil, nil)
 		case "play":
 			err = errors.New("RTMP playback is not supported: use LL-HLS from an edge site")
-			s.Refuse(err)
+			s.Refuse(CodeRejected, err)
 		case "publish":
 			if channel, streamKey, err = parseStreamPath(strings.Trim(path, "/") + "/" + getValue[string](command, 3)); err == nil {
 				return channel, streamKey, nil
 			}
-			s.Refuse(err)
+			s.Refuse(CodeBadName, err)
 		}
 	}
 	return "", "", err
@@ -140,11 +140,23 @@ func (s *ServerConn) Accept() error {
 	return s.writeStatus("status", "NetStream.Publish.Start", "Publishing.")
 }
 
+// RefusalCode is the status code of a refusal. OBS shows the description of only these three.
+type RefusalCode string
+
+const (
+	// CodeBadName refuses a URL that names no channel.
+	CodeBadName RefusalCode = "NetStream.Publish.BadName"
+	// CodeDenied refuses a stream key.
+	CodeDenied RefusalCode = "NetStream.Publish.Denied"
+	// CodeRejected refuses for any other reason.
+	CodeRejected RefusalCode = "NetStream.Publish.Rejected"
+)
+
 // Refuse tells the client why it cannot publish, or cannot go on. It may be
 // called concurrently with ReadPacket.
-func (s *ServerConn) Refuse(reason error) {
+func (s *ServerConn) Refuse(code RefusalCode, reason error) {
 	// The connection is closed next, whether or not the client is told.
-	_ = s.writeStatus("error", "NetStream.Publish.Failed", reason.Error())
+	_ = s.writeStatus("error", string(code), reason.Error())
 }
 
 func (s *ServerConn) writeStatus(level, code, description string) error {
@@ -152,7 +164,7 @@ func (s *ServerConn) writeStatus(level, code, description string) error {
 }
 
 // ReadPacket returns the next packet, whose Data the caller may retain, or
-// io.EOF once the client stops publishing.
+// io.EOF once the client stops publishing. It can be called again after a MessageError.
 func (s *ServerConn) ReadPacket() (Packet, error) {
 	for len(s.packets) == 0 {
 		received, err := s.chunks.readMessage()
@@ -167,7 +179,7 @@ func (s *ServerConn) ReadPacket() (Packet, error) {
 			return Packet{}, io.EOF
 		}
 		if s.packets, err = appendPackets(s.packets, received); err != nil {
-			return Packet{}, err
+			return Packet{}, MessageError{IsVideo: received.kind != typeAudio, cause: err}
 		}
 	}
 	packet := s.packets[0]

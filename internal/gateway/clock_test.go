@@ -1,4 +1,4 @@
-package timeline
+package gateway
 
 import (
 	"testing"
@@ -9,18 +9,25 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-const clockTestInterval = 20 * time.Millisecond
+const (
+	clockTestInterval = 20 * time.Millisecond
+	showLength        = 12 * time.Second
+	maxJumpError      = 50 * time.Millisecond
+)
 
-// convertStream passes 12 s of two tracks through an EncoderClock, and calls check for each frame.
+var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// convertStream passes 12 s of two tracks through an encoderClock, and calls check for each frame.
 func convertStream(
 	getTimestamp func(media.Track, time.Duration) uint32, getArrival func(time.Duration) time.Duration,
 	check func(track media.Track, elapsed, decodeTime, captureTime time.Duration),
 ) {
-	var clock EncoderClock
+	var clock encoderClock
+	var tracks [media.TrackCount]trackClock
 	for elapsed := time.Duration(0); elapsed < showLength; elapsed += clockTestInterval {
 		for _, track := range []media.Track{media.TrackAudio, media.TrackVideo0} {
-			decodeTime, captureTime := clock.Convert(track, getTimestamp(track, elapsed), testStart.Add(getArrival(elapsed)))
-			check(track, elapsed, decodeTime, captureTime.Sub(testStart)+assumedEncoderDelay)
+			decodeTime, _ := clock.convert(&tracks[track], getTimestamp(track, elapsed), testStart.Add(getArrival(elapsed)), false)
+			check(track, elapsed, decodeTime, clock.findCaptureTime(decodeTime).Sub(testStart)+assumedEncoderDelay)
 		}
 	}
 }
@@ -53,8 +60,8 @@ func TestEncoderClockRebasesJumpsThatTracksMakeAtDifferentTimes(t *testing.T) {
 			}
 			return countMilliseconds(track, elapsed)
 		}, arriveOnTime, func(track media.Track, elapsed, decodeTime, captureTime time.Duration) {
-			assert.InDelta(t, elapsed, decodeTime, float64(maxEdgeMismatch), "jump %s", jump)
-			assert.InDelta(t, elapsed, captureTime, float64(maxEdgeMismatch), "jump %s", jump)
+			assert.InDelta(t, elapsed, decodeTime, float64(maxJumpError), "jump %s", jump)
+			assert.InDelta(t, elapsed, captureTime, float64(maxJumpError), "jump %s", jump)
 			if track == media.TrackAudio {
 				audioTime = decodeTime
 			} else if elapsed > 6100*time.Millisecond {

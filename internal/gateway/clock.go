@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/timeline"
+)
+
+const (
+	// assumedEncoderDelay is subtracted from arrival times, because RTMP carries no capture time.
+	assumedEncoderDelay = 100 * time.Millisecond
+	// maxTimestampJump is how far a timestamp may move ahead of real time, or a
+	// B-frame's back, before it is taken to start a new sequence.
+	maxTimestampJump = time.Second
+	// maxTimestampJitter is how far the timestamps of an irregular track may move back.
+	maxTimestampJitter = 100 * time.Millisecond
+	// maxArrivalJitter is how much later than usual a frame may arrive without a pause of its encoder.
+	maxArrivalJitter = 250 * time.Millisecond
+	// timestampTolerance covers the rounding to milliseconds.
+	timestampTolerance = 2 * time.Millisecond
+	// minRegularCount is the number of equal intervals after which a track is regular.
+	minRegularCount = 8
+	// delayWindow is the period over which the smallest arrival delay is taken.
+	delayWindow = time.Second
+	// maxSlewPerWindow is how fast capture times follow a slow encoder clock.
+	maxSlewPerWindow = 10 * time.Millisecond
+	// maxSteadyDelay is the largest delay that is slewed away rather than stepped.
+	maxSteadyDelay = 300 * time.Millisecond
+)
+
+// encoderClock converts the 32-bit millisecond timestamps of an RTMP encoder
+// into continuous media times, and estimates capture times from arrival times.
+// The zero value is ready to use.
+type encoderClock struct {
+	// zeroAt is when media time 0 would have arrived with no queueing.
+	zeroAt time.Time
+	// tracks are those that have had a frame. lead is their largest media time.
+	tracks []*trackClock
+	lead   time.Duration
+
+	windowStart time.Time
+	// minDelay and previousMinDelay are the smallest delays of this window and the last.
+	minDelay, previousMinDelay time.Duration
+}
+
+// timestampSequence is a recent timestamp with its media time. Tracks that share one stay aligned.
+type timestampSequence struct {
+	timestamp uint32
+	mediaTime time.Duration
+}
+
+// convert takes the difference modulo 2^31, which covers encoders that wrap at 2^31 and at 2^32.
+func (s *timestampSequence) convert(timestamp uint32) time.Duration {
+	return s.mediaTime + time.Duration(int32((timestamp-s.timestamp)<<1)>>1)*time.Millisecond
+}
+
+// trackClock is one track's state in an encoderClock.
+type trackClock struct {
+	// sequence is nil until the track's first frame. previous is the one that it left last, or nil.
+	sequence, previous *timestampSequence
+	// latest is the track's largest media time. It has advanced by interval regularCount times in a row.
+	latest, interval time.Duration
+	regularCount     int
+	// delay is the smallest recent difference between the arrival and the media time of a frame.
+	delay time.Duration
+}
+
+// convert returns the media time of a frame of track, and whether its timestamp has jumped.
+// mayPrecede is true if the frame may be presented before earlier ones.
+func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt time.Time, mayPrecede bool) (mediaTime time.Duration, hasJumped bool) {
+	if c.zeroAt.IsZero() {
+		c.zeroAt, c.windowStart = arrivedAt, arrivedAt
+	}
+	realTime := arrivedAt.Sub(c.zeroAt)
+	if track.sequence == nil {
+		c.addTrack(track, timestamp, realTime)
+	} else if selected := c.selectSequence(track, timestamp, realTime, mayPrecede); selected != track.sequence {
+		track.sequence, track.previous, hasJumped = selected, track.sequence, true
+	}
+	mediaTime = track.sequence.convert(timestamp)
+	*track.sequence, c.lead = timestampSequence{timestamp, mediaTime}, max(c.lead, mediaTime)
+	if interval := mediaTime - track.latest; interval > 0 && (interval-track.interval).Abs() <= timestampTolerance {
+		track.regularCount++
+	} else if interval > 0 || !mayPrecede {
+		track.regularCount, track.interval = 0, max(interval, 0)
+	}
+	// A track's constant lag says nothing about the clock, also while it is the only one that sends.
+	delay, leader := realTime-mediaTime, slices.MinFunc(c.tracks, func(a, b *trackClock) int { return cmp.Compare(a.delay, b.delay) })
+	c.trackDelay(delay-max(min(track.delay-leader.delay, delay, timeline.MaxTrackLag), 0), arrivedAt)
+	track.latest, track.delay = max(track.latest, mediaTime), min(arrivedAt.Sub(c.zeroAt)-mediaTime, track.delay+time.Millisecond)
+	return mediaTime, hasJumped
+}
+
+// findPresentTime returns the media time of a frame of track that arrives at now without queueing.
+func (c *encoderClock) findPresentTime(track *trackClock, now time.Time) time.Duration {
+	return now.Sub(c.zeroAt) - track.delay
+}
+
+// findCaptureTime returns when the frame at mediaTime was captured.
+func (c *encoderClock) findCaptureTime(mediaTime time.Duration) time.Time {
+	return c.zeroAt.Add(mediaTime - assumedEncoderDelay)
+}
+
+// addTrack takes a difference from another track for a lag, if a cutter can
+// absorb it. Otherwise the track has its own clock, and is aligned by arrival.
+func (c *encoderClock) addTrack(track *trackClock, timestamp uint32, realTime time.Duration) {
+	track.sequence = &timestampSequence{timestamp, realTime}
+	for _, other := range c.tracks {
+		if mediaTime := other.sequence.convert(timestamp); mediaTime >= c.lead-timeline.MaxTrackLag && mediaTime <= realTime+timeline.MaxTrackLag {
+			track.sequence = other.sequence
+			break
+		}
+	}
+	track.latest = track.sequence.convert(timestamp)
+	track.delay, c.tracks = realTime-track.latest, append(c.tracks, track)
+}
+
+// selectSequence returns the sequence in which timestamp continues track best.
+func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, realTime time.Duration, mayPrecede bool) *timestampSequence {
+	// A frame is plausible from earliest, the next after the last, until latest, which was captured as it arrived.
+	earliest, backwardLimit := track.latest+time.Millisecond, maxTimestampJitter
+	isRegular := track.regularCount >= minRegularCount
+	if isRegular {
+		earliest, backwardLimit = track.latest+track.interval, 0
+	}
+	if mayPrecede {
+		backwardLimit = maxTimestampJump
+	}
+	latest := max(earliest, realTime-track.delay)
+	measureDistance := func(mediaTime time.Duration) time.Duration { return max(earliest-mediaTime, mediaTime-latest, 0) }
+	mediaTime := track.sequence.convert(timestamp)
+	if isRegular && !mayPrecede && track.previous != nil && (mediaTime-earliest).Abs() > timestampTolerance && (track.previous.convert(timestamp)-earliest).Abs() <= timestampTolerance {
+		// The last jump was a single wrong timestamp.
+		return track.previous
+	}
+	isBroken := mediaTime < track.latest-backwardLimit || mediaTime > latest+maxTimestampJump
+	if !isBroken && mediaTime <= latest+maxTimestampJitter {
+		return track.sequence
+	}
+	// Tracks make the same jump at different times.
+	selected, distance := track.sequence, min(measureDistance(mediaTime), maxTimestampJump)
+	for _, other := range c.tracks {
+		candidate := other.sequence
+		if other == track {
+			candidate = track.previous
+		}
+		if candidate != nil && candidate.convert(timestamp) >= earliest-maxTimestampJitter && measureDistance(candidate.convert(timestamp)) < distance {
+			selected, distance = candidate, measureDistance(candidate.convert(timestamp))
+		}
+	}
+	switch overlap := earliest - selected.convert(timestamp); {
+	case selected != track.sequence && selected != track.previous && overlap > timestampTolerance:
+		// The other track gets a short gap, so that this one loses no frame.
+		selected.mediaTime += overlap
+	case selected == track.sequence && isBroken && isRegular && latest-earliest <= maxArrivalJitter:
+		return &timestampSequence{timestamp, earliest}
+	case selected == track.sequence && isBroken:
+		return &timestampSequence{timestamp, latest}
+	}
+	return selected
+}
+
+// trackDelay moves zeroAt so that the smallest recent delay is 0. A delay that
+// shrinks is a backlog being delivered, and keeps its capture times. A delay
+// that stays is an encoder whose timestamps paused.
+func (c *encoderClock) trackDelay(delay time.Duration, now time.Time) {
+	if delay < 0 {
+		c.zeroAt, delay = c.zeroAt.Add(delay), 0
+	}
+	if now.Sub(c.windowStart) < delayWindow {
+		c.minDelay = min(c.minDelay, delay)
+		return
+	}
+	adjustment := min(c.minDelay, maxSlewPerWindow)
+	if c.minDelay > maxSteadyDelay && c.previousMinDelay > maxSteadyDelay && c.minDelay > c.previousMinDelay*4/5 {
+		adjustment = min(c.minDelay, delay)
+	}
+	c.zeroAt = c.zeroAt.Add(adjustment)
+	c.windowStart, c.previousMinDelay, c.minDelay = now, c.minDelay-adjustment, max(delay-adjustment, 0)
+}

@@ -1,0 +1,259 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"github.com/sobel-market/livedge/internal/media/bitstream"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+)
+
+const (
+	// maxLeadingBytes limits the NAL units that wait for the next picture.
+	maxLeadingBytes = 64 << 10
+	// maxSliceTimestampSpread is how many milliseconds the messages of one picture may be apart.
+	maxSliceTimestampSpread = 15
+	// recoveryPointType is the SEI payload type of a recovery point (H.264, D.1.8).
+	recoveryPointType = 6
+)
+
+// recoveryPointUnit is an SEI NAL unit that declares its own picture a recovery point.
+var recoveryPointUnit = []byte{byte(h264.NALUTypeSEI), recoveryPointType, 1, 0x84, 0x80}
+
+// picture is one access unit.
+type picture struct {
+	// packet is the message with the first slice. Its Data is nil unless that is exactly units.
+	packet    rtmp.Packet
+	arrivedAt time.Time
+	units     [][]byte
+	size      int
+	// header is that of the first slice.
+	header  bitstream.SliceHeader
+	isIntra bool
+	// isJoinPoint is true if a decoder can start at the picture. config is the
+	// track's configuration from the picture on. completePicture sets both.
+	isJoinPoint bool
+	config      []byte
+}
+
+func (p *picture) encode() []byte {
+	if p.packet.Data != nil {
+		return p.packet.Data
+	}
+	size := 0
+	for _, unit := range p.units {
+		size += 4 + len(unit)
+	}
+	data := make([]byte, 0, size)
+	for _, unit := range p.units {
+		data = bitstream.AppendNALUnit(data, unit)
+	}
+	return data
+}
+
+// pictureAssembler turns one video track's messages into well-formed access units.
+type pictureAssembler struct {
+	// report takes each defect, with the error if it cost a packet.
+	report   func(Defect, error)
+	splitter unitSplitter
+	sets     parameterSets
+	// config is nil until the track has parameter sets. configured is its SPS.
+	config     []byte
+	configured *sequenceSet
+	// leading is the NAL units that arrived after the last slice.
+	leading     [][]byte
+	leadingSize int
+	// open is a picture that may get further slices. Only the next message shows
+	// that, so pictures are held until the track has shown that it sends them whole.
+	open                                 *picture
+	hasStarted, sendsWhole, hasSentSplit bool
+	needsJoinPoint                       bool
+	// completed is the pictures that the caller has not taken.
+	completed []*picture
+}
+
+func newPictureAssembler(report func(Defect, error)) *pictureAssembler {
+	return &pictureAssembler{report: report, splitter: unitSplitter{lengthSize: 4}, sets: newParameterSets()}
+}
+
+// addPacket appends the pictures that packet completes to a.completed.
+func (a *pictureAssembler) addPacket(packet rtmp.Packet, now time.Time) error {
+	units, err := a.splitPacket(&packet)
+	first := slices.IndexFunc(units, bitstream.HasSliceHeader)
+	added := &picture{packet: packet, arrivedAt: now, units: units, isIntra: true}
+	for index := len(units) - 1; index >= 0 && err == nil; index-- {
+		if added.size += len(units[index]); bitstream.HasSliceHeader(units[index]) {
+			added.header, err = bitstream.ParseSliceHeader(units[index])
+			added.isIntra = added.isIntra && added.header.Type == bitstream.SliceI
+		}
+	}
+	switch {
+	case err != nil:
+		// Later frames conceal one lost picture, but every one of them depends on a keyframe.
+		a.flush()
+		a.needsJoinPoint = a.needsJoinPoint || packet.Keyframe && !packet.IsConfig
+		a.report(DefectMalformed, err)
+	case first < 0:
+		a.addLeadingUnits(units)
+	case added.header.FirstMacroblock > 0:
+		return a.continuePicture(added, units[first:])
+	default:
+		a.sendsWhole, a.hasStarted = a.hasStarted && !a.hasSentSplit, true
+		a.flush()
+		if a.open = added; len(a.leading) > 0 {
+			added.units, added.packet.Data = append(a.leading, units...), nil
+			a.leading, a.leadingSize = nil, 0
+		}
+		if a.sendsWhole {
+			a.flush()
+		}
+	}
+	return nil
+}
+
+// splitPacket sets packet.Data to nil unless it is the units with 4-byte lengths.
+func (a *pictureAssembler) splitPacket(packet *rtmp.Packet) ([][]byte, error) {
+	data := packet.Data
+	if packet.Data = nil; packet.IsConfig {
+		return a.splitter.splitHeader(data)
+	}
+	units, isRegular, err := a.splitter.splitFrame(data)
+	if err != nil && data[0] == 1 {
+		// A configuration record starts with its version.
+		if sets, headerError := a.splitter.splitHeader(data); headerError == nil {
+			units, err = sets, nil
+		}
+	}
+	if isRegular && a.splitter.lengthSize == 4 {
+		packet.Data = data
+	} else if !isRegular && err == nil {
+		a.report(DefectFraming, nil)
+	}
+	return units, err
+}
+
+// addLeadingUnits keeps the units that can start an access unit (H.264, 7.4.1.2.3).
+func (a *pictureAssembler) addLeadingUnits(units [][]byte) {
+	for _, unit := range units {
+		switch unitType := bitstream.GetUnitType(unit); {
+		case isParameterSet(unit) && a.config == nil:
+			// The track is declared before its first frame.
+			a.addParameterSet(unit)
+			a.updateConfig(a.sets.findFirst())
+		case unitType >= h264.NALUTypeSEI && unitType <= h264.NALUTypeAccessUnitDelimiter:
+			a.leading, a.leadingSize = append(a.leading, bytes.Clone(unit)), a.leadingSize+len(unit)
+		}
+	}
+	for a.leadingSize > maxLeadingBytes {
+		a.leading, a.leadingSize = a.leading[1:], a.leadingSize-len(a.leading[0])
+	}
+}
+
+func (a *pictureAssembler) continuePicture(added *picture, sliceUnits [][]byte) error {
+	a.sendsWhole, a.hasSentSplit = false, true
+	open := a.open
+	if open == nil || added.packet.Timestamp-open.packet.Timestamp > maxSliceTimestampSpread {
+		a.report(DefectUndecodable, errors.New("a slice does not follow the start of its picture"))
+		return nil
+	}
+	a.report(DefectFraming, nil)
+	// Some senders repeat the delimiter and the parameter sets before each slice.
+	a.leading = slices.DeleteFunc(a.leading, func(unit []byte) bool { return !isParameterSet(unit) })
+	open.units, open.packet.Data = append(open.units, sliceUnits...), nil
+	open.isIntra, open.packet.Keyframe = open.isIntra && added.isIntra, open.packet.Keyframe || added.packet.Keyframe
+	if open.size += added.size; open.size > publish.MaxVideoFrameSize {
+		return fmt.Errorf("frame size %d exceeds the limit of %d bytes", open.size, publish.MaxVideoFrameSize)
+	}
+	return nil
+}
+
+// flush completes the open picture.
+func (a *pictureAssembler) flush() {
+	if a.open != nil && a.completePicture(a.open) {
+		a.completed = append(a.completed, a.open)
+	}
+	a.open = nil
+}
+
+// completePicture gives a join point the current parameter sets, and reports whether p can be decoded.
+func (a *pictureAssembler) completePicture(p *picture) bool {
+	var delimiter, others [][]byte
+	hasSets, hasNewSets := false, false
+	for _, unit := range p.units {
+		switch unitType := bitstream.GetUnitType(unit); {
+		case isParameterSet(unit):
+			hasSets, hasNewSets = true, a.addParameterSet(unit) || hasNewSets
+		case unitType == h264.NALUTypeAccessUnitDelimiter:
+			delimiter = [][]byte{unit}
+		default:
+			others = append(others, unit)
+			p.isJoinPoint = p.isJoinPoint || unitType == h264.NALUTypeIDR || unitType == h264.NALUTypeSEI && hasRecoveryPoint(unit)
+		}
+	}
+	if !p.isJoinPoint && p.packet.Keyframe && p.isIntra {
+		p.isJoinPoint, others = true, slices.Insert(others, 0, recoveryPointUnit)
+	}
+	sps, pps := a.sets.findActive(p.header.PictureSetID)
+	switch {
+	case sps == nil:
+		a.needsJoinPoint = true
+		a.report(DefectUndecodable, fmt.Errorf("video frames name PPS %d, which is missing or has no SPS", p.header.PictureSetID))
+		return false
+	case a.needsJoinPoint && !p.isJoinPoint:
+		a.report(DefectUndecodable, errors.New("video frames depend on a keyframe that is missing"))
+		return false
+	case p.isJoinPoint || hasNewSets:
+		p.units, p.packet.Data = slices.Concat(delimiter, a.sets.listUnits(sps), others), nil
+	case hasSets:
+		p.units, p.packet.Data = slices.Concat(delimiter, others), nil
+	}
+	if p.isJoinPoint || a.config == nil {
+		a.updateConfig(sps, pps)
+	}
+	a.needsJoinPoint, p.config = false, a.config
+	return true
+}
+
+func (a *pictureAssembler) addParameterSet(unit []byte) bool {
+	isNew, isRepaired, err := a.sets.add(unit)
+	if err != nil {
+		a.report(DefectMalformed, err)
+	} else if isRepaired {
+		a.report(DefectSequenceSet, nil)
+	}
+	return isNew
+}
+
+// updateConfig follows a change of the SPS. A change of the PPS alone is only
+// in-band, because some encoders make one at every keyframe, and a new configuration is a discontinuity.
+func (a *pictureAssembler) updateConfig(sps *sequenceSet, pps []byte) {
+	if sps != nil && sps != a.configured {
+		a.configured, a.config = sps, bitstream.EncodeAVCConfig(sps.unit, pps)
+	}
+}
+
+// hasRecoveryPoint reports whether an SEI NAL unit has a recovery point message (H.264, 7.3.2.3).
+func hasRecoveryPoint(unit []byte) bool {
+	payload := h264.EmulationPreventionRemove(unit[1:])
+	readNumber := func() (number int) {
+		for digit := 0xff; digit == 0xff && len(payload) > 0; payload = payload[1:] {
+			digit = int(payload[0])
+			number += digit
+		}
+		return number
+	}
+	for len(payload) > 2 {
+		if readNumber() == recoveryPointType {
+			return true
+		}
+		size := readNumber()
+		payload = payload[min(size, len(payload)):]
+	}
+	return false
+}
