@@ -20,9 +20,6 @@ const keyframeSearchWindow = 12 * time.Second
 // ErrEmpty reports a range without saved media.
 var ErrEmpty = errors.New("no saved media")
 
-// ErrAudioFormatChange is no longer returned.
-var ErrAudioFormatChange = errors.New("audio format changes")
-
 // Store reads saved parts. ReadPart returns replica.ErrAbsent for a slot that is not saved.
 type Store interface {
 	ReadPart(ctx context.Context, key media.PartKey) ([]byte, error)
