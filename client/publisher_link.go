@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -17,7 +16,6 @@ import (
 )
 
 const (
-	connectTimeout    = 5 * time.Second
 	minReconnectDelay = 50 * time.Millisecond
 	maxReconnectDelay = time.Second
 )
@@ -48,6 +46,8 @@ type linkState struct {
 	pingedAt, videoPingedAt, heardAt time.Time
 	// pongSentAt is when the last answered ping was sent, and queuedAt when one last showed a queue.
 	pongSentAt, queuedAt time.Time
+	// respondingSince is when the node first answered after the link's last interruption, or zero.
+	respondingSince time.Time
 	// awaitingSince is when the oldest unanswered ping was sent, at the latest, or zero.
 	awaitingSince time.Time
 	// videoAwaitingSince is since when the video lane has owed an answer that no queue explains, or zero.
@@ -101,7 +101,7 @@ func (l *nodeLink) disconnect(cause error) {
 	}
 }
 
-// startLink adds a link that connects, and reconnects with backoff, until it is stopped.
+// startLink adds a link that reconnects until it is stopped, with backoff unless the show waits for it.
 func (p *Publisher) startLink(url, address string) {
 	ctx, stop := context.WithCancel(p.ctx)
 	link := &nodeLink{url: url, address: address, stop: stop}
@@ -120,6 +120,9 @@ func (p *Publisher) startLink(url, address string) {
 			}
 			if time.Since(startedAt) > maxReconnectDelay {
 				delay = minReconnectDelay
+			}
+			if errors.As(err, &dialError{}) && p.needsOrigin() {
+				delay = min(delay, dialInterval)
 			}
 			select {
 			case <-time.After(delay/2 + rand.N(delay/2)):
@@ -162,36 +165,6 @@ func (p *Publisher) runLink(ctx context.Context, link *nodeLink) error {
 	return context.Cause(ctx)
 }
 
-// connect returns a connection that is closed when ctx ends.
-func (p *Publisher) connect(ctx context.Context, address string) (net.Conn, error) {
-	if p.options.Connect != nil {
-		if conn := p.options.Connect(address); conn != nil {
-			context.AfterFunc(ctx, func() { conn.Close() })
-			return conn, nil
-		}
-	}
-	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	conn, err := p.options.Dial(connectContext, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	config := &tls.Config{}
-	if p.options.TLSConfig != nil {
-		config = p.options.TLSConfig.Clone()
-	}
-	config.NextProtos, config.MinVersion, config.DynamicRecordSizingDisabled = []string{publish.ALPN}, tls.VersionTLS13, true
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(address)
-	}
-	secure := tls.Client(conn, config)
-	if err := secure.HandshakeContext(connectContext); err != nil {
-		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
-	}
-	return secure, nil
-}
-
 func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.Lane, conn net.Conn) error {
 	var buffer []byte
 	for {
@@ -222,7 +195,8 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 		return link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), p.finish)
 	}
 	// An overdue pong shows a growing queue long before its round-trip time does.
-	if !link.awaitingSince.IsZero() && time.Since(link.awaitingSince) > link.minRoundTrip+2*max(maxQueueDelay, findRetransmissionTime(link.minRoundTrip)) {
+	roundTrip := link.minRoundTrip + link.window.jitter
+	if !link.awaitingSince.IsZero() && time.Since(link.awaitingSince) > roundTrip+2*max(maxQueueDelay, findRetransmissionTime(roundTrip)) {
 		link.window.startDrain(link.awaitingSince.Sub(p.startTime))
 	}
 	window, initialSize, now := &link.window, len(buffer), time.Since(p.startTime)

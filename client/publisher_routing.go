@@ -36,7 +36,7 @@ func (p *Publisher) maintainLinks() {
 	for {
 		p.mutex.Lock()
 		now := time.Now()
-		isOriginMissing := now.Sub(p.originHeardAt) > claimAllDelay+p.findOriginRoundTrip()
+		isOriginMissing := p.isOriginMissing(now)
 		p.checkAcknowledgements(now)
 		for _, link := range p.links {
 			p.maintainLink(link, now, isOriginMissing)
@@ -59,11 +59,13 @@ func (p *Publisher) maintainLinks() {
 	}
 }
 
-func (p *Publisher) findOriginRoundTrip() time.Duration {
-	if p.active == nil {
-		return 0
+// isOriginMissing reports whether the origin has been silent or absent for claimAllDelay.
+func (p *Publisher) isOriginMissing(now time.Time) bool {
+	var roundTrip time.Duration
+	if p.active != nil {
+		roundTrip = p.active.minRoundTrip
 	}
-	return p.active.minRoundTrip
+	return now.Sub(p.originHeardAt) > claimAllDelay+roundTrip
 }
 
 func (p *Publisher) isReplica(link *nodeLink) bool {
@@ -81,8 +83,10 @@ func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing 
 	case link == p.active || isOriginMissing || !p.lateSince.IsZero() || now.Sub(link.pingedAt) >= standbyPingInterval:
 		p.sendPing(link, now)
 	}
-	// A replica that is silent too suggests an outage of the host's own network.
-	if isOriginMissing && isReplica && link != p.active && now.Sub(link.heardAt) < 2*maintenanceInterval {
+	// Only the time in which this replica answers is evidence against the origin. After an
+	// outage of the host's own network, the origin's link may be the last to recover.
+	isResponding := now.Sub(link.heardAt) < 2*maintenanceInterval && now.Sub(cmp.Or(link.respondingSince, now)) > claimAllDelay
+	if isOriginMissing && isReplica && link != p.active && isResponding {
 		link.enqueue(publish.LaneControl, publish.Claim{Reason: publish.ReasonOriginUnreachable})
 	}
 }
@@ -192,6 +196,12 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 	}
 	if link.roundTrip = receivedAt - sentAt; link.minRoundTrip == 0 || link.roundTrip < link.minRoundTrip {
 		link.minRoundTrip = link.roundTrip
+	}
+	if link.respondingSince.IsZero() || link.roundTrip > link.minRoundTrip+claimAllDelay {
+		link.respondingSince = now
+	}
+	if link == p.active {
+		p.observeRoundTrip(link.roundTrip, link.minRoundTrip)
 	}
 	if link.pongSentAt = p.startTime.Add(sentAt); link.roundTrip-link.minRoundTrip > maxQueueDelay {
 		link.queuedAt = now

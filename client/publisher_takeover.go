@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -38,9 +39,20 @@ type takeoverState struct {
 	claimCount      int
 	// baseRoundTrip is the shortest round trip to the origin since it changed, or 0.
 	baseRoundTrip time.Duration
-	// slowPingAt is when a ping last took maxQueueDelay longer than that.
-	slowPingAt time.Time
+	// addedDelays has how much longer than that the latest pings took.
+	addedDelays [takeoverDelay / maintenanceInterval]time.Duration
 }
+
+// observeRoundTrip takes the latest and the shortest round trip of the origin's link.
+func (s *takeoverState) observeRoundTrip(roundTrip, minRoundTrip time.Duration) {
+	s.baseRoundTrip = min(cmp.Or(s.baseRoundTrip, minRoundTrip), minRoundTrip)
+	copy(s.addedDelays[1:], s.addedDelays[:])
+	s.addedDelays[0] = roundTrip - s.baseRoundTrip
+}
+
+// getAddedDelay returns the delay that all the latest pings share. A lost packet
+// or jitter on the host's own uplink delays only some of them.
+func (s *takeoverState) getAddedDelay() time.Duration { return slices.Min(s.addedDelays[:]) }
 
 // resetTakeover starts the dwell time of a new origin.
 func (s *takeoverState) resetTakeover(now time.Time) {
@@ -89,18 +101,8 @@ func (b *backlog) measureVideoDelay() (delay time.Duration) {
 	return delay
 }
 
-// measureDelay returns how late the origin's acknowledgements are, or 0 unless the origin
-// also answers pings later than it did. Otherwise the delay is between the regions,
-// and a host that moved would add all its video to those links.
-func (p *Publisher) measureDelay(now time.Time) time.Duration {
-	origin := p.active
-	p.baseRoundTrip = min(cmp.Or(p.baseRoundTrip, origin.minRoundTrip), origin.minRoundTrip)
-	if max(origin.roundTrip, now.Sub(cmp.Or(origin.awaitingSince, now))) > p.baseRoundTrip+maxQueueDelay {
-		p.slowPingAt = now
-	}
-	if now.Sub(p.slowPingAt) > takeoverDelay {
-		return 0
-	}
+// measureDelay returns how late the origin's acknowledgements are.
+func (p *Publisher) measureDelay() time.Duration {
 	return max(p.backlog.measureAudioDelay(), p.backlog.measureVideoDelay()) - p.baseRoundTrip
 }
 
@@ -108,7 +110,7 @@ func (p *Publisher) measureDelay(now time.Time) time.Duration {
 func (p *Publisher) checkAcknowledgements(now time.Time) {
 	var delay time.Duration
 	if p.active != nil {
-		delay = p.measureDelay(now)
+		delay = p.measureDelay()
 	}
 	switch {
 	case !p.observeDelay(delay, now):
@@ -124,11 +126,14 @@ func (p *Publisher) checkAcknowledgements(now time.Time) {
 }
 
 // selectStandby returns a replica that has answered without a queue since media
-// became late, or nil. The nearest gets two claims, and then the other gets two.
+// became late, and whose path lacks a delay that the origin's has, or nil. Without
+// such a delay the cause is the host's uplink or lies between the regions, and a
+// move would only add load. The nearest gets two claims, and then the other gets two.
 func (p *Publisher) selectStandby(now time.Time) *nodeLink {
 	var standbys []*nodeLink
 	for _, link := range p.links {
-		if link != p.active && p.isReplica(link) && !link.pongSentAt.Before(p.lateSince) && now.Sub(link.queuedAt) > standbyQueueMemory {
+		isFree := !link.pongSentAt.Before(p.lateSince) && now.Sub(link.queuedAt) > standbyQueueMemory
+		if link != p.active && p.isReplica(link) && isFree && p.getAddedDelay() > link.roundTrip-link.minRoundTrip+maxQueueDelay {
 			standbys = append(standbys, link)
 		}
 	}

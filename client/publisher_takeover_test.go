@@ -10,21 +10,21 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
-// simulateLateAudio runs a publisher for 3 s without an acknowledgement, and returns
-// the audio's delay at the first claim, or 0.
-func simulateLateAudio(standbyRoundTrip, videoLag time.Duration) time.Duration {
+// simulateLateAudio runs a publisher for 3 s without an acknowledgement, and returns the audio's
+// delay at the first claim, or 0. The origin's round trip has been 40 ms, and then repeats originRoundTrips.
+func simulateLateAudio(standbyRoundTrip, videoLag time.Duration, originRoundTrips ...time.Duration) time.Duration {
 	const roundTrip = 40 * time.Millisecond
 	newLink := func(url string) *nodeLink {
 		return &nodeLink{url: url, linkState: linkState{connection: &linkConnection{}, minRoundTrip: roundTrip}}
 	}
 	origin, standby := newLink("origin"), newLink("standby")
-	origin.roundTrip = 5 * roundTrip
 	p := &Publisher{startTime: time.Unix(1_800_000_000, 0), session: 1, active: origin, links: []*nodeLink{origin, standby}, replicaURLs: []string{"origin", "standby"}}
 	for elapsed := time.Duration(0); elapsed < 3*time.Second; elapsed += maintenanceInterval {
 		p.backlog.add(queuedFrame{HostFrame: HostFrame{Track: TrackAudio, DecodeTime: elapsed}, writtenAt: elapsed})
 		p.backlog.add(queuedFrame{HostFrame: HostFrame{Track: VideoTrack(0), DecodeTime: elapsed - videoLag}, writtenAt: elapsed})
 		p.backlog.tracks[VideoTrack(0)].savedUntil = elapsed
 		now := p.startTime.Add(elapsed)
+		p.observeRoundTrip(originRoundTrips[int(elapsed/maintenanceInterval)%len(originRoundTrips)], roundTrip)
 		p.checkAcknowledgements(now)
 		if message, _ := publish.NewReader(bytes.NewReader(standby.connection.queues[publish.LaneControl])).Read(); message == (publish.Claim{Reason: publish.ReasonLateMedia}) {
 			return elapsed
@@ -35,19 +35,23 @@ func simulateLateAudio(standbyRoundTrip, videoLag time.Duration) time.Duration {
 }
 
 func TestLateAudioIsClaimedOnlyThroughAFreePath(t *testing.T) {
-	assert.Equal(t, time.Second, simulateLateAudio(40*time.Millisecond, 0))
-	assert.Zero(t, simulateLateAudio(240*time.Millisecond, 0), "the standby shares the bottleneck")
-	assert.Equal(t, 1500*time.Millisecond, simulateLateAudio(40*time.Millisecond, 500*time.Millisecond), "the encoder's video lags")
+	const fast, slow = 40 * time.Millisecond, 200 * time.Millisecond
+	assert.Equal(t, time.Second, simulateLateAudio(fast, 0, slow))
+	assert.Zero(t, simulateLateAudio(240*time.Millisecond, 0, slow), "the standby shares the bottleneck")
+	assert.Equal(t, 1500*time.Millisecond, simulateLateAudio(fast, 500*time.Millisecond, slow), "the encoder's video lags")
+	assert.Zero(t, simulateLateAudio(fast, 0, fast), "the delay is between the regions")
+	assert.Zero(t, simulateLateAudio(fast, 0, slow, slow, fast), "the host's uplink loses packets")
+	assert.Zero(t, simulateLateAudio(130*time.Millisecond, 0, slow), "the host's uplink has jitter")
 }
 
-func TestLateMediaCountsOnlyIfThePathToTheOriginHasBecomeSlower(t *testing.T) {
+func TestVideoDelayCountsFromTheNewestSavedFrame(t *testing.T) {
 	const roundTrip = 40 * time.Millisecond
 	top, low := VideoTrack(0), VideoTrack(1)
-	p := &Publisher{backlog: *fillBacklog(8, top, low), active: &nodeLink{linkState: linkState{roundTrip: roundTrip, minRoundTrip: roundTrip}}}
+	p := &Publisher{backlog: *fillBacklog(8, top, low)}
+	p.observeRoundTrip(roundTrip, roundTrip)
 	p.backlog.acknowledge(nil, Acknowledgement{Track: low, FirstFrame: 4, FrameCount: 1, Saved: true})
-	assert.Zero(t, p.measureDelay(time.Now()))
-	p.active.roundTrip, p.active.minRoundTrip = 5*roundTrip, 5*roundTrip
-	assert.Equal(t, 1500*time.Millisecond-roundTrip, p.measureDelay(time.Now()), "from the newest saved frame of the best rendition")
+	p.observeRoundTrip(5*roundTrip, 5*roundTrip)
+	assert.Equal(t, 1500*time.Millisecond-roundTrip, p.measureDelay(), "from the newest saved frame of the best rendition")
 }
 
 func TestTakeoverDwellDoublesWhileEveryOriginIsLate(t *testing.T) {

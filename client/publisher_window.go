@@ -42,6 +42,8 @@ type videoWindow struct {
 	drainedAt, lastRoundTrip time.Duration
 	// promptAt is when the latest ping that showed no queue was sent.
 	promptAt time.Duration
+	// jitter is the mean delay of such pings above the minimum. Video takes that much longer too.
+	jitter time.Duration
 	// wasFull is true if size has held back a frame since it last changed.
 	wasFull bool
 	// bytesPerSecond was measured up to measuredAt, when measuredBytes were delivered.
@@ -89,7 +91,7 @@ func (w *videoWindow) confirmDelivery(delivered uint64, now, minRoundTrip time.D
 		return false
 	}
 	// Deliveries are confirmed a quarter of the window at a time, hence the factor.
-	sustained := int(w.bytesPerSecond * (minRoundTrip + targetQueueDelay).Seconds() * 4 / 3)
+	sustained := int(w.bytesPerSecond * (minRoundTrip + w.jitter + targetQueueDelay).Seconds() * 4 / 3)
 	w.phase, w.drainedAt, w.wasFull = phaseProbing, now, false
 	w.size, w.sizeBeforeDrain = max(min(w.size*7/8, sustained), minVideoWindow), w.size
 	return true
@@ -112,7 +114,11 @@ func (w *videoWindow) adjust(sentAt, roundTrip, minRoundTrip time.Duration) time
 	previousRoundTrip := w.lastRoundTrip
 	if w.lastRoundTrip = roundTrip; roundTrip-minRoundTrip <= maxQueueDelay {
 		w.promptAt = sentAt
+		w.jitter += (roundTrip - minRoundTrip - w.jitter) / 8
 	}
+	retransmissionTime := findRetransmissionTime(minRoundTrip + w.jitter)
+	// A queue delays consecutive pings, whereas jitter and a lost packet delay single ones.
+	sharedDelay := max(min(roundTrip, previousRoundTrip)-minRoundTrip, 0)
 	switch queueDelay := roundTrip - minRoundTrip; {
 	case w.phase == phaseProbing && sentAt >= w.drainedAt:
 		w.phase = phaseSending
@@ -122,12 +128,12 @@ func (w *videoWindow) adjust(sentAt, roundTrip, minRoundTrip time.Duration) time
 			return roundTrip
 		}
 	case queueDelay > maxQueueDelay:
-		if sentAt-w.promptAt > maintenanceInterval+findRetransmissionTime(minRoundTrip) || queueDelay > findRetransmissionTime(minRoundTrip)*3/2 {
+		if sentAt-w.promptAt > maintenanceInterval+retransmissionTime || queueDelay > w.jitter+retransmissionTime*3/2 {
 			w.startDrain(sentAt)
 		}
-	case queueDelay < targetQueueDelay && w.wasFull && w.phase == phaseSending:
+	case sharedDelay < targetQueueDelay && w.wasFull && w.phase == phaseSending:
 		// The window grows fast on an empty path, and slowly near the target.
-		w.size += int(float64(w.size)*(1-float64(queueDelay)/float64(targetQueueDelay))) + minVideoWindow/4
+		w.size += int(float64(w.size)*(1-float64(sharedDelay)/float64(targetQueueDelay))) + minVideoWindow/4
 		w.wasFull = false
 	}
 	return minRoundTrip

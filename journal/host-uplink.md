@@ -40,6 +40,19 @@ if the route to the origin has become longer. The two were measured only togethe
 | 6 | 5,903 and 3,275 ms | 1,117 and 351 |
 | 3 | 4,654 and 2,113 ms | 519 and 198 |
 
+## Outages and lossy uplinks
+
+Three scenarios failed with no fault in the cluster. Each cell is one run on a busy 32-core machine.
+
+| Scenario | Before | Cause | Change | After |
+|---|---|---|---|---|
+| `host-short-outage` | 15 silences over 2 s, and 15 handovers | The backoff had reached 0.4 to 0.8 s when the outage ended. A standby that reconnected first was asked to take over | A dial every 200 ms while there is no origin. A standby must have answered for 750 ms | No violation and no handover |
+| `host-return-after-one-way-partition` | Silences of up to 2.27 s with a path | A SYN that was sent into the partition is repeated after 1 s | The same dials, overlapping | Longest gap 1.63 s |
+| `lossy-host-uplink` | 7 takeovers, and up to 3.1 s without video | One slow ping counted as a slower path to the origin | The last three pings must all be 100 ms slower than the standby's | No takeover, but still 3.1 s without video |
+| The same | 1.2% out of budget | The window restarted from the minimum round trip, which the jitter exceeds by half, and grew only at pings that happened to be fast | It uses the mean of the prompt pings, and grows unless two pings in a row are slow | 0.05 to 0.08% on three seeds, and no absence of video |
+
+We had blamed the takeovers alone for the lost video. Draining only after two slow pings in a row gave 0.02%, but reacts to a cap 250 ms later, so it was dropped.
+
 ## Left open
 
 A sudden drop to 0.25 Mbit/s behind a 2 s queue keeps audio about 2 s late for half of the 15 s, worse than with the second design. The likely cause is the video that is already in flight, up to 256 KiB or 8 s at that rate. Resetting the video connection would discard it, and was not tried.
