@@ -60,9 +60,9 @@ func TestRelaySharesThePartsOfItsOwnReplica(t *testing.T) {
 		v.requireComplete(topTrack, first, index, steadyPause)
 		require.Positive(t, s.getLinkSnapshot("a-0", "a-edge-0").itemCounts[itemPrefix])
 		getPayload := func(tier Tier) []byte {
-			held := s.hubs[tier]["a-0"].lockStream(testChannel, false)
+			held := s.hubs[tier]["a-0"].lockStream([]byte(testChannel), time.Now())
 			defer held.mutex.Unlock()
-			payload, _ := held.encodePart(held.rows.findRow(fromMediaIndex(index)), topTrack, stage.FormSaved)
+			payload, _ := held.encodePart(held.window.rows.findRow(fromMediaIndex(index)), topTrack, stage.FormSaved)
 			return payload
 		}
 		require.Same(t, &getPayload(TierReplica)[0], &getPayload(TierRelay)[0])
@@ -186,22 +186,6 @@ func TestSlowVideoIsNotSentTwice(t *testing.T) {
 		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-8, steadyPause)
 		require.Positive(t, testutil.ToFloat64(s.hubs[TierEdge]["a-edge-0"].metrics.fetches))
 		require.LessOrEqual(t, s.getLinkSnapshot("a-0", "a-edge-0").videoBytes, int(h.newest.Load()+2)*(partSizes[topTrack]+10))
-	})
-}
-
-func TestBackloggedPeerGetsFewFetches(t *testing.T) {
-	simulate(t, 1, func(s *simulation) {
-		hub := s.hubs[TierEdge]["b-edge-0"]
-		countAdmitted := func(name string, isForVideo bool) (count int) {
-			for hub.admitFetch(hub.getPeer(name), isForVideo) {
-				count++
-			}
-			return count
-		}
-		s.updateLink("b-1", "b-edge-0", func(link *simulatedLink) { link.queueDelay = time.Second })
-		require.Equal(t, maxFetchBurst, countAdmitted("b-0", true))
-		require.Zero(t, countAdmitted("b-1", true))
-		require.Equal(t, maxFetchBurst/backlogFetchCost, countAdmitted("b-1", false))
 	})
 }
 

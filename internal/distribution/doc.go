@@ -4,6 +4,10 @@
 // part once, before it is saved. A save notice that matches a part's hash
 // releases it. docs/distribution.md describes the protocol.
 //
-// Each channel is a stream with one mutex. A stream may lock a peer and the
-// hub, never the reverse.
+// A Hub has no rate logic: it gives each message a priority, and the link
+// decides what fits. It reads time only from its Network, and given the same
+// calls in the same order it sends the same messages.
+//
+// Each channel is a stream with one mutex. A stream may lock a peer, a
+// Subscription and the hub, never the reverse.
 package distribution

@@ -1,11 +1,8 @@
 package distribution
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,19 +21,10 @@ import (
 )
 
 const (
-	// TickInterval is the period of failure detection. Streams are maintained
-	// at every second tick, and at once when a peer fails.
+	// TickInterval is the period of Hub.Tick.
 	TickInterval = 50 * time.Millisecond
-	// A tick that is maxTickDelay late marks the node as overloaded for overloadMemory.
-	maxTickDelay   = 200 * time.Millisecond
-	overloadMemory = 2 * time.Second
-	// refreshInterval is the period at which subscriptions are repeated.
-	refreshInterval = time.Second
-	// subscriberTimeout ends a subscription that is not repeated.
-	subscriberTimeout = 3500 * time.Millisecond
-	// silentSubscriberTimeout applies to a silent peer, which gets no video. If it still
-	// gets the audio, its viewers stay until the subscription ends.
-	silentSubscriberTimeout = 2200 * time.Millisecond
+	// flushInterval is the least time between two flushes, in which a busy hub fills its batches.
+	flushInterval = 2 * time.Millisecond
 )
 
 // Tier is a hub's position in the distribution tree.
@@ -75,6 +63,8 @@ func (t Tier) getDownstreamKinds() kinds {
 // Network is the part of transport.Transport that a hub uses.
 type Network interface {
 	Send(peer string, message transport.Message)
+	Offer(peer string, message transport.Message) bool
+	ReportDemand(peer string, priority transport.Priority, byteCount int) bool
 	Handle(kind transport.Kind, handler transport.Handler)
 	Peer(name string) transport.PeerStatus
 	Now() time.Time
@@ -104,226 +94,194 @@ func NewOptions(env *service.Environment, tier Tier) Options {
 // Hub is one tier of the distribution tree on one node.
 type Hub struct {
 	Options
-	metrics     *metrics
-	router      router
-	standbys    standbySet
-	fetchBudget fetchBudget
-	detours     detourGuard
-	// backhaulBytes were received from relays since the last refresh.
-	backhaulBytes atomic.Int64
-	// routeLimiter limits the route changes that no failure forces.
-	routeLimiter *rate.Limiter
-	entryLimiter plan.EntryLimiter
-	// backlogProbeLimiter limits the probes of streams whose relay has a backlog.
-	backlogProbeLimiter *rate.Limiter
+	metrics      *metrics
+	router       router
+	peers        peerSet
+	standbys     standbySet
+	trialBudgets trialBudgets
+	// failoverLimiter limits the route changes that have no trial.
+	failoverLimiter *rate.Limiter
+	entryLimiter    plan.EntryLimiter
 	// warmUpCount is the number of placement moves in progress.
 	warmUpCount       atomic.Int64
-	tickCount         atomic.Int64
 	subscriptionCount atomic.Int64
-	// overloadedUntil is a tick count. tickedAt is the time of the last tick, which only Run uses.
-	overloadedUntil atomic.Int64
-	tickedAt        time.Time
-	isDraining      atomic.Bool
-	isFlushPending  atomic.Bool
-	sourceCount     atomic.Uint64
-	flushSignal     chan struct{}
-	peers           sync.Map // node name to *peer
+	isDraining        atomic.Bool
+	// isIsolated is set while the hub watches other regional nodes and all of them are silent.
+	isIsolated atomic.Bool
+	// shouldWakeAll makes the next tick maintain every stream.
+	shouldWakeAll atomic.Bool
 
-	mutex   sync.RWMutex // guards streams and changed
-	changed []*Subscription
+	changedSubscriptions workQueue[*Subscription]
+	unflushedPeers       workQueue[*peer]
+
+	// Only Tick uses these: what the streams last saw of the directory and the plan, and where a tick starts.
+	revision  int64
+	plan      *plan.Plan
+	tickCount int
+
+	mutex   sync.RWMutex // guards the fields below
 	streams map[string]*stream
+	// streamList has the values of streams, oldest first. Its elements are never overwritten.
+	streamList []*stream
 }
 
 // NewHub returns a hub that handles its messages on options.Network.
 func NewHub(options Options) (*Hub, error) {
 	hub := &Hub{
-		Options:             options,
-		routeLimiter:        rate.NewLimiter(minRouteChangeRate, minRouteChangeRate),
-		backlogProbeLimiter: rate.NewLimiter(backlogProbeRate, backlogProbeRate),
-		flushSignal:         make(chan struct{}, 1),
-		streams:             map[string]*stream{},
+		Options:         options,
+		router:          router{tier: options.Tier, self: options.Self, directory: options.Directory},
+		failoverLimiter: rate.NewLimiter(failoverRate, 2*failoverRate/int(time.Second/TickInterval)),
+		streams:         map[string]*stream{},
 	}
-	hub.router = router{tier: options.Tier, self: options.Self, directory: options.Directory}
+	hub.peers.hub, hub.standbys.hub = hub, hub
+	hub.changedSubscriptions.signal, hub.unflushedPeers.signal = make(chan struct{}, 1), make(chan struct{}, 1)
 	var err error
 	if hub.metrics, err = newMetrics(options.Metrics, options.Tier); err != nil {
 		return nil, err
 	}
-	options.Network.Handle(options.Tier.getDownstreamKinds().request, hub.handleBatch)
+	options.Network.Handle(options.Tier.getDownstreamKinds().request, hub.handleRequests)
 	if options.Tier != TierReplica {
-		options.Network.Handle(options.Tier.getUpstreamKinds().item, hub.handleItem)
+		options.Network.Handle(options.Tier.getUpstreamKinds().item, hub.handleItems)
 	}
 	return hub, nil
 }
 
-// Run maintains subscriptions, routes and repairs until ctx ends.
+// Run calls Tick every TickInterval, and does the work of Flush as it arises, until ctx ends.
 func (h *Hub) Run(ctx context.Context) error {
-	// A flush waits for a tick in progress, whose requests then leave in one batch.
-	var tickMutex sync.Mutex
-	var ticks sync.WaitGroup
-	defer ticks.Wait()
-	ticks.Go(func() {
-		periodic.Run(ctx, TickInterval, func() {
-			tickMutex.Lock()
-			defer tickMutex.Unlock()
-			h.Tick()
-		})
-	})
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-h.flushSignal:
-			tickMutex.Lock()
-			h.Flush()
-			tickMutex.Unlock()
-		}
-	}
+	var group sync.WaitGroup
+	group.Go(func() { h.changedSubscriptions.run(ctx, 0, (*Subscription).apply) })
+	group.Go(func() { h.unflushedPeers.run(ctx, flushInterval, (*peer).flush) })
+	periodic.Run(ctx, TickInterval, h.Tick)
+	group.Wait()
+	return nil
 }
 
-// Tick runs the hub's timers. Run calls it every TickInterval, and Flush when
-// there is work for it. A simulation calls both itself, never concurrently.
+// Flush applies the changes of Subscriptions and sends the queued messages. It
+// returns at once if there are none. A simulation calls it in place of Run.
+func (h *Hub) Flush() {
+	h.changedSubscriptions.process((*Subscription).apply)
+	h.unflushedPeers.process((*peer).flush)
+}
+
+// Tick judges the peers, renews leases, and maintains the streams whose timer
+// has expired. A stream that receives its parts in time from its first candidate
+// has none. Calls must not be concurrent.
 func (h *Hub) Tick() {
 	now := h.Network.Now()
-	tick := h.tickCount.Add(1)
-	if tick > 1 && now.Sub(h.tickedAt) > TickInterval+maxTickDelay {
-		h.overloadedUntil.Store(tick + int64(overloadMemory/TickInterval))
+	h.standbys.refresh(now)
+	h.peers.poll(now)
+	shouldWakeAll := h.shouldWakeAll.Swap(false)
+	if revision := h.Directory.Revision(); revision != h.revision {
+		h.revision, shouldWakeAll = revision, true
 	}
-	h.tickedAt = now
-	isRefresh := tick%int64(refreshInterval/TickInterval) == 2
-	if isRefresh {
-		h.refreshStandbys()
+	if h.Tier == TierEdge {
+		if current := h.GetPlan(); current != h.plan {
+			h.plan, shouldWakeAll = current, true
+		}
 	}
-	if hasPeerChanged := h.pollPeers(now); !hasPeerChanged && tick%2 != 0 {
-		return
+	streams, hasRemoved := h.listStreams(), false
+	// The start rotates, so that no stream is always the first to ask for a budget.
+	h.tickCount++
+	for position := range streams {
+		s := streams[(position+h.tickCount)%len(streams)]
+		if shouldWakeAll || s.wakeAt.Load() <= now.UnixNano() {
+			s.lock(now)
+			s.maintain()
+			hasRemoved = hasRemoved || s.isRemoved
+			s.mutex.Unlock()
+		}
 	}
-	streams := h.listStreams()
-	for _, s := range streams {
-		s.mutex.Lock()
-		s.maintain(now, isRefresh)
-		s.mutex.Unlock()
+	if hasRemoved {
+		h.mutex.Lock()
+		// Only this goroutine writes isRemoved.
+		h.streamList = slices.DeleteFunc(slices.Clone(h.streamList), func(s *stream) bool { return s.isRemoved })
+		h.mutex.Unlock()
 	}
-	for _, p := range h.listPeers() {
-		h.allocateLink(p)
-	}
-	if isRefresh {
-		self, _ := h.Directory.Members().FindNode(h.Self.Name)
-		declared, bitsPerSecond := float64(self.Capacity.BackhaulBitsPerSecond), 8*float64(h.backhaulBytes.Swap(0))/refreshInterval.Seconds()
-		h.detours.renew(declared > 0 && bitsPerSecond > fullBackhaulShare*declared)
-		h.metrics.streams.Set(float64(len(streams)))
-		h.routeLimiter.SetLimit(max(minRouteChangeRate, routeChangeShare*rate.Limit(len(streams))))
-	}
+	h.metrics.streams.Set(float64(len(streams)))
 }
-
-// isOverloaded reports whether the node has lately waited for the CPU. Its
-// measurements of other nodes then show its own delay, and a change of route
-// would only add work.
-func (h *Hub) isOverloaded() bool { return h.tickCount.Load() < h.overloadedUntil.Load() }
 
 // Drain asks every subscriber to move to another node, and serves it until it
 // has. It returns when no subscriber is left or when ctx ends.
 func (h *Hub) Drain(ctx context.Context) {
 	h.isDraining.Store(true)
-	ticker := time.NewTicker(2 * TickInterval)
-	defer ticker.Stop()
-	for {
-		isNeeded := false
-		for _, s := range h.listStreams() {
-			s.mutex.Lock()
-			for _, sub := range s.subscribers {
-				isNeeded = isNeeded || sub.mode == modeFull
-				s.sendRedirect(sub, "", 0)
-			}
-			s.mutex.Unlock()
-		}
-		if !isNeeded {
-			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	isNeeded := func(s *stream) bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return slices.ContainsFunc(s.subscribers, func(sub *subscriber) bool { return sub.mode == modeFull })
+	}
+	for slices.ContainsFunc(h.listStreams(), isNeeded) && ctx.Err() == nil {
+		time.Sleep(TickInterval)
 	}
 }
 
 // IsUpstreamReachable reports whether some regional node that the hub watches is not silent.
-func (h *Hub) IsUpstreamReachable() bool {
-	tick, members := h.tickCount.Load(), h.Directory.Members()
-	for _, p := range h.listPeers() {
-		if node, _ := members.FindNode(p.name); node.Role == cluster.RoleRegional && !isIdle(p.usedAt.Load(), tick) {
-			if state := p.state.Load(); !state.Silent || h.Network.Now().Sub(state.LastHeard) < time.Second {
-				return true
-			}
-		}
-	}
-	return tick < 2
-}
+func (h *Hub) IsUpstreamReachable() bool { return !h.isIsolated.Load() }
 
 func (h *Hub) listStreams() []*stream {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return slices.SortedFunc(maps.Values(h.streams), func(a, b *stream) int { return cmp.Compare(a.channel, b.channel) })
+	return h.streamList
 }
 
-// lockStream returns the stream of channel, locked. If there is none, it
-// creates one if shouldCreate is set, and otherwise returns nil.
-func (h *Hub) lockStream(channel string, shouldCreate bool) *stream {
+// lockStream returns the stream of channel, locked, or nil if there is none.
+func (h *Hub) lockStream(channel []byte, now time.Time) *stream {
+	h.mutex.RLock()
+	s := h.streams[string(channel)]
+	h.mutex.RUnlock()
+	if s == nil {
+		return nil
+	}
+	if s.lock(now); s.isRemoved {
+		s.mutex.Unlock()
+		return nil
+	}
+	return s
+}
+
+// ensureStream returns the stream of channel, locked, and creates it if necessary.
+func (h *Hub) ensureStream(channel string, now time.Time) *stream {
 	for {
-		h.mutex.RLock()
-		s := h.streams[channel]
-		h.mutex.RUnlock()
-		if s == nil {
-			if !shouldCreate {
-				return nil
-			}
-			h.mutex.Lock()
-			if s = h.streams[channel]; s == nil {
-				s = newStream(h, channel)
-				h.streams[channel] = s
-			}
-			h.mutex.Unlock()
-		}
-		if s.mutex.Lock(); !s.isRemoved {
+		if s := h.lockStream([]byte(channel), now); s != nil {
 			return s
 		}
-		s.mutex.Unlock()
+		h.mutex.Lock()
+		if h.streams[channel] == nil {
+			h.streams[channel] = newStream(h, channel, now)
+			h.streamList = append(h.streamList, h.streams[channel])
+		}
+		h.mutex.Unlock()
 	}
 }
 
-func (h *Hub) handleItem(from string, header, payload []byte) {
-	if len(header) == 0 {
-		return
-	}
-	received, err := decodeItem(header)
+func (h *Hub) handleItems(from string, header, payload []byte) {
+	now := h.Network.Now()
+	p := h.peers.ensure(from)
+	err := decodeItems(header, payload, now, func(received *item) {
+		h.metrics.receivedBytes[received.itemType].Add(float64(received.size))
+		if received.itemType == itemStatus {
+			p.receiveStatus(received, now)
+		} else if s := h.lockStream(received.channel, now); s != nil {
+			defer s.mutex.Unlock()
+			s.receiveItem(p, received)
+		}
+	})
 	if err != nil {
 		h.reportInvalid(from, err)
-		return
-	}
-	if s := h.lockStream(received.Channel, false); s != nil {
-		defer s.mutex.Unlock()
-		s.receiveItem(from, &received, payload, len(header)+len(payload))
 	}
 }
 
-func (h *Hub) handleBatch(from string, header, batch []byte) {
-	if len(batch) == 1 {
-		// An empty batch is a warm-up: the answer makes the transport dial its video connection.
-		h.Network.Send(from, transport.Message{Kind: h.Tier.getDownstreamKinds().item, Class: transport.Video})
-		return
+func (h *Hub) handleRequests(from string, header, _ []byte) {
+	if len(header) == 0 {
+		return // The message only keeps the link open.
 	}
-	p := h.getPeer(from)
-	sentAt, _ := binary.Varint(header)
-	isStale := h.Network.Now().Sub(time.UnixMilli(sentAt)) > outageThreshold
-	err := decodeBatch(batch, func(r *request) {
-		if isStale {
-			r.dropVideoPositions()
-		}
-		if s := h.lockStream(r.channel, r.mode != modeClosed); s != nil {
-			defer s.mutex.Unlock()
-			s.receiveRequest(p, r)
-		}
+	now := h.Network.Now()
+	p := h.peers.ensure(from)
+	err := decodeRequests(header, func(position leasePosition) bool { return p.acceptBatch(position, now) }, func(r *request) {
+		s := h.ensureStream(r.channel, now)
+		defer s.mutex.Unlock()
+		s.receiveRequest(p, r)
 	}, func(f *fetch) {
-		if s := h.lockStream(f.Channel, false); s != nil {
+		if s := h.lockStream([]byte(f.Channel), now); s != nil {
 			defer s.mutex.Unlock()
 			s.answerFetch(p, f)
 		}
@@ -348,13 +306,8 @@ func (h *Hub) OnPrefix(key media.PartKey, epoch uint64, prefix []byte) {
 
 // OnPart implements replica.Observer for TierReplica.
 func (h *Hub) OnPart(part media.Part, epoch uint64) {
-	received := item{PartKey: media.PartKey{Track: part.Track}, hash: media.HashPayload(part.Payload), epoch: epoch}
-	h.updateRow(part.PartKey, func(s *stream, r *row) {
-		if part.Track == media.TrackIndex {
-			r.announcedAt = h.Network.Now()
-		}
-		s.putPart(r, &received, part.Payload)
-	})
+	received := item{track: part.Track, hash: media.HashPayload(part.Payload), epoch: epoch, payload: part.Payload}
+	h.updateRow(part.PartKey, func(s *stream, r *row) { s.putPart(r, &received) })
 }
 
 // OnSaved implements replica.Observer for TierReplica.
@@ -371,9 +324,9 @@ func (h *Hub) updateRow(key media.PartKey, update func(*stream, *row)) {
 	if key.Track != media.TrackIndex && !key.Track.IsVideo() {
 		return
 	}
-	s := h.lockStream(key.Channel, true)
+	s := h.ensureStream(key.Channel, h.Network.Now())
 	defer s.mutex.Unlock()
-	if r := s.ensureRow(fromMediaIndex(key.Index)); r != nil {
+	if r := s.window.ensureRow(fromMediaIndex(key.Index), s.now); r != nil {
 		update(s, r)
 	}
 }

@@ -8,6 +8,13 @@ import (
 	"github.com/sobel-market/livedge/internal/stage"
 )
 
+// meter measures a stream for the placement controller and the metrics.
+type meter struct {
+	stream *stream
+	measurements
+	bitrates bitrateMeter
+}
+
 // measurements are a stream's figures since the last report. Ages start at the
 // capture of a part's end.
 type measurements struct {
@@ -16,77 +23,53 @@ type measurements struct {
 	uplink, savedAge, readyAge, playlistAge plan.Delay
 }
 
-func (s *stream) getAge(entry *media.IndexEntry) time.Duration {
-	return s.hub.Network.Now().Sub(entry.CaptureTime) - entry.Duration
+func (m *meter) getAge(entry *media.IndexEntry) time.Duration {
+	return m.stream.now.Sub(entry.CaptureTime) - entry.Duration
 }
 
-func (s *stream) measureArrival(received *item, size int) {
-	if s.receivedBytes += int64(size); s.isFedByRelay() {
-		s.hub.backhaulBytes.Add(int64(size))
-	}
-	s.hub.metrics.receivedBytes[received.itemType].Add(float64(size))
-}
-
-func (s *stream) measureDuplicate(size int) {
-	s.hub.metrics.duplicateBytes.Add(float64(size))
-	if s.moveIndex != 0 {
-		s.duplicateBytes += int64(size)
+func (m *meter) measureArrival(received *item, isFromPrimary bool) {
+	m.receivedBytes += int64(received.size)
+	if isFromPrimary && received.itemType == itemPart && !received.has(flagBackfill) {
+		m.stream.hub.metrics.observeLinkDelay(received.track, received.delay)
 	}
 }
 
-func (s *stream) measurePart(r *row, received *item, size int) {
-	current := r.slots[received.Track]
-	current.size = size
-	s.meter.addPart(received.Track, toMediaIndex(r.index), size)
-	s.addHeldBytes(r, size)
-	if s.hub.Tier == TierRelay && received.Track == media.TrackIndex && !current.isBackfill {
-		entry := current.part.Entry()
-		smooth(&s.transit, s.getAge(entry)-entry.CutDelay)
+func (m *meter) measureDuplicate(size int) {
+	m.stream.hub.metrics.duplicateBytes.Add(float64(size))
+	if m.stream.placement.moveIndex != 0 {
+		m.duplicateBytes += int64(size)
 	}
 }
 
-func (s *stream) addHeldBytes(r *row, size int) {
-	r.heldBytes += int64(size)
-	s.heldBytes += int64(size)
-}
-
-// measureNotice records when a replica sent the first notice of an index record.
-func (s *stream) measureNotice(r *row, received *item) {
-	if s.hub.Tier == TierRelay && received.Track == media.TrackIndex {
-		r.noticeDelay = received.getDelay(s.hub.Network.Now())
-	}
-}
-
-func (s *stream) measureRelease(r *row) {
-	s.meter.addEntry(r.entry)
-	if s.hub.Tier == TierReplica || r.slots[media.TrackIndex].isBackfill || r.entry.Hold {
+func (m *meter) measureRelease(r *row) {
+	s := m.stream
+	m.bitrates.addEntry(r.entry)
+	if r.slots[media.TrackIndex].isBackfill || r.entry.Hold {
 		return
 	}
-	age := s.getAge(r.entry)
-	s.uplink.Observe(r.entry.CutDelay)
-	if s.isFedByRelay() {
-		s.observeTransit(age - r.entry.CutDelay)
-	}
-	s.savedAge.Observe(age - r.noticeDelay)
-	if s.playlists != 0 {
-		s.playlistAge.Observe(age)
+	age := m.getAge(r.entry)
+	m.uplink.Observe(r.entry.CutDelay)
+	m.savedAge.Observe(age - r.noticeDelay)
+	if s.need.playlists != 0 {
+		m.playlistAge.Observe(age)
 	}
 	s.hub.metrics.observeAge(media.TrackIndex, age)
-	if s.demanded&s.renditions&^r.shed == 0 {
-		s.readyAge.Observe(age)
+	if s.need.demanded&s.window.renditions&^r.shed == 0 {
+		m.readyAge.Observe(age)
 	}
-	for track := range s.demanded.All() {
+	for track := range s.need.demanded.All() {
 		if r.isSaved(track) {
-			s.measureReady(r, track)
+			m.measureReady(r, track)
 		}
 	}
 }
 
 // measureReady records that a video part and its entry are both saved here.
-func (s *stream) measureReady(r *row, track media.Track) {
-	if s.hub.Tier != TierReplica && s.demanded.Contains(track) && !r.slots[track].isBackfill && !r.slots[media.TrackIndex].isBackfill {
-		age := s.getAge(r.entry)
-		s.readyAge.Observe(age)
+func (m *meter) measureReady(r *row, track media.Track) {
+	s := m.stream
+	if s.hub.Tier != TierReplica && s.need.demanded.Contains(track) && !r.slots[track].isBackfill && !r.slots[media.TrackIndex].isBackfill {
+		age := m.getAge(r.entry)
+		m.readyAge.Observe(age)
 		s.hub.metrics.observeAge(track, age)
 	}
 }
@@ -95,31 +78,32 @@ func (s *stream) measureReady(r *row, track media.Track) {
 func (h *Hub) AddToReport(report *plan.Report) {
 	for _, s := range h.listStreams() {
 		s.mutex.Lock()
-		if s.manifest.Last() != nil {
-			s.addToReport(report.Channel(s.channel))
+		if !s.isRemoved && s.window.manifest.Last() != nil {
+			s.meter.addToReport(report.Channel(s.channel))
 		}
-		s.measurements = measurements{}
+		s.meter.measurements = measurements{}
 		s.mutex.Unlock()
 	}
 }
 
-func (s *stream) addToReport(report *plan.ChannelReport) {
-	report.StageTime, report.Uplink, report.MemoryBytes = s.stageTimes, s.uplink, s.heldBytes
-	for track, bitrate := range s.meter.getBitrates() {
-		if media.Track(track) == media.TrackAudio || s.renditions.Contains(media.Track(track)) {
+func (m *meter) addToReport(report *plan.ChannelReport) {
+	s := m.stream
+	report.StageTime, report.Uplink, report.MemoryBytes = m.stageTimes, m.uplink, s.window.heldBytes
+	for track, bitrate := range m.bitrates.getBitrates() {
+		if media.Track(track) == media.TrackAudio || s.window.renditions.Contains(media.Track(track)) {
 			report.Bitrates[track] = bitrate
 		}
 	}
-	for stageIndex, duration := range s.stageTimes {
+	for stageIndex, duration := range m.stageTimes {
 		s.hub.metrics.stageSeconds[stageIndex].Add(duration.Seconds())
 	}
 	if s.hub.Tier == TierRelay {
-		report.SavedAge, report.RelayAge = s.savedAge, s.readyAge
+		report.SavedAge, report.RelayAge = m.savedAge, m.readyAge
 		return
 	}
-	report.ReadyAge, report.PlaylistAge = s.readyAge, s.playlistAge
-	if s.isFedByRelay() {
-		report.Upstream, report.Active, report.Moving = s.primary.name, s.active, s.moveIndex != 0
-		report.BackhaulBytes, report.MoveBytes = s.receivedBytes, s.duplicateBytes
+	report.ReadyAge, report.PlaylistAge = m.readyAge, m.playlistAge
+	if s.route.isFedByRelay() {
+		report.Upstream, report.Active, report.Moving = s.route.primary.name, s.placement.active, s.placement.moveIndex != 0
+		report.BackhaulBytes, report.MoveBytes = m.receivedBytes, m.duplicateBytes
 	}
 }

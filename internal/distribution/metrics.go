@@ -11,13 +11,13 @@ import (
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
-var itemTypeNames = [itemTypeCount]string{"part", "prefix", "notice", "playlist", "redirect"}
+var itemTypeNames = [itemTypeCount]string{"part", "prefix", "notice", "playlist", "redirect", "status"}
 
 type metrics struct {
 	streams                  prometheus.Gauge
 	sentBytes, receivedBytes [itemTypeCount]prometheus.Counter
 	stageSeconds             [plan.StageCount]prometheus.Counter
-	routeChanges             *prometheus.CounterVec
+	routeChanges, trials     *prometheus.CounterVec
 
 	duplicateBytes, fetches, deniedFetches, skippedEntries, shedRenditions, moves, invalid prometheus.Counter
 
@@ -48,9 +48,10 @@ func newMetrics(registerer prometheus.Registerer, tier Tier) (*metrics, error) {
 	m := &metrics{
 		streams:        prometheus.NewGauge(prometheus.GaugeOpts{Name: prefix + "channels", Help: "Channels that the tier holds.", ConstLabels: labels}),
 		routeChanges:   newCounters("route_changes_total", "Changes of a channel's upstream node.", "reason"),
+		trials:         newCounters("route_trials_total", "Second subscriptions that tested another upstream node.", "reason"),
 		duplicateBytes: newCounter("duplicate_bytes_total", "Payload bytes that were already held on arrival."),
 		fetches:        newCounter("fetches_total", "Requests for a part that was overdue."),
-		deniedFetches:  newCounter("denied_fetches_total", "Video fetches that were refused because of the retry budget or a congested link."),
+		deniedFetches:  newCounter("denied_fetches_total", "Video fetches that the link had no capacity to answer."),
 		skippedEntries: newCounter("skipped_entries_total", "Index entries that were skipped because no node supplied them in time."),
 		shedRenditions: newCounter("shed_renditions_total", "Times that a demanded rendition was shed from a congested link."),
 		moves:          newCounter("moves_total", "Completed changes of a channel's placement."),

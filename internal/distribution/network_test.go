@@ -1,9 +1,10 @@
 package distribution
 
 import (
+	"cmp"
 	"context"
-	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,21 +39,44 @@ type simulatedNetwork struct {
 type simulatedLink struct {
 	delay time.Duration
 	// cutAt is when the link stopped delivering, or zero.
-	cutAt   time.Time
-	session uint64
+	cutAt time.Time
+	// peerLag is what the receiver reports of its event loop.
+	peerLag time.Duration
 	// queueDelay is added to the round trip that both ends measure.
 	queueDelay time.Duration
 	droppedAt  time.Time
 	// extraSilence delays the detection of a cut, as on a lossy link.
 	extraSilence time.Duration
-	// videoBitsPerSecond is reported as the link's limit unless it is 0.
+	// videoBitsPerSecond limits the classes that are shed, unless it is 0. demands has those of the last second.
 	videoBitsPerSecond int64
+	demands            []linkDemand
 	ordered            chan func()
-	// held are the messages sent in the first second of a cut, which TCP delivers after it.
+	// held are the messages that were sent during a cut. Those within their deadline are delivered after it.
 	held []func()
 
-	videoBytes, audioBytes int
-	itemCounts             [itemTypeCount]int
+	videoBytes, messageCount int
+	// audioBytes and redundantBytes count transport.Audio and transport.RedundantAudio.
+	audioBytes, redundantBytes, controlBytes int
+	itemCounts                               [itemTypeCount]int
+}
+
+type linkDemand struct {
+	at        time.Time
+	priority  transport.Priority
+	byteCount int
+}
+
+// getCutoff returns the first priority that the demand of the last second leaves no capacity for.
+func (l *simulatedLink) getCutoff() transport.Priority {
+	l.demands = slices.DeleteFunc(l.demands, func(demand linkDemand) bool { return time.Since(demand.at) >= time.Second })
+	slices.SortFunc(l.demands, func(a, b linkDemand) int { return cmp.Compare(a.priority, b.priority) })
+	var total int64
+	for _, demand := range l.demands {
+		if total += 8 * int64(demand.byteCount); l.videoBitsPerSecond != 0 && total > l.videoBitsPerSecond {
+			return demand.priority
+		}
+	}
+	return transport.NoCutoff
 }
 
 // getLink requires n.mutex.
@@ -103,7 +127,6 @@ func (n *simulatedNetwork) setCut(isCut bool, name string, others ...string) {
 					link.cutAt = time.Now()
 				} else if !isCut && !link.cutAt.IsZero() {
 					link.cutAt = time.Time{}
-					link.session++
 					for _, deliver := range link.held {
 						link.ordered <- deliver
 					}
@@ -148,37 +171,63 @@ func (e endpoint) Handle(kind transport.Kind, handler transport.Handler) {
 }
 
 func (e endpoint) Peer(name string) transport.PeerStatus {
-	link := e.getLinkSnapshot(e.name, name)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	link, reverse := e.getLink(e.name, name), e.getLink(name, e.name)
 	status := transport.PeerStatus{
-		Name: name, Alive: true, Session: link.session, LastHeard: time.Now(), RTT: 2 * link.delay, VideoBitsPerSecond: math.MaxInt64,
+		Name: name, Alive: true, LastHeard: time.Now(), MinRTT: link.delay + reverse.delay,
+		PeerLag: link.peerLag, Cutoff: link.getCutoff(), PeerCutoff: reverse.getCutoff(),
 	}
-	status.MinRTT = status.RTT
-	status.RTT += link.queueDelay + e.getLinkSnapshot(name, e.name).queueDelay
+	status.RTT = status.MinRTT + link.queueDelay + reverse.queueDelay
 	if !link.cutAt.IsZero() {
 		status.LastHeard, status.Silent = link.cutAt, time.Since(link.cutAt) > silenceTimeout+link.extraSilence
 		status.Alive = !status.Silent
 	}
-	if link.videoBitsPerSecond != 0 {
-		status.Congested, status.VideoBitsPerSecond = true, link.videoBitsPerSecond
-	}
 	return status
 }
 
-func (e endpoint) Send(peer string, message transport.Message) {
+func (e endpoint) ReportDemand(peer string, priority transport.Priority, byteCount int) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	link := e.getLink(e.name, peer)
+	if priority.Class() < transport.Video || link.videoBitsPerSecond == 0 {
+		return true
+	}
+	link.demands = append(link.demands, linkDemand{time.Now(), priority, byteCount})
+	return priority < link.getCutoff()
+}
+
+func (e endpoint) Send(peer string, message transport.Message) { e.Offer(peer, message) }
+
+func (e endpoint) Offer(peer string, message transport.Message) bool {
+	size := len(message.Header) + len(message.Payload)
+	if !e.ReportDemand(peer, message.Priority(), size) {
+		return false
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	link, handler := e.getLink(e.name, peer), e.handlers[peer][message.Kind]
-	if !link.cutAt.IsZero() && time.Since(link.cutAt) < time.Second {
-		link.held = append(link.held, func() { handler(e.name, message.Header, message.Payload) })
-	}
-	if !link.cutAt.IsZero() || peer != e.name && e.shouldDrop(link) {
+	drop := func() {
 		if message.OnDrop != nil {
 			go message.OnDrop()
 		}
-		return
 	}
-	if sent, err := decodeItem(message.Header); err == nil {
-		link.itemCounts[sent.itemType]++
+	if !link.cutAt.IsZero() {
+		link.held = append(link.held, func() {
+			if time.Now().Before(message.Deadline) {
+				handler(e.name, message.Header, message.Payload)
+			} else {
+				drop()
+			}
+		})
+		return true
+	}
+	if peer != e.name && e.shouldDrop(link) {
+		drop()
+		return true
+	}
+	if message.Kind == replicaKinds.item || message.Kind == relayKinds.item {
+		_ = decodeItems(message.Header, message.Payload, time.Now(), func(sent *item) { link.itemCounts[sent.itemType]++ })
 	}
 	arrival := time.Now().Add(link.delay)
 	deliver := func() {
@@ -186,17 +235,24 @@ func (e endpoint) Send(peer string, message transport.Message) {
 			handler(e.name, message.Header, message.Payload)
 		}
 	}
-	if message.Class == transport.Video {
+	link.messageCount++
+	switch message.Class {
+	case transport.Video:
 		arrival = arrival.Add(time.Duration(e.random.Int64N(int64(e.videoJitter) + 1)))
-	}
-	if e.random.Float64() < e.duplicateRate {
-		go deliver()
-	}
-	if message.Class == transport.Video {
 		link.videoBytes += len(message.Payload)
 		go deliver()
-	} else {
-		link.audioBytes += len(message.Header) + len(message.Payload)
+	case transport.Audio:
+		link.audioBytes += size
+	case transport.RedundantAudio:
+		link.redundantBytes += size
+	default:
+		link.controlBytes += size
+	}
+	if message.Class != transport.Video {
 		link.ordered <- deliver
 	}
+	if e.random.Float64() < e.duplicateRate {
+		link.ordered <- deliver
+	}
+	return true
 }

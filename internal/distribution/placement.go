@@ -25,6 +25,7 @@ const (
 
 // placement is the cut of a stream on an edge node.
 type placement struct {
+	stream *stream
 	// active applies to the parts before moveIndex and target to the others.
 	// They are equal, and moveIndex is 0, unless a move is in progress.
 	active, target plan.Assignment
@@ -32,42 +33,40 @@ type placement struct {
 	movedAt        time.Time
 	// withdrawn are the capped tracks that continue until withdrawalTime after movedAt.
 	withdrawn media.TrackSet
+	// isPending is set until the planned assignment is active.
+	isPending bool
 	// leftAt has the time at which the stream last left each cut.
 	leftAt [plan.CutCount]time.Time
 }
 
-func (s *stream) initPlacement() {
-	if s.hub.Tier != TierEdge {
+func (p *placement) start(s *stream) {
+	if p.stream = s; s.hub.Tier != TierEdge {
 		return
 	}
 	current := s.hub.GetPlan()
-	s.active = current.Lookup(s.channel, s.hub.Self.Site)
+	p.active = current.Lookup(s.channel, s.hub.Self.Site)
 	if rule, applies := current.FindEntryRule(s.channel, s.hub.Self.Site); applies {
-		s.active.RenditionCap = s.hub.entryLimiter.SelectCap(s.hub.Network.Now(), rule)
+		p.active.RenditionCap = s.hub.entryLimiter.SelectCap(s.now, rule)
 	}
-	s.target = s.active
+	p.target = p.active
 }
 
-// isFedByRelay reports whether the stream crosses the backhaul to this node.
-func (s *stream) isFedByRelay() bool {
-	return s.hub.Tier == TierEdge && s.primary != nil && s.primary.depth == 0
-}
-
-// updatePlacement starts a move if the plan asks for one and the limits allow it.
+// update starts a move if the plan asks for one and the limits allow it.
 //
 // A move names the first part that travels in the new cut. Each item states its
 // own form and an edge can finish the chain from any form, so the relay switches
 // at that part with no overlap, and a request that comes late only delays the move.
-func (s *stream) updatePlacement(now time.Time) {
+func (p *placement) update() {
+	s, now := p.stream, p.stream.now
 	if s.hub.Tier != TierEdge {
 		return
 	}
-	if s.withdrawn &= s.demanded; now.Sub(s.movedAt) > withdrawalTime {
-		s.withdrawn = 0
+	if p.withdrawn &= s.need.demanded; now.Sub(p.movedAt) > withdrawalTime {
+		p.withdrawn = 0
 	}
-	if s.moveIndex != 0 {
-		if now.Sub(s.movedAt) > moveTimeout {
-			s.finishMove()
+	if p.moveIndex != 0 {
+		if now.Sub(p.movedAt) > moveTimeout {
+			p.finishMove()
 		}
 		return
 	}
@@ -75,51 +74,56 @@ func (s *stream) updatePlacement(now time.Time) {
 	channelPlan := current.FindChannel(s.channel)
 	planned := channelPlan.AtSite(s.hub.Self.Site)
 	if _, applies := current.FindEntryRule(s.channel, s.hub.Self.Site); applies {
-		planned.RenditionCap = s.active.RenditionCap
+		planned.RenditionCap = p.active.RenditionCap
 	}
-	if planned == s.active {
+	if p.isPending = planned != p.active; !p.isPending {
 		return
 	}
-	if !s.isFedByRelay() || !s.isWarm {
-		s.active, s.target = planned, planned
+	if !s.route.isFedByRelay() || !s.need.isWarm {
+		p.active, p.target = planned, planned
 		return
 	}
 	testing := s.hub.Config.Testing
-	if !channelPlan.Pinned && now.Sub(s.leftAt[planned.Cut]) < placementDwell && !testing.IsDisabled("placement_dwell") {
-		planned.Cut = s.active.Cut
+	if !channelPlan.Pinned && now.Sub(p.leftAt[planned.Cut]) < placementDwell && !testing.IsDisabled("placement_dwell") {
+		planned.Cut = p.active.Cut
 	}
-	if planned == s.active || s.hub.warmUpCount.Load() >= maxWarmUps && !testing.IsDisabled("warmup_limit") {
+	if planned == p.active || s.hub.warmUpCount.Load() >= maxWarmUps && !testing.IsDisabled("warmup_limit") {
 		return
 	}
 	s.hub.warmUpCount.Add(1)
-	s.target, s.moveIndex, s.movedAt = planned, max(s.next, s.primary.newest+1), now
+	p.target, p.moveIndex, p.movedAt = planned, max(s.window.next, s.route.primary.newest+1), now
 }
 
-// observeCut finishes the move when a saved index record shows that the relay has switched.
-func (s *stream) observeCut(received *item) {
-	if s.moveIndex != 0 && received.Index >= s.moveIndex && received.cut == s.target.Cut && received.has(flagSaved) {
-		s.finishMove()
+// observeCut finishes the move when a saved index record shows that the relay
+// has switched. Records also drive the timers of a placement that has any.
+func (p *placement) observeCut(received *item) {
+	if p.isPending || p.withdrawn != 0 {
+		p.stream.wake()
+	}
+	if p.moveIndex != 0 && received.index >= p.moveIndex && received.cut == p.target.Cut && received.has(flagSaved) {
+		p.finishMove()
 	}
 }
 
-func (s *stream) finishMove() {
-	if s.moveIndex == 0 {
+func (p *placement) finishMove() {
+	s := p.stream
+	if p.moveIndex == 0 {
 		return
 	}
-	if s.target.Cut != s.active.Cut {
-		s.leftAt[s.active.Cut] = s.hub.Network.Now()
+	if p.target.Cut != p.active.Cut {
+		p.leftAt[p.active.Cut] = s.now
 	}
-	wasCapped := s.getCapped()
-	s.active, s.moveIndex, s.withdrawn = s.target, 0, 0
-	if s.active.RenditionCap != plan.AudioOnly {
-		s.withdrawn = s.getCapped() &^ wasCapped & s.demanded
+	wasCapped := p.getCapped()
+	p.active, p.moveIndex, p.withdrawn = p.target, 0, 0
+	if p.active.RenditionCap != plan.AudioOnly {
+		p.withdrawn = p.getCapped() &^ wasCapped & s.need.demanded
 	}
 	s.hub.warmUpCount.Add(-1)
 	s.hub.metrics.moves.Inc()
 }
 
-func (s *stream) filterRenditions(assignment plan.Assignment) (unfiltered, capped media.TrackSet) {
-	renditionCount := bits.OnesCount8(uint8(s.renditions))
+func (p *placement) filterRenditions(assignment plan.Assignment) (unfiltered, capped media.TrackSet) {
+	renditionCount := bits.OnesCount8(uint8(p.stream.window.renditions))
 	if renditionCount == 0 {
 		// Before the first entry, any rendition may be the lowest one.
 		renditionCount = 1
@@ -128,13 +132,10 @@ func (s *stream) filterRenditions(assignment plan.Assignment) (unfiltered, cappe
 }
 
 // getCapped returns the renditions that the plan keeps off the backhaul.
-func (s *stream) getCapped() media.TrackSet {
-	if s.active.RenditionCap == 0 || !s.isFedByRelay() {
+func (p *placement) getCapped() media.TrackSet {
+	if p.active.RenditionCap == 0 || !p.stream.route.isFedByRelay() {
 		return 0
 	}
-	_, capped := s.filterRenditions(s.active)
-	return capped &^ s.withdrawn
+	_, capped := p.filterRenditions(p.active)
+	return capped &^ p.withdrawn
 }
-
-// getWithdrawn returns the renditions that still arrive and that viewers should leave.
-func (s *stream) getWithdrawn() media.TrackSet { return s.withdrawn | s.upstreamWithdrawn }

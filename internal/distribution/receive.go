@@ -9,95 +9,88 @@ import (
 	"github.com/sobel-market/livedge/internal/stage"
 )
 
-// receiveItem processes an item of size bytes. Items are accepted from any
-// node, because a fetch or a closed subscription may still be answered.
-func (s *stream) receiveItem(from string, received *item, payload []byte, size int) {
-	src := s.findSource(from)
-	s.measureArrival(received, size)
+// receiveItem processes an item. Items are accepted from any node, because a
+// fetch or a closed subscription may still be answered.
+func (s *stream) receiveItem(from *peer, received *item) {
+	src := s.route.findSource(from)
+	isPrimary := src != nil && src == s.route.primary
+	s.meter.measureArrival(received, isPrimary)
 	switch {
 	case received.itemType == itemRedirect:
-		s.receiveRedirect(from, string(payload), received.has(flagIsolated))
+		s.route.setParent(string(received.payload))
 		return
 	case received.itemType == itemPlaylist:
-		if r := s.ensureRow(received.Index); r != nil && r.entry == nil {
-			r.ensurePlaylists()[received.Track] = hls.Playlist{FirstIndex: received.oldest, Gzip: payload}
+		if r := s.window.ensureRow(received.index, s.now); r != nil && r.entry == nil {
+			r.ensurePlaylists()[received.track] = hls.Playlist{FirstIndex: received.oldest, Gzip: received.payload}
 		}
 		return
-	case received.Track == media.TrackIndex:
+	case received.track == media.TrackIndex:
 		s.receivePosition(src, received)
-	case !received.Track.IsVideo():
+	case !received.track.IsVideo():
 		return
 	}
-	r := s.ensureRow(received.Index)
+	r := s.window.ensureRow(received.index, s.now)
 	if r == nil {
 		return
 	}
-	s.observeSource(src, r, received)
-	current := r.ensureSlot(received.Track)
+	if received.track == media.TrackIndex && r.entry == nil {
+		r.shed = s.getShed()
+	}
+	current := r.ensureSlot(received.track)
 	if received.has(flagSaved) && !current.hasNotice {
-		current.putNotice(received.hash, s.hub.getPeer(from))
-		s.measureNotice(r, received)
+		current.putNotice(received.hash, from)
+		if s.hub.Tier == TierRelay && received.track == media.TrackIndex {
+			r.noticeDelay = received.delay
+		}
+		if src != nil && !isPrimary {
+			s.route.watchReplicas() // The primary has not said it first.
+		}
 	}
 	switch {
 	case received.itemType == itemNotice:
-		s.settleSlot(r, received.Track, false)
+		s.settleSlot(r, received.track, false)
 	case received.itemType == itemPart && received.offset == 0:
-		s.putPart(r, received, payload)
-	case received.offset == 0 && received.Track.IsVideo() && s.sharesMemory(from):
-		s.putPrefix(r, received.Track, received.epoch, payload)
-	case received.Track.IsVideo():
-		s.putChunk(r, received, payload)
+		s.putPart(r, received)
+	case received.offset == 0 && received.track.IsVideo() && from.isSelf():
+		s.putPrefix(r, received.track, received.epoch, received.payload)
+	case received.track.IsVideo():
+		s.putChunk(r, received)
+	}
+	current.isFromPrimary = current.isFromPrimary || isPrimary && received.itemType == itemPart
+	if current.isFromPrimary && current.isSaved && r.index+2*livePartCount >= s.window.next {
+		s.repair.starved = s.repair.starved.Without(received.track)
+	}
+	if src != nil {
+		src.observeItem(r, received)
 	}
 }
 
-// receivePosition applies what an item on media.TrackIndex says about the sender's window.
+// receivePosition applies what an item on media.TrackIndex says about the window of src, which may be nil.
 func (s *stream) receivePosition(src *source, received *item) {
-	s.newestSaved = max(s.newestSaved, received.newest)
+	w := &s.window
+	w.newestSaved = max(w.newestSaved, received.newest)
 	if received.has(flagSaved) {
-		s.newestSaved = max(s.newestSaved, received.Index)
+		w.newestSaved = max(w.newestSaved, received.index)
 	}
-	if s.next == 0 && src != nil && src != s.primary && received.oldest == received.Index {
+	if src == nil {
+		return
+	}
+	src.observePosition(received)
+	if w.next == 0 && received.oldest == received.index && src != s.route.primary {
 		// Any source can show the start of a show, which the primary may have missed.
 		s.jumpTo(received.oldest)
 	}
-	if src == nil || src != s.primary || !received.has(flagFull) {
+	if !received.has(flagSubscribed) {
 		return
 	}
-	s.upstreamShed, s.upstreamWithdrawn = received.shed, received.withdrawn
-	if !s.isWarm && (s.warmIndex == 0 || received.has(flagBackfill)) {
-		s.warmIndex = max(s.warmIndex, received.newest)
+	if src == s.route.primary {
+		s.placement.observeCut(received)
 	}
-	if received.oldest > s.next && (s.next == 0 || s.isInOutage() && (s.manifest.Last() != nil || s.hub.Network.Now().Sub(s.releasedAt) > outageThreshold)) {
+	s.need.observeNewest(received)
+	// A stream that has just jumped has no entry yet, and waits for its first one.
+	if received.oldest > w.next && (w.next == 0 || w.isInOutage(s.now) && (w.manifest.Last() != nil || s.now.Sub(w.releasedAt) > outageThreshold)) {
 		s.jumpTo(received.oldest)
 	}
-}
-
-func (s *slot) putNotice(hash uint64, notifier *peer) {
-	if !s.hasNotice {
-		s.savedHash, s.hasNotice, s.notifier = hash, true, notifier
-	}
-}
-
-// accepts reports whether the content with hash from epoch replaces the slot's.
-func (s *slot) accepts(hash, epoch uint64) bool {
-	switch {
-	case s.part != nil && s.hash == hash:
-		return false
-	case s.hasNotice:
-		return s.savedHash == hash
-	}
-	return s.part == nil || epoch >= s.epoch
-}
-
-// ensureAssembly returns the assembly for a chunk from epoch, or nil if the chunk is obsolete.
-func (s *slot) ensureAssembly(epoch uint64) *assembly {
-	if s.isSaved || s.part != nil && epoch <= s.epoch || s.prefix != nil && epoch < s.prefix.epoch {
-		return nil
-	}
-	if s.prefix == nil || s.prefix.epoch != epoch {
-		s.prefix = &assembly{epoch: epoch}
-	}
-	return s.prefix
 }
 
 // putPrefix stores the whole start of an open part, without a copy.
@@ -108,54 +101,55 @@ func (s *stream) putPrefix(r *row, track media.Track, epoch uint64, prefix []byt
 	}
 }
 
-func (s *stream) putChunk(r *row, received *item, payload []byte) {
-	current := r.slots[received.Track]
+func (s *stream) putChunk(r *row, received *item) {
+	current := r.slots[received.track]
 	partial := current.ensureAssembly(received.epoch)
 	if partial == nil {
-		s.settleSlot(r, received.Track, false)
+		s.settleSlot(r, received.track, false)
 		return
 	}
-	if previous := s.rows.findRow(r.index - 1); partial.bytes == nil && previous != nil && previous.slots[received.Track] != nil {
-		partial.bytes = make([]byte, 0, previous.slots[received.Track].size*9/8)
+	if previous := s.window.rows.findRow(r.index - 1); partial.bytes == nil && previous != nil && previous.slots[received.track] != nil {
+		partial.bytes = make([]byte, 0, previous.slots[received.track].size*9/8)
 	}
-	partial.addChunk(int(received.offset), payload)
+	partial.addChunk(int(received.offset), received.payload)
 	if received.itemType == itemPart {
-		last := *received
-		partial.last, partial.size = &last, int(received.offset)+len(payload)
+		partial.last, partial.size = new(*received), int(received.offset)+len(received.payload)
 	}
 	switch {
 	case partial.last == nil || len(partial.bytes) < partial.size:
-		s.publishPrefix(r, received.Track)
+		s.publishPrefix(r, received.track)
 	case media.HashPayload(partial.bytes) == partial.last.hash:
-		s.putPart(r, partial.last, partial.bytes)
+		partial.last.payload = partial.bytes
+		s.putPart(r, partial.last)
 	default:
 		current.prefix = nil
-		s.hub.reportInvalid(s.channel, fmt.Errorf("chunks of %s do not match the part's hash", received.PartKey))
+		s.hub.reportInvalid(s.channel, fmt.Errorf("chunks of part %d of %s do not match its hash", toMediaIndex(r.index), received.track))
 	}
 }
 
 // putPart stores a whole payload.
-func (s *stream) putPart(r *row, received *item, payload []byte) {
-	current := r.ensureSlot(received.Track)
+func (s *stream) putPart(r *row, received *item) {
+	current := r.ensureSlot(received.track)
 	isNew := current.accepts(received.hash, received.epoch)
 	if isNew {
-		part, err := stage.NewPart(received.Track, toMediaIndex(r.index), stage.GetForm(received.cut, received.Track), payload)
+		part, err := stage.NewPart(received.track, toMediaIndex(r.index), stage.GetForm(received.cut, received.track), received.payload)
 		if err != nil {
 			s.hub.reportInvalid(s.channel, err)
 			return
 		}
 		current.part, current.hash, current.epoch = part, received.hash, received.epoch
-		current.isBackfill, current.isEarly = received.has(flagBackfill), s.shouldSendEarly(received.Track)
-		s.measurePart(r, received, len(payload))
+		current.size, current.isBackfill = len(received.payload), received.has(flagBackfill)
+		s.window.addHeldBytes(r, current.size)
+		s.meter.bitrates.addPart(received.track, toMediaIndex(r.index), current.size)
 	} else {
-		s.measureDuplicate(len(payload))
+		s.meter.measureDuplicate(len(received.payload))
 	}
-	s.settleSlot(r, received.Track, isNew)
+	s.settleSlot(r, received.track, isNew)
 }
 
 // settleSlot forwards and releases whatever a new part or a new notice allows.
 func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
-	current := r.slots[track]
+	current, w := r.slots[track], &s.window
 	isNewlySaved := !current.isSaved && current.part != nil && current.hasNotice && current.savedHash == current.hash
 	if !isNewPart && !isNewlySaved {
 		return
@@ -163,24 +157,18 @@ func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
 	current.isSaved = isNewlySaved
 	if track != media.TrackIndex {
 		s.publishSlot(r, track, isNewPart)
-		if r.isForwarded(track) {
+		if s.isForwarded(r, track) {
 			current.prefix = nil
 		}
-		if current.isSaved && r.index+2*livePartCount >= s.next {
-			s.starved = s.starved.Without(track)
-		}
 		if current.isSaved && r.entry != nil {
-			s.measureReady(r, track)
+			s.meter.measureReady(r, track)
 		}
-		s.deliverVideo(r, track)
+		s.delivery.deliverVideo(r, track)
 		return
 	}
 	if isNewlySaved {
-		s.newestSaved = max(s.newestSaved, r.index)
-		if s.hub.Tier == TierReplica {
-			smooth(&s.saveDelay, min(s.hub.Network.Now().Sub(r.announcedAt), 4*minEarlyGain))
-		}
-		isNewTimeline := media.GenerationOf(r.index) > media.GenerationOf(s.next) && s.next != 0 || s.next == 0 && s.hub.Tier == TierReplica
+		w.newestSaved = max(w.newestSaved, r.index)
+		isNewTimeline := media.GenerationOf(r.index) > media.GenerationOf(w.next) && w.next != 0 || w.next == 0 && s.hub.Tier == TierReplica
 		if isNewTimeline && current.part.Entry().PartInSegment == 0 {
 			s.jumpTo(r.index)
 		}
@@ -188,5 +176,5 @@ func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
 		s.releaseRows()
 	}
 	s.publishSlot(r, track, isNewPart)
-	s.deliverRows()
+	s.delivery.deliverRows()
 }

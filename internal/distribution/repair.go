@@ -2,76 +2,55 @@ package distribution
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/plan"
-	"github.com/sobel-market/livedge/internal/stage"
+	"github.com/sobel-market/livedge/internal/transport"
 )
 
+// The link repairs lost packets. What is left to fetch is a message that has
+// missed its deadline, and a part that the primary itself lacks.
+
 const (
-	// A missing part is fetched after its timeout, and again after one round
-	// trip and twice the previous timeout. TCP loses a part only with a
-	// connection or a deadline, so the timeouts allow for retransmission.
-	indexFetchTimeout = 60 * time.Millisecond
-	lateFetchTimeout  = 200 * time.Millisecond
-	videoFetchTimeout = 300 * time.Millisecond
-	maxVideoFetches   = 3
-	// dropMemory is how long after a drop a link may be asked for the part.
-	dropMemory = 3 * time.Second
-	// starvedPartCount overdue parts in a row make a relay report a track as shed.
-	starvedPartCount = 3
-	// dueRowCount later entries make a video part overdue.
-	dueRowCount = 2
-	// maxIndexFetchSpan limits the records that are fetched at one time.
-	maxIndexFetchSpan = 40
+	// A missing part is fetched after fetchTimeout and two round trips. Each
+	// attempt doubles fetchTimeout, and video is given up after maxFetchCount.
+	fetchTimeout  = 100 * time.Millisecond
+	maxFetchCount = 3
+	// fetchRate limits the fetches that a node sends a peer in a second.
+	fetchRate = 200
 	// holeTimeout is how long later entries wait for one that no node supplies.
 	// Waiting longer would make their audio too old to play.
 	holeTimeout = 1500 * time.Millisecond
-
-	// A node sends each peer maxFetchRate fetches a second after a burst of
-	// maxFetchBurst. One counts backlogFetchCost times while either is backlogged.
-	maxFetchRate     = 200
-	maxFetchBurst    = 1000
-	backlogFetchCost = 10
-
-	// Answering a video fetch costs fetchCost, and each part sent earns 1, so
-	// repair adds at most a tenth to a hub's traffic after a burst of maxFetchDebt.
-	fetchCost    = 10
-	maxFetchDebt = 100 * fetchCost
+	// A video part is overdue once dueRowCount later entries are released.
+	// starvedPartCount such parts in a row make a relay report their track as shed.
+	dueRowCount      = 2
+	starvedPartCount = 3
 )
 
-// fetchBudget is a hub's retry budget for video. The sender keeps it, because a
-// fetch costs next to nothing unless it is answered.
-type fetchBudget struct{ debt atomic.Int64 }
-
-func (b *fetchBudget) deposit() {
-	if b.debt.Load() > 0 {
-		b.debt.Add(-1)
-	}
+// repair finds the parts that a stream lacks, and fetches or skips them.
+type repair struct {
+	stream *stream
+	// blockedAt is when a later saved row first had to wait for the window's next one.
+	blockedAt time.Time
+	// starved are the tracks that a relay's primary fails to deliver without saying so.
+	starved media.TrackSet
 }
 
-func (b *fetchBudget) withdraw() bool {
-	if b.debt.Load() >= maxFetchDebt {
-		return false
-	}
-	b.debt.Add(fetchCost)
-	return true
-}
-
-// skipLostRows continues at a later segment if row next is still missing after holeTimeout.
-func (s *stream) skipLostRows(now time.Time) {
-	if s.next == 0 || s.newestSaved < s.next {
+// skipLostRows continues at a later segment if the next row is still missing after holeTimeout.
+func (p *repair) skipLostRows() {
+	s, w := p.stream, &p.stream.window
+	if w.next == 0 || w.newestSaved < w.next {
 		return
 	}
-	if s.blockedAt.IsZero() {
-		s.blockedAt = now
+	if p.blockedAt.IsZero() {
+		p.blockedAt = s.now
 	}
-	if now.Sub(s.blockedAt) < holeTimeout {
+	if s.now.Sub(p.blockedAt) < holeTimeout {
+		s.wake()
 		return
 	}
-	for _, r := range s.rows.getRowsFrom(s.next) {
+	for _, r := range w.rows.getRowsFrom(w.next) {
 		if entry := r.getSavedEntry(); entry != nil && entry.PartInSegment == 0 {
 			s.jumpTo(r.index)
 			return
@@ -79,177 +58,161 @@ func (s *stream) skipLostRows(now time.Time) {
 	}
 }
 
-// repairIndex fetches the index records that are saved and have not arrived.
-func (s *stream) repairIndex(now time.Time) {
-	if s.next == 0 || s.primary == nil {
-		return
-	}
-	if !s.isWarm && now.Sub(s.releasedAt) < lateFetchTimeout+s.primary.peer.state.Load().RTT && s.primary.newest < s.next {
-		return // The window is arriving in order, as fast as TCP's slow start allows.
-	}
-	isAlternative := func(c candidate) bool { return c.name != s.primary.name && s.isWorthTrying(c, now) }
-	for index := s.next; index <= min(s.newestSaved, s.next+maxIndexFetchSpan); index++ {
-		r := s.ensureRow(index)
-		timeout := indexFetchTimeout
-		if s.primary.newest < index && !slices.ContainsFunc(s.candidates, isAlternative) {
-			return // The record is late, and a second copy would lengthen the queue that delays it.
-		}
-		if !s.isWarm || s.previous != nil || s.primary.newest < index {
-			// The record, or the backfill of a new subscription, is probably on its way.
-			timeout = lateFetchTimeout
-		}
-		if current := r.ensureSlot(media.TrackIndex); !current.isSaved && s.isFetchDue(current, timeout, now) {
-			s.sendFetch(r, media.TrackIndex)
-		}
-	}
-}
-
-// repairVideo advances the cursors and fetches the demanded video that is overdue.
-func (s *stream) repairVideo(now time.Time) {
-	if !s.isWarm || s.primary == nil {
+// observeRelease advances the cursors, and wakes the stream if a demanded part is overdue.
+func (p *repair) observeRelease() {
+	s := p.stream
+	if !s.need.isWarm || s.route.primary == nil {
 		return
 	}
 	if s.hub.Tier == TierRelay {
-		s.detectStarvation()
+		p.detectStarvation()
 	}
-	for track := range s.demanded.All() {
-		cursor := s.next
-		for _, r := range s.rows.getRowsFrom(s.cursors[track]) {
-			if r.entry == nil || !r.lacks(track) {
-				continue
-			}
-			cursor = min(cursor, r.index)
-			current, timeout := r.ensureSlot(track), videoFetchTimeout
-			if r.index+livePartCount < s.next || s.previous != nil {
-				timeout *= 2 // Backfill takes a round trip and yields to live parts.
-			}
-			if !s.isFetchDue(current, timeout, now) || current.fetchCount > maxVideoFetches {
-				continue
-			}
-			if current.fetchCount == 1 && r.index+2*livePartCount >= s.next {
-				s.observeMiss(current, now)
-			}
-			if current.part != nil || !s.primary.isCongested && !s.isAudioFirst {
-				s.sendFetch(r, track)
+	for track := range s.need.demanded.All() {
+		cursor := s.window.next
+		for _, r := range s.window.rows.getRowsFrom(s.need.cursors[track]) {
+			if r.entry != nil && r.lacks(track) {
+				cursor = r.index
+				break
 			}
 		}
-		s.cursors[track] = max(s.cursors[track], cursor)
+		if s.need.cursors[track] = max(s.need.cursors[track], cursor); cursor+1 < s.window.next {
+			s.wake()
+		}
 	}
 }
 
 // detectStarvation marks the tracks whose newest due parts are all missing, as
-// when replication sheds video or the host's uplink does. An optional track
-// counts only from this node's own replica, which never sheds it.
-func (s *stream) detectStarvation() {
-	expected := s.primary.sent.demanded
-	if s.primary.name == s.hub.Self.Name {
-		expected |= s.primary.sent.optional
+// when replication sheds video. An optional track counts only from this node's
+// own replica, since a link may refuse it.
+func (p *repair) detectStarvation() {
+	w, primary := &p.stream.window, p.stream.route.primary
+	expected := primary.sent.demanded
+	if primary.peer.isSelf() {
+		expected |= primary.sent.optional
 	}
-	s.starved &= expected
-	for track := range (expected & s.renditions &^ s.starved).All() {
+	p.starved &= expected
+	for track := range (expected & w.renditions &^ p.starved).All() {
 		overdueCount := 0
-		for _, r := range slices.Backward(s.rows) {
-			if r.isSaved(track) || r.index+2*livePartCount < s.next || r.index < s.primary.liveFrom[track] {
+		for _, r := range slices.Backward(w.rows) {
+			if r.isSaved(track) || r.index+2*livePartCount < w.next || r.index < primary.liveFrom[track] {
 				break
 			}
-			if r.entry != nil && r.index+dueRowCount < s.next && r.lacks(track) {
+			if r.entry != nil && r.index+dueRowCount < w.next && r.lacks(track) {
 				overdueCount++
 			}
 		}
 		if overdueCount >= starvedPartCount {
-			s.starved = s.starved.With(track)
+			p.starved = p.starved.With(track)
 		}
 	}
 }
 
-// isFetchDue runs the timer of a missing slot, and counts an attempt when it expires.
-func (s *stream) isFetchDue(missing *slot, timeout time.Duration, now time.Time) bool {
-	if missing.fetchAt.IsZero() {
-		missing.fetchAt = now.Add(timeout)
+// fetchOverdueParts runs the timers of the missing index records and demanded video.
+func (p *repair) fetchOverdueParts() {
+	s, w := p.stream, &p.stream.window
+	if w.next == 0 || s.route.primary == nil {
+		return
 	}
-	if now.Before(missing.fetchAt) {
-		return false
+	// Only a record that the primary has passed is missing. One that is late is a matter for the route.
+	last := s.route.primary.newest
+	if entry := w.manifest.Last(); last < w.next && entry != nil && !entry.EndOfShow && s.now.Sub(w.releasedAt) > outageThreshold {
+		last = w.next // No later record would reveal the loss of the last one before a pause.
 	}
-	missing.fetchAt = now.Add(s.primary.peer.state.Load().RTT + timeout<<min(missing.fetchCount, 3))
-	missing.fetchCount++
-	return true
+	for index := w.next; index <= min(last, w.next+2*livePartCount); index++ {
+		if r := w.ensureRow(index, s.now); !r.isSaved(media.TrackIndex) {
+			p.fetchIfDue(r, media.TrackIndex)
+		}
+	}
+	if !s.need.isWarm {
+		return
+	}
+	for track := range s.need.demanded.All() {
+		for _, r := range w.rows.getRowsFrom(s.need.cursors[track]) {
+			if r.entry != nil && (r.index+1 < w.next || s.now.Sub(w.releasedAt) > stallTimeout) && r.lacks(track) {
+				s.wake()
+				p.fetchIfDue(r, track)
+			}
+		}
+	}
 }
 
-// sendFetch asks the node that is known to hold the part, or else the primary
-// source. A relay's later attempts go to each replica in turn.
-func (s *stream) sendFetch(r *row, track media.Track) {
-	missing := r.slots[track]
-	holder, cut := s.primary.peer, s.getInterest(s.primary).nextCut
-	if s.hub.Tier == TierRelay {
-		if missing.notifier != nil && missing.fetchCount == 1 {
-			holder = missing.notifier
-		} else if other := s.findOtherReplica(missing.fetchCount); other != nil && (missing.fetchCount > 1 || holder.name == s.hub.Self.Name) {
-			holder = other
-		}
-	} else if notifier := missing.notifier; notifier != nil && notifier != holder && !notifier.state.Load().Silent && missing.fetchCount%2 == 1 {
-		holder, cut = notifier, plan.CutAfterPackage
+// fetchIfDue runs the timer of a missing slot. It sends nothing to a peer that is backlogged.
+func (p *repair) fetchIfDue(r *row, track media.Track) {
+	s, missing := p.stream, r.ensureSlot(track)
+	isFirstCall := missing.fetchAt.IsZero()
+	if s.now.Before(missing.fetchAt) {
+		return
 	}
-	if !s.hub.admitFetch(holder, track.IsVideo() && missing.part == nil) {
+	if !isFirstCall {
+		missing.fetchCount++
+	}
+	missing.fetchAt = s.now.Add(2*s.route.primary.peer.verdict.Load().RTT + fetchTimeout<<min(missing.fetchCount, maxFetchCount))
+	if track.IsVideo() && r.index+2*livePartCount >= s.window.next {
+		s.route.watchReplicas() // Another replica may have the notice.
+	}
+	if isFirstCall || track.IsVideo() && missing.fetchCount > maxFetchCount {
+		return
+	}
+	holder, cut := p.selectHolder(missing)
+	verdict := holder.verdict.Load()
+	isRefused := verdict.health <= healthBacklogged || track.IsVideo() && missing.part == nil && verdict.shedsInbound()
+	if !s.hub.Config.Testing.IsDisabled("retry_budget") && (isRefused || !holder.fetchLimiter.AllowN(s.now, 1)) {
 		return
 	}
 	s.hub.metrics.fetches.Inc()
-	s.hub.queueRecord(holder, &fetch{
-		PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index},
-		cut:     cut, heldHash: missing.hash, isLast: missing.fetchCount == maxVideoFetches,
-	})
+	holder.queueRequest(&fetch{PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index}, cut: cut, heldHash: missing.hash}, s.now)
 }
 
-// admitFetch applies the rate limit of fetches to holder. A backlog makes every
-// part overdue at once, and fetching them all would keep it from draining.
-func (h *Hub) admitFetch(holder *peer, isForVideo bool) bool {
-	if h.Config.Testing.IsDisabled("retry_budget") {
-		return true
+// selectHolder returns the peer to ask for a missing part, and the cut to ask
+// in. A relay asks the sender of the notice, and then each other replica in turn.
+func (p *repair) selectHolder(missing *slot) (*peer, plan.Cut) {
+	r := &p.stream.route
+	switch {
+	case p.stream.hub.Tier == TierEdge:
+		return r.primary.peer, r.primary.getInterest().nextCut
+	case missing.notifier != nil && missing.fetchCount == 1:
+		return missing.notifier, plan.CutAllEdge
 	}
-	if holder.state.Load().hasQueue() || h.isOverloaded() {
-		return !isForVideo && holder.fetchLimiter.AllowN(h.Network.Now(), backlogFetchCost)
-	}
-	return holder.fetchLimiter.AllowN(h.Network.Now(), 1)
-}
-
-// findOtherReplica returns the remote replica whose turn attempt is, or nil if all are silent.
-func (s *stream) findOtherReplica(attempt int) *peer {
-	for offset := range s.candidates {
-		name := s.candidates[(attempt-1+offset)%len(s.candidates)].name
-		if p := s.hub.getPeer(name); name != s.hub.Self.Name && !p.state.Load().Silent {
-			return p
+	for offset := range r.candidates {
+		if other := r.candidates[(missing.fetchCount-1+offset)%len(r.candidates)].peer; !other.isSelf() && other.verdict.Load().health > healthBacklogged {
+			return other, plan.CutAllEdge
 		}
 	}
-	return nil
+	return r.primary.peer, plan.CutAllEdge
 }
 
-// answerFetch sends a saved part, or only its notice if p holds the payload.
-// It sends no video into a congested link.
+// answerFetch sends a saved part, or only its notice if p holds the payload. Video gets only the capacity that live parts leave.
 func (s *stream) answerFetch(p *peer, f *fetch) {
-	r := s.rows.findRow(f.Index)
+	r := s.window.rows.findRow(f.Index)
 	if r == nil || !r.isSaved(f.Track) {
 		return
 	}
+	itemType := itemPart
 	if f.heldHash == r.slots[f.Track].hash {
-		s.send(p, s.newItem(itemNotice, r, f.Track, f.cut), nil)
+		itemType = itemNotice
+	}
+	isVideo := itemType == itemPart && f.Track.IsVideo()
+	if isVideo && s.isInFlight(p, f) {
 		return
 	}
-	if f.Track.IsVideo() && !f.isLast && s.isInFlight(p, f.PartKey) {
-		return
+	answer, isValid := s.newItem(itemType, r, f.Track, f.cut)
+	b := bandBackfill
+	if s.hub.Config.Testing.IsDisabled("retry_budget") {
+		b = bandLive
 	}
-	if f.Track.IsVideo() && !s.hub.Config.Testing.IsDisabled("retry_budget") && (p.isFull() || !s.hub.fetchBudget.withdraw()) {
+	switch {
+	case !isValid:
+	case !isVideo:
+		p.queueItem(&answer, transport.Audio, s.now)
+	case !p.offerVideo(&answer, newVideoPriority(b, f.Track, s.window.renditions, getShedKey(s.channel, 0, 0)), p.onDrop, s.now):
 		s.hub.metrics.deniedFetches.Inc()
-		return
-	}
-	if payload, isValid := s.encodePart(r, f.Track, stage.GetForm(f.cut, f.Track)); isValid {
-		s.send(p, s.newItem(itemPart, r, f.Track, f.cut), payload)
 	}
 }
 
-// isInFlight reports whether a video part was sent to p and the transport has
-// dropped nothing since. TCP is then still retransmitting it, and a second copy
-// would arrive no sooner.
-func (s *stream) isInFlight(p *peer, key media.PartKey) bool {
-	return !p.hasDroppedWithin(dropMemory) && slices.ContainsFunc(s.subscribers, func(sub *subscriber) bool {
-		return sub.peer == p && sub.covers(key.Track, key.Index) && sub.carries(key.Track)
+// isInFlight reports whether a video part was sent to p and the link has
+// dropped nothing lately. It is then still repairing the part, and a second copy would arrive no sooner.
+func (s *stream) isInFlight(p *peer, f *fetch) bool {
+	return s.now.Sub(time.Unix(0, p.droppedAt.Load())) > outageThreshold && slices.ContainsFunc(s.subscribers, func(sub *subscriber) bool {
+		return sub.peer == p && sub.hasPayloads() && sub.covers(f.Track, f.Index)
 	})
 }

@@ -16,32 +16,32 @@ type mode uint8
 const (
 	// modeClosed ends a subscription.
 	modeClosed mode = iota
-	// modeNotices delivers no payload, only save notices and announcements.
+	// modeNotices delivers save notices, as transport.RedundantAudio.
 	modeNotices
-	// modeRecords adds live index records.
-	modeRecords
-	// modeFull adds video, playlists and backfill.
+	// modeTrial delivers index records as transport.RedundantAudio, and video in bandDetour.
+	modeTrial
+	// modeFull delivers index records as transport.Audio, video and playlists.
 	modeFull
 
 	modeCount
 )
 
-// request is the whole state of one subscription. The subscriber sends it when
-// it changes and once every refreshInterval.
+// request is the whole state of one subscription. The subscriber sends it when it changes.
 type request struct {
 	channel string
-	// id is random. A request with a new id replaces the subscription, and one
-	// with the same id and a lower sequence is ignored.
-	id, sequence uint64
+	// leaseID is that of the batch.
+	leaseID uint64
 	interest
 	// viewerCount includes the viewers of the subscriber's own subscribers.
 	viewerCount int
 	ranges      [media.TrackCount]trackRange
 }
 
-// interest is the part of a request whose change is sent at once.
+// interest is the part of a request whose every change is sent.
 type interest struct {
 	mode mode
+	// isDetour puts the video in bandDetour.
+	isDetour bool
 	// depth is the subscriber's distance from its site's owner node, which has 0.
 	depth uint8
 	// cut applies to the parts before moveIndex, and nextCut to the others.
@@ -50,7 +50,8 @@ type interest struct {
 	// demanded are the video tracks that viewers need. optional tracks travel
 	// only while the link has room, and are not repaired.
 	demanded, optional media.TrackSet
-	// joining are the tracks that start at the sender's last keyframe.
+	// joining are the tracks that start at the sender's last keyframe, or for
+	// media.TrackIndex at a segment start that the sender chooses.
 	joining   media.TrackSet
 	playlists media.TrackSet
 }
@@ -76,12 +77,7 @@ func (i *interest) getCut(index uint64) plan.Cut {
 	return i.nextCut
 }
 
-// dropVideoPositions turns a request that a partition has delayed into a join,
-// since its viewers no longer need the video from before the partition.
-func (r *request) dropVideoPositions() {
-	r.joining = r.demanded
-	clear(r.ranges[media.TrackVideo0:])
-}
+func (i *interest) hasPayloads() bool { return i.mode >= modeTrial }
 
 // fetch asks for one saved part that did not arrive. It needs no subscription.
 type fetch struct {
@@ -90,11 +86,9 @@ type fetch struct {
 	// heldHash is that of the unsaved payload that the asker holds, or 0. If it
 	// is the saved one, a notice is the whole answer.
 	heldHash uint64
-	// isLast marks the last attempt for a video part.
-	isLast bool
 }
 
-// A batch is formatVersion followed by records, each with one of these tags.
+// A batch is formatVersion and a leasePosition, followed by records, each with one of these tags.
 const (
 	tagRequest = iota
 	tagFetch
@@ -102,13 +96,15 @@ const (
 	tagCount
 )
 
+func (p leasePosition) appendTo(batch []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(batch, formatVersion), p.id), p.sequence)
+}
+
 func (r *request) appendTo(batch []byte) []byte {
-	batch = wire.AppendBytes(append(batch, tagRequest), r.channel)
+	batch = wire.AppendBool(wire.AppendBytes(append(batch, tagRequest), r.channel), r.isDetour)
 	batch = append(batch, byte(r.mode), r.depth, byte(r.cut), byte(r.nextCut),
 		byte(r.demanded), byte(r.optional), byte(r.joining), byte(r.playlists))
-	for _, value := range [...]uint64{r.id, r.sequence, r.moveIndex, uint64(r.viewerCount)} {
-		batch = binary.AppendUvarint(batch, value)
-	}
+	batch = binary.AppendUvarint(binary.AppendUvarint(batch, r.moveIndex), uint64(r.viewerCount))
 	for track := range r.getTracks().All() {
 		batch = binary.AppendUvarint(binary.AppendUvarint(batch, r.ranges[track].from), r.ranges[track].skip)
 	}
@@ -116,15 +112,15 @@ func (r *request) appendTo(batch []byte) []byte {
 }
 
 func readRequest(reader *wire.Reader) (r request) {
-	r.channel = reader.ReadString()
+	r.channel, r.isDetour = reader.ReadString(), reader.ReadBool()
 	r.mode, r.depth = mode(readBelow(reader, "mode", uint8(modeCount))), reader.ReadUint8()
 	r.cut, r.nextCut = readCut(reader), readCut(reader)
-	for _, tracks := range [...]*media.TrackSet{&r.demanded, &r.optional, &r.joining} {
+	for _, tracks := range [...]*media.TrackSet{&r.demanded, &r.optional} {
 		*tracks = media.TrackSet(reader.ReadUint8()) & stage.AllRenditions
 	}
+	r.joining = media.TrackSet(reader.ReadUint8()) & r.getTracks()
 	r.playlists = media.TrackSet(reader.ReadUint8()).Without(media.TrackIndex)
-	r.id, r.sequence, r.moveIndex = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	r.viewerCount = int(uint32(reader.ReadUvarint()))
+	r.moveIndex, r.viewerCount = reader.ReadUvarint(), int(uint32(reader.ReadUvarint()))
 	for track := range r.getTracks().All() {
 		r.ranges[track] = trackRange{from: reader.ReadUvarint(), skip: reader.ReadUvarint()}
 	}
@@ -132,21 +128,24 @@ func readRequest(reader *wire.Reader) (r request) {
 }
 
 func (f *fetch) appendTo(batch []byte) []byte {
-	batch = append(f.AppendTo(append(batch, tagFetch)), byte(f.cut))
-	return wire.AppendBool(binary.AppendUvarint(batch, f.heldHash), f.isLast)
+	return binary.AppendUvarint(append(f.AppendTo(append(batch, tagFetch)), byte(f.cut)), f.heldHash)
 }
 
-// decodeBatch calls onRequest or onFetch for each record, up to the first error.
-func decodeBatch(batch []byte, onRequest func(*request), onFetch func(*fetch)) error {
+// decodeRequests calls onRequest or onFetch for each record, up to the first
+// error, if accept returns true for the position of the batch.
+func decodeRequests(batch []byte, accept func(leasePosition) bool, onRequest func(*request), onFetch func(*fetch)) error {
 	reader := wire.NewReader(batch)
-	for readVersion(&reader); reader.Len() > 0; {
+	readVersion(&reader)
+	position := leasePosition{id: reader.ReadUvarint(), sequence: reader.ReadUvarint()}
+	for isAccepted := reader.Err() == nil && accept(position); isAccepted && reader.Len() > 0; {
 		if readBelow(&reader, "record tag", tagCount) == tagRequest {
 			if decoded := readRequest(&reader); reader.Err() == nil {
+				decoded.leaseID = position.id
 				onRequest(&decoded)
 			}
 			continue
 		}
-		decoded := fetch{PartKey: media.ReadPartKey(&reader), cut: readCut(&reader), heldHash: reader.ReadUvarint(), isLast: reader.ReadBool()}
+		decoded := fetch{PartKey: media.ReadPartKey(&reader), cut: readCut(&reader), heldHash: reader.ReadUvarint()}
 		if reader.Err() == nil {
 			onFetch(&decoded)
 		}

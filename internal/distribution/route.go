@@ -9,291 +9,298 @@ import (
 )
 
 const (
-	// A source replaces a working primary if its cost is lower by switchMargin
-	// after minLagSamples parts.
-	switchMargin      = 40 * time.Millisecond
-	minLagSamples     = 5
-	impairmentPenalty = 400 * time.Millisecond
-	// The time between two such changes doubles from minRouteDwell to maxRouteDwell.
-	minRouteDwell = 5 * time.Second
-	maxRouteDwell = time.Minute
-	// A hub starts at most routeChangeShare of its channels' optional probes and
-	// changes in a second, or minRouteChangeRate.
-	routeChangeShare   = 0.1
-	minRouteChangeRate = 10
-
-	// maxLag is how far the primary may trail another source before it is
-	// replaced regardless of dwell time: after minPrimaryAge, doubling if it recurs.
-	maxLag        = 400 * time.Millisecond
-	minPrimaryAge = time.Second
-	// maxBlockedLag replaces maxLag while the stream isBlocked.
-	maxBlockedLag = 100 * time.Millisecond
-	// handoverTimeout limits the overlap of the old and the new primary.
-	handoverTimeout = 2 * time.Second
-	audioFirstTime  = 1500 * time.Millisecond
-	// avoidDuration is how long a node that has sent a redirect is avoided.
-	avoidDuration = 3 * time.Second
+	// A stream is late if its entries take longer than maxTransit from the
+	// origin's cut, or twice switchMargin longer than they once did.
+	maxTransit = 400 * time.Millisecond
+	// failoverRate limits the streams a second that change their primary without a trial.
+	failoverRate = 2000
+	// watchDuration is how long a relay that is fed by its own replica takes notices from the others after it needed them.
+	watchDuration = 2 * time.Second
 )
 
-// upstream is a stream's route.
-type upstream struct {
+// route chooses a stream's sources from the verdicts on its candidates. A failed
+// primary is replaced at once. Any other change needs a successful trial.
+type route struct {
+	stream *stream
 	// candidates are the nodes that may feed the stream, most preferred first.
+	// They were derived from members and record, and parent, a node that the site's owner has named.
 	candidates []candidate
-	// members and record are the directory's, from which candidates were derived.
-	members *cluster.Members
-	record  *cluster.Channel
-	// parent is the node that the site's owner has named in its place.
-	parent string
-	// avoided has the time until which a node that has sent a redirect is avoided.
-	avoided map[string]time.Time
+	members    *cluster.Members
+	record     *cluster.Channel
+	parent     string
 
-	sources []*source
-	// primary delivers the video. previous is the primary before it, which
-	// continues until primary delivers. secondary delivers index records too.
-	primary, previous, secondary *source
-	// upstreamShed are the video tracks that the primary says it does not
-	// deliver, and starved those that it has failed to deliver without saying so.
-	upstreamShed, starved media.TrackSet
-	upstreamWithdrawn     media.TrackSet
-
-	// isAudioFirst withholds the demand for video for audioFirstTime after a
-	// switch to a narrow link, until the sender has measured that link.
-	isAudioFirst            bool
-	switchedAt, nextProbeAt time.Time
-	dwell, lagDwell         time.Duration
-	probeCount              int
-	// linkDelay is the smoothed one-way delay from the primary, and transit that
-	// of index records from the origin.
-	linkDelay, transit time.Duration
-	// baseTransit is the usual time in which an entry reaches an edge from the origin,
-	// or 0. isLate is set if the last one took lateTransit longer.
-	baseTransit time.Duration
-	isLate      bool
-	// missedAt and isolatedAt are the last times of those conditions.
-	missedAt, isolatedAt time.Time
+	// sources has the primary, the source of the trial, and those that send notices until watchUntil.
+	sources    []*source
+	primary    *source
+	trial      *trial
+	watchUntil time.Time
+	// transit is the smoothed time in which live entries come from the origin, and minTransit its lowest sample.
+	transit, minTransit time.Duration
+	// isLate is counted in the primary's peer.
+	isLate bool
 }
 
-// updateRoute replaces a failed or inferior primary, and opens and closes probes.
-func (s *stream) updateRoute(now time.Time, isRefresh bool) {
-	if isRefresh {
-		if record, _ := s.hub.Directory.FindChannel(s.channel); record != s.record || s.members != s.hub.Directory.Members() {
-			s.updateCandidates()
+// applyNeed tells the upstream about a change of need without waiting for a tick.
+func (r *route) applyNeed() {
+	if s := r.stream; s.hub.Tier != TierReplica && (len(s.subscribers) > 0 || s.delivery != nil) {
+		if r.primary == nil {
+			r.update()
 		}
+		r.sendRequests()
 	}
-	if s.ensurePrimary(now); s.primary == nil {
+}
+
+func (r *route) sendRequests() {
+	for _, src := range r.sources {
+		src.sendRequest()
+	}
+}
+
+// observeRelease wakes the stream unless the first candidate feeds it well.
+func (r *route) observeRelease(released *row) {
+	if r.primary == nil {
 		return
 	}
-	if s.endNarrowDetour(now); len(s.sources) > 1 {
-		s.compareSources(now)
+	if !released.slots[media.TrackIndex].isBackfill {
+		// The limit keeps a past stall from marking the stream as late for long.
+		sample := min(r.stream.now.Sub(getCutTime(released.entry)), 2*maxTransit)
+		r.transit, r.minTransit = r.transit+(sample-r.transit)/2, min(r.minTransit, sample)
 	}
-	if s.hub.Tier == TierRelay {
-		s.watchReplicas(now)
-	} else {
-		s.probeAlternative(now)
+	isWatching := len(r.sources) > 1 && r.primary.peer.isSelf()
+	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || isWatching {
+		r.stream.wake()
 	}
-	s.isAudioFirst = s.isAudioFirst && now.Sub(s.switchedAt) < audioFirstTime
-	if s.previous != nil {
-		needsVideo := s.demanded&s.renditions&^s.getShed() != 0 && !s.isAudioFirst
-		isDelivering := s.primary.hasRecord && (s.primary.hasVideo || !needsVideo)
-		if isDelivering || s.previous.peer.state.Load().Silent || now.Sub(s.switchedAt) > handoverTimeout {
-			s.previous = nil
+}
+
+func (r *route) getTransitLimit() time.Duration { return min(maxTransit, r.minTransit+2*switchMargin) }
+
+// getShed returns the video tracks that the primary does not deliver, whether it says so or not.
+func (r *route) getShed() media.TrackSet {
+	if r.primary == nil {
+		return 0
+	}
+	return r.primary.shed | r.stream.repair.starved
+}
+
+// getBlocked returns the shed tracks that will not resume at their next keyframe.
+func (r *route) getBlocked() media.TrackSet {
+	if r.primary == nil {
+		return 0
+	}
+	return r.getShed() &^ r.primary.resuming
+}
+
+// getMissing returns the blocked tracks that are demanded.
+func (r *route) getMissing() media.TrackSet {
+	return r.getBlocked() & r.primary.sent.demanded & r.stream.window.renditions
+}
+
+// isFedByRelay reports whether the stream crosses the backhaul to this node.
+func (r *route) isFedByRelay() bool {
+	return r.stream.hub.Tier == TierEdge && r.primary != nil && r.primary.depth == 0
+}
+
+// update replaces a failed primary, starts and ends trials, and opens and closes sources.
+func (r *route) update() {
+	s := r.stream
+	if record, _ := s.hub.Directory.FindChannel(s.channel); record != r.record || r.members != s.hub.Directory.Members() {
+		r.record, r.members = record, s.hub.Directory.Members()
+		r.setCandidates(s.hub.router.listCandidates(s.channel, r.parent))
+	}
+	if r.primary == nil {
+		if r.selectFirstPrimary(); r.primary == nil {
+			return
 		}
 	}
-	for _, src := range slices.Backward(s.sources) {
-		if src != s.primary && src != s.previous && now.After(src.expiresAt) {
-			s.closeSource(src)
+	last := s.window.manifest.Last()
+	isStalled := s.now.Sub(s.window.releasedAt) > stallTimeout
+	r.setLate((isStalled || r.transit > r.getTransitLimit()) && (last == nil || !last.EndOfShow))
+	if r.trial != nil {
+		r.trial.update()
+	}
+	if target, reason := r.findFailoverTarget(); target != nil {
+		if s.hub.failoverLimiter.AllowN(s.now, 1) {
+			r.switchPrimary(*target, reason)
+		}
+		s.wake()
+	} else if r.trial == nil {
+		r.startTrial()
+	}
+	if r.isLate || s.repair.starved != 0 || s.window.next == 0 && s.now.Sub(s.window.releasedAt) > 2*TickInterval {
+		r.watchReplicas()
+	}
+	if r.trial != nil || s.window.next == 0 && !isStalled {
+		s.wake()
+	}
+	r.updateSources()
+}
+
+func (r *route) setParent(name string) {
+	if name != r.parent {
+		r.parent, r.members = name, nil
+		r.stream.wake()
+	}
+}
+
+func (r *route) setCandidates(candidates []candidate) {
+	for position := range candidates {
+		c := &candidates[position]
+		c.peer, c.position = r.stream.hub.peers.ensure(c.name), position
+		c.peer.watch(r.stream.now)
+	}
+	for _, c := range r.candidates {
+		c.peer.watchCount.Add(-1)
+	}
+	r.candidates = candidates
+	for _, src := range r.sources {
+		if src.position = slices.IndexFunc(candidates, func(c candidate) bool { return c.peer == src.peer }); src.position >= 0 {
+			src.candidate = candidates[src.position]
 		}
 	}
 }
 
-func (s *stream) updateCandidates() {
-	s.members = s.hub.Directory.Members()
-	s.record, _ = s.hub.Directory.FindChannel(s.channel)
-	s.candidates = s.hub.router.listCandidates(s.channel, s.parent)
-	for _, src := range s.sources {
-		position := slices.IndexFunc(s.candidates, func(c candidate) bool { return c.name == src.name })
-		if src.isObsolete = position < 0; !src.isObsolete {
-			src.candidate = s.candidates[position]
+func (r *route) setLate(isLate bool) {
+	if isLate && !r.isLate {
+		r.primary.peer.lateCount.Add(1)
+	} else if !isLate && r.isLate {
+		r.primary.peer.lateCount.Add(-1)
+	}
+	r.isLate = isLate
+}
+
+// isAllowed reports whether c may feed the stream, whatever its health.
+func (r *route) isAllowed(c *candidate) bool {
+	return c.position >= 0 && c.depth <= r.stream.need.maxDepth && !c.peer.verdict.Load().isDraining
+}
+
+// selectFirstPrimary takes the first candidate that has not failed.
+func (r *route) selectFirstPrimary() {
+	for position := range r.candidates {
+		if c := &r.candidates[position]; r.isAllowed(c) && c.peer.verdict.Load().health != healthFailed {
+			r.switchPrimary(*c, "")
+			return
 		}
 	}
 }
 
-// isUsable reports whether c is allowed and not known to have failed.
-func (s *stream) isUsable(c candidate, p *peer, now time.Time) bool {
-	return !c.isObsolete && c.depth <= s.maxDepth && !p.state.Load().Silent && !now.Before(s.avoided[c.name])
-}
-
-// ensurePrimary chooses a primary if there is no usable one, or if the present
-// one has gone quiet and this node's own delay is not the cause.
-func (s *stream) ensurePrimary(now time.Time) {
-	isUsable := s.primary != nil && s.isUsable(s.primary.candidate, s.primary.peer, now)
-	if isUsable && (s.primary.peer.state.Load().quietFor <= abandonTimeout || s.hub.isOverloaded()) {
-		return
-	}
-	if len(s.candidates) == 0 {
-		s.updateCandidates()
-	}
-	var best candidate
-	bestHealth := healthQuiet
-	if isUsable {
-		bestHealth = healthUnstable
-	} else if s.primary == nil || !s.primary.peer.state.Load().Silent {
-		// A silent primary is as likely to be heard again as a quiet candidate.
-		bestHealth = healthSilent
-	}
-	for position, c := range s.candidates {
-		p := s.hub.getPeer(c.name)
-		if !s.isUsable(c, p, now) || isUsable && !s.isWorthTrying(c, now) {
+// findHealthiest returns the first of the healthiest other candidates, or nil if that is worse than minHealth.
+func (r *route) findHealthiest(minHealth health) (best *candidate) {
+	// What cuts a relay off from the other regions does so to its whole site.
+	isSiteIsolated := r.isFedByRelay() && r.primary.peer.verdict.Load().isIsolated
+	for position := range r.candidates {
+		c := &r.candidates[position]
+		if c.peer == r.primary.peer || !r.isAllowed(c) || isSiteIsolated && c.site == r.primary.site {
 			continue
 		}
-		health := p.state.Load().getHealth(now)
-		if health == healthDialing && position == 0 && s.primary == nil {
-			health = healthStable // The preferred node is worth the wait for its first connection.
-		}
-		if health > bestHealth {
-			best, bestHealth = c, health
-		}
-		if health == healthStable {
-			break
+		if health := c.peer.verdict.Load().health; health >= minHealth {
+			best, minHealth = c, health+1
 		}
 	}
-	if best.name != "" {
-		s.switchPrimary(best, "failure", now)
-	}
+	return best
 }
 
-// switchPrimary makes c the primary. The old primary continues until c delivers.
-func (s *stream) switchPrimary(c candidate, reason string, now time.Time) {
-	if s.primary != nil {
-		s.hub.metrics.routeChanges.WithLabelValues(reason).Inc()
-		s.hub.Logger.Debug("changed upstream", "channel", s.channel, "from", s.primary.name, "to", c.name, "reason", reason)
-		if s.previous == nil || s.primary.hasRecord {
-			s.previous = s.primary
+// findFailoverTarget returns the candidate that must replace the primary without a trial, or nil.
+func (r *route) findFailoverTarget() (target *candidate, reason string) {
+	s, primary := r.stream, r.primary.peer.verdict.Load()
+	if primary.health == healthFailed {
+		// When a shared link is capped, every peer behind it is backlogged and
+		// some seem silent. A move would add a second copy while the queue drains.
+		if primary.Silent && s.now.Sub(primary.failedFrom) > quietTimeout {
+			return r.findHealthiest(healthBacklogged), "failure"
 		}
+		return r.findHealthiest(healthRecovering), "failure"
 	}
-	s.primary, s.switchedAt, s.linkDelay, s.starved = s.ensureSource(c), now, 0, 0
-	s.primary.hasRecord, s.primary.hasVideo, s.primary.missRate = false, false, 0
-	s.isAudioFirst = s.manifest.Last() != nil && c.region != s.hub.Self.Region && s.hub.detours.isNarrow(c.region, now)
-	if s.previous == s.primary {
-		s.previous = nil
-	}
-}
-
-// endNarrowDetour returns to this region's own relay or replica, with no probe
-// and no overlap, when a detour runs into congestion: the detour is a second copy
-// of the channel on the links that have no room.
-func (s *stream) endNarrowDetour(now time.Time) {
-	if s.primary.region == s.hub.Self.Region || now.Sub(s.switchedAt) < minPrimaryAge || s.hub.Config.Testing.IsDisabled("detour_guard") {
-		return
-	}
-	position := slices.IndexFunc(s.candidates, func(c candidate) bool { return c.depth == 0 && c.region == s.hub.Self.Region })
-	if position < 0 || !s.hub.detours.isShared(now) || !s.hub.detours.isNarrow(s.primary.region, now) {
-		return
-	}
-	home := s.candidates[position]
-	if src := s.findSource(home.name); src != nil && now.Sub(src.announcedAt) > outageThreshold && s.hub.Tier == TierRelay {
-		return
-	}
-	if p := s.hub.getPeer(home.name); s.isUsable(home, p, now) && p.state.Load().isStable(now) {
-		s.switchPrimary(home, "congestion", now)
-		s.previous = nil
-	}
-}
-
-// compareSources switches to a source that is far ahead of the primary, or that
-// has had a lower cost for some time.
-func (s *stream) compareSources(now time.Time) {
-	age := now.Sub(s.switchedAt)
-	if age < minPrimaryAge || s.hub.isOverloaded() && now.Sub(s.releasedAt) < outageThreshold {
-		return
-	}
-	lagLimit, isBlocked := maxLag, s.isBlocked(now)
-	if isBlocked {
-		lagLimit = maxBlockedLag
-	}
-	isLagging := slices.ContainsFunc(s.rows.getRowsFrom(s.primary.newest+1), func(r *row) bool {
-		return !r.announcedAt.IsZero() && now.Sub(r.announcedAt) > lagLimit
-	})
-	// A link that sheds video still has room for audio, unless it has a queue.
-	isEscape := func(src *source) bool { return isLagging && !s.hub.detours.hasQueue(src.region, now) }
-	isShared := s.hub.detours.isShared(now)
-	var best *source
-	for _, src := range s.sources {
-		isCurrent := src.newest >= s.primary.newest && src.sampleCount >= minLagSamples && src.peer.state.Load().isStable(now)
-		if isLagging {
-			isCurrent = src.newest > s.primary.newest && (src.peer.state.Load().isStable(now) || now.Sub(s.releasedAt) > outageThreshold)
-		}
-		if src != s.primary && isCurrent && s.isUsable(src.candidate, src.peer, now) && (s.isWorthTrying(src.candidate, now) || isEscape(src)) &&
-			(best == nil || src.getCost(isShared) < best.getCost(isShared)) {
-			best = src
-		}
-	}
-	switch {
-	case best == nil:
-	case isLagging && !isBlocked && age < s.lagDwell && now.Sub(s.releasedAt) < outageThreshold:
-	case isLagging && !s.isWorthTrying(best.candidate, now) && !s.hub.detours.admit(best.region):
-	case isLagging:
-		if age > maxRouteDwell/2 {
-			s.lagDwell = 0
-		}
-		s.lagDwell = min(max(2*s.lagDwell, 2*minPrimaryAge), maxRouteDwell/4)
-		s.switchPrimary(best.candidate, "lag", now)
-	case best.getCost(isShared)+switchMargin >= s.primary.getCost(isShared) || age < s.dwell:
-	case (best.bias < s.primary.bias || s.hub.detours.admit(best.region)) && s.hub.routeLimiter.AllowN(now, 1):
-		if age > 2*maxRouteDwell {
-			s.dwell = 0
-		}
-		s.dwell = min(max(2*s.dwell, minRouteDwell), maxRouteDwell)
-		s.switchPrimary(best.candidate, "cost", now)
-	}
-}
-
-// isWorthTrying reports whether c is preferred to the primary, or is likely to
-// have room, or there is nothing to lose because the stream has stopped.
-func (s *stream) isWorthTrying(c candidate, now time.Time) bool {
-	return c.bias < s.primary.bias || now.Sub(s.releasedAt) > outageThreshold ||
-		s.hub.detours.hasRoom(c.region, now) || s.shouldRescueAudio(c, now) || s.hub.Config.Testing.IsDisabled("detour_guard")
-}
-
-func (s *stream) receiveRedirect(from, target string, isIsolated bool) {
-	now := s.hub.Network.Now()
-	hasRoom := func(c candidate) bool { return c.region != s.hub.Self.Region && s.isWorthTrying(c, now) }
-	if isIsolated && !slices.ContainsFunc(s.candidates, hasRoom) {
-		return // Whatever cuts the relay off affects this node too.
-	}
-	if target == "" {
-		if s.avoided == nil {
-			s.avoided = map[string]time.Time{}
-		}
-		sender, _ := s.hub.Directory.Members().FindNode(from)
-		for _, c := range s.candidates {
-			if c.name == from || isIsolated && c.depth == 0 && c.region == sender.Region {
-				s.avoided[c.name] = now.Add(avoidDuration)
+	// A detour is a second copy, so it ends at once when it runs into a bottleneck itself.
+	isMissing := r.getMissing() != 0
+	if r.primary.isDetour && (isMissing || r.isLate) {
+		hasNoVideo := isMissing && s.window.renditions&^r.getBlocked() == 0
+		for position := range max(r.primary.position, 0) {
+			c := &r.candidates[position]
+			if c.region == s.hub.Self.Region && r.isEligible(c) && (hasNoVideo || primary.isBehindBottleneck(c.peer.verdict.Load())) {
+				return c, "congestion"
 			}
 		}
-	} else if target != s.parent {
-		s.parent = target
-		s.updateCandidates()
 	}
-	s.applyNeed()
+	return nil, ""
 }
 
-// redirectIfIsolated sends a relay's subscribers elsewhere while it gets no
-// entries and most of the channel's replicas are silent.
-func (s *stream) redirectIfIsolated(now time.Time) {
-	if s.hub.Tier != TierRelay || now.Sub(s.releasedAt) < relayStallTimeout || now.Sub(s.isolatedAt) < refreshInterval {
-		return
+// isEligible reports whether a stream that still works may move to c.
+func (r *route) isEligible(c *candidate) bool {
+	if src := r.findSource(c.peer); src != nil && src.newest+1 < r.primary.newest && (src.newest > 0 || c.peer.isSelf()) {
+		return false // Its notices show that it is behind.
 	}
-	silentCount := 0
-	for _, c := range s.candidates {
-		if s.hub.getPeer(c.name).state.Load().Silent {
-			silentCount++
+	return c.peer != r.primary.peer && r.isAllowed(c) && c.peer.verdict.Load().health == healthGood
+}
+
+// switchPrimary makes c the primary, which continues from the first missing part.
+func (r *route) switchPrimary(c candidate, reason string) {
+	s := r.stream
+	if r.trial != nil {
+		r.trial.end(outcomeCanceled)
+	}
+	if r.primary != nil {
+		s.hub.metrics.routeChanges.WithLabelValues(reason).Inc()
+		s.hub.Logger.Debug("changed upstream", "channel", s.channel, "node", s.hub.Self.Name, "from", r.primary.name, "to", c.name, "reason", reason)
+		r.setLate(false)
+		r.primary.peer.primaryCount.Add(-1)
+	}
+	r.primary, r.transit, s.repair.starved = r.ensureSource(c), 0, 0
+	r.primary.shed, r.primary.resuming, r.primary.withdrawn = 0, 0, 0
+	c.peer.primaryCount.Add(1)
+}
+
+// watchReplicas makes a relay take notices from every replica for watchDuration.
+func (r *route) watchReplicas() { r.watchUntil = r.stream.now.Add(watchDuration) }
+
+// updateSources opens and closes the sources of notices. A relay that is fed
+// from another node always has them, because a follower knows of a save before the origin does.
+func (r *route) updateSources() {
+	isWatching := r.stream.hub.Tier == TierRelay && (!r.primary.peer.isSelf() || r.stream.now.Before(r.watchUntil))
+	if isWatching {
+		for _, c := range r.candidates {
+			r.ensureSource(c)
 		}
 	}
-	if 2*silentCount > len(s.candidates) {
-		s.isolatedAt = now
-		for _, sub := range s.subscribers {
-			s.sendRedirect(sub, "", flagIsolated)
+	r.sources = slices.DeleteFunc(r.sources, func(src *source) bool {
+		if src == r.primary || r.trial != nil && src == r.trial.source || isWatching && src.position >= 0 {
+			return false
+		}
+		src.close()
+		return true
+	})
+}
+
+func (r *route) findSource(p *peer) *source {
+	for _, src := range r.sources {
+		if src.peer == p {
+			return src
 		}
 	}
+	return nil
+}
+
+// ensureSource returns the source for c. sendRequests subscribes a new one.
+func (r *route) ensureSource(c candidate) *source {
+	src := r.findSource(c.peer)
+	if src == nil {
+		src = &source{candidate: c, stream: r.stream, sent: request{channel: r.stream.channel}}
+		r.sources = append(r.sources, src)
+		c.peer.sourceCount.Add(1)
+	}
+	return src
+}
+
+func (r *route) close() {
+	if r.trial != nil {
+		r.trial.end(outcomeCanceled)
+	}
+	if r.primary != nil {
+		r.setLate(false)
+		r.primary.peer.primaryCount.Add(-1)
+	}
+	for _, src := range r.sources {
+		src.close()
+	}
+	r.sources, r.primary = nil, nil
+	r.setCandidates(nil)
 }

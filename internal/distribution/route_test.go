@@ -51,7 +51,7 @@ func TestFailoverDoesNotWaitForSlowDetection(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		s.setIsolated(true, "d-0", "d-1")
 		time.Sleep(3 * time.Second)
-		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause-silenceTimeout+abandonTimeout)
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, failoverPause-silenceTimeout+quietTimeout)
 	})
 }
 
@@ -91,7 +91,7 @@ func (s *simulation) findOwner(region string) (owner, other string) {
 	return owner, other
 }
 
-func TestOriginLossNeedsNoResubscription(t *testing.T) {
+func TestOriginLossLosesNoPart(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		viewers := []*viewer{s.startViewer("d-edge-0", testChannel, topDemand), s.startViewer("c-edge-0", testChannel, topDemand)}
@@ -100,7 +100,7 @@ func TestOriginLossNeedsNoResubscription(t *testing.T) {
 		h.origin.Store(1)
 		time.Sleep(5 * time.Second)
 		for _, v := range viewers {
-			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
+			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, silenceTimeout+TickInterval+2*regionDelay)
 		}
 	})
 }
@@ -163,7 +163,9 @@ func TestDetourEndsWhenTheRegionsLinksAreCapped(t *testing.T) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("c-edge-0", testChannel, topDemand)
 		time.Sleep(2 * time.Second)
-		s.updateLink("c-0", "c-edge-0", func(link *simulatedLink) { link.delay = 300 * time.Millisecond })
+		for _, name := range []string{"c-0", "c-1"} {
+			s.updateLink(name, "c-edge-0", func(link *simulatedLink) { link.delay = 300 * time.Millisecond })
+		}
 		time.Sleep(3 * time.Second)
 		detour := s.getPrimary(TierEdge, "c-edge-0")
 		require.NotEqual(t, "c-0", detour)

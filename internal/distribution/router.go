@@ -24,24 +24,18 @@ const (
 
 	// maxOriginDetour is how much longer than the shortest a relay's round trip to the origin may be.
 	maxOriginDetour = 70 * time.Millisecond
-
-	// Biases are added to a source's measured lag. Each step exceeds
-	// switchMargin, so a stream returns to the node that is preferred.
-	biasStep = 60 * time.Millisecond
-	// detourBias is the cost of a second copy on the links between regions.
-	detourBias = 2 * biasStep
-	// ownerBias makes a node prefer any owner in its site to the backhaul.
-	ownerBias = time.Second
 )
 
 // candidate is a node that may feed a stream.
 type candidate struct {
-	name, region string
+	name, region, site string
 	// depth is the depth that the stream has in its site's tree if this node feeds it.
 	depth uint8
-	bias  time.Duration
-	// isObsolete marks a source that is no longer a candidate.
-	isObsolete bool
+	// isDetour is set if the channel then enters the region a second time, beside the copy of its relay or replica.
+	isDetour bool
+	// route sets peer, and position, which is the index in its candidates or -1 if the node has left them.
+	peer     *peer
+	position int
 }
 
 // router maps channels to nodes, from the directory alone. Every node computes
@@ -64,7 +58,7 @@ func (r *router) listCandidates(channel, parent string) []candidate {
 	members := r.directory.Members()
 	var replicas []string
 	if record, found := r.directory.FindChannel(channel); found {
-		replicas = record.Replicas
+		replicas = getLiveReplicas(record)
 	}
 	if r.tier == TierRelay {
 		return r.listReplicas(members, replicas)
@@ -75,21 +69,27 @@ func (r *router) listCandidates(channel, parent string) []candidate {
 	}
 	var candidates []candidate
 	if parent != "" && parent != r.self.Name {
-		candidates = append(candidates, candidate{name: parent, region: r.self.Region, depth: maxSiteDepth})
+		candidates = append(candidates, candidate{name: parent, region: r.self.Region, site: r.self.Site, depth: maxSiteDepth})
 	}
 	for _, node := range r.rankOwners(members, channel, relays[0].name) {
 		if node.Name == r.self.Name {
 			break
 		}
-		bias := time.Duration(len(candidates)) * biasStep
-		candidates = append(candidates, candidate{name: node.Name, region: node.Region, depth: 1, bias: bias})
+		candidates = append(candidates, candidate{name: node.Name, region: node.Region, site: node.Site, depth: 1})
 	}
-	bias := time.Duration(len(candidates))*biasStep + ownerBias
-	for _, relay := range relays {
-		relay.bias += bias
+	for position, relay := range relays {
+		relay.isDetour = position > 0 && relays[0].region == r.self.Region
 		candidates = append(candidates, relay)
 	}
 	return candidates
+}
+
+// getLiveReplicas returns the replicas that get the live parts of channel.
+func getLiveReplicas(channel *cluster.Channel) []string {
+	if len(channel.ProposedReplicas) > 0 {
+		return channel.ProposedReplicas
+	}
+	return channel.Replicas
 }
 
 // listReplicas orders the replicas mostly by distance, since the nearest answers a cold
@@ -98,11 +98,7 @@ func (r *router) listCandidates(channel, parent string) []candidate {
 func (r *router) listReplicas(members *cluster.Members, replicas []string) (candidates []candidate) {
 	for _, name := range replicas {
 		node, _ := members.FindNode(name)
-		replica := candidate{name: name, region: node.Region}
-		if node.Region != r.self.Region {
-			replica.bias = detourBias
-		}
-		candidates = append(candidates, replica)
+		candidates = append(candidates, candidate{name: name, region: node.Region, site: node.Site})
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
 		return cmp.Compare(members.RoundTrip(r.self.Region, a.region), members.RoundTrip(r.self.Region, b.region))
@@ -112,10 +108,13 @@ func (r *router) listReplicas(members *cluster.Members, replicas []string) (cand
 	if position := slices.IndexFunc(candidates, func(c candidate) bool { return c.name == replicas[0] }); position > 0 {
 		origin, target := candidates[position], 1
 		extra := members.RoundTrip(r.self.Region, origin.region) - members.RoundTrip(r.self.Region, candidates[0].region)
-		if candidates[0].bias > 0 && extra <= maxOriginDetour {
+		if candidates[0].region != r.self.Region && extra <= maxOriginDetour {
 			target = 0
 		}
 		candidates = slices.Insert(slices.Delete(candidates, position, position+1), target, origin)
+	}
+	for position := 1; position < len(candidates); position++ {
+		candidates[position].isDetour = candidates[0].region == r.self.Region && candidates[position].region != r.self.Region
 	}
 	return candidates
 }
@@ -126,12 +125,12 @@ func (r *router) listRelays(members *cluster.Members, channel string, replicas [
 	var relays, draining []candidate
 	detourCount := 0
 	for _, region := range members.RegionsByDistance(r.self.Region) {
-		count, bias := 2, time.Duration(0)
+		count := 2
 		if region != r.self.Region {
-			count, bias = 1, detourBias
+			count = 1
 		}
-		for position, node := range rankRelays(members, region, channel, replicas, count) {
-			relay := candidate{name: node.Name, region: region, bias: bias + time.Duration(position)*biasStep}
+		for _, node := range rankRelays(members, region, channel, replicas, count) {
+			relay := candidate{name: node.Name, region: region, site: node.Site}
 			if node.Draining {
 				draining = append(draining, relay)
 				continue

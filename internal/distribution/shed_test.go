@@ -10,33 +10,6 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-func TestAllocateRenditions(t *testing.T) {
-	low, lowAndMiddle := newTrackSet(lowTrack), newTrackSet(lowTrack, middleTrack)
-	for _, test := range []struct {
-		name                  string
-		kilobitsPerSecond     int64
-		carried               media.TrackSet
-		expectedHot, expected media.TrackSet
-	}{
-		{"everything fits", 5000, allTracks, allTracks, allTracks},
-		{"the smaller audience steps down first", 4000, allTracks, allTracks, lowAndMiddle},
-		{"both keep video before one gets more", 1500, allTracks, low, low},
-		{"room for one lowest rendition", 600, allTracks, low, 0},
-		{"audio alone", 0, allTracks, 0, 0},
-		{"a step up needs headroom", 5000, lowAndMiddle, allTracks, lowAndMiddle},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			claim := linkClaim{renditions: allTracks, demanded: newTrackSet(topTrack), carried: test.carried}
-			claim.bitrates[topTrack], claim.bitrates[middleTrack], claim.bitrates[lowTrack] = 2500_000-trackOverhead, 1200_000-trackOverhead, 500_000-trackOverhead
-			claims := []linkClaim{claim, claim}
-			claims[1].rank = 10
-			allocateRenditions(claims, 1000*test.kilobitsPerSecond)
-			require.Equal(t, 10, claims[0].rank)
-			require.Equal(t, []media.TrackSet{test.expectedHot, test.expected}, []media.TrackSet{claims[0].carried, claims[1].carried})
-		})
-	}
-}
-
 func TestUnwatchedRenditionIsNotOfferedAboveAShedOne(t *testing.T) {
 	topAndLow := newTrackSet(topTrack, lowTrack)
 	require.Zero(t, getAvailable(allTracks, topAndLow, topAndLow))
@@ -84,7 +57,9 @@ func TestRelayReportsVideoThatReplicationSheds(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		setCap := func(bitsPerSecond int64) {
 			for _, name := range []string{"a-0", "c-0"} {
-				s.updateLink(name, "b-0", func(link *simulatedLink) { link.videoBitsPerSecond = bitsPerSecond })
+				for _, receiver := range []string{"b-0", "b-1", "b-edge-0"} {
+					s.updateLink(name, receiver, func(link *simulatedLink) { link.videoBitsPerSecond = bitsPerSecond })
+				}
 			}
 		}
 		h := s.startHost(testChannel)
@@ -95,33 +70,15 @@ func TestRelayReportsVideoThatReplicationSheds(t *testing.T) {
 		time.Sleep(1500 * time.Millisecond)
 		require.Zero(t, v.Available(), "unwatched renditions are missing too")
 		time.Sleep(4 * time.Second)
-		before := s.getLinkSnapshot("c-0", "b-0").audioBytes
 		time.Sleep(5 * time.Second)
-		require.Equal(t, before, s.getLinkSnapshot("c-0", "b-0").audioBytes, "nothing more crosses a congested link")
+		require.Zero(t, s.getLinkSnapshot("c-0", "b-0").audioBytes, "nothing that cannot be shed crosses a full link")
 		require.Equal(t, "b-0", s.getPrimary(TierRelay, "b-0"))
 
 		// Only the link from the origin stays narrow, so the other follower is a detour.
 		s.updateLink("c-0", "b-0", func(link *simulatedLink) { link.videoBitsPerSecond = 0 })
-		time.Sleep(sharedBottleneckMemory)
+		time.Sleep(budgetPolicies[reasonVideo].maxBackoff + 2*time.Second)
 		require.Equal(t, "c-0", s.getPrimary(TierRelay, "b-0"))
 		require.Equal(t, allTracks, v.Available())
-		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
-	})
-}
-
-func TestSubscriberThatMissesTheLastAllocationGetsVideo(t *testing.T) {
-	simulate(t, 1, func(s *simulation) {
-		h := s.startHost(testChannel)
-		v := s.startViewer("b-edge-0", testChannel, topDemand)
-		time.Sleep(3 * time.Second)
-		// The subscription starts after the last allocation has listed the subscribers, and before it ends the shedding.
-		relay := s.hubs[TierRelay]["b-0"].lockStream(testChannel, false)
-		link := relay.subscribers[0].peer
-		link.isShedding.Store(true)
-		relay.initShedding(relay.subscribers[0])
-		link.isShedding.Store(false)
-		relay.mutex.Unlock()
-		time.Sleep(5 * time.Second)
 		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
 	})
 }

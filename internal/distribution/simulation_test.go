@@ -74,7 +74,7 @@ func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
 		}
 		s := &simulation{t: t, directory: cluster.NewDirectory(membership), hubs: map[Tier]map[string]*Hub{TierReplica: {}, TierRelay: {}, TierEdge: {}}}
 		ctx, cancel := context.WithCancel(t.Context())
-		defer time.Sleep(time.Second) // Lets sleeping goroutines see the cancellation.
+		defer time.Sleep(time.Minute) // Lets sleeping goroutines see the cancellation.
 		defer cancel()
 		s.simulatedNetwork = &simulatedNetwork{
 			ctx: ctx, members: s.directory.Members(), random: rand.New(rand.NewPCG(1, 2)),
@@ -114,7 +114,9 @@ func (s *simulation) startHub(tier Tier, node cluster.Node) {
 	go func() {
 		for {
 			select {
-			case <-hub.flushSignal:
+			case <-hub.changedSubscriptions.signal:
+				hub.Flush()
+			case <-hub.unflushedPeers.signal:
 				hub.Flush()
 			case <-s.ctx.Done():
 				return
@@ -142,15 +144,15 @@ func (s *simulation) setIsolated(isIsolated bool, names ...string) {
 
 // getPrimary returns the node that feeds testChannel to the hub of tier on node, or "".
 func (s *simulation) getPrimary(tier Tier, node string) string {
-	found := s.hubs[tier][node].lockStream(testChannel, false)
+	found := s.hubs[tier][node].lockStream([]byte(testChannel), time.Now())
 	if found == nil {
 		return ""
 	}
 	defer found.mutex.Unlock()
-	if found.primary == nil {
+	if found.route.primary == nil {
 		return ""
 	}
-	return found.primary.name
+	return found.route.primary.name
 }
 
 func (s *simulation) getReport(tier Tier, node string) *plan.Report {

@@ -1,160 +1,149 @@
 package distribution
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/stage"
 )
 
-// source is a stream's subscription at an upstream node.
+// source is a stream's subscription at an upstream node, and what it has delivered.
 type source struct {
 	candidate
-	peer *peer
-	// sent is the last request, and session the peer's at that time.
-	sent    request
-	session uint64
-	// expiresAt ends a source that is neither the primary nor the previous one.
-	expiresAt time.Time
-
-	// newest is the newest index record that the source has announced.
-	newest      uint64
-	announcedAt time.Time
-	// lag is the smoothed time by which its announcements trail the earliest source's.
-	lag                    time.Duration
-	sampleCount            int
-	isCongested, lacksRoom bool
-	// missRate is the smoothed share of saved video parts that were overdue.
-	missRate float64
-	// liveFrom has the first index of each track that it had to deliver live.
+	stream *stream
+	// sent is the last request.
+	sent request
+	// liveFrom has the first index of each track that the source has to deliver live.
 	liveFrom [media.TrackCount]uint64
-	// hasRecord and hasVideo are set when it has delivered one as the primary.
-	hasRecord, hasVideo bool
+
+	// newest is the newest saved index record that the source has shown. It came
+	// transit after its cut, and the next one is cut at about nextCutAt.
+	newest    uint64
+	transit   time.Duration
+	nextCutAt time.Time
+	// shed, resuming and withdrawn are from the index record at reportedIndex.
+	shed, resuming, withdrawn media.TrackSet
+	reportedIndex             uint64
 }
 
-// smoothing is the weight of a new sample in a moving average, as a divisor.
-const smoothing = 4
-
-func smooth(average *time.Duration, sample time.Duration) {
-	*average += (sample - *average) / smoothing
+// observePosition takes what the source says about its video from an item on media.TrackIndex.
+func (src *source) observePosition(received *item) {
+	if received.has(flagSubscribed) && received.index >= src.reportedIndex {
+		src.shed, src.resuming, src.withdrawn, src.reportedIndex = received.shed, received.resuming, received.withdrawn, received.index
+	}
 }
 
-// newSubscriptionID returns a nonzero id that takes at most 5 bytes on the wire.
-func (h *Hub) newSubscriptionID() uint64 {
-	return uint64(uint32(uint64(h.Network.Now().UnixMilli())+h.sourceCount.Add(1)*2654435761)) + 1
-}
-
-func (s *stream) findSource(name string) *source {
-	for _, src := range s.sources {
-		if src.name == name {
-			return src
+// observeItem measures an item of r after the stream has processed it.
+func (src *source) observeItem(r *row, received *item) {
+	s := src.stream
+	if received.track == media.TrackIndex && received.has(flagSaved) && r.index > src.newest {
+		src.newest = r.index
+		if entry := r.getSavedEntry(); entry != nil {
+			cutAt := getCutTime(entry)
+			src.transit, src.nextCutAt = s.now.Sub(cutAt), cutAt.Add(entry.Duration)
 		}
 	}
-	return nil
-}
-
-// ensureSource returns the source for c. sendRequests subscribes a new one.
-func (s *stream) ensureSource(c candidate) *source {
-	src := s.findSource(c.name)
-	if src == nil {
-		src = &source{peer: s.hub.getPeer(c.name), sent: request{channel: s.channel, id: s.hub.newSubscriptionID()}}
-		src.session = src.peer.state.Load().Session
-		s.sources = append(s.sources, src)
+	if t := s.route.trial; t != nil && t.source == src {
+		t.observeItem(r, received)
 	}
-	src.candidate = c
-	return src
 }
 
-func (s *stream) closeSource(src *source) {
-	s.sources = slices.DeleteFunc(s.sources, func(other *source) bool { return other == src })
-	src.sent.interest = interest{mode: modeClosed}
-	src.sent.sequence++
-	s.hub.queueRecord(src.peer, &src.sent)
+// getDelay returns how long the source's index records take from their cut. It is very large before the first one.
+func (src *source) getDelay() time.Duration {
+	return max(src.transit, src.stream.now.Sub(src.nextCutAt))
 }
 
-// getMode returns how much the stream takes from src. A relay that is fed over
-// a link between regions takes index records from a second replica too, so that
-// a retransmission on one link does not delay audio, unless a link is congested.
-func (s *stream) getMode(src *source) mode {
-	switch src {
-	case s.primary, s.previous:
-		return modeFull
-	case s.secondary:
-		return modeRecords
+// getInterest returns what the stream asks of the source.
+func (src *source) getInterest() interest {
+	s := src.stream
+	result := interest{
+		mode: modeNotices, isDetour: src.isDetour || !s.need.isWatched, depth: src.depth, demanded: s.need.demanded, joining: s.need.joining,
 	}
-	return modeNotices
-}
-
-// observeSource updates the measurements of src, which may be nil, and the row's shed tracks.
-func (s *stream) observeSource(src *source, r *row, received *item) {
-	isPrimary := src != nil && src == s.primary
-	if isPrimary && received.itemType == itemPart && !received.has(flagBackfill) {
-		delay := received.getDelay(s.hub.Network.Now())
-		smooth(&s.linkDelay, delay)
-		s.hub.metrics.observeLinkDelay(received.Track, delay)
-	}
-	if received.Track != media.TrackIndex {
-		if isPrimary && received.itemType == itemPart {
-			src.hasVideo = true
-			src.missRate -= src.missRate / (2 * smoothing)
-		} else if !isPrimary && s.starved.Contains(received.Track) && received.has(flagSaved) {
-			s.primary.countMiss()
+	switch {
+	case s.hub.Tier == TierRelay && !result.isDetour:
+		// Filtering needs every rendition at the relay. They start at their last
+		// keyframe, because a first viewer asks for the track list before a track.
+		if result.optional = stage.AllRenditions; !s.need.isWarm {
+			result.joining |= result.optional &^ result.demanded
 		}
+	case s.hub.Tier == TierRelay:
+	case src.depth > 0:
+		result.cut, result.nextCut = plan.CutAllRegional, plan.CutAllRegional
+	default:
+		result.cut, result.nextCut, result.moveIndex = s.placement.active.Cut, s.placement.target.Cut, s.placement.moveIndex
+		result.optional, _ = s.placement.filterRenditions(s.placement.target)
+		result.demanded &^= s.placement.getCapped()
+	}
+	if t := s.route.trial; t != nil && t.source == src {
+		result.mode, result.demanded = t.getMode(), result.demanded&t.tracks
+	}
+	if src == s.route.primary {
+		result.mode = s.need.mode // What only a trial needs is a second copy at every hop.
+		if result.cut == plan.CutAllRegional || result.nextCut == plan.CutAllRegional {
+			result.playlists = s.need.playlists
+		}
+	} else {
+		result.optional = 0
+	}
+	result.optional &^= result.demanded
+	if result.joining &= result.demanded | result.optional; s.window.next == 0 {
+		result.joining = result.joining.With(media.TrackIndex)
+	}
+	return result
+}
+
+// sendRequest sends the subscription if it has changed or its lease has ended.
+func (src *source) sendRequest() {
+	s, next, sent := src.stream, src.getInterest(), &src.sent
+	isNew := sent.leaseID != src.peer.leaseID.Load() || sent.hasPayloads() != next.hasPayloads()
+	sent.joining &= next.joining // The end of a join needs no request.
+	hasChanged := isNew || next != sent.interest || next.mode == modeFull && differsInMagnitude(s.need.viewerCount, sent.viewerCount)
+	for track := range next.demanded.All() {
+		cursor, from := s.need.cursors[track], sent.ranges[track].from
+		hasChanged = hasChanged || next.hasPayloads() && cursor != 0 && (from == 0 || cursor < from)
+	}
+	if !hasChanged {
 		return
 	}
-	now := s.hub.Network.Now()
-	if r.announcedAt.IsZero() {
-		r.announcedAt, r.shed = now, s.getShed()
-	}
-	if src == nil {
-		return
-	}
-	if isPrimary && received.has(flagSlowSaves) {
-		s.missedAt = now // The relay then takes its notices from the other replicas.
-	}
-	if isPrimary && received.has(flagFull) {
-		r.shed, src.hasRecord = s.getShed(), true
-		s.observeCut(received)
-	}
-	if r.index > src.newest {
-		src.newest, src.announcedAt, src.isCongested = r.index, now, received.has(flagCongested)
-		if src.isCongested && src.depth == 0 {
-			s.hub.detours.observeCongestion(src.region, now)
+	for track := range next.getTracks().All() {
+		if isNew || !sent.getTracks().Contains(track) {
+			src.liveFrom[track] = max(s.window.next, s.window.newestSaved)
 		}
-		// A link that is full impairs the channels that it sheds and any that would move to it.
-		src.lacksRoom = received.has(flagShedding) || src.isCongested && !received.has(flagFull)
-		if !received.has(flagBackfill) {
-			smooth(&src.lag, now.Sub(r.announcedAt))
-			src.sampleCount++
+		from := s.window.next
+		if next.demanded.Contains(track) {
+			from = s.need.cursors[track]
+		} else if track.IsVideo() && !s.need.isWarm {
+			from = 0
+		} else if from == 0 {
+			from = s.need.indexFrom
+		}
+		sent.ranges[track] = s.window.getRange(track, from)
+	}
+	sent.interest, sent.viewerCount = next, s.need.viewerCount
+	sent.leaseID = src.peer.queueRequest(sent, s.now)
+}
+
+// finishJoins records where the sender has started the joining tracks, so that no request asks for those parts again.
+func (src *source) finishJoins() {
+	w := &src.stream.window
+	for track := range src.sent.joining.Without(media.TrackIndex).All() {
+		if src.sent.ranges[track].from == 0 {
+			src.sent.ranges[track].from = w.getJoinIndex(track)
 		}
 	}
+	for track := range src.sent.getTracks().All() {
+		src.liveFrom[track] = max(src.liveFrom[track], w.next)
+	}
+	src.stream.wake()
 }
 
-// observeMiss records that a live video part is overdue. It counts against the
-// primary source only if the part is known to be saved.
-func (s *stream) observeMiss(missing *slot, now time.Time) {
-	if missing.part != nil {
-		return
+// differsInMagnitude reports whether one count is more than twice the other.
+func differsInMagnitude(a, b int) bool { return a > 2*b || b > 2*a }
+
+func (src *source) close() {
+	if src.sent.mode != modeClosed {
+		src.peer.queueRequest(&request{channel: src.sent.channel}, src.stream.now)
 	}
-	s.missedAt = now
-	if missing.hasNotice {
-		s.primary.countMiss()
-	}
+	src.peer.sourceCount.Add(-1)
 }
-
-func (src *source) countMiss() { src.missRate += (1 - src.missRate) / smoothing }
-
-// isImpaired reports whether the source fails to deliver the demanded video.
-func (src *source) isImpaired() bool { return src.lacksRoom || src.missRate > 0.5 }
-
-// getCost returns the figure that route selection minimizes. Behind a shared
-// bottleneck, no route is less impaired than another.
-func (src *source) getCost(isBottleneckShared bool) time.Duration {
-	if src.isImpaired() && !isBottleneckShared {
-		return src.bias + src.lag + impairmentPenalty
-	}
-	return src.bias + src.lag
-}
-
-// getShed returns the video tracks that do not reach this node at present.
-func (s *stream) getShed() media.TrackSet { return s.upstreamShed | s.starved | s.getCapped() }

@@ -1,200 +1,145 @@
 package distribution
 
 import (
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/stage"
 )
 
-const (
-	// windowMargin and retentionMargin are added to max_content_age. A new
-	// subscriber gets the entries within the first, and rows stay for the second.
-	windowMargin    = 500 * time.Millisecond
-	retentionMargin = 1500 * time.Millisecond
-	// joinMargin is how far behind the newest entry a joining viewer may play.
-	joinMargin = 800 * time.Millisecond
-	// outageThreshold is the pause after which viewers rejoin at the live edge,
-	// so the video of the pause is no longer needed.
-	outageThreshold = 2500 * time.Millisecond
-	// livePartCount is how far behind the newest index a part still gets a playlist.
-	livePartCount = 4
-)
+// stallTimeout is the time without an entry after which a stream is late and is maintained at every tick.
+const stallTimeout = 450 * time.Millisecond
 
-// stream is the state of one channel in one hub.
+// stream is the state of one channel in one hub. It connects the components that each do one job.
 type stream struct {
+	// wakeAt is when Hub.Tick next maintains the stream, in Unix nanoseconds. It is written under mutex.
+	wakeAt  atomic.Int64
 	hub     *Hub
 	channel string
+	// name is channel, for items.
+	name []byte
 
-	mutex     sync.Mutex // guards all other fields, and everything they point to
+	mutex sync.Mutex // guards all other fields, and everything they point to
+	// now is the time at which mutex was locked.
+	now       time.Time
 	isRemoved bool
 
-	rows     window
-	manifest stage.Manifest
-	// next is the index of the first row that is not released, or 0 before the start.
-	next uint64
-	// newestSaved is the newest saved index record that the node knows of.
-	newestSaved uint64
-	// isWarm is set once the released rows reach warmIndex, the upstream's newest
-	// when it first answered, so that they show where the last keyframe is.
-	warmIndex   uint64
-	warmAt      time.Time
-	isWarm      bool
-	releasedAt  time.Time
-	audioConfig *media.TrackConfig
-	renditions  media.TrackSet
-	// saveDelay is the smoothed time for which a replica holds a record before it is saved.
-	saveDelay time.Duration
-	// hasSlowSaves is set on a replica while it holds a live part for longer than slowSaveDelay.
-	hasSlowSaves bool
-	// blockedAt is when a later saved row first had to wait for row next.
-	blockedAt time.Time
-
+	window      window
 	subscribers []*subscriber
-	local       *localState
-	need
-	upstream
-	placement
-	measurements
-	meter bitrateMeter
-	// heldBytes is the size of all payloads in rows.
-	heldBytes int64
+	// delivery is nil without a Sink.
+	delivery  *delivery
+	need      need
+	route     route
+	repair    repair
+	placement placement
+	meter     meter
 }
 
-func newStream(hub *Hub, channel string) *stream {
-	s := &stream{hub: hub, channel: channel, manifest: stage.Manifest{MaxContentAge: hub.Config.MaxContentAge}}
-	s.releasedAt, s.saveDelay = hub.Network.Now(), minEarlyGain
-	s.initPlacement()
+func newStream(hub *Hub, channel string, now time.Time) *stream {
+	s := &stream{hub: hub, channel: channel, name: []byte(channel), now: now}
+	s.window = window{manifest: stage.Manifest{MaxContentAge: hub.Config.MaxContentAge}, releasedAt: now}
+	s.need.stream, s.route.stream, s.repair.stream, s.meter.stream = s, s, s, s
+	s.route.minTransit = maxTransit
+	s.placement.start(s)
 	return s
 }
 
-// maintain runs the stream's timers.
-func (s *stream) maintain(now time.Time, isRefresh bool) {
-	if s.isRemoved {
-		return
+func (s *stream) lock(now time.Time) {
+	s.mutex.Lock()
+	s.now = now
+}
+
+// wake makes the next tick maintain the stream.
+func (s *stream) wake() { s.wakeAt.Store(0) }
+
+// maintain runs the stream's timers. A component that needs the next tick too calls wake.
+func (s *stream) maintain() {
+	wakeAt := s.window.releasedAt.Add(stallTimeout)
+	if s.now.Sub(s.window.releasedAt) > outageThreshold {
+		wakeAt = s.now.Add(stallTimeout)
+		s.window.evictRows(s.now)
+		s.need.restartJoins()
 	}
-	if isRefresh {
-		s.evictRows(now)
-	}
-	s.expireSubscribers(now)
-	if len(s.subscribers) == 0 && s.local == nil && (s.hub.Tier != TierReplica || len(s.rows) == 0) {
+	s.wakeAt.Store(wakeAt.UnixNano())
+	s.removeSubscribers(func(sub *subscriber) bool { return sub.leaseID != sub.peer.grantID.Load() })
+	if len(s.subscribers) == 0 && s.delivery == nil && (s.hub.Tier != TierReplica || len(s.window.rows) == 0) {
 		s.remove()
 		return
 	}
-	s.skipLostRows(now)
-	if s.hub.Tier == TierReplica {
-		s.forwardOverdueParts(now)
-		return
+	s.repair.skipLostRows()
+	if s.hub.Tier != TierReplica {
+		s.placement.update()
+		s.route.update()
+		s.repair.fetchOverdueParts()
+		s.route.sendRequests()
 	}
-	if s.isWarm && now.Sub(s.releasedAt) > outageThreshold {
-		s.isWarm, s.joining, s.cursors = false, s.demanded, [media.TrackCount]uint64{}
-		s.warmIndex = 0
-	}
-	s.updatePlacement(now)
-	s.updateRoute(now, isRefresh)
-	s.repairIndex(now)
-	s.repairVideo(now)
-	s.sendRequests(isRefresh)
-	s.redirectIfIsolated(now)
 }
 
 func (s *stream) remove() {
-	s.finishMove()
-	for len(s.sources) > 0 {
-		s.closeSource(s.sources[0])
-	}
+	s.placement.finishMove()
+	s.route.close()
 	s.isRemoved = true
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
 	delete(s.hub.streams, s.channel)
 }
 
-// ensureRow returns the row at index, or nil if it has left the window.
-func (s *stream) ensureRow(index uint64) *row {
-	position, found := s.rows.search(index)
-	if !found {
-		if index < s.next {
-			return nil
-		}
-		s.rows = slices.Insert(s.rows, position, &row{index: index, createdAt: s.hub.Network.Now()})
-	}
-	return s.rows[position]
-}
-
-func (s *stream) evictRows(now time.Time) {
-	oldest := now.Add(-s.hub.Config.MaxContentAge - retentionMargin)
-	count := 0
-	for ; count < len(s.rows) && s.rows[count].createdAt.Before(oldest); count++ {
-		s.heldBytes -= s.rows[count].heldBytes
-	}
-	if count > 0 {
-		s.manifest.DropThrough(toMediaIndex(s.rows[count-1].index))
-		s.rows = slices.Delete(s.rows, 0, count)
-	}
-}
-
 // releaseRows releases the saved rows that follow the released ones, and sends
 // their playlists. The caller then calls deliverRows.
 func (s *stream) releaseRows() {
-	for _, r := range s.rows.getRowsFrom(s.next) {
-		entry := r.getSavedEntry()
-		if r.index != s.next || entry == nil {
-			break
+	for r := s.window.releaseNext(s.now); r != nil; r = s.window.releaseNext(s.now) {
+		if s.wakeAt.Load() != 0 {
+			s.wakeAt.Store(s.now.Add(stallTimeout).UnixNano())
 		}
-		for position, config := range entry.Configs {
-			if config.Track == media.TrackAudio {
-				s.audioConfig = &entry.Configs[position]
-			}
-		}
-		r.entry, r.audioConfig = entry, s.audioConfig
-		s.next, s.renditions = r.index+1, stage.ListRenditions(entry)
-		s.releasedAt, s.blockedAt = s.hub.Network.Now(), time.Time{}
-		s.manifest.Append(entry)
+		s.repair.blockedAt = time.Time{}
 		s.publishPlaylists(r)
-		s.measureRelease(r)
+		if s.hub.Tier != TierReplica {
+			s.meter.measureRelease(r)
+			s.route.observeRelease(r)
+			s.repair.observeRelease()
+		}
 	}
-	if !s.isWarm && s.next > s.warmIndex && !s.isInOutage() {
-		s.finishJoins()
+	if s.window.newestSaved >= s.window.next {
+		s.wake()
 	}
-}
-
-// isInOutage reports whether the newest released entry left its origin more
-// than outageThreshold ago. The time of its release would not do, because a
-// connection delivers old messages when a partition ends.
-func (s *stream) isInOutage() bool {
-	last := s.manifest.Last()
-	return last == nil || s.getAge(last)-last.CutDelay > outageThreshold
+	s.need.finishJoins()
 }
 
 // jumpTo continues the stream at index, a segment start.
 func (s *stream) jumpTo(index uint64) {
-	if s.next != 0 && media.GenerationOf(index) == media.GenerationOf(s.next) {
-		s.hub.metrics.skippedEntries.Add(float64(index - s.next))
+	if next := s.window.next; next != 0 && media.GenerationOf(index) == media.GenerationOf(next) {
+		s.hub.metrics.skippedEntries.Add(float64(index - next))
 	}
-	s.next, s.blockedAt, s.releasedAt = index, time.Time{}, s.hub.Network.Now()
-	s.manifest.DropThrough(toMediaIndex(index))
+	s.window.jumpTo(index, s.now)
+	s.repair.blockedAt = time.Time{}
 	s.releaseRows()
-	s.deliverRows()
+	s.delivery.deliverRows()
 }
 
-// getWindowStart returns the index at which a subscriber starts that gets span
-// of the past, or 0 if the stream has no segment start to offer.
-func (s *stream) getWindowStart(span time.Duration) uint64 {
-	if s.manifest.Last() == nil && s.hub.Network.Now().Sub(s.releasedAt) < outageThreshold {
-		return s.next
+// encodePart runs the stages that bring the part of track into form.
+func (s *stream) encodePart(r *row, track media.Track, form stage.Form) (payload []byte, isValid bool) {
+	part := r.slots[track].part
+	previousSize := part.Size()
+	payload, err := part.Encode(form, &s.meter.stageTimes)
+	if err == nil && s.hub.Tier == TierEdge && track.IsVideo() {
+		part.DropSavedForm() // An edge sends only the packaged form.
 	}
-	if mediaIndex, found := s.manifest.FindSegmentStart(span); found {
-		return fromMediaIndex(mediaIndex)
+	s.window.addHeldBytes(r, part.Size()-previousSize)
+	if err != nil {
+		s.hub.reportInvalid(s.channel, err)
 	}
-	return 0
+	return payload, err == nil
 }
 
-// getJoinIndex returns the part of track at which a joining viewer starts.
-func (s *stream) getJoinIndex(track media.Track) uint64 {
-	if mediaIndex, found := s.manifest.FindKeyframe(track, joinMargin); found {
-		return fromMediaIndex(mediaIndex)
+// getShed returns the video tracks that do not reach this node at present.
+func (s *stream) getShed() media.TrackSet { return s.route.getShed() | s.placement.getCapped() }
+
+// getWithdrawn returns the renditions that still arrive and that viewers should leave.
+func (s *stream) getWithdrawn() media.TrackSet {
+	if s.route.primary == nil {
+		return 0
 	}
-	return s.next
+	return s.placement.withdrawn | s.route.primary.withdrawn
 }

@@ -44,25 +44,13 @@ type Subscription struct {
 	// serial orders the subscriptions of a hub. The newest one of a channel is served.
 	serial               int64
 	available, reachable atomic.Uint32
-	viewerCount          atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
-	// demand has no ViewerCount.
+	// demand has the magnitude of the ViewerCount.
 	demand Demand
 	// backfills has the oldest index that Backfill has named for each track, or 0.
 	backfills             [media.TrackCount]uint64
 	isClosed, isScheduled bool
-}
-
-// localState is the stream's side of a Subscription.
-type localState struct {
-	subscription *Subscription
-	demand       Demand
-	backfills    [media.TrackCount]uint64
-	// floors has the first index of each track that is delivered.
-	floors [media.TrackCount]uint64
-	// next is the first index whose entry is not delivered.
-	next uint64
 }
 
 // Subscribe starts to deliver channel to sink, on other goroutines. It never
@@ -75,11 +63,13 @@ func (h *Hub) Subscribe(channel string, sink Sink) *Subscription {
 
 // SetDemand replaces the demand.
 func (s *Subscription) SetDemand(demand Demand) {
-	s.viewerCount.Store(int64(demand.ViewerCount))
-	demand = Demand{Tracks: demand.Tracks & stage.AllRenditions, Playlists: demand.Playlists.Without(media.TrackIndex)}
+	demand.Tracks, demand.Playlists = demand.Tracks&stage.AllRenditions, demand.Playlists.Without(media.TrackIndex)
 	s.update(func() bool {
 		for track := range (s.demand.Tracks &^ demand.Tracks).All() {
 			s.backfills[track] = 0
+		}
+		if !differsInMagnitude(demand.ViewerCount, s.demand.ViewerCount) {
+			demand.ViewerCount = s.demand.ViewerCount
 		}
 		hasChanged := s.demand != demand
 		s.demand = demand
@@ -116,121 +106,34 @@ func (s *Subscription) Close() {
 	})
 }
 
-// update leaves a change to Flush, because the caller may be inside
-// a call of the Sink or hold a lock that the Sink takes.
+// update leaves a change to Hub.Flush, because the caller may be inside a call
+// of the Sink or hold a lock that the Sink takes.
 func (s *Subscription) update(change func() bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isClosed && change() && !s.isScheduled {
 		s.isScheduled = true
-		s.hub.mutex.Lock()
-		s.hub.changed = append(s.hub.changed, s)
-		s.hub.mutex.Unlock()
-		s.hub.requestFlush()
+		s.hub.changedSubscriptions.push(s)
 	}
 }
 
-func (s *stream) applySubscription(subscription *Subscription) {
-	subscription.mutex.Lock()
-	demand, backfills, isClosed := subscription.demand, subscription.backfills, subscription.isClosed
-	subscription.isScheduled = false
-	subscription.mutex.Unlock()
+// apply passes the subscription's state to its stream.
+func (s *Subscription) apply() {
+	target := s.hub.ensureStream(s.channel, s.hub.Network.Now())
+	defer target.mutex.Unlock()
+	s.mutex.Lock()
+	demand, backfills, isClosed := s.demand, s.backfills, s.isClosed
+	s.isScheduled = false
+	s.mutex.Unlock()
 	switch {
-	case s.local != nil && s.local.subscription.serial > subscription.serial:
-		return
+	case target.delivery != nil && target.delivery.subscription.serial > s.serial:
 	case isClosed:
-		s.local = nil
-		s.updateNeed()
-		return
-	case s.local == nil || s.local.subscription != subscription:
-		s.local = &localState{subscription: subscription, next: s.getWindowStart(s.hub.Config.MaxContentAge + windowMargin)}
-		for _, r := range s.rows {
-			r.delivered = 0
+		target.delivery = nil
+		target.need.update()
+	default:
+		if target.delivery == nil || target.delivery.subscription != s {
+			target.delivery = newDelivery(target, s)
 		}
-	}
-	local := s.local
-	previous, previousBackfills := local.demand, local.backfills
-	local.demand, local.backfills = demand, backfills
-	s.updateNeed()
-	for track := range demand.Tracks.All() {
-		if !previous.Tracks.Contains(track) {
-			if local.floors[track], previousBackfills[track] = 0, 0; s.isWarm {
-				local.floors[track] = s.getJoinIndex(track)
-			}
-			s.requireTrack(track, local.floors[track], !s.isWarm)
-		}
-		if fromIndex := backfills[track]; fromIndex != 0 && fromIndex != previousBackfills[track] {
-			local.floors[track] = min(local.floors[track], fromIndex)
-			s.requireTrack(track, fromIndex, false)
-		}
-	}
-	s.applyNeed()
-	s.deliverRows()
-	for _, r := range s.rows {
-		for track := range demand.Tracks.All() {
-			s.deliverVideo(r, track)
-		}
-	}
-}
-
-// deliverRows passes the released rows that the Sink has not seen to it.
-func (s *stream) deliverRows() {
-	local := s.local
-	if local == nil {
-		return
-	}
-	sink := local.subscription.sink
-	for _, r := range s.rows.getRowsFrom(local.next) {
-		if r.entry == nil || r.index != local.next && r.entry.PartInSegment != 0 {
-			continue
-		}
-		local.next, r.delivered = r.index+1, r.delivered.With(media.TrackIndex)
-		audio, err := r.slots[media.TrackIndex].part.PackageAudio(r.audioConfig, &s.stageTimes)
-		if err != nil {
-			s.hub.reportInvalid(s.channel, err)
-		}
-		renditions := stage.ListRenditions(r.entry)
-		local.subscription.reachable.Store(uint32(renditions &^ r.shed))
-		local.subscription.available.Store(uint32(getAvailable(renditions, r.shed|s.getWithdrawn(), s.demanded)))
-		sink.PutEntry(r.entry, audio)
-		for track := range local.demand.Playlists.All() {
-			if r.playlists != nil && r.playlists[track].Gzip != nil {
-				sink.PutPlaylist(track, r.entry.Index, r.playlists[track])
-			}
-		}
-		r.playlists = nil
-		for track := range local.demand.Tracks.All() {
-			s.deliverVideo(r, track)
-		}
-	}
-}
-
-// getAvailable returns the renditions that viewers may choose. One that nobody
-// demands has not proved that it fits, so it is offered only if all lower ones are.
-func getAvailable(renditions, shed, demanded media.TrackSet) (available media.TrackSet) {
-	for track := range (renditions &^ shed).All() {
-		if lower := renditions >> (track + 1) << (track + 1); demanded.Contains(track) || lower&shed == 0 {
-			available = available.With(track)
-		}
-	}
-	return available
-}
-
-// deliverVideo packages a demanded part as soon as it is held, and passes it to
-// the Sink once it is saved and its entry is delivered.
-func (s *stream) deliverVideo(r *row, track media.Track) {
-	local, current := s.local, r.slots[track]
-	if local == nil || current == nil || current.part == nil || r.delivered.Contains(track) ||
-		!local.demand.Tracks.Contains(track) || r.index < local.floors[track] {
-		return
-	}
-	packaged, isValid := s.encodePart(r, track, stage.FormPackaged)
-	if !isValid {
-		r.delivered = r.delivered.With(track)
-	} else if current.isSaved && r.delivered.Contains(media.TrackIndex) {
-		r.delivered = r.delivered.With(track)
-		if trackEntry, _ := r.entry.FindTrack(track); trackEntry.Present {
-			local.subscription.sink.PutVideo(track, r.entry.Index, packaged)
-		}
+		target.delivery.setDemand(demand, backfills)
 	}
 }

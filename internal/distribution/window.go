@@ -1,164 +1,154 @@
 package distribution
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/stage"
 )
 
-// In this package and on its wire, the index of a part is its media index plus
-// 1, so that 0 can mean "no position". Entries and playlists keep media indexes.
+const (
+	// windowMargin and retentionMargin are added to max_content_age. A new
+	// subscriber gets the entries within the first, and rows stay for the second.
+	windowMargin    = 500 * time.Millisecond
+	retentionMargin = 1500 * time.Millisecond
+	// joinMargin is how far behind the newest entry a joining viewer may play.
+	joinMargin = 800 * time.Millisecond
+	// outageThreshold is the pause after which viewers rejoin at the live edge,
+	// so the video of the pause is no longer needed.
+	outageThreshold = 2500 * time.Millisecond
+	// livePartCount is how far behind the newest index a part still counts as live.
+	livePartCount = 4
+)
 
-func fromMediaIndex(mediaIndex uint64) uint64 { return mediaIndex + 1 }
-
-func toMediaIndex(index uint64) uint64 { return index - 1 }
-
-// slot is what a node knows about one part.
-type slot struct {
-	// part is the content that the node holds, and hash that of its saved form.
-	part        *stage.Part
-	hash, epoch uint64
-	// size is that of the payload as it arrived.
-	size int
-	// savedHash is from the save notice, if hasNotice is set.
-	savedHash uint64
-	hasNotice bool
-	// isSaved is set when part matches the notice. The slot then never changes.
-	isSaved    bool
-	isBackfill bool
-	// isEarly is set if the part is forwarded before it is saved.
-	isEarly bool
-	// notifier is the peer that sent the notice, and so holds the part.
-	notifier *peer
-	prefix   *assembly
-
-	fetchCount int
-	fetchAt    time.Time
-}
-
-// row holds the slots of one index.
-type row struct {
-	index     uint64
-	createdAt time.Time
-	// announcedAt is when the first source showed that it has the index record.
-	announcedAt time.Time
-	// noticeDelay is the time that the first save notice of the index record took to arrive.
-	noticeDelay time.Duration
-	slots       [media.TrackCount]*slot
-	// entry is set when the row is released: it is saved and so are its predecessors.
-	entry       *media.IndexEntry
+// window has the last few seconds of a stream, and releases saved rows in order.
+type window struct {
+	rows     rowList
+	manifest stage.Manifest
+	// next is the index of the first row that is not released, or 0 before the start.
+	next uint64
+	// newestSaved is the newest saved index record that the node knows of.
+	newestSaved uint64
+	// oldest is the segment start at which a new subscriber begins, or 0 if there is none.
+	oldest uint64
+	// releasedAt is the time of the last release, or of the creation or the last jump.
+	releasedAt  time.Time
 	audioConfig *media.TrackConfig
-	// shed are the video tracks that will not arrive for this index.
-	shed      media.TrackSet
+	renditions  media.TrackSet
+	// heldBytes is the size of all payloads in rows.
 	heldBytes int64
-	// delivered are the tracks that the Sink has received.
-	delivered media.TrackSet
-	// playlists are held from their arrival or rendering until their delivery.
-	playlists *[media.TrackCount]hls.Playlist
 }
 
-func (r *row) ensureSlot(track media.Track) *slot {
-	if r.slots[track] == nil {
-		r.slots[track] = &slot{}
+// ensureRow returns the row at index, or nil if it has left the window.
+func (w *window) ensureRow(index uint64, now time.Time) *row {
+	position, found := w.rows.search(index)
+	if !found {
+		if index < w.next {
+			return nil
+		}
+		w.rows = slices.Insert(w.rows, position, &row{index: index, createdAt: now})
 	}
-	return r.slots[track]
+	return w.rows[position]
 }
 
-func (r *row) ensurePlaylists() *[media.TrackCount]hls.Playlist {
-	if r.playlists == nil {
-		r.playlists = new([media.TrackCount]hls.Playlist)
+func (w *window) addHeldBytes(r *row, size int) {
+	r.heldBytes += int64(size)
+	w.heldBytes += int64(size)
+}
+
+// evictRows removes the expired rows and updates oldest.
+func (w *window) evictRows(now time.Time) {
+	limit := now.Add(-w.manifest.MaxContentAge - retentionMargin)
+	count := 0
+	for ; count < len(w.rows) && w.rows[count].createdAt.Before(limit); count++ {
+		w.heldBytes -= w.rows[count].heldBytes
 	}
-	return r.playlists
+	if count > 0 {
+		w.manifest.DropThrough(toMediaIndex(w.rows[count-1].index))
+		w.rows = slices.Delete(w.rows, 0, count)
+	}
+	w.oldest = w.findSegmentStart(w.manifest.MaxContentAge + windowMargin)
 }
 
-func (r *row) isSaved(track media.Track) bool { return r.slots[track] != nil && r.slots[track].isSaved }
-
-// isForwarded reports whether the part of track is held and may leave the node.
-func (r *row) isForwarded(track media.Track) bool {
-	current := r.slots[track]
-	return current != nil && current.part != nil && (current.isSaved || current.isEarly)
-}
-
-// getSavedEntry returns the row's entry if it is saved, released or not.
-func (r *row) getSavedEntry() *media.IndexEntry {
-	if !r.isSaved(media.TrackIndex) {
+// releaseNext releases row next and returns it, or returns nil if it is not saved.
+func (w *window) releaseNext(now time.Time) *row {
+	r := w.rows.findRow(w.next)
+	if r == nil || r.getSavedEntry() == nil {
 		return nil
 	}
-	return r.slots[media.TrackIndex].part.Entry()
+	r.entry = r.getSavedEntry()
+	for position, config := range r.entry.Configs {
+		if config.Track == media.TrackAudio {
+			w.audioConfig = &r.entry.Configs[position]
+		}
+	}
+	r.audioConfig = w.audioConfig
+	w.next, w.renditions, w.releasedAt = r.index+1, stage.ListRenditions(r.entry), now
+	w.manifest.Append(r.entry)
+	if r.entry.PartInSegment == 0 {
+		w.evictRows(now)
+	}
+	return r
 }
 
-// lacks reports whether the part of track may still arrive.
-func (r *row) lacks(track media.Track) bool {
-	if r.isSaved(track) {
+// jumpTo continues the window at index, a segment start.
+func (w *window) jumpTo(index uint64, now time.Time) {
+	w.next, w.oldest, w.releasedAt = index, index, now
+	w.manifest.DropThrough(toMediaIndex(index))
+}
+
+// isLive reports whether the part at index is still of use to a viewer at the live edge.
+func (w *window) isLive(index uint64) bool { return index+livePartCount > w.newestSaved }
+
+// isInOutage reports whether the newest released entry left its origin more
+// than outageThreshold ago. The time of its release would not do, because a
+// link delivers old messages when a partition ends.
+func (w *window) isInOutage(now time.Time) bool {
+	last := w.manifest.Last()
+	return last == nil || now.Sub(getCutTime(last)) > outageThreshold
+}
+
+// getCutTime returns the time at which the origin wrote entry.
+func getCutTime(entry *media.IndexEntry) time.Time {
+	return entry.CaptureTime.Add(entry.Duration + entry.CutDelay)
+}
+
+// findSegmentStart returns the oldest released segment start within span of the newest entry, or 0.
+func (w *window) findSegmentStart(span time.Duration) uint64 {
+	if mediaIndex, found := w.manifest.FindSegmentStart(span); found {
+		return fromMediaIndex(mediaIndex)
+	}
+	return 0
+}
+
+// getJoinIndex returns the part of track at which a joining viewer starts.
+func (w *window) getJoinIndex(track media.Track) uint64 {
+	if mediaIndex, found := w.manifest.FindKeyframe(track, joinMargin); found {
+		return fromMediaIndex(mediaIndex)
+	}
+	return w.next
+}
+
+// getRange returns the parts of track that the window lacks, starting at from.
+func (w *window) getRange(track media.Track, from uint64) trackRange {
+	lacking := trackRange{from: from}
+	if from != 0 {
+		for _, r := range w.rows.getRowsFrom(from) {
+			if !r.lacks(track) {
+				lacking.skip |= 1 << (r.index - from)
+			}
+		}
+	}
+	return lacking
+}
+
+// isAbsent reports whether the newest entry has no media of track.
+func (w *window) isAbsent(track media.Track) bool {
+	last := w.manifest.Last()
+	if last == nil {
 		return false
 	}
-	if track == media.TrackIndex || r.entry == nil {
-		return true
-	}
-	trackEntry, _ := r.entry.FindTrack(track)
-	isAbandoned := r.slots[track] != nil && r.slots[track].fetchCount > maxVideoFetches
-	return trackEntry.Present && !r.shed.Contains(track) && !isAbandoned
-}
-
-// window holds a stream's rows in index order.
-type window []*row
-
-func (w window) search(index uint64) (int, bool) {
-	// Rows are nearly always consecutive, and each that a search visits is a cache miss.
-	if last := len(w) - 1; last >= 0 {
-		if index > w[last].index {
-			return len(w), false
-		}
-		if distance := w[last].index - index; distance <= uint64(last) && w[last-int(distance)].index == index {
-			return last - int(distance), true
-		}
-	}
-	return slices.BinarySearchFunc(w, index, func(r *row, index uint64) int { return cmp.Compare(r.index, index) })
-}
-
-// findRow returns the row at index, or nil.
-func (w window) findRow(index uint64) *row {
-	if position, found := w.search(index); found {
-		return w[position]
-	}
-	return nil
-}
-
-// getRowsFrom returns the rows at and after index.
-func (w window) getRowsFrom(index uint64) window {
-	position, _ := w.search(index)
-	return w[position:]
-}
-
-// assembly is a video part that arrives in chunks, in any order.
-type assembly struct {
-	epoch uint64
-	// bytes is the contiguous start of the part.
-	bytes   []byte
-	pending []chunk
-	// last is the item that ends the part, at size bytes.
-	last *item
-	size int
-	// sentSizes has the length of the prefix that each subscriber was sent.
-	sentSizes map[*subscriber]int
-}
-
-type chunk struct {
-	offset int
-	bytes  []byte
-}
-
-// addChunk merges a chunk, which may overlap others.
-func (a *assembly) addChunk(offset int, bytes []byte) {
-	a.pending = append(a.pending, chunk{offset, bytes})
-	slices.SortFunc(a.pending, func(x, y chunk) int { return cmp.Compare(x.offset, y.offset) })
-	for len(a.pending) > 0 && a.pending[0].offset <= len(a.bytes) {
-		next := a.pending[0]
-		a.bytes = append(a.bytes, next.bytes[min(len(a.bytes)-next.offset, len(next.bytes)):]...)
-		a.pending = a.pending[1:]
-	}
+	trackEntry, _ := last.FindTrack(track)
+	return !trackEntry.Present
 }

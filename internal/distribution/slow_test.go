@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 func TestEdgeLeavesARelayWhoseBacklogGrows(t *testing.T) {
@@ -17,11 +19,7 @@ func TestEdgeLeavesARelayWhoseBacklogGrows(t *testing.T) {
 			s.startHost(channel)
 			viewers = append(viewers, s.startViewer("d-edge-0", channel, Demand{}))
 		}
-		// Congestion on every route, which ends before the backlog begins, must not keep the edge there.
-		for _, region := range []string{"a", "b", "c", "d"} {
-			s.hubs[TierEdge]["d-edge-0"].detours.observeCongestion(region, time.Now())
-		}
-		time.Sleep(calmDuration)
+		time.Sleep(5 * time.Second)
 		// The relays process their input at half of its rate, and their heartbeats are prompt.
 		for backlog := time.Duration(0); backlog < 3*time.Second; backlog += TickInterval {
 			for _, replica := range replicaNames {
@@ -37,8 +35,6 @@ func TestEdgeLeavesARelayWhoseBacklogGrows(t *testing.T) {
 				require.Less(t, age, 1500*time.Millisecond, "channel %d at a backlog of %s", number, backlog)
 			}
 		}
-		s.setIsolated(true, "d-0", "d-1")
-		time.Sleep(5 * time.Second) // The delayed messages must arrive before the simulation ends.
 	})
 }
 
@@ -49,7 +45,7 @@ func TestRelayStopsFeedingAnEdgeThatItCannotHear(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		relay := s.hubs[TierRelay][s.getPrimary(TierEdge, "b-edge-0")]
 		s.setIsolated(true, "b-edge-0")
-		time.Sleep(silentSubscriberTimeout + 2*TickInterval)
+		time.Sleep(leaseTimeout + 2*TickInterval)
 		require.Empty(t, relay.listStreams())
 	})
 }
@@ -67,10 +63,33 @@ func TestEdgeLeavesARelayWhoseLinkQueuesEntries(t *testing.T) {
 		}
 		time.Sleep(8 * time.Second)
 		v.mutex.Lock()
-		require.Less(t, v.maxPause, edgeStallTimeout+partDuration)
+		require.Less(t, v.maxPause, time.Second+partDuration)
 		require.GreaterOrEqual(t, v.entries[len(v.entries)-1].Index+1, h.newest.Load())
 		v.mutex.Unlock()
-		s.setIsolated(true, "d-0", "d-1")
-		time.Sleep(5 * time.Second) // The delayed messages must arrive before the simulation ends.
 	})
+}
+
+func TestFollowerWithAStalledDiskStillFeedsItsRelays(t *testing.T) {
+	// The relay of region b is the stalled follower itself, and that of region d is fed by it.
+	for _, edge := range []string{"b-edge-0", "d-edge-0"} {
+		simulateCase(t, edge, 1, func(s *simulation) {
+			h := s.startHost(testChannel)
+			h.origin.Store(2)
+			for _, relay := range []string{"d-0", "d-1"} {
+				s.updateLink(replicaNames[2], relay, func(link *simulatedLink) { link.delay = 2 * regionDelay })
+			}
+			v := s.startViewer(edge, testChannel, topDemand)
+			time.Sleep(5 * time.Second)
+			relay := s.getPrimary(TierEdge, edge)
+			follower := s.getPrimary(TierRelay, relay)
+			require.NotEqual(s.t, replicaNames[2], follower)
+			h.stalledReplica.Store(&follower)
+			time.Sleep(time.Second)
+			settled := h.newest.Load()
+			time.Sleep(8 * time.Second)
+			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, 3*partDuration)
+			require.Less(s.t, v.getMaxAge(topTrack, settled), partDuration)
+			require.Equal(s.t, follower, s.getPrimary(TierRelay, relay))
+		})
+	}
 }

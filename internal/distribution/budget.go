@@ -1,0 +1,91 @@
+package distribution
+
+import (
+	"sync"
+	"time"
+)
+
+// maxTrialCount limits the trials that run at once under one budget.
+const maxTrialCount = 256
+
+// budgetPolicy is how the limit of a trialBudget changes.
+type budgetPolicy struct {
+	// The limit starts at initialLimit. Each success adds increase, and each failure halves it.
+	initialLimit, increase int
+	// A failure at a limit of 1 stops trials for minBackoff, doubling to maxBackoff while they keep failing.
+	minBackoff, maxBackoff time.Duration
+}
+
+// budgetPolicies make trials as frequent as they are cheap and urgent. Only
+// reasonVideo backs off for long, and no recovery depends on it.
+var budgetPolicies = map[trialReason]budgetPolicy{
+	reasonLag:      {1, 7, 500 * time.Millisecond, 500 * time.Millisecond},
+	reasonVideo:    {1, 3, 2 * time.Second, 16 * time.Second},
+	reasonReturn:   {1, 3, time.Second, time.Second},
+	reasonHandover: {maxTrialCount, 0, 0, 0},
+}
+
+// budgetKey names the streams that share a trialBudget. target is a node or a region.
+type budgetKey struct {
+	reason trialReason
+	target string
+}
+
+// trialBudget limits the trials of one target, as a congestion window limits
+// packets: many streams follow only after a few have moved successfully.
+type trialBudget struct {
+	policy                budgetPolicy
+	limit, activeCount    int
+	backoff               time.Duration
+	blockedUntil, askedAt time.Time
+}
+
+type outcome uint8
+
+const (
+	outcomeCanceled outcome = iota
+	outcomeSuccess
+	outcomeFailure
+)
+
+// trialBudgets has the budgets of a hub.
+type trialBudgets struct {
+	mutex   sync.Mutex // guards budgets and their fields
+	budgets map[budgetKey]*trialBudget
+}
+
+// acquire counts a trial and returns its budget, or returns nil if that is exhausted and isExempt is not set.
+func (b *trialBudgets) acquire(key budgetKey, isExempt bool, now time.Time) *trialBudget {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	budget := b.budgets[key]
+	// What was learned expires when no stream has needed the target for a while.
+	if budget == nil || budget.activeCount == 0 && now.Sub(budget.askedAt) > trialTimeout {
+		if b.budgets == nil {
+			b.budgets = map[budgetKey]*trialBudget{}
+		}
+		policy := budgetPolicies[key.reason]
+		budget = &trialBudget{policy: policy, limit: policy.initialLimit}
+		b.budgets[key] = budget
+	}
+	if budget.askedAt = now; !isExempt && (budget.activeCount >= budget.limit || now.Before(budget.blockedUntil)) {
+		return nil
+	}
+	budget.activeCount++
+	return budget
+}
+
+func (b *trialBudgets) release(budget *trialBudget, result outcome, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	budget.activeCount, budget.askedAt = budget.activeCount-1, now
+	switch {
+	case result == outcomeSuccess:
+		budget.limit, budget.backoff, budget.blockedUntil = min(budget.limit+budget.policy.increase, maxTrialCount), 0, now
+	case result == outcomeFailure && budget.limit > 1:
+		budget.limit /= 2
+	case result == outcomeFailure && !now.Before(budget.blockedUntil):
+		budget.backoff = min(max(2*budget.backoff, budget.policy.minBackoff), budget.policy.maxBackoff)
+		budget.blockedUntil = now.Add(budget.backoff)
+	}
+}

@@ -1,0 +1,167 @@
+package distribution
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/stage"
+)
+
+// A route that carries nothing looks free even if it shares the primary's
+// bottleneck. So a stream first subscribes there as well, at a priority that
+// gets only spare capacity, and moves if that second copy arrives.
+
+const (
+	// trialTimeout ends a trial that has not succeeded.
+	trialTimeout = 1500 * time.Millisecond
+	// trialPartCount live parts of each track must arrive in a trial.
+	trialPartCount = 2
+	// switchMargin is the difference in delay below which two sources are equal.
+	switchMargin = 100 * time.Millisecond
+)
+
+// trialReason is why a stream tries another source. It labels route_changes_total.
+type trialReason string
+
+const (
+	// reasonLag looks for a source whose index records come sooner. The trial has no video.
+	reasonLag trialReason = "lag"
+	// reasonVideo looks for a source that delivers one more rendition.
+	reasonVideo trialReason = "video"
+	// reasonReturn checks that a preferred source is no worse.
+	reasonReturn trialReason = "return"
+	// reasonHandover leaves a source that works and is no longer allowed. It succeeds at trialTimeout at the latest.
+	reasonHandover trialReason = "handover"
+)
+
+// trial is a second subscription that may replace the primary.
+type trial struct {
+	route     *route
+	source    *source
+	reason    trialReason
+	budget    *trialBudget
+	startedAt time.Time
+	// tracks are the video tracks that must arrive.
+	tracks media.TrackSet
+	// partCounts has the number of live parts that have arrived in time, by track.
+	partCounts [media.TrackCount]int
+}
+
+// startTrial starts the most urgent trial that a budget grants, if any.
+func (r *route) startTrial() {
+	if !r.isAllowed(&r.primary.candidate) {
+		if c := r.findHealthiest(healthBacklogged); c != nil {
+			r.tryCandidate(c, reasonHandover, stage.AllRenditions&^r.getShed())
+		}
+		r.stream.wake()
+		return
+	}
+	primary := r.primary.peer.verdict.Load()
+	isAhead := func(src *source) bool { return src.newest > r.primary.newest+1 }
+	isLagging := r.isLate && (r.primary.peer.isLate() || slices.ContainsFunc(r.sources, isAhead))
+	missing, mayReturn := r.getMissing(), true
+	delivered := stage.AllRenditions &^ r.getShed()
+	improved := delivered
+	if missing != 0 {
+		improved = delivered.With(media.Track(bits.Len8(uint8(missing)) - 1))
+	}
+	for position := range r.candidates {
+		c := &r.candidates[position]
+		if !r.isEligible(c) {
+			continue
+		}
+		// A move must gain a rendition unless it takes a copy off a full link: by ending a detour, or by leaving that link without starting one.
+		tracks := improved
+		if !c.isDetour && (r.primary.isDetour || primary.shedsInbound()) {
+			tracks = delivered
+		}
+		// A full link has no capacity for a second copy, but has it for audio that moves there.
+		verdict := c.peer.verdict.Load()
+		isFull := (verdict.shedsInbound() || verdict.isBehindBottleneck(primary)) && !r.stream.hub.Config.Testing.IsDisabled("detour_guard")
+		// The nodes of a site get their parts by the same links, so one replaces another only if that is slow itself.
+		isUseful := c.site != r.primary.site && r.primary.depth == 0 || primary.health <= healthBacklogged || primary.shedsInbound() && r.primary.depth == 0
+		switch {
+		case isUseful && isLagging && !c.peer.isLate() && (!isFull || !c.isDetour) && r.tryCandidate(c, reasonLag, 0):
+		case mayReturn && !isFull && position < r.primary.position && r.tryCandidate(c, reasonReturn, tracks):
+		case isUseful && !isFull && missing != 0 && r.tryCandidate(c, reasonVideo, tracks):
+		case r.primary.depth == 0:
+			mayReturn = false
+			continue
+		}
+		// Inside a site only the next node is tried, so that one copy crosses the backhaul.
+		return
+	}
+}
+
+// tryCandidate starts a trial of c and reports whether its budget has granted that.
+func (r *route) tryCandidate(c *candidate, reason trialReason, tracks media.TrackSet) bool {
+	s := r.stream
+	key := budgetKey{reason: reason, target: c.name}
+	if c.region != s.hub.Self.Region && reason != reasonReturn {
+		key.target = c.region // The nodes of another region are behind the same links.
+	}
+	budget := s.hub.trialBudgets.acquire(key, c.peer.isSelf() || s.hub.Config.Testing.IsDisabled("detour_guard"), s.now)
+	if budget == nil {
+		return false
+	}
+	src := r.ensureSource(*c)
+	src.shed = 0
+	r.trial = &trial{route: r, source: src, reason: reason, budget: budget, startedAt: s.now, tracks: tracks}
+	s.hub.metrics.trials.WithLabelValues(string(reason)).Inc()
+	return true
+}
+
+// getMode returns modeFull for a trial whose audio is not a lasting second copy and must not be shed.
+func (t *trial) getMode() mode {
+	if t.reason == reasonHandover || t.reason == reasonLag && !t.source.isDetour && t.source.peer.verdict.Load().shedsInbound() {
+		return modeFull
+	}
+	return modeTrial
+}
+
+func (t *trial) observeItem(r *row, received *item) {
+	if received.itemType == itemPart && !received.has(flagBackfill) && r.index+livePartCount/2 >= t.route.stream.window.next {
+		t.partCounts[received.track]++
+	}
+}
+
+// update ends the trial if its outcome is known, and moves the stream if it has succeeded.
+func (t *trial) update() {
+	r, src := t.route, t.source
+	tracks, age := src.sent.demanded&r.stream.window.renditions, r.stream.now.Sub(t.startedAt)
+	isExpired := age > trialTimeout
+	delay, primaryDelay := src.getDelay(), r.primary.getDelay()
+	hasAudio := t.partCounts[media.TrackIndex] >= trialPartCount
+	hasVideo := true
+	for track := range tracks.All() {
+		// A track that the host has suspended has no parts to show.
+		hasVideo = hasVideo && (t.partCounts[track] >= trialPartCount || r.stream.window.isAbsent(track))
+	}
+	isBetter := hasAudio && hasVideo && (delay-switchMargin <= primaryDelay || delay < r.getTransitLimit()-switchMargin)
+	isWorse := src.shed&tracks != 0
+	switch t.reason {
+	case reasonLag:
+		isBetter, isWorse = src.reportedIndex >= src.newest && delay < primaryDelay-switchMargin, hasAudio || age > stallTimeout+2*src.peer.verdict.Load().RTT
+	case reasonHandover:
+		isBetter, isWorse = hasAudio && hasVideo || isWorse || isExpired, false
+	default:
+		// Nothing is lost by moving a stream that no node has.
+		isBetter = isBetter && !isWorse || t.reason == reasonReturn && isExpired && r.stream.window.newestSaved < r.stream.window.next && r.stream.window.releasedAt.Before(t.startedAt)
+	}
+	switch {
+	case !r.isAllowed(&src.candidate) || src.peer.verdict.Load().health == healthFailed, t.reason == reasonVideo && r.getMissing() == 0:
+		t.end(outcomeCanceled)
+	case isBetter:
+		t.end(outcomeSuccess)
+		r.switchPrimary(src.candidate, string(t.reason))
+	case isWorse || isExpired:
+		t.end(outcomeFailure)
+	}
+}
+
+func (t *trial) end(result outcome) {
+	t.route.stream.hub.trialBudgets.release(t.budget, result, t.route.stream.now)
+	t.route.trial = nil
+}
