@@ -15,33 +15,62 @@ const TokenParameter = "token"
 // playbackAudience is the value that a token's "aud" claim must have, if it has that claim.
 const playbackAudience = "livedge"
 
-// SignPlaybackToken returns an HS256 JWT that allows watching channel until expiry.
+// Grant is what a playback token allows.
+type Grant struct {
+	// Subject names the viewer, or is empty. It is the claim "subject", since "sub" is the channel.
+	Subject string
+	Expiry  time.Time
+}
+
+// Allows reports whether g is valid at now, given the channel's sorted revokedSubjects.
+func (g Grant) Allows(now time.Time, revokedSubjects []string) bool {
+	_, isRevoked := slices.BinarySearch(revokedSubjects, g.Subject)
+	return !isRevoked && now.Before(g.Expiry)
+}
+
+type playbackClaims struct {
+	jwt.RegisteredClaims
+	Viewer string `json:"subject,omitempty"`
+}
+
+// SignPlaybackToken returns an HS256 JWT without a subject that allows watching channel until expiry.
 func (s *Secrets) SignPlaybackToken(channel string, expiry time.Time) (string, error) {
-	claims := jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}
+	return s.SignGrant(channel, Grant{Expiry: expiry})
+}
+
+// SignGrant returns an HS256 JWT that carries grant for channel.
+func (s *Secrets) SignGrant(channel string, grant Grant) (string, error) {
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(s.values.Get()[0]))
 }
 
-// VerifyPlaybackToken checks that token allows watching channel at now, and
-// returns its expiry. A valid token has only URL-safe characters.
-func (s *Secrets) VerifyPlaybackToken(token, channel string, now time.Time) (expiry time.Time, err error) {
+// VerifyPlaybackToken returns the expiry of VerifyGrant's result.
+func (s *Secrets) VerifyPlaybackToken(token, channel string, now time.Time) (time.Time, error) {
+	grant, err := s.VerifyGrant(token, channel, now)
+	return grant.Expiry, err
+}
+
+// VerifyGrant checks that token allows watching channel at now, and returns
+// its grant. A valid token has only URL-safe characters.
+func (s *Secrets) VerifyGrant(token, channel string, now time.Time) (Grant, error) {
 	var keys jwt.VerificationKeySet
 	for _, value := range s.values.Get() {
 		keys.Keys = append(keys.Keys, []byte(value))
 	}
-	var claims jwt.RegisteredClaims
-	_, err = jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return keys, nil },
+	var claims playbackClaims
+	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return keys, nil },
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithSubject(channel),
 		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
 	if err != nil {
-		return time.Time{}, fmt.Errorf("playback token for channel %s: %w", channel, err)
+		return Grant{}, fmt.Errorf("playback token for channel %s: %w", channel, err)
 	}
 	// RFC 7519, section 4.1.3.
 	if claims.Audience != nil && !slices.Contains(claims.Audience, playbackAudience) {
-		return time.Time{}, fmt.Errorf("playback token for channel %s has an audience other than %q", channel, playbackAudience)
+		return Grant{}, fmt.Errorf("playback token for channel %s has an audience other than %q", channel, playbackAudience)
 	}
 	// Base64 decoding ignores line breaks, which must not reach a playlist.
 	if strings.ContainsAny(token, "\r\n") {
-		return time.Time{}, fmt.Errorf("playback token for channel %s has a line break", channel)
+		return Grant{}, fmt.Errorf("playback token for channel %s has a line break", channel)
 	}
-	return claims.ExpiresAt.Time, nil
+	return Grant{Subject: claims.Viewer, Expiry: claims.ExpiresAt.Time}, nil
 }

@@ -24,6 +24,11 @@ type Channel struct {
 	StreamKeyHash string `json:"stream_key_hash"`
 	// Private channels need a playback token.
 	Private bool `json:"private,omitempty"`
+	// RevokedSubjects, which is sorted, has the subjects whose playback tokens are refused.
+	RevokedSubjects []string `json:"revoked_subjects,omitempty"`
+	// AccessVersion counts the changes that withdrew viewers' access. The origin
+	// writes it into each entry, and an edge with an older record withholds the entry.
+	AccessVersion uint64 `json:"access_version,omitempty"`
 	// Ended channels accept no host and serve no live media.
 	Ended bool `json:"ended,omitempty"`
 	// Deleted marks a tombstone. A channel that is created again under the same

@@ -13,7 +13,7 @@ import (
 
 const (
 	// formatVersion is the first byte of an encoded report or update.
-	formatVersion = 1
+	formatVersion = 2
 	// maxMessageBytes limits a message after decompression.
 	maxMessageBytes = 32 << 20
 	// maxListLength limits the links and the channels of a report.
@@ -111,7 +111,9 @@ func (c *fieldCodec) visitChannel(channel *ChannelReport) {
 	visitIntegers(c, &channel.Active.RenditionCap)
 	visitIntegers(c, &channel.HLSViewers)
 	visitIntegers(c, &channel.BackhaulBytes, &channel.MoveBytes, &channel.MemoryBytes)
-	c.visitDurations(&channel.LastMileRoundTrip, &channel.PlayerBuffer)
+	c.visitDurations(&channel.LastMileRoundTrip, &channel.PlayerBuffer, &channel.TakeoverAge)
+	c.visitString(&channel.ShowState)
+	c.visitPlayers(&channel.Players)
 	for track := range channel.Viewers {
 		visitIntegers(c, &channel.Viewers[track], &channel.Bitrates[track])
 	}
@@ -121,6 +123,18 @@ func (c *fieldCodec) visitChannel(channel *ChannelReport) {
 	for _, delay := range []*Delay{&channel.Uplink, &channel.SavedAge, &channel.RelayAge, &channel.ReadyAge, &channel.PlaylistAge} {
 		visitIntegers(c, &delay.Count)
 		c.visitDurations(&delay.Max)
+	}
+}
+
+func (c *fieldCodec) visitPlayers(players *[]PlayerReport) {
+	if c.reader == nil {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*players)))
+	} else {
+		*players = append([]PlayerReport(nil), make([]PlayerReport, c.reader.ReadCount(MaxPlayerReports))...)
+	}
+	for index := range *players {
+		visitIntegers(c, &(*players)[index].Track)
+		c.visitDurations(&(*players)[index].Delay)
 	}
 }
 

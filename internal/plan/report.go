@@ -58,6 +58,13 @@ type ChannelReport struct {
 	LastMileRoundTrip time.Duration
 	// PlayerBuffer is the mean buffer length that players report, or 0.
 	PlayerBuffer time.Duration
+	// Players has the reports that players sent to this edge node.
+	Players []PlayerReport
+
+	// ShowState is set by the channel's origin, to an ingest.ShowState.
+	ShowState string
+	// TakeoverAge is the time since the origin took over a running show, or 0 if it started the show.
+	TakeoverAge time.Duration
 
 	// Upstream is the regional node from which this edge node receives the
 	// channel. It is empty on a node that is fed from inside its site.
