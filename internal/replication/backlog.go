@@ -17,7 +17,9 @@ type inspection struct {
 	appended *Record
 	// reporters has the peers that have reported all that they ever held in the slot.
 	reporters []*peer
-	sentAt    time.Duration
+	// deficientPeers has the peers that have lost the slot for good.
+	deficientPeers []*peer
+	sentAt         time.Duration
 }
 
 // sweepPending discards the tentative records that can never be saved, and queues
@@ -27,20 +29,20 @@ func (s *stream) sweepPending() {
 		return
 	}
 	slots := s.log.listPending(func(pending *pendingRecord) bool {
-		return pending.flushed && !pending.Saved && pending.retryAt <= s.machine.now
+		return pending.flushed && !pending.Saved && (pending.retryAt <= s.machine.now || s.ambiguous)
 	})
 	// Each entry that proves to be saved gives the term of the one before it.
 	for _, slot := range slices.Backward(slots) {
 		pending := s.log.pending[slot]
 		switch term := s.log.getTerm(slot.Index); {
-		case term == 0:
-		case term != pending.Term:
-			delete(s.log.pending, slot)
-		case slot.IsEntry():
+		case term == pending.Term && slot.IsEntry():
 			record := pending.Record
 			record.Saved = true
 			s.write(record)
-		default:
+		case term != 0 && term != pending.Term, s.ambiguous && s.isRepaired(), s.isLost(slot) && !s.isProposal(pending),
+			term == 0 && s.isLost(Slot{Index: slot.Index}):
+			delete(s.log.pending, slot)
+		case term != 0 && !s.ambiguous:
 			s.overdue = append(s.overdue, slot)
 		}
 	}
@@ -56,7 +58,7 @@ func (s *stream) sendBacklog() {
 			continue
 		}
 		target := s.selectBacklogPeer(pending)
-		if target == nil || len(target.backlog) >= transferWindow {
+		if target == nil || len(target.backlog) >= target.getTransferWindow() {
 			return
 		}
 		pending.attemptCount++
@@ -83,13 +85,7 @@ func (s *stream) selectBacklogPeer(pending *pendingRecord) *peer {
 	if len(candidates) == 0 || !s.origin.active {
 		return nil
 	}
-	getCost := func(other *peer) time.Duration {
-		if other.Congested {
-			return time.Hour + other.RoundTrip
-		}
-		return other.RoundTrip
-	}
-	slices.SortStableFunc(candidates, func(a, b *peer) int { return cmp.Compare(getCost(a), getCost(b)) })
+	slices.SortStableFunc(candidates, comparePeers)
 	return candidates[pending.attemptCount%len(candidates)]
 }
 
@@ -140,9 +136,9 @@ func (s *stream) handleInspect(from *peer, message *Message) {
 	}
 	slot := message.slot
 	answer := Message{kind: typeReport, epoch: message.epoch, slot: slot, Records: s.log.exportSlot(slot)}
-	answer.flags = selectFlag(!s.knowsHistory(slot) || slot.Index < s.log.floor, flagIncomplete)
+	answer.flags = selectFlag(!s.knowsHistory(slot) || slot.Index < s.log.floor, flagIncomplete) | selectFlag(s.isLost(slot), flagLost)
 	if len(answer.Records) > 0 {
-		answer.Priority = PriorityBackground
+		answer.Priority, answer.Records[0].Rank = PriorityBackground, RankBackground
 	}
 	s.send(from, answer)
 }
@@ -154,6 +150,9 @@ func (s *stream) handleReport(from *peer, message *Message) {
 	if state := s.origin.inspections[message.slot]; state != nil {
 		if !message.hasFlag(flagIncomplete) && !slices.Contains(state.reporters, from) {
 			state.reporters = append(state.reporters, from)
+		}
+		if message.hasFlag(flagLost) && !slices.Contains(state.deficientPeers, from) {
+			state.deficientPeers = append(state.deficientPeers, from)
 		}
 		s.finishInspection(message.slot, state)
 	}
@@ -170,7 +169,12 @@ func (s *stream) finishInspection(slot Slot, state *inspection) {
 	if s.knowsHistory(slot) {
 		quorumSize++
 	}
-	if quorumSize < 2 {
+	if len(state.deficientPeers) > 1 || len(state.deficientPeers) > 0 && s.isLost(slot) {
+		// The slot may have been saved and is gone. It must stay empty.
+		delete(s.origin.inspections, slot)
+		delete(s.log.pending, slot)
+		return
+	} else if quorumSize < 2 {
 		return
 	}
 	content := state.appended

@@ -10,8 +10,10 @@ import (
 )
 
 // startQuietStream returns a simulation without faults in which a is the origin and has saved entries.
-func startQuietStream(t *testing.T) *simulation {
-	s := newSimulation(1)
+func startQuietStream(t *testing.T) *simulation { return startSeededStream(t, 1) }
+
+func startSeededStream(t *testing.T, seed uint64) *simulation {
+	s := newSimulation(seed)
 	s.profile, s.isEndless = profile{maxFlushDelay: 2 * time.Millisecond}, true
 	for _, node := range s.nodes {
 		node.start(true)
@@ -93,22 +95,21 @@ func TestRestartedReplicaWaitsForBothPeers(t *testing.T) {
 	require.True(t, s.getStatus("c").CaughtUp)
 }
 
-func TestTwoRestartsFenceTheOriginAndMarkTheStreamAmbiguous(t *testing.T) {
+func TestTwoRestartsSealTheStream(t *testing.T) {
 	s := startQuietStream(t)
-	epoch := s.getStatus("a").Epoch
 	s.findNode("b").crash(100 * time.Millisecond)
 	s.findNode("c").crash(100 * time.Millisecond)
 	s.advance(3 * time.Second)
 	for _, name := range s.config.Replicas {
 		status := s.getStatus(name)
-		require.Greater(t, status.Epoch, epoch)
-		require.True(t, status.Ambiguous || name == "a" && !status.Leading)
+		require.True(t, status.Ambiguous && status.Repaired)
+		require.False(t, status.Leading)
 	}
 }
 
 func TestAdoptedReplicaSetSurvivesARestartOfBothRetainedReplicas(t *testing.T) {
 	s := startQuietStream(t)
-	s.findNode("d").learnConfig(Config{Version: 1, Replicas: []string{"a", "d", "c"}})
+	s.findNode("d").learnConfig(Config{Version: 1, Replicas: []string{"a", "d", "c"}, Joining: "d", Retiring: "b"})
 	s.advance(time.Second)
 	require.True(t, s.getStatus("d").CaughtUp)
 	s.findNode("d").pausedUntil = time.Hour
@@ -157,7 +158,7 @@ func TestOriginStepsDownWhenRepairBringsALaterOriginsEntry(t *testing.T) {
 
 func TestHandOverSurvivesASlowVote(t *testing.T) {
 	s := startQuietStream(t)
-	s.findNode("a").machine.HandOver(simulatedStream, "b", false)
+	s.findNode("a").machine.HandOver(simulatedStream, "b")
 	s.advance(simulatedTick)
 	s.findNode("a").links["b"].heldUntil = s.now + 900*time.Millisecond
 	s.advance(time.Second)
@@ -174,11 +175,11 @@ func TestOriginOnAnEmptyDiskHasTheLiveWindowBeforeAnyRepair(t *testing.T) {
 	node.crash(time.Millisecond)
 	node.disk = [2][]Write{}
 	s.advance(time.Second)
-	s.findNode(s.getStatus("a").Origin).machine.HandOver(simulatedStream, "a", false)
+	s.findNode(s.getStatus("a").Origin).machine.HandOver(simulatedStream, "a")
 	s.advance(time.Second)
 	require.True(t, s.getStatus("a").Leading)
 	require.False(t, s.getStatus("a").Repaired)
-	require.Empty(t, node.machine.streams[simulatedStream].log.listLiveGaps())
+	require.Empty(t, node.machine.streams[simulatedStream].log.listGaps(LiveWindow))
 }
 
 func TestShedVideoIsSavedLaterAlsoAfterAHandover(t *testing.T) {
@@ -189,11 +190,11 @@ func TestShedVideoIsSavedLaterAlsoAfterAHandover(t *testing.T) {
 		s.advance(15 * time.Second)
 		status := s.getStatus("a")
 		require.GreaterOrEqual(t, status.Top.Index, firstShed+73, "audio goes on")
-		require.Greater(t, status.VideoLateFor, 14*time.Second)
+		require.Greater(t, origin.machine.streams[simulatedStream].origin.getVideoLateness(s.now), 14*time.Second)
 		shed := origin.machine.streams[simulatedStream].log.listPending(func(pending *pendingRecord) bool { return !pending.IsEntry() })
 		require.Greater(t, len(shed), 60)
 		if successor != "" {
-			origin.machine.HandOver(simulatedStream, successor, false)
+			origin.machine.HandOver(simulatedStream, successor)
 		}
 		s.advance(20 * time.Second)
 		require.Equal(t, successor != "", s.getStatus("c").Leading)

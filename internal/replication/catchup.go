@@ -6,43 +6,113 @@ import (
 	"time"
 )
 
-const catchUpRetryInterval = 200 * time.Millisecond
+const (
+	catchUpRetryInterval = 200 * time.Millisecond
+	// eagerAttemptCount is the number of requests before a retry interval doubles.
+	eagerAttemptCount = 4
+)
 
 // catchUp is the state of a replica that may have forgotten promises and records.
 type catchUp struct {
 	// nonce identifies answers that were given after the catch-up began.
 	nonce uint64
-	// promises has the promise in each peer's latest answer.
-	promises map[*peer]uint64
-	retryAt  time.Duration
-	// attemptCount lengthens the retry interval while a peer is down.
+	// round increases with each process that answers for the first time. An answer to
+	// the last round shows that its sender had the Config while all the others had it.
+	round uint64
+	// answers has the latest typeState of each peer.
+	answers map[*peer]*Message
+	retryAt time.Duration
+	// attemptCount lengthens the retry interval while a peer does not answer.
 	attemptCount int
 }
 
+// seatTransfer is kept by a replica that voted in the previous version until it adopted this one.
+type seatTransfer struct {
+	// nonce is that of the first catch-up of Config.Joining that the replica has answered, or 0.
+	nonce             uint64
+	announcementCount int
+}
+
 func (s *stream) startCatchUp() {
-	s.catchUp = &catchUp{nonce: s.machine.random.Uint64(), promises: map[*peer]uint64{}}
-	s.repair.unsyncedSeats = 1<<len(s.config.Replicas) - 1
-	s.repair.setSynced(&s.config, s.machine.self)
+	s.resign()
+	s.campaign, s.unansweredPrepare, s.follower.parked = nil, nil, nil
+	s.catchUp = &catchUp{nonce: s.machine.random.Uint64() | 1, answers: map[*peer]*Message{}}
+	s.restartRepair()
+}
+
+// seal ends the stream for good: no slot that is not saved yet ever will be. The
+// replica catches up again, to learn which slots those are.
+func (s *stream) seal() {
+	if s.ambiguous {
+		return
+	}
+	if s.ambiguous, s.overdue = true, nil; s.catchUp != nil {
+		s.catchUp.retryAt = 0
+	} else if s.member {
+		s.startCatchUp()
+	}
+	s.machine.effects.OnStatusChange(s.id)
+}
+
+// findPredecessor returns the node whose seat this replica is taking, while that node may hand it over.
+func (s *stream) findPredecessor() *peer {
+	if s.config.Joining != s.machine.self {
+		return nil
+	}
+	predecessor := s.machine.getOrAddPeer(s.config.Retiring)
+	answer := s.catchUp.answers[predecessor]
+	if answer != nil && !answer.hasFlag(flagFirst) || predecessor.Silent {
+		return nil
+	}
+	return predecessor
+}
+
+// isCurrentAnswer reports whether other has confirmed the replica's promise, Config and seal.
+func (s *stream) isCurrentAnswer(other *peer) bool {
+	answer := s.catchUp.answers[other]
+	return answer != nil && answer.epoch >= s.promised && answer.index == s.catchUp.round && answer.hasFlag(flagAmbiguous) == s.ambiguous
+}
+
+// selectHistories returns the answers that together describe everything that this
+// seat ever accepted, or nil if the replica must wait for more.
+func (s *stream) selectHistories() []*Message {
+	state := s.catchUp
+	if predecessor := s.findPredecessor(); predecessor != nil {
+		// Any two of the three answer the first catch-up only once, so no earlier
+		// process has used the seat since the predecessor left it.
+		isFirst := func(other *peer) bool { return s.isCurrentAnswer(other) && state.answers[other].hasFlag(flagFirst) }
+		if isFirst(predecessor) && slices.ContainsFunc(s.peers, isFirst) {
+			return []*Message{state.answers[predecessor]}
+		} else if !isFirst(predecessor) && state.attemptCount < 2*eagerAttemptCount {
+			return nil
+		}
+	}
+	var answers []*Message
+	for _, other := range s.peers {
+		if !s.isCurrentAnswer(other) {
+			return nil
+		}
+		answers = append(answers, state.answers[other])
+	}
+	return answers
 }
 
 func (s *stream) tickCatchUp() {
 	state := s.catchUp
-	isCurrent := func(other *peer) bool {
-		promise, answered := state.promises[other]
-		return answered && promise >= s.promised
-	}
-	if !slices.ContainsFunc(s.peers, func(other *peer) bool { return !isCurrent(other) }) {
-		s.finishCatchUp()
+	if histories := s.selectHistories(); histories != nil {
+		s.finishCatchUp(histories)
 		return
 	}
 	if s.machine.now < state.retryAt {
 		return
 	}
 	var roundTrip time.Duration
-	for _, other := range s.peers {
-		if !isCurrent(other) && !other.Silent {
-			s.send(other, Message{kind: typeCatchUp, nonce: state.nonce, epoch: s.promised, config: s.config})
-			roundTrip = max(roundTrip, other.RoundTrip+catchUpRetryInterval<<min(state.attemptCount/4, 2))
+	for _, other := range append(slices.Clip(s.peers), s.findPredecessor()) {
+		if other != nil && !s.isCurrentAnswer(other) && !other.Silent {
+			s.send(other, Message{
+				kind: typeCatchUp, nonce: state.nonce, index: state.round, epoch: s.promised, config: s.config, flags: selectFlag(s.ambiguous, flagAmbiguous),
+			})
+			roundTrip = max(roundTrip, other.RoundTrip+catchUpRetryInterval<<min(state.attemptCount/eagerAttemptCount, 2))
 		}
 	}
 	if roundTrip > 0 {
@@ -51,13 +121,15 @@ func (s *stream) tickCatchUp() {
 	}
 }
 
-// finishCatchUp runs once both peers have promised s.promised.
-func (s *stream) finishCatchUp() {
-	owner := s.config.getOwner(s.promised)
-	if owner == s.machine.self || owner != "" && s.ambiguous && !s.fencedAmbiguous {
-		// Proposals of this seat's earlier process may still be in flight, and a
-		// surviving origin may have missed an election that two replicas forgot.
-		s.fencedAmbiguous = s.ambiguous
+func (s *stream) finishCatchUp(histories []*Message) {
+	switch {
+	case s.ambiguous:
+	case slices.ContainsFunc(histories, func(answer *Message) bool { return answer.hasFlag(flagRecovering) }):
+		s.seal()
+		s.tickCatchUp()
+		return
+	case s.config.getOwner(s.promised) == s.machine.self:
+		// Proposals of this seat's earlier process may still be in flight.
 		s.raisePromise(s.config.getNextEpoch(s.promised, ""))
 		s.catchUp.retryAt = 0
 		s.tickCatchUp()
@@ -68,7 +140,15 @@ func (s *stream) finishCatchUp() {
 			return
 		}
 	}
+	for _, answer := range histories {
+		s.log.missing = append(s.log.missing, answer.spans...)
+	}
+	if s.ambiguous {
+		s.log.requireSavedCopies()
+	}
+	s.log.missing = mergeSpans(s.log.missing)
 	s.catchUp = nil
+	s.checkRepaired()
 	s.scheduleRepair(0)
 	s.machine.effects.OnStatusChange(s.id)
 }
@@ -78,7 +158,14 @@ func (s *stream) handleCatchUp(from *peer, message *Message) {
 		s.send(from, Message{kind: typeState, config: s.config})
 		return
 	}
-	if !s.member || !slices.Contains(s.peers, from) {
+	if !slices.Contains(s.peers, from) {
+		return
+	}
+	if message.hasFlag(flagAmbiguous) {
+		s.seal()
+	}
+	// A replacement that does not need the peer can give it a complete answer in a moment.
+	if s.catchUp != nil && !s.ambiguous && s.findPredecessor() != nil {
 		return
 	}
 	s.raisePromise(message.epoch)
@@ -92,9 +179,14 @@ func (s *stream) answerCatchUps() {
 		// The peer's earlier process may have promised the campaign's epoch. That
 		// promise must not count, since the answer does not remind the peer of it.
 		s.campaign = nil
+		isFirst := s.transfer != nil && request.from.name == s.config.Joining && (s.transfer.nonce == 0 || s.transfer.nonce == request.message.nonce)
+		if isFirst {
+			s.transfer.nonce = request.message.nonce
+		}
 		s.send(request.from, Message{
-			kind: typeState, nonce: request.message.nonce, config: s.config, epoch: s.promised,
-			flags: selectFlag(s.ambiguous || s.catchUp != nil, flagAmbiguous), Records: s.log.exportTail(nil, math.MaxUint64),
+			kind: typeState, nonce: request.message.nonce, index: request.message.index, process: s.machine.process, config: s.config, epoch: s.promised,
+			flags:   selectFlag(s.ambiguous, flagAmbiguous) | selectFlag(s.catchUp != nil, flagRecovering) | selectFlag(isFirst, flagFirst),
+			Records: s.log.exportTail(nil, math.MaxUint64), spans: s.log.describeHistory(),
 		})
 	}
 	s.unansweredCatchUps = nil
@@ -103,22 +195,27 @@ func (s *stream) answerCatchUps() {
 func (s *stream) handleState(from *peer, message *Message) {
 	s.adoptConfig(message.config)
 	state := s.catchUp
-	if state == nil || message.nonce != state.nonce || !slices.Contains(s.peers, from) || !s.mergeAll(message.Records) {
+	if state == nil || message.nonce != state.nonce || !s.mergeAll(message.Records) {
 		return
 	}
-	s.ambiguous = s.ambiguous || message.hasFlag(flagAmbiguous)
-	state.promises[from] = max(state.promises[from], message.epoch)
+	previous := state.answers[from]
+	if previous != nil && previous.process == message.process && (message.index < previous.index || message.epoch < previous.epoch) {
+		return
+	}
+	// A peer that adopted a later version and then lost its disk may have rejoined the
+	// earlier one, unless the other peer had adopted it by then.
+	if (previous == nil || previous.process != message.process) && s.config.Version > 0 {
+		state.round++
+	}
+	answer := *message
+	if state.answers[from] = &answer; message.hasFlag(flagAmbiguous) {
+		s.seal()
+	}
 	s.raisePromise(message.epoch)
-	if len(state.promises) == len(s.peers) && state.attemptCount < 4 {
+	if len(state.answers) >= len(s.peers) && state.attemptCount < eagerAttemptCount {
 		state.retryAt = 0
 	}
 	s.tickCatchUp()
-}
-
-func (s *stream) adoptConfig(config Config) {
-	if config.Version > s.config.Version || s.config.Replicas == nil && config.Replicas != nil {
-		s.configure(config, false)
-	}
 }
 
 func (s *stream) isIsolated() bool {

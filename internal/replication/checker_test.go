@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -20,13 +21,17 @@ type checker struct {
 	flushedBy map[uint64]uint8
 	// saved has the announced content of each slot.
 	saved map[Slot]uint64
+	// unmarked has the saved slots of which a loss left at most tentative copies.
+	unmarked map[Slot]bool
+	// hasOverlap reports that a replica was unrepaired after a restart while another had lost data.
+	hasOverlap bool
 	// hasProgressAfterFaults reports that an entry from after faultPeriod is saved.
 	hasProgressAfterFaults bool
 	violation              error
 }
 
 func newChecker() checker {
-	return checker{appended: map[uint64]appendedPart{}, flushedBy: map[uint64]uint8{}, saved: map[Slot]uint64{}}
+	return checker{appended: map[uint64]appendedPart{}, flushedBy: map[uint64]uint8{}, saved: map[Slot]uint64{}, unmarked: map[Slot]bool{}}
 }
 
 func (s *simulation) fail(format string, arguments ...any) {
@@ -57,22 +62,35 @@ func (s *simulation) checkAnnouncement(node *simulatedNode, record *Record) {
 	s.hasProgressAfterFaults = s.hasProgressAfterFaults || record.IsEntry() && part.at > faultPeriod+3*time.Second
 }
 
+// noteLoss records the saved slots that no replica's disk shows as saved any more.
+func (s *simulation) noteLoss() {
+	for slot := range s.saved {
+		if !slices.ContainsFunc(s.config.Replicas, func(name string) bool { return s.findNode(name).hasSavedCopy(slot) }) {
+			s.unmarked[slot] = true
+		}
+	}
+}
+
+// mayBeGone reports whether slot has lost every copy that can be trusted. A tentative
+// copy is trusted unless a second replica has restarted, since its disk may be old too.
+func (s *simulation) mayBeGone(slot Slot) bool { return s.hasOverlap && s.unmarked[slot] }
+
 // checkAbsence requires that no two replicas of one version deny a saved slot,
 // and that any replica that claims the slot has the saved content.
 func (s *simulation) checkAbsence() {
 	for slot, hash := range s.saved {
-		var denyingVersions uint64
+		var denyingVersions [SlotLost + 1]uint64
 		for _, node := range s.nodes {
 			if node.machine == nil {
 				continue
 			}
-			switch node.machine.GetSlotState(simulatedStream, slot) {
-			case SlotAbsent:
+			switch state := node.machine.GetSlotState(simulatedStream, slot); state {
+			case SlotAbsent, SlotLost:
 				version := uint64(1) << (node.machine.GetStatus(simulatedStream).Version % 64)
-				if denyingVersions&version != 0 {
-					s.fail("two replicas report the saved slot %v as absent", slot)
+				if denyingVersions[state]&version != 0 && !s.mayBeGone(slot) {
+					s.fail("two replicas report the saved slot %v as absent: %s", slot, s.describeSlot(slot))
 				}
-				denyingVersions |= version
+				denyingVersions[state] |= version
 			case SlotSaved:
 				if s.now > faultPeriod && node.read(slot).Hash != hash {
 					s.fail("%s serves the wrong content for %v", node.name, slot)
@@ -86,12 +104,12 @@ func (s *simulation) checkAbsence() {
 func (s *simulation) checkCopies() {
 	for slot, hash := range s.saved {
 		copyCount := 0
-		for _, name := range s.config.Replicas {
-			if s.findNode(name).read(slot).Hash == hash {
+		for _, node := range s.nodes {
+			if (slices.Contains(s.config.Replicas, node.name) || node.name == s.config.Retiring) && node.read(slot).Hash == hash {
 				copyCount++
 			}
 		}
-		if copyCount < 2 {
+		if copyCount < 2 && !s.mayBeGone(slot) {
 			s.fail("the saved slot %v has %d copies after repair", slot, copyCount)
 		}
 	}
@@ -113,25 +131,48 @@ func (s *simulation) checkChain() {
 	}
 }
 
-// findObstacle returns "" once the stream has advanced again, every replica holds
-// every saved slot, and no slot of a saved entry is undecided.
+// findObstacle returns "" once the stream has advanced again or is sealed, every replica holds
+// every saved slot that is not gone, and every read of a slot of a saved entry has an answer.
 func (s *simulation) findObstacle() string {
-	if !s.hasProgressAfterFaults {
+	sealedCount := 0
+	for _, name := range s.config.Replicas {
+		if machine := s.findNode(name).machine; machine == nil || !machine.GetStatus(simulatedStream).Repaired {
+			return name + " is not repaired"
+		} else if machine.GetStatus(simulatedStream).Ambiguous {
+			sealedCount++
+		}
+	}
+	switch {
+	case s.config.Joining != "":
+		return "a replacement is in progress"
+	case sealedCount == 0 && !s.hasProgressAfterFaults:
 		return "no entry was saved after the faults"
 	}
-	for _, name := range s.config.Replicas {
-		machine := s.findNode(name).machine
-		if machine == nil || !machine.GetStatus(simulatedStream).Repaired {
-			return name + " is not repaired"
-		}
-		for slot := range s.saved {
-			if machine.GetSlotState(simulatedStream, slot) != SlotSaved {
-				return fmt.Sprintf("%s lacks the saved slot %v", name, slot)
+	for saved := range s.saved {
+		for _, slot := range []Slot{saved, {saved.Index, media.TrackVideo0}} {
+			var counts [SlotLost + 1]int
+			for _, name := range s.config.Replicas {
+				counts[s.findNode(name).machine.GetSlotState(simulatedStream, slot)]++
 			}
-			if machine.GetSlotState(simulatedStream, Slot{slot.Index, media.TrackVideo0}) == SlotUnknown {
-				return name + " has an undecided slot"
+			switch {
+			case counts[SlotSaved] == len(s.config.Replicas):
+			case counts[SlotSaved] > 0 || slot == saved && !s.mayBeGone(slot):
+				return fmt.Sprintf("a replica lacks the saved slot %v: %s", slot, s.describeSlot(slot))
+			case counts[SlotLost] < 2 && (counts[SlotAbsent] < 2 || counts[SlotUnknown] > 0):
+				return fmt.Sprintf("the slot %v is undecided: %s", slot, s.describeSlot(slot))
 			}
 		}
 	}
 	return ""
+}
+
+func (s *simulation) describeSlot(slot Slot) string {
+	description := fmt.Sprintf("config %v, many losses %t, overlap %t", s.config, s.hasManyLosses, s.hasOverlap)
+	for _, node := range s.nodes {
+		if description += fmt.Sprintf("; %s has a saved copy %t", node.name, node.hasSavedCopy(slot)); node.machine != nil {
+			status := node.machine.GetStatus(simulatedStream)
+			description += fmt.Sprintf(", state %d, version %d, sealed %t", node.machine.GetSlotState(simulatedStream, slot), status.Version, status.Ambiguous)
+		}
+	}
+	return description
 }

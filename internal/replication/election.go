@@ -63,7 +63,6 @@ type electionState struct {
 	// peerRecoversUntil is when a peer's last report that it has not caught up expires.
 	peerRecoversUntil time.Duration
 	refusalCount      int
-	fencedAmbiguous   bool
 }
 
 // getLiveOrigin returns the node that is the origin as far as this replica knows, or "".
@@ -80,7 +79,7 @@ func (s *stream) getLiveOrigin() string {
 func (s *stream) findLiveOriginPeer() *peer {
 	owner := s.config.getOwner(s.promised)
 	for _, other := range s.peers {
-		if other.name == owner && !other.Silent && !s.follower.originResigned {
+		if other.name == owner && !other.Silent && !s.follower.originResigned && !s.ambiguous {
 			return other
 		}
 	}
@@ -111,7 +110,7 @@ func (s *stream) shouldCampaign() (bool, messageFlags) {
 		s.originLostAt = now
 	}
 	switch {
-	case s.isIsolated():
+	case s.ambiguous, s.isIsolated():
 		// Peers that hear the request would promise, and then wait in vain.
 		return false, 0
 	case now < s.handOverUntil:
@@ -121,7 +120,7 @@ func (s *stream) shouldCampaign() (bool, messageFlags) {
 	case now < s.hostWaitsUntil:
 		return true, flagHostWaiting
 	case s.originLostAt != 0:
-		return !s.machine.reluctant || now >= s.originLostAt+reluctantDelay, 0
+		return !s.machine.isReluctant() || now >= s.originLostAt+reluctantDelay, 0
 	}
 	return needsOrigin && now >= s.follower.probeAt, 0
 }
@@ -150,10 +149,10 @@ func (s *stream) updateCampaign() {
 	if s.machine.now < state.retryAt && flags == state.flags {
 		return
 	}
-	state.flags, state.retryAt = flags, s.machine.now+s.getQuorumRoundTrip()+prepareRetryInterval<<min(state.attemptCount/4, 3)
+	state.flags, state.retryAt = flags, s.machine.now+s.getQuorumRoundTrip()+prepareRetryInterval<<min(state.attemptCount/eagerAttemptCount, 3)
 	state.attemptCount++
 	s.broadcast(Message{
-		kind: typePrepare, epoch: state.epoch, nonce: state.nonce, flags: flags, index: s.log.getNextIndex(), slots: s.log.listLiveGaps(),
+		kind: typePrepare, epoch: state.epoch, nonce: state.nonce, flags: flags, index: s.log.getNextIndex(), slots: s.log.listGaps(LiveWindow),
 	})
 }
 
@@ -233,7 +232,7 @@ func (s *stream) onPromiseFlushed() {
 		s.unansweredPrepare = nil
 		s.send(request.from, Message{
 			kind: typePromise, epoch: s.promised, nonce: request.message.nonce,
-			flags: selectFlag(s.ambiguous, flagAmbiguous), Records: s.log.exportTail(request.message.slots, request.message.index),
+			Records: s.log.exportTail(request.message.slots, request.message.index),
 		})
 	}
 	if s.origin != nil && !s.origin.recovered {
@@ -253,10 +252,9 @@ func (s *stream) handlePromise(message *Message) {
 	if state == nil || message.nonce != state.nonce || !s.mergeAll(message.Records) {
 		return
 	}
-	s.ambiguous = s.ambiguous || message.hasFlag(flagAmbiguous)
 	s.raisePromise(state.epoch)
 	s.originLostAt = 0
-	s.origin = &originState{progressAt: s.machine.now, connectedAt: s.machine.now, inspections: map[Slot]*inspection{}}
+	s.origin = &originState{electedAt: s.machine.now, progressAt: s.machine.now, connectedAt: s.machine.now, inspections: map[Slot]*inspection{}}
 	for _, other := range s.peers {
 		s.sendEpoch(other)
 	}
@@ -303,16 +301,12 @@ func (s *stream) finishHandOver(hasJustSaved bool) {
 	}
 }
 
-func (s *stream) handOver(target string, forced bool) {
-	if s.unansweredPrepare != nil && !forced {
-		return
-	}
-	for _, other := range s.peers {
-		if other.name == target || target == "" && !other.Silent {
-			s.origin.successor, s.origin.successorUntil = other, s.machine.now+progressTimeout
-			s.send(other, Message{kind: typeHandOver, epoch: s.promised, flags: selectFlag(forced, flagForced)})
-			return
-		}
+// handOver asks target to succeed this origin, which continues until target asks for its vote.
+// A forced handover succeeds without this node's disk, but may drop unsaved entries.
+func (s *stream) handOver(target *peer, forced bool) {
+	if s.unansweredPrepare == nil || forced {
+		s.origin.successor, s.origin.successorUntil = target, s.machine.now+progressTimeout
+		s.send(target, Message{kind: typeHandOver, epoch: s.promised, flags: selectFlag(forced, flagForced)})
 	}
 }
 
@@ -325,7 +319,7 @@ func (s *stream) handleHandOver(message *Message) {
 
 // takeOver campaigns against the live origin, with the given reason for the voters.
 func (s *stream) takeOver(flags messageFlags) {
-	if s.origin == nil && !s.machine.reluctant {
+	if s.origin == nil && !s.machine.isReluctant() {
 		s.handOverUntil, s.handOverFlags = s.machine.now+handOverLifetime, flags
 		s.tickElection()
 	}
@@ -343,6 +337,9 @@ func (s *stream) resign() {
 func (s *stream) stepDown() {
 	if s.origin == nil {
 		return
+	}
+	for _, record := range s.origin.deferred {
+		s.machine.deferredBytes -= record.Size
 	}
 	s.origin, s.hostWaitsUntil, s.campaignAfter = nil, 0, s.machine.now+candidateGrace
 	s.machine.effects.OnStatusChange(s.id)

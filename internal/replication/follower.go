@@ -18,6 +18,8 @@ type followerState struct {
 	parked []Record
 	// unacknowledged has the accepted slots that are not yet flushed.
 	unacknowledged []Slot
+	// Entries below forwardBefore are passed on to the other follower.
+	forwardBefore uint64
 }
 
 // admitOrigin reports whether from may act as the origin of epoch, and tells it if it is fenced.
@@ -30,8 +32,12 @@ func (s *stream) admitOrigin(from *peer, epoch uint64) bool {
 		return false
 	}
 	s.raisePromise(epoch)
-	s.follower.heardAt, s.follower.probeAt = s.machine.now, s.machine.now+probeDelay
+	s.noteOriginHeard()
 	return true
+}
+
+func (s *stream) noteOriginHeard() {
+	s.follower.heardAt, s.follower.probeAt = s.machine.now, s.machine.now+probeDelay
 }
 
 func (s *stream) handleAccept(from *peer, message *Message) {
@@ -40,6 +46,9 @@ func (s *stream) handleAccept(from *peer, message *Message) {
 	}
 	state, record := &s.follower, message.Records[0]
 	s.learnSavedIndex(message.index)
+	if message.hasFlag(flagForward) {
+		state.forwardBefore = max(state.forwardBefore, record.Index+1)
+	}
 	position, found := slices.BinarySearchFunc(state.parked, record.Slot, func(r Record, slot Slot) int { return compareSlots(r.Slot, slot) })
 	if !found {
 		// Relays get the part from here whether or not this disk ever takes it.
@@ -103,12 +112,15 @@ func (s *stream) accept(record Record) bool {
 }
 
 // acknowledge tells the origin about a slot that has been flushed as saved, if it proposed it.
-func (s *stream) acknowledge(slot Slot) {
-	state := &s.follower
+func (s *stream) acknowledge(record *Record) {
+	state, slot := &s.follower, record.Slot
 	count := len(state.unacknowledged)
 	state.unacknowledged = slices.DeleteFunc(state.unacknowledged, func(other Slot) bool { return other == slot })
 	if len(state.unacknowledged) < count {
 		s.sendAcknowledgement(slot)
+		if slot.IsEntry() && slot.Index < state.forwardBefore {
+			s.forwardEntry(record)
+		}
 	}
 	if slot.IsEntry() {
 		s.acceptParked()
@@ -123,5 +135,13 @@ func (s *stream) sendAcknowledgement(slot Slot) {
 func (s *stream) sweepParked() {
 	if s.machine.now > s.follower.heardAt+probeDelay {
 		s.follower.parked = nil
+	}
+}
+
+func (s *stream) forwardEntry(record *Record) {
+	for _, other := range s.peers {
+		if other.name != s.config.getOwner(s.promised) && !other.Silent {
+			s.send(other, Message{kind: typeCopy, Priority: PriorityEntry, flags: flagForward, epoch: s.promised, slot: record.Slot, Records: []Record{*record}})
+		}
 	}
 }

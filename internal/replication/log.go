@@ -14,6 +14,8 @@ const (
 	blockSize = 256
 	// LiveWindow is the number of entries, about 8 s, in which a part is still of use to viewers.
 	LiveWindow = 40
+	// ResendWindow is the number of entries, about 5 minutes, whose frames a host may send again.
+	ResendWindow = 1500
 )
 
 // block describes the saved slots of blockSize consecutive indexes.
@@ -39,12 +41,14 @@ type pendingRecord struct {
 	attemptCount       int
 	// transferPeer is the peer whose window the current attempt occupies.
 	transferPeer *peer
+	// urgentPeers has the peers that were sent this entry at PriorityEntry.
+	urgentPeers [MaxReplicas - 1]*peer
 }
 
 // export returns the record as peers may know it.
 func (p *pendingRecord) export() Record {
 	record := p.Record
-	record.Saved = p.announced
+	record.Saved, record.Rank = p.announced, 0
 	return record
 }
 
@@ -59,13 +63,14 @@ type slotLog struct {
 	// recent has the saved entries in the live window, ascending. Its last
 	// element, the top, outlives retention, because the stream continues from it.
 	recent []Record
-	// damaged has the slots whose copy failed its checksum.
-	damaged map[Slot]bool
+	// missing has what the replica's seat may have accepted before its catch-up, and the
+	// damaged slots. It may still list slots that have been copied since.
+	missing []span
 }
 
 func newSlotLog(generation uint32) slotLog {
 	firstIndex := media.FirstIndex(generation)
-	return slotLog{firstIndex: firstIndex, floor: firstIndex, pending: map[Slot]*pendingRecord{}, damaged: map[Slot]bool{}}
+	return slotLog{firstIndex: firstIndex, floor: firstIndex, pending: map[Slot]*pendingRecord{}}
 }
 
 // getTop returns the last saved entry, or the zero Record.
@@ -136,28 +141,18 @@ func (l *slotLog) setTerms(record *Record) {
 // setSaved moves a slot from pending to saved.
 func (l *slotLog) setSaved(record Record) {
 	delete(l.pending, record.Slot)
-	delete(l.damaged, record.Slot)
 	l.getOrAddBlock(record.Index).saved[record.Index%blockSize] |= 1 << record.Track
 	if !record.IsEntry() || !l.isLive(record.Index) {
 		return
 	}
 	position, found := slices.BinarySearchFunc(l.recent, record.Index, func(r Record, index uint64) int { return cmp.Compare(r.Index, index) })
-	if !found {
+	if record.Rank = 0; !found {
 		l.recent = slices.Insert(l.recent, position, record)
 	}
 	for !l.isLive(l.recent[0].Index) {
 		l.recent[0] = Record{}
 		l.recent = l.recent[1:]
 	}
-}
-
-// setDamaged forgets the copy of slot.
-func (l *slotLog) setDamaged(slot Slot) {
-	if l.isSaved(slot) {
-		l.getBlock(slot.Index).saved[slot.Index%blockSize] &^= 1 << slot.Track
-	}
-	delete(l.pending, slot)
-	l.damaged[slot] = true
 }
 
 // exportSlot returns this replica's copy of slot, if it has one.
@@ -197,9 +192,9 @@ func (l *slotLog) listPending(matches func(*pendingRecord) bool) []Slot {
 	return slots
 }
 
-// listLiveGaps returns the entries in the live window that are not saved here.
-func (l *slotLog) listLiveGaps() (gaps []Slot) {
-	for index := max(l.getNextIndex(), l.floor+LiveWindow) - LiveWindow; index < l.getNextIndex(); index++ {
+// listGaps returns those of the last count entries that are not saved here.
+func (l *slotLog) listGaps(count uint64) (gaps []Slot) {
+	for index := max(l.getNextIndex(), l.floor+count) - count; index < l.getNextIndex(); index++ {
 		if slot := (Slot{Index: index}); !l.isSaved(slot) {
 			gaps = append(gaps, slot)
 		}
@@ -239,7 +234,7 @@ func (l *slotLog) expire(cutoff int64) {
 	for len(l.recent) > 1 && l.recent[0].Index < l.floor {
 		l.recent = slices.Delete(l.recent, 0, 1)
 	}
-	maps.DeleteFunc(l.damaged, func(slot Slot, _ bool) bool { return slot.Index < l.floor })
+	l.missing = slices.DeleteFunc(l.missing, func(source span) bool { return source.getEnd() <= l.floor })
 	maps.DeleteFunc(l.pending, func(slot Slot, pending *pendingRecord) bool {
 		return pending.Time < cutoff && !pending.Saved && (!slot.IsEntry() || slot.Index < l.getNextIndex())
 	})

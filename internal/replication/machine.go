@@ -11,9 +11,8 @@ import (
 
 // Effects carries out a Machine's decisions. No method may block or call the Machine.
 type Effects interface {
-	// Send sends message. If its sole record has no Payload, the sender first
-	// replaces a saved record with the store's, or adds the store's payload to a
-	// tentative one. If the store has no such content, it drops the message.
+	// Send sends message. If it needs a payload, the sender first completes it
+	// from the store, at no more than Machine.GetTransferRate, or drops it.
 	Send(to string, message Message)
 	// Write queues write and reports whether the store accepted it. The store may
 	// refuse only a WritePart. Each accepted write is passed to Machine.OnFlushed.
@@ -30,34 +29,14 @@ type Effects interface {
 	OnStatusChange(stream StreamID)
 }
 
-// PeerState is the failure detector's opinion of a peer. Only progress depends on it.
-type PeerState struct {
-	Silent    bool
-	Congested bool
-	RoundTrip time.Duration
-}
-
 const (
-	// transferWindow limits the background parts in flight per peer: about 7 MB.
-	transferWindow = 256
-	// BackgroundLifetime is how long a PriorityBackground message may wait to be sent.
-	BackgroundLifetime = 4 * time.Second
-	transferTimeout    = BackgroundLifetime + time.Second
+	// backgroundLifetime is how long a PriorityBackground message may wait to be sent.
+	backgroundLifetime = 4 * time.Second
+	transferTimeout    = backgroundLifetime + time.Second
 	sweepInterval      = 500 * time.Millisecond
 	// timerInterval is how often the streams' timers are checked. A peer's failure is acted on at once.
 	timerInterval = 100 * time.Millisecond
-	// staleMessagePeriod is how long after a peer's return its messages may be from before its silence.
-	staleMessagePeriod = 100 * time.Millisecond
 )
-
-type peer struct {
-	name string
-	PeerState
-	// staleUntil is when the messages that waited for the peer's return have arrived.
-	staleUntil time.Duration
-	// backlog and fetches have the deadline of each background transfer.
-	backlog, fetches map[media.PartKey]time.Duration
-}
 
 // Machine is the state of one node's replicas. It is not safe for concurrent use.
 type Machine struct {
@@ -65,10 +44,14 @@ type Machine struct {
 	effects          Effects
 	random           *rand.Rand
 	now, timersDueAt time.Duration
-	// reluctant reports that this node should be an origin only as a last resort.
-	reluctant bool
-	peers     map[string]*peer
-	streams   map[StreamID]*stream
+	// process is random for each start of the node.
+	process uint64
+	loadState
+	moveLimits
+	// deferredBytes is the size of the deferred parts of all origins.
+	deferredBytes int
+	peers         map[string]*peer
+	streams       map[StreamID]*stream
 	// order has the streams in a deterministic order.
 	order []*stream
 }
@@ -77,16 +60,9 @@ type Machine struct {
 // between starts of a node.
 func NewMachine(self string, seed uint64, effects Effects) *Machine {
 	return &Machine{
-		self: self, effects: effects, random: rand.New(rand.NewPCG(seed, 0)),
+		self: self, effects: effects, process: seed, loadState: loadState{transferShare: 1}, moveLimits: newMoveLimits(), random: rand.New(rand.NewPCG(seed, 0)),
 		peers: map[string]*peer{}, streams: map[StreamID]*stream{},
 	}
-}
-
-func (m *Machine) getOrAddPeer(name string) *peer {
-	if m.peers[name] == nil {
-		m.peers[name] = &peer{name: name, backlog: map[media.PartKey]time.Duration{}, fetches: map[media.PartKey]time.Duration{}}
-	}
-	return m.peers[name]
 }
 
 func (m *Machine) getOrAddStream(id StreamID) *stream {
@@ -129,30 +105,13 @@ func (m *Machine) Remove(id StreamID) {
 	}
 }
 
-// SetPeer updates the state of a peer. It takes effect at the next Tick.
-func (m *Machine) SetPeer(name string, state PeerState) {
-	target := m.getOrAddPeer(name)
-	if target.Silent != state.Silent {
-		m.timersDueAt, target.staleUntil = 0, m.now+staleMessagePeriod
-		for _, s := range m.order {
-			if slices.Contains(s.peers, target) {
-				s.scheduleRepair(time.Second + m.drawDelay(2*time.Second))
-			}
-		}
-	}
-	target.PeerState = state
-}
-
-// SetReluctant says whether this node is a poor origin, because it is draining
-// or its disk is slow or full. A reluctant node refuses handovers and campaigns late.
-func (m *Machine) SetReluctant(reluctant bool) { m.reluctant = reluctant }
-
 // Tick advances the monotonic clock to now. Call it about every 25 ms.
 func (m *Machine) Tick(now time.Duration) {
 	if m.now = now; now < m.timersDueAt {
 		return
 	}
 	m.timersDueAt = now + timerInterval
+	m.updateLoad()
 	isOverdue := func(_ media.PartKey, deadline time.Duration) bool { return deadline <= now }
 	for _, other := range m.peers {
 		maps.DeleteFunc(other.backlog, isOverdue)
@@ -198,12 +157,15 @@ func (m *Machine) OnDamaged(id StreamID, slot Slot) bool {
 		return false
 	}
 	s.log.setDamaged(slot)
-	s.scheduleRepair(0)
+	if s.member {
+		s.restartRepair()
+	}
 	return true
 }
 
 // Append proposes record, from NewRecord, if this node is the origin in epoch.
-// It reports whether the slot is saved or on its way. An entry must be at
+// It reports whether the slot is saved or on its way. After a part has been refused for
+// lack of room, a new epoch follows once there is room, so that the host sends it again. An entry must be at
 // Status.NextIndex, and any other slot must follow its entry.
 func (m *Machine) Append(id StreamID, epoch uint64, record Record) bool {
 	s := m.streams[id]
@@ -228,22 +190,5 @@ func (m *Machine) RequestOrigin(id StreamID) {
 func (m *Machine) Release(id StreamID) {
 	if s := m.streams[id]; s != nil && s.origin != nil {
 		s.origin.idle = true
-	}
-}
-
-// HandOver asks target to succeed this origin, which continues until target
-// asks for its vote. An empty target selects the first replica that is not silent.
-// A forced handover succeeds without this node's disk, but may drop unsaved entries.
-func (m *Machine) HandOver(id StreamID, target string, forced bool) {
-	if s := m.streams[id]; s != nil && s.origin != nil {
-		s.handOver(target, forced)
-	}
-}
-
-// TakeOver replaces the origin with this node, unless it is reluctant. It needs
-// no message to or from the origin, and may drop that origin's unsaved entries.
-func (m *Machine) TakeOver(id StreamID) {
-	if s := m.streams[id]; s != nil && s.isVoter() {
-		s.takeOver(flagForced)
 	}
 }

@@ -29,7 +29,8 @@ const (
 	typeHandOver
 	// typeCatchUp asks the receiver to adopt Config, promise at least Epoch and answer typeState.
 	typeCatchUp
-	// typeState has the sender's Config, promise and the end of its index log.
+	// typeState has the sender's Config. As an answer, it adds the sender's promise,
+	// the end of its index log, and its history in Spans.
 	typeState
 	// typeInspect asks for a promise of Epoch and the receiver's copy of Slot.
 	typeInspect
@@ -47,7 +48,7 @@ const (
 	typeCopy
 )
 
-type messageFlags uint8
+type messageFlags uint16
 
 const (
 	// flagHostWaiting lets a candidate replace an origin that has no show.
@@ -62,6 +63,12 @@ const (
 	flagAmbiguous
 	// flagIncomplete says that the sender may have forgotten slots.
 	flagIncomplete
+	// flagLost says that the sender is missing the slot, and has found no copy of it.
+	flagLost
+	// flagFirst says that the sender voted in the previous version, and has answered no other catch-up of the joining node.
+	flagFirst
+	// flagForward asks the receiver to pass the entry on to the other follower once it is saved.
+	flagForward
 )
 
 func selectFlag(condition bool, flag messageFlags) messageFlags {
@@ -79,8 +86,10 @@ const (
 	PriorityControl Priority = iota
 	// PriorityEntry is for live entries, which carry the audio.
 	PriorityEntry
-	// PriorityVideo is for live video.
+	// PriorityVideo is for live video, in the order of Record.Rank.
 	PriorityVideo
+	// PriorityRedundantEntry is for a further copy of a live entry.
+	PriorityRedundantEntry
 	// PriorityBackground is for backlog and repair.
 	PriorityBackground
 )
@@ -96,10 +105,13 @@ type Message struct {
 	kind                MessageType
 	flags               messageFlags
 	epoch, nonce, index uint64
-	slot                Slot
-	slots               []Slot
-	blocks              []blockSummary
-	config              Config
+	// process identifies the sender's process.
+	process uint64
+	slot    Slot
+	spans   []span
+	slots   []Slot
+	blocks  []blockSummary
+	config  Config
 }
 
 // blockSummary describes the saved slots of one block by digest, or in full.
@@ -113,13 +125,18 @@ func (m *Message) hasFlag(flag messageFlags) bool { return m.flags&flag != 0 }
 // AppendTo appends the encoding of m. The payload of a sole record is not
 // copied: it is returned as detached, and travels beside the buffer.
 func (m *Message) AppendTo(buffer []byte) (extended, detached []byte) {
-	buffer = wire.AppendBytes(append(buffer, byte(m.kind), byte(m.flags)), m.Stream.Channel)
+	buffer = wire.AppendBytes(append(buffer, byte(m.kind)), m.Stream.Channel)
 	for _, value := range [...]uint64{
-		uint64(m.Stream.Generation), m.epoch, m.nonce, m.index, m.config.Version,
-		uint64(len(m.slots)),
+		uint64(m.Stream.Generation), uint64(m.flags), m.epoch, m.nonce, m.index, m.process, m.config.Version, uint64(len(m.spans)),
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
+	for _, run := range m.spans {
+		// The addition makes savedEpoch one byte long.
+		buffer = binary.AppendUvarint(binary.AppendUvarint(appendSlot(buffer, run.first), run.count), run.epoch+1)
+		buffer = binary.AppendUvarint(buffer, run.term)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(m.slots)))
 	for _, slot := range m.slots {
 		buffer = appendSlot(buffer, slot)
 	}
@@ -132,9 +149,9 @@ func (m *Message) AppendTo(buffer []byte) (extended, detached []byte) {
 	for _, name := range m.config.Replicas {
 		buffer = wire.AppendBytes(buffer, name)
 	}
-	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, m.config.Retiring), uint64(len(m.Records)))
+	buffer = binary.AppendUvarint(wire.AppendBytes(wire.AppendBytes(buffer, m.config.Joining), m.config.Retiring), uint64(len(m.Records)))
 	if len(m.Records) == 1 {
-		return m.Records[0].AppendHeader(buffer), m.Records[0].Payload
+		return append(m.Records[0].AppendHeader(buffer), m.Records[0].Rank), m.Records[0].Payload
 	}
 	for _, record := range m.Records {
 		buffer = append(record.AppendHeader(buffer), record.Payload...)
@@ -144,10 +161,13 @@ func (m *Message) AppendTo(buffer []byte) (extended, detached []byte) {
 
 // ReadMessage is the inverse of Message.AppendTo. Payloads alias the input.
 func ReadMessage(reader *wire.Reader, detached []byte) Message {
-	message := Message{kind: MessageType(reader.ReadUint8()), flags: messageFlags(reader.ReadUint8())}
+	message := Message{kind: MessageType(reader.ReadUint8())}
 	message.Stream = StreamID{Channel: reader.ReadString(), Generation: uint32(reader.ReadUvarint())}
-	message.epoch, message.nonce, message.index = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	message.config.Version = reader.ReadUvarint()
+	message.flags, message.epoch, message.nonce = messageFlags(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint()
+	message.index, message.process, message.config.Version = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	for range reader.ReadCount(math.MaxInt32) {
+		message.spans = append(message.spans, span{readSlot(reader), reader.ReadUvarint() & math.MaxUint32, reader.ReadUvarint() - 1, reader.ReadUvarint()})
+	}
 	for range reader.ReadCount(math.MaxInt32) {
 		message.slots = append(message.slots, readSlot(reader))
 	}
@@ -158,12 +178,14 @@ func ReadMessage(reader *wire.Reader, detached []byte) Message {
 	for range reader.ReadCount(MaxReplicas) {
 		message.config.Replicas = append(message.config.Replicas, reader.ReadString())
 	}
-	message.config.Retiring = reader.ReadString()
+	message.config.Joining, message.config.Retiring = reader.ReadString(), reader.ReadString()
 	recordCount := reader.ReadCount(math.MaxUint16)
 	for range recordCount {
 		record := ReadRecordHeader(reader)
-		if record.Payload = detached; recordCount > 1 {
+		if recordCount > 1 {
 			record.Payload = reader.ReadFixed(uint64(record.Size))
+		} else {
+			record.Payload, record.Rank = detached, reader.ReadUint8()
 		}
 		if record.Size == 0 || len(record.Payload) != record.Size || media.GenerationOf(record.Index) != message.Stream.Generation {
 			reader.Fail(fmt.Errorf("record at index %d with size %d does not match generation %d or its %d-byte payload",

@@ -14,8 +14,9 @@ func buildMessage(recordCount int) Message {
 	message := Message{
 		Stream: simulatedStream, kind: typeState, flags: flagAmbiguous, epoch: 7, nonce: 1 << 63, index: index + 2,
 		slot: Slot{index, media.TrackVideo0}, slots: []Slot{{index + 1, media.TrackAudio}},
-		blocks: []blockSummary{{number: index / blockSize, digest: 3, saved: []byte{9}}},
-		config: Config{Version: 2, Replicas: []string{"a", "b", "c"}, Retiring: "d"},
+		blocks:  []blockSummary{{number: index / blockSize, digest: 3, saved: []byte{9}}},
+		config:  Config{Version: 2, Replicas: []string{"a", "b", "c"}, Joining: "b", Retiring: "d"},
+		process: 5, spans: []span{{Slot{index, media.TrackVideo0}, 3, savedEpoch, 0}, {Slot{index, media.TrackAudio}, 1, 7, 6}},
 	}
 	for offset := range uint64(recordCount) {
 		record := NewRecord(Slot{Index: index + offset}, []byte("payload"), 1234)

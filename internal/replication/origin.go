@@ -7,8 +7,7 @@ import (
 
 const (
 	// entryRetryInterval is added to two round trips before entries are sent again.
-	entryRetryInterval   = 250 * time.Millisecond
-	congestedResendCount = 3
+	entryRetryInterval = 250 * time.Millisecond
 	// progressTimeout is how long an origin keeps its role without saving an entry.
 	progressTimeout = 2 * time.Second
 	// isolationTimeout is how long an origin keeps a show while every follower is
@@ -20,9 +19,6 @@ const (
 	videoSaveBudget = 700 * time.Millisecond
 	// liveMediaWindow is the number of entries, about 2 s, for which media is sent as live.
 	liveMediaWindow = 10
-	// backlogLimit is the number of unsaved slots, 5 minutes of three renditions,
-	// at which the top rendition is refused. Each lower rendition has half as much again.
-	backlogLimit = 4500
 )
 
 // originState is the state of the replica that won the epoch stream.promised.
@@ -30,6 +26,8 @@ type originState struct {
 	// recovered reports that the inherited entries are proposed, and active that they are saved.
 	recovered, active bool
 	idle              bool
+	electedAt         time.Duration
+	moveState
 	// successor is the peer that may take over until successorUntil.
 	successor      *peer
 	successorUntil time.Duration
@@ -45,6 +43,10 @@ type originState struct {
 	connectedAt time.Duration
 
 	inspections map[Slot]*inspection
+	// deferred has the appended parts that could not be proposed yet, oldest first.
+	deferred []Record
+	// needsResend reports that the host has frames that this origin will not save.
+	needsResend bool
 	// videoLateSince is the first live proposal of video since one was saved in time, or 0.
 	videoLateSince, videoProposedAt time.Duration
 }
@@ -126,37 +128,14 @@ func (s *stream) appendEntry(record Record) bool {
 	return true
 }
 
-func (s *stream) appendMedia(record Record) bool {
-	origin := s.origin
-	if record.Index >= origin.nextIndex || record.Index < s.log.floor || s.log.damaged[record.Slot] {
-		return false
-	}
-	if savedIndex := origin.getSavedIndex(); record.Index >= savedIndex {
-		entry := origin.unsaved[record.Index-savedIndex]
-		record.Term, record.Time = entry.Term, entry.Time
-	} else {
-		record.Term, record.Time = s.log.getTerm(record.Index), s.log.getBlock(record.Index).times[record.Index%blockSize]
-	}
-	if pending := s.log.pending[record.Slot]; s.log.isSaved(record.Slot) || pending != nil && (pending.Saved || s.isProposal(pending)) {
-		return true
-	}
-	if record.Time == 0 || record.Track.IsVideo() && len(s.log.pending) >= backlogLimit+record.Track.Rendition()*backlogLimit/2 {
-		return false
-	}
-	if record.Index < origin.firstOwnIndex {
-		return s.inspect(record.Slot, &record)
-	}
-	return s.propose(record)
-}
-
 // sendProposal sends a proposal that has just been flushed.
 func (s *stream) sendProposal(pending *pendingRecord) {
 	origin, now := s.origin, s.machine.now
 	if pending.IsEntry() {
-		s.broadcast(s.buildAccept(pending, PriorityEntry))
+		s.sendEntry(pending)
 		return
 	}
-	if pending.Index+liveMediaWindow < origin.nextIndex || !pending.Track.IsVideo() {
+	if pending.Rank == RankBackground || pending.Index+liveMediaWindow < origin.nextIndex || !pending.Track.IsVideo() {
 		pending.retryAt = now
 		s.overdue = append(s.overdue, pending.Slot)
 		return
@@ -173,7 +152,11 @@ func (s *stream) sendProposal(pending *pendingRecord) {
 }
 
 func (s *stream) buildAccept(pending *pendingRecord, priority Priority) Message {
-	return Message{kind: typeAccept, Priority: priority, epoch: s.promised, index: s.origin.getSavedIndex(), Records: []Record{pending.Record}}
+	record := pending.Record
+	if priority == PriorityBackground {
+		record.Rank = RankBackground
+	}
+	return Message{kind: typeAccept, Priority: priority, epoch: s.promised, index: s.origin.getSavedIndex(), Records: []Record{record}}
 }
 
 func (s *stream) handleAcknowledge(message *Message) {
@@ -219,7 +202,7 @@ func (s *stream) advanceOrigin() {
 		s.noteProgress()
 	}
 	if origin.recovered && !origin.active && len(origin.unsaved) == 0 && s.log.getNextIndex() == origin.nextIndex {
-		origin.active = true
+		origin.active, origin.hasInheritedShow = true, origin.last.Size > 0 && !origin.last.EndsShow
 		s.machine.effects.OnStatusChange(s.id)
 	}
 }
@@ -238,7 +221,11 @@ func (s *stream) tickOrigin() {
 		s.resign()
 		return
 	}
-	if origin.active && len(origin.unsaved) == 0 {
+	if s.isLeading() {
+		s.retryDeferred()
+		s.tickMove()
+	}
+	if s.origin == nil || origin.active && len(origin.unsaved) == 0 {
 		return
 	}
 	if now >= origin.progressAt+progressTimeout+2*s.getQuorumRoundTrip() {
@@ -246,24 +233,29 @@ func (s *stream) tickOrigin() {
 		return
 	}
 	if now >= origin.resendAt {
-		// The interval doubles, so resends add little to a link that is merely slow.
-		origin.resendAt = now + max(now-origin.progressAt, entryRetryInterval)
-		for _, other := range s.peers {
-			s.resendEntries(other)
+		origin.resendAt, s.machine.entriesLateUntil = now+max(now-origin.progressAt, entryRetryInterval), now+progressTimeout
+		for _, entry := range origin.unsaved[:min(len(origin.unsaved), liveMediaWindow)] {
+			if s.isProposal(entry) && entry.flushed {
+				s.sendEntry(entry)
+			}
 		}
 	}
 }
 
-// resendEntries sends the oldest unsaved entries again. On a congested link they
-// are more likely queued than lost, so it sends just enough to outpace new entries.
-func (s *stream) resendEntries(to *peer) {
-	count := liveMediaWindow
-	if to.Congested || to.Silent {
-		count = congestedResendCount
+// sendEntry sends a proposed entry to the followers. Each gets at most one copy at
+// PriorityEntry, so that a repetition uses only what live media leaves of its link.
+// Links that are all down to audio probably share a bottleneck, which only one copy crosses.
+func (s *stream) sendEntry(entry *pendingRecord) {
+	var relay *peer
+	if !slices.ContainsFunc(s.peers, func(other *peer) bool { return other.Silent || !other.AudioOnly }) {
+		relay = slices.MinFunc(s.peers, comparePeers)
 	}
-	for _, entry := range s.origin.unsaved[:min(len(s.origin.unsaved), count)] {
-		if s.isProposal(entry) && entry.flushed {
-			s.send(to, s.buildAccept(entry, PriorityEntry))
+	for position, other := range s.peers {
+		message := s.buildAccept(entry, PriorityRedundantEntry)
+		if entry.urgentPeers[position] != other && (relay == nil || other == relay) {
+			message.Priority, entry.urgentPeers[position] = PriorityEntry, other
 		}
+		message.flags = selectFlag(other == relay, flagForward)
+		s.send(other, message)
 	}
 }

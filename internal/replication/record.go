@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -59,6 +60,20 @@ type Record struct {
 	Hash uint64
 	// Payload is nil when the content is only in the store.
 	Payload []byte
+	// Rank is the number of the channel's renditions below this one, or RankBackground.
+	// It orders writes and messages, lowest first, and is not stored.
+	Rank uint8
+}
+
+// RankBackground is the Rank of a record that no viewer waits for.
+const RankBackground = math.MaxUint8
+
+// RankTrack returns the Rank of a live part of track in a channel with these renditions.
+func RankTrack(track media.Track, renditions media.TrackSet) uint8 {
+	if !track.IsVideo() {
+		return 0
+	}
+	return uint8(bits.OnesCount8(uint8(renditions) >> track >> 1))
 }
 
 // NewRecord returns the record to pass to Machine.Append.
@@ -70,7 +85,7 @@ func (r *Record) hasSameContent(other *Record) bool {
 	return r.Term == other.Term && r.Hash == other.Hash
 }
 
-// AppendHeader appends the encoding of every field except Payload. It is part of
+// AppendHeader appends the encoding of every field except Payload and Rank. It is part of
 // both the wire format and the disk format.
 func (r *Record) AppendHeader(buffer []byte) []byte {
 	buffer = wire.AppendBool(wire.AppendBool(append(buffer, byte(r.Track)), r.Saved), r.EndsShow)
@@ -104,7 +119,7 @@ const (
 )
 
 // Write is one item for the store. Entries and promises must be flushed in order, as must
-// the writes for any other track, and a crash may lose only a suffix of each sequence.
+// the writes for any other slot, and a crash may lose only a suffix of each sequence.
 type Write struct {
 	Kind   WriteKind
 	Stream StreamID
@@ -118,9 +133,8 @@ type Config struct {
 	// Replicas has two or three seats. A replacement changes the node in one seat.
 	// Lower seats win concurrent elections.
 	Replicas []string
-	// Retiring is the node that the last replacement removed, as long as the
-	// others should still copy history from it.
-	Retiring string
+	// Joining is taking the seat of Retiring. Both are empty once it has copied the history.
+	Joining, Retiring string
 }
 
 // The low bits of an epoch name the seat that owns it, so no two replicas use the

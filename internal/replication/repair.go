@@ -23,8 +23,8 @@ const (
 
 // repairState drives the passes in which a replica copies what it lacks from each source in turn.
 type repairState struct {
-	// unsyncedSeats has a bit for each seat whose history has not been copied since the catch-up.
-	unsyncedSeats    uint8
+	// unsynced has the nodes that may have a copy of a missing slot.
+	unsynced         []*peer
 	dueAt, notBefore time.Duration
 	// sources has the rest of the current pass.
 	sources []*peer
@@ -40,24 +40,63 @@ type repairRound struct {
 	// The round fails at deadline unless it makes progress.
 	deadline time.Duration
 	listed   bool
-	// blocks and tentative are the part of the source's inventory that is not yet examined.
-	blocks    []blockSummary
-	offset    int
-	tentative []Slot
+	// blocks and tentative are the source's inventory. The round examines blocks twice, newest
+	// index first: for entries, which a new origin needs, and then for the other tracks.
+	blocks        []blockSummary
+	examinedCount int
+	tentative     []Slot
 	// fetching has the requested slots until they are flushed: true until the copy arrives.
 	fetching map[Slot]bool
 }
 
-func (r *repairState) setSynced(config *Config, name string) {
-	if seat := slices.Index(config.Replicas, name); seat >= 0 {
-		r.unsyncedSeats &^= 1 << seat
-	}
+func (s *stream) isRepaired() bool { return s.isVoter() && len(s.repair.unsynced) == 0 }
+
+func (s *stream) isUnsynced(source *peer) bool { return slices.Contains(s.repair.unsynced, source) }
+
+func (s *stream) setSynced(source *peer) {
+	s.repair.unsynced = slices.DeleteFunc(s.repair.unsynced, func(other *peer) bool { return other == source })
 }
 
-func (s *stream) isRepaired() bool { return s.isVoter() && s.repair.unsyncedSeats == 0 }
-
 // knowsHistory reports whether the replica still holds everything that its seat ever accepted in slot.
-func (s *stream) knowsHistory(slot Slot) bool { return s.isRepaired() && !s.log.damaged[slot] }
+// In a sealed stream, the answers to the catch-up may have omitted what only a retiring node holds.
+func (s *stream) knowsHistory(slot Slot) bool {
+	return s.isVoter() && !s.log.isMissing(slot, 0) && (!s.ambiguous || s.isRepaired())
+}
+
+// isLost reports whether slot is missing here, and no other node had a copy of it.
+func (s *stream) isLost(slot Slot) bool { return s.isRepaired() && s.log.isMissing(slot, 0) }
+
+// listSources returns the nodes that may hold the stream's history, a retiring one first.
+func (s *stream) listSources() []*peer {
+	sources := slices.Clone(s.peers)
+	if s.machine.random.IntN(2) == 0 {
+		slices.Reverse(sources)
+	}
+	if s.config.Retiring != "" {
+		sources = slices.Insert(sources, 0, s.machine.getOrAddPeer(s.config.Retiring))
+	}
+	return sources
+}
+
+// restartRepair makes the replica search every source for its missing slots.
+func (s *stream) restartRepair() {
+	s.repair.unsynced, s.repair.sources, s.repair.round = s.listSources(), nil, nil
+}
+
+// resumeRepair continues with the sources of a new Config.
+func (s *stream) resumeRepair() {
+	if len(s.repair.unsynced) > 0 {
+		s.restartRepair()
+	}
+	s.scheduleRepair(0)
+}
+
+// checkRepaired ends the search once no slot is missing.
+func (s *stream) checkRepaired() {
+	if s.log.pruneMissing(); s.isVoter() && !s.ambiguous && len(s.log.missing) == 0 {
+		s.repair.unsynced = nil
+	}
+}
 
 func (s *stream) scheduleRepair(delay time.Duration) {
 	s.repair.dueAt = min(s.repair.dueAt, s.machine.now+delay)
@@ -74,14 +113,18 @@ func (s *stream) tickRepair() {
 		return
 	}
 	if len(state.sources) == 0 {
-		if now < state.notBefore || now < state.dueAt && state.unsyncedSeats == 0 {
+		if now < state.notBefore || now < state.dueAt && len(state.unsynced) == 0 {
 			return
 		}
 		s.startPass()
 	}
 	source := state.sources[0]
 	state.sources = state.sources[1:]
-	if !source.Silent {
+	switch isRetiring := source.name == s.config.Retiring; {
+	case isRetiring && source.Lost:
+		s.setSynced(source)
+	// What a peer holds during a catch-up says nothing about the slots that will be missing after it.
+	case !source.Silent && (s.isVoter() || isRetiring):
 		s.startRound(source)
 	}
 }
@@ -93,23 +136,20 @@ func (s *stream) startPass() {
 	}
 	state.notBefore = s.machine.now + minRepairInterval
 	state.dueAt = s.machine.now + interval/2 + s.machine.drawDelay(interval)
-	state.sources = slices.Clone(s.peers)
-	if s.machine.random.IntN(2) == 0 {
-		slices.Reverse(state.sources)
-	}
-	if s.config.Retiring != "" {
-		state.sources = slices.Insert(state.sources, 0, s.machine.getOrAddPeer(s.config.Retiring))
-	}
+	state.sources = s.listSources()
 }
 
 func (s *stream) startRound(source *peer) {
-	seat := slices.Index(s.config.Replicas, source.name)
 	round := &repairRound{
-		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: seat >= 0 && s.repair.unsyncedSeats&(1<<seat) != 0,
+		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: s.isUnsynced(source),
 		deadline: s.machine.now + transferTimeout + source.RoundTrip,
 	}
 	s.repair.round = round
-	request := Message{kind: typeSync, Priority: PriorityBackground, nonce: round.nonce, flags: selectFlag(round.exhaustive, flagIncomplete)}
+	request := Message{kind: typeSync, Priority: PriorityBackground, nonce: round.nonce}
+	if round.exhaustive {
+		// A retiring node stops accepting before it lists what it has.
+		request.flags, request.config = flagIncomplete|selectFlag(s.ambiguous, flagAmbiguous), s.config
+	}
 	for _, held := range s.log.blocks {
 		request.blocks = append(request.blocks, blockSummary{number: held.number, digest: xxhash.Sum64(held.saved[:])})
 	}
@@ -122,6 +162,11 @@ func (s *stream) abortRound() {
 }
 
 func (s *stream) handleSync(from *peer, message *Message) {
+	s.adoptConfig(message.config)
+	// In a sealed stream, a slot that became saved after the answer would count as lost.
+	if message.hasFlag(flagAmbiguous) && len(s.log.listPending(func(pending *pendingRecord) bool { return pending.Saved && !pending.announced })) > 0 {
+		return
+	}
 	digests := make(map[uint64]uint64, len(message.blocks))
 	for _, summary := range message.blocks {
 		digests[summary.number] = summary.digest
@@ -152,39 +197,41 @@ func (s *stream) fetchMissing() {
 	if len(round.fetching) == 0 {
 		round.deadline = now + transferTimeout + round.source.RoundTrip
 	}
-	for len(round.source.fetches)+fetchBatchSize <= transferWindow {
+	for len(round.source.fetches)+fetchBatchSize <= round.source.getTransferWindow() && s.machine.transferCredit > 0 {
 		slots := s.takeMissing(round)
 		if len(slots) == 0 {
 			break
 		}
+		s.machine.transferCredit -= float64(len(slots))
 		for _, slot := range slots {
 			round.fetching[slot], round.source.fetches[s.id.Key(slot)] = true, now+transferTimeout
 		}
 		s.send(round.source, Message{kind: typeFetch, Priority: PriorityBackground, nonce: round.nonce, slots: slots})
 	}
-	if len(round.fetching)+len(round.blocks)+len(round.tentative) == 0 {
-		s.repair.round = nil
-		if round.exhaustive {
-			s.repair.setSynced(&s.config, round.source.name)
+	if len(round.fetching)+len(round.tentative) == 0 && round.examinedCount == 2*len(round.blocks)*blockSize {
+		if s.repair.round = nil; round.exhaustive {
+			s.setSynced(round.source)
 		}
+		s.checkRepaired()
 	}
 }
 
 // takeMissing removes about fetchBatchSize slots that this replica lacks from the round's inventory.
 func (s *stream) takeMissing(round *repairRound) (slots []Slot) {
-	for len(round.blocks) > 0 && len(slots) <= fetchBatchSize-media.TrackCount {
-		summary := &round.blocks[0]
-		if round.offset >= min(len(summary.saved), blockSize) {
-			round.blocks, round.offset = round.blocks[1:], 0
+	indexCount := len(round.blocks) * blockSize
+	for ; round.examinedCount < 2*indexCount && len(slots) <= fetchBatchSize-media.TrackCount; round.examinedCount++ {
+		position := indexCount - 1 - round.examinedCount%indexCount
+		summary, offset := &round.blocks[position/blockSize], position%blockSize
+		if offset >= len(summary.saved) {
 			continue
 		}
-		index := summary.number*blockSize + uint64(round.offset)
-		for track := range media.TrackSet(summary.saved[round.offset] &^ s.log.getBlock(index).saved[round.offset]).All() {
-			if slot := (Slot{index, track}); index >= s.log.floor && (round.exhaustive || !s.mayArriveLive(slot)) {
+		index := summary.number*blockSize + uint64(offset)
+		for track := range media.TrackSet(summary.saved[offset] &^ s.log.getBlock(index).saved[offset]).All() {
+			slot := Slot{index, track}
+			if slot.IsEntry() == (round.examinedCount < indexCount) && index >= s.log.floor && (round.exhaustive || !s.mayArriveLive(slot)) {
 				slots = append(slots, slot)
 			}
 		}
-		round.offset++
 	}
 	for ; len(round.tentative) > 0 && len(slots) < fetchBatchSize; round.tentative = round.tentative[1:] {
 		if slot := round.tentative[0]; !s.log.isSaved(slot) {
@@ -221,9 +268,14 @@ func (s *stream) sendCopy(to *peer, slot Slot, nonce uint64) {
 func (s *stream) handleCopy(from *peer, message *Message) {
 	slot, round := message.slot, s.repair.round
 	isRequested := round != nil && round.nonce == message.nonce && round.fetching[slot]
-	if !s.isVoter() || !isRequested && (len(message.Records) == 0 || !message.Records[0].Saved) {
+	if !s.member || !isRequested && (len(message.Records) == 0 || !message.Records[0].Saved) {
 		delete(from.fetches, s.id.Key(slot))
 		return
+	}
+	if !message.hasFlag(flagForward) && len(message.Records) > 0 {
+		message.Records[0].Rank = RankBackground
+	} else if message.hasFlag(flagForward) && message.epoch == s.promised {
+		s.noteOriginHeard()
 	}
 	isStored := s.mergeAll(message.Records)
 	switch pending := s.log.pending[slot]; {

@@ -10,7 +10,7 @@ import (
 )
 
 // simulatedLink is one direction of a link. Each field is the end of a fault.
-// A capped link carries no video.
+// A capped link carries nothing below PriorityEntry.
 type simulatedLink struct{ cutUntil, cappedUntil, heldUntil, suspectedUntil time.Duration }
 
 // simulatedNode runs a Machine with a disk, links and a host. It implements Effects.
@@ -25,6 +25,11 @@ type simulatedNode struct {
 	lastHeldVideoIndex                uint64
 	lastAnnouncedIndex                uint64
 	pausedUntil, fullUntil, slowUntil time.Duration
+	// destroyedAt is when the node was lost for good, or 0.
+	destroyedAt time.Duration
+	isDraining  bool
+	// state is passed to the machine, and its Lag to the peers.
+	state NodeState
 
 	// machine is nil while the node is down.
 	machine *Machine
@@ -34,13 +39,17 @@ type simulatedNode struct {
 }
 
 func newSimulatedNode(s *simulation, name string) *simulatedNode {
-	links := map[string]*simulatedLink{"a": {}, "b": {}, "c": {}, "d": {}}
+	links := map[string]*simulatedLink{"a": {}, "b": {}, "c": {}, "d": {}, "e": {}}
 	return &simulatedNode{simulation: s, name: name, links: links, directory: s.config}
 }
 
 func selectLog(slot Slot) int { return min(int(slot.Track), 1) }
 
 func (n *simulatedNode) isRunning() bool { return n.machine != nil && n.now >= n.pausedUntil }
+
+func (n *simulatedNode) isRepaired() bool {
+	return n.machine != nil && n.machine.GetStatus(simulatedStream).Repaired
+}
 
 func (n *simulatedNode) start(isNew bool) {
 	n.trace("%s starts", n.name)
@@ -60,7 +69,8 @@ func (n *simulatedNode) crash(outage time.Duration) {
 	}
 	n.trace("%s crashes", n.name)
 	for log, writes := range n.unflushed {
-		for _, write := range writes[:n.random.IntN(len(writes)+1)] {
+		kept, _ := n.splitWrites(log, writes[:n.random.IntN(len(writes)+1)])
+		for _, write := range kept {
 			n.persist(log, write)
 		}
 	}
@@ -68,8 +78,27 @@ func (n *simulatedNode) crash(outage time.Duration) {
 	n.schedule(outage, func() { n.start(false) })
 }
 
+// splitWrites lets some slots of the media log wait for a later flush, as the store's priorities do.
+func (n *simulatedNode) splitWrites(log int, writes []Write) (flushed, waiting []Write) {
+	remainder := n.random.Uint64N(8)
+	for _, write := range writes {
+		if log == 1 && write.Index%4 == remainder {
+			waiting = append(waiting, write)
+		} else {
+			flushed = append(flushed, write)
+		}
+	}
+	return flushed, waiting
+}
+
+// destroy loses the node and its disk for good.
+func (n *simulatedNode) destroy() {
+	n.crash(time.Hour)
+	n.disk, n.destroyedAt = [2][]Write{}, n.now
+}
+
 func (n *simulatedNode) learnConfig(config Config) {
-	if config.Version > n.directory.Version {
+	if config.Version > n.directory.Version || config.Version == n.directory.Version && config.Joining == "" {
 		if n.directory = config; n.machine != nil {
 			n.machine.Configure(simulatedStream, config, false)
 		}
@@ -85,6 +114,19 @@ func (n *simulatedNode) read(slot Slot) Record {
 		}
 	}
 	return Record{}
+}
+
+// hasSavedCopy reports whether the disk alone shows that slot is saved, and has its content.
+func (n *simulatedNode) hasSavedCopy(slot Slot) bool {
+	hasContent := false
+	for _, write := range n.disk[selectLog(slot)] {
+		if write.Slot == slot && write.Kind != WritePromise && write.Hash == n.saved[slot] {
+			if hasContent = hasContent || write.Kind == WritePart; hasContent && write.Saved {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (n *simulatedNode) persist(log int, write Write) {
@@ -104,11 +146,22 @@ func (n *simulatedNode) tick(isPartDue bool) {
 	for _, other := range n.nodes {
 		link := other.links[n.name]
 		isSilent := !other.isRunning() || n.now < max(link.cutUntil, link.suspectedUntil)
-		n.machine.SetPeer(other.name, PeerState{Silent: isSilent, RoundTrip: 60 * time.Millisecond})
+		isCapped := n.now < n.links[other.name].cappedUntil
+		n.machine.SetPeer(other.name, PeerState{
+			Silent: isSilent, Lost: other.destroyedAt != 0 && n.now > other.destroyedAt+simulatedLossDelay, Draining: other.isDraining,
+			Congested: isCapped, AudioOnly: isCapped, Lag: other.state.Lag,
+			RoundTrip: simulatedRoundTrip, MinRoundTrip: simulatedRoundTrip, NominalRoundTrip: simulatedRoundTrip,
+		})
 	}
+	state := n.state
+	state.Leaving = n.isDraining
+	n.machine.SetNode(state)
 	n.machine.Tick(n.now + n.monotonicOffset)
 	if !isPartDue {
 		return
+	}
+	if change, found := n.machine.PlanChange(simulatedStream, n.directory.Version); found {
+		n.requestChange(n.directory, change)
 	}
 	status := n.machine.GetStatus(simulatedStream)
 	if status.Leading && (n.isEndless || !n.hasProgressAfterFaults) {
@@ -147,15 +200,11 @@ func (n *simulatedNode) appendPart(slot Slot, parentHash uint64) (Record, bool) 
 }
 
 func (n *simulatedNode) Send(to string, message Message) {
-	if len(message.Records) == 1 && message.Records[0].Payload == nil {
-		record := &message.Records[0]
-		stored := n.read(record.Slot)
-		if record.Saved {
-			*record = stored
-			record.Saved = true
-		} else if record.Payload = stored.Payload; record.Hash != stored.Hash {
-			return
-		}
+	if message.NeedsPayload() && !message.Complete(n.read(message.Records[0].Slot)) {
+		return
+	}
+	if n.onSend != nil {
+		n.onSend(n.name, to, &message)
 	}
 	link := n.links[to]
 	if n.now < link.cutUntil || n.now < link.cappedUntil && message.Priority >= PriorityVideo || n.happens(n.dropRate) {
@@ -217,8 +266,8 @@ func (n *simulatedNode) scheduleFlush(log int) {
 		if n.machine != machine {
 			return
 		}
-		batch := n.unflushed[log][:count]
-		if n.unflushed[log] = n.unflushed[log][count:]; len(n.unflushed[log]) > 0 {
+		batch, waiting := n.splitWrites(log, n.unflushed[log][:count])
+		if n.unflushed[log] = append(waiting, n.unflushed[log][count:]...); len(n.unflushed[log]) > 0 {
 			n.scheduleFlush(log)
 		}
 		for _, write := range batch {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"container/heap"
 	"flag"
 	"fmt"
@@ -26,7 +27,10 @@ const (
 	partInterval  = 200 * time.Millisecond
 	faultPeriod   = 10 * time.Second
 	// settleLimit is the time after the last fault in which the replicas must converge.
-	settleLimit = 90 * time.Second
+	settleLimit        = 90 * time.Second
+	simulatedRoundTrip = 60 * time.Millisecond
+	// simulatedLossDelay is the time after which a destroyed node counts as lost.
+	simulatedLossDelay = 3 * time.Second
 )
 
 var simulatedStream = StreamID{Channel: "show", Generation: 1}
@@ -87,6 +91,10 @@ type profile struct {
 	// A message of amnesiaType is delayed, at amnesiaRate, while its sender loses its disk and returns.
 	amnesiaType MessageType
 	amnesiaRate float64
+	// hasConcurrentRestarts lets a replica crash while another has not caught up, which seals the stream.
+	hasConcurrentRestarts bool
+	// hasManyLosses lets any number of replicas lose data before a repair.
+	hasManyLosses bool
 }
 
 type simulation struct {
@@ -102,6 +110,9 @@ type simulation struct {
 	lost *simulatedNode
 	// isEndless keeps the host publishing after the faults.
 	isEndless bool
+	// drawDirectoryDelay returns the time until a node learns of a change in the registry.
+	drawDirectoryDelay func() time.Duration
+	onSend             func(from, to string, message *Message)
 	checker
 }
 
@@ -111,13 +122,15 @@ func newSimulation(seed uint64) *simulation {
 		faultInterval: choose(s, []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, time.Second}),
 		maxFlushDelay: choose(s, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond, 300 * time.Millisecond}),
 		dropRate:      choose(s, []float64{0, 0.02, 0.2}), duplicateRate: choose(s, []float64{0, 0.1}), stallRate: choose(s, []float64{0, 0.05, 0.3}),
-		amnesiaType: choose(s, []MessageType{typeAccept, typeAcknowledge, typePrepare, typePromise, typePromise, typeReport, typeState}),
-		amnesiaRate: choose(s, []float64{0, 0.05, 0.5}),
+		amnesiaType:           choose(s, []MessageType{typeAccept, typeAcknowledge, typePrepare, typePromise, typePromise, typeReport, typeState}),
+		amnesiaRate:           choose(s, []float64{0, 0.05, 0.5}),
+		hasConcurrentRestarts: s.random.IntN(4) == 0, hasManyLosses: s.random.IntN(3) == 0,
 	}
+	s.drawDirectoryDelay = s.drawOutage
 	for range 2 + s.random.IntN(len(allFaults)) {
 		s.faults = append(s.faults, choose(s, allFaults))
 	}
-	for _, name := range []string{"a", "b", "c", "d"} {
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		s.nodes = append(s.nodes, newSimulatedNode(s, name))
 	}
 	return s
@@ -182,19 +195,63 @@ func (s *simulation) advance(duration time.Duration) {
 		for _, node := range s.nodes {
 			node.tick(s.now%partInterval == 0)
 		}
-		s.updateRegistry()
+		s.updateLoss()
 	}
 }
 
-// updateRegistry ends the current loss or replacement once the seat is repaired.
-func (s *simulation) updateRegistry() {
-	if s.lost == nil || s.lost.machine == nil {
+// updateLoss ends the current loss once its seat is repaired.
+func (s *simulation) updateLoss() {
+	if s.lost == nil {
 		return
 	}
-	if status := s.lost.machine.GetStatus(simulatedStream); status.Repaired && status.Version == s.config.Version {
+	for _, name := range s.config.Replicas {
+		node := s.findNode(name)
+		s.hasOverlap = s.hasOverlap || node != s.lost && !node.isRepaired()
+	}
+	if s.lost.isRepaired() && s.lost.machine.GetStatus(simulatedStream).Version == s.config.Version {
 		s.trace("%s is repaired", s.lost.name)
-		s.lost, s.config.Retiring = nil, ""
-		s.checkCopies()
+		if s.lost = nil; !s.hasManyLosses {
+			s.checkCopies()
+		}
+	}
+}
+
+// requestChange applies change to the registry by compare-and-swap, as a Service does.
+func (s *simulation) requestChange(base Config, change Change) {
+	s.schedule(s.drawDelay(200*time.Millisecond), func() {
+		switch {
+		case base.Version != s.config.Version || base.Joining != s.config.Joining:
+		case change.Replaced == "":
+			s.config.Joining, s.config.Retiring = "", ""
+			s.publishConfig()
+		default:
+			s.replaceSeat(slices.Index(s.config.Replicas, change.Replaced))
+		}
+	})
+}
+
+// replaceSeat gives seat to a spare node. The old node keeps running, and hears of it late.
+func (s *simulation) replaceSeat(seat int) {
+	spares := slices.DeleteFunc(slices.Clone(s.nodes), func(node *simulatedNode) bool {
+		return slices.Contains(s.config.Replicas, node.name) || node.destroyedAt != 0 || node.isDraining
+	})
+	if len(spares) == 0 {
+		return
+	}
+	joining, retiring := spares[0], s.findNode(s.config.Replicas[seat])
+	s.config = Config{Version: s.config.Version + 1, Replicas: slices.Clone(s.config.Replicas), Joining: joining.name, Retiring: retiring.name}
+	s.config.Replicas[seat], retiring.isDraining = joining.name, false
+	if s.lost == retiring {
+		s.lost = joining
+	}
+	s.publishConfig()
+}
+
+func (s *simulation) publishConfig() {
+	s.trace("registry has %+v", s.config)
+	config := s.config
+	for _, node := range s.nodes {
+		s.schedule(s.drawDirectoryDelay(), func() { node.learnConfig(config) })
 	}
 }
 
@@ -210,16 +267,37 @@ var allFaults = []func(*simulation){
 	(*simulation).replaceReplica, (*simulation).cutLink, (*simulation).delayLink, (*simulation).isolateReplica,
 	(*simulation).pauseReplica, (*simulation).misleadDetector, (*simulation).stepClock, (*simulation).fillDisk,
 	(*simulation).moveHost, (*simulation).handOver, (*simulation).capLinks, (*simulation).stallDisk,
+	(*simulation).drainReplica, (*simulation).overloadReplica,
 }
 
 func (s *simulation) drawOutage() time.Duration {
 	return s.drawDelay(choose(s, []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second}))
 }
 
-func (s *simulation) crashReplica() { s.chooseReplica().crash(s.drawOutage()) }
+// mayCrash keeps most schedules from sealing their stream, after which they test little.
+func (s *simulation) mayCrash(node *simulatedNode) bool {
+	return s.hasConcurrentRestarts || !slices.ContainsFunc(s.config.Replicas, func(name string) bool {
+		other := s.findNode(name)
+		return other != node && name != s.config.Joining && (other.machine == nil || !other.machine.GetStatus(simulatedStream).CaughtUp)
+	})
+}
+
+// chooseHolder returns a replica, or the node that is retiring.
+func (s *simulation) chooseHolder() *simulatedNode {
+	if s.config.Retiring != "" && s.random.IntN(4) == 0 {
+		return s.findNode(s.config.Retiring)
+	}
+	return s.chooseReplica()
+}
+
+func (s *simulation) crashReplica() {
+	if node := s.chooseHolder(); s.mayCrash(node) {
+		node.crash(s.drawOutage())
+	}
+}
 
 func (s *simulation) crashAll() {
-	if s.random.IntN(3) == 0 {
+	if s.hasConcurrentRestarts && s.random.IntN(3) == 0 {
 		for _, node := range s.nodes {
 			node.crash(s.drawOutage())
 		}
@@ -228,15 +306,15 @@ func (s *simulation) crashAll() {
 
 // loseDisk returns a replica with an empty, earlier or partly corrupt disk.
 func (s *simulation) loseDisk() {
-	s.loseDiskOf(s.chooseReplica(), s.drawOutage())
+	s.loseDiskOf(s.chooseHolder(), s.drawOutage())
 }
 
 func (s *simulation) loseDiskOf(node *simulatedNode, outage time.Duration) {
-	if s.lost != nil && s.lost != node || !slices.Contains(s.config.Replicas, node.name) {
+	if !s.mayCrash(node) || !s.startLoss(node) {
 		return
 	}
-	s.lost = node
 	node.crash(outage)
+	s.updateLoss()
 	kind := s.random.IntN(3)
 	s.trace("%s loses data, kind %d", node.name, kind)
 	for log, writes := range node.disk {
@@ -249,22 +327,43 @@ func (s *simulation) loseDiskOf(node *simulatedNode, outage time.Duration) {
 			node.disk[log] = slices.DeleteFunc(writes, func(Write) bool { return s.random.IntN(5) == 0 })
 		}
 	}
+	s.noteLoss()
 }
 
-// replaceReplica gives a seat to the spare node. The old node keeps running, and hears of it late.
+// startLoss reports whether the schedule allows node to lose its data now.
+func (s *simulation) startLoss(node *simulatedNode) bool {
+	if node.name == s.config.Retiring {
+		node = s.findNode(s.config.Joining)
+	}
+	if !slices.Contains(s.config.Replicas, node.name) || s.lost != nil && s.lost != node && !s.hasManyLosses {
+		return false
+	}
+	s.hasOverlap, s.lost = s.hasOverlap || s.lost != nil && s.lost != node, node
+	return true
+}
+
+// replaceReplica replaces a replica as if it were lost.
 func (s *simulation) replaceReplica() {
-	seat := s.random.IntN(len(s.config.Replicas))
-	if s.lost != nil {
-		seat = slices.Index(s.config.Replicas, s.lost.name)
+	node := cmp.Or(s.lost, s.chooseReplica())
+	if s.config.Joining == "" || s.config.Joining == node.name || s.hasManyLosses {
+		s.hasOverlap = s.hasOverlap || s.config.Joining != "" && s.config.Joining != node.name
+		s.startLoss(node)
+		s.replaceSeat(slices.Index(s.config.Replicas, node.name))
+		s.noteLoss()
 	}
-	s.lost = s.nodes[slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return !slices.Contains(s.config.Replicas, node.name) })]
-	s.config = Config{Version: s.config.Version + 1, Replicas: slices.Clone(s.config.Replicas), Retiring: s.config.Replicas[seat]}
-	s.config.Replicas[seat] = s.lost.name
-	s.trace("registry has %+v", s.config)
-	config := s.config
-	for _, node := range s.nodes {
-		s.schedule(s.drawOutage(), func() { node.learnConfig(config) })
-	}
+}
+
+// drainReplica leaves the replacement to the replicas. It is no loss.
+func (s *simulation) drainReplica() {
+	node := s.chooseReplica()
+	node.isDraining = true
+	s.schedule(s.drawDelay(3*time.Second), func() { node.isDraining = false })
+}
+
+func (s *simulation) overloadReplica() {
+	node := s.chooseReplica()
+	node.state = NodeState{Lag: time.Second, DiskBehind: true}
+	s.schedule(s.drawOutage(), func() { node.state = NodeState{} })
 }
 
 func (s *simulation) cutLink() {
@@ -323,12 +422,15 @@ func (s *simulation) moveHost() {
 
 func (s *simulation) handOver() {
 	if node := s.chooseReplica(); s.random.IntN(3) == 0 && node.isRunning() {
-		node.machine.TakeOver(simulatedStream)
+		if replica := node.machine.streams[simulatedStream]; replica.isVoter() {
+			replica.takeOver(flagForced)
+		}
 		return
 	}
 	for _, node := range s.nodes {
-		if node.isRunning() {
-			node.machine.HandOver(simulatedStream, s.chooseReplica().name, s.random.IntN(2) == 0)
+		if node.isRunning() && node.machine.streams[simulatedStream].origin != nil {
+			replica := node.machine.streams[simulatedStream]
+			replica.handOver(choose(s, replica.peers), s.random.IntN(2) == 0)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"iter"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -14,11 +13,11 @@ type Status struct {
 	Member  bool
 	// CaughtUp reports that the replica votes and accepts.
 	CaughtUp bool
-	// Repaired reports that the replica again holds everything that it held
-	// before its start, and what its peers held then.
+	// Repaired reports that the replica again holds everything that its seat held
+	// before its start, except what no other node has.
 	Repaired bool
 	// Ambiguous reports that two replicas restarted at the same time, so saved
-	// entries may be missing at the end. The caller must not append to the stream.
+	// slots may be missing without a trace. The stream is sealed, and has no origin again.
 	Ambiguous bool
 	// QuorumLost reports that fewer than two replicas seem able to vote, and that
 	// the others cannot catch up.
@@ -43,12 +42,7 @@ type Status struct {
 	FirstIndex uint64
 	// PendingCount is the number of slots that are held but not known to be saved.
 	PendingCount int
-	// VideoLateFor is how long the origin has proposed video without saving any of it in time.
-	VideoLateFor time.Duration
 }
-
-// IsShowRunning reports whether the last saved entry expects another.
-func (s *Status) IsShowRunning() bool { return s.Top.Size > 0 && !s.Top.EndsShow }
 
 // GetStatus returns the status of a stream, which is zero if the stream is unknown.
 func (m *Machine) GetStatus(id StreamID) Status {
@@ -63,8 +57,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, PendingCount: len(s.log.pending),
 	}
 	if status.Leading {
-		status.NextIndex, status.VideoLateFor = s.origin.nextIndex, s.origin.getVideoLateness(m.now)
-		status.Idle = s.origin.idle
+		status.NextIndex, status.Idle = s.origin.nextIndex, s.origin.idle
 	}
 	return status
 }
@@ -80,6 +73,9 @@ const (
 	SlotAbsent
 	// SlotSaved means that the store has the slot's saved content.
 	SlotSaved
+	// SlotLost means that the slot may have been saved, and that the replica has found
+	// no copy on any node. The slot is gone if two replicas with the same Version say so.
+	SlotLost
 )
 
 // GetSlotState returns what this replica knows about slot.
@@ -93,6 +89,8 @@ func (m *Machine) GetSlotState(id StreamID, slot Slot) SlotState {
 		return SlotSaved
 	case pending == nil && s.knowsHistory(slot):
 		return SlotAbsent
+	case pending == nil && s.isLost(slot):
+		return SlotLost
 	}
 	return SlotUnknown
 }
@@ -106,15 +104,15 @@ func (m *Machine) FindRange(id StreamID, unixMilliseconds int64) (first, next ui
 	return 0, 0
 }
 
-// MeasureUnsavedTail returns the number of saved entries, at most limit, from the
+// MeasureUnsavedTail returns the number of saved entries, at most ResendWindow, from the
 // first one for which this replica lacks one of tracks.
-func (m *Machine) MeasureUnsavedTail(id StreamID, tracks media.TrackSet, limit int) int {
+func (m *Machine) MeasureUnsavedTail(id StreamID, tracks media.TrackSet) int {
 	s := m.streams[id]
 	if s == nil {
 		return 0
 	}
 	nextIndex := s.log.getNextIndex()
-	index := max(nextIndex, s.log.floor+uint64(limit)) - uint64(limit)
+	index := max(nextIndex, s.log.floor+ResendWindow) - ResendWindow
 	for index < nextIndex && media.TrackSet(s.log.getBlock(index).saved[index%blockSize])&tracks == tracks {
 		index++
 	}
@@ -133,14 +131,4 @@ func (m *Machine) Statuses() iter.Seq[Status] {
 			}
 		}
 	}
-}
-
-// CountUnsentPromises returns the number of candidates that wait for this node's disk.
-func (m *Machine) CountUnsentPromises() (count int) {
-	for _, s := range m.order {
-		if s.unansweredPrepare != nil && s.unansweredPrepare.message.epoch == s.promised {
-			count++
-		}
-	}
-	return count
 }

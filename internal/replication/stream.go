@@ -24,7 +24,9 @@ type stream struct {
 	unflushedPromiseCount     int
 	// unansweredCatchUps has each peer's typeCatchUp that waits for that flush.
 	unansweredCatchUps []peerRequest
-	ambiguous          bool
+	// ambiguous reports that the stream is sealed.
+	ambiguous bool
+	transfer  *seatTransfer
 
 	catchUp  *catchUp
 	campaign *campaign
@@ -52,54 +54,25 @@ func (s *stream) broadcast(message Message) {
 	}
 }
 
-func (s *stream) configure(config Config, isNew bool) {
-	isFirst := s.config.Replicas == nil
-	if config.Version < s.promisedVersion {
-		return
-	} else if !isFirst && config.Version == s.config.Version {
-		s.config.Retiring = config.Retiring
-		return
-	} else if config.Version > s.promisedVersion {
-		s.promisedVersion = config.Version
-		s.writePromise()
-	}
-	// After a skipped version, another node may have held this seat in between.
-	isContinuous := s.member && config.Version == s.config.Version+1 || isFirst && isNew && config.Version == 0 && s.promised == 0
-	s.config, s.member, s.peers = config, slices.Contains(config.Replicas, s.machine.self), nil
-	for _, name := range config.Replicas {
-		if name != s.machine.self {
-			s.peers = append(s.peers, s.machine.getOrAddPeer(name))
-		}
-	}
-	s.campaign, s.unansweredPrepare, s.unansweredCatchUps, s.follower.parked, s.repair.round = nil, nil, nil, nil, nil
-	switch {
-	case !s.member:
-		s.resign()
-		s.catchUp = nil
-	case !isContinuous || s.catchUp != nil:
-		s.resign()
-		s.startCatchUp()
-	}
-	s.scheduleRepair(0)
-	s.machine.effects.OnStatusChange(s.id)
-}
-
 func (s *stream) tick() {
 	switch {
 	case !s.member:
 		return
 	case s.catchUp != nil:
-		s.tickCatchUp()
+		if s.tickCatchUp(); s.hasLostPeer() {
+			s.tickRepair()
+		}
 		return
 	case s.origin != nil:
 		s.tickOrigin()
-	default:
+	case !s.ambiguous:
 		s.tickElection()
 	}
 	if s.machine.now >= s.sweepAt {
 		s.sweepAt = s.machine.now + sweepInterval
 		s.sweepPending()
 		s.sweepParked()
+		s.announceConfig()
 	}
 	s.sendBacklog()
 	s.tickRepair()
@@ -130,9 +103,12 @@ func (s *stream) receive(from *peer, message *Message) {
 }
 
 func (s *stream) receiveFromReplica(from *peer, message *Message) {
-	if s.catchUp != nil {
+	if message.hasFlag(flagAmbiguous) {
+		s.seal()
+	}
+	if s.catchUp != nil || s.ambiguous {
 		if message.kind == typePrepare {
-			s.send(from, Message{kind: typeEpoch, flags: flagRecovering})
+			s.send(from, Message{kind: typeEpoch, flags: selectFlag(s.catchUp != nil, flagRecovering) | selectFlag(s.ambiguous, flagAmbiguous)})
 		}
 		return
 	}
@@ -207,7 +183,7 @@ func (s *stream) mergeAll(records []Record) bool {
 func (s *stream) write(record Record) bool {
 	pending, kind := s.log.pending[record.Slot], WritePart
 	if pending != nil && pending.hasSameContent(&record) {
-		kind, record.Epoch = WriteMark, max(record.Epoch, pending.Epoch)
+		kind, record.Epoch, record.Rank = WriteMark, max(record.Epoch, pending.Epoch), 0
 	}
 	if !s.machine.effects.Write(Write{Kind: kind, Stream: s.id, Record: record}) {
 		return false
@@ -224,6 +200,7 @@ func (s *stream) write(record Record) bool {
 	}
 	now := s.machine.now
 	pending.Record, pending.flushed, pending.writtenAt, pending.retryAt = record, false, now, now+liveSaveTimeout
+	clear(pending.urgentPeers[:])
 	return true
 }
 
@@ -264,7 +241,7 @@ func (s *stream) onSavedRecordFlushed(pending *pendingRecord) {
 	s.scheduleRepair(2 * activeRepairInterval)
 	s.announce(pending)
 	if s.origin == nil {
-		s.acknowledge(pending.Slot)
+		s.acknowledge(&pending.Record)
 		return
 	}
 	delete(s.origin.inspections, pending.Slot)

@@ -82,7 +82,7 @@ func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error
 	if target := s.selectRedirect(call, channel, &status); target != "" {
 		return nil, nil, NotOriginError{Origin: target}
 	}
-	call.isAmbiguous = status.CaughtUp && s.isAmbiguous(&status)
+	call.isAmbiguous = status.CaughtUp && status.Ambiguous
 	call.hasLostQuorum = s.areSilentReplicasLost(&channel.ReplicaSet) && (status.QuorumLost || !status.Member)
 	s.machine.RequestOrigin(stream)
 	if s.waiters[channel.ID] == nil {
@@ -93,7 +93,7 @@ func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error
 
 // selectRedirect returns the node that the host should use, or "" to keep trying here.
 func (s *Service) selectRedirect(call *acquisition, channel *cluster.Channel, status *replication.Status) string {
-	if s.isAmbiguous(status) {
+	if status.Ambiguous {
 		return ""
 	}
 	if status.Origin != "" && status.Origin != s.env.Self.Name &&

@@ -15,26 +15,19 @@ import (
 // baselineWait is how long readiness waits for the registry.
 const baselineWait = 10 * time.Second
 
-type peerState struct {
-	// streamCount is the number of streams that the peer shares with this node.
-	streamCount int
-	// unhealthyAt is when the link was last silent, congested or slow.
-	unhealthyAt time.Time
-}
-
 // silence is the current period in which a node does not answer.
 type silence struct{ since, lastHeard time.Time }
 
 // getConfig returns the replicas in force. A proposed set is in force at once:
-// its new member votes only after both retained ones have adopted it.
+// its new member votes only after two of the previous ones have adopted it.
 func getConfig(set *cluster.ReplicaSet) replication.Config {
 	if len(set.ProposedReplicas) == 0 {
 		return replication.Config{Version: set.ReplicaVersion, Replicas: set.Replicas}
 	}
 	config := replication.Config{Version: set.ReplicaVersion + 1, Replicas: set.ProposedReplicas}
-	for _, name := range set.Replicas {
-		if !slices.Contains(set.ProposedReplicas, name) {
-			config.Retiring = name
+	for seat, name := range set.Replicas {
+		if name != set.ProposedReplicas[seat] {
+			config.Joining, config.Retiring = set.ProposedReplicas[seat], name
 		}
 	}
 	return config
@@ -89,38 +82,44 @@ func (s *Service) applyChannel(channel *cluster.Channel) {
 	}
 }
 
+// addStream lets the machine hear of a seat in stream from the other replicas, which may be ahead of the directory.
+func (s *Service) addStream(stream replication.StreamID) {
+	for _, set := range listReplicaSets(s.channels[stream.Channel]) {
+		if set.Generation == stream.Generation {
+			s.machine.Configure(stream, getConfig(&set), false)
+		}
+	}
+}
+
 func (s *Service) countSharedStreams(set *cluster.ReplicaSet, change int) {
 	names := slices.Concat(set.Replicas, set.ProposedReplicas)
 	if !slices.Contains(names, s.env.Self.Name) {
 		return
 	}
-	s.streamCount.Add(int64(change))
+	s.streamCount += change
 	for _, name := range names {
 		if name == s.env.Self.Name {
 			continue
 		}
-		if s.peers[name] == nil {
-			s.peers[name] = &peerState{}
-		}
-		if s.peers[name].streamCount += change; s.peers[name].streamCount == 0 {
-			delete(s.peers, name)
+		if s.sharedStreamCounts[name] += change; s.sharedStreamCounts[name] == 0 {
+			delete(s.sharedStreamCounts, name)
 			delete(s.silences, name)
 			s.machine.SetPeer(name, replication.PeerState{})
 		}
 	}
 }
 
-// updatePeers passes the transport's failure detector to the machine.
+// updatePeers passes the links' status and the membership to the machine.
 func (s *Service) updatePeers() {
 	members := s.env.Directory.Members()
-	for name, state := range s.peers {
+	for name := range s.sharedStreamCounts {
 		status := s.env.Transport.Peer(name)
-		s.machine.SetPeer(name, replication.PeerState{Silent: status.Silent, Congested: status.Congested, RoundTrip: status.RTT})
-		node, _ := members.FindNode(name)
-		if !status.Alive || status.Congested && !status.Precautionary || status.MinRTT > members.RoundTrip(s.env.Self.Region, node.Region)+maxHealthyQueueDelay {
-			state.unhealthyAt = time.Now()
-		}
 		s.noteSilence(name, &status)
+		node, found := members.FindNode(name)
+		state := replication.DescribeLink(&status)
+		state.Lost, state.Draining = s.getSilence(name) >= replacementDelay, !found || node.Draining
+		state.NominalRoundTrip = members.RoundTrip(s.env.Self.Region, node.Region)
+		s.machine.SetPeer(name, state)
 	}
 }
 
@@ -128,7 +127,7 @@ func (s *Service) updatePeers() {
 func (s *Service) noteSilence(name string, status *transport.PeerStatus) {
 	if !status.Silent {
 		delete(s.silences, name)
-	} else if known, found := s.silences[name]; !found || !known.lastHeard.Equal(status.LastHeard) && s.peers[name] == nil {
+	} else if known, found := s.silences[name]; !found || !known.lastHeard.Equal(status.LastHeard) && s.sharedStreamCounts[name] == 0 {
 		s.silences[name] = silence{since: time.Now(), lastHeard: status.LastHeard}
 	}
 }
@@ -148,13 +147,17 @@ func (s *Service) loadBaseline(ctx context.Context) bool {
 	if _, err := s.registry.GetRevision(ctx); err != nil {
 		return false
 	}
+	s.setBaseline()
+	return true
+}
+
+func (s *Service) setBaseline() {
 	s.mutex.Lock()
 	defer s.unlock()
 	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
 		s.applyChannel(channel)
 	}
 	s.hasBaseline = true
-	return true
 }
 
 func (s *Service) isCurrent(stream replication.StreamID) bool {
@@ -204,7 +207,7 @@ func (s *Service) countStreams() (counts streamCounts) {
 func (s *Service) checkReady() error {
 	s.mutex.Lock()
 	defer s.unlock()
-	if s.registry != nil && !s.hasBaseline && time.Since(s.startedAt) < baselineWait {
+	if !s.hasBaseline && time.Since(s.startedAt) < baselineWait {
 		return errors.New("waiting for the registry's list of channels")
 	}
 	if count := s.countStreams().catchingUp; count > 0 {

@@ -5,51 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/replication"
 	"github.com/sobel-market/livedge/internal/store"
-	"github.com/sobel-market/livedge/internal/transport"
-	"github.com/sobel-market/livedge/internal/wire"
 )
-
-// messageKind has a header of messageVersion followed by replication messages.
-const messageKind transport.Kind = 16
-
-const (
-	messageVersion = 1
-	// maxControlBatchBytes keeps one batch from delaying audio.
-	maxControlBatchBytes = 32 << 10
-
-	loadQueueSize = 4096
-	// backgroundBytesPerSecond limits what a node reads for backlog and repair,
-	// which leaves most of a disk's bandwidth to live parts.
-	backgroundBytesPerSecond = 32 << 20
-	// Small parts cost CPU and not bandwidth. A node copies copyRatePerStream parts
-	// a second for each of its streams, half of their live rate, or minCopyRate.
-	copyRatePerStream = 10
-	minCopyRate       = 1000
-)
-
-// priorityClasses has the transport class and lifetime of each replication.Priority.
-var priorityClasses = [...]struct {
-	class    transport.Class
-	lifetime time.Duration
-}{
-	replication.PriorityControl:    {transport.Control, 2 * time.Second},
-	replication.PriorityEntry:      {transport.Audio, 2 * time.Second},
-	replication.PriorityVideo:      {transport.Video, 700 * time.Millisecond},
-	replication.PriorityBackground: {transport.Bulk, replication.BackgroundLifetime},
-}
-
-type outgoingMessage struct {
-	to       string
-	message  replication.Message
-	deadline time.Time
-}
 
 type eventKind uint8
 
@@ -71,8 +30,7 @@ type event struct {
 
 // pendingEffects collects what the machine decides while Service.mutex is held.
 type pendingEffects struct {
-	// controlBatches has, for each peer, the control messages to send as one.
-	controlBatches map[string][]byte
+	outbox         *replication.Outbox
 	changedStreams []replication.StreamID
 	events         []event
 }
@@ -84,9 +42,7 @@ func (s *Service) unlock() {
 		s.updateOrigin(s.changedStreams[position])
 	}
 	s.changedStreams = s.changedStreams[:0]
-	for to := range s.controlBatches {
-		s.sendControlBatch(to)
-	}
+	s.outbox.Flush()
 	if len(s.events) > 0 {
 		select {
 		case s.eventsQueued <- struct{}{}:
@@ -95,79 +51,17 @@ func (s *Service) unlock() {
 	}
 }
 
-func (s *Service) sendControlBatch(to string) {
-	s.env.Transport.Send(to, transport.Message{
-		Kind: messageKind, Class: transport.Control, Header: s.controlBatches[to], Deadline: s.getDeadline(replication.PriorityControl),
-	})
-	delete(s.controlBatches, to)
-}
-
-func (s *Service) getDeadline(priority replication.Priority) time.Time {
-	return s.env.Transport.Now().Add(priorityClasses[priority].lifetime)
-}
-
-func newMessageHeader() []byte { return append(make([]byte, 0, 128), messageVersion) }
-
-func (s *Service) sendAlone(outgoing *outgoingMessage) {
-	message := transport.Message{Kind: messageKind, Class: priorityClasses[outgoing.message.Priority].class, Deadline: outgoing.deadline}
-	message.Header, message.Payload = outgoing.message.AppendTo(newMessageHeader())
-	if outgoing.message.Priority == replication.PriorityVideo {
-		message.ShedRank = uint8(media.MaxRenditions - 1 - outgoing.message.Records[0].Track.Rendition())
-		message.ShedKey = uint16(xxhash.Sum64String(outgoing.message.Stream.Channel))
-	}
-	s.env.Transport.Send(outgoing.to, message)
-}
-
 func (s *Service) handleMessages(from string, header, payload []byte) {
-	reader := wire.NewReader(header)
-	if reader.ReadUint8() != messageVersion {
-		s.metrics.invalidMessages.Inc()
-		return
-	}
 	s.mutex.Lock()
 	defer s.unlock()
-	for reader.Len() > 0 {
-		message := replication.ReadMessage(&reader, payload)
-		if reader.Err() != nil {
-			s.metrics.invalidMessages.Inc()
-			return
+	err := replication.Decode(header, payload, func(message replication.Message) {
+		if !s.machine.HasStream(message.Stream) {
+			s.addStream(message.Stream)
 		}
 		s.machine.Receive(from, message)
-	}
-}
-
-// loadPayloads completes the messages in loadQueue from the store, and sends them.
-func (s *Service) loadPayloads(ctx context.Context) {
-	limiter := rate.NewLimiter(backgroundBytesPerSecond, backgroundBytesPerSecond/16)
-	copyLimiter := rate.NewLimiter(minCopyRate, minCopyRate/16)
-	for {
-		var outgoing outgoingMessage
-		select {
-		case outgoing = <-s.loadQueue:
-		case <-ctx.Done():
-			return
-		}
-		if s.env.Transport.Now().After(outgoing.deadline) {
-			continue
-		}
-		record := &outgoing.message.Records[0]
-		stored, err := s.readStore(outgoing.message.Stream.Key(record.Slot))
-		switch {
-		case err != nil:
-			continue
-		case record.Saved:
-			*record = stored
-			record.Saved = true
-			copyLimiter.SetLimit(rate.Limit(max(minCopyRate, copyRatePerStream*s.streamCount.Load())))
-			_ = copyLimiter.Wait(ctx) // It fails only when ctx ends.
-		case record.Hash == stored.Hash:
-			record.Payload = stored.Payload
-		default:
-			continue
-		}
-		s.sendAlone(&outgoing)
-		s.metrics.backgroundBytes.Add(float64(stored.Size))
-		_ = limiter.WaitN(ctx, min(stored.Size, limiter.Burst())) // It fails only when ctx ends.
+	})
+	if err != nil {
+		s.metrics.invalidMessages.Inc()
 	}
 }
 
@@ -235,25 +129,10 @@ func buildNotice(stream replication.StreamID, record *replication.Record) media.
 type effects Service
 
 func (e *effects) Send(to string, message replication.Message) {
-	s := (*Service)(e)
-	if message.Priority == replication.PriorityControl && len(message.Records) != 1 {
-		batch := s.controlBatches[to]
-		if batch == nil {
-			batch = newMessageHeader()
-		}
-		if s.controlBatches[to], _ = message.AppendTo(batch); len(s.controlBatches[to]) >= maxControlBatchBytes {
-			s.sendControlBatch(to)
-		}
-		return
-	}
-	outgoing := outgoingMessage{to: to, message: message, deadline: s.getDeadline(message.Priority)}
-	if len(message.Records) != 1 || message.Records[0].Payload != nil {
-		s.sendAlone(&outgoing)
-		return
-	}
-	select {
-	case s.loadQueue <- outgoing:
-	default: // The machine repeats lost messages.
+	if message.NeedsPayload() {
+		e.background.enqueue(to, message)
+	} else {
+		e.outbox.Add(to, &message)
 	}
 }
 
@@ -261,7 +140,7 @@ func (e *effects) Write(write replication.Write) bool {
 	if write.Kind == replication.WritePromise {
 		write.Time = e.env.Transport.Now().UnixMilli()
 	}
-	isAccepted := e.store.Write(write)
+	isAccepted := e.store.Enqueue(write, store.Priority(min(write.Rank, uint8(store.PriorityBackground))))
 	if !isAccepted {
 		e.metrics.refusedWrites.Inc()
 	}
@@ -280,10 +159,7 @@ func (e *effects) OnSaved(stream replication.StreamID, record replication.Record
 
 func (e *effects) OnDurable(stream replication.StreamID, record replication.Record) {
 	if origin := e.origins[stream.Channel]; origin != nil && origin.stream == stream {
-		delay := e.env.Transport.Now().Sub(time.UnixMilli(record.Time))
-		if e.metrics.observeSave(record.Track, delay); record.IsEntry() {
-			e.observeEntrySave(delay)
-		}
+		e.metrics.observeSave(record.Track, e.env.Transport.Now().Sub(time.UnixMilli(record.Time)))
 		e.events = append(e.events, event{kind: eventDurable, notice: buildNotice(stream, &record), origin: origin})
 	}
 }

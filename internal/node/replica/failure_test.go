@@ -142,11 +142,7 @@ func TestDrainedOriginIsReplacedWithItsHistory(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil, "a", "b", "c", "d")
 	f.publish(f.acquire("a"), 50)
-	membership := cluster.Membership{Nodes: slices.Clone(f.cluster.Membership.Nodes)}
-	membership.Nodes[slices.IndexFunc(membership.Nodes, func(node cluster.Node) bool { return node.Name == "a" })].Draining = true
-	for _, node := range membership.Nodes {
-		f.cluster.Node(node.Name).Directory.Apply(cluster.Update{Membership: &membership, MembershipRevision: 1 << 40})
-	}
+	f.drain("a")
 	successor := f.waitForOrigin("b")
 	f.publish(successor, 5)
 	f.waitForReplicas("d", "b", "c")
@@ -182,32 +178,6 @@ func TestDeletedChannelEndsItsOrigin(t *testing.T) {
 	<-origin.Done()
 	_, err = f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Index: media.FirstIndex(1)})
 	require.ErrorIs(t, err, ErrAbsent)
-}
-
-func TestShowReturnsToItsRegionAfterTheDwellTime(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, nil, "a", "b", "c")
-	first := f.acquire("a")
-	f.publish(first, 5)
-	first.HandOver("b")
-	successor, service := f.waitForOrigin("b"), f.services["b"]
-	successor.SetReachable([]string{"c", "a"})
-	f.publish(successor, 5)
-	successor.withLock(func(*Service) {
-		require.Empty(t, service.listBetterOrigins(successor))
-		successor.createdAt, service.peers["a"].unhealthyAt = time.Now().Add(-returnDwell), time.Now()
-		require.Empty(t, service.listBetterOrigins(successor), "the link has only just recovered")
-	})
-	f.waitUntil(func() bool {
-		successor.withLock(func(*Service) { service.peers["a"].unhealthyAt = time.Time{} })
-		select {
-		case <-successor.Done():
-			return true
-		default:
-			return false
-		}
-	})
-	require.Equal(t, media.FirstIndex(1)+10, f.waitForOrigin("a").NextIndex())
 }
 
 func (f *fixture) getScanError() error {

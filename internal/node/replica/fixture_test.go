@@ -16,6 +16,7 @@ import (
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/replication"
 )
 
 const (
@@ -42,6 +43,9 @@ type fixture struct {
 	elected chan *Origin
 	// saved has the payload of every part that was acknowledged.
 	saved map[media.PartKey][]byte
+
+	// beforeChange, if set, is called before a change to the registry takes effect.
+	beforeChange func(*cluster.Channel)
 
 	mutex sync.Mutex // serializes registry changes and restarts
 }
@@ -83,6 +87,9 @@ func (f *fixture) UpdateChannel(_ context.Context, id string, change func(*clust
 	updated := *current
 	if err := change(&updated); err != nil {
 		return nil, err
+	}
+	if f.beforeChange != nil {
+		f.beforeChange(&updated)
 	}
 	f.cluster.PutChannel(updated)
 	return &updated, nil
@@ -138,6 +145,48 @@ func (f *fixture) lengthenSilence(observer, name string) {
 		}
 		return isSilent
 	})
+}
+
+// dropMessages makes the node called name ignore the messages that match, until the returned function is called.
+func (f *fixture) dropMessages(name string, matches func(from string, message *replication.Message) bool) (stop func()) {
+	service := f.services[name]
+	service.env.Transport.Handle(replication.LinkKind, func(from string, header, payload []byte) {
+		service.mutex.Lock()
+		defer service.unlock()
+		require.NoError(f, replication.Decode(header, payload, func(message replication.Message) {
+			if !matches(from, &message) {
+				service.machine.Receive(from, message)
+			}
+		}))
+	})
+	return func() { service.env.Transport.Handle(replication.LinkKind, service.handleMessages) }
+}
+
+// handOver repeats the request, which a busy successor refuses, and returns the Origin of the node called name.
+func (f *fixture) handOver(name string) (successor *Origin) {
+	f.Helper()
+	f.waitUntil(func() bool {
+		for other, service := range f.services {
+			service.mutex.Lock()
+			if origin := service.origins[testChannel]; other == name {
+				successor = origin
+			} else if origin != nil {
+				service.machine.HandOver(origin.stream, name)
+			}
+			service.unlock()
+		}
+		return successor != nil
+	})
+	return successor
+}
+
+// drain marks the node called name as draining in every directory.
+func (f *fixture) drain(name string) {
+	membership := cluster.Membership{Nodes: slices.Clone(f.cluster.Membership.Nodes)}
+	membership.Nodes[slices.IndexFunc(membership.Nodes, func(node cluster.Node) bool { return node.Name == name })].Draining = true
+	for _, node := range membership.Nodes {
+		f.cluster.Node(node.Name).Directory.Apply(cluster.Update{Membership: &membership, MembershipRevision: 1 << 40})
+	}
 }
 
 func (f *fixture) withTimeout(timeout time.Duration) context.Context {

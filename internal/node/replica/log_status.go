@@ -19,7 +19,7 @@ type LogStatus struct {
 func (s *Service) GetLogStatus(channel string) LogStatus {
 	stream, _ := s.findCurrentStream(channel)
 	status := s.getStatus(stream)
-	result := LogStatus{Generation: stream.Generation, IsCaughtUp: status.CaughtUp, HasPending: status.PendingCount > 0, IsClosed: s.isAmbiguous(&status)}
+	result := LogStatus{Generation: stream.Generation, IsCaughtUp: status.CaughtUp, HasPending: status.PendingCount > 0, IsClosed: status.Ambiguous}
 	if record, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
 		result.Last = &record.Entry
 	}

@@ -2,30 +2,27 @@ package replica
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/stage"
 )
 
 // Origin is the right to append to a channel during one epoch. Its methods are
 // safe for concurrent use, and do nothing once Done is closed.
 type Origin struct {
-	service   *Service
-	stream    replication.StreamID
-	epoch     uint64
-	createdAt time.Time
-	// hasInheritedShow reports that a show was running when this node took over.
-	hasInheritedShow bool
-	done             chan struct{}
-	onSaved          atomic.Pointer[func(media.SaveNotice)]
+	service *Service
+	stream  replication.StreamID
+	epoch   uint64
+	done    chan struct{}
+	onSaved atomic.Pointer[func(media.SaveNotice)]
 
 	// Service.mutex guards the fields below.
-	isClosed  bool
-	reachable []string
-	// handOverAt is when the next handover may be attempted.
-	handOverAt    time.Time
-	handOverCount int
+	isClosed bool
+	// renditions are those of the last entry.
+	renditions media.TrackSet
+	// truncatedTail is nil unless Tail has returned fewer records than the host may need.
+	truncatedTail []*media.IndexRecord
 }
 
 // updateOrigin makes s.origins agree with the machine after a status change of stream.
@@ -35,7 +32,7 @@ func (s *Service) updateOrigin(stream replication.StreamID) {
 		delete(s.waiters, stream.Channel)
 	}
 	status, origin := s.machine.GetStatus(stream), s.origins[stream.Channel]
-	isWritable := s.isCurrent(stream) && !s.isAmbiguous(&status)
+	isWritable := s.isCurrent(stream)
 	if origin != nil && origin.stream == stream && (!status.Leading || status.Epoch != origin.epoch || !isWritable) {
 		s.closeOrigin(origin)
 	}
@@ -45,8 +42,10 @@ func (s *Service) updateOrigin(stream replication.StreamID) {
 		s.machine.Release(stream)
 	case s.origins[stream.Channel] == nil && !status.Idle:
 		origin = &Origin{
-			service: s, stream: stream, epoch: status.Epoch, createdAt: time.Now(), done: make(chan struct{}),
-			hasInheritedShow: status.IsShowRunning(),
+			service: s, stream: stream, epoch: status.Epoch, done: make(chan struct{}),
+		}
+		if top, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
+			origin.renditions = stage.ListRenditions(&top.Entry)
 		}
 		s.origins[stream.Channel] = origin
 		s.metrics.originChanges.Inc()
@@ -59,11 +58,6 @@ func (s *Service) closeOrigin(origin *Origin) {
 	origin.isClosed = true
 	close(origin.done)
 	delete(s.origins, origin.stream.Channel)
-}
-
-// isAmbiguous reports whether the stream must continue in a new generation.
-func (s *Service) isAmbiguous(status *replication.Status) bool {
-	return status.Ambiguous && s.registry != nil
 }
 
 // withLock runs action under the service's mutex, unless the origin is done.
@@ -104,16 +98,23 @@ func (o *Origin) FindSaved(track media.Track, index uint64) (notice media.SaveNo
 // Append starts to save part and never blocks. Index records must be consecutive,
 // and precede the other slots of their index. If a slot already has content, also
 // from an earlier origin, that content stays, and the SaveNotice describes it.
-// A part that the disk or the backlog has no room for is never saved.
+// A part that must wait for the disk or for repair is saved later. If it cannot be
+// kept, a new Origin follows once there is room, to which the host sends it again.
 func (o *Origin) Append(part media.Part) {
 	_, slot := replication.SplitKey(part.PartKey)
 	record := replication.NewRecord(slot, part.Payload, o.service.env.Transport.Now().UnixMilli())
+	var entry *media.IndexEntry
 	if slot.IsEntry() {
-		decoded, err := media.DecodeIndexRecord(part.Payload)
-		record.EndsShow = err == nil && decoded.Entry.EndOfShow
+		if decoded, err := media.DecodeIndexRecord(part.Payload); err == nil {
+			entry, record.EndsShow = &decoded.Entry, decoded.Entry.EndOfShow
+		}
 	}
 	o.withLock(func(s *Service) {
-		if !s.machine.Append(o.stream, o.epoch, record) {
+		if entry != nil {
+			o.renditions = stage.ListRenditions(entry)
+		}
+		record.Rank = replication.RankTrack(slot.Track, o.renditions)
+		if o.mayHoldOlderFrames(slot) || !s.machine.Append(o.stream, o.epoch, record) {
 			s.metrics.refusedParts.Inc()
 		}
 	})
@@ -133,13 +134,22 @@ func (o *Origin) AppendPrefix(key media.PartKey, prefix []byte) {
 // now on, inherited ones included. It runs on another goroutine and must not block.
 func (o *Origin) OnSaved(callback func(media.SaveNotice)) { o.onSaved.Store(&callback) }
 
-// SetReachable names the other replicas that the host can reach, best first.
-// The origin moves to one of them when its video saves keep missing their budget.
-func (o *Origin) SetReachable(nodes []string) { o.withLock(func(*Service) { o.reachable = nodes }) }
+// SetReachable names the other replicas that the host can reach, best first. The origin prefers them as successors.
+func (o *Origin) SetReachable(nodes []string) {
+	o.withLock(func(s *Service) {
+		home := ""
+		for _, name := range nodes {
+			if node, _ := s.env.Directory.Members().FindNode(name); node.Region == s.channels[o.Channel()].Region && !node.Draining {
+				home = name
+			}
+		}
+		s.machine.SetReachable(o.stream, nodes, home)
+	})
+}
 
 // HandOver asks the replica called node to become the origin. If it does, Done is closed.
 func (o *Origin) HandOver(node string) {
-	o.withLock(func(s *Service) { s.machine.HandOver(o.stream, node, false) })
+	o.withLock(func(s *Service) { s.machine.HandOver(o.stream, node) })
 }
 
 // Release lets any replica become the origin. Parts that were appended are still saved.

@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	// ErrAbsent reports a slot that is not saved or is past retention.
+	// ErrAbsent reports a slot that is not saved, is past retention or has lost every copy.
 	ErrAbsent = errors.New("part is not saved")
 	// ErrUnknown reports a slot whose state the reachable replicas cannot determine.
 	ErrUnknown = errors.New("too few replicas can answer")
@@ -171,7 +171,7 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 	}
 	askUpTo(min(1, len(holders)))
 	hedge := time.After(hedgeDelay)
-	absentCounts := map[uint64]int{}
+	absentCounts, lostCounts, isLost := map[uint64]int{}, map[uint64]int{}, false
 	for answeredCount := 0; answeredCount < len(holders); askUpTo(len(holders)) {
 		select {
 		case <-hedge:
@@ -182,11 +182,18 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 			}
 			if answer.state == replication.SlotAbsent {
 				absentCounts[answer.version]++
+			} else if answer.state == replication.SlotLost {
+				lostCounts[answer.version]++
+				isLost = isLost || lostCounts[answer.version] == 2
 			}
 			if absentCounts[answer.version] == 2 {
 				return nil, ErrAbsent
 			}
 		}
+	}
+	// A replica that has lost the slot does not know whether another has got it back since.
+	if isLost {
+		return nil, ErrAbsent
 	}
 	return nil, ErrUnknown
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -24,8 +23,8 @@ const (
 	replacementDelay = 20 * time.Second
 	// maxConcurrentChanges limits the registry writes of one node.
 	maxConcurrentChanges = 8
-	// Each replacement starts a copy of history, and may move the channel's relay. A node
-	// starts one a second for every streamsPerReplacement of its streams, or minReplacementRate.
+	// Each replacement adds a live copy and a copy of history. A node starts minReplacementRate
+	// a second, and one more for every streamsPerReplacement of its streams while it and the spare are not busy.
 	streamsPerReplacement = 50
 	minReplacementRate    = 3
 	// generationOverlap bounds how long a generation is written after its successor is created.
@@ -37,14 +36,14 @@ const (
 // errOutdated cancels a change that was planned on an older record.
 var errOutdated = errors.New("replica set has changed")
 
-// setChange replaces one seat of a stream. With a negative seat, it only completes
-// the replacement in progress, if any, and drops expired generations.
+// setChange is a replication.Change to set. Every change also drops the expired generations.
 type setChange struct {
+	replication.Change
 	channel string
 	set     cluster.ReplicaSet
-	seat    int
-	// witness must confirm that the seat's node is silent, unless it is "".
-	witness string
+	// isOptional skips a replacement whose spare is busy.
+	isOptional bool
+	cutoff     int64
 }
 
 func (s *Service) serveSilenceChecks() {
@@ -57,7 +56,7 @@ func (s *Service) serveSilenceChecks() {
 
 // getSilence returns how long a node that shares a stream has been silent, or 0.
 func (s *Service) getSilence(name string) time.Duration {
-	if known, found := s.silences[name]; found && s.peers[name] != nil {
+	if known, found := s.silences[name]; found && s.sharedStreamCounts[name] > 0 {
 		return time.Since(known.since)
 	}
 	return 0
@@ -90,65 +89,24 @@ func (s *Service) maintainReplicaSets(ctx context.Context) {
 func (s *Service) planChanges() (changes []setChange) {
 	s.mutex.Lock()
 	defer s.unlock()
-	needsReplacement := func(name string) bool { return s.isDraining(name) || s.getSilence(name) >= replacementDelay }
-	hasUnfitPeer := slices.ContainsFunc(slices.Collect(maps.Keys(s.peers)), needsReplacement)
-	budget := max(minReplacementRate, s.streamCount.Load()/streamsPerReplacement)
+	replacementCount, limit := 0, max(minReplacementRate, int(s.machine.GetTransferShare()*float64(s.streamCount))/streamsPerReplacement)
 	for _, channel := range s.channels {
-		if !hasUnfitPeer && channel.ProposedReplicas == nil && len(channel.EarlierSets) == 0 {
-			continue
-		}
-		for _, set := range listReplicaSets(channel) {
-			change, found := s.planChange(channel.ID, set)
-			if found && change.seat >= 0 {
-				budget--
-				found = budget >= 0
+		sets := listReplicaSets(channel)
+		for _, set := range sets {
+			change, found := s.machine.PlanChange(replication.StreamID{Channel: channel.ID, Generation: set.Generation}, getConfig(&set).Version)
+			if found && change.Replaced != "" {
+				replacementCount++
+				found = replacementCount <= limit
 			}
 			if found {
-				changes = append(changes, change)
+				changes = append(changes, setChange{change, channel.ID, set, replacementCount > minReplacementRate, s.cutoff})
 			}
 		}
-		if s.hasExpiredGeneration(listReplicaSets(channel)) && channel.ProposedReplicas == nil && channel.Replicas[0] == s.env.Self.Name {
-			changes = append(changes, setChange{channel: channel.ID, set: channel.ReplicaSet, seat: -1})
+		if hasExpiredGeneration(sets, s.cutoff) && channel.ProposedReplicas == nil && channel.Replicas[0] == s.env.Self.Name {
+			changes = append(changes, setChange{channel: channel.ID, set: channel.ReplicaSet, cutoff: s.cutoff})
 		}
 	}
 	return changes
-}
-
-// planChange returns the change that this node is responsible for in set, if any.
-func (s *Service) planChange(channel string, set cluster.ReplicaSet) (setChange, bool) {
-	self, config := s.env.Self.Name, getConfig(&set)
-	status := s.machine.GetStatus(replication.StreamID{Channel: channel, Generation: set.Generation})
-	if !status.Member || status.Version != config.Version {
-		return setChange{}, false
-	}
-	change := setChange{channel: channel, set: set, seat: -1}
-	if config.Retiring != "" && !slices.Contains(set.Replicas, self) && status.Repaired {
-		return change, true
-	}
-	lostSeat := slices.IndexFunc(config.Replicas, func(name string) bool { return s.getSilence(name) >= replacementDelay })
-	if change.seat = lostSeat; lostSeat < 0 {
-		change.seat = slices.IndexFunc(config.Replicas, s.isDraining)
-	}
-	if change.seat < 0 {
-		return change, false
-	}
-	// The first retained replica proposes, and the second must be up to take part.
-	retained := slices.Delete(slices.Clone(config.Replicas), change.seat, change.seat+1)
-	if retained[0] != self || s.getSilence(retained[len(retained)-1]) > 0 {
-		return change, false
-	}
-	if lostSeat >= 0 {
-		change.witness = retained[len(retained)-1]
-		return change, true
-	}
-	// A draining replica first hands over, and waits for a change in progress.
-	isServingShow := status.Origin == config.Replicas[change.seat] && status.IsShowRunning()
-	return change, config.Retiring == "" && status.Repaired && (!isServingShow || s.isIdle(&status))
-}
-
-// isIdle reports whether the stream has had no entry for longer than a show may pause.
-func (s *Service) isIdle(status *replication.Status) bool {
-	return s.env.Transport.Now().Sub(time.UnixMilli(status.Top.Time)) > replacementDelay
 }
 
 // applyChange returns an error only if the registry fails.
@@ -157,13 +115,14 @@ func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 	defer cancel()
 	config := getConfig(&change.set)
 	var proposed []string
-	if change.seat >= 0 {
-		spare, found := s.selectSpare(change.channel, config.Replicas, change.seat)
-		if !found || !s.confirmSilence(ctx, change.witness, config.Replicas[change.seat]) {
+	seat := slices.Index(config.Replicas, change.Replaced)
+	if seat >= 0 {
+		spare, found := s.selectSpare(change.channel, config.Replicas, seat)
+		if !found || change.isOptional && s.env.Transport.Peer(spare).PeerLag > replication.BusyLag || !s.confirmSilence(ctx, change.Witness, change.Replaced) {
 			return nil
 		}
 		proposed = slices.Clone(config.Replicas)
-		proposed[change.seat] = spare
+		proposed[seat] = spare
 	}
 	_, err := s.registry.UpdateChannel(ctx, change.channel, func(channel *cluster.Channel) error {
 		sets := listReplicaSets(channel)
@@ -175,14 +134,14 @@ func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 			return errOutdated
 		}
 		sets[position].ReplicaVersion, sets[position].Replicas, sets[position].ProposedReplicas = config.Version, config.Replicas, proposed
-		s.storeReplicaSets(channel, sets)
+		storeReplicaSets(channel, sets, change.cutoff)
 		return nil
 	})
 	if errors.Is(err, errOutdated) {
 		return nil
 	} else if err == nil && proposed != nil {
 		s.metrics.replacements.Inc()
-		s.env.Logger.Info("replacing a replica", "channel", change.channel, "old", config.Replicas[change.seat], "new", proposed[change.seat])
+		s.env.Logger.Info("replacing a replica", "channel", change.channel, "old", change.Replaced, "new", proposed[seat])
 	}
 	return err
 }
@@ -226,13 +185,13 @@ func (s *Service) selectSpare(channel string, replicas []string, seat int) (stri
 	return "", false
 }
 
-func (s *Service) hasExpiredGeneration(sets []cluster.ReplicaSet) bool {
-	return len(sets) > 1 && s.env.Transport.Now().Sub(sets[1].CreatedAt) > s.env.Config.Retention+generationOverlap
+func hasExpiredGeneration(sets []cluster.ReplicaSet, cutoff int64) bool {
+	return len(sets) > 1 && sets[1].CreatedAt.Add(generationOverlap).UnixMilli() < cutoff
 }
 
 // storeReplicaSets is the inverse of listReplicaSets. It drops the generations that retention has emptied.
-func (s *Service) storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet) {
-	for s.hasExpiredGeneration(sets) {
+func storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet, cutoff int64) {
+	for hasExpiredGeneration(sets, cutoff) {
 		sets = sets[1:]
 	}
 	channel.EarlierSets, channel.ReplicaSet = sets[:len(sets)-1], sets[len(sets)-1]
@@ -265,7 +224,7 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 			return errOutdated
 		}
 		next := cluster.ReplicaSet{Generation: channel.Generation + 1, Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC()}
-		s.storeReplicaSets(channel, append(listReplicaSets(channel), next))
+		channel.EarlierSets, channel.ReplicaSet = listReplicaSets(channel), next
 		return nil
 	})
 	if err == nil {

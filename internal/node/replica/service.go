@@ -8,10 +8,10 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
@@ -25,8 +25,6 @@ const (
 	tickInterval = 25 * time.Millisecond
 	// expiryInterval is how often retention is applied and free space is measured.
 	expiryInterval = time.Second
-	// clockSettleTime delays retention after a start, until cluster time follows the peers.
-	clockSettleTime = 10 * time.Second
 	// segmentsPerRetention bounds how far deletion lags behind retention.
 	segmentsPerRetention = 10
 )
@@ -53,18 +51,15 @@ type Observer interface {
 
 // Service is the replica on a regional node.
 type Service struct {
-	env       *service.Environment
-	registry  Registry
-	store     *store.Store
-	metrics   *metrics
-	startedAt time.Time
-	onOrigin  func(*Origin)
-	observers []Observer
-	// loadQueue has the messages whose payload must be read from the store.
-	loadQueue    chan outgoingMessage
+	env          *service.Environment
+	registry     Registry
+	store        *store.Store
+	metrics      *metrics
+	startedAt    time.Time
+	onOrigin     func(*Origin)
+	observers    []Observer
+	background   *backgroundSender
 	eventsQueued chan struct{}
-	// streamCount is the number of streams in which this node has a seat.
-	streamCount atomic.Int64
 
 	mutex   sync.Mutex // guards the fields below; release it with unlock
 	machine *replication.Machine
@@ -72,14 +67,17 @@ type Service struct {
 	channels map[string]*cluster.Channel
 	// hasBaseline reports that channels has every stream that existed when the process started.
 	hasBaseline bool
-	// peers has every node that shares a stream with this one.
-	peers    map[string]*peerState
-	silences map[string]silence
-	origins  map[string]*Origin
+	// streamCount is the number of streams in which this node has a seat, and
+	// sharedStreamCounts the number that it shares with each of its peers.
+	streamCount        int
+	sharedStreamCounts map[string]int
+	silences           map[string]silence
+	origins            map[string]*Origin
 	// waiters has a channel to close at the next status change of each channel.
-	waiters map[string]chan struct{}
-	takeOverState
-	handOverState
+	waiters    map[string]chan struct{}
+	isStopping bool
+	// cutoff is the time, in Unix milliseconds, before which parts have expired.
+	cutoff int64
 	pendingEffects
 }
 
@@ -87,16 +85,16 @@ type Service struct {
 func New(env *service.Environment, registry Registry) (*Service, error) {
 	s := &Service{
 		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {},
-		loadQueue: make(chan outgoingMessage, loadQueueSize), eventsQueued: make(chan struct{}, 1),
-		channels: map[string]*cluster.Channel{}, peers: map[string]*peerState{}, silences: map[string]silence{},
+		eventsQueued: make(chan struct{}, 1),
+		channels:     map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, waiters: map[string]chan struct{}{},
-		takeOverState: newTakeOverState(),
-		handOverState: newHandOverState(), pendingEffects: pendingEffects{controlBatches: map[string][]byte{}},
+		pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
+	s.background = newBackgroundSender(s)
 	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
 	var err error
 	s.store, err = store.Open(store.Options{
-		Directory: filepath.Join(env.Config.DataDirectory, "parts"), MaxBytes: env.Config.MaxDiskBytes,
+		Directory: filepath.Join(env.Config.DataDirectory, "parts"), MaxBytes: env.Config.MaxDiskBytes, Retention: env.Config.Retention,
 		SegmentDuration: env.Config.Retention / segmentsPerRetention, Logger: env.Logger, ObserveFlush: s.metrics.observeFlush,
 	}, s.machine.Restore)
 	if err != nil {
@@ -109,6 +107,9 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	if err := env.Metrics.Register(s.metrics); err != nil {
 		return nil, err
 	}
+	if registry == nil {
+		s.setBaseline()
+	}
 	env.Ready("replica", s.checkReady)
 	if env.Config.Testing.FaultInjection {
 		env.Admin.HandleFunc("POST /debug/faults/disk", s.handleDiskFault)
@@ -116,7 +117,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	env.Admin.HandleFunc("GET /debug/origins", s.handleOrigins)
 	s.serveReads()
 	s.serveSilenceChecks()
-	env.Transport.Handle(messageKind, s.handleMessages)
+	env.Transport.Handle(replication.LinkKind, s.handleMessages)
 	return s, nil
 }
 
@@ -135,7 +136,7 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
 		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, s.expire) },
-		s.dispatchEvents, s.loadPayloads, s.maintainReplicaSets,
+		s.dispatchEvents, s.background.run, s.maintainReplicaSets,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -153,8 +154,12 @@ func (s *Service) tick() {
 	s.mutex.Lock()
 	defer s.unlock()
 	s.updatePeers()
+	s.machine.SetNode(replication.NodeState{
+		Leaving: s.isLeaving(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
+		EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.env.Transport.GetLag(),
+	})
 	s.machine.Tick(time.Since(s.startedAt))
-	s.checkOrigins(health)
+	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))
 }
 
 func (s *Service) handleFlush(writes []replication.Write) {
@@ -166,13 +171,11 @@ func (s *Service) handleFlush(writes []replication.Write) {
 }
 
 func (s *Service) expire() {
-	var cutoff int64
-	if time.Since(s.startedAt) > clockSettleTime {
-		cutoff = s.env.Transport.Now().Add(-s.env.Config.Retention).UnixMilli()
-		s.mutex.Lock()
-		s.machine.Expire(cutoff)
-		s.unlock()
-	}
+	cutoff := s.store.AdvanceCutoff(s.env.Transport.Now())
+	s.mutex.Lock()
+	s.cutoff = cutoff
+	s.machine.Expire(cutoff)
+	s.unlock()
 	if err := s.store.Expire(cutoff); err != nil {
 		s.env.Logger.Error("retention failed", "error", err)
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -14,67 +15,116 @@ import (
 const (
 	// tailLength is the number of records, about 30 s, that Origin.Tail normally returns.
 	tailLength = 150
-	// maxTailLength, about 5 minutes, is as far back as a host resends.
-	maxTailLength = 1500
-	// Up to tailLength missing records are read from other replicas. Without the newest
-	// minTailLength, about 5 s, the cutter would cut the host's resent frames a second
-	// time. An older one only costs resent video, so audio waits olderRecordTimeout for it.
+	// Without the newest minTailLength records, about 5 s, the cutter would cut the host's resent frames
+	// a second time. Without an older one, some are saved later, so audio waits only olderRecordTimeout for it.
 	minTailLength      = 25
 	olderRecordTimeout = 600 * time.Millisecond
 )
+
+// tailRecord is the payload of a record, or the reason why there is none.
+type tailRecord struct {
+	payload  []byte
+	isAbsent bool
+}
 
 // Tail returns consecutive saved records that end with the last one, oldest
 // first: 30 s of them, or up to 5 minutes to include the video that a host may yet
 // resend. After retention only the last is left. It is empty in a new generation.
 func (o *Origin) Tail() []*media.IndexRecord {
-	top := o.service.getStatus(o.stream).Top
-	last, err := media.DecodeIndexRecord(top.Payload)
+	status := o.service.getStatus(o.stream)
+	last, err := media.DecodeIndexRecord(status.Top.Payload)
 	if err != nil {
 		return nil
 	}
 	length := tailLength
 	o.withLock(func(s *Service) {
-		length = max(length, s.machine.MeasureUnsavedTail(o.stream, stage.ListRenditions(&last.Entry), maxTailLength))
+		length = max(length, s.machine.MeasureUnsavedTail(o.stream, stage.ListRenditions(&last.Entry)))
 	})
-	records := []*media.IndexRecord{last}
-	for _, payload := range o.readRecordsBefore(top.Index, min(uint64(length-1), top.Index-media.FirstIndex(o.stream.Generation))) {
-		record, err := media.DecodeIndexRecord(payload)
+	end := status.Top.Index
+	first := min(end, max(end, status.FirstIndex+uint64(length-1))-uint64(length-1))
+	records, isTruncated := []*media.IndexRecord{last}, false
+	for _, stored := range slices.Backward(o.readRecords(first, end)) {
+		record, err := media.DecodeIndexRecord(stored.payload)
 		if err != nil {
-			break // A record that is past retention or unreachable ends the tail.
+			isTruncated = stored.payload == nil && !stored.isAbsent
+			break
 		}
 		records = append(records, record)
 	}
 	slices.Reverse(records)
+	o.withLock(func(s *Service) {
+		if o.truncatedTail = nil; isTruncated {
+			o.truncatedTail = records
+			s.machine.RequestResend(o.stream)
+		}
+	})
 	return records
 }
 
-// readRecordsBefore returns up to count payloads of the records before index, newest
-// first. A replica lacks some while it is repaired, and after a congested link has dropped them.
-func (o *Origin) readRecordsBefore(index, count uint64) [][]byte {
-	ctx, cancel := context.WithTimeout(context.Background(), olderRecordTimeout)
-	defer cancel()
-	payloads, reader := make([][]byte, count), NewReader(o.service.env)
-	var group sync.WaitGroup
-	for offset, missingCount := uint64(0), 0; offset < count && missingCount < tailLength; offset++ {
-		key := o.stream.Key(replication.Slot{Index: index - 1 - offset})
-		if payloads[offset] = o.service.readSaved(key).Payload; payloads[offset] != nil {
-			continue
-		}
-		if o.service.isExpired(key) {
-			break
-		}
-		missingCount++
-		readContext, payload := ctx, &payloads[offset]
-		if offset < minTailLength {
-			readContext = context.Background()
-		}
-		group.Go(func() { *payload, _ = reader.ReadPart(readContext, key) })
-	}
-	group.Wait()
-	return payloads
+// IsTailTruncated reports that Tail could not read some older records in time. The host must
+// then keep the frames that are not saved: it sends them to a later Origin, which has those records.
+func (o *Origin) IsTailTruncated() (isTruncated bool) {
+	o.withLock(func(*Service) { isTruncated = o.truncatedTail != nil })
+	return isTruncated
 }
 
-func (s *Service) isExpired(key media.PartKey) bool {
-	stream, slot := replication.SplitKey(key)
-	return slot.Index < s.getStatus(stream).FirstIndex
+// mayHoldOlderFrames reports whether slot is an open one of a truncated tail. A
+// cutter would fill it with the frames that belong to the records before the tail.
+func (o *Origin) mayHoldOlderFrames(slot replication.Slot) bool {
+	if o.truncatedTail == nil {
+		return false
+	}
+	position := slot.Index - o.truncatedTail[0].Entry.Index
+	if position >= uint64(len(o.truncatedTail)) {
+		return false
+	}
+	track, _ := o.truncatedTail[position].Entry.FindTrack(slot.Track)
+	return !track.Present
+}
+
+// readRecords returns the records from index first to before end. It reads the newest pageSize that
+// this replica lacks from the others: it may be under repair, or a link may have dropped them.
+func (o *Origin) readRecords(first, end uint64) []tailRecord {
+	records := make([]tailRecord, end-first)
+	getKey := func(position int) media.PartKey {
+		return o.stream.Key(replication.Slot{Index: first + uint64(position)})
+	}
+	for position := range records {
+		records[position].payload = o.service.readSaved(getKey(position)).Payload
+	}
+	olderContext, cancel := context.WithTimeout(context.Background(), olderRecordTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for gapEnd, missingCount := len(records), 0; gapEnd > 0 && missingCount < pageSize; {
+		ctx, lowest := olderContext, max(0, gapEnd-pageSize+missingCount)
+		if gapEnd > len(records)-minTailLength {
+			ctx, lowest = context.Background(), max(lowest, len(records)-minTailLength)
+		}
+		gapStart := gapEnd
+		for gapStart > lowest && records[gapStart-1].payload == nil {
+			gapStart--
+		}
+		if gap := records[gapStart:gapEnd]; len(gap) > 0 {
+			group.Go(func() { NewReader(o.service.env).readGap(ctx, getKey(gapStart), gap) })
+		}
+		missingCount += gapEnd - gapStart
+		gapEnd = min(gapStart, gapEnd-1)
+	}
+	group.Wait()
+	return records
+}
+
+// readGap fills gap with the consecutive records from key on, as far as ctx allows.
+func (r *Reader) readGap(ctx context.Context, key media.PartKey, gap []tailRecord) {
+	for len(gap) > 0 {
+		payloads, err := r.readSlots(ctx, key, uint64(len(gap)))
+		if gap[0].isAbsent = errors.Is(err, ErrAbsent); err != nil && !gap[0].isAbsent {
+			return
+		}
+		for position, payload := range payloads[:min(len(payloads), len(gap))] {
+			gap[position].payload = payload
+		}
+		count := min(max(len(payloads), 1), len(gap))
+		gap, key.Index = gap[count:], key.Index+uint64(count)
+	}
 }

@@ -1,35 +1,81 @@
 package replica
 
 import (
+	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/replication"
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/transport"
 )
+
+const missedEntryCount = 85
+
+// moveOriginPastAGap saves entries without video that no message brings to c, as during a partition, and makes
+// c the origin. It returns the first of their indexes, and a function that lets repair copy them.
+func (f *fixture) moveOriginPastAGap() (successor *Origin, firstMissed uint64, allowRepair func()) {
+	origin := f.acquire("a")
+	f.publish(origin, 5)
+	firstMissed = origin.NextIndex()
+	allowRepair = f.dropMessages("c", func(_ string, message *replication.Message) bool {
+		message.Records = slices.DeleteFunc(message.Records, func(record replication.Record) bool { return record.Index-firstMissed < missedEntryCount })
+		return false
+	})
+	var entries []media.Part
+	for offset := range uint64(missedEntryCount + replication.LiveWindow) {
+		entries = append(entries, buildEntry(origin, firstMissed+offset))
+	}
+	for batch := range slices.Chunk(entries, 25) {
+		f.save(origin, batch...)
+	}
+	successor = f.handOver("c")
+	require.False(f, successor.IsSaved(media.TrackIndex, firstMissed))
+	return successor, firstMissed, allowRepair
+}
 
 // A tail that ended at a missing entry would make the cutter discard the older frames that a host resends.
 func TestTailIncludesEntriesThatOnlyOtherReplicasHave(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil, "a", "b", "c")
-	origin, successor := f.acquire("a"), f.services["c"]
-	f.publish(origin, 5)
-	missedIndex := origin.NextIndex()
-	// Neither the origin nor repair brings that entry to c.
-	successor.env.Transport.Handle(messageKind, func(from string, header, payload []byte) {
-		reader := wire.NewReader(header[1:])
-		if records := replication.ReadMessage(&reader, payload).Records; len(records) != 1 || records[0].Slot != (replication.Slot{Index: missedIndex}) {
-			successor.handleMessages(from, header, payload)
-		}
-	})
-	// A larger burst would leave its video to the backlog, which retries only every 5 s.
-	for range 2 * replication.LiveWindow / 5 {
-		f.publish(origin, 5)
+	successor, _, _ := f.moveOriginPastAGap()
+	f.waitUntil(func() bool { return len(successor.Tail()) == 5+missedEntryCount+replication.LiveWindow })
+	require.False(t, successor.IsTailTruncated())
+}
+
+func TestResentPartsAreSavedByAnOriginThatReturnsBeforeItsRepair(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	successor, firstMissed, allowRepair := f.moveOriginPastAGap()
+	for offset := range uint64(missedEntryCount) {
+		part := buildVideo(successor, firstMissed+offset)
+		successor.Append(part)
+		f.saved[part.PartKey] = part.Payload
 	}
-	origin.HandOver("c")
-	taken := f.waitForOrigin("c")
-	require.False(t, taken.IsSaved(media.TrackIndex, missedIndex))
-	f.waitUntil(func() bool { return len(taken.Tail()) == 5+2*replication.LiveWindow })
+	allowRepair()
+	for key := range f.saved {
+		f.waitUntil(func() bool { return successor.IsSaved(key.Track, key.Index) })
+	}
+	f.requireSavedPartsReadBack()
+}
+
+func TestTruncatedTailIsFollowedByAnOriginWithTheWholeTail(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	successor, firstMissed, allowRepair := f.moveOriginPastAGap()
+	for _, name := range []string{"a", "b"} {
+		transport.ServeBytes(f.services[name].env.Transport, readMethod, func(context.Context, string, []byte) ([]byte, error) { return nil, ErrUnknown })
+	}
+	require.Len(t, successor.Tail(), replication.LiveWindow)
+	require.True(t, successor.IsTailTruncated())
+	misplaced := buildVideo(successor, firstMissed+missedEntryCount)
+	successor.Append(misplaced)
+
+	allowRepair()
+	<-successor.Done()
+	renewed := f.handOver("c")
+	require.Len(t, renewed.Tail(), 5+missedEntryCount+replication.LiveWindow)
+	require.False(t, renewed.IsSaved(misplaced.Track, misplaced.Index))
 }

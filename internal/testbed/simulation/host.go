@@ -102,7 +102,9 @@ func (h *host) appendParts(origin *node, partCount int) {
 	for index := status.NextIndex; status.Leading && int(index) < partCount; index++ {
 		for track := range h.listVideoTracks().With(media.TrackIndex).All() {
 			slot := replication.Slot{Index: index, Track: track}
-			machine.Append(h.stream, status.Epoch, replication.NewRecord(slot, h.generatePayload(slot), origin.Now().UnixMilli()))
+			record := replication.NewRecord(slot, h.generatePayload(slot), origin.Now().UnixMilli())
+			record.Rank = replication.RankTrack(track, h.listVideoTracks())
+			machine.Append(h.stream, status.Epoch, record)
 		}
 	}
 	origin.requestFlush()

@@ -1,0 +1,88 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// findOrigin returns the running node with the latest epoch that it leads, or nil.
+func (s *simulation) findOrigin() (origin *simulatedNode) {
+	for _, node := range s.nodes {
+		if node.machine != nil && s.getStatus(node.name).Leading && (origin == nil || s.getStatus(node.name).Epoch > s.getStatus(origin.name).Epoch) {
+			origin = node
+		}
+	}
+	return origin
+}
+
+func (s *simulation) countSavedEntries() (count int) {
+	for slot := range s.saved {
+		if slot.IsEntry() {
+			count++
+		}
+	}
+	return count
+}
+
+// TestReplicaChangeSurvivesTheLossOfAnyNode drains a replica and destroys one of the four
+// nodes at a random moment of the change, while some nodes hear nothing from the registry.
+func TestReplicaChangeSurvivesTheLossOfAnyNode(t *testing.T) {
+	t.Parallel()
+	const maxPause = 1500 * time.Millisecond
+	for seed := range uint64(160) {
+		drained, destroyed := string("abc"[seed%3]), string("abcd"[seed%4])
+		t.Run(fmt.Sprintf("seed %d drains %s and loses %s", seed, drained, destroyed), func(t *testing.T) {
+			s := startSeededStream(t, seed)
+			// Some saved video is on only two replicas when the change starts.
+			s.findNode("a").links[choose(s, []string{"b", "c"})].cappedUntil = s.now + 2*time.Second
+			s.advance(2 * time.Second)
+			s.drawDirectoryDelay = func() time.Duration { return choose(s, []time.Duration{0, 0, 100 * time.Millisecond, 8 * time.Second}) }
+			s.findNode(drained).isDraining = true
+			for s.config.Joining == "" {
+				s.advance(simulatedTick)
+			}
+			s.schedule(s.drawDelay(choose(s, []time.Duration{time.Millisecond, 300 * time.Millisecond, 2 * time.Second})), s.findNode(destroyed).destroy)
+
+			advancedAt, entryCount := s.now, s.countSavedEntries()
+			for end := s.now + 3*time.Second; s.now < end; s.advance(simulatedTick) {
+				if count := s.countSavedEntries(); count > entryCount {
+					advancedAt, entryCount = s.now, count
+				}
+				require.Less(t, s.now-advancedAt, maxPause, "no entry was saved")
+			}
+			// A host can still fill in the video of an entry of the lost origin.
+			late := Slot{media.FirstIndex(1) + 1, media.VideoTrack(1)}
+			_, isAppended := s.findOrigin().appendPart(late, 0)
+			require.True(t, isAppended)
+			s.advance(transferTimeout + 2*time.Second)
+			require.NotZero(t, s.saved[late])
+
+			for s.findObstacle() != "" || slices.Contains(s.config.Replicas, destroyed) {
+				require.Less(t, s.now, time.Minute, s.findObstacle())
+				s.advance(time.Second)
+				s.checkAbsence()
+				s.isEndless = s.now < 20*time.Second
+			}
+			require.False(t, s.getStatus(s.config.Replicas[0]).Ambiguous)
+			s.checkCopies()
+		})
+	}
+}
+
+func TestRestartOfARetainedReplicaDuringAChangeDoesNotSealTheStream(t *testing.T) {
+	s := startQuietStream(t)
+	s.drawDirectoryDelay = func() time.Duration { return 0 }
+	s.findNode("c").crash(time.Millisecond)
+	s.replaceSeat(1)
+	s.advance(3 * time.Second)
+	for _, name := range s.config.Replicas {
+		require.True(t, s.getStatus(name).Repaired)
+		require.False(t, s.getStatus(name).Ambiguous)
+	}
+}
