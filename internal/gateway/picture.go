@@ -184,7 +184,7 @@ func (a *pictureAssembler) flush() {
 // completePicture gives a join point the current parameter sets, and reports whether p can be decoded.
 func (a *pictureAssembler) completePicture(p *picture) bool {
 	var delimiter, others [][]byte
-	hasSets, hasNewSets := false, false
+	var hasSets, hasNewSets, isIDR, isRecoveryPoint bool
 	for _, unit := range p.units {
 		switch unitType := bitstream.GetUnitType(unit); {
 		case isParameterSet(unit):
@@ -193,11 +193,14 @@ func (a *pictureAssembler) completePicture(p *picture) bool {
 			delimiter = [][]byte{unit}
 		default:
 			others = append(others, unit)
-			p.isJoinPoint = p.isJoinPoint || unitType == h264.NALUTypeIDR || unitType == h264.NALUTypeSEI && hasRecoveryPoint(unit)
+			isIDR = isIDR || unitType == h264.NALUTypeIDR
+			isRecoveryPoint = isRecoveryPoint || unitType == h264.NALUTypeSEI && hasRecoveryPoint(unit)
 		}
 	}
-	if !p.isJoinPoint && p.packet.Keyframe && p.isIntra {
-		p.isJoinPoint, others = true, slices.Insert(others, 0, recoveryPointUnit)
+	p.isJoinPoint = isIDR || isRecoveryPoint || p.packet.Keyframe && p.isIntra
+	if p.isJoinPoint && !isIDR && (!isRecoveryPoint || !p.isIntra) {
+		// Chromium starts only at a recovery point whose recovery_frame_cnt is 0, which intra refresh does not send.
+		others = slices.Insert(others, slices.IndexFunc(others, bitstream.HasSliceHeader), recoveryPointUnit)
 	}
 	sps, pps := a.sets.findActive(p.header.PictureSetID)
 	switch {
