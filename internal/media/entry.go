@@ -30,6 +30,9 @@ type IndexEntry struct {
 	Hold bool
 	// EndOfShow marks the last entry of a show. It also ends its segment.
 	EndOfShow bool
+	// AccessVersion is that of the channel's record at the origin. An edge whose
+	// record is older must not serve the entry.
+	AccessVersion uint64
 	// Tracks has one element for each track that the host has declared, in
 	// ascending order: audio, then video from the top rendition down.
 	Tracks []TrackEntry

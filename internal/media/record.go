@@ -10,7 +10,11 @@ import (
 	"github.com/sobel-market/livedge/internal/wire"
 )
 
-const entryFormatVersion = 1
+const (
+	entryFormatVersion = 1
+	// flagAccessVersion marks an entry whose flags are followed by its AccessVersion.
+	flagAccessVersion = 4
+)
 
 // IndexRecord is the payload of a part on TrackIndex.
 type IndexRecord struct {
@@ -41,6 +45,10 @@ func DecodeIndexRecord(payload []byte) (*IndexRecord, error) {
 // AppendTo appends the encoding of e. CaptureTime and CutDelay keep microseconds.
 func (e *IndexEntry) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, entryFormatVersion, packFlags(e.Hold, e.EndOfShow))
+	if e.AccessVersion > 0 {
+		buffer[len(buffer)-1] |= flagAccessVersion
+		buffer = binary.AppendUvarint(buffer, e.AccessVersion)
+	}
 	for _, value := range [...]uint64{e.Index, e.Segment, uint64(e.PartInSegment), e.DiscontinuitySequence} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
@@ -73,7 +81,10 @@ func ReadIndexEntry(reader *wire.Reader) IndexEntry {
 		reader.Fail(fmt.Errorf("index entry format version %d is not supported, expected %d", version, entryFormatVersion))
 	}
 	var entry IndexEntry
-	entry.Hold, entry.EndOfShow = unpackFlags(reader.ReadUint8())
+	flags := reader.ReadUint8()
+	if entry.Hold, entry.EndOfShow = unpackFlags(flags); flags&flagAccessVersion != 0 {
+		entry.AccessVersion = reader.ReadUvarint()
+	}
 	entry.Index, entry.Segment = reader.ReadUvarint(), reader.ReadUvarint()
 	entry.PartInSegment, entry.DiscontinuitySequence = int(reader.ReadUvarint()), reader.ReadUvarint()
 	entry.Start, entry.Duration = time.Duration(reader.ReadVarint()), time.Duration(reader.ReadVarint())

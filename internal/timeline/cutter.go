@@ -53,6 +53,8 @@ type Options struct {
 	ReconnectWindow time.Duration
 	// TimelineOffset is added to the start of a timeline without a Tail. Only tests set it.
 	TimelineOffset time.Duration
+	// GetAccessVersion, if set, returns the AccessVersion of the next entry.
+	GetAccessVersion func() uint64
 	// Acknowledge passes an outcome to the current session's host.
 	Acknowledge func(publish.Acknowledgement)
 	// OnEntrySaved reports each entry that this Cutter wrote, in order.

@@ -57,6 +57,9 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	c.deferCaptureCorrection(entry)
 	entry.CutDelay = now.Sub(entry.CaptureTime.Add(entry.Duration)).Truncate(time.Microsecond)
 	c.attachEvents(entry)
+	if c.options.GetAccessVersion != nil {
+		entry.AccessVersion = c.options.GetAccessVersion()
+	}
 	record.OriginState = state.encode(entry)
 
 	c.last, c.layout, c.unsaved = entry, layout, append(c.unsaved, entry)
