@@ -100,7 +100,9 @@ func (s *show) echoFinish() {
 }
 
 func (s *show) acknowledge(acknowledgement publish.Acknowledgement) {
-	if !acknowledgement.Saved {
+	if !acknowledgement.Saved && s.origin.IsTailTruncated() {
+		return // The host sends these frames again, to an origin that has their entries.
+	} else if !acknowledgement.Saved {
 		s.service.metrics.discardedFrames.Add(float64(acknowledgement.FrameCount))
 	}
 	if s.host != nil {
