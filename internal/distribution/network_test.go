@@ -37,7 +37,8 @@ type simulatedNetwork struct {
 
 // simulatedLink is one direction between two nodes.
 type simulatedLink struct {
-	delay time.Duration
+	// audioDelay is added to delay for transport.Audio.
+	delay, audioDelay time.Duration
 	// cutAt is when the link stopped delivering, or zero.
 	cutAt time.Time
 	// peerLag is what the receiver reports of its event loop.
@@ -242,6 +243,7 @@ func (e endpoint) Offer(peer string, message transport.Message) bool {
 		link.videoBytes += len(message.Payload)
 		go deliver()
 	case transport.Audio:
+		arrival = arrival.Add(link.audioDelay)
 		link.audioBytes += size
 	case transport.RedundantAudio:
 		link.redundantBytes += size

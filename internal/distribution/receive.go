@@ -87,8 +87,8 @@ func (s *stream) receivePosition(src *source, received *item) {
 		s.placement.observeCut(received)
 	}
 	s.need.observeNewest(received)
-	// A stream that has just jumped has no entry yet, and waits for its first one.
-	if received.oldest > w.next && (w.next == 0 || w.isInOutage(s.now) && (w.manifest.Last() != nil || s.now.Sub(w.releasedAt) > outageThreshold)) {
+	// A stream that is still receiving its backfill has old entries too, and must not skip any.
+	if received.oldest > w.next && (w.next == 0 || w.isInOutage(s.now) && s.now.Sub(w.releasedAt) > stallTimeout) {
 		s.jumpTo(received.oldest)
 	}
 }

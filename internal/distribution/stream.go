@@ -111,6 +111,7 @@ func (s *stream) releaseRows() {
 func (s *stream) jumpTo(index uint64) {
 	if next := s.window.next; next != 0 && media.GenerationOf(index) == media.GenerationOf(next) {
 		s.hub.metrics.skippedEntries.Add(float64(index - next))
+		s.hub.Logger.Debug("skipped entries", "channel", s.channel, "node", s.hub.Self.Name, "from", toMediaIndex(next), "to", toMediaIndex(index))
 	}
 	s.window.jumpTo(index, s.now)
 	s.repair.blockedAt = time.Time{}

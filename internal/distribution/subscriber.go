@@ -133,7 +133,8 @@ func (sub *subscriber) startVideoTrack(track media.Track, previous *interest) {
 	if isNew {
 		sentFrom, sub.floors[track], sub.suspended = noIndex, lacking.from, sub.suspended.Without(track)
 	}
-	if lacking.from != 0 && lacking.from < sentFrom && !sub.suspended.Contains(track) {
+	// Without a position, a stream that is not warm sends all that it has: those parts will not arrive again.
+	if (lacking.from != 0 || isNew) && lacking.from < sentFrom && !sub.suspended.Contains(track) {
 		sub.floors[track] = lacking.from
 		if !sub.sendRange(track, lacking, sentFrom) && isNew {
 			sub.suspend(media.TrackSet(0).With(track))
