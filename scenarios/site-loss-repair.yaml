@@ -33,3 +33,4 @@ faults:
 thresholds:
   - {figure: frames.lost, max: 0}
   - {figure: delay_ms.p99, max: 1499, region: each, from: 35s}
+  - {figure: out_of_budget_share, max: 0.0099, from: 35s, every_second: true}
