@@ -11,7 +11,7 @@ const (
 	// stalledDiskLag is the wait of an entry at which an origin cannot flush its vote for a successor.
 	stalledDiskLag = 700 * time.Millisecond
 	// overloadSmoothing is the time over which loadState.overloadShare is averaged.
-	overloadSmoothing = time.Second
+	overloadSmoothing = 600 * time.Millisecond
 
 	// At most, a node copies transferRatePerStream parts a second for each of
 	// its streams, which is half of their live rate, or minTransferRate.
@@ -58,8 +58,8 @@ func (m *Machine) GetTransferRate() float64 {
 }
 
 func (m *Machine) updateLoad() {
-	// A pause of the process counts as one tick.
-	elapsed := min(m.now-m.updatedAt, 2*timerInterval).Seconds()
+	// One late tick alone does not make the node overloaded.
+	elapsed := min(m.now-m.updatedAt, overloadSmoothing/2).Seconds()
 	m.updatedAt = m.now
 	sample := 0.0
 	if m.node.Lag > overloadLag || m.node.EntryLag > slowDiskLag || m.node.VideoLag > videoSaveBudget {

@@ -93,8 +93,8 @@ func (s *stream) tickMove() {
 		return
 	}
 	if successors, limiter := s.selectMove(); len(successors) > 0 && (limiter == nil || m.allowMove(limiter)) {
-		// The previous successor may have refused.
-		s.handOver(successors[origin.moveCount%len(successors)], m.node.EntryLag > stalledDiskLag)
+		// The previous successor may have refused. A slow node would be slow to vote, too.
+		s.handOver(successors[origin.moveCount%len(successors)], m.isOverloaded() || m.node.EntryLag > stalledDiskLag)
 		origin.moveAt = m.now + handOverRetryInterval
 		origin.moveCount++
 	} else if origin.needsResend && s.hasRoomForResend() && m.allowMove(m.optionalMoves) {

@@ -11,7 +11,7 @@ func TestOriginLeavesASlowNodeForOneThatKeepsUp(t *testing.T) {
 	for _, state := range []NodeState{{Lag: 2 * overloadLag}, {EntryLag: 2 * slowDiskLag}, {VideoLag: 2 * videoSaveBudget}} {
 		s := startQuietStream(t)
 		s.findNode("a").state, s.findNode("b").state = state, NodeState{Lag: overloadLag}
-		s.advance(500 * time.Millisecond)
+		s.advance(overloadSmoothing / 2)
 		require.Equal(t, "a", s.findOrigin().name, "a short delay moves nothing")
 		s.advance(time.Second)
 		require.Equal(t, "c", s.findOrigin().name)
