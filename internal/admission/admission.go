@@ -6,7 +6,7 @@
 // arbitrary origin. The caller runs one Controller for each node, and serializes
 // its calls:
 //
-//  1. Every Interval it calls Update, and applies MaxBitrate. It reports each
+//  1. Every Interval it calls Update, and applies MaxBitrate and Reduction. It reports each
 //     change of the node's health to SetCondition.
 //  2. It sends the Request of PlanPoll to the neighbors that PlanPoll names. It
 //     passes each one's MakeOffer to SetOffer, or a failure to SetUnreachable.
@@ -33,9 +33,14 @@ const (
 	// below handoverRatio times its own.
 	handoverLoad  = 0.8
 	handoverRatio = 0.9
-	// A node whose lag is overloadLag moves viewers until its load would be targetLoad.
-	overloadLag = 300 * time.Millisecond
-	targetLoad  = 0.6
+	// A saturated node moves viewers until its utilization would be targetUtilization.
+	targetUtilization = 0.65
+	// If they have nowhere to go, its Reduction grows by reductionStep in each Interval.
+	// It falls by reductionGain times the distance of its utilization below restoreUtilization.
+	reductionStep      = 0.04
+	reductionGain      = 0.25
+	restoreUtilization = 0.8
+	maxReduction       = 2
 	// maxMovedShare of a node's viewers may move in one Interval.
 	maxMovedShare = 0.15
 	// impairmentDelay lets every site behind one bottleneck notice it before any moves viewers.
@@ -62,6 +67,9 @@ type Sample struct {
 	// whatever the cause. A node that gets 1/n of the CPU time that it needs has a
 	// Lag of about n part durations.
 	Lag time.Duration
+	// LoopUtilization is the share of the time in which the busiest event loop had
+	// work, with or without a processor. It counts as at least Lag over a part duration.
+	LoopUtilization float64
 	// CPUUtilization is the process's CPU time as a share of its cores.
 	CPUUtilization float64
 	ViewerCount    int
@@ -100,21 +108,30 @@ type Controller struct {
 	healthyTime, faultTime time.Duration
 	// viewerCount is that of the last Sample, plus the joins that were admitted since.
 	viewerCount int
-	joinTime    time.Duration
+	// The last join came at joinTime, and the last that found the node full at fullTime.
+	joinTime, fullTime time.Duration
+	hasBacklog         bool
 	// moveCount viewers remain to be moved in this Interval. recentMoves have
 	// been told to, and may still be counted as viewers.
 	moveCount   int
 	recentMoves recentCount
+	reduction   float64
 }
 
 // New returns the Controller of an idle, healthy node without neighbors.
 func New(limits Limits) *Controller {
-	return &Controller{
-		load:      loadEstimator{limits: limits, saturationTime: never},
-		egress:    egressAllocator{capacity: float64(limits.EgressBitsPerSecond), maxBitrate: NoMaxBitrate, changeTime: never},
+	c := &Controller{
+		egress:    egressAllocator{maxBitrate: NoMaxBitrate, changeTime: never},
 		senders:   senderSet{},
-		faultTime: never, joinTime: never,
+		faultTime: never, joinTime: never, fullTime: never,
 	}
+	c.SetLimits(limits)
+	return c
+}
+
+// SetLimits replaces the node's stated capacities.
+func (c *Controller) SetLimits(limits Limits) {
+	c.load.limits, c.egress.capacity = limits, float64(limits.EgressBitsPerSecond)
 }
 
 // SetCondition takes a change of the node's condition, which applies to the next join.
@@ -123,13 +140,18 @@ func (c *Controller) SetCondition(condition Condition) { c.condition = condition
 // Update takes the measurement of the Interval that ends at now.
 func (c *Controller) Update(now time.Duration, sample Sample) {
 	c.egress.update(now, sample.Audiences, sample.ViewerCount)
-	c.load.update(now, sample)
+	c.load.update(sample)
 	c.neighbors.advance(now)
 	c.senders.expire(now)
 	c.recentMoves.advance()
-	c.viewerCount = sample.ViewerCount
+	c.viewerCount, c.hasBacklog = sample.ViewerCount, now-c.fullTime < backlogTime
 	if c.condition == Healthy {
 		c.healthyTime = now
+	}
+	if !c.load.isSaturated() {
+		c.reduction = max(0, c.reduction-reductionGain*max(0, restoreUtilization-c.load.utilization))
+	} else if c.recentMoves.sum() == 0 && c.neighbors.selectByOffer(OtherRegion) == nil && c.viewerCount >= minViewerLimit {
+		c.reduction = min(maxReduction, c.reduction+reductionStep*c.load.estimateOverload())
 	}
 	if c.condition != Healthy || c.load.isSaturated() {
 		c.faultTime = now
@@ -144,8 +166,8 @@ func (c *Controller) planMoves(now time.Duration) int {
 	switch {
 	case c.condition == Late, c.condition == AudioOnly && now-c.healthyTime >= impairmentDelay:
 		excess = math.Inf(1)
-	case c.load.lag >= overloadLag:
-		excess = viewerCount * (1 - targetLoad/c.load.lagLoad())
+	case c.load.isSaturated():
+		excess = viewerCount * (1 - targetUtilization/c.load.estimateOverload())
 	}
 	// The bound includes those who have just left, so that it does not shrink with the audience.
 	movedCount := float64(c.recentMoves.sum())
@@ -166,11 +188,20 @@ func (c *Controller) Lag() time.Duration { return c.load.lag }
 // a rendition is withheld unless it is its channel's lowest.
 func (c *Controller) MaxBitrate() int { return c.egress.maxBitrate }
 
-// IsFull reports whether the node has no capacity for another viewer.
-func (c *Controller) IsFull(now time.Duration) bool { return c.viewerCount >= c.findViewerLimit(now) }
+// Reduction returns the mean number of renditions by which viewers step down to
+// relieve the node's processors. A viewer with a fixed random rank in [0, 1) is not
+// offered its channel's highest ceil(Reduction - rank) renditions, apart from the lowest.
+func (c *Controller) Reduction() float64 { return c.reduction }
 
-func (c *Controller) findViewerLimit(now time.Duration) int {
-	return min(c.load.findViewerLimit(now), c.egress.viewerLimit())
+// IsFull reports whether the node has no capacity for another viewer.
+func (c *Controller) IsFull() bool { return c.viewerCount >= c.findViewerLimit() }
+
+func (c *Controller) findViewerLimit() int {
+	if c.reduction > 0 {
+		// Present viewers get their renditions back first.
+		return min(c.load.findViewerLimit(c.hasBacklog), minViewerLimit)
+	}
+	return min(c.load.findViewerLimit(c.hasBacklog), c.egress.viewerLimit())
 }
 
 // DecideJoin decides a new join that has taken redirectCount redirects.
@@ -185,7 +216,8 @@ func (c *Controller) DecideJoin(now time.Duration, redirectCount int) Decision {
 	case c.condition == Isolated:
 		// The other nodes of the site share this one's links.
 		reason, target = ReasonUnhealthy, c.neighbors.selectForEvacuation(SameRegion)
-	case c.IsFull(now):
+	case c.IsFull():
+		c.fullTime = now
 		if reason, target = ReasonFull, c.neighbors.selectByOffer(OtherRegion); target == nil {
 			target = c.neighbors.selectUnpolled()
 		}

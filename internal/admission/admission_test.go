@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -27,12 +28,18 @@ type modelNode struct {
 	movedCount, redirectCount, refusedCount, pollCount int
 }
 
+// measureDemand returns the CPU time that the node needs, as a share of what it gets. A reduced viewer costs half.
+func (n *modelNode) measureDemand() float64 {
+	return float64(n.viewerCount) / n.speed * math.Pow(0.5, n.Reduction())
+}
+
+// measureLag follows a measured edge, where it rises steeply just below saturation.
 func (n *modelNode) measureLag() time.Duration {
-	load := float64(n.viewerCount) / n.speed
-	if load < 0.95 {
-		return time.Duration(float64(2*time.Millisecond) / (1 - load))
+	demand := n.measureDemand()
+	if demand < 1 {
+		return time.Duration(float64(partDuration) * math.Pow(demand, 10))
 	}
-	return time.Duration(load * float64(saturationLag))
+	return time.Duration(demand * float64(partDuration))
 }
 
 // model closes the loop between the Controllers of several nodes.
@@ -104,7 +111,7 @@ func (m *model) run(duration time.Duration, step func()) {
 			audience.ViewerCounts[audience.selectRendition(node.MaxBitrate())] = node.viewerCount
 			node.SetCondition(node.condition)
 			node.Update(m.now, Sample{
-				Lag: node.measureLag() + node.pause, CPUUtilization: min(float64(node.viewerCount), node.speed) / node.cores,
+				Lag: node.measureLag() + node.pause, LoopUtilization: min(1, node.measureDemand()), CPUUtilization: min(float64(node.viewerCount), node.speed) / node.cores,
 				ViewerCount: node.viewerCount, Audiences: []Audience{audience},
 			})
 			node.pause = 0
@@ -133,12 +140,13 @@ func (m *model) requireNormal(t *testing.T) {
 		require.Equal(t, Decision{}, node.DecideJoin(m.now, 1), node.name)
 		require.Equal(t, NoMaxBitrate, node.MaxBitrate(), node.name)
 		require.Zero(t, node.MoveCount(), node.name)
+		require.Zero(t, node.Reduction(), node.name)
 	}
 }
 
 func TestHealthyNodesSendNothingElsewhere(t *testing.T) {
 	m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0")
-	m.nodes[0].viewerCount, m.nodes[1].viewerCount = 6500, 1000
+	m.nodes[0].viewerCount, m.nodes[1].viewerCount = 6000, 1000
 	m.run(20*time.Second, func() {
 		m.nodes[0].viewerCount -= 50
 		m.join(m.nodes[0], 50)
@@ -149,9 +157,10 @@ func TestHealthyNodesSendNothingElsewhere(t *testing.T) {
 func TestPausesCauseNoRefusal(t *testing.T) {
 	m := newModel(Limits{}, 10_000, "wa0", "wb0")
 	m.setViewerCounts(3000)
+	m.run(time.Second, nil)
 	node, step := m.nodes[0], 0
 	m.run(20*time.Second, func() {
-		if step++; step%lagSampleCount != 0 {
+		if step++; step%10 < 3 {
 			node.pause = 3 * time.Second
 		}
 		m.join(node, 10)
@@ -175,31 +184,31 @@ func TestJoinsFollowTheSpeedOfEachNode(t *testing.T) {
 	m.run(time.Minute, func() {
 		m.join(slow, 18)
 		m.join(fast, 18)
-		require.Less(t, slow.measureLag(), saturationLag/4)
+		require.Less(t, slow.measureLag(), partDuration/4)
 	})
 	assert.Equal(t, 10_800, slow.viewerCount+fast.viewerCount, "no join leaves the site")
 }
 
 func TestViewersLeaveASlowNode(t *testing.T) {
 	m := newModel(Limits{}, 10_000, "wa0", "wa1", "wa2", "wb0", "wb1", "ea0")
-	m.setViewerCounts(7000)
+	m.setViewerCounts(6000)
 	m.run(5*time.Second, nil)
 	slow, previousCount := m.nodes[0], 0
-	slow.speed = 7000 / 3
+	slow.speed = 6000 / 3
 	m.run(2400*time.Millisecond, func() {
-		require.LessOrEqual(t, slow.movedCount-previousCount, 1100, "moves in one Interval")
+		require.LessOrEqual(t, slow.movedCount-previousCount, 1000, "moves in one Interval")
 		previousCount = slow.movedCount
 	})
-	assert.Less(t, slow.measureLag(), overloadLag)
+	assert.Less(t, slow.measureLag(), partDuration)
 	m.run(20*time.Second, func() {
 		for _, node := range m.nodes {
 			node.viewerCount -= node.viewerCount / 200
-			m.join(node, 35)
-			require.Less(t, node.measureLag(), overloadLag, node.name)
+			m.join(node, 30)
+			require.Less(t, node.measureLag(), partDuration, node.name)
 			require.Zero(t, node.refusedCount, node.name)
 		}
 	})
-	assert.LessOrEqual(t, m.byName["ea0"].viewerCount, 7200, "another region keeps its reserve")
+	assert.LessOrEqual(t, m.byName["ea0"].viewerCount, 6200, "another region keeps its reserve")
 	slow.speed = slow.cores
 	m.run(5*time.Second, nil)
 	m.requireNormal(t)
@@ -214,7 +223,7 @@ func TestOverloadedTierServesItsCapacityAndRefusesTheRest(t *testing.T) {
 				for _, node := range m.nodes {
 					node.viewerCount -= node.viewerCount / 200
 					m.join(node, max(0, count-node.viewerCount)/10)
-					require.Less(t, node.measureLag(), 280*time.Millisecond)
+					require.Less(t, node.measureLag(), partDuration)
 				}
 			}
 			for count := 0; count < 15_000; count += 200 {
@@ -231,6 +240,22 @@ func TestOverloadedTierServesItsCapacityAndRefusesTheRest(t *testing.T) {
 			m.requireNormal(t)
 		})
 	}
+}
+
+func TestSaturatedNodeWithoutNeighborsLowersRenditions(t *testing.T) {
+	m := newModel(Limits{}, 10_000, "wa0")
+	node := m.nodes[0]
+	node.viewerCount = 14_000
+	m.run(4*time.Second, nil)
+	m.run(20*time.Second, func() {
+		m.join(node, 10)
+		require.Less(t, node.measureLag(), partDuration)
+	})
+	assert.Equal(t, 14_000, node.viewerCount, "present viewers come first")
+	assert.Less(t, node.Reduction(), 0.8)
+	node.viewerCount = 6000
+	m.run(5*time.Second, nil)
+	m.requireNormal(t)
 }
 
 func TestShortEgressLowersRenditionsBeforeItRedirects(t *testing.T) {

@@ -48,6 +48,7 @@ type egressAllocator struct {
 
 func (a *egressAllocator) update(now time.Duration, audiences []Audience, viewerCount int) {
 	if a.capacity == 0 {
+		*a = egressAllocator{maxBitrate: NoMaxBitrate, changeTime: never}
 		return
 	}
 	usable := maxEgressUtilization * a.capacity

@@ -2,26 +2,35 @@ package admission
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
 const (
-	// saturationLag is the duration of a part. An event loop that takes longer to
-	// serve its viewers once never empties its queue.
-	saturationLag = 200 * time.Millisecond
-	// busyLag counts as a load of 1 when nodes compare their loads. Lag stays low
-	// until a node is nearly saturated, so it must act early.
-	busyLag = 100 * time.Millisecond
-	// Lag counts once lagSampleCount samples in a row have it. A pause, however
-	// long, is one sample.
+	// partDuration is the period of an event loop's work. A loop whose lag exceeds
+	// it sends video more slowly than it arrives.
+	partDuration = 200 * time.Millisecond
+	// Utilization is the mean of sampleCount samples, which spans the usual keyframe
+	// interval. Lag counts once lagSampleCount samples in a row have it. A pause,
+	// however long, spoils at most three samples.
+	sampleCount    = 5
 	lagSampleCount = 4
-	// Refusing viewers cannot relieve a node that lags with fewer than minViewerLimit.
+	// A node is full at maxLoopUtilization. One whose CPUUtilization is below
+	// contentionRatio times that of its loop is waiting for processors. Its supply
+	// varies and its other work does not show, so it is full at contendedUtilization.
+	maxLoopUtilization   = 0.97
+	contendedUtilization = 0.85
+	contentionRatio      = 0.9
+	// A node is saturated if it is full and has saturatedLag. busyLag counts as a
+	// load of 1 when nodes compare their loads.
+	saturatedLag = 150 * time.Millisecond
+	busyLag      = 100 * time.Millisecond
+	// For backlogTime after a node has turned a join away, refused viewers are waiting
+	// to return. It admits them into backlogGain of its spare capacity at a time,
+	// so that one idle moment does not let in more than it can serve.
+	backlogTime = 3 * time.Second
+	backlogGain = 0.2
+	// Refusing viewers cannot relieve a node that has fewer than minViewerLimit.
 	minViewerLimit = 50
-	// t seconds after it was saturated, a node admits 1 + limitGrowth·t² times
-	// the viewers that it had then. After limitMemory it has no such limit.
-	limitGrowth = 0.02
-	limitMemory = 4 * time.Second
 	// maxCPUUtilization is where a node with Limits.HasCPULimit is full.
 	maxCPUUtilization = 0.95
 	// smoothingWeight is that of each sample in the means of CPU time and viewers.
@@ -30,67 +39,88 @@ const (
 	unlimited = math.MaxInt32
 )
 
-// loadEstimator derives a node's load and its limit on viewers from lag, CPU
-// time and the stated number of viewers.
-type loadEstimator struct {
-	limits Limits
-	// lagSamples has the newest sample first, and lag is the least of them.
-	lagSamples [lagSampleCount]time.Duration
-	lag        time.Duration
-	// cpuUtilization and meanViewerCount are smoothed alike, so their ratio is the cost of a viewer.
-	cpuUtilization, meanViewerCount float64
-	// The node had saturatedViewerCount viewers at saturationTime, when it was last saturated.
-	saturationTime       time.Duration
-	saturatedViewerCount int
+// loopLoad is the state of a node's busiest event loop.
+type loopLoad struct {
+	lag                      time.Duration
+	utilization, viewerCount float64
 }
 
-func (e *loadEstimator) update(now time.Duration, sample Sample) {
-	copy(e.lagSamples[1:], e.lagSamples[:])
-	e.lagSamples[0] = sample.Lag
-	if e.lag = slices.Min(e.lagSamples[:]); e.isSaturated() {
-		e.saturationTime, e.saturatedViewerCount = now, sample.ViewerCount
+// loadEstimator derives a node's load and its limit on viewers from its event
+// loops, its CPU time and its stated number of viewers. It remembers nothing
+// for much more than a second, so no fault outlasts its cause.
+type loadEstimator struct {
+	limits Limits
+	// samples has the newest first, and loopLoad summarizes them.
+	samples [sampleCount]loopLoad
+	loopLoad
+	// cpuUtilization and meanViewerCount are smoothed alike, so their ratio is the cost of a viewer.
+	cpuUtilization, meanViewerCount float64
+}
+
+func (e *loadEstimator) update(sample Sample) {
+	copy(e.samples[1:], e.samples[:])
+	e.samples[0] = loopLoad{sample.Lag, min(1, max(sample.LoopUtilization, float64(sample.Lag)/float64(partDuration))), float64(sample.ViewerCount)}
+	e.loopLoad = loopLoad{lag: sample.Lag}
+	for index, recent := range e.samples {
+		e.viewerCount += recent.viewerCount / sampleCount
+		if e.utilization += recent.utilization / sampleCount; index < lagSampleCount {
+			e.lag = min(e.lag, recent.lag)
+		}
 	}
 	e.cpuUtilization += smoothingWeight * (sample.CPUUtilization - e.cpuUtilization)
 	e.meanViewerCount += smoothingWeight * (float64(sample.ViewerCount) - e.meanViewerCount)
 }
 
-func (e *loadEstimator) isSaturated() bool { return e.lag >= saturationLag }
+// measureLoop returns the loop's utilization as a share of that at which the node is full.
+func (e *loadEstimator) measureLoop() float64 {
+	if e.cpuUtilization < contentionRatio*e.utilization {
+		return e.utilization / contendedUtilization
+	}
+	return e.utilization / maxLoopUtilization
+}
+
+func (e *loadEstimator) isSaturated() bool {
+	return e.lag >= saturatedLag && e.measureLoop() >= 1
+}
 
 // isLagRising reports whether the two newest samples may be the start of saturation.
 func (e *loadEstimator) isLagRising() bool {
-	return min(e.lagSamples[0], e.lagSamples[1]) >= busyLag
+	return min(e.samples[0].lag, e.samples[1].lag) >= busyLag
 }
 
-func (e *loadEstimator) lagLoad() float64 { return float64(e.lag) / float64(saturationLag) }
+// estimateOverload returns the CPU time that a saturated node needs, as a multiple of what it gets.
+func (e *loadEstimator) estimateOverload() float64 {
+	return max(1, float64(e.lag)/float64(partDuration))
+}
 
 // measure returns the load of the node with viewerCount viewers.
 func (e *loadEstimator) measure(viewerCount int) float64 {
-	load := max(float64(e.lag)/float64(busyLag), e.cpuUtilization/maxCPUUtilization)
+	load := max(float64(e.lag)/float64(busyLag), e.measureLoop(), e.cpuUtilization/maxCPUUtilization)
 	if e.limits.Viewers > 0 {
 		load = max(load, float64(viewerCount)/float64(e.limits.Viewers))
 	}
 	return load
 }
 
-// findViewerLimit returns the number of viewers at which the node is known to be full.
-func (e *loadEstimator) findViewerLimit(now time.Duration) int {
-	limit := unlimited
-	if e.limits.Viewers > 0 {
-		limit = e.limits.Viewers
-	}
-	if elapsed := now - e.saturationTime; elapsed < limitMemory {
-		growth := 1 + limitGrowth*elapsed.Seconds()*elapsed.Seconds()
-		limit = min(limit, max(minViewerLimit, int(growth*float64(e.saturatedViewerCount))))
-	}
+// findViewerLimit returns the number of viewers at which the node is full.
+func (e *loadEstimator) findViewerLimit(hasBacklog bool) int {
+	limit := min(unlimited, max(minViewerLimit, e.viewerCount)/e.measureLoop())
 	// Fixed costs inflate the cost of a viewer at a low utilization.
 	if e.limits.HasCPULimit && e.cpuUtilization >= handoverLoad {
-		limit = min(limit, max(minViewerLimit, int(e.meanViewerCount*maxCPUUtilization/e.cpuUtilization)))
+		limit = min(limit, e.meanViewerCount*maxCPUUtilization/e.cpuUtilization)
 	}
-	return limit
+	if e.isSaturated() {
+		limit = 0
+	} else if hasBacklog {
+		limit = min(limit, e.viewerCount+backlogGain*(limit-e.viewerCount))
+	}
+	if limit = max(minViewerLimit, limit); e.limits.Viewers > 0 {
+		limit = min(limit, float64(e.limits.Viewers))
+	}
+	return int(limit)
 }
 
-// estimateCapacity extrapolates the number of viewers at a load of 1.
+// estimateCapacity extrapolates the number of viewers that would keep the node's processors busy.
 func (e *loadEstimator) estimateCapacity() float64 {
-	measured := max(e.lagLoad(), e.cpuUtilization/maxCPUUtilization)
-	return min(unlimited, max(e.meanViewerCount, minViewerLimit)/measured)
+	return min(unlimited, max(e.meanViewerCount, minViewerLimit)/max(e.measureLoop(), e.cpuUtilization/maxCPUUtilization))
 }

@@ -40,8 +40,8 @@ func (c *Controller) PlanPoll(now time.Duration) (request Request, names []strin
 	if c.viewerCount == 0 && now-c.joinTime >= recoveryTime {
 		return request, nil
 	}
-	request.IsSending = c.condition != Healthy || c.load.isSaturated() || c.IsFull(now)
-	isNearlyFull := float64(c.viewerCount) >= handoverLoad*float64(c.findViewerLimit(now))
+	request.IsSending = c.condition != Healthy || c.load.isSaturated() || c.IsFull()
+	isNearlyFull := float64(c.viewerCount) >= handoverLoad*float64(c.findViewerLimit())
 	pollsAll := request.IsSending || isNearlyFull || c.load.isLagRising()
 	for _, n := range c.neighbors {
 		if request.IsSending = request.IsSending || n.sent.sum() > 0; pollsAll || n.Distance == SameSite && c.Load() >= pollLoad {
@@ -65,14 +65,14 @@ func (c *Controller) MakeOffer(now time.Duration, requester string, request Requ
 	if request.IsSending {
 		c.senders[requester] = now
 	}
-	offer := Offer{Load: c.Load(), IsOpen: c.condition == Healthy && !c.IsFull(now)}
+	offer := Offer{Load: c.Load(), IsOpen: c.condition == Healthy && !c.IsFull()}
 	if !offer.IsOpen || now-c.faultTime < recoveryTime {
 		return offer
 	}
 	share := func(viewerLimit float64) int {
 		return (max(0, int(viewerLimit)-c.viewerCount) + senderCount - 1) / senderCount
 	}
-	estimated, limit := c.load.estimateCapacity(), float64(c.load.findViewerLimit(now))
+	estimated, limit := c.load.estimateCapacity(), float64(c.load.findViewerLimit(c.hasBacklog))
 	offer.ViewerCount = share(min(maxOfferedLoad*min(estimated, float64(c.egress.viewerLimit())), limit))
 	offer.GuestCount = share(maxGuestLoad * min(estimated, limit, float64(extrapolate(c.egress.viewerCount, c.egress.load))))
 	return offer

@@ -60,6 +60,8 @@ type connection struct {
 	isQueued, isClosed bool
 	// Until isAdmitted, input waits in the loop's joining list. isJoining is true while it does.
 	isAdmitted, isJoining bool
+	// hasRequested is true once the protocol has had input.
+	hasRequested bool
 	// isBlocked is true from a short write until the socket is writable again.
 	isBlocked bool
 	// isClosing discards input, and ends the output once the protocol has no
@@ -128,8 +130,11 @@ func (c *connection) handleEvents(events uint32) {
 	isEnding := events&closeEvents != 0
 	switch {
 	case events&unix.EPOLLIN == 0 && !isEnding:
+	case c.hasRequested:
+		c.receive(isEnding)
 	case c.isAdmitted:
 		c.receive(isEnding)
+		c.flush()
 	case isEnding && c.tls != nil:
 		c.close()
 	case !c.isJoining:
@@ -138,9 +143,11 @@ func (c *connection) handleEvents(events uint32) {
 }
 
 // admit handles the input of a new connection. The end of the stream may have
-// arrived while it waited.
+// arrived while it waited. The handshake and the first response skip the queue,
+// so an overloaded server's redirect or refusal does not wait for several passes.
 func (c *connection) admit() {
 	c.receive(true)
+	c.flush()
 	c.isJoining, c.isAdmitted = false, c.tls == nil || c.tls.HasAnswered()
 }
 
@@ -189,6 +196,7 @@ func (c *connection) deliver(data []byte) {
 	if c.isClosed {
 		return
 	}
+	c.hasRequested = true
 	isBuffered := len(c.input) > 0
 	if isBuffered {
 		data = append(c.input, data...)

@@ -48,9 +48,9 @@ func TestPassIncludesTheTimeThatTheLoopWasBusy(t *testing.T) {
 	_, err := io.WriteString(connection, "GET /gate HTTP/1.0\r\n\r\n")
 	require.NoError(t, err)
 	<-shared.entered
-	assert.Eventually(t, func() bool { return monitor.TakeLag() >= busyTime }, testTimeout, time.Millisecond)
+	assert.Eventually(t, func() bool { return monitor.TakeLag().LongestPass >= busyTime }, testTimeout, time.Millisecond)
 	close(shared.opened)
-	require.Eventually(t, func() bool { return monitor.TakeLag() == 0 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return monitor.TakeLag() == Lag{} }, testTimeout, time.Millisecond)
 }
 
 func TestEstablishedConnectionOvertakesABurstOfJoins(t *testing.T) {

@@ -5,23 +5,32 @@ import (
 	"time"
 )
 
-// LagMonitor measures how long the event loops keep connections waiting, whether
-// for other connections or for a processor. The zero value is ready to use.
+// Lag describes the slowest event loop over some time. Both fields include the
+// time in which the loop had work but no processor.
+type Lag struct {
+	// LongestPass is the longest time that a loop took to serve the connections
+	// that were waiting for it at some moment. A pass that is not over counts as at
+	// least as long as the one that it follows without a break.
+	LongestPass time.Duration
+	// BusyTime is the sum of one loop's passes.
+	BusyTime time.Duration
+}
+
+// LagMonitor measures how long the event loops keep connections waiting. The zero value is ready to use.
 type LagMonitor struct {
 	mutex  sync.Mutex // guards timers
 	timers []*passTimer
 }
 
-// TakeLag returns the longest pass of any loop since the last call. A pass serves
-// the connections that were waiting at its start. One that is not over counts as
-// at least as long as the pass that it follows without a break.
-func (m *LagMonitor) TakeLag() (lag time.Duration) {
+// TakeLag returns the Lag since the last call.
+func (m *LagMonitor) TakeLag() (worst Lag) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, timer := range m.timers {
-		lag = max(lag, timer.takeLongest())
+		lag := timer.takeLag()
+		worst = Lag{max(worst.LongestPass, lag.LongestPass), max(worst.BusyTime, lag.BusyTime)}
 	}
-	return lag
+	return worst
 }
 
 // newTimer returns the timer of a new loop. m may be nil.
@@ -38,32 +47,45 @@ func (m *LagMonitor) newTimer() *passTimer {
 // passTimer times the passes of one loop.
 type passTimer struct {
 	mutex sync.Mutex // guards the fields below
-	// start is zero between passes. previous is 0 if the last pass emptied the queue.
-	start             time.Time
-	previous, longest time.Duration
+	// start is zero while the loop is idle. lag includes the time until countedUntil.
+	start, countedUntil time.Time
+	lag                 Lag
+	// previous is the length of the pass that ended at start, if there was one.
+	previous time.Duration
 }
 
+// startPass does nothing unless the loop was idle.
 func (t *passTimer) startPass(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.start = now
-}
-
-func (t *passTimer) endPass(isQueueEmpty bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.previous, t.start = time.Since(t.start), time.Time{}
-	if t.longest = max(t.longest, t.previous); isQueueEmpty {
-		t.previous = 0
+	if t.start.IsZero() {
+		t.start, t.countedUntil = now, now
 	}
 }
 
-func (t *passTimer) takeLongest() time.Duration {
+// endPass starts the next pass, unless isIdle.
+func (t *passTimer) endPass(isIdle bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	longest := max(t.longest, t.previous)
-	if t.longest = 0; !t.start.IsZero() {
-		longest = max(longest, time.Since(t.start))
+	now := time.Now()
+	t.count(now)
+	if t.start, t.previous = now, now.Sub(t.start); isIdle {
+		t.start, t.previous = time.Time{}, 0
 	}
-	return longest
+}
+
+func (t *passTimer) count(now time.Time) {
+	t.lag = Lag{max(t.lag.LongestPass, now.Sub(t.start)), t.lag.BusyTime + now.Sub(t.countedUntil)}
+	t.countedUntil = now
+}
+
+func (t *passTimer) takeLag() Lag {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.start.IsZero() {
+		t.count(time.Now())
+	}
+	lag := Lag{max(t.lag.LongestPass, t.previous), t.lag.BusyTime}
+	t.lag = Lag{}
+	return lag
 }

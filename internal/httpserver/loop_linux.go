@@ -17,7 +17,9 @@ import (
 const (
 	// roundSize is the number of connections that a loop serves between two
 	// looks at its sockets and its mailbox.
-	roundSize         = 128
+	roundSize = 128
+	// clockStride is the number of connections between two looks at the clock.
+	clockStride       = 4
 	receiveBytesLimit = 32 << 10
 	// After maxBusyTime a loop wakes itself through Go's poller. The scheduler
 	// polls only if nothing is runnable, so the links that bring media would
@@ -178,7 +180,7 @@ func (l *loop) runRound() bool {
 	return true
 }
 
-// serveQueue flushes up to roundSize connections.
+// serveQueue flushes up to roundSize connections, and fewer on a slow machine, where joins must still get their answer in time.
 func (l *loop) serveQueue() {
 	if l.passEnd == nil && l.first != nil {
 		l.passEnd = l.last
@@ -189,9 +191,12 @@ func (l *loop) serveQueue() {
 		if served.flush(); served == l.passEnd {
 			l.passEnd = nil
 		}
+		if count%clockStride == clockStride-1 && time.Since(l.now) > maxBusyTime {
+			break
+		}
 	}
 	if l.passEnd == nil {
-		l.passTimer.endPass(l.first == nil)
+		l.passTimer.endPass(l.first == nil && len(l.joining) == 0)
 	}
 }
 

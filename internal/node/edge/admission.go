@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -40,9 +41,10 @@ type admitter struct {
 	lag          httpserver.LagMonitor
 	readCPUTime  func() time.Duration
 	origin       time.Time
-	// hasMoves and maxBitrate copy the controller's state, so that responses read it without the mutex.
+	// hasMoves, maxBitrate and reduction, in float64 bits, copy the controller's state, so that responses read it without the mutex.
 	hasMoves   atomic.Bool
 	maxBitrate atomic.Int64
+	reduction  atomic.Uint64
 
 	mutex      sync.Mutex // guards the fields below
 	controller *admission.Controller
@@ -53,12 +55,9 @@ type admitter struct {
 }
 
 func newAdmitter(service *Service) *admitter {
-	capacity := service.env.Self.Capacity
 	a := &admitter{
 		service: service, readCPUTime: threads.ReadCPUTime, origin: time.Now(), polled: map[string]bool{},
-		controller: admission.New(admission.Limits{
-			Viewers: capacity.Viewers, EgressBitsPerSecond: capacity.EgressBitsPerSecond, HasCPULimit: capacity.CPUCores > 0,
-		}),
+		controller: admission.New(newLimits(service.env.Self.Capacity)),
 	}
 	a.maxBitrate.Store(admission.NoMaxBitrate)
 	transport.Serve(service.env.Transport, methodGetOffer, func(_ context.Context, from string, request admission.Request) (admission.Offer, error) {
@@ -67,6 +66,10 @@ func newAdmitter(service *Service) *admitter {
 		return a.controller.MakeOffer(a.readClock(), from, request), nil
 	})
 	return a
+}
+
+func newLimits(capacity cluster.Capacity) admission.Limits {
+	return admission.Limits{Viewers: capacity.Viewers, EgressBitsPerSecond: capacity.EgressBitsPerSecond, HasCPULimit: capacity.CPUCores > 0}
 }
 
 func (a *admitter) readClock() time.Duration { return time.Since(a.origin) }
@@ -82,24 +85,30 @@ func (a *admitter) run(ctx context.Context) {
 }
 
 // update passes a sample with the event loops' lag to the controller.
-func (a *admitter) update(lag time.Duration) {
+func (a *admitter) update(lag httpserver.Lag) {
 	s := a.service
 	sample := admission.Sample{ViewerCount: int(s.pushViewers.Load()) + s.census.Load().hlsViewers}
-	if s.env.Self.Capacity.EgressBitsPerSecond > 0 {
+	// An operator can change the capacity of a running node.
+	self, isMember := a.loadNeighborhood().Members.FindNode(s.env.Self.Name)
+	if !isMember {
+		self = s.env.Self
+	}
+	if self.Capacity.EgressBitsPerSecond > 0 {
 		sample.Audiences = s.listAudiences()
 	}
-	a.loadNeighborhood()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now, cpuTime := a.readClock(), a.readCPUTime()
 	elapsed := max(now-a.sampleTime, admission.Interval/2)
 	// A process that is not running has no pass to time, but its timer is late.
-	sample.Lag = max(lag, elapsed-admission.Interval)
-	sample.CPUUtilization = float64(cpuTime-a.cpuTime) / float64(elapsed) / cmp.Or(s.env.Self.Capacity.CPUCores, float64(runtime.GOMAXPROCS(0)))
+	sample.Lag, sample.LoopUtilization = max(lag.LongestPass, elapsed-admission.Interval), float64(lag.BusyTime)/float64(elapsed)
+	sample.CPUUtilization = float64(cpuTime-a.cpuTime) / float64(elapsed) / cmp.Or(self.Capacity.CPUCores, float64(runtime.GOMAXPROCS(0)))
 	a.sampleTime, a.cpuTime = now, cpuTime
+	a.controller.SetLimits(newLimits(self.Capacity))
 	a.controller.Update(now, sample)
 
 	a.hasMoves.Store(a.controller.MoveCount() > 0)
+	a.reduction.Store(math.Float64bits(a.controller.Reduction()))
 	if maxBitrate := int64(a.controller.MaxBitrate()); a.maxBitrate.Swap(maxBitrate) != maxBitrate {
 		s.env.Logger.Info("highest offered bitrate changed", "bits_per_second", maxBitrate, "viewers", sample.ViewerCount)
 	}

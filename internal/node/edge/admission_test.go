@@ -16,6 +16,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -67,8 +68,8 @@ func TestSession(t *testing.T) {
 
 // reportLag gives the node enough samples of lag to count it.
 func (f *fixture) reportLag(lag time.Duration) {
-	for range 4 {
-		f.service.admission.update(lag)
+	for range 5 {
+		f.service.admission.update(httpserver.Lag{LongestPass: lag})
 	}
 }
 
@@ -101,7 +102,8 @@ func TestLaggingNodeIsFullWhateverItsCPUTime(t *testing.T) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"})
 	f.putParts(1)
 	f.service.pushViewers.Store(1000)
-	f.service.admission.update(3 * time.Second)
+	f.reportLag(10 * time.Millisecond)
+	f.service.admission.update(httpserver.Lag{LongestPass: 3 * time.Second})
 	assert.Equal(t, http.StatusOK, f.get("session").status, "after one pause")
 	f.reportLag(150 * time.Millisecond)
 	assert.Equal(t, http.StatusOK, f.get("session").status, "busy")
@@ -142,7 +144,7 @@ func TestBusyNodeHandsJoinsToItsSite(t *testing.T) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"}, cluster.Node{Name: "edge-b", Site: "a"})
 	f.putParts(1)
 	f.service.pushViewers.Store(1000)
-	f.reportLag(180 * time.Millisecond)
+	f.reportLag(140 * time.Millisecond)
 	f.pollNeighbors("edge-b")
 	response := f.get("session")
 	assert.Equal(t, "balanced", response.header.Get(push.HeaderRefusal))
@@ -170,12 +172,29 @@ func TestShortEgressWithholdsTheTopRendition(t *testing.T) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{EgressBitsPerSecond: 1}})
 	f.putParts(1)
 	viewer := f.openPush("push?tracks=audio,v0")
-	f.service.admission.update(0)
+	f.service.admission.update(httpserver.Lag{})
 	f.putParts(1)
-	for available := media.TrackSet(0); available == 0 || available.Contains(topTrack); {
-		if status, isStatus := viewer.readMessage().(push.Status); isStatus {
+	viewer.expectOnlyLowestRendition()
+}
+
+func TestSaturatedNodeWithoutNeighborsWithholdsTheTopRendition(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"})
+	f.putParts(1)
+	viewer := f.openPush("push?tracks=audio,v0")
+	f.service.pushViewers.Add(1000)
+	for range 5 {
+		f.reportLag(time.Second)
+	}
+	f.putParts(5)
+	viewer.expectOnlyLowestRendition()
+}
+
+// expectOnlyLowestRendition reads until a status withholds the top rendition.
+func (c pushClient) expectOnlyLowestRendition() {
+	for available := ^media.TrackSet(0); available.Contains(topTrack); {
+		if status, isStatus := c.readMessage().(push.Status); isStatus {
 			available = status.Available
-			require.True(t, available.Contains(lowTrack), "the lowest rendition is always offered")
+			require.True(c.t, available.Contains(lowTrack), "the lowest rendition is always offered")
 		}
 	}
 }

@@ -332,14 +332,14 @@ func (c *channel) updateStatus(now time.Time, wakeup *alarm) {
 		}
 	}
 	next := &status{time: now, isDegraded: isDegraded, isIsolated: health.isIsolated, isMoving: health.isDraining, available: c.next.available}
-	next.pushMessage = c.next.encodeStatus(next, now)
+	next.pushMessage = c.next.encodeStatus(next, next.available, now)
 	next.stateField, next.cmsdField = c.service.selectStateFields(isDegraded)
 	c.next.status, c.changed = next, httpserver.AllTopics
 }
 
-func (v *view) encodeStatus(state *status, now time.Time) []byte {
+func (v *view) encodeStatus(state *status, available media.TrackSet, now time.Time) []byte {
 	return push.Status{
-		ServerTime: now, Degraded: state.isDegraded, Isolated: state.isIsolated, ContentAge: v.contentAge(now), Available: v.available,
+		ServerTime: now, Degraded: state.isDegraded, Isolated: state.isIsolated, ContentAge: v.contentAge(now), Available: available,
 	}.AppendTo(nil)
 }
 

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"math"
+
 	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -24,6 +26,22 @@ func (a *admitter) withholdRenditions(available media.TrackSet, formats *formats
 				available = available.Without(track)
 			}
 			hasLower = true
+		}
+	}
+	return available
+}
+
+// reduceRenditions returns available without the highest renditions that a saturated
+// node withholds from the viewer with rank. The lowest of them always remains.
+func (a *admitter) reduceRenditions(available media.TrackSet, formats *formats, rank float32) media.TrackSet {
+	stepCount := math.Float64frombits(a.reduction.Load()) - float64(rank)
+	var higher media.TrackSet
+	for rendition := 0; rendition < media.MaxRenditions && stepCount > 0; rendition++ {
+		if track := media.VideoTrack(rendition); formats[track] != nil && available.Contains(track) {
+			if available &^= higher; higher != 0 {
+				stepCount--
+			}
+			higher = higher.With(track)
 		}
 	}
 	return available

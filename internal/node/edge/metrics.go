@@ -23,13 +23,13 @@ type metrics struct {
 	joins     *prometheus.CounterVec
 	moves     prometheus.Counter
 
-	viewers                    *prometheus.GaugeVec
-	channels, degradedChannels prometheus.Gauge
-	maxContentAge, isDegraded  prometheus.Gauge
-	load, loopLag, maxBitrate  prometheus.Gauge
-	contentAge                 prometheus.Histogram
-	playerBuffer, playerDelay  prometheus.Histogram
-	playerStalls               prometheus.Counter
+	viewers                              *prometheus.GaugeVec
+	channels, degradedChannels           prometheus.Gauge
+	maxContentAge, isDegraded            prometheus.Gauge
+	load, loopLag, maxBitrate, reduction prometheus.Gauge
+	contentAge                           prometheus.Histogram
+	playerBuffer, playerDelay            prometheus.Histogram
+	playerStalls                         prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -50,6 +50,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		moves:      newCounters("moves_total", "Viewers that the node asked to continue elsewhere because it is slow or impaired.").WithLabelValues(),
 		load:       newGauge("load_ratio", "Demand for the node's scarcest resource, as a share of it."),
 		loopLag:    newGauge("loop_lag_seconds", "Time for which the event loops have kept viewers waiting throughout the last 800 ms."),
+		reduction:  newGauge("rendition_reduction", "Mean number of renditions by which push viewers step down because the node is saturated."),
 		maxBitrate: newGauge("max_bitrate_bits_per_second", "Bitrate above which the node withholds renditions for lack of egress, or 0 if it withholds none."),
 		viewers: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "viewers", Help: "Viewers by protocol and by the track that they play."},
 			[]string{"protocol", "rung"}),
@@ -73,6 +74,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 func (m *metrics) observeAdmission(controller *admission.Controller) {
 	m.load.Set(controller.Load())
+	m.reduction.Set(controller.Reduction())
 	m.loopLag.Set(controller.Lag().Seconds())
 	if maxBitrate := controller.MaxBitrate(); maxBitrate == admission.NoMaxBitrate {
 		m.maxBitrate.Set(0)

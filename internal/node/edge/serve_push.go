@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"time"
@@ -45,6 +46,8 @@ type pushStream struct {
 	shedBefore           uint64
 	sentStatus           *status
 	audioInit, videoInit *initSection
+	// rank decides whether the viewer is among those whose renditions a saturated node lowers.
+	rank float32
 }
 
 func (e *exchange) startPush(query []byte) *failure {
@@ -53,7 +56,7 @@ func (e *exchange) startPush(query []byte) *failure {
 	if err != nil {
 		return newFailure(http.StatusBadRequest, err.Error())
 	}
-	e.push = &pushStream{request: request, isPositioned: request.Resume, nextEntry: request.From, nextVideo: request.From}
+	e.push = &pushStream{request: request, isPositioned: request.Resume, nextEntry: request.From, nextVideo: request.From, rank: rand.Float32()}
 	if request.VideoFrom != 0 {
 		e.push.nextVideo = request.VideoFrom
 	}
@@ -151,9 +154,17 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 		if !e.track.IsVideo() {
 			output.SetUrgent()
 		}
-		output.Write(current.encodeStatus(current.status, now))
-	} else if stream.sentStatus != current.status {
-		output.Write(current.status.pushMessage)
+	}
+	if stream.sentStatus != current.status {
+		available := current.available
+		if newest := current.newest(); newest != nil {
+			available = e.service.admission.reduceRenditions(available, newest.formats, stream.rank)
+		}
+		if stream.hasStarted && available == current.status.available {
+			output.Write(current.status.pushMessage)
+		} else {
+			output.Write(current.encodeStatus(current.status, available, now))
+		}
 	}
 	stream.hasStarted, stream.sentStatus = true, current.status
 	e.writeMove(output, current)
