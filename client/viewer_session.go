@@ -31,6 +31,7 @@ type sessionState struct {
 	sessionTime, fallbackTime time.Duration
 	// spareTime is when a spare connection was last dialled, or 0 if a stream has taken it.
 	spareTime time.Duration
+	reporter  playbackReporter
 }
 
 // start joins the channel, and starts playing at the edge that admits the viewer.
@@ -54,6 +55,7 @@ func (v *Viewer) start(ctx context.Context) error {
 	v.timer = time.AfterFunc(idleTickInterval, func() { v.update(nil, func(time.Duration) {}) })
 	now := v.readClock()
 	v.checkTime = now
+	v.reporter.scheduleFirst(now, session.ReportSchedule)
 	v.setStartPosition(now, session.Position)
 	v.applySession(now, &session.Session)
 	v.mutex.Unlock()
@@ -89,6 +91,7 @@ func (v *Viewer) startBackgroundRequests(now time.Duration) {
 		interval = availabilityRefreshInterval
 	}
 	edgeURL := v.route.edge.URL
+	v.startReport(now, edgeURL)
 	if now-v.sessionTime >= interval {
 		v.sessionTime = now
 		target := v.requester.channelPath + "session?" + formatTLSQuery(edgeURL) + "from=" + strconv.FormatUint(v.nextAudio, 10)

@@ -37,6 +37,7 @@ export interface SessionTrack {
 }
 
 export interface Session {
+  report_interval_ms?: number;
   edge: Edge;
   state: string;
   server_time_us: number;

@@ -53,6 +53,7 @@ type channelCensus struct {
 	channelDelays
 	pushViewers, hlsViewers viewerCounts
 	playerBuffer, roundTrip time.Duration
+	playbackCensus
 }
 
 // nominalPartsPerCensus is the least number of parts that an LL-HLS viewer is
@@ -74,6 +75,7 @@ func (c *channel) takeCensus() (census channelCensus) {
 	}
 	census.pushViewers, census.hlsViewers = newViewerCounts(pushReceivers), newViewerCounts(hlsReceivers)
 	census.playerBuffer, census.roundTrip = c.usage.playerBuffer.takeMean(), c.usage.roundTrip.takeMean()
+	census.playbackCensus = c.usage.playback.takeCensus(c.view.Load(), &census)
 	return census
 }
 
@@ -119,6 +121,7 @@ func (s *Service) fillReport(report *plan.Report) {
 			channelReport.Viewers[track] = census.pushViewers[track] + census.hlsViewers[track]
 		}
 		channelReport.HLSViewers, channelReport.PlayerBuffer = census.hlsViewers.sum(), census.playerBuffer
+		census.fillReport(channelReport)
 		channelReport.LastMileRoundTrip = census.roundTrip
 		channelReport.ReadyAge, channelReport.PlaylistAge = census.readyAge, census.playlistAge
 	}

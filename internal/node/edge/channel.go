@@ -85,11 +85,17 @@ func newChannel(service *Service, record *cluster.Channel) *channel {
 // PutEntry implements feed.Sink.
 func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 	now := c.service.now()
+	accessVersion := entry.AccessVersion
+	if accessVersion > 0 {
+		// It is no part of the push protocol, and other subscribers share entry.
+		entry = new(*entry)
+		entry.AccessVersion = 0
+	}
 	added := &slot{entry: entry, arrivalTime: now, entryMessage: push.Entry{IndexEntry: entry}.AppendTo(nil), formats: &formats{}}
 	if audio != nil {
 		added.tracks[media.TrackAudio].part.Store(newPart(media.TrackAudio, entry.Index, audio))
 	}
-	c.put(entry.Index, func() { c.addSlot(added) })
+	c.put(entry.Index, accessVersion, func() { c.addSlot(added) })
 }
 
 func (c *channel) addSlot(added *slot) {
@@ -137,7 +143,7 @@ func (c *channel) trimWindow(now time.Time) window {
 
 // PutVideo implements feed.Sink.
 func (c *channel) PutVideo(track media.Track, index uint64, data []byte) {
-	c.put(index, func() { c.addVideo(track, index, data) })
+	c.put(index, 0, func() { c.addVideo(track, index, data) })
 }
 
 func (c *channel) addVideo(track media.Track, index uint64, data []byte) {
@@ -154,7 +160,7 @@ func (c *channel) addVideo(track media.Track, index uint64, data []byte) {
 
 // PutPlaylist implements feed.Sink.
 func (c *channel) PutPlaylist(track media.Track, index uint64, playlist hls.Playlist) {
-	c.put(index, func() { c.addPlaylist(track, index, playlist) })
+	c.put(index, 0, func() { c.addPlaylist(track, index, playlist) })
 }
 
 func (c *channel) addPlaylist(track media.Track, index uint64, playlist hls.Playlist) {

@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -15,6 +17,8 @@ const (
 	closeDelay = time.Second
 	// maxDeferredPuts is about 3 s of the entries, parts and playlists of every track.
 	maxDeferredPuts = 200
+	// recordTimeout limits one attempt to get a newer record from the channel's replicas.
+	recordTimeout = time.Second
 )
 
 // access is what a channel's directory record allows the edge to serve.
@@ -22,7 +26,12 @@ type access struct {
 	// firstIndex and endIndex span the record's generations. Any other generation
 	// may belong to a channel with the same ID that is private.
 	firstIndex, endIndex uint64
-	// deferredPuts are the feed's latest calls from endIndex on. Media can overtake the record of its generation.
+	// record is the applied record. Reading it needs no mutex.
+	record atomic.Pointer[cluster.Channel]
+	// isFetchingRecord is true during fetchRecord.
+	isFetchingRecord atomic.Bool
+	// deferredPuts are the feed's latest calls from endIndex on. Media can overtake the record
+	// of its generation or of its AccessVersion, and endIndex then stops at that entry.
 	deferredPuts []deferredPut
 	// closeTimer is set from an operator's end of the channel until it is opened again.
 	closeTimer *time.Timer
@@ -31,18 +40,23 @@ type access struct {
 }
 
 type deferredPut struct {
-	index uint64
-	apply func()
+	index, accessVersion uint64
+	apply                func()
 }
 
-// put applies a call of the feed for index, once the record authorizes its generation.
-func (c *channel) put(index uint64, apply func()) {
+// put applies a call of the feed for index, once the record authorizes its generation and has reached accessVersion.
+func (c *channel) put(index, accessVersion uint64, apply func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.putLocked(deferredPut{index, apply})
+	c.putLocked(deferredPut{index, accessVersion, apply})
 }
 
 func (c *channel) putLocked(call deferredPut) {
+	if call.index >= c.firstIndex && call.accessVersion > c.record.Load().AccessVersion {
+		if c.endIndex = min(c.endIndex, call.index); !c.isFetchingRecord.Swap(true) {
+			go c.fetchRecord()
+		}
+	}
 	switch {
 	case call.index < c.firstIndex:
 	case call.index < c.endIndex:
@@ -52,7 +66,16 @@ func (c *channel) putLocked(call deferredPut) {
 	}
 }
 
+// fetchRecord asks the replicas, which wrote the deferred entry, so that viewers do not wait for the registry.
+func (c *channel) fetchRecord() {
+	defer c.isFetchingRecord.Store(false)
+	ctx, cancel := context.WithTimeout(context.Background(), recordTimeout)
+	defer cancel()
+	_ = directory.Refresh(ctx, c.service.env, c.id) // The next entry causes another attempt.
+}
+
 func (c *channel) applyRecord(record *cluster.Channel) {
+	c.record.Store(record)
 	c.next.isPrivate, c.next.budget = record.Private, record.Budget
 	if record.Budget <= 0 {
 		c.next.budget = cluster.DefaultBudget

@@ -45,3 +45,16 @@ func TestEntryInTransitReachesViewersOfAnEndedChannel(t *testing.T) {
 	f.putParts(1)
 	viewer.expect("entry 1", "end channel_closed")
 }
+
+func TestEntryIsWithheldUntilItsAccessVersionArrives(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	last := f.putParts(5)
+	entry := *f.timeline.Next()
+	entry.AccessVersion = 1
+	f.openChannel().PutEntry(&entry, f.makePart(media.TrackAudio, entry.Index))
+	require.Equal(t, last.Index, f.openChannel().view.Load().newest().entry.Index)
+
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: true, AccessVersion: 1, ReplicaSet: cluster.ReplicaSet{Generation: media.GenerationOf(entry.Index)}})
+	f.waitUntil("the entry is published", func() bool { return f.openChannel().view.Load().find(entry.Index) != nil })
+	require.Equal(t, http.StatusUnauthorized, f.get("audio/%d.m4s", entry.Index).status)
+}

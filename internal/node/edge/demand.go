@@ -61,6 +61,7 @@ type usage struct {
 	servedParts [media.TrackCount]atomic.Int32
 	// playerBuffer comes from CMCD, and roundTrip from the sockets of joins.
 	playerBuffer, roundTrip meanDuration
+	playback                playback
 }
 
 // meanDuration averages samples from many goroutines.

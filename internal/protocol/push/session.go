@@ -40,6 +40,7 @@ type Session struct {
 	// HeldMicroseconds is the time between the request's arrival and ServerTimeMicroseconds.
 	HeldMicroseconds   int64 `json:"held_us"`
 	BudgetMilliseconds int64 `json:"budget_ms"`
+	ReportSchedule
 	// Position is nil, and Tracks is empty, while the edge has no live media.
 	Position *Position `json:"position"`
 	// Tracks lists audio, then video from the top rendition down, then the slate.
@@ -49,6 +50,12 @@ type Session struct {
 	HLSURL  string `json:"hls_url"`
 	// Alternates are the edges at which to continue, in order of preference.
 	Alternates []Edge `json:"alternates"`
+}
+
+// ReportSchedule is also the body of GET /live/{channel}/report.
+type ReportSchedule struct {
+	// ReportIntervalMilliseconds is the time between two reports of a player, or 0 for none.
+	ReportIntervalMilliseconds int64 `json:"report_interval_ms"`
 }
 
 // Edge describes an edge node.

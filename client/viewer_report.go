@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/sobel-market/livedge/client/internal/httpconn"
+	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// playbackReporter tells the edge what the viewer plays, at the interval that the edge asks for.
+type playbackReporter struct {
+	// interval is 0 if the edge asks for no reports.
+	interval, dueTime time.Duration
+	// conn is idle between reports. Reports never take a connection that media could use.
+	conn *httpconn.Conn
+}
+
+// scheduleFirst picks a random phase, so that reports sample viewing time evenly.
+func (r *playbackReporter) scheduleFirst(now time.Duration, schedule push.ReportSchedule) {
+	if r.interval = time.Duration(schedule.ReportIntervalMilliseconds) * time.Millisecond; r.interval > 0 {
+		r.dueTime = now + time.Second + rand.N(r.interval)
+	}
+}
+
+// startReport sends a report if one is due.
+func (v *Viewer) startReport(now time.Duration, edgeURL string) {
+	reporter := &v.reporter
+	if reporter.interval <= 0 || now < reporter.dueTime || !v.buffer.HasStarted() {
+		return
+	}
+	cmcd := fmt.Sprintf("%s=%s,ltc=%d", plan.RungKey, Rung(v.buffer.Rung()), v.buffer.Delay().Milliseconds())
+	conn := reporter.conn
+	reporter.dueTime, reporter.conn = now+reporter.interval, nil
+	v.goroutines.Go(func() {
+		schedule, conn := v.requester.sendReport(v.ctx, conn, edgeURL, cmcd)
+		if conn == nil {
+			return
+		}
+		interval := time.Duration(schedule.ReportIntervalMilliseconds) * time.Millisecond
+		if interval >= maxIdleDuration {
+			conn.Close()
+			conn = nil
+		} else {
+			conn.SetIdle(maxIdleDuration)
+		}
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		reporter.interval, reporter.dueTime, reporter.conn = interval, now+interval, conn
+	})
+}
+
+// sendReport uses the idle conn if it can. It returns the connection, which closes
+// with ctx, or nil after a failure. The streams detect a failed edge.
+func (r *requester) sendReport(ctx context.Context, conn *httpconn.Conn, edgeURL, cmcd string) (schedule push.ReportSchedule, _ *httpconn.Conn) {
+	requestContext, cancel := context.WithTimeout(ctx, plan.MinPlayerReportInterval)
+	defer cancel()
+	if conn == nil || conn.BaseURL != edgeURL || !conn.Resume(requestContext) {
+		var err error
+		if conn, err = r.dialer.Dial(requestContext, edgeURL); err != nil {
+			return schedule, nil
+		}
+	}
+	conn.QueueGet(r.channelPath, "report?CMCD=", url.QueryEscape(cmcd))
+	response, err := conn.ReadResponse()
+	var body []byte
+	if err == nil {
+		body, err = io.ReadAll(io.LimitReader(response, maxSessionSize))
+	}
+	if err != nil || response.Status != http.StatusOK || json.Unmarshal(body, &schedule) != nil {
+		conn.Close()
+		return schedule, nil
+	}
+	conn.Rebind(ctx)
+	return schedule, conn
+}
