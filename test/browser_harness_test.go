@@ -71,13 +71,13 @@ type browser struct {
 }
 
 // startBrowser starts Chromium, which stops when the test ends. Its pages run testdata/recorder.js.
-func startBrowser(t *testing.T) *browser {
+func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(requireProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
 		chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.Flag("mute-audio", false),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	t.Cleanup(stopAllocator)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	t.Cleanup(closeTab)
@@ -108,11 +108,15 @@ type shownFrame struct {
 	MediaTime float64 `json:"mediaTime"`
 	AudioTime float64 `json:"audioTime"`
 	Paused    bool    `json:"paused"`
+	// DecodedCount is the number of pictures decoded so far, with those that a busy display omits.
+	DecodedCount int `json:"decodedCount"`
 }
 
 // pageRecording is the result of readRecording in testdata/recorder.js.
 type pageRecording struct {
 	Frames   []shownFrame `json:"frames"`
+	// SlateCount is the number of displayed pictures of the slate's size.
+	SlateCount int `json:"slateCount"`
 	Silences []struct {
 		Duration float64 `json:"duration"`
 	} `json:"silences"`
@@ -181,4 +185,9 @@ func (r pageRecording) findLongestFreeze() (longest float64, position int) {
 		}
 	}
 	return longest, position
+}
+
+// listRequests returns the URLs that the page has requested and that contain text.
+func (b *browser) listRequests(text string) []string {
+	return evaluate[[]string](b, fmt.Sprintf(`performance.getEntriesByType("resource").map(({ name }) => name).filter((url) => url.startsWith("http") && url.includes(%q))`, text))
 }

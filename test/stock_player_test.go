@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"flag"
+	"fmt"
+	"net/http"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +18,8 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
+
+var renditionCount = flag.Int("renditions", 1, "number of renditions in TestStockPlayersShowTheHost, from 1 to 3")
 
 // waitForShow waits until the edge of site plays the channel "show", since stock players do not retry a 404.
 func waitForShow(t *testing.T, running *launcher.Cluster, site string) {
@@ -51,15 +58,12 @@ func TestControlledHLSJSHoldsItsDelay(t *testing.T) {
 	recording := tab.observe(chooseLength(3*time.Second, 10*time.Minute))
 	t.Logf("p50 delay %.0f ms, longest audio gap %.0f ms; %v", findPercentile(recording.listDelays(), 50), recording.findLongestSilence(), recording.States)
 	checkTarget(t, "p99 delay", findPercentile(recording.listDelays(), 99), 1500)
-	if !*measure {
-		return // Whether hls.js reaches the slate before it stalls depends on its timing.
-	}
 
 	slowLastMile, throttled := healthyLastMile, time.Now()
 	slowLastMile.Mbps = 0.2
 	setLastMile(t, running, "west-1", slowLastMile)
 	tab.waitForText("#rung", "Audio only")
-	time.Sleep(8 * time.Second)
+	time.Sleep(chooseLength(2*time.Second, 8*time.Second))
 	setLastMile(t, running, "west-1", healthyLastMile)
 	recovered := time.Now()
 	resumed := tab.waitForVideo(recovered, 30).Frames[0]
@@ -88,15 +92,76 @@ func TestDefaultHLSJSSurvivesVideoLoss(t *testing.T) {
 	assert.Less(t, gap, 2000.0, "audio plays on while video is lost")
 }
 
-func TestHLSJSFailsOverByContentSteering(t *testing.T) {
-	requireProgram(t, "chromium")
-	running := startCluster(t, launcher.Options{})
-	startHost(t, running, createChannel(t, running, "show", "east"), nil)
-	waitForShow(t, running, "west-1")
-	edge, tab := running.InSite("west-1")[0], startBrowser(t)
-	tab.openWatchPage(edge.HTTPURL, "player=hls.js")
+func TestStockPlayersShowTheHost(t *testing.T) {
+	pageURL, running := serveStockPlayers(t), startCluster(t, launcher.Options{})
+	// This channel's numbers start at the second generation's.
+	createChannel(t, running, "keyframes-2s", "east")
+	require.NoError(t, running.CallAPI(t.Context(), http.MethodDelete, "/v1/channels/keyframes-2s", nil, nil))
+	for _, interval := range chooseLength([]time.Duration{time.Second, 2 * time.Second}, []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 8333 * time.Millisecond}) {
+		channel := createChannel(t, running, "keyframes-"+strings.ReplaceAll(interval.String(), ".", "_"), "east")
+		startHost(t, running, channel, func(options *host.Options) {
+			options.Source.VideoBitrates, options.Source.KeyframeInterval = []int{1_200_000, 800_000, 400_000}[:*renditionCount], interval
+		})
+		playlistURL := running.InSite("west-1")[0].HTTPURL + "/live/" + channel.ID + "/index.m3u8"
+		for _, name := range []string{playerHLSJS, playerShaka, playerVideoJS, playerNative, "gohlslib"} {
+			t.Run(channel.ID+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				assert.NotContains(t, waitForBody(t, playlistURL), "slate")
+				var readPlayback func() playback
+				if name == "gohlslib" {
+					readPlayback = startGoHLSLib(t, playlistURL)
+				} else {
+					tab, opened := startBrowser(t), time.Now()
+					tab.openStockPlayer(pageURL, name, playlistURL)
+					readPlayback = func() playback { return tab.readPlayback(opened) }
+				}
+				result := waitForSpan(t, chooseLength(12*time.Second, time.Minute), readPlayback)
+				t.Logf("%.1f%% of the frames, delay %s", 100*result.computeFrameShare(), result.delay.Round(10*time.Millisecond))
+				assert.Zero(t, result.slateCount)
+				if interval <= 2*time.Second {
+					assert.GreaterOrEqual(t, result.computeFrameShare(), 0.95)
+				}
+			})
+		}
+	}
+}
+
+func TestStockPlayersFailOverByContentSteering(t *testing.T) {
+	pageURL, running := serveStockPlayers(t), startCluster(t, launcher.Options{})
+	startHost(t, running, createChannel(t, running, "show", "east"), useLowBitrates)
+	// Shaka and video.js change only the host name, so the edges get names and one port, as on separate machines.
+	first, second := running.InSite("west-1")[0], running.InSite("east-1")[0]
+	resolverRules := chromedp.Flag("host-resolver-rules", fmt.Sprintf("MAP first.test:80 %s, MAP second.test:80 %s",
+		strings.TrimPrefix(first.HTTPURL, "http://"), strings.TrimPrefix(second.HTTPURL, "http://")))
+	renamed := second.Node
+	renamed.HTTPURL = "http://second.test:80"
+	require.NoError(t, running.CallAPI(t.Context(), http.MethodPut, "/v1/nodes/"+second.Name, renamed, nil))
+	waitUntil(t, 30*time.Second, func() error {
+		if manifest := waitForBody(t, first.HTTPURL+"/live/show/steering.json"); !strings.Contains(manifest, "second.test") {
+			return fmt.Errorf("the steering manifest is %s", manifest)
+		}
+		return nil
+	})
+	waitForBody(t, first.HTTPURL+"/live/show/index.m3u8")
+
+	tabs := map[string]*browser{}
+	for _, name := range []string{playerHLSJS, playerShaka, playerVideoJS} {
+		tabs[name] = startBrowser(t, resolverRules)
+		tabs[name].openStockPlayer(pageURL, name, "http://first.test/live/show/index.m3u8")
+	}
+	for _, tab := range tabs {
+		tab.waitForVideo(time.Now(), 30)
+		assert.Empty(t, tab.listRequests("://second.test"), "a healthy edge keeps its players")
+	}
 	killed := time.Now()
-	require.NoError(t, running.Kill(t.Context(), edge.Name))
-	tab.waitForVideo(killed.Add(3*time.Second), 30)
-	t.Logf("audio gap: %.0f ms", tab.readRecording(killed).findLongestSilence())
+	require.NoError(t, running.Kill(t.Context(), first.Name))
+	for name, tab := range tabs {
+		t.Run(name, func(t *testing.T) {
+			tab.t = t
+			// No player has that much in its buffer.
+			frames := tab.waitForVideo(killed.Add(5*time.Second), 30).Frames
+			assert.Greater(t, frames[len(frames)-1].Captured, toMilliseconds(killed))
+			t.Logf("audio gap: %.0f ms", tab.readRecording(killed).findLongestSilence())
+		})
+	}
 }

@@ -28,6 +28,8 @@ type Request struct {
 	CMCD []byte
 	// BearerToken is from the Authorization header. Cookie may be omitted unless ConnectionValue is nil.
 	BearerToken, Cookie []byte
+	// IsFromBrowser is true if User-Agent starts as every browser's does.
+	IsFromBrowser bool
 	// HasRange is true if there is a Range header, which the server ignores.
 	HasRange    bool
 	AcceptsGzip bool

@@ -11,6 +11,8 @@ func (r *Request) addField(name, value []byte) {
 		r.IsTLS = r.IsTLS || equalsFold(value, "https")
 	case equalsFold(name, "cmcd-request"), equalsFold(name, "cmcd-status"):
 		r.CMCD = append(append(r.CMCD, value...), ',')
+	case equalsFold(name, "user-agent"):
+		r.IsFromBrowser = bytes.HasPrefix(value, []byte("Mozilla/"))
 	case equalsFold(name, "range"):
 		r.HasRange = true
 	case equalsFold(name, "authorization"):

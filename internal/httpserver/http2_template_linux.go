@@ -69,10 +69,10 @@ func splitBlock(block []byte) (shape blockShape, path pathLiteral, hasShape bool
 
 // requestTemplate is the last block of a connection, if that was a GET request with a shape.
 type requestTemplate struct {
-	shape                          blockShape
-	isValid, acceptsGzip, hasRange bool
-	host                           unique.Handle[string]
-	bearerToken                    string
+	shape                                         blockShape
+	isValid, acceptsGzip, hasRange, isFromBrowser bool
+	host                                          unique.Handle[string]
+	bearerToken                                   string
 }
 
 // newRequestTemplate returns the template of a block that was decoded to request and header.
@@ -84,7 +84,7 @@ func newRequestTemplate(shape blockShape, request *requestBuilder, header *heade
 		return requestTemplate{}
 	}
 	return requestTemplate{
-		shape: shape, isValid: true, acceptsGzip: request.AcceptsGzip, hasRange: request.HasRange,
+		shape: shape, isValid: true, acceptsGzip: request.AcceptsGzip, hasRange: request.HasRange, isFromBrowser: request.IsFromBrowser,
 		host: unique.Make(string(request.Host)), bearerToken: string(request.BearerToken),
 	}
 }
@@ -92,7 +92,7 @@ func newRequestTemplate(shape blockShape, request *requestBuilder, header *heade
 // fillRequest does what decoding a block with t's shape and path would do.
 func (t *requestTemplate) fillRequest(path []byte, request *requestBuilder, header *headerState) {
 	request.Method, request.Host = append(request.Method, http.MethodGet...), append(request.Host, t.host.Value()...)
-	request.BearerToken, request.HasRange = append(request.BearerToken, t.bearerToken...), t.hasRange
+	request.BearerToken, request.HasRange, request.IsFromBrowser = append(request.BearerToken, t.bearerToken...), t.hasRange, t.isFromBrowser
 	request.target, request.AcceptsGzip, header.pseudoFields = append(request.target, path...), t.acceptsGzip, requiredPseudoFields
 }
 

@@ -1,7 +1,7 @@
 // Records what a page shows and sounds, independently of its player: the capture
 // time in each displayed picture (internal/testbed/synthetic), and each silence
 // and mark in the audio output. Times are in ms since 1970.
-const recording = { frames: [], silences: [], marks: [], states: [], errors: [], silentSince: 0 };
+const recording = { frames: [], slates: [], silences: [], marks: [], states: [], errors: [], silentSince: 0 };
 const SLATE_HEIGHT = 36;
 const toWallTime = (time) => performance.timeOrigin + time;
 
@@ -26,7 +26,10 @@ function recordFrames(video) {
     if (Math.min(height, picture.displayHeight) > SLATE_HEIGHT) {
       // In a late callback the element already has a later picture.
       const captured = readBarcode(context, picture) - Math.round(picture.timestamp / 1000 - mediaTime * 1000);
-      recording.frames.push({ shown: toWallTime(expectedDisplayTime), captured, mediaTime: mediaTime * 1000, audioTime, paused: video.paused });
+      const decodedCount = video.getVideoPlaybackQuality().totalVideoFrames;
+      recording.frames.push({ shown: toWallTime(expectedDisplayTime), captured, mediaTime: mediaTime * 1000, audioTime, paused: video.paused, decodedCount });
+    } else {
+      recording.slates.push(toWallTime(expectedDisplayTime));
     }
     picture.close();
   };
@@ -91,6 +94,7 @@ globalThis.readRecording = (since) => {
   const join = performance.getEntriesByType("resource").find(({ name }) => name.includes("/live/"));
   return {
     frames: recording.frames.filter(({ shown }) => shown >= since),
+    slateCount: recording.slates.filter((shown) => shown >= since).length,
     silences: [...recording.silences, ...open].filter(({ end }) => end >= since),
     marks: recording.marks.filter((heard) => heard >= since),
     states: recording.states.filter(({ time }) => time >= since).map(({ time, state }) => `${time - since}: ${state};`),

@@ -49,7 +49,9 @@ type requestState struct {
 	// allowsSlate is fallback=slate on media, and slate=1 on the multivariant playlist.
 	allowsSlate bool
 	// readsSegments is true for a player that does not read parts.
-	readsSegments  bool
+	readsSegments bool
+	// listsPathways puts the other edges in the multivariant playlist rather than in clones.
+	listsPathways  bool
 	hasTokenInPath bool
 	continuity     continuity
 	reload         reloadPosition
@@ -112,9 +114,11 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	e.service.metrics.recordCMCD(request, &e.channel.usage)
 	e.continuity.freshTime = request.ConnectionValue
 	switch e.resource {
-	case resourceMultivariant, resourceAudioOnly:
+	case resourceMultivariant, resourceAudioOnly, resourceSteering:
 		// Browsers' own players and ffmpeg request a playlist as they do a media file.
 		e.readsSegments = request.HasRange
+		// Shaka steers only among listed pathways, which players without steering take for further variants.
+		e.listsPathways = request.IsFromBrowser && !e.readsSegments
 		slate, _ := findParameter(request.Query, hls.SlateParameter)
 		e.allowsSlate = string(slate) == "1"
 	case resourcePush:

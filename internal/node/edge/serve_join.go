@@ -3,7 +3,6 @@ package edge
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/httpserver"
@@ -87,28 +86,6 @@ func (e *exchange) describeMedia(session *push.Session, current *view, now time.
 	if previous.entry.Index < keyframe.Index && previous.startsVideo(leadingTrack) {
 		session.Position.KeyframeInterval = keyframe.Index - previous.entry.Index
 	}
-}
-
-// sendSteering ranks this node first, unless its viewers should leave it. Every
-// response defines the same pathways for a channel, because a player keeps the
-// first definition of each and needs the one that it is using.
-func (e *exchange) sendSteering(output *httpserver.Output, current *view) {
-	var tracks media.TrackSet
-	if newest := current.newest(); newest != nil {
-		for _, track := range newest.formats.listTracks() {
-			tracks = tracks.With(track)
-		}
-	}
-	manifest := hls.NewSteeringManifest()
-	for _, node := range e.service.admission.listStableAlternates(e.channel.id) {
-		manifest.AddPathway("node-"+node.Name, push.ChannelURL(selectURL(node, e.join.isTLS), e.channel.id, e.selectToken(current)), tracks)
-	}
-	position := 0
-	if health := e.service.health.Load(); health.isDraining || health.isIsolated || e.service.admission.hasMoves.Load() {
-		position = len(manifest.Priority)
-	}
-	manifest.Priority = slices.Insert(manifest.Priority, position, hls.LocalPathway)
-	e.sendJSON(output, manifest)
 }
 
 func (e *exchange) sendJSON(output *httpserver.Output, value any) {

@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
+	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
 func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, now time.Time) *failure {
@@ -37,12 +39,46 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 	if len(renditions) == 0 {
 		return failureUnknownMedia
 	}
-	// URIs are relative, because a proxy may add a prefix to the path.
-	prefix := ""
+	// Local URIs are relative, because a proxy may add a prefix to the path.
+	pathways := []hls.Pathway{{ID: hls.LocalPathway}}
 	if token := e.selectToken(current); token != "" && !e.hasTokenInPath {
-		prefix = tokenDirectory + token + "/"
+		pathways[0].Prefix = tokenDirectory + token + "/"
+	}
+	if e.listsPathways {
+		pathways = append(pathways, e.listAlternatePathways(current)...)
 	}
 	e.continuity.recordResponse(now)
-	e.sendBody(output, hls.RenderMultivariant(renditions, prefix, e.service.admission.hasNeighbors()), typePlaylist, fieldNoStore)
+	e.sendBody(output, hls.RenderMultivariant(renditions, pathways, e.service.admission.hasNeighbors()), typePlaylist, fieldNoStore)
 	return nil
+}
+
+// listAlternatePathways returns the same pathways for every request of a channel, because
+// a player keeps the first definition of each and needs the one that it is using.
+func (e *exchange) listAlternatePathways(current *view) (pathways []hls.Pathway) {
+	for _, node := range e.service.admission.listStableAlternates(e.channel.id) {
+		pathways = append(pathways, hls.Pathway{ID: "node-" + node.Name, Prefix: push.ChannelURL(selectURL(node, e.join.isTLS), e.channel.id, e.selectToken(current))})
+	}
+	return pathways
+}
+
+// sendSteering ranks this node first, unless its viewers should leave it.
+func (e *exchange) sendSteering(output *httpserver.Output, current *view) {
+	var tracks media.TrackSet
+	if newest := current.newest(); newest != nil {
+		for _, track := range newest.formats.listTracks() {
+			tracks = tracks.With(track)
+		}
+	}
+	manifest := hls.NewSteeringManifest()
+	for _, pathway := range e.listAlternatePathways(current) {
+		if manifest.Priority = append(manifest.Priority, pathway.ID); !e.listsPathways {
+			manifest.AddClone(pathway, tracks)
+		}
+	}
+	position := 0
+	if health := e.service.health.Load(); health.isDraining || health.isIsolated || e.service.admission.hasMoves.Load() {
+		position = len(manifest.Priority)
+	}
+	manifest.Priority = slices.Insert(manifest.Priority, position, hls.LocalPathway)
+	e.sendJSON(output, manifest)
 }

@@ -95,13 +95,13 @@ func TestRenderMultivariant(t *testing.T) {
 	assert.Equal(t, `#EXTM3U
 #EXT-X-VERSION:6
 #EXT-X-CONTENT-STEERING:SERVER-URI="/p/steering.json",PATHWAY-ID="local"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="local",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="/p/audio/playlist.m3u8"
 #EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",AUTOSELECT=YES,INSTREAM-ID="CC1"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="local",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="/p/audio/playlist.m3u8"
 #EXT-X-STREAM-INF:BANDWIDTH=1250000,AVERAGE-BANDWIDTH=1000000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=720x1280,CLOSED-CAPTIONS="cc",STABLE-VARIANT-ID="v0",PATHWAY-ID="local",AUDIO="local"
 /p/v0/playlist.m3u8
-`, string(RenderMultivariant([]Rendition{audio, video}, "/p/", true)))
-	assert.NotContains(t, string(RenderMultivariant([]Rendition{video}, "", false)), "AUDIO")
-	assert.True(t, strings.HasSuffix(string(RenderMultivariant([]Rendition{audio}, "", true)), "CODECS=\"mp4a.40.2\"\naudio/playlist.m3u8\n"))
+`, string(RenderMultivariant([]Rendition{audio, video}, []Pathway{{LocalPathway, "/p/"}}, true)))
+	assert.NotContains(t, string(RenderMultivariant([]Rendition{video}, []Pathway{{ID: LocalPathway}}, false)), "AUDIO")
+	assert.True(t, strings.HasSuffix(string(RenderMultivariant([]Rendition{audio}, []Pathway{{ID: LocalPathway}}, true)), "CODECS=\"mp4a.40.2\"\naudio/playlist.m3u8\n"))
 }
 
 func TestStartIsInASegmentWithAKeyframe(t *testing.T) {
@@ -145,7 +145,7 @@ func TestSequenceNumbersFitIn31BitsAndFollowGenerations(t *testing.T) {
 
 func TestSteeringCloneHasEveryReplacement(t *testing.T) {
 	manifest := NewSteeringManifest()
-	manifest.AddPathway("b", "https://b.example:8443/live/c/", media.TrackSet(0).With(media.TrackVideo0))
+	manifest.AddClone(Pathway{"b", "https://b.example:8443/live/c/"}, media.TrackSet(0).With(media.TrackVideo0))
 	text, err := json.Marshal(manifest.Clones)
 	require.NoError(t, err)
 	assert.JSONEq(t, `[{"BASE-ID": "local", "ID": "b", "URI-REPLACEMENT": {"HOST": "b.example", "PARAMS": {},

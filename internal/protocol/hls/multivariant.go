@@ -12,8 +12,6 @@ const (
 	// LocalPathway is the content steering pathway of the edge that served the
 	// multivariant playlist.
 	LocalPathway = "local"
-	// audioGroup has the pathway's name, because video.js clones no other group.
-	audioGroup = LocalPathway
 	// steeringTTLSeconds bounds the time until a stock player leaves a draining edge.
 	steeringTTLSeconds = 10
 )
@@ -28,32 +26,56 @@ type Rendition struct {
 	Width, Height, Channels int
 }
 
+// Pathway is one edge's copy of a channel's playlists.
+type Pathway struct {
+	// ID also names the pathway's audio group, because video.js clones no other group.
+	ID string
+	// Prefix precedes every URI.
+	Prefix string
+}
+
 // RenderMultivariant returns a playlist with one variant for each video
-// rendition, in the order given, or with one audio variant if there is no video.
-// prefix precedes every URI. With isSteered, it refers to SteeringName.
-func RenderMultivariant(renditions []Rendition, prefix string, isSteered bool) []byte {
+// rendition and pathway, in the order given, or with one audio variant if there
+// is no video. The first pathway is LocalPathway. With isSteered, the playlist refers to SteeringName.
+func RenderMultivariant(renditions []Rendition, pathways []Pathway, isSteered bool) []byte {
 	text := []byte("#EXTM3U\n#EXT-X-VERSION:6\n")
 	if len(renditions) == 1 && renditions[0].Track == media.TrackAudio {
-		return appendVariant(text, renditions[0].Bitrate, fmt.Sprintf("CODECS=%q", renditions[0].Codec), prefix+MediaPlaylistURI(media.TrackAudio))
+		return appendVariant(text, renditions[0].Bitrate, fmt.Sprintf("CODECS=%q", renditions[0].Codec), pathways[0].Prefix+MediaPlaylistURI(media.TrackAudio))
 	}
-	var sharedAttributes, audioCodec string
-	var audioBitrate int
 	if isSteered {
-		text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", prefix+SteeringName, LocalPathway)
-		sharedAttributes = fmt.Sprintf(",PATHWAY-ID=%q", LocalPathway)
-	}
-	if audio := renditions[0]; audio.Track == media.TrackAudio {
-		text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,NAME="audio",DEFAULT=YES,AUTOSELECT=YES,`+
-			`CHANNELS="%d",STABLE-RENDITION-ID="audio",URI=%q`+"\n", audioGroup, audio.Channels, prefix+MediaPlaylistURI(audio.Track))
-		sharedAttributes += fmt.Sprintf(",AUDIO=%q", audioGroup)
-		audioCodec, audioBitrate, renditions = ","+audio.Codec, audio.Bitrate, renditions[1:]
+		text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", pathways[0].Prefix+SteeringName, LocalPathway)
 	}
 	// Any video may carry captions. Without a declaration Shaka probes for them, and fails on an open segment.
 	text = append(text, `#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",AUTOSELECT=YES,INSTREAM-ID="CC1"`+"\n"...)
+	for _, pathway := range pathways {
+		if audio := renditions[0]; audio.Track == media.TrackAudio {
+			text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,NAME="audio",DEFAULT=YES,AUTOSELECT=YES,`+
+				`CHANNELS="%d",STABLE-RENDITION-ID="audio",URI=%q`+"\n", pathway.ID, audio.Channels, pathway.Prefix+MediaPlaylistURI(audio.Track))
+		}
+		text = appendVideoVariants(text, renditions, pathway, isSteered)
+	}
+	if len(pathways) > 1 {
+		// video.js changes pathway only when it loads a steering manifest, which a failed
+		// edge does not serve. It does fall back to variants that name no pathway.
+		text = appendVideoVariants(text, renditions, pathways[1], false)
+	}
+	return text
+}
+
+func appendVideoVariants(text []byte, renditions []Rendition, pathway Pathway, namesPathway bool) []byte {
+	var sharedAttributes, audioCodec string
+	var audioBitrate int
+	if namesPathway {
+		sharedAttributes = fmt.Sprintf(",PATHWAY-ID=%q", pathway.ID)
+	}
+	if audio := renditions[0]; audio.Track == media.TrackAudio {
+		sharedAttributes += fmt.Sprintf(",AUDIO=%q", pathway.ID)
+		audioCodec, audioBitrate, renditions = ","+audio.Codec, audio.Bitrate, renditions[1:]
+	}
 	for _, video := range renditions {
-		attributes := fmt.Sprintf("CODECS=%q,RESOLUTION=%dx%d,CLOSED-CAPTIONS=\"cc\",STABLE-VARIANT-ID=%q%s",
+		attributes := fmt.Sprintf(`CODECS=%q,RESOLUTION=%dx%d,CLOSED-CAPTIONS="cc",STABLE-VARIANT-ID=%q%s`,
 			video.Codec+audioCodec, video.Width, video.Height, video.Track, sharedAttributes)
-		text = appendVariant(text, video.Bitrate+audioBitrate, attributes, prefix+MediaPlaylistURI(video.Track))
+		text = appendVariant(text, video.Bitrate+audioBitrate, attributes, pathway.Prefix+MediaPlaylistURI(video.Track))
 	}
 	return text
 }
@@ -88,18 +110,18 @@ func NewSteeringManifest() *SteeringManifest {
 	return &SteeringManifest{Version: 1, TTL: steeringTTLSeconds}
 }
 
-// AddPathway appends a pathway that fetches tracks from channelURL, which ends
-// with a slash. Shaka and video.js replace only the host name. Players that
-// read the whole URIs also follow a change of the scheme or the port.
-func (m *SteeringManifest) AddPathway(id, channelURL string, tracks media.TrackSet) {
-	clone := pathwayClone{BaseID: LocalPathway, ID: id}
-	if parsed, err := url.Parse(channelURL); err == nil {
+// AddClone defines pathway as a copy of LocalPathway with tracks. Its prefix is a
+// URL. Some players replace only the host name. Those that read the whole URIs
+// also follow a change of the scheme or the port.
+func (m *SteeringManifest) AddClone(pathway Pathway, tracks media.TrackSet) {
+	clone := pathwayClone{BaseID: LocalPathway, ID: pathway.ID}
+	if parsed, err := url.Parse(pathway.Prefix); err == nil {
 		clone.Replacement.Host = strings.TrimSuffix(parsed.Host, ":"+parsed.Port())
 	}
-	clone.Replacement.RenditionURIs = map[string]string{media.TrackAudio.String(): channelURL + MediaPlaylistURI(media.TrackAudio)}
+	clone.Replacement.RenditionURIs = map[string]string{media.TrackAudio.String(): pathway.Prefix + MediaPlaylistURI(media.TrackAudio)}
 	clone.Replacement.VariantURIs = map[string]string{}
 	for track := range tracks.Without(media.TrackAudio).All() {
-		clone.Replacement.VariantURIs[track.String()] = channelURL + MediaPlaylistURI(track)
+		clone.Replacement.VariantURIs[track.String()] = pathway.Prefix + MediaPlaylistURI(track)
 	}
-	m.Priority, m.Clones = append(m.Priority, id), append(m.Clones, clone)
+	m.Clones = append(m.Clones, clone)
 }
