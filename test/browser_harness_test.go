@@ -114,10 +114,10 @@ type shownFrame struct {
 
 // pageRecording is the result of readRecording in testdata/recorder.js.
 type pageRecording struct {
-	Frames   []shownFrame `json:"frames"`
+	Frames []shownFrame `json:"frames"`
 	// SlateCount is the number of displayed pictures of the slate's size.
 	SlateCount int `json:"slateCount"`
-	Silences []struct {
+	Silences   []struct {
 		Duration float64 `json:"duration"`
 	} `json:"silences"`
 	// Marks are the wall times at which the marks of synthetic.Options.AudioMarkInterval were heard.
