@@ -40,8 +40,10 @@ func (w *world) newNode(member cluster.Node) *node {
 		Node: member, world: w, processor: processor{scheduler: w.scheduler, cores: getNominalCores(member)},
 		peerByName: map[string]*peer{}, registry: prometheus.NewRegistry(),
 	}
+	var averageLag, previousLag time.Duration
 	n.repeat(w.drawPhase(distribution.TickInterval), distribution.TickInterval, func(lag time.Duration) {
-		n.lag += (lag - n.lag) / (lagAveragingTime / distribution.TickInterval)
+		averageLag += (lag - averageLag) / (lagAveragingTime / distribution.TickInterval)
+		n.lag, previousLag = max(averageLag, min(lag, previousLag)), lag
 		for _, p := range n.peers {
 			p.link.SetLag(n.lag)
 		}
