@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"time"
-
-	"github.com/sobel-market/livedge/internal/transport/ratecontrol"
 )
 
 const (
@@ -22,10 +20,10 @@ const (
 // arrivals records which datagrams have been received, and writes acknowledgements.
 type arrivals struct {
 	// window has one bit for each of the windowDatagrams numbers below next.
-	window   [windowDatagrams / 64]uint64
-	next     uint64
-	newestAt time.Duration
-	totals   ratecontrol.Totals
+	window    [windowDatagrams / 64]uint64
+	next      uint64
+	newestAt  time.Duration
+	byteCount uint64
 	// reported is next at the last acknowledgement, and gapCount counts the gaps since.
 	reported uint64
 	gapCount int
@@ -59,7 +57,7 @@ func (a *arrivals) add(now time.Duration, number uint64, byteCount int) bool {
 		a.next, a.newestAt = number+1, now
 	}
 	*word |= mask
-	a.totals.Datagrams, a.totals.Bytes, a.hasNews = a.totals.Datagrams+1, a.totals.Bytes+uint64(byteCount), true
+	a.byteCount, a.hasNews = a.byteCount+uint64(byteCount), true
 	return true
 }
 
@@ -94,7 +92,7 @@ func (a *arrivals) appendAck(now time.Duration, buffer []byte) []byte {
 		a.floors, a.flooredAt = [2]uint64{a.floors[1], a.reported}, now
 	}
 	a.reported, a.gapCount, a.hasNews, a.ackAt, a.ackedAt = a.next, 0, false, 0, now
-	buffer = appendFields(buffer, frameAck, a.next-1, encodeDuration(a.newestAt), encodeDuration(now-a.newestAt), a.totals.Datagrams, a.totals.Bytes)
+	buffer = appendFields(buffer, frameAck, a.next-1, encodeDuration(a.newestAt), encodeDuration(now-a.newestAt), a.byteCount)
 	for end, count := a.next, 1; ; count++ {
 		received := a.measureRun(end, true)
 		missing := a.measureRun(end-received, false)

@@ -50,6 +50,11 @@ func (b *budget) needsPadding(demand *allocator) bool {
 	return demand.isShedding() && b.total.Rate() < b.ceiling
 }
 
+// hasSpareCapacity reports that nothing suggests a limit of the path.
+func (b *budget) hasSpareCapacity(demand *allocator) bool {
+	return b.total.Rate() >= b.ceiling && !demand.isShedding() && b.estimator.Congestion < ackInterval && !b.estimator.HasLossBurst
+}
+
 // observe reports whether feedback has started a drain because of loss.
 func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator) bool {
 	wasDraining := b.total.IsDraining()
@@ -62,7 +67,7 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 	}
 	// That may be the onset of a severe cap. Waiting for the next sample loses nothing.
 	if b.heldUntil = 0; path.HasLossBurst {
-		b.heldUntil = now + maxBacklog
+		b.heldUntil = now + 2*maxBacklog
 	}
 	b.total.Observe(now, path, urgency, demand.isShedding())
 	path.Throughput = path.BulkThroughput
@@ -75,9 +80,11 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocato
 	if isBulkWaiting && b.bulkPacer.ReadyAt() > now-ackInterval/4 {
 		bulkLimit = ratecontrol.MaxRate
 	}
-	isBulkStuck := b.bulk.Advance(now, elapsed, roundTrip, bulkLimit)
-	if b.total.Advance(now, elapsed, roundTrip, b.ceiling) || isBulkStuck && isBulkWaiting && !b.total.IsDraining() {
-		b.estimator.AdoptDelay()
+	bulkDelay := b.bulk.Advance(now, elapsed, roundTrip, bulkLimit)
+	if pathDelay := b.total.Advance(now, elapsed, roundTrip, b.ceiling); pathDelay > 0 {
+		b.estimator.AdoptDelay(pathDelay)
+	} else if isBulkWaiting && !b.total.IsDraining() {
+		b.estimator.AdoptDelay(bulkDelay)
 	}
 	b.essentialFloor = min(essentialHeadroom*demand.measureEssentialRate(), b.ceiling)
 	weight := 1 - math.Exp(-elapsed.Seconds()/averageTime.Seconds())

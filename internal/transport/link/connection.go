@@ -178,7 +178,7 @@ func (c *connection) findSignalTime(now time.Duration) time.Duration {
 
 // findGrantTime returns when the budget grants class. Only Control and Audio are sent into a path that has stopped answering.
 func (c *connection) findGrantTime(now time.Duration, class Class) time.Duration {
-	if class > Audio && c.flight.measureWait(now) > c.flight.getAckTimeout()+maxBacklog {
+	if class > Audio && c.flight.measureWait(now) > c.flight.getAckTimeout()+heartbeatInterval {
 		return Never
 	}
 	return c.budget.findGrantTime(class, &c.link.demand)
@@ -254,7 +254,7 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	var classBytes [ClassCount]int
 	for index := range laneCount {
 		if before := len(buffer); isGranted[index] {
-			buffer = l.outboxes[index].appendFragments(now, buffer, limit, &c.flight.fragments)
+			buffer = l.outboxes[index].appendFragments(now, buffer, limit, &c.flight.fragments, index != laneBulk && c.budget.hasSpareCapacity(&l.demand))
 			class := index.getClass()
 			classBytes[class] += len(buffer) - before
 			l.counters[class] += uint64(len(buffer) - before)

@@ -45,6 +45,8 @@ type flight struct {
 	// Every datagram below unresolved is acknowledged or lost. acknowledged is above every acknowledged one.
 	unresolved, acknowledged   uint64
 	totalBytes, totalBulkBytes uint64
+	// lostCount leaves out the datagrams that arrived after all.
+	lostCount int64
 	// awaitedCount datagrams in flight need an acknowledgement. None has made progress since waitingSince.
 	awaitedCount                         int
 	waitingSince                         time.Duration
@@ -94,6 +96,7 @@ func (f *flight) resolveBefore(end uint64, sentBefore time.Duration) {
 			if f.unresolved >= end || datagram.sentAt >= sentBefore {
 				break
 			}
+			f.lostCount++
 			f.resolve(datagram, stateLost)
 		}
 	}
@@ -109,7 +112,7 @@ func (f *flight) expire(now time.Duration) { f.resolveBefore(f.datagrams.tail, n
 // readAck applies the rest of a frameAck. isNew reports that feedback describes a newer datagram than before.
 func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratecontrol.Feedback, isNew bool) {
 	newest, arrivedAt, ackDelay := frames.ReadUvarint(), readDuration(frames), readDuration(frames)
-	received := ratecontrol.Totals{Datagrams: frames.ReadUvarint(), Bytes: frames.ReadUvarint()}
+	receivedBytes := frames.ReadUvarint()
 	if newest >= f.datagrams.tail {
 		frames.Fail(errInvalidFrame)
 	}
@@ -121,8 +124,8 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 		if isNew = newest >= f.datagrams.head; isNew {
 			datagram := f.datagrams.get(newest)
 			feedback = ratecontrol.Feedback{
-				SentAt: datagram.sentAt, ArrivedAt: arrivedAt, Received: received, BulkBytes: datagram.totalBulkBytes,
-				Sent: ratecontrol.Totals{Datagrams: newest + 1, Bytes: datagram.totalBytes},
+				SentAt: datagram.sentAt, ArrivedAt: arrivedAt, SentCount: newest + 1,
+				SentBytes: datagram.totalBytes, BulkBytes: datagram.totalBulkBytes, ReceivedBytes: receivedBytes,
 			}
 			f.observeRTT(max(now-datagram.sentAt-ackDelay, 0))
 		}
@@ -139,6 +142,7 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 			case stateInFlight:
 				f.resolve(datagram, stateAcknowledged)
 			case stateLost:
+				f.lostCount--
 				datagram.state, f.reordering = stateAcknowledged, min(max(f.reordering, horizon-datagram.sentAt), maxReordering)
 			}
 		}
@@ -149,6 +153,7 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 		f.reordering -= f.reordering / 256
 		f.resolveBefore(newest, horizon-f.reordering)
 	}
+	feedback.LostCount = f.lostCount
 	return feedback, isNew
 }
 

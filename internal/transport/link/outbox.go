@@ -53,10 +53,12 @@ func (o *outgoing) isExpired(now time.Duration) bool {
 
 func (o *outgoing) end() { o.isEnded, o.Header, o.Payload = true, nil, nil }
 
-// fragment is a range of a message's content. Each unacknowledged byte is in one fragment, queued or in flight.
+// fragment is a range of a message's content. Each unacknowledged byte is in one fragment, queued or in flight, apart from copies.
 type fragment struct {
 	message        *outgoing
 	offset, length int
+	// isCopy marks the second transmission of one repair, which is not tracked.
+	isCopy bool
 }
 
 func (f fragment) appendContent(buffer []byte) []byte {
@@ -87,7 +89,7 @@ func (o *outbox) push(message *outgoing) {
 		o.drop(message, DropOverflow)
 		return
 	}
-	o.queue.push(fragment{message, 0, message.size})
+	o.queue.push(fragment{message: message, length: message.size})
 	o.pendingBytes += message.size
 }
 
@@ -127,8 +129,10 @@ func (o *outbox) findSource(now time.Duration) *deque[fragment] {
 			if !next.isEnded && !next.isExpired(now) {
 				return source
 			}
-			o.pendingBytes -= source.pop().length
-			o.drop(next, DropExpired)
+			expired := source.pop()
+			if o.pendingBytes -= expired.length; !expired.isCopy {
+				o.drop(next, DropExpired)
+			}
 		}
 	}
 	return nil
@@ -157,8 +161,10 @@ func (o *outbox) reset() {
 	o.open, o.hasDropped = deque[*outgoing]{}, false
 }
 
-// appendFragments extends buffer up to limit, and adds what it appends to sent.
-func (o *outbox) appendFragments(now time.Duration, buffer []byte, limit int, sent *deque[fragment]) []byte {
+// appendFragments extends buffer up to limit, and adds what it appends to sent. With copiesRepairs,
+// each repair is repeated in a later datagram, because a second loss would cost another round trip.
+func (o *outbox) appendFragments(now time.Duration, buffer []byte, limit int, sent *deque[fragment], copiesRepairs bool) []byte {
+	firstRepair, repairCount := sent.tail, uint64(0)
 	for o.pendingBytes > 0 && limit-len(buffer) > maxFragmentHeaderBytes {
 		source := o.findSource(now)
 		if source == nil {
@@ -177,11 +183,20 @@ func (o *outbox) appendFragments(now time.Duration, buffer []byte, limit int, se
 			next.length = min(next.length, limit-len(buffer)-2)
 		}
 		buffer = next.appendContent(binary.BigEndian.AppendUint16(buffer, uint16(next.length)))
-		sent.push(next)
+		if !next.isCopy {
+			if sent.push(next); source == &o.repairs && copiesRepairs {
+				repairCount++
+			}
+		}
 		o.pendingBytes -= next.length
 		if pending.offset, pending.length = pending.offset+next.length, pending.length-next.length; pending.length == 0 {
 			source.pop()
 		}
+	}
+	for index := range repairCount {
+		repeated := *sent.get(firstRepair + index)
+		repeated.isCopy = true
+		o.repair(repeated)
 	}
 	return buffer
 }

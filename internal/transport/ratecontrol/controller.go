@@ -16,8 +16,9 @@ const (
 	queuedDelay, maxOverload = 30 * time.Millisecond, 0.12
 	// drainTime is the time constant of a drain. It must exceed the round trip.
 	drainTime = 600 * time.Millisecond
-	// drainTimeout, plus two round trips, ends a drain that does not lower the congestion.
-	drainTimeout = 600 * time.Millisecond
+	// A link that sends all that it may drains a queue that has stood for maxQueueTime, however urgent it is. So a
+	// delay that a drain has not lowered for twice as long is the path's own, and not a queue of more urgent links.
+	maxQueueTime = 1200 * time.Millisecond
 	// A second of draining takes up to maxYield of a link's share, and a second of growth
 	// adds up to maxGrowth. Both depend on the urgency alone, and not on the round trip.
 	maxYield, maxGrowth = 0.5, 0.3
@@ -37,7 +38,8 @@ type Controller struct {
 	rate, share float64
 	urgency     float64
 	isDraining  bool
-	drainedAt   time.Duration
+	// drainedAt is the last time of a drain, and emptyAt the last without a queue.
+	drainedAt, emptyAt time.Duration
 	// lowestCongestion is the lowest signal of the present drain, and improvedAt its time.
 	congestion, lowestCongestion, improvedAt time.Duration
 }
@@ -60,8 +62,11 @@ func (c *Controller) IsDraining() bool { return c.isDraining }
 func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, isSaturated bool) {
 	throughput := max(path.Throughput, MinRate)
 	c.congestion, c.urgency = path.Congestion, urgency
+	if c.congestion <= 2*drainedDelay || !isSaturated {
+		c.emptyAt = now
+	}
 	switch threshold := minThreshold + time.Duration(urgency*float64(maxThreshold-minThreshold)); {
-	case !c.isDraining && c.congestion <= threshold:
+	case !c.isDraining && c.congestion <= threshold && now-c.emptyAt < maxQueueTime:
 		if c.congestion > queuedDelay && isSaturated {
 			c.rate, c.share = min(c.rate, throughput*(1+maxOverload*(0.5+urgency))), min(c.rate, throughput)
 		}
@@ -77,26 +82,22 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	}
 	c.isDraining, c.drainedAt, c.rate = c.congestion > drainedDelay, now, c.share
 	if c.isDraining {
-		// A drain that has no effect gets deeper, so that its timeout proves that there is no queue.
-		reduction := ((1.5-urgency)*(c.congestion+queuedDelay).Seconds() + max(now-c.improvedAt-drainTimeout/2, 0).Seconds()/2) / drainTime.Seconds()
+		// A drain that has no effect gets deeper, because share may be too high.
+		reduction := ((1.5-urgency)*(c.congestion+queuedDelay).Seconds() + max(now-c.improvedAt-drainTime/2, 0).Seconds()/2) / drainTime.Seconds()
 		c.rate = max(c.share*max(1-reduction, 0.5), MinRate)
 	}
 }
 
 // Advance runs the timers for the elapsed time before now, and raises the rate no further than
-// limit. It reports a drain that has timed out: the delay is then the path's own.
-func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float64) (hasTimedOut bool) {
+// limit. If a drain times out, it returns the delay that the drain could not remove.
+func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float64) (pathDelay time.Duration) {
 	if c.isDraining {
-		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*min(elapsed, drainTimeout).Seconds()), MinRate)
-		if now-c.improvedAt > drainTimeout+2*roundTrip {
-			// A queue that has grown meanwhile is being filled by more urgent links.
-			c.isDraining = c.congestion > c.lowestCongestion+drainedDelay
-			c.lowestCongestion, c.improvedAt = c.congestion, now
+		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*min(elapsed, drainTime).Seconds()), MinRate)
+		if now-c.improvedAt > 2*maxQueueTime+roundTrip {
+			c.isDraining, c.rate, c.congestion, c.drainedAt, c.emptyAt = false, c.share, 0, now-steadyTime, now
+			return c.lowestCongestion
 		}
-		if !c.isDraining {
-			c.rate, c.congestion, c.drainedAt = c.share, 0, now-steadyTime
-		}
-		return !c.isDraining
+		return 0
 	}
 	growth := min(acceleration*max((now-c.drainedAt).Seconds()-(2-c.urgency)*steadyTime.Seconds(), 0), math.Ln2/(reactionTime+roundTrip).Seconds())
 	growth = maxGrowth*max(c.urgency*c.urgency, 0.1) + growth*max(1-c.congestion.Seconds()/queuedDelay.Seconds(), 0)
@@ -106,5 +107,5 @@ func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float6
 	if c.congestion <= queuedDelay {
 		c.share = c.rate
 	}
-	return false
+	return 0
 }

@@ -26,21 +26,17 @@ const (
 	// minPathStep is the least rise of the delay between two samples that counts as a longer path.
 	minPathStep = 40 * time.Millisecond
 	// A delay whose minimum stays within flatDelay for three periods of throughputTime is no queue: senders make a queue grow or drain.
-	flatDelay = 3 * time.Millisecond
+	flatDelay, flatLoss = 4 * time.Millisecond, 0.001
 )
-
-// Totals count a link's datagrams since it connected.
-type Totals struct {
-	Datagrams, Bytes uint64
-}
 
 // Feedback describes the newest datagram that an acknowledgement reports.
 type Feedback struct {
 	// ArrivedAt is on the receiver's clock, whose offset is unknown.
 	SentAt, ArrivedAt time.Duration
-	// Sent and BulkBytes count up to that datagram, and Received up to the acknowledgement.
-	Sent, Received Totals
-	BulkBytes      uint64
+	// These count from the start of the connection up to that datagram.
+	SentCount, SentBytes, BulkBytes, ReceivedBytes uint64
+	// LostCount falls again if datagrams were only reordered.
+	LostCount int64
 }
 
 type sample struct {
@@ -79,7 +75,6 @@ type Estimator struct {
 	baseDelay, adoptedDelay, pathStep time.Duration
 	// minima are the lowest delays of the last periods, newest first. minimumCount counts all periods.
 	minima       [3]time.Duration
-	lostCounts   [3]uint64
 	minimumCount int
 	periodStart  time.Duration
 	// lossDelay is the congestion that the loss is equivalent to.
@@ -108,7 +103,7 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 		if rise := delay - previous.delay; mayStep && rise > max(minPathStep, e.pathStep) && e.QueueDelay < minPathStep {
 			e.pathStep = rise
 		}
-		e.setBaseDelay(min(e.baseDelay, delay), delay)
+		e.baseDelay = min(e.baseDelay, delay)
 	}
 	e.sampleCount++
 	*e.getSample(0) = sample{feedback, delay}
@@ -116,10 +111,14 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 		return false
 	}
 	e.followFlatDelay()
-	e.QueueDelay = e.measureQueueDelay(0)
+	lowest, highest := delay, delay
 	for age := 1; age < persistentSamples; age++ {
-		e.QueueDelay = min(e.QueueDelay, e.measureQueueDelay(age))
+		lowest, highest = min(lowest, e.getSample(age).delay), max(highest, e.getSample(age).delay)
 	}
+	// One fast datagram does not disprove a longer path with jitter.
+	e.adoptedDelay = min(e.adoptedDelay, highest-e.baseDelay)
+	e.pathStep = min(e.pathStep, highest-e.baseDelay-e.adoptedDelay)
+	e.QueueDelay = max(lowest-e.baseDelay-e.adoptedDelay-e.pathStep, 0)
 	e.lossDelay = convertLoss(e.measureLoss())
 	e.Congestion = max(e.QueueDelay, e.lossDelay)
 	e.IsOverflowing = e.lossDelay > 0 || e.QueueDelay > 2*maxThreshold
@@ -127,7 +126,7 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 		// The step was the beginning of a queue.
 		e.pathStep = 0
 	}
-	if e.lossDelay > 0 {
+	if e.lossDelay > 0 || e.LossRatio > randomLoss {
 		e.adoptedDelay = 0
 	}
 	sent, lost := e.countLoss(0)
@@ -139,12 +138,6 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 	return true
 }
 
-// setBaseDelay keeps the delay without a queue at or below limit.
-func (e *Estimator) setBaseDelay(base, limit time.Duration) {
-	e.baseDelay, e.adoptedDelay = base, min(e.adoptedDelay, limit-base)
-	e.pathStep = min(e.pathStep, limit-base-e.adoptedDelay)
-}
-
 // followFlatDelay follows a longer path, and the drift of the clocks.
 func (e *Estimator) followFlatDelay() {
 	newest := e.getSample(0)
@@ -152,20 +145,23 @@ func (e *Estimator) followFlatDelay() {
 		e.minima[0] = min(e.minima[0], newest.delay)
 		return
 	}
-	if lowest := slices.Min(e.minima[:]); e.minimumCount >= len(e.minima) && slices.Max(e.minima[:])-lowest < flatDelay && newest.Sent.Datagrams-newest.Received.Datagrams == e.lostCounts[2] {
-		lowest = min(lowest, newest.delay)
-		e.setBaseDelay(lowest, max(lowest, e.baseDelay+e.adoptedDelay+e.pathStep))
+	if lowest := slices.Min(e.minima[:]); e.minimumCount >= len(e.minima) && slices.Max(e.minima[:])-lowest < flatDelay && e.lossDelay == 0 {
+		rise := max(min(lowest, newest.delay)-e.baseDelay-e.adoptedDelay, 0)
+		e.adoptedDelay, e.pathStep = e.adoptedDelay+rise, max(e.pathStep-rise, 0)
+		// A full queue is flat too, but it drops datagrams.
+		if e.LossRatio < flatLoss {
+			e.baseDelay, e.adoptedDelay = e.baseDelay+e.adoptedDelay, 0
+		}
 	}
 	copy(e.minima[1:], e.minima[:])
 	e.minima[0], e.periodStart = newest.delay, newest.ArrivedAt
-	e.lostCounts = [3]uint64{newest.Sent.Datagrams - newest.Received.Datagrams, e.lostCounts[0], e.lostCounts[1]}
 	e.minimumCount++
 }
 
-// AdoptDelay takes the present delay for that of a longer path.
-func (e *Estimator) AdoptDelay() {
-	e.adoptedDelay, e.pathStep = e.adoptedDelay+e.pathStep+e.QueueDelay, 0
-	e.QueueDelay, e.Congestion = 0, e.lossDelay
+// AdoptDelay takes up to delay of the present queue for a longer path.
+func (e *Estimator) AdoptDelay(delay time.Duration) {
+	delay = min(delay, e.QueueDelay)
+	e.adoptedDelay, e.QueueDelay = e.adoptedDelay+delay, e.QueueDelay-delay
 }
 
 func convertLoss(ratio float64) time.Duration {
@@ -179,8 +175,8 @@ func (e *Estimator) measureQueueDelay(age int) time.Duration {
 // countLoss returns the datagrams of one sample. Reordering can make lost negative.
 func (e *Estimator) countLoss(age int) (sent, lost float64) {
 	newer, older := e.getSample(age), e.getSample(age+1)
-	sent = float64(newer.Sent.Datagrams - older.Sent.Datagrams)
-	return sent, sent - float64(newer.Received.Datagrams-older.Received.Datagrams)
+	sent = float64(newer.SentCount - older.SentCount)
+	return sent, min(float64(newer.LostCount-older.LostCount), sent)
 }
 
 // measureLoss returns the highest loss ratio that chance does not explain, over any number of recent samples.
@@ -198,8 +194,8 @@ func (e *Estimator) measureLoss() (ratio float64) {
 // measureThroughput returns the rates over the samples up to age.
 func (e *Estimator) measureThroughput(age int) (total, bulk float64) {
 	newest, oldest := e.getSample(0), e.getSample(age)
-	total = float64(newest.Received.Bytes-oldest.Received.Bytes) / (newest.ArrivedAt - oldest.ArrivedAt).Seconds()
-	return total, total * float64(newest.BulkBytes-oldest.BulkBytes) / float64(max(newest.Sent.Bytes-oldest.Sent.Bytes, 1))
+	total = float64(newest.ReceivedBytes-oldest.ReceivedBytes) / (newest.ArrivedAt - oldest.ArrivedAt).Seconds()
+	return total, total * float64(newest.BulkBytes-oldest.BulkBytes) / float64(max(newest.SentBytes-oldest.SentBytes, 1))
 }
 
 // updateThroughput measures over throughputTime, which evens out bursts. After the onset of a severe
