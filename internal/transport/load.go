@@ -34,7 +34,7 @@ func (t *Transport) GetLag() time.Duration { return time.Duration(t.load.lag.Loa
 
 // monitorLoad returns when ctx ends.
 func (t *Transport) monitorLoad(ctx context.Context) {
-	var averageLag time.Duration
+	var averageLag, previousLag time.Duration
 	var averageWriteRate float64
 	for timer := time.NewTimer(0); ; {
 		dueAt := t.clock.Monotonic().Truncate(tickInterval) + tickInterval
@@ -48,7 +48,9 @@ func (t *Transport) monitorLoad(ctx context.Context) {
 		runtime.Gosched()
 		now := t.clock.Monotonic()
 		averageLag += (now - dueAt - averageLag) / lagSamples
-		lag := averageLag
+		// A slow node takes few measurements, so two late ones in a row count at once. One pause does not.
+		lag := max(averageLag, min(now-dueAt, previousLag))
+		previousLag = now - dueAt
 		for _, open := range t.sockets {
 			if busySince := time.Duration(open.busySince.Load()); busySince != 0 {
 				lag = max(lag, now-busySince)

@@ -104,6 +104,15 @@ func (a *allocator) advance(elapsed time.Duration) {
 // measureEssentialRate returns the demand of Control and Audio.
 func (a *allocator) measureEssentialRate() float64 { return a.essentialSum / a.totalTime }
 
+// measureTotalRate returns the demand of all classes but Bulk.
+func (a *allocator) measureTotalRate() float64 {
+	sum := a.essentialSum
+	for _, levelSum := range a.levelSums {
+		sum += levelSum
+	}
+	return sum / a.totalTime
+}
+
 // findCutoff returns the first bucket whose demand does not fit into rate.
 func (a *allocator) findCutoff(rate float64) int {
 	remaining := max(rate*a.totalTime-a.essentialSum, 0)
@@ -133,7 +142,7 @@ func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[lan
 		// The lanes before this one do not wait for it.
 		laneStart := int(index-laneVideo) * RanksPerBand * bucketCount
 		cutoff := max(a.findCutoff(utilization*budget), laneStart)
-		if cutoff >= a.cutoff && backlog > 2*maxBacklog {
+		if cutoff >= a.cutoff {
 			// The demand fits, but must make room for the backlog.
 			cutoff = max(a.findCutoff(budget*(1-(backlog-maxBacklog).Seconds()/raiseDelay.Seconds())), laneStart)
 		}
@@ -149,19 +158,14 @@ func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[lan
 }
 
 // measureUrgency describes the traffic at the cutoff, or the least urgent if nothing is shed: 1 at the start of
-// the lowest renditions, 1/2 at the start of the next, and so on.
+// the lowest renditions, 1/2 at the start of the next, and so on. Keys differ less than ranks.
 func (a *allocator) measureUrgency() float64 {
 	bucket := a.cutoff
 	if !a.isShedding() {
-		total := 0.0
-		for _, sum := range a.levelSums {
-			total += sum
-		}
 		// Demand that has ended remains as a small part of the sums.
-		bucket = a.findCutoff((a.essentialSum + utilization*total) / a.totalTime)
-		if total <= a.essentialSum*(1-utilization) {
+		if bucket = a.findCutoff(utilization * a.measureTotalRate()); utilization*a.measureTotalRate() <= a.measureEssentialRate() {
 			return 1
 		}
 	}
-	return 1 / (1 + float64(bucket)/bucketCount)
+	return 1 / (1 + float64(bucket/bucketCount) + float64(bucket%bucketCount)/bucketCount/2)
 }

@@ -12,8 +12,13 @@ const (
 	essentialHeadroom = 1.4
 	// averageTime is the time constant of the average of the rate, which the allocator spends.
 	averageTime = time.Second
-	// maxAverageRatio bounds that average in multiples of the rate, so that it follows a steep fall at once.
+	// maxAverageRatio bounds the ratio of that average and a rate that the path has shown, so that it follows a steep change at once.
 	maxAverageRatio = 1.15
+	// maxProbeRatio bounds the rate of a link that sheds, in multiples of its demand.
+	maxProbeRatio = 1.5
+	// Shallow buffers drop the end of a long burst. So maxBurstBytes may follow each other at once, and
+	// the rest at minBurstRate, plus burstRatio times the demand, plus what sends the backlog in a tick.
+	maxBurstBytes, minBurstRate, burstRatio = 96 << 10, 32e6, 4
 	// idleBulkRate is where the rate of Bulk starts, in bytes per second. It rises further only while it is used.
 	idleBulkRate = 2e6
 )
@@ -26,6 +31,9 @@ type budget struct {
 	// essentialPacer grants Control and Audio, and totalPacer the other classes.
 	essentialPacer, totalPacer, bulkPacer ratecontrol.Pacer
 	ceiling, essentialFloor               float64
+	// burstPacer spreads what the other pacers would let through at once, at burstRate.
+	burstPacer ratecontrol.Pacer
+	burstRate  float64
 	// heldUntil is the time until which only Control and Audio are granted.
 	heldUntil   time.Duration
 	averageRate float64
@@ -34,7 +42,7 @@ type budget struct {
 func newBudget(ceiling float64) budget {
 	return budget{
 		total: ratecontrol.NewController(ratecontrol.MaxRate), bulk: ratecontrol.NewController(idleBulkRate),
-		ceiling: ceiling, averageRate: ceiling,
+		ceiling: ceiling, averageRate: ceiling, burstRate: minBurstRate,
 	}
 }
 
@@ -42,7 +50,7 @@ func (b *budget) getRate() float64 { return min(b.total.Rate(), b.ceiling) }
 
 // getAllocatableRate returns the rate that messages may fill: what repair leaves of the average.
 func (b *budget) getAllocatableRate() float64 {
-	return b.averageRate * (1 - max(b.estimator.LossRatio, 0))
+	return b.averageRate * (1 - b.estimator.RandomLoss)
 }
 
 // needsPadding reports that only more traffic can show whether the path has room for what is shed.
@@ -55,7 +63,7 @@ func (b *budget) hasSpareCapacity(demand *allocator) bool {
 	return b.total.Rate() >= b.ceiling && !demand.isShedding() && b.estimator.Congestion < ackInterval && !b.estimator.HasLossBurst
 }
 
-// observe reports whether feedback has started a drain because of loss.
+// observe reports whether feedback shows that the path drops most datagrams.
 func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator) bool {
 	wasDraining := b.total.IsDraining()
 	if !b.estimator.Observe(feedback, !wasDraining && !demand.isShedding()) {
@@ -72,16 +80,23 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 	b.total.Observe(now, path, urgency, demand.isShedding())
 	path.Throughput = path.BulkThroughput
 	b.bulk.Observe(now, path, 0, true)
-	return !wasDraining && b.total.IsDraining() && path.IsOverflowing
+	return path.HasLossBurst && path.IsOverflowing
 }
 
-func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocator, isBulkWaiting bool) {
+func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocator, backlogBytes *[laneCount]int) {
+	isBulkWaiting := backlogBytes[laneBulk] > 0
+	b.burstRate = minBurstRate + burstRatio*(demand.measureTotalRate()+b.bulk.Rate()) + float64(backlogBytes[laneVideo])/tickInterval.Seconds()
 	bulkLimit := idleBulkRate
 	if isBulkWaiting && b.bulkPacer.ReadyAt() > now-ackInterval/4 {
 		bulkLimit = ratecontrol.MaxRate
 	}
+	limit := b.ceiling
+	if demand.isShedding() {
+		// Padding need not show more room than all the demand takes.
+		limit = min(limit, max(maxProbeRatio*demand.measureTotalRate(), b.total.Rate()))
+	}
 	bulkDelay := b.bulk.Advance(now, elapsed, roundTrip, bulkLimit)
-	if pathDelay := b.total.Advance(now, elapsed, roundTrip, b.ceiling); pathDelay > 0 {
+	if pathDelay := b.total.Advance(now, elapsed, roundTrip, limit); pathDelay > 0 {
 		b.estimator.AdoptDelay(pathDelay)
 	} else if isBulkWaiting && !b.total.IsDraining() {
 		b.estimator.AdoptDelay(bulkDelay)
@@ -89,28 +104,31 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocato
 	b.essentialFloor = min(essentialHeadroom*demand.measureEssentialRate(), b.ceiling)
 	weight := 1 - math.Exp(-elapsed.Seconds()/averageTime.Seconds())
 	share := min(b.total.Share(), b.ceiling)
-	b.averageRate = min(b.averageRate+weight*(share-b.averageRate), maxAverageRatio*share, b.ceiling)
+	b.averageRate += weight * (share - b.averageRate)
+	b.averageRate = min(max(b.averageRate, min(share, b.estimator.Throughput)/maxAverageRatio), maxAverageRatio*share, b.ceiling)
 }
 
 // findGrantTime returns the time from which a datagram of class may be sent.
 func (b *budget) findGrantTime(class Class, demand *allocator) time.Duration {
-	switch {
-	case class <= Audio:
+	if class <= Audio {
 		return b.essentialPacer.ReadyAt()
-	case class == Bulk && !b.needsPadding(demand):
-		return max(b.totalPacer.ReadyAt(), b.bulkPacer.ReadyAt(), b.heldUntil)
 	}
-	return max(b.totalPacer.ReadyAt(), b.heldUntil)
+	grantAt := max(b.totalPacer.ReadyAt(), b.burstPacer.ReadyAt(), b.heldUntil)
+	if class == Bulk && !b.needsPadding(demand) {
+		return max(grantAt, b.bulkPacer.ReadyAt())
+	}
+	return grantAt
 }
 
 // spend accounts for a datagram of byteCount bytes, of which essentialBytes and bulkBytes belong to those classes.
 func (b *budget) spend(now time.Duration, byteCount, essentialBytes, bulkBytes int) {
 	rate := b.getRate()
-	b.totalPacer.Spend(now, byteCount, rate)
+	b.totalPacer.Spend(now, byteCount, rate, tickInterval)
+	b.burstPacer.Spend(now, byteCount, b.burstRate, max(time.Duration(maxBurstBytes/b.burstRate*float64(time.Second)), time.Millisecond))
 	if essentialBytes > 0 {
-		b.essentialPacer.Spend(now, essentialBytes, max(rate, b.essentialFloor))
+		b.essentialPacer.Spend(now, essentialBytes, max(rate, b.essentialFloor), tickInterval)
 	}
 	if bulkBytes > 0 {
-		b.bulkPacer.Spend(now, bulkBytes, b.bulk.Rate())
+		b.bulkPacer.Spend(now, bulkBytes, b.bulk.Rate(), tickInterval)
 	}
 }

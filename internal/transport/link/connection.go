@@ -23,6 +23,8 @@ type connection struct {
 
 	// The times of the last datagram, the last with a message or padding, and the last with each kind of frame.
 	sentAt, dataSentAt, pingedAt, watchSentAt, reportedAt time.Duration
+	// askedAt is the last time that an acknowledgement was needed for something else than a repeated ping.
+	askedAt time.Duration
 	// watchedUntil is the time until which the peer expects heartbeats.
 	watchedUntil time.Duration
 	// discontinuities count the drops that change Status.Session, here and by the peer's report.
@@ -159,7 +161,7 @@ func (c *connection) findPingTime(now time.Duration) time.Duration {
 	case c.hasFloorsToSend():
 		return c.pingedAt + ackInterval
 	case c.flight.awaitedCount > 0:
-		return max(max(c.dataSentAt, c.flight.waitingSince-c.flight.smoothedRTT)+c.flight.getAckTimeout(), c.pingedAt+heartbeatInterval)
+		return max(c.askedAt+c.flight.getAckTimeout(), c.pingedAt+heartbeatInterval)
 	}
 	return Never
 }
@@ -196,7 +198,10 @@ func (c *connection) findDataTime(now time.Duration) time.Duration {
 			due = min(due, c.findGrantTime(now, index.getClass()))
 		}
 	}
-	if l.batchInterval > 0 && due != Never && (due > now || pendingBytes < maxBatchBytes) {
+	if due > now && due != Never {
+		due = roundUp(due, time.Millisecond)
+	}
+	if l.batchInterval > 0 && due != Never && (c.budget.totalPacer.ReadyAt() > now || pendingBytes < maxBatchBytes) {
 		due = max(due, roundUp(c.dataSentAt+1, l.batchInterval))
 	}
 	return due
@@ -270,6 +275,9 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 		essentialBytes += protocolBytes
 	}
 	c.budget.spend(now, byteCount, essentialBytes, classBytes[Bulk])
+	if hasData || c.flight.awaitedCount == 0 {
+		c.askedAt = now
+	}
 	c.flight.add(record, byteCount, classBytes[Bulk])
 	c.sentAt = now
 	l.counters[ProtocolBytes] += uint64(protocolBytes)

@@ -10,8 +10,8 @@ import (
 const (
 	// maxReordering bounds how long a gap may stand before it counts as a loss.
 	maxReordering = 100 * time.Millisecond
-	// flightTimeout is the time after which a datagram without any feedback counts as lost.
-	flightTimeout = 3 * time.Second
+	// flightTimeout is the time after which a datagram without any feedback counts as lost. Live media has expired by then.
+	flightTimeout = maxLifetime + repairTime
 )
 
 type datagramState uint8

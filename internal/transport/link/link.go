@@ -187,7 +187,7 @@ func (l *Link) tick(now time.Duration) {
 		return
 	}
 	c.flight.expire(now)
-	c.budget.advance(now, elapsed, c.flight.smoothedRTT, &l.demand, l.outboxes[laneBulk].pendingBytes > 0)
+	c.budget.advance(now, elapsed, c.flight.smoothedRTT, &l.demand, &backlogBytes)
 	wasCongested := l.isCongested()
 	if l.demand.update(now, c.budget.getAllocatableRate(), &backlogBytes) {
 		for index := laneVideo; index < laneBulk; index++ {
@@ -273,7 +273,7 @@ func (l *Link) Status(now time.Duration) Status {
 	l.tick(now)
 	status := Status{
 		Name: l.config.Name, Silent: l.detector.isSilent, Incarnation: l.incarnation, Session: l.session,
-		Congested: l.isCongested(), BitsPerSecond: math.MaxInt64, Cutoff: convertBucket(l.demand.cutoff), VideoBitsPerSecond: math.MaxInt64, PeerCutoff: NoCutoff,
+		Congested: l.isCongested(), BitsPerSecond: math.MaxInt64, Cutoff: convertBucket(l.demand.cutoff), PeerCutoff: NoCutoff,
 		QueuedBulkBytes: l.outboxes[laneBulk].pendingBytes, ReceivedBytes: l.counters[ReceivedBytes],
 	}
 	for _, byteCount := range l.counters[:PaddingBytes+1] {
@@ -289,7 +289,6 @@ func (l *Link) Status(now time.Duration) Status {
 		}
 		if c.budget.getRate() < ratecontrol.MaxRate {
 			status.BitsPerSecond = int64(8 * max(c.budget.averageRate, c.budget.essentialFloor))
-			status.VideoBitsPerSecond = int64(8 * max(c.budget.averageRate-l.demand.measureEssentialRate(), 0))
 		}
 	}
 	return status

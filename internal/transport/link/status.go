@@ -37,10 +37,6 @@ type Status struct {
 	QueuedBulkBytes int
 	// SentBytes and ReceivedBytes count datagrams.
 	SentBytes, ReceivedBytes uint64
-
-	// The fields below belong to the TCP link, and are removed with it.
-	Stalled, Precautionary bool
-	VideoBitsPerSecond     int64
 }
 
 // Counter is an index of Counters. Below ClassCount it is the Class whose sent bytes it counts, with repairs.

@@ -42,6 +42,8 @@ type Controller struct {
 	drainedAt, emptyAt time.Duration
 	// lowestCongestion is the lowest signal of the present drain, and improvedAt its time.
 	congestion, lowestCongestion, improvedAt time.Duration
+	// remainingCongestion is the lowest signal since maxQueueTime after improvedAt.
+	remainingCongestion time.Duration
 }
 
 // NewController returns a controller that starts at rate, and grows as fast as it can.
@@ -76,8 +78,11 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	case c.congestion < c.lowestCongestion-drainedDelay:
 		c.lowestCongestion, c.improvedAt = c.congestion, now
 	}
+	if now-c.improvedAt < maxQueueTime || c.congestion < c.remainingCongestion {
+		c.remainingCongestion = c.congestion
+	}
 	// A lower throughput is mostly the drain's own effect. Following it would make links yield the faster, the shorter their round trip.
-	if path.IsOverflowing || throughput > c.share || throughput < c.share/2 {
+	if path.IsOverflowing || throughput > c.share || throughput < severeRatio*c.share/2 {
 		c.share = throughput
 	}
 	c.isDraining, c.drainedAt, c.rate = c.congestion > drainedDelay, now, c.share
@@ -95,12 +100,12 @@ func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float6
 		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*min(elapsed, drainTime).Seconds()), MinRate)
 		if now-c.improvedAt > 2*maxQueueTime+roundTrip {
 			c.isDraining, c.rate, c.congestion, c.drainedAt, c.emptyAt = false, c.share, 0, now-steadyTime, now
-			return c.lowestCongestion
+			return c.remainingCongestion
 		}
 		return 0
 	}
 	growth := min(acceleration*max((now-c.drainedAt).Seconds()-(2-c.urgency)*steadyTime.Seconds(), 0), math.Ln2/(reactionTime+roundTrip).Seconds())
-	growth = maxGrowth*max(c.urgency*c.urgency, 0.1) + growth*max(1-c.congestion.Seconds()/queuedDelay.Seconds(), 0)
+	growth = maxGrowth*max(c.urgency*c.urgency, 0.1) + growth*min(max((queuedDelay-c.congestion).Seconds()/(queuedDelay-drainedDelay).Seconds(), 0), 1)
 	if c.rate < limit {
 		c.rate = min(c.rate*math.Exp(growth*elapsed.Seconds()), limit)
 	}

@@ -4,29 +4,22 @@ package ratecontrol
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
 const (
 	// sampleInterval is the least time between two samples, on the receiver's clock.
 	sampleInterval = 15 * time.Millisecond
-	// persistentSamples is the number of consecutive samples that must show a queue.
-	persistentSamples = 3
-	// lossSamples is the number of samples over which loss is measured.
-	lossSamples = 8
-	// lossDatagrams make up most of the average of the random loss.
-	lossDatagrams = 500
-	// historySamples is the most samples over which throughput is measured.
-	historySamples = 32
+	// Loss is measured over lossSamples, and throughput over at most historySamples.
+	lossSamples, historySamples = 8, 32
 	// throughputTime spans two parts of each track. A throughput below severeRatio of that over this time is a new one.
 	throughputTime, severeRatio = 400 * time.Millisecond, 0.7
-	// randomLoss is the loss ratio that is no sign of congestion. Each percent above it counts as 10 ms of queue.
-	randomLoss = 0.08
-	// minPathStep is the least rise of the delay between two samples that counts as a longer path.
-	minPathStep = 40 * time.Millisecond
-	// A delay whose minimum stays within flatDelay for three periods of throughputTime is no queue: senders make a queue grow or drain.
-	flatDelay, flatLoss = 4 * time.Millisecond, 0.001
+	// maxRandomLoss is the loss ratio that is no sign of congestion without a queue.
+	maxRandomLoss = 0.08
+	// lossPenalty is the queue that a loss ratio of 1 above the random loss is equivalent to.
+	lossPenalty = time.Second
+	// lossDatagrams make up most of the average of the random loss.
+	lossDatagrams = 300
 )
 
 // Feedback describes the newest datagram that an acknowledgement reports.
@@ -48,14 +41,15 @@ type sample struct {
 // Estimate is the state of a path.
 type Estimate struct {
 	QueueDelay time.Duration
-	// Congestion is the one congestion signal: QueueDelay, or the equivalent of the loss if that is higher.
+	// Congestion is the one congestion signal: QueueDelay plus a penalty for the loss that is not random.
 	Congestion time.Duration
-	// IsOverflowing reports more loss than randomLoss, or a queue that keeps growing far beyond any threshold.
+	// IsOverflowing reports heavy loss, or a queue far beyond any threshold.
 	IsOverflowing bool
-	// LossRatio is the average of the random loss. HasLossBurst reports that the last sample has lost most of its datagrams.
-	LossRatio    float64
+	// HasLossBurst reports that the last sample has lost most of its datagrams.
 	HasLossBurst bool
-	// Throughput is the rate of delivery since the congestion began, and BulkThroughput the part of it that was bulk.
+	// RandomLoss is the average loss ratio while there is no queue.
+	RandomLoss float64
+	// Throughput is the rate of delivery, and BulkThroughput the part of it that was bulk.
 	Throughput, BulkThroughput float64
 }
 
@@ -70,15 +64,7 @@ type Estimator struct {
 	// pendingDelay is the lowest delay since the last sample, if hasPendingDelay.
 	pendingDelay    time.Duration
 	hasPendingDelay bool
-	// The delay without a queue is the sum of these. The last two are assumptions, which are dropped
-	// when a queue shows: adoptedDelay is from AdoptDelay, and pathStep from a rise in one sample.
-	baseDelay, adoptedDelay, pathStep time.Duration
-	// minima are the lowest delays of the last periods, newest first. minimumCount counts all periods.
-	minima       [3]time.Duration
-	minimumCount int
-	periodStart  time.Duration
-	// lossDelay is the congestion that the loss is equivalent to.
-	lossDelay time.Duration
+	delay           delayFilter
 }
 
 // getSample returns the sample that is age samples older than the newest.
@@ -92,85 +78,39 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 	if e.hasPendingDelay {
 		delay = min(delay, e.pendingDelay)
 	}
-	if e.sampleCount == 0 {
-		e.baseDelay = delay
-	} else {
-		previous := e.getSample(0)
-		elapsed := feedback.ArrivedAt - previous.ArrivedAt
-		if e.pendingDelay, e.hasPendingDelay = delay, elapsed < sampleInterval; e.hasPendingDelay {
-			return false
-		}
-		if rise := delay - previous.delay; mayStep && rise > max(minPathStep, e.pathStep) && e.QueueDelay < minPathStep {
-			e.pathStep = rise
-		}
-		e.baseDelay = min(e.baseDelay, delay)
+	if e.pendingDelay, e.hasPendingDelay = delay, e.sampleCount > 0 && feedback.ArrivedAt-e.getSample(0).ArrivedAt < sampleInterval; e.hasPendingDelay {
+		return false
 	}
 	e.sampleCount++
 	*e.getSample(0) = sample{feedback, delay}
-	if e.sampleCount < persistentSamples {
+	if e.QueueDelay = e.delay.observe(feedback.ArrivedAt, delay, mayStep, e.RandomLoss); e.sampleCount < persistentSamples {
 		return false
 	}
-	e.followFlatDelay()
-	lowest, highest := delay, delay
-	for age := 1; age < persistentSamples; age++ {
-		lowest, highest = min(lowest, e.getSample(age).delay), max(highest, e.getSample(age).delay)
+	heavyLoss, queuedLoss := e.measureLoss()
+	if heavyLoss > 0 {
+		e.delay.forgetLongerPath()
 	}
-	// One fast datagram does not disprove a longer path with jitter.
-	e.adoptedDelay = min(e.adoptedDelay, highest-e.baseDelay)
-	e.pathStep = min(e.pathStep, highest-e.baseDelay-e.adoptedDelay)
-	e.QueueDelay = max(lowest-e.baseDelay-e.adoptedDelay-e.pathStep, 0)
-	e.lossDelay = convertLoss(e.measureLoss())
-	e.Congestion = max(e.QueueDelay, e.lossDelay)
-	e.IsOverflowing = e.lossDelay > 0 || e.QueueDelay > 2*maxThreshold
-	if e.Congestion > maxThreshold/2 {
-		// The step was the beginning of a queue.
-		e.pathStep = 0
+	e.Congestion = max(e.QueueDelay, convertLoss(heavyLoss))
+	if e.QueueDelay > queuedDelay {
+		e.Congestion = e.QueueDelay + convertLoss(max(heavyLoss, queuedLoss))
 	}
-	if e.lossDelay > 0 || e.LossRatio > randomLoss {
-		e.adoptedDelay = 0
-	}
+	e.IsOverflowing = heavyLoss > 0 || e.QueueDelay > 2*maxThreshold
 	sent, lost := e.countLoss(0)
-	if e.HasLossBurst = lost > sent/2+persistentSamples; !e.HasLossBurst && e.lossDelay == 0 {
-		weight := min(sent/lossDatagrams, 1.0/lossSamples)
-		e.LossRatio += weight * (lost/max(sent, 1) - e.LossRatio)
+	if e.HasLossBurst = lost > sent/2+persistentSamples; !e.HasLossBurst && e.Congestion < queuedDelay {
+		e.RandomLoss += min(sent/lossDatagrams, 1.0/lossSamples) * (lost/max(sent, 1) - e.RandomLoss)
+		e.RandomLoss = min(max(e.RandomLoss, 0), maxRandomLoss)
 	}
 	e.updateThroughput()
 	return true
 }
 
-// followFlatDelay follows a longer path, and the drift of the clocks.
-func (e *Estimator) followFlatDelay() {
-	newest := e.getSample(0)
-	if e.minimumCount > 0 && newest.ArrivedAt-e.periodStart < throughputTime {
-		e.minima[0] = min(e.minima[0], newest.delay)
-		return
-	}
-	if lowest := slices.Min(e.minima[:]); e.minimumCount >= len(e.minima) && slices.Max(e.minima[:])-lowest < flatDelay && e.lossDelay == 0 {
-		rise := max(min(lowest, newest.delay)-e.baseDelay-e.adoptedDelay, 0)
-		e.adoptedDelay, e.pathStep = e.adoptedDelay+rise, max(e.pathStep-rise, 0)
-		// A full queue is flat too, but it drops datagrams.
-		if e.LossRatio < flatLoss {
-			e.baseDelay, e.adoptedDelay = e.baseDelay+e.adoptedDelay, 0
-		}
-	}
-	copy(e.minima[1:], e.minima[:])
-	e.minima[0], e.periodStart = newest.delay, newest.ArrivedAt
-	e.minimumCount++
-}
-
 // AdoptDelay takes up to delay of the present queue for a longer path.
 func (e *Estimator) AdoptDelay(delay time.Duration) {
 	delay = min(delay, e.QueueDelay)
-	e.adoptedDelay, e.QueueDelay = e.adoptedDelay+delay, e.QueueDelay-delay
+	e.delay.adopted, e.QueueDelay = e.delay.adopted+delay, e.QueueDelay-delay
 }
 
-func convertLoss(ratio float64) time.Duration {
-	return time.Duration(max(ratio-randomLoss, 0) * float64(time.Second))
-}
-
-func (e *Estimator) measureQueueDelay(age int) time.Duration {
-	return max(e.getSample(age).delay-e.baseDelay-e.adoptedDelay-e.pathStep, 0)
-}
+func convertLoss(ratio float64) time.Duration { return time.Duration(ratio * float64(lossPenalty)) }
 
 // countLoss returns the datagrams of one sample. Reordering can make lost negative.
 func (e *Estimator) countLoss(age int) (sent, lost float64) {
@@ -179,16 +119,22 @@ func (e *Estimator) countLoss(age int) (sent, lost float64) {
 	return sent, min(float64(newer.LostCount-older.LostCount), sent)
 }
 
-// measureLoss returns the highest loss ratio that chance does not explain, over any number of recent samples.
-func (e *Estimator) measureLoss() (ratio float64) {
+// measureExcessLoss returns the loss ratio above expectedRatio and two standard deviations of it.
+func measureExcessLoss(sent, lost, expectedRatio float64) float64 {
+	return (lost - expectedRatio*sent - 2*math.Sqrt(expectedRatio*sent)) / max(sent, 1)
+}
+
+// measureLoss returns the highest excess of loss over any number of recent samples. heavy is
+// the excess over any random loss. queued is that over the path's own, and counts only beside a queue.
+func (e *Estimator) measureLoss() (heavy, queued float64) {
 	var sentTotal, lostTotal, worstLost float64
 	for age := range min(lossSamples, e.sampleCount-1) {
 		sent, lost := e.countLoss(age)
 		sentTotal, lostTotal, worstLost = sentTotal+sent, lostTotal+lost, max(worstLost, lost)
-		count := max(sentTotal-worstLost, 1)
-		ratio = max(ratio, (lostTotal-worstLost-1-2*math.Sqrt(randomLoss*count))/count)
+		heavy = max(heavy, measureExcessLoss(sentTotal-worstLost, lostTotal-worstLost-1, maxRandomLoss))
+		queued = max(queued, measureExcessLoss(sentTotal, lostTotal, e.RandomLoss))
 	}
-	return ratio
+	return heavy, min(queued, maxRandomLoss)
 }
 
 // measureThroughput returns the rates over the samples up to age.
@@ -201,12 +147,12 @@ func (e *Estimator) measureThroughput(age int) (total, bulk float64) {
 // updateThroughput measures over throughputTime, which evens out bursts. After the onset of a severe
 // cap that is too long, and only the samples with at least half of the present congestion count.
 func (e *Estimator) updateThroughput() {
-	const first = persistentSamples - 1
-	age, onsetAge := first, 0
+	age, onsetAge := persistentSamples-1, 0
 	for ; age < min(e.sampleCount, historySamples)-1 && e.getSample(0).ArrivedAt-e.getSample(age).ArrivedAt < throughputTime; age++ {
-		sent, lost := e.countLoss(age)
-		if onsetAge == 0 && max(e.measureQueueDelay(age+1), convertLoss(lost/max(sent, 1))) < e.Congestion/2 {
-			onsetAge = age
+		if onsetAge == 0 && e.Congestion > maxThreshold {
+			if sent, lost := e.countLoss(age); max(e.delay.measureQueue(e.getSample(age+1).delay), convertLoss(lost/max(sent, 1)-maxRandomLoss)) < e.Congestion/2 {
+				onsetAge = age
+			}
 		}
 	}
 	e.Throughput, e.BulkThroughput = e.measureThroughput(age)

@@ -2,12 +2,8 @@ package ratecontrol
 
 import "time"
 
-const (
-	// maxBurst is the unused time that a Pacer makes up for.
-	maxBurst = 20 * time.Millisecond
-	// maxDebt bounds the wait that traffic above the rate causes.
-	maxDebt = 100 * time.Millisecond
-)
+// maxDebt bounds the wait that traffic above the rate causes.
+const maxDebt = 100 * time.Millisecond
 
 // Pacer spaces datagrams at a rate. The zero value is ready for use.
 type Pacer struct {
@@ -17,8 +13,8 @@ type Pacer struct {
 // ReadyAt returns the time from which the next datagram may be sent.
 func (p *Pacer) ReadyAt() time.Duration { return p.readyAt }
 
-// Spend accounts for byteCount bytes that were sent at now.
-func (p *Pacer) Spend(now time.Duration, byteCount int, rate float64) {
+// Spend accounts for byteCount bytes that were sent at now. maxBurst is the unused time that is made up for.
+func (p *Pacer) Spend(now time.Duration, byteCount int, rate float64, maxBurst time.Duration) {
 	duration := time.Duration(float64(byteCount) / rate * float64(time.Second))
 	p.readyAt = min(max(p.readyAt, now-maxBurst)+duration, now+duration+maxDebt)
 }
