@@ -81,8 +81,7 @@ func (l *slotLog) lacks(source *span, slot Slot) bool {
 		return false
 	}
 	// A tentative copy under another entry than the saved one was never saved.
-	term := l.getTerm(slot.Index)
-	return source.epoch == savedEpoch || term == 0 || term == source.term
+	return source.epoch == savedEpoch || l.getTerm(slot.Index) == 0 || l.getTerm(slot.Index) == source.term
 }
 
 // isMissing reports whether the replica's seat may have accepted a record in slot,

@@ -52,7 +52,7 @@ func TestDamageToEveryCopyReadsAsLost(t *testing.T) {
 	}
 }
 
-func TestHistoryOfAnHourIsAFewSpans(t *testing.T) {
+func buildLogOfAnHour() slotLog {
 	log := newSlotLog(1)
 	for index := range uint64(18000) {
 		for _, track := range []media.Track{media.TrackIndex, media.TrackVideo0} {
@@ -61,6 +61,21 @@ func TestHistoryOfAnHourIsAFewSpans(t *testing.T) {
 			}
 		}
 	}
+	return log
+}
+
+// BenchmarkCatchUpHistory measures both ends of the catch-up of an empty disk.
+func BenchmarkCatchUpHistory(b *testing.B) {
+	source := buildLogOfAnHour()
+	for b.Loop() {
+		target := newSlotLog(1)
+		target.missing = source.describeHistory()
+		target.pruneMissing()
+	}
+}
+
+func TestHistoryOfAnHourIsAFewSpans(t *testing.T) {
+	log := buildLogOfAnHour()
 	require.Equal(t, []span{
 		{Slot{log.firstIndex, media.TrackIndex}, 18000, savedEpoch, 0},
 		{Slot{log.firstIndex, media.TrackVideo0}, 700, savedEpoch, 0},

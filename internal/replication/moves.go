@@ -13,6 +13,8 @@ const (
 	urgentMoveRate = 100
 	// optionalMoveRate limits the elections for late video, for a resend and to return home.
 	optionalMoveRate = 2
+	// overloadDwell keeps a show that has just moved from moving on while others can.
+	overloadDwell = 3 * time.Second
 	// An origin moves once its video has been late for lateVideoDelay, but not within lateVideoDwell of its election.
 	lateVideoDelay = 5 * time.Second
 	lateVideoDwell = 30 * time.Second
@@ -76,7 +78,7 @@ func (s *stream) selectMove() ([]*peer, *rate.Limiter) {
 	}
 	isReachable := func(other *peer) bool { return slices.Contains(origin.reachable, other.name) }
 	switch age := m.now - origin.electedAt; {
-	case m.isOverloaded():
+	case m.isOverloaded() && (age > overloadDwell || !origin.hasInheritedShow):
 		return selectSuccessors(func(*peer) bool { return true }), m.urgentMoves
 	case age > lateVideoDwell && origin.getVideoLateness(m.now) > lateVideoDelay:
 		return selectSuccessors(isReachable), m.optionalMoves
