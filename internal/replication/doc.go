@@ -25,12 +25,15 @@
 // # Restarts
 //
 // Every start may be on an old disk. A replica first catches up from both peers:
-// it learns their epochs and the end of the index log, and fences its own earlier
-// epochs. It then votes and accepts, but answers "unknown" for slots that it lacks
-// until it has also copied both peers' history. A replacement replica takes over
-// the seat of its predecessor and starts in the same way, with an empty disk.
+// it learns their epochs, the end of the index log and which slots they hold or are
+// missing, and fences its own earlier epochs. It then votes and accepts. It answers
+// "unknown" for those slots until it has copied them, and counts in no quorum for
+// them. A slot of which no node has a copy stays missing, so it is never written again.
 //
-// If two replicas catch up at the same time, both disks may be old and the end of
-// the log is ambiguous. They still merge and recover what they hold, and the
-// caller continues the channel in a new generation.
+// A replacement replica takes over the seat of its predecessor. It catches up like
+// one with an empty disk, or from the predecessor and either peer.
+//
+// If two replicas catch up at the same time, both disks may be old, and nobody knows
+// which slots were saved. The stream is sealed: the replicas copy what is known to be
+// saved and decide nothing more, and the caller continues the channel in a new generation.
 package replication
