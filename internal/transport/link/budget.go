@@ -31,6 +31,8 @@ type budget struct {
 	// essentialPacer grants Control and Audio, and totalPacer the other classes.
 	essentialPacer, totalPacer, bulkPacer ratecontrol.Pacer
 	ceiling, essentialFloor               float64
+	// demandRate includes Bulk while it waits.
+	demandRate float64
 	// burstPacer spreads what the other pacers would let through at once, at burstRate.
 	burstPacer ratecontrol.Pacer
 	burstRate  float64
@@ -47,6 +49,9 @@ func newBudget(ceiling float64) budget {
 }
 
 func (b *budget) getRate() float64 { return min(b.total.Rate(), b.ceiling) }
+
+// getUsedRate returns the part of the rate for which there is demand.
+func (b *budget) getUsedRate() float64 { return min(b.getRate(), b.demandRate) }
 
 // getAllocatableRate returns the rate that messages may fill: what repair leaves of the average.
 func (b *budget) getAllocatableRate() float64 {
@@ -85,7 +90,10 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 
 func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocator, backlogBytes *[laneCount]int) {
 	isBulkWaiting := backlogBytes[laneBulk] > 0
-	b.burstRate = minBurstRate + burstRatio*(demand.measureTotalRate()+b.bulk.Rate()) + float64(backlogBytes[laneVideo])/tickInterval.Seconds()
+	if b.demandRate = demand.measureTotalRate(); isBulkWaiting {
+		b.demandRate += b.bulk.Rate()
+	}
+	b.burstRate = minBurstRate + burstRatio*b.demandRate + float64(backlogBytes[laneVideo])/tickInterval.Seconds()
 	bulkLimit := idleBulkRate
 	if isBulkWaiting && b.bulkPacer.ReadyAt() > now-ackInterval/4 {
 		bulkLimit = ratecontrol.MaxRate

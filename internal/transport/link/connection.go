@@ -50,7 +50,7 @@ func newConnection(l *Link, now time.Duration) *connection {
 	return c
 }
 
-func (c *connection) getPacketSize() int { return c.size.getSize(c.budget.getRate()) }
+func (c *connection) getPacketSize() int { return c.size.getSize(c.budget.getUsedRate()) }
 
 // handleOutcome ends or repairs the content of a datagram that was acknowledged or lost.
 func (c *connection) handleOutcome(datagram *sentDatagram) {
@@ -252,7 +252,7 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	if hasData {
 		record.needsAck, c.dataSentAt = true, now
 		// A probe carries no message, because it may be too large for the path.
-		if size := c.size.takeProbe(c.flight.totalBytes, c.budget.getRate()); size > 0 {
+		if size := c.size.takeProbe(c.flight.totalBytes, c.budget.getUsedRate()); size > 0 {
 			record.probeBytes, limit, isPadded, isGranted = uint16(size), start+size-l.config.OverheadBytes, true, [laneCount]bool{}
 		}
 	}

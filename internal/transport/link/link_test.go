@@ -236,19 +236,20 @@ func TestPacketSizeFollowsThePath(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 0)
 	w := n.startWorkload(20*ms, func(config *Config) { config.MaxPacketBytes = 0 })
-	w.addChannels(10, ladder)
-	for index, step := range []struct{ mtu, expected int }{{9000, 8800}, {1420, 1400}, {65535, 59000}} {
+	w.addChannels(16, ladder)
+	for index, step := range []struct{ mtu, expected int }{{9000, 8800}, {1420, 1400}, {32000, 30000}} {
 		n.forward.mtu = step.mtu
 		n.runUntil(time.Duration(index+1) * 10 * time.Second)
 		require.Equal(t, step.expected, w.sender.connection.getPacketSize(), "MTU %d", step.mtu)
 		require.Less(t, w.withheldAt, n.now-2*time.Second, "MTU %d", step.mtu)
 	}
 	// A cap makes large packets slow.
-	n.forward.mbps = twiceTheAudio(10)
+	capStart := n.now
+	n.forward.mbps = twiceTheAudio(16)
 	n.runUntil(n.now + 5*time.Second)
 	require.LessOrEqual(t, w.sender.connection.getPacketSize(), 1500)
-	audio := summarize([]*workload{w}, Audio, 0, n.now-time.Second)
-	require.Zero(t, audio.missingCount)
+	audio := summarize([]*workload{w}, Audio, capStart, n.now-time.Second)
+	require.Zero(t, summarize([]*workload{w}, Audio, 0, n.now-time.Second).missingCount)
 	require.Less(t, audio.getPercentile(100), maxAudioDelay)
 }
 

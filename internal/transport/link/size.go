@@ -5,7 +5,7 @@ import "time"
 const (
 	// probeSpacing is the traffic between two probes of a size, in multiples of that size.
 	probeSpacing = 64
-	// maxDatagramTime keeps a large datagram from delaying audio on a slow link.
+	// maxDatagramTime keeps a large datagram from delaying audio on a slow link, also after a cap of a thirtieth of its traffic.
 	maxDatagramTime = 4 * time.Millisecond
 )
 
