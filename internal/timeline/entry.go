@@ -174,7 +174,7 @@ func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *me
 		}
 	}
 	if count == 0 {
-		if target.first = input.nextUnassigned; !record.Entry.Hold && c.canRepeat(input) {
+		if target.first = input.nextUnassigned; !record.Entry.Hold && c.canRepeat(input) && !input.checkStarved(now) {
 			trackEntry.Present = true
 			c.repeatPicture(input, target)
 		}

@@ -38,8 +38,9 @@ func (s originState) encode(entry *media.IndexEntry) []byte {
 	buffer = binary.AppendUvarint(buffer, s.ranges[0].skippedMask)
 	// The optional end lists the tracks that have a lag or a repeat.
 	for position, frames := range s.ranges {
-		if lag := s.lags[entry.Tracks[position].Track]; lag > 0 || frames.repeat != nil {
-			buffer = wire.AppendBytes(binary.AppendUvarint(append(buffer, byte(position)), uint64(lag.Milliseconds())), frames.repeat)
+		if lag := s.lags[entry.Tracks[position].Track]; lag > 0 || frames.isRepeat {
+			buffer = binary.AppendUvarint(append(buffer, byte(position)), uint64(lag.Milliseconds()))
+			buffer = wire.AppendBytes(wire.AppendBool(buffer, frames.isRepeat), frames.repeat)
 		}
 	}
 	return buffer
@@ -60,6 +61,7 @@ func decodeOriginState(record *media.IndexRecord) (originState, error) {
 		for reader.Len() > 0 && reader.Err() == nil {
 			position := reader.ReadCount(len(state.ranges) - 1)
 			state.lags[record.Entry.Tracks[position].Track] = time.Duration(reader.ReadUvarint()) * time.Millisecond
+			state.ranges[position].isRepeat = reader.ReadBool()
 			if repeat := reader.ReadBytes(); len(repeat) > 0 {
 				state.ranges[position].repeat = repeat
 			}
@@ -96,7 +98,7 @@ func FindPartFrames(record *media.IndexRecord, track media.Track) PartFrames {
 	state, _ := decodeOriginState(record)
 	for position, frames := range state.ranges {
 		if record.Entry.Tracks[position].Track == track {
-			return PartFrames{First: frames.first, Count: frames.count, IsRepeat: frames.repeat != nil}
+			return PartFrames{First: frames.first, Count: frames.count, IsRepeat: frames.isRepeat}
 		}
 	}
 	return PartFrames{}
@@ -173,10 +175,6 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 				input.hasFrames, input.lastDecodeTime = true, session.lead-maxEdgeMismatch
 				input.lastKeyframeAt = input.lastDecodeTime
 			}
-			input.repeater.longestInterval = maxEdgeMismatch
-			if input.repeater.isKnown {
-				input.repeater.longestInterval = minRepeatDuration
-			}
 		}
 	}
 	return nil
@@ -201,7 +199,7 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, state originState, now 
 		input := session.getInput(entry.Tracks[position].Track)
 		recovered := newSlot(entry, entry.Tracks[position], state.offset, now)
 		recovered.frameRange, input.nextUnassigned = frames, frames.end()
-		input.repeater = repeater{isKnown: frames.repeat != nil, nextNumber: frames.end(), accessUnit: frames.repeat}
+		input.repeater.recoverSlot(frames, entry.Duration)
 		input.addSlot(recovered)
 		if recovered.findSavedTrack() == media.TrackIndex {
 			recovered.hash = media.HashPayload(record.Audio)

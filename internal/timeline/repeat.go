@@ -18,14 +18,15 @@ const (
 
 // repeater is a video track's state for repeating its last picture.
 type repeater struct {
-	// order is that of the frame before nextNumber, if isKnown is true.
+	// order follows the frame before nextNumber, which is the latest that is in a complete slot. isExact is false if a repeat would show another picture.
 	order      bitstream.PictureOrder
-	isKnown    bool
+	isExact    bool
 	nextNumber uint64
-	// isReordered is true once a picture had a composition offset.
-	isReordered bool
 	// accessUnit is the encoded repeat, or nil until it is needed.
 	accessUnit []byte
+	// isReordered is true once a picture had a composition offset. The last picture
+	// in decoding order is then not the one on screen.
+	isReordered bool
 	// longestInterval is a decaying maximum of the frame intervals. It is 0 until the second frame.
 	longestInterval time.Duration
 }
@@ -34,12 +35,34 @@ func (r *repeater) addInterval(interval time.Duration) {
 	r.longestInterval = max(interval, r.longestInterval*7/8)
 }
 
-// setPicture takes the last frame of a part, with its data.
-func (r *repeater) setPicture(last *frame) {
-	r.order, r.isKnown = bitstream.FindPictureOrder(last.Data, last.format.description.SequenceSet)
-	// With reordering, the last picture in decoding order is not the one on screen.
-	r.isReordered = r.isReordered || last.CompositionOffset != 0
-	r.isKnown, r.nextNumber, r.accessUnit = r.isKnown && last.CompositionOffset == 0, last.Number+1, nil
+// recoverSlot takes a slot of an earlier origin. The repeat of a frame that the host will not resend is known only from such a slot.
+func (r *repeater) recoverSlot(frames frameRange, duration time.Duration) {
+	if frames.isRepeat {
+		r.addInterval(minRepeatDuration)
+	} else if frames.count > 0 {
+		r.addInterval(duration / time.Duration(frames.count))
+	}
+	if frames.repeat != nil {
+		r.isExact, r.nextNumber, r.accessUnit = true, frames.first, frames.repeat
+	}
+}
+
+// takeLastPicture lets the slots after source, which is complete, repeat its last picture.
+func (i *input) takeLastPicture(source *slot) {
+	last := source.frames[len(source.frames)-1]
+	sps := last.format.description.SequenceSet
+	if !bitstream.CanRepeat(sps) {
+		return
+	}
+	order, isExact := bitstream.FindRepeatOrder(last.Data, sps)
+	if state := &i.repeater; source.end() >= state.nextNumber {
+		state.order, state.isExact, state.nextNumber, state.accessUnit = order, isExact, source.end(), nil
+	}
+	for _, waiting := range i.slots {
+		if waiting.isRepeat && waiting.repeat == nil && waiting.first == source.end() {
+			waiting.repeat = bitstream.EncodeRepeat(order, sps)
+		}
+	}
 }
 
 // isSparse reports whether input is video whose frames may be further apart than a part is long.
@@ -53,8 +76,15 @@ func (c *Cutter) canRepeat(input *input) bool {
 	if state.longestInterval > 0 {
 		limit = min(max(3*state.longestInterval, minRepeatDuration), maxRepeatDuration)
 	}
-	return state.isKnown && state.nextNumber == input.nextUnassigned && c.wasPresent(input.track) && !c.session.isDiscontinuous &&
-		c.findHead()-(input.lastDecodeTime+c.session.offset) < limit
+	if !input.track.IsVideo() || state.isReordered || !c.wasPresent(input.track) || c.session.isDiscontinuous || c.findHead()-(input.lastDecodeTime+c.session.offset) >= limit {
+		return false
+	}
+	if state.nextNumber == input.nextUnassigned {
+		return state.isExact
+	}
+	// The last picture's data is on its way, and is probably like that of the one before it.
+	return (state.isExact || state.nextNumber == 0 && input.isSparse()) && bitstream.CanRepeat(c.layout[input.track].description.SequenceSet) &&
+		len(input.slots) > 0 && input.slots[len(input.slots)-1].end() == input.nextUnassigned
 }
 
 // isIdle reports whether input has a low frame rate and no further picture before end.
@@ -84,9 +114,12 @@ func (c *Cutter) cutIdleTracks(now time.Time) bool {
 	}
 }
 
-// repeatPicture makes target a slot that holds the repeat of the track's last picture.
+// repeatPicture makes target a slot that repeats the track's last picture, as soon as that has arrived.
 func (c *Cutter) repeatPicture(input *input, target *slot) {
 	state := &input.repeater
+	if target.isRepeat = true; state.nextNumber != input.nextUnassigned {
+		return
+	}
 	if state.accessUnit == nil {
 		state.accessUnit = bitstream.EncodeRepeat(state.order, c.layout[input.track].description.SequenceSet)
 	}

@@ -318,6 +318,7 @@ func (s *session) measureFrame(input *input, added *frame) {
 		input.hasFrames, input.lastDecodeTime, input.lastKeyframeAt = true, added.DecodeTime, added.DecodeTime
 	}
 	input.lag.addFrame(s.lead, added.DecodeTime, input.lastDecodeTime)
+	input.repeater.isReordered = input.repeater.isReordered || added.CompositionOffset != 0
 	if !added.Keyframe {
 		input.deltaFrameSize += (added.Size - input.deltaFrameSize) / 4
 	}

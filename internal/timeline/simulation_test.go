@@ -40,6 +40,8 @@ type hostFrame struct {
 	config             *media.TrackConfig
 	capturedAt, sendAt time.Duration
 	dataDelay          time.Duration
+	// isPSlice gives the data a slice header after which a picture can be repeated.
+	isPSlice bool
 	// id is unique in a simulation, and is the stamp in the frame's data.
 	id      uint64
 	outcome *publish.Acknowledgement
@@ -50,7 +52,11 @@ func (f *hostFrame) encodeData() []byte {
 	if f.Keyframe {
 		header = 0x65
 	}
-	return bitstream.AppendNALUnit(nil, binary.BigEndian.AppendUint64([]byte{header, 0xa5}, f.id))
+	unit := []byte{header}
+	if f.isPSlice {
+		unit = append(unit, 0xff, 0xff, 0xff)
+	}
+	return bitstream.AppendNALUnit(nil, binary.BigEndian.AppendUint64(append(unit, 0xa5), f.id))
 }
 
 func readStamp(data []byte) (id uint64, found bool) {
@@ -116,12 +122,14 @@ type simulation struct {
 	random            *rand.Rand
 	// hasChangedGeneration makes the host resume a session of an earlier generation.
 	hasChangedGeneration bool
+	// declarationWindow is how early in a session a track must start to be declared with it.
+	declarationWindow time.Duration
 }
 
 func newSimulation(t *testing.T) *simulation {
 	s := &simulation{
 		t: t, payloads: map[media.PartKey][]byte{}, saved: map[media.PartKey]media.SaveNotice{}, prefixes: map[media.PartKey][]byte{},
-		random: rand.New(rand.NewPCG(1, 2)),
+		random: rand.New(rand.NewPCG(1, 2)), declarationWindow: time.Second,
 	}
 	s.startCutter()
 	return s
@@ -264,7 +272,7 @@ func (s *simulation) deliverData(frame *hostFrame) {
 	}
 }
 
-// publish runs a new session that sends tracks. It declares those that start within its first second.
+// publish runs a new session that sends tracks. It declares those that start within s.declarationWindow.
 func (s *simulation) publish(tracks ...[]*hostFrame) {
 	frames := slices.Concat(tracks...)
 	slices.SortStableFunc(frames, func(a, b *hostFrame) int { return cmp.Compare(a.sendAt, b.sendAt) })
@@ -272,7 +280,7 @@ func (s *simulation) publish(tracks ...[]*hostFrame) {
 	s.session, s.sent, s.sentInOrder, s.deliveries = uint64(s.getTime().UnixMicro()), [media.TrackCount][]*hostFrame{}, nil, nil
 	s.resumeSession()
 	for _, track := range tracks {
-		if track[0].sendAt < s.now+time.Second {
+		if track[0].sendAt < s.now+s.declarationWindow {
 			s.sendConfig(track[0].config)
 		}
 	}

@@ -18,8 +18,9 @@ type frameRange struct {
 	count int
 	// skippedMask has bit i set if audio frame first+i is left out of the part.
 	skippedMask uint64
-	// repeat is the access unit of a video slot that has no frame of the host, or nil.
-	repeat []byte
+	// isRepeat marks a video slot that shows the frame before first again. repeat is its access unit, or nil until that frame arrives.
+	isRepeat bool
+	repeat   []byte
 }
 
 func (r frameRange) end() uint64 { return r.first + uint64(r.count) }
@@ -62,12 +63,12 @@ func (s *slot) findSavedTrack() media.Track {
 
 // isComplete reports whether s has all its frames, with their data.
 func (s *slot) isComplete() bool {
-	return !s.isOpen && len(s.frames) >= s.count && !slices.ContainsFunc(s.frames, func(source *frame) bool { return source.Data == nil })
+	return !s.isOpen && (!s.isRepeat || s.repeat != nil) && len(s.frames) >= s.count && !slices.ContainsFunc(s.frames, func(source *frame) bool { return source.Data == nil })
 }
 
 // addSlot registers the track's newest slot.
 func (i *input) addSlot(added *slot) {
-	added.isLate = added.count == 0 && added.repeat == nil
+	added.isLate = added.count == 0 && !added.isRepeat
 	added.isOpen = added.isLate
 	if !added.isLate {
 		i.slots = slices.DeleteFunc(i.slots, func(earlier *slot) bool {
@@ -204,6 +205,11 @@ func (c *Cutter) discardFrame(input *input, discarded *frame) {
 
 // saveCompleteSlots appends each slot of the track that has all its frames.
 func (c *Cutter) saveCompleteSlots(input *input) {
+	for _, target := range input.slots {
+		if input.track.IsVideo() && target.count > 0 && target.isComplete() {
+			input.takeLastPicture(target)
+		}
+	}
 	input.slots = slices.DeleteFunc(input.slots, func(target *slot) bool {
 		if !target.isComplete() {
 			return false
@@ -212,12 +218,10 @@ func (c *Cutter) saveCompleteSlots(input *input) {
 		switch {
 		case target.track == media.TrackAudio:
 			payload = encodeAudio(target)
-		case target.repeat != nil:
+		case target.isRepeat:
 			payload = encodeRepeat(target)
 		default:
-			if payload = encodeVideo(target); target.end() == input.nextUnassigned {
-				input.repeater.setPicture(target.frames[len(target.frames)-1])
-			}
+			payload = encodeVideo(target)
 		}
 		c.session.releaseFrames(input, target.frames...)
 		target.frames, target.prefix = nil, videoEncoder{}

@@ -88,15 +88,17 @@ func ParsePictureSetIDs(unit []byte) (pictureSetID, sequenceSetID uint32, err er
 	return pictureSetID, sequenceSetID, reader.err
 }
 
-// PictureOrder is the position of a reference picture in decoding and output order.
+// PictureOrder is the frame_num and the pic_order_cnt_lsb of a repeat.
 type PictureOrder struct{ frameNumber, orderCount uint64 }
 
-// FindPictureOrder returns the order of accessUnit, or false unless
-// EncodeRepeat can copy it: it must be a progressive I or P reference picture.
-func FindPictureOrder(accessUnit []byte, sps *h264.SPS) (order PictureOrder, found bool) {
-	if !sps.FrameMbsOnlyFlag || sps.SeparateColourPlaneFlag || sps.PicOrderCntType == 1 || max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) > 12 {
-		return order, false
-	}
+// CanRepeat reports whether EncodeRepeat supports sps.
+func CanRepeat(sps *h264.SPS) bool {
+	return sps.FrameMbsOnlyFlag && !sps.SeparateColourPlaneFlag && sps.PicOrderCntType != 1 && max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) <= 12
+}
+
+// FindRepeatOrder returns the order of a picture that follows accessUnit. isExact is false
+// unless accessUnit is an I or P reference picture. A repeat then shows an earlier one.
+func FindRepeatOrder(accessUnit []byte, sps *h264.SPS) (order PictureOrder, isExact bool) {
 	for unit := range NALUnits(accessUnit) {
 		if !HasSliceHeader(unit) {
 			continue
@@ -108,21 +110,25 @@ func FindPictureOrder(accessUnit []byte, sps *h264.SPS) (order PictureOrder, fou
 			reader.readGolomb("idr_pic_id", 1<<16-1)
 		}
 		if sps.PicOrderCntType == 0 {
-			order.orderCount = reader.readBits(sps.Log2MaxPicOrderCntLsbMinus4 + 4)
+			order.orderCount = reader.readBits(sps.Log2MaxPicOrderCntLsbMinus4+4) + 1
 		}
-		return order, reader.err == nil && unit[0]&0x60 != 0 && header.Type != SliceB && header.PictureSetID != repeatPictureSetID
+		isReference := unit[0]&0x60 != 0
+		if isReference {
+			order.frameNumber++
+		}
+		return order, reader.err == nil && isReference && header.Type != SliceB && header.PictureSetID != repeatPictureSetID
 	}
 	return order, false
 }
 
-// EncodeRepeat returns an access unit that shows the picture at order again.
+// EncodeRepeat returns an access unit that shows the last reference picture again.
 // It is not a reference picture, so the pictures after it decode as without it.
 func EncodeRepeat(order PictureOrder, sps *h264.SPS) []byte {
 	slice := writer{buffer: []byte{byte(h264.NALUTypeNonIDR)}}
 	slice.writeGolomb(0, int(SliceP), repeatPictureSetID)
-	slice.writeBits(order.frameNumber+1, int(sps.Log2MaxFrameNumMinus4+4))
+	slice.writeBits(order.frameNumber, int(sps.Log2MaxFrameNumMinus4+4))
 	if sps.PicOrderCntType == 0 {
-		slice.writeBits(order.orderCount+1, int(sps.Log2MaxPicOrderCntLsbMinus4+4))
+		slice.writeBits(order.orderCount, int(sps.Log2MaxPicOrderCntLsbMinus4+4))
 	}
 	slice.writeBits(0, 2)   // no reference count override or reordering
 	slice.writeGolomb(0, 1) // slice_qp_delta, deblocking off

@@ -1,0 +1,61 @@
+package recording
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// largePartSize is 200 ms at 100 Mbit/s.
+const largePartSize = 2_500_000
+
+// largeStore gives every video slot one large keyframe. It is also the output of an export.
+type largeStore struct {
+	*memoryStore
+	payload []byte
+	// heldBytes is what has been read and not written.
+	heldBytes, maxHeldBytes atomic.Int64
+}
+
+func (s *largeStore) ReadPart(context.Context, media.PartKey) ([]byte, error) {
+	s.heldBytes.Add(largePartSize)
+	return s.payload, nil
+}
+
+func (s *largeStore) Write(data []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	s.maxHeldBytes.Store(max(s.maxHeldBytes.Load(), s.heldBytes.Add(-int64(len(data)))+int64(len(data))))
+	return len(data), nil
+}
+
+func TestExportsAreBoundedInMemoryBandwidthAndNumber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &largeStore{memoryStore: newMemoryStore(t), payload: media.Frame{Duration: 18000, Keyframe: true, Data: make([]byte, largePartSize)}.AppendTo(nil)}
+		limiter, startedAt := NewLimiter(store), time.Now()
+		require.NoError(t, limiter.Run(func(paced Store) error {
+			export, err := Plan(t.Context(), paced, Range{Rendition: media.TrackVideo0})
+			require.NoError(t, err)
+			_, err = export.Write(t.Context(), store)
+			return err
+		}))
+		assert.LessOrEqual(t, store.maxHeldBytes.Load(), int64(maxReadAheadBytes+largePartSize))
+		assert.InDelta(t, float64(len(store.records)*largePartSize-maxBurstBytes)/maxBytesPerSecond, time.Since(startedAt).Seconds(), 0.05)
+
+		var running sync.WaitGroup
+		for range maxExports {
+			running.Go(func() { assert.NoError(t, limiter.Run(func(Store) error { time.Sleep(time.Second); return nil })) })
+		}
+		synctest.Wait()
+		assert.ErrorIs(t, limiter.Run(nil), ErrBusy)
+		running.Wait()
+		assert.NoError(t, limiter.Run(func(Store) error { return nil }))
+	})
+}
