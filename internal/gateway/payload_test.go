@@ -32,12 +32,7 @@ func listUnits(a arrival) [][]byte {
 	return slices.Collect(bitstream.NALUnits(a.Data))
 }
 
-func joinUnits(units ...[]byte) (data []byte) {
-	for _, unit := range units {
-		data = bitstream.AppendNALUnit(data, unit)
-	}
-	return data
-}
+func joinUnits(units ...[]byte) []byte { return bitstream.JoinNALUnits(units) }
 
 func delimitUnits(matches func(arrival) bool, code string) rewrite {
 	return modify(matches, func(_ int, a *arrival) { a.Data = append([]byte(code), bytes.Join(listUnits(*a), []byte(code))...) })

@@ -46,15 +46,7 @@ func (p *picture) encode() []byte {
 	if p.packet.Data != nil {
 		return p.packet.Data
 	}
-	size := 0
-	for _, unit := range p.units {
-		size += 4 + len(unit)
-	}
-	data := make([]byte, 0, size)
-	for _, unit := range p.units {
-		data = bitstream.AppendNALUnit(data, unit)
-	}
-	return data
+	return bitstream.JoinNALUnits(p.units)
 }
 
 // pictureAssembler turns one video track's messages into well-formed access units.
@@ -62,10 +54,10 @@ type pictureAssembler struct {
 	// report takes each defect, with the error if it cost a packet.
 	report   func(Defect, error)
 	splitter unitSplitter
-	sets     parameterSets
+	sets     bitstream.ParameterSets
 	// config is nil until the track has parameter sets. configured is its SPS.
 	config     []byte
-	configured *sequenceSet
+	configured *bitstream.SequenceSet
 	// leading is the NAL units that arrived after the last slice.
 	leading     [][]byte
 	leadingSize int
@@ -79,7 +71,7 @@ type pictureAssembler struct {
 }
 
 func newPictureAssembler(report func(Defect, error)) *pictureAssembler {
-	return &pictureAssembler{report: report, splitter: unitSplitter{lengthSize: 4}, sets: newParameterSets()}
+	return &pictureAssembler{report: report, splitter: unitSplitter{lengthSize: 4}}
 }
 
 // addPacket appends the pictures that packet completes to a.completed.
@@ -142,10 +134,10 @@ func (a *pictureAssembler) splitPacket(packet *rtmp.Packet) ([][]byte, error) {
 func (a *pictureAssembler) addLeadingUnits(units [][]byte) {
 	for _, unit := range units {
 		switch unitType := bitstream.GetUnitType(unit); {
-		case isParameterSet(unit) && a.config == nil:
+		case bitstream.IsParameterSet(unit) && a.config == nil:
 			// The track is declared before its first frame.
 			a.addParameterSet(unit)
-			a.updateConfig(a.sets.findFirst())
+			a.updateConfig(a.sets.FindFirst())
 		case unitType >= h264.NALUTypeSEI && unitType <= h264.NALUTypeAccessUnitDelimiter:
 			a.leading, a.leadingSize = append(a.leading, bytes.Clone(unit)), a.leadingSize+len(unit)
 		}
@@ -164,7 +156,7 @@ func (a *pictureAssembler) continuePicture(added *picture, sliceUnits [][]byte) 
 	}
 	a.report(DefectFraming, nil)
 	// Some senders repeat the delimiter and the parameter sets before each slice.
-	a.leading = slices.DeleteFunc(a.leading, func(unit []byte) bool { return !isParameterSet(unit) })
+	a.leading = slices.DeleteFunc(a.leading, func(unit []byte) bool { return !bitstream.IsParameterSet(unit) })
 	open.units, open.packet.Data = append(open.units, sliceUnits...), nil
 	open.isIntra, open.packet.Keyframe = open.isIntra && added.isIntra, open.packet.Keyframe || added.packet.Keyframe
 	if open.size += added.size; open.size > publish.MaxVideoFrameSize {
@@ -183,26 +175,20 @@ func (a *pictureAssembler) flush() {
 
 // completePicture gives a join point the current parameter sets, and reports whether p can be decoded.
 func (a *pictureAssembler) completePicture(p *picture) bool {
-	var delimiter, others [][]byte
 	var hasSets, hasNewSets, isIDR, isRecoveryPoint bool
 	for _, unit := range p.units {
-		switch unitType := bitstream.GetUnitType(unit); {
-		case isParameterSet(unit):
+		if bitstream.IsParameterSet(unit) {
 			hasSets, hasNewSets = true, a.addParameterSet(unit) || hasNewSets
-		case unitType == h264.NALUTypeAccessUnitDelimiter:
-			delimiter = [][]byte{unit}
-		default:
-			others = append(others, unit)
-			isIDR = isIDR || unitType == h264.NALUTypeIDR
-			isRecoveryPoint = isRecoveryPoint || unitType == h264.NALUTypeSEI && hasRecoveryPoint(unit)
 		}
+		isIDR = isIDR || bitstream.GetUnitType(unit) == h264.NALUTypeIDR
+		isRecoveryPoint = isRecoveryPoint || bitstream.GetUnitType(unit) == h264.NALUTypeSEI && hasRecoveryPoint(unit)
 	}
 	p.isJoinPoint = isIDR || isRecoveryPoint || p.packet.Keyframe && p.isIntra
 	if p.isJoinPoint && !isIDR && (!isRecoveryPoint || !p.isIntra) {
 		// Chromium starts only at a recovery point whose recovery_frame_cnt is 0, which intra refresh does not send.
-		others = slices.Insert(others, slices.IndexFunc(others, bitstream.HasSliceHeader), recoveryPointUnit)
+		p.units = slices.Insert(p.units, slices.IndexFunc(p.units, bitstream.HasSliceHeader), recoveryPointUnit)
 	}
-	sps, pps := a.sets.findActive(p.header.PictureSetID)
+	sps, pps := a.sets.FindActive(p.header.PictureSetID)
 	switch {
 	case sps == nil:
 		a.needsJoinPoint = true
@@ -212,9 +198,9 @@ func (a *pictureAssembler) completePicture(p *picture) bool {
 		a.report(DefectUndecodable, errors.New("video frames depend on a keyframe that is missing"))
 		return false
 	case p.isJoinPoint || hasNewSets:
-		p.units, p.packet.Data = slices.Concat(delimiter, a.sets.listUnits(sps), others), nil
+		p.units, p.packet.Data = a.sets.ReplaceSets(p.units, sps), nil
 	case hasSets:
-		p.units, p.packet.Data = slices.Concat(delimiter, others), nil
+		p.units, p.packet.Data = a.sets.ReplaceSets(p.units, nil), nil
 	}
 	if p.isJoinPoint || a.config == nil {
 		a.updateConfig(sps, pps)
@@ -224,7 +210,7 @@ func (a *pictureAssembler) completePicture(p *picture) bool {
 }
 
 func (a *pictureAssembler) addParameterSet(unit []byte) bool {
-	isNew, isRepaired, err := a.sets.add(unit)
+	isNew, isRepaired, err := a.sets.Add(unit)
 	if err != nil {
 		a.report(DefectMalformed, err)
 	} else if isRepaired {
@@ -235,9 +221,9 @@ func (a *pictureAssembler) addParameterSet(unit []byte) bool {
 
 // updateConfig follows a change of the SPS. A change of the PPS alone is only
 // in-band, because some encoders make one at every keyframe, and a new configuration is a discontinuity.
-func (a *pictureAssembler) updateConfig(sps *sequenceSet, pps []byte) {
+func (a *pictureAssembler) updateConfig(sps *bitstream.SequenceSet, pps []byte) {
 	if sps != nil && sps != a.configured {
-		a.configured, a.config = sps, bitstream.EncodeAVCConfig(sps.unit, pps)
+		a.configured, a.config = sps, bitstream.EncodeAVCConfig(sps.Unit, pps)
 	}
 }
 

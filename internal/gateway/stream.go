@@ -205,7 +205,7 @@ func (s *stream) rankRenditions() (err error) {
 	s.isRanked = true
 	countPixels := func(source *rendition) int {
 		if sps := source.assembler.configured; sps != nil {
-			return sps.parsed.Width() * sps.parsed.Height()
+			return sps.Parsed.Width() * sps.Parsed.Height()
 		}
 		return 0
 	}

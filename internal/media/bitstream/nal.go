@@ -13,6 +13,19 @@ func AppendNALUnit(accessUnit, unit []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(accessUnit, uint32(len(unit))), unit...)
 }
 
+// JoinNALUnits returns the access unit that consists of units.
+func JoinNALUnits(units [][]byte) []byte {
+	size := 0
+	for _, unit := range units {
+		size += 4 + len(unit)
+	}
+	accessUnit := make([]byte, 0, size)
+	for _, unit := range units {
+		accessUnit = AppendNALUnit(accessUnit, unit)
+	}
+	return accessUnit
+}
+
 // NALUnits iterates over the non-empty NAL units of a length-prefixed access
 // unit, and stops at the first length that exceeds the input.
 func NALUnits(accessUnit []byte) iter.Seq[[]byte] {

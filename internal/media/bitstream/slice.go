@@ -81,13 +81,6 @@ func ParseSliceHeader(unit []byte) (SliceHeader, error) {
 	return header, reader.err
 }
 
-// ParsePictureSetIDs returns the identifier of a PPS and that of its SPS.
-func ParsePictureSetIDs(unit []byte) (pictureSetID, sequenceSetID uint32, err error) {
-	reader := newHeaderReader(unit)
-	pictureSetID, sequenceSetID = reader.readGolomb("pic_parameter_set_id", 255), reader.readGolomb("seq_parameter_set_id", 31)
-	return pictureSetID, sequenceSetID, reader.err
-}
-
 // PictureOrder is the frame_num and the pic_order_cnt_lsb of a repeat.
 type PictureOrder struct{ frameNumber, orderCount uint64 }
 
