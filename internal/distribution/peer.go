@@ -54,9 +54,9 @@ type verdict struct {
 // shedsInbound reports whether the peer sheds demanded video towards this node.
 func (v *verdict) shedsInbound() bool { return v.PeerCutoff < bandBackfill.getFirstPriority() }
 
-// isBehindBottleneck reports whether the path from the peer has a queue that the path from other does not.
+// isBehindBottleneck reports whether the path from the peer has a queue, and at least half of the wait that other has.
 func (v *verdict) isBehindBottleneck(other *verdict) bool {
-	return v.peakQueue > max(other.peakQueue, other.PeerLag)+queueMargin
+	return v.peakQueue > max(other.peakQueue/2, other.PeerLag/2, queueMargin)
 }
 
 // isOutboundFull reports whether the link to the peer has no capacity beyond live media.
