@@ -31,9 +31,8 @@ type peer struct {
 	// wakeAt is when the goroutine runs next, and usedAt the last use by either end.
 	wakeAt, usedAt time.Duration
 	// collected is what the metrics have counted.
-	collected      link.Counters
-	isClosed       bool
-	referenceUntil time.Duration
+	collected link.Counters
+	isClosed  bool
 }
 
 // startPeer requires t.mutex.
@@ -172,10 +171,4 @@ func (p *peer) disconnect() {
 		p.link.Disconnect()
 	}
 	p.failCalls()
-}
-
-func (t *Transport) lockLink(name string) *peer {
-	t.requestWallClock(name)
-	p, _ := t.lockPeer(name)
-	return p
 }

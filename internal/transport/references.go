@@ -12,7 +12,7 @@ import (
 // synchronizeInterval is the time between corrections of cluster time.
 const synchronizeInterval = time.Second
 
-// synchronizeClock keeps links to the references open and corrects cluster time.
+// synchronizeClock samples the references' clocks and corrects cluster time.
 func (t *Transport) synchronizeClock() {
 	var members *cluster.Members
 	var references []cluster.Node
@@ -27,9 +27,7 @@ func (t *Transport) synchronizeClock() {
 			t.clock.SetReferences(references)
 		}
 		for _, reference := range references {
-			l := t.lockLink(reference.Name)
-			l.referenceUntil = t.clock.Monotonic() + 3*synchronizeInterval
-			l.mutex.Unlock()
+			t.requestWallClock(reference.Name)
 		}
 		t.clock.Synchronize()
 	}

@@ -37,10 +37,7 @@ func openSockets(address string, logger *slog.Logger) (sockets []*socket, err er
 			return nil, fmt.Errorf("open the UDP socket of the peer port: %w", err)
 		}
 	}
-	if err := steerDatagrams(sockets[0].UDPConn, socketCount); err != nil {
-		closeSockets(sockets)
-		return nil, fmt.Errorf("spread datagrams over %d sockets: %w", socketCount, err)
-	}
+	steerDatagrams(sockets[0].UDPConn, socketCount)
 	if size := getReadBuffer(sockets[0].UDPConn); size < socketBufferBytes/4 {
 		logger.Warn("the UDP receive buffer is small, so bursts above about 100 Mbit/s are lost and sent again; raise net.core.rmem_max", "bytes", size, "recommended", socketBufferBytes)
 	}

@@ -36,18 +36,19 @@ func newSocketControl(socketCount int) func(string, string, syscall.RawConn) err
 	}
 }
 
-// steerDatagrams selects a datagram's socket by its connection ID, because many peers may share a source address.
-func steerDatagrams(first *net.UDPConn, socketCount int) error {
+// steerDatagrams selects a datagram's socket by its connection ID, because many peers may share a
+// source address. A kernel that refuses the program selects by that address.
+func steerDatagrams(first *net.UDPConn, socketCount int) {
 	raw, err := first.SyscallConn()
 	if err != nil || socketCount == 1 {
-		return err
+		return
 	}
 	program := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
 		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(socketCount)},
 		{Code: unix.BPF_RET | unix.BPF_A},
 	}
-	return controlSocket(raw, func(descriptor int) error {
+	_ = controlSocket(raw, func(descriptor int) error {
 		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	})
 }

@@ -15,6 +15,6 @@ const (
 
 func newSocketControl(int) func(string, string, syscall.RawConn) error { return nil }
 
-func steerDatagrams(*net.UDPConn, int) error { return nil }
+func steerDatagrams(*net.UDPConn, int) {}
 
 func getReadBuffer(*net.UDPConn) int { return socketBufferBytes }

@@ -1,10 +1,12 @@
 // Package udpoffload moves several UDP datagrams of one size in one system call,
-// with Linux's UDP_SEGMENT and UDP_GRO (udp(7)).
+// with Linux's UDP_SEGMENT and UDP_GRO (udp(7)). Without them, it moves one at a time.
 package udpoffload
 
 import (
+	"errors"
 	"net"
 	"net/netip"
+	"slices"
 )
 
 // The kernel's limits for one call.
@@ -40,8 +42,14 @@ func (r *Reader) ReadBatch() (batch []byte, segmentSize int, err error) {
 // WriteBatch sends batch as datagrams of segmentSize bytes, of which the last may be shorter.
 func WriteBatch(conn *net.UDPConn, batch []byte, segmentSize int, destination netip.AddrPort) error {
 	if len(batch) > segmentSize {
-		return writeSegments(conn, batch, segmentSize, destination)
+		if err := writeSegments(conn, batch, segmentSize, destination); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
 	}
-	_, err := conn.WriteToUDPAddrPort(batch, destination)
-	return err
+	for datagram := range slices.Chunk(batch, segmentSize) {
+		if _, err := conn.WriteToUDPAddrPort(datagram, destination); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,12 +16,22 @@ func enableCoalescing(conn *net.UDPConn) error {
 	if err != nil {
 		return err
 	}
-	var optionErr error
-	err = raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+	return raw.Control(func(descriptor uintptr) {
+		// A kernel that refuses the option delivers single datagrams.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 	})
-	return errors.Join(err, optionErr)
 }
+
+// hasSegmentation is false for a kernel that would ignore the segment size, and send one large datagram.
+var hasSegmentation = sync.OnceValue(func() bool {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	_, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
+	return err == nil
+})
 
 // parseSegmentSize returns 0 if the kernel has not coalesced datagrams.
 func parseSegmentSize(control []byte) int {
@@ -35,11 +46,18 @@ func parseSegmentSize(control []byte) int {
 }
 
 func writeSegments(conn *net.UDPConn, batch []byte, segmentSize int, destination netip.AddrPort) error {
+	if !hasSegmentation() {
+		return errors.ErrUnsupported
+	}
 	control := make([]byte, unix.CmsgSpace(2))
 	header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
 	header.Level, header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
 	header.SetLen(unix.CmsgLen(2))
 	binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(segmentSize))
 	_, _, err := conn.WriteMsgUDPAddrPort(batch, control, destination)
+	if errors.Is(err, unix.EIO) {
+		// The network device computes no checksums.
+		return errors.ErrUnsupported
+	}
 	return err
 }
