@@ -122,9 +122,6 @@ func (s *Store) Run(ctx context.Context, onFlushed func([]replication.Write)) er
 	return errors.Join(err, s.lockFile.Close())
 }
 
-// Write is Enqueue with PriorityLowestRendition.
-func (s *Store) Write(write replication.Write) bool { return s.Enqueue(write, PriorityLowestRendition) }
-
 // Enqueue queues write without blocking. It returns false for a part that the disk
 // has no room for or is too slow for, and for a background part while it is behind.
 // Entries and promises are flushed in order, and other writes in order within a slot.
