@@ -5,11 +5,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/internal/failover"
+	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
 const (
@@ -63,8 +65,9 @@ func describeAttempt(session timedSession, err error, duration time.Duration) fa
 	case session.Position != nil:
 		attempt.Outcome = failover.OutcomeLive
 	default:
-		if attempt.Outcome = failover.OutcomeOffline; len(session.Alternates) > 0 {
-			attempt.Alternate = session.Alternates[0].URL
+		attempt.Outcome = failover.OutcomeOffline
+		if index := slices.IndexFunc(session.Alternates, func(edge push.Edge) bool { return edge.Site != session.Edge.Site }); index >= 0 {
+			attempt.Alternate = session.Alternates[index].URL
 		}
 	}
 	return attempt

@@ -1,5 +1,6 @@
 # One edge node gets a third of the CPU time that it needs, from 20 s to 40 s.
 # Its viewers move to the site's other nodes, and its joins follow them.
+# cpu_cores also sets the number of threads, as Go does under a container's CPU limit.
 seed: 1
 duration: 50s
 topology:
@@ -9,8 +10,8 @@ topology:
     - {from: washington, to: frankfurt, ms: 91}
     - {from: dallas, to: frankfurt, ms: 123}
   sites:
-    - {name: boston, region: washington, nodes: 3, round_trip_ms: 15, viewer_share: 3}
-    - {name: london, region: frankfurt, round_trip_ms: 14, viewer_share: 1}
+    - {name: boston, region: washington, nodes: 3, round_trip_ms: 15, viewer_share: 3, cpu_cores: 2}
+    - {name: london, region: frankfurt, round_trip_ms: 14, viewer_share: 1, cpu_cores: 2}
 channels:
   - {name: shows, count: 20, bitrate_variation: 0.2}
 viewers:

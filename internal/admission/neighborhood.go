@@ -59,9 +59,9 @@ func NewNeighborhood(members *cluster.Members, self cluster.Node) *Neighborhood 
 	return result
 }
 
-// ListAlternates returns a node of another site, a sibling, a node of a second
-// site and nodes of other regions, as far as they exist. selectIndex returns a
-// value in [0, count).
+// ListAlternates returns a node of another site of the region, a sibling, a node
+// of a second site and nodes of other regions, as far as they exist. So the viewers
+// of one failed node stay in their region. selectIndex returns a value in [0, count).
 func (n *Neighborhood) ListAlternates(selectIndex func(count int) int) []cluster.Node {
 	alternates := make([]cluster.Node, 0, 5)
 	addSites := func(sites [][]cluster.Node, first int) {
@@ -73,7 +73,7 @@ func (n *Neighborhood) ListAlternates(selectIndex func(count int) int) []cluster
 	addSites(n.regionSites, selectIndex(max(1, len(n.regionSites))))
 	addSites(n.distantSites, 0)
 	if len(n.siblings) > 0 {
-		alternates = slices.Insert(alternates, min(1, len(alternates)), n.siblings[selectIndex(len(n.siblings))])
+		alternates = slices.Insert(alternates, min(1, len(n.regionSites)), n.siblings[selectIndex(len(n.siblings))])
 	}
 	return alternates
 }

@@ -31,7 +31,7 @@ type Attempt struct {
 	Duration time.Duration `json:"duration"`
 	// RetryAfter is the response's Retry-After.
 	RetryAfter time.Duration `json:"retry_after"`
-	// Alternate is the first alternate of a session without a show, or empty.
+	// Alternate is the first alternate in another site of a session without a show, or empty.
 	Alternate string `json:"alternate"`
 }
 
