@@ -25,6 +25,10 @@ No fixed count suits every scenario, so `threads.Adapt` follows the load: enough
 times as many at once if its own timer is 15 ms late. Edges are left out, because their HTTP server assigns each
 connection to one of `GOMAXPROCS` loops for good.
 
+Regional nodes were first included, which was wrong. With 2,000 channels on machines of 8 cores, each used 1.8 cores and so ran on
+2 or 3 threads. Every 5 s a collection took one of them for 350 to 760 ms, and the node's timers ran up to 137 ms late. We took those
+stalls for pauses of the hypervisor, until a real-time process on the same machines saw none over 30 ms.
+
 ## The monitor thread
 
 Any system call through the `net` or `os` package wakes `sysmon` if the process was idle. It then polls every 20 µs plus

@@ -53,8 +53,8 @@ func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error
 	for _, run := range n.services {
 		group.Go(func() error { return run(servicesCtx) })
 	}
-	// An edge's HTTP server spreads its connections over GOMAXPROCS event loops as they arrive.
-	if n.env.Self.Role != cluster.RoleEdge {
+	// The nodes that carry media need idle threads for collections and failovers.
+	if role := n.env.Self.Role; role != cluster.RoleEdge && role != cluster.RoleRegional {
 		group.Go(func() error { threads.Adapt(servicesCtx); return nil })
 	}
 	n.env.Logger.Info("node started", "role", n.env.Self.Role, "region", n.env.Self.Region, "site", n.env.Self.Site)
