@@ -1,5 +1,6 @@
-# The edge tier is offered 150% of what it can serve. The nodes state no capacity:
-# a CPU limit makes them slow, and each must find its limit from its own lag.
+# The edge tier is offered 150% of what its processors can serve. Admitted viewers
+# keep their budget, and the rest are refused. edge_capacity depends on the
+# processor: set it to livedge_edge_viewers of a full node, and scale the viewers.
 seed: 1
 duration: 60s
 topology:
