@@ -98,9 +98,17 @@ func simulateCase(t *testing.T, name string, edgeCount int, test func(*simulatio
 	t.Run(name, func(t *testing.T) { simulate(t, edgeCount, test) })
 }
 
-func (s *simulation) startHub(tier Tier, node cluster.Node) {
+// restartWithout replaces a hub that has no streams yet by one with safeguard disabled.
+func (s *simulation) restartWithout(safeguard string, tier Tier, name string) {
+	node, _ := s.members.FindNode(name)
+	s.startHub(tier, node, safeguard)
+}
+
+func (s *simulation) startHub(tier Tier, node cluster.Node, disabledSafeguards ...string) {
+	settings := config.Default()
+	settings.Testing.DisabledSafeguards = disabledSafeguards
 	hub, err := NewHub(Options{
-		Tier: tier, Self: node, Config: config.Default(), Network: endpoint{s.simulatedNetwork, node.Name}, Directory: s.directory,
+		Tier: tier, Self: node, Config: settings, Network: endpoint{s.simulatedNetwork, node.Name}, Directory: s.directory,
 		Logger: slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})), Metrics: prometheus.NewRegistry(), GetPlan: s.plan.Load,
 	})
 	require.NoError(s.t, err)
