@@ -67,6 +67,7 @@ type Network interface {
 	ReportDemand(peer string, priority transport.Priority, byteCount int) bool
 	Handle(kind transport.Kind, handler transport.Handler)
 	Peer(name string) transport.PeerStatus
+	GetLag() time.Duration
 	Now() time.Time
 }
 
@@ -108,6 +109,8 @@ type Hub struct {
 	isDraining        atomic.Bool
 	// isIsolated is set while the hub watches other regional nodes and all of them are silent.
 	isIsolated atomic.Bool
+	// isBacklogged is set while the node waits for the CPU. Lateness then says nothing about other nodes.
+	isBacklogged atomic.Bool
 	// shouldWakeAll makes the next tick maintain every stream.
 	shouldWakeAll atomic.Bool
 
@@ -168,6 +171,7 @@ func (h *Hub) Flush() {
 // has none. Calls must not be concurrent.
 func (h *Hub) Tick() {
 	now := h.Network.Now()
+	h.isBacklogged.Store(h.Network.GetLag() > queueThreshold)
 	h.standbys.refresh(now)
 	h.peers.poll(now)
 	shouldWakeAll := h.shouldWakeAll.Swap(false)

@@ -43,6 +43,8 @@ type simulatedLink struct {
 	cutAt time.Time
 	// peerLag is what the receiver reports of its event loop.
 	peerLag time.Duration
+	// pausedUntil delays the messages that would arrive before it.
+	pausedUntil time.Time
 	// queueDelay is added to the round trip that both ends measure.
 	queueDelay time.Duration
 	droppedAt  time.Time
@@ -162,6 +164,8 @@ type endpoint struct {
 
 func (e endpoint) Now() time.Time { return time.Now() }
 
+func (e endpoint) GetLag() time.Duration { return e.getLinkSnapshot(e.name, e.name).peerLag }
+
 func (e endpoint) Handle(kind transport.Kind, handler transport.Handler) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -230,7 +234,7 @@ func (e endpoint) Offer(peer string, message transport.Message) bool {
 	if message.Kind == replicaKinds.item || message.Kind == relayKinds.item {
 		_ = decodeItems(message.Header, message.Payload, time.Now(), func(sent *item) { link.itemCounts[sent.itemType]++ })
 	}
-	arrival := time.Now().Add(link.delay)
+	arrival := time.Now().Add(max(link.delay, time.Until(link.pausedUntil)))
 	deliver := func() {
 		if sleep(e.ctx, time.Until(arrival)) {
 			handler(e.name, message.Header, message.Payload)

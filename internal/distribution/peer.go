@@ -21,7 +21,10 @@ const (
 	queueMargin = 30 * time.Millisecond
 	// returnDelay is how long a peer must work after a failure before streams return to it.
 	returnDelay = 2500 * time.Millisecond
-	// A peer is late when more than 1 in lateStreamDivisor of the streams that it feeds are.
+	// confirmationTime is how long a condition must last before a trial reacts to
+	// it. A machine or a path that only pauses has caught up by then.
+	confirmationTime = 500 * time.Millisecond
+	// A peer is late when more than 1 in lateStreamDivisor of the streams that it feeds have been for confirmationTime.
 	lateStreamDivisor = 3
 )
 
@@ -43,6 +46,9 @@ const (
 type verdict struct {
 	transport.PeerStatus
 	health health
+	// isLate makes the peer the likely cause when one of its streams is late. timelyAt is when few of them last were.
+	isLate   bool
+	timelyAt time.Time
 	// peakQueue is the highest wait in the queues of the round trip, decaying over about a second.
 	peakQueue time.Duration
 	// isDraining and isIsolated are the peer's own reports.
@@ -53,6 +59,9 @@ type verdict struct {
 
 // shedsInbound reports whether the peer sheds demanded video towards this node.
 func (v *verdict) shedsInbound() bool { return v.PeerCutoff < bandBackfill.getFirstPriority() }
+
+// isInboundFull reports whether the peer sheds anything towards this node, and so transport.RedundantAudio.
+func (v *verdict) isInboundFull() bool { return v.PeerCutoff != transport.NoCutoff }
 
 // isBehindBottleneck reports whether the path from the peer has a queue, and at least half of the wait that other has.
 func (v *verdict) isBehindBottleneck(other *verdict) bool {
@@ -86,9 +95,6 @@ type peer struct {
 	outbox
 }
 
-// isLate reports whether the peer is the likely cause when one of its streams is late.
-func (p *peer) isLate() bool { return lateStreamDivisor*p.lateCount.Load() > p.primaryCount.Load() }
-
 func (p *peer) isSelf() bool { return p.name == p.hub.Self.Name }
 
 // watch keeps the verdict current until watchCount is decremented.
@@ -117,6 +123,10 @@ func (p *peer) judge(now time.Time) {
 	}
 	next.isDraining, next.isIsolated = p.status&flagDraining != 0, p.status&flagIsolated != 0
 	next.peakQueue = max(next.RTT-next.MinRTT, next.peakQueue-next.peakQueue/(time.Second/TickInterval))
+	if lateStreamDivisor*p.lateCount.Load() <= p.primaryCount.Load() || p.hub.isBacklogged.Load() {
+		next.timelyAt = now
+	}
+	next.isLate = now.Sub(next.timelyAt) >= confirmationTime
 	// Heartbeats become frequent one round trip after the watch begins.
 	quietFor := min(now.Sub(next.LastHeard), now.Sub(next.watchedAt)-next.RTT)
 	switch {
@@ -143,7 +153,7 @@ func (p *peer) judge(now time.Time) {
 		p.lease.isRenewalDue = true // The answer shows whether the lease has survived.
 	}
 	p.verdict.Store(&next)
-	if hasFailed != hadFailed || next.isDraining != previous.isDraining {
+	if hasFailed != hadFailed || next.isDraining != previous.isDraining || next.isLate && !previous.isLate {
 		p.hub.shouldWakeAll.Store(true)
 	}
 }

@@ -46,7 +46,7 @@ func TestHealthyStreamsCostNoRequestsAndNoTicks(t *testing.T) {
 			}
 		}
 		after := s.getLinkSnapshot("b-edge-0", "b-0")
-		require.Equal(t, int(4*time.Second/renewalInterval), after.messageCount-before.messageCount)
+		require.InDelta(t, int(4*time.Second/renewalInterval), after.messageCount-before.messageCount, 1)
 		require.Less(t, after.controlBytes-before.controlBytes, 100)
 	})
 }

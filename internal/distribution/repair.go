@@ -14,8 +14,8 @@ import (
 
 const (
 	// A missing part is fetched after fetchTimeout and two round trips. Each
-	// attempt doubles fetchTimeout, and video is given up after maxFetchCount.
-	fetchTimeout  = 100 * time.Millisecond
+	// attempt doubles fetchTimeout, and it is given up after maxFetchCount.
+	fetchTimeout  = 150 * time.Millisecond
 	maxFetchCount = 3
 	// fetchRate limits the fetches that a node sends a peer in a second.
 	fetchRate = 200
@@ -58,7 +58,7 @@ func (p *repair) skipLostRows() {
 	}
 }
 
-// observeRelease advances the cursors, and wakes the stream if a demanded part is overdue.
+// observeRelease advances the cursors, and wakes the stream if a demanded track has a hole.
 func (p *repair) observeRelease() {
 	s := p.stream
 	if !s.need.isWarm || s.route.primary == nil {
@@ -75,10 +75,29 @@ func (p *repair) observeRelease() {
 				break
 			}
 		}
-		if s.need.cursors[track] = max(s.need.cursors[track], cursor); cursor+1 < s.window.next {
+		if s.need.cursors[track] = max(s.need.cursors[track], cursor); cursor < p.findHoleEnd(track) {
 			s.wake()
 		}
 	}
+}
+
+// findHoleEnd returns the index before which a missing part of track is a hole:
+// a later one has overtaken it, or none will follow. Any other part is only late.
+func (p *repair) findHoleEnd(track media.Track) uint64 {
+	s, w := p.stream, &p.stream.window
+	if last := w.manifest.Last(); last != nil && last.EndOfShow {
+		return w.next
+	}
+	for _, r := range slices.Backward(w.rows.getRowsFrom(s.need.cursors[track])) {
+		if r.isSaved(track) {
+			return r.index
+		}
+		if r.isHeld(track) && r.index+dueRowCount < w.next {
+			s.route.watchReplicas() // Another replica may have the notice.
+			s.wake()
+		}
+	}
+	return 0
 }
 
 // detectStarvation marks the tracks whose newest due parts are all missing, as
@@ -119,7 +138,7 @@ func (p *repair) fetchOverdueParts() {
 		last = w.next // No later record would reveal the loss of the last one before a pause.
 	}
 	for index := w.next; index <= min(last, w.next+2*livePartCount); index++ {
-		if r := w.ensureRow(index, s.now); !r.isSaved(media.TrackIndex) {
+		if r := w.ensureRow(index, s.now); !r.isSaved(media.TrackIndex) && r.ensureSlot(media.TrackIndex).fetchCount <= maxFetchCount {
 			p.fetchIfDue(r, media.TrackIndex)
 		}
 	}
@@ -127,9 +146,9 @@ func (p *repair) fetchOverdueParts() {
 		return
 	}
 	for track := range s.need.demanded.All() {
+		end := p.findHoleEnd(track)
 		for _, r := range w.rows.getRowsFrom(s.need.cursors[track]) {
-			if r.entry != nil && (r.index+1 < w.next || s.now.Sub(w.releasedAt) > stallTimeout) && r.lacks(track) {
-				s.wake()
+			if r.entry != nil && r.index < end && r.lacks(track) {
 				p.fetchIfDue(r, track)
 			}
 		}
@@ -140,22 +159,19 @@ func (p *repair) fetchOverdueParts() {
 func (p *repair) fetchIfDue(r *row, track media.Track) {
 	s, missing := p.stream, r.ensureSlot(track)
 	isFirstCall := missing.fetchAt.IsZero()
-	if s.now.Before(missing.fetchAt) {
+	if s.wake(); s.now.Before(missing.fetchAt) {
 		return
 	}
 	if !isFirstCall {
 		missing.fetchCount++
 	}
 	missing.fetchAt = s.now.Add(2*s.route.primary.peer.verdict.Load().RTT + fetchTimeout<<min(missing.fetchCount, maxFetchCount))
-	if track.IsVideo() && r.index+2*livePartCount >= s.window.next {
-		s.route.watchReplicas() // Another replica may have the notice.
-	}
-	if isFirstCall || track.IsVideo() && missing.fetchCount > maxFetchCount {
+	if isFirstCall || missing.fetchCount > maxFetchCount {
 		return
 	}
 	holder, cut := p.selectHolder(missing)
 	verdict := holder.verdict.Load()
-	isRefused := verdict.health <= healthBacklogged || track.IsVideo() && missing.part == nil && verdict.shedsInbound()
+	isRefused := s.hub.isBacklogged.Load() || verdict.health <= healthBacklogged || track.IsVideo() && missing.part == nil && verdict.shedsInbound()
 	if !s.hub.Config.Testing.IsDisabled("retry_budget") && (isRefused || !holder.fetchLimiter.AllowN(s.now, 1)) {
 		return
 	}

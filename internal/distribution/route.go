@@ -11,7 +11,7 @@ import (
 const (
 	// A stream is late if its entries take longer than maxTransit from the
 	// origin's cut, or twice switchMargin longer than they once did.
-	maxTransit = 400 * time.Millisecond
+	maxTransit = 600 * time.Millisecond
 	// failoverRate limits the streams a second that change their primary without a trial.
 	failoverRate = 2000
 	// watchDuration is how long a relay that is fed by its own replica takes notices from the others after it needed them.
@@ -34,8 +34,10 @@ type route struct {
 	primary    *source
 	trial      *trial
 	watchUntil time.Time
-	// transit is the smoothed time in which live entries come from the origin, and minTransit its lowest sample.
+	// transit is the time that the last live entry took from the origin, and minTransit the lowest so far.
 	transit, minTransit time.Duration
+	// missingSince is when the primary began to lack a demanded track, or zero.
+	missingSince time.Time
 	// isLate is counted in the primary's peer.
 	isLate bool
 }
@@ -62,12 +64,11 @@ func (r *route) observeRelease(released *row) {
 		return
 	}
 	if !released.slots[media.TrackIndex].isBackfill {
-		// The limit keeps a past stall from marking the stream as late for long.
-		sample := min(r.stream.now.Sub(getCutTime(released.entry)), 2*maxTransit)
-		r.transit, r.minTransit = r.transit+(sample-r.transit)/2, min(r.minTransit, sample)
+		r.transit = r.stream.now.Sub(getCutTime(released.entry))
+		r.minTransit = min(r.minTransit, r.transit)
 	}
 	isWatching := len(r.sources) > 1 && r.primary.peer.isSelf()
-	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || isWatching {
+	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || !r.missingSince.IsZero() || isWatching {
 		r.stream.wake()
 	}
 }
@@ -95,6 +96,11 @@ func (r *route) getMissing() media.TrackSet {
 	return r.getBlocked() & r.primary.sent.demanded & r.stream.window.renditions
 }
 
+// isVideoMissing reports whether a demanded track has been blocked for confirmationTime.
+func (r *route) isVideoMissing() bool {
+	return r.getMissing() != 0 && !r.missingSince.IsZero() && r.stream.now.Sub(r.missingSince) >= confirmationTime
+}
+
 // isFedByRelay reports whether the stream crosses the backhaul to this node.
 func (r *route) isFedByRelay() bool {
 	return r.stream.hub.Tier == TierEdge && r.primary != nil && r.primary.depth == 0
@@ -115,6 +121,11 @@ func (r *route) update() {
 	last := s.window.manifest.Last()
 	isStalled := s.now.Sub(s.window.releasedAt) > stallTimeout
 	r.setLate((isStalled || r.transit > r.getTransitLimit()) && (last == nil || !last.EndOfShow))
+	if r.getMissing() == 0 {
+		r.missingSince = time.Time{}
+	} else if r.missingSince.IsZero() {
+		r.missingSince = s.now
+	}
 	if r.trial != nil {
 		r.trial.update()
 	}
@@ -212,7 +223,7 @@ func (r *route) findFailoverTarget() (target *candidate, reason string) {
 	}
 	// A detour is a second copy, so it ends at once when it runs into a bottleneck itself.
 	isMissing := r.getMissing() != 0
-	if r.primary.isDetour && (isMissing || r.isLate) {
+	if r.primary.isDetour && (isMissing || r.isLate && primary.isLate) {
 		hasNoVideo := isMissing && s.window.renditions&^r.getBlocked() == 0
 		for position := range max(r.primary.position, 0) {
 			c := &r.candidates[position]
@@ -226,10 +237,11 @@ func (r *route) findFailoverTarget() (target *candidate, reason string) {
 
 // isEligible reports whether a stream that still works may move to c.
 func (r *route) isEligible(c *candidate) bool {
-	if src := r.findSource(c.peer); src != nil && src.newest+1 < r.primary.newest && (src.newest > 0 || c.peer.isSelf()) {
+	verdict := c.peer.verdict.Load()
+	if src := r.findSource(c.peer); src != nil && src.newest+1 < r.primary.newest && !verdict.isInboundFull() {
 		return false // Its notices show that it is behind.
 	}
-	return c.peer != r.primary.peer && r.isAllowed(c) && c.peer.verdict.Load().health == healthGood
+	return c.peer != r.primary.peer && r.isAllowed(c) && verdict.health == healthGood
 }
 
 // switchPrimary makes c the primary, which continues from the first missing part.
@@ -244,7 +256,7 @@ func (r *route) switchPrimary(c candidate, reason string) {
 		r.setLate(false)
 		r.primary.peer.primaryCount.Add(-1)
 	}
-	r.primary, r.transit, s.repair.starved = r.ensureSource(c), 0, 0
+	r.primary, r.transit, r.missingSince, s.repair.starved = r.ensureSource(c), 0, time.Time{}, 0
 	r.primary.shed, r.primary.resuming, r.primary.withdrawn = 0, 0, 0
 	c.peer.primaryCount.Add(1)
 }

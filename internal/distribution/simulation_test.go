@@ -215,10 +215,14 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 func (h *host) publishPart(ctx context.Context, index uint64) bool {
 	record := &media.IndexRecord{Entry: *newEntry(index), OriginState: []byte("state"), Audio: newPayload(media.TrackAudio, index, 1600)}
 	record.Entry.CaptureTime = time.Now()
+	if h.channel != testChannel {
+		record.Entry.Tracks = record.Entry.Tracks[:1] // The other channels only add to the count, and need no video.
+		record.Entry.Configs = record.Entry.Configs[:min(len(record.Entry.Configs), 1)]
+	}
 	parts := []media.Part{{PartKey: media.PartKey{Channel: h.channel, Index: index}, Payload: record.Encode()}}
 	for track := range allTracks.All() {
 		if h.channel != testChannel {
-			break // The other channels only add to the count, and need no video.
+			break
 		}
 		parts = append(parts, media.Part{PartKey: media.PartKey{Channel: h.channel, Track: track, Index: index}, Payload: newPayload(track, index, partSizes[track])})
 	}

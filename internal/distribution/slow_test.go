@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -92,4 +93,41 @@ func TestFollowerWithAStalledDiskStillFeedsItsRelays(t *testing.T) {
 			require.Equal(s.t, follower, s.getPrimary(TierRelay, relay))
 		})
 	}
+}
+
+// Virtual machines and their tunnels pause for up to 300 ms, and then catch up at once.
+func TestPausesStartNoFetchAndNoTrial(t *testing.T) {
+	simulate(t, 2, func(s *simulation) {
+		h := s.startHost(testChannel)
+		s.startAudioChannels(10, "d-edge-0")
+		v := s.startViewer("d-edge-0", testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		for round := range 24 {
+			paused := []string{"d-edge-0", "d-edge-1", "d-0", "d-1"}[round%4]
+			for _, node := range s.members.Nodes {
+				s.updateLink(node.Name, paused, func(link *simulatedLink) { link.pausedUntil = time.Now().Add(300 * time.Millisecond) })
+			}
+			time.Sleep(1030 * time.Millisecond)
+		}
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, partDuration+300*time.Millisecond)
+		for _, tier := range []Tier{TierRelay, TierEdge} {
+			for name, hub := range s.hubs[tier] {
+				require.Zero(t, testutil.ToFloat64(hub.metrics.fetches), name)
+				require.Zero(t, testutil.CollectAndCount(hub.metrics.trials), name)
+			}
+		}
+	})
+}
+
+func TestNodeThatWaitsForTheCPUBlamesNoOtherNode(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		s.startAudioChannels(10, "d-edge-0")
+		time.Sleep(3 * time.Second)
+		s.updateLink("d-edge-0", "d-edge-0", func(link *simulatedLink) { link.peerLag = 2 * queueThreshold })
+		for _, relay := range []string{"d-0", "d-1"} {
+			s.updateLink(relay, "d-edge-0", func(link *simulatedLink) { link.delay = time.Second })
+		}
+		time.Sleep(5 * time.Second)
+		require.Zero(t, testutil.CollectAndCount(s.hubs[TierEdge]["d-edge-0"].metrics.trials))
+	})
 }

@@ -58,9 +58,12 @@ func (r *route) startTrial() {
 		r.stream.wake()
 		return
 	}
+	if r.stream.hub.isBacklogged.Load() {
+		return
+	}
 	primary := r.primary.peer.verdict.Load()
-	isAhead := func(src *source) bool { return src.newest > r.primary.newest+1 }
-	isLagging := r.isLate && (r.primary.peer.isLate() || slices.ContainsFunc(r.sources, isAhead))
+	isAhead := func(src *source) bool { return src.newest > r.primary.newest+dueRowCount }
+	isLagging := r.isLate && (primary.isLate || slices.ContainsFunc(r.sources, isAhead))
 	missing, mayReturn := r.getMissing(), true
 	delivered := stage.AllRenditions &^ r.getShed()
 	improved := delivered
@@ -79,13 +82,13 @@ func (r *route) startTrial() {
 		}
 		// A full link has no capacity for a second copy, but has it for audio that moves there.
 		verdict := c.peer.verdict.Load()
-		isFull := (verdict.shedsInbound() || verdict.isBehindBottleneck(primary)) && !r.stream.hub.Config.Testing.IsDisabled("detour_guard")
+		isFull := (verdict.isInboundFull() || verdict.isBehindBottleneck(primary)) && !r.stream.hub.Config.Testing.IsDisabled("detour_guard")
 		// The nodes of a site get their parts by the same links, so one replaces another only if that is slow itself.
 		isUseful := c.site != r.primary.site && r.primary.depth == 0 || primary.health <= healthBacklogged || primary.shedsInbound() && r.primary.depth == 0
 		switch {
-		case isUseful && isLagging && !c.peer.isLate() && (!isFull || !c.isDetour) && r.tryCandidate(c, reasonLag, 0):
+		case isUseful && isLagging && !verdict.isLate && (!isFull || !c.isDetour) && r.tryCandidate(c, reasonLag, 0):
 		case mayReturn && !isFull && position < r.primary.position && r.tryCandidate(c, reasonReturn, tracks):
-		case isUseful && !isFull && missing != 0 && r.tryCandidate(c, reasonVideo, tracks):
+		case isUseful && !isFull && r.isVideoMissing() && r.tryCandidate(c, reasonVideo, tracks):
 		case r.primary.depth == 0:
 			mayReturn = false
 			continue
@@ -115,7 +118,7 @@ func (r *route) tryCandidate(c *candidate, reason trialReason, tracks media.Trac
 
 // getMode returns modeFull for a trial whose audio is not a lasting second copy and must not be shed.
 func (t *trial) getMode() mode {
-	if t.reason == reasonHandover || t.reason == reasonLag && !t.source.isDetour && t.source.peer.verdict.Load().shedsInbound() {
+	if t.reason == reasonHandover || t.reason == reasonLag && !t.source.isDetour && t.source.peer.verdict.Load().isInboundFull() {
 		return modeFull
 	}
 	return modeTrial
@@ -154,7 +157,9 @@ func (t *trial) update() {
 	case !r.isAllowed(&src.candidate) || src.peer.verdict.Load().health == healthFailed, t.reason == reasonVideo && r.getMissing() == 0:
 		t.end(outcomeCanceled)
 	case isBetter:
-		t.end(outcomeSuccess)
+		if t.end(outcomeSuccess); t.reason == reasonLag {
+			r.stream.hub.shouldWakeAll.Store(true) // The budget has grown, and audio cannot wait for its next entry.
+		}
 		r.switchPrimary(src.candidate, string(t.reason))
 	case isWorse || isExpired:
 		t.end(outcomeFailure)
