@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/replication"
 )
@@ -28,10 +26,8 @@ const liveLifetime = 700 * time.Millisecond
 // deferredSlot has the queued writes of a slot whose part yields to the lowest renditions.
 type deferredSlot struct {
 	// writes are in order of arrival.
-	writes []replication.Write
-	// rank is the priority and then a hash of the channel, so that the same
-	// channels keep a rendition on every replica.
-	rank     uint64
+	writes   []replication.Write
+	class    int
 	queuedAt time.Time
 }
 
@@ -43,9 +39,10 @@ type writeQueue struct {
 	urgent   []replication.Write
 	urgentAt []time.Time
 	// live has the higher renditions. backlog has background writes, and the live
-	// ones that have waited for liveLifetime. deferred indexes both.
+	// ones that have waited for liveLifetime or are shed. deferred indexes both.
 	live, backlog []*deferredSlot
 	deferred      map[media.PartKey]*deferredSlot
+	shedder       shedder
 	// unflushedBytes counts every payload, and deferredBytes those in live and backlog.
 	unflushedBytes, deferredBytes int
 }
@@ -59,8 +56,8 @@ func (q *writeQueue) push(write *replication.Write, priority Priority, now time.
 		return
 	}
 	if slot == nil {
-		slot = &deferredSlot{rank: uint64(priority)<<32 | xxhash.Sum64String(key.Channel)>>32, queuedAt: now}
-		if q.deferred[key] = slot; priority < PriorityBackground {
+		slot = &deferredSlot{class: getClass(priority, key.Channel), queuedAt: now}
+		if q.deferred[key] = slot; priority < PriorityBackground && q.shedder.offer(slot.class, size) {
 			q.live = append(q.live, slot)
 		} else {
 			q.backlog = append(q.backlog, slot)
@@ -81,11 +78,12 @@ func (q *writeQueue) takeBatch(batch []replication.Write, limit int, now time.Ti
 		isLate := now.Sub(slot.queuedAt) > liveLifetime
 		if isLate {
 			q.backlog = append(q.backlog, slot)
+			q.shedder.shed(slot.class)
 		}
 		return isLate
 	})
 	if size+q.deferredBytes > limit {
-		slices.SortStableFunc(q.live, func(a, b *deferredSlot) int { return cmp.Compare(a.rank, b.rank) })
+		slices.SortStableFunc(q.live, func(a, b *deferredSlot) int { return cmp.Compare(a.class, b.class) })
 	}
 	// limit <= maxBatchBytes, so nothing overtakes an urgent write that was left.
 	takeFrom := func(slots []*deferredSlot) (count int) {
@@ -98,7 +96,9 @@ func (q *writeQueue) takeBatch(batch []replication.Write, limit int, now time.Ti
 		return count
 	}
 	q.live = slices.Delete(q.live, 0, takeFrom(q.live))
+	liveSize := size
 	q.backlog = slices.Delete(q.backlog, 0, takeFrom(q.backlog))
+	q.shedder.observeBatch(size, size-liveSize, len(q.deferred) == 0, now)
 	return batch, urgentCount
 }
 

@@ -36,6 +36,8 @@ type diskLoad struct {
 	// worstWaits has the longest wait of each track among the parts queued from measuredFrom on.
 	worstWaits   map[media.Track]time.Duration
 	measuredFrom time.Time
+	// timelyTopCount counts those of the top rendition that were flushed within a second.
+	timelyTopCount int
 }
 
 func runDiskLoad(t *testing.T, test func(*testing.T, *diskLoad)) {
@@ -58,6 +60,9 @@ func (l *diskLoad) recordFlush(writes []replication.Write) {
 		key := write.Stream.Key(write.Slot)
 		if queuedAt, found := l.queuedAt[key]; found && !queuedAt.Before(l.measuredFrom) {
 			l.worstWaits[write.Track] = max(l.worstWaits[write.Track], time.Since(queuedAt))
+			if write.Track == media.TrackVideo0 && time.Since(queuedAt) < time.Second {
+				l.timelyTopCount++
+			}
 		}
 		delete(l.queuedAt, key)
 	}
@@ -73,7 +78,7 @@ func buildSizedWrite(channel string, slot replication.Slot) replication.Write {
 // that are still queued, and the number of repair parts that were accepted.
 func (l *diskLoad) publish(t *testing.T, length time.Duration, repairShare int) (worstWaits map[media.Track]time.Duration, repairCount int) {
 	l.mutex.Lock()
-	l.worstWaits, l.measuredFrom = map[media.Track]time.Duration{}, time.Now()
+	l.worstWaits, l.measuredFrom, l.timelyTopCount = map[media.Track]time.Duration{}, time.Now(), 0
 	l.mutex.Unlock()
 	for step := range int(length/partInterval) * loadChannelCount {
 		l.nextIndex++
@@ -122,11 +127,12 @@ func TestDiskAtHalfTheLoadKeepsLowerRenditionsAndSavesTheRestLater(t *testing.T)
 		requireWaitsBelow(t, waits, 300*time.Millisecond, media.TrackIndex, media.VideoTrack(2))
 		waits, _ = load.publish(t, 5*time.Second, 0)
 		requireWaitsBelow(t, waits, 200*time.Millisecond, media.TrackIndex, media.VideoTrack(2), media.VideoTrack(1))
+		require.Zero(t, load.timelyTopCount, "a top rendition that is on time now and then makes viewers switch")
 		require.Positive(t, load.GetHealth().BacklogBytes)
 
 		// The backlog takes about 15 s to drain, and live video does not wait for it.
 		load.SetFault(Fault{WriteBytesPerSecond: loadBytesPerSecond * 3 / 2})
-		load.publish(t, time.Second, 0)
+		load.publish(t, 2*time.Second, 0)
 		waits, _ = load.publish(t, 20*time.Second, 0)
 		requireWaitsBelow(t, waits, 150*time.Millisecond, media.TrackIndex, media.VideoTrack(2), media.VideoTrack(1), media.VideoTrack(0))
 		time.Sleep(time.Second)
