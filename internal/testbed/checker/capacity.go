@@ -31,6 +31,11 @@ func (h *health) addCapacityLimits(traffic *scenario.Traffic) {
 	capacities := make([]float64, len(h.sites))
 	for at := time.Duration(0); at < s.Duration; at += time.Second {
 		second, totalDisplaced := interval{at, at + time.Second}, 0.0
+		// Sessions take a moment to end, so the last second's load outlasts the run.
+		extent := second
+		if second.to >= s.Duration {
+			extent.to = scenario.Never
+		}
 		for index, site := range s.Topology.Sites {
 			mean, bound := estimateLoad(audiences, index, second)
 			loads[index] = bound
@@ -48,10 +53,10 @@ func (h *health) addCapacityLimits(traffic *scenario.Traffic) {
 		for index, site := range s.Topology.Sites {
 			described, load := &h.sites[index], loads[index]+totalDisplaced-displaced[index]
 			if described.backhaulLimit >= limitAudioOnly || load >= capacities[index] {
-				described.full = described.full.with(second)
+				described.full = described.full.with(extent)
 			}
 			if site.EgressMbps > 0 && load*s.GetMeanKbps(traffic.SiteViewers[index], 0) >= fullShare*site.EgressMbps*1000 {
-				described.egressBusy = described.egressBusy.with(second)
+				described.egressBusy = described.egressBusy.with(extent)
 			}
 		}
 	}

@@ -93,3 +93,11 @@ func TestViewerThatAFullSiteRefusesIsOutOfBudgetButNoViolation(t *testing.T) {
 	assert.EqualValues(t, 800, figures.HealthyDelay.Max)
 	assert.InDelta(t, 1, figures.BitrateShare, 1e-9)
 }
+
+func TestSiteIsStillFullAtTheEndOfTheRun(t *testing.T) {
+	f := newFixture(t)
+	f.offerViewers(150, 0)
+	f.scenario.EdgeCapacity.ViewersPerNode = 100
+	late := f.scenario.Duration + 100*time.Millisecond
+	assert.True(t, New(f.scenario).mayTurnAway(f.node, f.scenario.ListChannels()[0], late, late))
+}
