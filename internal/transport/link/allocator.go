@@ -55,6 +55,8 @@ func (a *allocator) admits(priority Priority) bool {
 
 func (a *allocator) isShedding() bool { return a.cutoff != noCutoffBucket }
 
+func (a *allocator) shedsLiveMedia() bool { return a.cutoff < liveBands*RanksPerBand*bucketCount }
+
 func convertBucket(bucket int) Priority {
 	level, key := bucket/bucketCount, uint16(bucket%bucketCount<<16/bucketCount)
 	switch {

@@ -69,9 +69,9 @@ func (b *budget) hasSpareCapacity(demand *allocator) bool {
 }
 
 // observe reports whether feedback shows that the path drops most datagrams.
-func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator) bool {
+func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator, roundTrip time.Duration) bool {
 	wasDraining := b.total.IsDraining()
-	if !b.estimator.Observe(feedback, !wasDraining && !demand.isShedding()) {
+	if !b.estimator.Observe(feedback, !wasDraining && !demand.shedsLiveMedia()) {
 		return false
 	}
 	path, urgency := b.estimator.Estimate, 1.0
@@ -82,10 +82,12 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 	if b.heldUntil = 0; path.HasLossBurst {
 		b.heldUntil = now + 2*maxBacklog
 	}
-	b.total.Observe(now, path, urgency, demand.isShedding())
+	b.total.Observe(now, path, urgency, demand.isShedding(), roundTrip)
+	// Bulk that is a small part of the traffic is not to blame for a short queue.
+	isBulkSaturated := path.BulkThroughput > path.Throughput/4
 	path.Throughput = path.BulkThroughput
-	b.bulk.Observe(now, path, 0, true)
-	return path.HasLossBurst && path.IsOverflowing
+	b.bulk.Observe(now, path, 0, isBulkSaturated, roundTrip)
+	return path.HasLossBurst && path.HasHeavyLoss
 }
 
 func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocator, backlogBytes *[laneCount]int) {
@@ -111,7 +113,7 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocato
 	}
 	b.essentialFloor = min(essentialHeadroom*demand.measureEssentialRate(), b.ceiling)
 	weight := 1 - math.Exp(-elapsed.Seconds()/averageTime.Seconds())
-	share := min(b.total.Share(), b.ceiling)
+	share := min(b.total.Share(now), b.ceiling)
 	b.averageRate += weight * (share - b.averageRate)
 	b.averageRate = min(max(b.averageRate, min(share, b.estimator.Throughput)/maxAverageRatio), maxAverageRatio*share, b.ceiling)
 }

@@ -125,7 +125,7 @@ func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
 		c.minRTTs, c.minRTTAt = [2]time.Duration{c.minRTTs[1], Never}, now
 	}
 	c.minRTTs[1] = min(c.minRTTs[1], c.flight.latestRTT)
-	if !c.link.config.IgnoresCongestion && c.budget.observe(now, feedback, &c.link.demand) && !c.link.config.TrustsPacketLimit {
+	if !c.link.config.IgnoresCongestion && c.budget.observe(now, feedback, &c.link.demand, min(c.minRTTs[0], c.minRTTs[1])) && !c.link.config.TrustsPacketLimit {
 		// The path may have stopped carrying packets of this size.
 		c.size.index = 0
 	}

@@ -45,7 +45,9 @@ func twiceTheAudio(channelCount int) float64 { return 2 * audioMbps * float64(ch
 // during sets the conditions of both directions for an interval.
 func (n *network) during(from, to time.Duration, fault conditions) {
 	n.schedule(from, func() { n.forward.conditions, n.reverse.conditions = fault, fault })
-	n.schedule(to, func() { n.forward, n.reverse = path{}, path{} })
+	n.schedule(to, func() {
+		n.forward.conditions, n.reverse.conditions, n.forward.busyUntil, n.reverse.busyUntil = conditions{}, conditions{}, 0, 0
+	})
 }
 
 func alternate(on, off time.Duration, fault conditions) func(*network, []*workload) {
@@ -73,6 +75,24 @@ func pauseRepeatedly(duration time.Duration, getEndpoint func(*workload) *endpoi
 	}
 }
 
+// pausePath is a busy virtual machine. Every few seconds it runs for only a small part of 100 to 400 ms, and then catches up at mbps.
+func pausePath(mbps float64) func(*network, []*workload) {
+	return func(n *network, _ []*workload) {
+		n.during(faultStart, faultEnd, conditions{jitter: 10 * ms})
+		n.forward.tunnelMbps = mbps
+		draw := func(low, high time.Duration) time.Duration {
+			return low + time.Duration(n.random.Int64N(int64(high-low)))
+		}
+		for start := faultStart; start < faultEnd-time.Second; start += draw(500*ms, 3*time.Second) {
+			for end := start + draw(100*ms, 400*ms); start < end; {
+				duration := draw(10*ms, 120*ms)
+				n.schedule(start, func() { n.forward.pausedUntil = n.now + duration })
+				start += duration + draw(ms, 15*ms)
+			}
+		}
+	}
+}
+
 var faultCases = []faultCase{
 	{name: "none", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, shedsNothing: true, audioDelay: 43 * ms},
 	{name: "longer path", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, conditions: conditions{delay: 150 * ms, jitter: 30 * ms}, shedsNothing: true},
@@ -82,6 +102,9 @@ var faultCases = []faultCase{
 	{name: "flapping delay and loss", senderCount: 4, channelCount: 12, renditions: topRendition, roundTrip: 20 * ms, change: alternate(4*time.Second, 4*time.Second, conditions{delay: 200 * ms, loss: 0.03}), minMbps: 27},
 	{name: "receiver pauses", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 20 * ms, change: pauseRepeatedly(300*ms, func(w *workload) *endpoint { return w.receiver }), shedsNothing: true},
 	{name: "sender pauses", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 20 * ms, change: pauseRepeatedly(300*ms, func(w *workload) *endpoint { return w.sender }), shedsNothing: true},
+	{name: "path pauses", senderCount: 2, channelCount: 20, renditions: ladder, roundTrip: 30 * ms, change: pausePath(250), shedsNothing: true},
+	{name: "path pauses, far", senderCount: 2, channelCount: 20, renditions: ladder, roundTrip: 160 * ms, change: pausePath(250), shedsNothing: true},
+	{name: "path pauses, slow machine", senderCount: 2, channelCount: 20, renditions: ladder, roundTrip: 90 * ms, change: pausePath(150), minMbps: 80},
 	{name: "slow receiver", senderCount: 1, channelCount: 20, renditions: ladder, roundTrip: 20 * ms, minMbps: 22, change: func(n *network, loads []*workload) {
 		n.schedule(faultStart, func() { loads[0].receiver.receiveCost = 400 * time.Microsecond })
 		n.schedule(faultEnd, func() { loads[0].receiver.receiveCost = 0 })

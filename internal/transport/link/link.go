@@ -188,18 +188,16 @@ func (l *Link) tick(now time.Duration) {
 	}
 	c.flight.expire(now)
 	c.budget.advance(now, elapsed, c.flight.smoothedRTT, &l.demand, &backlogBytes)
-	wasCongested := l.isCongested()
+	wasCongested := l.demand.shedsLiveMedia()
 	if l.demand.update(now, c.budget.getAllocatableRate(), &backlogBytes) {
 		for index := laneVideo; index < laneBulk; index++ {
 			l.outboxes[index].dropIf(DropShed, func(message *outgoing) bool { return !l.demand.admits(message.Priority()) })
 		}
-		if !wasCongested && l.isCongested() {
+		if !wasCongested && l.demand.shedsLiveMedia() {
 			l.counters[Congestions]++
 		}
 	}
 }
-
-func (l *Link) isCongested() bool { return l.demand.cutoff < liveBands*RanksPerBand*bucketCount }
 
 // IsSilent returns Status.Silent.
 func (l *Link) IsSilent() bool { return l.detector.isSilent }
@@ -273,7 +271,7 @@ func (l *Link) Status(now time.Duration) Status {
 	l.tick(now)
 	status := Status{
 		Name: l.config.Name, Silent: l.detector.isSilent, Incarnation: l.incarnation, Session: l.session,
-		Congested: l.isCongested(), BitsPerSecond: math.MaxInt64, Cutoff: convertBucket(l.demand.cutoff), PeerCutoff: NoCutoff,
+		Congested: l.demand.shedsLiveMedia(), BitsPerSecond: math.MaxInt64, Cutoff: convertBucket(l.demand.cutoff), PeerCutoff: NoCutoff,
 		QueuedBulkBytes: l.outboxes[laneBulk].pendingBytes, ReceivedBytes: l.counters[ReceivedBytes],
 	}
 	for _, byteCount := range l.counters[:PaddingBytes+1] {

@@ -290,3 +290,19 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestBulkSurvivesPausesOfThePath(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		n := newNetwork(t, seed)
+		w := n.startWorkload(30 * ms)
+		w.addChannels(10, ladder)
+		w.addBulk()
+		pausePath(150)(n, nil)
+		w.sender.SetCeiling(300e6)
+		n.runUntil(faultEnd)
+		bulk := summarize([]*workload{w}, Bulk, faultStart+onsetTime, faultEnd)
+		require.Greater(t, bulk.mbps, 20.0)
+		require.Greater(t, summarize([]*workload{w}, Video, faultStart, faultEnd-time.Second).mbps, 0.9*42)
+	}
+}

@@ -87,6 +87,10 @@ type conditions struct {
 type path struct {
 	conditions
 	busyUntil time.Duration
+	// If tunnelMbps is set, datagrams first pass a process that forwards them at that rate unless it is paused.
+	tunnelMbps  float64
+	tunnel      deque[func() int]
+	pausedUntil time.Duration
 }
 
 // endpoint is one end of a link, on a machine with its own clock.
@@ -167,7 +171,7 @@ func (e *endpoint) setTimer() {
 		e.wakeAt = Never
 		if e.wakeCount++; e.network.now >= e.pausedUntil {
 			for datagram := e.AppendDatagram(e.getTime(), nil); len(datagram) > 0; datagram = e.AppendDatagram(e.getTime(), nil) {
-				e.transmit(datagram)
+				e.send(datagram)
 			}
 			if e.NextWake(e.getTime()) <= e.getTime() {
 				e.network.t.Fatalf("NextWake is not after %s, although no datagram is due", e.network.now)
@@ -175,6 +179,30 @@ func (e *endpoint) setTimer() {
 		}
 		e.setTimer()
 	})
+}
+
+func (e *endpoint) send(datagram []byte) {
+	if e.path.tunnelMbps == 0 {
+		e.transmit(datagram)
+		return
+	}
+	if e.path.tunnel.isEmpty() {
+		e.network.schedule(e.network.now, func() { e.network.runTunnel(e.path) })
+	}
+	e.path.tunnel.push(func() int {
+		e.transmit(datagram)
+		return len(datagram)
+	})
+}
+
+func (n *network) runTunnel(p *path) {
+	next := p.pausedUntil
+	if n.now >= next {
+		next = n.now + time.Duration(float64(p.tunnel.pop()())*8e3/p.tunnelMbps)
+	}
+	if !p.tunnel.isEmpty() {
+		n.schedule(next, func() { n.runTunnel(p) })
+	}
 }
 
 func (e *endpoint) transmit(datagram []byte) {

@@ -24,6 +24,8 @@ const (
 	maxYield, maxGrowth = 0.5, 0.3
 	// If no queue has formed steadyTime after a drain, the capacity has risen, and the growth accelerates by acceleration a second.
 	steadyTime, acceleration = time.Second, 3
+	// A queue that is gone within pauseTime plus a round trip came from a pause of a machine, and not from a lack of capacity.
+	pauseTime = 500 * time.Millisecond
 	// reactionTime, plus a round trip, is how long an overshoot goes unnoticed. The rate at most doubles in that time.
 	reactionTime = 100 * time.Millisecond
 )
@@ -44,6 +46,9 @@ type Controller struct {
 	congestion, lowestCongestion, improvedAt time.Duration
 	// remainingCongestion is the lowest signal since maxQueueTime after improvedAt.
 	remainingCongestion time.Duration
+	// A drain that ends before confirmedAt is undone. previousRate and previousDrainedAt are from before it.
+	confirmedAt, previousDrainedAt time.Duration
+	previousRate                   float64
 }
 
 // NewController returns a controller that starts at rate, and grows as fast as it can.
@@ -55,13 +60,18 @@ func NewController(rate float64) Controller {
 func (c *Controller) Rate() float64 { return c.rate }
 
 // Share returns the rate that the path can sustain. Rate is above it while it probes, and below it while it drains.
-func (c *Controller) Share() float64 { return c.share }
+func (c *Controller) Share(now time.Duration) float64 {
+	if now < c.confirmedAt {
+		return c.previousRate
+	}
+	return c.share
+}
 
 // IsDraining reports that the rate is below the share.
 func (c *Controller) IsDraining() bool { return c.isDraining }
 
 // Observe applies a new estimate of the path. isSaturated says that the link sends all that the rate allows.
-func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, isSaturated bool) {
+func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, isSaturated bool, roundTrip time.Duration) {
 	throughput := max(path.Throughput, MinRate)
 	c.congestion, c.urgency = path.Congestion, urgency
 	if c.congestion <= 2*drainedDelay || !isSaturated {
@@ -74,6 +84,9 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 		}
 		return
 	case !c.isDraining:
+		if !isSaturated && now-c.drainedAt > steadyTime {
+			c.confirmedAt, c.previousRate, c.previousDrainedAt = now+pauseTime+roundTrip, c.rate, c.drainedAt
+		}
 		c.share, c.lowestCongestion, c.improvedAt = throughput, c.congestion, now
 	case c.congestion < c.lowestCongestion-drainedDelay:
 		c.lowestCongestion, c.improvedAt = c.congestion, now
@@ -82,7 +95,7 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 		c.remainingCongestion = c.congestion
 	}
 	// A lower throughput is mostly the drain's own effect. Following it would make links yield the faster, the shorter their round trip.
-	if path.IsOverflowing || throughput > c.share || throughput < severeRatio*c.share/2 {
+	if path.HasHeavyLoss || path.QueueDelay > 2*maxThreshold || throughput > c.share || throughput < severeRatio*c.share/2 {
 		c.share = throughput
 	}
 	c.isDraining, c.drainedAt, c.rate = c.congestion > drainedDelay, now, c.share
@@ -90,6 +103,11 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 		// A drain that has no effect gets deeper, because share may be too high.
 		reduction := ((1.5-urgency)*(c.congestion+queuedDelay).Seconds() + max(now-c.improvedAt-drainTime/2, 0).Seconds()/2) / drainTime.Seconds()
 		c.rate = max(c.share*max(1-reduction, 0.5), MinRate)
+	}
+	if path.HasHeavyLoss {
+		c.confirmedAt = 0
+	} else if !c.isDraining && now < c.confirmedAt {
+		c.rate, c.share, c.drainedAt, c.confirmedAt = c.previousRate, c.previousRate, c.previousDrainedAt, 0
 	}
 }
 

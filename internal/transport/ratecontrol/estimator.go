@@ -43,8 +43,8 @@ type Estimate struct {
 	QueueDelay time.Duration
 	// Congestion is the one congestion signal: QueueDelay plus a penalty for the loss that is not random.
 	Congestion time.Duration
-	// IsOverflowing reports heavy loss, or a queue far beyond any threshold.
-	IsOverflowing bool
+	// HasHeavyLoss reports more loss than can be random, in more than one sample.
+	HasHeavyLoss bool
 	// HasLossBurst reports that the last sample has lost most of its datagrams.
 	HasLossBurst bool
 	// RandomLoss is the average loss ratio while there is no queue.
@@ -94,7 +94,7 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 	if e.QueueDelay > queuedDelay {
 		e.Congestion = e.QueueDelay + convertLoss(max(heavyLoss, queuedLoss))
 	}
-	e.IsOverflowing = heavyLoss > 0 || e.QueueDelay > 2*maxThreshold
+	e.HasHeavyLoss = heavyLoss > 0
 	sent, lost := e.countLoss(0)
 	if e.HasLossBurst = lost > sent/2+persistentSamples; !e.HasLossBurst && e.Congestion < queuedDelay {
 		e.RandomLoss += min(sent/lossDatagrams, 1.0/lossSamples) * (lost/max(sent, 1) - e.RandomLoss)
