@@ -62,12 +62,23 @@ func (s *simulation) checkAnnouncement(node *simulatedNode, record *Record) {
 	s.hasProgressAfterFaults = s.hasProgressAfterFaults || record.IsEntry() && part.at > faultPeriod+3*time.Second
 }
 
+func (s *simulation) hasSavedCopyOnReplica(slot Slot) bool {
+	return slices.ContainsFunc(s.config.Replicas, func(name string) bool { return s.findNode(name).hasSavedCopy(slot) })
+}
+
 // noteLoss records the saved slots that no replica's disk shows as saved any more.
 func (s *simulation) noteLoss() {
 	for slot := range s.saved {
-		if !slices.ContainsFunc(s.config.Replicas, func(name string) bool { return s.findNode(name).hasSavedCopy(slot) }) {
+		if !s.hasSavedCopyOnReplica(slot) {
 			s.unmarked[slot] = true
 		}
+	}
+}
+
+// noteRestart counts the restart of node as an overlap if an earlier loss has left a slot that is not saved again.
+func (s *simulation) noteRestart(node *simulatedNode) {
+	for slot := range s.unmarked {
+		s.hasOverlap = s.hasOverlap || node != s.lost && !s.hasSavedCopyOnReplica(slot)
 	}
 }
 
@@ -158,7 +169,7 @@ func (s *simulation) findObstacle() string {
 			case counts[SlotSaved] == len(s.config.Replicas):
 			case counts[SlotSaved] > 0 || slot == saved && !s.mayBeGone(slot):
 				return fmt.Sprintf("a replica lacks the saved slot %v: %s", slot, s.describeSlot(slot))
-			case counts[SlotLost] < 2 && (counts[SlotAbsent] < 2 || counts[SlotUnknown] > 0):
+			case counts[SlotLost] < 2 && (counts[SlotAbsent] < 2 || counts[SlotUnknown] > 0 && !s.mayBeGone(Slot{Index: slot.Index})):
 				return fmt.Sprintf("the slot %v is undecided: %s", slot, s.describeSlot(slot))
 			}
 		}

@@ -211,6 +211,8 @@ func (s *stream) fetchMissing() {
 	if len(round.fetching)+len(round.tentative) == 0 && round.examinedCount == 2*len(round.blocks)*blockSize {
 		if s.repair.round = nil; round.exhaustive {
 			s.setSynced(round.source)
+			// Tentative copies may be decided soon.
+			s.scheduleRepair(activeRepairInterval)
 		}
 		s.checkRepaired()
 	}

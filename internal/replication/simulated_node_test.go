@@ -68,6 +68,7 @@ func (n *simulatedNode) crash(outage time.Duration) {
 		return
 	}
 	n.trace("%s crashes", n.name)
+	n.noteRestart(n)
 	for log, writes := range n.unflushed {
 		kept, _ := n.splitWrites(log, writes[:n.random.IntN(len(writes)+1)])
 		for _, write := range kept {

@@ -338,6 +338,7 @@ func (s *simulation) startLoss(node *simulatedNode) bool {
 	if !slices.Contains(s.config.Replicas, node.name) || s.lost != nil && s.lost != node && !s.hasManyLosses {
 		return false
 	}
+	s.noteRestart(node)
 	s.hasOverlap, s.lost = s.hasOverlap || s.lost != nil && s.lost != node, node
 	return true
 }
