@@ -33,7 +33,7 @@ type moveLimits struct {
 
 func newMoveLimits() moveLimits {
 	return moveLimits{
-		urgentMoves:   rate.NewLimiter(urgentMoveRate, int(urgentMoveRate*2*timerInterval/time.Second)),
+		urgentMoves:   rate.NewLimiter(urgentMoveRate, urgentMoveRate),
 		optionalMoves: rate.NewLimiter(optionalMoveRate, 1),
 	}
 }

@@ -57,7 +57,7 @@ func TestOriginsLeaveAnOverloadedNodeAtABoundedRate(t *testing.T) {
 		machine.Tick(now)
 	}
 	require.Greater(t, len(counter.streams), urgentMoveRate/2)
-	require.Less(t, len(counter.streams), 2*urgentMoveRate)
+	require.Less(t, len(counter.streams), 3*urgentMoveRate)
 }
 
 func TestOriginWithLateVideoHandsOverToAReplicaThatTheHostReaches(t *testing.T) {
