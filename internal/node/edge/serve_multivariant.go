@@ -47,9 +47,21 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 	if e.listsPathways {
 		pathways = append(pathways, e.listAlternatePathways(current)...)
 	}
+	playlist := hls.Multivariant{Renditions: renditions, Pathways: pathways, IsSteered: e.service.admission.hasNeighbors()}
+	if !e.readsSegments {
+		playlist.StartDistance = hls.FindStartDistance(hls.SelectWindow(current.listEntries(), e.service.limits.maxContentAge))
+	}
 	e.continuity.recordResponse(now)
-	e.sendBody(output, hls.RenderMultivariant(renditions, pathways, e.service.admission.hasNeighbors()), typePlaylist, fieldNoStore)
+	e.sendBody(output, playlist.Render(), typePlaylist, fieldNoStore)
 	return nil
+}
+
+func (w window) listEntries() []*media.IndexEntry {
+	entries := make([]*media.IndexEntry, len(w))
+	for position, slot := range w {
+		entries[position] = slot.entry
+	}
+	return entries
 }
 
 // listAlternatePathways returns the same pathways for every request of a channel, because

@@ -39,8 +39,7 @@ func TestRenderVideoPlaylist(t *testing.T) {
 		entry.DiscontinuitySequence, entry.Tracks[1].InitVersion = 1, 0xab
 	}
 	timeline.Entries[6].Tracks[1].DurationTicks = 18018
-	assert.Equal(t, mediaPlaylistHeader+fmt.Sprintf(`#EXT-X-START:TIME-OFFSET=0.70000,PRECISE=YES
-#EXT-X-MEDIA-SEQUENCE:67108864
+	assert.Equal(t, mediaPlaylistHeader+fmt.Sprintf(`#EXT-X-MEDIA-SEQUENCE:67108864
 #EXT-X-DISCONTINUITY-SEQUENCE:0
 #EXT-X-MAP:URI="init-%08x.mp4"
 #EXT-X-PROGRAM-DATE-TIME:2027-01-08T12:00:00.000Z
@@ -92,33 +91,45 @@ func TestWindowStopsAtBreaks(t *testing.T) {
 func TestRenderMultivariant(t *testing.T) {
 	audio := Rendition{Track: media.TrackAudio, Codec: "mp4a.40.2", Bitrate: 64000, Channels: 2}
 	video := Rendition{Track: media.TrackVideo0, Codec: "avc1.64001f", Bitrate: 936000, Width: 720, Height: 1280}
+	pathways := []Pathway{{LocalPathway, "p/"}, {"b", "http://b/"}}
+	const variant = `#EXT-X-STREAM-INF:BANDWIDTH=1250000,AVERAGE-BANDWIDTH=1000000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=720x1280,CLOSED-CAPTIONS="cc",STABLE-VARIANT-ID="v0",`
 	assert.Equal(t, `#EXTM3U
 #EXT-X-VERSION:6
-#EXT-X-CONTENT-STEERING:SERVER-URI="/p/steering.json",PATHWAY-ID="local"
+#EXT-X-START:TIME-OFFSET=-0.65000,PRECISE=YES
+#EXT-X-CONTENT-STEERING:SERVER-URI="p/steering.json",PATHWAY-ID="local"
 #EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",AUTOSELECT=YES,INSTREAM-ID="CC1"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="local",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="/p/audio/playlist.m3u8"
-#EXT-X-STREAM-INF:BANDWIDTH=1250000,AVERAGE-BANDWIDTH=1000000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=720x1280,CLOSED-CAPTIONS="cc",STABLE-VARIANT-ID="v0",PATHWAY-ID="local",AUDIO="local"
-/p/v0/playlist.m3u8
-`, string(RenderMultivariant([]Rendition{audio, video}, []Pathway{{LocalPathway, "/p/"}}, true)))
-	assert.NotContains(t, string(RenderMultivariant([]Rendition{video}, []Pathway{{ID: LocalPathway}}, false)), "AUDIO")
-	assert.True(t, strings.HasSuffix(string(RenderMultivariant([]Rendition{audio}, []Pathway{{ID: LocalPathway}}, true)), "CODECS=\"mp4a.40.2\"\naudio/playlist.m3u8\n"))
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="local",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="p/audio/playlist.m3u8"
+`+variant+`PATHWAY-ID="local",AUDIO="local"
+p/v0/playlist.m3u8
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="b",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="http://b/audio/playlist.m3u8"
+`+variant+`PATHWAY-ID="b",AUDIO="b"
+http://b/v0/playlist.m3u8
+`+variant+`AUDIO="b"
+http://b/v0/playlist.m3u8
+`, string(Multivariant{[]Rendition{audio, video}, pathways, true, partHoldBack}.Render()))
+	assert.NotContains(t, string(Multivariant{Renditions: []Rendition{video}, Pathways: pathways[:1]}.Render()), "AUDIO")
+	assert.True(t, strings.HasSuffix(string(Multivariant{Renditions: []Rendition{audio}, Pathways: pathways}.Render()), "CODECS=\"mp4a.40.2\"\np/audio/playlist.m3u8\n"))
 }
 
-func TestStartIsInASegmentWithAKeyframe(t *testing.T) {
+func TestPlayersStartAtAKeyframe(t *testing.T) {
 	entries := newTimeline(40).Entries
+	assert.Equal(t, partHoldBack, FindStartDistance(SelectWindow(entries, maxContentAge)))
 	for position := 5; position < len(entries); position += 10 {
 		entries[position].Tracks[1].Keyframe = false
 	}
 	for end := 20; end <= len(entries); end++ {
 		window := SelectWindow(entries[:end], maxContentAge)
+		distance := FindStartDistance(window)
+		assert.Equal(t, 100*time.Millisecond, (entries[end-1].End()-distance)%(2*time.Second), "just after a keyframe")
+		assert.InDelta(t, 1600, distance.Milliseconds(), 900)
+
 		offset, found := findStartOffset(window)
 		require.True(t, found)
-		start := window[0].Start + offset
-		assert.InDelta(t, 700, (start % (2 * time.Second)).Milliseconds(), 200, "start %s is in the last three parts of an even second", start)
-		assert.InDelta(t, 1400, (entries[end-1].End() - start).Milliseconds(), 750, "distance of start %s from the end", start)
+		assert.Equal(t, 1900*time.Millisecond, (window[0].Start+offset)%(2*time.Second), "just before a keyframe")
+		assert.InDelta(t, 1600, (entries[end-1].End() - window[0].Start - offset).Milliseconds(), 900)
 	}
-	_, found := findStartOffset(entries[5:10])
-	assert.False(t, found)
+	assert.Contains(t, renderText(t, media.TrackVideo0, entries), "#EXT-X-START:TIME-OFFSET=1.90000,PRECISE=YES\n")
+	assert.Equal(t, partHoldBack, FindStartDistance(entries[5:10]))
 }
 
 func TestAudioHasItsOwnDateAndTheCommonDuration(t *testing.T) {

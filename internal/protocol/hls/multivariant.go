@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -34,15 +35,29 @@ type Pathway struct {
 	Prefix string
 }
 
-// RenderMultivariant returns a playlist with one variant for each video
-// rendition and pathway, in the order given, or with one audio variant if there
-// is no video. The first pathway is LocalPathway. With isSteered, the playlist refers to SteeringName.
-func RenderMultivariant(renditions []Rendition, pathways []Pathway, isSteered bool) []byte {
+// Multivariant describes a multivariant playlist.
+type Multivariant struct {
+	Renditions []Rendition
+	// Pathways starts with LocalPathway.
+	Pathways []Pathway
+	// IsSteered refers to SteeringName.
+	IsSteered bool
+	// StartDistance is a result of FindStartDistance, or 0 for the player's default.
+	StartDistance time.Duration
+}
+
+// Render returns a playlist with one variant for each video rendition and
+// pathway, in the order given, or with one audio variant if there is no video.
+func (m Multivariant) Render() []byte {
+	renditions, pathways := m.Renditions, m.Pathways
 	text := []byte("#EXTM3U\n#EXT-X-VERSION:6\n")
 	if len(renditions) == 1 && renditions[0].Track == media.TrackAudio {
 		return appendVariant(text, renditions[0].Bitrate, fmt.Sprintf("CODECS=%q", renditions[0].Codec), pathways[0].Prefix+MediaPlaylistURI(media.TrackAudio))
 	}
-	if isSteered {
+	if m.StartDistance > 0 {
+		text = append(appendSeconds(append(text, "#EXT-X-START:TIME-OFFSET=-"...), m.StartDistance), ",PRECISE=YES\n"...)
+	}
+	if m.IsSteered {
 		text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", pathways[0].Prefix+SteeringName, LocalPathway)
 	}
 	// Any video may carry captions. Without a declaration Shaka probes for them, and fails on an open segment.
@@ -52,7 +67,7 @@ func RenderMultivariant(renditions []Rendition, pathways []Pathway, isSteered bo
 			text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,NAME="audio",DEFAULT=YES,AUTOSELECT=YES,`+
 				`CHANNELS="%d",STABLE-RENDITION-ID="audio",URI=%q`+"\n", pathway.ID, audio.Channels, pathway.Prefix+MediaPlaylistURI(audio.Track))
 		}
-		text = appendVideoVariants(text, renditions, pathway, isSteered)
+		text = appendVideoVariants(text, renditions, pathway, m.IsSteered)
 	}
 	if len(pathways) > 1 {
 		// video.js changes pathway only when it loads a steering manifest, which a failed

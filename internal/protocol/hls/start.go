@@ -8,13 +8,14 @@ import (
 )
 
 const (
-	// partHoldBack is how far from the end a player that reads parts may start.
+	// partHoldBack is how far from the end a player that reads parts starts by default.
 	partHoldBack = 650 * time.Millisecond
-	// minStartPart is the first part of a segment from which video.js does not go
-	// back to the keyframe. It repeats the initialization section after its first
-	// part, which discards the pictures up to the next keyframe. If it has shown
-	// one by then, it stalls for 3 s.
-	minStartPart = 2
+	// startMargin keeps a start position clear of a segment's boundary.
+	startMargin = 100 * time.Millisecond
+	// maxStartSpan is how far back a keyframe may be and still be listed when the player asks for it.
+	maxStartSpan = 3400 * time.Millisecond
+	// minKeyframeSpan is the least buffer with which video.js plays on from a keyframe.
+	minKeyframeSpan = 550 * time.Millisecond
 )
 
 // StartsDependentSegment reports whether entry starts a segment without a
@@ -24,22 +25,41 @@ func StartsDependentSegment(entry *media.IndexEntry) bool {
 	return entry.PartInSegment == 0 && position >= 0 && !entry.Tracks[position].Keyframe
 }
 
-// findStartOffset returns the TIME-OFFSET of EXT-X-START: the latest time that
-// is partHoldBack from the end of window and in a segment that starts with a
-// keyframe. Players look for a keyframe only in the segment in which they start.
+// findKeyframeSegment returns the position of the last independent segment of
+// entries that starts at least minSpan before their end, or -1.
+func findKeyframeSegment(entries []*media.IndexEntry, minSpan time.Duration) int {
+	for position, entry := range slices.Backward(entries) {
+		if entry.PartInSegment == 0 && !StartsDependentSegment(entry) && entries[len(entries)-1].End()-entry.Start >= minSpan {
+			return position
+		}
+	}
+	return -1
+}
+
+// FindStartDistance returns how far from the end of window a joining player
+// should start. Players look for a keyframe only in the segment in which they
+// start. The position is early in that segment, because the end moves on until
+// the player has its media playlist.
+func FindStartDistance(window []*media.IndexEntry) time.Duration {
+	position := findKeyframeSegment(window, partHoldBack+startMargin)
+	if position < 0 || !slices.ContainsFunc(window, StartsDependentSegment) {
+		return partHoldBack
+	}
+	if span := window[len(window)-1].End() - window[position].Start; span <= maxStartSpan {
+		return span - startMargin
+	}
+	return partHoldBack
+}
+
+// findStartOffset returns the TIME-OFFSET of a media playlist, which only
+// video.js prefers to that of the multivariant playlist. It is just before a
+// keyframe. video.js repeats the initialization section after its first part,
+// which discards the pictures up to the next keyframe, and stalls for 3 s if it
+// has shown one by then.
 func findStartOffset(window []*media.IndexEntry) (offset time.Duration, found bool) {
-	last := window[len(window)-1]
-	if last.EndOfShow || listTracks(last).Without(media.TrackAudio) == 0 {
+	last, position := window[len(window)-1], findKeyframeSegment(window, minKeyframeSpan)
+	if position <= 0 || last.EndOfShow || listTracks(last).Without(media.TrackAudio) == 0 {
 		return 0, false
 	}
-	isDependent := false
-	for _, entry := range window {
-		if entry.PartInSegment == 0 {
-			isDependent = StartsDependentSegment(entry)
-		}
-		if middle := entry.Start + entry.Duration/2; !isDependent && entry.PartInSegment >= minStartPart && middle <= last.End()-partHoldBack {
-			offset, found = middle-window[0].Start, true
-		}
-	}
-	return offset, found
+	return max(0, window[position].Start-window[0].Start-startMargin), true
 }
