@@ -5,6 +5,7 @@ import { addJitter } from "./failover.js";
 import { DEFAULT_MIN_DELAY } from "./pacer.js";
 import { isSupported, Playout } from "./playout.js";
 import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
+import { Reporter } from "./reporter.js";
 import { type ChannelSource, explainJoinError, joinChannel, type LiveSession, sleep } from "./session.js";
 import { StatusError } from "./stream.js";
 import { type Protocol, Viewer } from "./viewer.js";
@@ -80,6 +81,7 @@ export class Player {
   #state: PlayerState = "idle";
   #viewer: Viewer | undefined;
   #playout: Playout | undefined;
+  #reporter: Reporter | undefined;
   /** What the next channel inherits from the last one. */
   #bandwidth = 0;
   #edgeUrls: string[];
@@ -200,6 +202,7 @@ export class Player {
         onEvent: (event) => this.#events.add(event),
         onEnd,
       });
+      this.#reporter = new Reporter(source, session);
       [this.#viewer, this.#playout, this.#state] = [viewer, playout, "joining"];
       this.#update();
     });
@@ -232,6 +235,7 @@ export class Player {
     const now = performance.now();
     this.#viewer?.update(now);
     const status = this.status;
+    if (this.#playout?.hasStarted) this.#reporter?.update(now, status);
     this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;
     const stateKey = [status.state, status.rung, status.degraded, status.edgeUrl].join();
     if (stateKey !== this.#reportedState) {

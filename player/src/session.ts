@@ -64,7 +64,9 @@ export async function joinChannel(
     let session: Session | undefined;
     try {
       session = await fetchSession(source, joiner.edgeUrl, query);
-      [attempt.outcome, attempt.alternate] = [session.position ? "live" : "offline", session.alternates?.[0]?.url];
+      const { site } = session.edge;
+      const elsewhere = session.alternates?.find((edge) => edge.site !== site);
+      [attempt.outcome, attempt.alternate] = [session.position ? "live" : "offline", elsewhere?.url];
       if (!session.position) onWaiting("offline");
     } catch (error) {
       source.signal.throwIfAborted();

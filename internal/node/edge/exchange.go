@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/auth"
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 )
 
@@ -32,9 +34,10 @@ type exchange struct {
 // grant is a playback token of channel.
 type grant struct {
 	token string
-	// expiry is zero unless the token is valid. It is checked again after
+	// Grant is zero unless the token is valid. It is checked again after
 	// verifyTime, so the removal of a key takes effect.
-	expiry, verifyTime time.Time
+	auth.Grant
+	verifyTime time.Time
 }
 
 const grantVerifyInterval = 5 * time.Second
@@ -55,6 +58,7 @@ type requestState struct {
 	hasTokenInPath bool
 	continuity     continuity
 	reload         reloadPosition
+	playerReport   plan.PlayerReport
 	// join is set on entry points, the steering manifest and playlists that accept a move.
 	join *joinRequest
 	push *pushStream
@@ -121,6 +125,8 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 		e.listsPathways = request.IsFromBrowser && !e.readsSegments
 		slate, _ := findParameter(request.Query, hls.SlateParameter)
 		e.allowsSlate = string(slate) == "1"
+	case resourceReport:
+		return e.startReport(request)
 	case resourcePush:
 		return e.startPush(request.Query)
 	case resourcePlaylist:
@@ -145,7 +151,7 @@ func (e *exchange) openChannel(request *httpserver.Request, id string) *failure 
 		return failureBehind
 	case !found:
 		return failureUnknownChannel
-	case record.Private && !e.isAuthorized(id, e.startTime):
+	case record.Private && !e.isAuthorized(record, e.startTime):
 		return failureUnauthorized
 	case record.Ended:
 		return failureClosed
@@ -159,14 +165,12 @@ func (e *exchange) openChannel(request *httpserver.Request, id string) *failure 
 	return nil
 }
 
-func (e *exchange) isAuthorized(channel string, now time.Time) bool {
+func (e *exchange) isAuthorized(record *cluster.Channel, now time.Time) bool {
 	if now.After(e.grant.verifyTime) {
-		e.grant.verifyTime, e.grant.expiry = now.Add(grantVerifyInterval), time.Time{}
-		if expiry, err := e.service.playbackKeys.VerifyPlaybackToken(e.grant.token, channel, now); err == nil {
-			e.grant.expiry = expiry
-		}
+		e.grant.verifyTime = now.Add(grantVerifyInterval)
+		e.grant.Grant, _ = e.service.playbackKeys.VerifyGrant(e.grant.token, record.ID, now) // The zero Grant allows nothing.
 	}
-	return now.Before(e.grant.expiry)
+	return e.grant.Allows(now, record.RevokedSubjects)
 }
 
 // Poll implements httpserver.Exchange.
@@ -201,7 +205,7 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 	var denial *failure
 	if current.isClosed {
 		denial = failureClosed
-	} else if current.isPrivate && !e.isAuthorized(e.channel.id, now) {
+	} else if current.isPrivate && !e.isAuthorized(e.channel.record.Load(), now) {
 		denial = failureUnauthorized
 	}
 	switch {
@@ -223,6 +227,9 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 		return e.pollInit(output, current, now)
 	case resourceSession:
 		e.pollSession(output, current, now)
+		return nil
+	case resourceReport:
+		e.sendReportSchedule(output)
 		return nil
 	case resourceSteering:
 		e.sendSteering(output, current)

@@ -21,6 +21,7 @@ const (
 	resourcePart
 	resourceSegment
 	resourceInit
+	resourceReport
 )
 
 // isEntryPoint reports whether viewers join at r.
@@ -70,7 +71,7 @@ func parseRoute(path []byte) (result route) {
 }
 
 var channelResources = map[string]resource{
-	"session": resourceSession, "push": resourcePush,
+	"session": resourceSession, "push": resourcePush, "report": resourceReport,
 	hls.MultivariantName: resourceMultivariant, hls.AudioOnlyName: resourceAudioOnly, hls.SteeringName: resourceSteering,
 }
 

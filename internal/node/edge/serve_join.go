@@ -49,8 +49,8 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 		Version: push.Version, Channel: e.channel.id, State: push.StateHealthy,
 		Edge:                   describeEdge(self, baseURL),
 		ServerTimeMicroseconds: now.UnixMicro(), HeldMicroseconds: now.Sub(e.startTime).Microseconds(),
-		BudgetMilliseconds: current.budget.Milliseconds(),
-		PushURL:            channelURL + "push", HLSURL: channelURL + hls.MultivariantName,
+		BudgetMilliseconds: current.budget.Milliseconds(), ReportSchedule: e.service.getReportSchedule(),
+		PushURL: channelURL + "push", HLSURL: channelURL + hls.MultivariantName,
 		Tracks: []push.Track{}, Alternates: describeEdges(e.service.admission.listAlternates(), e.join.isTLS),
 	}
 	if current.status.isDegraded {
