@@ -100,6 +100,10 @@ func (d *delivery) retainShedTracks() {
 			retained = retained.Without(track)
 		}
 	}
+	// Of the tracks that have resumed, only the highest is needed to show that it fits.
+	if resumed := retained &^ shed; resumed != 0 {
+		retained = shed | resumed&-resumed
+	}
 	if retained != d.retained {
 		d.retained = retained
 		s.need.update()
