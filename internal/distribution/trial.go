@@ -141,6 +141,8 @@ func (t *trial) update() {
 	for track := range tracks.All() {
 		// A track that the host has suspended has no parts to show.
 		hasVideo = hasVideo && (t.partCounts[track] >= trialPartCount || r.stream.window.isAbsent(track))
+		// The primary stays until no part is outstanding that only it may have.
+		hasVideo = hasVideo && r.stream.need.cursors[track]+1 >= r.stream.window.next
 	}
 	isBetter := hasAudio && hasVideo && (delay-switchMargin <= primaryDelay || delay < r.getTransitLimit()-switchMargin)
 	isWorse := src.shed&tracks != 0
