@@ -19,6 +19,8 @@ const (
 	queueThreshold = 100 * time.Millisecond
 	// queueMargin is the least queue that links keep at a bottleneck that they fill.
 	queueMargin = 30 * time.Millisecond
+	// busyLag is the wait for the CPU at which a peer has none to spare.
+	busyLag = 25 * time.Millisecond
 	// returnDelay is how long a peer must work after a failure before streams return to it.
 	returnDelay = 2500 * time.Millisecond
 	// confirmationTime is how long a condition must last before a trial reacts to
@@ -49,6 +51,9 @@ type verdict struct {
 	// isLate makes the peer the likely cause when one of its streams is late. timelyAt is when few of them last were.
 	isLate   bool
 	timelyAt time.Time
+	// isBusy is set until returnDelay after busyAt, when PeerLag last exceeded busyLag.
+	isBusy bool
+	busyAt time.Time
 	// peakQueue is the highest wait in the queues of the round trip, decaying over about a second.
 	peakQueue time.Duration
 	// isDraining and isIsolated are the peer's own reports.
@@ -127,6 +132,10 @@ func (p *peer) judge(now time.Time) {
 		next.timelyAt = now
 	}
 	next.isLate = now.Sub(next.timelyAt) >= confirmationTime
+	if next.PeerLag > busyLag {
+		next.busyAt = now
+	}
+	next.isBusy = now.Sub(next.busyAt) < returnDelay
 	// Heartbeats become frequent one round trip after the watch begins.
 	quietFor := min(now.Sub(next.LastHeard), now.Sub(next.watchedAt)-next.RTT)
 	switch {

@@ -3,11 +3,15 @@ package distribution
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/stage"
 )
+
+// slowNoticeDelay is the time from an index record to its notice that marks the sender as the origin, or its disk as slow.
+const slowNoticeDelay = 20 * time.Millisecond
 
 // receiveItem processes an item. Items are accepted from any node, because a
 // fetch or a closed subscription may still be answered.
@@ -42,8 +46,10 @@ func (s *stream) receiveItem(from *peer, received *item) {
 		if s.hub.Tier == TierRelay && received.track == media.TrackIndex {
 			r.noticeDelay = received.delay
 		}
-		if src != nil && !isPrimary {
-			s.route.watchReplicas() // The primary has not said it first.
+		// A follower knows of a save before the origin does, so another replica may be faster than the primary.
+		isSlow := isPrimary && !from.isSelf() && current.part != nil && received.track == media.TrackIndex && s.now.Sub(r.createdAt) > slowNoticeDelay
+		if isSlow || src != nil && !isPrimary {
+			s.route.watchReplicas()
 		}
 	}
 	switch {

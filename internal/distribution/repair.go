@@ -94,7 +94,6 @@ func (p *repair) findHoleEnd(track media.Track) uint64 {
 		}
 		if r.isHeld(track) && r.index+dueRowCount < w.next {
 			s.route.watchReplicas() // Another replica may have the notice.
-			s.wake()
 		}
 	}
 	return 0

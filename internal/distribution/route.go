@@ -14,7 +14,7 @@ const (
 	maxTransit = 600 * time.Millisecond
 	// failoverRate limits the streams a second that change their primary without a trial.
 	failoverRate = 2000
-	// watchDuration is how long a relay that is fed by its own replica takes notices from the others after it needed them.
+	// watchDuration is how long a relay takes notices from the other replicas after it needed them.
 	watchDuration = 2 * time.Second
 )
 
@@ -67,8 +67,8 @@ func (r *route) observeRelease(released *row) {
 		r.transit = r.stream.now.Sub(getCutTime(released.entry))
 		r.minTransit = min(r.minTransit, r.transit)
 	}
-	isWatching := len(r.sources) > 1 && r.primary.peer.isSelf()
-	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || !r.missingSince.IsZero() || isWatching {
+	hasStaleWatch := len(r.sources) > 1 && r.stream.now.After(r.watchUntil)
+	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || !r.missingSince.IsZero() || hasStaleWatch {
 		r.stream.wake()
 	}
 }
@@ -262,12 +262,17 @@ func (r *route) switchPrimary(c candidate, reason string) {
 }
 
 // watchReplicas makes a relay take notices from every replica for watchDuration.
-func (r *route) watchReplicas() { r.watchUntil = r.stream.now.Add(watchDuration) }
+func (r *route) watchReplicas() {
+	if r.stream.hub.Tier == TierRelay {
+		if r.watchUntil = r.stream.now.Add(watchDuration); len(r.sources) < len(r.candidates) {
+			r.stream.wake()
+		}
+	}
+}
 
-// updateSources opens and closes the sources of notices. A relay that is fed
-// from another node always has them, because a follower knows of a save before the origin does.
+// updateSources opens and closes the sources of notices.
 func (r *route) updateSources() {
-	isWatching := r.stream.hub.Tier == TierRelay && (!r.primary.peer.isSelf() || r.stream.now.Before(r.watchUntil))
+	isWatching := r.stream.now.Before(r.watchUntil)
 	if isWatching {
 		for _, c := range r.candidates {
 			r.ensureSource(c)

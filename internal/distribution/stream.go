@@ -95,6 +95,7 @@ func (s *stream) releaseRows() {
 		}
 		s.repair.blockedAt = time.Time{}
 		s.publishPlaylists(r)
+		s.window.compactRecord(r.index-1, s.hub.Tier == TierEdge)
 		if s.hub.Tier != TierReplica {
 			s.meter.measureRelease(r)
 			s.route.observeRelease(r)

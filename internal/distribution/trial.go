@@ -72,7 +72,8 @@ func (r *route) startTrial() {
 	}
 	for position := range r.candidates {
 		c := &r.candidates[position]
-		if !r.isEligible(c) {
+		verdict := c.peer.verdict.Load()
+		if !r.isEligible(c) || verdict.isBusy && !primary.isBusy && !isLagging {
 			continue
 		}
 		// A move must gain a rendition unless it takes a copy off a full link: by ending a detour, or by leaving that link without starting one.
@@ -81,7 +82,6 @@ func (r *route) startTrial() {
 			tracks = delivered
 		}
 		// A full link has no capacity for a second copy, but has it for audio that moves there.
-		verdict := c.peer.verdict.Load()
 		isFull := (verdict.isInboundFull() || verdict.isBehindBottleneck(primary)) && !r.stream.hub.Config.Testing.IsDisabled("detour_guard")
 		// The nodes of a site get their parts by the same links, so one replaces another only if that is slow itself.
 		isUseful := c.site != r.primary.site && r.primary.depth == 0 || primary.health <= healthBacklogged || primary.shedsInbound() && r.primary.depth == 0

@@ -120,6 +120,23 @@ func TestAllChannelsLeaveASlowNodeAndReturnWithinFiveSeconds(t *testing.T) {
 	}
 }
 
+func TestNoStreamReturnsToANodeWithoutSpareCPU(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		s.startHost(testChannel)
+		s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(time.Second)
+		s.setCut(true, "b-edge-0", "b-0")
+		time.Sleep(time.Second)
+		s.setCut(false, "b-edge-0", "b-0")
+		s.updateLink("b-edge-0", "b-0", func(link *simulatedLink) { link.peerLag = 2 * busyLag })
+		time.Sleep(8 * time.Second)
+		require.Equal(t, "b-1", s.getPrimary(TierEdge, "b-edge-0"))
+		s.updateLink("b-edge-0", "b-0", func(link *simulatedLink) { link.peerLag = 0 })
+		time.Sleep(4 * time.Second)
+		require.Equal(t, "b-0", s.getPrimary(TierEdge, "b-edge-0"))
+	})
+}
+
 func TestLostSiteIsReplacedForAllChannelsAtOnce(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		viewers := s.startAudioChannels(300, "d-edge-0")

@@ -57,6 +57,16 @@ func (w *window) addHeldBytes(r *row, size int) {
 	w.heldBytes += int64(size)
 }
 
+// compactRecord frees the forms in which the index record at index has been forwarded.
+func (w *window) compactRecord(index uint64, isPackagedOnly bool) {
+	if r := w.rows.findRow(index); r != nil && r.entry != nil {
+		part := r.slots[media.TrackIndex].part
+		previousSize := part.Size()
+		part.Compact(isPackagedOnly)
+		w.addHeldBytes(r, part.Size()-previousSize)
+	}
+}
+
 // evictRows removes the expired rows and updates oldest.
 func (w *window) evictRows(now time.Time) {
 	limit := now.Add(-w.manifest.MaxContentAge - retentionMargin)
