@@ -59,14 +59,16 @@ func (b *trialBudgets) acquire(key budgetKey, isExempt bool, now time.Time) *tri
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	budget := b.budgets[key]
-	// What was learned expires when no stream has needed the target for a while.
-	if budget == nil || budget.activeCount == 0 && now.Sub(budget.askedAt) > trialTimeout {
+	// What was learned expires when no stream has needed the target for a while, the successes first.
+	if budget == nil || budget.activeCount == 0 && now.Sub(budget.askedAt) > 2*returnDelay {
 		if b.budgets == nil {
 			b.budgets = map[budgetKey]*trialBudget{}
 		}
-		policy := budgetPolicies[key.reason]
-		budget = &trialBudget{policy: policy, limit: policy.initialLimit}
+		budget = &trialBudget{policy: budgetPolicies[key.reason]}
 		b.budgets[key] = budget
+	}
+	if budget.activeCount == 0 && now.Sub(budget.askedAt) > trialTimeout {
+		budget.limit = budget.policy.initialLimit
 	}
 	if budget.askedAt = now; !isExempt && (budget.activeCount >= budget.limit || now.Before(budget.blockedUntil)) {
 		return nil

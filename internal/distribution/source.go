@@ -99,9 +99,11 @@ func (src *source) sendRequest() {
 	isNew := sent.leaseID != src.peer.leaseID.Load() || sent.hasPayloads() != next.hasPayloads()
 	sent.joining &= next.joining // The end of a join needs no request.
 	hasChanged := isNew || next != sent.interest || next.mode == modeFull && differsInMagnitude(s.need.viewerCount, sent.viewerCount)
+	// Past video comes from the primary alone.
+	hasBackfill := src == s.route.primary || next.mode == modeFull
 	for track := range next.demanded.All() {
 		cursor, from := s.need.cursors[track], sent.ranges[track].from
-		hasChanged = hasChanged || next.hasPayloads() && cursor != 0 && (from == 0 || cursor < from)
+		hasChanged = hasChanged || hasBackfill && cursor != 0 && (from == 0 || cursor < from)
 	}
 	if !hasChanged {
 		return
@@ -111,7 +113,7 @@ func (src *source) sendRequest() {
 			src.liveFrom[track] = max(s.window.next, s.window.newestSaved)
 		}
 		from := s.window.next
-		if next.demanded.Contains(track) {
+		if next.demanded.Contains(track) && hasBackfill {
 			from = s.need.cursors[track]
 		} else if track.IsVideo() && !s.need.isWarm {
 			from = 0

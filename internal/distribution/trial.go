@@ -66,9 +66,10 @@ func (r *route) startTrial() {
 	isLagging := r.isLate && (primary.isLate || slices.ContainsFunc(r.sources, isAhead))
 	missing, mayReturn := r.getMissing(), true
 	delivered := stage.AllRenditions &^ r.getShed()
+	// A trial for more video carries only the lowest rendition that is missing.
 	improved := delivered
 	if missing != 0 {
-		improved = delivered.With(media.Track(bits.Len8(uint8(missing)) - 1))
+		improved = media.TrackSet(0).With(media.Track(bits.Len8(uint8(missing)) - 1))
 	}
 	for position := range r.candidates {
 		c := &r.candidates[position]
@@ -82,7 +83,7 @@ func (r *route) startTrial() {
 			tracks = delivered
 		}
 		// A full link has no capacity for a second copy, but has it for audio that moves there.
-		isFull := (verdict.isInboundFull() || verdict.isBehindBottleneck(primary)) && !r.stream.hub.Config.Testing.IsDisabled("detour_guard")
+		isFull := r.isFull(c)
 		// The nodes of a site get their parts by the same links, so one replaces another only if that is slow itself.
 		isUseful := c.site != r.primary.site && r.primary.depth == 0 || primary.health <= healthBacklogged || primary.shedsInbound() && r.primary.depth == 0
 		switch {
@@ -96,6 +97,12 @@ func (r *route) startTrial() {
 		// Inside a site only the next node is tried, so that one copy crosses the backhaul.
 		return
 	}
+}
+
+// isFull reports whether the path from c shows that it has no capacity for a second copy.
+func (r *route) isFull(c *candidate) bool {
+	verdict := c.peer.verdict.Load()
+	return (verdict.isInboundFull() || verdict.isBehindBottleneck(r.primary.peer.verdict.Load())) && !r.stream.hub.Config.Testing.IsDisabled("detour_guard")
 }
 
 // tryCandidate starts a trial of c and reports whether its budget has granted that.
@@ -136,11 +143,15 @@ func (t *trial) update() {
 	tracks, age := src.sent.demanded&r.stream.window.renditions, r.stream.now.Sub(t.startedAt)
 	isExpired := age > trialTimeout
 	delay, primaryDelay := src.getDelay(), r.primary.getDelay()
-	hasAudio := t.partCounts[media.TrackIndex] >= trialPartCount
+	partCount := trialPartCount
+	if t.reason == reasonVideo && src.isDetour {
+		partCount *= 2 // A copy that only displaces other links' video takes a while to build a queue.
+	}
+	hasAudio := t.partCounts[media.TrackIndex] >= partCount
 	hasVideo := true
 	for track := range tracks.All() {
 		// A track that the host has suspended has no parts to show.
-		hasVideo = hasVideo && (t.partCounts[track] >= trialPartCount || r.stream.window.isAbsent(track))
+		hasVideo = hasVideo && (t.partCounts[track] >= partCount || r.stream.window.isAbsent(track))
 		// The primary stays until no part is outstanding that only it may have.
 		hasVideo = hasVideo && r.stream.need.cursors[track]+1 >= r.stream.window.next
 	}
@@ -152,6 +163,7 @@ func (t *trial) update() {
 	case reasonHandover:
 		isBetter, isWorse = hasAudio && hasVideo || isWorse || isExpired, false
 	default:
+		isWorse = isWorse || r.isFull(&src.candidate)
 		// Nothing is lost by moving a stream that no node has.
 		isBetter = isBetter && !isWorse || t.reason == reasonReturn && isExpired && r.stream.window.newestSaved < r.stream.window.next && r.stream.window.releasedAt.Before(t.startedAt)
 	}

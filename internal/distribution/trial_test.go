@@ -30,7 +30,7 @@ func TestTrialBudgetGrowsWithSuccessAndBacksOffAfterFailure(t *testing.T) {
 	for _, expected := range []int{maxTrialCount, 0, 0, 1, 0, 0, 0, 0, 1, 0} {
 		require.Equal(t, expected, runRound(outcomeFailure))
 	}
-	now = now.Add(2 * time.Second)
+	now = now.Add(5 * time.Second)
 	require.Equal(t, 1, runRound(outcomeSuccess), "the backoff ends with the need for the target")
 }
 
