@@ -230,8 +230,12 @@ func (s *stream) takeMissing(round *repairRound) (slots []Slot) {
 		index := summary.number*blockSize + uint64(offset)
 		for track := range media.TrackSet(summary.saved[offset] &^ s.log.getBlock(index).saved[offset]).All() {
 			slot := Slot{index, track}
-			if slot.IsEntry() == (round.examinedCount < indexCount) && index >= s.log.floor && (round.exhaustive || !s.mayArriveLive(slot)) {
+			switch {
+			case slot.IsEntry() != (round.examinedCount < indexCount) || index < s.log.floor:
+			case round.exhaustive || !s.mayArriveLive(slot):
 				slots = append(slots, slot)
+			default:
+				s.scheduleRepair(2 * activeRepairInterval)
 			}
 		}
 	}
