@@ -9,9 +9,12 @@ const (
 	// demandTime is the time constant of the demand's average. It spans a keyframe interval.
 	demandTime = 3 * time.Second
 	// maxBacklog is the sender's queue, as time at the budget, above which the cutoff falls.
-	maxBacklog = 250 * time.Millisecond
+	// The lowest renditions have no substitute, so they may wait longer.
+	maxBacklog, maxLowestBacklog = 250 * time.Millisecond, 450 * time.Millisecond
 	// utilization is the part of the budget that a new cutoff fills. The rest drains bursts.
 	utilization = 0.96
+	// urgencyMargin leaves a link room for its bursts above the renditions that it competes for.
+	urgencyMargin = 0.85
 	// raiseDelay is the time after a fall of the cutoff in which it does not rise.
 	raiseDelay = time.Second
 
@@ -133,23 +136,18 @@ func (a *allocator) findCutoff(rate float64) int {
 	return noCutoffBucket
 }
 
-// update moves the cutoff, and reports whether it fell. It falls only when backlogBytes show
-// that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
+// update moves the cutoff, and reports whether it fell. It falls only when backlogBytes show that
+// the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
 func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[laneCount]int) bool {
 	var backlog time.Duration
 	for index := range laneBulk {
-		if backlog += time.Duration(float64(backlogBytes[index]) / budget * float64(time.Second)); backlog <= maxBacklog || index < laneVideo {
+		if backlog += time.Duration(float64(backlogBytes[index]) / budget * float64(time.Second)); index < laneVideo {
 			continue
 		}
-		// The lanes before this one do not wait for it.
+		// The lanes before this one do not wait for it, so it sheds nothing of theirs.
 		laneStart := int(index-laneVideo) * RanksPerBand * bucketCount
-		cutoff := max(a.findCutoff(utilization*budget), laneStart)
-		if cutoff >= a.cutoff {
-			// The demand fits, but must make room for the backlog.
-			cutoff = max(a.findCutoff(budget*(1-(backlog-maxBacklog).Seconds()/raiseDelay.Seconds())), laneStart)
-		}
-		if cutoff < a.cutoff {
-			a.cutoff, a.loweredAt = cutoff, now
+		if a.lowerCutoff(budget, backlog-maxBacklog, max(laneStart, bucketCount)) || laneStart == 0 && a.lowerCutoff(budget, backlog-maxLowestBacklog, 0) {
+			a.loweredAt = now
 			return true
 		}
 	}
@@ -159,15 +157,28 @@ func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[lan
 	return false
 }
 
-// measureUrgency describes the traffic at the cutoff, or the least urgent if nothing is shed: 1 at the start of
-// the lowest renditions, 1/2 at the start of the next, and so on. Keys differ less than ranks.
-func (a *allocator) measureUrgency() float64 {
-	bucket := a.cutoff
-	if !a.isShedding() {
-		// Demand that has ended remains as a small part of the sums.
-		if bucket = a.findCutoff(utilization * a.measureTotalRate()); utilization*a.measureTotalRate() <= a.measureEssentialRate() {
-			return 1
-		}
+// lowerCutoff reports whether excessBacklog has moved the cutoff, which stays at or above lowest.
+func (a *allocator) lowerCutoff(budget float64, excessBacklog time.Duration, lowest int) bool {
+	if excessBacklog <= 0 {
+		return false
 	}
+	cutoff := max(a.findCutoff(utilization*budget), lowest)
+	if cutoff >= a.cutoff {
+		// The demand fits, but must make room for the backlog.
+		cutoff = max(a.findCutoff(budget*(1-excessBacklog.Seconds()/raiseDelay.Seconds())), lowest)
+	}
+	isLower := cutoff < a.cutoff
+	a.cutoff = min(a.cutoff, cutoff)
+	return isLower
+}
+
+// measureUrgency describes the traffic that would be shed if the link had somewhat less than budget, or than its demand:
+// 1 at the start of the lowest renditions, 1/2 at the start of the next, and so on. Keys differ less than ranks.
+func (a *allocator) measureUrgency(budget float64) float64 {
+	rate := urgencyMargin * min(budget, a.measureTotalRate())
+	if rate <= a.measureEssentialRate() {
+		return 1
+	}
+	bucket := a.findCutoff(rate)
 	return 1 / (1 + float64(bucket/bucketCount) + float64(bucket%bucketCount)/bucketCount/2)
 }

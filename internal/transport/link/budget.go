@@ -76,11 +76,11 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 	}
 	path, urgency := b.estimator.Estimate, 1.0
 	if path.Congestion > ackInterval || b.total.Rate() < ratecontrol.MaxRate {
-		urgency = demand.measureUrgency()
+		urgency = demand.measureUrgency(b.getAllocatableRate())
 	}
 	// That may be the onset of a severe cap. Waiting for the next sample loses nothing.
 	if b.heldUntil = 0; path.HasLossBurst {
-		b.heldUntil = now + 2*maxBacklog
+		b.heldUntil = now + maxLowestBacklog
 	}
 	b.total.Observe(now, path, urgency, demand.isShedding(), roundTrip)
 	// Bulk that is a small part of the traffic is not to blame for a short queue.

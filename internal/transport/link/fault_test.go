@@ -195,10 +195,8 @@ func (f faultCase) run(t *testing.T, seed uint64) {
 	shedCount, silenceCount := 0, uint64(0)
 	for _, w := range loads {
 		silenceCount += w.sender.Counters()[Silences] + w.receiver.Counters()[Silences]
-		for _, at := range w.shedTimes {
-			if at > faultStart+onsetTime && at < faultEnd {
-				shedCount++
-			}
+		for _, count := range w.countStops(faultStart+onsetTime, faultEnd) {
+			shedCount += count
 		}
 	}
 	t.Logf("audio worst %4d p99 %4d ms; video p50 %4d p99 %4d ms, %6.1f Mbit/s, %3d missing, %3d stops; %2d silences; recovery %4d ms",

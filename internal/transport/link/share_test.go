@@ -44,6 +44,13 @@ var shareCases = []struct {
 		{roundTrip: 100 * ms, channelCount: 10, renditions: ladder, minRankMbps: [3]float64{4.5}},
 		{roundTrip: 200 * ms, channelCount: 1, renditions: ladder, minRankMbps: [3]float64{0.45}},
 	}},
+	{"small links just above their lowest renditions", 23, []contender{
+		{roundTrip: 130 * ms, channelCount: 7, renditions: ladder, minRankMbps: [3]float64{3.3}},
+		{roundTrip: 130 * ms, channelCount: 5, renditions: ladder, minRankMbps: [3]float64{2.35}},
+		{roundTrip: 185 * ms, channelCount: 3, renditions: ladder, minRankMbps: [3]float64{1.4}},
+		{roundTrip: 185 * ms, channelCount: 3, renditions: ladder, minRankMbps: [3]float64{1.4}},
+		{roundTrip: 200 * ms, channelCount: 6, renditions: ladder, minRankMbps: [3]float64{2.8}},
+	}},
 	{"audio alone beside a ladder", 10, []contender{
 		{roundTrip: 200 * ms, channelCount: 60},
 		{roundTrip: 20 * ms, channelCount: 10, renditions: ladder, minRankMbps: [3]float64{3}},
@@ -88,7 +95,7 @@ func TestSharesConvergeByPriority(t *testing.T) {
 				audio, report := summarize(loads, Audio, 0, end), ""
 				for index, link := range share.contenders {
 					video, bulk := summarize(loads[index:index+1], Video, from, end), summarize(loads[index:index+1], Bulk, from, end)
-					report += fmt.Sprintf("; video %.1f bulk %.1f", video.rankMbps, bulk.mbps)
+					report += fmt.Sprintf("; video %.1f, %d stops, bulk %.1f", video.rankMbps, loads[index].countStops(from, end), bulk.mbps)
 					for rank, expected := range link.minRankMbps {
 						assert.GreaterOrEqual(t, video.rankMbps[rank], expected, "link %d, rank %d, in Mbit/s", index, rank)
 					}

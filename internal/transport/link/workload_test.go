@@ -37,8 +37,8 @@ type part struct {
 type workload struct {
 	sender, receiver *endpoint
 	parts            []part
-	// shedTimes has an element for each time that a rendition stopped, and withheldAt is the last time that one was not sent.
-	shedTimes  []time.Duration
+	// stops are the first parts that were not sent after one that was, and withheldAt is the last time that any was not.
+	stops      []part
 	withheldAt time.Duration
 }
 
@@ -90,12 +90,22 @@ func (w *workload) addChannels(count int, renditions []float64) {
 				if isShed[rank] {
 					w.withheldAt = n.now
 					if !wasShed {
-						w.shedTimes = append(w.shedTimes, n.now)
+						w.stops = append(w.stops, part{rank: uint8(rank), sentAt: n.now})
 					}
 				}
 			}
 		})
 	}
+}
+
+// countStops returns how often the renditions of each rank stopped in an interval.
+func (w *workload) countStops(from, to time.Duration) (counts [3]int) {
+	for _, stop := range w.stops {
+		if stop.sentAt >= from && stop.sentAt < to {
+			counts[stop.rank]++
+		}
+	}
+	return counts
 }
 
 // addBulk keeps the link's queue of Bulk from running empty.
