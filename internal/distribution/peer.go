@@ -171,7 +171,7 @@ func (p *peer) judge(now time.Time) {
 func (p *peer) poll(now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.watchCount.Load() == 0 && p.grant.id == 0 {
+	if p.watchCount.Load() == 0 && p.sourceCount.Load() == 0 && p.grant.id == 0 {
 		if last := p.verdict.Load(); !last.watchedAt.IsZero() {
 			unwatched := *last
 			unwatched.watchedAt, unwatched.peakQueue = time.Time{}, 0

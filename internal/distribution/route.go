@@ -10,8 +10,10 @@ import (
 
 const (
 	// A stream is late if its entries take longer than maxTransit from the
-	// origin's cut, or twice switchMargin longer than they once did.
+	// origin's cut, or twice switchMargin longer than they recently did.
 	maxTransit = 600 * time.Millisecond
+	// transitDrift, for each entry, lets a lasting increase become the norm.
+	transitDrift = 2 * time.Millisecond
 	// failoverRate limits the streams a second that change their primary without a trial.
 	failoverRate = 2000
 	// watchDuration is how long a relay takes notices from the other replicas after it needed them.
@@ -34,7 +36,7 @@ type route struct {
 	primary    *source
 	trial      *trial
 	watchUntil time.Time
-	// transit is the time that the last live entry took from the origin, and minTransit the lowest so far.
+	// transit is the time that the last live entry took from the origin, and minTransit the recent lowest.
 	transit, minTransit time.Duration
 	// missingSince is when the primary began to lack a demanded track, or zero.
 	missingSince time.Time
@@ -65,7 +67,7 @@ func (r *route) observeRelease(released *row) {
 	}
 	if !released.slots[media.TrackIndex].isBackfill {
 		r.transit = r.stream.now.Sub(getCutTime(released.entry))
-		r.minTransit = min(r.minTransit, r.transit)
+		r.minTransit = min(r.minTransit+transitDrift, max(r.transit, 0))
 	}
 	hasStaleWatch := len(r.sources) > 1 && r.stream.now.After(r.watchUntil)
 	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || !r.missingSince.IsZero() || hasStaleWatch {

@@ -137,45 +137,53 @@ func (t *trial) observeItem(r *row, received *item) {
 	}
 }
 
+// hasDelivered reports whether enough live parts of every track have arrived in time.
+func (t *trial) hasDelivered() bool {
+	s, partCount := t.route.stream, trialPartCount
+	if t.reason == reasonVideo && t.source.isDetour {
+		partCount *= 2 // A copy that only displaces other links' video takes a while to build a queue.
+	}
+	for track := range (t.source.sent.demanded & s.window.renditions).All() {
+		// A track that the host has suspended has no parts to show. The primary
+		// stays until no part is outstanding that only it may have.
+		if t.partCounts[track] < partCount && !s.window.isAbsent(track) || s.need.cursors[track]+1 < s.window.next {
+			return false
+		}
+	}
+	return t.partCounts[media.TrackIndex] >= partCount
+}
+
+// judge reports whether the trial has succeeded, and otherwise whether it has failed.
+func (t *trial) judge() (hasSucceeded, hasFailed bool) {
+	r, src, w := t.route, t.source, &t.route.stream.window
+	age, delay, primaryDelay := r.stream.now.Sub(t.startedAt), src.getDelay(), r.primary.getDelay()
+	isShed := src.shed&src.sent.demanded&w.renditions != 0
+	switch {
+	case t.reason == reasonLag:
+		return src.reportedIndex >= src.newest && delay < primaryDelay-switchMargin, t.hasDelivered() || age > stallTimeout+2*src.peer.verdict.Load().RTT
+	case t.reason == reasonHandover:
+		return t.hasDelivered() || isShed || age > trialTimeout, false
+	case isShed || r.isFull(&src.candidate):
+		return false, true
+	case age > trialTimeout:
+		// Nothing is lost by returning a stream that no node has.
+		return t.reason == reasonReturn && w.newestSaved < w.next && w.releasedAt.Before(t.startedAt), true
+	}
+	return t.hasDelivered() && (delay-switchMargin <= primaryDelay || delay < r.getTransitLimit()-switchMargin), false
+}
+
 // update ends the trial if its outcome is known, and moves the stream if it has succeeded.
 func (t *trial) update() {
 	r, src := t.route, t.source
-	tracks, age := src.sent.demanded&r.stream.window.renditions, r.stream.now.Sub(t.startedAt)
-	isExpired := age > trialTimeout
-	delay, primaryDelay := src.getDelay(), r.primary.getDelay()
-	partCount := trialPartCount
-	if t.reason == reasonVideo && src.isDetour {
-		partCount *= 2 // A copy that only displaces other links' video takes a while to build a queue.
-	}
-	hasAudio := t.partCounts[media.TrackIndex] >= partCount
-	hasVideo := true
-	for track := range tracks.All() {
-		// A track that the host has suspended has no parts to show.
-		hasVideo = hasVideo && (t.partCounts[track] >= partCount || r.stream.window.isAbsent(track))
-		// The primary stays until no part is outstanding that only it may have.
-		hasVideo = hasVideo && r.stream.need.cursors[track]+1 >= r.stream.window.next
-	}
-	isBetter := hasAudio && hasVideo && (delay-switchMargin <= primaryDelay || delay < r.getTransitLimit()-switchMargin)
-	isWorse := src.shed&tracks != 0
-	switch t.reason {
-	case reasonLag:
-		isBetter, isWorse = src.reportedIndex >= src.newest && delay < primaryDelay-switchMargin, hasAudio || age > stallTimeout+2*src.peer.verdict.Load().RTT
-	case reasonHandover:
-		isBetter, isWorse = hasAudio && hasVideo || isWorse || isExpired, false
-	default:
-		isWorse = isWorse || r.isFull(&src.candidate)
-		// Nothing is lost by moving a stream that no node has.
-		isBetter = isBetter && !isWorse || t.reason == reasonReturn && isExpired && r.stream.window.newestSaved < r.stream.window.next && r.stream.window.releasedAt.Before(t.startedAt)
-	}
-	switch {
+	switch hasSucceeded, hasFailed := t.judge(); {
 	case !r.isAllowed(&src.candidate) || src.peer.verdict.Load().health == healthFailed, t.reason == reasonVideo && r.getMissing() == 0:
 		t.end(outcomeCanceled)
-	case isBetter:
+	case hasSucceeded:
 		if t.end(outcomeSuccess); t.reason == reasonLag {
 			r.stream.hub.shouldWakeAll.Store(true) // The budget has grown, and audio cannot wait for its next entry.
 		}
 		r.switchPrimary(src.candidate, string(t.reason))
-	case isWorse || isExpired:
+	case hasFailed:
 		t.end(outcomeFailure)
 	}
 }
