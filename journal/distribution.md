@@ -1,5 +1,7 @@
 # Distribution: routes, repair and shedding
 
+`distribution-trials.md` has the design that replaced the routing, shedding and repair below.
+
 ## Problem
 
 Parts must reach 40 sites within the delay budget, through silent failures and narrow

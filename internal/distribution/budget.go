@@ -22,7 +22,7 @@ var budgetPolicies = map[trialReason]budgetPolicy{
 	reasonLag:      {1, 7, 500 * time.Millisecond, 500 * time.Millisecond},
 	reasonVideo:    {1, 3, 2 * time.Second, 16 * time.Second},
 	reasonReturn:   {1, 3, time.Second, time.Second},
-	reasonHandover: {maxTrialCount, 0, 0, 0},
+	reasonHandover: {maxTrialCount, 1, time.Second, time.Second},
 }
 
 // budgetKey names the streams that share a trialBudget. target is a node or a region.

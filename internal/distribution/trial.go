@@ -32,7 +32,7 @@ const (
 	reasonVideo trialReason = "video"
 	// reasonReturn checks that a preferred source is no worse.
 	reasonReturn trialReason = "return"
-	// reasonHandover leaves a source that works and is no longer allowed. It succeeds at trialTimeout at the latest.
+	// reasonHandover leaves a source that works and is no longer allowed. If that is draining or late, it never fails.
 	reasonHandover trialReason = "handover"
 )
 
@@ -162,7 +162,8 @@ func (t *trial) judge() (hasSucceeded, hasFailed bool) {
 	case t.reason == reasonLag:
 		return src.reportedIndex >= src.newest && delay < primaryDelay-switchMargin, t.hasDelivered() || age > stallTimeout+2*src.peer.verdict.Load().RTT
 	case t.reason == reasonHandover:
-		return t.hasDelivered() || isShed || age > trialTimeout, false
+		mustLeave := r.isLate || r.primary.peer.verdict.Load().isDraining
+		return t.hasDelivered() || mustLeave && (isShed || age > trialTimeout), isShed || age > trialTimeout
 	case isShed || r.isFull(&src.candidate):
 		return false, true
 	case age > trialTimeout:
