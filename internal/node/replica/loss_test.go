@@ -2,6 +2,7 @@ package replica
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func TestShowSurvivesTheLossOfItsOriginWhileAFollowerIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil, "a", "b", "c", "d")
 	f.publish(f.acquire("a"), 50)
-	// The first retained replica proposes the change, so that is b.
+	// The origin is not the replica that proposes the change, which is b.
 	origin := f.handOver("c")
 	f.publish(origin, 5)
 	stopped := make(chan struct{})
@@ -36,27 +37,44 @@ func TestShowSurvivesTheLossOfItsOriginWhileAFollowerIsReplaced(t *testing.T) {
 	f.requireSavedPartsReadBack()
 }
 
-func TestPartsOfTwoLostDisksReadAsAbsentAndTakeNoOtherContent(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, nil, "a", "b", "c")
-	origin, first := f.acquire("a"), media.FirstIndex(1)
-	f.save(origin, buildEntry(origin, first))
-	f.waitUntil(func() bool { return f.services["c"].getStatus(origin.stream).NextIndex > first })
-	// Only a and b get the video.
-	f.dropMessages("c", func(_ string, message *replication.Message) bool {
-		return len(message.Records) == 1 && !message.Records[0].IsEntry()
-	})
-	video := buildVideo(origin, first)
-	f.save(origin, video)
-	for _, name := range []string{"a", "b"} {
-		f.cluster.Stop(name)
-		require.NoError(t, os.RemoveAll(f.getPartsDirectory(name)))
+func TestPartOfTwoLostDisksReadsAsAbsentAndTakesNoOtherContent(t *testing.T) {
+	// Concurrent restarts start a generation, and consecutive ones do not.
+	for name, restarts := range map[string][][]string{"concurrent": {{"a", "b"}}, "consecutive": {{"a"}, {"b"}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil, "a", "b", "c")
+			origin, first := f.acquire("a"), media.FirstIndex(1)
+			f.save(origin, buildEntry(origin, first))
+			allowVideo := f.dropMessages("c", func(_ string, message *replication.Message) bool {
+				return len(message.Records) == 1 && !message.Records[0].IsEntry()
+			})
+			video := buildVideo(origin, first)
+			f.save(origin, video)
+			for _, name := range []string{"a", "b"} {
+				paths, err := filepath.Glob(filepath.Join(f.getPartsDirectory(name), "media-*.log"))
+				require.NoError(t, err)
+				require.NoError(t, os.Truncate(paths[0], 0))
+			}
+			for _, names := range restarts {
+				for _, name := range names {
+					f.cluster.Stop(name)
+					require.NoError(t, os.RemoveAll(f.getPartsDirectory(name)))
+				}
+				f.restart(names...)
+				f.waitUntil(func() bool { return f.services[names[0]].getStatus(origin.stream).CaughtUp })
+			}
+			allowVideo()
+			f.waitUntilRepaired("a")
+			f.waitUntilRepaired("b")
+			if len(restarts) == 1 {
+				require.Equal(t, media.FirstIndex(2), f.acquire("c").NextIndex())
+			}
+			successor := f.handOver("c")
+			successor.Append(buildVideo(successor, first))
+			require.Never(t, func() bool { return successor.IsSaved(video.Track, video.Index) }, time.Second, pollInterval)
+			f.publish(successor, 3)
+			_, err := f.reader.ReadPart(t.Context(), video.PartKey)
+			require.ErrorIs(t, err, ErrAbsent)
+		})
 	}
-	f.restart("a", "b")
-	successor := f.acquire("c")
-	require.Equal(t, media.FirstIndex(2), successor.NextIndex())
-	successor.Append(buildVideo(successor, first))
-	f.publish(successor, 3)
-	_, err := f.reader.ReadPart(t.Context(), video.PartKey)
-	require.ErrorIs(t, err, ErrAbsent)
 }
