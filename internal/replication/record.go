@@ -63,6 +63,9 @@ type Record struct {
 	// Rank is the number of the channel's renditions below this one, or RankBackground.
 	// It orders writes and messages, lowest first, and is not stored.
 	Rank uint8
+	// IsCopy marks a record from catch-up, an election or repair, whose Time may be
+	// long past. It is neither sent nor stored.
+	IsCopy bool
 }
 
 // RankBackground is the Rank of a record that no viewer waits for.
@@ -85,7 +88,7 @@ func (r *Record) hasSameContent(other *Record) bool {
 	return r.Term == other.Term && r.Hash == other.Hash
 }
 
-// AppendHeader appends the encoding of every field except Payload and Rank. It is part of
+// AppendHeader appends the encoding of every field except Payload, Rank and IsCopy. It is part of
 // both the wire format and the disk format.
 func (r *Record) AppendHeader(buffer []byte) []byte {
 	buffer = wire.AppendBool(wire.AppendBool(append(buffer, byte(r.Track)), r.Saved), r.EndsShow)

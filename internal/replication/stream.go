@@ -175,6 +175,7 @@ func (s *stream) merge(record Record) bool {
 func (s *stream) mergeAll(records []Record) bool {
 	return !slices.ContainsFunc(records, func(record Record) bool {
 		s.reportArrival(&record)
+		record.IsCopy = true
 		return !s.merge(record)
 	})
 }
