@@ -87,8 +87,8 @@ func TestNoClockReadingDeletesAPartEarly(t *testing.T) {
 		},
 		"a repaired copy does not extend retention": func(t *testing.T, r *retentionRun) {
 			write := buildWrite(media.TrackIndex, 0)
-			write.Time = time.Now().Add(-half).UnixMilli()
-			require.True(t, r.Enqueue(write, PriorityBackground))
+			write.Time, write.IsCopy = time.Now().Add(-half).UnixMilli(), true
+			require.True(t, r.Enqueue(write, PriorityLowestRendition))
 			r.requireLifetime(testStream.Key(write.Slot), half)
 		},
 		"the clock is ahead after a restart": func(_ *testing.T, r *retentionRun) {

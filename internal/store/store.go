@@ -129,7 +129,8 @@ func (s *Store) Enqueue(write replication.Write, priority Priority) bool {
 	if write.Kind == replication.WritePart && (!s.hasRoom(write.Track) || priority >= PriorityBackground && s.GetHealth().BacklogBytes > 0) {
 		return false
 	}
-	if write.Kind == replication.WritePart && write.IsEntry() && priority < PriorityBackground {
+	// Only a new entry starts a hold. An old copy would stop all deletion for one retention.
+	if write.Kind == replication.WritePart && write.IsEntry() && !write.IsCopy && write.Epoch == write.Term {
 		s.guard.observe(write.Time)
 	}
 	return s.selectLog(write.Track).enqueue(&write, priority)
