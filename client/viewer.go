@@ -116,7 +116,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		hedger: failover.NewHedger(rand.Float64()),
 		events: eventQueue{deliver: options.Trace.OnTimedEvent},
 	}
-	viewer.ladder.MaxBitrate = options.MaxBitrate
+	viewer.ladder.MaxBitrate, viewer.ladder.FollowsEdge = options.MaxBitrate, options.Protocol != ProtocolHLS
 	if options.Trace.OnResponse != nil {
 		viewer.requester.onResponse = func(response ViewerResponse) {
 			viewer.mutex.Lock()

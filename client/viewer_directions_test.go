@@ -3,6 +3,7 @@ package client_test
 import (
 	"encoding/json"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,26 @@ func TestAudioOnlyAtADegradedEdgeStartsNoDial(t *testing.T) {
 		assert.Zero(t, dialCount)
 		assert.True(t, status.Degraded)
 		assert.Equal(t, client.RungAudioOnly, status.Rung)
+		assertGapAtMost(t, 0, v.audio)
+	}, client.ProtocolPush, client.ProtocolPushSingle)
+}
+
+func TestLossAndReturnOfRenditionsOpenNoConnection(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(5 * time.Second)
+		edge := v.show.edges["a"]
+		dialCount := edge.dialCount.Load()
+		for _, fault := range []*atomic.Bool{&edge.isTopWithdrawn, &edge.isAudioOnly} {
+			fault.Store(true)
+			time.Sleep(4 * time.Second)
+		}
+		for _, fault := range []*atomic.Bool{&edge.isAudioOnly, &edge.isTopWithdrawn} {
+			fault.Store(false)
+			time.Sleep(4 * time.Second)
+		}
+		v.finish(0)
+		assert.Equal(t, []client.Rung{0, 1, client.RungAudioOnly, 1, 0}, v.rungs)
+		assert.Equal(t, dialCount, edge.dialCount.Load())
 		assertGapAtMost(t, 0, v.audio)
 	}, client.ProtocolPush, client.ProtocolPushSingle)
 }

@@ -267,6 +267,8 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		status := push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load(), Isolated: e.isCutOff.Load(), Available: 0xff}
 		if e.isAudioOnly.Load() {
 			status.Degraded, status.Available = true, media.TrackSet(0).With(media.TrackAudio)
+		} else if e.isTopWithdrawn.Load() {
+			status.Available = status.Available.Without(media.TrackVideo0)
 		}
 		send(status)
 	}
@@ -292,7 +294,7 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		send(push.Gap{Track: media.TrackIndex, From: index, To: e.findNewestIndex() - mockWindow, Cause: push.CauseExpired})
 		index = e.findNewestIndex() - mockWindow
 	}
-	for hasMoved := false; e.waitForPart(ctx, index, sendStatus); index++ {
+	for hasMoved, wasReduced := false, false; e.waitForPart(ctx, index, sendStatus); index++ {
 		hasAudio := index >= request.From && request.Tracks.Contains(media.TrackAudio)
 		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); hasAudio && (index < firstAudio || index+mockMaxAudioBacklog < e.findNewestIndex()) {
 			send(entry, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseExpired})
@@ -302,8 +304,19 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 			send(entry)
 		}
 		isAudioOnly := e.isAudioOnly.Load()
-		if isAudioOnly {
+		if isReduced := isAudioOnly || e.isTopWithdrawn.Load(); isReduced || wasReduced {
+			wasReduced = isReduced
 			sendStatus()
+		}
+		substitute, _ := request.VideoTrack()
+		if isAudioOnly {
+			substitute = media.VideoTrack(2)
+		} else if e.isWithdrawn(substitute) {
+			substitute++
+		}
+		if request.AllowsSubstitute && substitute != video && index >= videoFrom && index%e.show.keyframeInterval == 0 {
+			video = substitute
+			send(push.Switch{Track: video})
 		}
 		if hasVideo && index >= videoFrom && isAudioOnly {
 			send(push.Gap{Track: video, From: index, To: index + 1, Cause: push.CauseUpstream})

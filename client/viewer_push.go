@@ -86,6 +86,8 @@ func (r *pushReader) handleMessage(message push.Message) error {
 		viewer.reportInit(stream, message.Track, message.Data)
 	case push.Gap:
 		viewer.update(stream, func(time.Duration) { viewer.handleGap(stream, message) })
+	case push.Switch:
+		viewer.update(stream, func(now time.Duration) { viewer.handleSwitch(now, stream, message.Track) })
 	case push.Move:
 		viewer.update(stream, func(now time.Duration) { viewer.handleMove(now, stream, message) })
 	case push.End:

@@ -64,7 +64,7 @@ func (r *requester) sendReport(ctx context.Context, conn *httpconn.Conn, edgeURL
 	defer cancel()
 	if conn == nil || conn.BaseURL != edgeURL || !conn.Resume(requestContext) {
 		var err error
-		if conn, err = r.dialer.Dial(requestContext, edgeURL); err != nil {
+		if conn, err = r.dialer.DialOptional(requestContext, edgeURL); err != nil {
 			return schedule, nil
 		}
 	}

@@ -72,7 +72,11 @@ func formatTLSQuery(edgeURL string) string {
 
 // dial connects for the request in report, and reports a failure.
 func (r *requester) dial(ctx context.Context, report ViewerResponse) (*httpconn.Conn, error) {
-	conn, err := r.dialer.Dial(ctx, report.EdgeURL)
+	dial := r.dialer.Dial
+	if report.Kind == ViewerRequestSession && report.Reconnect {
+		dial = r.dialer.DialOptional
+	}
+	conn, err := dial(ctx, report.EdgeURL)
 	if err != nil {
 		report.Err = err
 		r.report(ctx, report)
@@ -83,7 +87,7 @@ func (r *requester) dial(ctx context.Context, report ViewerResponse) (*httpconn.
 // dialSpare opens a connection that a later stream can use. Its handshake would
 // otherwise wait in the last mile's queue, behind the video that it is to replace.
 func (r *requester) dialSpare(ctx context.Context, edgeURL string) {
-	if conn, err := r.dialer.Dial(ctx, edgeURL); err == nil {
+	if conn, err := r.dialer.DialOptional(ctx, edgeURL); err == nil {
 		r.addIdleConn(conn)
 	}
 }

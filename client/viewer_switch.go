@@ -89,6 +89,15 @@ func (v *Viewer) observeBacklog(now time.Duration, stream *viewerStream, lag tim
 	v.abandonLateVideo(now, stream)
 }
 
+// handleSwitch follows the edge, which continues stream on track. A stream that the ladder has left ends there.
+func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, track Track) {
+	if stream.role == roleActive && stream.video == v.selectVideo() && track.IsVideo() && v.ladder.Follow(now, track.Rendition()) {
+		stream.video = track
+	} else {
+		v.streams.close(func(other *viewerStream) bool { return other == stream })
+	}
+}
+
 // buildRequest returns the request that continues tracks from the viewer's position.
 func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Request {
 	request := push.Request{Resume: true, From: v.nextAudio}
@@ -113,7 +122,8 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 		transition = ladder.TransitionStepDown
 	}
 	from, needsKeyframe := v.newPlanner(now).FindStart(transition, v.measureSpeed(track))
-	request.Tracks, request.AlignToKeyframe = request.Tracks.With(track), needsKeyframe
+	request.Tracks, request.AlignToKeyframe, request.AllowsSubstitute = request.Tracks.With(track), needsKeyframe, true
+	v.ladder.ObserveRequest()
 	request.VideoFrom = uint64(max(from, int64(media.FirstIndex(media.GenerationOf(v.keyframeIndex)))))
 	if next := v.reported[track].next; request.VideoFrom < next && needsKeyframe {
 		// These parts arrived but were not decodable then, and are requested again.

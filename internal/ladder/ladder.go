@@ -77,10 +77,15 @@ type Rendition struct {
 type Ladder struct {
 	// MaxBitrate, unless 0, makes SetRenditions omit those with a higher Bitrate, except the lowest.
 	MaxBitrate int
+	// FollowsEdge is true if the edge substitutes a lower rendition for one that is
+	// unavailable, and returns to it. The caller passes each change to Follow. Browsers
+	// do not use this, since a request costs them no connection.
+	FollowsEdge bool
 
 	renditions []Rendition
-	current    int
-	throughput throughputWindow
+	// current is lower than requested while the edge substitutes it.
+	current, requested int
+	throughput         throughputWindow
 
 	hasPlayed bool
 	// lastVideo is the last rendition other than AudioOnly.
@@ -101,7 +106,7 @@ type Ladder struct {
 // bit/s. With 0 it starts at the top, and the join's backlog is the first probe.
 func New(initialBandwidth int) Ladder {
 	ladder := Ladder{
-		current: AudioOnly, dwell: minDwell, probeInterval: minProbeInterval,
+		current: AudioOnly, requested: AudioOnly, dwell: minDwell, probeInterval: minProbeInterval,
 		slowSince: never, constrainedTime: never, lastSwitch: never, lastStepUp: never,
 	}
 	ladder.throughput.initial = math.Inf(1)
@@ -140,6 +145,9 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	if l.current == AudioOnly && hadVideo || l.current != AudioOnly && l.isAvailable(l.current) {
 		return
 	}
+	if lowest := l.findLowest(true); l.FollowsEdge && l.current != AudioOnly && l.isDeclared(l.current) && (lowest == AudioOnly || lowest >= l.requested) {
+		return
+	}
 	selected := l.selectRendition(l.throughput.estimate(slowSampleCount), upHeadroom)
 	if selected == AudioOnly {
 		selected = l.Lowest()
@@ -147,9 +155,20 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	if hadVideo {
 		l.switchTo(now, selected)
 	} else {
-		l.current, l.lastVideo, l.joinTime, l.creditTime = selected, selected, now, now
+		l.current, l.requested, l.lastVideo, l.joinTime, l.creditTime = selected, selected, selected, now, now
 	}
 }
+
+// Follow records that the edge continues with rendition, and reports whether the host has declared it.
+func (l *Ladder) Follow(now time.Duration, rendition int) bool {
+	if l.isDeclared(rendition) {
+		l.current, l.lastVideo, l.lastSwitch = rendition, rendition, now
+	}
+	return l.isDeclared(rendition)
+}
+
+// ObserveRequest records a new request for Rendition, above which the edge does not go.
+func (l *Ladder) ObserveRequest() { l.requested = l.current }
 
 // Lowest returns the lowest available rendition. If none is available it returns
 // the lowest declared one, which is the first to return, or else AudioOnly.
@@ -194,7 +213,7 @@ func (l *Ladder) ObserveTransfer(now time.Duration, byteCount int, duration time
 	}
 	// Both windows must select the same rendition, so that one recovery is one switch.
 	selected := l.selectRendition(slow, headroom)
-	if selected != AudioOnly && selected < l.current && selected == l.selectRendition(fast, headroom) && now-l.lastSwitch >= l.dwell {
+	if selected != AudioOnly && selected < l.requested && selected == l.selectRendition(fast, headroom) && now-l.lastSwitch >= l.dwell {
 		l.lastStepUp = now
 		l.switchTo(now, selected)
 	}
@@ -213,7 +232,7 @@ func (l *Ladder) correctJoin(now time.Duration) bool {
 		return false
 	}
 	selected := l.selectRendition(l.throughput.estimate(fastSampleCount), joinHeadroom)
-	if selected == AudioOnly || selected >= l.current {
+	if selected == AudioOnly || selected >= l.requested {
 		return false
 	}
 	l.lastStepUp = now
@@ -314,7 +333,7 @@ func (l *Ladder) switchTo(now time.Duration, rendition int) {
 	if rendition == l.current {
 		return
 	}
-	l.current, l.lastSwitch = rendition, now
+	l.current, l.requested, l.lastSwitch = rendition, rendition, now
 	if rendition == AudioOnly || rendition == l.lastVideo {
 		return
 	}
@@ -350,5 +369,9 @@ func (l *Ladder) findLowest(mustBeAvailable bool) int {
 }
 
 func (l *Ladder) isAvailable(index int) bool {
-	return index < len(l.renditions) && l.renditions[index].Available && l.renditions[index].Bitrate > 0
+	return l.isDeclared(index) && l.renditions[index].Available
+}
+
+func (l *Ladder) isDeclared(index int) bool {
+	return index < len(l.renditions) && l.renditions[index].Bitrate > 0
 }

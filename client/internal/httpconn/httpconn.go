@@ -9,9 +9,11 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,10 +25,16 @@ const readBufferSize = 4096
 const backupDelay = 350 * time.Millisecond
 
 // Dialer opens connections. Its zero value uses net.Dialer and the system's roots.
+// It must not be copied after its first use.
 type Dialer struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	TLSConfig   *tls.Config
+
+	// Slow dials must not breed more, so at most one backup attempt and one optional dial are in progress.
+	hasBackup, hasOptional atomic.Bool
 }
+
+var errDialInProgress = errors.New("another optional dial is in progress")
 
 // Conn is one connection. Only one goroutine may use it.
 type Conn struct {
@@ -54,7 +62,20 @@ func ParseBaseURL(baseURL string) (*url.URL, error) {
 }
 
 // Dial connects to the server of baseURL. The connection closes when ctx is done.
-func (d Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
+func (d *Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
+	return d.open(ctx, baseURL, d.connectWithBackup)
+}
+
+// DialOptional is Dial for a connection that playback does not wait for. It fails at once during another one.
+func (d *Dialer) DialOptional(ctx context.Context, baseURL string) (*Conn, error) {
+	if d.hasOptional.Swap(true) {
+		return nil, errDialInProgress
+	}
+	defer d.hasOptional.Store(false)
+	return d.open(ctx, baseURL, d.connect)
+}
+
+func (d *Dialer) open(ctx context.Context, baseURL string, connect func(context.Context, string) (net.Conn, error)) (*Conn, error) {
 	parsed, err := ParseBaseURL(baseURL)
 	if err != nil {
 		return nil, err
@@ -63,7 +84,7 @@ func (d Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
 	if parsed.Port() == "" {
 		address = net.JoinHostPort(parsed.Hostname(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
 	}
-	socket, err := d.connect(ctx, address)
+	socket, err := connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -82,24 +103,30 @@ func (d Dialer) Dial(ctx context.Context, baseURL string) (*Conn, error) {
 	return conn, nil
 }
 
-// connect starts a second attempt if the first takes backupDelay, and returns the first that succeeds.
-func (d Dialer) connect(ctx context.Context, address string) (net.Conn, error) {
-	dial := d.DialContext
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
+func (d *Dialer) connect(ctx context.Context, address string) (net.Conn, error) {
+	if d.DialContext == nil {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
+	return d.DialContext(ctx, "tcp", address)
+}
+
+// connectWithBackup starts a second attempt if the first takes backupDelay, and returns the first that succeeds.
+func (d *Dialer) connectWithBackup(ctx context.Context, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	backups := make(chan net.Conn, 1)
 	timer := time.AfterFunc(backupDelay, func() {
-		backup, err := dial(ctx, "tcp", address)
-		if err == nil {
+		defer close(backups)
+		if d.hasBackup.Swap(true) {
+			return
+		}
+		defer d.hasBackup.Store(false)
+		if backup, err := d.connect(ctx, address); err == nil {
 			cancel()
 			backups <- backup
 		}
-		close(backups)
 	})
-	socket, err := dial(ctx, "tcp", address)
+	socket, err := d.connect(ctx, address)
 	if timer.Stop() {
 		return socket, err
 	}

@@ -48,6 +48,8 @@ type pushStream struct {
 	audioInit, videoInit *initSection
 	// rank decides whether the viewer is among those whose renditions a saturated node lowers.
 	rank float32
+	// substitute is the video track from the next keyframe on.
+	substitute media.Track
 }
 
 func (e *exchange) startPush(query []byte) *failure {
@@ -64,13 +66,15 @@ func (e *exchange) startPush(query []byte) *failure {
 		e.push.gapCause = push.CauseKeyframe
 	}
 	e.track, _ = request.VideoTrack()
+	e.push.substitute = e.track
 	e.countPushResponse(1)
 	return nil
 }
 
 func (e *exchange) countPushResponse(change int32) {
 	e.setStarved(false)
-	for track := range e.push.request.Tracks.With(media.TrackIndex).All() {
+	requested, _ := e.push.request.VideoTrack()
+	for track := range e.push.request.Tracks.Without(requested).With(e.track).With(media.TrackIndex).All() {
 		e.channel.usage.pushResponses[track].Add(change)
 	}
 	e.service.pushResponses.Add(int64(change))
@@ -113,6 +117,9 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 	}
 	e.writeEntries(output, current, now)
 	if e.track != media.TrackIndex {
+		if stream.substitute != e.track {
+			e.channel.requireVideo(current, stream.substitute, noIndex, now)
+		}
 		// An index beyond the window is requested when its entry arrives.
 		if stream.nextVideo <= current.newest().entry.Index {
 			current = e.channel.requireVideo(current, e.track, stream.nextVideo, now)
@@ -159,6 +166,7 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 		available := current.available
 		if newest := current.newest(); newest != nil {
 			available = e.service.admission.reduceRenditions(available, newest.formats, stream.rank)
+			e.planSubstitute(current, available)
 		}
 		if stream.hasStarted && available == current.status.available {
 			output.Write(current.status.pushMessage)
@@ -257,6 +265,9 @@ func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time
 		if slot.entry.Index != stream.nextVideo {
 			e.omitVideo(output, min(slot.entry.Index, stream.nextEntry), e.explainJump(stream.nextVideo, slot, now))
 			continue
+		}
+		if stream.substitute != e.track {
+			current = e.applySubstitute(output, current, position, now)
 		}
 		part, cause := e.selectVideo(current, slot, now)
 		switch {

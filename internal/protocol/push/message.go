@@ -35,9 +35,10 @@ const (
 	TypeGap
 	TypeMove
 	TypeEnd
+	TypeSwitch
 )
 
-// Message is one of Status, Entry, Init, Part, Gap, Move and End.
+// Message is one of Status, Entry, Init, Part, Gap, Switch, Move and End.
 type Message interface {
 	// AppendTo appends the framed message.
 	AppendTo(buffer []byte) []byte
@@ -85,6 +86,10 @@ type Gap struct {
 	From, To uint64
 	Cause    Cause
 }
+
+// Switch announces that the response's video continues on Track, with a keyframe
+// or a gap. It needs Request.AllowsSubstitute.
+type Switch struct{ Track media.Track }
 
 // Move asks the viewer to continue at another edge. The response goes on until
 // the viewer closes it or the edge stops.
@@ -180,6 +185,11 @@ func (p Part) AppendHeader(buffer []byte) []byte {
 func (g Gap) AppendTo(buffer []byte) []byte {
 	body := append(make([]byte, 0, 24), byte(g.Track), byte(g.Cause))
 	return appendFrame(buffer, TypeGap, binary.AppendUvarint(binary.AppendUvarint(body, g.From), g.To))
+}
+
+// AppendTo implements Message.
+func (s Switch) AppendTo(buffer []byte) []byte {
+	return appendFrame(buffer, TypeSwitch, []byte{byte(s.Track)})
 }
 
 // AppendTo implements Message.

@@ -19,6 +19,7 @@ var sampleMessages = []Message{
 	Init{Track: media.TrackAudio, Version: 0xfedcba98, Codec: "mp4a.40.2", Data: []byte("moov")},
 	Part{Track: media.TrackVideo0, Index: 1<<32 + 1, Data: bytes.Repeat([]byte("mdat"), 300)},
 	Gap{Track: media.TrackVideo0, From: 7, To: 9, Cause: CauseSlowReader},
+	Switch{Track: media.VideoTrack(1)},
 	Move{URL: "https://edge.example", Site: "boston"},
 	End{Reason: EndShutdown},
 }

@@ -91,6 +91,8 @@ func DecodeMessage(messageType Type, body []byte) (Message, error) {
 		message = readPart(&reader)
 	case TypeGap:
 		message = Gap{Track: media.ReadTrack(&reader), Cause: Cause(reader.ReadUint8()), From: reader.ReadUvarint(), To: reader.ReadUvarint()}
+	case TypeSwitch:
+		message = Switch{Track: media.ReadTrack(&reader)}
 	case TypeMove:
 		move := Move{URL: reader.ReadString()}
 		if reader.Len() > 0 {

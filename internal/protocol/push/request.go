@@ -25,6 +25,8 @@ type Request struct {
 	VideoFrom uint64
 	// AlignToKeyframe omits video until the first keyframe at or after VideoFrom.
 	AlignToKeyframe bool
+	// AllowsSubstitute lets the edge send a lower rendition while it does not offer the requested one.
+	AllowsSubstitute bool
 	// Delay applies to a new join, which starts at the last keyframe that was
 	// captured at least Delay ago.
 	Delay time.Duration
@@ -48,6 +50,9 @@ func (r Request) Encode() string {
 		names = append(names, track.String())
 	}
 	query := "tracks=" + strings.Join(names, ",")
+	if r.AllowsSubstitute {
+		query += "&substitute=1"
+	}
 	if !r.Resume {
 		return query + "&delay=" + strconv.FormatInt(r.Delay.Milliseconds(), 10)
 	}
@@ -66,7 +71,7 @@ func (r Request) Encode() string {
 
 // ParseRequest is the inverse of Request.Encode. It ignores unknown parameters.
 func ParseRequest(query url.Values) (Request, error) {
-	request := Request{Resume: query.Has("from"), AlignToKeyframe: query.Get("align") == "keyframe"}
+	request := Request{Resume: query.Has("from"), AlignToKeyframe: query.Get("align") == "keyframe", AllowsSubstitute: query.Get("substitute") == "1"}
 	if !query.Has("tracks") {
 		return request, errors.New("parameter tracks is required, for example tracks=audio,v0")
 	}
