@@ -213,12 +213,14 @@ func TestViewerWhoseVideoIsOmittedCountsAsAudioOnly(t *testing.T) {
 	waitForRung := func(track media.Track) {
 		var expected [media.TrackCount]int
 		expected[track] = 1
-		f.waitUntil("the viewer counts under "+track.String(), func() bool {
-			var report plan.Report
-			f.service.takeCensus(f.service.now())
-			f.service.fillReport(&report)
-			return report.Channel(testChannel).Viewers == expected
+		// A second census without an entry in between would count the viewer as on hold.
+		f.waitUntil("the response has reached the newest entry", func() bool {
+			return f.openChannel().usage.starvedResponses[topTrack].Load() > 0 == (track == media.TrackAudio)
 		})
+		var report plan.Report
+		f.service.takeCensus(f.service.now())
+		f.service.fillReport(&report)
+		assert.Equal(t, expected, report.Channel(testChannel).Viewers)
 	}
 	f.putParts(3)
 	f.openPush("push?tracks=audio,v0&from=%d", media.FirstIndex(1)+2)
