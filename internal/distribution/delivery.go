@@ -75,7 +75,12 @@ func (d *delivery) deliverRows() {
 		d.retainShedTracks()
 		renditions := stage.ListRenditions(r.entry)
 		d.subscription.reachable.Store(uint32(renditions &^ r.shed))
-		d.subscription.available.Store(uint32(getAvailable(renditions, r.shed|s.getWithdrawn(), s.need.demanded)))
+		unavailable := r.shed
+		if withdrawn := s.getWithdrawn(); withdrawn != 0 {
+			// Its viewers keep a withdrawn track until the keyframe at which a lower one resumes.
+			unavailable = r.shed&^s.route.primary.resuming | withdrawn
+		}
+		d.subscription.available.Store(uint32(getAvailable(renditions, unavailable, s.need.demanded)))
 		sink.PutEntry(r.entry, audio)
 		for track := range d.demand.Playlists.All() {
 			if r.playlists != nil && r.playlists[track].Gzip != nil {

@@ -52,7 +52,7 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 		if sub.hasPayloads() {
 			outgoing.flags |= flagSubscribed
 			outgoing.shed, outgoing.resuming = sub.getShed()
-			outgoing.withdrawn = s.getWithdrawn()
+			outgoing.withdrawn = s.getWithdrawn() | sub.withdrawn
 		}
 	}
 	if track == media.TrackIndex || itemType == itemNotice {
@@ -146,14 +146,27 @@ func (sub *subscriber) suspend(tracks media.TrackSet) {
 	sub.suspended |= tracks & sub.getTracks()
 }
 
-// updateSuspended suspends the tracks that have lost a part, and resumes those
-// that are inside the link's cutoff and have a keyframe in the index record of r.
+// updateSuspended applies the link's cutoff at the index record of r. A track
+// that has lost a part stops at once. One that is beyond the cutoff is withdrawn, and
+// stops at a keyframe, where its viewers can continue with a lower one. One that is inside resumes at a keyframe.
 func (sub *subscriber) updateSuspended(r *row) {
 	if sub.dropped.Load() != 0 {
 		sub.suspend(media.TrackSet(sub.dropped.Swap(0)))
 	}
-	if sub.suspended == 0 || r.index+1 < sub.stream.window.next {
+	if r.index+1 < sub.stream.window.next {
 		return
+	}
+	refused := sub.getRefused()
+	if sub.withdrawn == 0 {
+		sub.withdrawnIndex = r.index
+	}
+	if sub.withdrawn = 0; refused != sub.stream.window.renditions {
+		sub.withdrawn = refused & sub.demanded &^ sub.suspended
+	}
+	for track := range sub.withdrawn.All() {
+		if r.index > sub.withdrawnIndex+dueRowCount && r.startsWithKeyframe(track) {
+			sub.suspend(media.TrackSet(0).With(track))
+		}
 	}
 	for track := range sub.suspended.All() {
 		if r.startsWithKeyframe(track) && sub.getPriority(track, r.index).toTransport() < sub.peer.verdict.Load().Cutoff {
@@ -165,17 +178,22 @@ func (sub *subscriber) updateSuspended(r *row) {
 	}
 }
 
-// getShed returns the video tracks that the subscriber does not get, or would
-// not if it demanded them, and those of them that only wait for a keyframe.
-func (sub *subscriber) getShed() (shed, resuming media.TrackSet) {
-	s, refused := sub.stream, media.TrackSet(0)
-	if cutoff := sub.peer.verdict.Load().Cutoff; cutoff != transport.NoCutoff {
-		for track := range s.window.renditions.All() {
-			if newVideoPriority(sub.getLiveBand(), track, s.window.renditions, sub.shedKey).toTransport() >= cutoff {
+// getRefused returns the renditions whose live parts are beyond the link's cutoff.
+func (sub *subscriber) getRefused() (refused media.TrackSet) {
+	if cutoff, renditions := sub.peer.verdict.Load().Cutoff, sub.stream.window.renditions; cutoff != transport.NoCutoff {
+		for track := range renditions.All() {
+			if newVideoPriority(sub.getLiveBand(), track, renditions, sub.shedKey).toTransport() >= cutoff {
 				refused = refused.With(track)
 			}
 		}
 	}
+	return refused
+}
+
+// getShed returns the video tracks that the subscriber does not get, or would
+// not if it demanded them, and those of them that only wait for a keyframe.
+func (sub *subscriber) getShed() (shed, resuming media.TrackSet) {
+	s, refused := sub.stream, sub.getRefused()
 	shed = s.getShed() | sub.suspended&sub.demanded | refused&^sub.demanded
 	return shed, shed &^ (refused | s.route.getBlocked() | s.placement.getCapped())
 }

@@ -52,8 +52,10 @@ type simulatedLink struct {
 	extraSilence time.Duration
 	// videoBitsPerSecond limits the classes that are shed, unless it is 0. demands has those of the last second.
 	videoBitsPerSecond int64
-	demands            []linkDemand
-	ordered            chan func()
+	// isCutoffAdvisory admits bandLive beyond the cutoff, as a link does while its backlog is short.
+	isCutoffAdvisory bool
+	demands          []linkDemand
+	ordered          chan func()
 	// held are the messages that were sent during a cut. Those within their deadline are delivered after it.
 	held []func()
 
@@ -199,7 +201,7 @@ func (e endpoint) ReportDemand(peer string, priority transport.Priority, byteCou
 		return true
 	}
 	link.demands = append(link.demands, linkDemand{time.Now(), priority, byteCount})
-	return priority < link.getCutoff()
+	return priority < link.getCutoff() || link.isCutoffAdvisory && priority < bandDetour.getFirstPriority()
 }
 
 func (e endpoint) Send(peer string, message transport.Message) { e.Offer(peer, message) }

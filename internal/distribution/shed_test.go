@@ -82,3 +82,26 @@ func TestRelayReportsVideoThatReplicationSheds(t *testing.T) {
 		v.requireComplete(topTrack, h.newest.Load()-5, h.newest.Load()-1, steadyPause)
 	})
 }
+
+func TestRenditionBeyondTheCutoffIsWithdrawnUntilItsNextKeyframe(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		for _, node := range s.members.WithRole(cluster.RoleRegional) {
+			s.updateLink(node.Name, "b-edge-0", func(link *simulatedLink) { link.videoBitsPerSecond, link.isCutoffAdvisory = 150_000, true })
+		}
+		for v.Available().Contains(topTrack) {
+			time.Sleep(TickInterval)
+		}
+		require.True(t, v.Reachable().Contains(topTrack))
+		v.SetDemand(Demand{Tracks: newTrackSet(topTrack, middleTrack)})
+		for range 2 * time.Second / TickInterval {
+			time.Sleep(TickInterval)
+			require.True(t, v.Available().Contains(middleTrack))
+		}
+		stoppedAt := v.listMissing(topTrack, media.FirstIndex(0), h.newest.Load()-1)[0]
+		require.LessOrEqual(t, newEntry(stoppedAt).PartInSegment, 1)
+		v.requireComplete(middleTrack, stoppedAt-1, h.newest.Load()-1, steadyPause)
+	})
+}

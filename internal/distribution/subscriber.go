@@ -38,6 +38,9 @@ type subscriber struct {
 	windowStart uint64
 	// suspended are the video tracks of which the link has refused a live part.
 	suspended media.TrackSet
+	// withdrawn are those that are beyond its cutoff and still sent, since withdrawnIndex.
+	withdrawn      media.TrackSet
+	withdrawnIndex uint64
 	// dropped is the media.TrackSet of which a full link has dropped a live part
 	// since the last index record. The transport's goroutines add to it.
 	dropped atomic.Uint32
