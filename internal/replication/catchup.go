@@ -21,7 +21,9 @@ type catchUp struct {
 	round uint64
 	// answers has the latest typeState of each peer.
 	answers map[*peer]*Message
-	retryAt time.Duration
+	// proposals has the latest typeAccept messages, so that relays miss no part of this time.
+	proposals []peerRequest
+	retryAt   time.Duration
 	// attemptCount lengthens the retry interval while a peer does not answer.
 	attemptCount int
 }
@@ -31,6 +33,13 @@ type seatTransfer struct {
 	// nonce is that of the first catch-up of Config.Joining that the replica has answered, or 0.
 	nonce             uint64
 	announcementCount int
+}
+
+// keepProposal adds request, and drops the proposals that no viewer waits for any more.
+func (c *catchUp) keepProposal(request peerRequest) {
+	c.proposals = slices.DeleteFunc(append(c.proposals, request), func(kept peerRequest) bool {
+		return kept.receivedAt+liveSaveTimeout < request.receivedAt || len(kept.message.Records) != 1 || kept.message.Records[0].Rank == RankBackground
+	})
 }
 
 func (s *stream) startCatchUp() {
@@ -147,7 +156,11 @@ func (s *stream) finishCatchUp(histories []*Message) {
 		s.log.requireSavedCopies()
 	}
 	s.log.missing = mergeSpans(s.log.missing)
+	proposals := s.catchUp.proposals
 	s.catchUp = nil
+	for _, request := range proposals {
+		s.receive(request.from, &request.message)
+	}
 	s.checkRepaired()
 	s.scheduleRepair(0)
 	s.machine.effects.OnStatusChange(s.id)

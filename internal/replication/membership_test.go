@@ -86,3 +86,19 @@ func TestRestartOfARetainedReplicaDuringAChangeDoesNotSealTheStream(t *testing.T
 		require.False(t, s.getStatus(name).Ambiguous)
 	}
 }
+
+func TestNewReplicaGetsEveryLivePartFromTheStartOfTheChange(t *testing.T) {
+	s := startQuietStream(t)
+	s.drawDirectoryDelay = func() time.Duration { return 0 }
+	// The catch-up takes a second, and no repair follows.
+	s.findNode("d").links["b"].heldUntil, s.findNode("d").links["c"].heldUntil = s.now+time.Second, s.now+time.Second
+	s.editLinks("d", func(link *simulatedLink) { link.cappedUntil = time.Hour })
+	first := s.getStatus("a").NextIndex
+	s.replaceSeat(1)
+	s.advance(3 * time.Second)
+	for slot := range s.saved {
+		if slot.Index >= first && slot.Index < first+8 {
+			require.Equal(t, SlotSaved, s.findNode("d").machine.GetSlotState(simulatedStream, slot), slot)
+		}
+	}
+}

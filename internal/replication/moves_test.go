@@ -95,3 +95,11 @@ func TestNodeTakesOverOnlyIfItWouldSaveSooner(t *testing.T) {
 		require.False(t, s.findNode("c").machine.TakeOver(simulatedStream), name)
 	}
 }
+
+func TestLeavingOriginPrefersAReplicaThatTheHostReaches(t *testing.T) {
+	s := startQuietStream(t)
+	s.findNode("a").machine.SetReachable(simulatedStream, []string{"c"}, "")
+	s.findNode("a").isDraining = true
+	s.advance(600 * time.Millisecond)
+	require.Equal(t, "c", s.findOrigin().name)
+}

@@ -109,6 +109,8 @@ func (s *stream) receiveFromReplica(from *peer, message *Message) {
 	if s.catchUp != nil || s.ambiguous {
 		if message.kind == typePrepare {
 			s.send(from, Message{kind: typeEpoch, flags: selectFlag(s.catchUp != nil, flagRecovering) | selectFlag(s.ambiguous, flagAmbiguous)})
+		} else if state := s.catchUp; state != nil && message.kind == typeAccept {
+			state.keepProposal(peerRequest{from: from, message: *message, receivedAt: s.machine.now})
 		}
 		return
 	}

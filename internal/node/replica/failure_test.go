@@ -88,9 +88,11 @@ func TestHandOverAllLosesNoAppendedEntry(t *testing.T) {
 	f.services["a"].HandOverAll(ctx)
 	require.NoError(t, ctx.Err())
 	<-origin.Done()
-	require.Equal(t, last.Index+1, f.waitForOrigin("c").NextIndex())
+	// A successor refuses while it is short of CPU.
+	successor := f.waitForOrigin("b", "c")
+	require.Equal(t, last.Index+1, successor.NextIndex())
 	_, err := f.tryAcquire("a")
-	require.Equal(t, NotOriginError{Origin: "c"}, err)
+	require.Equal(t, NotOriginError{Origin: successor.service.env.Self.Name}, err)
 }
 
 func TestOriginLeavesASlowOrFullDisk(t *testing.T) {
@@ -143,7 +145,8 @@ func TestDrainedOriginIsReplacedWithItsHistory(t *testing.T) {
 	f := newFixture(t, nil, "a", "b", "c", "d")
 	f.publish(f.acquire("a"), 50)
 	f.drain("a")
-	successor := f.waitForOrigin("b")
+	f.waitForOrigin("b", "c")
+	successor := f.handOver("b")
 	f.publish(successor, 5)
 	f.waitForReplicas("d", "b", "c")
 	f.cluster.Stop("a")
