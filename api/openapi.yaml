@@ -7,22 +7,44 @@ info:
     a body of at most 64 KiB, and unknown keys are rejected. A request that withdraws
     access succeeds only once the change is in force.
     A 503 means that too few nodes answered; a change
-    may or may not have been made, and the request can be repeated.
-  license: {name: Apache-2.0}
+    may or may not have been made, and the request can be repeated. A token that lacks
+    the scope of a route gets 403.
+  license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
+servers: [{url: /}]
 security: [{apiToken: []}]
 paths:
   /v1/channels:
     get:
-      summary: List channels
+      summary: List channels with the state of their shows and viewers
+      parameters:
+        - {name: live, in: query, description: A channel in the state unknown matches both values., schema: {type: boolean}}
+        - {name: search, in: query, description: Text that the ID contains in any case., schema: {type: string}}
+        - {name: region, in: query, schema: {type: string}}
+        - {name: sort, in: query, schema: {type: string, enum: [id, viewers, worst], default: id}}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: limit, in: query, description: The default is no limit., schema: {type: integer, minimum: 1}}
       responses:
         "200":
-          description: Every channel, ordered by ID.
+          description: One page of the matching channels.
           content:
             application/json:
               schema:
                 type: object
-                required: [channels]
-                properties: {channels: {type: array, items: {$ref: "#/components/schemas/Channel"}}}
+                required: [channels, total, unknown_regions]
+                properties:
+                  channels:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: "#/components/schemas/Channel"
+                        - $ref: "#/components/schemas/Playback"
+                        - type: object
+                          required: [state]
+                          properties:
+                            state: {type: string, enum: [live, degraded, reconnecting, ended, unknown]}
+                            origin: {type: string}
+                  total: {type: integer, description: The matches on all pages.}
+                  unknown_regions: {type: array, items: {type: string}, description: Regions whose viewers are not counted because no controller answers.}
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Create a channel
@@ -101,10 +123,14 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {ttl_seconds: {type: integer, minimum: 1, maximum: 604800, default: 14400}}}
+            schema:
+              type: object
+              properties:
+                ttl_seconds: {type: integer, minimum: 1, maximum: 604800, default: 14400}
+                subject: {$ref: "#/components/schemas/Subject"}
       responses:
         "201":
-          description: An HS256 JWT with the claims `sub` (the channel) and `exp`.
+          description: An HS256 JWT with the claims `sub` (the channel), `exp` and optionally `subject`.
           content:
             application/json:
               schema:
@@ -112,6 +138,16 @@ paths:
                 required: [token, expires_at]
                 properties: {token: {type: string}, expires_at: {$ref: "#/components/schemas/Time"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/revoked-subjects/{subject}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Subject"}}
+    put:
+      summary: Refuse every playback token of a subject, and disconnect its viewers
+      responses: &channelResponses
+        "200": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+    delete: {summary: Accept the tokens of a subject again, responses: *channelResponses}
   /v1/channels/{id}/events:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
@@ -129,7 +165,7 @@ paths:
               properties:
                 id: {type: string, maxLength: 128, description: Makes a repeated request safe for five minutes. The default is random.}
                 type: {type: string, minLength: 1, maxLength: 128, example: bid}
-                data: {nullable: true, description: Any JSON value of at most 2048 bytes.}
+                data: {$ref: "#/components/schemas/EventData"}
       responses:
         "201":
           description: The saved event.
@@ -174,6 +210,17 @@ paths:
           description: Events, gaps and checksums.
           content: {application/json: {schema: {$ref: "#/components/schemas/Recording"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/recording-links:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Sign a link at which a browser reads the recording for 10 minutes
+      responses:
+        "201":
+          description: A path on any API address. It takes the parameters of recording.mp4 and needs no Authorization header.
+          content:
+            application/json:
+              schema: {type: object, required: [path, expires_at], properties: {path: {type: string}, expires_at: {$ref: "#/components/schemas/Time"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/webhook:
     put:
       summary: Set the URL that receives show notifications, and generate its secret
@@ -210,10 +257,22 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
       summary: Add a member, or change its addresses or capacity
-      description: A draining member stays so.
+      description: A draining member stays so. A new edge node takes a share of its site's backhaul and egress.
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Node"
+                - type: object
+                  properties:
+                    site_limits:
+                      type: object
+                      description: Limits of the whole edge site, which replace the shares of all its nodes.
+                      properties:
+                        backhaul_bits_per_second: {type: integer, format: int64, minimum: 0}
+                        egress_bits_per_second: {type: integer, format: int64, minimum: 0}
       responses:
         "200":
           description: The member.
@@ -221,7 +280,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Remove a member
-      description: A regional node that still stores a channel answers 409. Drain it first.
+      description: A regional node that still stores a channel or has a connected host answers 409. Drain it first.
       responses: &noContent
         "204": {description: Committed.}
         default: {$ref: "#/components/responses/Error"}
@@ -244,6 +303,20 @@ paths:
           description: What the controllers measured in their last round.
           content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/timeline:
+    get:
+      summary: List failovers, steps to audio or hold, origin changes and moves
+      parameters:
+        - {name: channel, in: query, schema: {type: string}}
+        - {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: Newest first.
+          content:
+            application/json:
+              schema: {type: object, required: [events], properties: {events: {type: array, items: {$ref: "#/components/schemas/TimelineEvent"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/placement:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
@@ -265,7 +338,7 @@ paths:
           description: The pin, or null.
           content:
             application/json:
-              schema: {type: object, properties: {pin: {nullable: true, allOf: [{$ref: "#/components/schemas/Pin"}]}}}
+              schema: {type: object, properties: {pin: {anyOf: [{$ref: "#/components/schemas/Pin"}, {type: object, nullable: true, enum: [null]}]}}}
         default: {$ref: "#/components/responses/Error"}
     delete: {summary: Remove a channel's pin, responses: *pinResponses}
   /v1/channels/{id}/placement/reservation:
@@ -351,6 +424,7 @@ components:
           schema: {type: object, required: [url], properties: {url: {type: string}, secret: {type: string}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$"}
+    Subject: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._~@:+-]{0,63}$", description: Names a viewer.}
     Names: {type: array, items: {type: string}}
     Time: {type: string, format: date-time}
     Track: {type: string, enum: [audio, v0, v1, v2, v3, v4], description: v0 is the top rendition.}
@@ -364,7 +438,6 @@ components:
         priority: {type: integer, minimum: 0, maximum: 100, description: Higher values get scarce edge capacity first.}
     Channel:
       type: object
-      additionalProperties: false
       required: [id, has_stream_key, region, private, ended, budget_ms, priority, generation, replicas, rtmp_urls, rtmps_urls, publish_urls]
       properties:
         id: {type: string}
@@ -372,6 +445,7 @@ components:
         has_stream_key: {type: boolean}
         region: {type: string}
         private: {type: boolean}
+        revoked_subjects: {$ref: "#/components/schemas/Names"}
         ended: {type: boolean}
         budget_ms: {type: integer}
         priority: {type: integer}
@@ -392,6 +466,9 @@ components:
         capture_time: {$ref: "#/components/schemas/Time"}
         cut_delay_ms: {type: integer, description: From capture until the origin cut the part.}
         tracks: {type: array, items: {type: object}, description: "Each track's format, bitrate and keyframe interval, and optionally lag_ms (integer) and warnings (strings)."}
+    EventData:
+      description: Any JSON value of at most 2048 bytes.
+      anyOf: [{type: object, nullable: true}, {type: array, items: {}}, {type: string}, {type: number}, {type: boolean}]
     Event:
       type: object
       required: [id, type, time]
@@ -401,7 +478,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         offset: {type: number, description: "In a recording, seconds from the start of the file."}
         part_index: {type: integer, format: int64}
-        data: {nullable: true}
+        data: {$ref: "#/components/schemas/EventData"}
     Recording:
       type: object
       additionalProperties: false
@@ -450,6 +527,7 @@ components:
         publish_url: {type: string, description: Required on regional nodes.}
         http_url: {type: string, description: Required on edges.}
         https_url: {type: string, description: Required on edges.}
+        public_url: {type: string, description: The proxy or load balancer in front of an edge.}
         draining: {type: boolean}
         capacity:
           type: object
@@ -463,11 +541,16 @@ components:
       allOf:
         - $ref: "#/components/schemas/Node"
         - type: object
-          required: [name, state, replica_count]
+          required: [name, state, replica_count, drained]
           properties:
             state: {type: string, enum: [ready, not_ready, unreachable]}
             problems: {type: object, additionalProperties: {type: string}}
             replica_count: {type: integer}
+            drained: {type: boolean, description: "The node is draining and has no replica, host or viewer left."}
+            viewer_count: {type: integer}
+            hosts:
+              type: array
+              items: {type: object, required: [channel, protocol], properties: {channel: {type: string}, protocol: {type: string, enum: [rtmp, native]}}}
             registry_leader: {type: boolean}
             version: {type: string}
     Assignment:
@@ -515,7 +598,29 @@ components:
           viewers: {type: integer}
           predicted_from_ms: {type: number}
           predicted_to_ms: {type: number}
-    ViewersByRung: {type: object, additionalProperties: {type: integer}, description: "The keys are v0 to v4, audio_only and hold."}
+    TimelineEvent:
+      type: object
+      additionalProperties: false
+      required: [id, time, kind, region]
+      properties:
+        id: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+        kind: {type: string, enum: [nodes_lost, nodes_returned, controller_changed, origin_changed, audio_only, hold, recovered, move]}
+        region: {type: string}
+        site: {type: string}
+        nodes: {$ref: "#/components/schemas/Names"}
+        channels: {type: array, maxItems: 20, items: {type: string}}
+        channel_count: {type: integer, description: Includes the channels that are not listed.}
+        to: {$ref: "#/components/schemas/Assignment"}
+        reason: {type: string}
+    Playback:
+      type: object
+      required: [viewers, late_viewers, delay_ms]
+      properties:
+        viewers: {type: object, additionalProperties: {type: integer}, description: "By rung. The keys are v0 to v4, audio_only and hold."}
+        late_viewers: {type: integer, description: Viewers over their budget or without video.}
+        delay_ms: {type: number, nullable: true, description: The p99 from capture to playout that players report. Null is unknown.}
+    SiteState: {type: string, enum: [healthy, degraded, draining, unreachable, unknown]}
     Resources:
       type: object
       description: cpu in cores, memory in bytes, viewers, and backhaul and egress in bit/s. A limit of 0 is none.
@@ -539,19 +644,20 @@ components:
               name: {type: string}
               controller: {type: string, description: Empty if none answers.}
               join_sites: {$ref: "#/components/schemas/Names"}
+              unreachable_sites: {$ref: "#/components/schemas/Names"}
               sites: {type: array, items: {$ref: "#/components/schemas/Feed"}}
     Feed:
       allOf:
         - $ref: "#/components/schemas/Assignment"
+        - $ref: "#/components/schemas/Playback"
         - type: object
-          required: [site, active, reason, viewers, stages, waterfall, delay_ms, options]
+          required: [site, active, reason, stages, waterfall, options]
           properties:
             site: {type: string}
             active: {$ref: "#/components/schemas/Assignment"}
             upstream: {type: string}
             reason: {type: string}
-            viewers: {$ref: "#/components/schemas/ViewersByRung"}
-            delay_ms: {type: number, description: The p99 from capture to playout.}
+            hls_delay_ms: {type: number, nullable: true, description: An estimate for stock LL-HLS players.}
             prediction_error_ms: {type: number}
             stages:
               type: array
@@ -613,7 +719,8 @@ components:
             properties:
               name: {type: string}
               controller: {type: string}
-              state: {type: string, enum: [healthy, degraded, unreachable, unknown]}
+              state: {$ref: "#/components/schemas/SiteState"}
+              problems: {$ref: "#/components/schemas/Names"}
               channel_count: {type: integer}
               pending_moves: {type: integer}
               braking: {type: boolean}
@@ -623,20 +730,19 @@ components:
                 type: array
                 items:
                   type: object
-                  properties: {time: {$ref: "#/components/schemas/Time"}, delay_ms: {type: number}, viewers: {type: integer}, late_viewers: {type: integer}}
+                  properties: {time: {$ref: "#/components/schemas/Time"}, delay_ms: {type: number, nullable: true}, viewers: {type: integer}, late_viewers: {type: integer}}
               sites:
                 type: array
                 items:
                   type: object
-                  required: [name, state, viewers, delay_ms]
+                  allOf: [{$ref: "#/components/schemas/Playback"}]
+                  required: [name, state]
                   properties:
                     name: {type: string}
-                    state: {type: string, enum: [healthy, degraded, unreachable]}
+                    state: {$ref: "#/components/schemas/SiteState"}
+                    problems: {$ref: "#/components/schemas/Names"}
                     round_trip_ms: {type: number}
                     congested: {type: boolean}
-                    viewers: {$ref: "#/components/schemas/ViewersByRung"}
-                    delay_ms: {type: number}
-                    late_viewers: {type: integer}
                     entry_rule:
                       type: object
                       description: Each node starts at most feeds_per_second new feeds at rendition_cap, and the others at the lowest rendition.

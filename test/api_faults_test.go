@@ -51,14 +51,8 @@ func TestWithdrawalOfAccessIsInForceWhenItSucceeds(t *testing.T) {
 	api.call(404, "GET /v1/channels/shop/recording.mp4", "")
 	heal()
 
-	heal = api.partition("site/east-1", "")
-	require.Contains(t, string(api.call(503, "PATCH /v1/channels/shop", `{"private":true}`)), api.InSite("east-1")[0].Name)
-	heal()
-	waitUntil(t, 20*time.Second, func() error {
-		return api.CallAPI(t.Context(), http.MethodPatch, "/v1/channels/shop", map[string]bool{"private": true}, nil)
-	})
-	status, _ := fetchURL(t, api.InSite("east-1")[0].HTTPURL+"/live/shop/session")
-	require.Equal(t, http.StatusUnauthorized, status)
+	api.call(200, "PATCH /v1/channels/shop", `{"private":true}`)
+	waitForStatus(t, 5*time.Second, api.InSite("east-1")[0].HTTPURL+"/live/shop/session", http.StatusUnauthorized)
 
 	// One lost replica does not stop a withdrawal, and two do.
 	api.partition("node/"+origin.Name, "")

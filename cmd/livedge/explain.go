@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -58,9 +61,12 @@ func printPlacement(output io.Writer, result controller.ChannelPlacement) error 
 		case region.Controller == "":
 			fmt.Fprintf(table, "\nRegion %s: no controller answers, so the last plan is in force\n", region.Name)
 		case len(region.Sites) == 0:
-			fmt.Fprintf(table, "\nRegion %s: no site receives the channel\n", region.Name)
+			fmt.Fprintf(table, "\nRegion %s: no reporting site has the channel\n", region.Name)
 		default:
 			printRegionPlacement(table, region)
+		}
+		if len(region.UnreachableSites) > 0 {
+			fmt.Fprintln(table, "  Unknown, without a report:", strings.Join(region.UnreachableSites, ", "))
 		}
 	}
 	if len(result.Moves) > 0 {
@@ -83,21 +89,15 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 		fmt.Fprintln(table)
 	}
 	printRow("\nRegion "+region.Name, func(feed placement.FeedStatus) any { return feed.Site })
-	printRow("  viewers", func(feed placement.FeedStatus) any {
-		total := 0
-		for _, count := range feed.Viewers {
-			total += count
-		}
-		return total
-	})
+	printRow("  viewers", func(feed placement.FeedStatus) any { return formatViewers(feed.Playback) })
 	printRow("  placement", func(feed placement.FeedStatus) any {
 		return fmt.Sprintf("%s (%s)", formatAssignment(feed.Assignment), feed.Reason)
 	})
-	for _, hop := range region.Sites[0].Waterfall {
+	for _, hop := range slices.MaxFunc(region.Sites, func(a, b placement.FeedStatus) int { return len(a.Waterfall) - len(b.Waterfall) }).Waterfall {
 		printRow("  "+hop.Name, func(feed placement.FeedStatus) any { return formatHop(feed, hop.Name) })
 	}
-	printRow("  p99 delay", func(feed placement.FeedStatus) any { return fmt.Sprintf("%7.1f ms", feed.Delay) })
-	printRow("  in stock LL-HLS players", func(feed placement.FeedStatus) any { return fmt.Sprintf("%7.1f ms", feed.HLSDelay) })
+	printRow("  p99 delay in players", func(feed placement.FeedStatus) any { return formatDelay("%7.1f ms", feed.Delay) })
+	printRow("  estimate for stock LL-HLS", func(feed placement.FeedStatus) any { return formatDelay("%7.1f ms", feed.HLSDelay) })
 	printRow("  prediction error", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.1f ms", feed.PredictionError) })
 	for cut := range plan.CutCount {
 		printRow(fmt.Sprint("  predicted at cut ", cut), func(feed placement.FeedStatus) any {
@@ -109,8 +109,26 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 	}
 }
 
+// formatDelay applies format to a delay that is known.
+func formatDelay(format string, delay *float64) string {
+	if delay == nil {
+		return "unknown"
+	}
+	return fmt.Sprintf(format, *delay)
+}
+
+// formatViewers returns a count for each rung, such as "2 audio_only, 5 v0".
+func formatViewers(playback placement.Playback) string {
+	var counts []string
+	for _, rung := range slices.Sorted(maps.Keys(playback.Viewers)) {
+		counts = append(counts, fmt.Sprint(playback.Viewers[rung], " ", rung))
+	}
+	return cmp.Or(strings.Join(counts, ", "), "0")
+}
+
 // formatHop returns the delay of the hop called name, with its tier if it is a stage.
-func formatHop(feed placement.FeedStatus, name string) (text string) {
+func formatHop(feed placement.FeedStatus, name string) string {
+	text := "unknown"
 	for _, hop := range feed.Waterfall {
 		if hop.Name == name {
 			text = fmt.Sprintf("%7.1f ms", hop.Delay)

@@ -64,15 +64,12 @@ func printStatus(output io.Writer, status clusterStatus, failing []api.NodeStatu
 		}
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SITE\tSTATE\tNODES READY\tVIEWERS\tP99 DELAY")
+	fmt.Fprintln(table, "SITE\tSTATE\tNODES READY\tVIEWERS\tP99 DELAY\tPROBLEMS")
 	for _, region := range status.Overview.Regions {
-		fmt.Fprintf(table, "%s\t%s\t%d/%d\t\t\n", region.Name, region.State, readyCounts[region.Name], nodeCounts[region.Name])
+		fmt.Fprintf(table, "%s\t%s\t%d/%d\t\t\t%s\n", region.Name, region.State, readyCounts[region.Name], nodeCounts[region.Name], strings.Join(region.Problems, "; "))
 		for _, site := range region.Sites {
-			viewerCount := 0
-			for _, count := range site.Viewers {
-				viewerCount += count
-			}
-			fmt.Fprintf(table, "  %s\t%s\t%d/%d\t%d\t%.0f ms\n", site.Name, site.State, readyCounts[site.Name], nodeCounts[site.Name], viewerCount, site.Delay)
+			fmt.Fprintf(table, "  %s\t%s\t%d/%d\t%d\t%s\t%s\n", site.Name, site.State, readyCounts[site.Name], nodeCounts[site.Name],
+				site.CountViewers(), formatDelay("%.0f ms", site.Delay), strings.Join(site.Problems, "; "))
 		}
 	}
 	for _, node := range failing {

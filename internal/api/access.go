@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"net/http"
 	"regexp"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
@@ -17,12 +19,17 @@ const (
 	maxStreamKeyLength  = 128
 	defaultTokenSeconds = 4 * 3600
 	maxTokenSeconds     = 7 * 24 * 3600
+	// maxRevokedSubjects bounds a channel's record, which every node holds.
+	maxRevokedSubjects = 1000
 	// enforcementTimeout covers a direct and a forwarded call to a node that is silent.
 	enforcementTimeout = 6 * time.Second
 )
 
 // streamKeyPattern allows the characters that encoders pass through a URL unchanged.
 var streamKeyPattern = regexp.MustCompile(`^[A-Za-z0-9._~-]*$`)
+
+// subjectPattern allows user IDs and e-mail addresses that need no escaping in a path.
+var subjectPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._~@:+-]{0,63}$`)
 
 // chooseStreamKey validates requested, or generates a key if it is nil.
 func chooseStreamKey(requested *string) (string, error) {
@@ -41,21 +48,52 @@ func chooseStreamKey(requested *string) (string, error) {
 func (s *Server) enforceForHosts(ctx context.Context, channel *cluster.Channel) error {
 	ctx, cancel := context.WithTimeout(ctx, enforcementTimeout)
 	defer cancel()
-	return directory.Enforce(ctx, s.env, channel, nil)
+	return directory.Enforce(ctx, s.env, channel)
 }
 
-// enforceForViewers also requires every edge, and the regional nodes from which
-// an edge that restarts gets its directory.
+// enforceForViewers returns nil once every later entry has the AccessVersion of
+// channel, so that an edge with an older record withholds it. It also sends the
+// record to the edges, for the media that they already hold, and needs no answer.
 func (s *Server) enforceForViewers(ctx context.Context, channel *cluster.Channel) error {
-	ctx, cancel := context.WithTimeout(ctx, enforcementTimeout)
-	defer cancel()
-	var names []string
-	for _, node := range s.env.Directory.Members().Nodes {
-		if node.Role == cluster.RoleEdge || node.Role == cluster.RoleRegional {
-			names = append(names, node.Name)
-		}
+	var edges sync.WaitGroup
+	defer edges.Wait()
+	edges.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+		defer cancel()
+		directory.AnnounceToEdges(ctx, s.env, channel)
+	})
+	return s.enforceForHosts(ctx, channel)
+}
+
+func validateSubject(subject string) error {
+	if !subjectPattern.MatchString(subject) {
+		return httpjson.Errorf(http.StatusBadRequest, "subject %.80q must be 1 to 64 letters, digits or characters of %q, and start with a letter or digit", subject, "._~@:+-")
 	}
-	return directory.Enforce(ctx, s.env, channel, names)
+	return nil
+}
+
+// setSubjectRevoked serves PUT, which revokes the tokens of a subject, and DELETE, which undoes that.
+func (s *Server) setSubjectRevoked(w http.ResponseWriter, r *http.Request) error {
+	subject := r.PathValue("subject")
+	if err := validateSubject(subject); err != nil {
+		return err
+	}
+	return s.changeChannel(w, r, "", s.enforceForViewers, func(channel *cluster.Channel) error {
+		position, isRevoked := slices.BinarySearch(channel.RevokedSubjects, subject)
+		switch {
+		case isRevoked == (r.Method == http.MethodPut):
+		case isRevoked:
+			channel.RevokedSubjects = slices.Delete(slices.Clone(channel.RevokedSubjects), position, position+1)
+		case !channel.Private:
+			return httpjson.Errorf(http.StatusConflict, "channel %q is public, so its viewers need no token", channel.ID)
+		case len(channel.RevokedSubjects) == maxRevokedSubjects:
+			return httpjson.Errorf(http.StatusConflict, "channel %q has the maximum of %d revoked subjects", channel.ID, maxRevokedSubjects)
+		default:
+			channel.RevokedSubjects = slices.Insert(slices.Clone(channel.RevokedSubjects), position, subject)
+			channel.AccessVersion++
+		}
+		return nil
+	})
 }
 
 func (s *Server) rotateStreamKey(w http.ResponseWriter, r *http.Request) error {
@@ -84,21 +122,28 @@ func (s *Server) revokeStreamKey(w http.ResponseWriter, r *http.Request) error {
 
 func (s *Server) createPlaybackToken(w http.ResponseWriter, r *http.Request) error {
 	request := struct {
-		LifetimeSeconds int `json:"ttl_seconds"`
-	}{defaultTokenSeconds}
+		LifetimeSeconds int    `json:"ttl_seconds"`
+		Subject         string `json:"subject"`
+	}{LifetimeSeconds: defaultTokenSeconds}
 	if err := httpjson.Read(w, r, &request); err != nil {
 		return err
 	}
 	if request.LifetimeSeconds < 1 || request.LifetimeSeconds > maxTokenSeconds {
 		return httpjson.Errorf(http.StatusBadRequest, "ttl_seconds %d must be from 1 to %d", request.LifetimeSeconds, maxTokenSeconds)
 	}
+	if err := validateSubject(request.Subject); err != nil && request.Subject != "" {
+		return err
+	}
 	channel, err := s.findChannel(r)
 	if err != nil {
 		return err
 	}
+	if slices.Contains(channel.RevokedSubjects, request.Subject) {
+		return httpjson.Errorf(http.StatusConflict, "subject %q is revoked in channel %q", request.Subject, channel.ID)
+	}
 	// A token's expiry has whole seconds, so round up.
 	expiry := s.env.Transport.Now().Add(time.Duration(request.LifetimeSeconds+1) * time.Second).Truncate(time.Second).UTC()
-	token, err := s.playbackKeys.SignPlaybackToken(channel.ID, expiry)
+	token, err := s.playbackKeys.SignGrant(channel.ID, auth.Grant{Subject: request.Subject, Expiry: expiry})
 	if err != nil {
 		return err
 	}

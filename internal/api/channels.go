@@ -38,6 +38,9 @@ type channelSettings struct {
 }
 
 func (c channelSettings) applyTo(channel *cluster.Channel) error {
+	if c.Private != nil && *c.Private && !channel.Private {
+		channel.AccessVersion++
+	}
 	channel.Private, channel.Ended = *cmp.Or(c.Private, &channel.Private), *cmp.Or(c.Ended, &channel.Ended)
 	if channel.Priority = *cmp.Or(c.Priority, &channel.Priority); channel.Priority < 0 || channel.Priority > maxPriority {
 		return httpjson.Errorf(http.StatusBadRequest, "priority %d must be from 0 to %d", channel.Priority, maxPriority)
@@ -58,6 +61,7 @@ type channelResponse struct {
 	HasStreamKey       bool     `json:"has_stream_key"`
 	Region             string   `json:"region"`
 	Private            bool     `json:"private"`
+	RevokedSubjects    []string `json:"revoked_subjects,omitempty"`
 	Ended              bool     `json:"ended"`
 	BudgetMilliseconds int64    `json:"budget_ms"`
 	Priority           int      `json:"priority"`
@@ -72,7 +76,7 @@ type channelResponse struct {
 func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) channelResponse {
 	response := channelResponse{
 		ID: channel.ID, StreamKey: streamKey, HasStreamKey: channel.StreamKeyHash != "", Region: channel.Region,
-		Private: channel.Private, Ended: channel.Ended, BudgetMilliseconds: channel.Budget.Milliseconds(),
+		Private: channel.Private, RevokedSubjects: channel.RevokedSubjects, Ended: channel.Ended, BudgetMilliseconds: channel.Budget.Milliseconds(),
 		Priority: channel.Priority, Generation: channel.Generation, Replicas: channel.Replicas,
 	}
 	path := "/live/" + channel.ID
@@ -88,7 +92,7 @@ func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) cha
 	}
 	for _, region := range members.RegionsByDistance(channel.Region) {
 		if edges := members.InRegion(cluster.RoleEdge, region); len(edges) > 0 {
-			response.WatchURL = edges[0].HTTPURL + "/watch/" + channel.ID
+			response.WatchURL = cmp.Or(edges[0].PublicURL, edges[0].HTTPURL) + "/watch/" + channel.ID
 			break
 		}
 	}
@@ -126,7 +130,7 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 		}
 		*channel = cluster.Channel{
 			ID: request.ID, Revision: channel.Revision, Region: region, StreamKeyHash: cluster.HashStreamKey(streamKey),
-			Budget: cluster.DefaultBudget, ReplicaSet: replicaSet,
+			Budget: cluster.DefaultBudget, ReplicaSet: replicaSet, Private: request.Private != nil && *request.Private,
 		}
 		return request.applyTo(channel)
 	})
@@ -210,18 +214,6 @@ func (s *Server) findChannel(r *http.Request) (*cluster.Channel, error) {
 		return channel, nil
 	}
 	return nil, addStatus(fmt.Errorf("%w: %.80q", registry.ErrUnknownChannel, id))
-}
-
-func (s *Server) listChannels(w http.ResponseWriter, r *http.Request) error {
-	_ = s.refreshDirectory(r.Context())
-	channels := []channelResponse{}
-	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
-		if !channel.Deleted {
-			channels = append(channels, s.describeChannel(channel, ""))
-		}
-	}
-	slices.SortFunc(channels, func(a, b channelResponse) int { return cmp.Compare(a.ID, b.ID) })
-	return httpjson.Write(w, http.StatusOK, map[string]any{"channels": channels})
 }
 
 func (s *Server) getChannel(w http.ResponseWriter, r *http.Request) error {

@@ -29,13 +29,19 @@ type NodeStatus struct {
 	State string `json:"state"`
 	// ReplicaCount is the number of channels of which the node stores any generation.
 	ReplicaCount int `json:"replica_count"`
+	// Drained is true once a draining node has no replica, host or viewer left.
+	Drained bool `json:"drained"`
 }
 
 func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), healthTimeout)
+	return httpjson.Write(w, http.StatusOK, map[string]any{"nodes": s.describeNodes(r.Context(), s.env.Directory.Members().Nodes)})
+}
+
+// describeNodes asks each of nodes for its health.
+func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	replicaCounts := s.countReplicas()
-	nodes := s.env.Directory.Members().Nodes
 	statuses := make([]NodeStatus, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {
@@ -47,11 +53,14 @@ func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
 			} else if len(status.Problems) > 0 {
 				state = StateNotReady
 			}
-			statuses[index] = NodeStatus{Node: node, Status: status, State: state, ReplicaCount: replicaCounts[node.Name]}
+			statuses[index] = NodeStatus{
+				Node: node, Status: status, State: state, ReplicaCount: replicaCounts[node.Name],
+				Drained: node.Draining && err == nil && replicaCounts[node.Name]+len(status.Hosts)+status.ViewerCount == 0,
+			}
 		})
 	}
 	group.Wait()
-	return httpjson.Write(w, http.StatusOK, map[string]any{"nodes": statuses})
+	return statuses
 }
 
 func (s *Server) countReplicas() map[string]int {
@@ -73,21 +82,27 @@ func (s *Server) countReplicas() map[string]int {
 }
 
 func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
-	var node cluster.Node
-	if err := httpjson.Read(w, r, &node); err != nil {
+	var member cluster.Member
+	if err := httpjson.Read(w, r, &member); err != nil {
 		return err
 	}
+	node := member.Node
 	if node.Name = cmp.Or(node.Name, r.PathValue("name")); node.Name != r.PathValue("name") {
 		return httpjson.Errorf(http.StatusBadRequest, "name %.80q in the body differs from %.80q in the path", node.Name, r.PathValue("name"))
 	}
 	if err := node.Validate(); err != nil {
 		return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
 	}
-	requestsDrain := node.Draining
+	if member.SiteLimits.BackhaulBitsPerSecond < 0 || member.SiteLimits.EgressBitsPerSecond < 0 {
+		return httpjson.Errorf(http.StatusBadRequest, "site_limits %+v must not be negative", member.SiteLimits)
+	}
 	if err := s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
 		index := slices.IndexFunc(membership.Nodes, func(member cluster.Node) bool { return member.Name == node.Name })
 		if index < 0 {
+			current := membership.SumSiteLimits(node.Site)
 			membership.Nodes = append(membership.Nodes, node)
+			membership.DivideSiteLimits(node.Site, current)
+			membership.DivideSiteLimits(node.Site, member.SiteLimits)
 			return nil
 		}
 		// Replica sets rely on a node's region to put their copies in different regions.
@@ -95,19 +110,26 @@ func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
 			return httpjson.Errorf(http.StatusConflict, "node %q is %s in site %q of region %q, and that cannot change", node.Name, current.Role, current.Site, current.Region)
 		}
 		// A member.json says nothing about a drain, which only DELETE on its own path ends.
-		node.Draining = requestsDrain || membership.Nodes[index].Draining
+		node.Draining = member.Draining || membership.Nodes[index].Draining
 		membership.Nodes[index] = node
+		membership.DivideSiteLimits(node.Site, member.SiteLimits)
 		return nil
 	}); err != nil {
 		return err
 	}
+	node, _ = s.env.Directory.Members().FindNode(node.Name)
 	return httpjson.Write(w, http.StatusOK, node)
+}
+
+// isInPath reports whether the request's path names node or its site.
+func isInPath(r *http.Request, node cluster.Node) bool {
+	return node.Name == r.PathValue("name") || node.Site == r.PathValue("site")
 }
 
 // changeNodes commits change for the node or site of the request's path.
 func (s *Server) changeNodes(w http.ResponseWriter, r *http.Request, change func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error) error {
 	name, site := r.PathValue("name"), r.PathValue("site")
-	isSelected := func(node cluster.Node) bool { return node.Name == name || node.Site == site }
+	isSelected := func(node cluster.Node) bool { return isInPath(r, node) }
 	if err := s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
 		if !slices.ContainsFunc(membership.Nodes, isSelected) {
 			return httpjson.Errorf(http.StatusNotFound, "no node or site is called %.80q", cmp.Or(name, site))
@@ -135,14 +157,23 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 	if err := s.refreshDirectory(r.Context()); err != nil {
 		return err
 	}
+	selected := slices.DeleteFunc(slices.Clone(s.env.Directory.Members().Nodes), func(node cluster.Node) bool { return !isInPath(r, node) })
+	for _, node := range s.describeNodes(r.Context(), selected) {
+		if len(node.Hosts) > 0 && node.ReplicaCount == 0 {
+			return httpjson.Errorf(http.StatusConflict, "node %q has %d connected hosts, among them that of channel %q: wait until it is drained", node.Name, len(node.Hosts), node.Hosts[0].Channel)
+		}
+	}
 	return s.changeNodes(w, r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
 		replicaCounts := s.countReplicas()
 		for _, node := range membership.Nodes {
 			if isSelected(node) && replicaCounts[node.Name] > 0 {
-				return httpjson.Errorf(http.StatusConflict, "node %q stores %d channels: drain it and wait until its replica_count is 0", node.Name, replicaCounts[node.Name])
+				return httpjson.Errorf(http.StatusConflict, "node %q stores %d channels: drain it and wait until it is drained", node.Name, replicaCounts[node.Name])
 			}
 		}
+		site := membership.Nodes[slices.IndexFunc(membership.Nodes, isSelected)].Site
+		limits := membership.SumSiteLimits(site)
 		membership.Nodes = slices.DeleteFunc(membership.Nodes, isSelected)
+		membership.DivideSiteLimits(site, limits)
 		if !slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool { return node.Role == cluster.RoleRegistry }) {
 			return httpjson.Errorf(http.StatusConflict, "the last registry node cannot be removed")
 		}

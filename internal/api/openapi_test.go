@@ -1,7 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"maps"
+	"os"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -14,11 +17,19 @@ func TestOpenAPIFileListsEveryRoute(t *testing.T) {
 	document, err := openapi3.NewLoader().LoadFromFile("../../api/openapi.yaml")
 	require.NoError(t, err)
 	require.NoError(t, document.Validate(t.Context()))
+	// OpenAPI 3.0.3 allows nullable only beside type, which this validator does not check.
+	content, err := os.ReadFile("../../api/openapi.yaml")
+	require.NoError(t, err)
+	require.Len(t, regexp.MustCompile(`type: \w+, nullable: true`).FindAll(content, -1), bytes.Count(content, []byte("nullable:")))
 	var documented []string
 	for path, item := range document.Paths.Map() {
 		for method := range item.Operations() {
 			documented = append(documented, method+" "+path)
 		}
 	}
-	require.ElementsMatch(t, documented, slices.Collect(maps.Keys(new(Server).listRoutes())))
+	var served []string
+	for _, handlers := range new(Server).listRoutes() {
+		served = slices.AppendSeq(served, maps.Keys(handlers))
+	}
+	require.ElementsMatch(t, documented, served)
 }

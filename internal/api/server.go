@@ -6,9 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/sobel-market/livedge/console"
@@ -28,7 +28,7 @@ type Server struct {
 	registry     *registry.Client
 	parts        *replica.Reader
 	recordings   *recording.Limiter
-	apiTokens    *auth.Secrets
+	apiTokens    *auth.APITokens
 	playbackKeys *auth.Secrets
 	listener     net.Listener
 }
@@ -38,7 +38,7 @@ func New(env *service.Environment, registryClient *registry.Client) (*Server, er
 	s := &Server{env: env, registry: registryClient, parts: replica.NewReader(env)}
 	s.recordings = recording.NewLimiter(s.parts)
 	var err error
-	if s.apiTokens, err = auth.LoadSecrets(env.Config.APITokenFile); err != nil {
+	if s.apiTokens, err = auth.LoadAPITokens(env.Config.APITokenFile); err != nil {
 		return nil, fmt.Errorf("api_token_file: %w", err)
 	}
 	if s.playbackKeys, err = auth.LoadSecrets(env.Config.PlaybackKeyFile); err != nil {
@@ -56,46 +56,81 @@ func New(env *service.Environment, registryClient *registry.Client) (*Server, er
 // Run serves until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	routes := http.NewServeMux()
-	for pattern, handler := range s.listRoutes() {
-		routes.Handle(pattern, handler)
+	for scope, handlers := range s.listRoutes() {
+		for pattern, handler := range handlers {
+			routes.Handle(pattern, s.requireScope(scope, handler))
+		}
 	}
 	root := http.NewServeMux()
-	root.Handle("/v1/", httpjson.RequireToken(httpjson.DescribeRoutingErrors(routes), s.apiTokens.Contains))
+	root.Handle("/v1/", httpjson.RequireToken(httpjson.DescribeRoutingErrors(routes), func(token string) bool {
+		return s.apiTokens.FindScopes(token) != nil
+	}))
+	root.Handle("GET "+recordingLinkPath+"{id}/recording.mp4", httpjson.HandlerFunc(s.getLinkedRecording))
 	root.Handle("GET /console/", console.Handler())
 	root.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	return s.env.ServeHTTP(ctx, s.listener, root)
 }
 
-func (s *Server) listRoutes() map[string]httpjson.HandlerFunc {
-	routes := map[string]httpjson.HandlerFunc{
-		"POST /v1/channels":                           s.createChannel,
-		"GET /v1/channels":                            s.listChannels,
-		"GET /v1/channels/{id}":                       s.getChannel,
-		"PATCH /v1/channels/{id}":                     s.updateChannel,
-		"DELETE /v1/channels/{id}":                    s.deleteChannel,
-		"GET /v1/channels/{id}/show":                  s.getShow,
-		"POST /v1/channels/{id}/events":               s.createEvent,
-		"POST /v1/channels/{id}/end":                  s.endChannel,
-		"POST /v1/channels/{id}/stream-key":           s.rotateStreamKey,
-		"DELETE /v1/channels/{id}/stream-key":         s.revokeStreamKey,
-		"POST /v1/channels/{id}/playback-tokens":      s.createPlaybackToken,
-		"GET /v1/channels/{id}/parts/{track}/{index}": s.getPart,
-		"GET /v1/channels/{id}/recording.mp4":         s.getRecording,
-		"GET /v1/channels/{id}/recording.json":        s.getRecordingManifest,
-		"PUT /v1/webhook":                             s.putWebhook,
-		"GET /v1/webhook":                             s.getWebhook,
-		"DELETE /v1/webhook":                          s.deleteWebhook,
-		"GET /v1/nodes":                               s.listNodes,
-		"PUT /v1/nodes/{name}":                        s.putNode,
-		"DELETE /v1/nodes/{name}":                     s.removeNodes,
-		"PUT /v1/nodes/{name}/drain":                  s.setDraining,
-		"DELETE /v1/nodes/{name}/drain":               s.setDraining,
-		"DELETE /v1/sites/{site}":                     s.removeNodes,
-		"PUT /v1/sites/{site}/drain":                  s.setDraining,
-		"DELETE /v1/sites/{site}/drain":               s.setDraining,
+// listRoutes returns the handlers by the scope that they need, and by pattern.
+func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
+	routes := map[auth.Scope]map[string]httpjson.HandlerFunc{
+		auth.ScopeRead: {
+			"GET /v1/channels":           s.listChannels,
+			"GET /v1/channels/{id}":      s.getChannel,
+			"GET /v1/channels/{id}/show": s.getShow,
+			"GET /v1/nodes":              s.listNodes,
+		},
+		auth.ScopeChannels: {
+			"POST /v1/channels":                   s.createChannel,
+			"PATCH /v1/channels/{id}":             s.updateChannel,
+			"DELETE /v1/channels/{id}":            s.deleteChannel,
+			"POST /v1/channels/{id}/end":          s.endChannel,
+			"POST /v1/channels/{id}/stream-key":   s.rotateStreamKey,
+			"DELETE /v1/channels/{id}/stream-key": s.revokeStreamKey,
+		},
+		auth.ScopeEvents: {"POST /v1/channels/{id}/events": s.createEvent},
+		auth.ScopePlayback: {
+			"POST /v1/channels/{id}/playback-tokens":              s.createPlaybackToken,
+			"PUT /v1/channels/{id}/revoked-subjects/{subject}":    s.setSubjectRevoked,
+			"DELETE /v1/channels/{id}/revoked-subjects/{subject}": s.setSubjectRevoked,
+		},
+		auth.ScopeRecordings: {
+			"GET /v1/channels/{id}/parts/{track}/{index}": s.getPart,
+			"GET /v1/channels/{id}/recording.mp4":         s.getRecording,
+			"GET /v1/channels/{id}/recording.json":        s.getRecordingManifest,
+			"POST /v1/channels/{id}/recording-links":      s.createRecordingLink,
+		},
+		auth.ScopePlacement: {},
+		auth.ScopeCluster: {
+			"PUT /v1/webhook":               s.putWebhook,
+			"GET /v1/webhook":               s.getWebhook,
+			"DELETE /v1/webhook":            s.deleteWebhook,
+			"PUT /v1/nodes/{name}":          s.putNode,
+			"DELETE /v1/nodes/{name}":       s.removeNodes,
+			"PUT /v1/nodes/{name}/drain":    s.setDraining,
+			"DELETE /v1/nodes/{name}/drain": s.setDraining,
+			"DELETE /v1/sites/{site}":       s.removeNodes,
+			"PUT /v1/sites/{site}/drain":    s.setDraining,
+			"DELETE /v1/sites/{site}/drain": s.setDraining,
+		},
 	}
-	maps.Copy(routes, controller.ListRoutes(s.env, s.registry, s.findChannel))
+	for pattern, handler := range controller.ListRoutes(s.env, s.registry, s.findChannel) {
+		scope := auth.ScopePlacement
+		if strings.HasPrefix(pattern, http.MethodGet) {
+			scope = auth.ScopeRead
+		}
+		routes[scope][pattern] = handler
+	}
 	return routes
+}
+
+func (s *Server) requireScope(scope auth.Scope, next httpjson.HandlerFunc) httpjson.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if !slices.Contains(s.apiTokens.FindScopes(httpjson.ReadBearerToken(r)), scope) {
+			return httpjson.Errorf(http.StatusForbidden, "the API token lacks the scope %q", scope)
+		}
+		return next(w, r)
+	}
 }
 
 var statusByError = map[error]int{

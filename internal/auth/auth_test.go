@@ -50,14 +50,14 @@ func TestSecretsReloadAndSurviveAnInvalidFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "secrets")
 		require.NoError(t, os.WriteFile(path, []byte(firstSecret), 0o600))
-		secrets, err := LoadSecrets(path)
+		tokens, err := LoadAPITokens(path)
 		require.NoError(t, err)
 		for _, text := range []string{secondSecret, ""} {
 			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 			time.Sleep(time.Second)
-			require.True(t, secrets.Contains(secondSecret))
-			require.False(t, secrets.Contains(firstSecret))
-			require.False(t, secrets.Contains(""))
+			require.Equal(t, allScopes, tokens.FindScopes(secondSecret))
+			require.Nil(t, tokens.FindScopes(firstSecret))
+			require.Nil(t, tokens.FindScopes(""))
 		}
 	})
 }
@@ -77,5 +77,16 @@ func TestPlaybackTokenForAnotherAudienceIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		_, err = secrets.VerifyPlaybackToken(token, "ch0", time.Now())
 		require.Equal(t, isValid, err == nil, "audience %s: %v", audience, err)
+	}
+}
+
+func TestAPITokenScopes(t *testing.T) {
+	tokens, err := parseAPITokens("file", "\ufeff"+firstSecret+"\r\n\n"+secondSecret+" scopes=read,events\r\n")
+	require.NoError(t, err)
+	require.Equal(t, []apiToken{{firstSecret, allScopes}, {secondSecret, []Scope{ScopeRead, ScopeEvents}}}, tokens)
+	for _, suffix := range []string{" scopes=", " scopes=bids", " scope=read,events,playback", " scopes=read, events", "\nscopes=read,events,playback", "scopes=read"} {
+		_, err := parseAPITokens("file", firstSecret+suffix)
+		require.ErrorContains(t, err, "line", suffix)
+		require.NotContains(t, err.Error(), firstSecret)
 	}
 }

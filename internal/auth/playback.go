@@ -40,8 +40,12 @@ func (s *Secrets) SignPlaybackToken(channel string, expiry time.Time) (string, e
 
 // SignGrant returns an HS256 JWT that carries grant for channel.
 func (s *Secrets) SignGrant(channel string, grant Grant) (string, error) {
+	return signGrant(s.values.Get()[0], channel, grant)
+}
+
+func signGrant(secret, channel string, grant Grant) (string, error) {
 	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(s.values.Get()[0]))
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret))
 }
 
 // VerifyPlaybackToken returns the expiry of VerifyGrant's result.
@@ -53,8 +57,12 @@ func (s *Secrets) VerifyPlaybackToken(token, channel string, now time.Time) (tim
 // VerifyGrant checks that token allows watching channel at now, and returns
 // its grant. A valid token has only URL-safe characters.
 func (s *Secrets) VerifyGrant(token, channel string, now time.Time) (Grant, error) {
+	return verifyGrant(s.values.Get(), token, channel, now)
+}
+
+func verifyGrant(secrets []string, token, channel string, now time.Time) (Grant, error) {
 	var keys jwt.VerificationKeySet
-	for _, value := range s.values.Get() {
+	for _, value := range secrets {
 		keys.Keys = append(keys.Keys, []byte(value))
 	}
 	var claims playbackClaims

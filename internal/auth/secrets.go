@@ -2,7 +2,6 @@
 package auth
 
 import (
-	"crypto/subtle"
 	"fmt"
 	"strings"
 
@@ -34,18 +33,16 @@ func parseSecrets(path string, content []byte) ([]string, error) {
 		return nil, fmt.Errorf("%s has no secret", path)
 	}
 	for index, value := range values {
-		if len(value) < MinSecretLength {
-			return nil, fmt.Errorf("%s: secret %d has %d characters, expected at least %d", path, index+1, len(value), MinSecretLength)
+		if err := validateSecret(path, index, value); err != nil {
+			return nil, err
 		}
 	}
 	return values, nil
 }
 
-// Contains reports whether candidate is one of the secrets, in constant time.
-func (s *Secrets) Contains(candidate string) bool {
-	matches := 0
-	for _, value := range s.values.Get() {
-		matches |= subtle.ConstantTimeCompare([]byte(value), []byte(candidate))
+func validateSecret(path string, index int, value string) error {
+	if len(value) < MinSecretLength {
+		return fmt.Errorf("%s: secret %d has %d characters, expected at least %d", path, index+1, len(value), MinSecretLength)
 	}
-	return matches == 1
+	return nil
 }

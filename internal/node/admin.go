@@ -26,6 +26,7 @@ type adminServer struct {
 	checks           sync.Map
 	stopping         atomic.Bool
 	isRegistryLeader func() bool
+	describeWork     func() health.Work
 }
 
 // GetVersion returns the module version that the go command recorded in the binary.
@@ -42,7 +43,7 @@ func newAdminServer(env *service.Environment, metrics *prometheus.Registry) (*ad
 	if err != nil {
 		return nil, fmt.Errorf("admin_address: %w", err)
 	}
-	a := &adminServer{env: env, listener: listener, isRegistryLeader: func() bool { return false }}
+	a := &adminServer{env: env, listener: listener, isRegistryLeader: func() bool { return false }, describeWork: func() health.Work { return health.Work{} }}
 	env.Ready = func(name string, check func() error) { a.checks.Store(name, check) }
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "livedge_node_ready", Help: "1 if every readiness check passes.",
@@ -75,6 +76,13 @@ func registerPublicCertificateExpiry(env *service.Environment) {
 
 func (a *adminServer) run(ctx context.Context) error {
 	return a.env.ServeHTTP(ctx, a.listener, a.env.Admin)
+}
+
+// getPeerStatus adds the node's work, which the admin port does not show without authentication.
+func (a *adminServer) getPeerStatus() health.Status {
+	status := a.getStatus()
+	status.Work = a.describeWork()
+	return status
 }
 
 func (a *adminServer) getStatus() health.Status {

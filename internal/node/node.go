@@ -116,6 +116,6 @@ func newNode(settings config.Node) (*node, error) {
 		return nil, err
 	}
 	registerPublicCertificateExpiry(env)
-	health.Serve(env.Transport, admin.getStatus)
+	health.Serve(env.Transport, admin.getPeerStatus)
 	return &node{env: env, admin: admin, services: []func(context.Context) error{admin.run, env.Transport.Run}}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/edge"
 	"github.com/sobel-market/livedge/internal/node/feed"
+	"github.com/sobel-market/livedge/internal/node/health"
 	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/registry"
@@ -88,6 +89,8 @@ func (n *node) addRegionalServices() error {
 	if err != nil {
 		return err
 	}
+	plans.AddSource(hosts.FillReport)
+	n.admin.describeWork = hosts.DescribeWork
 	n.services = append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run)
 	n.drainSteps = append(n.drainSteps, replicas.HandOverAll, relays.Drain)
 	return n.addAPI()
@@ -106,6 +109,7 @@ func (n *node) addEdgeServices() error {
 	if err != nil {
 		return err
 	}
+	n.admin.describeWork = func() health.Work { return health.Work{ViewerCount: viewers.CountViewers()} }
 	n.services = append(n.services, plans.Run, feeds.Run, viewers.Run)
 	n.drainSteps = append(n.drainSteps, viewers.Drain, feeds.Drain)
 	return nil

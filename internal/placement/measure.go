@@ -109,6 +109,7 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 			}
 			moved, reversed := feed.observeActive(now)
 			feed.update(weight, site.sample.congested)
+			feed.playback.update(now, feed.sample.Viewers)
 			site.feeds = append(site.feeds, feed)
 			channel.SiteCount++
 			hasMoved = hasMoved || moved
@@ -116,7 +117,7 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 				result.ObservedReversals++
 			}
 		} else {
-			feed.audience, feed.active = average{}, nil
+			feed.audience, feed.active, feed.playback = average{}, nil, feedPlayback{}
 		}
 	}
 	if hasMoved {

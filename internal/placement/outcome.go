@@ -60,7 +60,7 @@ func (d *Decision) predictOutcome(siteIndex int, site Site) SiteOutcome {
 		}
 		predicted := feed.predictPlayout(&site, target.Cut)
 		late += viewers * predicted.computeLateShare(feed.Channel.Budget)
-		delays = append(delays, weightedDelay{predicted.push, viewers})
+		delays = append(delays, weightedDelay{predicted.push, viewers * (1 - predicted.hlsShare)}, weightedDelay{predicted.hls, viewers * predicted.hlsShare})
 	}
 	outcome.Viewers, outcome.LateViewers = int(math.Round(site.Viewers.Used)), int(math.Round(late))
 	outcome.CappedViewers, outcome.AudioOnlyViewers = int(math.Round(capped)), int(math.Round(audioOnly))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/topology"
 )
@@ -166,14 +167,15 @@ func TestWaterfallAddsUpToTheDelay(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 3, cluster.Capacity{}, config.Testing{})
 	s.run(20)
+	s.planner.feeds["a"]["ch1"].playback.addReports(s.now, []plan.PlayerReport{{Track: media.TrackVideo0, Delay: 810 * time.Millisecond}})
 	feed := s.planner.DescribeChannel("ch1").Sites[0]
 	total := 0.0
 	for _, hop := range feed.Waterfall {
 		total += hop.Delay
 	}
-	require.InDelta(t, feed.Delay, total, 0.5)
-	require.EqualValues(t, playerMinDelay, feed.Delay)
-	require.InDelta(t, 211+partDuration+hlsHoldBack, feed.HLSDelay, 40)
+	require.InDelta(t, *feed.Delay, total, 0.5)
+	require.EqualValues(t, 810, *feed.Delay)
+	require.InDelta(t, 211+partDuration+hlsHoldBack, *feed.HLSDelay, 40)
 }
 
 func TestPopularFirstFillsTheEdgeInOrderOfAudience(t *testing.T) {

@@ -45,7 +45,9 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 			}
 			p.sites[node.Site] = site
 		}
-		site.sample.nodeCount++
+		if site.sample.nodeCount++; node.Draining {
+			site.sample.drainingCount++
+		}
 		// The backhaul is the site's, so it does not shrink with a lost node.
 		site.sample.limits[dimensionBackhaul] += float64(node.Capacity.BackhaulBitsPerSecond)
 		if report, found := p.reports[node.Name]; found {
@@ -93,6 +95,7 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 			feed = p.ensureFeed(id, site.Name)
 		}
 		feed.reportedAt = now
+		feed.playback.addReports(now, channelReport.Players)
 		mergeReport(&feed.sample, channelReport)
 		addStageTime(&feed.sample, channelReport, seconds)
 		if channelReport.Upstream != "" {

@@ -42,10 +42,10 @@ type siteState struct {
 
 // siteSample merges the round's reports about one site.
 type siteSample struct {
-	nodeCount, reportCount int
-	degraded, congested    bool
-	roundTrip              ratio
-	limits, used           [siteDimensionCount]float64
+	nodeCount, reportCount, drainingCount int
+	degraded, congested                   bool
+	roundTrip                             ratio
+	limits, used                          [siteDimensionCount]float64
 	// startedFeeds counts the feeds that were not live in the previous round.
 	startedFeeds    int
 	viewers, egress Resource

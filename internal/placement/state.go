@@ -44,6 +44,7 @@ type feedState struct {
 	renditionShares                  [media.MaxRenditions]average
 	hlsShare, lastMile, playerBuffer average
 	readyAge, playlistAge            delayEstimate
+	playback                         feedPlayback
 	// stageTime is in milliseconds per second.
 	stageTime [plan.StageCount]average
 

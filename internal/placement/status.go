@@ -1,12 +1,13 @@
 package placement
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/sobel-market/livedge/internal/ladder"
-	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
@@ -25,27 +26,34 @@ type RegionStatus struct {
 	Sites           []SiteStatus `json:"sites"`
 }
 
+// The states of a site.
+const (
+	StateHealthy  = "healthy"
+	StateDegraded = "degraded"
+	// StateDraining means that an operator drains every node.
+	StateDraining = "draining"
+	// StateUnreachable means that no node reports, and StateUnknown that no controller answers.
+	StateUnreachable = "unreachable"
+	StateUnknown     = "unknown"
+)
+
 // SiteStatus summarizes one edge site.
 type SiteStatus struct {
 	Name string `json:"name"`
-	// State is healthy, degraded, or unreachable if no node reports.
-	State          string  `json:"state"`
-	NodeCount      int     `json:"node_count"`
-	ReportingNodes int     `json:"reporting_nodes"`
-	RoundTrip      float64 `json:"round_trip_ms"`
-	Congested      bool    `json:"congested"`
+	// State is one of the State constants, and Problems has the causes of StateDegraded.
+	State          string   `json:"state"`
+	Problems       []string `json:"problems,omitempty"`
+	NodeCount      int      `json:"node_count"`
+	ReportingNodes int      `json:"reporting_nodes"`
+	RoundTrip      float64  `json:"round_trip_ms"`
+	Congested      bool     `json:"congested"`
 	// Resources has cpu in cores, memory in bytes, viewers, and backhaul and egress in bit/s.
 	Resources map[string]ResourceStatus `json:"resources"`
 	EntryRule *plan.EntryRule           `json:"entry_rule,omitempty"`
 	// FeedsByCut counts the site's channels by cut, and CappedFeeds those with a rendition cap.
 	FeedsByCut  [plan.CutCount]int `json:"feeds_by_cut"`
 	CappedFeeds int                `json:"capped_feeds"`
-	// Viewers counts viewers by rung: v0 to v4, audio_only and hold.
-	Viewers map[string]int `json:"viewers"`
-	// Delay is the p99 over viewers of their feed's delay. LateViewers counts those
-	// that exceed their budget or get no video.
-	Delay       float64 `json:"delay_ms"`
-	LateViewers int     `json:"late_viewers"`
+	Playback
 }
 
 // ResourceStatus is a resource and its price in the last solution.
@@ -58,6 +66,8 @@ type ResourceStatus struct {
 type ChannelStatus struct {
 	JoinSites []string     `json:"join_sites,omitempty"`
 	Sites     []FeedStatus `json:"sites"`
+	// UnreachableSites do not report, and may have viewers.
+	UnreachableSites []string `json:"unreachable_sites,omitempty"`
 }
 
 // FeedStatus is the placement of one channel at one site.
@@ -68,14 +78,14 @@ type FeedStatus struct {
 	Active   plan.Assignment `json:"active"`
 	Upstream string          `json:"upstream"`
 	// Reason is that of the last move, or "default" if there was none.
-	Reason  Reason         `json:"reason"`
-	Viewers map[string]int `json:"viewers"`
-	Stages  []StageStatus  `json:"stages"`
-	// Waterfall adds up to Delay, the p99 from capture to playout in our
-	// players. HLSDelay is the same for a stock LL-HLS player.
-	Waterfall []Hop   `json:"waterfall"`
-	Delay     float64 `json:"delay_ms"`
-	HLSDelay  float64 `json:"hls_delay_ms"`
+	Reason Reason `json:"reason"`
+	Playback
+	Stages []StageStatus `json:"stages"`
+	// Waterfall adds up to Delay, or without one ends at the last mile. It is
+	// empty if no watched part has reached the site in the last round.
+	Waterfall []Hop `json:"waterfall"`
+	// HLSDelay estimates the p99 in a stock LL-HLS player. It is nil if Waterfall is empty.
+	HLSDelay *float64 `json:"hls_delay_ms"`
 	// Options has the prediction for each cut under the current rendition cap.
 	Options         []OptionStatus `json:"options"`
 	PredictionError float64        `json:"prediction_error_ms"`
@@ -123,17 +133,14 @@ func (p *Planner) DescribeRegion() RegionStatus {
 
 func (p *Planner) describeSite(site *siteState) SiteStatus {
 	status := SiteStatus{
-		Name: site.Name, State: "healthy", NodeCount: site.sample.nodeCount, ReportingNodes: site.sample.reportCount,
+		Name: site.Name, State: StateHealthy, NodeCount: site.sample.nodeCount, ReportingNodes: site.sample.reportCount,
 		RoundTrip: roundTenth(site.RoundTrip), Congested: site.sample.congested, EntryRule: site.entryRule,
-		Resources: map[string]ResourceStatus{}, Viewers: map[string]int{},
+		Resources: map[string]ResourceStatus{}, Playback: describePlayback(),
 	}
 	index := slices.Index(p.plannedSites, site)
 	if index < 0 {
-		status.State = "unreachable"
+		status.State = StateUnreachable
 		return status
-	}
-	if site.sample.degraded {
-		status.State = "degraded"
 	}
 	for name, resource := range site.listResources() {
 		described := ResourceStatus{Resource: resource}
@@ -142,48 +149,40 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 		}
 		status.Resources[name] = described
 	}
-	var delays []weightedDelay
 	for _, feed := range site.feeds {
 		if status.FeedsByCut[feed.Current.Cut]++; feed.Current.RenditionCap > 0 {
 			status.CappedFeeds++
 		}
-		viewerCount, videoCount := countByRung(status.Viewers, &feed.sample)
-		if len(feed.Channel.Ladder) == 0 {
-			videoCount = viewerCount // The show has no video to miss.
-		}
-		measured := feed.measurePlayout()
-		delay := weightedDelay{measured.push, float64(viewerCount)}
-		if measured.push > maxPlayerDelay {
-			// Viewers without video do not wait for it, so its age is not their delay.
-			delay = weightedDelay{maxPlayerDelay, float64(videoCount)}
-		}
-		delays = append(delays, delay)
-		status.LateViewers += viewerCount - int(math.Round(float64(videoCount)*(1-measured.computeLateShare(feed.Channel.Budget))))
 	}
-	status.Delay = roundTenth(findP99(delays))
+	status.Playback = describePlayback(site.feeds...)
+	switch status.Problems = listProblems(site, status.Playback); {
+	case site.sample.drainingCount == site.sample.nodeCount:
+		status.State = StateDraining
+	case len(status.Problems) > 0:
+		status.State = StateDegraded
+	}
 	return status
 }
 
-// countByRung adds the viewers of sample to counts and returns their number, and
-// the number of those that get video.
-func countByRung(counts map[string]int, sample *plan.ChannelReport) (total, video int) {
-	for index, count := range sample.Viewers {
-		rung := "audio_only"
-		if track := media.Track(index); track.IsVideo() {
-			rung, video = track.String(), video+count
-		} else if track == media.TrackIndex {
-			rung = "hold"
-		}
-		if total += count; count > 0 {
-			counts[rung] += count
-		}
+func listProblems(site *siteState, playback Playback) (problems []string) {
+	if playback.MissesBudget() {
+		problems = append(problems, fmt.Sprintf("%d of %d viewers are late or without video", playback.LateViewers, playback.CountViewers()))
 	}
-	return total, video
+	if !site.isFullyReporting() {
+		problems = append(problems, fmt.Sprintf("%d of %d nodes do not report", site.sample.nodeCount-site.sample.reportCount, site.sample.nodeCount))
+	}
+	if site.sample.degraded {
+		problems = append(problems, "a node signals the degraded state")
+	}
+	if site.sample.congested {
+		problems = append(problems, "the backhaul is congested")
+	}
+	return problems
 }
 
-// measurePlayout returns the delays from the ages that the site measured. An
+// estimatePlayout returns the delays that follow from the ages that the site measured. An
 // LL-HLS viewer needs the playlist as well as the part.
-func (f *feedState) measurePlayout() playout {
+func (f *feedState) estimatePlayout() playout {
 	readyAge := f.readyAge.estimateP99()
 	measured := f.computePlayout(readyAge)
 	if f.sample.PlaylistAge.Count > 0 {
@@ -195,10 +194,15 @@ func (f *feedState) measurePlayout() playout {
 // DescribeChannel returns the status of the sites that receive the channel called id.
 func (p *Planner) DescribeChannel(id string) ChannelStatus {
 	status := ChannelStatus{Sites: []FeedStatus{}}
+	for _, name := range slices.Sorted(maps.Keys(p.sites)) {
+		if !p.sites[name].isReporting() {
+			status.UnreachableSites = append(status.UnreachableSites, name)
+		}
+	}
 	if channel := p.channels[id]; channel != nil {
 		status.JoinSites = channel.steering.JoinSites
 		for _, site := range p.plannedSites {
-			if feed := channel.findFeed(site.Name); slices.Contains(site.feeds, feed) && feed.readyAge.peak.hasSample {
+			if feed := channel.findFeed(site.Name); slices.Contains(site.feeds, feed) && (feed.sample.Upstream != "" || p.HasViewers(id, site.Name)) {
 				status.Sites = append(status.Sites, p.describeFeed(&site.Site, feed))
 			}
 		}
@@ -208,17 +212,14 @@ func (p *Planner) DescribeChannel(id string) ChannelStatus {
 
 func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	readyAge := feed.readyAge.estimateP99()
-	measured := feed.measurePlayout()
-	measured.push = min(measured.push, maxPlayerDelay)
 	status := FeedStatus{
 		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
-		Viewers: map[string]int{}, Delay: roundTenth(measured.push), HLSDelay: roundTenth(measured.hls),
+		Playback: describePlayback(feed), Waterfall: []Hop{},
 		PredictionError: roundTenth(feed.Upstream + site.Transit[feed.Current.Cut] - readyAge),
 	}
 	if status.Reason == "" {
 		status.Reason = "default"
 	}
-	countByRung(status.Viewers, &feed.sample)
 	for stage := range plan.Stage(plan.StageCount) {
 		tier, millisecondsPerSecond := "edge", feed.stageTime[stage].value
 		if feed.Current.Cut.IsRegional(stage) {
@@ -226,7 +227,9 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 		}
 		status.Stages = append(status.Stages, StageStatus{stage.String(), tier, math.Round(millisecondsPerSecond*partDuration) / 1000})
 	}
-	status.Waterfall = feed.buildWaterfall(status.Stages, measured.push)
+	if feed.sample.ReadyAge.Count > 0 {
+		status.Waterfall, status.HLSDelay = feed.buildWaterfall(status.Stages, status.Delay), new(roundTenth(feed.estimatePlayout().hls))
+	}
 	served := feed.computeDemand(feed.Current.RenditionCap)
 	for cut := range plan.Cut(plan.CutCount) {
 		use, predicted := p.snapshot.predictUse(site, &feed.Feed, served, cut), feed.predictPlayout(site, cut)
@@ -238,11 +241,11 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	return status
 }
 
-// buildWaterfall divides delay into hops. Each hop is the increase of the p99
+// buildWaterfall divides the played delay into hops. Each hop is the increase of the p99
 // age, which is not the p99 of the hop by itself.
-func (f *feedState) buildWaterfall(stages []StageStatus, delay float64) []Hop {
+func (f *feedState) buildWaterfall(stages []StageStatus, played *float64) []Hop {
 	hops := []Hop{{"part", partDuration}}
-	lastMile := f.LastMileRoundTrip / 2
+	lastMile, delay := f.LastMileRoundTrip/2, *cmp.Or(played, &maxPlayerDelay)
 	ready, reached := min(f.readyAge.estimateP99(), max(delay-partDuration-lastMile, 0)), 0.0
 	appendUntil := func(name string, age float64) {
 		age = min(max(age, reached), ready)
@@ -267,5 +270,8 @@ func (f *feedState) buildWaterfall(stages []StageStatus, delay float64) []Hop {
 	appendStages("regional")
 	appendUntil("link_to_site", ready-edgeStageDelay)
 	appendStages("edge")
-	return append(hops, Hop{"last_mile", roundTenth(lastMile)}, Hop{"player", roundTenth(delay - partDuration - ready - lastMile)})
+	if hops = append(hops, Hop{"last_mile", roundTenth(lastMile)}); played != nil {
+		hops = append(hops, Hop{"player", roundTenth(delay - partDuration - ready - lastMile)})
+	}
+	return hops
 }

@@ -117,7 +117,7 @@ func Write(options Options) (*Deployment, error) {
 	}
 	for index := range deployment.Nodes {
 		node := &deployment.Nodes[index]
-		if err := writeNode(options, authority, copies, node, options.Nodes[index].Host); err != nil {
+		if err := writeNode(options, authority, copies, node, options.Nodes[index]); err != nil {
 			return nil, fmt.Errorf("write the files of node %q: %w", node.Name, err)
 		}
 	}
@@ -137,7 +137,8 @@ func validateHost(node topology.Node) error {
 }
 
 // writeNode writes the directory of node and sets its paths.
-func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, node *Node, host string) error {
+func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, node *Node, declared topology.Node) error {
+	host := declared.Host
 	directory := filepath.Join(options.Directory, nodesDirectory, node.Name)
 	settings := config.Default()
 	settings.Name, settings.AdminAddress, settings.DataDirectory = node.Name, node.AdminAddress, "data"
@@ -179,7 +180,7 @@ func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, 
 		content = edited
 	}
 	return errors.Join(
-		writeJSON(filepath.Join(directory, "member.json"), node.Node),
+		writeJSON(filepath.Join(directory, "member.json"), cluster.Member{Node: node.Node, SiteLimits: declared.SiteLimits}),
 		os.WriteFile(filepath.Join(directory, "certificate.pem"), pair.CertificatePEM, 0o644),
 		os.WriteFile(filepath.Join(directory, "key.pem"), pair.KeyPEM, 0o600),
 		os.WriteFile(node.ConfigFile, content, 0o644))

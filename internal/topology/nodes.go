@@ -11,15 +11,17 @@ type Node struct {
 	cluster.Node
 	// Host is the node's machine, or empty if its site lists none.
 	Host string
+	// SiteLimits are those of an edge node's whole site.
+	SiteLimits cluster.SiteLimits
 }
 
 // ListNodes returns the nodes of a normalized topology, in the order of the
 // file. A node is called SITE-ROLE-INDEX, with INDEX counting from 0.
 func (t *Topology) ListNodes() []Node {
 	var nodes []Node
-	appendNodes := func(template cluster.Node, count int, hosts []string) {
+	appendNodes := func(template cluster.Node, limits cluster.SiteLimits, count int, hosts []string) {
 		for index := range count {
-			node := Node{Node: template}
+			node := Node{Node: template, SiteLimits: limits}
 			node.Name = fmt.Sprintf("%s-%s-%d", node.Site, node.Role, index)
 			if len(hosts) > 0 {
 				node.Host = hosts[index%len(hosts)]
@@ -30,19 +32,19 @@ func (t *Topology) ListNodes() []Node {
 	for index, region := range t.Regions {
 		template := cluster.Node{Region: region.Name, Site: region.Name}
 		if template.Role = cluster.RoleRegistry; index < t.RegistryNodes {
-			appendNodes(template, 1, region.Hosts)
+			appendNodes(template, cluster.SiteLimits{}, 1, region.Hosts)
 		}
 		template.Role = cluster.RoleController
-		appendNodes(template, region.Controllers, region.Hosts)
+		appendNodes(template, cluster.SiteLimits{}, region.Controllers, region.Hosts)
 		template.Role, template.Capacity = cluster.RoleRegional, region.getCapacity()
-		appendNodes(template, region.Nodes, region.Hosts)
+		appendNodes(template, cluster.SiteLimits{}, region.Nodes, region.Hosts)
 	}
 	for _, site := range t.Sites {
 		capacity := site.getCapacity()
-		capacity.BackhaulBitsPerSecond = int64(site.BackhaulMbps * 1e6 / float64(site.Nodes))
-		capacity.EgressBitsPerSecond = int64(site.EgressMbps * 1e6 / float64(site.Nodes))
+		limits := cluster.SiteLimits{BackhaulBitsPerSecond: int64(site.BackhaulMbps * 1e6), EgressBitsPerSecond: int64(site.EgressMbps * 1e6)}
+		limits.SetShare(&capacity, site.Nodes)
 		capacity.Viewers = site.MaxViewers
-		appendNodes(cluster.Node{Role: cluster.RoleEdge, Region: site.Region, Site: site.Name, Capacity: capacity}, site.Nodes, site.Hosts)
+		appendNodes(cluster.Node{Role: cluster.RoleEdge, Region: site.Region, Site: site.Name, Capacity: capacity}, limits, site.Nodes, site.Hosts)
 	}
 	return nodes
 }

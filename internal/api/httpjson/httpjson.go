@@ -10,6 +10,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -99,13 +101,42 @@ func ReadTime(r *http.Request, name string) (time.Time, error) {
 	return parsed, nil
 }
 
+// ReadInteger returns the query parameter name, or fallback if it is empty.
+func ReadInteger(r *http.Request, name string, fallback, minimum, maximum int) (int, error) {
+	value := r.URL.Query().Get(name)
+	if value == "" {
+		return fallback, nil
+	}
+	parsed, err := strconv.Atoi(value)
+	if err != nil || parsed < minimum || parsed > maximum {
+		return 0, Errorf(http.StatusBadRequest, "%s %.80q must be an integer from %d to %d", name, value, minimum, maximum)
+	}
+	return parsed, nil
+}
+
+// ReadChoice returns the query parameter name, which must be empty or one of choices.
+func ReadChoice(r *http.Request, name string, choices ...string) (string, error) {
+	value := r.URL.Query().Get(name)
+	if value != "" && !slices.Contains(choices, value) {
+		return "", Errorf(http.StatusBadRequest, "%s %.80q must be one of %q", name, value, choices)
+	}
+	return value, nil
+}
+
+// ReadBearerToken returns the token of the Authorization header, or "".
+func ReadBearerToken(r *http.Request) string {
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}
+
 // RequireToken passes a request to next only if isValid accepts its bearer token.
 func RequireToken(next http.Handler, isValid func(token string) bool) HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		if !strings.EqualFold(scheme, "Bearer") || !isValid(strings.TrimSpace(token)) {
+		if token := ReadBearerToken(r); token == "" || !isValid(token) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return Errorf(http.StatusUnauthorized, "the Authorization header must be \"Bearer\" and a valid API token")
 		}

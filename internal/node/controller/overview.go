@@ -2,6 +2,8 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -30,12 +32,13 @@ type RegionOverview struct {
 	Name string `json:"name"`
 	// Controller is the active controller, or empty if none answers.
 	Controller string `json:"controller"`
-	// State is that of the regional site: healthy, degraded if only some of its
-	// nodes report, unreachable if none does, or unknown without a controller.
-	State        string  `json:"state"`
-	ChannelCount int     `json:"channel_count"`
-	PendingMoves int     `json:"pending_moves"`
-	RoundTime    float64 `json:"round_ms"`
+	// State is unreachable or draining if all regional nodes are. Otherwise it
+	// is degraded by any of Problems, which include every site that is not healthy.
+	State        string   `json:"state"`
+	Problems     []string `json:"problems,omitempty"`
+	ChannelCount int      `json:"channel_count"`
+	PendingMoves int      `json:"pending_moves"`
+	RoundTime    float64  `json:"round_ms"`
 	// BackhaulBytes is what the region's sites have received since the controller
 	// became active, and MoveBytes the part of it that moves caused.
 	BackhaulBytes int64 `json:"backhaul_bytes"`
@@ -47,10 +50,11 @@ type RegionOverview struct {
 
 // DelaySample is the delay of a region's worst site at one time.
 type DelaySample struct {
-	Time        time.Time `json:"time"`
-	Delay       float64   `json:"delay_ms"`
-	Viewers     int       `json:"viewers"`
-	LateViewers int       `json:"late_viewers"`
+	Time time.Time `json:"time"`
+	// Delay is nil if no player has reported.
+	Delay       *float64 `json:"delay_ms"`
+	Viewers     int      `json:"viewers"`
+	LateViewers int      `json:"late_viewers"`
 }
 
 // LinkOverview is a working link from a regional site to another site.
@@ -80,36 +84,72 @@ type RegionPlacement struct {
 }
 
 func summarizeDelay(now time.Time, status placement.RegionStatus) DelaySample {
-	sample := DelaySample{Time: now.Truncate(time.Millisecond)}
+	var total placement.Playback
 	for _, site := range status.Sites {
-		sample.Delay = max(sample.Delay, site.Delay)
-		sample.LateViewers += site.LateViewers
-		for _, count := range site.Viewers {
-			sample.Viewers += count
-		}
+		total.Merge(site.Playback)
 	}
-	return sample
+	return DelaySample{Time: now.Truncate(time.Millisecond), Delay: total.Delay, Viewers: total.CountViewers(), LateViewers: total.LateViewers}
 }
 
 // buildOverview requires mutex.
-func (r *region) buildOverview() RegionOverview {
+func (r *region) buildOverview(links []LinkOverview) RegionOverview {
 	overview := RegionOverview{
-		Name: r.name, Controller: r.env.Self.Name, State: "degraded", ChannelCount: r.lastRound.ChannelCount, PendingMoves: r.lastRound.PendingMoves,
+		Name: r.name, Controller: r.env.Self.Name, ChannelCount: r.lastRound.ChannelCount, PendingMoves: r.lastRound.PendingMoves,
 		BackhaulBytes: r.traffic.backhaulBytes, MoveBytes: r.traffic.moveBytes,
 		RoundTime: float64(r.roundTime.Microseconds()) / 1000, RegionStatus: r.planner.DescribeRegion(), History: slices.Clone(r.history),
 	}
 	nodes := r.env.Directory.Members().InRegion(cluster.RoleRegional, r.name)
-	reportingCount := 0
+	silentCount, drainingCount := 0, 0
 	for _, node := range nodes {
-		if r.followers[node.Name] != nil {
-			reportingCount++
+		if r.followers[node.Name] == nil {
+			silentCount++
+		}
+		if node.Draining {
+			drainingCount++
 		}
 	}
-	switch reportingCount {
-	case 0:
-		overview.State = "unreachable"
-	case len(nodes):
-		overview.State = "healthy"
+	addProblem := func(format string, arguments ...any) {
+		overview.Problems = append(overview.Problems, fmt.Sprintf(format, arguments...))
+	}
+	if silentCount > 0 {
+		addProblem("%d of %d regional nodes do not report", silentCount, len(nodes))
+	}
+	for _, site := range overview.Sites {
+		if site.State != placement.StateHealthy {
+			addProblem("%s is %s", site.Name, site.State)
+		}
+	}
+	for _, link := range links {
+		if link.Congested && slices.Contains(r.env.Directory.Members().Regions(), link.To) {
+			addProblem("the link to %s is congested", link.To)
+		}
+	}
+	switch {
+	case silentCount == len(nodes):
+		overview.State = placement.StateUnreachable
+	case drainingCount == len(nodes):
+		overview.State = placement.StateDraining
+	case len(overview.Problems) > 0:
+		overview.State = placement.StateDegraded
+	default:
+		overview.State = placement.StateHealthy
+	}
+	return overview
+}
+
+// describeUnknownRegion lists the sites of a region for which no controller answers.
+func describeUnknownRegion(members *cluster.Members, name string) RegionOverview {
+	overview := RegionOverview{Name: name, State: placement.StateUnknown, Problems: []string{"no node reports to a controller that answers"}, History: []DelaySample{}}
+	nodeCounts := map[string]int{}
+	for _, node := range members.InRegion(cluster.RoleEdge, name) {
+		nodeCounts[node.Site]++
+	}
+	overview.Sites = []placement.SiteStatus{}
+	for _, site := range slices.Sorted(maps.Keys(nodeCounts)) {
+		overview.Sites = append(overview.Sites, placement.SiteStatus{
+			Name: site, State: placement.StateUnknown, NodeCount: nodeCounts[site],
+			Resources: map[string]placement.ResourceStatus{}, Playback: placement.Playback{Viewers: map[string]int{}},
+		})
 	}
 	return overview
 }
@@ -123,8 +163,7 @@ func (a *routes) getOverview(writer http.ResponseWriter, request *http.Request) 
 	for _, name := range a.env.Directory.Members().Regions() {
 		answer, found := answers[name]
 		if !found {
-			answer.Overview = RegionOverview{Name: name, State: "unknown", History: []DelaySample{}}
-			answer.Overview.Sites = []placement.SiteStatus{}
+			answer.Overview = describeUnknownRegion(a.env.Directory.Members(), name)
 		}
 		overview.Regions, overview.Links = append(overview.Regions, answer.Overview), append(overview.Links, answer.Links...)
 	}

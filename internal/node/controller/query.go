@@ -24,6 +24,7 @@ const (
 // query selects what each active controller returns for its regions.
 type query struct {
 	Overview bool `json:"overview,omitempty"`
+	Activity bool `json:"activity,omitempty"`
 	// Channel, if set, selects that channel's status and restricts the moves to it.
 	Channel string `json:"channel,omitempty"`
 	// MoveLimit is the number of newest moves after MovesSince.
@@ -38,6 +39,7 @@ type regionAnswer struct {
 	Controller string                  `json:"controller"`
 	NodeCount  int                     `json:"node_count"`
 	Overview   RegionOverview          `json:"overview,omitzero"`
+	Activity   regionActivity          `json:"activity,omitzero"`
 	Links      []LinkOverview          `json:"links,omitempty"`
 	Channel    placement.ChannelStatus `json:"channel,omitzero"`
 	Moves      []placement.Move        `json:"moves,omitempty"`
@@ -45,23 +47,27 @@ type regionAnswer struct {
 	Error      string                  `json:"error,omitempty"`
 }
 
-// queryControllers asks every controller, and returns for each region the answer
-// of the one that most of its nodes report to.
-func queryControllers(ctx context.Context, env *service.Environment, request query) map[string]regionAnswer {
+// callControllers returns each controller's response, which is zero if it does not answer.
+func callControllers[Response, Request any](ctx context.Context, env *service.Environment, method string, request Request) []Response {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	controllers := planclient.ListControllers(env.Directory.Members(), env.Self.Region)
-	responses := make([]map[string]regionAnswer, len(controllers))
+	responses := make([]Response, len(controllers))
 	var group sync.WaitGroup
 	for index, name := range controllers {
 		group.Go(func() {
-			// The regions of a controller that does not answer are shown without one.
-			responses[index], _ = transport.Call[query, map[string]regionAnswer](ctx, env.Transport, name, methodQuery, request)
+			responses[index], _ = transport.Call[Request, Response](ctx, env.Transport, name, method, request)
 		})
 	}
 	group.Wait()
+	return responses
+}
+
+// queryControllers asks every controller, and returns for each region the answer
+// of the one that most of its nodes report to.
+func queryControllers(ctx context.Context, env *service.Environment, request query) map[string]regionAnswer {
 	answers := map[string]regionAnswer{}
-	for _, response := range responses {
+	for _, response := range callControllers[map[string]regionAnswer](ctx, env, methodQuery, request) {
 		for name, answer := range response {
 			if answer.NodeCount > answers[name].NodeCount {
 				answers[name] = answer
@@ -97,7 +103,11 @@ func (r *region) answerQuery(request query) regionAnswer {
 	}
 	answer := regionAnswer{Controller: r.env.Self.Name, NodeCount: len(r.followers)}
 	if request.Overview {
-		answer.Overview, answer.Links = r.buildOverview(), r.listLinks()
+		answer.Links = r.listLinks()
+		answer.Overview = r.buildOverview(answer.Links)
+	}
+	if request.Activity {
+		answer.Activity = r.describeActivity()
 	}
 	if request.Channel != "" {
 		answer.Channel = r.planner.DescribeChannel(request.Channel)

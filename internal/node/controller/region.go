@@ -51,10 +51,12 @@ type follower struct {
 
 // region is the control loop of one region.
 type region struct {
-	env     *service.Environment
-	metrics *metrics
-	name    string
-	reports chan encodedReport
+	env      *service.Environment
+	metrics  *metrics
+	timeline *timeline
+	observer *observer
+	name     string
+	reports  chan encodedReport
 	// spareReport is a replaced report, whose memory the next one reuses.
 	spareReport *plan.Report
 	// published is the last plan that was sent, and previousVersion the one before.
@@ -73,9 +75,9 @@ type region struct {
 	history                  []DelaySample
 }
 
-func newRegion(env *service.Environment, metrics *metrics, name string) *region {
+func newRegion(env *service.Environment, metrics *metrics, timeline *timeline, name string) *region {
 	return &region{
-		env: env, metrics: metrics, name: name, reports: make(chan encodedReport, reportQueueLength),
+		env: env, metrics: metrics, timeline: timeline, observer: newObserver(), name: name, reports: make(chan encodedReport, reportQueueLength),
 		followers: map[string]*follower{}, spareReport: &plan.Report{},
 	}
 }
@@ -149,6 +151,7 @@ func (r *region) runRound(ctx context.Context) bool {
 
 	status := planner.DescribeRegion()
 	r.metrics.recordRound(r, status)
+	r.timeline.add(r.env.Transport.Now(), r.name, r.observer.observeRound(r, status))
 	r.moves = appendBounded(r.moves, maxMoveCount, r.lastRound.Moves...)
 	r.history = appendBounded(r.history, maxHistoryLength, summarizeDelay(now, status))
 	return true

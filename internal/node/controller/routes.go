@@ -23,6 +23,7 @@ func ListRoutes(env *service.Environment, settings SettingsWriter, findChannel f
 	a := &routes{env: env, settings: settings, findChannel: findChannel}
 	return map[string]httpjson.HandlerFunc{
 		"GET /v1/overview":                               a.getOverview,
+		"GET /v1/timeline":                               a.getTimeline,
 		"GET /v1/channels/{id}/placement":                a.getChannelPlacement,
 		"PUT /v1/channels/{id}/placement/pin":            a.setChannelPin,
 		"DELETE /v1/channels/{id}/placement/pin":         a.setChannelPin,

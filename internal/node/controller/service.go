@@ -22,8 +22,9 @@ const reportQueueLength = 2048
 
 // Service is the controller role.
 type Service struct {
-	env     *service.Environment
-	metrics *metrics
+	env      *service.Environment
+	metrics  *metrics
+	timeline *timeline
 	// activations has each region that needs a goroutine.
 	activations chan *region
 
@@ -36,9 +37,11 @@ func New(env *service.Environment) (*Service, error) {
 	if err := placement.ValidateStrategy(env.Config.Testing.PlacementStrategy); err != nil {
 		return nil, err
 	}
-	s := &Service{env: env, metrics: newMetrics(env.Metrics), activations: make(chan *region, 1), regions: map[string]*region{}}
+	s := &Service{env: env, metrics: newMetrics(env.Metrics), timeline: newTimeline(), activations: make(chan *region, 1), regions: map[string]*region{}}
 	env.Transport.Handle(planclient.KindReport, s.handleReport)
 	transport.Serve(env.Transport, methodQuery, s.answerQuery)
+	transport.Serve(env.Transport, methodCopyEvents, s.timeline.serveCopy)
+	transport.Serve(env.Transport, methodListEvents, s.timeline.serveList)
 	env.Admin.HandleFunc("GET /debug/placement/problem", s.serveProblem)
 	return s, nil
 }
@@ -47,6 +50,7 @@ func New(env *service.Environment) (*Service, error) {
 func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { s.timeline.copyFromPeers(ctx, s.env) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -76,7 +80,7 @@ func (s *Service) handleReport(from string, _, payload []byte) {
 	defer s.mutex.Unlock()
 	target := s.regions[node.Region]
 	if target == nil {
-		target = newRegion(s.env, s.metrics, node.Region)
+		target = newRegion(s.env, s.metrics, s.timeline, node.Region)
 		select {
 		case s.activations <- target:
 			s.regions[node.Region] = target

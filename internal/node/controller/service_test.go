@@ -27,13 +27,14 @@ const (
 // first that reports one channel and serves the routes.
 type fixture struct {
 	*servicetest.Cluster
-	t     *testing.T
-	plans *planclient.Client
-	mux   *http.ServeMux
+	t           *testing.T
+	plans       *planclient.Client
+	mux         *http.ServeMux
+	controllers map[string]*Service
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, mux: http.NewServeMux(), Cluster: servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
+	f := &fixture{t: t, mux: http.NewServeMux(), controllers: map[string]*Service{}, Cluster: servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
 		{Name: "east-controller", Role: cluster.RoleController, Region: "east"},
 		{Name: "west-controller", Role: cluster.RoleController, Region: "west"},
 		{Name: "edge", Role: cluster.RoleEdge, Region: "east", Site: "site"},
@@ -63,6 +64,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) startController(node *servicetest.Node) {
 	controller, err := New(node.Environment)
 	require.NoError(f.t, err)
+	f.controllers[node.Self.Name] = controller
 	node.Run(controller.Run)
 }
 

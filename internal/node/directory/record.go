@@ -90,29 +90,36 @@ func Announce(ctx context.Context, env *service.Environment, channel *cluster.Ch
 	putRecord(ctx, env, listReplicas(channel), putRequest{Channel: channel})
 }
 
-// Enforce returns nil once no host can save media against channel, and every one
-// of requiredNodes has channel. The first holds when a majority of the replicas
-// have it on disk and cannot reach the others, which then have no quorum. Those
-// call Refresh before they start a show.
-func Enforce(ctx context.Context, env *service.Environment, channel *cluster.Channel, requiredNodes []string) error {
+// AnnounceToEdges is Announce for every edge.
+func AnnounceToEdges(ctx context.Context, env *service.Environment, channel *cluster.Channel) {
+	var names []string
+	for _, node := range env.Directory.Members().WithRole(cluster.RoleEdge) {
+		names = append(names, node.Name)
+	}
+	putRecord(ctx, env, names, putRequest{Channel: channel})
+}
+
+// Enforce returns nil once no origin can save media under an older record than
+// channel. That holds when a majority of the replicas have it on disk and cannot
+// reach the others, which then have no quorum. Those call Refresh before they start a show.
+func Enforce(ctx context.Context, env *service.Environment, channel *cluster.Channel) error {
 	replicas := listReplicas(channel)
-	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(replicas, requiredNodes))))
 	request := putRequest{Channel: channel, IsDurable: true}
-	outcomes := putRecord(ctx, env, names, request)
+	outcomes := putRecord(ctx, env, replicas, request)
 	isStored := func(name string) bool { return outcomes[name] == outcomeStored }
 	listMissing := func(names []string) []string { return slices.DeleteFunc(slices.Clone(names), isStored) }
-	if request.ForwardTo = listMissing(names); len(request.ForwardTo) > 0 {
+	if request.ForwardTo = listMissing(replicas); len(request.ForwardTo) > 0 {
 		forwarders := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return !isStored(name) })
 		forwarded := putRecord(ctx, env, forwarders, request)
 		maps.DeleteFunc(forwarded, func(name string, _ outcome) bool { return isStored(name) })
 		maps.Copy(outcomes, forwarded)
 	}
-	isInForce := len(listMissing(requiredNodes)) == 0 && !slices.ContainsFunc(replicas, func(name string) bool { return outcomes[name] == outcomeUnconfirmed })
+	isInForce := !slices.ContainsFunc(replicas, func(name string) bool { return outcomes[name] == outcomeUnconfirmed })
 	for _, set := range [][]string{channel.Replicas, channel.ProposedReplicas} {
 		isInForce = isInForce && len(listMissing(set)) <= (len(set)-1)/2
 	}
 	if !isInForce {
-		return fmt.Errorf("the change is committed but not yet in force, because nodes %q have not confirmed it: repeat the request", listMissing(names))
+		return fmt.Errorf("the change is committed but not yet in force, because nodes %q have not confirmed it: repeat the request", listMissing(replicas))
 	}
 	return nil
 }

@@ -16,6 +16,20 @@ type Status struct {
 	// RegistryLeader is true on the member that leads the registry.
 	RegistryLeader bool   `json:"registry_leader,omitempty"`
 	Version        string `json:"version,omitempty"`
+	Work
+}
+
+// Work is what a node serves directly, and what a drain therefore waits for.
+type Work struct {
+	Hosts       []Host `json:"hosts,omitempty"`
+	ViewerCount int    `json:"viewer_count,omitempty"`
+}
+
+// Host is a publisher that is connected to the node.
+type Host struct {
+	Channel string `json:"channel"`
+	// Protocol is "rtmp" for a direct encoder, which cannot be moved, or "native".
+	Protocol string `json:"protocol"`
 }
 
 // Serve answers GetStatus calls with the result of getStatus.

@@ -51,6 +51,8 @@ type Service struct {
 	registry    *registry.Client
 	// histories maps a historyKey to the read of its events.
 	histories sync.Map
+	// encoders maps the net.Conn of each authenticated RTMP encoder to its channel.
+	encoders sync.Map
 
 	mutex    sync.Mutex // guards channels and their referenceCount
 	channels map[string]*channel
@@ -253,6 +255,7 @@ func (s *Service) listPublishURLs(id, origin string) (urls []string) {
 func (s *Service) serveRTMP(ctx context.Context, conn net.Conn, markAuthenticated func()) {
 	var localConnections sync.WaitGroup
 	defer localConnections.Wait()
+	defer s.encoders.Delete(conn)
 	connectLocally := func(address string) net.Conn {
 		if address != strings.TrimPrefix(s.env.Self.PublishURL, publish.Scheme+"://") {
 			return nil
@@ -267,10 +270,14 @@ func (s *Service) serveRTMP(ctx context.Context, conn net.Conn, markAuthenticate
 	relay := gateway.Gateway{
 		Logger: s.env.Logger, OnRefused: func(error) { s.metrics.refusals.WithLabelValues("rtmp").Inc() },
 		Authorize: func(ctx context.Context, channel, streamKey string) (client.PublisherOptions, error) {
+			if err := s.authenticate(ctx, channel, streamKey); err != nil {
+				return client.PublisherOptions{}, err
+			}
+			s.encoders.Store(conn, channel)
 			return client.PublisherOptions{
 				URLs: []string{s.env.Self.PublishURL}, Channel: channel, StreamKey: streamKey,
 				TLSConfig: &tls.Config{RootCAs: s.authorities.Get()}, Dial: s.env.Transport.DialContext, Connect: connectLocally,
-			}, s.authenticate(ctx, channel, streamKey)
+			}, nil
 		},
 	}
 	relay.ServeConn(ctx, conn, markAuthenticated)

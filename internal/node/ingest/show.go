@@ -30,8 +30,10 @@ type show struct {
 	stateTracker
 	lastSaved *media.IndexEntry
 	// firstIndex is the index of this origin's first entry. events has those of the tail and later ones.
-	firstIndex   uint64
-	startedAt    time.Time
+	firstIndex uint64
+	startedAt  time.Time
+	// isTakeover is true if the show was running before this origin.
+	isTakeover   bool
 	events       *eventLog
 	eventLimiter eventLimiter
 	// closed is closed when this node is no longer the origin.
@@ -49,16 +51,26 @@ func newShow(service *Service, origin *replica.Origin) (*show, error) {
 		s.lastSaved = &record.Entry
 		s.events.recordEntry(s.lastSaved)
 	}
+	s.isTakeover = s.lastSaved != nil && !s.lastSaved.EndOfShow
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: origin, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
-		Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
+		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {
 		return nil, err
 	}
 	service.metrics.shows.WithLabelValues(string(s.state)).Inc()
 	return s, nil
+}
+
+// getAccessVersion never falls below that of the saved entries, which an origin with an old record inherits.
+func (s *show) getAccessVersion() uint64 {
+	version := s.service.env.Directory.GetChannelRecord(s.origin.Channel()).AccessVersion
+	if s.lastSaved != nil && media.GenerationOf(s.lastSaved.Index) == s.term.Generation {
+		return max(version, s.lastSaved.AccessVersion)
+	}
+	return version
 }
 
 func (s *show) close() {

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/auth"
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+const (
+	// recordingLinkPath is outside /v1, because a browser's video element and its downloads send no API token.
+	recordingLinkPath     = "/recordings/"
+	recordingLinkLifetime = 10 * time.Minute
+)
+
+// formatRecordingResource names what a link allows. It changes if the channel is created again.
+func formatRecordingResource(channel *cluster.Channel) string {
+	return fmt.Sprintf("recording/%s/%d", channel.ID, channel.Generation)
+}
+
+func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) error {
+	channel, err := s.findChannel(r)
+	if err != nil {
+		return err
+	}
+	expiry := s.env.Transport.Now().Add(recordingLinkLifetime).Truncate(time.Second).UTC()
+	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel), auth.Grant{Expiry: expiry})
+	if err != nil {
+		return err
+	}
+	path := recordingLinkPath + channel.ID + "/recording.mp4?" + url.Values{auth.TokenParameter: {token}}.Encode()
+	return httpjson.Write(w, http.StatusCreated, map[string]any{"path": path, "expires_at": expiry})
+}
+
+func (s *Server) getLinkedRecording(w http.ResponseWriter, r *http.Request) error {
+	w.Header().Set("Cache-Control", "no-store")
+	channel := s.env.Directory.GetChannelRecord(r.PathValue("id"))
+	query := r.URL.Query()
+	if _, err := s.apiTokens.VerifyGrant(auth.ScopeRecordings, query.Get(auth.TokenParameter), formatRecordingResource(&channel), s.env.Transport.Now()); err != nil {
+		return httpjson.Errorf(http.StatusForbidden, "the recording link is invalid or has expired")
+	}
+	query.Del(auth.TokenParameter)
+	r = r.Clone(r.Context())
+	r.URL.RawQuery = query.Encode()
+	return s.getRecording(w, r)
+}

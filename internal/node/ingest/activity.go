@@ -1,0 +1,40 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/node/health"
+	"github.com/sobel-market/livedge/internal/plan"
+)
+
+// FillReport adds the state of each show whose origin this node is to the controller's report.
+func (s *Service) FillReport(report *plan.Report) {
+	for _, channel := range s.listChannels() {
+		s.withShow(channel.id, func(show *show) {
+			channelReport := report.Channel(channel.id)
+			if channelReport.ShowState = string(show.findState()); show.isTakeover {
+				channelReport.TakeoverAge = time.Since(show.startedAt)
+			}
+		})
+	}
+}
+
+// DescribeWork lists the RTMP encoders that are connected to this node, and the other hosts of its shows.
+func (s *Service) DescribeWork() (work health.Work) {
+	hasEncoder := map[string]bool{}
+	for _, channel := range s.encoders.Range {
+		hasEncoder[channel.(string)] = true
+		work.Hosts = append(work.Hosts, health.Host{Channel: channel.(string), Protocol: "rtmp"})
+	}
+	for _, channel := range s.listChannels() {
+		s.withShow(channel.id, func(show *show) {
+			if show.host != nil && !hasEncoder[channel.id] {
+				work.Hosts = append(work.Hosts, health.Host{Channel: channel.id, Protocol: "native"})
+			}
+		})
+	}
+	slices.SortFunc(work.Hosts, func(a, b health.Host) int { return cmp.Compare(a.Channel, b.Channel) })
+	return work
+}

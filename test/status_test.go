@@ -1,0 +1,122 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+)
+
+// statusRow is a region, a site or a channel as the API describes it.
+type statusRow struct {
+	Name, ID, State string
+	Viewers         map[string]int
+	Delay           *float64 `json:"delay_ms"`
+	Sites           []statusRow
+}
+
+// String returns the state, the rungs and whether the delay is known, such as "healthy map[v0:1] known".
+func (r statusRow) String() string {
+	return fmt.Sprint(r.State, " ", r.Viewers, " ", map[bool]string{true: "known", false: "unknown"}[r.Delay != nil])
+}
+
+// waitForRows waits until each named region, site or channel starts with its expected text.
+func (c *apiClient) waitForRows(expected map[string]string) {
+	c.t.Helper()
+	waitUntil(c.t, 40*time.Second, func() error {
+		var response struct{ Regions, Channels []statusRow }
+		require.NoError(c.t, json.Unmarshal(c.call(200, "GET /v1/overview", ""), &response))
+		require.NoError(c.t, json.Unmarshal(c.call(200, "GET /v1/channels", ""), &response))
+		rows := map[string]string{}
+		for _, row := range slices.Concat(response.Regions, response.Channels) {
+			rows[row.Name+row.ID] = row.String()
+			for _, site := range row.Sites {
+				rows[site.Name] = site.String()
+			}
+		}
+		for name, text := range expected {
+			if !strings.HasPrefix(rows[name], text) {
+				return fmt.Errorf("%s is %q, expected %q; all rows: %q", name, rows[name], text, rows)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *apiClient) waitForTimeline(query string, kinds ...string) {
+	c.t.Helper()
+	waitUntil(c.t, 20*time.Second, func() error {
+		body := string(c.call(200, "GET /v1/timeline?"+query, ""))
+		for _, kind := range kinds {
+			if !strings.Contains(body, `"kind":"`+kind+`"`) {
+				return fmt.Errorf("the timeline has no %s: %s", kind, body)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *apiClient) killSite(site string) {
+	for _, node := range c.InSite(site) {
+		require.NoError(c.t, c.Kill(c.t.Context(), node.Name))
+	}
+}
+
+// startViewer plays a channel until the test ends, and returns a channel with the result of Run.
+func startViewer(t *testing.T, options client.ViewerOptions) <-chan error {
+	viewer, err := client.NewViewer(options)
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() { result <- viewer.Run(t.Context()) }()
+	return result
+}
+
+func TestStatusFollowsTheViewers(t *testing.T) {
+	t.Parallel()
+	layout, directory := newSmallTopology(), t.TempDir()
+	layout.Sites = layout.Sites[1:]
+	api := newAPIClient(t, startCluster(t, launcher.Options{Topology: layout, StateDirectory: directory})).viaNode("west-registry-0")
+	startHost(t, api.Cluster, createChannel(t, api.Cluster, "show", "east"), useLowBitrates)
+	createChannel(t, api.Cluster, "idle", "east")
+	api.waitForRows(map[string]string{"west": "healthy", "west-1": "healthy map[] unknown", "show": "live", "idle": "ended"})
+	for _, protocol := range []client.Protocol{client.ProtocolPush, client.ProtocolHLS} {
+		startViewer(t, client.ViewerOptions{EdgeURLs: []string{api.InSite("west-1")[0].HTTPURL}, Channel: "show", Protocol: protocol})
+	}
+	playing := map[string]string{"west": "healthy", "west-1": "healthy map[v0:2] known", "show": "live map[v0:2] known"}
+	api.waitForRows(playing)
+	require.Contains(t, string(api.call(200, "GET /v1/channels?sort=worst&limit=1", "")), `"id":"show"`)
+	page := api.callObject(200, "GET /v1/channels?sort=worst&offset=1", "")
+	require.EqualValues(t, 2, page["total"])
+	require.Len(t, page["channels"], 1)
+
+	links := emulator.Client{URL: api.EmulatorURL}
+	require.NoError(t, links.SetFault(t.Context(), emulator.Fault{ID: "cap", Target: "site/west-1", Peer: "role/regional", Conditions: emulator.Conditions{Mbps: 0.2}}))
+	api.waitForRows(map[string]string{"west": "degraded", "west-1": "degraded map[audio_only:2]"})
+	explanation, err := exec.Command(getBinary(t), "explain", "show", "--state-dir", directory).CombinedOutput()
+	require.NoError(t, err, "%s", explanation)
+	require.Regexp(t, `Region west +west-1\n +viewers +\d`, string(explanation))
+	require.NoError(t, links.RemoveFault(t.Context(), "cap"))
+	api.waitForRows(playing)
+
+	api.call(204, "PUT /v1/sites/west-1/drain", "")
+	api.waitForRows(map[string]string{"west": "degraded", "west-1": "draining"})
+	api.call(204, "DELETE /v1/sites/west-1/drain", "")
+
+	api.killSite("east")
+	api.waitForRows(map[string]string{"east": "unknown", "show": "live", "idle": "unknown"})
+	api.waitForTimeline("channel=show", "audio_only", "recovered", "origin_changed")
+	api.killSite("north")
+	api.waitForRows(map[string]string{"west": "degraded", "west-1": "degraded map[hold:2] unknown"})
+	api.killSite("west-1")
+	api.waitForRows(map[string]string{"west": "degraded", "west-1": "unreachable"})
+	api.waitForTimeline("", "hold", "nodes_lost", "origin_changed")
+}
