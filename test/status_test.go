@@ -65,9 +65,9 @@ func (c *apiClient) waitForTimeline(query string, kinds ...string) {
 	})
 }
 
-func (c *apiClient) killSite(site string) {
-	for _, node := range c.InSite(site) {
-		require.NoError(c.t, c.Kill(c.t.Context(), node.Name))
+func killSite(t *testing.T, running *launcher.Cluster, site string) {
+	for _, node := range running.InSite(site) {
+		require.NoError(t, running.Kill(t.Context(), node.Name))
 	}
 }
 
@@ -84,7 +84,8 @@ func TestStatusFollowsTheViewers(t *testing.T) {
 	t.Parallel()
 	layout, directory := newSmallTopology(), t.TempDir()
 	layout.Sites = layout.Sites[1:]
-	api := newAPIClient(t, startCluster(t, launcher.Options{Topology: layout, StateDirectory: directory})).viaNode("west-registry-0")
+	running := startCluster(t, launcher.Options{Topology: layout, StateDirectory: directory})
+	api := newAPIClient(t, running).viaNode("west-registry-0")
 	startHost(t, api.Cluster, createChannel(t, api.Cluster, "show", "east"), useLowBitrates)
 	createChannel(t, api.Cluster, "idle", "east")
 	api.waitForRows(map[string]string{"west": "healthy", "west-1": "healthy map[] unknown", "show": "live", "idle": "ended"})
@@ -111,12 +112,12 @@ func TestStatusFollowsTheViewers(t *testing.T) {
 	api.waitForRows(map[string]string{"west": "degraded", "west-1": "draining"})
 	api.call(204, "DELETE /v1/sites/west-1/drain", "")
 
-	api.killSite("east")
+	killSite(t, running, "east")
 	api.waitForRows(map[string]string{"east": "unknown", "show": "live", "idle": "unknown"})
 	api.waitForTimeline("channel=show", "audio_only", "recovered", "origin_changed")
-	api.killSite("north")
+	killSite(t, running, "north")
 	api.waitForRows(map[string]string{"west": "degraded", "west-1": "degraded map[hold:2] unknown"})
-	api.killSite("west-1")
+	killSite(t, running, "west-1")
 	api.waitForRows(map[string]string{"west": "degraded", "west-1": "unreachable"})
 	api.waitForTimeline("", "hold", "nodes_lost", "origin_changed")
 }

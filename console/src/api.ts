@@ -3,71 +3,72 @@ import { useEffect, useState } from "preact/hooks";
 
 export type ViewersByRung = Record<string, number>;
 
+export interface Playback {
+  viewers: ViewersByRung;
+  late_viewers: number;
+  delay_ms: number | null;
+}
+
 export interface Assignment {
   cut: number;
   rendition_cap: number;
 }
 
-export interface Move {
-  time: string;
-  channel: string;
-  site: string;
-  from: Assignment;
-  to: Assignment;
-  reason: string;
+export interface Pin extends Assignment {
+  sites?: string[];
 }
 
-export interface Site {
+export interface Site extends Playback {
   name: string;
   state: string;
+  problems?: string[];
   round_trip_ms: number;
   congested: boolean;
-  viewers: ViewersByRung;
-  delay_ms: number;
-  late_viewers: number;
 }
 
 export interface Region {
   name: string;
   state: string;
+  problems?: string[];
   controller: string;
   sites: Site[];
-  history: { time: string; delay_ms: number; viewers: number }[];
-}
-
-export interface Link {
-  from: string;
-  to: string;
-  round_trip_ms: number;
-  congested: boolean;
+  history: { time: string; delay_ms: number | null }[];
 }
 
 export interface Overview {
   time: string;
   budget_ms: number;
+  policy: { frozen: boolean; pin?: Pin };
   regions: Region[];
-  links: Link[];
-  moves: Move[] | null;
+  links: { from: string; to: string; round_trip_ms: number; congested: boolean }[];
 }
 
-export interface Feed extends Assignment {
+export interface Feed extends Assignment, Playback {
   site: string;
   reason: string;
-  delay_ms: number;
-  viewers: ViewersByRung;
-  stages: { name: string; tier: string; delay_ms: number }[];
+  stages: { name: string; tier: string }[];
   waterfall: { name: string; delay_ms: number }[];
 }
 
 export interface Placement {
   budget_ms: number;
-  regions: { name: string; sites: Feed[] }[];
+  pin?: Pin;
+  regions: { name: string; controller: string; sites: Feed[]; unreachable_sites?: string[] }[];
 }
 
 export interface Channel {
   id: string;
   region: string;
   private: boolean;
+  ended: boolean;
+  budget_ms: number;
+  rtmp_urls: string[];
+}
+
+export interface ChannelPage {
+  channels: (Channel & Playback & { state: string })[];
+  total: number;
+  unknown_regions: string[];
 }
 
 export interface ClusterNode {
@@ -75,11 +76,37 @@ export interface ClusterNode {
   role: string;
   site: string;
   state: string;
+  problems?: Record<string, string>;
+  draining?: boolean;
+  drained: boolean;
+  replica_count: number;
+  viewer_count?: number;
+  hosts?: { channel: string }[];
   http_url?: string;
   https_url?: string;
+  public_url?: string;
+}
+
+export interface TimelineEvent {
+  id: string;
+  time: string;
+  kind: string;
+  region: string;
+  site?: string;
+  nodes?: string[];
+  channels?: string[];
+  channel_count?: number;
+  to?: Assignment;
+  reason?: string;
 }
 
 export const tokenStorageKey = "livedge-api-token";
+
+/** A read waits for controllers and nodes for 2 s, and a change for a registry election and the replicas. */
+const readTimeout = 5000;
+const changeTimeout = 30_000;
+/** The event that makes every poll repeat at once. */
+const refreshEvent = "livedge-refresh";
 
 export class ApiError extends Error {
   constructor(
@@ -93,39 +120,47 @@ export class ApiError extends Error {
 export async function callApi<Result>(path: string, method = "GET", body?: unknown): Promise<Result> {
   const response = await fetch(path, {
     method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenStorageKey)}` },
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenStorageKey) ?? ""}` },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(10_000),
+    signal: AbortSignal.timeout(method === "GET" ? readTimeout : changeTimeout),
   });
-  const text = await response.text();
-  if (!response.ok) {
-    throw new ApiError(response.status, `${method} ${path}: ${response.status} ${text}`);
-  }
-  return JSON.parse(text || "null");
+  const content = response.headers.get("Content-Type")?.includes("json") ? await response.json() : undefined;
+  if (!response.ok) throw new ApiError(response.status, content?.error ?? `${method} ${path} returned status ${response.status}`);
+  if (method !== "GET") document.dispatchEvent(new Event(refreshEvent));
+  return content;
 }
 
-/** Returns the latest response for path. It stops polling after a 401 and does not poll a null path. */
-export function usePolling<Result>(path: string | null, intervalMilliseconds: number): { value?: Result; error?: Error } {
-  const [state, setState] = useState<{ value?: Result; error?: Error }>({});
+/** The latest response, and the error of any request after it. */
+export interface Polled<Result> {
+  value?: Result;
+  error?: Error;
+}
+
+/** Polls path, unless it is null or the page is hidden. After a change of path, value is from the old one at first. */
+export function usePolling<Result>(path: string | null, intervalMilliseconds: number): Polled<Result> {
+  const [state, setState] = useState<Polled<Result>>({});
   useEffect(() => {
-    let isActive = true;
-    const poll = async (url: string): Promise<void> => {
-      while (isActive) {
-        try {
-          const value = await callApi<Result>(url);
-          if (isActive) setState({ value });
-        } catch (error) {
-          if (isActive) setState((previous) => ({ ...previous, error: error as Error }));
-          if (error instanceof ApiError && error.status === 401) return;
+    if (path === null) return;
+    const controller = new AbortController();
+    const { signal } = controller;
+    let wakeUp = (): void => {};
+    for (const name of [refreshEvent, "visibilitychange"]) document.addEventListener(name, () => wakeUp(), { signal });
+    void (async () => {
+      while (!signal.aborted) {
+        if (!document.hidden) {
+          const next = await callApi<Result>(path).then(
+            (value) => ({ value, error: undefined }),
+            (error: Error) => ({ error }),
+          );
+          if (!signal.aborted) setState((previous) => ({ ...previous, ...next }));
         }
-        await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
+        await new Promise<void>((resolve) => {
+          wakeUp = resolve;
+          setTimeout(resolve, intervalMilliseconds);
+        });
       }
-    };
-    setState({});
-    if (path !== null) void poll(path);
-    return () => {
-      isActive = false;
-    };
+    })();
+    return () => controller.abort();
   }, [path, intervalMilliseconds]);
   return state;
 }

@@ -1,5 +1,10 @@
-import type { ComponentChildren, JSX } from "preact";
-import type { ViewersByRung } from "./api";
+import { type ComponentChildren, createContext, type JSX } from "preact";
+import { useContext } from "preact/hooks";
+import type { Playback, ViewersByRung } from "./api";
+import { formatMilliseconds } from "./labels";
+
+/** True inside a panel whose last request failed. Its states and delays are then shown as unknown. */
+const StaleContext = createContext(false);
 
 const rungLabels: Record<string, string> = {
   v0: "Full video",
@@ -11,28 +16,76 @@ const rungLabels: Record<string, string> = {
   hold: "Hold",
 };
 
-export function formatMilliseconds(value: number): string {
-  return `${value < 10 ? value.toFixed(value < 1 ? 2 : 1) : Math.round(value).toLocaleString("en")} ms`;
-}
-
 export function countViewers(viewers: ViewersByRung): number {
   return Object.values(viewers).reduce((sum, count) => sum + count, 0);
 }
 
-export function Panel(props: { id: string; title: string; tools?: ComponentChildren; children: ComponentChildren }): JSX.Element {
+interface PanelProps {
+  id: string;
+  title: ComponentChildren;
+  tools?: ComponentChildren;
+  /** The error of the last request for the panel's content. */
+  error?: Error;
+  children: ComponentChildren;
+}
+
+export function Panel({ id, title, tools, error, children }: PanelProps): JSX.Element {
   return (
-    <section id={props.id} class="panel">
-      <header>
-        <h2>{props.title}</h2>
-        {props.tools}
-      </header>
-      {props.children}
+    <section id={id} class={error ? "panel stale" : "panel"} aria-labelledby={`${id}-title`}>
+      <StaleContext.Provider value={error !== undefined}>
+        <header>
+          <h2 id={`${id}-title`}>
+            {title}{" "}
+            {error && (
+              <span class="warning" title={error.message}>
+                (not current)
+              </span>
+            )}
+          </h2>
+          {tools && <div class="tools">{tools}</div>}
+        </header>
+        {children}
+      </StaleContext.Provider>
     </section>
   );
 }
 
-export function StateBadge({ state }: { state: string }): JSX.Element {
-  return <span class={`state ${state}`}>{state}</span>;
+export function StateBadge(props: { state: string; problems?: string[] }): JSX.Element {
+  const state = useContext(StaleContext) ? "unknown" : props.state;
+  return (
+    <span class={`state ${state}`} title={props.problems?.join("; ")}>
+      {state}
+    </span>
+  );
+}
+
+export function Delay({ playback, budget }: { playback: Playback; budget: number }): JSX.Element {
+  const isStale = useContext(StaleContext);
+  if (isStale || playback.delay_ms === null) {
+    return <span class="muted">{isStale || countViewers(playback.viewers) > 0 ? "unknown" : "–"}</span>;
+  }
+  return <span class={playback.delay_ms > budget ? "warning" : ""}>{formatMilliseconds(playback.delay_ms)}</span>;
+}
+
+interface SelectorProps {
+  label: string;
+  name?: string;
+  value?: string;
+  /** The text of each option, by its value. */
+  options: [string, string][];
+  onSelect?(value: string): void;
+}
+
+export function Selector({ label, name, value, options, onSelect }: SelectorProps): JSX.Element {
+  return (
+    <select aria-label={label} name={name} value={value} onChange={(event) => onSelect?.(event.currentTarget.value)}>
+      {options.map(([key, text]) => (
+        <option key={key} value={key}>
+          {text}
+        </option>
+      ))}
+    </select>
+  );
 }
 
 export function RungBar({ viewers }: { viewers: ViewersByRung }): JSX.Element {

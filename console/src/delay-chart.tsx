@@ -1,23 +1,24 @@
 import type { JSX } from "preact";
 import type { Overview, Region } from "./api";
-import { formatMilliseconds, Panel } from "./common";
+import { Panel } from "./common";
+import { formatMilliseconds } from "./labels";
 
 const windowSeconds = 120;
-const plot = { left: 44, right: 790, top: 10, bottom: 170 };
+const plot = { left: 44, right: 590, top: 10, bottom: 130 };
 const colors = ["#58a6ff", "#d2a8ff", "#3fd0b6", "#ffa657", "#ff8fb3", "#c3d65b"];
 
-export function DelayChart({ overview }: { overview: Overview }): JSX.Element {
+export function DelayChart({ overview, error }: { overview: Overview; error?: Error }): JSX.Element {
   const maxDelay = overview.budget_ms * (4 / 3);
   const getX = (ageSeconds: number): number => plot.right - (ageSeconds / windowSeconds) * (plot.right - plot.left);
   const getY = (delay: number): number => plot.bottom - Math.min(delay / maxDelay, 1) * (plot.bottom - plot.top);
-  // A sample without viewers has no delay, and breaks the line.
+  // A sample without a report from a player breaks the line.
   const buildPath = (region: Region): string => {
     let command = "M";
     return region.history
       .map((sample) => {
         const ageSeconds = (Date.parse(overview.time) - Date.parse(sample.time)) / 1000;
-        const isVisible = ageSeconds <= windowSeconds && sample.delay_ms > 0;
-        const segment = isVisible ? `${command}${getX(ageSeconds)} ${getY(sample.delay_ms)}` : "";
+        const isVisible = ageSeconds <= windowSeconds && sample.delay_ms !== null;
+        const segment = isVisible ? `${command}${getX(ageSeconds)} ${getY(sample.delay_ms ?? 0)}` : "";
         command = isVisible ? "L" : "M";
         return segment;
       })
@@ -28,14 +29,15 @@ export function DelayChart({ overview }: { overview: Overview }): JSX.Element {
       {overview.regions.map((region, index) => (
         <li key={region.name}>
           <i style={{ background: colors[index % colors.length] }} />
-          {region.name} <b>{region.history.at(-1)?.delay_ms ? formatMilliseconds(region.history.at(-1)?.delay_ms ?? 0) : "–"}</b>
+          {region.name}{" "}
+          <b>{!error && region.history.at(-1)?.delay_ms ? formatMilliseconds(region.history.at(-1)?.delay_ms ?? 0) : "–"}</b>
         </li>
       ))}
     </ul>
   );
   return (
-    <Panel id="delay" title="p99 delay, capture to playout" tools={legend}>
-      <svg viewBox="0 0 800 192" role="img" aria-label="Delay of each region's slowest site against the budget">
+    <Panel id="delay" title="p99 delay in players" tools={legend} error={error}>
+      <svg viewBox="0 0 600 152" role="img" aria-label="Delay of each region's slowest site against the budget">
         {[0, 1, 2, 3, 4].map((step) => (
           <g key={step}>
             <line

@@ -1,13 +1,18 @@
 import { type JSX, render } from "preact";
-import { ApiError, type Channel, type ClusterNode, type Overview, tokenStorageKey, usePolling, type ViewersByRung } from "./api";
-import { ChannelPanel } from "./channel";
-import { countViewers, Panel, RungBar, RungLegend } from "./common";
+import { ApiError, type ClusterNode, type Overview, tokenStorageKey, usePolling } from "./api";
+import { ChannelPanels } from "./channel";
+import { ChannelList } from "./channel-list";
+import { countViewers } from "./common";
 import { DelayChart } from "./delay-chart";
-import { Moves } from "./moves";
-import { Regions } from "./regions";
+import { formatCount } from "./labels";
+import { PolicyControl } from "./placement";
+import { Problems } from "./problems";
+import { Regions, sumViewers } from "./regions";
+import { useSelection } from "./selection";
 import { useTestbed } from "./testbed";
+import { Timeline } from "./timeline";
 
-function TokenForm(): JSX.Element {
+function TokenForm({ message }: { message?: string }): JSX.Element {
   const submit = (event: SubmitEvent): void => {
     event.preventDefault();
     sessionStorage.setItem(tokenStorageKey, String(new FormData(event.target as HTMLFormElement).get("token")).trim());
@@ -17,64 +22,61 @@ function TokenForm(): JSX.Element {
     <form class="panel" onSubmit={submit}>
       <h1>livedge</h1>
       <label>
-        API token <input name="token" type="password" required />
+        API token <input name="token" type="password" required pattern="\s*[!-~]+\s*" autofocus />
       </label>
+      <p role="alert" class="warning">
+        {message}
+      </p>
       <button type="submit">Open the console</button>
     </form>
   );
 }
 
-function sumViewers(overview: Overview): ViewersByRung {
-  const total: ViewersByRung = {};
-  for (const [rung, count] of overview.regions
-    .flatMap((region) => region.sites)
-    .flatMap((site) => Object.entries(site.viewers))) {
-    total[rung] = (total[rung] ?? 0) + count;
-  }
-  return total;
-}
-
-function Console(): JSX.Element {
-  const { value: overview, error } = usePolling<Overview>("/v1/overview", 1000);
-  const channels = usePolling<{ channels: Channel[] }>("/v1/channels", 5000).value?.channels ?? [];
-  const nodes = usePolling<{ nodes: ClusterNode[] }>("/v1/nodes", 2000).value?.nodes ?? [];
-  const { testbed, error: testbedError } = useTestbed(nodes);
-  if (error instanceof ApiError && error.status === 401) return <TokenForm />;
-  const viewers = overview ? sumViewers(overview) : {};
+function Dashboard({ overview, error }: { overview: Overview; error?: Error }): JSX.Element {
+  const selection = useSelection();
+  const polledNodes = usePolling<{ nodes: ClusterNode[] }>("/v1/nodes", 5000);
+  const nodes = polledNodes.value?.nodes ?? [];
+  const testbed = useTestbed(nodes);
   const readyCount = nodes.filter((node) => node.state === "ready").length;
+  const nodeError = error ?? polledNodes.error;
+  const channelId = selection.get("channel");
   return (
     <>
       <header id="summary">
         <h1>livedge</h1>
-        <span>
-          <b>{channels.length.toLocaleString("en")}</b> channels
-        </span>
-        <span>
-          <b>{countViewers(viewers).toLocaleString("en")}</b> viewers
-        </span>
-        <span class={readyCount < nodes.length ? "warning" : ""}>
-          <b>{readyCount}</b> of {nodes.length} nodes ready
-        </span>
-        <span role="alert" class="warning">
-          {(error ?? testbedError)?.message}
-        </span>
+        <span>{error ? "viewers unknown" : formatCount(countViewers(sumViewers(overview)), "viewer")}</span>
+        <a href="#problems" class={nodeError || readyCount < nodes.length ? "warning" : ""}>
+          {nodeError || nodes.length === 0 ? "nodes unknown" : `${readyCount} of ${nodes.length} nodes ready`}
+        </a>
+        <PolicyControl policy={overview.policy} />
       </header>
-      {overview && (
-        <main>
-          <div>
-            <DelayChart overview={overview} />
-            <Regions overview={overview} testbed={testbed} />
-            <Moves moves={overview.moves ?? []} />
-          </div>
-          <div>
-            <ChannelPanel channels={channels} nodes={nodes} />
-            <Panel id="rungs" title="Viewers by rung">
-              <RungBar viewers={viewers} />
-              <RungLegend viewers={viewers} />
-            </Panel>
-          </div>
-        </main>
-      )}
+      <main>
+        <div>
+          <ChannelList regions={overview.regions.map(({ name }) => name)} selection={selection} />
+          <Regions overview={overview} testbed={testbed} error={error} />
+          <Problems overview={overview} nodes={nodes} error={nodeError} />
+          <Timeline selection={selection} />
+        </div>
+        <div>
+          {channelId && <ChannelPanels key={channelId} id={channelId} overview={overview} nodes={nodes} selection={selection} />}
+          <DelayChart overview={overview} error={error} />
+        </div>
+      </main>
+    </>
+  );
+}
+
+function Console(): JSX.Element {
+  const { value: overview, error } = usePolling<Overview>("/v1/overview", 1000);
+  if (error instanceof ApiError && error.status === 401) return <TokenForm message="The cluster does not accept this token." />;
+  if (error instanceof ApiError && error.status === 403) return <TokenForm message={`Refused: ${error.message}.`} />;
+  const since = overview ? ` since ${new Date(overview.time).toLocaleTimeString("en-GB")}` : "";
+  return (
+    <>
+      <p id="connection" role="alert">
+        {error && `No answer from the server${since}. The state of the cluster is unknown. (${error.message})`}
+      </p>
+      {overview && <Dashboard overview={overview} error={error} />}
     </>
   );
 }
@@ -83,6 +85,6 @@ function Console(): JSX.Element {
 const fragmentToken = new URLSearchParams(location.hash.slice(1)).get("token");
 if (fragmentToken) {
   sessionStorage.setItem(tokenStorageKey, fragmentToken);
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(null, "", location.pathname + location.search);
 }
-render(<Console />, document.body);
+render(sessionStorage.getItem(tokenStorageKey) ? <Console /> : <TokenForm />, document.body);

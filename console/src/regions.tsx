@@ -1,6 +1,7 @@
 import type { JSX } from "preact";
-import type { Overview, Region, Site } from "./api";
-import { countViewers, formatMilliseconds, Panel, RungBar, StateBadge } from "./common";
+import type { Overview, Region, Site, ViewersByRung } from "./api";
+import { countViewers, Delay, Panel, RungBar, RungLegend, StateBadge } from "./common";
+import { formatMilliseconds } from "./labels";
 import { FaultButtons, type Testbed } from "./testbed";
 
 interface Context {
@@ -9,26 +10,24 @@ interface Context {
 }
 
 function SiteRow({ site, overview, testbed }: Context & { site: Site }): JSX.Element {
-  const isReachable = site.state !== "unreachable";
+  const isReachable = !["unreachable", "unknown"].includes(site.state);
   return (
     <tr data-site={site.name}>
       <td class="site-name">{site.name}</td>
       <td>
-        <StateBadge state={site.state} />
+        <StateBadge state={site.state} problems={site.problems} />
       </td>
-      <td class={site.congested ? "number warning" : "number"}>
+      <td class={`number wide ${site.congested ? "warning" : ""}`}>
         {isReachable ? `${site.congested ? "congested · " : ""}${formatMilliseconds(site.round_trip_ms)}` : "–"}
       </td>
-      <td class={site.delay_ms > overview.budget_ms ? "number warning" : "number"}>
-        {site.delay_ms > 0 ? formatMilliseconds(site.delay_ms) : "–"}
+      <td class="number">
+        <Delay playback={site} budget={overview.budget_ms} />
       </td>
-      <td class="number">{countViewers(site.viewers).toLocaleString("en")}</td>
-      <td>
+      <td class="number">{isReachable ? countViewers(site.viewers).toLocaleString("en") : "?"}</td>
+      <td class="wide">
         <RungBar viewers={site.viewers} />
       </td>
-      <td>
-        <FaultButtons site={site.name} testbed={testbed} />
-      </td>
+      <FaultButtons site={site.name} testbed={testbed} />
     </tr>
   );
 }
@@ -41,9 +40,9 @@ function RegionRows({ region, overview, testbed }: Context & { region: Region })
       <tr class="region" data-site={region.name}>
         <th title={`Active controller: ${region.controller || "none"}`}>{region.name}</th>
         <td>
-          <StateBadge state={region.state} />
+          <StateBadge state={region.state} problems={region.problems} />
         </td>
-        <td colSpan={4} class="links">
+        <td colSpan={4} class="links wide">
           {links.map((link) => (
             <span key={link.to} class={link.congested ? "link warning" : "link"}>
               → {link.to} {formatMilliseconds(link.round_trip_ms)}
@@ -51,9 +50,7 @@ function RegionRows({ region, overview, testbed }: Context & { region: Region })
             </span>
           ))}
         </td>
-        <td>
-          <FaultButtons site={region.name} testbed={testbed} />
-        </td>
+        <FaultButtons site={region.name} testbed={testbed} />
       </tr>
       {region.sites.map((site) => (
         <SiteRow key={site.name} site={site} overview={overview} testbed={testbed} />
@@ -62,25 +59,35 @@ function RegionRows({ region, overview, testbed }: Context & { region: Region })
   );
 }
 
-export function Regions({ overview, testbed }: Context): JSX.Element {
+export function sumViewers(overview: Overview): ViewersByRung {
+  const total: ViewersByRung = {};
+  for (const site of overview.regions.flatMap((region) => region.sites)) {
+    for (const [rung, count] of Object.entries(site.viewers)) total[rung] = (total[rung] ?? 0) + count;
+  }
+  return total;
+}
+
+/** Every member has a row of constant height, so that a fault moves no button. */
+export function Regions({ overview, testbed, error }: Context & { error?: Error }): JSX.Element {
   return (
-    <Panel id="regions" title="Regions, sites and links">
-      <table>
+    <Panel id="regions" title="Regions and sites" error={error}>
+      <table class="fixed">
         <thead>
           <tr>
             <th>Site</th>
             <th>State</th>
-            <th class="number">Link round trip</th>
+            <th class="number wide">Round trip</th>
             <th class="number">p99 delay</th>
             <th class="number">Viewers</th>
-            <th>By rung</th>
-            <th />
+            <th class="wide">By rung</th>
+            {testbed && <th class="faults">Test faults</th>}
           </tr>
         </thead>
         {overview.regions.map((region) => (
           <RegionRows key={region.name} region={region} overview={overview} testbed={testbed} />
         ))}
       </table>
+      <RungLegend viewers={sumViewers(overview)} />
     </Panel>
   );
 }

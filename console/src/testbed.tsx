@@ -1,27 +1,28 @@
 // Fault buttons. Their routes exist only in a cluster started by "livedge up".
 import type { JSX } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { type ClusterNode, callApi } from "./api";
+import { type ClusterNode, callApi, usePolling } from "./api";
+import { ActionButton } from "./dialog";
 
 const faultsPath = "/testbed/emulator/faults";
 
 export interface Testbed {
   faultIds: string[];
   nodes: ClusterNode[];
-  /** Runs a change, shows its error if it fails, and reloads faultIds. */
-  run(change: Promise<unknown>): void;
 }
 
-export function useTestbed(nodes: ClusterNode[]): { testbed?: Testbed; error?: Error } {
-  const [faultIds, setFaultIds] = useState<string[]>();
-  const [error, setError] = useState<Error>();
-  const reload = async (): Promise<void> => {
-    const faults = await callApi<{ id: string }[] | null>(faultsPath);
-    setFaultIds((faults ?? []).map((fault) => fault.id));
-  };
-  useEffect(() => void reload().catch(() => setFaultIds(undefined)), []);
-  const run = (change: Promise<unknown>): void => void change.then(reload).then(() => setError(undefined), setError);
-  return { testbed: faultIds && { faultIds, nodes, run }, error };
+export function useTestbed(nodes: ClusterNode[]): Testbed | undefined {
+  const [isPresent, setIsPresent] = useState(false);
+  useEffect(
+    () =>
+      void callApi(faultsPath).then(
+        () => setIsPresent(true),
+        () => {},
+      ),
+    [],
+  );
+  const faults = usePolling<{ id: string }[] | null>(isPresent ? faultsPath : null, 5000).value ?? [];
+  return isPresent ? { faultIds: faults.map((fault) => fault.id), nodes } : undefined;
 }
 
 export function FaultButtons({ site, testbed }: { site: string; testbed?: Testbed }): JSX.Element | null {
@@ -38,26 +39,23 @@ export function FaultButtons({ site, testbed }: { site: string; testbed?: Testbe
     Promise.all(
       nodes.map((node) => callApi("/testbed/node-faults", "POST", { node: node.name, action: isStopped ? "restart" : "kill" })),
     );
+  const degradeWarning = "Its links to regional nodes are capped at 600 kbit/s, and their round trip grows by 80 ms.";
   return (
-    <span class="buttons">
-      <button
-        type="button"
+    <td class="faults">
+      <ActionButton
         name="link"
-        aria-pressed={isDegraded}
-        title="Caps the site's links to regional nodes at 600 kbit/s and adds 80 ms to their round trip"
-        onClick={() => testbed.run(toggleLink())}
-      >
-        {isDegraded ? "Restore link" : "Degrade link"}
-      </button>
-      <button
-        type="button"
+        label={`${isDegraded ? "Restore" : "Degrade"} ${site}`}
+        isPressed={isDegraded}
+        warning={isDegraded ? undefined : degradeWarning}
+        run={toggleLink}
+      />
+      <ActionButton
         name="site"
-        aria-pressed={isStopped}
-        title="Kills every node of the site"
-        onClick={() => testbed.run(toggleSite())}
-      >
-        {isStopped ? "Start site" : "Stop site"}
-      </button>
-    </span>
+        label={`${isStopped ? "Start" : "Stop"} ${site}`}
+        isPressed={isStopped}
+        warning={isStopped ? undefined : `This kills ${nodes.map((node) => node.name).join(", ")}.`}
+        run={toggleSite}
+      />
+    </td>
   );
 }

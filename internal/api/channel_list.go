@@ -40,14 +40,14 @@ type activeChannel struct {
 	*cluster.Channel
 	activity    controller.ChannelActivity
 	viewerCount int
-	// budgetShare is the delay divided by the budget, or 0 if the delay is unknown.
-	budgetShare float64
+	// budgetTenths is the delay in tenths of the budget, or 0 if unknown. Jitter thus reorders few channels.
+	budgetTenths int
 }
 
 func newActiveChannel(channel *cluster.Channel, activity controller.ChannelActivity) activeChannel {
 	active := activeChannel{Channel: channel, activity: activity, viewerCount: activity.CountViewers()}
 	if activity.Delay != nil {
-		active.budgetShare = *activity.Delay / float64(cmp.Or(channel.Budget, cluster.DefaultBudget).Milliseconds())
+		active.budgetTenths = int(10 * *activity.Delay / float64(cmp.Or(channel.Budget, cluster.DefaultBudget).Milliseconds()))
 	}
 	return active
 }
@@ -58,7 +58,7 @@ func (q channelQuery) compareChannels(a, b activeChannel) (order int) {
 		order = cmp.Or(
 			cmp.Compare(b.activity.LateViewers, a.activity.LateViewers),
 			cmp.Compare(slices.Index(statesByUrgency, a.activity.State), slices.Index(statesByUrgency, b.activity.State)),
-			cmp.Compare(b.budgetShare, a.budgetShare), cmp.Compare(b.viewerCount, a.viewerCount))
+			cmp.Compare(b.budgetTenths, a.budgetTenths), cmp.Compare(b.viewerCount, a.viewerCount))
 	case "viewers":
 		order = cmp.Compare(b.viewerCount, a.viewerCount)
 	}

@@ -1,0 +1,156 @@
+import type { JSX } from "preact";
+import { useEffect } from "preact/hooks";
+import { type Channel, type ChannelPage, callApi, usePolling } from "./api";
+import { rememberPublishUrl } from "./channel-actions";
+import { countViewers, Delay, Panel, RungBar, Selector, StateBadge } from "./common";
+import { Dialog, DialogButton } from "./dialog";
+import { formatCount, formatMilliseconds } from "./labels";
+import type { Selection } from "./selection";
+
+const pageSize = 50;
+
+function CreateButton({ regions, selection }: { regions: string[]; selection: Selection }): JSX.Element {
+  const createChannel = async (fields: FormData): Promise<void> => {
+    const body = { id: fields.get("id"), region: fields.get("region"), private: fields.has("private") };
+    const channel = await callApi<Channel>("/v1/channels", "POST", body);
+    rememberPublishUrl(channel);
+    selection.set({ channel: channel.id });
+  };
+  const renderDialog = (close: () => void): JSX.Element => (
+    <Dialog title="New channel" submitLabel="Create" onSubmit={createChannel} onClose={close}>
+      <label>
+        ID <input name="id" required maxLength={63} autocapitalize="off" autocomplete="off" />
+      </label>
+      <span>
+        The host's region <Selector label="The host's region" name="region" options={regions.map((name) => [name, name])} />
+      </span>
+      <label>
+        <input name="private" type="checkbox" /> Private: viewers need a playback token
+      </label>
+    </Dialog>
+  );
+  return <DialogButton name="create" label="New channel" renderDialog={renderDialog} />;
+}
+
+function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][number]; selection: Selection }): JSX.Element {
+  const isSelected = channel.id === selection.get("channel");
+  return (
+    <tr data-channel={channel.id} class={isSelected ? "selected" : ""}>
+      <th>
+        <button
+          type="button"
+          class="plain"
+          aria-current={isSelected}
+          onClick={() => selection.set({ channel: channel.id, site: "" })}
+        >
+          {channel.id}
+        </button>
+      </th>
+      <td>
+        <StateBadge state={channel.state} />
+      </td>
+      <td class="muted wide">{channel.region}</td>
+      <td class="number">{countViewers(channel.viewers).toLocaleString("en")}</td>
+      <td class={channel.late_viewers > 0 ? "number warning" : "number muted"}>{channel.late_viewers.toLocaleString("en")}</td>
+      <td class="number">
+        <Delay playback={channel} budget={channel.budget_ms} />
+      </td>
+      <td class="number muted wide">{formatMilliseconds(channel.budget_ms)}</td>
+      <td class="wide">
+        <RungBar viewers={channel.viewers} />
+      </td>
+    </tr>
+  );
+}
+
+export function ChannelList({ regions, selection }: { regions: string[]; selection: Selection }): JSX.Element {
+  const page = Math.max(Number.parseInt(selection.get("page"), 10) || 0, 0);
+  const [search, live, sort] = [selection.get("search"), selection.get("live"), selection.get("sort") || "worst"];
+  const query = new URLSearchParams({ search, live, sort, offset: String(page * pageSize), limit: String(pageSize) });
+  const { value, error } = usePolling<ChannelPage>(`/v1/channels?${query}`, 2000);
+  const firstId = value?.channels[0]?.id;
+  // Only the first response selects a channel, so that the player does not follow the order of the list.
+  useEffect(() => {
+    if (firstId && !selection.get("channel")) selection.set({ channel: firstId });
+  }, [value === undefined]);
+  const total = value?.total ?? 0;
+  const tools = (
+    <>
+      <input
+        type="search"
+        aria-label="Search channels"
+        placeholder="Search"
+        value={search}
+        onInput={(event) => selection.set({ search: event.currentTarget.value.trim(), page: "" })}
+      />
+      <Selector
+        label="Filter"
+        value={live}
+        options={[
+          ["", "All"],
+          ["true", "On air"],
+          ["false", "Off air"],
+        ]}
+        onSelect={(live) => selection.set({ live, page: "" })}
+      />
+      <Selector
+        label="Order"
+        value={sort}
+        options={[
+          ["worst", "Worst first"],
+          ["viewers", "Most viewers"],
+          ["id", "By ID"],
+        ]}
+        onSelect={(sort) => selection.set({ sort, page: "" })}
+      />
+      <CreateButton regions={regions} selection={selection} />
+    </>
+  );
+  return (
+    <Panel id="channels" title="Channels" tools={tools} error={error}>
+      <div class="scroller">
+        <table class="fixed">
+          <thead>
+            <tr>
+              <th class="name">Channel</th>
+              <th class="name">Show</th>
+              <th class="wide">Region</th>
+              <th class="number">Viewers</th>
+              <th class="number" title="Viewers over the budget or without video">
+                Late
+              </th>
+              <th class="number delay">p99 delay</th>
+              <th class="number wide">Budget</th>
+              <th class="wide">By rung</th>
+            </tr>
+          </thead>
+          <tbody>
+            {value?.channels.map((channel) => (
+              <ChannelRow key={channel.id} channel={channel} selection={selection} />
+            ))}
+          </tbody>
+        </table>
+      </div>
+      <footer>
+        <span class="muted page-status">
+          {formatCount(total, "channel")}
+          {total > pageSize && `, page ${page + 1} of ${Math.ceil(total / pageSize)}`}
+          {!!value?.unknown_regions.length && (
+            <span class="warning"> · viewers unknown in {value.unknown_regions.join(", ")}</span>
+          )}
+        </span>
+        <button type="button" name="previous" disabled={page === 0} onClick={() => selection.set({ page: String(page - 1) })}>
+          Previous
+        </button>
+        <button
+          type="button"
+          name="next"
+          disabled={(page + 1) * pageSize >= total}
+          onClick={() => selection.set({ page: String(page + 1) })}
+        >
+          Next
+        </button>
+      </footer>
+    </Panel>
+  );
+}

@@ -1,0 +1,43 @@
+import type { Assignment } from "./api";
+
+export const cutLabels = [
+  "all at the edge",
+  "filtering regional",
+  "up to audio regional",
+  "up to packaging regional",
+  "all regional",
+];
+export const capLabels = ["all renditions", "up to v1", "up to v2", "up to v3", "lowest rendition", "audio only"];
+
+const reasonLabels: Record<string, string> = {
+  default: "the default",
+  entry: "the site's rule for new channels",
+  inherited: "placed by an earlier controller",
+  strategy: "a fixed strategy",
+  pin: "pinned by an operator",
+  budget: "to meet the delay budget",
+  congestion: "the link is congested",
+  quality: "room for better video",
+  delay: "lower delay",
+  savings: "frees resources",
+  cpu: "edge CPU is scarce",
+  memory: "edge memory is scarce",
+  backhaul: "backhaul is scarce",
+  regional_cpu: "regional CPU is scarce",
+};
+
+export function formatReason(reason: string): string {
+  return reasonLabels[reason] ?? reason;
+}
+
+export function formatAssignment({ cut, rendition_cap }: Assignment): string {
+  return `${cutLabels[cut]}${rendition_cap > 0 ? `, ${capLabels[rendition_cap]}` : ""}`;
+}
+
+export function formatMilliseconds(value: number): string {
+  return `${value < 10 ? value.toFixed(value < 1 ? 2 : 1) : Math.round(value).toLocaleString("en")} ms`;
+}
+
+export function formatCount(count: number, noun: string): string {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}

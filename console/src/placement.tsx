@@ -1,0 +1,95 @@
+import type { JSX } from "preact";
+import { callApi, type Overview, type Pin, type Placement, type Polled } from "./api";
+import { countViewers, Delay, Panel, Selector } from "./common";
+import { ActionButton, Dialog, DialogButton } from "./dialog";
+import { capLabels, cutLabels, formatAssignment, formatCount, formatReason } from "./labels";
+
+function formatPin(pin: Pin): string {
+  return `${formatAssignment(pin)}${pin.sites ? ` at ${pin.sites.join(", ")}` : ""}`;
+}
+
+/** The state of placement in the whole cluster, and the button that freezes it. */
+export function PolicyControl({ policy }: { policy: Overview["policy"] }): JSX.Element {
+  return (
+    <span id="policy">
+      <span class={policy.frozen || policy.pin ? "warning" : "muted"}>
+        Placement {policy.frozen ? "frozen" : "automatic"}
+        {policy.pin && `, all channels pinned to ${formatPin(policy.pin)}`}
+      </span>{" "}
+      <ActionButton
+        name="freeze"
+        label={policy.frozen ? "Unfreeze" : "Freeze"}
+        isPressed={policy.frozen}
+        run={() => callApi("/v1/placement/freeze", "PUT", { frozen: !policy.frozen })}
+      />
+    </span>
+  );
+}
+
+function PinControl({ channelId, pin, clusterPin }: { channelId: string; pin?: Pin; clusterPin?: Pin }): JSX.Element {
+  const path = `/v1/channels/${channelId}/placement/pin`;
+  const putPin = (fields: FormData): Promise<unknown> =>
+    callApi(path, "PUT", { cut: Number(fields.get("cut")), rendition_cap: Number(fields.get("cap")) });
+  const renderDialog = (close: () => void): JSX.Element => (
+    <Dialog title={`Pin ${channelId} at every site`} submitLabel="Pin" onSubmit={putPin} onClose={close}>
+      <Selector label="Stages" name="cut" options={Object.entries(cutLabels)} />
+      <Selector label="Renditions" name="cap" options={Object.entries(capLabels)} />
+    </Dialog>
+  );
+  return (
+    <>
+      <span class={pin ? "warning" : "muted"}>{pin ? `Pinned to ${formatPin(pin)}` : "Not pinned"}</span>
+      <DialogButton name="pin" label="Pin" renderDialog={renderDialog} />
+      {pin && JSON.stringify(pin) !== JSON.stringify(clusterPin) && (
+        <ActionButton name="unpin" label="Unpin" run={() => callApi(path, "DELETE")} />
+      )}
+    </>
+  );
+}
+
+interface PlacementProps {
+  channelId: string;
+  placement: Polled<Placement>;
+  policy: Overview["policy"];
+  onSelectSite(site: string): void;
+}
+
+export function PlacementPanel({ channelId, placement: { value, error }, policy, onSelectSite }: PlacementProps): JSX.Element {
+  const tools = <PinControl channelId={channelId} pin={value?.pin} clusterPin={policy.pin} />;
+  return (
+    <Panel id="placement" title="Placement" tools={tools} error={error}>
+      <table>
+        {value?.regions.map((region) => (
+          <tbody key={region.name}>
+            <tr class="region">
+              <th>{region.name}</th>
+              <td colSpan={3} class="muted text">
+                {!region.controller && "unknown: no controller answers"}
+                {region.controller && !region.unreachable_sites && region.sites.length === 0 && "no viewers"}
+                {region.unreachable_sites && `unknown at ${region.unreachable_sites.join(", ")}`}
+              </td>
+            </tr>
+            {region.sites.map((feed) => (
+              <tr key={feed.site}>
+                <td class="site-name">
+                  <button type="button" class="plain" onClick={() => onSelectSite(feed.site)}>
+                    {feed.site}
+                  </button>
+                </td>
+                <td class="text">
+                  {formatAssignment(feed)} <span class="muted">· {formatReason(feed.reason)}</span>
+                </td>
+                <td class={feed.late_viewers > 0 ? "number wide warning" : "number wide muted"}>
+                  {formatCount(countViewers(feed.viewers), "viewer")}
+                </td>
+                <td class="number">
+                  <Delay playback={feed} budget={value.budget_ms} />
+                </td>
+              </tr>
+            ))}
+          </tbody>
+        ))}
+      </table>
+    </Panel>
+  );
+}
