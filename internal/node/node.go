@@ -18,6 +18,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/descriptor"
+	"github.com/sobel-market/livedge/internal/gcpacing"
 	"github.com/sobel-market/livedge/internal/node/health"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/threads"
@@ -52,6 +53,9 @@ func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error
 	group, servicesCtx := errgroup.WithContext(servicesCtx)
 	for _, run := range n.services {
 		group.Go(func() error { return run(servicesCtx) })
+	}
+	if n.env.Self.Role == cluster.RoleRegional {
+		group.Go(func() error { gcpacing.Adapt(servicesCtx); return nil })
 	}
 	// The nodes that carry media need idle threads for collections and failovers.
 	if role := n.env.Self.Role; role != cluster.RoleEdge && role != cluster.RoleRegional {
