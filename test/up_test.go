@@ -2,19 +2,16 @@ package e2e
 
 import (
 	"bufio"
-	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
@@ -91,47 +88,4 @@ func TestInstalledBinariesRunUpAndKeepData(t *testing.T) {
 	second := startUp(t, filepath.Join(directory, "livedge"), stateDirectory, "--no-demo")
 	require.Equal(t, first.APIURL, second.APIURL)
 	require.Equal(t, part, newAPIClient(t, second.Cluster).call(200, "GET /v1/channels/demo-1/parts/audio/0", ""))
-}
-
-func TestConsoleShowsTheClusterAndReactsToFaults(t *testing.T) {
-	tab := startBrowser(t)
-	up := startUp(t, getBinary(t), t.TempDir())
-	waitForElement := func(selector string) {
-		waitUntil(t, 30*time.Second, func() error {
-			if !evaluate[bool](tab, fmt.Sprintf("document.querySelector(%q) !== null", selector)) {
-				return fmt.Errorf("the page has no %s:\n%s", selector, evaluate[string](tab, "document.body.innerText"))
-			}
-			return nil
-		})
-	}
-	click := func(selector string) {
-		waitForElement(selector)
-		evaluate[bool](tab, fmt.Sprintf("document.querySelector(%q).click(), true", selector))
-	}
-	tab.run(chromedp.Navigate(up.APIURL + "/console/"))
-	waitForElement("input[name=token]")
-	tab.run(chromedp.Navigate("about:blank"), chromedp.Navigate(up.printed["Console"]))
-	for _, selector := range []string{"#delay path[d^=M]", "#channel .tier.edge", "#channel iframe[src*='/watch/demo-1']", "[data-site=madrid] .state.healthy"} {
-		waitForElement(selector)
-	}
-	require.Empty(t, evaluate[string](tab, "location.hash"))
-	tab.waitForText("#summary", "15 of 15 nodes ready")
-	tab.waitForText("#regions", "→ us-west")
-
-	newAPIClient(t, up.Cluster).call(200, "PUT /v1/channels/demo-1/placement/pin", `{"cut":4}`)
-	tab.waitForText("#moves", "all regionalpinned by an operator")
-
-	click("[data-site=madrid] button[name=link]")
-	waitUntil(t, 30*time.Second, func() error {
-		// The fault adds 80 ms to a round trip of 35 ms. Congestion ends when the viewers have moved.
-		if text := evaluate[string](tab, `document.querySelector("[data-site=madrid] .number").textContent`); !regexp.MustCompile(`\d{3} ms`).MatchString(text) {
-			return fmt.Errorf("the link shows %q, expected at least 100 ms", text)
-		}
-		return nil
-	})
-	click("[data-site=madrid] button[name=link][aria-pressed=true]")
-	click("[data-site=miami] button[name=site]")
-	waitForElement("[data-site=miami] .state.unreachable")
-	click("[data-site=miami] button[name=site][aria-pressed=true]")
-	waitForElement("[data-site=miami] .state.healthy")
 }

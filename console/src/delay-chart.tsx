@@ -4,7 +4,7 @@ import { Panel } from "./common";
 import { formatMilliseconds } from "./labels";
 
 const windowSeconds = 120;
-const plot = { left: 44, right: 590, top: 10, bottom: 130 };
+const plot = { left: 44, right: 690, top: 10, bottom: 140 };
 const colors = ["#58a6ff", "#d2a8ff", "#3fd0b6", "#ffa657", "#ff8fb3", "#c3d65b"];
 
 export function DelayChart({ overview, error }: { overview: Overview; error?: Error }): JSX.Element {
@@ -37,7 +37,7 @@ export function DelayChart({ overview, error }: { overview: Overview; error?: Er
   );
   return (
     <Panel id="delay" title="p99 delay in players" tools={legend} error={error}>
-      <svg viewBox="0 0 600 152" role="img" aria-label="Delay of each region's slowest site against the budget">
+      <svg viewBox="0 0 700 162" role="img" aria-label="Delay of each region's slowest site against the budget">
         {[0, 1, 2, 3, 4].map((step) => (
           <g key={step}>
             <line

@@ -56,10 +56,10 @@ function Dashboard({ overview, error }: { overview: Overview; error?: Error }): 
           <Regions overview={overview} testbed={testbed} error={error} />
           <Problems overview={overview} nodes={nodes} error={nodeError} />
           <Timeline selection={selection} />
+          <DelayChart overview={overview} error={error} />
         </div>
         <div>
           {channelId && <ChannelPanels key={channelId} id={channelId} overview={overview} nodes={nodes} selection={selection} />}
-          <DelayChart overview={overview} error={error} />
         </div>
       </main>
     </>

@@ -74,9 +74,9 @@ export function Regions({ overview, testbed, error }: Context & { error?: Error 
       <table class="fixed">
         <thead>
           <tr>
-            <th>Site</th>
-            <th>State</th>
-            <th class="number wide">Round trip</th>
+            <th class="site">Site</th>
+            <th class="site">State</th>
+            <th class="number wide">Link</th>
             <th class="number">p99 delay</th>
             <th class="number">Viewers</th>
             <th class="wide">By rung</th>

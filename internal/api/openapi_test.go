@@ -20,7 +20,7 @@ func TestOpenAPIFileListsEveryRoute(t *testing.T) {
 	// OpenAPI 3.0.3 allows nullable only beside type, which this validator does not check.
 	content, err := os.ReadFile("../../api/openapi.yaml")
 	require.NoError(t, err)
-	require.Len(t, regexp.MustCompile(`type: \w+, nullable: true`).FindAll(content, -1), bytes.Count(content, []byte("nullable:")))
+	require.Len(t, regexp.MustCompile(`type: \w+,?\s+nullable: true`).FindAll(content, -1), bytes.Count(content, []byte("nullable:")))
 	var documented []string
 	for path, item := range document.Paths.Map() {
 		for method := range item.Operations() {

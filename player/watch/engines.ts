@@ -13,6 +13,7 @@ export interface Display {
 
 export interface Engine {
   load(channel: string, token?: string): void;
+  stop(): void;
 }
 
 function createPlayer(display: Display, options: PlayerOptions): Engine {

@@ -16,7 +16,7 @@ const REJOIN_INTERVAL = 1000;
 /** A playhead that stands still this long has failed. It leaves time for content steering, and for a first keyframe. */
 const STALL_TIMEOUT = 6000;
 const START_TIMEOUT = 20_000;
-const SLATE_HEIGHT = 36;
+export const SLATE_HEIGHT = 36;
 
 /** A stock player that plays one show. */
 interface StockPlayer {
@@ -142,6 +142,7 @@ export function createStockEngine(display: Display, edgeUrl: string, startPlayer
   let controller = new AbortController();
   display.video.autoplay = true;
   return {
+    stop: () => controller.abort(),
     load(channel, token) {
       controller.abort();
       controller = new AbortController();
