@@ -27,3 +27,13 @@ The other rules followed from reading the code for loops:
 In virtual time (`client/viewer_hedge_test.go`), a push viewer opens no connection to another edge during an origin outage of 1.1 s, at most 7 during one of 20 s, and at most 8 in 20 s in which no edge answers. No viewer of any protocol moves when the parts reach another edge 20 ms before its own. The rules were added together, and their effect at a million viewers is not separated from that of the changes to the nodes.
 
 The cost is a later move from a site that really is cut off. The longest audio gap in `isolated-site.yaml` was 467 ms before; it is now 838 ms.
+
+## The edge directs its viewers
+
+The rule for poor service was itself an amplifier. A capped region is degraded and without video on purpose, so every viewer tried three other sites behind the same cap. It is gone: a viewer hedges only for missing audio, and an edge that is late or without video moves its viewers within its neighbors' offers ([edge-admission.md](edge-admission.md)). An edge with fewer than three shows cannot tell its own fault from a host's, so its viewers now stay while late audio arrives.
+
+The backoff after an answered hedge doubled to 32 s, which outlasted any fault. It is now 3 to 4.5 s. In 30% of `mobile-viewers.yaml` in virtual time, the changes together moved the feasible bitrate from 87.7% to 87.6%, the time out of budget from 0.38% to 0.39%, and the longest silence from 0.8 s to 1.0 s.
+
+A refused viewer used to try the other edges in its list, where it counted as one of their own. It now retries in place, and on the same connection: a TLS handshake every 3 s from a third of the audience would cost a full node a large share of its CPU time.
+
+With keyframes every 5 s, an edge's window usually has only one. Viewers assumed an interval of 2 s, skipped that keyframe for the next, and waited up to 3.7 s. They now assume 5 s, and the p99 of `join-long-keyframe-interval.yaml` is 1,915 ms. Three joins in the show's first 5 s, which the scenario leaves out, took 2.9 to 3.5 s: their edge's session did not name the show's first keyframe, for a reason that was not found.

@@ -35,12 +35,12 @@ const (
 // admitter connects the node's admission.Controller to its measurements, its
 // neighbors and its requests.
 type admitter struct {
-	service      *Service
-	neighborhood atomic.Pointer[admission.Neighborhood]
-	steering     steeringLimiter
-	lag          httpserver.LagMonitor
-	readCPUTime  func() time.Duration
-	origin       time.Time
+	service              *Service
+	neighborhood         atomic.Pointer[admission.Neighborhood]
+	steering, ownerJoins steeringLimiter
+	lag                  httpserver.LagMonitor
+	readCPUTime          func() time.Duration
+	origin               time.Time
 	// hasMoves, maxBitrate and reduction, in float64 bits, copy the controller's state, so that responses read it without the mutex.
 	hasMoves   atomic.Bool
 	maxBitrate atomic.Int64
@@ -171,6 +171,9 @@ func (a *admitter) checkJoin(request *httpserver.Request, channel string) *failu
 	}
 	if _, isSteerable := findParameter(request.Query, "steer"); isSteerable && redirectCount == 0 {
 		if node, found := a.findSteeringTarget(channel); found {
+			return a.newRedirect(request, node, "steered", redirectCount)
+		}
+		if node := a.selectSiteNode(channel); selectURL(node, true) != selectURL(a.service.env.Self, true) {
 			return a.newRedirect(request, node, "steered", redirectCount)
 		}
 	}

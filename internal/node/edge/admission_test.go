@@ -152,6 +152,25 @@ func TestBusyNodeHandsJoinsToItsSite(t *testing.T) {
 	assert.Equal(t, http.StatusOK, f.get("session?redirects=1").status, "a join is handed over only once")
 }
 
+func TestSmallAudienceGathersAtTheChannelsOwner(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"}, cluster.Node{Name: "edge-b", Site: "a"}, cluster.Node{Name: "edge-c", Site: "c"})
+	f.putParts(1)
+	f.pollNeighbors("edge-b")
+	assert.Equal(t, http.StatusOK, f.get("session").status, "a redirect would make the join slower")
+	assert.Equal(t, f.findURL("edge-b")+"/live/ch0/session?redirects=1&steer=1", f.get("session?steer=1").header.Get("Location"))
+	counts := map[string]int{}
+	for range 30 {
+		var list push.EdgeList
+		require.NoError(t, json.Unmarshal([]byte(f.getURL(f.findURL("edge-a")+"/edges?limit=1&channel=ch0").body), &list))
+		require.Len(t, list.Edges, 1)
+		counts[list.Edges[0].Node]++
+	}
+	assert.Equal(t, map[string]int{"edge-b": 9, "edge-a": 21}, counts)
+	for _, query := range []string{"channel=a%20b", "limit=0", "limit=x"} {
+		assert.Equal(t, http.StatusBadRequest, f.getURL(f.findURL("edge-a")+"/edges?"+query).status, query)
+	}
+}
+
 func TestSlowNodeMovesViewersWhileMediaContinues(t *testing.T) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"}, cluster.Node{Name: "edge-b", Site: "a"})
 	last := f.putParts(6)
@@ -225,7 +244,7 @@ func TestURLsBehindAProxy(t *testing.T) {
 	require.NoError(t, response.Body.Close())
 	assert.Equal(t, "no", response.Header.Get("X-Accel-Buffering"))
 
-	var list struct{ Edges []push.Edge }
+	var list push.EdgeList
 	require.NoError(t, json.Unmarshal([]byte(f.getURL(f.findURL("edge-a")+"/edges?region=east").body), &list))
 	require.Len(t, list.Edges, 3)
 	assert.Equal(t, expected[1], list.Edges[0])

@@ -50,6 +50,7 @@ type fakeSource struct {
 
 func (s *fakeSource) subscribe(string, feed.Sink) subscription { return s }
 func (s *fakeSource) IsUpstreamReachable() bool                { return !s.isUnreachable.Load() }
+func (s *fakeSource) FindSiteOwner(string) string              { return "edge-b" }
 func (s *fakeSource) Available() media.TrackSet {
 	return s.Reachable() &^ media.TrackSet(s.withdrawnTracks.Load())
 }

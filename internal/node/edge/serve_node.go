@@ -1,14 +1,18 @@
 package edge
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
 // newResponder returns the responder of a request outside /live/.
@@ -19,8 +23,14 @@ func (s *Service) newResponder(request *httpserver.Request) func(*httpserver.Out
 	case "/healthz":
 		return s.respondWithHealth
 	case "/edges":
-		region, _ := findParameter(request.Query, "region")
-		return s.newEdgeListResponder(string(region), usesTLS(request))
+		list, err := s.listEdges(request)
+		if err != nil {
+			return func(output *httpserver.Output) {
+				respond(output, http.StatusBadRequest, typeText, fmt.Appendln(nil, err))
+			}
+		}
+		body, _ := json.Marshal(list) // It has only strings.
+		return func(output *httpserver.Output) { respond(output, http.StatusOK, typeJSON, body) }
 	}
 	return s.assets.newResponder(request)
 }
@@ -46,34 +56,41 @@ func (s *Service) respondWithHealth(output *httpserver.Output) {
 	}
 }
 
-// newEdgeListResponder lists one node of each site, nearest to region first. The default is this node's region.
-func (s *Service) newEdgeListResponder(region string, isTLS bool) func(*httpserver.Output) {
+// listEdges lists one node of each site that has one that is not draining. Regions
+// are in order of their distance from the requested one, and this site leads its region.
+func (s *Service) listEdges(request *httpserver.Request) (push.EdgeList, error) {
 	members := s.env.Directory.Members()
-	if region == "" {
-		region = s.env.Self.Region
-	} else if !slices.Contains(members.Regions(), region) {
-		return func(output *httpserver.Output) {
-			respond(output, http.StatusBadRequest, typeText, fmt.Appendf(nil, "region %.80q must be one of %q\n", region, members.Regions()))
+	query, _ := url.ParseQuery(string(request.Query)) // The valid parameters are kept.
+	region, channel := cmp.Or(query.Get("region"), s.env.Self.Region), query.Get("channel")
+	limit, err := strconv.ParseUint(cmp.Or(query.Get("limit"), "1000"), 10, 16)
+	switch {
+	case err != nil || limit == 0:
+		return push.EdgeList{}, fmt.Errorf("limit %.40q must be an integer from 1 to 65535", query.Get("limit"))
+	case region != s.env.Self.Region && !slices.Contains(members.Regions(), region):
+		return push.EdgeList{}, fmt.Errorf("region %.80q must be one of %q", region, members.Regions())
+	}
+	local := s.env.Self
+	if channel != "" {
+		if err := cluster.ValidateName("channel", channel); err != nil {
+			return push.EdgeList{}, err
 		}
+		local = s.admission.selectSiteNode(channel)
 	}
-	body, err := json.Marshal(map[string]any{"edges": describeEdges(drawSiteNodes(members, region), isTLS)})
-	if err != nil {
-		panic(fmt.Errorf("encode the list of edges: %w", err))
-	}
-	return func(output *httpserver.Output) { respond(output, http.StatusOK, typeJSON, body) }
-}
-
-// drawSiteNodes returns a random node of each edge site that has one that is not
-// draining. Regions are in order of their distance from region.
-func drawSiteNodes(members *cluster.Members, region string) (nodes []cluster.Node) {
+	var nodes []cluster.Node
 	for _, candidate := range members.RegionsByDistance(region) {
-		edges := slices.Clone(members.InRegion(cluster.RoleEdge, candidate))
-		rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
-		for _, edge := range edges {
-			if !edge.Draining && !slices.ContainsFunc(nodes, func(other cluster.Node) bool { return other.Site == edge.Site }) {
+		if candidate == local.Region && (local.Name != s.env.Self.Name || !s.health.Load().isDraining) {
+			nodes = append(nodes, local)
+		}
+		edges := members.InRegion(cluster.RoleEdge, candidate)
+		for _, index := range rand.Perm(len(edges)) {
+			if edge := edges[index]; !edge.Draining && !slices.ContainsFunc(nodes, func(other cluster.Node) bool { return other.Site == edge.Site }) {
 				nodes = append(nodes, edge)
 			}
 		}
+		if len(nodes) >= int(limit) {
+			nodes = nodes[:limit]
+			break
+		}
 	}
-	return nodes
+	return push.EdgeList{Edges: describeEdges(nodes, usesTLS(request))}, nil
 }

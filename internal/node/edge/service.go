@@ -45,6 +45,7 @@ const (
 type source interface {
 	subscribe(channel string, sink feed.Sink) subscription
 	IsUpstreamReachable() bool
+	FindSiteOwner(channel string) string
 }
 
 // subscription is the part of feed.Subscription that the edge uses.

@@ -14,6 +14,10 @@ const (
 	// be sent to one node.
 	maxSteeredJoins = 2
 	steeringWindow  = time.Second
+	// The nodes of a site together send about maxOwnerJoins of a channel to its owner in
+	// an ownerWindow. A larger audience is worth the cost of the channel on each node.
+	maxOwnerJoins = 20
+	ownerWindow   = 4 * time.Second
 )
 
 // steeringLimiter counts each channel's steered joins in the current window.
@@ -23,22 +27,22 @@ type steeringLimiter struct {
 	counts      map[string]int
 }
 
-// allowJoin counts a join of channel and reports whether it may be steered.
-func (l *steeringLimiter) allowJoin(now time.Time, channel string) bool {
+// allowJoin counts a join of channel and reports whether it is one of the first maxCount in a window.
+func (l *steeringLimiter) allowJoin(now time.Time, channel string, maxCount int, window time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now.Sub(l.windowStart).Abs() >= steeringWindow {
+	if now.Sub(l.windowStart).Abs() >= window {
 		l.windowStart, l.counts = now, map[string]int{}
 	}
 	l.counts[channel]++
-	return l.counts[channel] <= maxSteeredJoins
+	return l.counts[channel] <= maxCount
 }
 
 // findSteeringTarget returns the node at which the plan gathers the viewers of channel.
 func (a *admitter) findSteeringTarget(channel string) (cluster.Node, bool) {
 	env := a.service.env
 	sites := a.service.plans.Plan().FindJoinSites(channel, env.Self.Site)
-	if len(sites) == 0 || !a.steering.allowJoin(a.service.now(), channel) {
+	if len(sites) == 0 || !a.steering.allowJoin(a.service.now(), channel, maxSteeredJoins, steeringWindow) {
 		return cluster.Node{}, false
 	}
 	nodes := cluster.RankNodes(channel, env.Directory.Members().InSite(cluster.RoleEdge, sites[rand.IntN(len(sites))]))
@@ -46,4 +50,18 @@ func (a *admitter) findSteeringTarget(channel string) (cluster.Node, bool) {
 		return cluster.Node{}, false
 	}
 	return nodes[0], true
+}
+
+// selectSiteNode returns the node of this site for a viewer of channel. That is the
+// channel's owner while it has few viewers, so that no other node has to hold it.
+func (a *admitter) selectSiteNode(channel string) cluster.Node {
+	env := a.service.env
+	members := env.Directory.Members()
+	owner, found := members.FindNode(a.service.source.FindSiteOwner(channel))
+	nodeCount := max(1, len(members.InSite(cluster.RoleEdge, env.Self.Site)))
+	if found && owner.Site == env.Self.Site && owner.Name != env.Self.Name && !owner.Draining && !env.Transport.Peer(owner.Name).Silent &&
+		a.ownerJoins.allowJoin(a.service.now(), channel, max(1, maxOwnerJoins/nodeCount), ownerWindow) {
+		return owner
+	}
+	return env.Self
 }

@@ -11,10 +11,10 @@ func TestCrowdIsNotSteered(t *testing.T) {
 	var limiter steeringLimiter
 	now, steeredCount := time.Unix(1e9, 0), 0
 	for range 3000 {
-		if now = now.Add(time.Millisecond); limiter.allowJoin(now, "crowded") {
+		if now = now.Add(time.Millisecond); limiter.allowJoin(now, "crowded", maxSteeredJoins, steeringWindow) {
 			steeredCount++
 		}
 	}
 	assert.Equal(t, 3*maxSteeredJoins, steeredCount)
-	assert.True(t, limiter.allowJoin(now, "small"))
+	assert.True(t, limiter.allowJoin(now, "small", maxSteeredJoins, steeringWindow))
 }

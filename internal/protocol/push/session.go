@@ -58,6 +58,11 @@ type ReportSchedule struct {
 	ReportIntervalMilliseconds int64 `json:"report_interval_ms"`
 }
 
+// EdgeList is the body of GET /edges.
+type EdgeList struct {
+	Edges []Edge `json:"edges"`
+}
+
 // Edge describes an edge node.
 type Edge struct {
 	Node   string `json:"node"`

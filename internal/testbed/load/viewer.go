@@ -26,7 +26,7 @@ type viewer struct {
 	id          uint64
 	cohortIndex int
 	cohort      *scenario.Cohort
-	// node is the edge node that the viewer asks first.
+	// node is the edge node that the viewer asks where to join.
 	node      int
 	bandwidth int
 }
@@ -66,10 +66,10 @@ func (g *Generator) runCohort(ctx context.Context, cohortIndex int) {
 	}
 }
 
-// listEdgeURLs returns what a directory would give the viewer: its own node, then
+// listEdgeURLs returns what a directory would give the viewer: the node first, then
 // one in each of two other sites, the region's first.
-func (g *Generator) listEdgeURLs(v *viewer) []string {
-	sites, nodes := g.Scenario.Topology.Sites, []int{v.node}
+func (g *Generator) listEdgeURLs(v *viewer, first int) []string {
+	sites, nodes := g.Scenario.Topology.Sites, []int{first}
 	for _, isSameRegion := range []bool{true, false} {
 		for offset := 1; offset < len(sites) && len(nodes) < 3 && !v.cohort.SingleSite; offset++ {
 			if site := (v.Site + offset) % len(sites); sites[site].Region == sites[v.Site].Region == isSameRegion {
@@ -98,9 +98,10 @@ func (g *Generator) runSession(ctx context.Context, v *viewer, session scenario.
 	}
 	dial, stopLastMile := g.newViewerDialer(v, session, described.Bandwidth)
 	defer stopLastMile()
+	edgeURLs := g.listEdgeURLs(v, g.findFirstNode(ctx, v, g.channels[session.Channel].ID))
 	trace := g.newSessionTrace(v, session.Channel)
 	player, err := client.NewViewer(client.ViewerOptions{
-		EdgeURLs: g.listEdgeURLs(v), Channel: trace.channel.ID, Protocol: protocols[v.cohort.Protocol], Dial: dial,
+		EdgeURLs: edgeURLs, Channel: trace.channel.ID, Protocol: protocols[v.cohort.Protocol], Dial: dial,
 		TLSConfig: g.tlsConfig, InitialBandwidth: v.bandwidth, AcceptSteering: v.cohort.AcceptSteering, Trace: trace.getCallbacks(),
 		MaxBitrate: int(1000 * v.cohort.MaxKbps), MinDelay: v.cohort.MinDelay, DisableAudioClock: slices.Contains(g.Scenario.DisabledSafeguards, AudioClockSafeguard),
 	})

@@ -1,0 +1,43 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// directoryTimeout keeps a failed node from making the session late.
+const directoryTimeout = 50 * time.Millisecond
+
+// findFirstNode asks the viewer's node which node of its site should serve
+// channel, as an application does when it lists a show. A generator that is bound
+// to one node, and any lookup that fails, stays with the viewer's node.
+func (g *Generator) findFirstNode(ctx context.Context, v *viewer, channel string) int {
+	home := g.nodes[v.node]
+	if len(g.siteNodes[v.Site]) == 1 || slices.Contains(g.Shard.Sites, home.Name) {
+		return v.node
+	}
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, home.HTTPURL+"/edges?limit=1&channel="+channel, nil)
+	if err != nil {
+		return v.node
+	}
+	response, err := g.httpClient.Do(request)
+	if err != nil {
+		return v.node
+	}
+	defer response.Body.Close()
+	var list push.EdgeList
+	if json.NewDecoder(response.Body).Decode(&list) != nil || len(list.Edges) == 0 {
+		return v.node
+	}
+	if node := g.findNode(list.Edges[0].URL); slices.Contains(g.siteNodes[v.Site], node) {
+		return node
+	}
+	return v.node
+}
