@@ -3,7 +3,6 @@ package e2e
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -183,22 +182,23 @@ func TestMultitrackRTMPGivesOneRenditionForEachTrack(t *testing.T) {
 	})
 }
 
-func TestGatewayLosesNoFrameWhenTheOriginFailsSilently(t *testing.T) {
-	running := startIngestCluster(t)
-	channel, clip, origin := createChannel(t, running, "ch0", "east"), encodeClip(t, "30"), findRegionalNode(running, "east")
-	ctx, stopGateway := context.WithCancel(t.Context())
-	gateway := exec.CommandContext(ctx, getBinary(t), "publish", "--listen", "127.0.0.1:0", "--url", origin.PublishURL, "--ca-file", running.CAFile)
+// startGateway runs `livedge publish --listen` until the test ends, and returns its base URL.
+func startGateway(t *testing.T, running *launcher.Cluster, node launcher.Node) string {
+	gateway := exec.CommandContext(t.Context(), getBinary(t), "publish", "--listen", "127.0.0.1:0", "--url", node.PublishURL, "--ca-file", running.CAFile)
 	output, err := gateway.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, gateway.Start())
-	defer func() {
-		stopGateway()
-		_ = gateway.Wait() // The error reports the kill.
-	}()
+	t.Cleanup(func() { _ = gateway.Wait() }) // The error reports the kill.
 	banner, err := bufio.NewReader(output).ReadString('\n')
 	require.NoError(t, err)
 	gatewayURL, _, _ := strings.Cut(strings.TrimPrefix(banner, "Publish to "), "/live/")
+	return gatewayURL
+}
 
+func TestGatewayLosesNoFrameWhenTheOriginFailsSilently(t *testing.T) {
+	running := startIngestCluster(t)
+	channel, clip, origin := createChannel(t, running, "ch0", "east"), encodeClip(t, "30"), findRegionalNode(running, "east")
+	gatewayURL := startGateway(t, running, origin)
 	edgeURL := running.InSite("west-1")[0].HTTPURL
 	stopObserving := observeTracks(t, edgeURL, channel.ID, "audio")
 	var publishing sync.WaitGroup

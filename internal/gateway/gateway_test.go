@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,11 +108,47 @@ func TestUnusableMediaIsRefusedWithItsCause(t *testing.T) {
 	}
 }
 
+func TestRefusalsHaveCodesThatOBSShows(t *testing.T) {
+	for expected, reason := range map[string]error{
+		"NetStream.Publish.Denied": client.ErrUnauthorized, "NetStream.Publish.BadName": client.ErrUnknownChannel, "NetStream.Publish.Rejected": client.ErrReplaced,
+	} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		relay := Gateway{Logger: slog.New(slog.DiscardHandler), Authorize: func(context.Context, string, string) (client.PublisherOptions, error) {
+			return client.PublisherOptions{}, reason
+		}}
+		go Serve(t.Context(), listener, relay.ServeConn)
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		var received strings.Builder
+		_, err = rtmp.NewClient(struct {
+			io.Reader
+			io.Writer
+		}{io.TeeReader(conn, &received), conn}, "ch0", "key")
+		conn.Close()
+		assert.ErrorContains(t, err, reason.Error())
+		assert.Contains(t, received.String(), expected)
+	}
+}
+
+func TestAnotherCodecIsRefusedUnlessItsTrackIsRunning(t *testing.T) {
+	converter := newStream(&recordingWriter{}, func(Defect, error) {})
+	other := rtmp.MessageError{Cause: rtmp.UnsupportedCodecError{Codec: "MP3"}}
+	assert.ErrorContains(t, converter.dropMessage(other, testStart), "MP3")
+	require.NoError(t, converter.writePacket(rtmp.Packet{IsConfig: true, Data: []byte{0x11, 0x90}}, testStart))
+	assert.NoError(t, converter.dropMessage(other, testStart))
+	assert.ErrorContains(t, converter.dropMessage(other, testStart.Add(maxUnusableDuration+time.Second)), "MP3")
+}
+
 func FuzzStream(f *testing.F) {
 	f.Add(true, newConfigPacket(0, 320).Data, append(bitstream.NewVideoWriter(64, 64).AppendParameterSets(nil), keyframeUnit...))
 	f.Add(false, []byte{0x11, 0x90}, []byte{1})
+	f.Add(false, []byte{0x13, 0x10, 0x56, 0xe5, 0x98}, []byte{0xff, 0xf0, 0x4c, 0x80, 0x01, 0x5f, 0xfc, 1, 2, 3})
 	f.Fuzz(func(t *testing.T, isVideo bool, config, frame []byte) {
-		writer, _ := writePackets(rtmp.Packet{IsVideo: isVideo, IsConfig: true, Data: config}, rtmp.Packet{IsVideo: isVideo, Data: frame})
+		// An rtmp.ServerConn returns no empty packet.
+		writer, _ := writePackets(slices.DeleteFunc([]rtmp.Packet{
+			{IsVideo: isVideo, IsConfig: true, Data: config}, {IsVideo: isVideo, Data: frame}, {IsVideo: isVideo, Timestamp: 33, Data: config},
+		}, func(packet rtmp.Packet) bool { return len(packet.Data) == 0 })...)
 		require.LessOrEqual(t, len(writer.frames), len(config)+len(frame))
 	})
 }

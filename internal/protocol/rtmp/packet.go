@@ -74,13 +74,13 @@ func (e UnsupportedCodecError) Error() string {
 // MessageError reports a media message that is malformed or has another codec.
 type MessageError struct {
 	IsVideo bool
-	cause   error
+	// Cause may be an UnsupportedCodecError.
+	Cause error
 }
 
-func (e MessageError) Error() string { return e.cause.Error() }
+func (e MessageError) Error() string { return e.Cause.Error() }
 
-// Unwrap returns the cause, which may be an UnsupportedCodecError.
-func (e MessageError) Unwrap() error { return e.cause }
+func (e MessageError) Unwrap() error { return e.Cause }
 
 // appendPackets appends the packets of a media or aggregate message.
 func appendPackets(packets []Packet, received message) ([]Packet, error) {

@@ -179,7 +179,7 @@ func (s *ServerConn) ReadPacket() (Packet, error) {
 			return Packet{}, io.EOF
 		}
 		if s.packets, err = appendPackets(s.packets, received); err != nil {
-			return Packet{}, MessageError{IsVideo: received.kind != typeAudio, cause: err}
+			return Packet{}, MessageError{IsVideo: received.kind != typeAudio, Cause: err}
 		}
 	}
 	packet := s.packets[0]
