@@ -136,7 +136,7 @@ func TestDefectiveEncodersOnOneCluster(t *testing.T) {
 	for name, rtmpURLs := range map[string][]string{"native": nil, "rtmp": {origin.RTMPURL}} {
 		t.Run("bitrate-limit-"+name, func(t *testing.T) {
 			show := startHost(t, running, createChannel(t, running, "bitrate-"+name, "east"), func(options *host.Options) {
-				options.RTMPURLs, options.Source.VideoBitrates, options.Source.KeyframeSizeFactor = rtmpURLs, []int{400_000_000}, 1
+				options.RTMPURLs, options.Source.VideoBitrates, options.Source.KeyframeSizeFactor = rtmpURLs, slices.Repeat([]int{50_000_000}, 5), 1
 			})
 			assert.ErrorContains(t, show.waitForRefusal(t), "exceeds the limit of 150 Mbit/s")
 		})
