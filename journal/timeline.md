@@ -38,6 +38,33 @@ Audio stays on a grid of 1,024 samples. When the smoothed error against its time
 - **An ended show gave a backlog the wrong age.** Ending a show after the reconnect window reset the session's mapping. A host that then returned started a new show with its old frames, under capture times clamped to be increasing. An edge would have served media 30 s old as live. The mapping now survives, and the backlog fills the hold entries. Found by reading, not in a run.
 - **A starved rendition flickered.** It was present for one part whenever the host skipped to a keyframe. It now needs a second without delay.
 
-## Limits
+## Waiting for a late track
 
-Below 5 frames a second some parts have no frame, and live viewers get the slate until the next keyframe. Only IDR frames are keyframes, so intra refresh gives a joining viewer no video.
+A cut waited at most 700 ms for a track. Audio that was constantly 0.9 s late was therefore never live. It was not recorded either: its first frame matched no open slot, which closed all of them, and each later frame did the same.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Raise the limit to 3 s | One late burst of video would teach the cutter to hold audio for 3 s at the next gap. Not built |
+| The smallest lag of the last second | It is 0 for a track that arrives in batches of 1 s. Not built |
+| The latest frame's lag, or a peak that has recurred in two windows of 1.5 s, plus the old 700 ms | Chosen. A constant lag is learned from one frame, and a single burst is forgotten when it ends |
+
+The lag is in `OriginState`, in an optional end that older records lack. A new origin gets audio and video in the order in which they were written, and would otherwise cut the audio before the video. Sixty seeds with lags up to 2.5 s and a failover every 1.5 s on average keep every frame live. For an ordinary host the cut still precedes the end of its part.
+
+## Parts without a picture
+
+At 2 frames a second three of five parts have no picture. They were absent, so viewers got the slate, which ends decoding until the next keyframe.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Parts without samples | Media Source Extensions treat a gap of two frame durations as a discontinuity, so each frame's duration must be known in advance. Every player would also need to accept an empty part. Not built |
+| A sample with only filler data | ffmpeg's decoder reports a missing picture. Not built |
+| The gateway adds pictures | Native hosts would not get them, and they would need frame numbers and acknowledgements. Not built |
+| The origin writes a P picture with only skipped macroblocks | Chosen. It is not a reference, so the host's next picture decodes bit for bit as without it. It has its own PPS, which avoids a CABAC encoder |
+
+Two such pictures in a row have the same picture order count, which H.264 forbids. ffmpeg and Chromium's software decoder accept it; hardware decoders are not tested. A repeat also covers the first second of any gap, because a drop from 30 to 2 frames a second cannot be told from a stop until the next frame.
+
+The first version built the repeat at the cut. On a cluster, a 2 fps show still had 17 parts of slate: the picture's header had arrived and its data had not. The slot now waits for that data, as any video slot does. One case is left. If the origin fails after a picture is saved and before an entry holds its repeat, the new origin lacks its `frame_num`, and viewers get the slate until the next keyframe.
+
+## Capture times
+
+Shaka Player resets its decoder whenever the program time minus the decode time changes by 1 ms between segments, and then waits for a keyframe. The cutter therefore applies corrections of up to 100 ms only at a segment where every present track has a keyframe.

@@ -23,7 +23,7 @@ var errNoAudioConfig = errors.New("AAC frames have no AAC sequence header")
 
 // aacReader turns an audio track's messages into raw AAC frames.
 type aacReader struct {
-	// report takes each defect, with the error if it cost a packet.
+	// report takes each defect, with an error if the track is unusable while it recurs.
 	report func(Defect, error)
 	// config is zero until the track has one. headerError is why the last sequence header was not one.
 	config      mpeg4audio.AudioSpecificConfig

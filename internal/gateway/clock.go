@@ -64,7 +64,8 @@ type trackClock struct {
 	latest, interval time.Duration
 	regularCount     int
 	// delay is the smallest recent difference between the arrival and the media time of a frame.
-	delay time.Duration
+	delay     time.Duration
+	arrivedAt time.Time
 }
 
 // convert returns the media time of a frame of track, and whether its timestamp has jumped.
@@ -76,7 +77,7 @@ func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt ti
 	realTime := arrivedAt.Sub(c.zeroAt)
 	if track.sequence == nil {
 		c.addTrack(track, timestamp, realTime)
-	} else if selected := c.selectSequence(track, timestamp, realTime, mayPrecede); selected != track.sequence {
+	} else if selected := c.selectSequence(track, timestamp, arrivedAt, mayPrecede); selected != track.sequence {
 		track.sequence, track.previous, hasJumped = selected, track.sequence, true
 	}
 	mediaTime = track.sequence.convert(timestamp)
@@ -90,6 +91,7 @@ func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt ti
 	delay, leader := realTime-mediaTime, slices.MinFunc(c.tracks, func(a, b *trackClock) int { return cmp.Compare(a.delay, b.delay) })
 	c.trackDelay(delay-max(min(track.delay-leader.delay, delay, timeline.MaxTrackLag), 0), arrivedAt)
 	track.latest, track.delay = max(track.latest, mediaTime), min(arrivedAt.Sub(c.zeroAt)-mediaTime, track.delay+time.Millisecond)
+	track.arrivedAt = arrivedAt
 	return mediaTime, hasJumped
 }
 
@@ -118,7 +120,7 @@ func (c *encoderClock) addTrack(track *trackClock, timestamp uint32, realTime ti
 }
 
 // selectSequence returns the sequence in which timestamp continues track best.
-func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, realTime time.Duration, mayPrecede bool) *timestampSequence {
+func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, arrivedAt time.Time, mayPrecede bool) *timestampSequence {
 	// A frame is plausible from earliest, the next after the last, until latest, which was captured as it arrived.
 	earliest, backwardLimit := track.latest+time.Millisecond, maxTimestampJitter
 	isRegular := track.regularCount >= minRegularCount
@@ -128,7 +130,7 @@ func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, realT
 	if mayPrecede {
 		backwardLimit = maxTimestampJump
 	}
-	latest := max(earliest, realTime-track.delay)
+	latest := max(earliest, c.findPresentTime(track, arrivedAt))
 	measureDistance := func(mediaTime time.Duration) time.Duration { return max(earliest-mediaTime, mediaTime-latest, 0) }
 	mediaTime := track.sequence.convert(timestamp)
 	if isRegular && !mayPrecede && track.previous != nil && (mediaTime-earliest).Abs() > timestampTolerance && (track.previous.convert(timestamp)-earliest).Abs() <= timestampTolerance {
@@ -150,14 +152,17 @@ func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, realT
 			selected, distance = candidate, measureDistance(candidate.convert(timestamp))
 		}
 	}
-	switch overlap := earliest - selected.convert(timestamp); {
-	case selected != track.sequence && selected != track.previous && overlap > timestampTolerance:
+	if selected == track.sequence && isBroken {
+		// The new sequence leaves out as much time as the track has paused.
+		pause := arrivedAt.Sub(track.arrivedAt)
+		if isRegular && pause-track.interval <= maxArrivalJitter {
+			pause = 0
+		}
+		return &timestampSequence{timestamp, min(max(track.latest+max(pause, track.interval), earliest), latest)}
+	}
+	if overlap := earliest - selected.convert(timestamp); selected != track.sequence && selected != track.previous && overlap > timestampTolerance {
 		// The other track gets a short gap, so that this one loses no frame.
 		selected.mediaTime += overlap
-	case selected == track.sequence && isBroken && isRegular && latest-earliest <= maxArrivalJitter:
-		return &timestampSequence{timestamp, earliest}
-	case selected == track.sequence && isBroken:
-		return &timestampSequence{timestamp, latest}
 	}
 	return selected
 }

@@ -51,7 +51,7 @@ func (p *picture) encode() []byte {
 
 // pictureAssembler turns one video track's messages into well-formed access units.
 type pictureAssembler struct {
-	// report takes each defect, with the error if it cost a packet.
+	// report takes each defect, with an error if the track is unusable while it recurs.
 	report   func(Defect, error)
 	splitter unitSplitter
 	sets     bitstream.ParameterSets
@@ -195,7 +195,8 @@ func (a *pictureAssembler) completePicture(p *picture) bool {
 		a.report(DefectUndecodable, fmt.Errorf("video frames name PPS %d, which is missing or has no SPS", p.header.PictureSetID))
 		return false
 	case a.needsJoinPoint && !p.isJoinPoint:
-		a.report(DefectUndecodable, errors.New("video frames depend on a keyframe that is missing"))
+		// The next keyframe ends this, however long its interval is.
+		a.report(DefectUndecodable, nil)
 		return false
 	case p.isJoinPoint || hasNewSets:
 		p.units, p.packet.Data = a.sets.ReplaceSets(p.units, sps), nil

@@ -32,7 +32,7 @@ type frameWriter interface {
 // stream converts one RTMP connection's packets to well-formed frames with continuous times.
 type stream struct {
 	writer frameWriter
-	// onDefect takes each defect, with the error if it cost a packet.
+	// onDefect takes each defect, with its cause or nil.
 	onDefect func(Defect, error)
 	// now is when the current packet arrived.
 	now   time.Time

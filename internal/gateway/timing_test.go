@@ -155,6 +155,34 @@ func TestTimestampsThatStepLoseNoFrame(t *testing.T) {
 		"every second back": {expectation: expectation{defects: timestampDefect}, rewrites: []rewrite{modify(isFrame, func(_ int, a *arrival) {
 			a.Timestamp -= 120 * uint32(a.at/time.Second-1+a.at%time.Second/(time.Second/2))
 		})}},
+		"video bursts with one timestamp": {
+			rewrites: []rewrite{modify(arrival.isVideoFrame, func(index int, a *arrival) {
+				a.at = time.Second + time.Duration(index/4*4+3)*time.Second/30
+				a.Timestamp = uint32(a.at.Milliseconds())
+			})},
+			expectation: expectation{defects: timestampDefect, maxDelay: 150 * time.Millisecond, maxMisalignment: 110 * time.Millisecond},
+		},
+		"back while video lags": {
+			rewrites:    []rewrite{shiftTimestamps(isFrame, from, forever, -2*time.Second), delayArrivals(arrival.isVideoFrame, 0, 800*time.Millisecond)},
+			expectation: expectation{defects: timestampDefect, maxDelay: 850 * time.Millisecond},
+		},
+		"back within a backlog": {
+			rewrites: []rewrite{shiftTimestamps(isFrame, from, forever, -120*time.Millisecond), modify(isFrame, func(_ int, a *arrival) {
+				if a.at > 3*time.Second {
+					a.at = max(a.at, 4200*time.Millisecond)
+				}
+			})},
+			expectation: expectation{defects: timestampDefect, maxDelay: 1200 * time.Millisecond},
+		},
+		"back in audio bursts": {
+			rewrites:    []rewrite{bunchAudio(6, 5), shiftTimestamps(isFrame, from, forever, -500*time.Millisecond)},
+			expectation: expectation{defects: timestampDefect, maxDelay: 150 * time.Millisecond},
+		},
+		"back in presentation times": {
+			options: withBFrames, rewrites: []rewrite{sendPresentationTimes, shiftTimestamps(isFrame, 3990*time.Millisecond, forever, -3*time.Second)},
+			// The distance to the next presentation time is unknown, so the step becomes a short gap.
+			expectation: expectation{defects: timestampDefect, maxDelay: reordered.maxDelay, silentCount: 5, maxMisalignment: 110 * time.Millisecond},
+		},
 		"separate clocks": {rewrites: []rewrite{shiftTimestamps(arrival.isVideoFrame, 0, forever, 480*time.Hour)}},
 	}
 	for name, matches := range map[string]func(arrival) bool{"both": isFrame, "audio": arrival.isAudioFrame, "video": arrival.isVideoFrame} {

@@ -71,8 +71,8 @@ type Frame struct {
 	DecodeTime        int64
 	Duration          int64
 	CompositionOffset int64
-	// Keyframe is true for IDR access units, which repeat SPS and PPS in-band,
-	// and for all audio frames.
+	// Keyframe is true for IDR access units and recovery points, which repeat
+	// SPS and PPS in-band, and for all audio frames.
 	Keyframe bool
 	Data     []byte
 }

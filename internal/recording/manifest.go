@@ -18,6 +18,8 @@ type Manifest struct {
 	Events []Event `json:"events"`
 	Gaps   []Gap   `json:"gaps"`
 	Parts  []Part  `json:"parts"`
+	// AudioFormatChanges are the capture times from which the audio has another sample rate or other channels.
+	AudioFormatChanges []time.Time `json:"audio_format_changes,omitempty"`
 }
 
 // Event is a timed event at its program time.

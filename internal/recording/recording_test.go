@@ -155,6 +155,18 @@ func TestExportFailsRatherThanGuess(t *testing.T) {
 	require.ErrorIs(t, err, replica.ErrUnknown)
 }
 
+func TestChangeOfAudioFormatIsInTheFileAndTheManifest(t *testing.T) {
+	store := newMemoryStore(t)
+	stereo := media.TrackConfig{Track: media.TrackAudio, Data: []byte{0x11, 0x90}}
+	store.records[10].Entry.Configs = []media.TrackConfig{stereo}
+	for _, record := range store.records[10:15] {
+		record.Entry.Tracks[0].InitVersion = stereo.Version()
+	}
+	indexes, manifest := exportFrames(t, store, Range{Rendition: media.TrackVideo0})
+	require.Len(t, indexes[1], 188)
+	require.Equal(t, []time.Time{showStart.Add(2 * time.Second), showStart.Add(3 * time.Second)}, manifest.AudioFormatChanges)
+}
+
 func TestTrailingHoldsAreTrimmedUnlessTheirMediaArrivedLate(t *testing.T) {
 	store := newMemoryStore(t)
 	for _, index := range []uint64{7, 8, 9, 18, 19} {

@@ -215,8 +215,11 @@ func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, f
 func (w *fileWriter) convertAudio(entry *media.IndexEntry, converter *audioConverter, frames []media.Frame) ([]media.Frame, error) {
 	trackEntry, _ := entry.FindTrack(media.TrackAudio)
 	if config, found := w.configsByVersion[trackEntry.InitVersion]; found {
+		previous := converter.format
 		if err := converter.setConfig(config); err != nil {
 			return nil, err
+		} else if converter.format != previous {
+			w.manifest.AudioFormatChanges = append(w.manifest.AudioFormatChanges, entry.CaptureTime.UTC())
 		}
 	}
 	return frames, converter.convertFrames(frames)
