@@ -31,13 +31,13 @@ The old clock took any step back of over 100 ms for a new sequence that began af
 
 Two wrong guesses were found by tests. A new sequence started at the arrival time, which put 660 ms of silence into a backlog; it now leaves out only the track's own pause. And when only a track with 2.8 s of lag was still sending, the clock took that lag for a pause of the encoder.
 
-An encoder that starts with several seconds at once gets capture times that are too late for those seconds. Holding the start until the burst ends would fix that, but the origin would then discard the burst after a reconnect, as older than its timeline. Not built.
+An encoder may start with several seconds at once: ffmpeg probes a 2 fps source for 5 s. Those parts had capture times up to 1.2 s in the future. Holding the burst in the gateway would make the origin discard it after a reconnect, as older than its timeline. The origin holds it instead, and only before a show's first part.
 
 ## Recordings
 
 | Problem | Options | Chosen |
 |---|---|---|
-| The audio format changes | A second sample entry is the standard form, but ffmpeg's reader is known to switch entries only in unfragmented files (not tried). A second track would be silent in every default player | ADTS headers from the change on. ffmpeg decodes every frame. Chromium played a change from stereo to mono, and stops at a change of sample rate, so the manifest names the times |
+| The audio format changes | A second sample entry is the standard form, but ffmpeg's reader is known to switch entries only in unfragmented files (not tried). A second track would be silent in every default player | ADTS headers from the change on. ffmpeg decodes every frame. Chromium played changes between stereo and mono, and stops at a change of sample rate, so the manifest names the times |
 | A reconnect within 2 s has no hold entries | Writing them afterwards would add their length to the delay of stock players, and would not fix saved shows | The export fills the difference in capture times |
 | Memory | Batches of 50 parts are 125 MB at 100 Mbit/s, and the index held all audio | Read-ahead of 4 MiB, a second scan for the audio, 24 exports and 40 MB/s a node |
 

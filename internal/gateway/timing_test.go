@@ -223,6 +223,17 @@ func TestLowFrameRatesGetNoSlate(t *testing.T) {
 		cases[rate+" fps"] = pipelineCase{options: options, check: checkPresent, expectation: expectation{maxDelay: 100 * time.Millisecond}}
 		cases[rate+" fps without audio"] = pipelineCase{options: options + " -an", check: checkPresent, expectation: expectation{maxDelay: 350 * time.Millisecond}}
 	}
+	for _, options := range []string{"", "-an"} {
+		// ffmpeg probes a slow source for 5 s, and then sends those at once.
+		cases["2 fps after a burst "+options] = pipelineCase{
+			options: "-vf fps=2 -g 4 " + options, rewrites: []rewrite{modify(isFrame, func(_ int, a *arrival) { a.at = max(a.at, 6*time.Second) })},
+			check: func(t *testing.T, result *pipeline, source *clip) {
+				checkPresent(t, result, source)
+				assert.WithinDuration(t, testStart.Add(time.Second-assumedEncoderDelay), result.records[0].Entry.CaptureTime, 50*time.Millisecond)
+			},
+			expectation: expectation{maxDelay: 5 * time.Second},
+		}
+	}
 	// Nothing shows that the first picture is complete until the second one arrives.
 	cases["0.4 fps without audio"] = pipelineCase{options: "-vf fps=0.4 -an", check: checkPresent, expectation: expectation{maxDelay: 2500 * time.Millisecond}}
 	runCases(t, cases)

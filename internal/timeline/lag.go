@@ -11,6 +11,11 @@ const (
 	trackLagMargin = 150 * time.Millisecond
 	// lagWindow is the media time in which a lag must recur to count as constant.
 	lagWindow = 1500 * time.Millisecond
+	// A show's first cut waits until its capture offset has not fallen by
+	// minBurstStep for maxBurstPause, or for maxFirstBurst of media.
+	minBurstStep  = 5 * time.Millisecond
+	maxBurstPause = 50 * time.Millisecond
+	maxFirstBurst = 10 * time.Second
 	// minReportedLag exceeds the lag that interleaving gives every track.
 	minReportedLag = 200 * time.Millisecond
 )
@@ -76,6 +81,12 @@ func (c *Cutter) isStalled(input *input, end time.Duration) bool {
 	lead := c.session.lead
 	// Cuts keep a constant lag during a gap, or the track's next keyframe would miss its part.
 	return !input.hasFrames || lead-input.lastDecodeTime > input.lag.allowance+trackLagMargin && lead+c.session.offset >= end+input.lag.findReported()-maxEdgeMismatch
+}
+
+// isInFirstBurst reports whether a show is starting with a backlog that has no capture
+// times, as from an RTMP relay. Each frame then shows that the earlier ones are older than estimated.
+func (c *Cutter) isInFirstBurst(now time.Time) bool {
+	return !c.IsLive() && now.Sub(c.session.burstAt) < maxBurstPause && c.session.lead-c.session.findFirstDecodeTime() < maxFirstBurst
 }
 
 // canAnchor reports whether every declared track has a frame or has had time to send one.

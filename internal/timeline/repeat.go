@@ -97,7 +97,7 @@ func (c *Cutter) isIdle(input *input, end, idleTime time.Duration) bool {
 // cutIdleTracks advances a show that has only video at a low frame rate, in
 // which no other track marks the time. It reports whether the show is one.
 func (c *Cutter) cutIdleTracks(now time.Time) bool {
-	if c.session == nil || !c.session.isAnchored {
+	if c.session == nil || !c.session.isAnchored || c.isInFirstBurst(now) {
 		return false
 	}
 	for {

@@ -42,6 +42,8 @@ type session struct {
 	// frame. Both are valid if hasFrames is true.
 	hasFrames           bool
 	lead, captureOffset time.Duration
+	// burstAt is when captureOffset last fell by minBurstStep.
+	burstAt time.Time
 	// startedAt and cutDuration bound how fast the session may advance the timeline.
 	startedAt   time.Time
 	cutDuration time.Duration
@@ -182,6 +184,9 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	if err := session.limiter.addFrame(added.Size, session.findAdvance(added)); err != nil {
 		return err
 	}
+	if session.hasFrames && session.captureOffset-added.CaptureOffset > minBurstStep {
+		session.burstAt = now
+	}
 	session.measureFrame(input, added)
 	if session.isAnchored {
 		c.assignFrame(input, added)
@@ -189,7 +194,7 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		c.anchorSession()
 	}
 	switch {
-	case !session.isAnchored:
+	case !session.isAnchored || c.isInFirstBurst(now):
 		c.progressAt, c.progressPosition = now, c.findHead()
 	case session.lead+session.offset > c.findHead()-maxLiveLateness:
 		c.progressAt, c.progressPosition = now, session.lead+session.offset
