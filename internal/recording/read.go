@@ -82,8 +82,10 @@ type audioReader struct {
 func (r *audioReader) readAudio(index uint64) ([]byte, error) {
 	for r.current == nil || r.current.Entry.Index < index {
 		record, err, found := r.pull()
-		if err != nil || !found {
+		if err != nil {
 			return nil, err
+		} else if !found {
+			return nil, fmt.Errorf("%w: the index ends before entry %d, which it had when the export started", replica.ErrUnknown, index)
 		}
 		r.current = record
 	}

@@ -153,6 +153,10 @@ func TestExportFailsRatherThanGuess(t *testing.T) {
 	require.NoError(t, err)
 	_, err = export.Write(t.Context(), &bytes.Buffer{})
 	require.ErrorIs(t, err, replica.ErrUnknown)
+
+	store.unknownIndex, store.records = 0, store.records[:15]
+	_, err = export.Write(t.Context(), &bytes.Buffer{})
+	require.ErrorIs(t, err, replica.ErrUnknown)
 }
 
 func TestChangeOfAudioFormatIsInTheFileAndTheManifest(t *testing.T) {
