@@ -25,7 +25,8 @@ type queuedFrame struct {
 
 // trackQueue holds one track's frames from the oldest unacknowledged one on.
 type trackQueue struct {
-	config *TrackConfig
+	config     *TrackConfig
+	inBandSets inBandSets
 	// first is the number of frames[0].
 	first                      uint64
 	frames                     []queuedFrame
@@ -59,6 +60,7 @@ type backlog struct {
 func (b *backlog) add(frame queuedFrame) {
 	queue := &b.tracks[frame.Track]
 	frame.config, frame.order = queue.config, b.frameCount
+	frame.Data = queue.inBandSets.completeFrame(frame.HostFrame, queue.config)
 	if frame.Keyframe {
 		queue.lastKeyframe = queue.end()
 	}
