@@ -13,6 +13,8 @@ const (
 	minSegmentDuration = 500 * time.Millisecond
 	// maxCaptureError is how far an entry's capture time may be from the host's while it waits for a keyframe.
 	maxCaptureError = 100 * time.Millisecond
+	// minCaptureCorrection is about a frame, and exceeds the noise in an estimate of capture time.
+	minCaptureCorrection = 30 * time.Millisecond
 	// maxDataDelay is how long a video frame's data may follow its header
 	// before the track is no longer present for live viewers.
 	maxDataDelay = time.Second
@@ -101,14 +103,18 @@ func (c *Cutter) findCaptureTime(entry *media.IndexEntry) time.Time {
 }
 
 // deferCaptureCorrection keeps the difference between capture time and position
-// until a segment at which every present track can start. At any change of
-// that difference Shaka Player resets its decoder, and waits for a keyframe.
+// until it is wrong by minCaptureCorrection, at a segment at which every present
+// track can start. At any change of that difference Shaka Player resets its
+// decoder, and waits for a keyframe: the next one, if it has preloaded this one.
 func (c *Cutter) deferCaptureCorrection(entry *media.IndexEntry) {
-	isDependent := func(track media.TrackEntry) bool { return track.Present && !track.Keyframe }
-	if c.last == nil || entry.DiscontinuitySequence != c.last.DiscontinuitySequence || entry.PartInSegment == 0 && !slices.ContainsFunc(entry.Tracks, isDependent) {
+	if c.last == nil || entry.DiscontinuitySequence != c.last.DiscontinuitySequence {
 		return
 	}
-	if continued := c.last.CaptureTime.Add(c.last.Duration).Round(time.Microsecond); continued.Sub(entry.CaptureTime).Abs() <= maxCaptureError {
+	tolerance := maxCaptureError
+	if entry.PartInSegment == 0 && !slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return track.Present && !track.Keyframe }) {
+		tolerance = minCaptureCorrection
+	}
+	if continued := c.last.CaptureTime.Add(c.last.Duration).Round(time.Microsecond); continued.Sub(entry.CaptureTime).Abs() <= tolerance {
 		entry.CaptureTime = continued
 	}
 }

@@ -101,7 +101,7 @@ func TestCaptureTimesAreCorrectedOnlyWhereAPlayerCanStart(t *testing.T) {
 			correctionCount++
 		}
 	}
-	assert.Equal(t, 5, correctionCount)
+	assert.Equal(t, 2, correctionCount, "each keyframe interval drifts by 20 ms, which alone is not corrected")
 }
 
 func TestKeyframeStartsASegmentUnlessOneJustDid(t *testing.T) {
