@@ -122,6 +122,8 @@ type simulation struct {
 	random            *rand.Rand
 	// hasChangedGeneration makes the host resume a session of an earlier generation.
 	hasChangedGeneration bool
+	// resumesAtNextFrame makes a stalled host reach a new origin only when its stall ends.
+	resumesAtNextFrame, isResumePending bool
 	// declarationWindow is how early in a session a track must start to be declared with it.
 	declarationWindow time.Duration
 }
@@ -225,7 +227,9 @@ func (s *simulation) failOver() {
 	s.records, s.saves, s.deliveries = s.records[:nextIndex-media.FirstIndex(1)], nil, nil
 	clear(s.prefixes)
 	s.startCutter()
-	s.resumeSession()
+	if s.isResumePending = s.resumesAtNextFrame; !s.isResumePending {
+		s.resumeSession()
+	}
 }
 
 func (s *simulation) resumeSession() {
@@ -285,7 +289,10 @@ func (s *simulation) publish(tracks ...[]*hostFrame) {
 		}
 	}
 	for _, frame := range frames {
-		s.advance(frame.sendAt)
+		if s.advance(frame.sendAt); s.isResumePending {
+			s.isResumePending = false
+			s.resumeSession()
+		}
 		frame.Number, frame.id = uint64(len(s.sent[frame.Track])), uint64(len(s.allFrames))
 		s.sent[frame.Track], s.allFrames, s.sentInOrder = append(s.sent[frame.Track], frame), append(s.allFrames, frame), append(s.sentInOrder, frame)
 		s.sendFrame(frame)
