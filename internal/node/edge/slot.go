@@ -145,11 +145,19 @@ func newFormats(configs []media.TrackConfig, previous *formats) (result *formats
 // playlistVersion is a media playlist that ends at one slot.
 type playlistVersion struct {
 	hls.Playlist
-	// oldestCaptureTime is the capture time of the first listed sample.
+	// oldestCaptureTime is the earliest capture time of a listed sample.
 	oldestCaptureTime time.Time
 	loadText          func() ([]byte, error)
 }
 
-func newPlaylistVersion(playlist hls.Playlist, first *slot) *playlistVersion {
-	return &playlistVersion{Playlist: playlist, oldestCaptureTime: first.entry.CaptureTime, loadText: sync.OnceValues(playlist.Text)}
+// newPlaylistVersion returns playlist, which lists the slots of w from its first index to last.
+func (w window) newPlaylistVersion(playlist hls.Playlist, last *slot) *playlistVersion {
+	version := &playlistVersion{Playlist: playlist, oldestCaptureTime: last.entry.CaptureTime, loadText: sync.OnceValues(playlist.Text)}
+	// Capture times can step back at a discontinuity.
+	for position, _ := w.search(playlist.FirstIndex); w[position] != last; position++ {
+		if captureTime := w[position].entry.CaptureTime; captureTime.Before(version.oldestCaptureTime) {
+			version.oldestCaptureTime = captureTime
+		}
+	}
+	return version
 }
