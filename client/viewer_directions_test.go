@@ -51,6 +51,17 @@ func TestLossAndReturnOfRenditionsOpenNoConnection(t *testing.T) {
 	}, client.ProtocolPush, client.ProtocolPushSingle)
 }
 
+func TestHLSViewerLearnsThatAnEdgeWithoutMediaIsDegraded(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(5 * time.Second)
+		go v.suspendOrigin(4 * time.Second)
+		time.Sleep(1950 * time.Millisecond)
+		assert.True(t, v.viewer.Status().Degraded)
+		v.finish(8 * time.Second)
+		assert.Len(t, v.statuses, 2, "session requests")
+	}, client.ProtocolHLS)
+}
+
 func TestViewerFollowsAMoveWithoutAGap(t *testing.T) {
 	testProtocols(t, func(t *testing.T, v *viewing) {
 		v.play(5 * time.Second)

@@ -242,6 +242,9 @@ func (e *mockEdge) buildSession() push.Session {
 			KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval, KeyframeInterval: e.show.keyframeInterval,
 		},
 	}
+	if time.Since(newest.CaptureTime) > 1500*time.Millisecond {
+		session.State = push.StateDegraded
+	}
 	if newest.Index%e.show.keyframeInterval+e.show.keyframeInterval > mockRetainedParts {
 		session.Position.KeyframeInterval = 0 // The keyframe before it has expired.
 	}

@@ -92,7 +92,9 @@ func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	}
 	edgeURL := v.route.edge.URL
 	v.startReport(now, edgeURL)
-	if now-v.sessionTime >= interval {
+	// LL-HLS has no heartbeat, so a viewer without audio asks for the edge's state, once.
+	stateTime := v.audioTime + availabilityRefreshInterval
+	if now-v.sessionTime >= interval || v.options.Protocol == ProtocolHLS && now >= stateTime && v.sessionTime < stateTime {
 		v.sessionTime = now
 		target := v.requester.channelPath + "session?" + formatTLSQuery(edgeURL) + "from=" + strconv.FormatUint(v.nextAudio, 10)
 		v.goroutines.Go(func() { v.refreshSession(edgeURL, target) })

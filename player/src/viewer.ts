@@ -384,7 +384,10 @@ export class Viewer implements RouterHost {
     const lacksTrack =
       this.protocol === "hls" && (this.#gapTime > this.#sessionTime || (this.declaredVideo & ~this.available) !== 0);
     const lackInterval = AVAILABILITY_REFRESH_INTERVAL / (this.#gapTime > this.#sessionTime && !this.lacksAllVideo ? 4 : 1);
-    if (now - this.#sessionTime >= (lacksTrack ? lackInterval : SESSION_REFRESH_INTERVAL)) {
+    // LL-HLS has no heartbeat, so a viewer without audio asks for the edge's state, once.
+    const stateTime = this.audioTime + AVAILABILITY_REFRESH_INTERVAL;
+    const needsState = this.protocol === "hls" && now >= stateTime && this.#sessionTime < stateTime;
+    if (needsState || now - this.#sessionTime >= (lacksTrack ? lackInterval : SESSION_REFRESH_INTERVAL)) {
       this.#sessionTime = now;
       fetchSession(source, url, `from=${this.nextAudio}&${formatCmcd()}`).then(
         (session) => url === this.router.edge.url && this.#applySession(session),
