@@ -1,5 +1,7 @@
 # Replication
 
+Later changes are in [replica-history.md](replica-history.md) and [replica-load.md](replica-load.md).
+
 ## Problem
 
 A part must be flushed in two regions before anyone hears of it, survive the loss of any

@@ -183,7 +183,7 @@ func TestOriginOnAnEmptyDiskHasTheLiveWindowBeforeAnyRepair(t *testing.T) {
 }
 
 func TestShedVideoIsSavedLaterAlsoAfterAHandover(t *testing.T) {
-	for _, successor := range []string{"", "c"} {
+	for _, successors := range [][]string{nil, {"c"}, {"c", "a"}} {
 		s := startQuietStream(t)
 		origin, firstShed, cappedUntil := s.findNode("a"), s.getStatus("a").NextIndex, s.now+20*time.Second
 		s.editLinks("a", func(link *simulatedLink) { link.cappedUntil = cappedUntil })
@@ -193,11 +193,13 @@ func TestShedVideoIsSavedLaterAlsoAfterAHandover(t *testing.T) {
 		require.Greater(t, origin.machine.streams[simulatedStream].origin.getVideoLateness(s.now), 14*time.Second)
 		shed := origin.machine.streams[simulatedStream].log.listPending(func(pending *pendingRecord) bool { return !pending.IsEntry() })
 		require.Greater(t, len(shed), 60)
-		if successor != "" {
-			origin.machine.HandOver(simulatedStream, successor)
+		for _, successor := range successors {
+			s.findOrigin().machine.HandOver(simulatedStream, successor)
+			s.advance(time.Second)
+			require.Equal(t, successor, s.findOrigin().name)
 		}
-		s.advance(20 * time.Second)
-		require.Equal(t, successor != "", s.getStatus("c").Leading)
+		s.advance(19 * time.Second)
+		require.Equal(t, len(successors) == 1, s.getStatus("c").Leading)
 		for _, slot := range shed {
 			require.Contains(t, s.saved, slot)
 		}

@@ -242,8 +242,8 @@ func (s *stream) tickOrigin() {
 	}
 }
 
-// sendEntry sends a proposed entry to the followers. Each gets at most one copy at
-// PriorityEntry, so that a repetition uses only what live media leaves of its link.
+// sendEntry sends a proposed entry to the followers. Each that answers gets one copy at
+// PriorityEntry, and any other copy uses only what live media leaves of its link.
 // Links that are all down to audio probably share a bottleneck, which only one copy crosses.
 func (s *stream) sendEntry(entry *pendingRecord) {
 	var relay *peer
@@ -252,7 +252,7 @@ func (s *stream) sendEntry(entry *pendingRecord) {
 	}
 	for position, other := range s.peers {
 		message := s.buildAccept(entry, PriorityRedundantEntry)
-		if entry.urgentPeers[position] != other && (relay == nil || other == relay) {
+		if entry.urgentPeers[position] != other && !other.Silent && (relay == nil || other == relay) {
 			message.Priority, entry.urgentPeers[position] = PriorityEntry, other
 		}
 		message.flags = selectFlag(other == relay, flagForward)

@@ -180,9 +180,10 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 			if len(answer.payloads) > 0 {
 				return answer.payloads, nil
 			}
-			if answer.state == replication.SlotAbsent {
+			switch answer.state {
+			case replication.SlotAbsent:
 				absentCounts[answer.version]++
-			} else if answer.state == replication.SlotLost {
+			case replication.SlotLost:
 				lostCounts[answer.version]++
 				isLost = isLost || lostCounts[answer.version] == 2
 			}
