@@ -31,7 +31,9 @@ type sessionState struct {
 	sessionTime, fallbackTime time.Duration
 	// spareTime is when a spare connection was last dialled, or 0 if a stream has taken it.
 	spareTime time.Duration
-	reporter  playbackReporter
+	// sessionConn is idle between the frequent refreshes of an LL-HLS viewer that lacks a track.
+	sessionConn *httpconn.Conn
+	reporter    playbackReporter
 }
 
 // start joins the channel, and starts playing at the edge that admits the viewer.
@@ -97,7 +99,11 @@ func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	if now-v.sessionTime >= interval || v.options.Protocol == ProtocolHLS && now >= stateTime && v.sessionTime < stateTime {
 		v.sessionTime = now
 		target := v.requester.channelPath + "session?" + formatTLSQuery(edgeURL) + "from=" + strconv.FormatUint(v.nextAudio, 10)
-		v.goroutines.Go(func() { v.refreshSession(edgeURL, target) })
+		conn := v.sessionConn
+		if v.sessionConn = nil; conn != nil && (conn.BaseURL != edgeURL || !conn.Resume(v.ctx)) {
+			conn = nil
+		}
+		v.goroutines.Go(func() { v.refreshSession(conn, edgeURL, target) })
 	}
 	if v.ladder.IsConstrained(now) && v.ladder.Rendition() < v.ladder.Lowest() && v.selectVideo() != noVideo &&
 		(v.spareTime == 0 || now-v.spareTime > maxIdleDuration-time.Second) {
@@ -112,15 +118,16 @@ func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	}
 }
 
-func (v *Viewer) refreshSession(edgeURL, target string) {
-	session, conn, err := v.requester.fetchSession(v.ctx, nil, ViewerResponse{EdgeURL: edgeURL, Reconnect: true}, target)
+// refreshSession uses conn unless that is nil.
+func (v *Viewer) refreshSession(conn *httpconn.Conn, edgeURL, target string) {
+	session, conn, err := v.requester.fetchSession(v.ctx, conn, ViewerResponse{EdgeURL: edgeURL, Reconnect: true}, target)
 	if conn != nil {
-		conn.Close()
-	}
-	if err != nil {
-		return
+		conn.SetIdle(maxIdleDuration)
 	}
 	v.update(nil, func(now time.Duration) {
+		if v.sessionConn = conn; err != nil {
+			return
+		}
 		if v.observeClockSample(session); v.route.edge.URL == edgeURL {
 			v.applySession(now, &session.Session)
 		}

@@ -185,7 +185,10 @@ func TestHLSViewerLeavesAWithdrawnRenditionWithoutAGap(t *testing.T) {
 	testProtocols(t, func(t *testing.T, v *viewing) {
 		v.play(5 * time.Second)
 		v.show.edges["a"].isTopWithdrawn.Store(true)
-		v.finish(4 * time.Second)
+		time.Sleep(4 * time.Second)
+		dialCount := v.show.edges["a"].dialCount.Load()
+		v.finish(10 * time.Second)
+		assert.Equal(t, dialCount, v.show.edges["a"].dialCount.Load(), "asking whether the rendition is back opens no connection")
 		assert.Equal(t, []client.Rung{0, 1}, v.rungs)
 		assertGapAtMost(t, 0, v.video)
 	}, client.ProtocolHLS)
