@@ -67,4 +67,6 @@ The first version built the repeat at the cut. On a cluster, a 2 fps show still 
 
 ## Capture times
 
-Shaka Player resets its decoder whenever the program time minus the decode time changes by 1 ms between segments, and then waits for a keyframe. The cutter therefore applies corrections of up to 100 ms only at a segment where every present track has a keyframe.
+Shaka Player resets its decoder whenever the program time minus the decode time changes by 1 ms between segments, and then waits for a keyframe. The cutter therefore applies corrections of up to 100 ms only at a segment where every present track has a keyframe. That was not enough, because Shaka preloads that part, so errors under 30 ms are not corrected at all.
+
+A run with hosts that were short of CPU skipped one audio frame, 6 s after a takeover. 2,000 seeds of repeated stalls and failovers lost none. One frame whose capture time is 2 s early does reproduce it: it was a break, and was then discarded as older than the timeline. A host gives such a time if it is descheduled between two readings of its clock. A step back now needs a second frame to confirm it. That this was the cause in the run is not confirmed.

@@ -42,6 +42,8 @@ type session struct {
 	// frame. Both are valid if hasFrames is true.
 	hasFrames           bool
 	lead, captureOffset time.Duration
+	// hasOutlier is true if the latest frame's capture offset was ignored.
+	hasOutlier bool
 	// burstAt is when captureOffset last fell by minBurstStep.
 	burstAt time.Time
 	// startedAt and cutDuration bound how fast the session may advance the timeline.
@@ -171,6 +173,7 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		c.refillSlot(input, added)
 		return nil
 	}
+	session.ignoreCaptureOutlier(added)
 	if c.isBreak(input, added) {
 		c.flush(now, false)
 		session.resetAnchor()
@@ -265,6 +268,15 @@ func (s *session) releaseFrames(input *input, frames ...*frame) {
 			publish.RecycleFrameData(released.Data)
 			released.Data = nil
 		}
+	}
+}
+
+// ignoreCaptureOutlier gives added the session's capture offset if its capture time has
+// stepped back and its decode time has not moved. The next frame may confirm the step as a break.
+func (s *session) ignoreCaptureOutlier(added *frame) {
+	hasStepped := s.hasFrames && s.captureOffset-added.CaptureOffset > maxClockStep && added.DecodeTime-s.lead < maxClockStep/2
+	if s.hasOutlier = hasStepped && !s.hasOutlier; s.hasOutlier {
+		added.CaptureOffset = s.captureOffset
 	}
 }
 

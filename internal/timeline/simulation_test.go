@@ -37,9 +37,9 @@ func newAudioConfig(sampleRate int) *media.TrackConfig {
 // hostFrame is a frame of a simulated host. Times are relative to testStart.
 type hostFrame struct {
 	publish.Frame
-	config             *media.TrackConfig
-	capturedAt, sendAt time.Duration
-	dataDelay          time.Duration
+	config                  *media.TrackConfig
+	capturedAt, sendAt      time.Duration
+	dataDelay, captureError time.Duration
 	// isPSlice gives the data a slice header after which a picture can be repeated.
 	isPSlice bool
 	// id is unique in a simulation, and is the stamp in the frame's data.
@@ -256,7 +256,7 @@ func (s *simulation) sendFrame(frame *hostFrame) {
 	s.sendConfig(frame.config)
 	header := frame.Frame
 	header.Size = len(frame.encodeData())
-	header.CaptureOffset = testStart.Add(frame.capturedAt).Sub(time.UnixMicro(int64(s.session))) - frame.DecodeTime
+	header.CaptureOffset = testStart.Add(frame.capturedAt+frame.captureError).Sub(time.UnixMicro(int64(s.session))) - frame.DecodeTime
 	switch {
 	case !frame.Track.IsVideo():
 		header.Data = frame.encodeData()
