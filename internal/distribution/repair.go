@@ -59,7 +59,7 @@ func (p *repair) skipLostRows() {
 }
 
 // observeRelease advances the cursors, and wakes the stream if a demanded track has a hole.
-func (p *repair) observeRelease() {
+func (p *repair) observeRelease(released *row) {
 	s := p.stream
 	if !s.need.isWarm || s.route.primary == nil {
 		return
@@ -70,7 +70,8 @@ func (p *repair) observeRelease() {
 	for track := range s.need.demanded.All() {
 		cursor := s.window.next
 		for _, r := range s.window.rows.getRowsFrom(s.need.cursors[track]) {
-			if r.entry != nil && r.lacks(track) {
+			// Viewers of a shed track continue at a later keyframe, and need no earlier part.
+			if r.entry != nil && r.lacks(track) && !released.shed.Contains(track) {
 				cursor = r.index
 				break
 			}

@@ -99,7 +99,7 @@ func (s *stream) releaseRows() {
 		if s.hub.Tier != TierReplica {
 			s.meter.measureRelease(r)
 			s.route.observeRelease(r)
-			s.repair.observeRelease()
+			s.repair.observeRelease(r)
 		}
 	}
 	if s.window.newestSaved >= s.window.next {
