@@ -85,7 +85,7 @@ type HostFrame struct {
 	DecodeTime time.Duration
 	// CompositionOffset is the presentation time minus DecodeTime.
 	CompositionOffset time.Duration
-	// Keyframe is true for an IDR access unit.
+	// Keyframe is true for an IDR access unit or a recovery point.
 	Keyframe bool
 	// CaptureTime is when the media at DecodeTime was captured. The default is now.
 	CaptureTime time.Time

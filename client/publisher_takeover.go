@@ -19,8 +19,8 @@ const (
 	// over. The round trip to the origin is added to both.
 	suspectDelay  = 500 * time.Millisecond
 	takeoverDelay = 750 * time.Millisecond
-	// maxVideoLag is the longest that an origin lets audio wait for video.
-	maxVideoLag = 700 * time.Millisecond
+	// maxVideoLag is the longest that an origin lets audio wait for video: timeline.MaxTrackLag.
+	maxVideoLag = 3 * time.Second
 	// standbyQueueMemory is how long a standby link must have had no queue. A
 	// bottleneck that all paths share shows on it at least when it begins.
 	standbyQueueMemory = 3 * time.Second
