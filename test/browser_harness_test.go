@@ -134,9 +134,14 @@ func toMilliseconds(moment time.Time) float64 { return float64(moment.UnixMicro(
 // readRecording returns what the page has played since then. A page error fails the test.
 func (b *browser) readRecording(since time.Time) pageRecording {
 	b.t.Helper()
-	recording := evaluate[pageRecording](b, fmt.Sprintf("readRecording(%d)", since.UnixMilli()))
+	recording := b.readRecordingWithErrors(since)
 	require.Empty(b.t, recording.Errors)
 	return recording
+}
+
+func (b *browser) readRecordingWithErrors(since time.Time) pageRecording {
+	b.t.Helper()
+	return evaluate[pageRecording](b, fmt.Sprintf("readRecording(%d)", since.UnixMilli()))
 }
 
 // waitForVideo waits until frameCount pictures from the host have been shown since then.

@@ -81,6 +81,7 @@ type playback struct {
 	// frameCount is the number of pictures after the first.
 	frameCount, slateCount int
 	delay                  time.Duration
+	pageErrors             []string
 }
 
 // computeFrameShare returns the fraction of the host's frames that the player got.
@@ -104,8 +105,8 @@ func waitForSpan(t *testing.T, span time.Duration, readPlayback func() playback)
 // readPlayback returns what the page has played since then.
 func (b *browser) readPlayback(since time.Time) playback {
 	b.t.Helper()
-	recording := b.readRecording(since)
-	result := playback{slateCount: recording.SlateCount}
+	recording := b.readRecordingWithErrors(since)
+	result := playback{slateCount: recording.SlateCount, pageErrors: recording.Errors}
 	// A player may show the keyframe as a still picture before it seeks to its start.
 	if len(recording.Frames) > 2 {
 		first, last := recording.Frames[2], recording.Frames[len(recording.Frames)-1]

@@ -118,7 +118,9 @@ func TestStockPlayersShowTheHost(t *testing.T) {
 				result := waitForSpan(t, chooseLength(12*time.Second, time.Minute), readPlayback)
 				t.Logf("%.1f%% of the frames, delay %s", 100*result.computeFrameShare(), result.delay.Round(10*time.Millisecond))
 				assert.Zero(t, result.slateCount)
+				// With a longer interval a player need only go on.
 				if interval <= 2*time.Second {
+					assert.Empty(t, result.pageErrors)
 					assert.GreaterOrEqual(t, result.computeFrameShare(), 0.95)
 				}
 			})

@@ -104,7 +104,7 @@ func TestWatchPage(t *testing.T) {
 		corrupted := time.Now()
 		evaluate[bool](tab, corruptVideoScript)
 		time.Sleep(6 * time.Second)
-		recording := evaluate[pageRecording](tab, fmt.Sprintf("readRecording(%d)", corrupted.UnixMilli()))
+		recording := tab.readRecordingWithErrors(corrupted)
 		require.NotEmpty(t, recording.Errors, "the element must have failed")
 		var totalSilence float64
 		for _, silence := range recording.Silences {

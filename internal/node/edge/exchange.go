@@ -53,8 +53,8 @@ type requestState struct {
 	allowsSlate bool
 	// readsSegments is true for a player that does not read parts.
 	readsSegments bool
-	// listsPathways puts the other edges in the multivariant playlist rather than in clones.
-	listsPathways  bool
+	// isBrowser is true for a script in a page, and for a browser's own player, which reads segments.
+	isBrowser      bool
 	hasTokenInPath bool
 	continuity     continuity
 	reload         reloadPosition
@@ -117,12 +117,10 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	}
 	e.service.metrics.recordCMCD(request, &e.channel.usage)
 	e.continuity.freshTime = request.ConnectionValue
+	// Browsers' own players and ffmpeg request a playlist as they do a media file.
+	e.readsSegments, e.isBrowser = request.HasRange, request.IsFromBrowser
 	switch e.resource {
-	case resourceMultivariant, resourceAudioOnly, resourceSteering:
-		// Browsers' own players and ffmpeg request a playlist as they do a media file.
-		e.readsSegments = request.HasRange
-		// Shaka steers only among listed pathways, which players without steering take for further variants.
-		e.listsPathways = request.IsFromBrowser && !e.readsSegments
+	case resourceMultivariant:
 		slate, _ := findParameter(request.Query, hls.SlateParameter)
 		e.allowsSlate = string(slate) == "1"
 	case resourceReport:

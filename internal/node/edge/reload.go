@@ -129,9 +129,10 @@ func (e *exchange) isAnsweredBy(current *view, last *slot) bool {
 	if !e.continuity.isContinuous {
 		return !last.cutTime().Before(e.startTime)
 	}
+	// A reader of segments must get the version for which its join was timed.
 	next, _ := current.search(last.entry.Index + 1)
 	return !slices.ContainsFunc(current.window[next:], func(later *slot) bool {
-		return !later.arrivalTime.After(e.startTime) && (!e.track.IsVideo() || later.hasVideoOutcome())
+		return !later.arrivalTime.After(e.startTime) && (!e.track.IsVideo() || e.readsSegments || later.hasVideoOutcome())
 	})
 }
 

@@ -86,7 +86,7 @@ func TestReloadAcrossGenerations(t *testing.T) {
 	assert.Equal(t, http.StatusServiceUnavailable, (<-nextGeneration).status, "the node may be the one that is behind")
 }
 
-func TestSegmentReaderJoinsThreeSegmentsAfterAKeyframe(t *testing.T) {
+func TestStockPlayersJoinAtTheirDistanceFromAKeyframe(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	const keyframeInterval = 20
 	putParts := func(count int) (last *media.IndexEntry) {
@@ -98,17 +98,28 @@ func TestSegmentReaderJoinsThreeSegmentsAfterAKeyframe(t *testing.T) {
 		return last
 	}
 	putParts(keyframeInterval + 2)
-	require.Equal(t, http.StatusOK, f.get("index.m3u8").status, "a player that reads parts does not wait")
+	require.Equal(t, http.StatusOK, f.get("index.m3u8").status, "other clients do not wait")
+
+	f.addHeader("User-Agent", "Mozilla/5.0")
+	pageJoin := f.startGet("index.m3u8?")
+	assertPending(t, pageJoin)
+	putParts(2)
+	assert.Contains(t, (<-pageJoin).body, "#EXT-X-START:TIME-OFFSET=-0.70000,")
 
 	f.client.Transport = &http.Transport{MaxConnsPerHost: 1}
 	f.addHeader("Range", "bytes=0-")
 	join := f.startGet("index.m3u8?")
-	putParts(12)
+	putParts(10)
 	assertPending(t, join)
 	last := putParts(1)
-	require.Equal(t, http.StatusOK, (<-join).status)
+	require.Equal(t, []string{"v0/playlist.m3u8", "v1/playlist.m3u8"}, listURIs((<-join).body))
 	assertEndsAt(t, f.get("v0/playlist.m3u8"), last)
 	assertEndsAt(t, f.get("audio/playlist.m3u8"), last)
+
+	f.addHeader("User-Agent", "Mozilla/5.0")
+	join = f.startGet("index.m3u8?")
+	putParts(1)
+	assert.Equal(t, []string{"v1/playlist.m3u8"}, listURIs((<-join).body), "a browser's own player cannot switch with keyframes every 4 s")
 }
 
 func TestBearerTokenOpensAPrivateChannel(t *testing.T) {

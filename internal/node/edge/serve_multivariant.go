@@ -39,12 +39,19 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 	if len(renditions) == 0 {
 		return failureUnknownMedia
 	}
+	if e.isBrowser && e.readsSegments && current.hasLongKeyframeInterval() {
+		// Chromium's own player switches at any segment, and fails for good on a gap of 2 s.
+		lowest := renditions[len(renditions)-1]
+		renditions = slices.DeleteFunc(renditions, func(other hls.Rendition) bool { return other.Track.IsVideo() && other != lowest })
+	}
 	// Local URIs are relative, because a proxy may add a prefix to the path.
 	pathways := []hls.Pathway{{ID: hls.LocalPathway}}
 	if token := e.selectToken(current); token != "" && !e.hasTokenInPath {
 		pathways[0].Prefix = tokenDirectory + token + "/"
 	}
-	if e.listsPathways {
+	// Shaka steers only among listed pathways. Other clients get clones, because those
+	// without steering would take the pathways for further variants.
+	if e.isInPage() {
 		pathways = append(pathways, e.listAlternatePathways(current)...)
 	}
 	playlist := hls.Multivariant{Renditions: renditions, Pathways: pathways, IsSteered: e.service.admission.hasNeighbors()}
@@ -55,6 +62,9 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 	e.sendBody(output, playlist.Render(), typePlaylist, fieldNoStore)
 	return nil
 }
+
+// isInPage reports whether the player is a script in a browser.
+func (e *exchange) isInPage() bool { return e.isBrowser && !e.readsSegments }
 
 func (w window) listEntries() []*media.IndexEntry {
 	entries := make([]*media.IndexEntry, len(w))
@@ -83,7 +93,7 @@ func (e *exchange) sendSteering(output *httpserver.Output, current *view) {
 	}
 	manifest := hls.NewSteeringManifest()
 	for _, pathway := range e.listAlternatePathways(current) {
-		if manifest.Priority = append(manifest.Priority, pathway.ID); !e.listsPathways {
+		if manifest.Priority = append(manifest.Priority, pathway.ID); !e.isInPage() {
 			manifest.AddClone(pathway, tracks)
 		}
 	}

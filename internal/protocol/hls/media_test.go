@@ -120,15 +120,16 @@ func TestPlayersStartAtAKeyframe(t *testing.T) {
 	for end := 20; end <= len(entries); end++ {
 		window := SelectWindow(entries[:end], maxContentAge)
 		distance := FindStartDistance(window)
-		assert.Equal(t, 100*time.Millisecond, (entries[end-1].End()-distance)%(2*time.Second), "just after a keyframe")
-		assert.InDelta(t, 1600, distance.Milliseconds(), 900)
+		// The player's first playlist has at least one more part.
+		assert.InDelta(t, 225, ((entries[end-1].End() + 200*time.Millisecond - distance) % (2 * time.Second)).Milliseconds(), 75, "just after a keyframe")
+		assert.InDelta(t, 1475, distance.Milliseconds(), 825)
 
 		offset, found := findStartOffset(window)
 		require.True(t, found)
-		assert.Equal(t, 1900*time.Millisecond, (window[0].Start+offset)%(2*time.Second), "just before a keyframe")
-		assert.InDelta(t, 1600, (entries[end-1].End() - window[0].Start - offset).Milliseconds(), 900)
+		assert.Equal(t, 1500*time.Millisecond, (window[0].Start+offset)%(2*time.Second), "just before a keyframe")
+		assert.InDelta(t, 2000, (entries[end-1].End() - window[0].Start - offset).Milliseconds(), 900)
 	}
-	assert.Contains(t, renderText(t, media.TrackVideo0, entries), "#EXT-X-START:TIME-OFFSET=1.90000,PRECISE=YES\n")
+	assert.Contains(t, renderText(t, media.TrackVideo0, entries), "#EXT-X-START:TIME-OFFSET=1.50000,PRECISE=YES\n")
 	assert.Equal(t, partHoldBack, FindStartDistance(entries[5:10]))
 }
 

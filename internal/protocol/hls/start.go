@@ -14,8 +14,10 @@ const (
 	startMargin = 100 * time.Millisecond
 	// maxStartSpan is how far back a keyframe may be and still be listed when the player asks for it.
 	maxStartSpan = 3400 * time.Millisecond
-	// minKeyframeSpan is the least buffer with which video.js plays on from a keyframe.
+	// minKeyframeSpan is the least media after a keyframe with which a player starts there.
 	minKeyframeSpan = 550 * time.Millisecond
+	// keyframeLead is three parts, in the middle of the first.
+	keyframeLead = 500 * time.Millisecond
 )
 
 // StartsDependentSegment reports whether entry starts a segment without a
@@ -26,10 +28,10 @@ func StartsDependentSegment(entry *media.IndexEntry) bool {
 }
 
 // findKeyframeSegment returns the position of the last independent segment of
-// entries that starts at least minSpan before their end, or -1.
-func findKeyframeSegment(entries []*media.IndexEntry, minSpan time.Duration) int {
+// entries that starts at least minKeyframeSpan before their end, or -1.
+func findKeyframeSegment(entries []*media.IndexEntry) int {
 	for position, entry := range slices.Backward(entries) {
-		if entry.PartInSegment == 0 && !StartsDependentSegment(entry) && entries[len(entries)-1].End()-entry.Start >= minSpan {
+		if entry.PartInSegment == 0 && !StartsDependentSegment(entry) && entries[len(entries)-1].End()-entry.Start >= minKeyframeSpan {
 			return position
 		}
 	}
@@ -41,25 +43,25 @@ func findKeyframeSegment(entries []*media.IndexEntry, minSpan time.Duration) int
 // start. The position is early in that segment, because the end moves on until
 // the player has its media playlist.
 func FindStartDistance(window []*media.IndexEntry) time.Duration {
-	position := findKeyframeSegment(window, partHoldBack+startMargin)
+	position := findKeyframeSegment(window)
 	if position < 0 || !slices.ContainsFunc(window, StartsDependentSegment) {
 		return partHoldBack
 	}
 	if span := window[len(window)-1].End() - window[position].Start; span <= maxStartSpan {
-		return span - startMargin
+		return max(partHoldBack, span-startMargin)
 	}
 	return partHoldBack
 }
 
 // findStartOffset returns the TIME-OFFSET of a media playlist, which only
-// video.js prefers to that of the multivariant playlist. It is just before a
-// keyframe. video.js repeats the initialization section after its first part,
-// which discards the pictures up to the next keyframe, and stalls for 3 s if it
-// has shown one by then.
+// video.js prefers to that of the multivariant playlist. It is keyframeLead
+// before a keyframe. video.js repeats the initialization section with its first
+// parts, which discards the pictures up to the next keyframe, and stalls for 3 s
+// if it has shown one by then.
 func findStartOffset(window []*media.IndexEntry) (offset time.Duration, found bool) {
-	last, position := window[len(window)-1], findKeyframeSegment(window, minKeyframeSpan)
+	last, position := window[len(window)-1], findKeyframeSegment(window)
 	if position <= 0 || last.EndOfShow || listTracks(last).Without(media.TrackAudio) == 0 {
 		return 0, false
 	}
-	return max(0, window[position].Start-window[0].Start-startMargin), true
+	return max(0, window[position].Start-window[0].Start-keyframeLead), true
 }
