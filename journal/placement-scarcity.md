@@ -4,7 +4,7 @@
 
 The controller should have at most half the out-of-budget time of the best fixed strategy. The cuts differ little ([placement-cuts.md](placement-cuts.md)), and the fixed strategies keep the link scheduler, which already sheds by audience and gives every channel its lowest rendition first. So they are strong baselines.
 
-[docs/placement.md](../docs/placement.md#against-fixed-strategies) has the final figures. All figures here are out-of-budget viewer-seconds in `scenarios/scarce-edge.yaml`, one run each unless three are given.
+[placement-runs.md](placement-runs.md) has the final figures. All figures here are out-of-budget viewer-seconds in `scenarios/scarce-edge.yaml`, one run each unless three are given.
 
 ## First design: caps by moves, and steering
 
@@ -78,7 +78,7 @@ Not built: a reserve for every live channel that a site lacks. It needs no forec
 | the reserve | 93% (103% with 100 channels) | 1,782 |
 | steering | 87% | 1,024 |
 
-A running cluster agrees, on the build before the tenth of the backhaul below ([the table](../docs/placement.md#against-fixed-strategies)): the entry rule removes the gaps, and steering raises the bitrate. Steering without caps gained nothing there, because the links congested during the ramp and a congested site takes no steered join.
+A running cluster agrees, on the build before the tenth of the backhaul below ([the table](placement-runs.md)): the entry rule removes the gaps, and steering raises the bitrate. Steering without caps gained nothing there, because the links congested during the ramp and a congested site takes no steered join.
 
 ## Steering must not overload a site
 

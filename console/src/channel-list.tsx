@@ -47,7 +47,9 @@ function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][n
         </button>
       </th>
       <td>
-        <StateBadge state={channel.state} />
+        <StateBadge
+          state={channel.state === "live" && 100 * channel.late_viewers > countViewers(channel.viewers) ? "late" : channel.state}
+        />
       </td>
       <td class="muted wide">{channel.region}</td>
       <td class="number">{countViewers(channel.viewers).toLocaleString("en")}</td>
@@ -115,7 +117,7 @@ export function ChannelList({ regions, selection }: { regions: string[]; selecti
               <th class="name">Channel</th>
               <th class="name">Show</th>
               <th class="wide">Region</th>
-              <th class="number">Viewers</th>
+              <th class="number viewers">Viewers</th>
               <th class="number" title="Viewers over the budget or without video">
                 Late
               </th>

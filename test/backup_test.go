@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/recording"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+)
+
+// TestBackupOfARunningClusterRestores follows docs/operations.md.
+func TestBackupOfARunningClusterRestores(t *testing.T) {
+	t.Parallel()
+	stateDirectory, backupDirectory := t.TempDir(), t.TempDir()
+	original := startCluster(t, launcher.Options{StateDirectory: stateDirectory})
+	api := newAPIClient(t, original)
+	channel := createChannel(t, original, "show", "east")
+	publisher := startHost(t, original, channel, useLowBitrates)
+	var saved recording.Manifest
+	waitUntil(t, 30*time.Second, func() error {
+		if status, body := api.send("GET /v1/channels/show/recording.json", ""); status != 200 || json.Unmarshal(body, &saved) != nil || len(saved.Parts) < 20 {
+			return fmt.Errorf("the recording has %d parts", len(saved.Parts))
+		}
+		return nil
+	})
+	copyFiles := func(source, target string) {
+		output, err := exec.Command("cp", "-a", source, target).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	for _, node := range original.WithRole(cluster.RoleRegional) {
+		copyFiles(filepath.Join(node.DataDirectory, "parts"), filepath.Join(backupDirectory, node.Name))
+	}
+	leader := original.WithRole(cluster.RoleRegistry)[0]
+	for _, node := range original.WithRole(cluster.RoleRegistry) {
+		if status, _ := api.findNodeStatus(node.Name); status.RegistryLeader {
+			leader = node
+		}
+	}
+	copyFiles(filepath.Join(leader.DataDirectory, "registry.log"), backupDirectory)
+	createChannel(t, original, "later", "east")
+	require.NoError(t, publisher.stop())
+	original.Stop()
+
+	for _, node := range original.Nodes {
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.Mkdir(node.DataDirectory, 0o700))
+		switch node.Role {
+		case cluster.RoleRegional:
+			copyFiles(filepath.Join(backupDirectory, node.Name), filepath.Join(node.DataDirectory, "parts"))
+		case cluster.RoleRegistry:
+			copyFiles(filepath.Join(backupDirectory, "registry.log"), node.DataDirectory)
+		}
+	}
+	restored := startCluster(t, launcher.Options{StateDirectory: stateDirectory})
+	api = newAPIClient(t, restored)
+	api.call(404, "GET /v1/channels/later", "")
+	createChannel(t, restored, "new", "west")
+	startHost(t, restored, channel, useLowBitrates)
+	api.waitForShowState("show", "live")
+	for _, part := range saved.Parts {
+		content := api.call(200, fmt.Sprintf("GET /v1/channels/show/parts/%s/%d", part.Track, part.Index), "")
+		require.Equal(t, part.SHA256, fmt.Sprintf("%x", sha256.Sum256(content)))
+	}
+}
