@@ -168,6 +168,17 @@ func TestPausesCauseNoRefusal(t *testing.T) {
 	assert.Zero(t, node.redirectCount+node.movedCount+node.refusedCount)
 }
 
+func TestGrowingAudienceIsAdmittedBelowTheStatedCPULimit(t *testing.T) {
+	controller := New(Limits{HasCPULimit: true})
+	for step := range 100 {
+		// Most of the CPU time is the cost of the channels.
+		controller.Update(time.Duration(step)*Interval, Sample{ViewerCount: 5 * step, LoopUtilization: 0.1, CPUUtilization: 0.92})
+		for range 5 {
+			require.Equal(t, Decision{}, controller.DecideJoin(time.Duration(step)*Interval, 0))
+		}
+	}
+}
+
 func TestNodeWithFewViewersNeverRefusesForLag(t *testing.T) {
 	m := newModel(Limits{}, 10_000, "wa0", "wb0")
 	m.run(8*time.Second, func() {

@@ -34,7 +34,7 @@ const (
 	// maxCPUUtilization is where a node with Limits.HasCPULimit is full.
 	maxCPUUtilization = 0.95
 	// smoothingWeight is that of each sample in the means of CPU time and viewers.
-	smoothingWeight = 0.25
+	smoothingWeight = 0.15
 
 	unlimited = math.MaxInt32
 )
@@ -47,7 +47,7 @@ type loopLoad struct {
 
 // loadEstimator derives a node's load and its limit on viewers from its event
 // loops, its CPU time and its stated number of viewers. It remembers nothing
-// for much more than a second, so no fault outlasts its cause.
+// for more than a few seconds, so no fault outlasts its cause.
 type loadEstimator struct {
 	limits Limits
 	// samples has the newest first, and loopLoad summarizes them.
@@ -105,8 +105,8 @@ func (e *loadEstimator) measure(viewerCount int) float64 {
 // findViewerLimit returns the number of viewers at which the node is full.
 func (e *loadEstimator) findViewerLimit(hasBacklog bool) int {
 	limit := min(unlimited, max(minViewerLimit, e.viewerCount)/e.measureLoop())
-	// Fixed costs inflate the cost of a viewer at a low utilization.
-	if e.limits.HasCPULimit && e.cpuUtilization >= handoverLoad {
+	// Much of the CPU time does not grow with the viewers, so it is extrapolated only near the limit.
+	if e.limits.HasCPULimit && (e.cpuUtilization >= maxCPUUtilization || hasBacklog && e.cpuUtilization >= maxOfferedLoad) {
 		limit = min(limit, e.meanViewerCount*maxCPUUtilization/e.cpuUtilization)
 	}
 	if e.isSaturated() {
