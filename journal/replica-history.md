@@ -58,7 +58,7 @@ the new one. It now excuses exactly the slots that have no copy marked as saved 
 is also discarded by a restart of the whole cluster. It was never acknowledged, and a native host resends it to the next generation.
 
 My first version dropped tentative slots from the list when it sealed. A retiring node that had accepted late then held the only copy of a part that
-two replicas called absent: about one schedule in 4,000. A sealed replica now searches every node before it says "absent".
+two replicas called absent: a few schedules in 10,000. A sealed replica now searches every node before it says "absent".
 
 ### An origin drops nothing
 
