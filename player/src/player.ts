@@ -235,7 +235,7 @@ export class Player {
     const now = performance.now();
     this.#viewer?.update(now);
     const status = this.status;
-    if (this.#playout?.hasStarted) this.#reporter?.update(now, status);
+    if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
     this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;
     const stateKey = [status.state, status.rung, status.degraded, status.edgeUrl].join();
     if (stateKey !== this.#reportedState) {

@@ -25,7 +25,6 @@ var (
 	segmentReaderTiming = joinTiming{minSpan: 2950 * time.Millisecond, maxSpan: 3350 * time.Millisecond, timeout: 12 * time.Second}
 	// A player in a page could start at an older keyframe, but keeps that delay.
 	// Over 2.2 s from the end, video.js also discards the video that it is playing.
-	// Shaka appends a segment twice if its first reload completes it.
 	pagePlayerTiming = joinTiming{minSpan: 750 * time.Millisecond, maxSpan: 1050 * time.Millisecond, timeout: 2 * time.Second}
 )
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
@@ -126,7 +127,7 @@ func TestBearerTokenOpensAPrivateChannel(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
 	f.putParts(8)
-	token, err := f.service.playbackKeys.SignPlaybackToken(testChannel, f.service.now().Add(time.Hour))
+	token, err := f.service.playbackKeys.SignGrant(testChannel, auth.Grant{Expiry: f.service.now().Add(time.Hour)})
 	require.NoError(t, err)
 	f.waitUntil("the channel is private", func() bool { return f.get("index.m3u8").status == http.StatusUnauthorized })
 	assert.Equal(t, "v0/playlist.m3u8", listURIs(f.get("token/%s/index.m3u8", token).body)[0])

@@ -170,11 +170,8 @@ func listTracks(entry *media.IndexEntry) (tracks media.TrackSet) {
 }
 
 func appendSegment(text []byte, track media.Track, entries []*media.IndexEntry, listsParts, isComplete bool) []byte {
-	// The date is that of the track's own first sample, which for audio is up to half a
-	// frame from the cut. Shaka splices a track wherever its date and its timestamps diverge.
-	first, _ := FindTrack(entries[0], track)
-	date := entries[0].CaptureTime.Add(first.Start() - entries[0].Start)
-	text = append(date.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), dateLayout), '\n')
+	// All tracks state the same date, or Shaka shifts one and appends its first segment twice.
+	text = append(entries[0].CaptureTime.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), dateLayout), '\n')
 	for _, entry := range entries {
 		for _, event := range entry.Events {
 			text = appendDateRange(text, event, entries[0].CaptureTime.Add(event.Time-entries[0].Start))

@@ -133,12 +133,12 @@ func TestPlayersStartAtAKeyframe(t *testing.T) {
 	assert.Equal(t, partHoldBack, FindStartDistance(entries[5:10]))
 }
 
-func TestAudioHasItsOwnDateAndTheCommonDuration(t *testing.T) {
+func TestAudioHasTheCommonDateAndDuration(t *testing.T) {
 	entries := newTimeline(6).Entries
 	entries[4].Tracks[0].DurationTicks += 480
 	entries[5].Tracks[0].StartTicks += 480
 	assert.Contains(t, renderText(t, media.TrackAudio, entries),
-		"DURATION=0.21000,URI=\"4294967300.m4s\",INDEPENDENT=YES\n#EXTINF:1.00000,\ns4294967296.m4s\n#EXT-X-PROGRAM-DATE-TIME:2027-01-08T12:00:01.010Z\n")
+		"DURATION=0.21000,URI=\"4294967300.m4s\",INDEPENDENT=YES\n#EXTINF:1.00000,\ns4294967296.m4s\n#EXT-X-PROGRAM-DATE-TIME:2027-01-08T12:00:01.000Z\n")
 }
 
 func TestSequenceNumbersFitIn31BitsAndFollowGenerations(t *testing.T) {
