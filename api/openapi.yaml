@@ -490,6 +490,7 @@ components:
         size: {type: integer}
         sha256: {type: string}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        audio_format_changes: {type: array, items: {$ref: "#/components/schemas/Time"}}
         gaps:
           type: array
           items:

@@ -25,7 +25,7 @@ The answer for "committed, not confirmed" is 503 and not 202, because clients tr
 
 An edge serves only the generations of its record. It defers up to 200 calls of the feed for a later one and does not drop them: after a lost quorum the new generation is legitimate, and its first entry has the codec configurations.
 
-Making a live channel private has no new generation to hang on. Starting one would interrupt every viewer. Stamping each index entry with the record's revision would close the gap without contacting any edge, but changes a stored format and the push protocol. The request waits for every edge and regional node instead, and says 503 while one is missing. The stamp is the next step if that proves too strict.
+Making a live channel private has no new generation to hang on. Starting one would interrupt every viewer. Stamping each index entry with the record's revision would close the gap without contacting any edge, but changes a stored format and the push protocol. At first the request waited for every edge and regional node instead, and said 503 while one was missing. In a large cluster that is always, so the stamp was built after all ([status.md](status.md#making-a-channel-private)).
 
 ## Rotation and `init`
 

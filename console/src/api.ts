@@ -65,6 +65,10 @@ export interface Channel {
   rtmp_urls: string[];
 }
 
+export interface Show {
+  tracks?: { warnings?: string[] }[];
+}
+
 export interface ChannelPage {
   channels: (Channel & Playback & { state: string })[];
   total: number;

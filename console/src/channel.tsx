@@ -1,6 +1,16 @@
 import type { JSX } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { ApiError, type Channel, type ClusterNode, callApi, type Overview, type Placement, type Polled, usePolling } from "./api";
+import {
+  ApiError,
+  type Channel,
+  type ClusterNode,
+  callApi,
+  type Overview,
+  type Placement,
+  type Polled,
+  type Show,
+  usePolling,
+} from "./api";
 import { ChannelActions } from "./channel-actions";
 import { Panel, Selector } from "./common";
 import { PlacementPanel } from "./placement";
@@ -34,6 +44,7 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
   const path = `/v1/channels/${encodeURIComponent(id)}`;
   const { value: channel, error } = usePolling<Channel>(path, 5000);
   const placement = usePolling<Placement>(`${path}/placement`, 1000);
+  const warnings = new Set(usePolling<Show>(`${path}/show`, 5000).value?.tracks?.flatMap((track) => track.warnings ?? []));
   if (!channel || (error instanceof ApiError && error.status === 404)) {
     return (
       <Panel id="channel" title={id}>
@@ -58,6 +69,11 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
       <Panel id="channel" title={id} tools={tools} error={placement.error}>
         {edge && <Player key={edge.name} channel={channel} edge={edge} />}
         <ChannelActions channel={channel} serverTime={overview.time} onDelete={() => selection.set({ channel: "", site: "" })} />
+        {[...warnings].map((warning) => (
+          <p key={warning} class="warning">
+            For the host: {warning}
+          </p>
+        ))}
         {feed?.waterfall.length ? (
           <Waterfall feed={feed} budget={channel.budget_ms} />
         ) : (

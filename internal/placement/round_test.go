@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -80,5 +81,23 @@ func BenchmarkRound(b *testing.B) {
 			}
 			b.ReportMetric(toMilliseconds(roundTime)/float64(b.N), "round-ms")
 		})
+	}
+}
+
+// BenchmarkDescribeChannels measures a controller's answer to one request for the channel list.
+func BenchmarkDescribeChannels(b *testing.B) {
+	region, now := newLargeRegion(cluster.Capacity{}), time.Unix(1e9, 0)
+	planner, err := NewPlanner(now, testRegion, &plan.Plan{}, config.Testing{})
+	require.NoError(b, err)
+	for node, encoded := range region.reports {
+		report := &plan.Report{}
+		require.NoError(b, report.Decode(encoded))
+		planner.Observe(now, node, report)
+	}
+	planner.RunRound(now, region.inputs)
+	for b.Loop() {
+		answer, err := json.Marshal(planner.DescribeChannels())
+		require.NoError(b, err)
+		b.ReportMetric(float64(len(answer)), "bytes")
 	}
 }

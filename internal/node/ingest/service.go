@@ -268,7 +268,7 @@ func (s *Service) serveRTMP(ctx context.Context, conn net.Conn, markAuthenticate
 		return hostSide
 	}
 	relay := gateway.Gateway{
-		Logger: s.env.Logger, OnRefused: func(error) { s.metrics.refusals.WithLabelValues("rtmp").Inc() },
+		Logger: s.env.Logger, OnDefect: s.metrics.countDefect, OnRefused: func(error) { s.metrics.refusals.WithLabelValues("rtmp").Inc() },
 		Authorize: func(ctx context.Context, channel, streamKey string) (client.PublisherOptions, error) {
 			if err := s.authenticate(ctx, channel, streamKey); err != nil {
 				return client.PublisherOptions{}, err
