@@ -87,7 +87,7 @@ func (a *admitter) run(ctx context.Context) {
 // update passes a sample with the event loops' lag to the controller.
 func (a *admitter) update(lag httpserver.Lag) {
 	s := a.service
-	sample := admission.Sample{ViewerCount: int(s.pushViewers.Load()) + s.census.Load().hlsViewers}
+	sample := admission.Sample{ViewerCount: s.CountViewers()}
 	// An operator can change the capacity of a running node.
 	self, isMember := a.loadNeighborhood().Members.FindNode(s.env.Self.Name)
 	if !isMember {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/admission"
+	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
@@ -295,9 +296,9 @@ func TestPrivateChannel(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
 	last := f.putParts(8)
-	token, err := f.service.playbackKeys.SignPlaybackToken(testChannel, f.service.now().Add(2*time.Second))
+	token, err := f.service.playbackKeys.SignGrant(testChannel, auth.Grant{Expiry: f.service.now().Add(2 * time.Second)})
 	require.NoError(t, err)
-	otherToken, err := f.service.playbackKeys.SignPlaybackToken("ch1", f.service.now().Add(time.Hour))
+	otherToken, err := f.service.playbackKeys.SignGrant("ch1", auth.Grant{Expiry: f.service.now().Add(time.Hour)})
 	require.NoError(t, err)
 
 	// A stock player only follows URIs.
