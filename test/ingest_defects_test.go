@@ -130,6 +130,8 @@ func TestDefectiveEncodersOnOneCluster(t *testing.T) {
 		cases.Go(func() { t.Run(name, func(t *testing.T) { check(t, channel) }) })
 	}
 	cases.Wait()
+	_, metrics := fetchURL(t, origin.MetricsURL)
+	assert.Contains(t, metrics, "livedge_ingest_media_defects_total{defect=\"malformed\"} 1\n")
 
 	for name, rtmpURLs := range map[string][]string{"native": nil, "rtmp": {origin.RTMPURL}} {
 		t.Run("bitrate-limit-"+name, func(t *testing.T) {
