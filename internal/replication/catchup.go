@@ -10,12 +10,15 @@ const (
 	catchUpRetryInterval = 200 * time.Millisecond
 	// eagerAttemptCount is the number of requests before a retry interval doubles.
 	eagerAttemptCount = 4
+	// seatTransferTimeout is how long a joining node waits for its predecessor if it would otherwise seal the stream.
+	seatTransferTimeout = 20 * time.Second
 )
 
 // catchUp is the state of a replica that may have forgotten promises and records.
 type catchUp struct {
 	// nonce identifies answers that were given after the catch-up began.
-	nonce uint64
+	nonce     uint64
+	startedAt time.Duration
 	// round increases with each process that answers for the first time. An answer to
 	// the last round shows that its sender had the Config while all the others had it.
 	round uint64
@@ -45,7 +48,7 @@ func (c *catchUp) keepProposal(request peerRequest) {
 func (s *stream) startCatchUp() {
 	s.resign()
 	s.campaign, s.unansweredPrepare, s.follower.parked = nil, nil, nil
-	s.catchUp = &catchUp{nonce: s.machine.random.Uint64() | 1, answers: map[*peer]*Message{}}
+	s.catchUp = &catchUp{nonce: s.machine.random.Uint64() | 1, startedAt: s.machine.now, answers: map[*peer]*Message{}}
 	s.restartRepair()
 }
 
@@ -65,13 +68,18 @@ func (s *stream) seal() {
 
 // findPredecessor returns the node whose seat this replica is taking, while that node may hand it over.
 func (s *stream) findPredecessor() *peer {
-	if s.config.Joining != s.machine.self {
+	state := s.catchUp
+	if s.config.Joining != s.machine.self || s.machine.now > state.startedAt+seatTransferTimeout {
 		return nil
 	}
-	predecessor := s.machine.getOrAddPeer(s.config.Retiring)
-	answer := s.catchUp.answers[predecessor]
-	if answer != nil && !answer.hasFlag(flagFirst) || predecessor.Silent {
-		return nil
+	predecessor, refusalCount := s.machine.getOrAddPeer(s.config.Retiring), 0
+	for from, answer := range state.answers {
+		if !answer.hasFlag(flagFirst) {
+			refusalCount++
+		}
+		if answer.hasFlag(flagLost) || from == predecessor && !answer.hasFlag(flagFirst) || refusalCount == len(s.peers) {
+			return nil
+		}
 	}
 	return predecessor
 }
@@ -92,7 +100,12 @@ func (s *stream) selectHistories() []*Message {
 		isFirst := func(other *peer) bool { return s.isCurrentAnswer(other) && state.answers[other].hasFlag(flagFirst) }
 		if isFirst(predecessor) && slices.ContainsFunc(s.peers, isFirst) {
 			return []*Message{state.answers[predecessor]}
-		} else if !isFirst(predecessor) && state.attemptCount < 2*eagerAttemptCount {
+		}
+		// The peers' answers are the second choice, and the last if they would seal the stream.
+		isRecovering := func(other *peer) bool {
+			return state.answers[other] != nil && state.answers[other].hasFlag(flagRecovering)
+		}
+		if !predecessor.Silent && !isFirst(predecessor) && state.attemptCount < 2*eagerAttemptCount || !s.ambiguous && slices.ContainsFunc(s.peers, isRecovering) {
 			return nil
 		}
 	}
@@ -196,9 +209,10 @@ func (s *stream) answerCatchUps() {
 		if isFirst {
 			s.transfer.nonce = request.message.nonce
 		}
+		flags := selectFlag(isFirst, flagFirst) | selectFlag(s.config.Retiring != "" && s.machine.getOrAddPeer(s.config.Retiring).Lost, flagLost)
 		s.send(request.from, Message{
 			kind: typeState, nonce: request.message.nonce, index: request.message.index, process: s.machine.process, config: s.config, epoch: s.promised,
-			flags:   selectFlag(s.ambiguous, flagAmbiguous) | selectFlag(s.catchUp != nil, flagRecovering) | selectFlag(isFirst, flagFirst),
+			flags:   selectFlag(s.ambiguous, flagAmbiguous) | selectFlag(s.catchUp != nil, flagRecovering) | flags,
 			Records: s.log.exportTail(nil, math.MaxUint64), spans: s.log.describeHistory(),
 		})
 	}

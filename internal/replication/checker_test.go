@@ -156,6 +156,8 @@ func (s *simulation) findObstacle() string {
 	switch {
 	case s.config.Joining != "":
 		return "a replacement is in progress"
+	case sealedCount > 0 && !s.hasConcurrentRestarts && !s.hasOverlap:
+		return "the stream is sealed, although one replica failed at a time"
 	case sealedCount == 0 && !s.hasProgressAfterFaults:
 		return "no entry was saved after the faults"
 	}

@@ -102,3 +102,14 @@ func TestNewReplicaGetsEveryLivePartFromTheStartOfTheChange(t *testing.T) {
 		}
 	}
 }
+
+func TestJoiningNodeWaitsForASilentPredecessorRatherThanSeal(t *testing.T) {
+	s := startQuietStream(t)
+	s.drawDirectoryDelay = func() time.Duration { return 0 }
+	s.findNode("b").pausedUntil = s.now + 3*time.Second
+	s.findNode("c").crash(time.Millisecond)
+	s.replaceSeat(1)
+	s.advance(8 * time.Second)
+	require.NotNil(t, s.findOrigin())
+	require.False(t, s.getStatus("d").Ambiguous)
+}

@@ -64,6 +64,7 @@ const (
 	// flagIncomplete says that the sender may have forgotten slots.
 	flagIncomplete
 	// flagLost says that the sender is missing the slot, and has found no copy of it.
+	// In typeState, it says that Config.Retiring is lost.
 	flagLost
 	// flagFirst says that the sender voted in the previous version, and has answered no other catch-up of the joining node.
 	flagFirst

@@ -69,6 +69,7 @@ func (n *simulatedNode) crash(outage time.Duration) {
 	}
 	n.trace("%s crashes", n.name)
 	n.noteRestart(n)
+	n.hasRestartDuringChange = true
 	for log, writes := range n.unflushed {
 		kept, _ := n.splitWrites(log, writes[:n.random.IntN(len(writes)+1)])
 		for _, write := range kept {

@@ -108,6 +108,8 @@ type simulation struct {
 	config Config
 	// lost is the node whose lost data is not yet repaired. The fault model allows one.
 	lost *simulatedNode
+	// hasRestartDuringChange reports that the joining node may have to catch up like one with an empty disk.
+	hasRestartDuringChange bool
 	// isEndless keeps the host publishing after the faults.
 	isEndless bool
 	// drawDirectoryDelay returns the time until a node learns of a change in the registry.
@@ -163,8 +165,10 @@ func (s *simulation) findNode(name string) *simulatedNode { return s.nodes[name[
 func (s *simulation) chooseReplica() *simulatedNode { return s.findNode(choose(s, s.config.Replicas)) }
 
 func (s *simulation) run() error {
+	// Two replicas that distrust their disks would seal the stream before its first entry.
+	restarted := choose(s, s.nodes)
 	for _, node := range s.nodes {
-		node.start(s.random.IntN(4) > 0)
+		node.start(node != restarted && (!s.hasConcurrentRestarts || s.random.IntN(4) > 0))
 	}
 	s.schedule(s.faultInterval, s.injectFault)
 	for s.violation == nil {
@@ -238,6 +242,7 @@ func (s *simulation) replaceSeat(seat int) {
 	if len(spares) == 0 {
 		return
 	}
+	s.hasRestartDuringChange = spares[0].machine == nil || slices.ContainsFunc(s.config.Replicas, func(name string) bool { return !s.findNode(name).isRepaired() })
 	joining, retiring := spares[0], s.findNode(s.config.Replicas[seat])
 	s.config = Config{Version: s.config.Version + 1, Replicas: slices.Clone(s.config.Replicas), Joining: joining.name, Retiring: retiring.name}
 	s.config.Replicas[seat], retiring.isDraining = joining.name, false
@@ -278,7 +283,7 @@ func (s *simulation) drawOutage() time.Duration {
 func (s *simulation) mayCrash(node *simulatedNode) bool {
 	return s.hasConcurrentRestarts || !slices.ContainsFunc(s.config.Replicas, func(name string) bool {
 		other := s.findNode(name)
-		return other != node && name != s.config.Joining && (other.machine == nil || !other.machine.GetStatus(simulatedStream).CaughtUp)
+		return other != node && (name != s.config.Joining || s.hasRestartDuringChange) && (other.machine == nil || !other.machine.GetStatus(simulatedStream).CaughtUp)
 	})
 }
 
