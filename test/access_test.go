@@ -85,8 +85,9 @@ func TestAccessIsWithdrawnWhileAnEdgeIsCutOff(t *testing.T) {
 		}()
 		waitForEntry(name, time.Time{})
 	}
-	// The edge's sources of the directory cannot follow the registry, so only the media tells it of a change.
+	// The edge's sources of the directory cannot follow the registry, and the API cannot reach the edge, so only the media tells it of a change.
 	api.partition("role/registry", "role/regional")
+	reconnectAPI := api.partition("role/controller", "site/west-1")
 	for _, step := range []struct{ viewer, request, body string }{
 		{"anonymous", "PATCH /v1/channels/shop", `{"private":true}`}, {"mallory", "PUT /v1/channels/shop/revoked-subjects/mallory", ""},
 	} {
@@ -100,8 +101,14 @@ func TestAccessIsWithdrawnWhileAnEdgeIsCutOff(t *testing.T) {
 		waitForEntry("alice", time.Now())
 	}
 	api.call(409, "POST /v1/channels/shop/playback-tokens", `{"subject":"mallory"}`)
-	api.call(200, "DELETE /v1/channels/shop/revoked-subjects/mallory", "")
-	waitForStatus(t, 5*time.Second, edgeURL+"/live/shop/session?token="+signToken("mallory"), http.StatusOK)
+	reconnectAPI()
+	waitUntil(t, 20*time.Second, func() error {
+		api.call(200, "DELETE /v1/channels/shop/revoked-subjects/mallory", "")
+		if status, body := fetchURL(t, edgeURL+"/live/shop/session?token="+signToken("mallory")); status != http.StatusOK {
+			return fmt.Errorf("the session answers %d: %s", status, body)
+		}
+		return nil
+	})
 }
 
 func TestScopesDrainsAndSiteLimits(t *testing.T) {

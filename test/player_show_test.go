@@ -64,12 +64,12 @@ func TestPlayerShowsEachStateOfAPrivateChannel(t *testing.T) {
 	assert.Contains(t, string(output), "playback token is missing")
 
 	require.NoError(t, show.stop())
-	tab.waitForText("#notice-title", "No live show")
+	tab.waitForText("#notice-title", "The show has ended")
 	// The next shows have other tracks.
 	show = startHost(t, running, channel, func(options *host.Options) { options.EndShow, options.Source.AudioBitrate = true, 0 })
 	tab.waitForVideo(time.Now(), 30)
 	require.NoError(t, show.stop())
-	tab.waitForText("#notice-title", "No live show")
+	tab.waitForText("#notice-title", "The show has ended")
 	startHost(t, running, channel, func(options *host.Options) { options.Source.VideoBitrates = nil })
 	tab.waitForText("#rung", "Audio only")
 }

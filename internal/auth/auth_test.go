@@ -23,26 +23,28 @@ func TestPlaybackTokenIsBoundToChannelExpiryAndKey(t *testing.T) {
 	secrets, err := loadText(t, firstSecret)
 	require.NoError(t, err)
 	now := time.Unix(1_800_000_000, 0)
-	token, err := secrets.SignPlaybackToken("ch0", now.Add(time.Minute))
+	token, err := secrets.SignGrant("ch0", Grant{Subject: "alice", Expiry: now.Add(time.Minute)})
 	require.NoError(t, err)
 
-	expiry, err := secrets.VerifyPlaybackToken(token, "ch0", now)
+	grant, err := secrets.VerifyGrant(token, "ch0", now)
 	require.NoError(t, err)
-	require.Equal(t, now.Add(time.Minute), expiry)
-	_, err = secrets.VerifyPlaybackToken(token, "ch1", now)
+	require.Equal(t, Grant{Subject: "alice", Expiry: now.Add(time.Minute)}, grant)
+	require.True(t, grant.Allows(now, []string{"bob"}))
+	require.False(t, grant.Allows(now, []string{"alice", "bob"}))
+	_, err = secrets.VerifyGrant(token, "ch1", now)
 	require.ErrorContains(t, err, "subject")
-	_, err = secrets.VerifyPlaybackToken(token, "ch0", expiry)
+	_, err = secrets.VerifyGrant(token, "ch0", grant.Expiry)
 	require.ErrorContains(t, err, "expired")
-	_, err = secrets.VerifyPlaybackToken(token+"\n", "ch0", now)
+	_, err = secrets.VerifyGrant(token+"\n", "ch0", now)
 	require.Error(t, err)
 
 	other, err := loadText(t, secondSecret)
 	require.NoError(t, err)
-	_, err = other.VerifyPlaybackToken(token, "ch0", now)
+	_, err = other.VerifyGrant(token, "ch0", now)
 	require.ErrorContains(t, err, "signature")
 	rotated, err := loadText(t, "\ufeff"+secondSecret+"\r\n"+firstSecret+"\r\n")
 	require.NoError(t, err)
-	_, err = rotated.VerifyPlaybackToken(token, "ch0", now)
+	_, err = rotated.VerifyGrant(token, "ch0", now)
 	require.NoError(t, err)
 }
 
@@ -75,7 +77,7 @@ func TestPlaybackTokenForAnotherAudienceIsRefused(t *testing.T) {
 		claims := jwt.MapClaims{"sub": "ch0", "exp": time.Now().Add(time.Hour).Unix(), "aud": audience}
 		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(firstSecret))
 		require.NoError(t, err)
-		_, err = secrets.VerifyPlaybackToken(token, "ch0", time.Now())
+		_, err = secrets.VerifyGrant(token, "ch0", time.Now())
 		require.Equal(t, isValid, err == nil, "audience %s: %v", audience, err)
 	}
 }

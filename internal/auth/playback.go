@@ -33,11 +33,6 @@ type playbackClaims struct {
 	Viewer string `json:"subject,omitempty"`
 }
 
-// SignPlaybackToken returns an HS256 JWT without a subject that allows watching channel until expiry.
-func (s *Secrets) SignPlaybackToken(channel string, expiry time.Time) (string, error) {
-	return s.SignGrant(channel, Grant{Expiry: expiry})
-}
-
 // SignGrant returns an HS256 JWT that carries grant for channel.
 func (s *Secrets) SignGrant(channel string, grant Grant) (string, error) {
 	return signGrant(s.values.Get()[0], channel, grant)
@@ -46,12 +41,6 @@ func (s *Secrets) SignGrant(channel string, grant Grant) (string, error) {
 func signGrant(secret, channel string, grant Grant) (string, error) {
 	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret))
-}
-
-// VerifyPlaybackToken returns the expiry of VerifyGrant's result.
-func (s *Secrets) VerifyPlaybackToken(token, channel string, now time.Time) (time.Time, error) {
-	grant, err := s.VerifyGrant(token, channel, now)
-	return grant.Expiry, err
 }
 
 // VerifyGrant checks that token allows watching channel at now, and returns
