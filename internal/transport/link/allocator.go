@@ -15,6 +15,8 @@ const (
 	utilization = 0.96
 	// urgencyMargin leaves a link room for its bursts above the renditions that it competes for.
 	urgencyMargin = 0.85
+	// gracePeriod lets a higher rendition outside the cutoff continue until its viewers can change at a keyframe.
+	gracePeriod = 2800 * time.Millisecond
 	// raiseDelay is the time after a fall of the cutoff in which it does not rise.
 	raiseDelay = time.Second
 
@@ -31,15 +33,15 @@ type allocator struct {
 	bucketSums   [levelCount]*[bucketCount]float64
 	// totalTime is the sum of the elapsed time, weighted likewise.
 	totalTime float64
-	// cutoff is the first bucket that is shed, counted across levels.
-	cutoff    int
-	loweredAt time.Duration
+	// cutoff is the first bucket that producers must stop, counted across levels. limit is the first that is refused.
+	cutoff, limit int
+	loweredAt     time.Duration
 }
 
-const noCutoffBucket = levelCount * bucketCount
+const noCutoffBucket, bandBuckets = levelCount * bucketCount, RanksPerBand * bucketCount
 
 func newAllocator() allocator {
-	return allocator{weight: 1, totalTime: maxBacklog.Seconds(), cutoff: noCutoffBucket}
+	return allocator{weight: 1, totalTime: maxBacklog.Seconds(), cutoff: noCutoffBucket, limit: noCutoffBucket}
 }
 
 func isSheddable(class Class) bool { return class == Video || class == RedundantAudio }
@@ -53,12 +55,16 @@ func findBucket(priority Priority) int {
 }
 
 func (a *allocator) admits(priority Priority) bool {
+	return !isSheddable(priority.Class()) || findBucket(priority) < a.limit
+}
+
+func (a *allocator) isInsideCutoff(priority Priority) bool {
 	return !isSheddable(priority.Class()) || findBucket(priority) < a.cutoff
 }
 
 func (a *allocator) isShedding() bool { return a.cutoff != noCutoffBucket }
 
-func (a *allocator) shedsLiveMedia() bool { return a.cutoff < liveBands*RanksPerBand*bucketCount }
+func (a *allocator) shedsLiveMedia() bool { return a.cutoff < liveBands*bandBuckets }
 
 func convertBucket(bucket int) Priority {
 	level, key := bucket/bucketCount, uint16(bucket%bucketCount<<16/bucketCount)
@@ -136,40 +142,52 @@ func (a *allocator) findCutoff(rate float64) int {
 	return noCutoffBucket
 }
 
-// update moves the cutoff, and reports whether it fell. It falls only when backlogBytes show that
-// the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
+// update moves the cutoff, and reports whether queued messages must be dropped. It falls only when backlogBytes
+// show that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
 func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[laneCount]int) bool {
+	previousLimit := a.limit
 	var backlog time.Duration
 	for index := range laneBulk {
-		if backlog += time.Duration(float64(backlogBytes[index]) / budget * float64(time.Second)); index < laneVideo {
-			continue
-		}
-		// The lanes before this one do not wait for it, so it sheds nothing of theirs.
-		laneStart := int(index-laneVideo) * RanksPerBand * bucketCount
-		if a.lowerCutoff(budget, backlog-maxBacklog, max(laneStart, bucketCount)) || laneStart == 0 && a.lowerCutoff(budget, backlog-maxLowestBacklog, 0) {
-			a.loweredAt = now
-			return true
+		backlog += time.Duration(float64(backlogBytes[index]) / budget * float64(time.Second))
+		if index == laneVideo {
+			a.lowerLiveCutoff(now, budget, backlog)
+		} else if index > laneVideo && backlog > maxBacklog {
+			// The lanes before this one do not wait for it, so it sheds nothing of theirs.
+			a.lowerCutoff(now, budget, backlog-maxBacklog, int(index-laneVideo)*bandBuckets)
 		}
 	}
 	if a.isShedding() && backlog < maxBacklog/4 && now-a.loweredAt > raiseDelay {
 		a.cutoff = max(a.cutoff, a.findCutoff(utilization*budget))
 	}
-	return false
+	if a.limit = max(min(a.limit, bandBuckets), a.cutoff); now-a.loweredAt > gracePeriod {
+		a.limit = a.cutoff
+	}
+	return a.limit < previousLimit
 }
 
-// lowerCutoff reports whether excessBacklog has moved the cutoff, which stays at or above lowest.
-func (a *allocator) lowerCutoff(budget float64, excessBacklog time.Duration, lowest int) bool {
-	if excessBacklog <= 0 {
-		return false
+// lowerLiveCutoff takes one step at a time, because a drop shortens the backlog.
+func (a *allocator) lowerLiveCutoff(now time.Duration, budget float64, backlog time.Duration) {
+	isInGrace := min(a.limit, bandBuckets) > a.cutoff
+	switch {
+	case backlog > maxLowestBacklog:
+		if a.lowerCutoff(now, budget, 0, bucketCount); min(a.limit, bandBuckets) <= a.cutoff {
+			a.lowerCutoff(now, budget, backlog-maxLowestBacklog, 0)
+		}
+		a.limit = a.cutoff
+	case backlog > maxBacklog && !isInGrace:
+		a.lowerCutoff(now, budget, backlog-maxBacklog, bucketCount)
 	}
+}
+
+// lowerCutoff fits the demand into budget. If it fits already, it makes room to send excessBacklog. The cutoff stays at or above lowest.
+func (a *allocator) lowerCutoff(now time.Duration, budget float64, excessBacklog time.Duration, lowest int) {
 	cutoff := max(a.findCutoff(utilization*budget), lowest)
 	if cutoff >= a.cutoff {
-		// The demand fits, but must make room for the backlog.
 		cutoff = max(a.findCutoff(budget*(1-excessBacklog.Seconds()/raiseDelay.Seconds())), lowest)
 	}
-	isLower := cutoff < a.cutoff
-	a.cutoff = min(a.cutoff, cutoff)
-	return isLower
+	if cutoff < a.cutoff {
+		a.cutoff, a.loweredAt = cutoff, now
+	}
 }
 
 // measureUrgency describes the traffic that would be shed if the link had somewhat less than budget, or than its demand:

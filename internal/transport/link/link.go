@@ -79,7 +79,7 @@ func (l *Link) Disconnect() {
 		for index := range l.outboxes {
 			l.outboxes[index].reset()
 		}
-		l.connection, l.demand.cutoff = nil, noCutoffBucket
+		l.connection, l.demand.cutoff, l.demand.limit = nil, noCutoffBucket, noCutoffBucket
 		l.session++
 	}
 }
@@ -142,13 +142,14 @@ func (l *Link) ReportDemand(now time.Duration, priority Priority, byteCount int)
 	}
 	// The last datagram of a message is shared with the next message about every other time.
 	l.demand.addDemand(priority, float64(byteCount)*float64(packetBytes)/float64(packetBytes-overhead)+float64(overhead)/2)
-	return l.demand.admits(priority)
+	return l.demand.isInsideCutoff(priority)
 }
 
-// Offer counts message as demand, and queues it if its priority is inside the cutoff. Otherwise it returns false.
+// Offer counts message as demand, and queues it if its priority is inside the cutoff. Otherwise it returns false,
+// but for a higher rendition of the first band only after 2.8 s or with a long backlog, so that it can stop at a keyframe.
 func (l *Link) Offer(now time.Duration, message Message) bool {
 	size := len(message.Header) + len(message.Payload)
-	if !l.ReportDemand(now, message.Priority(), size) {
+	if l.ReportDemand(now, message.Priority(), size); !l.demand.admits(message.Priority()) {
 		return false
 	}
 	lifetime, hasOwnDeadline := maxLifetime, false
@@ -193,9 +194,9 @@ func (l *Link) tick(now time.Duration) {
 		for index := laneVideo; index < laneBulk; index++ {
 			l.outboxes[index].dropIf(DropShed, func(message *outgoing) bool { return !l.demand.admits(message.Priority()) })
 		}
-		if !wasCongested && l.demand.shedsLiveMedia() {
-			l.counters[Congestions]++
-		}
+	}
+	if !wasCongested && l.demand.shedsLiveMedia() {
+		l.counters[Congestions]++
 	}
 }
 

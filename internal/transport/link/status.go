@@ -29,7 +29,7 @@ type Status struct {
 	// BitsPerSecond is the link's budget for all classes, with headers and repair.
 	// It is math.MaxInt64 while neither the path nor a ceiling limits the link.
 	BitsPerSecond int64
-	// Cutoff is the lowest Priority value that is shed, or NoCutoff.
+	// Cutoff is the lowest Priority value that is shed, or NoCutoff. Offer may admit higher renditions for a little longer.
 	Cutoff Priority
 	// PeerCutoff is the Cutoff of the opposite direction, by the peer's report.
 	PeerCutoff Priority

@@ -11,6 +11,7 @@ const (
 	// audioPartBytes is 64 kbit/s with an index entry.
 	audioPartBytes = 1750
 	audioMbps      = 0.064
+	warningTime    = 3 * partDuration
 	videoDeadline  = 700 * ms
 	// maxVideoDelay is the delay up to which video counts as delivered.
 	maxVideoDelay = time.Second
@@ -37,7 +38,7 @@ type part struct {
 type workload struct {
 	sender, receiver *endpoint
 	parts            []part
-	// stops are the first parts that were not sent after one that was, and withheldAt is the last time that any was not.
+	// stops are the parts that the link refused after one that it took, and withheldAt is the last time that any was not.
 	stops      []part
 	withheldAt time.Duration
 }
@@ -72,6 +73,7 @@ func (w *workload) addChannels(count int, renditions []float64) {
 	n := w.sender.network
 	for range count {
 		key, index, isShed := uint16(n.random.Uint32()), n.random.IntN(keyframeParts), make([]bool, len(renditions))
+		insideAt := make([]time.Duration, len(renditions))
 		n.repeat(n.now+time.Duration(n.random.Int64N(int64(partDuration))), partDuration, func() {
 			w.offer(Message{Class: Audio}, audioPartBytes)
 			index++
@@ -82,8 +84,13 @@ func (w *workload) addChannels(count int, renditions []float64) {
 			for rank, mbps := range renditions {
 				size, wasShed := int(scale*mbps*1e6/8*partDuration.Seconds()), isShed[rank]
 				message := Message{Class: Video, ShedRank: uint8(rank), ShedKey: key, Deadline: epoch.Add(n.now + videoDeadline)}
-				if wasShed && !isKeyframe {
+				if isOutside := message.Priority() >= w.sender.getStatus().Cutoff; !isOutside {
+					insideAt[rank] = n.now
+				}
+				// Viewers need warningTime to change to a lower rendition at a keyframe.
+				if isWithdrawn := n.now-insideAt[rank] >= warningTime; wasShed && (!isKeyframe || insideAt[rank] < n.now) || isKeyframe && isWithdrawn {
 					w.sender.ReportDemand(w.sender.getTime(), message.Priority(), size)
+					isShed[rank], wasShed = true, true
 				} else {
 					isShed[rank] = !w.offer(message, size)
 				}

@@ -125,14 +125,14 @@ func measureExcessLoss(sent, lost, expectedRatio float64) float64 {
 }
 
 // measureLoss returns the highest excess of loss over any number of recent samples. heavy is
-// the excess over any random loss. queued is that over the path's own, and counts only beside a queue.
+// the excess over any random loss. queued is that over twice the path's own, and counts only beside a queue.
 func (e *Estimator) measureLoss() (heavy, queued float64) {
 	var sentTotal, lostTotal, worstLost float64
 	for age := range min(lossSamples, e.sampleCount-1) {
 		sent, lost := e.countLoss(age)
 		sentTotal, lostTotal, worstLost = sentTotal+sent, lostTotal+lost, max(worstLost, lost)
 		heavy = max(heavy, measureExcessLoss(sentTotal-worstLost, lostTotal-worstLost-1, maxRandomLoss))
-		queued = max(queued, measureExcessLoss(sentTotal, lostTotal, e.RandomLoss))
+		queued = max(queued, measureExcessLoss(sentTotal, lostTotal, 2*e.RandomLoss))
 	}
 	return heavy, min(queued, maxRandomLoss)
 }
