@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -119,7 +120,7 @@ func (t *Transport) call(ctx context.Context, peer, method string, body []byte, 
 	pending := &pendingCall{peer: peer, startedAt: t.clock.Monotonic(), result: make(chan callResult, 1)}
 	defer t.trackCall(id, pending)()
 	t.Send(peer, Message{
-		Kind: kindRequest, Class: classifyBody(preferred, body), Payload: body,
+		Kind: kindRequest, Class: classifyBody(preferred, body), IsCall: true, Payload: body,
 		Header:     wire.AppendBytes(encodeFields(id, uint64(max(time.Until(deadline), 0).Microseconds())), method),
 		IsCanceled: pending.hasEnded.Load, OnDrop: func() { pending.finish(callResult{err: ErrUnreachable}) },
 	})
@@ -210,9 +211,19 @@ func (t *Transport) registerCallHandlers() {
 	t.server.running = map[callKey]context.CancelFunc{}
 	t.Handle(kindRequest, t.handleRequest)
 	t.Handle(kindResponse, t.handleResponse)
-	t.Handle(kindCancel, func(from string, header, _ []byte) {
-		fields := wire.NewReader(header)
-		t.server.endCall(callKey{from, fields.ReadUvarint()})
+	t.Handle(kindCancel, t.handleCancel)
+}
+
+// handleCancel ends a call's handler, or drops its response if that is a large one that still waits.
+func (t *Transport) handleCancel(from string, header, _ []byte) {
+	fields := wire.NewReader(header)
+	if t.server.endCall(callKey{from, fields.ReadUvarint()}); from == t.self.Name {
+		return
+	}
+	p, now := t.lockPeer(from)
+	defer p.unlock(now)
+	p.link.CancelCalls(func(queued *Message) bool {
+		return queued.Kind == kindResponse && bytes.HasPrefix(queued.Header, header)
 	})
 }
 
@@ -268,7 +279,7 @@ func (t *Transport) respond(peer string, id uint64, preferred Class, body []byte
 		outcome, body = outcomeError, []byte(err.Error())
 	}
 	t.Send(peer, Message{
-		Kind: kindResponse, Class: classifyBody(preferred, body), Header: encodeFields(id, outcome), Payload: body,
+		Kind: kindResponse, Class: classifyBody(preferred, body), IsCall: true, Header: encodeFields(id, outcome), Payload: body,
 		OnDrop: func() { t.Send(peer, Message{Kind: kindResponse, Header: encodeFields(id, outcomeDropped)}) },
 	})
 }

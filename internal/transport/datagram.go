@@ -53,13 +53,15 @@ func (p *peer) fillBatch(pending *batch) (current *connection, hasMore bool) {
 		}
 		pending.buffer = append(extended, make([]byte, tagBytes)...)
 		size := len(pending.buffer) - start
-		if pending.sizes = append(pending.sizes, size); len(pending.buffer)+size > udpoffload.MaxBatchBytes || len(pending.sizes) == udpoffload.MaxSegmentCount {
+		isProbe := len(extended)-len(header) > p.link.GetDatagramLimit()
+		if pending.sizes = append(pending.sizes, size); isProbe || len(pending.buffer)+size > udpoffload.MaxBatchBytes || len(pending.sizes) == udpoffload.MaxSegmentCount {
 			return current, true
 		}
 	}
 }
 
-// writeBatch needs one system call for each run of datagrams of one size, which may end with a shorter one.
+// writeBatch needs one system call for each run of datagrams of one size, which may end with a
+// shorter one. A probe is the last of its batch and the longest, so it is written alone.
 func (c *connection) writeBatch(pending *batch) {
 	runStart, end, segmentSize := 0, 0, 0
 	for _, size := range pending.sizes {

@@ -8,13 +8,13 @@ import (
 const (
 	// demandTime is the time constant of the demand's average. It spans a keyframe interval.
 	demandTime = 3 * time.Second
-	// maxBacklog is the sender's queue, as time at the budget, above which the cutoff falls.
-	// The lowest renditions have no substitute, so they may wait longer.
-	maxBacklog, maxLowestBacklog = 250 * time.Millisecond, 450 * time.Millisecond
+	// The cutoff falls when video waits longer than targetBacklog. Beyond maxBacklog, it would come too late for its
+	// viewers, so it is dropped. Only then are the lowest renditions shed, which have no substitute.
+	targetBacklog, maxBacklog = 250 * time.Millisecond, 400 * time.Millisecond
 	// utilization is the part of the budget that a new cutoff fills. The rest drains bursts.
 	utilization = 0.96
-	// urgencyMargin leaves a link room for its bursts above the renditions that it competes for.
-	urgencyMargin = 0.85
+	// urgencyMargin leaves a link room for bursts. It competes with marginUrgency for that room above its lowest renditions.
+	urgencyMargin, marginUrgency = 0.8, 0.72
 	// gracePeriod lets a higher rendition outside the cutoff continue until its viewers can change at a keyframe.
 	gracePeriod = 2800 * time.Millisecond
 	// raiseDelay is the time after a fall of the cutoff in which it does not rise.
@@ -142,21 +142,26 @@ func (a *allocator) findCutoff(rate float64) int {
 	return noCutoffBucket
 }
 
-// update moves the cutoff, and reports whether queued messages must be dropped. It falls only when backlogBytes
-// show that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
-func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[laneCount]int) bool {
-	previousLimit := a.limit
-	var backlog time.Duration
-	for index := range laneBulk {
-		backlog += time.Duration(float64(backlogBytes[index]) / budget * float64(time.Second))
-		if index == laneVideo {
-			a.lowerLiveCutoff(now, budget, backlog)
-		} else if index > laneVideo && backlog > maxBacklog {
+// update moves the cutoff, and reports whether queued messages must be dropped. It falls only when a backlog
+// shows that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
+func (a *allocator) update(now time.Duration, budget float64, outboxes *[laneCount]outbox) bool {
+	previousLimit, backlog := a.limit, time.Duration(0)
+	// Audio that arrives later is sent first.
+	videoRate := max(budget-a.measureEssentialRate(), budget*(1-utilization))
+	for index := laneVideo; index < laneBulk; index++ {
+		if backlog += time.Duration(float64(outboxes[index].pendingBytes) / videoRate * float64(time.Second)); backlog <= targetBacklog {
+			continue
+		}
+		if index > laneVideo {
 			// The lanes before this one do not wait for it, so it sheds nothing of theirs.
-			a.lowerCutoff(now, budget, backlog-maxBacklog, int(index-laneVideo)*bandBuckets)
+			a.lowerCutoff(now, budget, backlog-targetBacklog, int(index-laneVideo)*bandBuckets)
+		} else if backlog <= maxBacklog {
+			a.lowerCutoffGradually(now, budget, backlog-targetBacklog)
+		} else {
+			a.lowerLimit(now, budget, &outboxes[index], int(videoRate*targetBacklog.Seconds()))
 		}
 	}
-	if a.isShedding() && backlog < maxBacklog/4 && now-a.loweredAt > raiseDelay {
+	if a.isShedding() && backlog < targetBacklog/4 && now-a.loweredAt > raiseDelay {
 		a.cutoff = max(a.cutoff, a.findCutoff(utilization*budget))
 	}
 	if a.limit = max(min(a.limit, bandBuckets), a.cutoff); now-a.loweredAt > gracePeriod {
@@ -165,18 +170,22 @@ func (a *allocator) update(now time.Duration, budget float64, backlogBytes *[lan
 	return a.limit < previousLimit
 }
 
-// lowerLiveCutoff takes one step at a time, because a drop shortens the backlog.
-func (a *allocator) lowerLiveCutoff(now time.Duration, budget float64, backlog time.Duration) {
-	isInGrace := min(a.limit, bandBuckets) > a.cutoff
-	switch {
-	case backlog > maxLowestBacklog:
-		if a.lowerCutoff(now, budget, 0, bucketCount); min(a.limit, bandBuckets) <= a.cutoff {
-			a.lowerCutoff(now, budget, backlog-maxLowestBacklog, 0)
-		}
-		a.limit = a.cutoff
-	case backlog > maxBacklog && !isInGrace:
-		a.lowerCutoff(now, budget, backlog-maxBacklog, bucketCount)
+// lowerCutoffGradually lets higher renditions stop within gracePeriod.
+func (a *allocator) lowerCutoffGradually(now time.Duration, budget float64, excessBacklog time.Duration) {
+	if min(a.limit, bandBuckets) > a.cutoff {
+		// What has been cut off is still being sent.
+		excessBacklog = 0
 	}
+	a.lowerCutoff(now, budget, excessBacklog, bucketCount)
+}
+
+// lowerLimit sheds at once, and one step at a time, because each shortens the backlog. Demand that has just
+// begun is underrated, so the last step goes by the queue alone, and leaves targetBytes in it.
+func (a *allocator) lowerLimit(now time.Duration, budget float64, video *outbox, targetBytes int) {
+	if a.lowerCutoff(now, budget, 0, bucketCount); min(a.limit, bandBuckets) <= a.cutoff {
+		a.cutoff, a.loweredAt = min(a.cutoff, a.findCutoff(budget), video.findOverflow(targetBytes)), now
+	}
+	a.limit = a.cutoff
 }
 
 // lowerCutoff fits the demand into budget. If it fits already, it makes room to send excessBacklog. The cutoff stays at or above lowest.
@@ -190,13 +199,19 @@ func (a *allocator) lowerCutoff(now time.Duration, budget float64, excessBacklog
 	}
 }
 
-// measureUrgency describes the traffic that would be shed if the link had somewhat less than budget, or than its demand:
-// 1 at the start of the lowest renditions, 1/2 at the start of the next, and so on. Keys differ less than ranks.
+// measureUrgency is near 1 for a link that sheds lowest renditions. Otherwise it describes what the link would shed if
+// it had somewhat less than budget, or than its demand: 1/2 at the start of rank 1, 1/3 at that of rank 2, and so on.
 func (a *allocator) measureUrgency(budget float64) float64 {
-	rate := urgencyMargin * min(budget, a.measureTotalRate())
-	if rate <= a.measureEssentialRate() {
-		return 1
+	bucket := a.cutoff
+	if bucket >= bucketCount {
+		rate := urgencyMargin * min(budget, a.measureTotalRate())
+		if rate <= a.measureEssentialRate() {
+			return 1
+		}
+		if bucket = a.findCutoff(rate); bucket < bucketCount {
+			return marginUrgency
+		}
 	}
-	bucket := a.findCutoff(rate)
-	return 1 / (1 + float64(bucket/bucketCount) + float64(bucket%bucketCount)/bucketCount/2)
+	// Keys differ less than ranks.
+	return 1 / (1 + float64(bucket/bucketCount) + float64(bucket%bucketCount)/bucketCount/3)
 }

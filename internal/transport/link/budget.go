@@ -19,6 +19,8 @@ const (
 	// Shallow buffers drop the end of a long burst. So maxBurstBytes may follow each other at once, and
 	// the rest at minBurstRate, plus burstRatio times the demand, plus what sends the backlog in a tick.
 	maxBurstBytes, minBurstRate, burstRatio = 96 << 10, 32e6, 4
+	// Calls may always use minCallRate or callShare of the live traffic, whichever is more, within a quarter of the rate.
+	minCallRate, callShare = 40e3, 0.05
 	// idleBulkRate is where the rate of Bulk starts, in bytes per second. It rises further only while it is used.
 	idleBulkRate = 2e6
 )
@@ -28,9 +30,9 @@ type budget struct {
 	estimator ratecontrol.Estimator
 	// total limits all classes together. bulk limits Bulk within it, and yields to any queue.
 	total, bulk ratecontrol.Controller
-	// essentialPacer grants Control and Audio, and totalPacer the other classes.
-	essentialPacer, totalPacer, bulkPacer ratecontrol.Pacer
-	ceiling, essentialFloor               float64
+	// essentialPacer grants Control and Audio, callPacer the share of calls, and totalPacer everything else.
+	essentialPacer, totalPacer, bulkPacer, callPacer ratecontrol.Pacer
+	ceiling, essentialFloor                          float64
 	// demandRate includes Bulk while it waits.
 	demandRate float64
 	// burstPacer spreads what the other pacers would let through at once, at burstRate.
@@ -80,7 +82,7 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 	}
 	// That may be the onset of a severe cap. Waiting for the next sample loses nothing.
 	if b.heldUntil = 0; path.HasLossBurst {
-		b.heldUntil = now + maxLowestBacklog
+		b.heldUntil = now + maxBacklog
 	}
 	b.total.Observe(now, path, urgency, demand.isShedding(), roundTrip)
 	// Bulk that is a small part of the traffic is not to blame for a short queue.
@@ -91,7 +93,7 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 }
 
 func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocator, backlogBytes *[laneCount]int) {
-	isBulkWaiting := backlogBytes[laneBulk] > 0
+	isBulkWaiting := backlogBytes[laneBulk]+backlogBytes[laneCall] > 0
 	if b.demandRate = demand.measureTotalRate(); isBulkWaiting {
 		b.demandRate += b.bulk.Rate()
 	}
@@ -141,4 +143,8 @@ func (b *budget) spend(now time.Duration, byteCount, essentialBytes, bulkBytes i
 	if bulkBytes > 0 {
 		b.bulkPacer.Spend(now, bulkBytes, b.bulk.Rate(), tickInterval)
 	}
+}
+
+func (b *budget) spendOnCalls(now time.Duration, byteCount int) {
+	b.callPacer.Spend(now, byteCount, min(max(minCallRate, callShare*b.getUsedRate()), max(b.getRate(), b.essentialFloor)/4), tickInterval)
 }

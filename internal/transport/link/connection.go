@@ -68,7 +68,7 @@ func (c *connection) handleOutcome(datagram *sentDatagram) {
 	}
 	if isLost {
 		c.needsFloors = c.needsFloors || datagram.hasFloors
-		if datagram.needsAck {
+		if datagram.needsAck && datagram.probeBytes == 0 {
 			c.link.counters[LostDatagrams]++
 		}
 	} else {
@@ -178,24 +178,32 @@ func (c *connection) findSignalTime(now time.Duration) time.Duration {
 	return due
 }
 
-// findGrantTime returns when the budget grants class. Only Control and Audio are sent into a path that has stopped answering.
-func (c *connection) findGrantTime(now time.Duration, class Class) time.Duration {
-	if class > Audio && c.flight.measureWait(now) > c.flight.getAckTimeout()+heartbeatInterval {
+// findGrantTime returns when the budget grants a lane. Only Control and Audio are sent into a path that has stopped answering.
+func (c *connection) findGrantTime(now time.Duration, index lane) time.Duration {
+	if index > laneAudio && c.flight.measureWait(now) > c.flight.getAckTimeout()+heartbeatInterval {
 		return Never
 	}
-	return c.budget.findGrantTime(class, &c.link.demand)
+	if index != laneCall {
+		return c.budget.findGrantTime(laneClasses[index], &c.link.demand)
+	}
+	for other := laneVideo; other < laneBulk; other++ {
+		if c.link.outboxes[other].pendingBytes > 0 {
+			return c.budget.callPacer.ReadyAt()
+		}
+	}
+	return min(c.budget.callPacer.ReadyAt(), c.budget.findGrantTime(Bulk, &c.link.demand))
 }
 
 // findDataTime returns when the next datagram with a message or padding is due.
 func (c *connection) findDataTime(now time.Duration) time.Duration {
 	l, due, pendingBytes := c.link, Never, 0
 	if c.budget.needsPadding(&l.demand) {
-		due = c.findGrantTime(now, Video)
+		due = c.findGrantTime(now, laneVideo)
 	}
 	for index := range laneCount {
 		if l.outboxes[index].pendingBytes > 0 {
 			pendingBytes += l.outboxes[index].pendingBytes
-			due = min(due, c.findGrantTime(now, index.getClass()))
+			due = min(due, c.findGrantTime(now, index))
 		}
 	}
 	if due > now && due != Never {
@@ -235,11 +243,11 @@ func (c *connection) appendSignals(now time.Duration, buffer []byte, record *sen
 func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	l, start := c.link, len(buffer)
 	var isGranted [laneCount]bool
-	isPadded := c.budget.needsPadding(&l.demand) && now >= c.findGrantTime(now, Video)
+	isPadded := c.budget.needsPadding(&l.demand) && now >= c.findGrantTime(now, laneVideo)
 	hasData := isPadded
 	for index := range laneCount {
 		source := &l.outboxes[index]
-		isGranted[index] = source.pendingBytes > 0 && now >= c.findGrantTime(now, index.getClass()) && source.findSource(now) != nil
+		isGranted[index] = source.pendingBytes > 0 && now >= c.findGrantTime(now, index) && source.findSource(now) != nil
 		hasData = hasData || isGranted[index]
 	}
 	if !hasData && now < c.findSignalTime(now) {
@@ -259,9 +267,12 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	var classBytes [ClassCount]int
 	for index := range laneCount {
 		if before := len(buffer); isGranted[index] {
-			buffer = l.outboxes[index].appendFragments(now, buffer, limit, &c.flight.fragments, index != laneBulk && c.budget.hasSpareCapacity(&l.demand))
-			class := index.getClass()
+			buffer = l.outboxes[index].appendFragments(now, buffer, limit, &c.flight.fragments, laneClasses[index] != Bulk && c.budget.hasSpareCapacity(&l.demand))
+			class := laneClasses[index]
 			classBytes[class] += len(buffer) - before
+			if index == laneCall {
+				c.budget.spendOnCalls(now, len(buffer)-before)
+			}
 			l.counters[class] += uint64(len(buffer) - before)
 		}
 	}

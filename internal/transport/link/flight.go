@@ -96,7 +96,10 @@ func (f *flight) resolveBefore(end uint64, sentBefore time.Duration) {
 			if f.unresolved >= end || datagram.sentAt >= sentBefore {
 				break
 			}
-			f.lostCount++
+			// A probe may have been too large, which is no sign of congestion.
+			if datagram.probeBytes == 0 {
+				f.lostCount++
+			}
 			f.resolve(datagram, stateLost)
 		}
 	}
@@ -142,7 +145,9 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 			case stateInFlight:
 				f.resolve(datagram, stateAcknowledged)
 			case stateLost:
-				f.lostCount--
+				if datagram.probeBytes == 0 {
+					f.lostCount--
+				}
 				datagram.state, f.reordering = stateAcknowledged, min(max(f.reordering, horizon-datagram.sentAt), maxReordering)
 			}
 		}

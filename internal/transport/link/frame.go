@@ -20,8 +20,8 @@ const (
 	frameReport   = 4
 	frameFloors   = 5
 	frameMessage  = 16
-	frameFragment = 24
-	laneMask      = 7
+	frameFragment = 32
+	laneMask      = 15
 )
 
 // maxFragmentHeaderBytes bounds the type, ID, message size, offset and length of a fragment.

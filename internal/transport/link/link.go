@@ -190,7 +190,7 @@ func (l *Link) tick(now time.Duration) {
 	c.flight.expire(now)
 	c.budget.advance(now, elapsed, c.flight.smoothedRTT, &l.demand, &backlogBytes)
 	wasCongested := l.demand.shedsLiveMedia()
-	if l.demand.update(now, c.budget.getAllocatableRate(), &backlogBytes) {
+	if l.demand.update(now, c.budget.getAllocatableRate(), &l.outboxes) {
 		for index := laneVideo; index < laneBulk; index++ {
 			l.outboxes[index].dropIf(DropShed, func(message *outgoing) bool { return !l.demand.admits(message.Priority()) })
 		}
@@ -240,6 +240,20 @@ func (l *Link) AppendDatagram(now time.Duration, buffer []byte) []byte {
 		l.counters[Silences]++
 	}
 	return l.connection.appendDatagram(now, buffer)
+}
+
+// GetDatagramLimit returns the length that the path is known to carry. A longer datagram is a probe, which the
+// kernel may refuse, so it must not share a system call with others.
+func (l *Link) GetDatagramLimit() int {
+	if l.connection == nil {
+		return 0
+	}
+	return min(packetSizes[l.connection.size.index], l.connection.size.limit) - l.config.OverheadBytes
+}
+
+// CancelCalls drops the queued messages with IsCall that match.
+func (l *Link) CancelCalls(matches func(*Message) bool) {
+	l.outboxes[laneCall].dropIf(DropExpired, func(message *outgoing) bool { return matches(&message.Message) })
 }
 
 // Receive applies an authentic datagram, which it does not retain, and appends the messages that it completes

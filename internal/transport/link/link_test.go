@@ -278,7 +278,7 @@ func TestReplayIsIgnored(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 0, 0, 9, frameAck, 0, 1, 1, 1, 1, 0})
 	f.Add([]byte{0, 0, 0, 0, 0, 9, frameFragment, 0, 9, 2, 0, 1, 7, frameMessage + 1, 3, 0, 2, 1, 0})
-	f.Add([]byte{0, 0, 0, 0, 0, 9, frameFloors, 1, 9, 9, 9, 9, 9, 9, 9, 9, frameReport, 1, 1, frameWatch})
+	f.Add([]byte{0, 0, 0, 0, 0, 9, frameFloors, 1, 9, 9, 9, 9, 9, 9, 9, 9, 9, frameReport, 1, 1, frameWatch})
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		n := newNetwork(t, 0)
 		sender, _ := n.connect(40 * ms)
@@ -305,4 +305,57 @@ func TestBulkSurvivesPausesOfThePath(t *testing.T) {
 		require.Greater(t, bulk.mbps, 20.0)
 		require.Greater(t, summarize([]*workload{w}, Video, faultStart, faultEnd-time.Second).mbps, 0.9*42)
 	}
+}
+
+func TestCallGetsThroughALinkThatSheds(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		channelCount int
+		mbps         float64
+	}{{2, twiceTheAudio(2)}, {20, twiceTheAudio(20)}, {20, 11.5}} {
+		n := newNetwork(t, 0)
+		w := n.startWorkload(100 * ms)
+		w.addChannels(test.channelCount, ladder)
+		w.addBulk()
+		n.during(time.Second, Never, conditions{mbps: test.mbps})
+		n.runUntil(6 * time.Second)
+		index := len(w.parts)
+		w.offer(Message{Class: Bulk, IsCall: true}, 62_500)
+		require.Less(t, n.measureUntil(func() bool { return w.parts[index].arrivedAt != 0 }), 9*time.Second, "%+v", test)
+	}
+}
+
+func TestNewDemandLeavesNoStandingBacklog(t *testing.T) {
+	n := newNetwork(t, 0)
+	w := n.startWorkload(20 * ms)
+	w.sender.SetCeiling(int64(2 * twiceTheAudio(20) * 1e6))
+	w.addChannels(20, nil)
+	n.schedule(10*time.Second, func() { w.addChannels(20, ladder[:1]) })
+	n.runUntil(16 * time.Second)
+	video := summarize([]*workload{w}, Video, 10*time.Second, 15*time.Second)
+	require.Greater(t, video.mbps, 1.0)
+	require.Less(t, video.getPercentile(95), 500*ms)
+}
+
+func TestFailedProbesAreRareAndNoLoss(t *testing.T) {
+	n := newNetwork(t, 0)
+	w := n.startWorkload(20*ms, func(config *Config) { config.MaxPacketBytes = 0 })
+	n.forward.mtu = 1450
+	w.addChannels(5, ladder)
+	n.runUntil(10 * time.Second)
+	require.Zero(t, w.sender.Counters()[LostDatagrams])
+	require.LessOrEqual(t, w.sender.connection.size.probeCount, 10)
+}
+
+func TestBulkRecoversAfterItWasDisplaced(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 0)
+	n.startWorkload(40*ms).addChannels(5, ladder)
+	w := n.startWorkload(40 * ms)
+	n.during(time.Second, 20*time.Second, conditions{mbps: 5})
+	n.schedule(3*time.Second, w.addBulk)
+	n.during(20*time.Second, Never, conditions{mbps: 100})
+	n.runUntil(26 * time.Second)
+	require.Less(t, summarize([]*workload{w}, Bulk, 12*time.Second, 20*time.Second).mbps, 0.5)
+	require.Greater(t, summarize([]*workload{w}, Bulk, 25*time.Second, 26*time.Second).mbps, 16.0)
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -58,33 +59,29 @@ const (
 	bandCount, liveBands = 4, 2
 )
 
-// lane is a queue of a link, with its own message IDs: a class, or one band of Video.
+// lane is a queue of a link, with its own message IDs: a class, one band of Video, or the calls in Bulk.
 type lane uint8
 
 const (
 	laneControl lane = iota
 	laneAudio
+	laneCall
 	laneVideo
 	laneRedundantAudio = laneVideo + bandCount
 	laneBulk           = laneRedundantAudio + 1
 	laneCount          = laneBulk + 1
 )
 
-func findLane(priority Priority) lane {
-	switch class := priority.Class(); {
-	case class < Video:
-		return lane(class)
-	case class > Video:
-		return lane(class) + bandCount - 1
-	}
-	return laneVideo + lane(min(priority.Rank()/RanksPerBand, bandCount-1))
-}
+var laneClasses = [laneCount]Class{Control, Audio, Bulk, Video, Video, Video, Video, RedundantAudio, Bulk}
 
-func (l lane) getClass() Class {
-	if l < laneRedundantAudio {
-		return min(Class(l), Video)
+func (m *Message) findLane() lane {
+	switch {
+	case m.Class == Video:
+		return laneVideo + lane(min(m.ShedRank/RanksPerBand, bandCount-1))
+	case m.Class == Bulk && !m.IsCall:
+		return laneBulk
 	}
-	return Class(l - bandCount + 1)
+	return lane(slices.Index(laneClasses[:], m.Class))
 }
 
 // MaxMessageBytes limits the sum of a Message's Header and Payload.
@@ -107,6 +104,8 @@ type Message struct {
 	// each channel, the same channels are shed all the time, and the others lose nothing.
 	ShedRank uint8
 	ShedKey  uint16
+	// IsCall sends Bulk that someone waits for before other Bulk, and guarantees it a small share of the link.
+	IsCall bool
 	// IsCanceled, if set, lets the message expire early. Its drop never changes Status.Session.
 	IsCanceled func() bool
 	// OnDrop, if set, is called when the link gives up on the message, which

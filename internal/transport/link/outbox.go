@@ -40,7 +40,7 @@ type outgoing struct {
 }
 
 func newOutgoing(message Message, deadline time.Duration, hasOwnDeadline bool) *outgoing {
-	o := &outgoing{Message: message, lane: findLane(message.Priority()), deadline: deadline, hasOwnDeadline: hasOwnDeadline}
+	o := &outgoing{Message: message, lane: message.findLane(), deadline: deadline, hasOwnDeadline: hasOwnDeadline}
 	o.prefixLength = uint8(len(binary.AppendUvarint(append(o.prefix[:0], byte(message.Kind)), uint64(len(message.Header)))))
 	o.size = int(o.prefixLength) + len(message.Header) + len(message.Payload)
 	o.unacknowledged = o.size
@@ -150,6 +150,22 @@ func (o *outbox) dropIf(reason DropReason, matches func(*outgoing) bool) {
 			return true
 		})
 	}
+}
+
+// findOverflow returns the first bucket of the allocator with which the pending bytes exceed byteLimit.
+func (o *outbox) findOverflow(byteLimit int) int {
+	var byteCounts [bandBuckets]int
+	for _, source := range [...]*deque[fragment]{&o.repairs, &o.queue} {
+		for number := source.head; number < source.tail; number++ {
+			byteCounts[findBucket(source.get(number).message.Priority())%bandBuckets] += source.get(number).length
+		}
+	}
+	for bucket, byteCount := range byteCounts {
+		if byteLimit -= byteCount; byteLimit < 0 {
+			return bucket
+		}
+	}
+	return noCutoffBucket
 }
 
 // reset drops the messages that have been started, and numbers the others from zero.

@@ -4,7 +4,8 @@ import "time"
 
 const (
 	// probeSpacing is the traffic between two probes of a size, in multiples of that size.
-	probeSpacing = 64
+	// Each probe that fails doubles it, up to maxProbeBackoff times.
+	probeSpacing, maxProbeBackoff = 64, 8
 	// maxDatagramTime keeps a large datagram from delaying audio on a slow link, also after a cap of a thirtieth of its traffic.
 	maxDatagramTime = 4 * time.Millisecond
 )
@@ -20,6 +21,8 @@ type sizeSearch struct {
 	index int
 	// probedAtBytes is the link's count of sent bytes at the last probe.
 	probedAtBytes uint64
+	// probeCount counts the probes since the last that was acknowledged.
+	probeCount int
 }
 
 // getSize returns the size of packets at rate.
@@ -34,15 +37,16 @@ func (s *sizeSearch) takeProbe(sentBytes uint64, rate float64) int {
 	}
 	larger := sizeSearch{limit: s.limit, index: s.index + 1}
 	size := min(packetSizes[larger.index], s.limit)
-	if sentBytes-s.probedAtBytes < uint64(probeSpacing*size) || size <= packetSizes[s.index] || larger.getSize(rate) < size {
+	if sentBytes-s.probedAtBytes < uint64(probeSpacing*size)<<min(s.probeCount, maxProbeBackoff) || size <= packetSizes[s.index] || larger.getSize(rate) < size {
 		return 0
 	}
 	s.probedAtBytes = sentBytes
+	s.probeCount++
 	return size
 }
 
 func (s *sizeSearch) confirm(size int) {
 	for s.index < len(packetSizes)-1 && packetSizes[s.index] < size {
-		s.index++
+		s.index, s.probeCount = s.index+1, 0
 	}
 }

@@ -21,7 +21,9 @@ const (
 	maxQueueTime = 1200 * time.Millisecond
 	// A second of draining takes up to maxYield of a link's share, and a second of growth
 	// adds up to maxGrowth. Both depend on the urgency alone, and not on the round trip.
-	maxYield, maxGrowth = 0.5, 0.3
+	maxYield, maxGrowth = 0.8, 0.42
+	// minGrowthShare is the part of any growth that the least urgent traffic gets.
+	minGrowthShare = 0.1
 	// If no queue has formed steadyTime after a drain, the capacity has risen, and the growth accelerates by acceleration a second.
 	steadyTime, acceleration = time.Second, 3
 	// A queue that is gone within pauseTime plus a round trip came from a pause of a machine, and not from a lack of capacity.
@@ -44,8 +46,8 @@ type Controller struct {
 	drainedAt, emptyAt time.Duration
 	// lowestCongestion is the lowest signal of the present drain, and improvedAt its time.
 	congestion, lowestCongestion, improvedAt time.Duration
-	// remainingCongestion is the lowest signal since maxQueueTime after improvedAt.
-	remainingCongestion time.Duration
+	// variedAt is the last time that the signal fell from a peak as only a queue does. remainingCongestion is its minimum since maxQueueTime later.
+	variedAt, peakCongestion, remainingCongestion time.Duration
 	// A drain that ends before confirmedAt is undone. previousRate and previousDrainedAt are from before it.
 	confirmedAt, previousDrainedAt time.Duration
 	previousRate                   float64
@@ -91,12 +93,17 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	case c.congestion < c.lowestCongestion-drainedDelay:
 		c.lowestCongestion, c.improvedAt = c.congestion, now
 	}
-	if now-c.improvedAt < maxQueueTime || c.congestion < c.remainingCongestion {
+	if !c.isDraining || c.congestion < c.peakCongestion-minPathStep {
+		c.variedAt, c.peakCongestion = now, c.congestion
+	}
+	if c.peakCongestion = max(c.peakCongestion, c.congestion); now-c.variedAt < maxQueueTime || c.congestion < c.remainingCongestion {
 		c.remainingCongestion = c.congestion
 	}
 	// A lower throughput is mostly the drain's own effect. Following it would make links yield the faster, the shorter their round trip.
-	if path.HasHeavyLoss || path.QueueDelay > 2*maxThreshold || throughput > c.share || throughput < severeRatio*c.share/2 {
+	if path.HasHeavyLoss || path.QueueDelay > 2*maxThreshold || throughput < severeRatio*c.share/2 {
 		c.share = throughput
+	} else if throughput > c.share {
+		c.share += (throughput - c.share) / lossSamples
 	}
 	c.isDraining, c.drainedAt, c.rate = c.congestion > drainedDelay, now, c.share
 	if c.isDraining {
@@ -116,14 +123,13 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float64) (pathDelay time.Duration) {
 	if c.isDraining {
 		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*min(elapsed, drainTime).Seconds()), MinRate)
-		if now-c.improvedAt > 2*maxQueueTime+roundTrip {
-			c.isDraining, c.rate, c.congestion, c.drainedAt, c.emptyAt = false, c.share, 0, now-steadyTime, now
+		if now-c.variedAt > 2*maxQueueTime+roundTrip {
+			c.isDraining, c.rate, c.congestion, c.drainedAt, c.emptyAt = false, c.share, 0, now-steadyTime/2, now
 			return c.remainingCongestion
 		}
 		return 0
 	}
-	growth := min(acceleration*max((now-c.drainedAt).Seconds()-(2-c.urgency)*steadyTime.Seconds(), 0), math.Ln2/(reactionTime+roundTrip).Seconds())
-	growth = maxGrowth*max(c.urgency*c.urgency, 0.1) + growth*min(max((queuedDelay-c.congestion).Seconds()/(queuedDelay-drainedDelay).Seconds(), 0), 1)
+	growth := maxGrowth*max(c.urgency*c.urgency, minGrowthShare) + c.findSearchGrowth(now, roundTrip)
 	if c.rate < limit {
 		c.rate = min(c.rate*math.Exp(growth*elapsed.Seconds()), limit)
 	}
@@ -131,4 +137,12 @@ func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float6
 		c.share = c.rate
 	}
 	return 0
+}
+
+// findSearchGrowth returns the growth with which the rate looks for a higher capacity. Less urgent
+// traffic starts later and more gently, because an overshoot would make other links yield.
+func (c *Controller) findSearchGrowth(now, roundTrip time.Duration) float64 {
+	searchSeconds := max((now-c.drainedAt).Seconds()-(2-c.urgency)*steadyTime.Seconds(), 0)
+	growth := min(acceleration*min(minGrowthShare*(1+searchSeconds*searchSeconds)+3*c.urgency, 1)*searchSeconds, math.Ln2/(reactionTime+roundTrip).Seconds())
+	return growth * min(max((queuedDelay-c.congestion).Seconds()/(queuedDelay-drainedDelay).Seconds(), 0), 1)
 }

@@ -17,10 +17,10 @@ const (
 
 // delayFilter separates the queue from the rest of the one-way delay: the path, the clocks' offset, and jitter.
 type delayFilter struct {
-	// recent and minima are newest first. minima are the lowest delays of the last periods.
-	recent, minima [persistentSamples]time.Duration
-	periodCount    int
-	periodStart    time.Duration
+	// These are newest first. minima and maxima are the extremes of the last periods, without single late samples.
+	recent, minima, maxima [persistentSamples]time.Duration
+	periodCount            int
+	periodStart            time.Duration
 	// The delay without a queue is the sum of these. The last two are assumptions, which are dropped when
 	// they prove wrong: adopted is a delay that has lasted, and step a rise in one sample.
 	base, adopted, step time.Duration
@@ -57,16 +57,18 @@ func (f *delayFilter) observe(arrivedAt, delay time.Duration, mayStep bool, loss
 // followFlatDelay follows a longer path, and the drift of the clocks.
 func (f *delayFilter) followFlatDelay(arrivedAt, delay time.Duration, loss float64) {
 	if f.periodCount > 0 && arrivedAt-f.periodStart < throughputTime {
-		f.minima[0] = min(f.minima[0], delay)
+		f.minima[0], f.maxima[0] = min(f.minima[0], delay), max(f.maxima[0], slices.Min(f.recent[:]))
 		return
 	}
-	if lowest := slices.Min(f.minima[:]); f.periodCount >= len(f.minima) && slices.Max(f.minima[:])-lowest < flatDelay {
+	lowest := slices.Min(f.minima[:])
+	if f.periodCount >= len(f.minima) && slices.Max(f.minima[:])-lowest < flatDelay && slices.Max(f.maxima[:])-lowest < drainedDelay+2*f.jitter {
 		rise := max(min(lowest, delay)-f.base-f.adopted, 0)
 		if f.adopted, f.step = f.adopted+rise, max(f.step-rise, 0); loss < flatLoss && rise < flatDelay {
 			f.base, f.adopted = f.base+f.adopted, 0
 		}
 	}
 	f.minima, f.periodStart = [persistentSamples]time.Duration{delay, f.minima[0], f.minima[1]}, arrivedAt
+	f.maxima = [persistentSamples]time.Duration{slices.Min(f.recent[:]), f.maxima[0], f.maxima[1]}
 	f.periodCount++
 }
 
