@@ -165,10 +165,7 @@ func (s *stream) finishCatchUp(histories []*Message) {
 	for _, answer := range histories {
 		s.log.missing = append(s.log.missing, answer.spans...)
 	}
-	if s.ambiguous {
-		s.log.requireSavedCopies()
-	}
-	s.log.missing = mergeSpans(s.log.missing)
+	s.log.requireSavedCopies(s.ambiguous)
 	proposals := s.catchUp.proposals
 	s.catchUp = nil
 	for _, request := range proposals {

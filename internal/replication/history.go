@@ -122,12 +122,16 @@ func (l *slotLog) setDamaged(slot Slot) {
 	l.missing = mergeSpans(append(l.missing, describeRecord(&lost)))
 }
 
-// requireSavedCopies makes every tentative or missing slot missing until a saved copy is found.
-func (l *slotLog) requireSavedCopies() {
+// requireSavedCopies makes the slots that no origin will decide missing until a saved copy is found:
+// the tentative entries before the top, and in a sealed stream every tentative or missing slot.
+func (l *slotLog) requireSavedCopies(isSealed bool) {
 	for slot := range l.pending {
-		l.missing = append(l.missing, span{first: slot, count: 1})
+		if isSealed || slot.IsEntry() && slot.Index < l.getNextIndex() {
+			l.missing = append(l.missing, span{first: slot, count: 1, epoch: savedEpoch})
+		}
 	}
-	for position := range l.missing {
+	for position := 0; isSealed && position < len(l.missing); position++ {
 		l.missing[position].epoch, l.missing[position].term = savedEpoch, 0
 	}
+	l.missing = mergeSpans(l.missing)
 }
