@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
@@ -129,6 +130,17 @@ func TestConsoleShowsTheClusterAndReactsToFaults(t *testing.T) {
 	tab.waitForElement("[data-site=miami] .state.healthy")
 
 	runSale(t, tab, up.Cluster)
+	var creations errgroup.Group
+	for index := range 52 {
+		creations.Go(func() error {
+			_, err := up.CreateChannel(t.Context(), launcher.ChannelRequest{ID: fmt.Sprintf("sale-%02d", index)})
+			return err
+		})
+	}
+	require.NoError(t, creations.Wait())
+	tab.waitForText("#channels footer", "52 channels, page 1 of 2")
+	tab.press("[name=next]")
+	tab.waitForCondition("document.querySelectorAll('[data-channel]').length === 2 && location.search.includes('page=1')")
 
 	tab.run(chromedp.EmulateViewport(1440, 1000))
 	up.stop(t)
