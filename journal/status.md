@@ -26,6 +26,10 @@ The threshold for `degraded` is the promise's own 1%. Real audiences on mobile n
 
 Asking each origin would be 2,000 calls a refresh. Origins instead add the show's state to the report that they already send, and the list asks each controller once. A first version called a show ended when a majority of its replicas reported no origin. That is wrong for the 4 s in which the origin's own controller is replaced, so it takes all three.
 
+With 2,000 channels on 35 edge nodes, a controller's second (`BenchmarkRound/unlimited`, one core of a busy 32-core machine, three alternating runs) took 96 to 102 ms, against 81 to 90 ms at `c83c650`. That is the cost while nobody looks.
+
+On a cluster of 11 nodes with 100 ms between regions, 1,679 live channels at 0.5% payload and 1,000 viewers, a page of 50 took 207 to 259 ms, against 206 to 214 ms with no live channel. The timeline and the overview took 102 to 121 ms. The run asked for 2,000 channels, and the hosts that started last never published. The cause was not found; the emulator's limit of 20,000 open files would fit the number.
+
 ## The timeline
 
 The registry would make it durable, but would put a Raft write behind every event of a fault and lose the timeline with the quorum. Controllers copy from each other instead. Each kind has its own limit, because one pin of all channels is 2,000 moves at each of 40 sites.
