@@ -26,7 +26,7 @@ func (h *health) addCapacityLimits(traffic *scenario.Traffic) {
 		audiences = append(audiences, s.NewAudience(index))
 	}
 	// displaced has, for each site, the most viewers that it has had to pass to others.
-	// They stay there until their sessions end.
+	// They stay there until their sessions end, so they are never more than its present viewers.
 	loads, displaced := make([]float64, len(h.sites)), make([]float64, len(h.sites))
 	capacities := make([]float64, len(h.sites))
 	for at := time.Duration(0); at < s.Duration; at += time.Second {
@@ -45,6 +45,7 @@ func (h *health) addCapacityLimits(traffic *scenario.Traffic) {
 			} else {
 				displaced[index] = max(displaced[index], bound-capacities[index])
 			}
+			displaced[index] = min(displaced[index], bound)
 			totalDisplaced += displaced[index]
 			for rendition := 0; site.EgressMbps > 0 && rendition < limitLowestRendition && mean*s.GetMeanKbps(traffic.SiteViewers[index], rendition) > site.EgressMbps*1000; rendition++ {
 				h.sites[index].egressLimits[rendition] = h.sites[index].egressLimits[rendition].with(second)

@@ -52,6 +52,13 @@ func TestSiteIsFullOnlyAtItsCapacity(t *testing.T) {
 		{"egress is full at the lowest rendition", nil, refuseWith(100, limitEgress), nil},
 		{"beside a healthy site", nil, refuseWith(60, addNeighbors), refused},
 		{"beside a lost site", []scenario.Fault{makeFault(scenario.FaultKill, "site/miami", 0, 0)}, refuseWith(60, addNeighbors), nil},
+		{"after the viewers of a lost site have left", []scenario.Fault{makeFault(scenario.FaultKill, "site/miami", 0, 0)}, func(f *fixture) {
+			f.offerViewers(60, 0)
+			addNeighbors(f.scenario)
+			f.scenario.Viewers[1].End = 2 * second
+			f.remove(selectEvents(history.KindListing, 0, 40))
+			f.addRefusal(6 * second)
+		}, refused},
 		{"before the crowd arrives", nil, func(f *fixture) {
 			f.offerViewers(150, 20*second)
 			limitViewers(f.scenario)
