@@ -38,7 +38,7 @@ func expectStatus(received response, expected int) error {
 
 func TestPrivateMediaAndSecretsStayPrivate(t *testing.T) {
 	running, history := startCluster(t, ""), newRecord(t)
-	live := &show{channel: running.createChannel(t, "private", "east", true), record: history}
+	live := newShow(running.createChannel(t, "private", "east", true), history)
 	live.startNativeHost(t, running, encodings[0], 0)
 	running.createChannel(t, "other", "east", true)
 	token, otherToken := createToken(t, running, "private"), createToken(t, running, "other")
@@ -58,7 +58,7 @@ func TestPrivateMediaAndSecretsStayPrivate(t *testing.T) {
 	t.Run("the API needs its token", func(t *testing.T) {
 		for _, member := range running.listNodes("regional") {
 			for _, path := range []string{"channels", "channels/private/recording.mp4", "channels/private/parts/v0/0", "webhook", "nodes"} {
-				for _, credential := range []string{"", token, streamKey} {
+				for _, credential := range []string{"", token, defaultStreamKey} {
 					received := sendRequest(t.Context(), running.client, progressTimeout, http.MethodGet, member.APIURL+"/v1/"+path, credential, "")
 					assert.NoError(t, expectStatus(received, http.StatusUnauthorized), path)
 				}
@@ -84,7 +84,7 @@ func TestPrivateMediaAndSecretsStayPrivate(t *testing.T) {
 			content, err := os.ReadFile(member.LogFile)
 			require.NoError(t, err)
 			content = append(content, running.fetchURL(t.Context(), member.MetricsURL).body...)
-			for _, secret := range []string{token, otherToken, streamKey, running.APIToken} {
+			for _, secret := range []string{token, otherToken, defaultStreamKey, running.APIToken} {
 				assert.False(t, bytes.Contains(content, []byte(secret)), member.Name)
 			}
 		}

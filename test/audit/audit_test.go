@@ -29,10 +29,12 @@ var (
 	timingFlag        = flag.Bool("timing", false, "also enforce the promised time limits, which needs a machine with spare CPU")
 	spareRegionFlag   = flag.Bool("spare-region", false, "add a fourth region, which the faults replacement and drain need")
 	channelsFlag      = flag.Int("channels", 3, "number of native hosts")
+	guardedFlag       = flag.Int("guarded", 1, "number of further channels whose access is withdrawn and restored all the time")
+	edgeNodesFlag     = flag.Int("edge-nodes", 1, "nodes in each edge site")
 	viewersFlag       = flag.Int("viewers", 1, "viewers of each protocol and channel")
 	bitrateFlag       = flag.Int("bitrate", 200_000, "bit/s of a native host's top rendition")
 	binaryFlag        = flag.String("binary", "", "livedge binary (default: build one)")
-	releaseFlag       = flag.String("release", "", "binary of an earlier release that starts the cluster, so that each restart is an upgrade")
+	releaseFlag       = flag.String("release", "", "binary of an earlier release that starts the cluster, which the fault upgrade replaces")
 	logsFlag          = flag.String("logs", "", "directory that receives the nodes' logs after a failure")
 	clusterFlag       = flag.String("cluster", "", `cluster.json of a running cluster, such as one from "livedge init", into which the caller injects the faults`)
 	durationFlag      = flag.Duration("duration", time.Minute, "duration of a run with -cluster")
@@ -49,17 +51,23 @@ var encodings = []encoding{
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	var running *cluster
+	running := &cluster{}
 	if *clusterFlag != "" {
-		running = attachCluster(t, *clusterFlag)
+		running.readDescription(t, *clusterFlag)
 	} else {
 		running = startCluster(t, "")
 	}
 	history, random := newRecord(t), rand.New(rand.NewPCG(*seedFlag, 0))
 	defer history.report()
+	var webhooks *webhookReceiver
+	if *clusterFlag == "" {
+		webhooks = startWebhookReceiver(t, running, history)
+	}
 	shows := startShows(t, running, history)
 	stopClients := startClients(running, shows, random)
 	defer stopClients()
+	stopGuards := startGuardedChannels(t, running, history, random)
+	defer stopGuards()
 	waitForVideo(t, shows)
 	if *clusterFlag != "" {
 		history.logEvent("every show is live")
@@ -69,6 +77,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	waitForVideo(t, shows)
 	stopClients()
+	stopGuards()
+	endTime := time.Now()
 
 	ctx, cancel := context.WithTimeout(t.Context(), progressTimeout)
 	defer cancel()
@@ -90,6 +100,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		group.Go(func() { t.Run(live.ID, func(t *testing.T) { live.readEverything(t, running) }) })
 	}
 	group.Wait()
+	if webhooks != nil {
+		webhooks.checkShows(t, shows, endTime)
+	}
+	history.requireSamples(
+		"P1 a saved part reads back", "P1 a part that a viewer got reads back", "P2 a listed part never changes", "P3 entries are consecutive",
+		"P3 playout never goes backward", "P4 audio and video align within one frame", "a recording has each confirmed event once",
+	)
 }
 
 // startShows starts the native hosts, spread over the regions, and one RTMP host if ffmpeg is installed.
@@ -101,7 +118,7 @@ func startShows(t *testing.T, running *cluster, history *record) (shows []*show)
 	}
 	for index := range showCount {
 		created := running.createChannel(t, fmt.Sprintf("audit%d-%d", runID, index), regionals[index%len(regionals)].Region, false)
-		live := &show{channel: created, record: history, savedEvents: map[string]uint64{}}
+		live := newShow(created, history)
 		if shows = append(shows, live); index == *channelsFlag {
 			live.startRTMPHost(t)
 			continue
@@ -174,7 +191,7 @@ func waitForVideo(t *testing.T, shows []*show) {
 func selectFaults(t *testing.T, random *rand.Rand) (selected []fault) {
 	if *faultsFlag == "all" || *faultsFlag == "single" {
 		for _, index := range random.Perm(len(faults)) {
-			if (*faultsFlag == "all" || faults[index].severity != severityBeyondModel) && (*spareRegionFlag || !faults[index].needsSpareRegion) {
+			if (*faultsFlag == "all" || faults[index].severity != severityBeyondModel) && faults[index].name != upgradeFault && (*spareRegionFlag || !faults[index].needsSpareRegion) {
 				selected = append(selected, faults[index])
 			}
 		}
@@ -199,11 +216,18 @@ func injectFaults(target faultTarget) {
 		}
 		target.record.logEvent("fault %s on %s, then %s", next.name, target.first, target.second)
 		target.record.setSeverity(next.severity)
+		target.record.setVideoPath(!next.limitsVideo && next.severity != severityBeyondModel)
+		if next.losesParts {
+			target.record.setPartLossTime(time.Now().Add(time.Hour))
+		}
 		next.run(target)
+		target.record.setVideoPath(true)
+		target.checkRecovery(next)
 		target.waitForRepair(target.t)
-		repairTime := time.Now()
 		waitForVideo(target.t, target.shows)
-		target.record.checkLimit("P4 time until video returns", time.Since(repairTime), videoReturnLimit, next.name)
+		if next.losesParts {
+			target.record.setPartLossTime(time.Now())
+		}
 		target.record.setSeverity(severitySingle)
 	}
 }

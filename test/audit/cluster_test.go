@@ -32,10 +32,10 @@ round_trips:
   - {from: east, to: north, ms: 30}
   - {from: west, to: north, ms: 110}
 sites:
-  - {name: east-1, region: east}
-  - {name: west-1, region: west}
-  - {name: north-1, region: north}
-%s`
+  - {name: east-1, region: east, nodes: %[2]d}
+  - {name: west-1, region: west, nodes: %[2]d}
+  - {name: north-1, region: north, nodes: %[2]d}
+%[3]s`
 
 // node is an element of cluster.json.
 type node struct {
@@ -62,6 +62,8 @@ type cluster struct {
 	binary, stateDirectory string
 	authorities            *x509.CertPool
 	client                 *http.Client
+	// launcher is the process of "livedge up".
+	launcher *exec.Cmd
 }
 
 // startCluster runs "livedge up" until the test ends. extraSites continues the topology's list of sites.
@@ -75,55 +77,49 @@ func startCluster(t *testing.T, extraSites string) *cluster {
 		output, err := exec.Command("go", "build", "-o", binary, "../../cmd/livedge").CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
-	topologyFile, stateDirectory := filepath.Join(directory, "topology.yaml"), filepath.Join(directory, "state")
-	require.NoError(t, os.WriteFile(topologyFile, fmt.Appendf(nil, topologyText, map[bool]string{true: ", {name: south}"}[*spareRegionFlag], extraSites), 0o600))
-	// The launcher starts every node from the path at which it was started itself.
-	installedBinary := filepath.Join(directory, "installed")
-	installBinary(t, cmp.Or(*releaseFlag, binary), installedBinary)
-	command := exec.Command(installedBinary, "up", "--no-demo", "--topology", topologyFile, "--state-dir", stateDirectory)
-	command.Stderr = os.Stderr
-	require.NoError(t, command.Start())
+	topology := fmt.Appendf(nil, topologyText, map[bool]string{true: ", {name: south}"}[*spareRegionFlag], *edgeNodesFlag, extraSites)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "topology.yaml"), topology, 0o600))
+	running := &cluster{binary: binary, stateDirectory: filepath.Join(directory, "state")}
 	t.Cleanup(func() {
-		require.NoError(t, command.Process.Signal(syscall.SIGINT))
-		require.NoError(t, command.Wait())
+		running.stopLauncher(t)
 		if t.Failed() && *logsFlag != "" {
-			logFiles, _ := filepath.Glob(filepath.Join(stateDirectory, "nodes", "*", "node.log"))
+			logFiles, _ := filepath.Glob(filepath.Join(running.stateDirectory, "nodes", "*", "node.log"))
 			for _, path := range logFiles {
 				content, _ := os.ReadFile(path)
 				require.NoError(t, os.WriteFile(filepath.Join(*logsFlag, filepath.Base(filepath.Dir(path))+".log"), content, 0o600))
 			}
 		}
 	})
-	descriptionFile := filepath.Join(stateDirectory, "cluster.json")
-	waitUntil(t, func() error { _, err := os.Stat(descriptionFile); return err })
-	running := attachCluster(t, descriptionFile)
-	if running.binary = binary; *releaseFlag != "" {
-		installBinary(t, binary, installedBinary)
-	}
+	running.startLauncher(t, cmp.Or(*releaseFlag, binary))
+	running.readDescription(t, filepath.Join(running.stateDirectory, "cluster.json"))
 	return running
 }
 
-// installBinary replaces the file at path, which running processes keep.
-func installBinary(t *testing.T, source, path string) {
-	content, err := os.ReadFile(source)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path+".new", content, 0o700))
-	require.NoError(t, os.Rename(path+".new", path))
+// startLauncher runs "livedge up" of binary, and returns once the cluster is ready. A later start keeps the addresses.
+func (c *cluster) startLauncher(t *testing.T, binary string) {
+	c.launcher = exec.Command(binary, "up", "--no-demo", "--topology", filepath.Join(c.stateDirectory, "..", "topology.yaml"), "--state-dir", c.stateDirectory)
+	c.launcher.Stderr = os.Stderr
+	require.NoError(t, c.launcher.Start())
+	waitUntil(t, func() error { _, err := os.Stat(filepath.Join(c.stateDirectory, "cluster.json")); return err })
 }
 
-func attachCluster(t *testing.T, descriptionFile string) *cluster {
-	running := &cluster{stateDirectory: filepath.Dir(descriptionFile), authorities: x509.NewCertPool()}
+func (c *cluster) stopLauncher(t *testing.T) {
+	require.NoError(t, c.launcher.Process.Signal(syscall.SIGINT))
+	require.NoError(t, c.launcher.Wait())
+}
+
+func (c *cluster) readDescription(t *testing.T, descriptionFile string) {
 	content, err := os.ReadFile(descriptionFile)
 	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(content, running))
-	if !filepath.IsAbs(running.CAFile) {
-		running.CAFile = filepath.Join(running.stateDirectory, running.CAFile)
+	require.NoError(t, json.Unmarshal(content, c))
+	if !filepath.IsAbs(c.CAFile) {
+		c.CAFile = filepath.Join(filepath.Dir(descriptionFile), c.CAFile)
 	}
-	content, err = os.ReadFile(running.CAFile)
+	content, err = os.ReadFile(c.CAFile)
 	require.NoError(t, err)
-	require.True(t, running.authorities.AppendCertsFromPEM(content))
-	running.client = running.newHTTPClient()
-	return running
+	c.authorities = x509.NewCertPool()
+	require.True(t, c.authorities.AppendCertsFromPEM(content))
+	c.client = c.newHTTPClient()
 }
 
 // newHTTPClient returns a client with its own connections, which uses HTTP/2 over TLS.
@@ -214,7 +210,7 @@ type channel struct {
 func (c *cluster) createChannel(t *testing.T, id, region string, isPrivate bool) (created channel) {
 	t.Helper()
 	received := c.requireAPI(t, http.MethodPost, "/v1/channels",
-		fmt.Sprintf(`{"id": %q, "region": %q, "private": %t, "stream_key": %q}`, id, region, isPrivate, streamKey))
+		fmt.Sprintf(`{"id": %q, "region": %q, "private": %t, "stream_key": %q}`, id, region, isPrivate, defaultStreamKey))
 	// A request that is repeated after a timeout finds its own channel.
 	require.Contains(t, []int{http.StatusCreated, http.StatusConflict}, received.status, "%s", received)
 	require.NoError(t, json.Unmarshal(c.requireAPI(t, http.MethodGet, "/v1/channels/"+id, "").body, &created))

@@ -52,7 +52,7 @@ func readUntil(t *testing.T, reader *bufio.Reader, expectedType byte) *cursor {
 func TestEdgesProtectTheirViewers(t *testing.T) {
 	running, history := startCluster(t, smallSite), newRecord(t)
 	defer history.report()
-	live := &show{channel: running.createChannel(t, "auction", "east", false), record: history}
+	live := newShow(running.createChannel(t, "auction", "east", false), history)
 	live.startNativeHost(t, running, encoding{frameRate: 30, keyframeFrames: 30, sampleRate: 48000, bitrate: 2_000_000}, 0)
 	channelURLs := map[string]string{}
 	for _, edge := range running.listNodes("edge") {

@@ -131,7 +131,7 @@ func (v *hlsViewer) fetchPart(ctx context.Context, trackURL string, part listedP
 	_, wasFetched := v.contents[part.uri]
 	isAnswered := v.fetchListed(ctx, trackURL, part.uri, part.captureTime)
 	if content := v.contents[part.uri]; !wasFetched && content != nil {
-		samples, _ := v.show.checkPart(v.track, part.index, content)
+		samples, _ := v.show.checkViewedPart(v.track, part.index, content)
 		v.record.check("HLS an independent part starts with a keyframe", !part.isIndependent || len(samples) == 0 || samples[0].isSync, "%s%s", trackURL, part.uri)
 	}
 	return isAnswered

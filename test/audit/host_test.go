@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	streamKey = "audit-stream-key-0123456789"
+	defaultStreamKey = "audit-stream-key-0123456789"
 	// encoderDelay separates a frame's capture from its sending.
 	encoderDelay = 100 * time.Millisecond
 )
@@ -36,20 +37,42 @@ type show struct {
 	// refusal is set once the cluster has refused the native host.
 	refusal atomic.Pointer[error]
 	uplink  uplink
+	// streamKey replaces defaultStreamKey unless it is empty.
+	streamKey string
+	// isExpendable marks a host that the test disconnects, and whose frames may therefore be discarded.
+	isExpendable bool
 	// stopCapture returns once the host sends no further frame.
 	stopCapture func()
 	// isStalled makes the native host hold its frames back, as a stalled uplink does.
 	isStalled atomic.Bool
 
 	mutex      sync.Mutex // guards the fields below
-	savedParts []client.Acknowledgement
-	// savedEvents has the part index of each event that the API confirmed.
-	savedEvents map[string]uint64
+	savedParts []savedPart
+	// savedEvents has the time at which each event that the API confirmed was first sent, and refusedEvents those that it refused.
+	savedEvents   map[string]time.Time
+	refusedEvents []string
+	// viewedParts has the time at which a viewer first received each video part.
+	viewedParts map[partKey]time.Time
+}
+
+type partKey struct {
+	track int
+	index uint64
+}
+
+// savedPart is an acknowledgement, and the time of its arrival.
+type savedPart struct {
+	client.Acknowledgement
+	time time.Time
+}
+
+func newShow(created channel, history *record) *show {
+	return &show{channel: created, record: history, savedEvents: map[string]time.Time{}, viewedParts: map[partKey]time.Time{}}
 }
 
 func (s *show) isNative() bool { return s.publisher != nil }
 
-func (s *show) listSavedParts() []client.Acknowledgement {
+func (s *show) listSavedParts() []savedPart {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Clip(s.savedParts)
@@ -70,11 +93,15 @@ func (s *show) startNativeHost(t *testing.T, running *cluster, settings encoding
 	}
 	s.uplink.dialer = dialer.(proxy.ContextDialer)
 	s.publisher, err = client.NewPublisher(client.PublisherOptions{
-		URLs: s.PublishURLs, Channel: s.ID, StreamKey: streamKey, TLSConfig: &tls.Config{RootCAs: running.authorities},
+		URLs: s.PublishURLs, Channel: s.ID, StreamKey: cmp.Or(s.streamKey, defaultStreamKey), TLSConfig: &tls.Config{RootCAs: running.authorities},
 		Dial:              s.uplink.dialContext,
 		Now:               func() time.Time { return time.Now().Add(clockError) },
 		OnAcknowledgement: s.addAcknowledgement,
-		OnOrigin:          func(url string) { s.record.logEvent("%s has its origin at %s", s.ID, running.findSiteName(url)) },
+		OnOrigin: func(url string) {
+			if !s.isExpendable {
+				s.record.logEvent("%s has its origin at %s", s.ID, running.findSiteName(url))
+			}
+		},
 	})
 	require.NoError(t, err)
 	for _, track := range nativeTracks {
@@ -88,11 +115,11 @@ func (s *show) startNativeHost(t *testing.T, running *cluster, settings encoding
 }
 
 func (s *show) addAcknowledgement(acknowledgement client.Acknowledgement) {
-	s.record.checkTimed("P1 a failover loses no frame", acknowledgement.Saved, "%s: %+v", s.ID, acknowledgement)
+	s.record.checkTimed("P1 a failover loses no frame", acknowledgement.Saved || s.isExpendable, "%s: %+v", s.ID, acknowledgement)
 	if acknowledgement.Saved {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.savedParts = append(s.savedParts, acknowledgement)
+		s.savedParts = append(s.savedParts, savedPart{acknowledgement, time.Now()})
 	}
 }
 
@@ -130,7 +157,7 @@ func (s *show) startRTMPHost(t *testing.T) {
 			s.record.countEvent("RTMP connections")
 			_ = exec.CommandContext(ctx, "ffmpeg", "-nostdin", "-re", "-f", "lavfi", "-i", "testsrc2=size=128x72:rate=25",
 				"-re", "-f", "lavfi", "-i", "sine=sample_rate=44100", "-c:v", "libx264", "-threads", "1", "-preset", "ultrafast", "-bf", "2",
-				"-pix_fmt", "yuv420p", "-g", "33", "-c:a", "aac", "-f", "flv", s.RTMPURLs[attempt%len(s.RTMPURLs)]+"?key="+streamKey).Run()
+				"-pix_fmt", "yuv420p", "-g", "33", "-c:a", "aac", "-f", "flv", s.RTMPURLs[attempt%len(s.RTMPURLs)]+"?key="+defaultStreamKey).Run()
 		}
 	})
 	s.stopCapture = func() { cancel(); group.Wait() }
@@ -149,6 +176,16 @@ func (s *show) checkPart(track int, index uint64, content []byte) (samples []sam
 		s.record.checkPartHash(s.ID, track, index, hashContent(content))
 	}
 	return samples, numbers
+}
+
+// checkViewedPart is checkPart for a part that an edge has served, which must therefore be saved.
+func (s *show) checkViewedPart(track int, index uint64, content []byte) (samples []sample, numbers []int) {
+	s.mutex.Lock()
+	if _, isKnown := s.viewedParts[partKey{track, index}]; !isKnown && track != trackAudio {
+		s.viewedParts[partKey{track, index}] = time.Now()
+	}
+	s.mutex.Unlock()
+	return s.checkPart(track, index, content)
 }
 
 func (s *show) listFrameNumbers(track int, samples []sample) (numbers []int) {

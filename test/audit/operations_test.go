@@ -1,18 +1,13 @@
 package audit
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -40,7 +35,7 @@ func TestOperatorActionsTakeEffect(t *testing.T) {
 	defer history.report()
 	edges := running.listNodes("edge")
 	startShow := func(t *testing.T, id string, isPrivate bool) *show {
-		live := &show{channel: running.createChannel(t, id, "west", isPrivate), record: history}
+		live := newShow(running.createChannel(t, id, "west", isPrivate), history)
 		live.startNativeHost(t, running, encodings[0], 0)
 		return live
 	}
@@ -61,10 +56,7 @@ func TestOperatorActionsTakeEffect(t *testing.T) {
 			w.WriteHeader(http.StatusInternalServerError)
 		}))
 		defer receiver.Close()
-		var created struct{ Secret string }
-		require.NoError(t, json.Unmarshal(running.requireAPI(t, http.MethodPut, "/v1/webhook", fmt.Sprintf(`{"url": %q}`, receiver.URL)).body, &created))
-		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(created.Secret, "whsec_"))
-		require.NoError(t, err)
+		key := setWebhook(t, running, receiver.URL)
 		startShow(t, "notified", false)
 		for seenIDs := map[string]bool{}; ; {
 			var request webhookRequest
@@ -73,9 +65,8 @@ func TestOperatorActionsTakeEffect(t *testing.T) {
 			case <-time.After(progressTimeout):
 				t.Fatalf("no notification is repeated within %s", progressTimeout)
 			}
-			id, signer := request.header.Get("Webhook-Id"), hmac.New(sha256.New, key)
-			fmt.Fprintf(signer, "%s.%s.%s", id, request.header.Get("Webhook-Timestamp"), request.body)
-			require.Equal(t, "v1,"+base64.StdEncoding.EncodeToString(signer.Sum(nil)), request.header.Get("Webhook-Signature"))
+			id := request.header.Get("Webhook-Id")
+			require.Equal(t, computeSignature(key, request.header, request.body), request.header.Get("Webhook-Signature"))
 			if seenIDs[id] {
 				return
 			}

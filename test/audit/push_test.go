@@ -17,6 +17,8 @@ const (
 	audioLimit      = 2 * time.Second
 	contentAgeLimit = 6 * time.Second
 	delayBudget     = 1500 * time.Millisecond
+	// recoveryLimit is the time after a fault in which every state is normal again.
+	recoveryLimit = 5 * time.Second
 	// healthyDelayFigure is the age of a part's first frame on arrival, which no playout can undercut.
 	healthyDelayFigure = "P5 delay of video while every region is healthy"
 	// failoverTimeout is how long a viewer waits for a new entry before it tries another edge.
@@ -93,7 +95,7 @@ type pushViewer struct {
 }
 
 func (v *pushViewer) run(ctx context.Context) {
-	v.joinTime = time.Now()
+	v.joinTime, v.videoArrivalTime = time.Now(), time.Now()
 	v.entries, v.nextFrames, v.hasGap, v.seenEvents = map[uint64]*pushEntry{}, map[int]int{}, map[int]bool{}, map[string]bool{}
 	for v.needsKeyframe = true; sleepContext(ctx, 20*time.Millisecond); {
 		channelURL, stay := v.selectNextEdge()
@@ -160,11 +162,17 @@ func readPushMessage(reader *bufio.Reader) (messageType byte, message *cursor, e
 	return messageType, message, err
 }
 
+// readEntryHeader reads an entry up to its tracks.
+func readEntryHeader(message *cursor) (index uint64, captureTime time.Time) {
+	message.readBytes(2)
+	index, _, _, _ = message.readVarint(), message.readVarint(), message.readVarint(), message.readVarint()
+	_, _, captureTime, _ = message.readVarint(), message.readVarint(), time.UnixMicro(message.readSignedVarint()), message.readVarint()
+	return index, captureTime
+}
+
 func (v *pushViewer) handleEntry(message *cursor) {
 	hash := hashContent(message.rest)
-	message.readBytes(2)
-	index, _, _, _ := message.readVarint(), message.readVarint(), message.readVarint(), message.readVarint()
-	_, _, captureTime, _ := message.readVarint(), message.readVarint(), time.UnixMicro(message.readSignedVarint()), message.readVarint()
+	index, captureTime := readEntryHeader(message)
 	if !v.isPositioned {
 		v.isPositioned, v.nextEntry, v.nextVideo = true, index, index
 	}
@@ -222,7 +230,7 @@ func (v *pushViewer) handlePart(message *cursor) {
 	if !v.record.check("a part follows its entry and its init", entry != nil && v.hasInit[track], "%s", subject) {
 		return
 	}
-	samples, numbers := v.show.checkPart(track, index, message.rest)
+	samples, numbers := v.show.checkViewedPart(track, index, message.rest)
 	v.record.checkLimit("P5 age of live media", time.Since(entry.captureTime), contentAgeLimit, subject)
 	if track != trackAudio {
 		v.record.check("P3 video parts are consecutive", index == v.nextVideo, "%s, expected %d", subject, v.nextVideo)
@@ -254,7 +262,7 @@ func (v *pushViewer) handlePart(message *cursor) {
 func (v *pushViewer) observeVideo(numbers []int) {
 	const minLoggedOutage = 5 * time.Second
 	v.record.countEvent("video parts of " + v.show.ID)
-	if outage := time.Since(v.videoArrivalTime); outage > minLoggedOutage && !v.videoArrivalTime.IsZero() {
+	if outage := time.Since(v.videoArrivalTime); outage > minLoggedOutage {
 		v.record.logEvent("%s has video again after %s", v.name, outage.Round(time.Millisecond))
 	}
 	v.videoArrivalTime = time.Now()
@@ -274,6 +282,7 @@ func (v *pushViewer) checkTiming(subject string, entry *pushEntry, track int, la
 		return
 	}
 	entry.audioOffset, entry.hasAudio = offset, true
+	v.record.checkVideoAbsence("P4 time without arriving video", v.show, v.videoArrivalTime, subject)
 	if !v.audioArrivalTime.IsZero() {
 		v.record.checkLimit("P4 time between audio parts", time.Since(v.audioArrivalTime), audioLimit, subject)
 		// A join starts at the last keyframe, so media from before it is old through no delay.

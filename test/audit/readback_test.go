@@ -12,12 +12,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/sobel-market/livedge/client"
 )
 
-// readLimit is the time within which a saved part must be readable.
-const readLimit = 10 * time.Second
+const (
+	// readLimit is the time within which a saved part must be readable.
+	readLimit = 10 * time.Second
+	// eventTimeError allows for the length of a part and the error of a host's clock offset.
+	eventTimeError = 500 * time.Millisecond
+)
 
 // manifest is recording.json.
 type manifest struct {
@@ -29,8 +31,21 @@ type manifest struct {
 	}
 }
 
-func formatPartPath(s *show, saved client.Acknowledgement) string {
-	return fmt.Sprintf("/v1/channels/%s/parts/%s/%d", s.ID, formatTrack(int(saved.Track)), saved.PartIndex)
+func formatPartPath(s *show, saved savedPart) string {
+	return s.formatPath(partKey{int(saved.Track), saved.PartIndex})
+}
+
+func (s *show) formatPath(key partKey) string {
+	return fmt.Sprintf("/v1/channels/%s/parts/%s/%d", s.ID, formatTrack(key.track), key.index)
+}
+
+// isLost reports a response that is right only because several disks were lost after saveTime.
+func (s *show) isLost(saveTime time.Time, received response) bool {
+	isLost := received.status == http.StatusNotFound && s.record.mayBeLost(saveTime)
+	if isLost {
+		s.record.countEvent("reads that found a part lost with several disks")
+	}
+	return isLost
 }
 
 // isUnavailable reports a response that claims nothing.
@@ -38,9 +53,9 @@ func isUnavailable(received response) bool {
 	return received.status == 0 || received.status == http.StatusServiceUnavailable
 }
 
-func (s *show) checkSavedPart(saved client.Acknowledgement, received response) {
+func (s *show) checkSavedPart(saved savedPart, received response) {
 	path := formatPartPath(s, saved)
-	if !s.record.check("P1 a saved part reads back", received.status == http.StatusOK, "%s: %s", path, received) {
+	if s.isLost(saved.time, received) || !s.record.check("P1 a saved part reads back", received.status == http.StatusOK, "%s: %s", path, received) {
 		return
 	}
 	_, numbers := s.checkPart(int(saved.Track), saved.PartIndex, received.body)
@@ -93,7 +108,10 @@ func (s *show) readManifest(ctx context.Context, running *cluster, source node) 
 }
 
 // checkManifest requires that a manifest lists those of parts that are on tracks.
-func (s *show) checkManifest(received response, parts []client.Acknowledgement, tracks ...int) (parsed manifest) {
+func (s *show) checkManifest(received response, parts []savedPart, tracks ...int) (parsed manifest) {
+	if len(parts) > 0 && s.isLost(parts[len(parts)-1].time, received) {
+		return parsed
+	}
 	if !s.record.check("P1 a recording exists", received.status == http.StatusOK && json.Unmarshal(received.body, &parsed) == nil, "%s: %s", s.ID, received) {
 		return parsed
 	}
@@ -104,7 +122,7 @@ func (s *show) checkManifest(received response, parts []client.Acknowledgement, 
 	for _, saved := range parts {
 		if key := fmt.Sprint(formatTrack(int(saved.Track)), "/", saved.PartIndex); hashes[key] != "" {
 			s.record.checkPartHash(s.ID, int(saved.Track), saved.PartIndex, hashes[key])
-		} else if slices.Contains(tracks, int(saved.Track)) {
+		} else if slices.Contains(tracks, int(saved.Track)) && !s.record.mayBeLost(saved.time) {
 			missingParts = append(missingParts, key)
 		}
 	}
@@ -112,39 +130,58 @@ func (s *show) checkManifest(received response, parts []client.Acknowledgement, 
 	return parsed
 }
 
-// sendEventsContinuously repeats each event at random nodes until one confirms it.
+// sendEventsContinuously repeats each event at random nodes until one confirms or refuses it.
 func (s *show) sendEventsContinuously(ctx context.Context, running *cluster, random *rand.Rand) {
 	nodes := running.listNodes("regional")
-	for number := 0; sleepContext(ctx, 300*time.Millisecond); {
-		id := fmt.Sprint(s.ID, "-bid-", number)
+	var firstTime time.Time
+	for number, attempt := 0, 0; sleepContext(ctx, 300*time.Millisecond); attempt++ {
+		id, wasLive := fmt.Sprint(s.ID, "-bid-", number), len(s.listSavedParts()) > 0
+		if attempt == 0 {
+			firstTime = time.Now()
+		}
 		// The short timeout leaves some outcomes unknown.
 		received := sendRequest(ctx, running.client, time.Duration(100+random.IntN(1500))*time.Millisecond, http.MethodPost,
 			nodes[random.IntN(len(nodes))].APIURL+"/v1/channels/"+s.ID+"/events", running.APIToken, fmt.Sprintf(`{"id": %q, "type": "bid"}`, id))
+		s.record.check("a bid in a live show is saved or unknown", !wasLive || received.status == http.StatusCreated || isUnavailable(received), "%s: %s", id, received)
 		var saved struct {
 			PartIndex uint64 `json:"part_index"`
+			Time      time.Time
 		}
+		s.mutex.Lock()
 		if received.status == http.StatusCreated && json.Unmarshal(received.body, &saved) == nil {
 			s.record.checkConstant("an event has one part", id, fmt.Sprint(saved.PartIndex))
-			s.mutex.Lock()
-			s.savedEvents[id] = saved.PartIndex
-			s.mutex.Unlock()
-			number++
+			s.record.checkTimed("an event's time is that of its request", saved.Time.After(firstTime.Add(-eventTimeError)) && saved.Time.Before(time.Now().Add(eventTimeError)),
+				"%s has the time %s, %s after its first request", id, saved.Time, saved.Time.Sub(firstTime))
+			s.savedEvents[id], number, attempt = firstTime, number+1, -1
+		} else if attempt == 0 && !isUnavailable(received) {
+			s.refusedEvents, number, attempt = append(s.refusedEvents, id), number+1, -1
 		}
+		s.mutex.Unlock()
 	}
 }
 
-// readEverything checks each saved part and the recording of a show that has ended.
+// readEverything checks each saved or viewed part and the recording of a show that has ended.
 func (s *show) readEverything(t *testing.T, running *cluster) {
-	parts := s.listSavedParts()
+	parts, deadline := s.listSavedParts(), time.Now().Add(progressTimeout)
 	var group errgroup.Group
 	group.SetLimit(32)
-	for _, saved := range parts {
+	readPart := func(path string, check func(response)) {
 		group.Go(func() error {
-			for deadline := time.Now().Add(progressTimeout); ; time.Sleep(200 * time.Millisecond) {
-				if received := running.callAPI(t.Context(), running.APIURL, http.MethodGet, formatPartPath(s, saved), ""); !isUnavailable(received) || time.Now().After(deadline) {
-					s.checkSavedPart(saved, received)
+			for ; ; time.Sleep(200 * time.Millisecond) {
+				if received := running.callAPI(t.Context(), running.APIURL, http.MethodGet, path, ""); !isUnavailable(received) || time.Now().After(deadline) {
+					check(received)
 					return nil
 				}
+			}
+		})
+	}
+	for _, saved := range parts {
+		readPart(formatPartPath(s, saved), func(received response) { s.checkSavedPart(saved, received) })
+	}
+	for key, viewTime := range s.viewedParts {
+		readPart(s.formatPath(key), func(received response) {
+			if !s.isLost(viewTime, received) && s.record.check("P1 a part that a viewer got reads back", received.status == http.StatusOK, "%s: %s", s.formatPath(key), received) {
+				s.checkPart(key.track, key.index, received.body)
 			}
 		})
 	}
@@ -156,8 +193,11 @@ func (s *show) readEverything(t *testing.T, running *cluster) {
 	for _, event := range parsed.Events {
 		eventCounts[event.ID]++
 	}
-	for id := range s.savedEvents {
-		s.record.check("a recording has each confirmed event once", eventCounts[id] == 1, "%s appears %d times", id, eventCounts[id])
+	for id, sendTime := range s.savedEvents {
+		s.record.check("a recording has each confirmed event once", eventCounts[id] == 1 || eventCounts[id] == 0 && s.record.mayBeLost(sendTime), "%s appears %d times", id, eventCounts[id])
+	}
+	for _, id := range s.refusedEvents {
+		s.record.check("a refused event is not saved", eventCounts[id] == 0, "%s", id)
 	}
 	if !s.isNative() || len(parsed.Parts) == 0 {
 		return

@@ -37,11 +37,17 @@ type record struct {
 	// durations has the measurements of each timed figure.
 	durations map[string][]time.Duration
 	severity  severity
+	// modelTime is when the last fault beyond the model ended. No time limit counts from earlier.
+	modelTime time.Time
+	// videoPathTime is when the last fault ended that may withhold video. It is zero during such a fault.
+	videoPathTime time.Time
+	// partLossTime is when the last fault ended that may destroy saved parts. It is in the future during such a fault.
+	partLossTime time.Time
 }
 
 func newRecord(t *testing.T) *record {
 	return &record{
-		t: t, startTime: time.Now(),
+		t: t, startTime: time.Now(), videoPathTime: time.Now(),
 		values: map[string]string{}, counts: map[string]int{}, violationCounts: map[string]int{}, durations: map[string][]time.Duration{},
 	}
 }
@@ -65,7 +71,43 @@ func (r *record) getCount(name string) int {
 func (r *record) setSeverity(current severity) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.severity == severityBeyondModel {
+		r.modelTime = time.Now()
+	}
 	r.severity = current
+}
+
+func (r *record) setVideoPath(hasPath bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !hasPath {
+		r.videoPathTime = time.Time{}
+	} else if r.videoPathTime.IsZero() {
+		r.videoPathTime = time.Now()
+	}
+}
+
+// checkVideoAbsence checks the time since a viewer of live last had video, or else since video has had a path.
+func (r *record) checkVideoAbsence(rule string, live *show, videoTime time.Time, subject string) {
+	r.mutex.Lock()
+	pathTime := r.videoPathTime
+	r.mutex.Unlock()
+	if !pathTime.IsZero() {
+		r.checkLimit(rule, min(time.Since(videoTime), time.Since(pathTime)), live.encoding.getDecodeTime(trackVideo0, live.encoding.keyframeFrames)+recoveryLimit, subject)
+	}
+}
+
+func (r *record) setPartLossTime(end time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.partLossTime = end
+}
+
+// mayBeLost reports whether a fault beyond the model may have destroyed what was saved at saveTime.
+func (r *record) mayBeLost(saveTime time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return saveTime.Before(r.partLossTime)
 }
 
 func (r *record) getSeverity() severity {
@@ -104,6 +146,9 @@ func (r *record) addDuration(figure string, measured time.Duration) {
 
 // checkLimit records a duration that has a promised limit.
 func (r *record) checkLimit(rule string, measured, limit time.Duration, subject string) {
+	r.mutex.Lock()
+	measured = min(measured, time.Since(r.modelTime))
+	r.mutex.Unlock()
 	r.addDuration(rule, measured)
 	r.checkTimed(rule, measured <= limit, "%s: %s exceeds %s", subject, measured.Round(time.Millisecond), limit)
 }
@@ -124,6 +169,15 @@ func (r *record) checkPartHash(channelID string, track int, index uint64, hash s
 }
 
 func hashContent(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+// requireSamples fails the test for each of rules that nothing was checked against.
+func (r *record) requireSamples(rules ...string) {
+	for _, rule := range rules {
+		if r.getCount(rule) == 0 {
+			r.t.Errorf("%q has no sample", rule)
+		}
+	}
+}
 
 // report logs every count and figure, and fails the test if a rule was violated.
 func (r *record) report() {
