@@ -32,7 +32,6 @@ func (s *stream) admitOrigin(from *peer, epoch uint64) bool {
 		return false
 	}
 	s.raisePromise(epoch)
-	s.noteOriginHeard()
 	return true
 }
 
@@ -45,6 +44,7 @@ func (s *stream) handleAccept(from *peer, message *Message) {
 		return
 	}
 	state, record := &s.follower, message.Records[0]
+	s.noteOriginHeard()
 	s.learnSavedIndex(message.index)
 	if message.hasFlag(flagForward) {
 		state.forwardBefore = max(state.forwardBefore, record.Index+1)

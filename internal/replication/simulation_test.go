@@ -244,6 +244,7 @@ func (s *simulation) replaceSeat(seat int) {
 	}
 	s.hasRestartDuringChange = spares[0].machine == nil || slices.ContainsFunc(s.config.Replicas, func(name string) bool { return !s.findNode(name).isRepaired() })
 	joining, retiring := spares[0], s.findNode(s.config.Replicas[seat])
+	s.noteRestart(retiring)
 	s.config = Config{Version: s.config.Version + 1, Replicas: slices.Clone(s.config.Replicas), Joining: joining.name, Retiring: retiring.name}
 	s.config.Replicas[seat], retiring.isDraining = joining.name, false
 	if s.lost == retiring {
