@@ -37,7 +37,7 @@ In the same rounds the first release carried 3,673, 3,786 and 4,010 viewers over
 
 **Request templates** (about 12%, against the library's decoder alone). A browser's requests differ only in the path. A block that has only table indexes and a literal path cannot change the HPACK table, so the connection remembers what those indexes mean. We first thought of caching whole blocks for each loop. That would have hit always in the benchmark, and never with playback tokens or different browsers. Only the Huffman decoding of the path is shared in that way. The templates replaced our own HPACK decoder.
 
-**Prefetching** (about 5%, with overlapping ranges). While a loop serves one connection it reads a byte of each cache line of the next three, one pointer deeper at each step. An HTTP/2 connection holds its first four streams inline for that.
+**Prefetching** (about 5%, with overlapping ranges). While a loop serves one connection it reads a byte of each cache line of the next three, one pointer deeper at each step. An HTTP/2 connection holds its first four streams inline for that. We later removed the prefetcher: it needed `unsafe`, and its gain was within the noise. The inline streams stay, as they save allocations.
 
 ## Rejected
 

@@ -12,6 +12,18 @@ A viewer that moves to another edge may ask for a playlist with no `_HLS_msn`, a
 
 Whatever the viewer saw was cut before it sent the request, so the rule needs no threshold, only cluster time. It costs the first request the delay from the origin plus up to one part. Our own players send a position and do not wait.
 
+The wait made gohlslib lose every second part. It fetches the hinted part, reloads without a position and fetches the next hint, so a reload that waits for a newer version skips a part.
+
+| Way to know that a viewer has not come from another edge | Verdict |
+|---|---|
+| None: always answer at once | The audit's viewer, which moves between edges without a position, would see the playlist go backward |
+| A tag of the node in the playlist's URI | Works through proxies. But it puts a node in a URL, breaks clients that append `?_HLS_msn=`, and stays valid when steering brings a viewer back |
+| The client's address | A proxy or a NAT makes all viewers one |
+| A cookie alone | Clients without a cookie jar would lose parts even with no proxy |
+| The connection has just got a part that it waited for | Chosen, with the cookie for connections that carry one request. gohlslib went from 50.4% of the frames to 100% |
+
+A proxy with a connection pool defeats the rule in both directions, and we know of no stateless remedy.
+
 ## The margin for unlisting
 
 Nothing may be listed at 5 s of age. We started at 4.8 s and were wrong twice.

@@ -108,7 +108,8 @@ export class Playout {
     this.#openSource();
   }
 
-  #openSource(): void {
+  /** Attaches a new MediaSource, which continues at startPosition. */
+  #openSource(startPosition = 0): void {
     const Source = findMediaSource();
     if (!Source) throw new Error("this browser has neither MediaSource nor ManagedMediaSource");
     const source = new Source();
@@ -118,6 +119,8 @@ export class Playout {
     // The error may come from an append that is still on the stack.
     const onError = (error: unknown) => queueMicrotask(() => signal.aborted || this.#handleError(error));
     const openBuffers = () => {
+      // The element seeks to its start before anything is buffered, and otherwise ignores that seek.
+      if (startPosition > 0) source.setLiveSeekableRange(0, startPosition / 1000);
       if (audioCodec) this.#audioBuffer = new TrackBuffer(source, "audio", audioCodec, onError);
       if (hasVideo) this.#video = new VideoQueue(new TrackBuffer(source, "video", FILLER_INIT.codec, onError));
       for (const part of this.#earlyVideo.splice(0)) this.#video?.add(part, false);
@@ -130,11 +133,12 @@ export class Playout {
     if (!("MediaSource" in globalThis)) element.disableRemotePlayback = true;
     this.#sourceUrl = URL.createObjectURL(source);
     element.src = this.#sourceUrl;
+    if (startPosition > 0) element.currentTime = startPosition / 1000;
   }
 
   /** Any error ends a MediaSource. If video may have caused it, the audio continues on a new one. */
   #handleError(error: unknown): void {
-    const { element, audioCodec, onError } = this.#options;
+    const { audioCodec, onError } = this.#options;
     const lastVideo = this.#video?.ranges.findLast(({ track }) => track !== TRACK_ENTRIES);
     if (!audioCodec || !lastVideo) {
       onError(error);
@@ -147,12 +151,11 @@ export class Playout {
     this.close();
     this.#video = undefined;
     this.#pendingAudio = this.#audio.filter(({ end }) => end > position - RENDER_LEAD);
-    this.#openSource();
+    this.#openSource(this.hasStarted ? position : 0);
     if (!this.hasStarted) {
       this.#isPositioned = false;
       return;
     }
-    element.currentTime = position / 1000;
     this.#readyTime = performance.now();
     if (!this.#isPausedByUser) this.#play();
   }

@@ -131,6 +131,8 @@ func TestPlayersStartAtAKeyframe(t *testing.T) {
 	}
 	assert.Contains(t, renderText(t, media.TrackVideo0, entries), "#EXT-X-START:TIME-OFFSET=1.50000,PRECISE=YES\n")
 	assert.Equal(t, partHoldBack, FindStartDistance(entries[5:10]))
+	offset, _ := findStartOffset(entries[9:15])
+	assert.Positive(t, offset)
 }
 
 func TestAudioHasTheCommonDateAndDuration(t *testing.T) {

@@ -63,5 +63,6 @@ func findStartOffset(window []*media.IndexEntry) (offset time.Duration, found bo
 	if position <= 0 || last.EndOfShow || listTracks(last).Without(media.TrackAudio) == 0 {
 		return 0, false
 	}
-	return max(0, window[position].Start-window[0].Start-keyframeLead), true
+	// gohlslib rejects an offset of 0.
+	return max(startMargin, window[position].Start-window[0].Start-keyframeLead), true
 }
