@@ -24,6 +24,11 @@ var linkFaults = []fault{
 	{name: "audio-only-region", limitsVideo: true, run: func(f faultTarget) {
 		f.applyTemporarily(fmt.Sprintf("degrade region/%s --mbps %f", f.first, f.getAudioOnlyMbps()), "heal")
 	}},
+	// The region's hosts and edges are cut off with it.
+	{name: "region-partition", severity: severityBeyondModel, run: func(f faultTarget) { f.applyTemporarily("partition region/"+f.first, "heal") }},
+	{name: "flapping-region", severity: severityBeyondModel, run: func(f faultTarget) {
+		f.applyTemporarily(fmt.Sprintf("partition region/%s --on %dms --off 300ms", f.first, 500+f.random.IntN(2500)), "heal")
+	}},
 	{name: "heavy-loss", run: func(f faultTarget) {
 		f.applyTemporarily("degrade site/"+f.first+" --peer role/regional --loss 0.1", "heal")
 	}},
