@@ -30,7 +30,7 @@ var (
 	spareRegionFlag   = flag.Bool("spare-region", false, "add a fourth region, which the faults replacement and drain need")
 	channelsFlag      = flag.Int("channels", 3, "number of native hosts")
 	guardedFlag       = flag.Int("guarded", 1, "number of further channels whose access is withdrawn and restored all the time")
-	edgeNodesFlag     = flag.Int("edge-nodes", 1, "nodes in each edge site")
+	nodesFlag         = flag.Int("nodes", 1, "nodes in each regional and edge site")
 	viewersFlag       = flag.Int("viewers", 1, "viewers of each protocol and channel")
 	bitrateFlag       = flag.Int("bitrate", 200_000, "bit/s of a native host's top rendition")
 	binaryFlag        = flag.String("binary", "", "livedge binary (default: build one)")

@@ -26,7 +26,7 @@ import (
 // progressTimeout bounds a wait whose length depends on the machine's speed.
 const progressTimeout = 2 * time.Minute
 
-const topologyText = `regions: [{name: east}, {name: west}, {name: north}%s]
+const topologyText = `regions: [{name: east, nodes: %[2]d}, {name: west, nodes: %[2]d}, {name: north, nodes: %[2]d}%[1]s]
 round_trips:
   - {from: east, to: west, ms: 60}
   - {from: east, to: north, ms: 30}
@@ -77,7 +77,7 @@ func startCluster(t *testing.T, extraSites string) *cluster {
 		output, err := exec.Command("go", "build", "-o", binary, "../../cmd/livedge").CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
-	topology := fmt.Appendf(nil, topologyText, map[bool]string{true: ", {name: south}"}[*spareRegionFlag], *edgeNodesFlag, extraSites)
+	topology := fmt.Appendf(nil, topologyText, map[bool]string{true: ", {name: south}"}[*spareRegionFlag], *nodesFlag, extraSites)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "topology.yaml"), topology, 0o600))
 	running := &cluster{binary: binary, stateDirectory: filepath.Join(directory, "state")}
 	t.Cleanup(func() {

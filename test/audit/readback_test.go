@@ -71,12 +71,12 @@ func (s *show) readPartsContinuously(ctx context.Context, running *cluster, rand
 			continue
 		}
 		saved := parts[max(len(parts)-1-random.IntN(2)*random.IntN(len(parts)), 0)]
-		// The first node may be the one that has failed, so a second one is asked too.
+		// The first node may be the one that has failed, so one of another region is asked too.
 		requestContext, cancel := context.WithCancel(ctx)
 		responses, firstIndex, requestTime := make(chan response, 2), random.IntN(len(nodes)), time.Now()
 		for offset := range cap(responses) {
 			go func() {
-				responses <- running.callAPI(requestContext, nodes[(firstIndex+offset)%len(nodes)].APIURL, http.MethodGet, formatPartPath(s, saved), "")
+				responses <- running.callAPI(requestContext, nodes[(firstIndex+offset*len(nodes)/2)%len(nodes)].APIURL, http.MethodGet, formatPartPath(s, saved), "")
 			}()
 		}
 		received := <-responses

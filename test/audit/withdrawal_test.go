@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -60,7 +61,7 @@ func startGuardedChannels(t *testing.T, running *cluster, history *record, rando
 
 func (g *guardedChannel) run(ctx context.Context) {
 	withdrawals := []func(context.Context){g.makePrivate, g.revokeSubject, g.replaceKey, g.endChannel, g.recreateAsPrivate}
-	for g.startHost(); g.pause(ctx); {
+	for g.startHost(); g.pause(ctx) && g.checkHost(ctx); {
 		withdrawals[g.random.IntN(len(withdrawals))](ctx)
 	}
 	g.stopHost()
@@ -68,6 +69,29 @@ func (g *guardedChannel) run(ctx context.Context) {
 
 func (g *guardedChannel) pause(ctx context.Context) bool {
 	return sleepContext(ctx, time.Duration(1000+g.random.IntN(2000))*time.Millisecond)
+}
+
+// checkHost requires that a host with the valid key gets its media saved. It reports whether ctx is still running.
+func (g *guardedChannel) checkHost(ctx context.Context) bool {
+	for len(g.host.listSavedParts()) == 0 && g.host.refusal.Load() == nil && sleepContext(ctx, 100*time.Millisecond) {
+	}
+	if refusal := g.host.refusal.Load(); !g.record.check("a host with the valid key is accepted", refusal == nil, "%s: %v", g.ID, *cmp.Or(refusal, new(error))) {
+		g.stopHost()
+		g.startHost()
+	} else if parts := g.host.listSavedParts(); len(parts) > 0 {
+		g.record.checkLimit("time until a new host's first part is saved", parts[0].time.Sub(g.host.startTime), readLimit, g.ID)
+		for _, saved := range []savedPart{parts[0], parts[len(parts)-1]} {
+			if received := g.cluster.callAPI(ctx, g.selectAPIURL(), http.MethodGet, formatPartPath(g.host, saved), ""); !isUnavailable(received) {
+				g.host.checkSavedPart(saved, received)
+			}
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func (g *guardedChannel) selectAPIURL() string {
+	nodes := g.cluster.listNodes("regional")
+	return nodes[g.random.IntN(len(nodes))].APIURL
 }
 
 func (g *guardedChannel) startHost() {
@@ -86,9 +110,9 @@ func (g *guardedChannel) callUntilDone(ctx context.Context, method, path, body s
 	if method != http.MethodPost || path != "" {
 		path = "/" + g.ID + path
 	}
-	for nodes, attempt := g.cluster.listNodes("regional"), 0; ctx.Err() == nil; attempt++ {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
 		// A shorter timeout could leave a request to take effect after the next one.
-		received = sendRequest(ctx, g.cluster.client, progressTimeout, method, nodes[g.random.IntN(len(nodes))].APIURL+"/v1/channels"+path, g.cluster.APIToken, body)
+		received = sendRequest(ctx, g.cluster.client, progressTimeout, method, g.selectAPIURL()+"/v1/channels"+path, g.cluster.APIToken, body)
 		if !isUnavailable(received) {
 			// A repeated creation or deletion finds its own effect.
 			isRepeated := attempt > 0 && (received.status == http.StatusConflict || received.status == http.StatusNotFound)
