@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"os/exec"
 	"slices"
@@ -48,9 +49,9 @@ type show struct {
 
 	mutex      sync.Mutex // guards the fields below
 	savedParts []savedPart
-	// savedEvents has the time at which each event that the API confirmed was first sent, and refusedEvents those that it refused.
-	savedEvents   map[string]time.Time
-	refusedEvents []string
+	// eventTimes has the time of each event's first request. The API has confirmed savedEvents, and refused refusedEvents.
+	eventTimes                 map[string]time.Time
+	savedEvents, refusedEvents []string
 	// viewedParts has the time at which a viewer first received each video part.
 	viewedParts map[partKey]time.Time
 }
@@ -67,7 +68,7 @@ type savedPart struct {
 }
 
 func newShow(created channel, history *record) *show {
-	return &show{channel: created, record: history, savedEvents: map[string]time.Time{}, viewedParts: map[partKey]time.Time{}}
+	return &show{channel: created, record: history, eventTimes: map[string]time.Time{}, viewedParts: map[partKey]time.Time{}}
 }
 
 func (s *show) isNative() bool { return s.publisher != nil }
@@ -76,6 +77,19 @@ func (s *show) listSavedParts() []savedPart {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Clip(s.savedParts)
+}
+
+// mayHaveLostEvent reports whether every copy of an event may have been destroyed, after which a retry saves it again.
+func (s *show) mayHaveLostEvent(id string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.record.mayBeLost(s.eventTimes[id])
+}
+
+func (s *show) checkEventPart(id string, index uint64) {
+	if !s.mayHaveLostEvent(id) {
+		s.record.checkConstant("an event has one part", id, fmt.Sprint(index))
+	}
 }
 
 func (s *show) getCaptureTime(track, number int) time.Time {

@@ -193,8 +193,8 @@ func (v *pushViewer) handleEntry(message *cursor) {
 	for range message.readVarint() {
 		id := string(message.readBytes(message.readVarint()))
 		_, _, _ = message.readBytes(message.readVarint()), message.readVarint(), message.readBytes(message.readVarint())
-		v.record.check("a viewer gets an event once", !v.seenEvents[id], "%s: %s", v.name, id)
-		v.record.checkConstant("an event has one part", id, fmt.Sprint(index))
+		v.record.check("a viewer gets an event once", !v.seenEvents[id] || v.show.mayHaveLostEvent(id), "%s: %s", v.name, id)
+		v.show.checkEventPart(id, index)
 		v.seenEvents[id] = true
 	}
 }

@@ -137,7 +137,9 @@ func (s *show) sendEventsContinuously(ctx context.Context, running *cluster, ran
 	for number, attempt := 0, 0; sleepContext(ctx, 300*time.Millisecond); attempt++ {
 		id, wasLive := fmt.Sprint(s.ID, "-bid-", number), len(s.listSavedParts()) > 0
 		if attempt == 0 {
-			firstTime = time.Now()
+			s.mutex.Lock()
+			firstTime, s.eventTimes[id] = time.Now(), time.Now()
+			s.mutex.Unlock()
 		}
 		// The short timeout leaves some outcomes unknown.
 		received := sendRequest(ctx, running.client, time.Duration(100+random.IntN(1500))*time.Millisecond, http.MethodPost,
@@ -147,16 +149,14 @@ func (s *show) sendEventsContinuously(ctx context.Context, running *cluster, ran
 			PartIndex uint64 `json:"part_index"`
 			Time      time.Time
 		}
-		s.mutex.Lock()
 		if received.status == http.StatusCreated && json.Unmarshal(received.body, &saved) == nil {
-			s.record.checkConstant("an event has one part", id, fmt.Sprint(saved.PartIndex))
+			s.checkEventPart(id, saved.PartIndex)
 			s.record.checkTimed("an event's time is that of its request", saved.Time.After(firstTime.Add(-eventTimeError)) && saved.Time.Before(time.Now().Add(eventTimeError)),
 				"%s has the time %s, %s after its first request", id, saved.Time, saved.Time.Sub(firstTime))
-			s.savedEvents[id], number, attempt = firstTime, number+1, -1
+			s.savedEvents, number, attempt = append(s.savedEvents, id), number+1, -1
 		} else if attempt == 0 && !isUnavailable(received) {
 			s.refusedEvents, number, attempt = append(s.refusedEvents, id), number+1, -1
 		}
-		s.mutex.Unlock()
 	}
 }
 
@@ -193,8 +193,8 @@ func (s *show) readEverything(t *testing.T, running *cluster) {
 	for _, event := range parsed.Events {
 		eventCounts[event.ID]++
 	}
-	for id, sendTime := range s.savedEvents {
-		s.record.check("a recording has each confirmed event once", eventCounts[id] == 1 || eventCounts[id] == 0 && s.record.mayBeLost(sendTime), "%s appears %d times", id, eventCounts[id])
+	for _, id := range s.savedEvents {
+		s.record.check("a recording has each confirmed event once", eventCounts[id] == 1 || eventCounts[id] == 0 && s.mayHaveLostEvent(id), "%s appears %d times", id, eventCounts[id])
 	}
 	for _, id := range s.refusedEvents {
 		s.record.check("a refused event is not saved", eventCounts[id] == 0, "%s", id)
