@@ -85,3 +85,31 @@ Still lax: a slow node marks its whole site as unhealthy, since only the system 
 | Browser tests without `-measure` | Three limits of 2 s were removed and one became 3.5 s (6d76c76) | All four are 2 s again. One run passed, with audio gaps of at most 46 ms |
 
 Two changes are not undone. `TestControlledHLSJSHoldsItsDelay` throttles the last mile only with `-measure`, because hls.js sometimes stalls before it reaches the slate. The ingest test of an outage keeps its host on one origin (4f1d50a), which avoids a real bug: a change of state during a handover sends no webhook.
+
+## Fourth reading: review of those corrections, and of the changed tests
+
+A model that wrote none of them (a model-made review) compared each change since c83c650 with the promises and with the check that it replaced: the checker, the scenario files, and every removed line of a test.
+
+| Correction | As strict as the promise? | Action |
+|---|---|---|
+| A gap needs a matching fault (30db9e1) | Yes. `expired` and `catch-up` are now also explained by egress that may be 90% used, which is slightly earlier than before | None |
+| A cap with a detour leaves a path (67c495c); a replaceable loss excuses 5 s (76f5fcf) | Yes, both stricter. The test's pause of 20 s became 4 s so that its gap still lies inside the excused time | None |
+| Full is derived from the offered load (aea96f6, 0c46e97) | **No.** A site's displaced viewers were the most that it had ever had, and counted at every other site until the run ended. After a short fault or a crowd that had left, any site could refuse | They are now at most the site's present viewers. `capacity_test.go` has the case |
+| A redirect within a site (63fde81) | Yes. The next answer must come from the same site | None |
+| The redirect count restarts after any answer (fbe46ed) | Yes. Every request after a session's 200 is a reconnect, which may not be redirected at all | None |
+| Refused viewers (a7ac39e) | Yes. They leave the healthy delay and the bitrate share, but stay infinite in `delay_ms`, and only a site that may be full excuses them | None |
+| Alignment at a replaced publisher (d63b291) | Yes. It skips one audio frame of overlap, only near a scheduled replacement | None |
+| Joined acknowledgements (42f8cb2), egress of the sending site (34fcc06), slow disks and `max_kbps` (446bad6, fbe46ed) | Yes. A disk cap lowers the expected rendition only if every disk has it, and no shipped scenario sets `max_kbps` | None |
+| `regional-degradation`: 50 ms plus the forced round trip (253e755) | Yes, as the limit was restated | None |
+
+The eight scenarios that came with bug reports have the limits, workloads and seeds of those reports.
+
+| Changed test | Verdict |
+|---|---|
+| The replication simulation accepted a sealed stream in place of progress | **Looser.** Any seal passed, and 16% of the schedules started two replicas as restarted, so they sealed at 0.1 s and saved nothing. A seal now needs concurrent restarts or overlapping losses. That at once showed a real fault in 1 of 1,000 schedules: one restart during a drain sealed the stream. Fixed |
+| The same simulation's `mayBeGone` | As strict as P1: it excuses a missing part only after overlapping faults |
+| An origin's loss may pause an edge's feed for about 0.5 s, in place of no pause | Accepted. No pause needed a second copy of every channel, which the link budget forbids. P4 allows 2 s |
+| Audio on a link may arrive out of order | Accepted. Datagrams deliver it unordered, distribution orders it by index, and the audit checks the order at the viewer |
+| The tests of the TCP link, its rate controller and the per-channel detours are deleted | Each has an equivalent: `link.TestFaults`, `TestPartitionIsDetectedAndHeals`, `FuzzReceive`, `TestSharesConvergeByPriority`, `TestBackloggedPeerGetsNoFetches` and `TestCapOnTheRegionalSiteAloneIsBypassedUntilItEnds` |
+| A drained origin's successor may be either follower; replacements start at 3 to 4 a second in place of exactly 4 | Accepted. Neither is promised, and the upper bound stays |
+| Malformed RTMP media is refused only after it has lasted | Accepted. One bad packet must no longer end the connection |
