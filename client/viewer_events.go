@@ -15,7 +15,8 @@ type eventQueue struct {
 	deliver func(TimedEvent)
 	pending []pendingEvent
 	// seen has the capture time of each recent event, by ID.
-	seen map[string]time.Duration
+	seen     map[string]time.Duration
+	prunedAt time.Duration
 }
 
 type pendingEvent struct {
@@ -23,24 +24,22 @@ type pendingEvent struct {
 	captured time.Duration
 }
 
-func (q *eventQueue) add(event TimedEvent, captured time.Duration) {
-	if q.deliver != nil {
-		event.Data = bytes.Clone(event.Data) // It aliases a pooled or shared buffer.
-		q.pending = append(q.pending, pendingEvent{event, captured})
-	}
-}
-
-// addOnce is add for a playlist, which repeats its events.
-func (q *eventQueue) addOnce(now time.Duration, event TimedEvent, captured time.Duration) {
-	maps.DeleteFunc(q.seen, func(_ string, seenTime time.Duration) bool { return now-seenTime > eventMemory })
-	if _, isSeen := q.seen[event.ID]; isSeen {
+// add ignores a repetition. A playlist repeats its events, and a new generation
+// repeats one whose request was retried after every copy of it had been lost.
+func (q *eventQueue) add(now time.Duration, event TimedEvent, captured time.Duration) {
+	if seenTime, isSeen := q.seen[event.ID]; q.deliver == nil || isSeen && now-seenTime <= eventMemory {
 		return
+	}
+	if now-q.prunedAt > eventMemory {
+		maps.DeleteFunc(q.seen, func(_ string, seenTime time.Duration) bool { return now-seenTime > eventMemory })
+		q.prunedAt = now
 	}
 	if q.seen == nil {
 		q.seen = map[string]time.Duration{}
 	}
 	q.seen[event.ID] = captured
-	q.add(event, captured)
+	event.Data = bytes.Clone(event.Data) // It aliases a pooled or shared buffer.
+	q.pending = append(q.pending, pendingEvent{event, captured})
 }
 
 // release delivers the events that were captured by playing.

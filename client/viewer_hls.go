@@ -265,7 +265,7 @@ func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
 	for _, event := range r.playlist.Events {
 		captured := viewer.clock.ToLocal(event.CaptureTime)
 		eventTime := viewer.lastAudio.Start + captured - viewer.lastAudio.Captured
-		viewer.events.addOnce(now, TimedEvent{ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, captured)
+		viewer.events.add(now, TimedEvent{ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, captured)
 	}
 }
 
