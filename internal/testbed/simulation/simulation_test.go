@@ -14,7 +14,7 @@ import (
 // loadSmallScenario returns 40 channels on 6 regions and 6 sites, with the faults of seed.
 func loadSmallScenario(t *testing.T, seed uint64) *scenario.Scenario {
 	s, err := scenario.Load("../../../scenarios/simulated.yaml", func(s *scenario.Scenario) {
-		s.Seed, s.Scale.Channels, s.Scale.Sites, s.Scale.Viewers = seed, 0.02, 0.15, 0.02
+		s.Seed, s.Scale.Channels, s.Scale.Sites, s.Scale.Viewers = seed, 0.02, 0.15, 1
 	})
 	require.NoError(t, err)
 	DrawFaults(s)
