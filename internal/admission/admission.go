@@ -218,9 +218,7 @@ func (c *Controller) DecideJoin(now time.Duration, redirectCount int) Decision {
 		reason, target = ReasonUnhealthy, c.neighbors.selectForEvacuation(SameRegion)
 	case c.IsFull():
 		c.fullTime = now
-		if reason, target = ReasonFull, c.neighbors.selectByOffer(OtherRegion); target == nil {
-			target = c.neighbors.selectUnpolled()
-		}
+		reason, target = ReasonFull, c.neighbors.selectForJoin()
 	case c.condition != Healthy:
 		// Late or audio-only media is better than none.
 		reason, target, mustLeave = ReasonUnhealthy, c.neighbors.selectByOffer(c.findMaxDistance()), false

@@ -179,6 +179,27 @@ func TestGrowingAudienceIsAdmittedBelowTheStatedCPULimit(t *testing.T) {
 	}
 }
 
+func TestPauseDuringTheFirstJoinsCausesNoRedirect(t *testing.T) {
+	m := newModel(Limits{}, 10_000, "wa0", "ea0")
+	step := 0
+	m.run(3*time.Second, func() {
+		if step++; step >= 2 && step <= 4 {
+			m.nodes[0].pause = 400 * time.Millisecond
+		}
+		m.join(m.nodes[0], 100)
+	})
+	assert.Zero(t, m.nodes[0].redirectCount+m.nodes[0].refusedCount)
+}
+
+func TestNoJoinLeavesASiteThatIsNotFull(t *testing.T) {
+	m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0")
+	m.nodes[0].viewerCount, m.nodes[1].viewerCount = 9600, 8700
+	m.run(5*time.Second, nil)
+	m.run(5*time.Second, func() { m.join(m.nodes[0], 10) })
+	assert.Positive(t, m.nodes[0].redirectCount)
+	assert.Zero(t, m.nodes[2].viewerCount+m.nodes[0].refusedCount)
+}
+
 func TestNodeWithFewViewersNeverRefusesForLag(t *testing.T) {
 	m := newModel(Limits{}, 10_000, "wa0", "wb0")
 	m.run(8*time.Second, func() {

@@ -104,8 +104,11 @@ func (e *loadEstimator) measure(viewerCount int) float64 {
 
 // findViewerLimit returns the number of viewers at which the node is full.
 func (e *loadEstimator) findViewerLimit(hasBacklog bool) int {
-	limit := min(unlimited, max(minViewerLimit, e.viewerCount)/e.measureLoop())
-	// Much of the CPU time does not grow with the viewers, so it is extrapolated only near the limit.
+	// Joins, pauses and channels inflate the cost of a viewer, so it is extrapolated only near the limit.
+	limit := float64(unlimited)
+	if hasBacklog || e.measureLoop() >= maxOfferedLoad {
+		limit = min(limit, max(minViewerLimit, e.viewerCount)/e.measureLoop())
+	}
 	if e.limits.HasCPULimit && (e.cpuUtilization >= maxCPUUtilization || hasBacklog && e.cpuUtilization >= maxOfferedLoad) {
 		limit = min(limit, e.meanViewerCount*maxCPUUtilization/e.cpuUtilization)
 	}
@@ -122,5 +125,5 @@ func (e *loadEstimator) findViewerLimit(hasBacklog bool) int {
 
 // estimateCapacity extrapolates the number of viewers that would keep the node's processors busy.
 func (e *loadEstimator) estimateCapacity() float64 {
-	return min(unlimited, max(e.meanViewerCount, minViewerLimit)/max(e.measureLoop(), e.cpuUtilization/maxCPUUtilization))
+	return min(unlimited, max(e.viewerCount, minViewerLimit)/max(e.measureLoop(), e.cpuUtilization/maxCPUUtilization))
 }

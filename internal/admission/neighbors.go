@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -138,6 +139,21 @@ func (t neighborTable) selectByOffer(maxDistance Distance) *neighbor {
 		remaining := n.countRemaining()
 		return float64(remaining) / float64(max(1, remaining+n.sent.sum()))
 	})
+}
+
+// selectForJoin returns a neighbor for the join of a full node, or nil.
+func (t neighborTable) selectForJoin() *neighbor {
+	offered := t.selectByOffer(OtherRegion)
+	if offered != nil && offered.Distance == SameSite {
+		return offered
+	}
+	open := t.selectBest(func(n *neighbor) float64 {
+		if n.Distance != SameSite {
+			return 0
+		}
+		return float64(n.offer.SiteJoinCount - n.sent.sum())
+	})
+	return cmp.Or(open, offered, t.selectUnpolled())
 }
 
 // selectLessLoaded returns the least loaded node of the site, if that stays below

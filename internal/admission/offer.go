@@ -21,6 +21,9 @@ const (
 type Offer struct {
 	// ViewerCount applies to a neighbor in the node's region, and GuestCount to any other.
 	ViewerCount, GuestCount int
+	// SiteJoinCount is for the joins of a full node of the same site. It reaches
+	// the node's limit, since no join may leave a site that is not full.
+	SiteJoinCount int
 	// Load is the node's Controller.Load.
 	Load float64
 	// IsOpen is true if the node is healthy and not full, whatever it offers.
@@ -66,11 +69,14 @@ func (c *Controller) MakeOffer(now time.Duration, requester string, request Requ
 		c.senders[requester] = now
 	}
 	offer := Offer{Load: c.Load(), IsOpen: c.condition == Healthy && !c.IsFull()}
-	if !offer.IsOpen || now-c.faultTime < recoveryTime {
+	if !offer.IsOpen {
 		return offer
 	}
 	share := func(viewerLimit float64) int {
 		return (max(0, int(viewerLimit)-c.viewerCount) + senderCount - 1) / senderCount
+	}
+	if offer.SiteJoinCount = share(float64(c.findViewerLimit())); now-c.faultTime < recoveryTime {
+		return offer
 	}
 	estimated, limit := c.load.estimateCapacity(), float64(c.load.findViewerLimit(c.hasBacklog))
 	offer.ViewerCount = share(min(maxOfferedLoad*min(estimated, float64(c.egress.viewerLimit())), limit))

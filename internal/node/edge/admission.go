@@ -39,6 +39,7 @@ type admitter struct {
 	neighborhood         atomic.Pointer[admission.Neighborhood]
 	steering, ownerJoins steeringLimiter
 	lag                  httpserver.LagMonitor
+	readLinkLag          func() time.Duration
 	readCPUTime          func() time.Duration
 	origin               time.Time
 	// hasMoves, maxBitrate and reduction, in float64 bits, copy the controller's state, so that responses read it without the mutex.
@@ -56,7 +57,7 @@ type admitter struct {
 
 func newAdmitter(service *Service) *admitter {
 	a := &admitter{
-		service: service, readCPUTime: threads.ReadCPUTime, origin: time.Now(), polled: map[string]bool{},
+		service: service, readLinkLag: service.env.Transport.GetLag, readCPUTime: threads.ReadCPUTime, origin: time.Now(), polled: map[string]bool{},
 		controller: admission.New(newLimits(service.env.Self.Capacity)),
 	}
 	a.maxBitrate.Store(admission.NoMaxBitrate)
@@ -101,7 +102,7 @@ func (a *admitter) update(lag httpserver.Lag) {
 	now, cpuTime := a.readClock(), a.readCPUTime()
 	elapsed := max(now-a.sampleTime, admission.Interval/2)
 	// A process that is not running has no pass to time, but its timer is late.
-	sample.Lag, sample.LoopUtilization = max(lag.LongestPass, elapsed-admission.Interval), float64(lag.BusyTime)/float64(elapsed)
+	sample.Lag, sample.LoopUtilization = max(lag.LongestPass, a.readLinkLag(), elapsed-admission.Interval), float64(lag.BusyTime)/float64(elapsed)
 	sample.CPUUtilization = float64(cpuTime-a.cpuTime) / float64(elapsed) / cmp.Or(self.Capacity.CPUCores, float64(runtime.GOMAXPROCS(0)))
 	a.sampleTime, a.cpuTime = now, cpuTime
 	a.controller.SetLimits(newLimits(self.Capacity))

@@ -116,6 +116,14 @@ func TestLaggingNodeIsFullWhateverItsCPUTime(t *testing.T) {
 	assert.Equal(t, http.StatusOK, f.get("session").status, "after the lag")
 }
 
+func TestNodeWhoseLinksLagIsFull(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a"})
+	f.service.pushViewers.Store(1000)
+	f.service.admission.readLinkLag = func() time.Duration { return 300 * time.Millisecond }
+	f.reportLag(0)
+	assert.Equal(t, "full", f.get("session").header.Get(push.HeaderRefusal))
+}
+
 func TestFullNodeRedirectsWithinItsNeighborsOffers(t *testing.T) {
 	f := newEdgesFixture(t,
 		cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 1}},

@@ -107,6 +107,7 @@ func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fix
 	f.service.listeners = []httpserver.Listener{{Listener: listener}}
 	// The test decides the node's load, whatever the machine's.
 	f.service.admission.readCPUTime = func() time.Duration { return 0 }
+	f.service.admission.readLinkLag = f.service.admission.readCPUTime
 	node.Run(f.service.serve)
 	f.client = &http.Client{
 		Transport: &http.Transport{}, Timeout: testTimeout,
