@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// transferWindow limits the background parts in flight per peer: about 7 MB.
-	transferWindow = 256
+	// transferWindow limits the background parts in flight per peer: about 14 MB.
+	transferWindow = 512
 	// staleMessagePeriod is how long after a peer's return its messages may be from before its silence.
 	staleMessagePeriod = 100 * time.Millisecond
 )
@@ -47,7 +47,7 @@ func (p *peer) isImpaired() bool {
 
 // getTransferWindow returns the number of background parts that may be in flight in each direction.
 func (p *peer) getTransferWindow() int {
-	if p.Congested || p.Lag > BusyLag {
+	if p.Congested || p.Lag > BusyLag || p.RoundTrip > p.MinRoundTrip+maxExcessRoundTrip {
 		return fetchBatchSize
 	}
 	return transferWindow

@@ -64,7 +64,7 @@ func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error
 	if !found {
 		return nil, nil, fmt.Errorf("channel %s does not exist", call.channel)
 	}
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	s.applyChannel(channel)
 	stream := replication.StreamID{Channel: channel.ID, Generation: channel.Generation}

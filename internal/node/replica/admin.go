@@ -32,7 +32,7 @@ func (s *Service) handleDiskFault(w http.ResponseWriter, r *http.Request) {
 
 // handleOrigins lists, as a JSON array, the channels of which this node is the origin.
 func (s *Service) handleOrigins(w http.ResponseWriter, _ *http.Request) {
-	s.mutex.Lock()
+	s.lock()
 	channels := slices.AppendSeq([]string{}, maps.Keys(s.origins))
 	s.unlock()
 	slices.Sort(channels)

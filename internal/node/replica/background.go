@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxBackgroundMessages bounds the queue for one peer. The machine repeats lost messages.
-	maxBackgroundMessages = 1024
+	maxBackgroundMessages = 2048
 	// maxQueuedBulkBytes keeps a link's queue short for reads and calls, which share it.
 	maxQueuedBulkBytes = 1 << 20
 	// backgroundBurst is the number of parts that may be read without a pause.
@@ -47,10 +47,7 @@ func (b *backgroundSender) enqueue(to string, message replication.Message) {
 	if len(b.queues[to]) < maxBackgroundMessages {
 		b.queues[to] = append(b.queues[to], backgroundMessage{message, message.GetDeadline(b.service.env.Transport.Now())})
 	}
-	select {
-	case b.wake <- struct{}{}:
-	default:
-	}
+	notify(b.wake)
 }
 
 // takeMessages removes the first message for each peer whose link has room.

@@ -42,7 +42,7 @@ func listReplicaSets(channel *cluster.Channel) []cluster.ReplicaSet {
 }
 
 func (s *Service) applyUpdate(update cluster.Update) {
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	for _, channel := range update.Channels {
 		s.applyChannel(channel)
@@ -152,7 +152,7 @@ func (s *Service) loadBaseline(ctx context.Context) bool {
 }
 
 func (s *Service) setBaseline() {
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
 		s.applyChannel(channel)
@@ -174,7 +174,7 @@ func (s *Service) findCurrentStream(id string) (replication.StreamID, bool) {
 }
 
 func (s *Service) getStatus(stream replication.StreamID) replication.Status {
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	return s.machine.GetStatus(stream)
 }
@@ -205,7 +205,7 @@ func (s *Service) countStreams() (counts streamCounts) {
 // checkReady fails until the node votes in every stream whose peers are up, so
 // that a rolling restart never has two replicas of a stream catching up at once.
 func (s *Service) checkReady() error {
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	if !s.hasBaseline && time.Since(s.startedAt) < baselineWait {
 		return errors.New("waiting for the registry's list of channels")

@@ -35,41 +35,25 @@ type pendingEffects struct {
 	events         []event
 }
 
-// unlock carries out the pending effects and releases s.mutex.
-func (s *Service) unlock() {
-	defer s.mutex.Unlock()
-	for position := 0; position < len(s.changedStreams); position++ {
-		s.updateOrigin(s.changedStreams[position])
-	}
-	s.changedStreams = s.changedStreams[:0]
-	s.outbox.Flush()
-	if len(s.events) > 0 {
-		select {
-		case s.eventsQueued <- struct{}{}:
-		default:
-		}
-	}
-}
-
 func (s *Service) handleMessages(from string, header, payload []byte) {
-	s.mutex.Lock()
-	defer s.unlock()
-	err := replication.Decode(header, payload, func(message replication.Message) {
-		if !s.machine.HasStream(message.Stream) {
-			s.addStream(message.Stream)
+	s.submit(func() {
+		err := replication.Decode(header, payload, func(message replication.Message) {
+			if !s.machine.HasStream(message.Stream) {
+				s.addStream(message.Stream)
+			}
+			s.machine.Receive(from, message)
+		})
+		if err != nil {
+			s.metrics.invalidMessages.Inc()
 		}
-		s.machine.Receive(from, message)
 	})
-	if err != nil {
-		s.metrics.invalidMessages.Inc()
-	}
 }
 
 // readStore reads a slot that the machine holds, and has it repaired if it is damaged.
 func (s *Service) readStore(key media.PartKey) (replication.Record, error) {
 	record, err := s.store.Read(key)
 	if errors.Is(err, store.ErrLost) {
-		s.mutex.Lock()
+		s.lock()
 		defer s.unlock()
 		if s.machine.OnDamaged(replication.SplitKey(key)) {
 			s.metrics.damagedParts.Inc()

@@ -12,7 +12,7 @@ func (s *Service) HandOverAll(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	periodic.Run(ctx, tickInterval, func() {
-		s.mutex.Lock()
+		s.lock()
 		defer s.unlock()
 		if s.isStopping = true; s.machine.HasHandedOver() {
 			cancel()
@@ -24,7 +24,7 @@ func (s *Service) HandOverAll(ctx context.Context) {
 // the vote of the third replica. Call it when a host finds that origin too slow.
 func (s *Service) TakeOver(channel string) {
 	stream, _ := s.findCurrentStream(channel)
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	if s.machine.TakeOver(stream) {
 		s.env.Logger.Info("taking over from an origin that its host finds too slow", "channel", channel)

@@ -86,7 +86,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	for _, collector := range m.collectors {
 		collector.Collect(samples)
 	}
-	m.service.mutex.Lock()
+	m.service.lock()
 	counts, originCount := m.service.countStreams(), len(m.service.origins)
 	m.service.unlock()
 	addGauge := func(description *prometheus.Desc, value float64, labels ...string) {

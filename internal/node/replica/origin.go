@@ -62,11 +62,20 @@ func (s *Service) closeOrigin(origin *Origin) {
 
 // withLock runs action under the service's mutex, unless the origin is done.
 func (o *Origin) withLock(action func(*Service)) {
-	o.service.mutex.Lock()
+	o.service.lock()
 	defer o.service.unlock()
 	if !o.isClosed {
 		action(o.service)
 	}
+}
+
+// submit is withLock without the wait.
+func (o *Origin) submit(action func(*Service)) {
+	o.service.submit(func() {
+		if !o.isClosed {
+			action(o.service)
+		}
+	})
 }
 
 // Channel returns the channel's ID.
@@ -109,7 +118,7 @@ func (o *Origin) Append(part media.Part) {
 			entry, record.EndsShow = &decoded.Entry, decoded.Entry.EndOfShow
 		}
 	}
-	o.withLock(func(s *Service) {
+	o.submit(func(s *Service) {
 		if entry != nil {
 			o.renditions = stage.ListRenditions(entry)
 		}
@@ -125,7 +134,7 @@ func (o *Origin) AppendPrefix(key media.PartKey, prefix []byte) {
 	if len(prefix) < media.MinChunkBytes {
 		return
 	}
-	o.withLock(func(s *Service) {
+	o.submit(func(s *Service) {
 		s.events = append(s.events, event{kind: eventPrefix, notice: media.SaveNotice{PartKey: key}, epoch: o.Epoch(), payload: prefix})
 	})
 }

@@ -48,7 +48,7 @@ type setChange struct {
 
 func (s *Service) serveSilenceChecks() {
 	transport.Serve(s.env.Transport, silenceMethod, func(_ context.Context, _, name string) (bool, error) {
-		s.mutex.Lock()
+		s.lock()
 		defer s.unlock()
 		return s.getSilence(name) >= replacementDelay/2, nil
 	})
@@ -87,7 +87,7 @@ func (s *Service) maintainReplicaSets(ctx context.Context) {
 }
 
 func (s *Service) planChanges() (changes []setChange) {
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	replacementCount, limit := 0, max(minReplacementRate, int(s.machine.GetTransferShare()*float64(s.streamCount))/streamsPerReplacement)
 	for _, channel := range s.channels {

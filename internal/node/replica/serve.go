@@ -45,7 +45,7 @@ func (s *Service) serveReads() {
 func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest) (indexRange, error) {
 	stream := replication.StreamID{Channel: request.Channel, Generation: request.Generation}
 	latest, _ := s.findCurrentStream(request.Channel)
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	status := s.machine.GetStatus(stream)
 	answer := indexRange{Repaired: status.Repaired, Version: status.Version, LatestGeneration: latest.Generation}
@@ -60,7 +60,7 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 		return nil, err
 	}
 	stream, slot := replication.SplitKey(key)
-	s.mutex.Lock()
+	s.lock()
 	state, version := s.machine.GetSlotState(stream, slot), s.machine.GetStatus(stream).Version
 	s.unlock()
 	response := binary.AppendUvarint([]byte{byte(state)}, version)
@@ -75,7 +75,7 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 }
 
 func (s *Service) getSlotState(key media.PartKey) replication.SlotState {
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	return s.machine.GetSlotState(replication.SplitKey(key))
 }

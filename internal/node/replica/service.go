@@ -60,8 +60,9 @@ type Service struct {
 	observers    []Observer
 	background   *backgroundSender
 	eventsQueued chan struct{}
+	queue        actionQueue
 
-	mutex   sync.Mutex // guards the fields below; release it with unlock
+	mutex   sync.Mutex // guards the fields below; use lock and unlock
 	machine *replication.Machine
 	// channels has the last applied record of each channel.
 	channels map[string]*cluster.Channel
@@ -85,8 +86,8 @@ type Service struct {
 func New(env *service.Environment, registry Registry) (*Service, error) {
 	s := &Service{
 		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {},
-		eventsQueued: make(chan struct{}, 1),
-		channels:     map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
+		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
+		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, waiters: map[string]chan struct{}{},
 		pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
@@ -136,12 +137,12 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
 		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, s.expire) },
-		s.dispatchEvents, s.background.run, s.maintainReplicaSets,
+		s.dispatchEvents, s.serveActions, s.background.run, s.maintainReplicaSets,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	err := group.Wait()
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	for _, origin := range s.origins {
 		s.closeOrigin(origin)
@@ -151,7 +152,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) tick() {
 	health := s.store.GetHealth()
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	s.updatePeers()
 	s.machine.SetNode(replication.NodeState{
@@ -163,7 +164,7 @@ func (s *Service) tick() {
 }
 
 func (s *Service) handleFlush(writes []replication.Write) {
-	s.mutex.Lock()
+	s.lock()
 	defer s.unlock()
 	for position := range writes {
 		s.machine.OnFlushed(writes[position])
@@ -172,7 +173,7 @@ func (s *Service) handleFlush(writes []replication.Write) {
 
 func (s *Service) expire() {
 	cutoff := s.store.AdvanceCutoff(s.env.Transport.Now())
-	s.mutex.Lock()
+	s.lock()
 	s.cutoff = cutoff
 	s.machine.Expire(cutoff)
 	s.unlock()

@@ -118,3 +118,16 @@ func TestColdStartKeepsPartsAndStartsAGeneration(t *testing.T) {
 	require.Len(t, f.scanIndexes(time.Time{}, time.Time{}), 20)
 	f.requireSavedPartsReadBack()
 }
+
+func TestAppendsAndMessagesDoNotWaitForTheLock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	entry := buildEntry(origin, origin.NextIndex())
+	f.services["a"].lock()
+	origin.Append(entry)
+	f.services["a"].handleMessages("b", nil, nil)
+	f.services["a"].unlock()
+	require.Equal(t, entry.Index+1, origin.NextIndex())
+	f.waitUntil(func() bool { return origin.IsSaved(entry.Track, entry.Index) })
+}
