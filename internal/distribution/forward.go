@@ -73,11 +73,11 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 }
 
 func (sub *subscriber) offerVideo(outgoing *item) bool {
-	onDrop, track := sub.peer.onDrop, outgoing.track
+	onDrop, track := sub.peer.videoDrops.onDrop, outgoing.track
 	if sub.peer.verdict.Load().isOutboundFull() && sub.stream.window.isLive(outgoing.index) {
 		// No fetch would be answered, and the parts that follow a dropped one cannot be decoded.
 		onDrop = func() {
-			sub.peer.onDrop()
+			sub.peer.videoDrops.onDrop()
 			sub.dropped.Or(uint32(media.TrackSet(0).With(track)))
 		}
 	}

@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/transport"
@@ -14,6 +15,21 @@ const (
 	audioLifetime = 2 * time.Second
 	videoLifetime = 1500 * time.Millisecond
 )
+
+// dropRecord has the time at which a link last refused or dropped a message of one kind.
+type dropRecord struct {
+	unixNanoseconds atomic.Int64
+	// onDrop is the OnDrop of such messages.
+	onDrop func()
+}
+
+func (d *dropRecord) start(network Network) {
+	d.onDrop = func() { d.unixNanoseconds.Store(network.Now().UnixNano()) }
+}
+
+func (d *dropRecord) isRecent(now time.Time) bool {
+	return now.Sub(time.Unix(0, d.unixNanoseconds.Load())) <= outageThreshold
+}
 
 // outbox has what the next flush sends to a peer. The peer's mutex guards it.
 type outbox struct {
@@ -67,7 +83,8 @@ func (o *outbox) getBatch(class transport.Class) *[]byte {
 func (p *peer) closeItems(class transport.Class, payload []byte, now time.Time) {
 	if batch := p.getBatch(class); *batch != nil {
 		p.queueMessage(transport.Message{
-			Kind: p.hub.Tier.getDownstreamKinds().item, Class: class, Header: *batch, Payload: payload, Deadline: now.Add(audioLifetime),
+			Kind: p.hub.Tier.getDownstreamKinds().item, Class: class, Header: *batch, Payload: payload,
+			Deadline: now.Add(audioLifetime), OnDrop: p.audioDrops.onDrop,
 		})
 		*batch = nil
 	}
@@ -105,7 +122,7 @@ func (p *peer) offerVideo(outgoing *item, priority videoPriority, onDrop func(),
 		Deadline: now.Add(videoLifetime), OnDrop: onDrop,
 	}
 	if !p.hub.Network.Offer(p.name, message) {
-		p.droppedAt.Store(now.UnixNano())
+		p.videoDrops.onDrop()
 		return false
 	}
 	p.hub.metrics.sentBytes[outgoing.itemType].Add(float64(len(message.Header) + len(message.Payload)))

@@ -85,9 +85,7 @@ type peer struct {
 	// watchCount is the number of streams and standby sets that may need the peer.
 	// It has sourceCount subscriptions, and feeds primaryCount streams, of which lateCount are late.
 	watchCount, sourceCount, primaryCount, lateCount atomic.Int32
-	// droppedAt is when video for the peer was last refused or dropped, in Unix nanoseconds.
-	droppedAt atomic.Int64
-	onDrop    func()
+	videoDrops, audioDrops                           dropRecord
 	// leaseID and grantID are those of lease and grant.
 	leaseID, grantID atomic.Uint64
 
@@ -200,7 +198,8 @@ func (s *peerSet) ensure(name string) *peer {
 		return value.(*peer)
 	}
 	created := &peer{hub: s.hub, name: name, fetchLimiter: rate.NewLimiter(fetchRate, fetchRate)}
-	created.onDrop = func() { created.droppedAt.Store(s.hub.Network.Now().UnixNano()) }
+	created.videoDrops.start(s.hub.Network)
+	created.audioDrops.start(s.hub.Network)
 	created.verdict.Store(&verdict{health: healthUnknown, PeerStatus: transport.PeerStatus{Cutoff: transport.NoCutoff, PeerCutoff: transport.NoCutoff}})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -172,6 +172,8 @@ func (p *repair) fetchIfDue(r *row, track media.Track) {
 	holder, cut := p.selectHolder(missing)
 	verdict := holder.verdict.Load()
 	isRefused := s.hub.isBacklogged.Load() || verdict.health <= healthBacklogged || track.IsVideo() && missing.part == nil && verdict.shedsInbound()
+	// Over a full link, a record that a remote primary is still delivering must not come from another replica too.
+	isRefused = isRefused || verdict.isInboundFull() && holder != s.route.primary.peer && !s.route.primary.peer.isSelf()
 	if !s.hub.Config.Testing.IsDisabled("retry_budget") && (isRefused || !holder.fetchLimiter.AllowN(s.now, 1)) {
 		return
 	}
@@ -208,8 +210,12 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 		itemType = itemNotice
 	}
 	isVideo := itemType == itemPart && f.Track.IsVideo()
-	if isVideo && s.isInFlight(p, f) {
-		return
+	drops := &p.audioDrops
+	if isVideo {
+		drops = &p.videoDrops
+	}
+	if itemType == itemPart && !drops.isRecent(s.now) && s.hasSent(p, f) {
+		return // The link is still repairing the part, and a second copy would arrive no sooner.
 	}
 	answer, isValid := s.newItem(itemType, r, f.Track, f.cut)
 	b := bandBackfill
@@ -220,15 +226,14 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 	case !isValid:
 	case !isVideo:
 		p.queueItem(&answer, transport.Audio, s.now)
-	case !p.offerVideo(&answer, newVideoPriority(b, f.Track, s.window.renditions, getShedKey(s.channel, 0, 0)), p.onDrop, s.now):
+	case !p.offerVideo(&answer, newVideoPriority(b, f.Track, s.window.renditions, getShedKey(s.channel, 0, 0)), p.videoDrops.onDrop, s.now):
 		s.hub.metrics.deniedFetches.Inc()
 	}
 }
 
-// isInFlight reports whether a video part was sent to p and the link has
-// dropped nothing lately. It is then still repairing the part, and a second copy would arrive no sooner.
-func (s *stream) isInFlight(p *peer, f *fetch) bool {
-	return s.now.Sub(time.Unix(0, p.droppedAt.Load())) > outageThreshold && slices.ContainsFunc(s.subscribers, func(sub *subscriber) bool {
+// hasSent reports whether the subscription of p includes the part of f.
+func (s *stream) hasSent(p *peer, f *fetch) bool {
+	return slices.ContainsFunc(s.subscribers, func(sub *subscriber) bool {
 		return sub.peer == p && sub.hasPayloads() && sub.covers(f.Track, f.Index)
 	})
 }

@@ -150,7 +150,7 @@ func TestLostSiteIsReplacedForAllChannelsAtOnce(t *testing.T) {
 	})
 }
 
-func TestRelayLeavesALinkThatDelaysAudioWhileAllLinksShedVideo(t *testing.T) {
+func TestRelayLeavesAReplicaThatLacksCPUWhileAllLinksShedVideo(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		s.startHost(testChannel)
 		s.startViewer("d-edge-0", testChannel, topDemand)
@@ -159,6 +159,7 @@ func TestRelayLeavesALinkThatDelaysAudioWhileAllLinksShedVideo(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		relay := s.getPrimary(TierEdge, "d-edge-0")
 		overloaded := s.getPrimary(TierRelay, relay)
+		s.updateLink(relay, overloaded, func(link *simulatedLink) { link.peerLag = 2 * busyLag })
 		for range 12 {
 			s.updateLink(overloaded, relay, func(link *simulatedLink) { link.delay += 100 * time.Millisecond })
 			time.Sleep(partDuration)
