@@ -54,8 +54,9 @@ type verdict struct {
 	// isBusy is set until returnDelay after busyAt, when PeerLag last exceeded busyLag.
 	isBusy bool
 	busyAt time.Time
-	// peakQueue is the highest wait in the queues of the round trip, decaying over about a second.
-	peakQueue time.Duration
+	// peakQueue is the highest wait in the queues of the round trip, decaying
+	// over about a second. lastingQueue decays over returnDelay, the period in which links fill and drain a bottleneck.
+	peakQueue, lastingQueue time.Duration
 	// isDraining and isIsolated are the peer's own reports.
 	isDraining, isIsolated bool
 	// watchedAt is when polling began. The last failure lasted from failedFrom to failedUntil.
@@ -134,6 +135,7 @@ func (p *peer) judge(now time.Time) {
 		next.busyAt = now
 	}
 	next.isBusy = now.Sub(next.busyAt) < returnDelay
+	next.lastingQueue = max(next.peakQueue, next.lastingQueue-next.lastingQueue/(returnDelay/TickInterval))
 	// Heartbeats become frequent one round trip after the watch begins.
 	quietFor := min(now.Sub(next.LastHeard), now.Sub(next.watchedAt)-next.RTT)
 	switch {
@@ -172,7 +174,7 @@ func (p *peer) poll(now time.Time) bool {
 	if p.watchCount.Load() == 0 && p.sourceCount.Load() == 0 && p.grant.id == 0 {
 		if last := p.verdict.Load(); !last.watchedAt.IsZero() {
 			unwatched := *last
-			unwatched.watchedAt, unwatched.peakQueue = time.Time{}, 0
+			unwatched.watchedAt, unwatched.peakQueue, unwatched.lastingQueue = time.Time{}, 0, 0
 			p.verdict.Store(&unwatched)
 		}
 		return false

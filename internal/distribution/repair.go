@@ -155,7 +155,7 @@ func (p *repair) fetchOverdueParts() {
 	}
 }
 
-// fetchIfDue runs the timer of a missing slot. It sends nothing to a peer that is backlogged.
+// fetchIfDue runs the timer of a missing slot.
 func (p *repair) fetchIfDue(r *row, track media.Track) {
 	s, missing := p.stream, r.ensureSlot(track)
 	isFirstCall := missing.fetchAt.IsZero()
@@ -170,15 +170,25 @@ func (p *repair) fetchIfDue(r *row, track media.Track) {
 		return
 	}
 	holder, cut := p.selectHolder(missing)
-	verdict := holder.verdict.Load()
-	isRefused := s.hub.isBacklogged.Load() || verdict.health <= healthBacklogged || track.IsVideo() && missing.part == nil && verdict.shedsInbound()
-	// Over a full link, a record that a remote primary is still delivering must not come from another replica too.
-	isRefused = isRefused || verdict.isInboundFull() && holder != s.route.primary.peer && !s.route.primary.peer.isSelf()
-	if !s.hub.Config.Testing.IsDisabled("retry_budget") && (isRefused || !holder.fetchLimiter.AllowN(s.now, 1)) {
+	if !s.hub.Config.Testing.IsDisabled("retry_budget") && (!p.mayFetch(holder, track, missing) || !holder.fetchLimiter.AllowN(s.now, 1)) {
 		return
 	}
 	s.hub.metrics.fetches.Inc()
 	holder.queueRequest(&fetch{PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index}, cut: cut, heldHash: missing.hash}, s.now)
+}
+
+// mayFetch reports whether holder and the link from it have capacity for the answer.
+func (p *repair) mayFetch(holder *peer, track media.Track, missing *slot) bool {
+	verdict, primary := holder.verdict.Load(), p.stream.route.primary.peer
+	switch {
+	case track == media.TrackIndex && holder == primary:
+		return true // It answers only if its link has dropped the record.
+	case p.stream.hub.isBacklogged.Load() || verdict.health <= healthBacklogged:
+		return false
+	case holder != primary && !primary.isSelf():
+		return !verdict.isInboundFull() // The primary may still be delivering the part through the same bottleneck.
+	}
+	return track == media.TrackIndex || missing.part != nil || !verdict.shedsInbound()
 }
 
 // selectHolder returns the peer to ask for a missing part, and the cut to ask

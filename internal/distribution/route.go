@@ -98,11 +98,6 @@ func (r *route) getMissing() media.TrackSet {
 	return r.getBlocked() & r.primary.sent.demanded & r.stream.window.renditions
 }
 
-// isVideoMissing reports whether a demanded track has been blocked for confirmationTime.
-func (r *route) isVideoMissing() bool {
-	return r.getMissing() != 0 && !r.missingSince.IsZero() && r.stream.now.Sub(r.missingSince) >= confirmationTime
-}
-
 // isFedByRelay reports whether the stream crosses the backhaul to this node.
 func (r *route) isFedByRelay() bool {
 	return r.stream.hub.Tier == TierEdge && r.primary != nil && r.primary.depth == 0

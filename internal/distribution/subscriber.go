@@ -102,7 +102,8 @@ func (sub *subscriber) update(next *request) {
 // least back to its position, which is then that of its own subscribers.
 func (sub *subscriber) startIndexTrack() {
 	w, lacking := &sub.stream.window, sub.ranges[media.TrackIndex]
-	isLimited := sub.mode == modeTrial || sub.peer.verdict.Load().isOutboundFull()
+	// What one node of a site has listed, all of them must be able to serve.
+	isLimited := sub.depth == 0 && (sub.mode == modeTrial || sub.peer.verdict.Load().isOutboundFull())
 	isRecent := lacking.from != 0 && lacking.from+recentPartCount > w.newestSaved
 	if sub.joining.Contains(media.TrackIndex) || isLimited && !isRecent {
 		if sub.windowStart = w.oldest; isLimited {

@@ -89,7 +89,7 @@ func (r *route) startTrial() {
 		switch {
 		case isUseful && isLagging && !verdict.isLate && (!isFull || !c.isDetour && primary.isBusy && !verdict.isBusy) && r.tryCandidate(c, reasonLag, 0):
 		case mayReturn && !isFull && position < r.primary.position && r.tryCandidate(c, reasonReturn, tracks):
-		case isUseful && !isFull && r.isVideoMissing() && r.tryCandidate(c, reasonVideo, tracks):
+		case isUseful && !isFull && r.shouldSeekVideo(c) && r.tryCandidate(c, reasonVideo, tracks):
 		case r.primary.depth == 0:
 			mayReturn = false
 			continue
@@ -97,6 +97,19 @@ func (r *route) startTrial() {
 		// Inside a site only the next node is tried, so that one copy crosses the backhaul.
 		return
 	}
+}
+
+// shouldSeekVideo reports whether a demanded track has been blocked for long enough to try c. The
+// links behind a new cap take seconds to settle, and a detour through it would unsettle them again.
+func (r *route) shouldSeekVideo(c *candidate) bool {
+	if r.missingSince.IsZero() {
+		return false
+	}
+	duration := r.stream.now.Sub(r.missingSince)
+	if !c.isDetour || r.stream.hub.Config.Testing.IsDisabled("detour_guard") {
+		return duration >= confirmationTime
+	}
+	return duration >= 2*confirmationTime && c.peer.verdict.Load().lastingQueue <= max(r.primary.peer.verdict.Load().lastingQueue/2, queueMargin)
 }
 
 // isFull reports whether the path from c shows that it has no capacity for a second copy.
@@ -111,6 +124,9 @@ func (r *route) tryCandidate(c *candidate, reason trialReason, tracks media.Trac
 	key := budgetKey{reason: reason, target: c.name}
 	if c.region != s.hub.Self.Region && reason != reasonReturn {
 		key.target = c.region // The nodes of another region are behind the same links.
+		if reason == reasonVideo && c.isDetour {
+			key.target = "" // All detours enter this region by the same links.
+		}
 	}
 	budget := s.hub.trialBudgets.acquire(key, c.peer.isSelf() || s.hub.Config.Testing.IsDisabled("detour_guard"), s.now)
 	if budget == nil {
