@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -50,4 +51,28 @@ viewers: [{count: 2}]
 	report := runForReport(t, "bench", path)
 	assert.False(t, report.Passed)
 	assert.Positive(t, report.ViolationsByRule[checker.RuleAlignment])
+}
+
+func TestRunIsInvalidWhenAHostCannotPublish(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "unpublished.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(`
+warmup: 2s
+duration: 3s
+channels: [{name: good, count: 1}, {name: cut-off, count: 1, network: {kbps: 1}}]
+viewers: [{count: 4}]
+`), 0o600))
+	report := runForReport(t, "bench", path)
+	assert.False(t, report.Valid)
+	assert.Contains(t, strings.Join(report.InvalidReasons, "\n"), "frames was saved")
+}
+
+func TestBenchRefusesMoreHostsThanTheEmulatorCarries(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	description := `{"proxy_address": "127.0.0.1:1", "proxy_count": 1, "nodes": [{"name": "a"}]}`
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), []byte(description), 0o600))
+	output, err := exec.CommandContext(t.Context(), getBinary(t), "bench", "../scenarios/sobel.yaml", "--cluster", directory).CombinedOutput()
+	require.Error(t, err)
+	assert.Contains(t, string(output), "livedge up --hosts 2000")
 }

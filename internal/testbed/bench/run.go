@@ -17,6 +17,7 @@ import (
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/descriptor"
 	"github.com/sobel-market/livedge/internal/testbed/checker"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/history"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/load"
@@ -92,8 +93,10 @@ func Run(ctx context.Context, options Options) ([]*ShardResult, error) {
 
 func openCluster(ctx context.Context, options Options) (running *launcher.Cluster, stop func(), err error) {
 	if options.ClusterPath != "" {
-		running, err = launcher.Attach(options.ClusterPath)
-		return running, func() {}, err
+		if running, err = launcher.Attach(options.ClusterPath); err != nil {
+			return nil, nil, err
+		}
+		return running, func() {}, checkEmulatorSize(&running.Description, len(options.Scenario.ListChannels()))
 	}
 	s, directory, removeDirectory := options.Scenario, options.StateDirectory, func() {}
 	if directory == "" {
@@ -120,6 +123,14 @@ func openCluster(ctx context.Context, options Options) (running *launcher.Cluste
 		fmt.Fprintf(options.Log, "All nodes are ready after %.1f s\n", time.Since(startedAt).Seconds())
 	}
 	return running, func() { running.Stop(); removeDirectory() }, nil
+}
+
+// checkEmulatorSize refuses more hosts than the running cluster's emulator has file descriptors for.
+func checkEmulatorSize(running *launcher.Description, hostCount int) error {
+	if running.ProxyAddress != "" && emulator.CountProcesses(len(running.Nodes), hostCount) > max(running.ProxyCount, 1) {
+		return fmt.Errorf("the cluster's link emulator is too small for %d hosts: start it with livedge up --hosts %[1]d", hostCount)
+	}
+	return nil
 }
 
 func runShard(ctx context.Context, options Options, running *launcher.Cluster) (*ShardResult, error) {

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -67,6 +68,9 @@ func (g *Generator) runShow(ctx context.Context, channel *scenario.Channel) {
 		})
 	}
 	workers.Wait()
+	if s.err == nil && s.counts.Sent > 0 && s.counts.Saved == 0 {
+		s.err = fmt.Errorf("none of its %d frames was saved, so the channel offered no load", s.counts.Sent)
+	}
 	event := history.Event{Kind: history.KindHost, Channel: channel.Number, Time: g.readClock(), Counts: &s.counts}
 	if s.err != nil {
 		event.Text = s.err.Error()
