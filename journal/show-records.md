@@ -6,6 +6,8 @@ The API said "no show" when a majority knew of no origin. That is wrong in both 
 
 A 409 must also mean "not saved". A replica of an ended show therefore looks the ID up in the last five minutes of the log. That read is shared by all requests for the same end of the log; before, each bid that arrived after a failover made its own.
 
+After a lost quorum the old generation cannot be read, and every event got 503 for five minutes. Saving without the check would turn a repeated bid into two. The check is now skipped where it cannot matter: for an ID that the server has just generated, and for one that this origin has saved.
+
 ## Event rate
 
 An entry took 4 KiB of events and the rest waited. That is 20 KiB/s, so at 60 events of 500 bytes a second `time` was up to 5.1 s late, and larger events timed out and were saved afterwards. A queue behind a fixed rate can only make events late. Now a token bucket refuses an event before it is queued, and an entry takes everything due. The limit of 40 KiB/s admits that load. It is not higher because events travel in the audio class, and each playlist repeats about 5 s of them.

@@ -28,7 +28,7 @@ Asking each origin would be 2,000 calls a refresh. Origins instead add the show'
 
 With 2,000 channels on 35 edge nodes, a controller's second (`BenchmarkRound/unlimited`, one core of a busy 32-core machine, three alternating runs) took 96 to 102 ms, against 81 to 90 ms at `c83c650`. That is the cost while nobody looks.
 
-On a cluster of 11 nodes with 100 ms between regions, 1,679 live channels at 0.5% payload and 1,000 viewers, a page of 50 took 207 to 259 ms, against 206 to 214 ms with no live channel. The timeline and the overview took 102 to 121 ms. The run asked for 2,000 channels, and the hosts that started last never published. The cause was not found; the emulator's limit of 20,000 open files would fit the number.
+On a cluster of 11 nodes with 100 ms between regions, 1,679 live channels at 0.5% payload and 1,000 viewers, a page of 50 took 207 to 259 ms, against 206 to 214 ms with no live channel. The timeline and the overview took 102 to 121 ms. The run asked for 2,000 channels, and the hosts that started last never published. `livedge up` had started one emulator process, whose 20,000 open files carry 1,670 hosts at 12 each, and the report called the run valid. `bench` now refuses such a cluster, and a host with no saved frame makes a run invalid.
 
 ## The timeline
 
@@ -38,4 +38,4 @@ The registry would make it durable, but would put a Raft write behind every even
 
 This replaces the wait for every edge in [access-withdrawal.md](access-withdrawal.md), which could not succeed in a large cluster. A lease on each edge's directory was the other candidate: it would stop public channels whenever renewal is late, and make the request wait for the lease. Instead the record has a counter of withdrawals, the origin writes it into each entry, and an edge defers an entry with a higher count than its record's. The entry changes only for channels that have had a withdrawal, and the edge strips the field, so the push protocol is as before.
 
-A flag "private" in the entry was simpler, but an edge could not tell whether its record or the entry is newer, and a revoked subject needs the record anyway. The edge fetches it from a replica, so token holders do not wait for the registry. A new origin continues the count of its tail. What remains is an origin with an old record whose predecessor saved nothing after the change: it marks entries with the old count for one round trip.
+A flag "private" in the entry was simpler, but an edge could not tell whether its record or the entry is newer, and a revoked subject needs the record anyway. The edge fetches it from a replica, so token holders do not wait for the registry. A new origin continues the count of its tail. It also reads the record from another replica before its first entry, since its predecessor may have saved nothing after the change.

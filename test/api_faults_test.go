@@ -112,3 +112,27 @@ func TestNodeAPI(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, http.StatusRequestTimeout, response.StatusCode)
 }
+
+func TestInterruptedShowIsListedAsReconnecting(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, launcher.Options{ConfigureNode: func(_ cluster.Node, settings *config.Node) { settings.ReconnectWindow = 5 * time.Minute }})
+	api := newAPIClient(t, running)
+	notifications, _ := receiveWebhooks(api, "auction")
+	publisher := startHost(t, running, createChannel(t, running, "auction", "east"), useLowBitrates)
+	waitForNotification(t, notifications, "channel.live")
+	require.NoError(t, publisher.stop())
+	waitForNotification(t, notifications, "channel.reconnecting")
+	for _, node := range running.WithRole(cluster.RoleRegional) {
+		require.NoError(t, running.Kill(t.Context(), node.Name))
+	}
+	for _, node := range running.WithRole(cluster.RoleRegional) {
+		require.NoError(t, running.Restart(t.Context(), node.Name, launcher.DiskIntact))
+	}
+	waitUntil(t, 30*time.Second, func() error {
+		listed := api.callObject(200, "GET /v1/channels", "")["channels"].([]any)[0].(map[string]any)
+		if listed["state"] != "reconnecting" || listed["origin"] != nil {
+			return fmt.Errorf("the channel is listed as %v", listed)
+		}
+		return nil
+	})
+}

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"cmp"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -40,12 +38,12 @@ func (s *Server) createEvent(w http.ResponseWriter, r *http.Request) error {
 	if request.Data == nil {
 		request.Data = []byte("null")
 	}
-	event := media.Event{ID: cmp.Or(request.ID, rand.Text()), Type: request.Type, Data: request.Data}
+	event := media.Event{ID: request.ID, Type: request.Type, Data: request.Data}
 	saved, err := ingest.AppendEvent(r.Context(), s.env, channel.ID, event)
 	switch {
 	case errors.Is(err, ingest.ErrUnknownOutcome):
 		// Without the ID, a caller that chose none could not repeat the request safely.
-		return httpjson.Write(w, http.StatusServiceUnavailable, map[string]string{"error": err.Error(), "id": event.ID})
+		return httpjson.Write(w, http.StatusServiceUnavailable, map[string]string{"error": err.Error(), "id": saved.ID})
 	case errors.Is(err, ingest.ErrTooManyEvents):
 		w.Header().Set("Retry-After", "1")
 		return addStatus(err)

@@ -9,12 +9,14 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/plan"
 )
 
 // The values of ChannelActivity.State that need no origin.
 const (
-	ShowEnded   = "ended"
-	ShowUnknown = "unknown"
+	ShowEnded        = "ended"
+	showReconnecting = "reconnecting"
+	ShowUnknown      = "unknown"
 )
 
 // ChannelActivity is the state of a channel's show and of its viewers in all regions.
@@ -96,11 +98,15 @@ func (a Activity) DescribeChannel(channel *cluster.Channel) ChannelActivity {
 	youngest := never
 	for _, node := range slices.Concat(channel.Replicas, channel.ProposedReplicas) {
 		shows, isReporting := a.shows[node]
-		reported, isOrigin := shows[channel.ID]
-		if age := cmp.Or(reported.TakeoverAge, never); isOrigin && age <= youngest {
+		reported, hasShow := shows[channel.ID]
+		switch age := cmp.Or(reported.TakeoverAge, never); {
+		case hasShow && reported.State != plan.ShowInterrupted && age <= youngest:
 			result.State, result.Origin, youngest = reported.State, node, age
-		} else if !isReporting && result.Origin == "" && !channel.Ended {
+		case result.Origin != "" || channel.Ended:
+		case !isReporting:
 			result.State = ShowUnknown
+		case hasShow && result.State == ShowEnded:
+			result.State = showReconnecting
 		}
 	}
 	return result

@@ -59,10 +59,12 @@ func TestFloodOfMovesKeepsOtherEvents(t *testing.T) {
 func TestShowStateIsUnknownWithoutEveryReplica(t *testing.T) {
 	channel := &cluster.Channel{ID: "show", ReplicaSet: cluster.ReplicaSet{Replicas: []string{"a", "b", "c"}}}
 	for expected, shows := range map[string]map[string]map[string]show{
-		"ended ":     {"a": {}, "b": {}, "c": {}},
-		"unknown ":   {"b": {}, "c": {}},
-		"live b":     {"b": {"show": {State: "live"}}},
-		"degraded a": {"a": {"show": {"degraded", time.Second}}, "b": {"show": {State: "live"}}},
+		"ended ":        {"a": {}, "b": {}, "c": {}},
+		"unknown ":      {"b": {}, "c": {}},
+		"reconnecting ": {"a": {}, "b": {"show": {State: "interrupted"}}, "c": {}},
+		"live a":        {"a": {"show": {State: "live"}}, "b": {"show": {State: "interrupted"}}},
+		"live b":        {"b": {"show": {State: "live"}}},
+		"degraded a":    {"a": {"show": {"degraded", time.Second}}, "b": {"show": {State: "live"}}},
 	} {
 		activity := Activity{shows: shows}.DescribeChannel(channel)
 		require.Equal(t, expected, fmt.Sprint(activity.State, " ", activity.Origin))

@@ -9,8 +9,14 @@ import (
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
-// FillReport adds the state of each show whose origin this node is to the controller's report.
+// FillReport adds to the controller's report the state of each show whose
+// origin this node is, and of each that it replicates and that has no origin.
 func (s *Service) FillReport(report *plan.Report) {
+	if interrupted := s.interruptedShows.Load(); interrupted != nil {
+		for _, channel := range *interrupted {
+			report.Channel(channel).ShowState = plan.ShowInterrupted
+		}
+	}
 	for _, channel := range s.listChannels() {
 		s.withShow(channel.id, func(show *show) {
 			channelReport := report.Channel(channel.id)

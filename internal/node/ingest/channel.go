@@ -93,7 +93,7 @@ func (c *channel) sendRoute(host *connection) {
 	host.send(route, 0)
 }
 
-func (c *channel) startOrigin(origin *replica.Origin) {
+func (c *channel) startOrigin(origin *replica.Origin, recordRefreshed <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	select {
@@ -110,7 +110,7 @@ func (c *channel) startOrigin(origin *replica.Origin) {
 			c.show.handleSaved(notice)
 		}
 	})
-	started, err := newShow(c.service, origin)
+	started, err := newShow(c.service, origin, recordRefreshed)
 	if err != nil {
 		c.service.env.Logger.Error("cannot continue the channel's timeline", "channel", c.id, "error", err)
 		go origin.Release()
@@ -181,11 +181,21 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 }
 
 // authorizeSession checks the key of a host that begins a session against a
-// current record. A session that resumes after a failover does not wait.
+// current record. A session that resumes after a failover waits only for the
+// refresh that began with the origin.
 func (c *channel) authorizeSession(ctx context.Context, host *connection, start publish.Start) error {
 	c.mutex.Lock()
-	isNew := c.show != nil && start.Session > c.show.cutter.Session()
+	current := c.show
+	isNew := current != nil && start.Session > current.cutter.Session()
 	c.mutex.Unlock()
+	if current != nil {
+		select {
+		case <-current.recordRefreshed:
+		case <-current.closed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	if isNew {
 		if err := c.service.refreshRecord(ctx, c.id); err != nil {
 			return err

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +23,9 @@ const (
 	// A channel accepts these rates, and two seconds' worth at once.
 	maxEventsPerSecond     = 100
 	maxEventBytesPerSecond = 40 << 10
+
+	// maxNodeClockError bounds the difference in cluster time between two nodes.
+	maxNodeClockError = time.Second
 
 	eventStatusSaved  = "saved"
 	eventStatusNoShow = "not_live"
@@ -50,6 +54,8 @@ type appendEventRequest struct {
 	Event   media.Event
 	// ReceivedAt is the cluster time of the first attempt.
 	ReceivedAt time.Time
+	// HasNewID reports that no request before ReceivedAt had Event.ID.
+	HasNewID bool
 }
 
 type appendEventResult struct {
@@ -60,15 +66,19 @@ type appendEventResult struct {
 // AppendEvent attaches event to the media that the host is capturing now, from
 // any node, and returns once it is saved. It ignores event.Time. Repeating an
 // ID within five minutes returns the first event, so a caller can retry after any error.
+// An empty ID is generated, and the result has it also with ErrUnknownOutcome.
 func AppendEvent(ctx context.Context, env *service.Environment, channel string, event media.Event) (SavedEvent, error) {
-	if err := validateEvent(event); err != nil {
+	request := appendEventRequest{Channel: channel, Event: event, ReceivedAt: env.Transport.Now(), HasNewID: event.ID == ""}
+	if request.HasNewID {
+		request.Event.ID = rand.Text()
+	}
+	if err := validateEvent(request.Event); err != nil {
 		return SavedEvent{}, fmt.Errorf("%w: %w", ErrInvalidEvent, err)
 	}
-	request := appendEventRequest{channel, event, env.Transport.Now()}
 	result, _, err := callOrigin[appendEventRequest, appendEventResult](ctx, env, channel, methodAppendEvent, request)
 	switch {
 	case err != nil:
-		return SavedEvent{}, fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+		return SavedEvent{Event: request.Event}, fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
 	case result == nil || result.Status == eventStatusNoShow:
 		return SavedEvent{}, ErrNotLive
 	case result.Status == eventStatusFull:
@@ -93,10 +103,11 @@ func validateEvent(event media.Event) error {
 // repeats the event at the new origin, whose tail has it if it was saved.
 func (s *Service) serveAppendEvent(ctx context.Context, _ string, request appendEventRequest) (reply originReply[appendEventResult], err error) {
 	var current *show
-	if !s.withShow(request.Channel, func(show *show) { current = show }) {
+	var needsHistory bool
+	if !s.withShow(request.Channel, func(show *show) { current, needsHistory = show, show.mayLackEvent(request) }) {
 		return s.findEventOfEndedShow(request)
 	}
-	if time.Since(current.startedAt) < eventIDLifetime {
+	if needsHistory {
 		if reply.Result, err = s.findEarlierEvent(historyKey{request.Channel, current.firstIndex}, request.Event.ID); reply.Result != nil || err != nil {
 			return reply, err
 		}
@@ -121,6 +132,14 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 		}
 	}
 	return reply, nil
+}
+
+// mayLackEvent reports whether an earlier origin may have saved the event of
+// request without this one knowing. Only then does the answer depend on older entries.
+func (s *show) mayLackEvent(request appendEventRequest) bool {
+	lifetime, requestAge := time.Since(s.startedAt), s.service.env.Transport.Now().Sub(request.ReceivedAt)
+	isLaterThanOrigin := request.HasNewID && lifetime > requestAge+maxNodeClockError
+	return lifetime < eventIDLifetime && !isLaterThanOrigin && s.events.byID[request.Event.ID] == nil
 }
 
 // findEventOfEndedShow answers on a replica that is not the origin. A repeated

@@ -84,7 +84,7 @@ func (s *Service) readEventHistory(channel string) (*eventLog, error) {
 	history := newEventLog()
 	for record, err := range s.reader.ScanIndex(ctx, channel, s.env.Transport.Now().Add(-eventIDLifetime), time.Time{}) {
 		if err != nil {
-			return nil, fmt.Errorf("read the recent events of channel %s: %w", channel, err)
+			return nil, fmt.Errorf("the id cannot be checked against the recent events of channel %s: %w", channel, err)
 		}
 		// The data would otherwise keep the record's audio in memory.
 		for position, event := range record.Entry.Events {

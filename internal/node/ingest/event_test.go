@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -113,4 +114,23 @@ func TestReplicaWithAnOldRecordStartsNoShow(t *testing.T) {
 	started := f.startHost(func(options *host.Options) { options.RTMPURLs = []string{f.cluster.Node("a").Self.RTMPURL} })
 	assert.ErrorContains(t, f.waitForHost(started), client.ErrUnauthorized.Error())
 	assert.Empty(t, f.readEntries())
+}
+
+func TestEventsDoNotWaitForAnUnreadableGenerationUnlessTheirIDMayBeInIt(t *testing.T) {
+	f := newFixture(t)
+	f.record.EarlierSets = []cluster.ReplicaSet{{Generation: 2, Replicas: []string{"a", "lost-1", "lost-2"}, CreatedAt: time.Now()}}
+	f.record.Generation = 3
+	f.cluster.PutChannel(f.record)
+	f.startHost(nil)
+	f.waitForParts(10)
+
+	first, err := f.appendEvent("", 10)
+	require.NoError(t, err)
+	repeated, err := f.appendEvent(first.ID, 10)
+	require.NoError(t, err)
+	assert.Equal(t, first, repeated)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err = AppendEvent(ctx, f.cluster.Node("d").Environment, testChannel, media.Event{ID: "maybe-saved", Type: "bid"})
+	assert.ErrorIs(t, err, ErrUnknownOutcome)
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/client"
@@ -53,6 +54,8 @@ type Service struct {
 	histories sync.Map
 	// encoders maps the net.Conn of each authenticated RTMP encoder to its channel.
 	encoders sync.Map
+	// interruptedShows has the channels whose show has not ended and has no origin.
+	interruptedShows atomic.Pointer[[]string]
 
 	mutex    sync.Mutex // guards channels and their referenceCount
 	channels map[string]*channel
@@ -178,14 +181,29 @@ func (s *Service) releaseChannel(released *channel) {
 
 func (s *Service) adoptOrigin(origin *replica.Origin) {
 	channel := s.retainChannel(origin.Channel())
-	// A node that was cut off may have missed the revocation of its host's key.
-	go s.refreshRecord(context.Background(), origin.Channel()) //nolint:errcheck // The directory's poll follows.
-	channel.startOrigin(origin)
+	channel.startOrigin(origin, s.startRecordRefresh(origin))
 	go func() {
 		<-origin.Done()
 		channel.stopOrigin(origin)
 		s.releaseChannel(channel)
 	}()
+}
+
+// startRecordRefresh returns a channel that is closed once refreshRecord has succeeded.
+// The call overlaps the read of the tail and the host's round trip.
+func (s *Service) startRecordRefresh(origin *replica.Origin) <-chan struct{} {
+	refreshed := make(chan struct{})
+	go func() {
+		for s.refreshRecord(context.Background(), origin.Channel()) != nil {
+			select {
+			case <-time.After(originCallRetryDelay):
+			case <-origin.Done():
+				return
+			}
+		}
+		close(refreshed)
+	}()
+	return refreshed
 }
 
 // authenticate waits briefly for the directory before it returns a publish.Refusal.

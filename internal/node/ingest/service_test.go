@@ -212,7 +212,7 @@ func TestFailoverKeepsFramesAndEvents(t *testing.T) {
 	}
 	_, err := appendEvent("early")
 	require.ErrorIs(t, err, ErrNotLive)
-	_, err = appendEvent("")
+	_, err = appendEvent(strings.Repeat("x", maxEventNameSize+1))
 	require.ErrorIs(t, err, ErrInvalidEvent)
 
 	started := f.startHost(nil)

@@ -36,15 +36,18 @@ type show struct {
 	isTakeover   bool
 	events       *eventLog
 	eventLimiter eventLimiter
+	// recordRefreshed is closed once the directory has every withdrawal of access
+	// that this node may have missed. The origin writes no entry before that.
+	recordRefreshed <-chan struct{}
 	// closed is closed when this node is no longer the origin.
 	closed chan struct{}
 }
 
-func newShow(service *Service, origin *replica.Origin) (*show, error) {
+func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan struct{}) (*show, error) {
 	now, tail, nextIndex := service.env.Transport.Now(), origin.Tail(), origin.NextIndex()
 	s := &show{
 		service: service, origin: origin, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
-		hostHeardAt: now, neededAt: now, closed: make(chan struct{}),
+		hostHeardAt: now, neededAt: now, recordRefreshed: recordRefreshed, closed: make(chan struct{}),
 		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(), eventLimiter: newEventLimiter(),
 	}
 	for _, record := range tail {
@@ -129,6 +132,11 @@ func (s *show) handleSaved(notice media.SaveNotice) {
 
 // tick reports whether the origin is no longer needed.
 func (s *show) tick() bool {
+	select {
+	case <-s.recordRefreshed:
+	default:
+		return false
+	}
 	now := s.service.env.Transport.Now()
 	if record, found := s.service.env.Directory.FindChannel(s.origin.Channel()); (!found || record.Ended) && s.cutter.IsLive() {
 		s.cutter.Finish(true, now)

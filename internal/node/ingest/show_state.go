@@ -141,6 +141,8 @@ func isOfDeletedChannel(notification webhook.Notification, record *cluster.Chann
 // reportUnattendedShows reports the changes that no origin will: the origin
 // was lost as it saved the last entry, the generation was closed, or the channel was deleted.
 func (s *Service) reportUnattendedShows() {
+	var interrupted []string
+	defer s.interruptedShows.Store(&interrupted)
 	for _, latest := range s.outbox.ListLatest() {
 		record := s.env.Directory.GetChannelRecord(latest.Channel)
 		isDeleted, hasEnded := isOfDeletedChannel(latest, &record), getNotifiedState(latest) == StateEnded
@@ -151,14 +153,19 @@ func (s *Service) reportUnattendedShows() {
 		case isDeleted || !slices.Contains(listVoters(&record), s.env.Self.Name):
 			s.outbox.Forget(latest.Channel)
 		case !hasEnded:
-			s.reportUnattendedShow(latest)
+			log := s.replicas.GetLogStatus(latest.Channel)
+			state := s.findStateWithoutOrigin(latest.Channel, log)
+			s.reportUnattendedShow(latest, log, state)
+			if _, hasOrigin := s.replicas.FindOrigin(latest.Channel); state == StateReconnecting || state == "" && !hasOrigin {
+				interrupted = append(interrupted, latest.Channel)
+			}
 		}
 	}
 }
 
-func (s *Service) reportUnattendedShow(latest webhook.Notification) {
-	log := s.replicas.GetLogStatus(latest.Channel)
-	switch state := s.findStateWithoutOrigin(latest.Channel, log); {
+// reportUnattendedShow reports state, the result of findStateWithoutOrigin for log, unless latest does.
+func (s *Service) reportUnattendedShow(latest webhook.Notification, log replica.LogStatus, state ShowState) {
+	switch {
 	case state == "" || state == getNotifiedState(latest):
 	case log.Last == nil:
 		s.reportInterruption(latest.Channel, media.GenerationOf(latest.PartIndex), state)
