@@ -9,7 +9,7 @@ const (
 	// demandTime is the time constant of the demand's average. It spans a keyframe interval.
 	demandTime = 3 * time.Second
 	// The cutoff falls when video waits longer than targetBacklog. Beyond maxBacklog, it would come too late for its
-	// viewers, so it is dropped. Only then are the lowest renditions shed, which have no substitute.
+	// viewers, so it is dropped. The lowest renditions have no substitute, and are shed only if such a backlog is twice as long, or lasts as long.
 	targetBacklog, maxBacklog = 250 * time.Millisecond, 400 * time.Millisecond
 	// utilization is the part of the budget that a new cutoff fills. The rest drains bursts.
 	utilization = 0.96
@@ -17,6 +17,8 @@ const (
 	urgencyMargin, marginUrgency = 0.8, 0.72
 	// gracePeriod lets a higher rendition outside the cutoff continue until its viewers can change at a keyframe.
 	gracePeriod = 2800 * time.Millisecond
+	// After an overload by severeOverload, only the lowest renditions are admitted for settlingTime, unless all fit.
+	severeOverload, settlingTime = 2, 4 * time.Second
 	// raiseDelay is the time after a fall of the cutoff in which it does not rise.
 	raiseDelay = time.Second
 
@@ -35,7 +37,8 @@ type allocator struct {
 	totalTime float64
 	// cutoff is the first bucket that producers must stop, counted across levels. limit is the first that is refused.
 	cutoff, limit int
-	loweredAt     time.Duration
+	// timelyAt is the last time that the first band's backlog was well below maxBacklog.
+	loweredAt, settledAt, timelyAt time.Duration
 }
 
 const noCutoffBucket, bandBuckets = levelCount * bucketCount, RanksPerBand * bucketCount
@@ -149,7 +152,11 @@ func (a *allocator) update(now time.Duration, budget float64, outboxes *[laneCou
 	// Audio that arrives later is sent first.
 	videoRate := max(budget-a.measureEssentialRate(), budget*(1-utilization))
 	for index := laneVideo; index < laneBulk; index++ {
-		if backlog += time.Duration(float64(outboxes[index].pendingBytes) / videoRate * float64(time.Second)); backlog <= targetBacklog {
+		backlog += time.Duration(float64(outboxes[index].pendingBytes) / videoRate * float64(time.Second))
+		if index == laneVideo && backlog <= (targetBacklog+maxBacklog)/2 {
+			a.timelyAt = now
+		}
+		if backlog <= targetBacklog {
 			continue
 		}
 		if index > laneVideo {
@@ -158,11 +165,15 @@ func (a *allocator) update(now time.Duration, budget float64, outboxes *[laneCou
 		} else if backlog <= maxBacklog {
 			a.lowerCutoffGradually(now, budget, backlog-targetBacklog)
 		} else {
-			a.lowerLimit(now, budget, &outboxes[index], int(videoRate*targetBacklog.Seconds()))
+			a.lowerLimit(now, budget, &outboxes[index], videoRate)
 		}
 	}
 	if a.isShedding() && backlog < targetBacklog/4 && now-a.loweredAt > raiseDelay {
-		a.cutoff = max(a.cutoff, a.findCutoff(utilization*budget))
+		cutoff := a.findCutoff(utilization * budget)
+		if now < a.settledAt && cutoff < bandBuckets {
+			cutoff = min(cutoff, bucketCount)
+		}
+		a.cutoff = max(a.cutoff, cutoff)
 	}
 	if a.limit = max(min(a.limit, bandBuckets), a.cutoff); now-a.loweredAt > gracePeriod {
 		a.limit = a.cutoff
@@ -179,11 +190,20 @@ func (a *allocator) lowerCutoffGradually(now time.Duration, budget float64, exce
 	a.lowerCutoff(now, budget, excessBacklog, bucketCount)
 }
 
-// lowerLimit sheds at once, and one step at a time, because each shortens the backlog. Demand that has just
-// begun is underrated, so the last step goes by the queue alone, and leaves targetBytes in it.
-func (a *allocator) lowerLimit(now time.Duration, budget float64, video *outbox, targetBytes int) {
-	if a.lowerCutoff(now, budget, 0, bucketCount); min(a.limit, bandBuckets) <= a.cutoff {
-		a.cutoff, a.loweredAt = min(a.cutoff, a.findCutoff(budget), video.findOverflow(targetBytes)), now
+// lowerLimit sheds at once, and one step at a time, because each shortens the backlog.
+// Demand that has just begun is underrated, so the later steps go by the queue alone.
+func (a *allocator) lowerLimit(now time.Duration, budget float64, video *outbox, videoRate float64) {
+	if a.cutoff > bucketCount && a.findCutoff(severeOverload*budget) < min(a.cutoff, bandBuckets) {
+		// Viewers who lose a rendition ask for a lower one, whose demand is not known yet. Each wrong guess would cost them a keyframe.
+		a.cutoff, a.loweredAt, a.settledAt = bucketCount, now, now+settlingTime
+	} else if a.lowerCutoff(now, budget, 0, bucketCount); min(a.limit, bandBuckets) <= a.cutoff {
+		cutoff := video.findOverflow(int(videoRate * targetBacklog.Seconds()))
+		if now-a.timelyAt < maxBacklog && video.findOverflow(int(2*videoRate*maxBacklog.Seconds())) >= bucketCount {
+			cutoff = max(cutoff, bucketCount)
+		}
+		if cutoff < a.cutoff {
+			a.cutoff, a.loweredAt = cutoff, now
+		}
 	}
 	a.limit = a.cutoff
 }

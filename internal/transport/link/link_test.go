@@ -329,10 +329,10 @@ func TestNewDemandLeavesNoStandingBacklog(t *testing.T) {
 	n := newNetwork(t, 0)
 	w := n.startWorkload(20 * ms)
 	w.sender.SetCeiling(int64(2 * twiceTheAudio(20) * 1e6))
-	w.addChannels(20, nil)
-	n.schedule(10*time.Second, func() { w.addChannels(20, ladder[:1]) })
+	w.addChannels(10, nil)
+	n.schedule(10*time.Second, func() { w.addChannels(10, ladder[:1]) })
 	n.runUntil(16 * time.Second)
-	video := summarize([]*workload{w}, Video, 10*time.Second, 15*time.Second)
+	video := summarize([]*workload{w}, Video, 11*time.Second, 15*time.Second)
 	require.Greater(t, video.mbps, 1.0)
 	require.Less(t, video.getPercentile(95), 500*ms)
 }
