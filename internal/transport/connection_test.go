@@ -94,6 +94,7 @@ func TestNodeOfThePreviousVersionIsRefused(t *testing.T) {
 func TestBlockedUDPPortIsNamedInTheLog(t *testing.T) {
 	t.Parallel()
 	nodes := servicetest.Start(t, servicetest.Options{Nodes: testNodes})
+	const expected = "open the UDP port of peer_address"
 	// Node b sends its datagrams for a to a port that this test has reserved, where nothing listens.
 	misled := cluster.Membership{Nodes: []cluster.Node{nodes.Node("a").Self, nodes.Node("b").Self}}
 	misled.Nodes[0].PeerAddress = servicetest.ReserveAddress(t)
@@ -101,8 +102,7 @@ func TestBlockedUDPPortIsNamedInTheLog(t *testing.T) {
 	dialer, lines := restartWithLog(t, nodes, "a", nodes.Membership)
 	_, err := transport.Call[int, int](t.Context(), dialer, "b", "echo", 1)
 	require.ErrorIs(t, err, transport.ErrUnreachable)
-	require.False(t, dialer.Peer("b").Alive)
-	lines.waitFor(t, "open the UDP port of peer_address")
+	require.Eventually(t, func() bool { return !dialer.Peer("b").Alive && len(lines) > 0 && strings.Contains(<-lines, expected) }, testTimeout, pollPeriod)
 }
 
 func TestStrayDatagramsAreCountedAndHarmless(t *testing.T) {

@@ -169,8 +169,8 @@ func (t *Transport) lockPeer(name string) (p *peer, now time.Duration) {
 	}
 }
 
-// Offer counts message as demand on the link to peer, which may be this node, and queues it if its
-// priority is inside the link's cutoff. Otherwise it returns false, and does not call OnDrop. It never blocks.
+// Offer counts message as demand on the link to peer, which may be this node, and queues it if the
+// link admits its priority (see link.Link.Offer). Otherwise it returns false, and does not call OnDrop. It never blocks.
 func (t *Transport) Offer(peer string, message Message) bool {
 	if peer == t.self.Name {
 		t.loopback.push(message)

@@ -1,15 +1,11 @@
 package link
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
-	// demandTime is the time constant of the demand's average. It spans a keyframe interval.
-	demandTime = 3 * time.Second
-	// The cutoff falls when video waits longer than targetBacklog. Beyond maxBacklog, it would come too late for its
-	// viewers, so it is dropped. The lowest renditions have no substitute, and are shed only if such a backlog is twice as long, or lasts as long.
+	// The cutoff falls when video waits longer than targetBacklog. Beyond maxBacklog it would come too
+	// late for its viewers, so it is dropped. The lowest renditions have no substitute, and are shed
+	// only if such a backlog lasts for another maxBacklog, or if theirs alone is twice as long.
 	targetBacklog, maxBacklog = 250 * time.Millisecond, 400 * time.Millisecond
 	// utilization is the part of the budget that a new cutoff fills. The rest drains bursts.
 	utilization = 0.96
@@ -21,40 +17,20 @@ const (
 	severeOverload, settlingTime = 2, 4 * time.Second
 	// raiseDelay is the time after a fall of the cutoff in which it does not rise.
 	raiseDelay = time.Second
-
-	// A level is one rank of Video, or RedundantAudio. Its keys are divided into bucketCount ranges.
-	levelCount, bucketCount = bandCount*RanksPerBand + 1, 256
 )
 
-// allocator measures demand by priority, and sets the cutoff so that the admitted demand fits a budget.
+// allocator sets the cutoff so that the admitted demand fits a budget.
 type allocator struct {
-	// The sums of bytes are weighted: each byte counts as weight, which grows exponentially in place of a decay of the sums.
-	weight       float64
-	essentialSum float64
-	levelSums    [levelCount]float64
-	bucketSums   [levelCount]*[bucketCount]float64
-	// totalTime is the sum of the elapsed time, weighted likewise.
-	totalTime float64
-	// cutoff is the first bucket that producers must stop, counted across levels. limit is the first that is refused.
+	demandMeter
+	// cutoff is the first bucket that producers must stop. limit is the first that is refused.
 	cutoff, limit int
+	// loweredAt is the last fall of the cutoff, and settledAt the end of settlingTime.
 	// timelyAt is the last time that the first band's backlog was well below maxBacklog.
 	loweredAt, settledAt, timelyAt time.Duration
 }
 
-const noCutoffBucket, bandBuckets = levelCount * bucketCount, RanksPerBand * bucketCount
-
 func newAllocator() allocator {
-	return allocator{weight: 1, totalTime: maxBacklog.Seconds(), cutoff: noCutoffBucket, limit: noCutoffBucket}
-}
-
-func isSheddable(class Class) bool { return class == Video || class == RedundantAudio }
-
-func findBucket(priority Priority) int {
-	level := levelCount - 1
-	if priority.Class() == Video {
-		level = min(int(priority.Rank()), levelCount-2)
-	}
-	return level*bucketCount + int(uint16(priority))*bucketCount>>16
+	return allocator{demandMeter: demandMeter{weight: 1, totalTime: maxBacklog.Seconds()}, cutoff: noCutoffBucket, limit: noCutoffBucket}
 }
 
 func (a *allocator) admits(priority Priority) bool {
@@ -68,82 +44,6 @@ func (a *allocator) isInsideCutoff(priority Priority) bool {
 func (a *allocator) isShedding() bool { return a.cutoff != noCutoffBucket }
 
 func (a *allocator) shedsLiveMedia() bool { return a.cutoff < liveBands*bandBuckets }
-
-func convertBucket(bucket int) Priority {
-	level, key := bucket/bucketCount, uint16(bucket%bucketCount<<16/bucketCount)
-	switch {
-	case level >= levelCount:
-		return NoCutoff
-	case level == levelCount-1:
-		return NewPriority(RedundantAudio, 0, key)
-	}
-	return NewPriority(Video, uint8(level), key)
-}
-
-func (a *allocator) addDemand(priority Priority, byteCount float64) {
-	switch weighted := a.weight * byteCount; {
-	case priority.Class() <= Audio:
-		a.essentialSum += weighted
-	case isSheddable(priority.Class()):
-		bucket := findBucket(priority)
-		level := bucket / bucketCount
-		if a.bucketSums[level] == nil {
-			a.bucketSums[level] = new([bucketCount]float64)
-		}
-		a.levelSums[level] += weighted
-		a.bucketSums[level][bucket%bucketCount] += weighted
-	}
-}
-
-// advance ages the demand.
-func (a *allocator) advance(elapsed time.Duration) {
-	const maxWeight = 1e6
-	factor := math.Exp(min(elapsed.Seconds()/demandTime.Seconds(), math.Log(maxWeight)))
-	a.totalTime += a.weight * (factor - 1) * demandTime.Seconds()
-	if a.weight *= factor; a.weight < maxWeight {
-		return
-	}
-	for level, sums := range a.bucketSums {
-		if a.levelSums[level] /= a.weight; a.levelSums[level] < 1 {
-			a.levelSums[level], a.bucketSums[level] = 0, nil
-			continue
-		}
-		for index := range sums {
-			sums[index] /= a.weight
-		}
-	}
-	a.essentialSum, a.totalTime, a.weight = a.essentialSum/a.weight, a.totalTime/a.weight, 1
-}
-
-// measureEssentialRate returns the demand of Control and Audio.
-func (a *allocator) measureEssentialRate() float64 { return a.essentialSum / a.totalTime }
-
-// measureTotalRate returns the demand of all classes but Bulk.
-func (a *allocator) measureTotalRate() float64 {
-	sum := a.essentialSum
-	for _, levelSum := range a.levelSums {
-		sum += levelSum
-	}
-	return sum / a.totalTime
-}
-
-// findCutoff returns the first bucket whose demand does not fit into rate.
-func (a *allocator) findCutoff(rate float64) int {
-	remaining := max(rate*a.totalTime-a.essentialSum, 0)
-	for level, levelSum := range a.levelSums {
-		if levelSum <= remaining {
-			remaining -= levelSum
-			continue
-		}
-		for index, sum := range a.bucketSums[level] {
-			if remaining -= sum; remaining < 0 {
-				return level*bucketCount + index
-			}
-		}
-		remaining = 0
-	}
-	return noCutoffBucket
-}
 
 // update moves the cutoff, and reports whether queued messages must be dropped. It falls only when a backlog
 // shows that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.

@@ -105,7 +105,7 @@ func (c *connection) receive(now time.Duration, datagram []byte, deliveries []De
 			c.watchedUntil = now + watchDuration
 		case frameType == frameFloors:
 			deliveries = c.readFloors(&frames, deliveries)
-		case frameType&^laneMask == frameMessage || frameType&^laneMask == frameFragment:
+		case lane(frameType&laneMask) < laneCount && (frameType&^laneMask == frameMessage || frameType&^laneMask == frameFragment):
 			deliveries = c.inboxes[frameType&laneMask].readFragment(&frames, frameType, deliveries)
 		default:
 			frames.Fail(errInvalidFrame)

@@ -62,11 +62,12 @@ type fragment struct {
 }
 
 func (f fragment) appendContent(buffer []byte) []byte {
+	offset, length := f.offset, f.length
 	for _, piece := range [...][]byte{f.message.prefix[:f.message.prefixLength], f.message.Header, f.message.Payload} {
-		start := min(f.offset, len(piece))
-		count := min(f.length, len(piece)-start)
+		start := min(offset, len(piece))
+		count := min(length, len(piece)-start)
 		buffer = append(buffer, piece[start:start+count]...)
-		f.offset, f.length = f.offset-start, f.length-count
+		offset, length = offset-start, length-count
 	}
 	return buffer
 }

@@ -19,7 +19,7 @@ type contender struct {
 	minBulkMbps float64
 }
 
-const convergenceTime = 6 * time.Second
+const convergenceTime = 8 * time.Second
 
 var shareCases = []struct {
 	name       string

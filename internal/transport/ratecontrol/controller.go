@@ -14,14 +14,14 @@ const (
 	drainedDelay = 10 * time.Millisecond
 	// Above queuedDelay the rate stays within maxOverload of the throughput.
 	queuedDelay, maxOverload = 30 * time.Millisecond, 0.12
-	// drainTime is the time constant of a drain. It must exceed the round trip.
-	drainTime = 600 * time.Millisecond
+	// drainTime is the time constant of a drain. It must exceed the round trip. A drain takes at most maxReduction of the share.
+	drainTime, maxReduction = 600 * time.Millisecond, 0.5
 	// A link that sends all that it may drains a queue that has stood for maxQueueTime, however urgent it is. So a
 	// delay that a drain has not lowered for twice as long is the path's own, and not a queue of more urgent links.
 	maxQueueTime = 1200 * time.Millisecond
-	// A second of draining takes up to maxYield of a link's share, and a second of growth
-	// adds up to maxGrowth. Both depend on the urgency alone, and not on the round trip.
-	maxYield, maxGrowth = 0.8, 0.42
+	// maxYield and maxGrowth are the highest relative changes a second, of the share in a drain and
+	// of the rate otherwise. The actual ones depend on the urgency alone, and not on the round trip.
+	maxYield, maxGrowth = 1.2, 0.42
 	// minGrowthShare is the part of any growth that the least urgent traffic gets.
 	minGrowthShare = 0.1
 	// If no queue has formed steadyTime after a drain, the capacity has risen, and the growth accelerates by acceleration a second.
@@ -44,10 +44,8 @@ type Controller struct {
 	isDraining  bool
 	// drainedAt is the last time of a drain, and emptyAt the last without a queue.
 	drainedAt, emptyAt time.Duration
-	// lowestCongestion is the lowest signal of the present drain, and improvedAt its time.
-	congestion, lowestCongestion, improvedAt time.Duration
-	// variedAt is the last time that the signal fell from a peak as only a queue does. remainingCongestion is its minimum since maxQueueTime later.
-	variedAt, peakCongestion, remainingCongestion time.Duration
+	congestion         time.Duration
+	progress           drainProgress
 	// A drain that ends before confirmedAt is undone. previousRate and previousDrainedAt are from before it.
 	confirmedAt, previousDrainedAt time.Duration
 	previousRate                   float64
@@ -89,27 +87,18 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 		if !isSaturated && now-c.drainedAt > steadyTime {
 			c.confirmedAt, c.previousRate, c.previousDrainedAt = now+pauseTime+roundTrip, c.rate, c.drainedAt
 		}
-		c.share, c.lowestCongestion, c.improvedAt = throughput, c.congestion, now
-	case c.congestion < c.lowestCongestion-drainedDelay:
-		c.lowestCongestion, c.improvedAt = c.congestion, now
+		c.share, c.progress = throughput, startDrain(now, c.congestion)
 	}
-	if !c.isDraining || c.congestion < c.peakCongestion-minPathStep {
-		c.variedAt, c.peakCongestion = now, c.congestion
-	}
-	if c.peakCongestion = max(c.peakCongestion, c.congestion); now-c.variedAt < maxQueueTime || c.congestion < c.remainingCongestion {
-		c.remainingCongestion = c.congestion
-	}
+	c.progress.observe(now, c.congestion)
 	// A lower throughput is mostly the drain's own effect. Following it would make links yield the faster, the shorter their round trip.
-	if path.HasHeavyLoss || path.QueueDelay > 2*maxThreshold || throughput < severeRatio*c.share/2 {
+	if path.HasHeavyLoss || path.QueueDelay > 2*maxThreshold || throughput < severeRatio*(1-maxReduction)*c.share {
 		c.share = throughput
 	} else if throughput > c.share {
 		c.share += (throughput - c.share) / lossSamples
 	}
 	c.isDraining, c.drainedAt, c.rate = c.congestion > drainedDelay, now, c.share
 	if c.isDraining {
-		// A drain that has no effect gets deeper, because share may be too high.
-		reduction := ((1.5-urgency)*(c.congestion+queuedDelay).Seconds() + max(now-c.improvedAt-drainTime/2, 0).Seconds()/2) / drainTime.Seconds()
-		c.rate = max(c.share*max(1-reduction, 0.5), MinRate)
+		c.rate = max(c.share*(1-c.findReduction(now)), MinRate)
 	}
 	if path.HasHeavyLoss {
 		c.confirmedAt = 0
@@ -118,14 +107,20 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	}
 }
 
+// findReduction returns the part of the share that a drain leaves unused. A drain that has no effect gets deeper, because the share may be too high.
+func (c *Controller) findReduction(now time.Duration) float64 {
+	stalledFor := max(now-c.progress.improvedAt-drainTime/2, 0)
+	return min(((1.5-c.urgency)*(c.congestion+queuedDelay).Seconds()+stalledFor.Seconds()/2)/drainTime.Seconds(), maxReduction)
+}
+
 // Advance runs the timers for the elapsed time before now, and raises the rate no further than
 // limit. If a drain times out, it returns the delay that the drain could not remove.
 func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float64) (pathDelay time.Duration) {
 	if c.isDraining {
-		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*min(elapsed, drainTime).Seconds()), MinRate)
-		if now-c.variedAt > 2*maxQueueTime+roundTrip {
+		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*(1-c.urgency)*min(elapsed, drainTime).Seconds()), MinRate)
+		if now-c.progress.variedAt > 2*maxQueueTime+roundTrip {
 			c.isDraining, c.rate, c.congestion, c.drainedAt, c.emptyAt = false, c.share, 0, now-steadyTime/2, now
-			return c.remainingCongestion
+			return c.progress.remaining
 		}
 		return 0
 	}
@@ -145,4 +140,28 @@ func (c *Controller) findSearchGrowth(now, roundTrip time.Duration) float64 {
 	searchSeconds := max((now-c.drainedAt).Seconds()-(2-c.urgency)*steadyTime.Seconds(), 0)
 	growth := min(acceleration*min(minGrowthShare*(1+searchSeconds*searchSeconds)+3*c.urgency, 1)*searchSeconds, math.Ln2/(reactionTime+roundTrip).Seconds())
 	return growth * min(max((queuedDelay-c.congestion).Seconds()/(queuedDelay-drainedDelay).Seconds(), 0), 1)
+}
+
+// drainProgress follows the congestion signal through one drain.
+type drainProgress struct {
+	// improvedAt is the last time that the signal fell well below lowest.
+	lowest, improvedAt time.Duration
+	// variedAt is the last time that it fell from peak as only a queue does. remaining is its minimum since maxQueueTime later.
+	peak, variedAt, remaining time.Duration
+}
+
+func startDrain(now, congestion time.Duration) drainProgress {
+	return drainProgress{lowest: congestion, improvedAt: now, peak: congestion, variedAt: now}
+}
+
+func (p *drainProgress) observe(now, congestion time.Duration) {
+	if congestion < p.lowest-drainedDelay {
+		p.lowest, p.improvedAt = congestion, now
+	}
+	if p.peak = max(p.peak, congestion); congestion < p.peak-minPathStep {
+		p.peak, p.variedAt = congestion, now
+	}
+	if now-p.variedAt < maxQueueTime || congestion < p.remaining {
+		p.remaining = congestion
+	}
 }
