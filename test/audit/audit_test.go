@@ -123,9 +123,7 @@ func startShows(t *testing.T, running *cluster, history *record) (shows []*show)
 			live.startRTMPHost(t)
 			continue
 		}
-		settings := encodings[index%len(encodings)]
-		settings.channel = live.ID
-		live.startNativeHost(t, running, settings, time.Duration(index%3-1)*time.Hour)
+		live.startNativeHost(t, running, encodings[index%len(encodings)], time.Duration(index%3-1)*time.Hour)
 	}
 	return shows
 }

@@ -2,11 +2,13 @@ package audit
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +22,7 @@ const (
 	// smallSite has room for smallSiteViewers.
 	smallSite        = "  - {name: small, region: east, max_viewers: 2}\n"
 	smallSiteViewers = 2
+	pairSite         = "  - {name: pair, region: west, nodes: 2}\n"
 )
 
 // openPush returns a push response once it has delivered a part. It follows no redirect.
@@ -50,7 +53,7 @@ func readUntil(t *testing.T, reader *bufio.Reader, expectedType byte) *cursor {
 }
 
 func TestEdgesProtectTheirViewers(t *testing.T) {
-	running, history := startCluster(t, smallSite), newRecord(t)
+	running, history := startCluster(t, smallSite+pairSite), newRecord(t)
 	defer history.report()
 	live := newShow(running.createChannel(t, "auction", "east", false), history)
 	live.startNativeHost(t, running, encoding{frameRate: 30, keyframeFrames: 30, sampleRate: 48000, bitrate: 2_000_000}, 0)
@@ -76,6 +79,24 @@ func TestEdgesProtectTheirViewers(t *testing.T) {
 			for range 10 {
 				readUntil(t, reader, messagePart)
 			}
+		}
+	})
+
+	t.Run("a node without viewers serves what another node of its site lists", func(t *testing.T) {
+		nodes := slices.DeleteFunc(running.listNodes("edge"), func(edge node) bool { return edge.Site != "pair" })
+		reader := &hlsViewer{viewer: viewer{show: live, record: history, client: running.client}, track: trackVideo0, contents: map[string][]byte{}}
+		var playlist response
+		waitUntil(t, func() error {
+			if playlist = running.fetchURL(t.Context(), nodes[0].HTTPURL+"/live/auction/v0/playlist.m3u8"); bytes.Count(playlist.body, []byte("#EXTINF")) < 3 {
+				return fmt.Errorf("the playlist is %s", playlist)
+			}
+			return nil
+		})
+		parts, segments := reader.parsePlaylist(nodes[0].Name, string(playlist.body))
+		trackURL := nodes[1].HTTPURL + "/live/auction/v0/"
+		assert.True(t, reader.fetchSegment(t.Context(), trackURL, segments[0]))
+		for _, part := range parts {
+			assert.True(t, reader.fetchListed(t.Context(), trackURL, part.initURI, part.captureTime) && reader.fetchPart(t.Context(), trackURL, part))
 		}
 	})
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 const (
 	listedAgeLimit    = 5 * time.Second
 	fetchableAgeLimit = 5500 * time.Millisecond
+	failoverLimit     = 2 * time.Second
 	// blockingTimeout exceeds the 3 s for which an edge holds a request.
 	blockingTimeout = 4 * time.Second
 )
@@ -102,12 +104,38 @@ func (v *hlsViewer) reloadPlaylist(ctx context.Context, trackURL string, sendsPo
 			return false
 		}
 	}
+	if v.random.IntN(10) == 0 {
+		v.fetchElsewhere(ctx, parts[v.random.IntN(len(parts))])
+	}
 	for _, segment := range segments {
 		if !v.fetchSegment(ctx, trackURL, segment) {
 			return false
 		}
 	}
 	return !bytes.Contains(received.body, []byte("#EXT-X-ENDLIST"))
+}
+
+// fetchElsewhere requires that one of the other sites supplies a listed part, as it must if this one is lost.
+func (v *hlsViewer) fetchElsewhere(ctx context.Context, part listedPart) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	site, statuses, requestTime := v.cluster.findSiteName(v.edgeURLs[v.edgeIndex]), make(chan int, len(v.edgeURLs)), time.Now()
+	others := slices.DeleteFunc(slices.Clone(v.edgeURLs), func(url string) bool { return v.cluster.findSiteName(url) == site })
+	for _, url := range others {
+		go func() {
+			statuses <- sendRequest(ctx, v.client, failoverLimit, http.MethodGet, url+"/live/"+v.show.ID+"/"+formatTrack(v.track)+"/"+part.uri, "", "").status
+		}()
+	}
+	var failures []int
+	for range others {
+		status := <-statuses
+		if status == http.StatusOK {
+			break
+		}
+		failures = append(failures, status)
+	}
+	v.record.checkTimed("P2 another site supplies a listed part", len(failures) < len(others) || ctx.Err() != nil || time.Since(part.captureTime) > fetchableAgeLimit,
+		"%s: %s, listed by %s, gets %v after %s", v.name, part.uri, site, failures, time.Since(requestTime))
 }
 
 // fetchListed stores the content of uri, or nil for a slate or expired media, and reports whether the edge answered.

@@ -99,6 +99,7 @@ func (s *show) getCaptureTime(track, number int) time.Time {
 // startNativeHost publishes until stopCapture. The host's clock is wrong by clockError.
 func (s *show) startNativeHost(t *testing.T, running *cluster, settings encoding, clockError time.Duration) {
 	var err error
+	settings.channel = s.ID
 	s.encoding, s.startTime = settings, time.Now()
 	var dialer proxy.Dialer = &net.Dialer{}
 	if running.ProxyAddress != "" {

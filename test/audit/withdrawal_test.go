@@ -97,7 +97,7 @@ func (g *guardedChannel) selectAPIURL() string {
 func (g *guardedChannel) startHost() {
 	g.host = newShow(g.channel, g.record)
 	g.host.streamKey, g.host.isExpendable = g.key, true
-	g.host.startNativeHost(g.t, g.cluster, encoding{channel: g.ID, frameRate: 15, keyframeFrames: 15, sampleRate: 48000, bitrate: 40_000}, 0)
+	g.host.startNativeHost(g.t, g.cluster, encoding{frameRate: 15, keyframeFrames: 15, sampleRate: 48000, bitrate: 40_000}, 0)
 }
 
 func (g *guardedChannel) stopHost() {
