@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -61,6 +63,36 @@ func TestPrivateMediaAndSecretsStayPrivate(t *testing.T) {
 				for _, credential := range []string{"", token, defaultStreamKey} {
 					received := sendRequest(t.Context(), running.client, progressTimeout, http.MethodGet, member.APIURL+"/v1/"+path, credential, "")
 					assert.NoError(t, expectStatus(received, http.StatusUnauthorized), path)
+				}
+			}
+		}
+	})
+
+	t.Run("a token allows the routes of its scopes and no others", func(t *testing.T) {
+		routesByScope := map[string][]string{
+			"read":       {"GET channels", "GET channels/private/show", "GET channels/private/placement", "GET nodes", "GET overview"},
+			"events":     {"POST channels/none/events"},
+			"playback":   {"POST channels/none/playback-tokens", "PUT channels/none/revoked-subjects/a"},
+			"recordings": {"GET channels/none/recording.mp4", "GET channels/none/recording.json", "GET channels/none/parts/v0/0", "POST channels/none/recording-links"},
+			"channels":   {"POST channels", "PATCH channels/none", "DELETE channels/none", "POST channels/none/end", "POST channels/none/stream-key"},
+			"placement":  {"DELETE placement/pin", "PUT channels/none/placement/pin"},
+			"cluster":    {"GET webhook", "PUT nodes/none/drain", "DELETE sites/none"},
+		}
+		content := running.APIToken + "\n"
+		for scope := range routesByScope {
+			content += fmt.Sprintf("audit-token-of-%s scopes=%[1]s\n", scope)
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(running.stateDirectory, "api-token"), []byte(content), 0o600))
+		call := func(scope, route string) response {
+			method, path, _ := strings.Cut(route, " ")
+			return sendRequest(t.Context(), running.client, progressTimeout, method, running.APIURL+"/v1/"+path, "audit-token-of-"+scope, "")
+		}
+		waitUntil(t, func() error { return expectStatus(call("read", "GET nodes"), http.StatusOK) })
+		for scope := range routesByScope {
+			for requiredScope, routes := range routesByScope {
+				for _, route := range routes {
+					received := call(scope, route)
+					assert.Equal(t, scope != requiredScope, received.status == http.StatusForbidden, "%s with the scope %s: %s", route, scope, received)
 				}
 			}
 		}
