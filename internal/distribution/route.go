@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -97,6 +98,14 @@ func (r *route) getBlocked() media.TrackSet {
 func (r *route) getMissing() media.TrackSet {
 	return r.getBlocked() & r.primary.sent.demanded & r.stream.window.renditions
 }
+
+// hasNoVideo reports whether video is demanded and even the lowest rendition is blocked.
+func (r *route) hasNoVideo() bool {
+	return r.getMissing() != 0 && r.getBlocked().Contains(getLowest(r.stream.window.renditions))
+}
+
+// getLowest returns the lowest rendition of tracks, which must not be empty.
+func getLowest(tracks media.TrackSet) media.Track { return media.Track(bits.Len8(uint8(tracks)) - 1) }
 
 // isFedByRelay reports whether the stream crosses the backhaul to this node.
 func (r *route) isFedByRelay() bool {
@@ -219,12 +228,10 @@ func (r *route) findFailoverTarget() (target *candidate, reason string) {
 		return r.findHealthiest(healthRecovering), "failure"
 	}
 	// A detour is a second copy, so it ends at once when it runs into a bottleneck itself.
-	isMissing := r.getMissing() != 0
-	if r.primary.isDetour && (isMissing || r.isLate && primary.isLate) {
-		hasNoVideo := isMissing && s.window.renditions&^r.getBlocked() == 0
+	if r.primary.isDetour && (r.getMissing() != 0 || r.isLate && primary.isLate) {
 		for position := range max(r.primary.position, 0) {
 			c := &r.candidates[position]
-			if c.region == s.hub.Self.Region && r.isEligible(c) && (hasNoVideo || primary.isBehindBottleneck(c.peer.verdict.Load())) {
+			if c.region == s.hub.Self.Region && r.isEligible(c) && (r.hasNoVideo() || primary.isBehindBottleneck(c.peer.verdict.Load())) {
 				return c, "congestion"
 			}
 		}

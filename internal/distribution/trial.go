@@ -1,7 +1,6 @@
 package distribution
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -69,7 +68,7 @@ func (r *route) startTrial() {
 	// A trial for more video carries only the lowest rendition that is missing.
 	improved := delivered
 	if missing != 0 {
-		improved = media.TrackSet(0).With(media.Track(bits.Len8(uint8(missing)) - 1))
+		improved = media.TrackSet(0).With(getLowest(missing))
 	}
 	for position := range r.candidates {
 		c := &r.candidates[position]
@@ -109,7 +108,10 @@ func (r *route) shouldSeekVideo(c *candidate) bool {
 	if !c.isDetour || r.stream.hub.Config.Testing.IsDisabled("detour_guard") {
 		return duration >= confirmationTime
 	}
-	return duration >= 2*confirmationTime && c.peer.verdict.Load().lastingQueue <= max(r.primary.peer.verdict.Load().lastingQueue/2, queueMargin)
+	// What the primary itself lacks is most likely behind the region's links, and worth that risk only to have video at all.
+	primary := r.primary.peer.verdict.Load()
+	return duration >= 2*confirmationTime && (primary.shedsInbound() || r.hasNoVideo()) &&
+		c.peer.verdict.Load().lastingQueue <= max(primary.lastingQueue/2, queueMargin)
 }
 
 // isFull reports whether the path from c shows that it has no capacity for a second copy.

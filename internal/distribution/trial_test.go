@@ -50,7 +50,7 @@ func TestCappedRegionGetsOneCopyOfAudio(t *testing.T) {
 				s.restartWithout("detour_guard", TierEdge, "d-edge-0")
 			}
 			s.startHost(testChannel)
-			v := s.startViewer("d-edge-0", testChannel, topDemand)
+			v := s.startViewer("d-edge-0", testChannel, Demand{Tracks: allTracks})
 			time.Sleep(5 * time.Second)
 			receivers := []string{"d-0", "d-1", "d-edge-0"}
 			sumAudioBytes := func() (sum int) {
@@ -79,11 +79,11 @@ func TestCappedRegionGetsOneCopyOfAudio(t *testing.T) {
 func TestCapOnTheRegionalSiteAloneIsBypassedUntilItEnds(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
-		v := s.startViewer("d-edge-0", testChannel, topDemand)
+		v := s.startViewer("d-edge-0", testChannel, Demand{Tracks: allTracks})
 		time.Sleep(5 * time.Second)
 		home := s.getPrimary(TierEdge, "d-edge-0")
 		s.setInboundCap(1, 2*queueMargin, "d-0", "d-1")
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * time.Second)
 		first := h.newest.Load()
 		time.Sleep(15 * time.Second)
 		require.Contains(t, replicaNames, s.getPrimary(TierEdge, "d-edge-0"))
