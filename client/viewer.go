@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,7 +123,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 			options.Trace.OnResponse(response)
 		}
 	}
-	viewer.buffer = playout.New((*viewerOutput)(viewer), cmp.Or(options.MinDelay, ladder.DefaultMinDelay))
+	viewer.buffer = playout.New((*viewerOutput)(viewer), options.MinDelay)
 	return viewer, nil
 }
 

@@ -28,19 +28,22 @@ type mobileTally struct {
 	sessionCount, oscillatingCount                      float64
 	// longestSilence and longestVideoWait count only time with a path. The second is net of a keyframe interval.
 	longestSilence, longestVideoWait time.Duration
+	// delays has one value for each sample, and an hour for one that is out of budget.
+	delays []time.Duration
 }
 
 func (m *mobileTally) merge(other mobileTally) {
 	*m = mobileTally{
 		m.sampleCount + other.sampleCount, m.lateCount + other.lateCount, m.feasibleKbps + other.feasibleKbps, m.deliveredKbps + other.deliveredKbps,
 		m.sessionCount + other.sessionCount, m.oscillatingCount + other.oscillatingCount,
-		max(m.longestSilence, other.longestSilence), max(m.longestVideoWait, other.longestVideoWait),
+		max(m.longestSilence, other.longestSilence), max(m.longestVideoWait, other.longestVideoWait), append(m.delays, other.delays...),
 	}
 }
 
 func (m *mobileTally) String() string {
-	return fmt.Sprintf("%.1f%% of the feasible bitrate, %.2f%% out of budget, %.1f%% of sessions over 4 switches a minute, silence %s, video wait %s",
-		100*m.deliveredKbps/m.feasibleKbps, 100*m.lateCount/m.sampleCount, 100*m.oscillatingCount/m.sessionCount, m.longestSilence, m.longestVideoWait)
+	slices.Sort(m.delays)
+	return fmt.Sprintf("median delay %s, %.1f%% of the feasible bitrate, %.2f%% out of budget, %.1f%% of sessions over 4 switches a minute, silence %s, video wait %s",
+		m.delays[len(m.delays)/2].Round(time.Millisecond), 100*m.deliveredKbps/m.feasibleKbps, 100*m.lateCount/m.sampleCount, 100*m.oscillatingCount/m.sessionCount, m.longestSilence, m.longestVideoWait)
 }
 
 // playMobileSession plays session over a last mile that follows steps.
@@ -120,6 +123,9 @@ func (v *viewing) takeSamples(group *scenario.ChannelGroup, session scenario.Ses
 		}
 		if text.WriteString(symbol); strings.Contains(".HL", symbol) {
 			tally.lateCount++
+			tally.delays = append(tally.delays, time.Hour)
+		} else {
+			tally.delays = append(tally.delays, v.measureDelay(audio))
 		}
 		feasible := slices.IndexFunc([]int{0, 1, 2}, func(rendition int) bool { return group.GetKbps(rendition) <= kbps })
 		tally.sampleCount++

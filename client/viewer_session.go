@@ -72,6 +72,7 @@ func (v *Viewer) observeClockSample(session timedSession) {
 
 func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 	v.sessionTime, v.route.alternates = now, session.Alternates
+	v.buffer.Pacer.Budget = time.Duration(session.BudgetMilliseconds) * time.Millisecond
 	if len(session.Tracks) > 0 {
 		v.bitrates, v.available = [media.TrackCount]int{}, 0
 	}

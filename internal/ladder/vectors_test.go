@@ -17,6 +17,8 @@ type vector[Step any] struct {
 	Name             string
 	InitialBandwidth int `json:"initial_bandwidth"`
 	MaxBitrate       int `json:"max_bitrate"`
+	Budget           time.Duration
+	MinDelay         time.Duration `json:"min_delay"`
 	Position         Planner
 	Steps            []Step
 }
@@ -81,19 +83,23 @@ func TestLadderVectors(t *testing.T) {
 	})
 }
 
-// pacerStep is an arrival if it has an Age, and otherwise a Delay with its expected Rate.
+// pacerStep is Repeat arrivals, a period apart, if it has an Age, and otherwise a Delay with its expected Rate.
 type pacerStep struct {
 	At, Age, Delay, Target time.Duration
 	Rate                   float64
 	Reserve                bool
+	Repeat                 int
 }
 
 func TestPacerVectors(t *testing.T) {
 	runVectors(t, "testdata/pacer.json", func(t *testing.T, vector vector[pacerStep]) {
-		pacer := NewPacer(DefaultMinDelay)
+		pacer := NewPacer(vector.MinDelay * time.Millisecond)
+		pacer.Budget = vector.Budget * time.Millisecond
 		for index, step := range vector.Steps {
 			if pacer.KeepsReserve = step.Reserve; step.Age > 0 {
-				pacer.ObserveArrival(step.At*time.Millisecond, step.Age*time.Millisecond)
+				for repetition := range time.Duration(max(step.Repeat, 1)) {
+					pacer.ObserveArrival((step.At+400*repetition)*time.Millisecond, step.Age*time.Millisecond)
+				}
 			} else {
 				require.Equal(t, step.Rate, pacer.UpdateRate(step.Delay*time.Millisecond), "rate in step %d", index)
 			}

@@ -34,10 +34,11 @@ const (
 	// maxAge is the age at which audio is dropped without having played.
 	maxAge = 6 * time.Second
 	// Audio is overdue overdueTimeout after the last part. While less than lowBuffer
-	// is left, it then plays at drainingRate, as in the browser player.
+	// is left, it then plays at drainingRate, as in the browser player. That
+	// adds no delay for a part that arrives in time, and at most lowBuffer for any other.
 	overdueTimeout = 270 * time.Millisecond
-	lowBuffer      = 450 * time.Millisecond
-	drainingRate   = 0.65
+	lowBuffer      = 150 * time.Millisecond
+	drainingRate   = 0.5
 	// maxSlowdown is what the pacer's lowest rate adds to the delay in one part.
 	maxSlowdown = 40 * time.Millisecond
 	// minSkip is the smallest gain in delay that justifies a skip which ends above ladder.MaxDelay.
@@ -103,7 +104,7 @@ type Buffer struct {
 	videoSpan Span
 }
 
-// New returns an empty buffer whose playout target is at least minDelay.
+// New returns an empty buffer whose playout target is at least minDelay: see ladder.NewPacer.
 func New(output Output, minDelay time.Duration) Buffer {
 	return Buffer{
 		Pacer: ladder.NewPacer(minDelay), output: output, rung: Hold, playedUntil: math.MinInt64,
@@ -150,6 +151,9 @@ func (b *Buffer) RestartJoin() { b.video, b.IsLive = b.video[:0], false }
 // AddAudio appends the next part of the master clock.
 func (b *Buffer) AddAudio(now time.Duration, part Part) {
 	b.Advance(now)
+	if b.playing && b.rate == drainingRate {
+		b.changeRate(now, 1)
+	}
 	if age := now - part.Captured; len(b.audio) == 0 || b.started && (age < b.waitingAge-minSkip/3 || now-b.audio[len(b.audio)-1].arrived > maxSteadyPause) {
 		b.waitingSince, b.waitingAge = now, age
 	}
@@ -206,24 +210,29 @@ func (b *Buffer) Advance(now time.Duration) {
 	}
 }
 
-// slowDownIfOverdue plays the rest of the current part at drainingRate from the time
-// at which the next audio became overdue, which postpones a stall.
+// slowDownIfOverdue plays at drainingRate from the time at which the next audio was
+// overdue and the buffer low, which postpones a stall. AddAudio ends that.
 func (b *Buffer) slowDownIfOverdue(now time.Duration) {
 	newest := b.audio[len(b.audio)-1]
-	overdue := max(newest.arrived+overdueTimeout, b.clock)
+	overdue := max(newest.arrived+overdueTimeout, b.clock, b.toWallTime(newest.End-lowBuffer))
 	position := b.position + time.Duration(float64(overdue-b.clock)*b.rate)
-	if b.rate == drainingRate || overdue >= now || position >= b.audio[0].End || newest.End-position >= lowBuffer {
+	if b.rate == drainingRate || overdue >= now || position >= b.audio[0].End {
 		return
 	}
 	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > b.maxDelay {
 		return
 	}
-	if position > b.position {
+	b.changeRate(overdue, drainingRate)
+}
+
+// changeRate plays the current part at rate from the time at, which is before its end.
+func (b *Buffer) changeRate(at time.Duration, rate float64) {
+	if position := b.position + time.Duration(float64(at-b.clock)*b.rate); position > b.position {
 		b.playUntil(position)
 		b.position, b.delay = position, b.clock-b.playedUntil
 	}
-	b.flushVideo()
-	b.rate = drainingRate
+	b.flushVideo() // A span has one rate.
+	b.rate = rate
 }
 
 // Close reports everything that has played by now.

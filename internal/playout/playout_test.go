@@ -209,3 +209,61 @@ func TestClockIgnoresQueueingAndFollowsDrift(t *testing.T) {
 		require.Less(t, (clock.ToLocal(readServerTime(now)) - now).Abs(), 7*time.Millisecond)
 	}
 }
+
+// receivePaced delivers audio parts in order, each findAge after its capture, and passes their ages to the pacer.
+func (f *fixture) receivePaced(count uint64, findAge func(index uint64) time.Duration) {
+	var now time.Duration
+	for index := range count {
+		part := buildPart(media.TrackAudio, index)
+		for arrival := max(now, part.Captured+findAge(index)); now < arrival; now = min(now+10*time.Millisecond, arrival) {
+			f.Advance(now)
+		}
+		f.Pacer.ObserveArrival(now, now-part.Captured)
+		f.AddAudio(now, part)
+	}
+}
+
+func TestLatePartsThatArriveInTimeAddNoDelay(t *testing.T) {
+	f := newFixture()
+	f.receivePaced(300, func(index uint64) time.Duration {
+		if index%15 == 14 {
+			return arrivalAge + 120*time.Millisecond
+		}
+		return arrivalAge
+	})
+	for _, span := range f.audio {
+		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+	}
+}
+
+func TestHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
+	f := newFixture()
+	f.receivePaced(100, func(index uint64) time.Duration {
+		if index == 50 {
+			return arrivalAge + 400*time.Millisecond
+		}
+		return arrivalAge
+	})
+	assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
+	for _, span := range f.audio[60:] {
+		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+	}
+}
+
+func TestDelayIsNormalFiveSecondsAfterAFault(t *testing.T) {
+	const firstFaultIndex, faultEndIndex = 50, 150
+	for seed := range uint64(200) {
+		f, random := newFixture(), rand.New(rand.NewPCG(seed, 5))
+		f.receivePaced(250, func(index uint64) time.Duration {
+			if index >= firstFaultIndex && index < faultEndIndex {
+				return arrivalAge + time.Duration(random.Int64N(int64(400*time.Millisecond)))
+			}
+			return arrivalAge
+		})
+		for _, span := range f.audio {
+			if span.Start >= faultEndIndex*partDuration+arrivalAge+5*time.Second {
+				require.InDelta(t, 780, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+			}
+		}
+	}
+}

@@ -12,8 +12,8 @@ const RENDER_LEAD = 110;
 const RESUME_BUFFER = 230;
 /** While audio is overdue and less than LOW_BUFFER is left, slower playback postpones the stall. */
 const OVERDUE_TIMEOUT = 270;
-const LOW_BUFFER = 450;
-const DRAINING_RATE = 0.65;
+const LOW_BUFFER = 150 + RENDER_LEAD;
+const DRAINING_RATE = 0.5;
 /** The first audio waits for video until JOIN_DEADLINE after the request to join, but for at least MIN_JOIN_WAIT. */
 const JOIN_DEADLINE = 1900;
 const MIN_JOIN_WAIT = 300;
@@ -27,8 +27,8 @@ const BURST_PAUSE = 130;
 /** How long the element may take for a seek, as into a hole, before it skips. */
 const STUCK_TIMEOUT = 700;
 const MIN_SKIP = 300;
-/** What slower playback adds to the delay within one part. */
-const DRAINING_DELAY = 110;
+/** What slower playback adds to the delay before a stall. */
+const DRAINING_DELAY = 150;
 /** Each error in the video interrupts the audio briefly, so video is withheld for longer after each further one. */
 const MIN_ERROR_BACKOFF = 2000;
 const MAX_ERROR_BACKOFF = 32_000;

@@ -38,6 +38,7 @@ export interface SessionTrack {
 
 export interface Session {
   report_interval_ms?: number;
+  budget_ms?: number;
   edge: Edge;
   state: string;
   server_time_us: number;

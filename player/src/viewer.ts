@@ -361,7 +361,8 @@ export class Viewer implements RouterHost {
     }
   }
 
-  #applySession({ tracks, alternates, state }: Session): void {
+  #applySession({ tracks, alternates, state, budget_ms }: Session): void {
+    this.#options.playout.pacer.budget = budget_ms ?? 0;
     [this.#sessionTime, this.router.alternates, this.degraded] = [performance.now(), alternates ?? [], state === "degraded"];
     if (!tracks?.length) return;
     this.tracks = tracks;

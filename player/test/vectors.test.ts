@@ -5,7 +5,7 @@ import ladderVectors from "../../internal/ladder/testdata/ladder.json";
 import pacerVectors from "../../internal/ladder/testdata/pacer.json";
 import plannerVectors from "../../internal/ladder/testdata/planner.json";
 import { Ladder, type Rendition } from "../src/ladder.js";
-import { DEFAULT_MIN_DELAY, Pacer } from "../src/pacer.js";
+import { Pacer } from "../src/pacer.js";
 import { Planner, type Transition } from "../src/planner.js";
 
 interface LadderStep {
@@ -61,11 +61,14 @@ for (const vector of ladderVectors) {
 
 for (const vector of pacerVectors) {
   test(`pacer: ${vector.name}`, () => {
-    const pacer = new Pacer(DEFAULT_MIN_DELAY);
+    const pacer = new Pacer(vector.min_delay ?? 0);
+    pacer.budget = vector.budget ?? 0;
     for (const step of vector.steps) {
       pacer.keepsReserve = "reserve" in step;
-      if ("age" in step) pacer.observeArrival(step.at, step.age);
-      else assert.equal(pacer.updateRate(step.delay), step.rate);
+      if ("age" in step) {
+        const count = "repeat" in step ? (step.repeat ?? 1) : 1;
+        for (let repetition = 0; repetition < count; repetition++) pacer.observeArrival(step.at + 400 * repetition, step.age);
+      } else assert.equal(pacer.updateRate(step.delay), step.rate);
       assert.equal(pacer.target, step.target);
     }
   });
