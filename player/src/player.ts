@@ -2,7 +2,6 @@
 import { ClusterClock } from "./clock.js";
 import { EventQueue } from "./event-queue.js";
 import { addJitter } from "./failover.js";
-import { DEFAULT_MIN_DELAY } from "./pacer.js";
 import { isSupported, Playout } from "./playout.js";
 import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
 import { Reporter } from "./reporter.js";
@@ -23,7 +22,7 @@ export interface PlayerOptions {
   edgeUrls: string[];
   /** The default, "auto", is push with LL-HLS as the fallback. */
   protocol?: Protocol | "auto";
-  /** The lowest playout target in ms from capture. The default is 720. */
+  /** The lowest playout target in ms from capture. The default is 720, or half of the channel's budget if that is less. */
   minDelay?: number;
   /** Excludes the renditions above this many bit/s, audio included. The lowest is never excluded. */
   maxBitrate?: number;
@@ -185,7 +184,7 @@ export class Player {
       const playout = new Playout({
         element: this.#element,
         clock: this.#clock,
-        minDelay: this.#options.minDelay ?? DEFAULT_MIN_DELAY,
+        minDelay: this.#options.minDelay ?? 0,
         joinTime,
         audioCodec: session.tracks?.find(({ name }) => name === "audio")?.codec,
         hasVideo: session.tracks?.some(({ name }) => name.startsWith("v")) ?? false,
