@@ -28,6 +28,8 @@ The test is `edge-overload.yaml`: three nodes of 0.5 cores, offered about 150% o
 
 **Refused viewers are a backlog.** One idle second admitted 60 to 100 of them, 13% of the node.
 
+**Extrapolating too early refuses a growing audience.** The stated CPU limit was first extrapolated from 80%, and `busy-edges.yaml` had 443 refusals during its ramp: there the channels cost twice what the viewers do. On separate machines, a pause among the first joins made a nearly empty node redirect to another region. Both limits are now extrapolated only near them, or while joins are being refused.
+
 A node that has its processors to itself is full at 97%, and one that waits for them at 85%. At 85% in the runs above the process used 92 to 98% of its limit, because reading the links is not the loop's work. The 97% has unit tests only.
 
 ## A slow node
