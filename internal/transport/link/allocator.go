@@ -7,6 +7,8 @@ const (
 	// late for its viewers, so it is dropped. The lowest renditions have no substitute, and are shed
 	// only if such a backlog lasts for another maxBacklog, or if theirs alone is twice as long.
 	targetBacklog, maxBacklog = 250 * time.Millisecond, 400 * time.Millisecond
+	// trimmedBacklog is what such a drop leaves in the queue.
+	trimmedBacklog = (targetBacklog + maxBacklog) / 2
 	// utilization is the part of the budget that a new cutoff fills. The rest drains bursts.
 	utilization = 0.96
 	// urgencyMargin leaves a link room for bursts. It competes with marginUrgency for that room above its lowest renditions.
@@ -25,7 +27,7 @@ type allocator struct {
 	// cutoff is the first bucket that producers must stop. limit is the first that is refused.
 	cutoff, limit int
 	// loweredAt is the last fall of the cutoff, and settledAt the end of settlingTime.
-	// timelyAt is the last time that the first band's backlog was well below maxBacklog.
+	// timelyAt is the last time that the first band's backlog was within trimmedBacklog.
 	loweredAt, settledAt, timelyAt time.Duration
 }
 
@@ -53,7 +55,7 @@ func (a *allocator) update(now time.Duration, budget float64, outboxes *[laneCou
 	videoRate := max(budget-a.measureEssentialRate(), budget*(1-utilization))
 	for index := laneVideo; index < laneBulk; index++ {
 		backlog += time.Duration(float64(outboxes[index].pendingBytes) / videoRate * float64(time.Second))
-		if index == laneVideo && backlog <= (targetBacklog+maxBacklog)/2 {
+		if index == laneVideo && backlog <= trimmedBacklog {
 			a.timelyAt = now
 		}
 		if backlog <= targetBacklog {
@@ -97,7 +99,7 @@ func (a *allocator) lowerLimit(now time.Duration, budget float64, video *outbox,
 		// Viewers who lose a rendition ask for a lower one, whose demand is not known yet. Each wrong guess would cost them a keyframe.
 		a.cutoff, a.loweredAt, a.settledAt = bucketCount, now, now+settlingTime
 	} else if a.lowerCutoff(now, budget, 0, bucketCount); min(a.limit, bandBuckets) <= a.cutoff {
-		cutoff := video.findOverflow(int(videoRate * targetBacklog.Seconds()))
+		cutoff := video.findOverflow(int(videoRate * trimmedBacklog.Seconds()))
 		if now-a.timelyAt < maxBacklog && video.findOverflow(int(2*videoRate*maxBacklog.Seconds())) >= bucketCount {
 			cutoff = max(cutoff, bucketCount)
 		}

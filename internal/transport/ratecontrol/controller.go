@@ -87,11 +87,16 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 		if !isSaturated && now-c.drainedAt > steadyTime {
 			c.confirmedAt, c.previousRate, c.previousDrainedAt = now+pauseTime+roundTrip, c.rate, c.drainedAt
 		}
-		c.share, c.progress = throughput, startDrain(now, c.congestion)
+		c.share, c.progress = throughput, startDrain(now, c.congestion, throughput)
 	}
-	c.progress.observe(now, c.congestion)
+	if path.HasLongerPath {
+		c.share = max(c.share, c.progress.share)
+	}
+	c.progress.observe(now, c.congestion, c.share)
 	// A lower throughput is mostly the drain's own effect. Following it would make links yield the faster, the shorter their round trip.
-	if path.HasHeavyLoss || path.QueueDelay > 2*maxThreshold || throughput < severeRatio*(1-maxReduction)*c.share {
+	// It counts only while the queue is overflowing and has not begun to shrink.
+	isOverflowing := path.HasHeavyLoss || path.QueueDelay > 2*maxThreshold || throughput < severeRatio*(1-maxReduction)*c.share
+	if c.progress.longestQueue = max(c.progress.longestQueue, path.QueueDelay); isOverflowing && path.QueueDelay > c.progress.longestQueue-queuedDelay {
 		c.share = throughput
 	} else if throughput > c.share {
 		c.share += (throughput - c.share) / lossSamples
@@ -119,6 +124,7 @@ func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float6
 	if c.isDraining {
 		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*(1-c.urgency)*min(elapsed, drainTime).Seconds()), MinRate)
 		if now-c.progress.variedAt > 2*maxQueueTime+roundTrip {
+			c.share = max(c.share, c.progress.share)
 			c.isDraining, c.rate, c.congestion, c.drainedAt, c.emptyAt = false, c.share, 0, now-steadyTime/2, now
 			return c.progress.remaining
 		}
@@ -146,17 +152,20 @@ func (c *Controller) findSearchGrowth(now, roundTrip time.Duration) float64 {
 type drainProgress struct {
 	// improvedAt is the last time that the signal fell well below lowest.
 	lowest, improvedAt time.Duration
+	longestQueue       time.Duration
+	// share is that at improvedAt. It is restored if the rest of the drain proves needless.
+	share float64
 	// variedAt is the last time that it fell from peak as only a queue does. remaining is its minimum since maxQueueTime later.
 	peak, variedAt, remaining time.Duration
 }
 
-func startDrain(now, congestion time.Duration) drainProgress {
-	return drainProgress{lowest: congestion, improvedAt: now, peak: congestion, variedAt: now}
+func startDrain(now, congestion time.Duration, share float64) drainProgress {
+	return drainProgress{lowest: congestion, improvedAt: now, share: share, peak: congestion, variedAt: now}
 }
 
-func (p *drainProgress) observe(now, congestion time.Duration) {
+func (p *drainProgress) observe(now, congestion time.Duration, share float64) {
 	if congestion < p.lowest-drainedDelay {
-		p.lowest, p.improvedAt = congestion, now
+		p.lowest, p.improvedAt, p.share = congestion, now, share
 	}
 	if p.peak = max(p.peak, congestion); congestion < p.peak-minPathStep {
 		p.peak, p.variedAt = congestion, now

@@ -47,6 +47,8 @@ type Estimate struct {
 	HasHeavyLoss bool
 	// HasLossBurst reports that the last sample has lost most of its datagrams.
 	HasLossBurst bool
+	// HasLongerPath reports that the last sample has shown a supposed queue to be the path's own delay.
+	HasLongerPath bool
 	// RandomLoss is the average loss ratio while there is no queue.
 	RandomLoss float64
 	// Throughput is the rate of delivery, and BulkThroughput the part of it that was bulk.
@@ -83,7 +85,9 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 	}
 	e.sampleCount++
 	*e.getSample(0) = sample{feedback, delay}
-	if e.QueueDelay = e.delay.observe(feedback.ArrivedAt, delay, mayStep, e.RandomLoss); e.sampleCount < persistentSamples {
+	adopted := e.delay.adopted
+	e.QueueDelay = e.delay.observe(feedback.ArrivedAt, delay, mayStep, e.RandomLoss)
+	if e.HasLongerPath = e.delay.adopted > adopted+drainedDelay; e.sampleCount < persistentSamples {
 		return false
 	}
 	heavyLoss, queuedLoss := e.measureLoss()
