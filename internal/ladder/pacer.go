@@ -35,6 +35,9 @@ const (
 	ignoredCount   = 2
 )
 
+// FindMinDelay returns the lowest playout target on a channel with budget, unless the caller sets another.
+func FindMinDelay(budget time.Duration) time.Duration { return min(DefaultMinDelay, budget/2) }
+
 // Pacer adapts the playout target to the age at which parts arrive, and steers
 // the delay to that target with the playback rate.
 type Pacer struct {
@@ -87,7 +90,7 @@ func (p *Pacer) Target() time.Duration {
 
 // MinTarget returns the Target without a reserve.
 func (p *Pacer) MinTarget() time.Duration {
-	minDelay := cmp.Or(p.minDelay, min(DefaultMinDelay, p.getBudget()/2))
+	minDelay := cmp.Or(p.minDelay, FindMinDelay(p.getBudget()))
 	return max(p.arrivalTarget, min(p.rerouteTarget, p.getBudget()-budgetMargin), minDelay).Truncate(time.Millisecond)
 }
 

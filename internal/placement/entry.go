@@ -82,7 +82,7 @@ func (s *Snapshot) setReserve(site *Site, growth float64) {
 func (p *Planner) updateEntryRules() {
 	isEnabled := !p.testing.IsDisabled(SafeguardEntryCap) && !p.snapshot.ForbidsCaps
 	for index, site := range p.plannedSites {
-		if site.entryRule, site.isScarce = nil, false; !site.hasBitrateLimit() || p.strategy != "" {
+		if site.entryRule, site.isScarce = nil, false; !site.hasBitrateLimit() {
 			continue
 		}
 		rule := site.chooseEntryRule(p.snapshot, p.decision.Problem.Groups[index].Select(p.decision.currentUse))

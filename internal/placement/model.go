@@ -14,9 +14,8 @@ import (
 const (
 	partDuration = 200
 	// Our players play playerMargin after the latest arrival that they have seen,
-	// and never sooner than playerMinDelay after capture.
-	playerMargin   = 100
-	playerMinDelay = float64(ladder.DefaultMinDelay / time.Millisecond)
+	// and never sooner than the minimum delay for the channel's budget.
+	playerMargin = 100
 	// defaultBurstDelay is the transit time that packaging on the regional node adds,
 	// because a part is sent whole.
 	defaultBurstDelay = 2
@@ -58,6 +57,8 @@ const (
 	// hlsWithdrawalPenalty is added to the move cost for each LL-HLS viewer that loses
 	// its rendition. A stock player ignores the announcement, so it shows a slate.
 	hlsWithdrawalPenalty = 2000
+	// wrongCutPenalty makes a feed leave a cut that a fixed strategy does not give it.
+	wrongCutPenalty = 1000
 	// minViewerWeight keeps a feed without viewers from being free to shed.
 	minViewerWeight = 0.1
 	// congestedWastePenalty is charged for each bit/s that nobody watches on a
@@ -175,11 +176,15 @@ func (s *Snapshot) predictLowestBackhaul(site *Site) (total float64) {
 // LL-HLS players, as which every LL-HLS viewer is budgeted.
 type playout struct{ push, hls, hlsShare float64 }
 
+func (c *Channel) findMinDelay() float64 {
+	return toMilliseconds(ladder.FindMinDelay(time.Duration(c.Budget * float64(time.Millisecond))))
+}
+
 // computePlayout returns the delays if the site can serve a part at readyAge.
 func (f *Feed) computePlayout(readyAge float64) playout {
 	arrival := readyAge + f.LastMileRoundTrip/2
 	return playout{
-		push: max(arrival+partDuration+playerMargin, arrival+f.PlayerBuffer, playerMinDelay),
+		push: max(arrival+partDuration+playerMargin, arrival+f.PlayerBuffer, f.Channel.findMinDelay()),
 		hls:  arrival + partDuration + hlsHoldBack, hlsShare: f.HLSShare,
 	}
 }
@@ -216,7 +221,7 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 		budget -= s.EntryBand
 	}
 	delays := feed.predictPlayout(site, assignment.Cut)
-	viewerCost := delays.push + delays.hlsShare*(delays.hls-delays.push) - playerMinDelay + served.capPenalty
+	viewerCost := delays.push + delays.hlsShare*(delays.hls-delays.push) - feed.Channel.findMinDelay() + served.capPenalty
 	if assignment.RenditionCap < plan.AudioOnly {
 		viewerCost += latePenalty * delays.computeLateShare(budget)
 	}
@@ -231,6 +236,9 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 	}
 	if assignment.Cut != feed.Current.Cut {
 		option.Cost += s.MoveCost * (weight + 1)
+	}
+	if !feed.allowsCut(assignment.Cut) {
+		option.Cost += wrongCutPenalty * (weight + 1)
 	}
 	if assignment.RenditionCap != feed.Current.RenditionCap && s.MoveCost > 0 {
 		option.Cost += s.MoveCost*(weight+1) + capChangeShare*weight*math.Abs(served.capPenalty-current.capPenalty)

@@ -103,7 +103,7 @@ func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed, maxC
 		served, start := feed.computeDemand(renditionCap), len(l.options)
 		for _, cut := range cutPreference {
 			assignment := plan.Assignment{Cut: cut, RenditionCap: renditionCap}
-			if assignment == feed.Current || feed.KeepCut && assignment.Cut != feed.Current.Cut {
+			if assignment == feed.Current || !feed.allowsCut(cut) {
 				continue
 			}
 			option := snapshot.evaluateOption(site, feed, current, served, assignment)

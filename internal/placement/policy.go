@@ -18,7 +18,7 @@ const reservationLead = 3 * time.Minute
 type Policy struct {
 	// Frozen stops every move except those to a pin.
 	Frozen bool `json:"frozen"`
-	// Strategy, unless empty, replaces the solver with a fixed strategy, for comparison.
+	// Strategy, unless empty, replaces the solver's cuts with those of a fixed strategy, for comparison.
 	Strategy string `json:"strategy,omitempty"`
 	// Pin applies to every channel that has no pin of its own.
 	Pin          *Pin          `json:"pin,omitempty"`

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -60,7 +61,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 		if !found {
 			continue
 		}
-		regionalCPU.Limit += node.Capacity.CPUCores
+		regionalCPU.Limit += findCPULimit(node, report.Report)
 		regionalCPU.Used += report.CPUTime.Seconds() / report.Interval.Seconds()
 		for _, link := range report.Links {
 			if peer, _ := members.FindNode(link.Peer); link.Congested && p.sites[peer.Site] != nil {
@@ -77,12 +78,17 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 	return regionalCPU
 }
 
+// findCPULimit returns the declared cores of node, or else those that it reports.
+func findCPULimit(node cluster.Node, report *plan.Report) float64 {
+	return cmp.Or(node.Capacity.CPUCores, float64(report.CoreCount))
+}
+
 func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, node cluster.Node, report *plan.Report) {
 	site := p.sites[node.Site]
 	sample, seconds := &site.sample, report.Interval.Seconds()
 	sample.reportCount++
 	sample.degraded = sample.degraded || report.Degraded
-	sample.limits[dimensionCPU] += node.Capacity.CPUCores
+	sample.limits[dimensionCPU] += findCPULimit(node, report)
 	sample.limits[dimensionMemory] += float64(node.Capacity.MemoryBytes)
 	sample.used[dimensionCPU] += report.CPUTime.Seconds() / seconds
 	sample.viewers.Limit += float64(node.Capacity.Viewers)

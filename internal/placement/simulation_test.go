@@ -44,6 +44,9 @@ type simulation struct {
 	burstDelay time.Duration
 	// switchPeriod is the number of rounds between rendition switches, or 0.
 	switchPeriod int
+	// Each edge node reports coreCount cores, and edgeCPUTime in each round.
+	coreCount   int
+	edgeCPUTime time.Duration
 	// silentSite does not report.
 	silentSite string
 
@@ -120,7 +123,7 @@ func (s *simulation) followPlan(site *simulatedSite, id string) plan.Assignment 
 
 func (s *simulation) buildEdgeReport(site *simulatedSite) *plan.Report {
 	roundTrip := s.drawDelay(s.roundTrip).Max
-	report := &plan.Report{Interval: time.Second, Links: []plan.LinkReport{{Peer: regionalNode, RoundTrip: roundTrip}}}
+	report := &plan.Report{Interval: time.Second, CoreCount: s.coreCount, CPUTime: s.edgeCPUTime, Links: []plan.LinkReport{{Peer: regionalNode, RoundTrip: roundTrip}}}
 	ladder := s.ladder
 	for index := range s.channelCount {
 		id, viewerCount := formatChannel(index), s.countViewers(site, index)

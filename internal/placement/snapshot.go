@@ -115,6 +115,9 @@ type Feed struct {
 	Current plan.Assignment
 	// KeepCut and KeepCap exclude the options that differ from Current.
 	KeepCut, KeepCap bool
+	// FixedCut, if HasFixedCut, is the cut that a fixed strategy requires.
+	HasFixedCut bool
+	FixedCut    plan.Cut
 }
 
 func (f *Feed) countViewers() (count float64) {

@@ -118,6 +118,9 @@ func (p *Planner) restrictOptions(now time.Time) {
 			feed.KeepCut = isPinned || isDwelling || !state.isPlaced || len(feed.Channel.Ladder) == 0
 			feed.KeepCap = feed.KeepCut && (isPinned || !state.hasSurged())
 		}
+		if p.strategy != "" {
+			p.snapshot.fixCuts(p.strategy, &site.Site)
+		}
 	}
 }
 
@@ -200,9 +203,6 @@ func (p *Planner) listChannelMoves() []*channelMove {
 
 func (p *Planner) listCandidates(siteIndex int) (candidates []candidate) {
 	site := &p.snapshot.Sites[siteIndex]
-	if p.strategy != "" {
-		return p.snapshot.listStrategyCandidates(p.strategy, siteIndex)
-	}
 	prices := p.decision.getPrices(siteIndex)
 	for feedIndex, choice := range p.decision.Solution.Choices[siteIndex] {
 		if choice == 0 {
@@ -224,6 +224,9 @@ func (p *Planner) listCandidates(siteIndex int) (candidates []candidate) {
 // itself is worse off afterwards.
 func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice bool) Reason {
 	feed := &site.Feeds[next.feed]
+	if !feed.allowsCut(feed.Current.Cut) {
+		return ReasonStrategy
+	}
 	if isSacrifice {
 		var savings solver.Vector
 		for dimension := range savings {

@@ -89,6 +89,18 @@ type FeedStatus struct {
 	// Options has the prediction for each cut under the current rendition cap.
 	Options         []OptionStatus `json:"options"`
 	PredictionError float64        `json:"prediction_error_ms"`
+	Gain            Gain           `json:"gain"`
+}
+
+// Gain is what a feed's assignment is predicted to save, against every stage on the
+// regional node with no rendition cap. A negative value is a cost.
+type Gain struct {
+	// Age is that of a part at the site, and Delay the p99 in our players.
+	Age         float64 `json:"age_ms"`
+	Delay       float64 `json:"delay_ms"`
+	EdgeCPU     float64 `json:"edge_cpu_cores"`
+	RegionalCPU float64 `json:"regional_cpu_cores"`
+	Backhaul    int64   `json:"backhaul_bits_per_second"`
 }
 
 // StageStatus is the tier of a stage and its measured processing time for one part.
@@ -214,7 +226,7 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	readyAge := feed.readyAge.estimateP99()
 	status := FeedStatus{
 		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
-		Playback: describePlayback(feed), Waterfall: []Hop{},
+		Playback: describePlayback(feed), Waterfall: []Hop{}, Gain: p.snapshot.predictGain(site, &feed.Feed),
 		PredictionError: roundTenth(feed.Upstream + site.Transit[feed.Current.Cut] - readyAge),
 	}
 	if status.Reason == "" {
@@ -239,6 +251,18 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 		})
 	}
 	return status
+}
+
+func (s *Snapshot) predictGain(site *Site, feed *Feed) Gain {
+	cut := feed.Current.Cut
+	reference := s.predictUse(site, feed, feed.computeDemand(0), plan.CutAllRegional)
+	use := s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), cut)
+	return Gain{
+		Age:     roundTenth(site.Transit[plan.CutAllRegional] - site.Transit[cut]),
+		Delay:   roundTenth(feed.predictPlayout(site, plan.CutAllRegional).push - feed.predictPlayout(site, cut).push),
+		EdgeCPU: reference[dimensionCPU] - use[dimensionCPU], RegionalCPU: reference[dimensionRegionalCPU] - use[dimensionRegionalCPU],
+		Backhaul: int64(reference[dimensionBackhaul] - use[dimensionBackhaul]),
+	}
 }
 
 // buildWaterfall divides the played delay into hops. Each hop is the increase of the p99

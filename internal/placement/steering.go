@@ -48,7 +48,7 @@ func (p *Planner) steerJoins(now time.Time) {
 	isAnySteering := false
 	for index, state := range p.plannedSites {
 		site := &steeringSite{siteState: state, vacancy: state.computeVacancy()}
-		if limit := site.Resources[dimensionBackhaul].Limit; limit > 0 && p.strategy == "" && !p.testing.IsDisabled(SafeguardJoinSteering) {
+		if limit := site.Resources[dimensionBackhaul].Limit; limit > 0 && !p.testing.IsDisabled(SafeguardJoinSteering) {
 			if site.isScarce || p.decision.getPrices(index)[dimensionBackhaul] > 0 {
 				p.steeringUntil[site.Name] = now.Add(steeringHoldTime)
 			}

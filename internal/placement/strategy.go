@@ -9,8 +9,8 @@ import (
 	"github.com/sobel-market/livedge/internal/plan"
 )
 
-// The fixed strategies that scenarios compare the solver with. None caps a
-// rendition or steers a join, and all move under the solver's safeguards.
+// The fixed strategies that scenarios compare the solver with. Each fixes only the
+// cuts, and keeps the solver's rendition caps, entry rules, steering and safeguards.
 const (
 	StrategyAllEdge     = "all-edge"
 	StrategyAllRegional = "all-regional"
@@ -34,24 +34,24 @@ func ValidateStrategy(strategy string) error {
 	return nil
 }
 
-// listStrategyCandidates returns the feeds of a site that are not where strategy puts them.
-func (s *Snapshot) listStrategyCandidates(strategy string, siteIndex int) (candidates []candidate) {
-	site := &s.Sites[siteIndex]
-	var atEdge []int
-	if strategy == StrategyPopularFirst {
-		atEdge = s.selectPopularFeeds(site)
-		slices.Sort(atEdge)
-	}
+// fixCuts requires of each feed of site the cut that strategy gives it.
+func (s *Snapshot) fixCuts(strategy string, site *Site) {
 	for index := range site.Feeds {
-		feed, target := &site.Feeds[index], plan.Assignment{Cut: strategyCuts[strategy]}
-		if _, found := slices.BinarySearch(atEdge, index); found {
-			target.Cut = plan.CutAllEdge
-		}
-		if target != feed.Current && !feed.KeepCut {
-			candidates = append(candidates, candidate{site: siteIndex, feed: index, target: target, reason: ReasonStrategy, gain: feed.getWeight()})
+		site.Feeds[index].HasFixedCut, site.Feeds[index].FixedCut = true, strategyCuts[strategy]
+	}
+	if strategy == StrategyPopularFirst {
+		for _, index := range s.selectPopularFeeds(site) {
+			site.Feeds[index].FixedCut = plan.CutAllEdge
 		}
 	}
-	return candidates
+}
+
+// allowsCut reports whether f may be at cut after the next move.
+func (f *Feed) allowsCut(cut plan.Cut) bool {
+	if f.KeepCut {
+		return cut == f.Current.Cut
+	}
+	return !f.HasFixedCut || cut == f.FixedCut
 }
 
 // selectPopularFeeds returns the indexes of the most popular feeds that fit at the edge.
@@ -60,7 +60,7 @@ func (s *Snapshot) selectPopularFeeds(site *Site) []int {
 	var total solver.Vector
 	for index := range site.Feeds {
 		feed := &site.Feeds[index]
-		served := feed.computeDemand(0)
+		served := feed.computeDemand(feed.Current.RenditionCap)
 		order[index], increases[index] = index, s.predictUse(site, feed, served, plan.CutAllEdge)
 		for dimension, use := range s.predictUse(site, feed, served, plan.CutAllRegional) {
 			total[dimension] += use
@@ -70,7 +70,7 @@ func (s *Snapshot) selectPopularFeeds(site *Site) []int {
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(site.Feeds[b].getWeight(), site.Feeds[a].getWeight()) })
 	for rank, index := range order {
 		for dimension, resource := range site.Resources {
-			if total[dimension] += increases[index][dimension]; resource.Limit > 0 && total[dimension] > resource.getUsable() {
+			if total[dimension] += increases[index][dimension]; resource.Limit > 0 && total[dimension] > resource.getUsable()-resource.Reserve-s.CapacityBand*resource.Limit {
 				return order[:rank]
 			}
 		}

@@ -93,6 +93,7 @@ type fieldCodec struct {
 func (c *fieldCodec) visitReport(report *Report) {
 	visitIntegers(c, &report.PlanVersion)
 	visitIntegers(c, &report.MemoryBytes)
+	visitIntegers(c, &report.CoreCount)
 	c.visitDurations(&report.Interval, &report.CPUTime)
 	c.visitBool(&report.Degraded)
 }

@@ -11,7 +11,7 @@ import (
 
 func newTestReport() *Report {
 	report := &Report{
-		PlanVersion: 7, Interval: time.Second, CPUTime: time.Millisecond, MemoryBytes: 9, Degraded: true,
+		PlanVersion: 7, Interval: time.Second, CPUTime: time.Millisecond, MemoryBytes: 9, CoreCount: 4, Degraded: true,
 		Links: []LinkReport{{Peer: "p", RoundTrip: 2 * time.Millisecond, Congested: true, ReceivedBytes: 5}},
 	}
 	channel := report.Channel("c")

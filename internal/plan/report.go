@@ -15,6 +15,8 @@ type Report struct {
 	// CPUTime and MemoryBytes are those of the whole process.
 	CPUTime     time.Duration
 	MemoryBytes int64
+	// CoreCount is the number of cores that the process may use, or 0 if it is unknown.
+	CoreCount int
 	// Degraded is the state that an edge node signals to its viewers.
 	Degraded bool
 	// Links are the node's links with regional and edge nodes of other sites.
