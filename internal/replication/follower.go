@@ -10,8 +10,8 @@ const parkedLimit = 64
 
 // followerState is what a replica knows about the origin of stream.promised.
 type followerState struct {
-	heardAt, probeAt time.Duration
-	originResigned   bool
+	promisedAt, heardAt, probeAt time.Duration
+	originResigned               bool
 	// savedIndex is the origin's claim that every entry below it is saved.
 	savedIndex uint64
 	// parked has the proposals whose parent is not known to be saved, in ascending order.

@@ -15,6 +15,8 @@ const (
 	optionalMoveRate = 2
 	// overloadDwell keeps a show that has just moved from moving on while others can.
 	overloadDwell = 3 * time.Second
+	// overloadTakeOverDelay is how long an overloaded origin has to hand over by itself.
+	overloadTakeOverDelay = time.Second
 	// An origin moves once its video has been late for lateVideoDelay, but not within lateVideoDwell of its election.
 	lateVideoDelay = 5 * time.Second
 	lateVideoDwell = 30 * time.Second
@@ -72,9 +74,8 @@ func (s *stream) selectMove() ([]*peer, *rate.Limiter) {
 	if m.mustGiveUpOrigins() {
 		return s.listSuccessors(), nil
 	}
-	// A busy successor would soon be overloaded too.
 	selectSuccessors := func(matches func(*peer) bool) []*peer {
-		return slices.DeleteFunc(s.listSuccessors(), func(other *peer) bool { return other.Lag > overloadLag/2 || !matches(other) })
+		return slices.DeleteFunc(s.listSuccessors(), func(other *peer) bool { return other.isBusy() || !matches(other) })
 	}
 	isReachable := func(other *peer) bool { return slices.Contains(origin.reachable, other.name) }
 	switch age := m.now - origin.electedAt; {
@@ -103,6 +104,18 @@ func (s *stream) tickMove() {
 		// A host sends all its unacknowledged frames to the origin of each epoch.
 		s.stepDown()
 		s.takeOver(0)
+	}
+}
+
+// relieveOrigin takes over from an origin that is too slow even to hand over. The first follower that is not busy does.
+func (s *stream) relieveOrigin() {
+	m, origin := s.machine, s.findLiveOriginPeer()
+	if origin == nil || origin.Lag <= overloadLag || m.now < max(origin.keptUpAt+overloadTakeOverDelay, s.follower.promisedAt+overloadDwell, s.handOverUntil) || !s.needsOrigin() {
+		return
+	}
+	earlierSeats := s.peers[:slices.Index(s.config.Replicas, m.self)]
+	if m.node.Lag <= overloadLag/2 && !slices.ContainsFunc(earlierSeats, func(other *peer) bool { return !other.isBusy() && !other.Silent && !other.Draining }) {
+		m.TakeOver(s.id)
 	}
 }
 

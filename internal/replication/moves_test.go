@@ -103,3 +103,16 @@ func TestLeavingOriginPrefersAReplicaThatTheHostReaches(t *testing.T) {
 	s.advance(600 * time.Millisecond)
 	require.Equal(t, "c", s.findOrigin().name)
 }
+
+func TestFollowerTakesOverFromAnOriginThatIsTooSlowToHandOver(t *testing.T) {
+	for expected, lag := range map[string]time.Duration{"b": 0, "c": overloadLag * 3 / 4} {
+		s := startQuietStream(t)
+		s.advance(overloadDwell)
+		s.findNode("a").state.Lag, s.findNode("b").state.Lag = time.Second, lag
+		s.findNode("a").machine.urgentMoves.SetBurst(0)
+		s.advance(overloadTakeOverDelay - 2*simulatedTick)
+		require.Equal(t, "a", s.findOrigin().name)
+		s.advance(500 * time.Millisecond)
+		require.Equal(t, expected, s.findOrigin().name)
+	}
+}

@@ -34,8 +34,8 @@ type peer struct {
 	PeerState
 	// staleUntil is when the messages that waited for the peer's return have arrived.
 	staleUntil time.Duration
-	// impairedAt is when isImpaired last held.
-	impairedAt time.Duration
+	// impairedAt is when isImpaired last held, and keptUpAt when Lag was last at most overloadLag.
+	impairedAt, keptUpAt time.Duration
 	// backlog and fetches have the deadline of each background transfer.
 	backlog, fetches map[media.PartKey]time.Duration
 }
@@ -44,6 +44,9 @@ type peer struct {
 func (p *peer) isImpaired() bool {
 	return p.Silent || p.Congested || p.Lag > overloadLag || p.MinRoundTrip > p.NominalRoundTrip+maxExcessRoundTrip
 }
+
+// isBusy reports whether the peer would be overloaded soon after it took over origins.
+func (p *peer) isBusy() bool { return p.Lag > overloadLag/2 }
 
 // getTransferWindow returns the number of background parts that may be in flight in each direction.
 func (p *peer) getTransferWindow() int {
@@ -87,5 +90,8 @@ func (m *Machine) SetPeer(name string, state PeerState) {
 	}
 	if target.PeerState = state; target.isImpaired() {
 		target.impairedAt = m.now
+	}
+	if state.Lag <= overloadLag || state.Silent {
+		target.keptUpAt = m.now
 	}
 }

@@ -66,6 +66,7 @@ func (s *stream) tick() {
 	case s.origin != nil:
 		s.tickOrigin()
 	case !s.ambiguous:
+		s.relieveOrigin()
 		s.tickElection()
 	}
 	if s.machine.now >= s.sweepAt {
@@ -145,7 +146,7 @@ func (s *stream) raisePromise(epoch uint64) {
 	}
 	s.stepDown()
 	s.promised, s.campaign, s.unansweredPrepare, s.handOverUntil = epoch, nil, nil, 0
-	s.follower = followerState{heardAt: s.machine.now, probeAt: s.machine.now + probeDelay}
+	s.follower = followerState{promisedAt: s.machine.now, heardAt: s.machine.now, probeAt: s.machine.now + probeDelay}
 	s.scheduleRepair(activeRepairInterval)
 	s.writePromise()
 	s.machine.effects.OnStatusChange(s.id)
