@@ -23,6 +23,13 @@ func (sub *subscriber) forwardSlot(r *row, track media.Track, isUnsent bool) {
 			sub.startIndexTrack()
 			return
 		}
+		// On a link that barely carries audio, a record waits for its notice and shares its header.
+		bit := uint64(1) << (r.index % 64)
+		isUnsent, sub.deferred = isUnsent || sub.deferred&bit != 0, sub.deferred&^bit
+		if isUnsent && !r.isSaved(track) && sub.peer.verdict.Load().shedsLowestRendition() {
+			sub.deferred |= bit
+			return
+		}
 	}
 	switch {
 	case !sub.covers(track, r.index):
@@ -48,6 +55,12 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 		return true
 	}
 	if track == media.TrackIndex {
+		if itemType == itemPart && s.hub.Tier == TierReplica && sub.peer.verdict.Load().shedsLowestRendition() {
+			// No later stage reads the origin's state, and a record without it is valid in the saved form too.
+			if extracted, isValid := s.encodePart(r, track, stage.FormExtracted); isValid {
+				outgoing.payload = extracted
+			}
+		}
 		outgoing.oldest = max(s.window.oldest, sub.windowStart)
 		if sub.hasPayloads() {
 			outgoing.flags |= flagSubscribed

@@ -66,6 +66,11 @@ type verdict struct {
 // shedsInbound reports whether the peer sheds demanded video towards this node.
 func (v *verdict) shedsInbound() bool { return v.PeerCutoff < bandBackfill.getFirstPriority() }
 
+// shedsLowestRendition reports whether the link to the peer has little more capacity than audio needs.
+func (v *verdict) shedsLowestRendition() bool {
+	return v.Cutoff < transport.NewPriority(transport.Video, 1, 0)
+}
+
 // isInboundFull reports whether the peer sheds anything towards this node, and so transport.RedundantAudio.
 func (v *verdict) isInboundFull() bool { return v.PeerCutoff != transport.NoCutoff }
 

@@ -46,7 +46,12 @@ func (p *repair) skipLostRows() {
 	if p.blockedAt.IsZero() {
 		p.blockedAt = s.now
 	}
-	if s.now.Sub(p.blockedAt) < holeTimeout {
+	// A live row that was already late leaves less time before the audio behind it is too old.
+	waited, last := s.now.Sub(p.blockedAt), w.manifest.Last()
+	if s.need.isWarm && last != nil && waited > stallTimeout {
+		waited = max(waited, s.now.Sub(getCutTime(last))-last.Duration)
+	}
+	if waited < holeTimeout {
 		s.wake()
 		return
 	}

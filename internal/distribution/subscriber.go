@@ -41,6 +41,8 @@ type subscriber struct {
 	// withdrawn are those that are beyond its cutoff and still sent, since withdrawnIndex.
 	withdrawn      media.TrackSet
 	withdrawnIndex uint64
+	// deferred has a bit, by index modulo 64, for each index record that waits for its notice.
+	deferred uint64
 	// dropped is the media.TrackSet of which a full link has dropped a live part
 	// since the last index record. The transport's goroutines add to it.
 	dropped atomic.Uint32

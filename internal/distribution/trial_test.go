@@ -65,6 +65,10 @@ func TestCappedRegionGetsOneCopyOfAudio(t *testing.T) {
 			before := sumAudioBytes()
 			time.Sleep(20 * time.Second)
 			require.InEpsilon(t, 100*1800, sumAudioBytes()-before, 0.1)
+			relay := s.getPrimary(TierEdge, "d-edge-0")
+			noticeCount := s.getLinkSnapshot(s.getPrimary(TierRelay, relay), relay).itemCounts[itemNotice]
+			time.Sleep(2 * time.Second)
+			require.Equal(t, noticeCount, s.getLinkSnapshot(s.getPrimary(TierRelay, relay), relay).itemCounts[itemNotice], "records carry their notices")
 			trialCount := testutil.ToFloat64(s.hubs[TierEdge]["d-edge-0"].metrics.trials.WithLabelValues(string(reasonVideo)))
 			require.Equal(t, isGuarded, trialCount == 0, "%v trials", trialCount)
 
