@@ -104,6 +104,7 @@ func (c *Client) collectReport(previous, usage processUsage) *plan.Report {
 		Interval:    usage.time.Sub(previous.time),
 		CPUTime:     usage.cpuTime - previous.cpuTime,
 		MemoryBytes: usage.memoryBytes,
+		CoreCount:   coreCount,
 	}
 	c.mutex.Lock()
 	sources := c.sources

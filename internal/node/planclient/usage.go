@@ -1,11 +1,15 @@
 package planclient
 
 import (
+	"runtime"
 	"runtime/metrics"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/threads"
 )
+
+// coreCount follows the CPU affinity and the cgroup's quota. It is read before threads.Adapt lowers it.
+var coreCount = runtime.GOMAXPROCS(0)
 
 // processUsage is the resource use of this process up to time.
 type processUsage struct {
