@@ -120,11 +120,12 @@ func TestAdoptedReplicaSetSurvivesARestartOfBothRetainedReplicas(t *testing.T) {
 	require.False(t, s.getStatus("c").CaughtUp)
 }
 
-func TestFollowerWithASlowDiskStillAnnouncesEntries(t *testing.T) {
+func TestFollowerWithASlowDiskStillAnnouncesEntriesAndVideo(t *testing.T) {
 	s := startQuietStream(t)
 	s.findNode("c").slowUntil = time.Hour
 	s.advance(5 * time.Second)
 	require.GreaterOrEqual(t, s.findNode("c").lastAnnouncedIndex+2, s.getStatus("a").Top.Index)
+	require.GreaterOrEqual(t, s.findNode("c").lastAnnouncedVideoIndex+5, s.getStatus("a").Top.Index)
 }
 
 func TestFollowerWhoseDiskRefusesWritesStillPassesVideoOn(t *testing.T) {

@@ -56,15 +56,22 @@ func (s *stream) handleAccept(from *peer, message *Message) {
 		state.parked = slices.Insert(state.parked, position, record)
 	}
 	s.acceptParked()
+	for _, slot := range message.slots {
+		s.reportSavedElsewhere(slot)
+	}
 }
 
-// learnSavedIndex also reports the entries that the other follower has saved
-// while they wait for this node's disk, so a slow disk does not hold up audio.
+// reportSavedElsewhere reports a slot that the other follower has saved while
+// it waits for this node's disk, so that a slow disk does not hold up the relays.
+func (s *stream) reportSavedElsewhere(slot Slot) {
+	if pending := s.log.pending[slot]; pending != nil && pending.Saved {
+		s.machine.effects.OnSaved(s.id, pending.Record)
+	}
+}
+
 func (s *stream) learnSavedIndex(savedIndex uint64) {
 	for index := max(savedIndex, s.follower.savedIndex+LiveWindow) - LiveWindow; index < savedIndex; index++ {
-		if pending := s.log.pending[Slot{Index: index}]; pending != nil && pending.Saved {
-			s.machine.effects.OnSaved(s.id, pending.Record)
-		}
+		s.reportSavedElsewhere(Slot{Index: index})
 	}
 	s.follower.savedIndex = max(s.follower.savedIndex, savedIndex)
 }

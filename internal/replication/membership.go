@@ -23,6 +23,7 @@ func (s *stream) configure(config Config, isNew bool) {
 	if !slices.Contains(config.Replicas, s.machine.self) {
 		s.resign()
 	}
+	origin := s.config.getOwner(s.promised)
 	s.config, s.member, s.peers, s.transfer = config, slices.Contains(config.Replicas, s.machine.self), nil, nil
 	for _, name := range config.Replicas {
 		if name != s.machine.self {
@@ -32,7 +33,11 @@ func (s *stream) configure(config Config, isNew bool) {
 	if isSuccessive {
 		s.transfer = &seatTransfer{}
 	}
-	s.catchUp, s.campaign, s.unansweredPrepare, s.unansweredCatchUps, s.follower.parked = nil, nil, nil, nil, nil
+	s.catchUp, s.campaign, s.unansweredPrepare, s.unansweredCatchUps = nil, nil, nil, nil
+	// The proposals of an origin that keeps its seat stay valid.
+	if !s.member || !slices.Contains(config.Replicas, origin) {
+		s.follower.parked = nil
+	}
 	if s.member && !isContinuous {
 		s.startCatchUp()
 	}

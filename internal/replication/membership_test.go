@@ -113,3 +113,18 @@ func TestJoiningNodeWaitsForASilentPredecessorRatherThanSeal(t *testing.T) {
 	require.NotNil(t, s.findOrigin())
 	require.False(t, s.getStatus("d").Ambiguous)
 }
+
+func TestReplicaChangeDelaysNoVideoThatWaitsForItsEntry(t *testing.T) {
+	s := startQuietStream(t)
+	s.findNode("b").destroy()
+	origin, follower := s.findNode("a"), s.findNode("c")
+	follower.slowUntil = s.now + 150*time.Millisecond
+	index := s.getStatus("a").NextIndex
+	origin.appendPart(Slot{Index: index}, 0)
+	origin.appendPart(Slot{index, media.VideoTrack(1)}, 0)
+	s.advance(100 * time.Millisecond)
+	follower.learnConfig(Config{Version: 1, Replicas: []string{"a", "d", "c"}, Joining: "d", Retiring: "b"})
+	s.findNode("d").pausedUntil = time.Hour
+	s.advance(200 * time.Millisecond)
+	require.NotZero(t, s.saved[Slot{index, media.VideoTrack(1)}])
+}

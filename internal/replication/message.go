@@ -13,7 +13,7 @@ import (
 type MessageType uint8
 
 const (
-	// typeAccept proposes Records[0] in Epoch. Entries below Index are saved.
+	// typeAccept proposes Records[0] in Epoch. Entries below Index are saved, and so are Slots.
 	typeAccept MessageType = iota + 1
 	// typeAcknowledge says that Slot, proposed in Epoch, is flushed.
 	typeAcknowledge

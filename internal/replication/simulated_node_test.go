@@ -19,12 +19,12 @@ type simulatedNode struct {
 	name  string
 	links map[string]*simulatedLink
 	// disk and unflushed have the index log and the media log.
-	disk, unflushed                   [2][]Write
-	directory                         Config
-	monotonicOffset, wallOffset       time.Duration
-	lastHeldVideoIndex                uint64
-	lastAnnouncedIndex                uint64
-	pausedUntil, fullUntil, slowUntil time.Duration
+	disk, unflushed                             [2][]Write
+	directory                                   Config
+	monotonicOffset, wallOffset                 time.Duration
+	lastHeldVideoIndex                          uint64
+	lastAnnouncedIndex, lastAnnouncedVideoIndex uint64
+	pausedUntil, fullUntil, slowUntil           time.Duration
 	// destroyedAt is when the node was lost for good, or 0.
 	destroyedAt time.Duration
 	isDraining  bool
@@ -290,7 +290,9 @@ func (n *simulatedNode) OnHeld(_ StreamID, record Record) {
 }
 
 func (n *simulatedNode) OnSaved(_ StreamID, record Record) {
-	n.lastAnnouncedIndex = max(n.lastAnnouncedIndex, record.Index)
+	if n.lastAnnouncedIndex = max(n.lastAnnouncedIndex, record.Index); record.Track.IsVideo() {
+		n.lastAnnouncedVideoIndex = max(n.lastAnnouncedVideoIndex, record.Index)
+	}
 	n.checkAnnouncement(n, &record)
 }
 
