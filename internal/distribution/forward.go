@@ -133,6 +133,18 @@ func (sub *subscriber) sendRange(track media.Track, lacking trackRange, end uint
 	return isDecodable
 }
 
+// sendLiveNotices sends a new subscriber in modeNotices those that its primary may be withholding.
+func (sub *subscriber) sendLiveNotices() {
+	w := &sub.stream.window
+	for _, r := range w.rows.getRowsFrom(w.next - min(w.next, livePartCount)) {
+		for track := range sub.getTracks().All() {
+			if r.isSaved(track) {
+				sub.sendSlot(itemNotice, r, track, flagBackfill)
+			}
+		}
+	}
+}
+
 // getPriority returns the priority of the part of track at index.
 func (sub *subscriber) getPriority(track media.Track, index uint64) videoPriority {
 	b := sub.getLiveBand()

@@ -3,15 +3,11 @@ package distribution
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/stage"
 )
-
-// slowNoticeDelay is the time from an index record to its notice that marks the sender as the origin, or its disk as slow.
-const slowNoticeDelay = 20 * time.Millisecond
 
 // receiveItem processes an item. Items are accepted from any node, because a
 // fetch or a closed subscription may still be answered.
@@ -39,17 +35,16 @@ func (s *stream) receiveItem(from *peer, received *item) {
 	}
 	if received.track == media.TrackIndex && r.entry == nil {
 		r.shed = s.getShed()
+		r.abandoned = r.shed & s.need.demanded
 	}
 	current := r.ensureSlot(received.track)
+	if src != nil && s.hub.Tier == TierRelay {
+		s.route.observeSaving(src, r, received)
+	}
 	if received.has(flagSaved) && !current.hasNotice {
 		current.putNotice(received.hash, from)
 		if s.hub.Tier == TierRelay && received.track == media.TrackIndex {
 			r.noticeDelay = received.delay
-		}
-		// A follower knows of a save before the origin does, so another replica may be faster than the primary.
-		isSlow := isPrimary && !from.isSelf() && current.part != nil && received.track == media.TrackIndex && s.now.Sub(r.createdAt) > slowNoticeDelay
-		if isSlow || src != nil && !isPrimary {
-			s.route.watchReplicas()
 		}
 	}
 	switch {

@@ -19,6 +19,8 @@ const (
 	failoverRate = 2000
 	// watchDuration is how long a relay takes notices from the other replicas after it needed them.
 	watchDuration = 2 * time.Second
+	// slowNoticeDelay is the time from an index record to its notice that marks the sender as the origin, or its disk as slow.
+	slowNoticeDelay = 20 * time.Millisecond
 )
 
 // route chooses a stream's sources from the verdicts on its candidates. A failed
@@ -41,6 +43,8 @@ type route struct {
 	transit, minTransit time.Duration
 	// missingSince is when the primary began to lack a demanded track, or zero.
 	missingSince time.Time
+	// savesAtOnce is set if the primary's last notice followed its record within slowNoticeDelay.
+	savesAtOnce bool
 	// isLate is counted in the primary's peer.
 	isLate bool
 }
@@ -143,7 +147,7 @@ func (r *route) update() {
 	} else if r.trial == nil {
 		r.startTrial()
 	}
-	if r.isLate || s.repair.starved != 0 || s.window.next == 0 && s.now.Sub(s.window.releasedAt) > 2*TickInterval {
+	if r.isLate || r.isSaveOverdue() || s.repair.starved != 0 || s.window.next == 0 && s.now.Sub(s.window.releasedAt) > 2*TickInterval {
 		r.watchReplicas()
 	}
 	if r.trial != nil || s.window.next == 0 && !isStalled {
@@ -263,6 +267,33 @@ func (r *route) switchPrimary(c candidate, reason string) {
 	r.primary, r.transit, r.missingSince, s.repair.starved = r.ensureSource(c), 0, time.Time{}, 0
 	r.primary.shed, r.primary.resuming, r.primary.withdrawn = 0, 0, 0
 	c.peer.primaryCount.Add(1)
+}
+
+// observeSaving takes an item that a relay is about to process, and decides whether
+// another replica may send notices sooner than the primary: a follower knows of a
+// save before the origin does, unless its disk is slow.
+func (r *route) observeSaving(src *source, target *row, received *item) {
+	s := r.stream
+	switch {
+	case src != r.primary:
+		if received.has(flagSaved) && !target.slots[received.track].hasNotice {
+			r.watchReplicas()
+		}
+	case received.track != media.TrackIndex || received.has(flagBackfill):
+	case received.has(flagSaved):
+		if r.savesAtOnce = s.now.Sub(target.createdAt) <= slowNoticeDelay || !target.isHeld(media.TrackIndex); !r.savesAtOnce && !src.peer.isSelf() {
+			r.watchReplicas()
+		}
+	case r.savesAtOnce:
+		// The release of the row cancels this timer.
+		s.wakeAt.Store(min(s.wakeAt.Load(), s.now.Add(TickInterval).UnixNano()))
+	}
+}
+
+// isSaveOverdue reports whether a primary that used to save at once has not saved the next record.
+func (r *route) isSaveOverdue() bool {
+	next := r.stream.window.rows.findRow(r.stream.window.next)
+	return r.savesAtOnce && next != nil && next.isHeld(media.TrackIndex) && r.stream.now.Sub(next.createdAt) >= TickInterval
 }
 
 // watchReplicas makes a relay take notices from every replica for watchDuration.

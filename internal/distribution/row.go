@@ -76,9 +76,10 @@ type row struct {
 	// entry is set when the row is released: it is saved and so are its predecessors.
 	entry       *media.IndexEntry
 	audioConfig *media.TrackConfig
-	// shed are the video tracks that will not arrive for this index.
-	shed      media.TrackSet
-	heldBytes int64
+	// shed are the video tracks that did not arrive for this index. Those that were
+	// demanded then are abandoned. The others can still be requested.
+	shed, abandoned media.TrackSet
+	heldBytes       int64
 	// delivered are the tracks that the Sink has received.
 	delivered media.TrackSet
 	// playlists are held from their arrival or rendering until their delivery.
@@ -131,8 +132,8 @@ func (r *row) lacks(track media.Track) bool {
 		return true
 	}
 	trackEntry, _ := r.entry.FindTrack(track)
-	isAbandoned := r.slots[track] != nil && r.slots[track].fetchCount > maxFetchCount
-	return trackEntry.Present && !r.shed.Contains(track) && !isAbandoned
+	isExhausted := r.slots[track] != nil && r.slots[track].fetchCount > maxFetchCount
+	return trackEntry.Present && !r.abandoned.Contains(track) && !isExhausted
 }
 
 // rowList holds rows in index order.

@@ -105,3 +105,21 @@ func TestRenditionBeyondTheCutoffIsWithdrawnUntilItsNextKeyframe(t *testing.T) {
 		v.requireComplete(middleTrack, stoppedAt-1, h.newest.Load()-1, steadyPause)
 	})
 }
+
+func TestPartsFromAShortCutoffCanBeRequestedAfterwards(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, Demand{Tracks: newTrackSet(lowTrack)})
+		time.Sleep(3 * time.Second)
+		first := h.newest.Load()
+		s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) { link.videoBitsPerSecond = 1 })
+		time.Sleep(3 * partDuration)
+		require.False(t, v.Reachable().Contains(topTrack))
+		s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) { link.videoBitsPerSecond = 0 })
+		time.Sleep(2 * time.Second)
+		v.SetDemand(topDemand)
+		v.Backfill(topTrack, first)
+		time.Sleep(partDuration)
+		v.requireComplete(topTrack, first, h.newest.Load()-1, steadyPause)
+	})
+}

@@ -82,9 +82,8 @@ func (sub *subscriber) update(next *request) {
 	sub.shedKey = getShedKey(s.channel, channelPriority, sub.viewerCount)
 	s.need.update()
 	if !sub.hasPayloads() {
-		// The newest notice shows at once whether this node is ahead of the subscriber's primary.
-		if r := s.window.rows.findRow(s.window.next - 1); previous.mode == modeClosed && r != nil && r.isSaved(media.TrackIndex) {
-			sub.sendSlot(itemNotice, r, media.TrackIndex, flagBackfill)
+		if previous.mode == modeClosed {
+			sub.sendLiveNotices()
 		}
 		return
 	}
