@@ -368,7 +368,7 @@ paths:
       responses: *policyResponses
   /v1/placement/strategy:
     put:
-      summary: Replace the solver with a fixed strategy, for comparison
+      summary: Replace the solver's cuts with those of a fixed strategy, for comparison
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, properties: {strategy: {$ref: "#/components/schemas/Strategy"}}}}}
@@ -660,6 +660,15 @@ components:
             reason: {type: string}
             hls_delay_ms: {type: number, nullable: true, description: An estimate for stock LL-HLS players.}
             prediction_error_ms: {type: number}
+            gain:
+              type: object
+              description: What the assignment is predicted to save against cut 4 with no rendition cap. A negative value is a cost.
+              properties:
+                age_ms: {type: number}
+                delay_ms: {type: number}
+                edge_cpu_cores: {type: number}
+                regional_cpu_cores: {type: number}
+                backhaul_bits_per_second: {type: integer, format: int64}
             stages:
               type: array
               items:

@@ -99,6 +99,14 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 	printRow("  p99 delay in players", func(feed placement.FeedStatus) any { return formatDelay("%7.1f ms", feed.Delay) })
 	printRow("  estimate for stock LL-HLS", func(feed placement.FeedStatus) any { return formatDelay("%7.1f ms", feed.HLSDelay) })
 	printRow("  prediction error", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.1f ms", feed.PredictionError) })
+	fmt.Fprintln(table, "  saved against cut 4 with no cap"+strings.Repeat("\t", len(region.Sites)))
+	printRow("    age at the site", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.1f ms", feed.Gain.Age) })
+	printRow("    delay in players", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.1f ms", feed.Gain.Delay) })
+	printRow("    edge CPU", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.2f millicores", 1000*feed.Gain.EdgeCPU) })
+	printRow("    regional CPU", func(feed placement.FeedStatus) any {
+		return fmt.Sprintf("%+7.2f millicores", 1000*feed.Gain.RegionalCPU)
+	})
+	printRow("    backhaul", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7d kbit/s", feed.Gain.Backhaul/1000) })
 	for cut := range plan.CutCount {
 		printRow(fmt.Sprint("  predicted at cut ", cut), func(feed placement.FeedStatus) any {
 			return fmt.Sprintf("%7.1f ms, %d kbit/s", feed.Options[cut].Delay, feed.Options[cut].Backhaul/1000)
