@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// essentialHeadroom is the multiple of their demand that Control and Audio may always use, for repair and to catch up.
-	essentialHeadroom = 1.4
+	// Control and Audio may always use a multiple of their demand, for repair and to catch up. It falls from maxHeadroom to
+	// minHeadroom as the congestion rises to headroomDelay, so that a path with little more room than that does not overflow.
+	minHeadroom, maxHeadroom, headroomDelay = 1.07, 1.4, 150 * time.Millisecond
 	// averageTime is the time constant of the average of the rate, which the allocator spends.
 	averageTime = time.Second
 	// maxAverageRatio bounds the ratio of that average and a rate that the path has shown, so that it follows a steep change at once.
@@ -87,7 +88,10 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 	b.total.Observe(now, path, urgency, demand.isShedding(), roundTrip)
 	// Bulk that is a small part of the traffic is not to blame for a short queue.
 	isBulkSaturated := path.BulkThroughput > path.Throughput/4
-	path.Throughput = path.BulkThroughput
+	if path.Throughput = path.BulkThroughput; isBulkSaturated && !b.bulk.IsDraining() && !path.HasHeavyLoss {
+		// Bulk regains its rate slowly, so the low throughput of a pause must not become its share.
+		path.Throughput = max(path.Throughput, min(b.bulk.Rate()*3/4, 2*path.Throughput))
+	}
 	b.bulk.Observe(now, path, 0, isBulkSaturated, roundTrip)
 	return path.HasLossBurst && path.HasHeavyLoss
 }
@@ -113,7 +117,8 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocato
 	} else if isBulkWaiting && !b.total.IsDraining() {
 		b.estimator.AdoptDelay(bulkDelay)
 	}
-	b.essentialFloor = min(essentialHeadroom*demand.measureEssentialRate(), b.ceiling)
+	headroom := max(maxHeadroom-(maxHeadroom-minHeadroom)*b.estimator.Congestion.Seconds()/headroomDelay.Seconds(), minHeadroom) + b.estimator.RandomLoss
+	b.essentialFloor = min(headroom*demand.measureEssentialRate(), b.ceiling)
 	weight := 1 - math.Exp(-elapsed.Seconds()/averageTime.Seconds())
 	share := min(b.total.Share(now), b.ceiling)
 	b.averageRate += weight * (share - b.averageRate)

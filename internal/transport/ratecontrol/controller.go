@@ -92,7 +92,7 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	if path.HasLongerPath {
 		c.share = max(c.share, c.progress.share)
 	}
-	c.progress.observe(now, c.congestion, c.share)
+	c.progress.observe(now, path, c.share)
 	// A lower throughput is mostly the drain's own effect. Following it would make links yield the faster, the shorter their round trip.
 	// It counts only while the queue is overflowing and has not begun to shrink.
 	isOverflowing := path.HasHeavyLoss || path.QueueDelay > 2*maxThreshold || throughput < severeRatio*(1-maxReduction)*c.share
@@ -101,7 +101,9 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	} else if throughput > c.share {
 		c.share += (throughput - c.share) / lossSamples
 	}
-	c.isDraining, c.drainedAt, c.rate = c.congestion > drainedDelay, now, c.share
+	// Datagrams of other links leave a short queue, which a slow link cannot drain.
+	isDrained := c.congestion <= drainedDelay || c.congestion <= 2*drainedDelay && now-c.progress.improvedAt > drainTime/4
+	c.isDraining, c.drainedAt, c.rate = !isDrained, now, c.share
 	if c.isDraining {
 		c.rate = max(c.share*(1-c.findReduction(now)), MinRate)
 	}
@@ -155,20 +157,23 @@ type drainProgress struct {
 	longestQueue       time.Duration
 	// share is that at improvedAt. It is restored if the rest of the drain proves needless.
 	share float64
-	// variedAt is the last time that it fell from peak as only a queue does. remaining is its minimum since maxQueueTime later.
-	peak, variedAt, remaining time.Duration
+	// variedAt is the last time that it behaved as only a queue does: it varied, or the path lost much.
+	// trough and peak are its extremes since then, and remaining is its minimum since maxQueueTime later.
+	trough, peak, variedAt, remaining time.Duration
 }
 
 func startDrain(now, congestion time.Duration, share float64) drainProgress {
-	return drainProgress{lowest: congestion, improvedAt: now, share: share, peak: congestion, variedAt: now}
+	return drainProgress{lowest: congestion, improvedAt: now, share: share, trough: congestion, peak: congestion, variedAt: now}
 }
 
-func (p *drainProgress) observe(now, congestion time.Duration, share float64) {
+func (p *drainProgress) observe(now time.Duration, path Estimate, share float64) {
+	congestion := path.Congestion
 	if congestion < p.lowest-drainedDelay {
 		p.lowest, p.improvedAt, p.share = congestion, now, share
 	}
-	if p.peak = max(p.peak, congestion); congestion < p.peak-minPathStep {
-		p.peak, p.variedAt = congestion, now
+	p.trough, p.peak = min(p.trough, congestion), max(p.peak, congestion)
+	if p.peak-p.trough > minPathStep || path.RecentLoss > maxRandomLoss {
+		p.trough, p.peak, p.variedAt = congestion, congestion, now
 	}
 	if now-p.variedAt < maxQueueTime || congestion < p.remaining {
 		p.remaining = congestion

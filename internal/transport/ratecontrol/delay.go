@@ -61,7 +61,8 @@ func (f *delayFilter) followFlatDelay(arrivedAt, delay time.Duration, loss float
 		return
 	}
 	lowest := slices.Min(f.minima[:])
-	if f.periodCount >= len(f.minima) && slices.Max(f.minima[:])-lowest < flatDelay && slices.Max(f.maxima[:])-lowest < drainedDelay+2*f.jitter {
+	isFlat := slices.Max(f.minima[:])-lowest < flatDelay && slices.Max(f.maxima[:])-lowest < min(drainedDelay+2*f.jitter, queuedDelay)
+	if f.periodCount >= len(f.minima) && isFlat && loss < maxRandomLoss {
 		rise := max(min(lowest, delay)-f.base-f.adopted, 0)
 		if f.adopted, f.step = f.adopted+rise, max(f.step-rise, 0); loss < flatLoss && rise < flatDelay {
 			f.base, f.adopted = f.base+f.adopted, 0

@@ -49,6 +49,8 @@ type Estimate struct {
 	HasLossBurst bool
 	// HasLongerPath reports that the last sample has shown a supposed queue to be the path's own delay.
 	HasLongerPath bool
+	// RecentLoss is the loss ratio of about the last historySamples, whatever its cause.
+	RecentLoss float64
 	// RandomLoss is the average loss ratio while there is no queue.
 	RandomLoss float64
 	// Throughput is the rate of delivery, and BulkThroughput the part of it that was bulk.
@@ -86,7 +88,7 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 	e.sampleCount++
 	*e.getSample(0) = sample{feedback, delay}
 	adopted := e.delay.adopted
-	e.QueueDelay = e.delay.observe(feedback.ArrivedAt, delay, mayStep, e.RandomLoss)
+	e.QueueDelay = e.delay.observe(feedback.ArrivedAt, delay, mayStep, e.RecentLoss)
 	if e.HasLongerPath = e.delay.adopted > adopted+drainedDelay; e.sampleCount < persistentSamples {
 		return false
 	}
@@ -100,6 +102,7 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 	}
 	e.HasHeavyLoss = heavyLoss > 0
 	sent, lost := e.countLoss(0)
+	e.RecentLoss += (lost/max(sent, 1) - e.RecentLoss) / historySamples
 	if e.HasLossBurst = lost > sent/2+persistentSamples; !e.HasLossBurst && e.Congestion < queuedDelay {
 		e.RandomLoss += min(sent/lossDatagrams, 1.0/lossSamples) * (lost/max(sent, 1) - e.RandomLoss)
 		e.RandomLoss = min(max(e.RandomLoss, 0), maxRandomLoss)
