@@ -111,8 +111,8 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocato
 		// Padding need not show more room than all the demand takes.
 		limit = min(limit, max(maxProbeRatio*demand.measureTotalRate(), b.total.Rate()))
 	}
-	bulkDelay := b.bulk.Advance(now, elapsed, roundTrip, bulkLimit)
-	if pathDelay := b.total.Advance(now, elapsed, roundTrip, limit); pathDelay > 0 {
+	bulkDelay := b.bulk.Advance(now, elapsed, roundTrip, bulkLimit, 0)
+	if pathDelay := b.total.Advance(now, elapsed, roundTrip, limit, demand.measureEssentialRate()); pathDelay > 0 {
 		b.estimator.AdoptDelay(pathDelay)
 	} else if isBulkWaiting && !b.total.IsDraining() {
 		b.estimator.AdoptDelay(bulkDelay)

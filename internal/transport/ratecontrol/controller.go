@@ -121,8 +121,8 @@ func (c *Controller) findReduction(now time.Duration) float64 {
 }
 
 // Advance runs the timers for the elapsed time before now, and raises the rate no further than
-// limit. If a drain times out, it returns the delay that the drain could not remove.
-func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float64) (pathDelay time.Duration) {
+// limit. fixedRate is the traffic that is never shed. If a drain times out, it returns the delay that the drain could not remove.
+func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit, fixedRate float64) (pathDelay time.Duration) {
 	if c.isDraining {
 		c.share = max(c.share*math.Exp(-maxYield*(1-c.urgency)*(1-c.urgency)*min(elapsed, drainTime).Seconds()), MinRate)
 		if now-c.progress.variedAt > 2*maxQueueTime+roundTrip {
@@ -132,7 +132,8 @@ func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit float6
 		}
 		return 0
 	}
-	growth := maxGrowth*max(c.urgency*c.urgency, minGrowthShare) + c.findSearchGrowth(now, roundTrip)
+	// Only the other traffic drains an overshoot, so the growth is mostly in proportion to that.
+	growth := maxGrowth*max(c.urgency*c.urgency*max(1-fixedRate/c.rate, 3*minGrowthShare), minGrowthShare) + c.findSearchGrowth(now, roundTrip)
 	if c.rate < limit {
 		c.rate = min(c.rate*math.Exp(growth*elapsed.Seconds()), limit)
 	}

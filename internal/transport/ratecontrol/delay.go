@@ -45,8 +45,11 @@ func (f *delayFilter) observe(arrivedAt, delay time.Duration, mayStep bool, loss
 	f.followFlatDelay(arrivedAt, delay, loss)
 	// One fast datagram does not disprove a longer path with jitter.
 	highest := slices.Max(f.recent[:])
-	f.adopted = min(f.adopted, highest-f.base)
-	f.step = min(f.step, highest-f.base-f.adopted)
+	if highest-f.base < f.adopted-drainedDelay {
+		// It was a queue, and the rest of it may be one too.
+		f.adopted = 0
+	}
+	f.step = max(min(f.step, highest-f.base-f.adopted), 0)
 	if f.queue = f.measureQueue(slices.Min(f.recent[:])); f.queue > maxThreshold/2 {
 		// The step was the beginning of a queue.
 		f.queue, f.step = f.queue+f.step, 0
