@@ -30,18 +30,20 @@ type Setting struct {
 // Directory is a node's copy of the registry. Reads never wait for the network.
 type Directory struct {
 	members atomic.Pointer[Members]
+	// channels, which maps an ID to its *Channel, and revision change only under mutex.
+	// The media path reads them without it, because each writer would stop all readers.
+	channels sync.Map
+	revision atomic.Int64
 
 	mutex              sync.RWMutex // guards the fields below
-	revision           int64
 	membershipRevision int64
-	channels           map[string]*Channel
 	settings           map[string]Setting
 	changed            chan struct{}
 }
 
 // NewDirectory returns a directory at revision 0 with no channels.
 func NewDirectory(membership Membership) *Directory {
-	directory := &Directory{channels: map[string]*Channel{}, settings: map[string]Setting{}, changed: make(chan struct{})}
+	directory := &Directory{settings: map[string]Setting{}, changed: make(chan struct{})}
 	directory.members.Store(NewMembers(membership))
 	return directory
 }
@@ -49,11 +51,16 @@ func NewDirectory(membership Membership) *Directory {
 // Members returns the current members.
 func (d *Directory) Members() *Members { return d.members.Load() }
 
+// findRecord returns the record of id, even a tombstone, or nil.
+func (d *Directory) findRecord(id string) *Channel {
+	value, _ := d.channels.Load(id)
+	channel, _ := value.(*Channel)
+	return channel
+}
+
 // FindChannel returns the channel called id, unless it is unknown or deleted.
 func (d *Directory) FindChannel(id string) (*Channel, bool) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	if channel := d.channels[id]; channel != nil && !channel.Deleted {
+	if channel := d.findRecord(id); channel != nil && !channel.Deleted {
 		return channel, true
 	}
 	return nil, false
@@ -62,9 +69,7 @@ func (d *Directory) FindChannel(id string) (*Channel, bool) {
 // GetChannelRecord returns a shallow copy of the record of id, even a
 // tombstone. The record of an unknown channel has Revision 0.
 func (d *Directory) GetChannelRecord(id string) Channel {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	if channel := d.channels[id]; channel != nil {
+	if channel := d.findRecord(id); channel != nil {
 		return *channel
 	}
 	return Channel{ID: id}
@@ -86,11 +91,7 @@ func (d *Directory) FindSetting(key string) Setting {
 
 // Revision returns the registry revision that the directory is complete up to.
 // It is 0 until the node has heard from the registry or loaded a saved copy.
-func (d *Directory) Revision() int64 {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.revision
-}
+func (d *Directory) Revision() int64 { return d.revision.Load() }
 
 // Changed returns a channel that is closed at the next change.
 func (d *Directory) Changed() <-chan struct{} {
@@ -104,12 +105,12 @@ func (d *Directory) Changed() <-chan struct{} {
 func (d *Directory) ChangesSince(revision int64) Update {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	update := Update{Revision: d.revision}
+	update := Update{Revision: d.Revision()}
 	if d.membershipRevision > revision {
 		update.Membership, update.MembershipRevision = &d.Members().Membership, d.membershipRevision
 	}
-	for _, channel := range d.channels {
-		if channel.Revision > revision {
+	for _, value := range d.channels.Range {
+		if channel := value.(*Channel); channel.Revision > revision {
 			update.Channels = append(update.Channels, channel)
 		}
 	}
@@ -125,14 +126,13 @@ func (d *Directory) ChangesSince(revision int64) Update {
 func (d *Directory) Apply(update Update) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.revision = max(d.revision, update.Revision)
 	if update.Membership != nil && update.MembershipRevision > d.membershipRevision {
 		d.membershipRevision = update.MembershipRevision
 		d.members.Store(NewMembers(*update.Membership))
 	}
 	for _, channel := range update.Channels {
-		if current := d.channels[channel.ID]; current == nil || channel.Revision > current.Revision {
-			d.channels[channel.ID] = channel
+		if current := d.findRecord(channel.ID); current == nil || channel.Revision > current.Revision {
+			d.channels.Store(channel.ID, channel)
 		}
 	}
 	for _, setting := range update.Settings {
@@ -140,6 +140,7 @@ func (d *Directory) Apply(update Update) {
 			d.settings[setting.Key] = setting
 		}
 	}
+	d.revision.Store(max(d.Revision(), update.Revision))
 	close(d.changed)
 	d.changed = make(chan struct{})
 }
