@@ -118,6 +118,7 @@ type Hub struct {
 	unflushedPeers       workQueue[*peer]
 
 	// Only Tick uses these: what the streams last saw of the directory and the plan, and where a tick starts.
+	members   *cluster.Members
 	revision  int64
 	plan      *plan.Plan
 	tickCount int
@@ -172,12 +173,10 @@ func (h *Hub) Flush() {
 func (h *Hub) Tick() {
 	now := h.Network.Now()
 	h.isBacklogged.Store(h.Network.GetLag() > queueThreshold)
+	h.followDirectory(now)
 	h.standbys.refresh(now)
 	h.peers.poll(now)
 	shouldWakeAll := h.shouldWakeAll.Swap(false)
-	if revision := h.Directory.Revision(); revision != h.revision {
-		h.revision, shouldWakeAll = revision, true
-	}
 	if h.Tier == TierEdge {
 		if current := h.GetPlan(); current != h.plan {
 			h.plan, shouldWakeAll = current, true
@@ -202,6 +201,30 @@ func (h *Hub) Tick() {
 		h.mutex.Unlock()
 	}
 	h.metrics.streams.Set(float64(len(streams)))
+}
+
+// followDirectory passes the directory's changes to the standbys and to the streams that they concern.
+func (h *Hub) followDirectory(now time.Time) {
+	if members := h.Directory.Members(); members != h.members {
+		h.members, h.revision = members, 0
+		h.standbys.reset(members)
+		h.shouldWakeAll.Store(true)
+	}
+	if h.revision == h.Directory.Revision() {
+		return
+	}
+	changes := h.Directory.ChangesSince(h.revision)
+	h.revision = changes.Revision
+	for _, channel := range changes.Channels {
+		h.standbys.addChannel(h.members, channel)
+		if s := h.lockStream([]byte(channel.ID), now); s != nil {
+			for _, sub := range s.subscribers {
+				sub.updateShedKey()
+			}
+			s.wake()
+			s.mutex.Unlock()
+		}
+	}
 }
 
 // Drain asks every subscriber to move to another node, and serves it until it

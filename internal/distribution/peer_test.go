@@ -167,3 +167,22 @@ func TestEdgeInALargeSiteWatchesOnlyWhatItsStreamsNeed(t *testing.T) {
 		}
 	})
 }
+
+func TestChangeOfAChannelReachesItsRunningStreams(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("d-edge-0", testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		relay := s.getPrimary(TierEdge, "d-edge-0")
+		require.Equal(t, "a-0", s.getPrimary(TierRelay, relay))
+		s.directory.Apply(cluster.Update{Revision: 2, Channels: []*cluster.Channel{
+			{ID: testChannel, Revision: 2, Priority: 100, ReplicaSet: cluster.ReplicaSet{Replicas: replicaNames, ProposedReplicas: []string{"b-0", "a-1", "c-0"}}},
+		}})
+		time.Sleep(2 * time.Second)
+		require.Equal(t, "b-0", s.getPrimary(TierRelay, relay))
+		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
+		held := s.hubs[TierRelay][relay].lockStream([]byte(testChannel), time.Now())
+		defer held.mutex.Unlock()
+		require.Equal(t, getShedKey(testChannel, 100, 1), held.subscribers[0].shedKey)
+	})
+}

@@ -15,12 +15,9 @@ const keepAliveInterval = 20 * time.Second
 // that a cold join does not wait for a handshake. Only Hub.Tick uses it.
 type standbySet struct {
 	hub *Hub
-	// names is complete for members up to revision. It starts with the
-	// relayCount relays by which an edge tells whether its site is cut off.
+	// names starts with the relayCount relays by which an edge tells whether its site is cut off.
 	names      []string
 	relayCount int
-	members    *cluster.Members
-	revision   int64
 	// watched are those of the relays whose verdict the set keeps current.
 	watched []*peer
 	// openCount of names have had a message since keptAliveAt.
@@ -30,10 +27,6 @@ type standbySet struct {
 
 func (s *standbySet) refresh(now time.Time) {
 	h := s.hub
-	if h.Tier == TierReplica {
-		return
-	}
-	s.update()
 	if now.Sub(s.keptAliveAt) > keepAliveInterval {
 		s.openCount, s.keptAliveAt = 0, now
 	}
@@ -59,34 +52,28 @@ func (s *standbySet) watchRelays(count int, now time.Time) {
 	s.watched = s.watched[:count]
 }
 
-// update adds the standbys of the channels that have changed in the directory.
-func (s *standbySet) update() {
+// reset forgets all standbys but the relays of an edge. The caller then adds every channel.
+func (s *standbySet) reset(members *cluster.Members) {
 	h := s.hub
-	members := h.Directory.Members()
-	if members != s.members {
-		s.watchRelays(0, time.Time{})
-		*s = standbySet{hub: h, members: members}
-		if h.Tier == TierEdge {
-			s.add(h.router.listRelays(members, h.Self.Name, nil))
-			s.relayCount = len(s.names)
-		}
+	s.watchRelays(0, time.Time{})
+	if *s = (standbySet{hub: h}); h.Tier == TierEdge {
+		s.add(h.router.listRelays(members, h.Self.Name, nil))
+		s.relayCount = len(s.names)
 	}
-	if s.revision == h.Directory.Revision() {
+}
+
+// addChannel adds the nodes that would feed channel to this one.
+func (s *standbySet) addChannel(members *cluster.Members, channel *cluster.Channel) {
+	h := s.hub
+	if h.Tier == TierReplica || channel.Deleted || channel.Ended ||
+		h.Tier == TierRelay && findHomeRelay(members.InRegion(cluster.RoleRegional, h.Self.Region), channel.ID, getLiveReplicas(channel)) != h.Self.Name {
 		return
 	}
-	changes := h.Directory.ChangesSince(s.revision)
-	s.revision = changes.Revision
-	for _, channel := range changes.Channels {
-		if channel.Deleted || channel.Ended ||
-			h.Tier == TierRelay && findHomeRelay(members.InRegion(cluster.RoleRegional, h.Self.Region), channel.ID, getLiveReplicas(channel)) != h.Self.Name {
-			continue
-		}
-		candidates := h.router.listCandidates(channel.ID, "")
-		if len(candidates) > 0 && candidates[0].depth > 0 {
-			candidates = candidates[:1]
-		}
-		s.add(candidates)
+	candidates := h.router.listCandidates(channel.ID, "")
+	if len(candidates) > 0 && candidates[0].depth > 0 {
+		candidates = candidates[:1]
 	}
+	s.add(candidates)
 }
 
 func (s *standbySet) add(candidates []candidate) {

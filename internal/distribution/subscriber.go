@@ -75,11 +75,7 @@ func (sub *subscriber) update(next *request) {
 	s, previous := sub.stream, sub.interest
 	sub.request = *next
 	sub.suspended &= sub.getTracks()
-	channelPriority := 0
-	if record, found := s.hub.Directory.FindChannel(s.channel); found {
-		channelPriority = record.Priority
-	}
-	sub.shedKey = getShedKey(s.channel, channelPriority, sub.viewerCount)
+	sub.updateShedKey()
 	s.need.update()
 	if !sub.hasPayloads() {
 		if previous.mode == modeClosed {
@@ -96,6 +92,14 @@ func (sub *subscriber) update(next *request) {
 	if parent := sub.findOverflowParent(); parent != nil {
 		sub.peer.queueItem(&item{channel: s.name, itemType: itemRedirect, payload: []byte(parent.name)}, transport.Audio, s.now)
 	}
+}
+
+func (sub *subscriber) updateShedKey() {
+	channelPriority := 0
+	if record, found := sub.stream.hub.Directory.FindChannel(sub.channel); found {
+		channelPriority = record.Priority
+	}
+	sub.shedKey = getShedKey(sub.channel, channelPriority, sub.viewerCount)
 }
 
 // startIndexTrack sends the index records that a new subscriber lacks. One that
