@@ -22,7 +22,7 @@ const (
 	maxOutboxBytes = 256 << 10
 )
 
-var errNotReady = errors.New("this node has not loaded the list of channels yet")
+var errNotReady = errors.New("this node cannot check the stream key, because it reaches neither the registry nor the channel's replicas")
 
 // connection is one lane of a host, by the native protocol.
 type connection struct {

@@ -33,8 +33,8 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
-	// directoryLag is how long a new channel or key may take to reach this node.
-	directoryLag = 700 * time.Millisecond
+	// registryTimeout bounds each attempt to confirm a record before a host is refused.
+	registryTimeout = 2 * time.Second
 	// refreshTimeout covers a call to a silent replica and one to the registry.
 	refreshTimeout = 5 * time.Second
 )
@@ -206,17 +206,23 @@ func (s *Service) startRecordRefresh(origin *replica.Origin) <-chan struct{} {
 	return refreshed
 }
 
-// authenticate waits briefly for the directory before it returns a publish.Refusal.
+// authenticate returns a publish.Refusal only for a current record, because a refusal stops the host for good.
 func (s *Service) authenticate(ctx context.Context, channel, streamKey string) error {
-	ctx, cancel := context.WithTimeout(ctx, directoryLag)
+	record, _ := s.env.Directory.FindChannel(channel)
+	if checkStreamKey(record, streamKey) == nil {
+		return nil
+	}
+	registryContext, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	var refusal error
-	s.env.Directory.WaitUntil(ctx, func() bool {
-		record, _ := s.env.Directory.FindChannel(channel)
-		refusal = checkStreamKey(record, streamKey)
-		return refusal == nil
-	})
-	if refusal != nil && s.env.Directory.Revision() == 0 {
+	_, err := s.registry.GetRevision(registryContext)
+	if err != nil && record != nil {
+		replicaContext, cancel := context.WithTimeout(ctx, registryTimeout)
+		defer cancel()
+		err = directory.Refresh(replicaContext, s.env, channel)
+	}
+	record, _ = s.env.Directory.FindChannel(channel)
+	refusal := checkStreamKey(record, streamKey)
+	if refusal != nil && err != nil {
 		return errNotReady
 	}
 	return refusal

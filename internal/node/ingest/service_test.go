@@ -27,6 +27,7 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (
@@ -37,7 +38,9 @@ const (
 
 var replicaNames = []string{"a", "b", "c"}
 
-// fixture is four regional nodes, of which "d" is no replica of testChannel.
+const registryName = "registry"
+
+// fixture is four regional nodes, of which "d" is no replica of testChannel, and a registry node that serves nothing.
 type fixture struct {
 	*testing.T
 	cluster *servicetest.Cluster
@@ -56,8 +59,9 @@ func newFixture(t *testing.T) *fixture {
 	for _, name := range []string{"a", "b", "c", "d"} {
 		nodes = append(nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
 	}
+	registryNode := cluster.Node{Name: registryName, Role: cluster.RoleRegistry, Region: "a"}
 	configure := func(node *config.Node) { node.ReconnectWindow = 4 * time.Second }
-	f := &fixture{T: t, cluster: servicetest.Start(t, servicetest.Options{Nodes: nodes, Configure: configure}), states: make(chan ShowState, 100)}
+	f := &fixture{T: t, cluster: servicetest.Start(t, servicetest.Options{Nodes: append(nodes, registryNode), Configure: configure}), states: make(chan ShowState, 100)}
 	f.webhookURL = f.startWebhookReceiver()
 	for _, member := range nodes {
 		f.startServices(f.cluster.Node(member.Name))
@@ -311,6 +315,8 @@ func TestNewerPublisherReplacesTheOlder(t *testing.T) {
 
 func TestHostsAreRefusedByKey(t *testing.T) {
 	f := newFixture(t)
+	// Only the registry can confirm that a channel does not exist.
+	transport.Serve(f.cluster.Node(registryName).Transport, "registry.read", func(context.Context, string, int64) (cluster.Update, error) { return cluster.Update{}, nil })
 	useRTMP := func(options *host.Options) { options.RTMPURLs = []string{f.cluster.Node("a").Self.RTMPURL} }
 	assert.ErrorIs(t, f.waitForHost(f.startHost(func(options *host.Options) { options.Publisher.Channel = "other" })), client.ErrUnknownChannel)
 
