@@ -113,13 +113,15 @@ func TestNodeAPI(t *testing.T) {
 	require.Equal(t, http.StatusRequestTimeout, response.StatusCode)
 }
 
-func TestInterruptedShowIsListedAsReconnecting(t *testing.T) {
+func TestInterruptedShowIsListedAsReconnectingAndKeepsItsRecordingLinks(t *testing.T) {
 	t.Parallel()
 	running := startCluster(t, launcher.Options{ConfigureNode: func(_ cluster.Node, settings *config.Node) { settings.ReconnectWindow = 5 * time.Minute }})
 	api := newAPIClient(t, running)
 	notifications, _ := receiveWebhooks(api, "auction")
-	publisher := startHost(t, running, createChannel(t, running, "auction", "east"), useLowBitrates)
+	channel := createChannel(t, running, "auction", "east")
+	publisher := startHost(t, running, channel, useLowBitrates)
 	waitForNotification(t, notifications, "channel.live")
+	link := api.APIURL + api.callObject(201, "POST /v1/channels/auction/recording-links", "")["path"].(string)
 	require.NoError(t, publisher.stop())
 	waitForNotification(t, notifications, "channel.reconnecting")
 	for _, node := range running.WithRole(cluster.RoleRegional) {
@@ -135,4 +137,13 @@ func TestInterruptedShowIsListedAsReconnecting(t *testing.T) {
 		}
 		return nil
 	})
+
+	// A recording link outlasts a generation, and not the channel.
+	startHost(t, running, channel, useLowBitrates)
+	waitForNotification(t, notifications, "channel.live")
+	require.EqualValues(t, 1, api.callObject(200, "GET /v1/channels/auction", "")["generation"])
+	waitForStatus(t, 10*time.Second, link, http.StatusOK)
+	api.call(204, "DELETE /v1/channels/auction", "")
+	createChannel(t, running, "auction", "east")
+	waitForStatus(t, 10*time.Second, link, http.StatusForbidden)
 }

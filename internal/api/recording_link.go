@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
@@ -17,9 +18,14 @@ const (
 	recordingLinkLifetime = 10 * time.Minute
 )
 
-// formatRecordingResource names what a link allows. It changes if the channel is created again.
-func formatRecordingResource(channel *cluster.Channel) string {
-	return fmt.Sprintf("recording/%s/%d", channel.ID, channel.Generation)
+// formatRecordingResource names what a link allows.
+func formatRecordingResource(channel *cluster.Channel) string { return "recording/" + channel.ID }
+
+// hasGeneration reports whether the subject of a link, the generation in which it was made,
+// belongs to channel. A channel that is created again has none of its predecessor's.
+func hasGeneration(channel *cluster.Channel, subject string) bool {
+	matches := func(set cluster.ReplicaSet) bool { return fmt.Sprint(set.Generation) == subject }
+	return matches(channel.ReplicaSet) || slices.ContainsFunc(channel.EarlierSets, matches)
 }
 
 func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) error {
@@ -28,7 +34,7 @@ func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	expiry := s.env.Transport.Now().Add(recordingLinkLifetime).Truncate(time.Second).UTC()
-	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel), auth.Grant{Expiry: expiry})
+	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel), auth.Grant{Subject: fmt.Sprint(channel.Generation), Expiry: expiry})
 	if err != nil {
 		return err
 	}
@@ -40,7 +46,8 @@ func (s *Server) getLinkedRecording(w http.ResponseWriter, r *http.Request) erro
 	w.Header().Set("Cache-Control", "no-store")
 	channel := s.env.Directory.GetChannelRecord(r.PathValue("id"))
 	query := r.URL.Query()
-	if _, err := s.apiTokens.VerifyGrant(auth.ScopeRecordings, query.Get(auth.TokenParameter), formatRecordingResource(&channel), s.env.Transport.Now()); err != nil {
+	grant, err := s.apiTokens.VerifyGrant(auth.ScopeRecordings, query.Get(auth.TokenParameter), formatRecordingResource(&channel), s.env.Transport.Now())
+	if err != nil || !hasGeneration(&channel, grant.Subject) {
 		return httpjson.Errorf(http.StatusForbidden, "the recording link is invalid or has expired")
 	}
 	query.Del(auth.TokenParameter)
