@@ -38,6 +38,9 @@ One run each of `livedge simulate` with 40 channels, on the link of that hour.
 With real bitrates in `capped-region.yaml`, trials for video still drew 7 to 15 Mbit/s of a 19 Mbit/s cap
 every few seconds. Their backoff had been expiring while the path was full. They now carry one
 rendition without backfill, and fail when a queue appears. Out of budget went from 9.3% to 7.0%, with the link's changes of that hour too.
+Even one trial unsettled the links at the onset, and the idle link's queue, sampled once a second, did not always show the cap. So a detour
+for what the relay itself lacks is now tried only if that is the lowest rendition. The cost: behind a cap on a regional site's inbound links
+alone, a channel that keeps its lowest rendition gets no higher one.
 
 ## What separate machines corrected
 
@@ -50,6 +53,23 @@ A node with a third of its CPU looked healthy once its streams had left, got the
 
 Rows and slots are 6% of a relay's heap at 2% payload. Re-encoded index records were 30%, and are now freed once they are forwarded.
 
+Two savings were too eager. Taking notices from other replicas only while the primary's are slow missed a follower whose disk
+had stalled, since no notice came at all: 59 gaps in a short run, and none once a timer covers it. And waking every stream at each
+directory change made every tick a full pass while replicas were replaced.
+
+## A cap of twice a reduced audio bitrate
+
+`regional-degradation-without-replica.yaml` has 16 kbit/s of audio, so the cap is 800 bytes a part, and a record took about 735 on the wire.
+
+| Build, shortened scenario | Longest audio gap in each run |
+|---|---|
+| `lag` trials between replicas in the Audio class, and every fetch for a record answered | 5.0 s in the whole scenario. 76 streams changed replica in 2 s, which only moved the queue |
+| Such a trial only from a peer that lacks CPU; no answer for a record that the link still holds | 1.1 s with 400 channels, but 8.7 and 10.2 s with 200 and no route change to speak of |
+| No separate notice and no origin state on such a link (7% fewer bytes), and a late hole skipped sooner | 1.1 and 1.9 s |
+| The link stops sending 1.4 times its audio into a full buffer | 0.9 s |
+
+The second row's cause was in the link: its floor for audio kept the buffer overflowing, so that some records needed four transmissions.
+
 ## A gap without a fault
 
 `forced-moves.yaml` once had an unexplained gap, and its history was not kept. A random test of joins and moves found one in 200 seeds of the old
@@ -59,5 +79,5 @@ Whether that was the scenario's gap cannot be shown.
 
 ## Not achieved
 
-The package is no shorter: about 4,500 lines against 4,400. Leases, batches and trials took what the guards and the allocator freed.
-It has about 55 numeric constants against 99, and its largest type has 27 methods against 102.
+The package is no shorter: about 4,700 lines against 4,400. Leases, batches and trials took what the guards and the allocator freed.
+It has about 55 numeric constants against 99, and its largest type has about 30 methods against 102.

@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -215,6 +216,7 @@ func (h *Hub) followDirectory(now time.Time) {
 	}
 	changes := h.Directory.ChangesSince(h.revision)
 	h.revision = changes.Revision
+	slices.SortFunc(changes.Channels, func(a, b *cluster.Channel) int { return cmp.Compare(a.ID, b.ID) })
 	for _, channel := range changes.Channels {
 		h.standbys.addChannel(h.members, channel)
 		if s := h.lockStream([]byte(channel.ID), now); s != nil {
