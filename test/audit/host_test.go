@@ -92,6 +92,20 @@ func (s *show) checkEventPart(id string, index uint64) {
 	}
 }
 
+// isLive reports whether the host has started, and has never been cut off for so long that its show may have ended.
+func (s *show) isLive(now time.Time) bool {
+	// The default reconnect_window is 30 s.
+	const maxOutage = 28 * time.Second
+	parts := s.listSavedParts()
+	for _, saved := range slices.Backward(parts) {
+		if now.Sub(saved.time) > maxOutage {
+			return false
+		}
+		now = saved.time
+	}
+	return len(parts) > 0
+}
+
 func (s *show) getCaptureTime(track, number int) time.Time {
 	return s.startTime.Add(s.encoding.getDecodeTime(track, number))
 }

@@ -135,7 +135,7 @@ func (s *show) sendEventsContinuously(ctx context.Context, running *cluster, ran
 	nodes := running.listNodes("regional")
 	var firstTime time.Time
 	for number, attempt := 0, 0; sleepContext(ctx, 300*time.Millisecond); attempt++ {
-		id, wasLive := fmt.Sprint(s.ID, "-bid-", number), len(s.listSavedParts()) > 0
+		id, wasLive := fmt.Sprint(s.ID, "-bid-", number), s.isLive(time.Now())
 		if attempt == 0 {
 			s.mutex.Lock()
 			firstTime, s.eventTimes[id] = time.Now(), time.Now()

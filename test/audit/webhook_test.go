@@ -105,7 +105,7 @@ func (r *webhookReceiver) checkShows(t *testing.T, shows []*show, endTime time.T
 			types = nil
 			for _, received := range r.listNotifications(live.ID) {
 				types = append(types, received.Type)
-				r.record.check("a show that runs is not reported as ended", received.Type != "channel.ended" || received.arrivalTime.After(endTime), "%+v", received)
+				r.record.check("a show that runs is not reported as ended", received.Type != "channel.ended" || received.arrivalTime.After(endTime) || !live.isLive(endTime), "%+v", received)
 			}
 			if !slices.Contains(types, "channel.live") || types[len(types)-1] != "channel.ended" {
 				return fmt.Errorf("the webhooks of %s are %v", live.ID, r.listNotifications(live.ID))
