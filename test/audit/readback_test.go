@@ -24,8 +24,12 @@ const (
 // manifest is recording.json.
 type manifest struct {
 	SHA256 string
-	Events []struct{ ID string }
-	Parts  []struct {
+	Events []struct {
+		ID     string
+		Time   time.Time
+		Offset float64
+	}
+	Parts []struct {
 		Track, SHA256 string
 		Index         uint64
 	}
@@ -202,17 +206,5 @@ func (s *show) readEverything(t *testing.T, running *cluster) {
 	if !s.isNative() || len(parsed.Parts) == 0 {
 		return
 	}
-	file := running.requireAPI(t, http.MethodGet, path+".mp4", "").body
-	samples, err := parseSamples(file)
-	s.record.check("a recording matches its manifest", err == nil && hashContent(file) == parsed.SHA256, "%s: %v", s.ID, err)
-	for trackID, track := range map[uint32]int{1: trackVideo0, 2: trackAudio} {
-		numbers := s.listFrameNumbers(track, slices.DeleteFunc(slices.Clone(samples), func(candidate sample) bool { return candidate.trackID != trackID }))
-		repeatCount := 0
-		for position := 1; position < len(numbers); position++ {
-			if numbers[position] <= numbers[position-1] {
-				repeatCount++
-			}
-		}
-		s.record.check("P1 a recording has its frames once and in order", repeatCount == 0, "%s/%s goes backward %d times", s.ID, formatTrack(track), repeatCount)
-	}
+	s.checkRecordingFile(running.requireAPI(t, http.MethodGet, path+".mp4", "").body, parsed)
 }
