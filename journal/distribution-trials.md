@@ -57,6 +57,11 @@ Two savings were too eager. Taking notices from other replicas only while the pr
 had stalled, since no notice came at all: 59 gaps in a short run, and none once a timer covers it. And waking every stream at each
 directory change made every tick a full pass while replicas were replaced.
 
+An audit with a 3 s buffer on a regional site's links found an edge that stayed for 3 s on its late relay. The channels that this site originated
+were late on every route, and their trials took the one slot again and again: in 13 of 30 runs of a unit test, other channels moved late or never.
+Now a stream whose trial ends waits a tick, a trial that delivers nothing does not count as a failure, and `lag` starts with eight. Ending such a trial
+at the source's first answer was tried, and broke three other tests.
+
 ## A cap of twice a reduced audio bitrate
 
 `regional-degradation-without-replica.yaml` has 16 kbit/s of audio, so the cap is 800 bytes a part, and a record took about 735 on the wire.

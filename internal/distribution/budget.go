@@ -19,7 +19,7 @@ type budgetPolicy struct {
 // budgetPolicies make trials as frequent as they are cheap and urgent. Only
 // reasonVideo backs off for long, and no recovery depends on it.
 var budgetPolicies = map[trialReason]budgetPolicy{
-	reasonLag:      {1, 7, 500 * time.Millisecond, 500 * time.Millisecond},
+	reasonLag:      {8, 7, 500 * time.Millisecond, 500 * time.Millisecond},
 	reasonVideo:    {1, 3, 2 * time.Second, 16 * time.Second},
 	reasonReturn:   {1, 3, time.Second, time.Second},
 	reasonHandover: {maxTrialCount, 1, time.Second, time.Second},

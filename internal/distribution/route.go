@@ -136,7 +136,9 @@ func (r *route) update() {
 	} else if r.missingSince.IsZero() {
 		r.missingSince = s.now
 	}
-	if r.trial != nil {
+	// A stream whose trial ends leaves its share of the budget to the next streams of this tick.
+	hadTrial := r.trial != nil
+	if hadTrial {
 		r.trial.update()
 	}
 	if target, reason := r.findFailoverTarget(); target != nil {
@@ -144,7 +146,7 @@ func (r *route) update() {
 			r.switchPrimary(*target, reason)
 		}
 		s.wake()
-	} else if r.trial == nil {
+	} else if !hadTrial {
 		r.startTrial()
 	}
 	if r.isLate || r.isSaveOverdue() || s.repair.starved != 0 || s.window.next == 0 && s.now.Sub(s.window.releasedAt) > 2*TickInterval {

@@ -183,6 +183,8 @@ type host struct {
 	// stalledReplica is the name of a follower that saves no part, or nil. Each
 	// entry tells it that the one before is saved.
 	stalledReplica atomic.Pointer[string]
+	// isStalled keeps the parts from every replica.
+	isStalled atomic.Bool
 	// newest is the newest index that is cut.
 	newest atomic.Uint64
 }
@@ -237,7 +239,9 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 	if !sleep(ctx, partDuration/2) {
 		return false
 	}
-	h.newest.Store(index)
+	if h.newest.Store(index); h.isStalled.Load() {
+		return true
+	}
 	for position, name := range replicaNames {
 		partDelay, saveDelay := regionDelay, time.Millisecond
 		if position == origin {

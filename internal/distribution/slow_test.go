@@ -133,3 +133,29 @@ func TestNodeThatWaitsForTheCPUBlamesNoOtherNode(t *testing.T) {
 		require.Zero(t, testutil.CollectAndCount(s.hubs[TierEdge]["d-edge-0"].metrics.trials))
 	})
 }
+
+// When a regional site falls behind, so do the channels that it originates, on every route.
+func TestChannelsThatAreLateEverywhereDoNotHoldBackTheOthers(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		var hosts []*host
+		var viewers []*viewer
+		for number := range 24 {
+			channel := fmt.Sprint("other", number)
+			hosts, viewers = append(hosts, s.startHost(channel)), append(viewers, s.startViewer("d-edge-0", channel, Demand{}))
+		}
+		time.Sleep(3 * time.Second)
+		for _, h := range hosts[:18] {
+			h.isStalled.Store(true)
+		}
+		for _, replica := range replicaNames {
+			for _, relay := range []string{"d-0", "d-1"} {
+				s.updateLink(replica, relay, func(link *simulatedLink) { link.delay = 10 * time.Second })
+			}
+		}
+		time.Sleep(8 * time.Second)
+		for _, v := range viewers[18:] {
+			v.requireComplete(topTrack, 1, 0, 1800*time.Millisecond)
+			require.WithinDuration(t, time.Now(), v.lastEntryAt, steadyPause)
+		}
+	})
+}

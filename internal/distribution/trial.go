@@ -202,6 +202,8 @@ func (t *trial) update() {
 			r.stream.hub.shouldWakeAll.Store(true) // The budget has grown, and audio cannot wait for its next entry.
 		}
 		r.switchPrimary(src.candidate, string(t.reason))
+	case hasFailed && t.reason == reasonLag && t.partCounts[media.TrackIndex] == 0 && !r.isFull(&src.candidate):
+		t.end(outcomeCanceled) // The channel itself may have stalled, which says nothing about the others.
 	case hasFailed:
 		t.end(outcomeFailure)
 	}
