@@ -29,4 +29,6 @@ A notification is a function of a saved entry, so every node gives it the same I
 
 The first draft of that check took "a notification says live, and my log is empty" for an interrupted show. On a follower behind a congested link the notification can overtake the entry, and the made-up end, at the generation's last index, would have suppressed every later notification. Reading the code found this before any run.
 
+The file was plain JSON at first. A flipped bit in a key loaded a notification with no type, on which the node panicked at every start, and one in a digit would have suppressed later notifications. It now has the directory's format, with a checksum.
+
 The eight shared queues became one goroutine for each channel with something pending.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/node/statefile"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -55,7 +56,7 @@ type Service struct {
 func New(env *service.Environment, checkRegistry func() error) (*Service, error) {
 	s := &Service{env: env, checkRegistry: checkRegistry}
 	if env.Self.Role == cluster.RoleRegional {
-		saved, err := readCopy(s.getPath())
+		saved, err := statefile.Read[cluster.Update](s.getPath())
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath(), "error", err)
 		}
@@ -159,7 +160,7 @@ func (s *Service) saveChanges(ctx context.Context) {
 func (s *Service) save() error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	return writeCopy(s.getPath(), s.env.Directory.ChangesSince(0))
+	return statefile.Write(s.getPath(), s.env.Directory.ChangesSince(0))
 }
 
 func (s *Service) getPath() string { return filepath.Join(s.env.Config.DataDirectory, fileName) }

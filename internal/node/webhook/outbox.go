@@ -2,26 +2,23 @@ package webhook
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/node/statefile"
 	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (
 	methodMerge = "webhook.merge"
-	fileName    = "webhooks.v1.json"
+	fileName    = "webhooks.v1.json.gz"
 	// checkInterval is how often changes are saved and deliveries are resumed.
 	checkInterval = 100 * time.Millisecond
 	// takeoverDelay is how often a replica asks whether another one is delivering what it holds.
@@ -62,11 +59,7 @@ type mergeMessage struct {
 // NewOutbox loads the node's saved notifications.
 func NewOutbox(env *service.Environment) *Outbox {
 	o := &Outbox{env: env, sender: newSender(env), channels: map[string]*channelState{}, waiting: map[string]time.Time{}}
-	var saved map[string]queue
-	content, err := os.ReadFile(o.getPath())
-	if err == nil {
-		err = json.Unmarshal(content, &saved)
-	}
+	saved, err := statefile.Read[map[string]queue](o.getPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		env.Logger.Warn("ignoring a damaged copy of the webhook notifications", "path", o.getPath(), "error", err)
 	}
@@ -184,11 +177,7 @@ func (o *Outbox) save() {
 	}
 	o.isUnsaved = false
 	o.mutex.Unlock()
-	content, err := json.Marshal(queues)
-	if err == nil {
-		err = renameio.WriteFile(o.getPath(), content, 0o600)
-	}
-	if err != nil {
+	if err := statefile.Write(o.getPath(), queues); err != nil {
 		o.env.Logger.Warn("cannot save the webhook notifications", "error", err)
 	}
 }

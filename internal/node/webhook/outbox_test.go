@@ -4,12 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -62,6 +66,25 @@ func TestRejectedChannelsBlockNoOtherAndSurviveARestart(t *testing.T) {
 			require.Equal(t, nextIndexes[notification.Channel], notification.PartIndex)
 			nextIndexes[notification.Channel]++
 			count++
+		}
+	}
+}
+
+func TestDamagedFileGivesNoOtherNotification(t *testing.T) {
+	env := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{{Name: "a", Role: cluster.RoleRegional, Region: "a"}}}).Node("a").Environment
+	env.Logger = slog.New(slog.DiscardHandler)
+	outbox, expected := NewOutbox(env), Notification{Type: "channel.live", Channel: "show", PartIndex: 7}
+	outbox.Hold(expected)
+	outbox.save()
+	content, err := os.ReadFile(outbox.getPath())
+	require.NoError(t, err)
+	for position := range content {
+		damaged := slices.Clone(content)
+		damaged[position] ^= 0x10
+		require.NoError(t, os.WriteFile(outbox.getPath(), damaged, 0o600))
+		env.Metrics = prometheus.NewRegistry()
+		for _, loaded := range NewOutbox(env).ListLatest() {
+			require.Equal(t, expected, loaded, "byte %d", position)
 		}
 	}
 }

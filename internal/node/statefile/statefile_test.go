@@ -1,4 +1,4 @@
-package directory
+package statefile
 
 import (
 	"os"
@@ -12,16 +12,16 @@ import (
 )
 
 func TestNoFlippedBitChangesTheSavedCopy(t *testing.T) {
-	path := filepath.Join(t.TempDir(), fileName)
+	path := filepath.Join(t.TempDir(), "directory.json.gz")
 	expected := cluster.Update{Revision: 7, Channels: []*cluster.Channel{{ID: "vip", Revision: 7, Private: true}}}
-	require.NoError(t, writeCopy(path, expected))
+	require.NoError(t, Write(path, expected))
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for bit := range len(content) * 8 {
 		damaged := slices.Clone(content)
 		damaged[bit/8] ^= 1 << (bit % 8)
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
-		if update, err := readCopy(path); err == nil {
+		if update, err := Read[cluster.Update](path); err == nil {
 			require.Equal(t, expected, update, "bit %d", bit)
 		} else {
 			require.Zero(t, update, "bit %d", bit)
