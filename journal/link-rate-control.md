@@ -1,5 +1,8 @@
 # Rate control on links between sites
 
+This entry describes the TCP link, which [the datagram link](datagram-link.md) replaced. Its last commit is `d3c1701`, whose
+`docs/links.md` has the figures that the text below refers to.
+
 ## Problem
 
 Audio has to stay under 2 s on a link that is suddenly capped to twice the audio bitrate, a 20-fold overload, and a link
@@ -91,7 +94,7 @@ A queue, a loss or a pause is never enough. The path must deliver less than the 
 was delivered. Two sources can show that. The kernel's packet counts see data behind a hole and need no packet of their own to
 pass a full queue. Pongs are the only source through a proxy. The trial decrease, the step detector and the adoption of a
 longer path are gone. The set of conditions is no smaller: each kind of bottleneck needed its own quick sign
-([links.md](../docs/links.md#rate-control)).
+(`docs/links.md` at that commit).
 
 Reactions that lose nothing (pausing video, pacing audio) act on suspicion. Those that lose something (a rate, a reset) need evidence.
 
@@ -140,7 +143,7 @@ More than 10 senders were not measured.
 
 It was an absolute p99 of 770 ms, which larger runs exceed before any fault. It is now what the requirement says: a rise of at most 50 ms over the
 time before the first fault, which itself must be under 850 ms. The Go viewer's p99 moves between 720 and 770 ms with no fault, because its pacer ignores
-an excess of 50 ms, so rises of 45 to 48 ms say little. The [results](../docs/links.md#whole-cluster-scenarios) give both figures.
+an excess of 50 ms, so rises of 45 to 48 ms say little. The results at that commit give both figures.
 
 `regional-degradation` misses it for a reason outside the links. With one cohort for each pair of host and viewer region, only Dallas to Dallas
 rose, by 145 and 180 ms in two runs. `livedge explain` showed the save at 159 ms instead of 53, and the link to the region at 61 ms instead of 16.
