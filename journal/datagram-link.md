@@ -61,6 +61,7 @@ Figures are from the packet simulation in `internal/transport/link`, over 3 to 6
 | Loss counts only above 8% | A queue of 55 ms never reaches a threshold, so real links ran at heavy loss. Loss beside a queue now counts, above twice the random loss. Above once that loss, a lossy cap had 8 to 28 stops in place of 0 to 7. | Both |
 | Loss from the receiver's datagram count | Reordering looked like loss bursts, and shed video in some seeds. | No: declared losses |
 | Send each repair twice on a path with room | 400 ms more round trip and 3% loss: video p99 1,100 to 690–900 ms, worst audio 1,520 to 1,090 ms. | Yes |
+| Pause video only when acknowledgements stop | Behind a 3 s queue they keep coming, ever later: worst audio 2.3 to 4.8 s at a fivefold overload. Pausing while any datagram is 220 ms overdue gave 1.8 to 2.1 s, and 170 ms gave 1.3 to 1.8 s. It costs about 300 ms of video p99 on a path whose delay flaps by 400 ms. | No: 170 ms |
 | Undo a drain that ends within 500 ms | On 22 machines, pauses made healthy links shed. Simulated: 58 to 84 Mbit/s and up to 100 stops without it; 84 and none with it. | Yes |
 
 ### A longer path or a queue
@@ -93,7 +94,7 @@ all links at multiples of cluster time might replace them. It was not tried, bec
 
 ## Wrong guesses
 
-- **About 25 constants would do.** There are about three times as many. The first version worked on every fault at the first run; each later one is
+- **About 25 constants would do.** The rate, the budget and the allocator have 58, and the rest of the protocol about 28. The first version worked on every fault at the first run; each later one is
   for many small links, a shallow queue or a busy machine, none of which the first prototype had.
 - **A pause is one late sample.** A busy machine runs in slices, so the delay rises in several steps and looks like a cap for 300 ms.
 - **A probe for a larger packet is harmless.** It shared a `UDP_SEGMENT` call with the next datagram, and on an Ethernet MTU the kernel refused both. Loopback hides that.

@@ -9,8 +9,12 @@ import (
 	"github.com/sobel-market/livedge/internal/wire"
 )
 
-// maxBatchBytes fill a system call, so they do not wait for the batch interval.
-const maxBatchBytes = 48 << 10
+const (
+	// maxBatchBytes fill a system call, so they do not wait for the batch interval.
+	maxBatchBytes = 48 << 10
+	// maxOverdue is about the longest queue that links keep on purpose, plus the wait for an acknowledgement.
+	maxOverdue = 170 * time.Millisecond
+)
 
 // connection is the state of a link that both ends discard together.
 type connection struct {
@@ -51,6 +55,10 @@ func newConnection(l *Link, now time.Duration) *connection {
 }
 
 func (c *connection) getPacketSize() int { return c.size.getSize(c.budget.getUsedRate()) }
+
+func (c *connection) getMinRTT() time.Duration {
+	return min(c.minRTTs[0], c.minRTTs[1], c.flight.smoothedRTT)
+}
 
 // handleOutcome ends or repairs the content of a datagram that was acknowledged or lost.
 func (c *connection) handleOutcome(datagram *sentDatagram) {
@@ -125,7 +133,7 @@ func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
 		c.minRTTs, c.minRTTAt = [2]time.Duration{c.minRTTs[1], Never}, now
 	}
 	c.minRTTs[1] = min(c.minRTTs[1], c.flight.latestRTT)
-	if !c.link.config.IgnoresCongestion && c.budget.observe(now, feedback, &c.link.demand, min(c.minRTTs[0], c.minRTTs[1])) && !c.link.config.TrustsPacketLimit {
+	if !c.link.config.IgnoresCongestion && c.budget.observe(now, feedback, &c.link.demand, c.getMinRTT()) && !c.link.config.TrustsPacketLimit {
 		// The path may have stopped carrying packets of this size.
 		c.size.index = 0
 	}
@@ -178,9 +186,10 @@ func (c *connection) findSignalTime(now time.Duration) time.Duration {
 	return due
 }
 
-// findGrantTime returns when the budget grants a lane. Only Control and Audio are sent into a path that has stopped answering.
+// findGrantTime returns when the budget grants a lane. Only Control and Audio are sent while datagrams are
+// overdue, which shows a partition at once, and a deep queue long before the delayed acknowledgements do.
 func (c *connection) findGrantTime(now time.Duration, index lane) time.Duration {
-	if index > laneAudio && c.flight.measureWait(now) > c.flight.getAckTimeout()+heartbeatInterval {
+	if index > laneAudio && c.flight.measureAge(now) > max(c.flight.smoothedRTT-c.budget.estimator.QueueDelay, c.getMinRTT())+maxOverdue {
 		return Never
 	}
 	if index != laneCall {

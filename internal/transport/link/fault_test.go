@@ -122,6 +122,7 @@ var faultCases = []faultCase{
 	{name: "15 Mbit/s, 55 ms queue, 3% loss", senderCount: 1, channelCount: 20, renditions: ladder, roundTrip: 80 * ms, conditions: conditions{mbps: 15, queue: 55 * ms, loss: 0.03}, minMbps: 0.75 * 15},
 	{name: "twice the audio, 55 ms queue", senderCount: 5, channelCount: 20, renditions: ladder, roundTrip: 80 * ms, conditions: conditions{mbps: twiceTheAudio(20), queue: 55 * ms}},
 	{name: "audio is 92% of the cap", senderCount: 6, channelCount: 60, renditions: ladder[:1], roundTrip: 140 * ms, conditions: conditions{mbps: 60 * 0.083}},
+	{name: "a fifth of the demand, 3 s queue", senderCount: 4, channelCount: 24, renditions: ladder[1:2], roundTrip: 80 * ms, conditions: conditions{mbps: 6, queue: 3 * time.Second}, audioDelay: 2 * time.Second},
 	{name: "cap on and off", senderCount: 4, channelCount: 20, renditions: ladder, roundTrip: 80 * ms, change: alternate(2*time.Second, 3*time.Second, conditions{mbps: twiceTheAudio(20)})},
 	{name: "twice the audio", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, conditions: conditions{mbps: twiceTheAudio(20)}},
 	{name: "twice the audio, 10 senders", senderCount: 10, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, conditions: conditions{mbps: twiceTheAudio(20)}},

@@ -47,9 +47,9 @@ type flight struct {
 	totalBytes, totalBulkBytes uint64
 	// lostCount leaves out the datagrams that arrived after all.
 	lostCount int64
-	// awaitedCount datagrams in flight need an acknowledgement. None has made progress since waitingSince.
+	// awaitedCount datagrams in flight need an acknowledgement, and some have since awaitedSince. None has made progress since waitingSince.
 	awaitedCount                         int
-	waitingSince                         time.Duration
+	awaitedSince, waitingSince           time.Duration
 	latestRTT, smoothedRTT, rttDeviation time.Duration
 	hasRTT                               bool
 	reordering                           time.Duration
@@ -63,7 +63,7 @@ func (f *flight) add(datagram sentDatagram, byteCount, bulkBytes int) {
 	f.datagrams.push(datagram)
 	if datagram.needsAck {
 		if f.awaitedCount++; f.awaitedCount == 1 {
-			f.waitingSince = datagram.sentAt
+			f.awaitedSince, f.waitingSince = datagram.sentAt, datagram.sentAt
 		}
 	}
 }
@@ -74,6 +74,14 @@ func (f *flight) measureWait(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - f.waitingSince
+}
+
+// measureAge returns how long the oldest datagram that needs an acknowledgement has been in flight, or a little more.
+func (f *flight) measureAge(now time.Duration) time.Duration {
+	if f.awaitedCount == 0 {
+		return 0
+	}
+	return now - max(f.datagrams.get(f.unresolved).sentAt, f.awaitedSince)
 }
 
 // getAckTimeout returns the time in which an acknowledgement is expected.

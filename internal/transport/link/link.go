@@ -298,7 +298,7 @@ func (l *Link) Status(now time.Duration) Status {
 	if c := l.connection; c != nil {
 		status.QueueDelay, status.PeerLag, status.PeerCutoff = c.budget.estimator.QueueDelay, c.peerLag, convertBucket(c.peerCutoff)
 		if c.flight.hasRTT {
-			status.RTT, status.MinRTT = max(c.flight.smoothedRTT, 1), max(min(c.minRTTs[0], c.minRTTs[1]), 1)
+			status.RTT, status.MinRTT = max(c.flight.smoothedRTT, 1), max(c.getMinRTT(), 1)
 		}
 		if c.budget.getRate() < ratecontrol.MaxRate {
 			status.BitsPerSecond = int64(8 * max(c.budget.averageRate, c.budget.essentialFloor))
