@@ -22,6 +22,8 @@ const (
 	lateVideoDwell = 30 * time.Second
 	// returnDwell is how long a show stays away from home, and how long the way back must have been healthy.
 	returnDwell = time.Minute
+	// deepQueueDelay exceeds the queue of a link whose rate has been cut, unless its buffer holds seconds.
+	deepQueueDelay = 500 * time.Millisecond
 	// maxExcessRoundTrip is how far a healthy link's round trip may exceed the usual one.
 	maxExcessRoundTrip = 50 * time.Millisecond
 )
@@ -157,6 +159,15 @@ func (m *Machine) TakeOver(id StreamID) bool {
 	}
 	s.takeOver(flagForced)
 	return true
+}
+
+// IsOriginQueued reports whether the link to the stream's origin has a queue that audio cannot wait for.
+func (m *Machine) IsOriginQueued(id StreamID) bool {
+	if s := m.streams[id]; s != nil {
+		origin := s.findLiveOriginPeer()
+		return origin != nil && origin.RoundTrip > origin.MinRoundTrip+deepQueueDelay
+	}
+	return false
 }
 
 // HasHandedOver reports whether no show that could move has its origin here, and no successor waits for this node's vote.

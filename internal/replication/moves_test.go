@@ -116,3 +116,11 @@ func TestFollowerTakesOverFromAnOriginThatIsTooSlowToHandOver(t *testing.T) {
 		require.Equal(t, expected, s.findOrigin().name)
 	}
 }
+
+func TestOnlyADeepQueueToTheOriginCounts(t *testing.T) {
+	machine := startQuietStream(t).findNode("c").machine
+	for queueDelay, expected := range map[time.Duration]bool{300 * time.Millisecond: false, time.Second: true} {
+		machine.SetPeer("a", PeerState{RoundTrip: simulatedRoundTrip + queueDelay, MinRoundTrip: simulatedRoundTrip})
+		require.Equal(t, expected, machine.IsOriginQueued(simulatedStream))
+	}
+}

@@ -162,6 +162,8 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 	case publish.Claim:
 		if c.show == nil && message.Reason == publish.ReasonLateMedia {
 			c.service.replicas.TakeOver(c.id)
+		} else if c.show == nil && message.Reason == publish.ReasonLateSaves {
+			c.service.replicas.TakeOverBehindQueue(c.id)
 		} else if c.show == nil && !host.isClaiming {
 			host.isClaiming = true
 			go c.claimOrigin(ctx, host, message)

@@ -194,6 +194,9 @@ const (
 	ReasonOriginUnreachable
 	// ReasonLateMedia asks the node to replace an origin whose acknowledgements are late.
 	ReasonLateMedia
+	// ReasonLateSaves asks for the same if the node's link to the origin has a deep queue.
+	// The host's own path to the origin is not slow.
+	ReasonLateSaves
 )
 
 // Claim asks the node to become the origin.
