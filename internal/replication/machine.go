@@ -96,13 +96,16 @@ func (m *Machine) Configure(id StreamID, config Config, isNew bool) {
 	m.getOrAddStream(id).configure(config, isNew)
 }
 
-// Remove forgets a stream that will never be used again.
-func (m *Machine) Remove(id StreamID) {
-	if s := m.streams[id]; s != nil {
-		s.stepDown()
-		delete(m.streams, id)
-		m.order = slices.DeleteFunc(m.order, func(other *stream) bool { return other == s })
+// RemoveBefore forgets the earlier generations of the channel of first, which will never be used again.
+func (m *Machine) RemoveBefore(first StreamID) {
+	isObsolete := func(s *stream) bool { return s.id.Generation < first.Generation && s.id.Channel == first.Channel }
+	for _, s := range m.order {
+		if isObsolete(s) {
+			s.stepDown()
+			delete(m.streams, s.id)
+		}
 	}
+	m.order = slices.DeleteFunc(m.order, isObsolete)
 }
 
 // Tick advances the monotonic clock to now. Call it about every 25 ms.

@@ -41,6 +41,14 @@ func listReplicaSets(channel *cluster.Channel) []cluster.ReplicaSet {
 	return append(slices.Clone(channel.EarlierSets), channel.ReplicaSet)
 }
 
+// findFirstStream returns the oldest stream that channel has, or can have once it is created again.
+func findFirstStream(channel *cluster.Channel) replication.StreamID {
+	if sets := listReplicaSets(channel); len(sets) > 0 {
+		return replication.StreamID{Channel: channel.ID, Generation: sets[0].Generation}
+	}
+	return replication.StreamID{Channel: channel.ID, Generation: channel.Generation + 1}
+}
+
 func (s *Service) applyUpdate(update cluster.Update) {
 	s.lock()
 	defer s.unlock()
@@ -60,12 +68,12 @@ func (s *Service) applyChannel(channel *cluster.Channel) {
 	hasGeneration := func(sets []cluster.ReplicaSet, generation uint32) bool {
 		return slices.ContainsFunc(sets, func(set cluster.ReplicaSet) bool { return set.Generation == generation })
 	}
+	// This includes the streams that only the disk knows of.
+	if first := findFirstStream(channel); previous == nil || first != findFirstStream(previous) {
+		s.machine.RemoveBefore(first)
+	}
 	for _, set := range previousSets {
-		stream := replication.StreamID{Channel: channel.ID, Generation: set.Generation}
-		if !hasGeneration(sets, set.Generation) {
-			s.machine.Remove(stream)
-		}
-		s.changedStreams = append(s.changedStreams, stream)
+		s.changedStreams = append(s.changedStreams, replication.StreamID{Channel: channel.ID, Generation: set.Generation})
 	}
 	for _, set := range sets {
 		stream, config := replication.StreamID{Channel: channel.ID, Generation: set.Generation}, getConfig(&set)
