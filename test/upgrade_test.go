@@ -24,7 +24,8 @@ import (
 // its keys and logs: the part logs, the registry logs and the directory copies of
 // a cluster with one show. recording.json is that release's answer for the show.
 // In state-v1-after-crash, a registry member was removed and added again, and two
-// regional nodes were killed, so their segments have no tables.
+// regional nodes were killed, so their segments have no tables. state-v2 has a
+// revoked subject, retention holds and webhook notifications, and one killed node.
 // The registry stores the nodes' addresses, so layout.json fixes the ports.
 func TestOpensStateDirectoriesOfEarlierReleases(t *testing.T) {
 	directories, err := filepath.Glob("testdata/state-*")
