@@ -1,16 +1,17 @@
 # sobel.yaml with the same viewers, channels and events, reduced to fit 234 machines
-# of 8 cores (docs/scale.md). Audio is at its full rate, and the lowest rendition is
+# of 8 cores (docs/scale.md). Audio is at half its rate, and the lowest rendition is
 # just above it, so that a cap of twice the audio leaves no room for video.
 #
 #   0 s   viewers arrive, and switch channels 25,000 times a second
 #  58 s   one channel goes from no viewers to 500,000
 #  85 s   one region's links carry audio alone, for 20 s
 # 117 s   a regional site and an edge site are lost, during 50,000 joins a second
+# 137 s   the lost replicas are replaced and repaired
 seed: 1
 warmup: 12s
-duration: 139s
+duration: 300s
 topology_file: topologies/sobel-239.yaml
-scale: {payload: 0.02, audio: 1}
+scale: {payload: 0.01, audio: 0.5}
 probes_per_second: 20
 read_back_share: 0.002
 channels:

@@ -15,10 +15,10 @@ const directoryTimeout = 50 * time.Millisecond
 
 // findFirstNode asks the viewer's node which node of its site should serve
 // channel, as an application does when it lists a show. A generator that is bound
-// to one node, and any lookup that fails, stays with the viewer's node.
+// to one node has its ownerTable instead. A lookup that fails stays with the viewer's node.
 func (g *Generator) findFirstNode(ctx context.Context, v *viewer, channel string) int {
 	home := g.nodes[v.node]
-	if len(g.siteNodes[v.Site]) == 1 || slices.Contains(g.Shard.Sites, home.Name) {
+	if len(g.siteNodes[v.Site]) == 1 || g.isBoundTo(v.node) {
 		return v.node
 	}
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)

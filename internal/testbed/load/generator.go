@@ -107,6 +107,7 @@ type Generator struct {
 	nodes     []launcher.Node
 	nodeByURL map[string]int
 	siteNodes [][]int
+	owners    ownerTable
 	// siteByAddress has the edge site of each viewer port, as host:port.
 	siteByAddress map[string]int
 	// egressLinks has this shard's part of the egress of each edge site that has a cap.
@@ -144,6 +145,7 @@ func New(options Options) (*Generator, error) {
 		}
 	}
 	g.indexSites()
+	g.owners = g.newOwnerTable()
 	for _, name := range options.Shard.Sites {
 		if !knownNames[name] {
 			return nil, fmt.Errorf("the shard's site %q is not a site or a node of the topology", name)

@@ -47,20 +47,23 @@ func (g *Generator) runCohort(ctx context.Context, cohortIndex int) {
 		}
 		v := viewer{Viewer: audience.NewViewer(index), cohortIndex: cohortIndex, cohort: &g.Scenario.Viewers[cohortIndex]}
 		v.id = uint64((cohortIndex+1)*viewersPerCohort+index) * sessionsPerViewer
-		v.node = g.siteNodes[v.Site][v.Random.IntN(len(g.siteNodes[v.Site]))]
-		if !g.Shard.contains(index, g.nodes[v.node].Site, g.nodes[v.node].Name) {
+		home := g.siteNodes[v.Site][v.Random.IntN(len(g.siteNodes[v.Site]))]
+		isInShard := func(node int) bool { return g.Shard.contains(index, g.nodes[node].Site, g.nodes[node].Name) }
+		if !isInShard(home) && g.owners[v.Site] == nil {
 			continue
 		}
 		if !g.sleepUntil(ctx, v.Arrival) {
 			return
 		}
-		g.viewerCount.Add(1)
+		if isInShard(home) {
+			g.viewerCount.Add(1)
+		}
 		viewers.Go(func() {
 			for _, session := range v.ListSessions() {
-				if g.sleepUntil(ctx, session.Start) {
+				if v.node = g.owners.selectNode(v.Site, home, session); isInShard(v.node) && g.sleepUntil(ctx, session.Start) {
 					g.runSession(ctx, &v, session)
-					v.id++
 				}
+				v.id++
 			}
 		})
 	}
