@@ -58,8 +58,8 @@ func describeAttempt(session timedSession, err error, duration time.Duration) fa
 	attempt := failover.Attempt{Outcome: failover.OutcomeFailed, Duration: duration}
 	switch status, isStatus := errors.AsType[*statusError](err); {
 	case isStatus:
-		if attempt.RetryAfter = status.RetryAfter; status.Status == http.StatusServiceUnavailable && status.Refusal == "full" {
-			attempt.Outcome = failover.OutcomeFull
+		if attempt.RetryAfter = status.RetryAfter; status.Status == http.StatusServiceUnavailable && status.Refusal != "" {
+			attempt.Outcome = failover.OutcomeRefused
 		}
 	case err != nil:
 	case session.Position != nil:

@@ -43,6 +43,10 @@ const (
 	maxReduction       = 2
 	// maxMovedShare of a node's viewers may move in one Interval.
 	maxMovedShare = 0.15
+	// An impaired node moves maxImpairedShare, or minImpairedMoves. Its neighbors may be as
+	// close to the same bottleneck, which their offers do not show, and a few moves may relieve it.
+	maxImpairedShare = 0.01
+	minImpairedMoves = 20
 	// impairmentDelay lets every site behind one bottleneck notice it before any moves viewers.
 	impairmentDelay = 2 * time.Second
 	// A node makes no offer for recoveryTime after a fault, so the first site that
@@ -164,10 +168,11 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 func (c *Controller) planMoves(now time.Duration) int {
 	viewerCount, excess := float64(c.viewerCount), 0.0
 	switch {
-	case c.condition == Late, c.condition == AudioOnly && now-c.healthyTime >= impairmentDelay:
-		excess = math.Inf(1)
+	case c.condition != Healthy && c.neighbors.sharesImpairment(c.findMaxDistance()):
 	case c.load.isSaturated():
 		excess = viewerCount * (1 - targetUtilization/c.load.estimateOverload())
+	case c.condition == Late, c.condition == Stalled, c.condition == AudioOnly && now-c.healthyTime >= impairmentDelay:
+		return min(c.viewerCount, max(minImpairedMoves, int(maxImpairedShare*viewerCount)))
 	}
 	// The bound includes those who have just left, so that it does not shrink with the audience.
 	movedCount := float64(c.recentMoves.sum())
@@ -221,7 +226,9 @@ func (c *Controller) DecideJoin(now time.Duration, redirectCount int) Decision {
 		reason, target = ReasonFull, c.neighbors.selectForJoin()
 	case c.condition != Healthy:
 		// Late or audio-only media is better than none.
-		reason, target, mustLeave = ReasonUnhealthy, c.neighbors.selectByOffer(c.findMaxDistance()), false
+		if reason, mustLeave = ReasonUnhealthy, c.condition == Stalled; !c.neighbors.sharesImpairment(c.findMaxDistance()) {
+			target = c.neighbors.selectByOffer(c.findMaxDistance())
+		}
 	default:
 		if mustLeave = false; redirectCount == 0 && c.Load() >= handoverLoad {
 			reason, target = ReasonBalanced, c.neighbors.selectLessLoaded(handoverRatio*c.Load(), c.Load()/float64(max(c.viewerCount, 1)))

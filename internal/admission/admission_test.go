@@ -351,9 +351,26 @@ func TestImpairedSiteSendsViewersToAHealthyOne(t *testing.T) {
 		m.setViewerCounts(1000)
 		m.run(5*time.Second, nil)
 		m.nodes[0].condition = condition
-		m.run(5*time.Second, nil)
+		m.run(13*time.Second, func() { require.LessOrEqual(t, m.nodes[1].arrivals[2], minImpairedMoves) })
 		assert.Equal(t, 2000, m.nodes[1].viewerCount, "condition %d", condition)
 	}
+}
+
+func TestCommonFaultMovesNobody(t *testing.T) {
+	m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0", "wc0", "wd0", "ea0")
+	m.setViewerCounts(1000)
+	m.run(5*time.Second, nil)
+	for _, node := range m.nodes[:4] {
+		node.condition = Late
+	}
+	m.run(10*time.Second, func() { m.join(m.nodes[0], 5) })
+	assert.Zero(t, m.nodes[0].movedCount+m.nodes[0].redirectCount+m.nodes[0].refusedCount)
+
+	var detector ImpairmentDetector
+	m.nodes[0].condition = detector.Update(0, ShowCounts{Total: 4, Late: 3, Stalled: 3})
+	m.run(time.Second, func() { m.join(m.nodes[0], 5) })
+	assert.Equal(t, 25, m.nodes[0].refusedCount, "a node with nothing to play refuses")
+	assert.Zero(t, m.nodes[0].movedCount+m.nodes[0].redirectCount)
 }
 
 func TestNodeThatCannotServeRedirectsWithoutAnOffer(t *testing.T) {

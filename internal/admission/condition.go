@@ -21,6 +21,9 @@ const (
 	AudioOnly
 	// Late means that media reaches the node after its budget. Its viewers may go to any healthy node.
 	Late
+	// Stalled is Late with media too old to play. The node admits nobody, since a
+	// viewer could only ask again, and each request would add a subscription.
+	Stalled
 	// Isolated means that no media reaches the node. It admits nobody.
 	Isolated
 	// Draining means that the node is about to stop. It admits nobody.
@@ -30,7 +33,8 @@ const (
 // ShowCounts describes the running shows of a node.
 type ShowCounts struct {
 	// Of Total shows, Late arrive after their budget, and AudioOnly arrive in time without video.
-	Total, Late, AudioOnly int
+	// Stalled of the Late ones are too old to play.
+	Total, Late, Stalled, AudioOnly int
 }
 
 // ImpairmentDetector derives a node's Condition from its shows. The zero value is ready to use.
@@ -39,7 +43,7 @@ type ImpairmentDetector struct {
 	unimpairedTime, punctualTime time.Duration
 }
 
-// Update returns Healthy, AudioOnly or Late. now must not be negative.
+// Update returns Healthy, AudioOnly, Late or Stalled. now must not be negative.
 func (d *ImpairmentDetector) Update(now time.Duration, shows ShowCounts) Condition {
 	isMost := func(count int) bool { return count >= minImpairedShows && 4*count >= 3*shows.Total }
 	if !isMost(shows.Late + shows.AudioOnly) {
@@ -49,6 +53,8 @@ func (d *ImpairmentDetector) Update(now time.Duration, shows ShowCounts) Conditi
 		d.punctualTime = now
 	}
 	switch {
+	case isMost(shows.Stalled):
+		return Stalled
 	case now-d.punctualTime > impairmentTimeout:
 		return Late
 	case now-d.unimpairedTime > impairmentTimeout:

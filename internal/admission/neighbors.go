@@ -141,6 +141,21 @@ func (t neighborTable) selectByOffer(maxDistance Distance) *neighbor {
 	})
 }
 
+// sharesImpairment reports whether at least half of the polled nodes of other sites
+// within maxDistance are impaired or unreachable. The fault is then a common one,
+// and viewers would only carry it to the rest.
+func (t neighborTable) sharesImpairment(maxDistance Distance) bool {
+	polledCount, impairedCount := 0, 0
+	for _, n := range t {
+		if n.Distance != SameSite && n.Distance <= maxDistance && n.state != unpolled {
+			if polledCount++; n.state == unreachable || n.offer.IsImpaired {
+				impairedCount++
+			}
+		}
+	}
+	return impairedCount > 0 && 2*impairedCount >= polledCount
+}
+
 // selectForJoin returns a neighbor for the join of a full node, or nil.
 func (t neighborTable) selectForJoin() *neighbor {
 	offered := t.selectByOffer(OtherRegion)

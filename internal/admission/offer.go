@@ -26,6 +26,8 @@ type Offer struct {
 	SiteJoinCount int
 	// Load is the node's Controller.Load.
 	Load float64
+	// IsImpaired is true if the node is not Healthy.
+	IsImpaired bool
 	// IsOpen is true if the node is healthy and not full, whatever it offers.
 	IsOpen bool
 }
@@ -68,7 +70,7 @@ func (c *Controller) MakeOffer(now time.Duration, requester string, request Requ
 	if request.IsSending {
 		c.senders[requester] = now
 	}
-	offer := Offer{Load: c.Load(), IsOpen: c.condition == Healthy && !c.IsFull()}
+	offer := Offer{Load: c.Load(), IsImpaired: c.condition != Healthy, IsOpen: c.condition == Healthy && !c.IsFull()}
 	if !offer.IsOpen {
 		return offer
 	}

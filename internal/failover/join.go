@@ -17,11 +17,11 @@ const (
 // Outcome is the result of a request for admission.
 type Outcome string
 
-// The outcomes. OutcomeFailed is any error or refusal other than OutcomeFull.
+// The outcomes. OutcomeRefused has a Livedge-Refusal, and OutcomeFailed is any other error.
 const (
 	OutcomeLive    Outcome = "live"
 	OutcomeOffline Outcome = "offline"
-	OutcomeFull    Outcome = "full"
+	OutcomeRefused Outcome = "refused"
 	OutcomeFailed  Outcome = "failed"
 )
 
@@ -64,7 +64,7 @@ func (j *Joiner) Observe(attempt Attempt) (delay time.Duration, isAccepted bool)
 		// The show may have started since the preferred edge was last asked.
 		j.index, j.hasReturned = j.waitIndex, true
 		return showSpreadTime, false
-	case OutcomeFull:
+	case OutcomeRefused:
 		// That edge knows where there is capacity. Asking others would take what they reserve for their own viewers.
 		return addJitter(max(attempt.RetryAfter, maxJoinInterval), j.spread), false
 	case OutcomeOffline:

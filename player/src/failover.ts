@@ -114,7 +114,7 @@ export function replacesServingEdge({ duration, silence, isIsolated, isInBackoff
 
 /** One request for admission, with its redirects. */
 export interface Attempt {
-  outcome: "live" | "offline" | "full" | "failed";
+  outcome: "live" | "offline" | "refused" | "failed";
   duration: number;
   retryAfter?: number | undefined;
   /** The first alternate of a session without a show. */
@@ -149,7 +149,7 @@ export class Joiner {
       [this.#index, this.#hasReturned] = [this.#waitIndex, true];
       return SHOW_SPREAD_TIME;
     }
-    if (outcome === "full") return addJitter(Math.max(retryAfter, MAX_JOIN_INTERVAL), this.spread);
+    if (outcome === "refused") return addJitter(Math.max(retryAfter, MAX_JOIN_INTERVAL), this.spread);
     if (outcome === "offline") this.#waitIndex = Math.min(this.#waitIndex, this.#index);
     if (outcome === "offline" && alternate && !this.#hasAlternate && !urls.includes(alternate)) {
       urls.splice(this.#index + 1, 0, alternate);

@@ -18,7 +18,7 @@ const (
 // health is the node's own view of its state. No controller takes part in it.
 type health struct {
 	isIsolated, isDraining bool
-	// impairment is Healthy, AudioOnly or Late.
+	// impairment is Healthy, AudioOnly, Late or Stalled.
 	impairment admission.Condition
 }
 
@@ -61,8 +61,10 @@ func (s *Service) updateHealth(now time.Time) {
 		if current.isWarm && !current.isClosed && !current.newest().entry.EndOfShow {
 			shows.Total++
 			maxContentAge = max(maxContentAge, current.contentAge(now))
-			if current.lag(now) > current.budget {
-				shows.Late++
+			if lag := current.lag(now); lag > current.budget {
+				if shows.Late++; lag > s.limits.unlist {
+					shows.Stalled++
+				}
 			} else if current.lacksVideo() {
 				shows.AudioOnly++
 			}
@@ -80,7 +82,8 @@ func (s *Service) updateHealth(now time.Time) {
 		return
 	}
 	s.admission.setCondition(next.getCondition())
-	s.env.Logger.Info("edge state changed", "isolated", next.isIsolated, "audio_only", next.impairment == admission.AudioOnly, "late", next.impairment == admission.Late, "draining", next.isDraining)
+	s.env.Logger.Info("edge state changed", "isolated", next.isIsolated, "audio_only", next.impairment == admission.AudioOnly, "late", next.impairment == admission.Late,
+		"stalled", next.impairment == admission.Stalled, "draining", next.isDraining)
 	if s.metrics.isDegraded.Set(0); next.isUnhealthy() {
 		s.metrics.isDegraded.Set(1)
 	}
