@@ -16,7 +16,7 @@ const (
 	// A missing part is fetched after fetchTimeout and two round trips. Each
 	// attempt doubles fetchTimeout, and it is given up after maxFetchCount.
 	fetchTimeout  = 150 * time.Millisecond
-	maxFetchCount = 3
+	maxFetchCount = 4
 	// fetchRate limits the fetches that a node sends a peer in a second.
 	fetchRate = 200
 	// holeTimeout is how long later entries wait for one that no node supplies.

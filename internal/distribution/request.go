@@ -132,14 +132,14 @@ func (f *fetch) appendTo(batch []byte) []byte {
 }
 
 // decodeRequests calls onRequest or onFetch for each record, up to the first
-// error, if accept returns true for the position of the batch.
+// error. It skips the requests unless accept returns true for the position of the batch.
 func decodeRequests(batch []byte, accept func(leasePosition) bool, onRequest func(*request), onFetch func(*fetch)) error {
 	reader := wire.NewReader(batch)
 	readVersion(&reader)
 	position := leasePosition{id: reader.ReadUvarint(), sequence: reader.ReadUvarint()}
-	for isAccepted := reader.Err() == nil && accept(position); isAccepted && reader.Len() > 0; {
+	for isAccepted := reader.Err() == nil && accept(position); reader.Len() > 0; {
 		if readBelow(&reader, "record tag", tagCount) == tagRequest {
-			if decoded := readRequest(&reader); reader.Err() == nil {
+			if decoded := readRequest(&reader); reader.Err() == nil && isAccepted {
 				decoded.leaseID = position.id
 				onRequest(&decoded)
 			}
