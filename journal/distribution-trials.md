@@ -62,6 +62,11 @@ were late on every route, and their trials took the one slot again and again: in
 Now a stream whose trial ends waits a tick, a trial that delivers nothing does not count as a failure, and `lag` starts with eight. Ending such a trial
 at the source's first answer was tried, and broke three other tests.
 
+In a run of 1.5 million viewers, the ingress of a tenth of the edge machines became a queue of seconds, which the link took for a longer path.
+Every route then looked free, and a trial won because its link had no backlog yet: edges made up to 5,300 `lag` moves and 3,300 withdrawals a second,
+and a slow owner's siblings each took their own copy. A node now compares round trips with its own slow baseline. If the paths from all other sites are
+long, it starts nothing and tells its site, and siblings pass over only an owner that says so. This is tested in virtual time.
+
 ## A cap of twice a reduced audio bitrate
 
 `regional-degradation-without-replica.yaml` has 16 kbit/s of audio, so the cap is 800 bytes a part, and a record took about 735 on the wire.

@@ -110,8 +110,10 @@ type Hub struct {
 	isDraining        atomic.Bool
 	// isIsolated is set while the hub watches other regional nodes and all of them are silent.
 	isIsolated atomic.Bool
-	// isBacklogged is set while the node waits for the CPU. Lateness then says nothing about other nodes.
-	isBacklogged atomic.Bool
+	// isBacklogged is set while the node waits for the CPU, or every path from another
+	// site has a queue. Lateness then says nothing about other nodes. isImpaired
+	// is set once that has lasted for confirmationTime, and subscribers are told.
+	isBacklogged, isImpaired atomic.Bool
 	// shouldWakeAll makes the next tick maintain every stream.
 	shouldWakeAll atomic.Bool
 
@@ -173,7 +175,6 @@ func (h *Hub) Flush() {
 // has none. Calls must not be concurrent.
 func (h *Hub) Tick() {
 	now := h.Network.Now()
-	h.isBacklogged.Store(h.Network.GetLag() > queueThreshold)
 	h.followDirectory(now)
 	h.standbys.refresh(now)
 	h.peers.poll(now)

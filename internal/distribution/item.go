@@ -51,6 +51,8 @@ const (
 	flagDraining
 	// flagIsolated is the status of a node that hears no other regional node.
 	flagIsolated
+	// flagImpaired is the status of an edge node that lacks CPU, or whose own ingress has a queue.
+	flagImpaired
 	// flagLeaseLost is the status that rejects the lease whose id is in index.
 	flagLeaseLost
 )

@@ -80,6 +80,9 @@ func (p *peer) maintainLeases(now time.Time) {
 	if p.hub.isIsolated.Load() {
 		flags |= flagIsolated
 	}
+	if p.hub.isImpaired.Load() {
+		flags |= flagImpaired
+	}
 	if flags != 0 {
 		p.sendStatus(flags, 0, now)
 	}

@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	queueMargin = 30 * time.Millisecond
 	// busyLag is the wait for the CPU at which a peer has none to spare.
 	busyLag = 25 * time.Millisecond
+	// roundTripDrift, for each tick, lets a lasting increase of a round trip become the norm.
+	roundTripDrift = 250 * time.Microsecond
 	// returnDelay is how long a peer must work after a failure before streams return to it.
 	returnDelay = 2500 * time.Millisecond
 	// confirmationTime is how long a condition must last before a trial reacts to
@@ -57,8 +60,12 @@ type verdict struct {
 	// peakQueue is the highest wait in the queues of the round trip, decaying
 	// over about a second. lastingQueue decays over returnDelay, the period in which links fill and drain a bottleneck.
 	peakQueue, lastingQueue time.Duration
-	// isDraining and isIsolated are the peer's own reports.
-	isDraining, isIsolated bool
+	// queuedAt is when the round trip last exceeded usualRTT by queueThreshold.
+	// usualRTT follows an increase far more slowly than MinRTT does.
+	usualRTT time.Duration
+	queuedAt time.Time
+	// isDraining, isIsolated and isImpaired are the peer's own reports.
+	isDraining, isIsolated, isImpaired bool
 	// watchedAt is when polling began. The last failure lasted from failedFrom to failedUntil.
 	watchedAt, failedFrom, failedUntil time.Time
 }
@@ -130,7 +137,10 @@ func (p *peer) judge(now time.Time) {
 	if now.Sub(p.statusAt) > renewalInterval {
 		p.status = 0
 	}
-	next.isDraining, next.isIsolated = p.status&flagDraining != 0, p.status&flagIsolated != 0
+	next.isDraining, next.isIsolated, next.isImpaired = p.status&flagDraining != 0, p.status&flagIsolated != 0, p.status&flagImpaired != 0
+	if next.usualRTT = min(cmp.Or(next.usualRTT, next.RTT)+roundTripDrift, next.RTT); next.RTT > next.usualRTT+queueThreshold {
+		next.queuedAt = now
+	}
 	next.peakQueue = max(next.RTT-next.MinRTT, next.peakQueue-next.peakQueue/(time.Second/TickInterval))
 	if lateStreamDivisor*p.lateCount.Load() <= p.primaryCount.Load() || p.hub.isBacklogged.Load() {
 		next.timelyAt = now
@@ -148,7 +158,7 @@ func (p *peer) judge(now time.Time) {
 		next.health = healthFailed
 	case !next.Alive, quietFor > quietTimeout/2:
 		next.health = healthUnknown
-	case next.RTT-next.MinRTT > queueThreshold, next.PeerLag > queueThreshold:
+	case next.RTT-next.MinRTT > queueThreshold, next.PeerLag > queueThreshold, next.isImpaired:
 		next.health = healthBacklogged
 	case now.Sub(next.failedUntil) < returnDelay:
 		next.health = healthRecovering
@@ -193,6 +203,8 @@ func (p *peer) poll(now time.Time) bool {
 type peerSet struct {
 	hub    *Hub
 	byName sync.Map // node name to *peer
+	// unloadedAt is when the hub last was not backlogged. Only poll uses it.
+	unloadedAt time.Time
 
 	mutex sync.Mutex // guards list
 	// list is in order of creation. Its elements are never overwritten.
@@ -217,21 +229,39 @@ func (s *peerSet) ensure(name string) *peer {
 	return value.(*peer)
 }
 
-// poll polls every peer, and decides whether the hub is isolated.
+// poll polls every peer, and judges this node by the regional nodes that it watches.
 func (s *peerSet) poll(now time.Time) {
 	s.mutex.Lock()
 	peers := s.list
 	s.mutex.Unlock()
-	members, regionalCount, silentCount := s.hub.Directory.Members(), 0, 0
+	h, members := s.hub, s.hub.Directory.Members()
+	var regionalCount, silentCount int
+	// The queue is this node's own if it is on the paths from two sites, and on all that are heard.
+	queuedSite, hasQueuedSites, hasFreePath := "", false, false
 	for _, p := range peers {
 		if !p.poll(now) || p.isSelf() || p.watchCount.Load() == 0 {
 			continue
 		}
-		if node, _ := members.FindNode(p.name); node.Role == cluster.RoleRegional {
-			if regionalCount++; p.verdict.Load().Silent {
-				silentCount++
-			}
+		node, _ := members.FindNode(p.name)
+		if node.Role != cluster.RoleRegional {
+			continue
+		}
+		regionalCount++
+		switch verdict := p.verdict.Load(); {
+		case verdict.Silent:
+			silentCount++
+		case !verdict.Alive || node.Site == h.Self.Site:
+		case now.Sub(verdict.queuedAt) < returnDelay:
+			queuedSite = cmp.Or(queuedSite, node.Site)
+			hasQueuedSites = hasQueuedSites || node.Site != queuedSite
+		case now.Sub(verdict.watchedAt) > returnDelay:
+			hasFreePath = true
 		}
 	}
-	s.hub.isIsolated.Store(regionalCount > 0 && silentCount == regionalCount)
+	h.isIsolated.Store(regionalCount > 0 && silentCount == regionalCount)
+	if h.isBacklogged.Store(hasQueuedSites && !hasFreePath || h.Network.GetLag() > queueThreshold); !h.isBacklogged.Load() {
+		s.unloadedAt = now
+	}
+	// A relay's subscribers see its lateness and compare other regions. A site's nodes need to know whom to skip.
+	h.isImpaired.Store(h.Tier == TierEdge && now.Sub(s.unloadedAt) >= confirmationTime)
 }

@@ -186,8 +186,8 @@ func (p *repair) fetchIfDue(r *row, track media.Track) {
 func (p *repair) mayFetch(holder *peer, track media.Track, missing *slot) bool {
 	verdict, primary := holder.verdict.Load(), p.stream.route.primary.peer
 	switch {
-	case track == media.TrackIndex && holder == primary:
-		return true // It answers only if its link has dropped the record.
+	case track == media.TrackIndex && p.stream.route.primary.depth > 0:
+		return true // What one node of a site has listed, all of them must be able to serve.
 	case p.stream.hub.isBacklogged.Load() || verdict.health <= healthBacklogged:
 		return false
 	case holder != primary && !primary.isSelf():

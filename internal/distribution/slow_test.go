@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -156,6 +157,43 @@ func TestChannelsThatAreLateEverywhereDoNotHoldBackTheOthers(t *testing.T) {
 		for _, v := range viewers[18:] {
 			v.requireComplete(topTrack, 1, 0, 1800*time.Millisecond)
 			require.WithinDuration(t, time.Now(), v.lastEntryAt, steadyPause)
+		}
+	})
+}
+
+func TestEdgeWhoseOwnIngressIsFullStartsNothingAndStopsBeingTheOwner(t *testing.T) {
+	simulate(t, 3, func(s *simulation) {
+		s.startHost(testChannel)
+		owner, _ := s.findOwner("d")
+		viewers := map[string]*viewer{}
+		for _, node := range s.members.InSite(cluster.RoleEdge, "d-edge") {
+			viewers[node.Name] = s.startViewer(node.Name, testChannel, topDemand)
+		}
+		time.Sleep(5 * time.Second)
+		relay := s.getPrimary(TierEdge, owner)
+		// The link takes the queue for a longer path, and an idle link gets through sooner than a loaded one.
+		setDelay := func(loaded, idle time.Duration) {
+			for _, node := range s.members.WithRole(cluster.RoleRegional) {
+				s.updateLink(node.Name, owner, func(link *simulatedLink) { link.delay = idle })
+			}
+			s.updateLink(relay, owner, func(link *simulatedLink) { link.delay = loaded })
+		}
+		setDelay(1500*time.Millisecond, 400*time.Millisecond)
+		time.Sleep(10 * time.Second)
+		require.Zero(t, testutil.CollectAndCount(s.hubs[TierEdge][owner].metrics.trials))
+		copyCount := 0
+		for name, v := range viewers {
+			if name != owner {
+				require.Less(t, time.Since(v.entries[len(v.entries)-1].CaptureTime), 3*partDuration, name)
+				copyCount += countStreamsFrom(s.hubs[TierEdge][name], "d-0", "d-1", "a-0", "b-0")
+			}
+		}
+		require.Equal(t, 1, copyCount, "the other nodes share one copy")
+
+		setDelay(backhaulDelay, backhaulDelay)
+		time.Sleep(6 * time.Second)
+		for name := range viewers {
+			require.True(t, name == owner || s.getPrimary(TierEdge, name) == owner, name)
 		}
 	})
 }

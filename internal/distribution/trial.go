@@ -74,6 +74,10 @@ func (r *route) startTrial() {
 		c := &r.candidates[position]
 		verdict := c.peer.verdict.Load()
 		if !r.isEligible(c) || verdict.isBusy && !primary.isBusy && !isLagging {
+			// A site's nodes must agree on the next owner, so they pass over one only for a reason that all of them see.
+			if c.depth > 0 && position > r.primary.position && r.isAllowed(c) && verdict.health != healthFailed && !verdict.isImpaired {
+				return
+			}
 			continue
 		}
 		// A move must gain a rendition unless it takes a copy off a full link: by ending a detour, or by leaving that link without starting one.
