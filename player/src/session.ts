@@ -72,7 +72,7 @@ export async function joinChannel(
       source.signal.throwIfAborted();
       if (error instanceof StatusError) {
         if (error.status === 401 || error.status === 400 || (error.status === 404 && attemptCount >= 3)) throw error;
-        [attempt.outcome, attempt.retryAfter] = [error.refusal === "full" ? "full" : "failed", error.retryAfter];
+        [attempt.outcome, attempt.retryAfter] = [error.refusal ? "refused" : "failed", error.retryAfter];
         onWaiting(error.status === 503 ? "refused" : "offline");
       }
     }
