@@ -47,7 +47,9 @@ type Pacer struct {
 	// margins for events that have not happened, but not those for measured arrivals.
 	Budget time.Duration
 
-	minDelay    time.Duration
+	minDelay time.Duration
+	// tolerance is the excess delay at which catch-up starts. Browsers use a higher one.
+	tolerance   time.Duration
 	periodStart time.Duration
 	// ages has the highest age of each period, newest first. The first usedCount have samples.
 	ages      [periodCount]time.Duration
@@ -58,7 +60,9 @@ type Pacer struct {
 }
 
 // NewPacer returns a pacer whose target is at least minDelay. With 0, the budget selects that limit.
-func NewPacer(minDelay time.Duration) Pacer { return Pacer{minDelay: minDelay, rate: 1} }
+func NewPacer(minDelay time.Duration) Pacer {
+	return Pacer{minDelay: minDelay, tolerance: 15 * time.Millisecond, rate: 1}
+}
 
 // ObserveArrival records that a live part arrived age after the capture of its first sample.
 func (p *Pacer) ObserveArrival(now, age time.Duration) {
@@ -98,9 +102,9 @@ func (p *Pacer) MinTarget() time.Duration {
 // outside a dead band around the target and continues to the middle of it.
 func (p *Pacer) UpdateRate(delay time.Duration) float64 {
 	switch excess := delay - p.Target(); {
-	case excess > 60*time.Millisecond:
+	case excess > 4*p.tolerance:
 		p.rate = 1.25
-	case excess > 15*time.Millisecond, excess > 5*time.Millisecond && p.rate > 1:
+	case excess > p.tolerance, excess > p.tolerance/3 && p.rate > 1:
 		p.rate = 1.08
 	case excess < -120*time.Millisecond:
 		p.rate = 0.85

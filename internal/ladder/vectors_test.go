@@ -14,13 +14,13 @@ import (
 // The vectors are shared with player/test/vectors.test.ts. Times are in ms.
 
 type vector[Step any] struct {
-	Name             string
-	InitialBandwidth int `json:"initial_bandwidth"`
-	MaxBitrate       int `json:"max_bitrate"`
-	Budget           time.Duration
-	MinDelay         time.Duration `json:"min_delay"`
-	Position         Planner
-	Steps            []Step
+	Name              string
+	InitialBandwidth  int `json:"initial_bandwidth"`
+	MaxBitrate        int `json:"max_bitrate"`
+	Budget, Tolerance time.Duration
+	MinDelay          time.Duration `json:"min_delay"`
+	Position          Planner
+	Steps             []Step
 }
 
 func runVectors[Step any](t *testing.T, path string, run func(*testing.T, vector[Step])) {
@@ -94,7 +94,7 @@ type pacerStep struct {
 func TestPacerVectors(t *testing.T) {
 	runVectors(t, "testdata/pacer.json", func(t *testing.T, vector vector[pacerStep]) {
 		pacer := NewPacer(vector.MinDelay * time.Millisecond)
-		pacer.Budget = vector.Budget * time.Millisecond
+		pacer.Budget, pacer.tolerance = vector.Budget*time.Millisecond, cmp.Or(vector.Tolerance*time.Millisecond, pacer.tolerance)
 		for index, step := range vector.Steps {
 			if pacer.KeepsReserve = step.Reserve; step.Age > 0 {
 				for repetition := range time.Duration(max(step.Repeat, 1)) {

@@ -1,7 +1,7 @@
 // The playout target and rate. internal/ladder/pacer.go is the same state machine
 // and explains each constant; both pass internal/ladder/testdata. Times are in ms.
 
-export const DEFAULT_MIN_DELAY = 720;
+const DEFAULT_MIN_DELAY = 720;
 /** The delay above which a player skips to its target, if it has newer audio. */
 export const MAX_DELAY = 1800;
 
@@ -14,6 +14,8 @@ const MAX_REROUTE_TARGET = 930;
 const PERIOD_DURATION = 400;
 const PERIOD_COUNT = 10;
 const IGNORED_COUNT = 2;
+/** The excess delay at which catch-up starts. With the Go viewer's 15 ms, Chromium starts one every few seconds and drops frames. */
+const TOLERANCE = 50;
 
 /** Adapts the playout target to the age at which parts arrive, and steers the delay to it. */
 export class Pacer {
@@ -29,7 +31,10 @@ export class Pacer {
   #rate = 1;
 
   /** With a minDelay of 0, the budget selects the lowest target. */
-  constructor(readonly minDelay: number) {}
+  constructor(
+    readonly minDelay: number,
+    readonly tolerance = TOLERANCE,
+  ) {}
 
   get #limitedBudget(): number {
     return Math.min(this.budget || MAX_BUDGET, MAX_BUDGET);
@@ -66,8 +71,8 @@ export class Pacer {
   /** Returns the playback rate for the current delay. */
   updateRate(delay: number): number {
     const excess = delay - this.target;
-    if (excess > 60) this.#rate = 1.25;
-    else if (excess > 15 || (excess > 5 && this.#rate > 1)) this.#rate = 1.08;
+    if (excess > 4 * this.tolerance) this.#rate = 1.25;
+    else if (excess > this.tolerance || (excess > this.tolerance / 3 && this.#rate > 1)) this.#rate = 1.08;
     else if (excess < -120) this.#rate = 0.85;
     else if (excess < -30 || (excess < -10 && this.#rate < 1)) this.#rate = 0.94;
     else this.#rate = 1;

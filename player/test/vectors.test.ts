@@ -61,7 +61,7 @@ for (const vector of ladderVectors) {
 
 for (const vector of pacerVectors) {
   test(`pacer: ${vector.name}`, () => {
-    const pacer = new Pacer(vector.min_delay ?? 0);
+    const pacer = new Pacer(vector.min_delay ?? 0, vector.tolerance ?? 15);
     pacer.budget = vector.budget ?? 0;
     for (const step of vector.steps) {
       pacer.keepsReserve = "reserve" in step;
