@@ -234,7 +234,8 @@ func testShow(api *apiClient) []string {
 
 	path := filepath.Join(t.TempDir(), "auction.mp4")
 	require.NoError(t, os.WriteFile(path, file, 0o600))
-	output, err := exec.Command(requireProgram(t, "ffmpeg"), "-v", "error", "-i", path, "-f", "null", "-").CombinedOutput()
+	// By default ffmpeg rounds timestamps to the frame rate, and the two on either side of a gap's end can collide.
+	output, err := exec.Command(requireProgram(t, "ffmpeg"), "-v", "error", "-i", path, "-enc_time_base:v", "1/90000", "-f", "null", "-").CombinedOutput()
 	require.NoError(t, err)
 	require.Empty(t, string(output))
 	return []string{channel.StreamKey, secret}
