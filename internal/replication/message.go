@@ -19,7 +19,7 @@ const (
 	typeAcknowledge
 	// typePrepare asks for a promise of Epoch, and for the saved entries in Slots or from Index on.
 	typePrepare
-	// typePromise answers typePrepare with the end of the index log in Records.
+	// typePromise answers typePrepare with the end of the index log in Records. Index is its SetRecordRevision.
 	typePromise
 	// typeEpoch has the sender's promise, to refuse a request or to announce an election.
 	typeEpoch
@@ -203,3 +203,12 @@ func appendSlot(buffer []byte, slot Slot) []byte {
 }
 
 func readSlot(reader *wire.Reader) Slot { return Slot{reader.ReadUvarint(), media.ReadTrack(reader)} }
+
+// IsPromise reports whether the message is a vote for its receiver.
+func (m *Message) IsPromise() bool { return m.kind == typePromise }
+
+// SetRecordRevision makes a promise carry the revision of its sender's record of the channel.
+func (m *Message) SetRecordRevision(revision int64) { m.index = uint64(revision) }
+
+// GetRecordRevision returns the value of SetRecordRevision, or 0.
+func (m *Message) GetRecordRevision() int64 { return int64(m.index) }

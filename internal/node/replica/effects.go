@@ -41,6 +41,9 @@ func (s *Service) handleMessages(from string, header, payload []byte) {
 			if !s.machine.HasStream(message.Stream) {
 				s.addStream(message.Stream)
 			}
+			if channel := message.Stream.Channel; message.IsPromise() {
+				s.voterRevisions[channel] = max(s.voterRevisions[channel], message.GetRecordRevision())
+			}
 			s.machine.Receive(from, message)
 		})
 		if err != nil {
@@ -113,6 +116,9 @@ func buildNotice(stream replication.StreamID, record *replication.Record) media.
 type effects Service
 
 func (e *effects) Send(to string, message replication.Message) {
+	if message.IsPromise() {
+		message.SetRecordRevision(e.env.Directory.GetChannelRecord(message.Stream.Channel).Revision)
+	}
 	if message.NeedsPayload() {
 		e.background.enqueue(to, message)
 	} else {

@@ -84,6 +84,15 @@ func (o *Origin) Channel() string { return o.stream.Channel }
 // Epoch returns a number that increases with each election of the channel's origin.
 func (o *Origin) Epoch() uint64 { return qualifyEpoch(o.stream, o.epoch) }
 
+// HasCurrentRecord reports whether this node's record of the channel is as new as its voter's.
+// The two are a majority, so it then has every change that a majority had before the election.
+func (o *Origin) HasCurrentRecord() (isCurrent bool) {
+	o.withLock(func(s *Service) {
+		isCurrent = s.env.Directory.GetChannelRecord(o.Channel()).Revision >= s.voterRevisions[o.Channel()]
+	})
+	return isCurrent
+}
+
 // Done is closed when the origin is fenced, handed over or released.
 func (o *Origin) Done() <-chan struct{} { return o.done }
 

@@ -74,6 +74,8 @@ type Service struct {
 	sharedStreamCounts map[string]int
 	silences           map[string]silence
 	origins            map[string]*Origin
+	// voterRevisions has the newest revision of each channel's record that a vote for this node has named.
+	voterRevisions map[string]int64
 	// waiters has a channel to close at the next status change of each channel.
 	waiters    map[string]chan struct{}
 	isStopping bool
@@ -88,7 +90,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {},
 		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
-		origins: map[string]*Origin{}, waiters: map[string]chan struct{}{},
+		origins: map[string]*Origin{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
 		pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
 	s.background = newBackgroundSender(s)
