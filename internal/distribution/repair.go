@@ -13,10 +13,10 @@ import (
 // missed its deadline, and a part that the primary itself lacks.
 
 const (
-	// A missing part is fetched after fetchTimeout and two round trips. Each
-	// attempt doubles fetchTimeout, and it is given up after maxFetchCount.
+	// A missing part is fetched after fetchTimeout and two round trips. Every third
+	// attempt adds another fetchTimeout, and it is given up after maxFetchCount.
 	fetchTimeout  = 150 * time.Millisecond
-	maxFetchCount = 4
+	maxFetchCount = 8
 	// fetchRate limits the fetches that a node sends a peer in a second.
 	fetchRate = 200
 	// holeTimeout is how long later entries wait for one that no node supplies.
@@ -170,7 +170,7 @@ func (p *repair) fetchIfDue(r *row, track media.Track) {
 	if !isFirstCall {
 		missing.fetchCount++
 	}
-	missing.fetchAt = s.now.Add(2*s.route.primary.peer.verdict.Load().RTT + fetchTimeout<<min(missing.fetchCount, maxFetchCount))
+	missing.fetchAt = s.now.Add(2*s.route.primary.peer.verdict.Load().RTT + fetchTimeout*time.Duration(1+missing.fetchCount/3))
 	if isFirstCall || missing.fetchCount > maxFetchCount {
 		return
 	}
