@@ -36,6 +36,27 @@ Episode 6 of the cluster simulation gives one regional node a third of its CPU. 
 I expected the vote of the slow node to be the delay, and forcing the handover changed nothing by itself. The lag average advanced once a sample, and a slow node
 takes two samples a second. For the same reason the limit of 100 moves a second needs a burst of 100: with 20, a real node took 3 s for 40 origins.
 
+On an 85% busy machine the slow node still needed 4 s to send its requests, and with 2,000 channels two simulated seeds had audio gaps of 2.4 and 2.8 s. A follower
+now takes over by itself after 1 s of the origin's lag. Seed 16 then had a gap of 0.4 s, with fewer viewers. Origins also move off a slow disk, which no follower can see, so both rules stay.
+
+## Bursts during replacement
+
+On 22 machines with 2,000 channels, viewers lost video in bursts while replicas were replaced. Repair was not the load: its reads took 2% of a source's CPU, and the bursts
+ended with the registry writes while copying went on.
+
+| Finding | Change | Evidence |
+|---|---|---|
+| The only follower dropped video that waited for its entry when it adopted the new set | It keeps it | A test fails without it |
+| A new replica dropped what arrived during its catch-up | It accepts it afterwards | A test |
+| All peers saw 200 to 400 ms of queue towards one node at once | The reader and the hosts no longer wait for the service's lock | A suspicion: the queues were gone in the next run, but stalls remained |
+| Each directory write stopped every reader | Records are read without a lock | A suspicion |
+
+## A deep queue between the regions
+
+Behind a 3 s queue an origin is not silent and answers its host in time, so its shows moved only after 7 to 8.7 s. The followers alone cannot decide: if the host shares the
+bottleneck, a move adds all its video to it. The host now says that its path to a standby is free, and the standby checks its own queue to the origin. In one run of the audit the shows moved after 1.3 s,
+and played audio was at most 1.7 s old. The link had changed too since the failing run.
+
 ## Fewer rules
 
 Three detectors of a slow disk or slow saves became one average of overload, and the limits for takeovers and for overload share one bucket. The decisions
