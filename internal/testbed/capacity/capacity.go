@@ -126,8 +126,9 @@ type Measurement struct {
 }
 
 func (m Measurement) String() string {
-	return fmt.Sprintf("%6d viewers  p99 %4d ms  %5.0f µs/viewer-s  %4.0f kB/viewer  server %4.2f cores  load %4.1f cores  %s",
-		m.ViewerCount, m.P99.Milliseconds(), 1e6*m.ServerCores/float64(max(1, m.ViewerCount)), float64(m.BytesPerViewer)/1000, m.ServerCores, m.LoadCores, m.Failure)
+	return fmt.Sprintf("%6d viewers  p99 %4d ms  %5.0f viewers/core  %5.0f µs/viewer-s  %4.0f kB/viewer  server %4.2f cores  load %4.1f cores  %s",
+		m.ViewerCount, m.P99.Milliseconds(), float64(m.ViewerCount)/m.ServerCores, 1e6*m.ServerCores/float64(max(1, m.ViewerCount)),
+		float64(m.BytesPerViewer)/1000, m.ServerCores, m.LoadCores, m.Failure)
 }
 
 // Result has the largest passing measurement of each round of one case.

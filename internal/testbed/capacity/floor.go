@@ -53,6 +53,8 @@ type floorViewer struct {
 	aead         cipher.AEAD
 	iv, nonce    [12]byte
 	recordNumber uint64
+	// hasLeft is set by a failed write.
+	hasLeft bool
 }
 
 // ServeFloor runs the server that measures the floor, until ctx ends.
@@ -161,20 +163,25 @@ func (v *floorViewer) send(data []byte, records []tlsRecord, scratch *[]byte) er
 	return err
 }
 
-// sendToAll divides viewers among as many goroutines as there are scratches.
+// sendToAll divides viewers among at most as many goroutines as there are scratches.
 func sendToAll(viewers []*floorViewer, data []byte, scratches [][]byte) {
+	const minViewersPerSender = 32
 	records := splitRecords(data)
 	var senders sync.WaitGroup
 	var takenCount atomic.Int64
-	for position := range scratches {
-		senders.Go(func() {
-			scratch := scratches[position]
-			for next := int(takenCount.Add(1)); next <= len(viewers); next = int(takenCount.Add(1)) {
-				_ = viewers[next-1].send(data, records, &scratch) // A viewer that has left stays in the list.
+	sendShare := func(position int) {
+		scratch := scratches[position]
+		for next := int(takenCount.Add(1)); next <= len(viewers); next = int(takenCount.Add(1)) {
+			if viewer := viewers[next-1]; viewer.send(data, records, &scratch) != nil {
+				viewer.hasLeft, _ = true, viewer.connection.Close()
 			}
-			scratches[position] = scratch
-		})
+		}
+		scratches[position] = scratch
 	}
+	for position := 1; position < min(len(scratches), len(viewers)/minViewersPerSender); position++ {
+		senders.Go(func() { sendShare(position) })
+	}
+	sendShare(0)
 	senders.Wait()
 }
 
@@ -201,7 +208,8 @@ func (f *floor) copyStream(ctx context.Context, path string) error {
 			continue
 		}
 		f.mutex.Lock()
-		viewers := f.viewers[path]
+		viewers := slices.DeleteFunc(f.viewers[path], func(viewer *floorViewer) bool { return viewer.hasLeft })
+		f.viewers[path] = viewers
 		f.mutex.Unlock()
 		sendToAll(viewers, data, scratches)
 		data = data[:0]
