@@ -120,8 +120,7 @@ func (s *server) closeSocket(descriptor int) {
 func (s *server) assignConnection(ctx context.Context, accepted *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	loopCount := min(runtime.GOMAXPROCS(0), 1+int(s.connectionCount.Load())/connectionsPerLoop)
-	if len(s.loops) < loopCount {
+	if len(s.loops) < s.countRequiredLoops() {
 		if added, err := newLoop(s); err != nil {
 			s.options.Logger.Warn("cannot start an event loop", "error", err)
 		} else {
@@ -129,13 +128,21 @@ func (s *server) assignConnection(ctx context.Context, accepted *connection) {
 			s.group.Go(func() error { return added.run(ctx) })
 		}
 	}
-	var selected *loop
-	for _, candidate := range s.loops[:min(loopCount, len(s.loops))] {
+	if selected := s.findLeastLoadedLoop(); selected == nil || !selected.postConnection(accepted) {
+		s.closeSocket(accepted.descriptor)
+	}
+}
+
+func (s *server) countRequiredLoops() int {
+	return min(runtime.GOMAXPROCS(0), 1+int(s.connectionCount.Load())/connectionsPerLoop)
+}
+
+// findLeastLoadedLoop returns nil if there is no loop. It requires s.mutex.
+func (s *server) findLeastLoadedLoop() (selected *loop) {
+	for _, candidate := range s.loops[:min(s.countRequiredLoops(), len(s.loops))] {
 		if selected == nil || candidate.connectionCount.Load() < selected.connectionCount.Load() {
 			selected = candidate
 		}
 	}
-	if selected == nil || !selected.postConnection(accepted) {
-		s.closeSocket(accepted.descriptor)
-	}
+	return selected
 }

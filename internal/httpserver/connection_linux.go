@@ -42,11 +42,15 @@ type protocol interface {
 	checkTimeouts()
 	beginShutdown()
 	finishStreams()
+	listStreams(yield func(*stream) bool)
 }
 
-// connection is an accepted socket, owned by one loop.
+// connection is an accepted socket, owned by one loop at a time.
 type connection struct {
 	loop *loop
+	// destination, unless nil, gets the connection once it leaves loop's queue.
+	destination *loop
+	regroupTime time.Time
 	// next links the loop's queue.
 	next     *connection
 	protocol protocol
@@ -79,35 +83,40 @@ type connection struct {
 	blockTime, congestionTime time.Time
 }
 
+// open makes loop the owner of a connection that is new or has moved.
 func (c *connection) open(loop *loop) {
-	c.loop, c.batchBytes, c.idleDeadline = loop, maxBatchBytes, loop.now.Add(loop.server.options.HeaderTimeout)
-	c.protocol = newHTTP1(c)
+	if c.loop = loop; c.protocol == nil {
+		c.protocol, c.batchBytes, c.idleDeadline = newHTTP1(c), maxBatchBytes, loop.now.Add(loop.server.options.HeaderTimeout)
+	} else {
+		loop.enqueue(c)
+	}
 	c.watchSocket(unix.EPOLL_CTL_ADD)
 }
 
 // watchSocket also makes epoll report the socket's current state as an event.
 func (c *connection) watchSocket(operation int) {
 	event := unix.EpollEvent{Events: socketEvents, Fd: c.key}
-	if err := unix.EpollCtl(c.loop.epollDescriptor, operation, c.descriptor, &event); err != nil {
+	if err := controlEpoll(c.loop.epollDescriptor, operation, c.descriptor, &event); err != nil {
 		c.loop.server.options.Logger.Warn("cannot watch a connection", "error", err)
 		c.close()
 	}
 }
 
 func (c *connection) close() {
-	if c.isClosed {
-		return
+	if !c.isClosed {
+		c.loop.removeConnection(c)
+		c.release()
 	}
+}
+
+// release ends a connection that no loop watches.
+func (c *connection) release() {
 	c.isClosed = true
 	c.protocol.finishStreams()
 	if c.tls != nil {
 		c.tls.Close()
 	}
-	// A child process between fork and exec may hold the socket open, and with it the registration.
-	_ = unix.EpollCtl(c.loop.epollDescriptor, unix.EPOLL_CTL_DEL, c.descriptor, nil)
 	c.loop.server.closeSocket(c.descriptor)
-	c.loop.connections[c.key], c.loop.freeKeys = nil, append(c.loop.freeKeys, c.key)
-	c.loop.connectionCount.Add(-1)
 }
 
 // abort closes the connection and discards what the kernel has not sent, which

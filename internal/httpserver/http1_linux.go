@@ -26,6 +26,8 @@ func (p *http1Protocol) checkTimeouts() {}
 func (p *http1Protocol) beginShutdown() { p.stream.connection.isClosing = true }
 func (p *http1Protocol) finishStreams() { p.stream.finish() }
 
+func (p *http1Protocol) listStreams(yield func(*stream) bool) { yield(&p.stream) }
+
 func (p *http1Protocol) consume(input []byte) int {
 	connection := p.stream.connection
 	if p.stream.isActive {

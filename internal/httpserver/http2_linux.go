@@ -91,6 +91,8 @@ func (p *http2Protocol) finishStreams() {
 	p.streams = nil
 }
 
+func (p *http2Protocol) listStreams(yield func(*stream) bool) { slices.Values(p.streams)(yield) }
+
 // goAway ends the connection with code (§5.4.1).
 func (p *http2Protocol) goAway(code http2.ErrCode) {
 	if !p.connection.isClosing {

@@ -118,6 +118,14 @@ func (l *loop) postConnection(accepted *connection) bool {
 	return true
 }
 
+// removeConnection ends the loop's ownership of removed.
+func (l *loop) removeConnection(removed *connection) {
+	// Closing is not enough: a child process between fork and exec may hold the socket open, and with it the registration.
+	_ = controlEpoll(l.epollDescriptor, unix.EPOLL_CTL_DEL, removed.descriptor, nil)
+	l.connections[removed.key], l.freeKeys = nil, append(l.freeKeys, removed.key)
+	l.connectionCount.Add(-1)
+}
+
 func (l *loop) run(ctx context.Context) error {
 	defer l.closeAll()
 	rawEpoll, err := l.epollFile.SyscallConn()
@@ -190,6 +198,9 @@ func (l *loop) serveQueue() {
 		l.first, served.next, served.isQueued = served.next, nil, false
 		if served.flush(); served == l.passEnd {
 			l.passEnd = nil
+		}
+		if served.destination != nil && !served.isQueued && !served.isClosed {
+			served.moveToDestination()
 		}
 		if count%clockStride == clockStride-1 && time.Since(l.now) > maxBusyTime {
 			break

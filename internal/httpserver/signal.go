@@ -17,8 +17,11 @@ const (
 
 // Signal wakes waiting exchanges. The zero value is ready to use.
 type Signal struct {
-	mutex     sync.Mutex
+	mutex     sync.Mutex // guards the fields below
 	listeners map[listener]struct{}
+	// groupOwner is the event loop to which the last groupMemberCount waiters have moved.
+	groupOwner       any
+	groupMemberCount int
 }
 
 // listener stands for all waiters of one goroutine. notify must not block.

@@ -90,6 +90,13 @@ func sendChunks(descriptor int, chunks [][]byte, vectors []unix.Iovec) (int, sys
 	return int(count), errno
 }
 
+func controlEpoll(epollDescriptor, operation, descriptor int, event *unix.EpollEvent) error {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(epollDescriptor), uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(event)), 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 // pollEvents returns the number of events that are ready now.
 func pollEvents(descriptor int, events []unix.EpollEvent) int {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)

@@ -66,7 +66,9 @@ func (s *stream) poll() *Output {
 		s.body, s.bodyPosition, s.pendingSize = append(s.body[:0], output.chunks...), 0, output.size
 	}
 	if s.needsPoll = !s.isDone && output.signal == nil; !s.isDone && output.signal != nil {
-		loop.findWaitList(output.signal).add(s, output.topic)
+		list := loop.findWaitList(output.signal)
+		list.add(s, output.topic)
+		s.connection.planMove(output.signal, list)
 	}
 	return output
 }
@@ -109,6 +111,8 @@ type waitList struct {
 	// pending has the topics that were broadcast since the last wakeWaiters.
 	pending atomic.Uint32
 	waiters [TopicCount][]*stream
+	// wokenCount is the number of waiters that the last broadcast woke.
+	wokenCount int
 	// wasUsed is cleared by each sweep.
 	wasUsed bool
 }
@@ -150,10 +154,12 @@ func (w *waitList) remove(waiter *stream) {
 // served, so the responses of one connection share one write.
 func (w *waitList) wakeWaiters() {
 	topics := w.pending.Swap(0)
+	w.wokenCount = 0
 	for topic, waiters := range w.waiters {
 		if topics&(1<<topic) == 0 {
 			continue
 		}
+		w.wokenCount += len(waiters)
 		for _, waiter := range waiters {
 			waiter.waitList, waiter.needsPoll = nil, true
 			w.loop.enqueue(waiter.connection)
