@@ -3,6 +3,7 @@
 package udpoffload
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -17,34 +18,30 @@ const (
 
 // Reader reads batches from one socket, on one goroutine.
 type Reader struct {
-	conn            *net.UDPConn
-	buffer, control []byte
+	receiver *receiver
+	buffer   []byte
 }
 
 // NewReader lets the kernel coalesce the datagrams that arrive on conn.
 func NewReader(conn *net.UDPConn) (*Reader, error) {
-	return &Reader{conn: conn, buffer: make([]byte, 1<<16), control: make([]byte, 64)}, enableCoalescing(conn)
+	created, err := newReceiver(conn)
+	return &Reader{receiver: created, buffer: make([]byte, 1<<16)}, err
 }
 
 // ReadBatch returns consecutive datagrams of segmentSize bytes, of which the last
 // may be shorter. They are valid until the next call.
 func (r *Reader) ReadBatch() (batch []byte, segmentSize int, err error) {
-	size, controlSize, _, _, err := r.conn.ReadMsgUDPAddrPort(r.buffer, r.control)
+	size, segmentSize, err := r.receiver.receive(r.buffer)
 	if err != nil {
 		return nil, 0, err
 	}
-	if segmentSize = parseSegmentSize(r.control[:controlSize]); segmentSize == 0 {
-		segmentSize = max(size, 1)
-	}
-	return r.buffer[:size], segmentSize, nil
+	return r.buffer[:size], cmp.Or(segmentSize, size, 1), nil
 }
 
 // WriteBatch sends batch as datagrams of segmentSize bytes, of which the last may be shorter.
 func WriteBatch(conn *net.UDPConn, batch []byte, segmentSize int, destination netip.AddrPort) error {
-	if len(batch) > segmentSize {
-		if err := writeSegments(conn, batch, segmentSize, destination); !errors.Is(err, errors.ErrUnsupported) {
-			return err
-		}
+	if err := writeSegments(conn, batch, segmentSize, destination); !errors.Is(err, errors.ErrUnsupported) {
+		return err
 	}
 	for datagram := range slices.Chunk(batch, segmentSize) {
 		if _, err := conn.WriteToUDPAddrPort(datagram, destination); err != nil {

@@ -8,8 +8,13 @@ import (
 	"net/netip"
 )
 
-func enableCoalescing(*net.UDPConn) error { return nil }
+type receiver struct{ conn *net.UDPConn }
 
-func parseSegmentSize([]byte) int { return 0 }
+func newReceiver(conn *net.UDPConn) (*receiver, error) { return &receiver{conn}, nil }
+
+func (r *receiver) receive(buffer []byte) (size, segmentSize int, err error) {
+	size, err = r.conn.Read(buffer)
+	return size, 0, err
+}
 
 func writeSegments(*net.UDPConn, []byte, int, netip.AddrPort) error { return errors.ErrUnsupported }
