@@ -18,15 +18,21 @@ import (
 const (
 	updateInterval = time.Second
 	// The headroom is scanFactor times the memory that a collection scans, plus
-	// fixedHeadroom for its fixed cost, and from minPercent to defaultPercent of the heap.
-	scanFactor     = 2
+	// fixedHeadroom for its fixed cost, and from a minimum to defaultPercent of the heap.
+	scanFactor     = 5
 	fixedHeadroom  = 16 << 20
-	minPercent     = 10
 	defaultPercent = 100
+	// An edge allocates more for each byte that it holds, and its cost is mostly CPU.
+	minRegionalPercent, minEdgePercent = 10, 70
 )
 
-// Adapt varies the collector's percentage until ctx ends. It leaves a GOGC from the environment in force.
-func Adapt(ctx context.Context) {
+// Adapt varies the collector's percentage on a regional node until ctx ends. It leaves a GOGC from the environment in force.
+func Adapt(ctx context.Context) { adaptPercent(ctx, minRegionalPercent) }
+
+// AdaptOnEdge is Adapt for an edge node.
+func AdaptOnEdge(ctx context.Context) { adaptPercent(ctx, minEdgePercent) }
+
+func adaptPercent(ctx context.Context, minPercent int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -35,7 +41,7 @@ func Adapt(ctx context.Context) {
 	periodic.Run(ctx, updateInterval, func() {
 		metrics.Read(samples)
 		// SetGCPercent stops the world, so small changes are left out.
-		if next := choosePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); 5*max(next-current, current-next) > current {
+		if next := max(choosePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()), minPercent); 5*max(next-current, current-next) > current {
 			current = next
 			debug.SetGCPercent(current)
 		}
@@ -43,5 +49,5 @@ func Adapt(ctx context.Context) {
 }
 
 func choosePercent(liveBytes, scannedBytes uint64) int {
-	return int(min(max(100*(scanFactor*scannedBytes+fixedHeadroom)/max(liveBytes, 1), minPercent), defaultPercent))
+	return int(min(100*(scanFactor*scannedBytes+fixedHeadroom)/max(liveBytes, 1), defaultPercent))
 }
