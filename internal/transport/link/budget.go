@@ -9,7 +9,7 @@ import (
 
 const (
 	// Control and Audio may always use a multiple of their demand, for repair and to catch up. It falls from maxHeadroom to
-	// minHeadroom as the congestion rises to headroomDelay, so that a path with little more room than that does not overflow.
+	// minHeadroom as the queue grows to headroomDelay, so that a path with little more room than that does not overflow.
 	minHeadroom, maxHeadroom, headroomDelay = 1.07, 1.4, 150 * time.Millisecond
 	// averageTime is the time constant of the average of the rate, which the allocator spends.
 	averageTime = time.Second
@@ -54,7 +54,7 @@ func newBudget(ceiling float64) budget {
 func (b *budget) getRate() float64 { return min(b.total.Rate(), b.ceiling) }
 
 // getUsedRate returns the part of the rate for which there is demand.
-func (b *budget) getUsedRate() float64 { return min(b.getRate(), b.demandRate) }
+func (b *budget) getUsedRate() float64 { return min(max(b.getRate(), b.essentialFloor), b.demandRate) }
 
 // getAllocatableRate returns the rate that messages may fill: what repair leaves of the average.
 func (b *budget) getAllocatableRate() float64 {
@@ -62,8 +62,9 @@ func (b *budget) getAllocatableRate() float64 {
 }
 
 // needsPadding reports that only more traffic can show whether the path has room for what is shed.
+// The later bands are not worth that: they return on the timer, and are their own probe.
 func (b *budget) needsPadding(demand *allocator) bool {
-	return demand.isShedding() && b.total.Rate() < b.ceiling
+	return demand.cutoff < bandBuckets && b.total.Rate() < b.ceiling
 }
 
 // hasSpareCapacity reports that nothing suggests a limit of the path.
@@ -71,11 +72,10 @@ func (b *budget) hasSpareCapacity(demand *allocator) bool {
 	return b.total.Rate() >= b.ceiling && !demand.isShedding() && b.estimator.Congestion < ackInterval && !b.estimator.HasLossBurst
 }
 
-// observe reports whether feedback shows that the path drops most datagrams.
-func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator, roundTrip time.Duration) bool {
+func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, demand *allocator, roundTrip time.Duration) {
 	wasDraining := b.total.IsDraining()
 	if !b.estimator.Observe(feedback, !wasDraining && !demand.shedsLiveMedia()) {
-		return false
+		return
 	}
 	path, urgency := b.estimator.Estimate, 1.0
 	if path.Congestion > ackInterval || b.total.Rate() < ratecontrol.MaxRate {
@@ -85,7 +85,7 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 	if b.heldUntil = 0; path.HasLossBurst {
 		b.heldUntil = now + maxBacklog
 	}
-	b.total.Observe(now, path, urgency, demand.isShedding(), roundTrip)
+	b.total.Observe(now, path, urgency, demand.cutoff < bandBuckets, roundTrip)
 	// Bulk that is a small part of the traffic is not to blame for a short queue.
 	isBulkSaturated := path.BulkThroughput > path.Throughput/4
 	if path.Throughput = path.BulkThroughput; isBulkSaturated && !b.bulk.IsDraining() && !path.HasHeavyLoss {
@@ -93,7 +93,6 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 		path.Throughput = max(path.Throughput, min(b.bulk.Rate()*3/4, 2*path.Throughput))
 	}
 	b.bulk.Observe(now, path, 0, isBulkSaturated, roundTrip)
-	return path.HasLossBurst && path.HasHeavyLoss
 }
 
 func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocator, backlogBytes *[laneCount]int) {
@@ -117,12 +116,20 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocato
 	} else if isBulkWaiting && !b.total.IsDraining() {
 		b.estimator.AdoptDelay(bulkDelay)
 	}
-	headroom := max(maxHeadroom-(maxHeadroom-minHeadroom)*b.estimator.Congestion.Seconds()/headroomDelay.Seconds(), minHeadroom) + b.estimator.RandomLoss
-	b.essentialFloor = min(headroom*demand.measureEssentialRate(), b.ceiling)
+	b.essentialFloor = min(b.findHeadroom(now)*demand.measureEssentialRate(), b.ceiling)
 	weight := 1 - math.Exp(-elapsed.Seconds()/averageTime.Seconds())
 	share := min(b.total.Share(now), b.ceiling)
 	b.averageRate += weight * (share - b.averageRate)
 	b.averageRate = min(max(b.averageRate, min(share, b.estimator.Throughput)/maxAverageRatio), maxAverageRatio*share, b.ceiling)
+}
+
+func (b *budget) findHeadroom(now time.Duration) float64 {
+	queueShare := min(b.estimator.QueueDelay.Seconds()/headroomDelay.Seconds(), 1)
+	if queueShare > 0.5 && b.total.IsStalled(now) {
+		// Audio that catches up would hold the queue at one length, and links would take that for a longer path.
+		return 1 + b.estimator.RandomLoss
+	}
+	return maxHeadroom - (maxHeadroom-minHeadroom)*queueShare + b.estimator.RandomLoss
 }
 
 // findGrantTime returns the time from which a datagram of class may be sent.

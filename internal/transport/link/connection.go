@@ -14,6 +14,12 @@ const (
 	maxBatchBytes = 48 << 10
 	// maxOverdue is about the longest queue that links keep on purpose, plus the wait for an acknowledgement.
 	maxOverdue = 170 * time.Millisecond
+	// Audio that joins a queue of maxAudioOverdue would come too late, and only keep that queue full.
+	maxAudioOverdue = 1500 * time.Millisecond
+	// maxPathExtension is how much a path's round trip may exceed Config.RoundTrip. Any more is a queue.
+	maxPathExtension = 800 * time.Millisecond
+	// A link waits for 1/queueBatchRatio of the queue's delay to fill a packet, up to a tick, because the bottleneck may count packets.
+	queueBatchRatio = 4
 )
 
 // connection is the state of a link that both ends discard together.
@@ -54,10 +60,23 @@ func newConnection(l *Link, now time.Duration) *connection {
 	return c
 }
 
-func (c *connection) getPacketSize() int { return c.size.getSize(c.budget.getUsedRate()) }
+func (c *connection) getPacketSize() int {
+	return c.size.getSize(c.budget.getUsedRate(), c.getBatchInterval())
+}
 
+// getMinRTT returns the round trip without queues.
 func (c *connection) getMinRTT() time.Duration {
-	return min(c.minRTTs[0], c.minRTTs[1], c.flight.smoothedRTT)
+	return min(c.minRTTs[0], c.minRTTs[1], c.flight.smoothedRTT, c.link.config.RoundTrip+maxPathExtension)
+}
+
+// measureOverdue returns by how much the oldest datagram in flight has outlasted the path's round trip.
+func (c *connection) measureOverdue(now time.Duration) time.Duration {
+	roundTrip := max(c.flight.smoothedRTT-c.budget.estimator.QueueDelay, c.getMinRTT())
+	return c.flight.measureAge(now) - min(roundTrip, c.link.config.RoundTrip+maxPathExtension)
+}
+
+func (c *connection) getBatchInterval() time.Duration {
+	return max(c.link.batchInterval, min(c.budget.estimator.QueueDelay/queueBatchRatio, tickInterval).Truncate(maxDatagramTime))
 }
 
 // handleOutcome ends or repairs the content of a datagram that was acknowledged or lost.
@@ -76,11 +95,14 @@ func (c *connection) handleOutcome(datagram *sentDatagram) {
 	}
 	if isLost {
 		c.needsFloors = c.needsFloors || datagram.hasFloors
-		if datagram.needsAck && datagram.probeBytes == 0 {
+		if datagram.needsAck && !datagram.isProbe {
 			c.link.counters[LostDatagrams]++
 		}
-	} else {
-		c.size.confirm(int(datagram.probeBytes))
+	}
+	if !datagram.isProbe {
+		c.size.observe(datagram.sentAt, int(datagram.byteCount), isLost)
+	} else if !isLost {
+		c.size.confirm(int(datagram.byteCount))
 	}
 }
 
@@ -133,9 +155,9 @@ func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
 		c.minRTTs, c.minRTTAt = [2]time.Duration{c.minRTTs[1], Never}, now
 	}
 	c.minRTTs[1] = min(c.minRTTs[1], c.flight.latestRTT)
-	if !c.link.config.IgnoresCongestion && c.budget.observe(now, feedback, &c.link.demand, c.getMinRTT()) && !c.link.config.TrustsPacketLimit {
-		// The path may have stopped carrying packets of this size.
-		c.size.index = 0
+	feedback.ExcessDelay = max(min(c.flight.latestRTT, c.flight.smoothedRTT)-c.link.config.RoundTrip-maxPathExtension, 0)
+	if !c.link.config.IgnoresCongestion {
+		c.budget.observe(now, feedback, &c.link.demand, c.getMinRTT())
 	}
 }
 
@@ -167,9 +189,11 @@ func (c *connection) findPingTime(now time.Duration) time.Duration {
 	case c.link.detector.isWatching(now) && now-c.watchSentAt >= watchDuration:
 		return 0
 	case c.hasFloorsToSend():
-		return c.pingedAt + ackInterval
+		return c.pingedAt + heartbeatInterval
 	case c.flight.awaitedCount > 0:
-		return max(c.askedAt+c.flight.getAckTimeout(), c.pingedAt+heartbeatInterval)
+		// While acknowledgements make progress, datagrams are only queued, and pings would lengthen that queue.
+		pause := min(c.flight.smoothedRTT-c.getMinRTT(), ackSilence/4)
+		return max(c.askedAt+c.flight.getAckTimeout(), c.pingedAt+heartbeatInterval, c.flight.waitingSince+pause)
 	}
 	return Never
 }
@@ -189,7 +213,7 @@ func (c *connection) findSignalTime(now time.Duration) time.Duration {
 // findGrantTime returns when the budget grants a lane. Only Control and Audio are sent while datagrams are
 // overdue, which shows a partition at once, and a deep queue long before the delayed acknowledgements do.
 func (c *connection) findGrantTime(now time.Duration, index lane) time.Duration {
-	if index > laneAudio && c.flight.measureAge(now) > max(c.flight.smoothedRTT-c.budget.estimator.QueueDelay, c.getMinRTT())+maxOverdue {
+	if index > laneAudio && c.measureOverdue(now) > maxOverdue || index == laneAudio && c.flight.measureAge(now) > c.link.config.RoundTrip+maxAudioOverdue {
 		return Never
 	}
 	if index != laneCall {
@@ -218,8 +242,8 @@ func (c *connection) findDataTime(now time.Duration) time.Duration {
 	if due > now && due != Never {
 		due = roundUp(due, time.Millisecond)
 	}
-	if l.batchInterval > 0 && due != Never && (c.budget.totalPacer.ReadyAt() > now || pendingBytes < maxBatchBytes) {
-		due = max(due, roundUp(c.dataSentAt+1, l.batchInterval))
+	if interval := c.getBatchInterval(); interval > 0 && due != Never && (c.budget.totalPacer.ReadyAt() > now || pendingBytes < maxBatchBytes) {
+		due = max(due, roundUp(c.dataSentAt+1, interval))
 	}
 	return due
 }
@@ -270,7 +294,7 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 		record.needsAck, c.dataSentAt = true, now
 		// A probe carries no message, because it may be too large for the path.
 		if size := c.size.takeProbe(c.flight.totalBytes, c.budget.getUsedRate()); size > 0 {
-			record.probeBytes, limit, isPadded, isGranted = uint16(size), start+size-l.config.OverheadBytes, true, [laneCount]bool{}
+			record.isProbe, limit, isPadded, isGranted = true, start+size-l.config.OverheadBytes, true, [laneCount]bool{}
 		}
 	}
 	var classBytes [ClassCount]int

@@ -98,6 +98,7 @@ var faultCases = []faultCase{
 	{name: "longer path", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, conditions: conditions{delay: 150 * ms, jitter: 30 * ms}, shedsNothing: true},
 	{name: "reordering", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, conditions: conditions{jitter: 30 * ms, reorders: true, duplication: 0.01}, shedsNothing: true},
 	{name: "3% loss", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, conditions: conditions{loss: 0.03}, shedsNothing: true},
+	{name: "20% loss", senderCount: 2, channelCount: 20, renditions: ladder, roundTrip: 40 * ms, conditions: conditions{loss: 0.2}},
 	{name: "8% loss", senderCount: 4, channelCount: 4, renditions: ladder, roundTrip: 80 * ms, conditions: conditions{loss: 0.08}, shedsNothing: true},
 	{name: "flapping delay and loss", senderCount: 4, channelCount: 12, renditions: topRendition, roundTrip: 20 * ms, change: alternate(4*time.Second, 4*time.Second, conditions{delay: 200 * ms, loss: 0.03}), minMbps: 27},
 	{name: "receiver pauses", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 20 * ms, change: pauseRepeatedly(300*ms, func(w *workload) *endpoint { return w.receiver }), shedsNothing: true},

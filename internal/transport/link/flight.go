@@ -30,8 +30,9 @@ type sentDatagram struct {
 	// Its fragments have the numbers from firstFragment in flight.fragments.
 	firstFragment uint64
 	fragmentCount uint16
-	// probeBytes is its size if it tests a larger size, and otherwise 0.
-	probeBytes uint16
+	// byteCount includes the overhead. isProbe is set if it tests a larger size.
+	byteCount uint16
+	isProbe   bool
 	// needsAck is set if the receiver must acknowledge it, and hasFloors if it carries frameFloors.
 	needsAck, hasFloors bool
 	state               datagramState
@@ -59,7 +60,7 @@ type flight struct {
 func (f *flight) add(datagram sentDatagram, byteCount, bulkBytes int) {
 	f.totalBytes, f.totalBulkBytes = f.totalBytes+uint64(byteCount), f.totalBulkBytes+uint64(bulkBytes)
 	datagram.totalBytes, datagram.totalBulkBytes = f.totalBytes, f.totalBulkBytes
-	datagram.fragmentCount = uint16(f.fragments.tail - datagram.firstFragment)
+	datagram.byteCount, datagram.fragmentCount = uint16(byteCount), uint16(f.fragments.tail-datagram.firstFragment)
 	f.datagrams.push(datagram)
 	if datagram.needsAck {
 		if f.awaitedCount++; f.awaitedCount == 1 {
@@ -105,7 +106,7 @@ func (f *flight) resolveBefore(end uint64, sentBefore time.Duration) {
 				break
 			}
 			// A probe may have been too large, which is no sign of congestion.
-			if datagram.probeBytes == 0 {
+			if !datagram.isProbe {
 				f.lostCount++
 			}
 			f.resolve(datagram, stateLost)
@@ -153,7 +154,7 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 			case stateInFlight:
 				f.resolve(datagram, stateAcknowledged)
 			case stateLost:
-				if datagram.probeBytes == 0 {
+				if !datagram.isProbe {
 					f.lostCount--
 				}
 				datagram.state, f.reordering = stateAcknowledged, min(max(f.reordering, horizon-datagram.sentAt), maxReordering)

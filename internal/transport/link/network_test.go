@@ -81,7 +81,9 @@ type conditions struct {
 	// mbps, unless 0, is a cap with a drop-tail queue, by default of 200 ms.
 	mbps  float64
 	queue time.Duration
-	mtu   int
+	// packetRate, unless 0, replaces mbps with a limit of packets a second.
+	packetRate float64
+	mtu        int
 }
 
 type path struct {
@@ -211,7 +213,7 @@ func (e *endpoint) transmit(datagram []byte) {
 		return
 	}
 	arrival := n.now
-	if p.mbps > 0 {
+	if p.mbps > 0 || p.packetRate > 0 {
 		queue := p.queue
 		if queue == 0 {
 			queue = 200 * ms
@@ -220,7 +222,11 @@ func (e *endpoint) transmit(datagram []byte) {
 		if p.busyUntil = max(p.busyUntil, n.now); float64(p.busyUntil-n.now) > float64(queue)*(1-0.05*n.random.Float64()) {
 			return
 		}
-		p.busyUntil += time.Duration(float64(size) * 8e3 / p.mbps)
+		if p.packetRate > 0 {
+			p.busyUntil += time.Duration(float64(time.Second) / p.packetRate)
+		} else {
+			p.busyUntil += time.Duration(float64(size) * 8e3 / p.mbps)
+		}
 		arrival = p.busyUntil
 	}
 	arrival += e.delay + p.delay + time.Duration(n.random.Float64()*float64(p.jitter))

@@ -70,6 +70,11 @@ func (c *Controller) Share(now time.Duration) float64 {
 // IsDraining reports that the rate is below the share.
 func (c *Controller) IsDraining() bool { return c.isDraining }
 
+// IsStalled reports a drain that has not lowered the congestion lately.
+func (c *Controller) IsStalled(now time.Duration) bool {
+	return c.isDraining && now-c.progress.improvedAt > drainTime/2
+}
+
 // Observe applies a new estimate of the path. isSaturated says that the link sends all that the rate allows.
 func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, isSaturated bool, roundTrip time.Duration) {
 	throughput := max(path.Throughput, MinRate)
@@ -135,7 +140,7 @@ func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit, fixed
 	// Only the other traffic drains an overshoot, so the growth is mostly in proportion to that.
 	growth := maxGrowth*max(c.urgency*c.urgency*max(1-fixedRate/c.rate, 3*minGrowthShare), minGrowthShare) + c.findSearchGrowth(now, roundTrip)
 	if c.rate < limit {
-		c.rate = min(c.rate*math.Exp(growth*elapsed.Seconds()), limit)
+		c.rate = min(max(c.rate, fixedRate)*math.Exp(growth*elapsed.Seconds()), limit)
 	}
 	if c.congestion <= queuedDelay {
 		c.share = c.rate

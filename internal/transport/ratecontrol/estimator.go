@@ -26,6 +26,8 @@ const (
 type Feedback struct {
 	// ArrivedAt is on the receiver's clock, whose offset is unknown.
 	SentAt, ArrivedAt time.Duration
+	// ExcessDelay is the part of the round trip that no path explains, so it is a queue whatever the history says.
+	ExcessDelay time.Duration
 	// These count from the start of the connection up to that datagram.
 	SentCount, SentBytes, BulkBytes, ReceivedBytes uint64
 	// LostCount falls again if datagrams were only reordered.
@@ -93,9 +95,10 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 		return false
 	}
 	heavyLoss, queuedLoss := e.measureLoss()
-	if heavyLoss > 0 {
+	if heavyLoss > 0 || feedback.ExcessDelay > 0 {
 		e.delay.forgetLongerPath()
 	}
+	e.QueueDelay = max(e.QueueDelay, feedback.ExcessDelay)
 	e.Congestion = max(e.QueueDelay, convertLoss(heavyLoss))
 	if e.QueueDelay > queuedDelay {
 		e.Congestion = e.QueueDelay + convertLoss(max(heavyLoss, queuedLoss))
