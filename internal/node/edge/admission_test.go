@@ -188,6 +188,8 @@ func TestSlowNodeMovesViewersWhileMediaContinues(t *testing.T) {
 	f.service.pushViewers.Add(10)
 	f.reportLag(600 * time.Millisecond)
 	f.pollNeighbors("edge-b")
+	// A response that was polled before the offer has ended that interval's moves.
+	f.service.admission.update(httpserver.Lag{LongestPass: 600 * time.Millisecond})
 	f.putParts(1)
 	viewer.expect("move "+f.findURL("edge-b"), "entry 6", "audio 6")
 
