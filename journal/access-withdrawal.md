@@ -17,7 +17,7 @@ These were compared by reasoning, and only the last was built.
 | Wait for two | The third can be an origin that the API node cannot reach and that still saves through a follower |
 | **Two on disk, which forward to the third; and a read of a second replica before a new session** | Chosen |
 
-A third replica that neither of the two can reach cannot save anything. When it returns, or starts from an old disk, its read of one other replica intersects the two that were written. The read costs one round trip to the nearest replica at the start of a session. At first a session that resumed after a failover did not wait, to keep that round trip out of the 2 s for audio. A replica that had just returned and at once become the origin then saved a revoked host's media, under the old access version, until the answer came. Now a new origin writes nothing before its read. The read starts with the election's result and overlaps the read of the tail and the host's round trip, so it costs only what it takes beyond those.
+A third replica that neither of the two can reach cannot save anything. When it returns, or starts from an old disk, its read of one other replica intersects the two that were written. The read costs one round trip to the nearest replica at the start of a session. At first a session that resumed after a failover did not wait, to keep that round trip out of the 2 s for audio. A replica that had just returned and at once become the origin then saved a revoked host's media, under the old access version, until the answer came. Making every new origin wait for its read closed that, but added up to a round trip to each failover and handover. Now a vote carries the revision of the voter's record. Voter and candidate are a majority, so a candidate that is not behind has every confirmed withdrawal and starts at once. One that is behind writes nothing before its read.
 
 The answer for "committed, not confirmed" is 503 and not 202, because clients treat every 2xx as done, and 503 already meant "repeat it". A repeated DELETE finds a tombstone, so it confirms that before it answers 404.
 

@@ -38,4 +38,4 @@ The registry would make it durable, but would put a Raft write behind every even
 
 This replaces the wait for every edge in [access-withdrawal.md](access-withdrawal.md), which could not succeed in a large cluster. A lease on each edge's directory was the other candidate: it would stop public channels whenever renewal is late, and make the request wait for the lease. Instead the record has a counter of withdrawals, the origin writes it into each entry, and an edge defers an entry with a higher count than its record's. The entry changes only for channels that have had a withdrawal, and the edge strips the field, so the push protocol is as before.
 
-A flag "private" in the entry was simpler, but an edge could not tell whether its record or the entry is newer, and a revoked subject needs the record anyway. The edge fetches it from a replica, so token holders do not wait for the registry. A new origin continues the count of its tail. It also reads the record from another replica before its first entry, since its predecessor may have saved nothing after the change.
+A flag "private" in the entry was simpler, but an edge could not tell whether its record or the entry is newer, and a revoked subject needs the record anyway. The edge fetches it from a replica, so token holders do not wait for the registry. A new origin continues the count of its tail. It also has its voter's record before its first entry, since its predecessor may have saved nothing after the change.

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"context"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,17 +12,27 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
-// Whichever follower becomes the origin has the old record, and learns the new one only from the other's late answer.
+// Node b takes over with the old record, and gets the new one only in a late answer of c.
 func TestNewOriginSavesNothingUnderAnOldRecord(t *testing.T) {
 	f := newFixture(t)
-	started := f.startHost(nil)
+	started := f.startHost(func(options *host.Options) {
+		options.Publisher.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if strings.HasSuffix(f.cluster.Node("c").Self.PublishURL, address) {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+	})
 	f.waitForParts(3)
 	revoked := f.cluster.Node("a").Directory.GetChannelRecord(testChannel)
 	revoked.Revision, revoked.StreamKeyHash, revoked.AccessVersion = revoked.Revision+1, "", 1
-	for _, name := range replicaNames[1:] {
+	f.cluster.Node("c").Directory.Apply(cluster.Update{Channels: []*cluster.Channel{&revoked}})
+	// A confirmed record is on two replicas, and a may still answer as it stops.
+	for _, name := range []string{"a", "c"} {
 		transport.Serve(f.cluster.Node(name).Transport, "directory.get_record", func(context.Context, string, string) (cluster.Channel, error) {
 			time.Sleep(time.Second)
 			return revoked, nil

@@ -189,10 +189,15 @@ func (s *Service) adoptOrigin(origin *replica.Origin) {
 	}()
 }
 
-// startRecordRefresh returns a channel that is closed once refreshRecord has succeeded.
-// The call overlaps the read of the tail and the host's round trip.
+// startRecordRefresh returns a channel that is closed once this node has the record that
+// its voter had. Normally it has, and a failover takes no further round trip.
 func (s *Service) startRecordRefresh(origin *replica.Origin) <-chan struct{} {
 	refreshed := make(chan struct{})
+	markRefreshed := sync.OnceFunc(func() { close(refreshed) })
+	if origin.HasCurrentRecord() {
+		markRefreshed()
+	}
+	// A vote may have been in transit during a withdrawal, so the record is read in any case.
 	go func() {
 		for s.refreshRecord(context.Background(), origin.Channel()) != nil {
 			select {
@@ -201,7 +206,7 @@ func (s *Service) startRecordRefresh(origin *replica.Origin) <-chan struct{} {
 				return
 			}
 		}
-		close(refreshed)
+		markRefreshed()
 	}()
 	return refreshed
 }
