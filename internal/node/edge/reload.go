@@ -63,17 +63,20 @@ func (w window) endsSegment(last *slot) bool {
 	return last.entry.EndOfShow || first != nil && last.entry.EndsSegment(first.entry.Start)
 }
 
-// continuityTimeout is how long after a hinted part a connection's viewer is
-// known to be at this node. It exceeds a round trip and the next part.
-const continuityTimeout = 500 * time.Millisecond
+const (
+	// continuityTimeout is how long after a hinted part a connection's viewer is
+	// known to be at this node. It exceeds a round trip and the next part.
+	continuityTimeout = 500 * time.Millisecond
+	freshBit          = 1
+)
 
 // continuity recognizes a viewer that follows this node's preload hints and
 // reloads without a position, as gohlslib does. Such a viewer has seen no newer
 // playlist elsewhere, and would miss a part if its reload waited.
 type continuity struct {
-	// freshTime is when the request's connection last got a fresh
-	// response, in Unix nanoseconds. It is nil if a proxy opened the connection for
-	// this request alone. A cookie then takes its place.
+	// freshTime is when the request's connection last got a playlist or a fresh response, in Unix
+	// nanoseconds, with freshBit set for the latter. It is nil if a proxy opened the
+	// connection for this request alone. A cookie then takes its place.
 	freshTime *atomic.Int64
 	// isFresh is true if the request has waited for an entry that the node did not have.
 	isFresh bool
@@ -81,16 +84,34 @@ type continuity struct {
 	isContinuous bool
 }
 
+// recordPlaylist follows a playlist response.
+func (c *continuity) recordPlaylist(now time.Time) {
+	if c.freshTime != nil && !c.wasRecentlyFresh(now) {
+		c.freshTime.Store(now.UnixNano() &^ freshBit)
+	}
+}
+
 // recordResponse follows a successful response.
 func (c *continuity) recordResponse(now time.Time) {
 	if c.isFresh && c.freshTime != nil {
-		c.freshTime.Store(now.UnixNano())
+		c.freshTime.Store(now.UnixNano() | freshBit)
 	}
+}
+
+// recordWait notes a request for a part that the node does not have yet. Without
+// a recent playlist from this node, another node has listed that part, and maybe later ones.
+func (c *continuity) recordWait(requestTime time.Time) {
+	c.isFresh = c.freshTime != nil && requestTime.UnixNano()-c.freshTime.Load() < int64(continuityTimeout)
+}
+
+func (c *continuity) wasRecentlyFresh(now time.Time) bool {
+	freshTime := c.freshTime.Load()
+	return freshTime&freshBit != 0 && now.UnixNano()-freshTime&^freshBit < int64(continuityTimeout)
 }
 
 func (c *continuity) checkReload(request *httpserver.Request, node string, now time.Time) {
 	if c.freshTime != nil {
-		c.isContinuous = now.UnixNano()-c.freshTime.Load() < int64(continuityTimeout)
+		c.isContinuous = c.wasRecentlyFresh(now)
 	} else {
 		c.isContinuous = bytes.Contains(request.Cookie, []byte(formatNodeCookie(node)))
 	}

@@ -74,6 +74,21 @@ func TestReloadAfterAHintedPartDoesNotWait(t *testing.T) {
 	}
 }
 
+func TestReloadAfterAPartThatAnotherNodeListedWaits(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.client.Transport = &http.Transport{MaxConnsPerHost: 1}
+	last := f.putParts(13)
+	part := f.startGet("v0/%d.m4s?fallback=slate", last.Index+1)
+	assertPending(t, part)
+	f.putParts(1)
+	require.Equal(t, http.StatusOK, (<-part).status)
+	// The other node may have listed later parts as well.
+	reload := f.startGet("v0/playlist.m3u8?")
+	assertPending(t, reload)
+	last = f.putParts(1)
+	assertEndsAt(t, <-reload, last)
+}
+
 func TestReloadAcrossGenerations(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	last := f.putParts(13)

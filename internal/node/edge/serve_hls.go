@@ -60,6 +60,7 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 	e.sendBody(output, body, typePlaylist, cacheControl)
 	output.AddFields(fieldVary)
 	if !e.reload.hasSegment {
+		e.continuity.recordPlaylist(now)
 		e.continuity.addCookie(output, e.service.env.Self.Name)
 	}
 	if e.acceptsGzip {
@@ -95,7 +96,7 @@ func (e *exchange) pollPart(output *httpserver.Output, current *view, now time.T
 	position, found := current.search(e.number)
 	switch {
 	case position == len(current.window):
-		e.continuity.isFresh = true
+		e.continuity.recordWait(e.startTime)
 		return e.waitForNewer(output, current, position > 0 && e.number <= current.newest().entry.Index+maxPartsAhead, now)
 	case !found:
 		return failureExpired
