@@ -82,17 +82,25 @@ func startCluster(t *testing.T, extraSites string) *cluster {
 	running := &cluster{binary: binary, stateDirectory: filepath.Join(directory, "state")}
 	t.Cleanup(func() {
 		running.stopLauncher(t)
-		if t.Failed() && *logsFlag != "" {
-			logFiles, _ := filepath.Glob(filepath.Join(running.stateDirectory, "nodes", "*", "node.log"))
-			for _, path := range logFiles {
-				content, _ := os.ReadFile(path)
-				require.NoError(t, os.WriteFile(filepath.Join(*logsFlag, filepath.Base(filepath.Dir(path))+".log"), content, 0o600))
-			}
+		if t.Failed() {
+			running.keepLogs(t)
 		}
 	})
 	running.startLauncher(t, cmp.Or(*releaseFlag, binary))
 	running.readDescription(t, filepath.Join(running.stateDirectory, "cluster.json"))
 	return running
+}
+
+// keepLogs copies the nodes' logs to -logs, or without that flag prints the end of each.
+func (c *cluster) keepLogs(t *testing.T) {
+	const printedBytes = 2000
+	for _, member := range c.Nodes {
+		if content, _ := os.ReadFile(member.LogFile); *logsFlag == "" {
+			t.Logf("the log of %s ends with:\n%s", member.Name, content[max(0, len(content)-printedBytes):])
+		} else {
+			require.NoError(t, os.WriteFile(filepath.Join(*logsFlag, member.Name+".log"), content, 0o600))
+		}
+	}
 }
 
 // startLauncher runs "livedge up" of binary, and returns once the cluster is ready. A later start keeps the addresses.
