@@ -39,7 +39,8 @@ With real bitrates in `capped-region.yaml`, trials for video still drew 7 to 15 
 every few seconds. Their backoff had been expiring while the path was full. They now carry one
 rendition without backfill, and fail when a queue appears. Out of budget went from 9.3% to 7.0%, with the link's changes of that hour too.
 Even one trial unsettled the links at the onset, and the idle link's queue, sampled once a second, did not always show the cap. So a detour
-for what the relay itself lacks is now tried only if that is the lowest rendition. The cost: behind a cap on a regional site's inbound links
+for what the relay itself lacks is now tried only if that is the lowest rendition, for 2 s.
+(At first that timer ran from the loss of any rendition, so a dip of one second still started detours in the pause between two queues.) The cost: behind a cap on a regional site's inbound links
 alone, a channel that keeps its lowest rendition gets no higher one.
 
 ## What separate machines corrected

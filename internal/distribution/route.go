@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -41,8 +42,8 @@ type route struct {
 	watchUntil time.Time
 	// transit is the time that the last live entry took from the origin, and minTransit the recent lowest.
 	transit, minTransit time.Duration
-	// missingSince is when the primary began to lack a demanded track, or zero.
-	missingSince time.Time
+	// missingSince is when the primary began to lack a demanded track, and noVideoSince the lowest one, or zero.
+	missingSince, noVideoSince time.Time
 	// savesAtOnce is set if the primary's last notice followed its record within slowNoticeDelay.
 	savesAtOnce bool
 	// isLate is counted in the primary's peer.
@@ -131,11 +132,7 @@ func (r *route) update() {
 	last := s.window.manifest.Last()
 	isStalled := s.now.Sub(s.window.releasedAt) > stallTimeout
 	r.setLate((isStalled || r.transit > r.getTransitLimit()) && (last == nil || !last.EndOfShow))
-	if r.getMissing() == 0 {
-		r.missingSince = time.Time{}
-	} else if r.missingSince.IsZero() {
-		r.missingSince = s.now
-	}
+	r.missingSince, r.noVideoSince = getOnset(r.missingSince, r.getMissing() != 0, s.now), getOnset(r.noVideoSince, r.hasNoVideo(), s.now)
 	// A stream whose trial ends leaves its share of the budget to the next streams of this tick.
 	hadTrial := r.trial != nil
 	if hadTrial {
@@ -156,6 +153,14 @@ func (r *route) update() {
 		s.wake()
 	}
 	r.updateSources()
+}
+
+// getOnset returns when a condition began to hold, or zero if it does not. previous is the last result.
+func getOnset(previous time.Time, holds bool, now time.Time) time.Time {
+	if !holds {
+		return time.Time{}
+	}
+	return cmp.Or(previous, now)
 }
 
 func (r *route) setParent(name string) {
@@ -266,7 +271,8 @@ func (r *route) switchPrimary(c candidate, reason string) {
 		r.setLate(false)
 		r.primary.peer.primaryCount.Add(-1)
 	}
-	r.primary, r.transit, r.missingSince, s.repair.starved = r.ensureSource(c), 0, time.Time{}, 0
+	r.primary, r.transit, s.repair.starved = r.ensureSource(c), 0, 0
+	r.missingSince, r.noVideoSince = time.Time{}, time.Time{}
 	r.primary.shed, r.primary.resuming, r.primary.withdrawn = 0, 0, 0
 	c.peer.primaryCount.Add(1)
 }

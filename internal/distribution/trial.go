@@ -114,7 +114,8 @@ func (r *route) shouldSeekVideo(c *candidate) bool {
 	}
 	// What the primary itself lacks is most likely behind the region's links, and worth that risk only to have video at all.
 	primary := r.primary.peer.verdict.Load()
-	return duration >= 2*confirmationTime && (primary.shedsInbound() || r.hasNoVideo()) &&
+	hasNoVideo := !r.noVideoSince.IsZero() && r.stream.now.Sub(r.noVideoSince) >= 4*confirmationTime
+	return (hasNoVideo || duration >= 2*confirmationTime && primary.shedsInbound()) &&
 		c.peer.verdict.Load().lastingQueue <= max(primary.lastingQueue/2, queueMargin)
 }
 

@@ -87,7 +87,7 @@ func TestCapOnTheRegionalSiteAloneIsBypassedUntilItEnds(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		home := s.getPrimary(TierEdge, "d-edge-0")
 		s.setInboundCap(1, 2*queueMargin, "d-0", "d-1")
-		time.Sleep(3 * time.Second)
+		time.Sleep(4 * time.Second)
 		first := h.newest.Load()
 		time.Sleep(15 * time.Second)
 		require.Contains(t, replicaNames, s.getPrimary(TierEdge, "d-edge-0"))
