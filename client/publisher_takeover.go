@@ -118,22 +118,27 @@ func (p *Publisher) checkAcknowledgements(now time.Time) {
 	case p.lateSince.IsZero():
 		p.lateSince = now
 	case delay >= takeoverDelay:
-		if standby := p.selectStandby(now); standby != nil {
+		standby, reason := p.selectStandby(now, p.getAddedDelay()), publish.ReasonLateMedia
+		// Only a replica can tell whether late audio waits in a queue between the regions that this host would avoid.
+		if standby == nil && p.backlog.measureAudioDelay()-p.baseRoundTrip >= takeoverDelay {
+			standby, reason = p.selectStandby(now, takeoverDelay), publish.ReasonLateSaves
+		}
+		if standby != nil {
 			p.claimCount++
-			standby.enqueue(publish.LaneControl, publish.Claim{Reason: publish.ReasonLateMedia})
+			standby.enqueue(publish.LaneControl, publish.Claim{Reason: reason})
 		}
 	}
 }
 
 // selectStandby returns a replica that has answered without a queue since media
-// became late, and whose path lacks a delay that the origin's has, or nil. Without
-// such a delay the cause is the host's uplink or lies between the regions, and a
-// move would only add load. The nearest gets two claims, and then the other gets two.
-func (p *Publisher) selectStandby(now time.Time) *nodeLink {
+// became late, and whose path lacks addedDelay, or nil. A delay that every path
+// has is on the host's uplink, and a move would only add load. The nearest gets
+// two claims, and then the other gets two.
+func (p *Publisher) selectStandby(now time.Time, addedDelay time.Duration) *nodeLink {
 	var standbys []*nodeLink
 	for _, link := range p.links {
 		isFree := !link.pongSentAt.Before(p.lateSince) && now.Sub(link.queuedAt) > standbyQueueMemory
-		if link != p.active && p.isReplica(link) && isFree && p.getAddedDelay() > link.roundTrip-link.minRoundTrip+maxQueueDelay {
+		if link != p.active && p.isReplica(link) && isFree && addedDelay > link.roundTrip-link.minRoundTrip+maxQueueDelay {
 			standbys = append(standbys, link)
 		}
 	}

@@ -13,6 +13,11 @@ import (
 // simulateLateAudio runs a publisher for 3 s without an acknowledgement, and returns the audio's
 // delay at the first claim, or 0. The origin's round trip has been 40 ms, and then repeats originRoundTrips.
 func simulateLateAudio(standbyRoundTrip, videoLag time.Duration, originRoundTrips ...time.Duration) time.Duration {
+	return simulateClaim(publish.ReasonLateMedia, standbyRoundTrip, videoLag, originRoundTrips...)
+}
+
+// simulateClaim is simulateLateAudio for claims with reason.
+func simulateClaim(reason publish.ClaimReason, standbyRoundTrip, videoLag time.Duration, originRoundTrips ...time.Duration) time.Duration {
 	const roundTrip = 40 * time.Millisecond
 	newLink := func(url string) *nodeLink {
 		return &nodeLink{url: url, linkState: linkState{connection: &linkConnection{}, minRoundTrip: roundTrip}}
@@ -26,9 +31,10 @@ func simulateLateAudio(standbyRoundTrip, videoLag time.Duration, originRoundTrip
 		now := p.startTime.Add(elapsed)
 		p.observeRoundTrip(originRoundTrips[int(elapsed/maintenanceInterval)%len(originRoundTrips)], roundTrip)
 		p.checkAcknowledgements(now)
-		if message, _ := publish.NewReader(bytes.NewReader(standby.connection.queues[publish.LaneControl])).Read(); message == (publish.Claim{Reason: publish.ReasonLateMedia}) {
+		if message, _ := publish.NewReader(bytes.NewReader(standby.connection.queues[publish.LaneControl])).Read(); message == (publish.Claim{Reason: reason}) {
 			return elapsed
 		}
+		standby.connection.queues[publish.LaneControl] = nil
 		p.handlePong(standby, publish.Pong{Value: uint64(elapsed)}, now.Add(standbyRoundTrip))
 	}
 	return 0
@@ -42,6 +48,12 @@ func TestLateAudioIsClaimedOnlyThroughAFreePath(t *testing.T) {
 	assert.Zero(t, simulateLateAudio(fast, 0, fast), "the delay is between the regions")
 	assert.Zero(t, simulateLateAudio(fast, 0, slow, slow, fast), "the host's uplink loses packets")
 	assert.Zero(t, simulateLateAudio(130*time.Millisecond, 0, slow), "the host's uplink has jitter")
+}
+
+func TestLateAudioOnAFreePathToTheOriginIsLeftToTheStandby(t *testing.T) {
+	const fast = 40 * time.Millisecond
+	assert.Equal(t, time.Second, simulateClaim(publish.ReasonLateSaves, fast, 0, fast))
+	assert.Zero(t, simulateClaim(publish.ReasonLateSaves, 240*time.Millisecond, 0, fast), "the standby shares the bottleneck")
 }
 
 func TestVideoDelayCountsFromTheNewestSavedFrame(t *testing.T) {
