@@ -90,5 +90,5 @@ Whether that was the scenario's gap cannot be shown.
 
 ## Not achieved
 
-The package is no shorter: about 4,700 lines against 4,400. Leases, batches and trials took what the guards and the allocator freed.
+The package is no shorter: about 4,800 lines against 4,400. Leases, batches and trials took what the guards and the allocator freed.
 It has about 55 numeric constants against 99, and its largest type has about 30 methods against 102.
