@@ -16,7 +16,7 @@ import (
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
-// Node b takes over with the old record, and gets the new one only in a late answer of c.
+// Node b takes over with the old record, and gets the new one only in a late answer.
 func TestNewOriginSavesNothingUnderAnOldRecord(t *testing.T) {
 	f := newFixture(t)
 	started := f.startHost(func(options *host.Options) {
@@ -28,10 +28,13 @@ func TestNewOriginSavesNothingUnderAnOldRecord(t *testing.T) {
 		}
 	})
 	f.waitForParts(3)
-	revoked := f.cluster.Node("a").Directory.GetChannelRecord(testChannel)
+	// As it stops, a may still vote and answer. Its record is newer than b's, and keeps the host until then.
+	unchanged := f.cluster.Node("a").Directory.GetChannelRecord(testChannel)
+	unchanged.Revision++
+	f.cluster.Node("a").Directory.Apply(cluster.Update{Channels: []*cluster.Channel{&unchanged}})
+	revoked := unchanged
 	revoked.Revision, revoked.StreamKeyHash, revoked.AccessVersion = revoked.Revision+1, "", 1
 	f.cluster.Node("c").Directory.Apply(cluster.Update{Channels: []*cluster.Channel{&revoked}})
-	// A confirmed record is on two replicas, and a may still answer as it stops.
 	for _, name := range []string{"a", "c"} {
 		transport.Serve(f.cluster.Node(name).Transport, "directory.get_record", func(context.Context, string, string) (cluster.Channel, error) {
 			time.Sleep(time.Second)
