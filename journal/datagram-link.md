@@ -97,7 +97,7 @@ all links at multiples of cluster time might replace them. It was not tried, bec
 In the first run with 1.5 million viewers, saturated machines queued 3 to 6 s of packets in their tunnels. Links showed that as their minimum round trip, with no
 queue and no limit. They also fell back to the smallest packets on loss, so two regional nodes went from 100,000 to 750,000 datagrams a second, and padded 50 to 90 MB/s.
 
-`TestPacketBoundBottleneckWithADeepQueue` has 12 links and a 6 s queue. Before, the queue stayed full at 1,500 packets a second. It now stays under 200 ms at 900.
+`TestPacketBoundBottleneckWithADeepQueue` has 12 links and a 6 s queue. Before, the queue stayed full at 1,500 packets a second. It now stays at about 200 ms at 900.
 These changes were measured together: a bound on a path's length, giving up a size only if smaller packets arrive, larger packets behind a queue, holding audio
 behind 1.5 s, and no padding for optional video. Probing sizes on slower links alone took the healthy links from 14,000 to 3,900 datagrams a second.
 
