@@ -72,3 +72,6 @@ into its first open slot, so the origin ignores those slots until then. The scen
 `TestTailIncludesEntriesThatOnlyOtherReplicasHave` passed in over 1,000 runs of the first release: six processes on one core with the race detector,
 with pauses of up to 0.4 s, beside other tests, and on a real disk. The cause is therefore not known. It sent one handover request, which a successor with a
 slow disk refuses by design, and a sibling test did fail in a way that such a refusal explains. It now repeats the request.
+
+Later, on two cores of a machine with a load of 150, several tests failed because the origin moved to another node while the test held the old one. That was the new rule for a
+slow CPU, and the fixture now reports no lag. The old rule for a slow disk could do the same, which is the other candidate.

@@ -126,7 +126,7 @@ func (s *Service) updatePeers() {
 		node, found := members.FindNode(name)
 		state := replication.DescribeLink(&status)
 		state.Lost, state.Draining = s.getSilence(name) >= replacementDelay, !found || node.Draining
-		state.NominalRoundTrip = members.RoundTrip(s.env.Self.Region, node.Region)
+		state.Lag, state.NominalRoundTrip = s.getLag(name), members.RoundTrip(s.env.Self.Region, node.Region)
 		s.machine.SetPeer(name, state)
 	}
 }

@@ -88,11 +88,9 @@ func TestHandOverAllLosesNoAppendedEntry(t *testing.T) {
 	f.services["a"].HandOverAll(ctx)
 	require.NoError(t, ctx.Err())
 	<-origin.Done()
-	// A successor refuses while it is short of CPU.
-	successor := f.waitForOrigin("b", "c")
-	require.Equal(t, last.Index+1, successor.NextIndex())
+	require.Equal(t, last.Index+1, f.waitForOrigin("c").NextIndex())
 	_, err := f.tryAcquire("a")
-	require.Equal(t, NotOriginError{Origin: successor.service.env.Self.Name}, err)
+	require.Equal(t, NotOriginError{Origin: "c"}, err)
 }
 
 func TestOriginLeavesASlowOrFullDisk(t *testing.T) {
@@ -145,9 +143,8 @@ func TestDrainedOriginIsReplacedWithItsHistory(t *testing.T) {
 	f := newFixture(t, nil, "a", "b", "c", "d")
 	f.publish(f.acquire("a"), 50)
 	f.drain("a")
-	f.waitForOrigin("b", "c")
-	successor := f.handOver("b")
-	f.publish(successor, 5)
+	successor := f.waitForOrigin("b")
+	// A part that is saved during the change may be on only the two retained replicas.
 	f.waitForReplicas("d", "b", "c")
 	f.cluster.Stop("a")
 	f.cluster.Stop("c")

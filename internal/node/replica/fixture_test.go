@@ -44,6 +44,8 @@ type fixture struct {
 	// saved has the payload of every part that was acknowledged.
 	saved map[media.PartKey][]byte
 
+	// slowNodes has the names of the nodes that count as overloaded.
+	slowNodes sync.Map
 	// beforeChange, if set, is called before a change to the registry takes effect.
 	beforeChange func(*cluster.Channel)
 
@@ -103,6 +105,13 @@ func (f *fixture) getChannel() *cluster.Channel {
 func (f *fixture) startService(node *servicetest.Node) {
 	service, err := New(node.Environment, f)
 	require.NoError(f, err)
+	// An origin leaves a node that is short of CPU, as every node is on a busy test machine.
+	service.getLag = func(name string) time.Duration {
+		if _, isSlow := f.slowNodes.Load(name); isSlow {
+			return time.Second
+		}
+		return 0
+	}
 	service.OnOrigin(func(origin *Origin) { f.elected <- origin })
 	f.services[node.Self.Name] = service
 	node.Run(service.Run)

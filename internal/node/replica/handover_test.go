@@ -36,3 +36,13 @@ func TestReplacementsOfALostNodeAreSpreadOverTime(t *testing.T) {
 		return count >= minReplacementRate
 	})
 }
+
+func TestOriginLeavesANodeThatIsShortOfCPU(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	f.publish(f.acquire("a"), 3)
+	f.slowNodes.Store("a", true)
+	f.slowNodes.Store("b", true)
+	f.publish(f.waitForOrigin("c"), 3)
+	f.requireSavedPartsReadBack()
+}

@@ -118,7 +118,7 @@ func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 	seat := slices.Index(config.Replicas, change.Replaced)
 	if seat >= 0 {
 		spare, found := s.selectSpare(change.channel, config.Replicas, seat)
-		if !found || change.isOptional && s.env.Transport.Peer(spare).PeerLag > replication.BusyLag || !s.confirmSilence(ctx, change.Witness, change.Replaced) {
+		if !found || change.isOptional && s.getLag(spare) > replication.BusyLag || !s.confirmSilence(ctx, change.Witness, change.Replaced) {
 			return nil
 		}
 		proposed = slices.Clone(config.Replicas)

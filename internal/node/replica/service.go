@@ -51,13 +51,15 @@ type Observer interface {
 
 // Service is the replica on a regional node.
 type Service struct {
-	env          *service.Environment
-	registry     Registry
-	store        *store.Store
-	metrics      *metrics
-	startedAt    time.Time
-	onOrigin     func(*Origin)
-	observers    []Observer
+	env       *service.Environment
+	registry  Registry
+	store     *store.Store
+	metrics   *metrics
+	startedAt time.Time
+	onOrigin  func(*Origin)
+	observers []Observer
+	// getLag returns the event-loop lag of any node, also of this one.
+	getLag       func(name string) time.Duration
 	background   *backgroundSender
 	eventsQueued chan struct{}
 	queue        actionQueue
@@ -93,6 +95,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		origins: map[string]*Origin{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
 		pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
+	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }
 	s.background = newBackgroundSender(s)
 	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
 	var err error
@@ -159,7 +162,7 @@ func (s *Service) tick() {
 	s.updatePeers()
 	s.machine.SetNode(replication.NodeState{
 		Leaving: s.isLeaving(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
-		EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.env.Transport.GetLag(),
+		EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
 	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))

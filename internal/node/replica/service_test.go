@@ -71,7 +71,12 @@ func TestAcquireTakesOnlyAReleasedOrigin(t *testing.T) {
 	origin.Release()
 	require.NotSame(t, origin, f.acquire("b"))
 	f.acquire("b").Release()
-	successor := f.acquire("c")
+	// A late refusal of the first attempt redirects once more, and a host then tries again.
+	var successor *Origin
+	f.waitUntil(func() bool {
+		successor, err = f.tryAcquire("c")
+		return err == nil
+	})
 	require.Equal(t, media.FirstIndex(1)+3, successor.NextIndex())
 	require.Greater(t, successor.Epoch(), origin.Epoch())
 }
