@@ -227,5 +227,6 @@ func injectFaults(target faultTarget) {
 			target.record.setPartLossTime(time.Now())
 		}
 		target.record.setSeverity(severitySingle)
+		target.record.endFault(next.name)
 	}
 }

@@ -95,7 +95,7 @@ func (v *playerViewer) handlePlayed(played client.ViewerPlayed) {
 	}
 	subject, delay := fmt.Sprintf("%s audio/%d via %s", v.name, played.Index, v.route), played.Start.Sub(v.show.startTime.Add(played.MediaStart-offset))
 	v.record.check("P3 playout never goes backward", played.Index >= v.lastPlayed.Index, "%s after %d", subject, v.lastPlayed.Index)
-	v.record.checkLimit("P4 age of played audio", delay, audioLimit, subject)
+	v.record.checkLimit(playedAudioRule, delay, audioLimit, subject)
 	if v.record.getSeverity() == severityHealthy {
 		v.record.addDuration(playoutDelayFigure, delay)
 	}
@@ -106,6 +106,6 @@ func (v *playerViewer) handlePlayed(played client.ViewerPlayed) {
 
 func (v *playerViewer) checkSilence(end time.Time) {
 	if !v.lastPlayed.End.IsZero() {
-		v.record.checkLimit("P4 silence in playout", max(end.Sub(v.lastPlayed.End), 0), audioLimit, fmt.Sprintf("%s after audio/%d via %s", v.name, v.lastPlayed.Index, v.route))
+		v.record.checkLimit(silenceRule, max(end.Sub(v.lastPlayed.End), 0), audioLimit, fmt.Sprintf("%s after audio/%d via %s", v.name, v.lastPlayed.Index, v.route))
 	}
 }

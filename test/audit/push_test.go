@@ -287,7 +287,7 @@ func (v *pushViewer) checkTiming(subject string, entry *pushEntry, track int, la
 		v.record.checkLimit("P4 time between audio parts", time.Since(v.audioArrivalTime), audioLimit, subject)
 		// A join starts at the last keyframe, so media from before it is old through no delay.
 		age := min(time.Since(v.show.getCaptureTime(track, number)), time.Since(v.joinTime))
-		v.record.checkLimit("P4 age of arriving audio", age, audioLimit, subject)
+		v.record.checkLimit(arrivingAudioRule, age, audioLimit, subject)
 	}
 	v.audioArrivalTime = time.Now()
 }

@@ -23,6 +23,13 @@ const (
 	severityBeyondModel
 )
 
+// The rules whose worst sample is logged for each fault.
+const (
+	arrivingAudioRule = "P4 age of arriving audio"
+	playedAudioRule   = "P4 age of played audio"
+	silenceRule       = "P4 silence in playout"
+)
+
 // record holds what all clients sent and received, and the violations in it.
 type record struct {
 	t         *testing.T
@@ -34,6 +41,9 @@ type record struct {
 	// counts has the number of samples of each check, and of other events.
 	counts          map[string]int
 	violationCounts map[string]int
+	// loggedCounts and worstDurations start again with each fault.
+	loggedCounts   map[string]int
+	worstDurations map[string]time.Duration
 	// durations has the measurements of each timed figure.
 	durations map[string][]time.Duration
 	severity  severity
@@ -49,6 +59,7 @@ func newRecord(t *testing.T) *record {
 	return &record{
 		t: t, startTime: time.Now(), videoPathTime: time.Now(),
 		values: map[string]string{}, counts: map[string]int{}, violationCounts: map[string]int{}, durations: map[string][]time.Duration{},
+		loggedCounts: map[string]int{}, worstDurations: map[string]time.Duration{},
 	}
 }
 
@@ -118,11 +129,12 @@ func (r *record) getSeverity() severity {
 
 // check records one sample of a rule that holds on a machine of any speed, and returns isMet.
 func (r *record) check(rule string, isMet bool, format string, values ...any) bool {
-	const maxLoggedCount = 5
+	const maxLoggedCount = 3
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.counts[rule]++; !isMet {
-		if r.violationCounts[rule]++; r.violationCounts[rule] <= maxLoggedCount {
+		r.violationCounts[rule]++
+		if r.loggedCounts[rule]++; r.loggedCounts[rule] <= maxLoggedCount {
 			r.logEvent("VIOLATION of %q: %s", rule, fmt.Sprintf(format, values...))
 		}
 	}
@@ -141,6 +153,7 @@ func (r *record) addDuration(figure string, measured time.Duration) {
 	defer r.mutex.Unlock()
 	if r.severity != severityBeyondModel {
 		r.durations[figure] = append(r.durations[figure], measured)
+		r.worstDurations[figure] = max(r.worstDurations[figure], measured.Round(time.Millisecond))
 	}
 }
 
@@ -169,6 +182,16 @@ func (r *record) checkPartHash(channelID string, track int, index uint64, hash s
 }
 
 func hashContent(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+// endFault logs the worst audio since the previous call.
+func (r *record) endFault(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.logEvent("%s is over: oldest arriving audio %s, oldest played audio %s, longest silence %s", name,
+		r.worstDurations[arrivingAudioRule], r.worstDurations[playedAudioRule], r.worstDurations[silenceRule])
+	clear(r.worstDurations)
+	clear(r.loggedCounts)
+}
 
 // requireSamples fails the test for each of rules that nothing was checked against.
 func (r *record) requireSamples(rules ...string) {
