@@ -28,7 +28,7 @@ Asking each origin would be 2,000 calls a refresh. Origins instead add the show'
 
 With 2,000 channels on 35 edge nodes, a controller's second (`BenchmarkRound/unlimited`, one core of a busy 32-core machine, three alternating runs) took 96 to 102 ms, against 81 to 90 ms at `c83c650`. That is the cost while nobody looks.
 
-On a cluster of 11 nodes with 100 ms between regions, 1,679 live channels at 0.5% payload and 1,000 viewers, a page of 50 took 207 to 259 ms, against 206 to 214 ms with no live channel. The timeline and the overview took 102 to 121 ms. The run asked for 2,000 channels, and the hosts that started last never published. `livedge up` had started one emulator process, whose 20,000 open files carry 1,670 hosts at 12 each, and the report called the run valid. `bench` now refuses such a cluster, and a host with no saved frame makes a run invalid.
+On a cluster of 11 nodes with 100 ms between regions, 1,679 live channels at 0.5% payload and 1,000 viewers, a page of 50 took 207 to 259 ms, against 206 to 214 ms with no live channel. The timeline and the overview took 102 to 121 ms. The run asked for 2,000 channels, and the hosts that started last never published. `livedge up` had started one emulator process, whose 20,000 open files carry 1,670 hosts at 12 each, and the report called the run valid. `bench` now refuses such a cluster, and a host with no saved frame makes a run invalid. With `up --hosts 2000`, all 2,000 published with no violation, and a page took 114 ms (one run, one request).
 
 ## The timeline
 

@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 
 // startNginx starts nginx with its default settings in front of edgeURL, and returns a base URL that has a path prefix.
@@ -141,4 +144,22 @@ func TestWatchPage(t *testing.T) {
 		readPlayback := startGoHLSLib(t, baseURL+"/live/proxied/index.m3u8")
 		assert.Greater(t, waitForSpan(t, 5*time.Second, readPlayback).computeFrameShare(), 0.75, "gohlslib must not lose every second part")
 	})
+}
+
+func TestViewerWhoWaitedForTheShowPlaysFromItsOwnSite(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, launcher.Options{})
+	channel, tab := createChannel(t, running, "show", "east"), startBrowser(t)
+	edgeURL := running.InSite("west-1")[0].HTTPURL
+	tab.run(chromedp.Navigate(edgeURL + "/watch/show"))
+	// The page also asks the site next to the origin, which gets the show first.
+	waitUntil(t, 30*time.Second, func() error {
+		if len(tab.listRequests(running.InSite("east-1")[0].HTTPURL)) == 0 {
+			return errors.New("the page has not asked the other site")
+		}
+		return nil
+	})
+	startHost(t, running, channel, useLowBitrates)
+	tab.waitForVideo(time.Now(), 30)
+	assert.Contains(t, evaluate[string](tab, "document.querySelector('#edge').textContent"), strings.TrimPrefix(edgeURL, "http://"))
 }
