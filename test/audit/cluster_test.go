@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,6 +26,8 @@ import (
 
 // progressTimeout bounds a wait whose length depends on the machine's speed.
 const progressTimeout = 2 * time.Minute
+
+var crashPattern = regexp.MustCompile(`(?ms)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 
 const topologyText = `regions: [{name: east, nodes: %[2]d}, {name: west, nodes: %[2]d}, {name: north, nodes: %[2]d}%[1]s]
 round_trips:
@@ -82,6 +85,7 @@ func startCluster(t *testing.T, extraSites string) *cluster {
 	running := &cluster{binary: binary, stateDirectory: filepath.Join(directory, "state")}
 	t.Cleanup(func() {
 		running.stopLauncher(t)
+		running.checkLogs(t)
 		if t.Failed() {
 			running.keepLogs(t)
 		}
@@ -89,6 +93,16 @@ func startCluster(t *testing.T, extraSites string) *cluster {
 	running.startLauncher(t, cmp.Or(*releaseFlag, binary))
 	running.readDescription(t, filepath.Join(running.stateDirectory, "cluster.json"))
 	return running
+}
+
+// checkLogs finds a crash that a fault's restart has hidden, and a data race if -binary has the race detector.
+func (c *cluster) checkLogs(t *testing.T) {
+	for _, member := range c.Nodes {
+		content, _ := os.ReadFile(member.LogFile)
+		if report := crashPattern.Find(content); report != nil {
+			t.Errorf("%s has logged:\n%.3000s", member.Name, report)
+		}
+	}
 }
 
 // keepLogs copies the nodes' logs to -logs, or without that flag prints the end of each.
