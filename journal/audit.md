@@ -1,12 +1,12 @@
 # Audit
 
-`test/audit` checks the promises from outside. It was written from the docs, without any of livedge's code except the public `client` package. It has its own push and LL-HLS viewers, MP4 parser and checker. Both audits are model-made, by models that wrote none of the product.
+`test/audit` checks the promises from outside. It was written from the docs, without any of livedge's code except the public `client` package. It has its own push and LL-HLS viewers, MP4 parser and checker. All audits are model-made, by models that wrote none of the product.
 
 ```sh
 go test ./test/audit                                                   # six faults, no time limits
 go test ./test/audit -run Promises -v -timing -faults single -seed 4   # each fault within the model
 go test ./test/audit -run Promises -v -faults all -spare-region        # also those beyond it
-go test ./test/audit -run Promises -v -release OLD_BINARY -faults stop,partition,rolling-restart   # an upgrade
+go test ./test/audit -run Promises -v -release OLD_BINARY -guarded 0 -faults stop,upgrade,empty-disk   # an upgrade
 go test ./test/audit -run Promises -v -timing -cluster DIR/cluster.json -duration 100s
 ```
 
@@ -19,6 +19,8 @@ Rules that hold on a machine of any speed are always on. `-timing` adds the time
 - Push and LL-HLS viewers over HTTP/1.1 and HTTP/2, which change their edge every 1 to 9 s.
 - `client.Viewer` over push and LL-HLS, as a subject: what it plays is checked against the host's frames and clock.
 - API clients that read acknowledged parts and recordings through random nodes, and repeat events after short timeouts, all during the faults.
+- Guarded channels, which are made private, have a subject revoked, get a new key, are ended, or are deleted and created again as private, in a random order during the faults. A host and two viewers at each edge keep trying with the credentials that they have.
+- A webhook receiver that rejects a fifth of the requests.
 - At the end the hosts leave, one site is killed, and everything is read back.
 
 ## Promises
@@ -36,21 +38,31 @@ Rules that hold on a machine of any speed are always on. `-timing` adds the time
 | P4: no silence over 2 s, and no audio older than 2 s | Arrival times at the audit's viewer, and playout in `client.Viewer` |
 | P4: video does not queue ahead of a slow viewer's audio | A viewer that stops reading gets a gap within 600 kB |
 | P4: audio and video align within one frame | Decode times against the host's |
-| P4: video returns within a keyframe interval plus 5 s | From the end of each repair |
+| P4: video returns within a keyframe interval plus 5 s | For each viewer, on arrival and at playout. Only a cap or a fault beyond the model postpones the start of that time |
 | P5: nothing older than 6 s, a state on every response, no refusal of a reconnect | Push parts, playlists, push requests |
 | P5: p99 delay under 1.5 s in healthy regions | Arrival of video, and playout in `client.Viewer`, during `placement-moves` and `controllers` |
 | P5: a full or cut-off site redirects or refuses within 1 s, at most twice, evicts nobody, and signals before 6 s | `TestEdgesProtectTheirViewers` |
 | Live channels and failover go on without controllers and registry | Fault `control-plane-and-origin` |
 | Replacement, drain and SIGTERM lose nothing | Faults `replacement`, `drain`, `stop`, `rolling-restart` |
-| A cluster of the first release upgrades node by node, and keeps its parts | `-release`: that binary starts the cluster, and each restart is an upgrade |
+| A cluster of the last release upgrades, and keeps its parts | `-release`: that binary starts the cluster, and the fault `upgrade` restarts it under live hosts |
+| A viewer sees only saved parts | Every video part that any viewer got is read back, also from RTMP hosts |
+| A drain is no loss | Faults `kill-`, `restart-` and `partition-during-drain` |
+| After several lost disks no URL has a second content, and lost parts read as absent | Faults `two-disks`, `disks-in-turn`, `old-disks` |
+| One region's clocks change nothing | Faults `region-clocks`, `region-clocks-and-partition`, `clock-drift` |
+| A slow machine or disk is left, or costs only higher renditions | Faults `slow-regional`, `slow-edge`, `slow-disk`, `slow-disks` |
+| Every state is normal 5 s after a fault | Links, each show's state, and a join at every edge |
+| No reaction adds load | Only the connection attempts of `client.Viewer`. The bytes on links are left to the simulation |
+| A withdrawal of access is in force once it succeeds, and a valid key is accepted | Guarded channels |
+| A bid in a live show is saved or unknown, never refused, and has the time of its request. Its offset in a recording is right | Each response, and the audio at each offset |
+| Webhooks arrive at least once, under one ID, and no running show is reported as ended | The receiver, across all faults |
 | An event is saved once, also when it is repeated across a failover | API responses, push entries, recordings |
-| A recording has every saved part and matches its manifest | `recording.json`, `recording.mp4` |
+| A recording has every saved part and frame, and matches its manifest | `recording.json`, `recording.mp4` |
 | Playlists follow the HLS draft, and parts CMAF | Target durations, the 85% rule, independence, segment equals parts, box layout |
-| A private channel needs its token, the API needs its own, and no log or metric has a secret | `TestPrivateMediaAndSecretsStayPrivate` |
+| A private channel needs its token, the API needs its own with the route's scope, and no log or metric has a secret | `TestPrivateMediaAndSecretsStayPrivate` |
 | Bad input is refused with a message | Tried once with curl and ffmpeg; not in the test |
 | Webhooks are signed and retried. Ending a channel stops every site within 2 s. Token expiry, key rotation and a changed `api-token` take effect | `TestOperatorActionsTakeEffect` |
 | HTTP/2 and TLS follow their specifications | Tried once with h2spec and OpenSSL; not in the test |
-| P2: another site supplies a listed URI within 2 s | Only through the viewers' failover, which P4 limits |
+| P2: another site supplies a listed URI within 2 s | A sample of the listed parts at the other sites, and a whole playlist at a node without viewers |
 | Retention, connection limits, certificate rotation, the gateway, the browser player, 80% of the bitrate, placement flapping, audio drift over hours, capacity | Not checked here. Package tests and `livedge bench` cover them |
 
 ## First audit

@@ -113,3 +113,18 @@ The eight scenarios that came with bug reports have the limits, workloads and se
 | The tests of the TCP link, its rate controller and the per-channel detours are deleted | Each has an equivalent: `link.TestFaults`, `TestPartitionIsDetectedAndHeals`, `FuzzReceive`, `TestSharesConvergeByPriority`, `TestBackloggedPeerGetsNoFetches` and `TestCapOnTheRegionalSiteAloneIsBypassedUntilItEnds` |
 | A drained origin's successor may be either follower; replacements start at 3 to 4 a second in place of exactly 4 | Accepted. Neither is promised, and the upper bound stays |
 | Malformed RTMP media is refused only after it has lasted | Accepted. One bad packet must no longer end the connection |
+
+### Tests that were loosened afterwards
+
+All but the last two are tests of the new link, routing and admission, changed together with the mechanism. Each was reported to its author.
+
+| Test | Change | Against the promises |
+|---|---|---|
+| `TestImpairedSiteSendsViewersToAHealthyOne` (bd56e3b) | 1,000 viewers leave a late or audio-only node within 13 s, not 5 s | **Looser than P4.** The node now moves 5% of its viewers a second, and at least 100, so that an overload does not spread. With a cap on one edge site, a large audience lacks video for longer than a keyframe interval plus 5 s although another site has it |
+| `link.TestFaults` (ed55999) | The worst audio delay may be 1.5 s plus half the round trip | Within P4 |
+| `TestEveryMessageArrivesOnceAndIntactOrIsReported` | A third of the messages must arrive under random faults, not half | That bound only keeps the test from passing on no sample |
+| `TestPacketSizeFollowsThePath` | Video may be withheld 1 s longer after a change of MTU, and packets under a cap may have 8,800 bytes, not 1,500 | Within P4; the audio limit of that case is unchanged |
+| `TestSharesConvergeByPriority` (728c26e) | A near link beside a far one gets 80% of its lowest renditions, not 90% | No promise covers it, but it weakens the order of priorities |
+| `TestCapOnTheRegionalSiteAloneIsBypassedUntilItEnds` | The detour may take 4 s, not 2 s | Within P4's 5 s |
+| `TestRelayLeavesALinkThatDelaysAudioWhileAllLinksShedVideo`, of c83c650 (e79a886) | The relay must now leave only if the replica also lacks CPU time | The old behaviour added load to a capped link. The audit's faults `deep-queue` and `lossy-links` check the promise instead |
+| `sobel-reduced.yaml`, of c83c650 (9fa83d1) | Half the audio and video bitrate, and 300 s in place of 139 s | A lighter workload, so its results do not compare with earlier ones |
