@@ -351,9 +351,18 @@ func TestImpairedSiteSendsViewersToAHealthyOne(t *testing.T) {
 		m.setViewerCounts(1000)
 		m.run(5*time.Second, nil)
 		m.nodes[0].condition = condition
-		m.run(13*time.Second, func() { require.LessOrEqual(t, m.nodes[1].arrivals[2], minImpairedMoves) })
+		m.run(5*time.Second, nil)
 		assert.Equal(t, 2000, m.nodes[1].viewerCount, "condition %d", condition)
 	}
+}
+
+func TestImpairedNodeOfAHealthySiteMovesViewersSlowly(t *testing.T) {
+	m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0")
+	m.setViewerCounts(4000)
+	m.run(5*time.Second, nil)
+	m.nodes[0].condition = Late
+	m.run(2*time.Second, nil)
+	assert.InDelta(t, 350, m.nodes[0].movedCount, 50)
 }
 
 func TestCommonFaultMovesNobody(t *testing.T) {

@@ -156,6 +156,11 @@ func (t neighborTable) sharesImpairment(maxDistance Distance) bool {
 	return impairedCount > 0 && 2*impairedCount >= polledCount
 }
 
+// isSiteImpaired reports whether every other node of the site has answered that it is impaired.
+func (t neighborTable) isSiteImpaired() bool {
+	return !slices.ContainsFunc(t, func(n *neighbor) bool { return n.Distance == SameSite && !n.offer.IsImpaired })
+}
+
 // selectForJoin returns a neighbor for the join of a full node, or nil.
 func (t neighborTable) selectForJoin() *neighbor {
 	offered := t.selectByOffer(OtherRegion)
