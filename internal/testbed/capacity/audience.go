@@ -17,8 +17,8 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
-// reconnectDelay follows a viewer's error.
-const reconnectDelay = 500 * time.Millisecond
+// One to two times reconnectDelay follows a viewer's error, as an edge's Retry-After asks.
+const reconnectDelay = 1500 * time.Millisecond
 
 // audience is a growing set of viewers of one server. Unlike the viewers of a
 // scenario they have no playout buffer and no ladder, so each is cheap.
@@ -135,7 +135,7 @@ func (a *audience) keepConnected(ctx context.Context, watch func(net.Conn) error
 				return
 			}
 			a.recorder.recordError(err)
-			time.Sleep(reconnectDelay)
+			time.Sleep(reconnectDelay + rand.N(reconnectDelay))
 		}
 	})
 }

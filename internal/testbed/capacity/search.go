@@ -12,8 +12,10 @@ const (
 	// joinBitsPerCoreSecond paces the growth of an audience. A pause
 	// of the same length follows it, from settleTime to maxSettleTime.
 	joinBitsPerCoreSecond = 1_200_000_000
-	settleTime            = time.Second
-	maxSettleTime         = 3 * time.Second
+	// maxHandshakesPerCoreSecond keeps a nearly full edge from refusing the TLS viewers of one step.
+	maxHandshakesPerCoreSecond = 300
+	settleTime                 = time.Second
+	maxSettleTime              = 3 * time.Second
 	// partsPerViewerSecond is five parts each of audio and video.
 	partsPerViewerSecond = 10
 	// minDeliveredShare allows for the parts that are in flight at a window's ends.
@@ -77,6 +79,9 @@ func (b *bench) runTrial(ctx context.Context, measured Case, seed uint64) (Measu
 func (t *trial) growAudience(ctx context.Context, viewerCount int) {
 	// A join's cost is mostly the media since the last keyframe.
 	joinRate := max(1, joinBitsPerCoreSecond*len(t.options.ServerCores)/max(t.options.VideoBitrate, 1_000_000))
+	if t.measured.Transport != TransportHTTP1 {
+		joinRate = min(joinRate, maxHandshakesPerCoreSecond*len(t.options.ServerCores))
+	}
 	joinTime := time.Second * time.Duration(viewerCount-t.audience.viewerCount) / time.Duration(joinRate)
 	t.audience.grow(ctx, viewerCount, max(joinTime, settleTime))
 	time.Sleep(min(max(joinTime, settleTime), maxSettleTime))
