@@ -57,6 +57,9 @@ func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error
 	if n.env.Self.Role == cluster.RoleRegional {
 		group.Go(func() error { gcpacing.Adapt(servicesCtx); return nil })
 	}
+	if n.env.Self.Role == cluster.RoleEdge {
+		group.Go(func() error { gcpacing.AdaptOnEdge(servicesCtx); return nil })
+	}
 	// The nodes that carry media need idle threads for collections and failovers.
 	if role := n.env.Self.Role; role != cluster.RoleEdge && role != cluster.RoleRegional {
 		group.Go(func() error { threads.Adapt(servicesCtx); return nil })
