@@ -120,7 +120,7 @@ All but the last two are tests of the new link, routing and admission, changed t
 
 | Test | Change | Against the promises |
 |---|---|---|
-| `TestImpairedSiteSendsViewersToAHealthyOne` (bd56e3b) | 1,000 viewers leave a late or audio-only node within 13 s, not 5 s | **Looser than P4.** The node now moves 5% of its viewers a second, and at least 100, so that an overload does not spread. With a cap on one edge site, a large audience lacks video for longer than a keyframe interval plus 5 s although another site has it |
+| `TestImpairedSiteSendsViewersToAHealthyOne` (bd56e3b) | 1,000 viewers leave a late or audio-only node within 13 s, not 5 s | **Looser than P4**, and restored to 5 s: a site whose nodes are all impaired moves its viewers at the old rate. One impaired node beside a healthy one still moves only 5% a second, and at least 100, so above about 500 viewers video can stay away for longer than P4 allows |
 | `link.TestFaults` (ed55999) | The worst audio delay may be 1.5 s plus half the round trip | Within P4 |
 | `TestEveryMessageArrivesOnceAndIntactOrIsReported` | A third of the messages must arrive under random faults, not half | That bound only keeps the test from passing on no sample |
 | `TestPacketSizeFollowsThePath` | Video may be withheld 1 s longer after a change of MTU, and packets under a cap may have 8,800 bytes, not 1,500 | Within P4; the audio limit of that case is unchanged |

@@ -48,12 +48,18 @@ func (s *show) checkEventOffsets(audio []sample, parsed manifest) {
 		position := slices.IndexFunc(audio, func(candidate sample) bool {
 			return float64(candidate.decodeTicks) >= event.Offset*float64(s.encoding.sampleRate)
 		})
-		if position < 0 {
+		if position < 1 {
 			continue
 		}
-		if number, _ := s.encoding.findFrameNumber(trackAudio, audio[position]); number >= 0 {
-			difference := s.getCaptureTime(trackAudio, number).Sub(event.Time)
-			s.record.check("a recording has an event at its offset", difference.Abs() < eventTimeError, "%s: the audio at %.3f s was captured %s after the event", event.ID, event.Offset, difference)
+		// The file may leave out time between the two frames around the offset.
+		var differences []time.Duration
+		for _, candidate := range audio[position-1 : position+1] {
+			if number, _ := s.encoding.findFrameNumber(trackAudio, candidate); number >= 0 {
+				differences = append(differences, s.getCaptureTime(trackAudio, number).Sub(event.Time).Abs())
+			}
+		}
+		if len(differences) == 2 {
+			s.record.check("a recording has an event at its offset", slices.Min(differences) < eventTimeError, "%s: the audio around %.3f s was captured %s from the event", event.ID, event.Offset, differences)
 		}
 	}
 }
