@@ -37,9 +37,10 @@ var speedFaults = []fault{
 		f.setAdminFault("disk", `{}`)
 	}},
 	{name: "slow-disks", limitsVideo: true, run: func(f faultTarget) {
-		// A native host sends 1.5 times -bitrate. The disks have room for the audio, with its padding to blocks, and for the lower rendition.
-		channelCount := len(f.shows) + *guardedFlag
-		f.setAdminFault("disk", fmt.Sprintf(`{"write_bytes_per_second": %d}`, channelCount*(*bitrateFlag/10+100_000)), f.listNodes("regional")...)
+		// A native host's renditions have 1 and 0.5 times -bitrate. The disks have room for 0.8 times, the audio and the padding to blocks.
+		const audioBytes, paddingBytes = 12_000, 200_000
+		bytesPerSecond := *channelsFlag*(*bitrateFlag/10) + (len(f.shows)+*guardedFlag)*audioBytes + paddingBytes
+		f.setAdminFault("disk", fmt.Sprintf(`{"write_bytes_per_second": %d}`, bytesPerSecond), f.listNodes("regional")...)
 		f.waitForRandomDuration()
 		f.setAdminFault("disk", `{}`, f.listNodes("regional")...)
 	}},
