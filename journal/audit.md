@@ -172,3 +172,58 @@ The other runs:
 | **c39083d** | The upgrade from 4edeb2b, with the faults of seed 1106 | 1123 | 1.26 s | 1.49 s | 0.56 s | Passes |
 
 The run on separate machines had three regional and three edge machines with real disks and round trips of 31 to 123 ms, and a seventh for six native hosts, ffmpeg over RTMP and the viewers. In 150 s it had a 2 Mbit/s cap with 3% loss at each regional machine in turn, two one-way partitions, and power loss at an edge and at two regional machines, one of which returned with an empty disk. All 20,643 reads of saved parts were right.
+
+## Third audit
+
+It covers the changes since c83c650: datagram links, distribution, admission, viewer failover, replica changes, ingest repair and access control. Payloads are reduced, and every run is on one shared 32-core machine with emulated links. Seeds 2001 to 2135 were chosen before their runs. Time limits count only from runs at a raised CPU priority. [promise-checks.md](promise-checks.md) has the review of the checker and of the changed tests.
+
+### Findings
+
+| Finding | Found by | State |
+|---|---|---|
+| A node that was cut off refused a host's new, valid key from its old record, and the host stopped for good. The same held for a new or reopened channel | A guarded channel in a `region-partition` of 43 s | Fixed: a refusal needs a confirmed record |
+| A viewer that fetched a part from a second edge, and then its playlist without a position, got an older playlist (P2). Waiting for any part had marked the connection as one that follows this edge's hints | The new check that another site supplies a listed part | Fixed |
+| A regional node stayed unready for ever. Its disk had a stream of a deleted channel, and a peer with an old directory gave it a seat there | `kill-during-replacement` with guarded channels, in 3 of 3 runs that reached it with a fourth region | Fixed; 0 of 5 runs since |
+| `client.Viewer` on push reported a bid twice, when the request was retried after every copy had been lost | `two-disks`, `old-disks` | Fixed. The raw push stream still has it twice in that case |
+| A probe for a larger packet shared a `UDP_SEGMENT` call with the next datagram. Above the device's MTU the kernel refuses the whole call, so on Ethernet each probe lost data. Loopback hides it | Reading, then one call in a network namespace | Fixed |
+| One restart during a drain could seal the stream | The replication simulation, once it no longer accepted every seal | Fixed |
+| A recording link ended early at a new generation | Reading | Fixed |
+| Behind a cap with a 3 s queue, origins moved only after 7 to 8 s: silences of 3.4 s | `deep-queue` with 23 channels | Fixed for players: at most 1.8 s in 6 injections. **Audio still arrives up to 2.4 s old** at the audit's viewer, in 3 of them |
+| A site capped at 2 Mbit/s with 3% loss gave played audio 2.4 s old | `lossy-links` with 23 channels | Fixed: at most 1.4 s in 5 injections. This was the open finding of the second audit |
+| **A region capped at twice its audio gave arriving audio 2.06 s old**, in 1 of 5 injections on the last commits | `audio-only-region` with 23 channels | Open. Played audio was at most 1.8 s old |
+
+Two limits were found by reading and are left: behind a proxy that shares connections, a playlist request without a position can go backward; and one impaired edge node beside a healthy one moves a large audience too slowly for P4.
+
+Reading found no mismatch in the datagrams' keys, nonces and replay window, the clock vote, the disk queue's order of writes, the retention holds, or the checks of tokens and scopes. The rate controller's arithmetic, the routing of distribution, the placement solver, the browser player and the gateway's repairs were not read. The gateway got 31 new inputs from ffmpeg in place of that, among them interlacing, 4:4:4, 10 bits, 16 B-frames, 1 and 120 frames a second, 7.1 audio, and timestamps that cross 2²⁴, 2³¹ and 2³². The recordings of 29 had every picture and audio frame. The other two, 11 kHz audio and a program configuration element, were refused with their cause.
+
+### Mistakes in the checker
+
+- It demanded one part for an event even after every copy was lost, and a live show after its host had been cut off for longer than the reconnect window.
+- It counted its own poll, and a rendition's wait for a keyframe, as recovery time.
+- It compared an event only with the audio after its offset. That differed by 0.6 s once, next to `old-disks`. The likely cause, not confirmed, is time that the file leaves out.
+- `slow-disks` at first left the disks faster than the hosts, so it tested nothing. It now causes gaps in the top rendition.
+
+### Compatibility with c83c650
+
+| Check | Result |
+|---|---|
+| `-release` with live hosts: faults, `upgrade`, more faults, then everything read back (seed 2134) | Passes |
+| One node at a time, without the emulator (seed 2050) | No lost part and no wrong answer, but 14 to 16 s without media, since the two versions refuse each other |
+| That release's own audit, with its publisher and viewer, `-faults single` (seed 2040) | Passes |
+
+Before the upgrade, the new check of bids reported that release's known 409 during a restart.
+
+### Last runs
+
+The product code is that of 1569bfe. No run lost a saved part, gave a wrong answer or leaked media. With `-timing`, every state was normal within 5 s of every fault.
+
+| Faults | Seed | Channels | Oldest arriving audio | Oldest played audio | Longest silence | Result |
+|---|--:|--:|--:|--:|--:|---|
+| 21 of regional sites, disks, drains and hosts, with `-timing` | 2130 | 11 | 1.38 s | 1.53 s | 0.66 s | Passes; healthy p99 at playout is 747 ms |
+| 18 of edges, clocks, speed and links, with `-timing -nodes 2` | 2131 | 11 | 1.64 s | 1.68 s | 1.40 s | Passes |
+| 8 caps, a slow node and slow disks, with `-timing -bitrate 800000` | 2132 | 23 | **2.20 s** | 1.77 s | 1.10 s | **Fails:** 3 of 15,552 arriving audio parts |
+| `slow-disks` three times, corrected, with `-timing` | 2135 | 23 | 0.47 s | 1.38 s | 0 | Passes |
+| `all`, with `-spare-region` | 2133 | 8 | | | | Passes |
+| `all`, on a binary with the race detector, ten minutes before that commit | 2120 | 6 | | | | Passes |
+
+This audit did not run on separate machines.

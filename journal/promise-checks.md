@@ -116,7 +116,7 @@ The eight scenarios that came with bug reports have the limits, workloads and se
 
 ### Tests that were loosened afterwards
 
-All but the last two are tests of the new link, routing and admission, changed together with the mechanism. Each was reported to its author.
+All but the last two are tests of new code, changed together with the mechanism. All but the pacing tests were reported to their authors.
 
 | Test | Change | Against the promises |
 |---|---|---|
@@ -126,5 +126,6 @@ All but the last two are tests of the new link, routing and admission, changed t
 | `TestPacketSizeFollowsThePath` | Video may be withheld 1 s longer after a change of MTU, and packets under a cap may have 8,800 bytes, not 1,500 | Within P4; the audio limit of that case is unchanged |
 | `TestSharesConvergeByPriority` (728c26e) | A near link beside a far one gets 80% of its lowest renditions, not 90% | No promise covers it, but it weakens the order of priorities |
 | `TestCapOnTheRegionalSiteAloneIsBypassedUntilItEnds` | The detour may take 4 s, not 2 s | Within P4's 5 s |
+| Three pacing tests of `playout` (64757ad) | The delay is compared with its own earlier value, not with 780 ms | They test recovery, and another test still fixes the steady delay |
 | `TestRelayLeavesALinkThatDelaysAudioWhileAllLinksShedVideo`, of c83c650 (e79a886) | The relay must now leave only if the replica also lacks CPU time | The old behaviour added load to a capped link. The audit's faults `deep-queue` and `lossy-links` check the promise instead |
 | `sobel-reduced.yaml`, of c83c650 (9fa83d1) | Half the audio and video bitrate, and 300 s in place of 139 s | A lighter workload, so its results do not compare with earlier ones |
