@@ -223,6 +223,7 @@ The product code is that of 1569bfe. No run lost a saved part, gave a wrong answ
 | 18 of edges, clocks, speed and links, with `-timing -nodes 2` | 2131 | 11 | 1.64 s | 1.68 s | 1.40 s | Passes |
 | 8 caps, a slow node and slow disks, with `-timing -bitrate 800000` | 2132 | 23 | **2.20 s** | 1.77 s | 1.10 s | **Fails:** 3 of 15,552 arriving audio parts |
 | `slow-disks` three times, corrected, with `-timing` | 2135 | 23 | 0.47 s | 1.38 s | 0 | Passes |
+| `rolling-restart`, `replacement` and four others, with `-timing` | 2136 | 11 | 1.05 s | 1.76 s | 1.10 s | Passes |
 | `all`, with `-spare-region` | 2133 | 8 | | | | Passes |
 | `all`, on a binary with the race detector, ten minutes before that commit | 2120 | 6 | | | | Passes |
 
