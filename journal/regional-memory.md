@@ -21,7 +21,7 @@ That is 40% less memory, so the target is missed. We had guessed that collecting
 
 With 500 channels at 4% of the payload, the heap is mostly pointers and the headroom stays at 94%. A fixed `GOGC=15` would multiply the collections there, where they already cost most.
 
-Edges are left at the default. One run showed 32% less memory there and 12% more CPU, and viewers per edge core matter more.
+Edges were first left at the default. One run showed 32% less memory there and 12% more CPU, and viewers per edge core matter more. They later got a headroom of at least 70%, and regional nodes a larger one ([edge-loop-groups.md](edge-loop-groups.md#changes)).
 
 ## Not built
 

@@ -17,7 +17,7 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
-// One to two times reconnectDelay follows a viewer's error, as an edge's Retry-After asks.
+// One to two times reconnectDelay follows a viewer's error, so that the handshakes of refused viewers do not keep an edge full.
 const reconnectDelay = 1500 * time.Millisecond
 
 // audience is a growing set of viewers of one server. Unlike the viewers of a
