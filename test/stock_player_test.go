@@ -105,18 +105,13 @@ func TestStockPlayersShowTheHost(t *testing.T) {
 		playlistURL := running.InSite("west-1")[0].HTTPURL + "/live/" + channel.ID + "/index.m3u8"
 		for _, name := range []string{playerHLSJS, playerShaka, playerVideoJS, playerNative, "gohlslib"} {
 			t.Run(channel.ID+"/"+name, func(t *testing.T) {
-				// Every browser starts before any plays, so that no start takes the CPU from a joining player.
-				var tab *browser
-				if name != "gohlslib" {
-					tab = startBrowser(t)
-				}
 				t.Parallel()
 				assert.NotContains(t, waitForBody(t, playlistURL), "slate")
 				var readPlayback func() playback
-				if tab == nil {
+				if name == "gohlslib" {
 					readPlayback = startGoHLSLib(t, playlistURL)
 				} else {
-					opened := time.Now()
+					tab, opened := startBrowser(t), time.Now()
 					tab.openStockPlayer(pageURL, name, playlistURL)
 					readPlayback = func() playback { return tab.readPlayback(opened) }
 				}

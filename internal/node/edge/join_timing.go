@@ -28,6 +28,10 @@ var (
 	pagePlayerTiming = joinTiming{minSpan: 750 * time.Millisecond, maxSpan: 1050 * time.Millisecond, timeout: 2 * time.Second}
 )
 
+// minPageWindow is a keyframe interval of 2 s and pagePlayerTiming.minSpan. video.js
+// loses pictures unless it starts before a keyframe, which a show's first one does not allow.
+const minPageWindow = 2750 * time.Millisecond
+
 // awaitsKeyframe reports whether to postpone the multivariant playlist. slots must not be empty.
 func (e *exchange) awaitsKeyframe(slots window, now time.Time) bool {
 	switch waitTime := now.Sub(e.startTime); {
@@ -36,6 +40,9 @@ func (e *exchange) awaitsKeyframe(slots window, now time.Time) bool {
 		e.continuity.isFresh = !slots.newest().cutTime().Before(e.startTime)
 		return waitTime < segmentReaderTiming.timeout && (!e.continuity.isFresh || !segmentReaderTiming.isMetBy(slots))
 	case e.isBrowser && e.resource == resourceMultivariant:
+		if waitTime < minPageWindow && slots.newest().entry.End()-slots[0].entry.Start < minPageWindow {
+			return true
+		}
 		return waitTime < pagePlayerTiming.timeout && !pagePlayerTiming.isMetBy(slots) &&
 			slices.ContainsFunc(slots, func(slot *slot) bool { return hls.StartsDependentSegment(slot.entry) })
 	}
