@@ -12,7 +12,7 @@ type playback struct {
 	mutex sync.Mutex // guards players
 	// players has the reports since the last census.
 	players []plan.PlayerReport
-	// hlsViewerCount is from the last census at which media arrived. Only takeCensus uses it.
+	// hlsViewerCount is from the last census throughout which media arrived. Only takeCensus uses it.
 	hlsViewerCount int
 }
 
@@ -43,6 +43,9 @@ func (p *playback) takeCensus(current *view, census *channelCensus) (result play
 		p.hlsViewerCount = 0
 	case census.entryCount == 0 || newest != nil && newest.entry.Hold:
 		result.isStalled, result.heldHLSViewers = true, max(p.hlsViewerCount-census.hlsViewers.sum(), 0)
+	case census.entryCount < nominalPartsPerCensus:
+		// A stall may have begun within this census, which then counts only a fraction of the viewers.
+		p.hlsViewerCount = max(p.hlsViewerCount, census.hlsViewers.sum())
 	default:
 		p.hlsViewerCount = census.hlsViewers.sum()
 	}
