@@ -115,6 +115,8 @@ func TestStatusFollowsTheViewers(t *testing.T) {
 	killSite(t, running, "east")
 	api.waitForRows(map[string]string{"east": "unknown", "show": "live", "idle": "unknown"})
 	api.waitForTimeline("channel=show", "audio_only", "recovered", "origin_changed")
+	// A lost controller takes its last second of events with it.
+	time.Sleep(3 * time.Second)
 	killSite(t, running, "north")
 	api.waitForRows(map[string]string{"west": "degraded", "west-1": "degraded map[hold:2] unknown"})
 	killSite(t, running, "west-1")

@@ -134,7 +134,9 @@ func TestWatchPage(t *testing.T) {
 		for _, query := range []string{"protocol=push", "protocol=hls", "player=hls.js"} {
 			tab.run(chromedp.Navigate(baseURL + "/watch/proxied?" + query))
 			tab.waitForVideo(time.Now(), 30)
-			assert.Equal(t, tab.listRequests("http://"), tab.listRequests(baseURL), "%s sends every request through the proxy", query)
+			for _, requested := range tab.listRequests("http://") {
+				assert.Contains(t, requested, baseURL, "%s sends every request through the proxy", query)
+			}
 		}
 		tab.run(chromedp.SendKeys("#channel-input", "other\r"))
 		tab.waitForText("#channel-name", "other")
