@@ -66,11 +66,37 @@ The three late samples probably came from a host machine whose clock was over 10
 
 With 400 channels and 14,000 viewers, capping the links between one region and each other gave 7,088 violations and 816 unacknowledged frames. Three things were mixed in that run: the 32 kbit/s audio left little room for headers, redirected viewers crossed the same capped links, and hosts moved their shows across the cap, where a new origin dropped resent frames. With 64 kbit/s audio and a cap on the regional site alone, 114 violations were left, from hosts that moved and relays that chose a narrower link. Both were changed, and the phase was next run at full size, where it failed.
 
-## The full run
+## The full run of the second release
 
 - Two `P3.skip` reports came from the Go viewer's trace, which hid a part that a slower stream supplied. That was reproduced in a unit test and fixed; the run kept no history to confirm it.
 - All 18 channels that we sampled from the violations after 126 s were saved between the second regional nodes of Washington and Dallas. Those machines were 47 to 66% busy, with up to 13% of their time stolen. The nodes' logs were not kept, so packet loss in the tunnel and a wrong rate limit are both possible.
 - Starting the machines and copying files took half of the time that could be afforded, so there was no second run.
+
+### Its figures
+
+This is one run of [scenarios/sobel-reduced.yaml](../scenarios/sobel-reduced.yaml), reduced-payload, with 239 nodes on 234 machines. As a whole it **fails, and is invalid**: the generator of the lost region's hosts had not written its result when the machines were released, 47 s after the end. Every viewer's result is included.
+
+| From | Phase | Result |
+|--:|---|---|
+| 0 s | 1.5 million viewers arrive, and then make 25,000 joins a second | No violation. The p99 of each second is 1,385 ms at first, and at most 975 ms after 10 s |
+| 58 s | One channel goes from 0 to 500,000 viewers in 10 s, at up to 74,000 joins a second | No violation, with the same p99. Up to 85 s, 0.007% of viewing is out of budget, and 0.02% in the worst region |
+| 85 s | One region's links are capped to twice the audio for 18 s | Violations of P2 to P5, most of them in that region, whose busiest edge machines saturate. The overall p99 is infinite for 2 s after the cap ends |
+| 117 s | A regional and an edge site freeze, during 52,000 joins a second | 166,000 viewers are on hold in the first second and 3,000 in the fourth. The p99 is at most 1,390 ms from 120 to 126 s |
+| 127 s | The same, until the end at 139 s | The channels of one pair of regional nodes lose video, and audio for up to 4 s: 4 to 12% of viewers are out of budget |
+
+| Over the whole run | |
+|---|---|
+| Violations in 4.3 billion checks | P1: none. P2: 17,957. P3: 349,295. P4: 163,984. P5: 5,057 |
+| p99 of healthy viewing | 1,460 ms overall. By region, the top 1% of channels miss the budget in five regions, and the bottom half in three |
+| First frame, p99 | 645 ms |
+| Frames that hosts had not had acknowledged at the end | 270 of 33.8 million, without the missing generator |
+| Placement | 10 moves, at most 0.4% of a region's channels in a second, and no reversal. No resource was declared scarce |
+| Edge tier | 387 cores at steady load and 415 at the peak; 209 GB with transparent huge pages |
+| Regional tier; controllers and registry | 26 cores and 18 GB; 0.9 cores |
+| Most connections of one node to others | 1,323 |
+| Longest controller round | 147 ms |
+
+The same phases without the cap, with 2,000 channels and one site of 37,500 viewers, had three violations: audio that played 2 to 16 ms too late, measured between clocks that were 0.1 s apart.
 
 ## Doubling the edges
 
@@ -79,10 +105,41 @@ The first series, on edge machines of 3 cores, ended its ramp at 3,800 viewers a
 ## Rejected
 
 - **A longer wait for video before a write.** We guessed that audio and video arrive too far apart in a cluster to share a write. With 50 ms in place of 20 on half of the edges of one run, the packets to and from 1,670 viewers fell only from 27,400 to 25,800 a second. (The wait is now 40 ms, for the reasons in [edge-http-server.md](edge-http-server.md).)
-- **Sending each tail channel's viewers to one node of a site** would cut a node's channels from about 1,400 to about 500. It was not built, because generators that share a machine with their edge cannot follow it.
+- **Sending each tail channel's viewers to one node of a site** would cut a node's channels from about 1,400 to about 500. It was not built then, because generators that share a machine with their edge could not follow it. They now draw such sessions at the owner.
+
+## With datagram links
+
+### A site loss under 2,000 channels
+
+`site-loss-repair.yaml`, on 21 machines with about 50,000 viewers. One run each; the early ones were shorter than 150 s.
+
+| Build | Out of budget | Finding |
+|---|--:|---|
+| c83c650 | 1.17% | Audio gap of 2,569 ms, 350 violations |
+| 1d9206b and the next | collapsed | Regional nodes ran on 2 or 3 threads, so a collection stalled them, which links took for congestion. Viewers redialled for each rendition until the generators had no ports ([wake-ups.md](wake-ups.md)) |
+| With those fixed | 0.22% | Gap of 997 ms, 300 unexplained gaps |
+| cce89c1 | 0.85% | One machine lost 47% of its time to its host |
+| cc141a9 | 0.92% | 16.6% in the second in which replacement began |
+| aa8a11f | 0.26% | 21 playlists listed a part at just over 5 s. At 64 s, saves took 60% longer for one second and 9% of viewers stalled; the cause was not found. Invalid, since generators started 7 s late |
+
+### The first full run collapsed
+
+At 6287e6c, with twice the present payload, a tenth of the edge machines saturated from 45 s, and the cluster never recovered: 57% of viewing was out of budget, and 2.3 million frames were unsaved at the end. P1 held. The tunnel of a saturated machine is a bottleneck that counts packets and queues for 3 to 6 s, which the simulation did not have. Three reactions then added load:
+
+| Reaction | Change |
+|---|---|
+| Links adopted the queue as their base delay, took the loss for a smaller MTU, and went from 100,000 to 750,000 datagrams a second | [datagram-link.md](datagram-link.md) |
+| Edges whose own ingress was full tried detours all over the world | [distribution-trials.md](distribution-trials.md) |
+| Edges with stale media went on admitting, and moved viewers onto their neighbours | [edge-admission.md](edge-admission.md) |
+
+We tried to reproduce it on 24 machines, with 90,000 viewers and a surge of 40,000 for 25 s. It saturated them, but they recovered 12 s after the surge before those changes and 15 s after it with them. So that test neither shows the permanent state nor the fix, and recovery from saturated machines takes longer than the 5 s that we aim for.
+
+The second full run, in docs/scale.md, has the changes, half the payload, and rare channels at their owner. We cannot say which of the three kept it stable. Its read-back for the lost region needs more than the 60 s that we gave it, probably because every part near a fault is read from another region, 96 at a time.
 
 ## What to try next
 
-1. Keep the regional nodes' logs and `/debug/links`, and repeat the site loss with seven sites fed from the two neighbours.
-2. Replace a lost replica first for the channels whose saves are late.
-3. Profile an edge in the capped region. Its extra CPU may be gap messages, viewers' probes or fetches.
+1. Spread a lost site's viewers over all sites of its region by their spare capacity, instead of filling the nearest.
+2. Let admission see the machine's CPU pressure, and not only the edge's loops.
+3. Let repair use idle capacity. It ran at 0.7 MB/s a node.
+4. Find why video is late in the first seconds of 2,000 shows that start together.
+5. Give the simulation a registry, replica replacement and a bottleneck that counts packets.
