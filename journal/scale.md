@@ -100,12 +100,56 @@ The same phases without the cap, with 2,000 channels and one site of 37,500 view
 
 ## Doubling the edges
 
-The first series, on edge machines of 3 cores, ended its ramp at 3,800 viewers a machine. That did not saturate 3 edges (over 11,093 viewers), so it gives no ratio to them; 6 edges held 21,039 and 12 held 33,695, which is 80% of linear. The series in docs/scale.md uses 2 cores so that every run saturates. Its runs are invalid by the bench's rule once the generators lag, which is the point that they measure. An edge counts itself as full only from its own CPU use, so it admits joins when its neighbour on the machine takes the rest.
+The first series, on edge machines of 3 cores, ended its ramp at 3,800 viewers a machine. That did not saturate 3 edges (over 11,093 viewers), so it gives no ratio to them; 6 edges held 21,039 and 12 held 33,695, which is 80% of linear. The series below uses 2 cores so that every run saturates. Its runs are invalid by the bench's rule once the generators lag, which is the point that they measure. An edge counts itself as full only from its own CPU use, so it admits joins when its neighbour on the machine takes the rest.
 
 ## Rejected
 
 - **A longer wait for video before a write.** We guessed that audio and video arrive too far apart in a cluster to share a write. With 50 ms in place of 20 on half of the edges of one run, the packets to and from 1,670 viewers fell only from 27,400 to 25,800 a second. (The wait is now 40 ms, for the reasons in [edge-http-server.md](edge-http-server.md).)
 - **Sending each tail channel's viewers to one node of a site** would cut a node's channels from about 1,400 to about 500. It was not built then, because generators that share a machine with their edge could not follow it. They now draw such sessions at the owner.
+
+## Capacity with more edges, at c83c650
+
+Capacity grows **less than the target of 90% of linear** on small machines. Each row is one full-payload run of `steady.yaml` with 30 channels, in which viewers arrive for 60 s until the machines saturate. Capacity is the audience before 1% of it is out of budget for 3 s. Each edge shares 2 cores with its viewers and its tunnel, and gets about a third of them.
+
+| Edges | Capacity | Share of linear | Sum of each region's own capacity | Share of linear |
+|---|--:|--:|--:|--:|
+| 3 sites of one node | 8,647 | | 8,868 | |
+| 6 sites of one node | 11,366 | 66% | 15,959 | 90% |
+| 6 sites of two nodes | 14,732 | 43% | 23,991 | 68% |
+
+The slowest machine sets the first figure, because every edge gets the same number of joins and none redirected any. In the last row, nodes also forward channels to each other through the tunnel. The regional tier stays at 1.3 to 1.5 cores.
+
+## 999 nodes on one machine
+
+```sh
+TMPDIR=/dev/shm livedge bench scenarios/thousand-nodes.yaml --result result.json   # also --scale-nodes 0.1 and 0.3
+scenarios/tools/summarize_roles.py result.json
+```
+
+This runs 6 regions, 40 sites and 2,000 channels at reduced payload: 2% of the bitrate, 15 fps, real part rates, and hosts that send every 200 ms. It has only 120 viewers. Above 125 nodes the [emulator is coarser](../docs/emulator.md#large-clusters), which adds delay.
+
+On an otherwise idle 32-core AMD EPYC virtual machine, **two of three runs with 999 nodes pass**. The third lost no frame but broke P3 to P5, while the hypervisor withheld about 2 cores on average. The run needs the whole machine: beside other jobs it has failed every time. The table has the two passing runs, and one run of each smaller size with the same load.
+
+| | 109 nodes | 327 nodes | 999 nodes |
+|---|--:|--:|--:|
+| Edges and regional nodes | 80 and 12 | 280 and 30 | 880 and 102 |
+| Until every node is ready | 3.0 s | 4.9 s | 5.8–6.1 s |
+| p99 delay | 810 ms | 1,300 ms | 1,380 ms |
+| Cores, with the emulator and generators | 11.8 | 11.1 | 17.5–17.6 |
+| Edge: cores and memory | 0.013, 23 MB | 0.007, 24 MB | 0.005, 29 MB |
+| Edge: most peers and connections | 12, 22 | 26, 52 | 54, 97 |
+| Edge: control kB/s in and out | 9.3, 4.7 | 5.0, 3.8 | 2.2, 2.0 |
+| Regional: cores and memory | 0.46, 393 MB | 0.16, 189 MB | 0.08, 95 MB |
+| Regional: most peers and connections | 96, 207 | 254, 525 | 421, 848 |
+| Regional: control kB/s in and out | 1,314, 1,347 | 527, 542 | 156, 163 |
+| Controller: cores and control kB/s in | 0.007, 3.0 | 0.009, 10 | 0.019, 41 |
+| Controller: longest sampled round | 3 ms | 1 ms | 13 ms |
+| Registry: cores, memory and most peers | 0.010, 30 MB, 39 | 0.008, 34 MB, 60 | 0.010, 46 MB, 136 |
+| Registry: control kB/s in and out | 14, 1.1 | 15, 1.2 | 15, 1.7 |
+
+Figures are means for a node unless they say "most". Control traffic is the control lane, which also carries audio and index entries. Memory is the resident size, with the pages of the shared binary.
+
+With 9 times the nodes, a node's most connections grow about 4 times, and a controller's traffic grows with the nodes of its region. The nodes of one site keep idle links to all of each other, so those connections grow with the square of a site's size. Sites of more than 22 nodes were not run.
 
 ## With datagram links
 
@@ -121,6 +165,7 @@ The first series, on edge machines of 3 cores, ended its ramp at 3,800 viewers a
 | cce89c1 | 0.85% | One machine lost 47% of its time to its host |
 | cc141a9 | 0.92% | 16.6% in the second in which replacement began |
 | aa8a11f | 0.26% | 21 playlists listed a part at just over 5 s. At 64 s, saves took 60% longer for one second and 9% of viewers stalled; the cause was not found. Invalid, since generators started 7 s late |
+| ad1632d, three at once on other machines | 2.3%, 4.6%, 8.6% | Hosts had 4 vCPUs in place of 8. Machines were over 80% busy before the loss, with 27 to 54% of a second withheld. We did not separate that from the changes since aa8a11f |
 
 ### The first full run collapsed
 

@@ -64,7 +64,7 @@ The workload was reduced too, from 30 fps, hosts that send every 100 ms and 1,00
 viewers. With 300 viewers, on a machine that had 3 to 5 cores of other load, the cluster held for 10 s and then
 collapsed. With 120 it degraded after 10 s beside such load: 11% of the entries had filler, since hosts' video came late.
 On an idle machine two of three runs passed, and in the third the virtual CPUs waited 429 s for the hypervisor
-([figures](../docs/scale.md#999-nodes-on-one-machine)). A viewer is expensive here, about 12 ms of CPU a second, because nearly each has a channel to itself and
+([figures](scale.md#999-nodes-on-one-machine)). A viewer is expensive here, about 12 ms of CPU a second, because nearly each has a channel to itself and
 starts heartbeats on several links.
 
 Once the machine saturates, it does not recover: late nodes look silent, hosts and nodes dial again, and TLS handshakes
