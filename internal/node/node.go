@@ -54,16 +54,15 @@ func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error
 	for _, run := range n.services {
 		group.Go(func() error { return run(servicesCtx) })
 	}
-	if n.env.Self.Role == cluster.RoleRegional {
-		group.Go(func() error { gcpacing.Adapt(servicesCtx); return nil })
+	// The nodes that carry media keep their idle threads, for collections and failovers.
+	adaptRuntime := threads.Adapt
+	switch n.env.Self.Role {
+	case cluster.RoleRegional:
+		adaptRuntime = gcpacing.Adapt
+	case cluster.RoleEdge:
+		adaptRuntime = gcpacing.AdaptOnEdge
 	}
-	if n.env.Self.Role == cluster.RoleEdge {
-		group.Go(func() error { gcpacing.AdaptOnEdge(servicesCtx); return nil })
-	}
-	// The nodes that carry media need idle threads for collections and failovers.
-	if role := n.env.Self.Role; role != cluster.RoleEdge && role != cluster.RoleRegional {
-		group.Go(func() error { threads.Adapt(servicesCtx); return nil })
-	}
+	group.Go(func() error { adaptRuntime(servicesCtx); return nil })
 	n.env.Logger.Info("node started", "role", n.env.Self.Role, "region", n.env.Self.Region, "site", n.env.Self.Site)
 	select {
 	case <-servicesCtx.Done():
