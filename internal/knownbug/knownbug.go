@@ -1,0 +1,42 @@
+// Package knownbug marks the tests of open bugs as expected failures.
+package knownbug
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// bugVariable names the environment variable with the ID of the bug whose tests run as ordinary tests.
+const bugVariable = "LIVEDGE_KNOWN_BUG"
+
+// ExpectFailure runs body, which asserts the behaviour that the bug bugID breaks, in a child process and
+// logs its result. Neither result fails t, because some bugs depend on timing. The call must be the only
+// statement of its test. With LIVEDGE_KNOWN_BUG set to bugID, body runs in t itself.
+func ExpectFailure(t *testing.T, bugID string, body func(t *testing.T)) {
+	t.Helper()
+	if os.Getenv(bugVariable) == bugID {
+		body(t)
+		return
+	}
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", "-test.run="+pattern)
+	command.Env = append(os.Environ(), bugVariable+"="+bugID)
+	output, err := command.CombinedOutput()
+	hasResult := func(result string) bool {
+		return bytes.Contains(output, []byte("--- "+result+": "+t.Name()+" "))
+	}
+	switch {
+	case hasResult("FAIL"):
+		t.Logf("expected failure of %s:\n%s", bugID, output)
+	case hasResult("PASS"):
+		t.Logf("%s did not show in this run; remove ExpectFailure if it is fixed", bugID)
+	case hasResult("SKIP"):
+		t.Skipf("the test of %s was skipped:\n%s", bugID, output)
+	default:
+		t.Fatalf("the test of %s ended without a result: %v\n%s", bugID, err, output)
+	}
+}
