@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Update is a set of registry changes. Channels and settings are never
@@ -34,6 +35,8 @@ type Directory struct {
 	// The media path reads them without it, because each writer would stop all readers.
 	channels sync.Map
 	revision atomic.Int64
+	// currentUntil is nil in a directory that follows no source.
+	currentUntil atomic.Pointer[time.Time]
 
 	mutex              sync.RWMutex // guards the fields below
 	membershipRevision int64
@@ -92,6 +95,21 @@ func (d *Directory) FindSetting(key string) Setting {
 // Revision returns the registry revision that the directory is complete up to.
 // It is 0 until the node has heard from the registry or loaded a saved copy.
 func (d *Directory) Revision() int64 { return d.revision.Load() }
+
+// IsCurrent reports whether the directory is receiving the changes of a registry
+// quorum. If not, a channel that it lacks may exist, and any record may be outdated.
+func (d *Directory) IsCurrent() bool {
+	deadline := d.currentUntil.Load()
+	return d.Revision() > 0 && (deadline == nil || time.Now().Before(*deadline))
+}
+
+// SetCurrentFor makes IsCurrent hold for duration from now. A duration of 0 marks the directory as stale.
+func (d *Directory) SetCurrentFor(duration time.Duration) {
+	wasCurrent := d.IsCurrent()
+	if d.currentUntil.Store(new(time.Now().Add(duration))); d.IsCurrent() != wasCurrent {
+		d.Apply(Update{}) // It wakes the callers of WaitUntil.
+	}
+}
 
 // Changed returns a channel that is closed at the next change.
 func (d *Directory) Changed() <-chan struct{} {

@@ -30,6 +30,8 @@ const (
 	outcomeSuccess = iota
 	outcomeError
 	outcomeDropped
+	// outcomeStored has the call's ID and the size of a response that methodReadChunk returns.
+	outcomeStored
 )
 
 // ErrUnreachable reports a call whose peer is silent or whose connection
@@ -44,12 +46,17 @@ func (e *RemoteError) Error() string { return e.Message }
 // Call sends request as JSON to the handler of method on peer and returns its
 // response. The handler runs at most once. Its context ends when ctx does.
 func Call[Request, Response any](ctx context.Context, t *Transport, peer, method string, request Request) (Response, error) {
+	return exchangeJSON[Response](peer, method, request, func(body []byte) ([]byte, error) { return t.call(ctx, peer, method, body, Control) })
+}
+
+// exchangeJSON encodes request, passes it to exchange and decodes the result.
+func exchangeJSON[Response any](peer, method string, request any, exchange func([]byte) ([]byte, error)) (Response, error) {
 	var response Response
 	body, err := json.Marshal(request)
 	if err != nil {
 		return response, fmt.Errorf("encode the request of %s: %w", method, err)
 	}
-	if body, err = t.call(ctx, peer, method, body, Control); err != nil {
+	if body, err = exchange(body); err != nil {
 		return response, err
 	}
 	if err := json.Unmarshal(body, &response); err != nil {
@@ -94,6 +101,8 @@ func classifyBody(preferred Class, body []byte) Class {
 type callResult struct {
 	body []byte
 	err  error
+	// isStored is true if body is that of outcomeStored.
+	isStored bool
 }
 
 type pendingCall struct {
@@ -112,16 +121,34 @@ func (p *pendingCall) finish(result callResult) {
 }
 
 func (t *Transport) call(ctx context.Context, peer, method string, body []byte, preferred Class) ([]byte, error) {
+	result := t.sendCall(ctx, peer, method, body, preferred, false)
+	return result.body, result.err
+}
+
+func checkMessageSize(header, body []byte) error {
+	if size := len(header) + len(body); size > MaxMessageBytes {
+		return fmt.Errorf("a size of %d bytes exceeds the message limit of %d", size, MaxMessageBytes)
+	}
+	return nil
+}
+
+func (t *Transport) sendCall(ctx context.Context, peer, method string, body []byte, preferred Class, acceptsChunks bool) callResult {
 	ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	// The incarnation keeps the ID from matching a response to this node's previous process.
 	id := t.incarnation>>32 + t.sequence.Add(1)
+	header := wire.AppendBytes(encodeFields(id, uint64(max(time.Until(deadline), 0).Microseconds())), method)
+	if acceptsChunks {
+		header = append(header, 1)
+	}
+	if err := checkMessageSize(header, body); err != nil {
+		return callResult{err: fmt.Errorf("call %s on %s: %w", method, peer, err)}
+	}
 	pending := &pendingCall{peer: peer, startedAt: t.clock.Monotonic(), result: make(chan callResult, 1)}
 	defer t.trackCall(id, pending)()
 	t.Send(peer, Message{
-		Kind: kindRequest, Class: classifyBody(preferred, body), IsCall: true, Payload: body,
-		Header:     wire.AppendBytes(encodeFields(id, uint64(max(time.Until(deadline), 0).Microseconds())), method),
+		Kind: kindRequest, Class: classifyBody(preferred, body), IsCall: true, Header: header, Payload: body,
 		IsCanceled: pending.hasEnded.Load, OnDrop: func() { pending.finish(callResult{err: ErrUnreachable}) },
 	})
 	select {
@@ -140,9 +167,9 @@ func (t *Transport) call(ctx context.Context, peer, method string, body []byte, 
 		result.err = ctx.Err()
 	}
 	if _, isRemote := errors.AsType[*RemoteError](result.err); result.err != nil && !isRemote {
-		return nil, fmt.Errorf("call %s on %s: %w", method, peer, result.err)
+		result.err = fmt.Errorf("call %s on %s: %w", method, peer, result.err)
 	}
-	return result.body, result.err
+	return result
 }
 
 // trackCall lets a response, or the failure of the link, finish pending until untrack is called.
@@ -201,7 +228,8 @@ type callKey struct {
 
 // callServer holds the handlers of methods and the calls that they are running.
 type callServer struct {
-	methods sync.Map // of string to methodHandler
+	methods   sync.Map // of string to methodHandler
+	responses sync.Map // of callKey to storedResponse
 
 	mutex   sync.Mutex // guards running
 	running map[callKey]context.CancelFunc
@@ -212,6 +240,7 @@ func (t *Transport) registerCallHandlers() {
 	t.Handle(kindRequest, t.handleRequest)
 	t.Handle(kindResponse, t.handleResponse)
 	t.Handle(kindCancel, t.handleCancel)
+	ServeBytes(t, methodReadChunk, t.server.handleReadChunk)
 }
 
 // handleCancel ends a call's handler, or drops its response if that is a large one that still waits.
@@ -252,6 +281,7 @@ func (t *Transport) handleRequest(from string, header, body []byte) {
 	if fields.Err() != nil {
 		return
 	}
+	acceptsChunks := fields.Len() > 0 && fields.ReadUvarint() == 1
 	stored, found := t.server.methods.Load(method)
 	if !found {
 		t.respond(from, id, Control, nil, fmt.Errorf("node %s does not serve method %q", t.self.Name, method))
@@ -266,8 +296,12 @@ func (t *Transport) handleRequest(from string, header, body []byte) {
 	}
 	go func() {
 		defer t.server.endCall(key)
-		// A caller whose context has ended reports that itself.
-		if response, err := handler.run(ctx, from, body); ctx.Err() == nil {
+		switch response, err := handler.run(ctx, from, body); {
+		case ctx.Err() != nil: // A caller whose context has ended reports that itself.
+		case err == nil && acceptsChunks && len(response) > minChunkBytes:
+			t.server.storeResponse(key, response)
+			t.sendResponse(from, id, Control, outcomeStored, encodeFields(id, uint64(len(response))))
+		default:
 			t.respond(from, id, handler.class, response, err)
 		}
 	}()
@@ -275,9 +309,16 @@ func (t *Transport) handleRequest(from string, header, body []byte) {
 
 func (t *Transport) respond(peer string, id uint64, preferred Class, body []byte, err error) {
 	outcome := uint64(outcomeSuccess)
+	if err == nil {
+		err = checkMessageSize(encodeFields(id, outcome), body)
+	}
 	if err != nil {
 		outcome, body = outcomeError, []byte(err.Error())
 	}
+	t.sendResponse(peer, id, preferred, outcome, body)
+}
+
+func (t *Transport) sendResponse(peer string, id uint64, preferred Class, outcome uint64, body []byte) {
 	t.Send(peer, Message{
 		Kind: kindResponse, Class: classifyBody(preferred, body), IsCall: true, Header: encodeFields(id, outcome), Payload: body,
 		OnDrop: func() { t.Send(peer, Message{Kind: kindResponse, Header: encodeFields(id, outcomeDropped)}) },
@@ -290,8 +331,8 @@ func (t *Transport) handleResponse(from string, header, body []byte) {
 	stored, _ := t.calls.Load(id)
 	switch pending, _ := stored.(*pendingCall); {
 	case pending == nil || pending.peer != from || fields.Err() != nil:
-	case outcome == outcomeSuccess:
-		pending.finish(callResult{body: body})
+	case outcome == outcomeSuccess || outcome == outcomeStored:
+		pending.finish(callResult{body: body, isStored: outcome == outcomeStored})
 	case outcome == outcomeError:
 		pending.finish(callResult{err: &RemoteError{string(body)}})
 	default:

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +26,11 @@ const (
 	methodPoll = "directory.poll"
 	// pollTimeout is how long a source holds a poll when nothing changes.
 	pollTimeout = 2 * time.Second
-	// transferTimeout allows for a whole directory on a slow link.
+	// transferTimeout allows for the start of a response on a slow link.
 	transferTimeout = 30 * time.Second
+	// currentDuration is how long a response of a connected source keeps the
+	// directory current. It covers a poll that fails and one at the next source.
+	currentDuration = 3 * pollTimeout
 	// minPollInterval batches a burst of changes.
 	minPollInterval = 50 * time.Millisecond
 	saveInterval    = time.Second
@@ -44,7 +48,7 @@ type pollResponse struct {
 // Service follows a source and is the source of other nodes.
 type Service struct {
 	env *service.Environment
-	// checkRegistry is set on registry nodes, which need no source.
+	// checkRegistry is set on registry nodes, which need a source only while they have no quorum.
 	checkRegistry func() error
 	connected     atomic.Bool
 	// saveMutex keeps an older copy from replacing a newer one.
@@ -55,6 +59,7 @@ type Service struct {
 // reports whether the member has a quorum; elsewhere it is nil.
 func New(env *service.Environment, checkRegistry func() error) (*Service, error) {
 	s := &Service{env: env, checkRegistry: checkRegistry}
+	env.Directory.SetCurrentFor(0)
 	if env.Self.Role == cluster.RoleRegional {
 		saved, err := statefile.Read[cluster.Update](s.getPath())
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -80,9 +85,7 @@ func (s *Service) Run(ctx context.Context) error {
 	if s.env.Self.Role == cluster.RoleRegional {
 		group.Go(func() error { s.saveChanges(ctx); return nil })
 	}
-	if s.checkRegistry == nil {
-		s.followSources(ctx)
-	}
+	s.followSources(ctx)
 	<-ctx.Done()
 	return group.Wait()
 }
@@ -90,17 +93,28 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) handlePoll(ctx context.Context, _ string, revision int64) (pollResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	var response pollResponse
-	if s.env.Directory.WaitUntil(ctx, func() bool { return s.env.Directory.Revision() > revision }) {
+	wasConnected := s.isConnected()
+	s.env.Directory.WaitUntil(ctx, func() bool { return s.env.Directory.Revision() > revision || s.isConnected() != wasConnected })
+	response := pollResponse{Connected: s.isConnected()}
+	if s.env.Directory.Revision() > revision {
 		response.Update = s.env.Directory.ChangesSince(revision)
 	}
-	response.Connected = s.connected.Load() || s.checkRegistry != nil && s.checkRegistry() == nil
 	return response, nil
+}
+
+func (s *Service) hasQuorum() bool { return s.checkRegistry != nil && s.checkRegistry() == nil }
+
+func (s *Service) isConnected() bool {
+	return s.connected.Load() && s.env.Directory.IsCurrent() || s.hasQuorum()
 }
 
 func (s *Service) followSources(ctx context.Context) {
 	sourceIndex, switchedAt := 0, time.Now()
 	for limiter := rate.NewLimiter(rate.Every(minPollInterval), 1); limiter.Wait(ctx) == nil; {
+		if s.hasQuorum() {
+			s.env.Directory.SetCurrentFor(currentDuration)
+			continue
+		}
 		sources := s.listSources()
 		if len(sources) == 0 {
 			continue
@@ -109,14 +123,17 @@ func (s *Service) followSources(ctx context.Context) {
 			sourceIndex = 0
 		}
 		source := sources[sourceIndex%len(sources)]
-		callCtx, cancel := context.WithTimeout(ctx, transferTimeout)
-		response, err := transport.Call[int64, pollResponse](callCtx, s.env.Transport, source.Name, methodPoll, s.env.Directory.Revision())
-		cancel()
+		response, err := transport.Download[int64, pollResponse](ctx, s.env.Transport, source.Name, methodPoll, s.env.Directory.Revision(), transferTimeout)
 		if response.Update.Revision > 0 {
 			s.env.Directory.Apply(response.Update)
 		}
-		// Only a registry counts, so that regional nodes cannot confirm each other.
-		s.connected.Store(response.Connected && source.Role == cluster.RoleRegistry)
+		// Only a member with a quorum counts, so that other nodes cannot confirm each other.
+		s.connected.Store(response.Connected && source.Role == cluster.RoleRegistry && s.checkRegistry == nil)
+		if response.Connected || s.hasQuorum() {
+			s.env.Directory.SetCurrentFor(currentDuration)
+		} else if err == nil {
+			s.env.Directory.SetCurrentFor(0)
+		}
 		if err != nil || !response.Connected && response.Update.Revision == 0 {
 			sourceIndex, switchedAt = sourceIndex+1, time.Now()
 		}
@@ -128,7 +145,7 @@ func (s *Service) followSources(ctx context.Context) {
 func (s *Service) listSources() (sources []cluster.Node) {
 	members, self := s.env.Directory.Members(), s.env.Self
 	if self.Role != cluster.RoleEdge {
-		sources = members.ByDistance(cluster.RoleRegistry, self.Region, self.Name)
+		sources = slices.DeleteFunc(members.ByDistance(cluster.RoleRegistry, self.Region, self.Name), func(node cluster.Node) bool { return node.Name == self.Name })
 	}
 	for _, region := range members.RegionsByDistance(self.Region) {
 		if ranked := cluster.RankNodes(self.Name, members.InRegion(cluster.RoleRegional, region)); len(ranked) > 0 && ranked[0].Name != self.Name {
