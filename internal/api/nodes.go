@@ -41,7 +41,7 @@ func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
 func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
-	replicaCounts := s.countReplicas()
+	replicaCounts := s.countReplicas(true)
 	statuses := make([]NodeStatus, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {
@@ -63,15 +63,18 @@ func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []Node
 	return statuses
 }
 
-func (s *Server) countReplicas() map[string]int {
+func (s *Server) countReplicas(includesFormer bool) map[string]int {
 	counts := map[string]int{}
 	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
 		if channel.Deleted {
 			continue
 		}
-		names := slices.Concat(channel.Replicas, channel.ProposedReplicas)
-		for _, set := range channel.EarlierSets {
-			names = slices.Concat(names, set.Replicas, set.ProposedReplicas)
+		var names []string
+		for _, set := range append([]cluster.ReplicaSet{channel.ReplicaSet}, channel.EarlierSets...) {
+			if !includesFormer {
+				set.FormerReplicas = nil
+			}
+			names = append(names, set.ListHolders()...)
 		}
 		slices.Sort(names)
 		for _, name := range slices.Compact(names) {
@@ -158,15 +161,18 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	selected := slices.DeleteFunc(slices.Clone(s.env.Directory.Members().Nodes), func(node cluster.Node) bool { return !isInPath(r, node) })
+	isUnreachable := map[string]bool{}
 	for _, node := range s.describeNodes(r.Context(), selected) {
+		isUnreachable[node.Name] = node.State == StateUnreachable
 		if len(node.Hosts) > 0 && node.ReplicaCount == 0 {
 			return httpjson.Errorf(http.StatusConflict, "node %q has %d connected hosts, among them that of channel %q: wait until it is drained", node.Name, len(node.Hosts), node.Hosts[0].Channel)
 		}
 	}
 	return s.changeNodes(w, r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
-		replicaCounts := s.countReplicas()
+		replicaCounts, currentCounts := s.countReplicas(true), s.countReplicas(false)
 		for _, node := range membership.Nodes {
-			if isSelected(node) && replicaCounts[node.Name] > 0 {
+			// Removing an unreachable node declares that the history on its disk is lost.
+			if isSelected(node) && (currentCounts[node.Name] > 0 || replicaCounts[node.Name] > 0 && !isUnreachable[node.Name]) {
 				return httpjson.Errorf(http.StatusConflict, "node %q stores %d channels: drain it and wait until it is drained", node.Name, replicaCounts[node.Name])
 			}
 		}

@@ -5,7 +5,9 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"time"
 )
 
@@ -51,8 +53,17 @@ type ReplicaSet struct {
 	Replicas []string `json:"replicas"`
 	// ProposedReplicas is the next set while a change is in progress.
 	ProposedReplicas []string `json:"proposed_replicas,omitempty"`
+	// FormerReplicas has the seat of each replaced node whose history is not yet copied. Treat the map as immutable.
+	FormerReplicas map[string]int `json:"former_replicas,omitempty"`
 	// CreatedAt is the cluster time at which the generation was created.
 	CreatedAt time.Time `json:"created_at"`
+}
+
+// ListHolders returns the sorted names of the current, proposed and former replicas.
+func (s *ReplicaSet) ListHolders() []string {
+	names := slices.AppendSeq(slices.Concat(s.Replicas, s.ProposedReplicas), maps.Keys(s.FormerReplicas))
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
