@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,7 +42,7 @@ func NewClient(env *service.Environment) *Client { return &Client{env: env} }
 
 // GetRevision brings the node's directory up to date and returns its revision.
 func (c *Client) GetRevision(ctx context.Context) (int64, error) {
-	update, err := callMember[cluster.Update](ctx, c, methodRead, c.env.Directory.Revision())
+	update, _, err := callMember[cluster.Update](ctx, c, methodRead, c.env.Directory.Revision())
 	if err != nil {
 		return 0, err
 	}
@@ -50,10 +51,11 @@ func (c *Client) GetRevision(ctx context.Context) (int64, error) {
 }
 
 // PutChannel applies change to the record of id, which may be a tombstone, or
-// empty apart from its ID.
+// empty apart from its ID. It returns the record that it committed.
 func (c *Client) PutChannel(ctx context.Context, id string, change func(*cluster.Channel) error) (*cluster.Channel, error) {
-	err := c.commit(ctx, func() (command, error) {
-		channel := c.env.Directory.GetChannelRecord(id)
+	var channel cluster.Channel
+	revision, err := c.commit(ctx, func() (command, error) {
+		channel = c.env.Directory.GetChannelRecord(id)
 		channel.Replicas, channel.ProposedReplicas = slices.Clone(channel.Replicas), slices.Clone(channel.ProposedReplicas)
 		channel.EarlierSets = slices.Clone(channel.EarlierSets)
 		return command{Channel: &channel}, change(&channel)
@@ -61,7 +63,11 @@ func (c *Client) PutChannel(ctx context.Context, id string, change func(*cluster
 	if err != nil {
 		return nil, err
 	}
-	return new(c.env.Directory.GetChannelRecord(id)), nil
+	if channel.Revision = revision; revision == 0 {
+		// A member of an earlier release does not report the revision.
+		channel = c.env.Directory.GetChannelRecord(id)
+	}
+	return &channel, nil
 }
 
 // UpdateChannel applies change to an existing channel.
@@ -76,67 +82,73 @@ func (c *Client) UpdateChannel(ctx context.Context, id string, change func(*clus
 
 // UpdateSetting replaces the value of key, which is nil at first, with the result of change.
 func (c *Client) UpdateSetting(ctx context.Context, key string, change func(json.RawMessage) (json.RawMessage, error)) error {
-	return c.commit(ctx, func() (command, error) {
+	_, err := c.commit(ctx, func() (command, error) {
 		current := c.env.Directory.FindSetting(key)
 		value, err := change(current.Value)
 		return command{Setting: &cluster.Setting{Key: key, Revision: current.Revision, Value: value}}, err
 	})
+	return err
 }
 
 // UpdateMembership applies change to the membership.
 func (c *Client) UpdateMembership(ctx context.Context, change func(*cluster.Membership) error) error {
-	return c.commit(ctx, func() (command, error) {
+	_, err := c.commit(ctx, func() (command, error) {
 		membership, revision := c.env.Directory.GetMembership()
 		membership.Nodes, membership.RoundTrips = slices.Clone(membership.Nodes), slices.Clone(membership.RoundTrips)
 		return command{Membership: &membership, MembershipRevision: revision, AssignsIDs: true}, change(&membership)
 	})
+	return err
 }
 
-// commit builds a command from the node's directory until one commits. It
-// reports an error from build only if the directory was up to date.
-func (c *Client) commit(ctx context.Context, build func() (command, error)) error {
+// commit builds a command from the node's directory until one commits, and returns
+// its revision. It builds another only if the last one cannot have taken effect.
+// It reports an error from build only if the directory was up to date.
+func (c *Client) commit(ctx context.Context, build func() (command, error)) (int64, error) {
+	requestID := rand.Uint64() | 1
 	for isCurrent := false; ; isCurrent = true {
 		revision := c.env.Directory.Revision()
 		change, err := build()
 		if err != nil {
 			if isCurrent {
-				return err
+				return 0, err
 			}
 			if _, err := c.GetRevision(ctx); err != nil {
-				return err
+				return 0, err
 			}
 			continue
 		}
-		response, err := callMember[commitResponse](ctx, c, methodCommit, commitRequest{Command: change, Revision: revision})
+		change.RequestID = requestID
+		response, wasRetried, err := callMember[commitResponse](ctx, c, methodCommit, commitRequest{Command: change, Revision: revision})
 		if err != nil {
-			return err
+			return 0, err
 		}
 		c.env.Directory.Apply(response.Update)
 		if response.Committed {
-			return nil
+			return response.Revision, nil
+		}
+		if wasRetried && !response.IsConflict {
+			return 0, fmt.Errorf("%w: the outcome of an earlier attempt is unknown", ErrUnavailable)
 		}
 	}
 }
 
-func callMember[Response, Request any](ctx context.Context, c *Client, method string, request Request) (response Response, err error) {
+func callMember[Response, Request any](ctx context.Context, c *Client, method string, request Request) (response Response, wasRetried bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	for {
+	for ; ; wasRetried = true {
 		members := c.env.Directory.Members().ByDistance(cluster.RoleRegistry, c.env.Self.Region, c.env.Self.Name)
 		if len(members) == 0 {
-			return response, fmt.Errorf("%w: the membership has no registry node", ErrUnavailable)
+			return response, wasRetried, fmt.Errorf("%w: the membership has no registry node", ErrUnavailable)
 		}
 		failures := c.failures.Load()
-		callCtx, cancelCall := context.WithTimeout(ctx, 2*requestTimeout)
-		response, err = transport.Call[Request, Response](callCtx, c.env.Transport, members[int(failures)%len(members)].Name, method, request)
-		cancelCall()
+		response, err = transport.Download[Request, Response](ctx, c.env.Transport, members[int(failures)%len(members)].Name, method, request, 2*requestTimeout)
 		if err == nil {
-			return response, nil
+			return response, wasRetried, nil
 		}
 		c.failures.CompareAndSwap(failures, failures+1)
 		select {
 		case <-ctx.Done():
-			return response, fmt.Errorf("%w: %w", ErrUnavailable, err)
+			return response, wasRetried, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		case <-time.After(retryInterval):
 		}
 	}

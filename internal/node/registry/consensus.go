@@ -23,16 +23,20 @@ const (
 	electionTicks = 10
 	// compactionEntries is the number of applied entries that causes a snapshot.
 	compactionEntries = 2000
+	// compactionBytes is the size of applied entries that causes one, unless the last snapshot is larger.
+	compactionBytes = 4 << 20
+	// initialIndex is the index of a new cluster's snapshot.
+	initialIndex = 1
 )
 
-// newInitialImage returns the log of a new cluster, which is the same on every member.
+// newInitialImage returns the log of a new cluster.
 func newInitialImage(members *cluster.Members) (*raftpb.Message, error) {
 	voters := &raftpb.ConfState{}
 	for _, node := range members.WithRole(cluster.RoleRegistry) {
 		voters.Voters = append(voters.Voters, getRaftID(node.Name, nil))
 	}
 	state, err := json.Marshal(cluster.Update{Revision: 1, Membership: &members.Membership, MembershipRevision: 1})
-	one := new(uint64(1))
+	one := new(uint64(initialIndex))
 	return &raftpb.Message{
 		Term: one, Commit: one,
 		Snapshot: &raftpb.Snapshot{Data: state, Metadata: &raftpb.SnapshotMetadata{ConfState: voters, Index: one, Term: one}},
@@ -103,39 +107,45 @@ func (s *Service) handleReady(ready raft.Ready) error {
 	}
 	s.reads = slices.DeleteFunc(append(s.reads, ready.ReadStates...), func(read raft.ReadState) bool {
 		if read.Index <= s.appliedIndex {
-			s.complete(binary.BigEndian.Uint64(read.RequestCtx), true)
+			s.complete(binary.BigEndian.Uint64(read.RequestCtx))
 		}
 		return read.Index <= s.appliedIndex
 	})
-	if firstIndex, _ := s.log.FirstIndex(); s.appliedIndex < firstIndex+compactionEntries {
+	if firstIndex, _ := s.log.FirstIndex(); s.appliedIndex < firstIndex+compactionEntries && s.bytesUntilCompaction > 0 {
 		return nil
 	}
 	state, err := json.Marshal(s.state.ChangesSince(0))
 	if err != nil {
 		return err
 	}
+	s.bytesUntilCompaction = max(compactionBytes, len(state))
 	return s.log.compact(s.appliedIndex, s.voters, state)
 }
 
 func (s *Service) sendRaftMessage(message *raftpb.Message) {
+	kind := kindRaft
+	if message.GetType() == raftpb.MsgSnap {
+		kind, message = kindSnapshotOffer, &raftpb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term}
+	}
 	encoded, err := proto.Marshal(message)
 	if err != nil {
 		panic(err) // Raft's own messages always encode.
 	}
 	if name := s.findRecipient(message); name != "" {
-		s.env.Transport.Send(name, transport.Message{Kind: kindRaft, Class: transport.Control, Payload: encoded})
+		s.env.Transport.Send(name, transport.Message{Kind: kind, Class: transport.Control, Payload: encoded})
 	}
 }
 
 // findRecipient returns the name of the member that message is for, or "". A member
-// that lags must answer a leader whose ID it has not learned yet.
+// that lags must answer a leader whose ID it has not learned yet, and a node
+// that has left the membership votes until its removal from the voters is committed.
 func (s *Service) findRecipient(message *raftpb.Message) string {
-	if raft.IsResponseMsg(message.GetType()) {
-		if name, found := s.senders[message.GetTo()]; found {
+	directory := s.getNewestDirectory()
+	if name, found := s.senders[message.GetTo()]; found {
+		if _, isMember := directory.Members().FindNode(name); !isMember || raft.IsResponseMsg(message.GetType()) {
 			return name
 		}
 	}
-	directory := s.getNewestDirectory()
 	incarnations := readIncarnations(directory)
 	for _, node := range directory.Members().WithRole(cluster.RoleRegistry) {
 		if getRaftID(node.Name, incarnations) == message.GetTo() {
@@ -158,24 +168,25 @@ func (s *Service) applySnapshot(snapshot *raftpb.Snapshot) error {
 		return err
 	}
 	s.appliedIndex, s.voters = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetConfState()
+	s.bytesUntilCompaction = max(compactionBytes, len(snapshot.GetData()))
+	s.history.start = max(s.history.start, int64(s.appliedIndex))
 	return nil
 }
 
 func (s *Service) applyEntry(entry *raftpb.Entry) error {
 	s.appliedIndex = entry.GetIndex()
+	s.bytesUntilCompaction -= len(entry.GetData())
+	change, voterChange, err := decodeEntry(entry)
 	switch {
-	case entry.GetType() == raftpb.EntryConfChange:
-		change := &raftpb.ConfChange{}
-		if err := proto.Unmarshal(entry.GetData(), change); err != nil {
-			return err
+	case err != nil:
+		return err
+	case voterChange != nil:
+		s.voters = s.raft.ApplyConfChange(voterChange)
+	case change != nil:
+		if change.apply(s.state, int64(s.appliedIndex)) {
+			s.history.addRequest(change.RequestID, int64(s.appliedIndex))
 		}
-		s.voters = s.raft.ApplyConfChange(change)
-	case len(entry.GetData()) > 0:
-		id, isApplied, err := applyCommand(s.state, entry)
-		if err != nil {
-			return err
-		}
-		s.complete(id, isApplied)
+		s.complete(change.ID)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 )
@@ -40,21 +39,4 @@ func getRaftID(name string, incarnations map[string]int64) uint64 {
 		name = fmt.Sprint(name, "/", revision)
 	}
 	return xxhash.Sum64String(name)>>1 | 1
-}
-
-// findRaftID returns the ID that the member called name has at the end of image.
-// Entries count before they are committed, since no other node can have used such an ID.
-func findRaftID(name string, image *raftpb.Message) (uint64, error) {
-	state := cluster.NewDirectory(cluster.Membership{})
-	if err := loadSnapshot(state, image.GetSnapshot()); err != nil {
-		return 0, err
-	}
-	for _, entry := range image.GetEntries() {
-		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-			if _, _, err := applyCommand(state, entry); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return getRaftID(name, readIncarnations(state)), nil
 }

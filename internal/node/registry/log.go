@@ -9,13 +9,12 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sobel-market/livedge/internal/node/statefile"
 	"github.com/sobel-market/livedge/internal/wire"
 )
 
@@ -130,20 +129,25 @@ func (l *raftLog) getImage() *raftpb.Message {
 	return image
 }
 
+// getImageAfter returns what a log that ends at position lacks: nil if that log is
+// more up to date, and an image without a snapshot if it is a prefix of this one.
+func (l *raftLog) getImageAfter(position logPosition) *raftpb.Message {
+	image := l.getImage()
+	if comparePositions(getPosition(image), position) < 0 {
+		return nil
+	}
+	if term, err := l.Term(position.Index); err == nil && term == position.LogTerm && position.Index > initialIndex {
+		image.Snapshot, image.Entries = nil, image.Entries[position.Index-image.GetSnapshot().GetMetadata().GetIndex():]
+	}
+	return image
+}
+
 func (l *raftLog) rewrite() error {
 	content, err := appendRecord([]byte(logHeader), l.getImage())
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(l.path, content, 0o600); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(l.path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	if err := directory.Sync(); err != nil {
+	if err := statefile.WriteBytes(l.path, content); err != nil {
 		return err
 	}
 	l.close()

@@ -1,10 +1,12 @@
 package registry
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,23 +29,51 @@ import (
 // of them besides this member: three of four, or two of two. Members that are
 // themselves recovering reply too, so a cold start completes. With at most one
 // bad disk, a committed entry is in one of the logs that step 3 compares.
+//
+// The majorities are those of the voters in the most up-to-date log seen so far.
+// If a reply changes the voters during step 2, the recovery starts again.
 const (
 	methodFence = "registry.fence"
 	// fenceTermStep exceeds the terms that a member can gain in elections that no
 	// other member has heard of.
 	fenceTermStep         = 1000
-	recoveryCallTimeout   = 3 * time.Second
 	recoveryRetryInterval = 100 * time.Millisecond
 )
 
+// logPosition describes the last entry of a log.
+type logPosition struct {
+	LogTerm uint64 `json:"log_term"`
+	Index   uint64 `json:"index"`
+}
+
+func getPosition(image *raftpb.Message) logPosition {
+	return logPosition{image.GetLogTerm(), image.GetIndex()}
+}
+
+func comparePositions(a, b logPosition) int {
+	return cmp.Or(cmp.Compare(a.LogTerm, b.LogTerm), cmp.Compare(a.Index, b.Index))
+}
+
+// compareImages orders logs by how up to date they are. It also orders the first
+// snapshots of different members files, so that all members choose the same one.
+func compareImages(a, b *raftpb.Message) int {
+	if order := comparePositions(getPosition(a), getPosition(b)); order != 0 || a.GetIndex() > initialIndex {
+		return order
+	}
+	dataA, dataB := a.GetSnapshot().GetData(), b.GetSnapshot().GetData()
+	return cmp.Or(cmp.Compare(len(dataA), len(dataB)), bytes.Compare(dataA, dataB))
+}
+
 type fenceRequest struct {
-	// Term is 0 to ask for the term only.
+	// Term is 0 to ask without fencing.
 	Term uint64 `json:"term"`
+	// logPosition is that of the most up-to-date log that the caller has.
+	logPosition
 }
 
 type fenceResponse struct {
 	Term uint64 `json:"term"`
-	// Image is the encoded result of raftLog.getImage, taken after the fence.
+	// Image is the encoded result of raftLog.getImageAfter, taken after the fence.
 	Image []byte `json:"image,omitempty"`
 }
 
@@ -60,88 +90,135 @@ func (s *Service) handleFence(_ context.Context, _ string, request fenceRequest)
 			return response, err
 		}
 	}
-	image := s.log.getImage()
-	response.Term = image.GetTerm()
-	if request.Term > 0 {
-		response.Image, err = proto.Marshal(image)
-	}
+	response.Term = s.log.getImage().GetTerm()
+	response.Image, err = proto.Marshal(s.log.getImageAfter(request.logPosition))
 	return response, err
+}
+
+// recovery is the state of one run of recoverLog.
+type recovery struct {
+	service *Service
+	newest  *replayedLog
+	// term is the highest term in any reply.
+	term uint64
 }
 
 // recoverLog runs the recovery and starts Raft.
 func (s *Service) recoverLog(ctx context.Context) error {
-	responses, err := s.collectFenceResponses(ctx, fenceRequest{})
-	if err != nil {
-		return err
-	}
 	s.mutex.Lock()
-	term := s.log.getImage().GetTerm()
+	image := s.log.getImage()
 	s.mutex.Unlock()
-	for _, response := range responses {
-		term = max(term, response.Term)
-	}
-	// Members that start together choose the same term, and so do not depose each other's leader.
-	term = (term/fenceTermStep + 2) * fenceTermStep
-	if responses, err = s.collectFenceResponses(ctx, fenceRequest{Term: term}); err != nil {
+	r := &recovery{service: s, term: image.GetTerm()}
+	if err := r.adoptImage(image); err != nil {
 		return err
+	}
+	for voterSets := [][]uint64(nil); !slices.EqualFunc(voterSets, r.newest.voterSets, slices.Equal); {
+		if err := r.collectReplies(ctx, 0); err != nil {
+			return err
+		}
+		// Members that start together choose the same term, and so do not depose each other's leader.
+		voterSets, r.term = r.newest.voterSets, (r.term/fenceTermStep+2)*fenceTermStep
+		if err := r.collectReplies(ctx, r.term); err != nil {
+			return err
+		}
 	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	images := []*raftpb.Message{s.log.getImage()}
-	term = max(term, images[0].GetTerm())
-	for _, response := range responses {
-		image := &raftpb.Message{}
-		if err := proto.Unmarshal(response.Image, image); err != nil {
-			return fmt.Errorf("decode a member's log: %w", err)
-		}
-		images, term = append(images, image), max(term, response.Term)
-	}
-	newest := slices.MaxFunc(images, func(a, b *raftpb.Message) int {
-		return cmp.Or(cmp.Compare(a.GetLogTerm(), b.GetLogTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
-	})
-	if s.id, err = findRaftID(s.env.Self.Name, newest); err != nil {
-		return err
-	}
-	newest.Term, newest.Vote = &term, &s.id
-	if err := s.log.replace(newest); err != nil {
+	s.id = getRaftID(s.env.Self.Name, r.newest.incarnations)
+	maps.Copy(s.senders, r.newest.names)
+	r.newest.image.Term, r.newest.image.Vote = new(max(r.term, s.log.getImage().GetTerm())), new(s.id)
+	if err := s.log.replace(r.newest.image); err != nil {
 		return err
 	}
 	return s.startRaft()
 }
 
-// collectFenceResponses calls the other members until enough of them have replied.
-func (s *Service) collectFenceResponses(ctx context.Context, request fenceRequest) ([]fenceResponse, error) {
+// adoptImage also gives the node's directory the committed part of image, which has the members' addresses.
+func (r *recovery) adoptImage(image *raftpb.Message) (err error) {
+	if r.newest, err = replayLog(image); err == nil {
+		r.service.env.Directory.Apply(r.newest.committed)
+	}
+	return err
+}
+
+type fenceReply struct {
+	fenceResponse
+	member string
+	// base is the log whose position the request had.
+	base *raftpb.Message
+}
+
+func (r *recovery) applyReply(reply fenceReply) error {
+	r.term = max(r.term, reply.Term)
+	image := &raftpb.Message{}
+	if err := proto.Unmarshal(reply.Image, image); err != nil {
+		return fmt.Errorf("decode the log of member %s: %w", reply.member, err)
+	}
+	if compareImages(image, r.newest.image) <= 0 {
+		// An equal log can still know of a later commit.
+		if getPosition(image) != getPosition(r.newest.image) || image.GetCommit() <= r.newest.image.GetCommit() {
+			return nil
+		}
+	}
+	if image.Snapshot == nil {
+		image.Snapshot, image.Entries = reply.base.Snapshot, slices.Concat(reply.base.Entries, image.Entries)
+	}
+	return r.adoptImage(image)
+}
+
+// collectReplies fences the other members at term until enough of them have replied.
+func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.mutex.Lock()
-	members := s.getNewestDirectory().Members().WithRole(cluster.RoleRegistry)
-	s.mutex.Unlock()
-	results := make(chan fenceResponse, len(members))
-	for _, member := range members {
-		if member.Name == s.env.Self.Name {
-			continue
-		}
-		go func() {
-			for ticker := time.NewTicker(recoveryRetryInterval); ctx.Err() == nil; <-ticker.C {
-				callCtx, cancelCall := context.WithTimeout(ctx, recoveryCallTimeout)
-				response, err := transport.Call[fenceRequest, fenceResponse](callCtx, s.env.Transport, member.Name, methodFence, request)
-				cancelCall()
-				if err == nil {
-					results <- response
-					return
-				}
+	self := r.service.env.Self.Name
+	replies, isCalled := make(chan fenceReply), map[string]bool{self: true}
+	for responders := []string(nil); !r.newest.hasRecoveryQuorum(self, responders); {
+		for _, member := range slices.AppendSeq(r.service.listKnownMembers(), maps.Values(r.newest.names)) {
+			if !isCalled[member] {
+				isCalled[member] = true
+				go r.service.fenceMember(ctx, member, term, r.newest.image, replies)
 			}
-		}()
-	}
-	majority := len(members)/2 + 1
-	responses := make([]fenceResponse, min(len(members)-majority+1, len(members)-1))
-	for index := range responses {
+		}
 		select {
-		case responses[index] = <-results:
+		case reply := <-replies:
+			if err := r.applyReply(reply); err != nil {
+				return err
+			}
+			responders = append(responders, reply.member)
+		case <-time.After(recoveryRetryInterval):
 		case <-ctx.Done():
-			return nil, errors.Join(errRecovering, ctx.Err())
+			return errors.Join(errRecovering, ctx.Err())
 		}
 	}
-	return responses, nil
+	return nil
+}
+
+// listKnownMembers returns nodes that may have a newer log, although this member's log may not name them.
+func (s *Service) listKnownMembers() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for range len(s.messages) {
+		message := <-s.messages
+		s.senders[message.GetFrom()] = message.from
+	}
+	names := slices.Collect(maps.Values(s.senders))
+	for _, node := range s.env.Directory.Members().WithRole(cluster.RoleRegistry) {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+// fenceMember calls member until it replies or ctx ends.
+func (s *Service) fenceMember(ctx context.Context, member string, term uint64, base *raftpb.Message, replies chan<- fenceReply) {
+	for ticker := time.NewTicker(recoveryRetryInterval); ctx.Err() == nil; <-ticker.C {
+		response, err := transport.Download[fenceRequest, fenceResponse](ctx, s.env.Transport, member, methodFence, fenceRequest{term, getPosition(base)}, transferStartTimeout)
+		if err == nil {
+			select {
+			case replies <- fenceReply{response, member, base}:
+			case <-ctx.Done():
+			}
+			return
+		}
+	}
 }

@@ -31,16 +31,24 @@ type testCluster struct {
 }
 
 func startTestCluster(t *testing.T, memberCount int) *testCluster {
+	c := newTestCluster(t, memberCount)
+	c.startAll()
+	return c
+}
+
+func newTestCluster(t *testing.T, memberCount int) *testCluster {
 	nodes := []cluster.Node{{Name: "regional", Role: cluster.RoleRegional, Region: "r0"}, {Name: "edge", Role: cluster.RoleEdge, Region: "r0"}}
 	for index := range memberCount {
 		nodes = append(nodes, cluster.Node{Name: fmt.Sprint("m", index), Role: cluster.RoleRegistry, Region: fmt.Sprint("r", index)})
 	}
-	c := &testCluster{Cluster: servicetest.Start(t, servicetest.Options{Nodes: nodes}), t: t, members: map[string]*Service{}}
-	for _, node := range nodes {
+	return &testCluster{Cluster: servicetest.Start(t, servicetest.Options{Nodes: nodes}), t: t, members: map[string]*Service{}}
+}
+
+func (c *testCluster) startAll() {
+	for _, node := range c.Membership.Nodes {
 		c.start(node.Name)
 	}
 	c.client = NewClient(c.Node("regional").Environment)
-	return c
 }
 
 func (c *testCluster) start(name string) {
@@ -256,7 +264,7 @@ func TestMemberThatAnEarlierReleaseAddedKeepsItsRaftID(t *testing.T) {
 		Index: new(uint64(2)),
 		Data:  []byte(`{"id":1,"membership":{"nodes":[{"name":"m0","role":"registry"},{"name":"m1","role":"registry"}]},"membership_revision":1}`),
 	}}
-	id, err := findRaftID("m1", image)
+	replayed, err := replayLog(image)
 	require.NoError(t, err)
-	require.Equal(t, xxhash.Sum64String("m1")>>1|1, id)
+	require.Equal(t, xxhash.Sum64String("m1")>>1|1, getRaftID("m1", replayed.incarnations))
 }

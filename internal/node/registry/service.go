@@ -3,6 +3,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -46,19 +47,23 @@ type Service struct {
 	env      *service.Environment
 	state    *cluster.Directory
 	messages chan receivedMessage
-	wakeup   chan struct{}
+	// snapshotOffers has no buffer, so offers are dropped during a download.
+	snapshotOffers chan receivedMessage
+	wakeup         chan struct{}
 
 	mutex sync.Mutex // guards the fields below
 	log   *raftLog
 	id    uint64 // set by recovery
-	// senders has the name of each Raft ID that has sent a message.
-	senders      map[uint64]string
-	raft         *raft.RawNode // nil until recovery is complete
-	failure      error
-	appliedIndex uint64
-	voters       *raftpb.ConfState
-	reads        []raft.ReadState // confirmed by a quorum, waiting for appliedIndex
-	waiters      map[uint64]chan bool
+	// senders has the name of each Raft ID that has sent a message or was in the recovered log.
+	senders              map[uint64]string
+	raft                 *raft.RawNode // nil until recovery is complete
+	failure              error
+	appliedIndex         uint64
+	voters               *raftpb.ConfState
+	reads                []raft.ReadState // confirmed by a quorum, waiting for appliedIndex
+	waiters              map[uint64]chan struct{}
+	history              requestHistory
+	bytesUntilCompaction int
 }
 
 // New opens the log in the node's data directory.
@@ -73,17 +78,18 @@ func New(env *service.Environment) (*Service, error) {
 	}
 	s := &Service{
 		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log,
-		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan bool{},
+		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
+		snapshotOffers: make(chan receivedMessage), history: requestHistory{revisions: map[uint64]int64{}},
 	}
-	env.Transport.Handle(kindRaft, func(from string, _, payload []byte) {
-		if message := (&raftpb.Message{}); proto.Unmarshal(payload, message) == nil {
-			select {
-			case s.messages <- receivedMessage{from, message}:
-			default: // Raft retransmits.
+	for kind, queue := range map[transport.Kind]chan receivedMessage{kindRaft: s.messages, kindSnapshotOffer: s.snapshotOffers} {
+		env.Transport.Handle(kind, func(from string, _, payload []byte) {
+			if message := (&raftpb.Message{}); proto.Unmarshal(payload, message) == nil {
+				enqueueMessage(queue, receivedMessage{from, message})
 			}
-		}
-	})
+		})
+	}
 	transport.Serve(env.Transport, methodFence, s.handleFence)
+	transport.Serve(env.Transport, methodSnapshot, s.handleSnapshot)
 	transport.Serve(env.Transport, methodCommit, s.handleCommit)
 	transport.Serve(env.Transport, methodRead, s.handleRead)
 	env.Ready("registry", s.CheckLeader)
@@ -98,6 +104,13 @@ func New(env *service.Environment) (*Service, error) {
 	return s, nil
 }
 
+func enqueueMessage(queue chan<- receivedMessage, message receivedMessage) {
+	select {
+	case queue <- message:
+	default: // Raft retransmits.
+	}
+}
+
 // Run recovers the log and then takes part in Raft until ctx ends. It copies
 // each committed change to the node's directory.
 func (s *Service) Run(ctx context.Context) error {
@@ -108,6 +121,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.log.close()
 	}()
 	go s.state.Watch(ctx, s.env.Directory.Apply)
+	go s.downloadSnapshots(ctx)
 	for {
 		if err := s.recoverLog(ctx); err != nil && ctx.Err() == nil {
 			return err
@@ -200,11 +214,16 @@ type commitRequest struct {
 type commitResponse struct {
 	Committed bool           `json:"committed"`
 	Update    cluster.Update `json:"update"`
+	// Revision is that at which the request took effect, in this attempt or an earlier one.
+	Revision int64 `json:"revision,omitempty"`
+	// IsConflict reports that no attempt at the request has taken effect. If neither
+	// it nor Committed is set, the member knows that only of this attempt.
+	IsConflict bool `json:"conflict,omitempty"`
 }
 
 func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequest) (commitResponse, error) {
-	committed, err := s.submit(ctx, func(id uint64) error {
-		request.Command.ID = id
+	err := s.submit(ctx, func(id uint64) error {
+		request.Command.ID, request.Command.RequestID = id, cmp.Or(request.Command.RequestID, id)
 		data, err := json.Marshal(request.Command)
 		if err != nil {
 			return err
@@ -214,12 +233,18 @@ func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequ
 	if err != nil {
 		return commitResponse{}, err
 	}
-	return commitResponse{Committed: committed, Update: s.state.ChangesSince(request.Revision)}, nil
+	s.mutex.Lock()
+	revision, historyStart := s.history.revisions[request.Command.RequestID], s.history.start
+	s.mutex.Unlock()
+	return commitResponse{
+		Committed: revision > 0, Revision: revision, IsConflict: revision == 0 && historyStart <= request.Revision,
+		Update: s.state.ChangesSince(request.Revision),
+	}, nil
 }
 
 // handleRead returns the changes since revision, as of a point after the call began.
 func (s *Service) handleRead(ctx context.Context, _ string, revision int64) (cluster.Update, error) {
-	if _, err := s.submit(ctx, func(id uint64) error {
+	if err := s.submit(ctx, func(id uint64) error {
 		s.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, id))
 		return nil
 	}); err != nil {
@@ -228,12 +253,12 @@ func (s *Service) handleRead(ctx context.Context, _ string, revision int64) (clu
 	return s.state.ChangesSince(revision), nil
 }
 
-// submit runs start under the mutex and waits for the result that complete reports for its id.
-func (s *Service) submit(ctx context.Context, start func(id uint64) error) (bool, error) {
+// submit runs start under the mutex and waits until complete is called for its id.
+func (s *Service) submit(ctx context.Context, start func(id uint64) error) error {
 	if err := s.CheckLeader(); err != nil {
-		return false, err
+		return err
 	}
-	id, result := rand.Uint64(), make(chan bool, 1)
+	id, result := rand.Uint64(), make(chan struct{})
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -247,26 +272,26 @@ func (s *Service) submit(ctx context.Context, start func(id uint64) error) (bool
 	}
 	s.mutex.Unlock()
 	if err != nil {
-		return false, err
+		return err
 	}
 	select {
 	case s.wakeup <- struct{}{}:
 	default:
 	}
 	select {
-	case value := <-result:
-		return value, nil
+	case <-result:
+		return nil
 	case <-time.After(requestTimeout):
-		return false, errNoLeader
+		return errNoLeader
 	case <-ctx.Done():
-		return false, ctx.Err()
+		return ctx.Err()
 	}
 }
 
 // complete needs the mutex.
-func (s *Service) complete(id uint64, value bool) {
+func (s *Service) complete(id uint64) {
 	if result, found := s.waiters[id]; found {
 		delete(s.waiters, id)
-		result <- value
+		close(result)
 	}
 }

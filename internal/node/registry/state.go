@@ -1,11 +1,11 @@
 package registry
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 )
@@ -14,7 +14,9 @@ import (
 // one that it must replace, or 0 if it must not exist.
 type command struct {
 	// ID matches a log entry to the call that waits for it.
-	ID                 uint64              `json:"id"`
+	ID uint64 `json:"id"`
+	// RequestID is the same in every attempt at one change. It is 0 in the entries of earlier releases.
+	RequestID          uint64              `json:"request_id,omitempty"`
 	Channel            *cluster.Channel    `json:"channel,omitempty"`
 	Setting            *cluster.Setting    `json:"setting,omitempty"`
 	Membership         *cluster.Membership `json:"membership,omitempty"`
@@ -25,27 +27,25 @@ type command struct {
 }
 
 // apply runs c as the log entry at index, which becomes the element's revision,
-// and reports whether the element now has c's content. A retry of a command
-// that was already applied therefore succeeds too.
+// and reports whether the comparison succeeded.
 func (c command) apply(state *cluster.Directory, index int64) bool {
 	update := cluster.Update{Revision: index}
 	switch {
 	case c.Channel != nil:
 		current, next := state.GetChannelRecord(c.Channel.ID), *c.Channel
 		if current.Revision != next.Revision {
-			next.Revision = current.Revision
-			return isEqual(current, next)
+			return false
 		}
 		next.Revision = index
 		update.Channels = []*cluster.Channel{&next}
 	case c.Setting != nil:
 		if current := state.FindSetting(c.Setting.Key); current.Revision != c.Setting.Revision {
-			return isEqual(current.Value, c.Setting.Value)
+			return false
 		}
 		update.Settings = []cluster.Setting{{Key: c.Setting.Key, Revision: index, Value: c.Setting.Value}}
 	case c.Membership != nil:
-		if current, revision := state.GetMembership(); revision != c.MembershipRevision {
-			return isEqual(current, c.Membership)
+		if _, revision := state.GetMembership(); revision != c.MembershipRevision {
+			return false
 		}
 		update.Membership, update.MembershipRevision = c.Membership, index
 		if c.AssignsIDs {
@@ -58,13 +58,16 @@ func (c command) apply(state *cluster.Directory, index int64) bool {
 	return true
 }
 
-// applyCommand applies the command in entry, and returns its ID and the result of command.apply.
-func applyCommand(state *cluster.Directory, entry *raftpb.Entry) (id uint64, isApplied bool, err error) {
-	var change command
-	if err := json.Unmarshal(entry.GetData(), &change); err != nil {
-		return 0, false, err
+// decodeEntry returns the content of entry. A new leader's first entry has none.
+func decodeEntry(entry *raftpb.Entry) (change *command, voterChange *raftpb.ConfChange, err error) {
+	switch {
+	case entry.GetType() == raftpb.EntryConfChange:
+		voterChange = &raftpb.ConfChange{}
+		err = proto.Unmarshal(entry.GetData(), voterChange)
+	case len(entry.GetData()) > 0:
+		err = json.Unmarshal(entry.GetData(), &change)
 	}
-	return change.ID, change.apply(state, int64(entry.GetIndex())), nil
+	return change, voterChange, err
 }
 
 func loadSnapshot(state *cluster.Directory, snapshot *raftpb.Snapshot) error {
@@ -74,10 +77,4 @@ func loadSnapshot(state *cluster.Directory, snapshot *raftpb.Snapshot) error {
 	}
 	state.Apply(update)
 	return nil
-}
-
-func isEqual(a, b any) bool {
-	encodedA, errA := json.Marshal(a)
-	encodedB, errB := json.Marshal(b)
-	return errA == nil && errB == nil && bytes.Equal(encodedA, encodedB)
 }

@@ -9,9 +9,13 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 )
+
+// syncDirectory is a variable so that a test can observe the flush.
+var syncDirectory = (*os.File).Sync
 
 // Write replaces the file at path with value, atomically.
 func Write(path string, value any) error {
@@ -20,7 +24,20 @@ func Write(path string, value any) error {
 	if err := errors.Join(json.NewEncoder(compressor).Encode(value), compressor.Close()); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content.Bytes(), 0o600)
+	return WriteBytes(path, content.Bytes())
+}
+
+// WriteBytes replaces the file at path with content, atomically, and flushes the rename.
+func WriteBytes(path string, content []byte) error {
+	if err := renameio.WriteFile(path, content, 0o600); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return syncDirectory(directory)
 }
 
 // Read returns the value in the file at path, or the zero Value with any error.
