@@ -116,7 +116,7 @@ func (s *simulation) checkCopies() {
 	for slot, hash := range s.saved {
 		copyCount := 0
 		for _, node := range s.nodes {
-			if (slices.Contains(s.config.Replicas, node.name) || node.name == s.config.Retiring) && node.read(slot).Hash == hash {
+			if (slices.Contains(s.config.Replicas, node.name) || slices.Contains(s.config.listPredecessors(), node.name)) && node.read(slot).Hash == hash {
 				copyCount++
 			}
 		}
@@ -154,7 +154,7 @@ func (s *simulation) findObstacle() string {
 		}
 	}
 	switch {
-	case s.config.Joining != "":
+	case len(s.config.listPredecessors()) > 0:
 		return "a replacement is in progress"
 	case sealedCount > 0 && !s.hasConcurrentRestarts && !s.hasOverlap:
 		return "the stream is sealed, although one replica failed at a time"

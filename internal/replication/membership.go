@@ -1,17 +1,17 @@
 package replication
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 func (s *stream) configure(config Config, isNew bool) {
 	isFirst := s.config.Replicas == nil
 	if config.Version < s.promisedVersion {
 		return
-	} else if !isFirst && config.Version == s.config.Version {
-		if config.Retiring == "" && s.config.Retiring != "" {
-			// What only the retiring node held is now on the one that has joined.
-			s.config = config
-			s.resumeRepair()
-		}
+	}
+	if s.isConfigAdopted = false; !isFirst && config.Version == s.config.Version {
+		s.updatePredecessors(config)
 		return
 	} else if config.Version > s.promisedVersion {
 		s.promisedVersion = config.Version
@@ -46,9 +46,23 @@ func (s *stream) configure(config Config, isNew bool) {
 	s.machine.effects.OnStatusChange(s.id)
 }
 
+// updatePredecessors applies a Config of the current version.
+func (s *stream) updatePredecessors(config Config) {
+	previous, current := s.config.listPredecessors(), config.listPredecessors()
+	s.config = config
+	if slices.ContainsFunc(current, func(name string) bool { return !slices.Contains(previous, name) }) {
+		s.restartRepair()
+		s.checkRepaired()
+	} else if len(current) < len(previous) {
+		// What only a predecessor held is now on its successor.
+		s.resumeRepair()
+	}
+}
+
 func (s *stream) adoptConfig(config Config) {
 	if config.Replicas != nil && (config.Version > s.config.Version || s.config.Replicas == nil) {
 		s.configure(config, false)
+		s.isConfigAdopted = config.Version > 0
 	}
 }
 
@@ -64,34 +78,94 @@ func (s *stream) hasLostPeer() bool {
 	return slices.ContainsFunc(s.peers, func(other *peer) bool { return other.Lost })
 }
 
+// listPredecessors returns the nodes without a seat that may hold the only copy of a slot, sorted by name.
+func (c *Config) listPredecessors() []string {
+	names := slices.Collect(maps.Keys(c.Former))
+	if c.Retiring != "" {
+		names = append(names, c.Retiring)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// isOwnPredecessor reports whether other has held this replica's seat, and is listed until this replica has its history.
+func (s *stream) isOwnPredecessor(other *peer) bool {
+	if seat, found := s.config.Former[other.name]; found {
+		return seat == slices.Index(s.config.Replicas, s.machine.self)
+	}
+	return other.name == s.config.Retiring && s.config.Joining == s.machine.self
+}
+
 // Change is the next step in the replacement of a replica.
 type Change struct {
-	// Replaced is the node that must lose its seat. If it is empty, the replacement
-	// in progress is complete, and Config.Retiring must be cleared.
+	// Replaced is the node that must lose its seat, if any.
 	Replaced string
 	// Witness must confirm that Replaced is silent, unless it is empty.
 	Witness string
+	// EndsReplacement clears Config.Joining, so that another replacement can start.
+	EndsReplacement bool
+	// Copied has the predecessors whose history is no longer needed.
+	Copied []string
 }
 
-// PlanChange returns the change to version of the stream's Config that this node must store in the registry, if any.
-func (m *Machine) PlanChange(id StreamID, version uint64) (Change, bool) {
+// ApplyChange returns the Config after change. spare takes the seat of change.Replaced.
+func (c *Config) ApplyChange(change Change, spare string) Config {
+	next := *c
+	next.Former = map[string]int{}
+	maps.Copy(next.Former, c.Former)
+	if c.Retiring != "" && (change.EndsReplacement || change.Replaced != "") {
+		next.Former[c.Retiring] = slices.Index(c.Replicas, c.Joining)
+		next.Joining, next.Retiring = "", ""
+	}
+	if seat := slices.Index(c.Replicas, change.Replaced); seat >= 0 {
+		next.Version, next.Replicas, next.Joining, next.Retiring = c.Version+1, slices.Clone(c.Replicas), spare, change.Replaced
+		next.Replicas[seat] = spare
+	}
+	maps.DeleteFunc(next.Former, func(name string, _ int) bool { return name == next.Joining || slices.Contains(change.Copied, name) })
+	return next
+}
+
+// PlanChanges returns the changes to version of the stream's Config that this node may store in the
+// registry, the most urgent first. The caller stores the first that needs no spare node or has one.
+func (m *Machine) PlanChanges(id StreamID, version uint64) (changes []Change) {
 	s := m.streams[id]
 	if s == nil || !s.member || s.config.Version != version {
-		return Change{}, false
+		return nil
 	}
-	// A lost peer may keep this replica from its repair, and cannot be replaced before the retiring node is copied.
-	if s.config.Joining == m.self && (s.isRepaired() || s.hasLostPeer() && !s.isUnsynced(m.getOrAddPeer(s.config.Retiring))) {
-		return Change{}, true
+	if change := s.planCompletion(); change.EndsReplacement || len(change.Copied) > 0 {
+		return []Change{change}
 	}
-	seat := slices.IndexFunc(s.peers, func(other *peer) bool { return other.Lost })
-	if seat < 0 {
-		seat = slices.IndexFunc(s.peers, func(other *peer) bool { return other.Draining })
+	for _, other := range s.peers {
+		if !other.Lost && (!other.Draining || s.hasLostPeer()) {
+			continue
+		}
+		if change, isDue := s.planReplacement(other); isDue {
+			changes = append(changes, change)
+		}
 	}
-	if seat < 0 {
-		return Change{}, false
+	return changes
+}
+
+// planCompletion reports how far this replica has copied the history of its seat.
+func (s *stream) planCompletion() (change Change) {
+	if s.config.Joining == s.machine.self {
+		// Lost nodes may keep this replica from its repair for any time, and must not block the next replacement.
+		isAwaited := func(source *peer) bool { return s.isUnsynced(source) && !source.Lost }
+		change.EndsReplacement = s.isVoter() && !slices.ContainsFunc(s.repair.unsynced, isAwaited) ||
+			s.hasLostPeer() && !isAwaited(s.machine.getOrAddPeer(s.config.Retiring))
 	}
+	for _, name := range s.config.listPredecessors() {
+		other := s.machine.getOrAddPeer(name)
+		if s.isOwnPredecessor(other) && !s.isUnsynced(other) && (name != s.config.Retiring || change.EndsReplacement) {
+			change.Copied = append(change.Copied, name)
+		}
+	}
+	return change
+}
+
+func (s *stream) planReplacement(replaced *peer) (change Change, isDue bool) {
 	// The first retained replica proposes, and the second must be up to take part.
-	replaced := s.peers[seat]
+	m := s.machine
 	retained := slices.DeleteFunc(slices.Clone(s.config.Replicas), func(name string) bool { return name == replaced.name })
 	witness := retained[len(retained)-1]
 	if retained[0] != m.self || witness != m.self && m.getOrAddPeer(witness).Silent {

@@ -46,6 +46,8 @@ const (
 	typeFetch
 	// typeCopy has the sender's copy of Slot, if any, in Records.
 	typeCopy
+	// typeBacklogOffer says that the sender, which has no seat any more, holds tentative records.
+	typeBacklogOffer
 )
 
 type messageFlags uint16

@@ -17,8 +17,10 @@ const (
 
 // PeerState is what this node observes of a peer and of the link to it. No slot's content depends on it.
 type PeerState struct {
-	// Silent reports that the peer does not answer, and Lost that it is not expected to return.
+	// Silent reports that the peer does not answer, and Lost that it is due for replacement. It may still return.
 	Silent, Lost bool
+	// Removed reports that the peer is Lost and that an operator has removed it from the cluster.
+	Removed bool
 	// Draining reports that the peer must give up its seats.
 	Draining bool
 	// Congested reports that the link sheds live video, and AudioOnly that this includes lowest renditions.

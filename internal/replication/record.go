@@ -136,8 +136,10 @@ type Config struct {
 	// Replicas has two or three seats. A replacement changes the node in one seat.
 	// Lower seats win concurrent elections.
 	Replicas []string
-	// Joining is taking the seat of Retiring. Both are empty once it has copied the history.
+	// Joining is taking the seat of Retiring. Both are empty once it has copied all that it can reach.
 	Joining, Retiring string
+	// Former has the seat of each earlier Retiring whose history is not yet copied. Messages omit it.
+	Former map[string]int
 }
 
 // The low bits of an epoch name the seat that owns it, so no two replicas use the

@@ -29,6 +29,10 @@ type repairState struct {
 	// sources has the rest of the current pass.
 	sources []*peer
 	round   *repairRound
+	// offerAt is when a node without a seat next offers its backlog.
+	offerAt time.Duration
+	// copiedOffers has the nonce of each typeBacklogOffer whose records this replica has copied.
+	copiedOffers []uint64
 }
 
 // repairRound copies from one source.
@@ -37,6 +41,8 @@ type repairRound struct {
 	nonce  uint64
 	// exhaustive rounds also copy tentative slots and the live end of the stream.
 	exhaustive bool
+	// offer is the nonce of the typeBacklogOffer that started the round, or 0.
+	offer uint64
 	// The round fails at deadline unless it makes progress.
 	deadline time.Duration
 	listed   bool
@@ -49,7 +55,14 @@ type repairRound struct {
 	fetching map[Slot]bool
 }
 
-func (s *stream) isRepaired() bool { return s.isVoter() && len(s.repair.unsynced) == 0 }
+func (s *stream) isRepaired() bool {
+	return s.isVoter() && len(s.repair.unsynced) == 0 && (!s.isConfigAdopted || s.hasWholeHistory())
+}
+
+// hasWholeHistory reports whether the replica has no slot to search for.
+func (s *stream) hasWholeHistory() bool {
+	return s.isVoter() && !s.ambiguous && len(s.log.missing) == 0
+}
 
 func (s *stream) isUnsynced(source *peer) bool { return slices.Contains(s.repair.unsynced, source) }
 
@@ -66,14 +79,14 @@ func (s *stream) knowsHistory(slot Slot) bool {
 // isLost reports whether slot is missing here, and no other node had a copy of it.
 func (s *stream) isLost(slot Slot) bool { return s.isRepaired() && s.log.isMissing(slot, 0) }
 
-// listSources returns the nodes that may hold the stream's history, a retiring one first.
+// listSources returns the nodes that may hold the stream's history, predecessors first.
 func (s *stream) listSources() []*peer {
 	sources := slices.Clone(s.peers)
 	if s.machine.random.IntN(2) == 0 {
 		slices.Reverse(sources)
 	}
-	if s.config.Retiring != "" {
-		sources = slices.Insert(sources, 0, s.machine.getOrAddPeer(s.config.Retiring))
+	for _, name := range s.config.listPredecessors() {
+		sources = slices.Insert(sources, 0, s.machine.getOrAddPeer(name))
 	}
 	return sources
 }
@@ -91,10 +104,10 @@ func (s *stream) resumeRepair() {
 	s.scheduleRepair(0)
 }
 
-// checkRepaired ends the search once no slot is missing.
+// checkRepaired ends the search once no slot is missing. A predecessor that answers is still copied, for its backlog.
 func (s *stream) checkRepaired() {
-	if s.log.pruneMissing(); s.isVoter() && !s.ambiguous && len(s.log.missing) == 0 {
-		s.repair.unsynced = nil
+	if s.log.pruneMissing(); s.hasWholeHistory() {
+		s.repair.unsynced = slices.DeleteFunc(s.repair.unsynced, func(source *peer) bool { return source.Silent || !s.isOwnPredecessor(source) })
 	}
 }
 
@@ -120,12 +133,30 @@ func (s *stream) tickRepair() {
 	}
 	source := state.sources[0]
 	state.sources = state.sources[1:]
-	switch isRetiring := source.name == s.config.Retiring; {
-	case isRetiring && source.Lost:
+	switch isPredecessor := !slices.Contains(s.peers, source); {
+	case isPredecessor && source.Removed:
 		s.setSynced(source)
 	// What a peer holds during a catch-up says nothing about the slots that will be missing after it.
-	case !source.Silent && (s.isVoter() || isRetiring):
-		s.startRound(source)
+	case !source.Silent && (s.isVoter() || isPredecessor):
+		s.startRound(source, 0)
+	}
+}
+
+// offerBacklog asks the replicas to copy the unsaved media of a node that was replaced while it was silent.
+func (s *stream) offerBacklog() {
+	if s.machine.now < s.repair.offerAt || len(s.peers) == 0 {
+		return
+	}
+	s.repair.offerAt = s.machine.now + s.machine.drawDelay(activeRepairInterval)
+	if len(s.log.listPending(func(pending *pendingRecord) bool { return !pending.IsEntry() })) > 0 {
+		// The records can change only with a restart or another seat.
+		s.broadcast(Message{kind: typeBacklogOffer, Priority: PriorityBackground, nonce: (s.machine.process + 2*s.config.Version) | 1})
+	}
+}
+
+func (s *stream) handleBacklogOffer(from *peer, message *Message) {
+	if s.isVoter() && !s.ambiguous && s.repair.round == nil && !slices.Contains(s.repair.copiedOffers, message.nonce) {
+		s.startRound(from, message.nonce)
 	}
 }
 
@@ -139,9 +170,9 @@ func (s *stream) startPass() {
 	state.sources = s.listSources()
 }
 
-func (s *stream) startRound(source *peer) {
+func (s *stream) startRound(source *peer, offer uint64) {
 	round := &repairRound{
-		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: s.isUnsynced(source),
+		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: offer != 0 || s.isUnsynced(source), offer: offer,
 		deadline: s.machine.now + transferTimeout + source.RoundTrip,
 	}
 	s.repair.round = round
@@ -213,6 +244,9 @@ func (s *stream) fetchMissing() {
 			s.setSynced(round.source)
 			// Tentative copies may be decided soon.
 			s.scheduleRepair(activeRepairInterval)
+		}
+		if round.offer != 0 {
+			s.repair.copiedOffers = append(s.repair.copiedOffers, round.offer)
 		}
 		s.checkRepaired()
 	}

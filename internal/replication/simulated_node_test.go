@@ -28,6 +28,8 @@ type simulatedNode struct {
 	// destroyedAt is when the node was lost for good, or 0.
 	destroyedAt time.Duration
 	isDraining  bool
+	// heardAt is when each other node was last not silent.
+	heardAt map[string]time.Duration
 	// state is passed to the machine, and its Lag to the peers.
 	state NodeState
 
@@ -40,7 +42,7 @@ type simulatedNode struct {
 
 func newSimulatedNode(s *simulation, name string) *simulatedNode {
 	links := map[string]*simulatedLink{"a": {}, "b": {}, "c": {}, "d": {}, "e": {}}
-	return &simulatedNode{simulation: s, name: name, links: links, directory: s.config}
+	return &simulatedNode{simulation: s, name: name, links: links, directory: s.config, heardAt: map[string]time.Duration{}}
 }
 
 func selectLog(slot Slot) int { return min(int(slot.Track), 1) }
@@ -100,7 +102,9 @@ func (n *simulatedNode) destroy() {
 }
 
 func (n *simulatedNode) learnConfig(config Config) {
-	if config.Version > n.directory.Version || config.Version == n.directory.Version && config.Joining == "" {
+	// Within a version, each change ends the replacement or drops a predecessor.
+	countSteps := func(config Config) int { return len(config.listPredecessors()) + min(len(config.Joining), 1) }
+	if config.Version > n.directory.Version || config.Version == n.directory.Version && countSteps(config) < countSteps(n.directory) {
 		if n.directory = config; n.machine != nil {
 			n.machine.Configure(simulatedStream, config, false)
 		}
@@ -149,8 +153,14 @@ func (n *simulatedNode) tick(isPartDue bool) {
 		link := other.links[n.name]
 		isSilent := !other.isRunning() || n.now < max(link.cutUntil, link.suspectedUntil)
 		isCapped := n.now < n.links[other.name].cappedUntil
+		if !isSilent {
+			n.heardAt[other.name] = n.now
+		}
+		// An operator removes a destroyed node.
+		isRemoved := other.destroyedAt != 0 && n.now > other.destroyedAt+simulatedLossDelay
+		isLost := isRemoved || n.hasLongOutages && n.now > n.heardAt[other.name]+simulatedLossDelay
 		n.machine.SetPeer(other.name, PeerState{
-			Silent: isSilent, Lost: other.destroyedAt != 0 && n.now > other.destroyedAt+simulatedLossDelay, Draining: other.isDraining,
+			Silent: isSilent, Lost: isLost, Removed: isRemoved, Draining: other.isDraining,
 			Congested: isCapped, AudioOnly: isCapped, Lag: other.state.Lag,
 			RoundTrip: simulatedRoundTrip, MinRoundTrip: simulatedRoundTrip, NominalRoundTrip: simulatedRoundTrip,
 		})
@@ -162,7 +172,7 @@ func (n *simulatedNode) tick(isPartDue bool) {
 	if !isPartDue {
 		return
 	}
-	if change, found := n.machine.PlanChange(simulatedStream, n.directory.Version); found {
+	for _, change := range n.machine.PlanChanges(simulatedStream, n.directory.Version) {
 		n.requestChange(n.directory, change)
 	}
 	status := n.machine.GetStatus(simulatedStream)

@@ -37,13 +37,15 @@ var simulatedStream = StreamID{Channel: "show", Generation: 1}
 
 // TestSimulation runs seeded schedules of faults against real Machines, with
 // simulated disks, links and clocks, and checks the invariants in checker_test.go.
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { runSchedules(t, (*simulation).run) }
+
+func runSchedules(t *testing.T, run func(*simulation) error) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			if err := newSimulation(seed).run(); err != nil {
+			if err := run(newSimulation(seed)); err != nil {
 				return fmt.Errorf("replay with -first-seed %d -schedules 1 -trace-events: %w", seed, err)
 			}
 			return nil
@@ -95,6 +97,8 @@ type profile struct {
 	hasConcurrentRestarts bool
 	// hasManyLosses lets any number of replicas lose data before a repair.
 	hasManyLosses bool
+	// hasLongOutages makes any node that is silent for simulatedLossDelay count as lost.
+	hasLongOutages bool
 }
 
 type simulation struct {
@@ -226,7 +230,7 @@ func (s *simulation) requestChange(base Config, change Change) {
 		switch {
 		case base.Version != s.config.Version || base.Joining != s.config.Joining:
 		case change.Replaced == "":
-			s.config.Joining, s.config.Retiring = "", ""
+			s.config = s.config.ApplyChange(change, "")
 			s.publishConfig()
 		default:
 			s.replaceSeat(slices.Index(s.config.Replicas, change.Replaced))
@@ -245,8 +249,7 @@ func (s *simulation) replaceSeat(seat int) {
 	s.hasRestartDuringChange = spares[0].machine == nil || slices.ContainsFunc(s.config.Replicas, func(name string) bool { return !s.findNode(name).isRepaired() })
 	joining, retiring := spares[0], s.findNode(s.config.Replicas[seat])
 	s.noteRestart(retiring)
-	s.config = Config{Version: s.config.Version + 1, Replicas: slices.Clone(s.config.Replicas), Joining: joining.name, Retiring: retiring.name}
-	s.config.Replicas[seat], retiring.isDraining = joining.name, false
+	s.config, retiring.isDraining = s.config.ApplyChange(Change{Replaced: retiring.name}, joining.name), false
 	if s.lost == retiring {
 		s.lost = joining
 	}

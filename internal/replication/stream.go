@@ -13,7 +13,9 @@ type stream struct {
 	machine *Machine
 	id      StreamID
 	config  Config
-	member  bool
+	// isConfigAdopted reports that config is from a message, so config.Former is unknown.
+	isConfigAdopted bool
+	member          bool
 	// peers has the other replicas, in seat order.
 	peers []*peer
 	log   slotLog
@@ -57,6 +59,7 @@ func (s *stream) broadcast(message Message) {
 func (s *stream) tick() {
 	switch {
 	case !s.member:
+		s.offerBacklog()
 		return
 	case s.catchUp != nil:
 		if s.tickCatchUp(); s.hasLostPeer() {
@@ -93,6 +96,8 @@ func (s *stream) receive(from *peer, message *Message) {
 		s.handleInventory(message)
 	case typeCopy:
 		s.handleCopy(from, message)
+	case typeBacklogOffer:
+		s.handleBacklogOffer(from, message)
 	default:
 		// Two nodes that are members of consecutive versions have kept their seats.
 		// Across a larger distance, either may have left and returned without knowing.

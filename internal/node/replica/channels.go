@@ -22,15 +22,24 @@ type silence struct{ since, lastHeard time.Time }
 // its new member votes only after two of the previous ones have adopted it.
 func getConfig(set *cluster.ReplicaSet) replication.Config {
 	if len(set.ProposedReplicas) == 0 {
-		return replication.Config{Version: set.ReplicaVersion, Replicas: set.Replicas}
+		return replication.Config{Version: set.ReplicaVersion, Replicas: set.Replicas, Former: set.FormerReplicas}
 	}
-	config := replication.Config{Version: set.ReplicaVersion + 1, Replicas: set.ProposedReplicas}
+	config := replication.Config{Version: set.ReplicaVersion + 1, Replicas: set.ProposedReplicas, Former: set.FormerReplicas}
 	for seat, name := range set.Replicas {
 		if name != set.ProposedReplicas[seat] {
 			config.Joining, config.Retiring = set.ProposedReplicas[seat], name
 		}
 	}
 	return config
+}
+
+// storeConfig is the inverse of getConfig.
+func storeConfig(set *cluster.ReplicaSet, config replication.Config) {
+	set.ReplicaVersion, set.Replicas, set.ProposedReplicas, set.FormerReplicas = config.Version, config.Replicas, nil, config.Former
+	if seat := slices.Index(config.Replicas, config.Joining); seat >= 0 {
+		set.ReplicaVersion, set.Replicas, set.ProposedReplicas = config.Version-1, slices.Clone(config.Replicas), config.Replicas
+		set.Replicas[seat] = config.Retiring
+	}
 }
 
 // listReplicaSets returns every generation of channel, oldest first. channel may be nil.
@@ -100,7 +109,7 @@ func (s *Service) addStream(stream replication.StreamID) {
 }
 
 func (s *Service) countSharedStreams(set *cluster.ReplicaSet, change int) {
-	names := slices.Concat(set.Replicas, set.ProposedReplicas)
+	names := set.ListHolders()
 	if !slices.Contains(names, s.env.Self.Name) {
 		return
 	}
@@ -126,6 +135,7 @@ func (s *Service) updatePeers() {
 		node, found := members.FindNode(name)
 		state := replication.DescribeLink(&status)
 		state.Lost, state.Draining = s.getSilence(name) >= replacementDelay, !found || node.Draining
+		state.Removed = state.Lost && !found
 		state.Lag, state.NominalRoundTrip = s.getLag(name), members.RoundTrip(s.env.Self.Region, node.Region)
 		s.machine.SetPeer(name, state)
 	}

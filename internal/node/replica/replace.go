@@ -41,9 +41,9 @@ type setChange struct {
 	replication.Change
 	channel string
 	set     cluster.ReplicaSet
-	// isOptional skips a replacement whose spare is busy.
-	isOptional bool
-	cutoff     int64
+	// spare takes the seat of Replaced.
+	spare  string
+	cutoff int64
 }
 
 func (s *Service) serveSilenceChecks() {
@@ -93,13 +93,13 @@ func (s *Service) planChanges() (changes []setChange) {
 	for _, channel := range s.channels {
 		sets := listReplicaSets(channel)
 		for _, set := range sets {
-			change, found := s.machine.PlanChange(replication.StreamID{Channel: channel.ID, Generation: set.Generation}, getConfig(&set).Version)
+			change, found := s.selectChange(channel.ID, &set)
 			if found && change.Replaced != "" {
 				replacementCount++
-				found = replacementCount <= limit
+				found = replacementCount <= minReplacementRate || replacementCount <= limit && s.getLag(change.spare) <= replication.BusyLag
 			}
 			if found {
-				changes = append(changes, setChange{change, channel.ID, set, replacementCount > minReplacementRate, s.cutoff})
+				changes = append(changes, change)
 			}
 		}
 		if hasExpiredGeneration(sets, s.cutoff) && channel.ProposedReplicas == nil && channel.Replicas[0] == s.env.Self.Name {
@@ -109,20 +109,27 @@ func (s *Service) planChanges() (changes []setChange) {
 	return changes
 }
 
+// selectChange returns the most urgent change of set that is possible.
+func (s *Service) selectChange(channel string, set *cluster.ReplicaSet) (setChange, bool) {
+	config := getConfig(set)
+	for _, planned := range s.machine.PlanChanges(replication.StreamID{Channel: channel, Generation: set.Generation}, config.Version) {
+		change, isPossible := setChange{Change: planned, channel: channel, set: *set, cutoff: s.cutoff}, true
+		if seat := slices.Index(config.Replicas, planned.Replaced); seat >= 0 {
+			change.spare, isPossible = s.selectSpare(channel, config.Replicas, seat)
+		}
+		if isPossible {
+			return change, true
+		}
+	}
+	return setChange{}, false
+}
+
 // applyChange returns an error only if the registry fails.
 func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	config := getConfig(&change.set)
-	var proposed []string
-	seat := slices.Index(config.Replicas, change.Replaced)
-	if seat >= 0 {
-		spare, found := s.selectSpare(change.channel, config.Replicas, seat)
-		if !found || change.isOptional && s.getLag(spare) > replication.BusyLag || !s.confirmSilence(ctx, change.Witness, change.Replaced) {
-			return nil
-		}
-		proposed = slices.Clone(config.Replicas)
-		proposed[seat] = spare
+	if !s.confirmSilence(ctx, change.Witness, change.Replaced) {
+		return nil
 	}
 	_, err := s.registry.UpdateChannel(ctx, change.channel, func(channel *cluster.Channel) error {
 		sets := listReplicaSets(channel)
@@ -133,15 +140,16 @@ func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 		if position < 0 {
 			return errOutdated
 		}
-		sets[position].ReplicaVersion, sets[position].Replicas, sets[position].ProposedReplicas = config.Version, config.Replicas, proposed
+		config := getConfig(&sets[position])
+		storeConfig(&sets[position], config.ApplyChange(change.Change, change.spare))
 		storeReplicaSets(channel, sets, change.cutoff)
 		return nil
 	})
 	if errors.Is(err, errOutdated) {
 		return nil
-	} else if err == nil && proposed != nil {
+	} else if err == nil && change.Replaced != "" {
 		s.metrics.replacements.Inc()
-		s.env.Logger.Info("replacing a replica", "channel", change.channel, "old", change.Replaced, "new", proposed[seat])
+		s.env.Logger.Info("replacing a replica", "channel", change.channel, "old", change.Replaced, "new", change.spare)
 	}
 	return err
 }
