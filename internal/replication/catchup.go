@@ -218,6 +218,9 @@ func (s *stream) answerCatchUps() {
 
 func (s *stream) handleState(from *peer, message *Message) {
 	s.adoptConfig(message.config)
+	if message.hasFlag(flagAmbiguous) && !slices.Contains(s.sealedPeers, from) {
+		s.sealedPeers = append(s.sealedPeers, from)
+	}
 	state := s.catchUp
 	if state == nil || message.nonce != state.nonce || !s.mergeAll(message.Records) {
 		return

@@ -27,7 +27,9 @@ type checker struct {
 	hasOverlap bool
 	// hasProgressAfterFaults reports that an entry from after faultPeriod is saved.
 	hasProgressAfterFaults bool
-	violation              error
+	// fencedAt is when a replica first allowed a new generation, or 0.
+	fencedAt  time.Duration
+	violation error
 }
 
 func newChecker() checker {
@@ -58,6 +60,9 @@ func (s *simulation) checkAnnouncement(node *simulatedNode, record *Record) {
 	}
 	if !record.IsEntry() && part.parentHash != 0 && bits.OnesCount8(s.flushedBy[part.parentHash]) < 2 {
 		s.fail("%s announced %v before two nodes had flushed its entry", node.name, record.Slot)
+	}
+	if s.fencedAt != 0 && part.at > s.fencedAt {
+		s.fail("%s announced %v, which was appended after a new generation could start", node.name, record.Slot)
 	}
 	s.hasProgressAfterFaults = s.hasProgressAfterFaults || record.IsEntry() && part.at > faultPeriod+3*time.Second
 }

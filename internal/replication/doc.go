@@ -31,9 +31,11 @@
 // them. A slot of which no node has a copy stays missing, so it is never written again.
 //
 // A replacement replica takes over the seat of its predecessor. It catches up like
-// one with an empty disk, or from the predecessor and either peer.
+// one with an empty disk, or from the predecessor and either peer. The predecessor
+// remains a source of repair until its history is copied, however long it is silent.
 //
 // If two replicas catch up at the same time, both disks may be old, and nobody knows
 // which slots were saved. The stream is sealed: the replicas copy what is known to be
 // saved and decide nothing more, and the caller continues the channel in a new generation.
+// It may do so only once the stream is fenced: at most one node has not confirmed the seal.
 package replication

@@ -60,6 +60,9 @@ func (s *simulation) startLongOutage() time.Duration {
 	if s.random.IntN(8) == 0 {
 		s.chooseReplica().crash(s.drawOutage())
 	}
+	if s.random.IntN(3) == 0 {
+		s.chooseReplica().sealsUntil = s.now + duration
+	}
 	return duration
 }
 

@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type plantedBug struct{ name, file, original, replacement string }
+
 // plantedBugs are known mistakes in replication protocols, each as an edit of this package's source.
-var plantedBugs = []struct{ name, file, original, replacement string }{
+var plantedBugs = []plantedBug{
 	{
 		"acknowledge before the flush", "follower.go",
 		"s.follower.unacknowledged = append(s.follower.unacknowledged, record.Slot)", "s.sendAcknowledgement(record.Slot)",
@@ -35,25 +37,39 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"skip tentative slots in repair", "repair.go", "if message.hasFlag(flagIncomplete) {", "if false {"},
 }
 
-// runSimulationProcess runs TestSimulation without the race detector, which has
+// plantedOutageBugs show only in the schedules of TestLongOutages.
+var plantedOutageBugs = []plantedBug{
+	{"count a silent predecessor as copied", "repair.go", "isPredecessor && source.Removed", "isPredecessor && source.Lost"},
+	{"forget the predecessor of a replaced successor", "membership.go", "next.Former[c.Retiring] = slices.Index(c.Replicas, c.Joining)", ""},
+	{"start a generation without a fence", "status.go", "Fenced: s.isFenced()", "Fenced: s.hasLostQuorum() && s.hasLostPeer()"},
+}
+
+// runSimulationProcess runs the test called testName without the race detector, which has
 // nothing to find in it and makes it ten times slower.
-func runSimulationProcess(t *testing.T, scheduleCount int, buildFlags ...string) ([]byte, error) {
+func runSimulationProcess(t *testing.T, testName string, scheduleCount int, buildFlags ...string) ([]byte, error) {
 	if testing.Short() {
 		t.Skip("compiles the package again")
 	}
 	arguments := slices.Concat([]string{"test", "-race=false", "-vet=off"}, buildFlags)
-	arguments = append(arguments, "-run", "^TestSimulation$", ".", "-schedules", strconv.Itoa(scheduleCount))
+	arguments = append(arguments, "-run", "^"+testName+"$", ".", "-schedules", strconv.Itoa(scheduleCount))
 	return exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 }
 
 func TestSimulationOfManySchedules(t *testing.T) {
-	output, err := runSimulationProcess(t, 3000)
-	require.NoError(t, err, "%s", output)
+	for _, testName := range []string{"TestSimulation", "TestLongOutages"} {
+		output, err := runSimulationProcess(t, testName, 3000)
+		require.NoError(t, err, "%s", output)
+	}
 }
 
 // TestSimulationCatchesPlantedBugs compiles the package with each bug and requires a safety violation.
 func TestSimulationCatchesPlantedBugs(t *testing.T) {
-	for _, bug := range plantedBugs {
+	requireViolations(t, "TestSimulation", plantedBugs)
+	requireViolations(t, "TestLongOutages", plantedOutageBugs)
+}
+
+func requireViolations(t *testing.T, testName string, bugs []plantedBug) {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			source, err := os.ReadFile(bug.file)
@@ -65,7 +81,7 @@ func TestSimulationCatchesPlantedBugs(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
-			output, _ := runSimulationProcess(t, 50_000, "-overlay", overlayPath)
+			output, _ := runSimulationProcess(t, testName, 50_000, "-overlay", overlayPath)
 			_, violation, found := strings.Cut(string(output), "replay with ")
 			require.True(t, found, "the simulation missed the bug: %s", output)
 			violation, _, _ = strings.Cut(violation, "\n")

@@ -28,6 +28,8 @@ type simulatedNode struct {
 	// destroyedAt is when the node was lost for good, or 0.
 	destroyedAt time.Duration
 	isDraining  bool
+	// Until sealsUntil, a host here asks for a new generation whenever the stream has no quorum.
+	sealsUntil time.Duration
 	// heardAt is when each other node was last not silent.
 	heardAt map[string]time.Duration
 	// state is passed to the machine, and its Lag to the peers.
@@ -176,6 +178,12 @@ func (n *simulatedNode) tick(isPartDue bool) {
 		n.requestChange(n.directory, change)
 	}
 	status := n.machine.GetStatus(simulatedStream)
+	if status.Fenced && n.fencedAt == 0 {
+		n.fencedAt = n.now
+	}
+	if n.now < n.sealsUntil {
+		n.machine.Seal(simulatedStream)
+	}
 	if status.Leading && (n.isEndless || !n.hasProgressAfterFaults) {
 		n.publish(&status)
 	} else if status.Top.Size == 0 && n.random.IntN(2) == 0 {

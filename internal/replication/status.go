@@ -16,9 +16,11 @@ type Status struct {
 	// Repaired reports that the replica again holds everything that its seat held
 	// before its start, except what no other node has.
 	Repaired bool
-	// Ambiguous reports that two replicas restarted at the same time, so saved
-	// slots may be missing without a trace. The stream is sealed, and has no origin again.
+	// Ambiguous reports that the stream is sealed here, by Machine.Seal or because two replicas
+	// restarted at the same time, after which saved slots may be missing without a trace.
 	Ambiguous bool
+	// Fenced reports that so many nodes have sealed the stream that no origin can save another part.
+	Fenced bool
 	// QuorumLost reports that fewer than two replicas seem able to vote, and that
 	// the others cannot catch up.
 	QuorumLost bool
@@ -52,7 +54,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 	}
 	status := Status{
 		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(),
-		Ambiguous: s.ambiguous, QuorumLost: s.hasLostQuorum(),
+		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(),
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
 		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, PendingCount: len(s.log.pending),
 	}

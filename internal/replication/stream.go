@@ -28,7 +28,10 @@ type stream struct {
 	unansweredCatchUps []peerRequest
 	// ambiguous reports that the stream is sealed.
 	ambiguous bool
-	transfer  *seatTransfer
+	// sealedPeers has the nodes that have confirmed the seal. The others are asked at sealRequestAt.
+	sealedPeers   []*peer
+	sealRequestAt time.Duration
+	transfer      *seatTransfer
 
 	catchUp  *catchUp
 	campaign *campaign
@@ -57,10 +60,12 @@ func (s *stream) broadcast(message Message) {
 }
 
 func (s *stream) tick() {
-	switch {
-	case !s.member:
+	if !s.member {
 		s.offerBacklog()
 		return
+	}
+	s.requestSeals()
+	switch {
 	case s.catchUp != nil:
 		if s.tickCatchUp(); s.hasLostPeer() {
 			s.tickRepair()

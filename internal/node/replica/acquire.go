@@ -32,15 +32,15 @@ type acquisition struct {
 	startedAt time.Time
 	// refusalCount is Status.RefusalCount when the call first saw the stream.
 	refusalCount int
-	// isAmbiguous and hasLostQuorum say why the stream cannot continue, if so.
-	isAmbiguous, hasLostQuorum bool
+	// hasLostQuorum reports that the stream should be sealed, and isFenced that it needs a successor.
+	isFenced, hasLostQuorum bool
 	// registryReachedAt is when the registry first answered with hasLostQuorum set.
 	registryReachedAt time.Time
 }
 
 // Acquire is called when a host is here. It returns the channel's Origin if this
 // node is or may become the origin, and otherwise NotOriginError. It never takes
-// a show from a live origin. Without a quorum, it starts a new generation.
+// a show from a live origin. Without a quorum, it starts a new generation if it can fence the current one.
 func (s *Service) Acquire(ctx context.Context, channel string) (*Origin, error) {
 	call := acquisition{channel: channel}
 	for {
@@ -82,8 +82,8 @@ func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error
 	if target := s.selectRedirect(call, channel, &status); target != "" {
 		return nil, nil, NotOriginError{Origin: target}
 	}
-	call.isAmbiguous = status.CaughtUp && status.Ambiguous
-	call.hasLostQuorum = s.areSilentReplicasLost(&channel.ReplicaSet) && (status.QuorumLost || !status.Member)
+	call.isFenced = status.Fenced && (status.CaughtUp || status.QuorumLost)
+	call.hasLostQuorum = s.areSilentReplicasLost(&channel.ReplicaSet) && status.QuorumLost
 	s.machine.RequestOrigin(stream)
 	if s.waiters[channel.ID] == nil {
 		s.waiters[channel.ID] = make(chan struct{})
@@ -118,38 +118,37 @@ func (s *Service) selectRedirect(call *acquisition, channel *cluster.Channel, st
 // silent for replacementDelay. A congested link is silent for seconds at a time,
 // and a new generation would abandon the video that waits behind it.
 func (s *Service) areSilentReplicasLost(set *cluster.ReplicaSet) bool {
-	areLost := true
-	for _, name := range getConfig(set).Replicas {
-		if name == s.env.Self.Name {
-			continue
-		}
-		if silence, isSilent := s.measureSilence(name); isSilent && silence < replacementDelay {
-			areLost = false
-		}
-	}
-	return areLost
+	return !slices.ContainsFunc(getConfig(set).Replicas, func(name string) bool {
+		silence := s.getSilence(name)
+		return silence > 0 && silence < replacementDelay
+	})
 }
 
-// recoverGeneration starts a new generation once the call's stream is known to
-// be unable to continue. The caller retries whatever happens.
+// recoverGeneration seals the call's stream if it cannot continue, and starts a new
+// generation once that stream is fenced. The caller retries whatever happens.
 func (s *Service) recoverGeneration(ctx context.Context, call *acquisition) {
 	if !call.hasLostQuorum {
 		call.registryReachedAt = time.Time{}
 	}
-	if s.registry == nil || !call.isAmbiguous && !call.hasLostQuorum {
+	if s.registry == nil || !call.isFenced && !call.hasLostQuorum {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	// When a partition heals, the registry may answer a moment before the replicas do.
-	if !call.isAmbiguous && call.registryReachedAt.IsZero() {
+	switch {
+	case call.isFenced:
+		s.startGeneration(ctx, call.stream)
+	case call.registryReachedAt.IsZero():
+		// When a partition heals, the registry may answer a moment before the replicas do.
 		probeContext, cancel := context.WithTimeout(ctx, registryLead)
 		defer cancel()
 		if _, err := s.registry.GetRevision(probeContext); err == nil {
 			call.registryReachedAt = time.Now()
 		}
-	} else if call.isAmbiguous || time.Since(call.registryReachedAt) >= registryLead {
-		s.startGeneration(ctx, call.stream)
+	case time.Since(call.registryReachedAt) >= registryLead:
+		s.lock()
+		s.machine.Seal(call.stream)
+		s.unlock()
 		call.registryReachedAt = time.Time{}
 	}
 }

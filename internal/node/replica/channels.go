@@ -16,7 +16,7 @@ import (
 const baselineWait = 10 * time.Second
 
 // silence is the current period in which a node does not answer.
-type silence struct{ since, lastHeard time.Time }
+type silence struct{ since time.Time }
 
 // getConfig returns the replicas in force. A proposed set is in force at once:
 // its new member votes only after two of the previous ones have adopted it.
@@ -141,22 +141,13 @@ func (s *Service) updatePeers() {
 	}
 }
 
-// noteSilence keeps s.silences current, also if name was heard between two calls.
+// noteSilence keeps s.silences current.
 func (s *Service) noteSilence(name string, status *transport.PeerStatus) {
 	if !status.Silent {
 		delete(s.silences, name)
-	} else if known, found := s.silences[name]; !found || !known.lastHeard.Equal(status.LastHeard) && s.sharedStreamCounts[name] == 0 {
-		s.silences[name] = silence{since: time.Now(), lastHeard: status.LastHeard}
+	} else if _, found := s.silences[name]; !found {
+		s.silences[name] = silence{since: time.Now()}
 	}
-}
-
-// measureSilence returns how long any node has been found silent.
-func (s *Service) measureSilence(name string) (duration time.Duration, isSilent bool) {
-	status := s.env.Transport.Peer(name)
-	if s.noteSilence(name, &status); !status.Silent {
-		return 0, false
-	}
-	return time.Since(s.silences[name].since), true
 }
 
 // loadBaseline reads the registry once. A stream that appears later was created

@@ -131,6 +131,28 @@ func TestLostQuorumStartsAGeneration(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnknown, "one replica cannot prove that a slot is absent")
 }
 
+// To c, the two stopped replicas look like two that continue the show behind a partition.
+func TestGenerationStartsOnlyOnceTwoReplicasHaveSealedTheLast(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c", "d", "e")
+	f.publish(f.acquire("a"), 5)
+	for _, name := range []string{"a", "b"} {
+		f.cluster.Stop(name)
+	}
+	for _, name := range []string{"a", "b"} {
+		f.lengthenSilence("c", name)
+	}
+	_, err := f.services["c"].Acquire(f.withTimeout(5*registryLead), testChannel)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.EqualValues(t, 1, f.getChannel().Generation)
+
+	f.restart("a")
+	successor := f.acquire("c")
+	require.Equal(t, media.FirstIndex(2), successor.NextIndex())
+	f.publish(successor, 5)
+	f.requireSavedPartsReadBack()
+}
+
 func (f *fixture) waitForReplicas(expected ...string) {
 	f.Helper()
 	f.waitUntil(func() bool {

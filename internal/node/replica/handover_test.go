@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
 )
 
 func TestTakeOverReplacesALiveOrigin(t *testing.T) {
@@ -23,8 +25,9 @@ func TestTakeOverReplacesALiveOrigin(t *testing.T) {
 
 func TestReplacementsOfALostNodeAreSpreadOverTime(t *testing.T) {
 	t.Parallel()
-	// No spare exists, so every channel stays in need of a replacement.
-	f := newFixture(t, nil, "a", "b", "c")
+	// The registry drops every proposed set, so every channel stays in need of a replacement.
+	f := newFixture(t, nil, "a", "b", "c", "d")
+	f.beforeChange = func(channel *cluster.Channel) { channel.ProposedReplicas = nil }
 	for number := range 4*streamsPerReplacement - 1 {
 		f.createChannel(fmt.Sprint("other", number), []string{"a", "b", "c"})
 	}
