@@ -123,7 +123,7 @@ func (l *slotLog) isSaved(slot Slot) bool {
 
 // getTerm returns the term of the saved entry at index, or 0 if it is unknown.
 func (l *slotLog) getTerm(index uint64) uint64 {
-	if top := l.getTop(); top.Index == index {
+	if top := l.getTop(); len(l.recent) > 0 && top.Index == index {
 		return top.Term
 	}
 	return uint64(l.getBlock(index).terms[index%blockSize])
