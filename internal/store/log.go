@@ -223,6 +223,12 @@ func (l *partLog) commit(ctx context.Context, batch []replication.Write, urgentC
 	if err := retryWhileFull(ctx, l.openSegment); err != nil {
 		return err
 	}
+	if batch[0].IsEntry() {
+		// After a power loss, an entry from a clock that was behind would expire at once without its hold.
+		if err := retryWhileFull(ctx, l.store.guard.saveEarlyTimes); err != nil {
+			return err
+		}
+	}
 	target, startedAt := l.active, time.Now()
 	buffers.encode(batch, target)
 	if err := retryWhileFull(ctx, func() error { return target.write(buffers.content) }); err != nil {

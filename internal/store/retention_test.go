@@ -106,6 +106,16 @@ func TestNoClockReadingDeletesAPartEarly(t *testing.T) {
 			r.restart(time.Hour, func(path string) { require.NoError(t, os.WriteFile(path, content, 0o600)) })
 			r.requireLifetime(key, half)
 		},
+		"the power fails after a write under a clock that was behind": func(t *testing.T, r *retentionRun) {
+			r.clockError = -2 * time.Hour
+			key := r.writeEntry()
+			content, err := os.ReadFile(filepath.Join(r.options.Directory, holdsFileName))
+			require.NoError(t, err)
+			r.restart(time.Second, func(path string) { require.NoError(t, os.WriteFile(path, content, 0o600)) })
+			r.clockError = 0
+			r.SetPeerCutoff(time.Now().Add(-testRetention).UnixMilli())
+			r.requireLifetime(key, testRetention)
+		},
 		"the ages are damaged": func(t *testing.T, r *retentionRun) {
 			key := r.writeEntry()
 			r.pass(half)
@@ -125,6 +135,23 @@ func TestNoClockReadingDeletesAPartEarly(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runRetention(t, test)
+		})
+	}
+}
+
+func TestPeerProvesTheAgeOfPartsAfterADowntimeOrOnAnEmptyDisk(t *testing.T) {
+	for _, isDiskEmpty := range []bool{false, true} {
+		runRetention(t, func(t *testing.T, peer *retentionRun) {
+			options := peer.options
+			if options.Directory = t.TempDir(); !isDiskEmpty {
+				require.NoError(t, os.CopyFS(options.Directory, os.DirFS(peer.options.Directory)))
+			}
+			peer.pass(testRetention / 2)
+			require.Zero(t, peer.GetProvenCutoff(2*testRetention), "the peer's retention is shorter")
+			started := startStore(t, options)
+			started.SetPeerCutoff(peer.GetProvenCutoff(testRetention))
+			cutoff := time.UnixMilli(started.AdvanceCutoff(time.Now().Add(2 * time.Hour)))
+			require.WithinRange(t, cutoff, time.Now().Add(-testRetention-2*time.Second), time.Now().Add(-testRetention))
 		})
 	}
 }

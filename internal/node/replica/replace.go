@@ -36,14 +36,13 @@ const (
 // errOutdated cancels a change that was planned on an older record.
 var errOutdated = errors.New("replica set has changed")
 
-// setChange is a replication.Change to set. Every change also drops the expired generations.
+// setChange is a replication.Change to set.
 type setChange struct {
 	replication.Change
 	channel string
 	set     cluster.ReplicaSet
 	// spare takes the seat of Replaced.
-	spare  string
-	cutoff int64
+	spare string
 }
 
 func (s *Service) serveSilenceChecks() {
@@ -91,8 +90,7 @@ func (s *Service) planChanges() (changes []setChange) {
 	defer s.unlock()
 	replacementCount, limit := 0, max(minReplacementRate, int(s.machine.GetTransferShare()*float64(s.streamCount))/streamsPerReplacement)
 	for _, channel := range s.channels {
-		sets := listReplicaSets(channel)
-		for _, set := range sets {
+		for _, set := range listReplicaSets(channel) {
 			change, found := s.selectChange(channel.ID, &set)
 			if found && change.Replaced != "" {
 				replacementCount++
@@ -102,9 +100,6 @@ func (s *Service) planChanges() (changes []setChange) {
 				changes = append(changes, change)
 			}
 		}
-		if hasExpiredGeneration(sets, s.cutoff) && channel.ProposedReplicas == nil && channel.Replicas[0] == s.env.Self.Name {
-			changes = append(changes, setChange{channel: channel.ID, set: channel.ReplicaSet, cutoff: s.cutoff})
-		}
 	}
 	return changes
 }
@@ -113,7 +108,7 @@ func (s *Service) planChanges() (changes []setChange) {
 func (s *Service) selectChange(channel string, set *cluster.ReplicaSet) (setChange, bool) {
 	config := getConfig(set)
 	for _, planned := range s.machine.PlanChanges(replication.StreamID{Channel: channel, Generation: set.Generation}, config.Version) {
-		change, isPossible := setChange{Change: planned, channel: channel, set: *set, cutoff: s.cutoff}, true
+		change, isPossible := setChange{Change: planned, channel: channel, set: *set}, true
 		if seat := slices.Index(config.Replicas, planned.Replaced); seat >= 0 {
 			change.spare, isPossible = s.selectSpare(channel, config.Replicas, seat)
 		}
@@ -142,7 +137,7 @@ func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 		}
 		config := getConfig(&sets[position])
 		storeConfig(&sets[position], config.ApplyChange(change.Change, change.spare))
-		storeReplicaSets(channel, sets, change.cutoff)
+		storeReplicaSets(channel, sets)
 		return nil
 	})
 	if errors.Is(err, errOutdated) {
@@ -193,15 +188,8 @@ func (s *Service) selectSpare(channel string, replicas []string, seat int) (stri
 	return "", false
 }
 
-func hasExpiredGeneration(sets []cluster.ReplicaSet, cutoff int64) bool {
-	return len(sets) > 1 && sets[1].CreatedAt.Add(generationOverlap).UnixMilli() < cutoff
-}
-
-// storeReplicaSets is the inverse of listReplicaSets. It drops the generations that retention has emptied.
-func storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet, cutoff int64) {
-	for hasExpiredGeneration(sets, cutoff) {
-		sets = sets[1:]
-	}
+// storeReplicaSets is the inverse of listReplicaSets.
+func storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet) {
 	channel.EarlierSets, channel.ReplicaSet = sets[:len(sets)-1], sets[len(sets)-1]
 }
 

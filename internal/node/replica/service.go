@@ -123,6 +123,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	env.Admin.HandleFunc("GET /debug/origins", s.handleOrigins)
 	s.serveReads()
 	s.serveSilenceChecks()
+	s.serveRetentionChecks()
 	env.Transport.Handle(replication.LinkKind, s.handleMessages)
 	return s, nil
 }
@@ -142,7 +143,10 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
 		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, s.expire) },
-		s.dispatchEvents, s.serveActions, s.background.run, s.maintainReplicaSets,
+		func(ctx context.Context) {
+			periodic.Run(ctx, generationExpiryInterval, func() { s.dropExpiredGenerations(ctx) })
+		},
+		s.dispatchEvents, s.serveActions, s.background.run, s.maintainReplicaSets, s.followPeerCutoffs,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
