@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/goccy/go-yaml"
 
@@ -29,6 +30,7 @@ const (
 	CAKeyFile       = "ca-key.pem"
 	APITokenFile    = "api-token"
 	PlaybackKeyFile = "playback-key"
+	configFile      = "node.yaml"
 	portsFile       = "ports.json"
 	digestsFile     = "digests.json"
 	nodesDirectory  = "nodes"
@@ -76,6 +78,10 @@ func Write(options Options) (*Deployment, error) {
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
+	retentions, err := selectRetentions(options)
+	if err != nil {
+		return nil, err
+	}
 	copies, err := loadSharedCopies(options.Directory)
 	if err != nil {
 		return nil, err
@@ -117,7 +123,7 @@ func Write(options Options) (*Deployment, error) {
 	}
 	for index := range deployment.Nodes {
 		node := &deployment.Nodes[index]
-		if err := writeNode(options, authority, copies, node, options.Nodes[index]); err != nil {
+		if err := writeNode(options, authority, copies, node, options.Nodes[index], retentions[node.Name]); err != nil {
 			return nil, fmt.Errorf("write the files of node %q: %w", node.Name, err)
 		}
 	}
@@ -137,13 +143,13 @@ func validateHost(node topology.Node) error {
 }
 
 // writeNode writes the directory of node and sets its paths.
-func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, node *Node, declared topology.Node) error {
+func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, node *Node, declared topology.Node, retention time.Duration) error {
 	host := declared.Host
 	directory := filepath.Join(options.Directory, nodesDirectory, node.Name)
 	settings := config.Default()
 	settings.Name, settings.AdminAddress, settings.DataDirectory = node.Name, node.AdminAddress, "data"
-	settings.CertificateFile, settings.KeyFile = "certificate.pem", "key.pem"
-	node.ConfigFile, node.DataDirectory = filepath.Join(directory, "node.yaml"), filepath.Join(directory, settings.DataDirectory)
+	settings.CertificateFile, settings.KeyFile, settings.Retention = "certificate.pem", "key.pem", retention
+	node.ConfigFile, node.DataDirectory = filepath.Join(directory, configFile), filepath.Join(directory, settings.DataDirectory)
 	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {
 		return err
 	}
