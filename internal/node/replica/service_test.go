@@ -51,11 +51,11 @@ func TestTailReachesBackToUnsavedVideo(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil, "a", "b", "c")
 	origin := f.acquire("a")
-	f.publish(origin, 10)
+	f.publish(origin, tailLength+10)
 	withoutVideo := buildEntry(origin, origin.NextIndex())
 	f.save(origin, withoutVideo)
 	f.publish(origin, 2*tailLength)
-	require.Equal(t, withoutVideo.Index, origin.Tail()[0].Entry.Index)
+	require.Equal(t, withoutVideo.Index-tailLength, origin.Tail()[0].Entry.Index)
 }
 
 func TestAcquireTakesOnlyAReleasedOrigin(t *testing.T) {

@@ -28,8 +28,8 @@ type tailRecord struct {
 }
 
 // Tail returns consecutive saved records that end with the last one, oldest
-// first: 30 s of them, or up to 5 minutes to include the video that a host may yet
-// resend. After retention only the last is left. It is empty in a new generation.
+// first: up to 5 minutes whose video a host may yet resend, and the 30 s
+// before. After retention only the last is left. It is empty in a new generation.
 func (o *Origin) Tail() []*media.IndexRecord {
 	status := o.service.getStatus(o.stream)
 	last, err := media.DecodeIndexRecord(status.Top.Payload)
@@ -38,7 +38,7 @@ func (o *Origin) Tail() []*media.IndexRecord {
 	}
 	length := tailLength
 	o.withLock(func(s *Service) {
-		length = max(length, s.machine.MeasureUnsavedTail(o.stream, stage.ListRenditions(&last.Entry)))
+		length += s.machine.MeasureUnsavedTail(o.stream, stage.ListRenditions(&last.Entry))
 	})
 	end := status.Top.Index
 	first := min(end, max(end, status.FirstIndex+uint64(length-1))-uint64(length-1))
