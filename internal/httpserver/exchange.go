@@ -26,7 +26,7 @@ type Request struct {
 	Host        []byte
 	// CMCD joins the CMCD-Request and CMCD-Status headers with a comma.
 	CMCD []byte
-	// BearerToken is from the Authorization header. Cookie may be omitted unless ConnectionValue is nil.
+	// BearerToken is from the Authorization header. Cookie joins the Cookie headers.
 	BearerToken, Cookie []byte
 	// IsFromBrowser is true if User-Agent starts as every browser's does.
 	IsFromBrowser bool

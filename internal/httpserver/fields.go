@@ -13,6 +13,11 @@ func (r *Request) addField(name, value []byte) {
 		r.CMCD = append(append(r.CMCD, value...), ',')
 	case equalsFold(name, "user-agent"):
 		r.IsFromBrowser = bytes.HasPrefix(value, []byte("Mozilla/"))
+	case equalsFold(name, "cookie"):
+		if len(r.Cookie) > 0 {
+			r.Cookie = append(r.Cookie, "; "...)
+		}
+		r.Cookie = append(r.Cookie, value...)
 	case equalsFold(name, "range"):
 		r.HasRange = true
 	case equalsFold(name, "authorization"):

@@ -133,8 +133,6 @@ func (p *http1Protocol) parseRequest(input []byte) (size, rejection int) {
 			if !mergeContentLength(&contentLength, value) {
 				return 0, http.StatusBadRequest
 			}
-		case equalsFold(name, "cookie"):
-			request.Cookie = value
 		default:
 			request.addField(name, value)
 		}

@@ -69,10 +69,10 @@ func splitBlock(block []byte) (shape blockShape, path pathLiteral, hasShape bool
 
 // requestTemplate is the last block of a connection, if that was a GET request with a shape.
 type requestTemplate struct {
-	shape                                         blockShape
-	isValid, acceptsGzip, hasRange, isFromBrowser bool
-	host                                          unique.Handle[string]
-	bearerToken                                   string
+	shape                                                blockShape
+	isValid, acceptsGzip, hasRange, isFromBrowser, isTLS bool
+	host                                                 unique.Handle[string]
+	bearerToken, cookie                                  string
 }
 
 // newRequestTemplate returns the template of a block that was decoded to request and header.
@@ -85,7 +85,7 @@ func newRequestTemplate(shape blockShape, request *requestBuilder, header *heade
 	}
 	return requestTemplate{
 		shape: shape, isValid: true, acceptsGzip: request.AcceptsGzip, hasRange: request.HasRange, isFromBrowser: request.IsFromBrowser,
-		host: unique.Make(string(request.Host)), bearerToken: string(request.BearerToken),
+		host: unique.Make(string(request.Host)), bearerToken: string(request.BearerToken), cookie: string(request.Cookie), isTLS: request.IsTLS,
 	}
 }
 
@@ -93,6 +93,7 @@ func newRequestTemplate(shape blockShape, request *requestBuilder, header *heade
 func (t *requestTemplate) fillRequest(path []byte, request *requestBuilder, header *headerState) {
 	request.Method, request.Host = append(request.Method, http.MethodGet...), append(request.Host, t.host.Value()...)
 	request.BearerToken, request.HasRange, request.IsFromBrowser = append(request.BearerToken, t.bearerToken...), t.hasRange, t.isFromBrowser
+	request.Cookie, request.IsTLS = append(request.Cookie, t.cookie...), t.isTLS
 	request.target, request.AcceptsGzip, header.pseudoFields = append(request.target, path...), t.acceptsGzip, requiredPseudoFields
 }
 

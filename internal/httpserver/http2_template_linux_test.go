@@ -26,8 +26,8 @@ func (p *http2Protocol) describeRequest(block []byte) (description string, isVal
 		return "", false
 	}
 	request := &p.connection.loop.request
-	return fmt.Sprintf("%q %q %q %q %q %t %t %t %t %d", request.Method, request.target, request.Host, request.CMCD, request.BearerToken,
-		request.HasRange, request.IsFromBrowser, request.AcceptsGzip, p.header.isMalformed, p.header.pseudoFields&requiredPseudoFields), true
+	return fmt.Sprintf("%q %q %q %q %q %q %t %t %t %t %t %d", request.Method, request.target, request.Host, request.CMCD, request.BearerToken, request.Cookie,
+		request.IsTLS, request.HasRange, request.IsFromBrowser, request.AcceptsGzip, p.header.isMalformed, p.header.pseudoFields&requiredPseudoFields), true
 }
 
 // compareWithDecoder requires the same requests with and without templates.
@@ -71,6 +71,7 @@ func TestTemplatesMatchTheDecoder(t *testing.T) {
 	others := rapid.SampledFrom([]hpack.HeaderField{
 		{Name: "accept-encoding", Value: "gzip"}, {Name: "accept-encoding", Value: "br"}, {Name: "cmcd-request", Value: "bl=1"},
 		{Name: "range", Value: "bytes=0-"}, {Name: "user-agent", Value: "Mozilla/5.0"}, {Name: "authorization", Value: "Bearer a"},
+		{Name: "x-forwarded-proto", Value: "https"}, {Name: "cookie", Value: "a=1"},
 		{Name: "Upper"}, {Name: ":path", Value: "/"}, {Name: "x-large", Value: strings.Repeat("x", 4000)},
 	})
 	rapid.Check(t, func(t *rapid.T) {

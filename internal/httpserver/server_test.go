@@ -65,6 +65,9 @@ func (e *testExchange) Start(request *Request) {
 	if e.path == "/identity" {
 		e.path, e.echo = "/echo", fmt.Appendf(nil, "%s %d", request.BearerToken, request.ConnectionValue.Add(1))
 	}
+	if e.path == "/cookie" {
+		e.path, e.echo = "/echo", fmt.Appendf(nil, "%s", request.Cookie)
+	}
 	e.server.activeCount.Add(1)
 }
 
@@ -359,4 +362,19 @@ func TestSilentConnectionsTimeOut(t *testing.T) {
 		_, err = io.ReadAll(reader)
 		assert.NoError(t, err, "after input %q", test.input)
 	}
+}
+
+func TestCookie(t *testing.T) {
+	forEachVariant(t, Options{}, func(t *testing.T, _ *testServer, client testClient) {
+		for range 4 {
+			request, err := http.NewRequest(http.MethodGet, client.baseURL+"/cookie", nil)
+			require.NoError(t, err)
+			request.Header.Set("Cookie", "a=1; b=2")
+			response, err := client.Do(request)
+			require.NoError(t, err)
+			body, _ := io.ReadAll(response.Body)
+			require.NoError(t, response.Body.Close())
+			assert.Equal(t, "a=1; b=2", string(body))
+		}
+	})
 }

@@ -57,7 +57,7 @@ func (h standardHandler) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	exchange := h.options.NewExchange()
 	converted := Request{
 		Method: []byte(request.Method), Path: []byte(request.URL.EscapedPath()), Query: []byte(request.URL.RawQuery),
-		Host: []byte(request.Host), IsTLS: request.TLS != nil, Cookie: []byte(request.Header.Get("Cookie")),
+		Host: []byte(request.Host), IsTLS: request.TLS != nil,
 	}
 	if !request.Close {
 		converted.ConnectionValue = request.Context().Value(connectionValueKey{}).(*atomic.Int64)
