@@ -126,7 +126,7 @@ func appendMediaPlaylist(text []byte, track media.Track, window []*media.IndexEn
 	if offset, found := findStartOffset(window); found {
 		text = append(appendSeconds(append(text, "#EXT-X-START:TIME-OFFSET="...), offset), ",PRECISE=YES\n"...)
 	}
-	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", ToSequenceNumber(window[0].Segment), window[0].DiscontinuitySequence)
+	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", ToSequenceNumber(window[0].Segment), toDiscontinuitySequence(window[0]))
 	for start := 0; start < len(window); {
 		end := start + 1
 		for end < len(window) && window[end].PartInSegment != 0 {

@@ -40,7 +40,7 @@ func TestRenderVideoPlaylist(t *testing.T) {
 	}
 	timeline.Entries[6].Tracks[1].DurationTicks = 18018
 	assert.Equal(t, mediaPlaylistHeader+fmt.Sprintf(`#EXT-X-MEDIA-SEQUENCE:67108864
-#EXT-X-DISCONTINUITY-SEQUENCE:0
+#EXT-X-DISCONTINUITY-SEQUENCE:1048576
 #EXT-X-MAP:URI="init-%08x.mp4"
 #EXT-X-PROGRAM-DATE-TIME:2027-01-08T12:00:00.000Z
 #EXT-X-PART:DURATION=0.20000,URI="4294967296.m4s?fallback=slate",INDEPENDENT=YES
@@ -165,4 +165,18 @@ func TestSteeringCloneHasEveryReplacement(t *testing.T) {
 	assert.JSONEq(t, `[{"BASE-ID": "local", "ID": "b", "URI-REPLACEMENT": {"HOST": "b.example", "PARAMS": {},
 		"PER-VARIANT-URIS": {"v0": "https://b.example:8443/live/c/v0/playlist.m3u8"},
 		"PER-RENDITION-URIS": {"audio": "https://b.example:8443/live/c/audio/playlist.m3u8"}}}]`, string(text))
+}
+
+func TestNewGenerationIncreasesTheDiscontinuitySequence(t *testing.T) {
+	renderSequence := func(generation uint32, discontinuityCount uint64) (sequence int32) {
+		entry := newTimeline(1).Entries[0]
+		entry.Index, entry.Segment, entry.DiscontinuitySequence = media.FirstIndex(generation), media.FirstIndex(generation), discontinuityCount
+		_, value, _ := strings.Cut(renderText(t, media.TrackAudio, []*media.IndexEntry{entry}), "#EXT-X-DISCONTINUITY-SEQUENCE:")
+		_, err := fmt.Sscan(value, &sequence)
+		require.NoError(t, err)
+		return sequence
+	}
+	for generation := range uint32(31) {
+		assert.Greater(t, renderSequence(generation+1, 0), renderSequence(generation, 100_000))
+	}
 }

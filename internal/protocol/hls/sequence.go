@@ -9,6 +9,11 @@ const (
 	// generationBits is the distance between the first numbers of two
 	// generations, which is two years of segments.
 	generationBits = 26
+	// generationPeriod is the number of generations after which sequence numbers wrap.
+	generationPeriod = 1 << (sequenceBits - generationBits)
+	// discontinuityBits is generationBits for discontinuity sequence numbers. It is
+	// smaller, because players use them as array indexes.
+	discontinuityBits = 20
 )
 
 // ToSequenceNumber returns the media sequence number of an IndexEntry.Segment.
@@ -17,6 +22,12 @@ const (
 func ToSequenceNumber(segment uint64) uint64 {
 	generation := media.GenerationOf(segment)
 	return (uint64(generation)<<generationBits + segment - media.FirstIndex(generation)) % (1 << sequenceBits)
+}
+
+// toDiscontinuitySequence returns the discontinuity sequence number of entry. It
+// increases across generations, because each has a timeline that starts at 0.
+func toDiscontinuitySequence(entry *media.IndexEntry) uint64 {
+	return uint64(media.GenerationOf(entry.Index)%generationPeriod)<<discontinuityBits + entry.DiscontinuitySequence
 }
 
 // CountSegmentsAfter returns how far sequenceNumber is after segment, an
