@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/admission"
+	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/periodic"
@@ -88,12 +89,9 @@ func (a *admitter) run(ctx context.Context) {
 // update passes a sample with the event loops' lag to the controller.
 func (a *admitter) update(lag httpserver.Lag) {
 	s := a.service
-	sample := admission.Sample{ViewerCount: s.CountViewers()}
-	// An operator can change the capacity of a running node.
-	self, isMember := a.loadNeighborhood().Members.FindNode(s.env.Self.Name)
-	if !isMember {
-		self = s.env.Self
-	}
+	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins()}
+	a.loadNeighborhood()
+	self := s.getSelf()
 	if self.Capacity.EgressBitsPerSecond > 0 {
 		sample.Audiences = s.listAudiences()
 	}
@@ -148,11 +146,9 @@ func (a *admitter) pollNeighbor(ctx context.Context, name string, request admiss
 	}
 }
 
-// checkJoin returns the redirect or refusal of a request for an entry point, or nil.
-func (a *admitter) checkJoin(request *httpserver.Request, channel string) *failure {
-	if _, isReconnect := findParameter(request.Query, "from"); isReconnect {
-		return nil
-	}
+// checkJoin returns the redirect or refusal of a new join, or nil.
+// A redirect has token in its query, unless that is empty.
+func (a *admitter) checkJoin(request *httpserver.Request, channel, token string) *failure {
 	digits, _ := findParameter(request.Query, redirectsParameter)
 	redirectCount, _ := parseNumber(digits, 10)
 	redirectCount = min(redirectCount, admission.MaxRedirects)
@@ -161,7 +157,7 @@ func (a *admitter) checkJoin(request *httpserver.Request, channel string) *failu
 	decision := a.controller.DecideJoin(a.readClock(), int(redirectCount))
 	a.mutex.Unlock()
 	if target, found := members.FindNode(decision.Target); found {
-		return a.newRedirect(request, target, string(decision.Reason), redirectCount)
+		return a.newRedirect(request, token, target, string(decision.Reason), redirectCount)
 	}
 	if decision.Reason != "" {
 		a.service.metrics.joins.WithLabelValues("refused").Inc()
@@ -172,20 +168,23 @@ func (a *admitter) checkJoin(request *httpserver.Request, channel string) *failu
 	}
 	if _, isSteerable := findParameter(request.Query, "steer"); isSteerable && redirectCount == 0 {
 		if node, found := a.findSteeringTarget(channel); found {
-			return a.newRedirect(request, node, "steered", redirectCount)
+			return a.newRedirect(request, token, node, "steered", redirectCount)
 		}
-		if node := a.selectSiteNode(channel); selectURL(node, true) != selectURL(a.service.env.Self, true) {
-			return a.newRedirect(request, node, "steered", redirectCount)
+		if node := a.selectSiteNode(channel); selectURL(node, true) != selectURL(a.service.getSelf(), true) {
+			return a.newRedirect(request, token, node, "steered", redirectCount)
 		}
 	}
 	a.service.metrics.joins.WithLabelValues("admitted").Inc()
 	return nil
 }
 
-func (a *admitter) newRedirect(request *httpserver.Request, node cluster.Node, reason string, redirectCount uint64) *failure {
+func (a *admitter) newRedirect(request *httpserver.Request, token string, node cluster.Node, reason string, redirectCount uint64) *failure {
 	a.service.metrics.joins.WithLabelValues("redirected").Inc()
 	query, _ := url.ParseQuery(string(request.Query)) // The valid parameters are kept.
 	query.Set(redirectsParameter, strconv.FormatUint(redirectCount+1, 10))
+	if token != "" {
+		query.Set(auth.TokenParameter, token)
+	}
 	location := selectURL(node, usesTLS(request)) + string(request.Path) + "?" + query.Encode()
 	return newFailure(http.StatusTemporaryRedirect, "join at site "+node.Site,
 		httpserver.NewField("Location", location), httpserver.NewField(push.HeaderRefusal, reason))

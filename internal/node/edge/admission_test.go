@@ -373,3 +373,19 @@ func FuzzParseRoute(f *testing.F) {
 		require.LessOrEqual(t, len(appendUnescaped(nil, path)), len(path))
 	})
 }
+
+func TestHLSJoinsCountBeforeTheirFirstCensus(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 2}})
+	f.putParts(1)
+	f.addHeader("User-Agent", "Mozilla/5.0")
+	first, second := f.startGet("index.m3u8?"), f.startGet("index.m3u8?")
+	f.service.admission.update(httpserver.Lag{})
+	assert.Equal(t, "full", f.get("session").header.Get(push.HeaderRefusal))
+	f.putParts(15)
+	assert.Equal(t, []int{http.StatusOK, http.StatusOK}, []int{(<-first).status, (<-second).status})
+	f.waitUntil("joins that fetch no part stop counting", func() bool {
+		f.service.takeCensus(f.service.now())
+		f.service.admission.update(httpserver.Lag{})
+		return f.get("session").status == http.StatusOK
+	})
+}

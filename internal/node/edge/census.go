@@ -83,6 +83,10 @@ func (c *channel) takeCensus() (census channelCensus) {
 type nodeCensus struct {
 	channels   map[string]channelCensus
 	hlsViewers int
+	// expectedHLSViewers is hlsViewers of the previous census plus joinCount, the LL-HLS joins since.
+	expectedHLSViewers, joinCount int
+	// uncountedJoins are those of the last two intervals that hlsViewers does not include yet.
+	uncountedJoins int
 }
 
 // takeCensus counts viewers, releases what they no longer use and updates the gauges.
@@ -104,7 +108,12 @@ func (s *Service) takeCensus(now time.Time) {
 		}
 	}
 	result.hlsViewers = hlsViewers.sum()
+	previous, joinCount := s.census.Load(), int(s.recentJoins.Load())
+	result.expectedHLSViewers = previous.hlsViewers + joinCount
+	result.uncountedJoins = max(0, min(previous.expectedHLSViewers+joinCount-result.hlsViewers, previous.joinCount+joinCount))
+	result.joinCount = joinCount
 	s.census.Store(result)
+	s.recentJoins.Add(-int64(joinCount))
 	s.metrics.channels.Set(float64(len(result.channels)))
 	for track := media.TrackAudio; int(track) < media.TrackCount; track++ {
 		s.metrics.viewers.WithLabelValues("push", track.String()).Set(float64(pushViewers[track]))

@@ -44,7 +44,9 @@ type channel struct {
 	view   atomic.Pointer[view]
 	usage  usage
 	// renderMutex lets one exchange at a time render a playlist.
-	renderMutex sync.Mutex
+	renderMutex      sync.Mutex
+	subscriptionTime time.Time
+	showChecker      showChecker
 
 	mutex        sync.Mutex // guards the fields below
 	subscription subscription
@@ -57,6 +59,9 @@ type channel struct {
 	requestTime    [media.TrackCount]time.Time
 	firstEntryTime time.Time
 	listingTime    time.Time
+	// minListedIndex has the newest index at the time when each playlist was demanded.
+	// An older slot may be listable from an earlier demand, but viewers have seen later ones.
+	minListedIndex [media.TrackCount]uint64
 	// incomplete is the newest slot while it lacks something that is demanded.
 	// isCoalescing is true if the previous slot was complete within coalescingTimeout.
 	incomplete   *slot
@@ -69,7 +74,7 @@ type channel struct {
 }
 
 func newChannel(service *Service, record *cluster.Channel) *channel {
-	c := &channel{id: record.ID, service: service}
+	c := &channel{id: record.ID, service: service, subscriptionTime: service.now()}
 	for track := range c.next.requestedFrom {
 		c.next.requestedFrom[track] = noIndex
 	}
@@ -118,7 +123,7 @@ func (c *channel) addSlot(added *slot) {
 			added.tracks[track].deadline.Store(max(now.Add(videoTimeout).UnixNano(), c.requestTime[track].Add(backfillTimeout).UnixNano()))
 		}
 	}
-	c.next.window = append(slices.Clip(c.trimWindow(now)), added)
+	c.next.window, c.next.showCheck = append(slices.Clip(c.trimWindow(now)), added), showCheck{}
 	c.next.reachable = c.subscription.Reachable().With(media.TrackAudio).With(media.TrackSlate)
 	c.next.available = c.subscription.Available().With(media.TrackAudio).With(media.TrackSlate) &^ c.absences.update(entry)
 	c.next.available = c.service.admission.withholdRenditions(c.next.available, added.formats)
@@ -209,6 +214,8 @@ func (c *channel) retire() {
 	// An idle connection's exchange may still refer to c, and must not hold its media.
 	c.dropSlots(len(c.next.window))
 	c.view.Store(new(c.next))
+	// After a pause of the process, a request may still be waiting for its timeout.
+	c.signal.Broadcast(httpserver.AllTopics)
 }
 
 // alarm is the earliest of several times.
@@ -307,7 +314,7 @@ func (c *channel) decideOutcomes(track media.Track, now time.Time, wakeup *alarm
 // advanceListing lists the newest slot of track that can be served.
 func (c *channel) advanceListing(track media.Track, now time.Time, wakeup *alarm) {
 	for _, slot := range slices.Backward(c.next.window) {
-		if listed := c.next.listed[track]; listed != nil && listed.entry.Index >= slot.entry.Index {
+		if listed := c.next.listed[track]; listed != nil && listed.entry.Index >= slot.entry.Index || slot.entry.Index < c.minListedIndex[track] {
 			return
 		}
 		state := &slot.tracks[track]
@@ -325,7 +332,7 @@ func (c *channel) advanceListing(track media.Track, now time.Time, wakeup *alarm
 // updateStatus renews the status on a change, at each segment and as the heartbeat.
 func (c *channel) updateStatus(now time.Time, wakeup *alarm) {
 	health, contentAge := c.service.health.Load(), c.next.contentAge(now)
-	isDegraded := health.isUnhealthy() || contentAge > c.next.budget
+	isDegraded := health.isUnhealthy() || contentAge > c.next.budget || c.next.showCheck.result == showUnavailable
 	if previous := c.next.status; previous != nil {
 		isDue, lastSendTime := false, previous.time
 		if newest := c.next.newest(); newest != nil && newest.arrivalTime.After(previous.time) {

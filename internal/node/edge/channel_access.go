@@ -14,7 +14,7 @@ import (
 const (
 	// closeDelay is how long a channel that an operator has ended stays open for
 	// its viewers, so that they get the last saved entries and the events in them.
-	closeDelay = time.Second
+	closeDelay = 1500 * time.Millisecond
 	// maxDeferredPuts is about 3 s of the entries, parts and playlists of every track.
 	maxDeferredPuts = 200
 	// recordTimeout limits one attempt to get a newer record from the channel's replicas.
@@ -81,11 +81,7 @@ func (c *channel) applyRecord(record *cluster.Channel) {
 		c.next.budget = cluster.DefaultBudget
 	}
 	c.applyClosure(record)
-	oldest := record.ReplicaSet
-	if len(record.EarlierSets) > 0 {
-		oldest = record.EarlierSets[0]
-	}
-	c.firstIndex, c.endIndex = max(c.firstIndex, media.FirstIndex(oldest.Generation)), media.FirstIndex(record.Generation+1)
+	c.firstIndex, c.endIndex = max(c.firstIndex, media.FirstIndex(getOldestGeneration(record))), media.FirstIndex(record.Generation+1)
 	if position, _ := c.next.search(c.firstIndex); position > 0 {
 		c.dropSlots(position)
 	}
@@ -96,6 +92,13 @@ func (c *channel) applyRecord(record *cluster.Channel) {
 	}
 }
 
+func getOldestGeneration(record *cluster.Channel) uint32 {
+	if len(record.EarlierSets) > 0 {
+		return record.EarlierSets[0].Generation
+	}
+	return record.Generation
+}
+
 // explainEndOfShow returns the reason for a push response that has sent a show's last entry.
 func (c *channel) explainEndOfShow() push.EndReason {
 	if c.isEnded.Load() {
@@ -104,9 +107,27 @@ func (c *channel) explainEndOfShow() push.EndReason {
 	return push.EndOfShow
 }
 
+// updateCloseTime applies a change of record in the directory.
+func (s *Service) updateCloseTime(record *cluster.Channel) {
+	if record.Ended && !record.Deleted {
+		s.closeTimes.LoadOrStore(record.ID, time.Now().Add(closeDelay))
+	} else {
+		s.closeTimes.Delete(record.ID)
+	}
+}
+
+// getTimeUntilClose returns what remains of closeDelay for the ended channel id.
+func (s *Service) getTimeUntilClose(id string) time.Duration {
+	if closeTime, found := s.closeTimes.Load(id); found {
+		return time.Until(closeTime.(time.Time))
+	}
+	return closeDelay // The record has yet to reach updateCloseTime.
+}
+
 func (c *channel) applyClosure(record *cluster.Channel) {
 	c.isEnded.Store(record.Ended)
-	if record.Deleted || !record.Ended || len(c.next.window) == 0 {
+	delay := c.service.getTimeUntilClose(c.id)
+	if record.Deleted || !record.Ended || delay <= 0 {
 		c.next.isClosed, c.closeTimer = record.Deleted || record.Ended, nil
 		return
 	}
@@ -114,7 +135,7 @@ func (c *channel) applyClosure(record *cluster.Channel) {
 		return
 	}
 	var timer *time.Timer
-	timer = time.AfterFunc(closeDelay, func() {
+	timer = time.AfterFunc(delay, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.closeTimer == timer {

@@ -58,3 +58,25 @@ func TestEntryIsWithheldUntilItsAccessVersionArrives(t *testing.T) {
 	f.waitUntil("the entry is published", func() bool { return f.openChannel().view.Load().find(entry.Index) != nil })
 	require.Equal(t, http.StatusUnauthorized, f.get("audio/%d.m4s", entry.Index).status)
 }
+
+func TestNewConnectionGetsTheLastEntriesOfAnEndedChannel(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.client.Transport = &http.Transport{DisableKeepAlives: true}
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Ended: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
+	f.waitUntil("a new join is refused", func() bool { return f.get("session").status == http.StatusGone })
+	last := f.timeline.Next()
+	last.EndOfShow = true
+	f.putEntry(last)
+	require.Contains(t, f.get(reloadPath, "audio", last.Segment, 0).body, "#EXT-X-ENDLIST")
+	f.openPush("push?tracks=&from=%d", last.Index).expect("entry 0", "end channel_closed")
+	f.waitUntil("delivery stops", func() bool { return f.get("audio/%d.m4s", last.Index).status == http.StatusGone })
+}
+
+func TestCutOffNodeDoesNotDenyAChannel(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Ended: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
+	f.waitUntil("a new join is refused", func() bool { return f.get("session").status == http.StatusGone })
+	f.source.isUnreachable.Store(true)
+	require.Equal(t, http.StatusServiceUnavailable, f.get("session").status)
+	require.Equal(t, http.StatusServiceUnavailable, f.getURL(f.findURL("edge-a")+"/live/other/session").status)
+}

@@ -12,7 +12,7 @@ const (
 	// trackIdleTimeout keeps a track or playlist demanded after its last request.
 	trackIdleTimeout = 4 * time.Second
 	// channelIdleTimeout keeps a channel subscribed after its last request. It
-	// exceeds the time for which any request waits.
+	// exceeds requestTimeout. Requests that last longer are counted in usage.
 	channelIdleTimeout = 8 * time.Second
 )
 
@@ -57,6 +57,8 @@ type usage struct {
 	pushResponses [media.TrackCount]atomic.Int32
 	// starvedResponses counts those of pushResponses whose latest video part was omitted.
 	starvedResponses [media.TrackCount]atomic.Int32
+	// waitingJoins counts the requests for a multivariant playlist in progress.
+	waitingJoins atomic.Int64
 	// servedParts counts parts served over LL-HLS since the last census.
 	servedParts [media.TrackCount]atomic.Int32
 	// playerBuffer comes from CMCD, and roundTrip from the sockets of joins.
@@ -127,6 +129,9 @@ func (c *channel) requirePlaylist(current *view, track media.Track, now time.Tim
 	c.usage.playlists[track].renew(now)
 	if !current.demandedPlaylists.Contains(track) {
 		c.mutex.Lock()
+		if newest := c.next.newest(); newest != nil {
+			c.minListedIndex[track] = newest.entry.Index
+		}
 		c.setDemand(c.next.demandedTracks, c.next.demandedPlaylists.With(track))
 		c.publish(now)
 		c.mutex.Unlock()

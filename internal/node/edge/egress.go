@@ -51,8 +51,8 @@ func (a *admitter) reduceRenditions(available media.TrackSet, formats *formats, 
 func (s *Service) listAudiences() (audiences []admission.Audience) {
 	census := s.census.Load()
 	for _, channel := range s.listChannels() {
-		if newest := channel.view.Load().newest(); newest != nil && !newest.entry.EndOfShow {
-			audiences = channel.appendAudiences(audiences, newest.formats, census.channels[channel.id].hlsViewers)
+		if current := channel.view.Load(); len(current.window) > 0 && !current.hasShowEnded() {
+			audiences = channel.appendAudiences(audiences, current.newest().formats, census.channels[channel.id].hlsViewers)
 		}
 	}
 	return audiences

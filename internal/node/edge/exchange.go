@@ -56,9 +56,11 @@ type requestState struct {
 	// isBrowser is true for a script in a page, and for a browser's own player, which reads segments.
 	isBrowser      bool
 	hasTokenInPath bool
-	continuity     continuity
-	reload         reloadPosition
-	playerReport   plan.PlayerReport
+	// isWaitingJoin is true while the request counts in waitingJoins.
+	isWaitingJoin bool
+	continuity    continuity
+	reload        reloadPosition
+	playerReport  plan.PlayerReport
 	// join is set on entry points, the steering manifest and playlists that accept a move.
 	join *joinRequest
 	push *pushStream
@@ -115,6 +117,7 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	if e.resource.isEntryPoint() {
 		e.channel.usage.roundTrip.observe(request.MeasureRoundTrip())
 	}
+	e.setWaitingJoin(e.resource == resourceMultivariant || e.resource == resourceAudioOnly)
 	e.service.metrics.recordCMCD(request, &e.channel.usage)
 	e.continuity.freshTime = request.ConnectionValue
 	// Browsers' own players and ffmpeg request a playlist as they do a media file.
@@ -144,18 +147,26 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 func (e *exchange) openChannel(request *httpserver.Request, id string) *failure {
 	e.channel = nil
 	record, found := e.service.env.Directory.FindChannel(id)
+	_, isReconnect := findParameter(request.Query, "from")
+	isNewJoin := e.resource.isEntryPoint() && !isReconnect
+	isClosed := found && record.Ended && (isNewJoin || e.service.getTimeUntilClose(id) <= 0)
 	switch {
-	case !found && e.service.env.Directory.Revision() == 0:
-		return failureBehind
+	case (!found || isClosed) && !e.service.hasCurrentDirectory():
+		return failureStaleDirectory
 	case !found:
 		return failureUnknownChannel
 	case record.Private && !e.isAuthorized(record, e.startTime):
 		return failureUnauthorized
-	case record.Ended:
+	case isClosed:
 		return failureClosed
 	}
-	if e.resource.isEntryPoint() {
-		if failure := e.service.admission.checkJoin(request, id); failure != nil {
+	if isNewJoin {
+		// Clients omit the Authorization header when they follow a redirect to another origin.
+		var token string
+		if record.Private && e.grant.token == string(request.BearerToken) {
+			token = e.grant.token
+		}
+		if failure := e.service.admission.checkJoin(request, id, token); failure != nil {
 			return failure
 		}
 	}
@@ -210,6 +221,8 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 	case e.push != nil && (denial == nil || e.push.hasStarted):
 		e.pollPush(output, current, denial, now)
 		return nil
+	case current.isClosed && !e.service.hasCurrentDirectory():
+		return failureStaleDirectory
 	case denial != nil:
 		return denial
 	}
@@ -242,6 +255,7 @@ func (e *exchange) Finish() {
 	if e.push != nil {
 		e.countPushResponse(-1)
 	}
+	e.setWaitingJoin(false)
 	e.requestState = requestState{}
 }
 
@@ -268,6 +282,10 @@ func (e *exchange) sendHeader(output *httpserver.Output, statusCode int, fields 
 
 // sendBody sends a complete, successful response.
 func (e *exchange) sendBody(output *httpserver.Output, body []byte, contentType, cacheControl *httpserver.Field) {
+	if e.channel.record.Load().Private {
+		// A cache checks no token, and its key does not have one from the Authorization header.
+		cacheControl = fieldNoStore
+	}
 	e.sendHeader(output, http.StatusOK, contentType, cacheControl)
 	if contentType != typeVideo {
 		output.SetUrgent()

@@ -23,20 +23,14 @@ var (
 	fieldHealthy   = httpserver.NewConstantField(push.HeaderState, push.StateHealthy)
 	fieldDegraded  = httpserver.NewConstantField(push.HeaderState, push.StateDegraded)
 	fieldFallback  = httpserver.NewConstantField(push.HeaderFallback, "slate")
+	fieldSilence   = httpserver.NewConstantField(push.HeaderFallback, "silence")
 	fieldHold      = httpserver.NewField(hls.HeaderHold, "1")
 	fieldWithdrawn = httpserver.NewField(push.HeaderWithdrawn, "1")
 
-	fieldNoStore = httpserver.NewConstantField("Cache-Control", "no-store")
-	// fieldCacheBriefly lets a cache collapse requests for a URL with one content.
-	fieldCacheBriefly = httpserver.NewConstantField("Cache-Control", "max-age=1")
-	// fieldCacheInProxies is for a playlist that ends with a complete segment. video.js
-	// requests its URL again, and would get it from the browser's cache for 1 s.
-	fieldCacheInProxies = httpserver.NewConstantField("Cache-Control", "max-age=0, s-maxage=1")
-	fieldImmutable      = httpserver.NewField("Cache-Control", "max-age=86400, immutable")
-	fieldGzip           = httpserver.NewConstantField("Content-Encoding", "gzip")
-	fieldVary           = httpserver.NewConstantField("Vary", "Accept-Encoding")
-	fieldRetryAfter     = httpserver.NewField("Retry-After", "1")
-	fieldChallenge      = httpserver.NewField("WWW-Authenticate", `Bearer realm="livedge"`)
+	fieldGzip       = httpserver.NewConstantField("Content-Encoding", "gzip")
+	fieldVary       = httpserver.NewConstantField("Vary", "Accept-Encoding")
+	fieldRetryAfter = httpserver.NewField("Retry-After", "1")
+	fieldChallenge  = httpserver.NewField("WWW-Authenticate", `Bearer realm="livedge"`)
 
 	typePlaylist = httpserver.NewConstantField("Content-Type", "application/vnd.apple.mpegurl")
 	typeAudio    = httpserver.NewConstantField("Content-Type", "audio/mp4")
@@ -67,6 +61,7 @@ var (
 	failureClosed         = newFailure(http.StatusGone, "an operator has ended the channel")
 	failureExpired        = newFailure(http.StatusGone, "the media is older than max_content_age")
 	failureBehind         = newFailure(http.StatusServiceUnavailable, "this edge does not have the requested position yet", fieldRetryAfter)
+	failureStaleDirectory = newFailure(http.StatusServiceUnavailable, "the state of the channel is unknown: this edge has no current directory", fieldRetryAfter)
 	failureInvalidReload  = newFailure(http.StatusBadRequest, "_HLS_msn and _HLS_part must be non-negative integers, and _HLS_part requires _HLS_msn")
 	failureDistantReload  = newFailure(http.StatusBadRequest, "_HLS_msn or _HLS_part is too far beyond the end of the playlist")
 )

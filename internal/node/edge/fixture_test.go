@@ -19,7 +19,9 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/mediatest"
 	"github.com/sobel-market/livedge/internal/node/feed"
+	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/planclient"
+	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -77,6 +79,8 @@ type fixture struct {
 	clock    atomic.Int64
 	timeline *mediatest.Timeline
 	client   *http.Client
+	// showStatus is the answer of the channel's origin, which is unreachable while it is nil.
+	showStatus atomic.Pointer[ingest.ShowStatus]
 	// partPadding is added to each video part.
 	partPadding int
 }
@@ -100,7 +104,7 @@ func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fix
 	f.service, err = newService(node.Environment, f.source, plans)
 	require.NoError(t, err)
 	f.service.now = func() time.Time { return time.Unix(0, f.clock.Load()) }
-	f.service.coalescingTimeout = 0
+	f.service.coalescingTimeout, f.service.getShowStatus = 0, f.getShowStatus
 	f.timeline = mediatest.NewTimeline(f.service.now().Add(-pipelineDelay))
 	listener, err := node.Listen(node.Self.HTTPURL)
 	require.NoError(t, err)
@@ -115,6 +119,13 @@ func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fix
 	}
 	t.Cleanup(f.client.CloseIdleConnections)
 	return f
+}
+
+func (f *fixture) getShowStatus(context.Context, *service.Environment, string) (ingest.ShowStatus, error) {
+	if status := f.showStatus.Load(); status != nil {
+		return *status, nil
+	}
+	return ingest.ShowStatus{}, context.DeadlineExceeded
 }
 
 func (f *fixture) openChannel() *channel {

@@ -58,9 +58,16 @@ func (s *Service) updateHealth(now time.Time) {
 		if current.status.isDegraded {
 			degradedCount++
 		}
-		if current.isWarm && !current.isClosed && !current.newest().entry.EndOfShow {
-			shows.Total++
+		isRunning := current.isWarm && !current.isClosed && !current.hasShowEnded()
+		if isRunning || current.showCheck.result == showUnavailable {
+			channel.requireShowCheck(current, now.Add(-stalledCheckInterval), now)
+		}
+		if isRunning {
 			maxContentAge = max(maxContentAge, current.contentAge(now))
+		}
+		// A show that has stopped at its origin says nothing about this node.
+		if isRunning && current.showCheck.result != showInterrupted {
+			shows.Total++
 			if lag := current.lag(now); lag > current.budget {
 				if shows.Late++; lag > s.limits.unlist {
 					shows.Stalled++
@@ -70,11 +77,10 @@ func (s *Service) updateHealth(now time.Time) {
 			}
 		}
 	}
-	self, _ := s.env.Directory.Members().FindNode(s.env.Self.Name)
 	next := &health{
 		isIsolated: !s.source.IsUpstreamReachable() && now.UnixNano()-s.lastEntryTime.Load() > int64(isolationTimeout),
 		impairment: s.impairment.Update(time.Duration(now.UnixNano()), shows),
-		isDraining: self.Draining || s.isLeaving.Load(),
+		isDraining: s.getSelf().Draining || s.isLeaving.Load(),
 	}
 	s.metrics.maxContentAge.Set(maxContentAge.Seconds())
 	s.metrics.degradedChannels.Set(float64(degradedCount))
@@ -90,6 +96,11 @@ func (s *Service) updateHealth(now time.Time) {
 	for _, channel := range channels {
 		channel.refresh()
 	}
+}
+
+// hasCurrentDirectory reports whether the node would know of a channel that was created or opened again.
+func (s *Service) hasCurrentDirectory() bool {
+	return s.env.Directory.IsCurrent() && s.source.IsUpstreamReachable()
 }
 
 func (s *Service) checkReadiness() error {

@@ -1,20 +1,30 @@
 package edge
 
 import (
+	"time"
+
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
+// moveRepeatInterval is the period of a draining node's moves. A player ignores one on a
+// new response, which a load balancer may have sent to this node again.
+const moveRepeatInterval = time.Second
+
 // writeMove asks the viewer of a push response to continue elsewhere, if it is one
 // of those that should. A viewer is counted, and told, on the response with its audio.
-func (e *exchange) writeMove(output *httpserver.Output, current *view) {
-	if e.push.hasSentMove || !current.status.isMoving && !e.push.request.Tracks.Contains(media.TrackAudio) {
+func (e *exchange) writeMove(output *httpserver.Output, current *view, now time.Time) {
+	isDue := e.push.moveTime.IsZero() && e.push.request.Tracks.Contains(media.TrackAudio)
+	if current.status.isMoving {
+		isDue = now.Sub(e.push.moveTime) >= moveRepeatInterval
+	}
+	if !isDue {
 		return
 	}
 	if target, isMoving := e.service.admission.takeMove(current.status.isMoving); isMoving {
 		output.Write(push.Move{URL: selectURL(target, e.join.isTLS), Site: target.Site}.AppendTo(nil))
-		e.push.hasSentMove = true
+		e.push.moveTime = now
 	}
 }
 

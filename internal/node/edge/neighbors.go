@@ -10,7 +10,7 @@ import (
 func (a *admitter) loadNeighborhood() *admission.Neighborhood {
 	current, members := a.neighborhood.Load(), a.service.env.Directory.Members()
 	if current == nil || current.Members != members {
-		current = admission.NewNeighborhood(members, a.service.env.Self)
+		current = admission.NewNeighborhood(members, a.service.getSelf())
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.controller.SetNeighbors(current.ListNeighbors())

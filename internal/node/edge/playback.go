@@ -39,7 +39,7 @@ func (p *playback) takeCensus(current *view, census *channelCensus) (result play
 	p.mutex.Unlock()
 	newest := current.newest()
 	switch {
-	case current.isClosed || newest != nil && newest.entry.EndOfShow:
+	case current.isClosed || newest != nil && current.hasShowEnded():
 		p.hlsViewerCount = 0
 	case census.entryCount == 0 || newest != nil && newest.entry.Hold:
 		result.isStalled, result.heldHLSViewers = true, max(p.hlsViewerCount-census.hlsViewers.sum(), 0)

@@ -39,9 +39,6 @@ func (p *reloadPosition) parse(query []byte) *failure {
 // isReachedBy reports whether a playlist that ends at last, a slot of slots, answers the request.
 func (p reloadPosition) isReachedBy(slots window, last *slot) bool {
 	switch distance := hls.CountSegmentsAfter(p.sequenceNumber, last.entry.Segment); {
-	case last.entry.EndOfShow:
-		// A later position belongs to a show that this node has not seen yet.
-		return distance <= 0 || distance == 1 && p.part == 0
 	case distance != 0:
 		return distance < 0
 	case p.hasPart:
@@ -76,7 +73,7 @@ const (
 type continuity struct {
 	// freshTime is when the request's connection last got a playlist or a fresh response, in Unix
 	// nanoseconds, with freshBit set for the latter. It is nil if a proxy opened the
-	// connection for this request alone. A cookie then takes its place.
+	// connection for this request alone.
 	freshTime *atomic.Int64
 	// isFresh is true if the request has waited for an entry that the node did not have.
 	isFresh bool
@@ -109,20 +106,19 @@ func (c *continuity) wasRecentlyFresh(now time.Time) bool {
 	return freshTime&freshBit != 0 && now.UnixNano()-freshTime&^freshBit < int64(continuityTimeout)
 }
 
+// checkReload requires the cookie, because a proxy may share a connection among
+// viewers. A reader of segments, whose join was timed, has no cookie yet.
 func (c *continuity) checkReload(request *httpserver.Request, node string, now time.Time) {
-	if c.freshTime != nil {
-		c.isContinuous = c.wasRecentlyFresh(now)
-	} else {
-		c.isContinuous = bytes.Contains(request.Cookie, []byte(formatNodeCookie(node)))
+	hasCookie := bytes.Contains(request.Cookie, []byte(formatNodeCookie(node)))
+	if c.isContinuous = hasCookie; c.freshTime != nil {
+		c.isContinuous = (hasCookie || request.HasRange) && c.wasRecentlyFresh(now)
 	}
 }
 
 // addCookie adds the field that checkReload needs to a playlist response.
 func (c *continuity) addCookie(output *httpserver.Output, node string) {
-	if c.freshTime == nil {
-		// Expiry has a resolution of 1 s in some clients.
-		output.AddFields(httpserver.NewField("Set-Cookie", formatNodeCookie(node)+"; Max-Age=2"))
-	}
+	// Expiry has a resolution of 1 s in some clients.
+	output.AddFields(httpserver.NewField("Set-Cookie", formatNodeCookie(node)+"; Max-Age=2"))
 }
 
 func formatNodeCookie(node string) string {
@@ -136,11 +132,13 @@ func formatNodeCookie(node string) string {
 // gets the first version that was cut later. A continuous viewer gets the newest
 // version that this node can have shown it. Either version must have a complete
 // segment, because ffmpeg gives up on a playlist without one.
-func (e *exchange) isAnsweredBy(current *view, last *slot) bool {
+func (e *exchange) isAnsweredBy(current *view, last *slot, now time.Time) bool {
 	switch {
+	case last.entry.EndOfShow:
+		return last == current.newest() && e.isAnsweredByEnd(current, now)
 	case e.reload.hasSegment:
 		return e.reload.isReachedBy(current.window, last)
-	case last.entry.EndOfShow || e.service.cachesPlaylists:
+	case e.service.cachesPlaylists:
 		return true
 	}
 	segmentStart, found := current.search(last.entry.Index - uint64(last.entry.PartInSegment))
@@ -155,6 +153,14 @@ func (e *exchange) isAnsweredBy(current *view, last *slot) bool {
 	return !slices.ContainsFunc(current.window[next:], func(later *slot) bool {
 		return !later.arrivalTime.After(e.startTime) && (!e.track.IsVideo() || e.readsSegments || later.hasVideoOutcome())
 	})
+}
+
+// isAnsweredByEnd is isAnsweredBy for a newest slot that ends its show. Unless the
+// request has a position in that show, its viewer may have seen the next one elsewhere.
+func (e *exchange) isAnsweredByEnd(current *view, now time.Time) bool {
+	last := current.newest()
+	return e.reload.hasSegment && hls.CountSegmentsAfter(e.reload.sequenceNumber, last.entry.Segment) <= 0 ||
+		!last.cutTime().Before(e.startTime) || e.continuity.isContinuous || e.confirmShowEnd(current, now)
 }
 
 // hasVideoOutcome reports whether the playlist of some rendition can list s.

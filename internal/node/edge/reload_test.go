@@ -162,3 +162,56 @@ func TestBearerTokenOpensAPrivateChannel(t *testing.T) {
 	f.client.Transport = direct
 	assert.Equal(t, http.StatusUnauthorized, f.get("session").status, "the connection keeps no grant")
 }
+
+func TestReloadOfAnotherViewerOnAPooledConnectionWaits(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.client.Transport = &http.Transport{MaxConnsPerHost: 1}
+	f.client.Jar, _ = cookiejar.New(nil)
+	f.putParts(13)
+	first := f.startGet("audio/playlist.m3u8?")
+	last := f.putParts(1)
+	assertEndsAt(t, <-first, last)
+	hint := f.startGet("audio/%d.m4s?", last.Index+1)
+	assertPending(t, hint)
+	f.putParts(1)
+	require.Equal(t, http.StatusOK, (<-hint).status)
+
+	f.client.Jar = nil
+	other := f.startGet("audio/playlist.m3u8?")
+	assertPending(t, other)
+	last = f.putParts(1)
+	assertEndsAt(t, <-other, last)
+}
+
+func TestReleasedRenditionResumesAtTheNewestEntry(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	watched := f.putParts(10)
+	assertEndsAt(t, f.get(reloadPath, "v0", watched.Segment, 0), watched)
+	f.putParts(22)
+	f.service.takeCensus(f.service.now())
+	require.Zero(t, f.openChannel().view.Load().demandedTracks)
+	var entries []*media.IndexEntry
+	for range 10 {
+		entries = append(entries, f.putEntry(f.timeline.Next()))
+	}
+	reload := f.startGet(reloadPath, "v0", watched.Segment, 0)
+	assertPending(t, reload)
+	for _, entry := range entries {
+		f.putVideo(entry)
+	}
+	assertEndsAt(t, <-reload, entries[len(entries)-1])
+}
+
+func TestWaitingJoinKeepsItsChannelSubscribed(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.addHeader("Range", "bytes=0-")
+	join, channel := f.startGet("index.m3u8?"), f.openChannel()
+	for range 1 + segmentReaderTiming.timeout/(200*time.Millisecond) {
+		entry := f.timeline.Next()
+		entry.Tracks[1].Keyframe = false
+		f.clock.Add(int64(entry.Duration))
+		channel.PutEntry(entry, f.makePart(media.TrackAudio, entry.Index))
+		f.service.takeCensus(f.service.now())
+	}
+	assert.Equal(t, http.StatusOK, (<-join).status)
+}

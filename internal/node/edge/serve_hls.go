@@ -24,7 +24,7 @@ const (
 func (v *view) isCurrent(now time.Time) bool { return v.isWarm && v.lag(now) < currentLag }
 
 func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now time.Time) *failure {
-	if current.isWarm && current.newest().formats[e.track] == nil {
+	if current.isLive(now, e.service.limits) && current.newest().formats[e.track] == nil {
 		return failureUnknownMedia
 	}
 	current = e.channel.requirePlaylist(current, e.track, now)
@@ -32,24 +32,24 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 	if e.reload.hasSegment && current.isCurrent(now) && e.reload.isFarBeyond(current.newest().entry) {
 		return failureDistantReload
 	}
-	if last == nil || !current.isWarm || !e.isAnsweredBy(current, last) {
-		if len(current.window) == 0 && !e.reload.hasSegment {
-			return e.waitOrFail(output, now, current.explainNoShow())
-		}
-		return e.waitOrFail(output, now, failureBehind)
+	if len(current.window) == 0 && !e.reload.hasSegment {
+		return e.waitOrFail(output, now, e.explainNoShow(current, now))
 	}
-	version := e.channel.loadPlaylist(current, e.track, last, now)
-	if version == nil && last.entry.EndOfShow {
-		return failureExpired
+	var version *playlistVersion
+	isListable := len(current.window) > 0 && current.newest().age(now) < e.service.limits.unlist
+	if last != nil && current.isWarm && e.isAnsweredBy(current, last, now) {
+		version = e.channel.loadPlaylist(current, e.track, last, now)
+		isListable = version != nil
 	}
 	if version == nil {
+		if !isListable && e.confirmShowEnd(current, now) {
+			return failureExpired
+		}
 		return e.waitOrFail(output, now, failureBehind)
 	}
 	body, cacheControl := version.Gzip, fieldNoStore
 	if e.reload.hasSegment {
-		if cacheControl = fieldCacheBriefly; current.endsSegment(last) {
-			cacheControl = fieldCacheInProxies
-		}
+		cacheControl = fieldRevalidate
 	}
 	if !e.acceptsGzip {
 		var err error
@@ -73,17 +73,26 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 }
 
 // explainNoShow returns the failure for a channel of which the node has no live media.
-func (v *view) explainNoShow() *failure {
-	if v.status.isDegraded {
-		return failureBehind
+func (e *exchange) explainNoShow(current *view, now time.Time) *failure {
+	if e.confirmShowEnd(current, now) {
+		return failureNoShow
 	}
-	return failureNoShow
+	return failureBehind
+}
+
+// explainMissing returns the failure for e.number, which precedes next and is not in
+// the window. It may have been skipped upstream, while other nodes still list it.
+func (e *exchange) explainMissing(next *slot, now time.Time) *failure {
+	if next.age(now) >= e.service.limits.expire || media.GenerationOf(e.number) < getOldestGeneration(e.channel.record.Load()) {
+		return failureExpired
+	}
+	return failureBehind
 }
 
 // waitForNewer handles a request for e.number, which is beyond the window.
 // isNear is whether a viewer can know that number from a current playlist.
 func (e *exchange) waitForNewer(output *httpserver.Output, current *view, isNear bool, now time.Time) *failure {
-	if current.isCurrent(now) && media.GenerationOf(e.number) != media.GenerationOf(current.newest().entry.Index)+1 && (!isNear || current.newest().entry.EndOfShow) {
+	if current.isCurrent(now) && media.GenerationOf(e.number) != media.GenerationOf(current.newest().entry.Index)+1 && (!isNear || e.confirmShowEnd(current, now)) {
 		return failureUnknownMedia
 	}
 	if e.track.IsVideo() {
@@ -99,7 +108,7 @@ func (e *exchange) pollPart(output *httpserver.Output, current *view, now time.T
 		e.continuity.recordWait(e.startTime)
 		return e.waitForNewer(output, current, position > 0 && e.number <= current.newest().entry.Index+maxPartsAhead, now)
 	case !found:
-		return failureExpired
+		return e.explainMissing(current.window[position], now)
 	}
 	return e.pollSlots(output, current, current.window[position:position+1], now)
 }
@@ -114,7 +123,7 @@ func (e *exchange) pollSegment(output *httpserver.Output, current *view, now tim
 	case end == len(current.window) && (!found || !current.endsSegment(current.newest())):
 		return e.waitForNewer(output, current, end > 0 && e.number <= current.newest().entry.Segment+maxSegmentsAhead, now)
 	case !found || current.window[start].entry.PartInSegment != 0 || !current.endsSegment(current.window[end-1]) && !current.continuesAt(end):
-		return failureExpired
+		return e.explainMissing(current.window[start], now)
 	}
 	return e.pollSlots(output, current, current.window[start:end], now)
 }
@@ -128,25 +137,31 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 		return failureUnknownMedia
 	}
 	e.channel.requireVideo(current, e.track, slots[0].entry.Index, now)
-	hasSlate := false
+	hasSlate, hasSilence := false, false
 	for _, slot := range slots {
 		part, isSlate := e.selectPart(slot)
+		trackEntry, _ := slot.entry.FindTrack(e.track)
 		if part == nil {
-			if trackEntry, _ := slot.entry.FindTrack(e.track); !trackEntry.Present && !e.allowsSlate {
+			if !trackEntry.Present && !e.allowsSlate {
 				return failureUnknownMedia
 			}
 			return e.waitOrFail(output, now, failureBehind)
 		}
-		hasSlate = hasSlate || isSlate
+		hasSlate, hasSilence = hasSlate || isSlate, hasSilence || e.track == media.TrackAudio && !trackEntry.Present
 	}
 	servedTrack := e.track
-	if hasSlate {
+	switch {
+	case hasSlate:
 		servedTrack = media.TrackSlate
 		e.sendBody(output, nil, typeVideo, fieldNoStore)
 		output.AddFields(fieldFallback)
 		e.service.metrics.fallbacks.Inc()
-	} else {
-		e.sendBody(output, nil, selectMediaType(e.track), fieldCacheBriefly)
+	case hasSilence:
+		// The host's audio may still be saved under this index.
+		e.sendBody(output, nil, typeAudio, fieldNoStore)
+		output.AddFields(fieldSilence)
+	default:
+		e.sendBody(output, nil, selectMediaType(e.track), e.service.limits.selectCacheControl(slots[0].age(now)))
 	}
 	if slots.newest().entry.Hold {
 		output.AddFields(fieldHold)
@@ -184,7 +199,7 @@ func (e *exchange) pollInit(output *httpserver.Output, current *view, now time.T
 	if current.isWarm && !current.newest().cutTime().Before(e.startTime) {
 		return failureUnknownMedia
 	}
-	return e.waitOrFail(output, now, current.explainNoShow())
+	return e.waitOrFail(output, now, e.explainNoShow(current, now))
 }
 
 func selectMediaType(track media.Track) *httpserver.Field {

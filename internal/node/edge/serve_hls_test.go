@@ -74,7 +74,7 @@ func TestBlockingRequests(t *testing.T) {
 	next = f.putParts(1)
 	response := <-wholeSegment
 	assertEndsAt(t, response, next)
-	assert.Equal(t, "max-age=0, s-maxage=1", response.header.Get("Cache-Control"))
+	assert.Equal(t, "max-age=0", response.header.Get("Cache-Control"))
 	assert.Contains(t, listURIs(response.body), fmt.Sprintf("s%d.m4s", next.Segment))
 	assert.Equal(t, http.StatusOK, f.get("audio/s%d.m4s", next.Segment).status, "a segment is fetchable with its last part")
 	next = f.putParts(1)
@@ -238,6 +238,7 @@ func TestEndOfShow(t *testing.T) {
 	pending := f.startGet(reloadPath, "audio", previous.Segment+1, 0)
 	last := f.timeline.Next()
 	last.EndOfShow = true
+	f.showStatus.Store(&endedStatus)
 	f.putVideo(f.putEntry(last))
 	assert.True(t, strings.HasSuffix((<-pending).body, "#EXT-X-ENDLIST\n"))
 	assert.Equal(t, http.StatusOK, f.get("audio/s%d.m4s", last.Segment).status)
@@ -246,4 +247,31 @@ func TestEndOfShow(t *testing.T) {
 	response := f.get("audio/playlist.m3u8")
 	assert.Equal(t, http.StatusGone, response.status)
 	assert.Equal(t, push.StateHealthy, response.header.Get(push.HeaderState))
+}
+
+func TestSilenceIsMarkedAsAFallback(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	previous := f.putParts(4)
+	silent := f.timeline.Next()
+	silent.Tracks[0].Present = false
+	f.putEntry(silent)
+	for _, response := range []result{f.get("audio/%d.m4s", silent.Index), f.get("audio/s%d.m4s", silent.Segment)} {
+		assert.Equal(t, "silence", response.header.Get(push.HeaderFallback))
+		assert.Equal(t, "no-store", response.header.Get("Cache-Control"))
+	}
+	assert.Empty(t, f.get("audio/%d.m4s", previous.Index).header.Get(push.HeaderFallback))
+}
+
+func TestPartBeforeAShortWindowIsUnavailable(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	for range 10 {
+		f.timeline.Next()
+	}
+	f.putParts(5)
+	missing := f.timeline.Entries[5]
+	assert.Equal(t, http.StatusServiceUnavailable, f.get("audio/%d.m4s", missing.Index).status)
+	assert.Equal(t, http.StatusServiceUnavailable, f.get("audio/s%d.m4s", missing.Segment).status)
+	f.putParts(30)
+	assert.Equal(t, http.StatusGone, f.get("audio/%d.m4s", missing.Index).status)
+	assert.Equal(t, http.StatusGone, f.get("audio/s%d.m4s", missing.Segment).status)
 }

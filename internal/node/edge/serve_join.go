@@ -38,11 +38,12 @@ func (f *formats) listTracks() []media.Track {
 }
 
 func (e *exchange) pollSession(output *httpserver.Output, current *view, now time.Time) {
+	e.channel.requireShowCheck(current, now.Add(-idleCheckInterval), now)
 	if !current.isWarm && now.Sub(e.startTime) < sessionTimeout {
 		output.Wait(&e.channel.signal, httpserver.Topic(media.TrackIndex))
 		return
 	}
-	self := e.service.env.Self
+	self := e.service.getSelf()
 	baseURL := e.join.getBaseURL(self)
 	channelURL := push.ChannelURL(baseURL, e.channel.id, e.selectToken(current))
 	session := push.Session{

@@ -12,7 +12,7 @@ import (
 
 func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, now time.Time) *failure {
 	if !current.isLive(now, e.service.limits) {
-		return e.waitOrFail(output, now, current.explainNoShow())
+		return e.waitOrFail(output, now, e.explainNoShow(current, now))
 	}
 	if e.awaitsKeyframe(current.window, now) {
 		output.Wait(&e.channel.signal, httpserver.Topic(media.TrackIndex))
@@ -59,8 +59,22 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 		playlist.StartDistance = hls.FindStartDistance(hls.SelectWindow(current.listEntries(), e.service.limits.maxContentAge))
 	}
 	e.continuity.recordResponse(now)
+	e.service.recentJoins.Add(1)
+	e.setWaitingJoin(false)
 	e.sendBody(output, playlist.Render(), typePlaylist, fieldNoStore)
 	return nil
+}
+
+func (e *exchange) setWaitingJoin(isWaiting bool) {
+	if isWaiting == e.isWaitingJoin {
+		return
+	}
+	change := int64(-1)
+	if e.isWaitingJoin = isWaiting; isWaiting {
+		change = 1
+	}
+	e.channel.usage.waitingJoins.Add(change)
+	e.service.waitingJoins.Add(change)
 }
 
 // isInPage reports whether the player is a script in a browser.

@@ -69,7 +69,7 @@ func (s *Service) listEdges(request *httpserver.Request) (push.EdgeList, error) 
 	case region != s.env.Self.Region && !slices.Contains(members.Regions(), region):
 		return push.EdgeList{}, fmt.Errorf("region %.80q must be one of %q", region, members.Regions())
 	}
-	local := s.env.Self
+	local := s.getSelf()
 	if channel != "" {
 		if err := cluster.ValidateName("channel", channel); err != nil {
 			return push.EdgeList{}, err

@@ -35,8 +35,12 @@ type pushStream struct {
 	request push.Request
 	// hasStarted is true once the header is sent, and isPositioned once
 	// nextEntry and nextVideo are valid.
-	hasStarted, isPositioned      bool
-	hasSentMove, hasSentLastEntry bool
+	hasStarted, isPositioned bool
+	hasSentLastEntry         bool
+	// moveTime is when the last move was sent.
+	moveTime time.Time
+	// newestIndex is that of the newest entry at the last Poll.
+	newestIndex uint64
 	// isStarved is true while the response counts in usage.starvedResponses.
 	isStarved bool
 	// gapCause is set while video waits for a keyframe.
@@ -109,6 +113,11 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 		index := current.findJoinSlot(leadingTrack, now.Add(-e.service.limits.unlist), now.Add(-stream.request.Delay)).entry.Index
 		stream.isPositioned, stream.nextEntry, stream.nextVideo = true, index, index
 	}
+	e.channel.requireShowCheck(current, now.Add(-idleCheckInterval), now)
+	if e.hasMissedEnd(current, now) {
+		endPush(output, e.channel.explainEndOfShow())
+		return
+	}
 	// While a cold channel receives its backlog, the newest entry says nothing about what is too old.
 	if !stream.isPositioned || len(current.window) == 0 || !current.isWarm && stream.request.MaxBacklog > 0 {
 		e.channel.requireVideo(current, e.track, noIndex, now)
@@ -137,6 +146,14 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 	output.Wait(&e.channel.signal, httpserver.Topic(e.track))
 }
 
+// hasMissedEnd reports whether the show is over, and the node has nothing left that it may send.
+func (e *exchange) hasMissedEnd(current *view, now time.Time) bool {
+	stream, limits := e.push, e.service.limits
+	return stream.isPositioned && current.searchYounger(stream.nextEntry, limits.unlist, now) == len(current.window) &&
+		(e.track == media.TrackIndex || stream.nextVideo >= stream.nextEntry || current.searchYounger(stream.nextVideo, limits.abandon, now) == len(current.window)) &&
+		e.confirmShowEnd(current, now)
+}
+
 func (e *exchange) findEndReason(denial *failure) push.EndReason {
 	switch {
 	case denial == failureClosed:
@@ -162,20 +179,25 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 			output.SetUrgent()
 		}
 	}
-	if stream.sentStatus != current.status {
+	// The channel renews no status while entries arrive, but not every entry is sent.
+	needsHeartbeat := false
+	if newest := current.newest(); newest != nil && newest.entry.Index != stream.newestIndex {
+		stream.newestIndex, needsHeartbeat = newest.entry.Index, !stream.isPositioned || newest.entry.Index < stream.nextEntry || newest.age(now) >= e.service.limits.unlist
+	}
+	if stream.sentStatus != current.status || needsHeartbeat {
 		available := current.available
 		if newest := current.newest(); newest != nil {
 			available = e.service.admission.reduceRenditions(available, newest.formats, stream.rank)
 			e.planSubstitute(current, available)
 		}
-		if stream.hasStarted && available == current.status.available {
+		if stream.hasStarted && !needsHeartbeat && available == current.status.available {
 			output.Write(current.status.pushMessage)
 		} else {
 			output.Write(current.encodeStatus(current.status, available, now))
 		}
 	}
 	stream.hasStarted, stream.sentStatus = true, current.status
-	e.writeMove(output, current)
+	e.writeMove(output, current, now)
 }
 
 // explainJump returns the cause of a jump from index to first.

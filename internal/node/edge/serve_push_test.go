@@ -234,3 +234,23 @@ func TestViewerWhoseVideoIsOmittedCountsAsAudioOnly(t *testing.T) {
 	f.putParts(2)
 	waitForRung(topTrack)
 }
+
+func TestPushThatWaitsForItsPositionHasHeartbeats(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	last := f.putParts(6)
+	viewer := f.openPush("push?tracks=audio&from=%d", last.Index+10)
+	for range 2 {
+		f.putParts(2)
+		require.IsType(t, push.Status{}, viewer.readMessage())
+	}
+}
+
+func TestDrainingNodeRepeatsItsMove(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.service.isLeaving.Store(true)
+	f.service.updateHealth(f.service.now())
+	viewer := f.openPush("push?tracks=&from=%d", f.putParts(1).Index)
+	viewer.expect("move ", "entry 0")
+	f.advanceClock(time.Second)
+	viewer.expect("move ")
+}

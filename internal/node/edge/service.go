@@ -24,6 +24,7 @@ import (
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/feed"
+	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/periodic"
@@ -75,6 +76,9 @@ type Service struct {
 	metrics      *metrics
 	admission    *admitter
 	assets       assets
+	// getShowStatus asks the origin or the replicas of a channel.
+	getShowStatus      func(ctx context.Context, env *service.Environment, channel string) (ingest.ShowStatus, error)
+	showCheckSemaphore chan struct{}
 	// healthyCMSD and degradedCMSD are the values of CMSD-Dynamic (CTA-5006).
 	healthyCMSD, degradedCMSD *httpserver.Field
 	// coalescingTimeout is 0 if SafeguardWriteCoalescing is disabled.
@@ -91,6 +95,11 @@ type Service struct {
 	lastEntryTime atomic.Int64
 	// pushViewers counts those of pushResponses that carry audio.
 	pushResponses, pushViewers atomic.Int64
+	// waitingJoins counts the requests for a multivariant playlist in progress, and
+	// recentJoins those answered since the last census. Neither have fetched parts that a census has counted.
+	waitingJoins, recentJoins atomic.Int64
+	// closeTimes maps the ID of each channel that an operator has ended to the time.Time at which delivery stops.
+	closeTimes sync.Map
 	// isLeaving asks push viewers to move, and isStopping ends their responses.
 	isLeaving, isStopping atomic.Bool
 
@@ -141,6 +150,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 		degradedCMSD:    httpserver.NewConstantField("CMSD-Dynamic", fmt.Sprintf("%q;du", env.Self.Site)),
 		cachesPlaylists: env.Config.Testing.IsDisabled(SafeguardPlaylistFreshness),
 		channels:        map[string]*channel{},
+		getShowStatus:   ingest.GetShowStatus, showCheckSemaphore: make(chan struct{}, maxConcurrentShowChecks),
 	}
 	if !env.Config.Testing.IsDisabled(SafeguardWriteCoalescing) {
 		s.coalescingTimeout = coalescingTimeout
@@ -216,11 +226,20 @@ func (s *Service) waitForPushResponses(ctx context.Context, timeout time.Duratio
 
 func (s *Service) applyUpdate(update cluster.Update) {
 	for _, record := range update.Channels {
+		s.updateCloseTime(record)
 		if channel := s.findChannel(record.ID); channel != nil {
 			channel.setRecord(record)
 		}
 	}
 	s.directorySignal.Broadcast(httpserver.AllTopics)
+}
+
+// getSelf returns this node as the directory has it, because an operator can change a running node.
+func (s *Service) getSelf() cluster.Node {
+	if self, isMember := s.env.Directory.Members().FindNode(s.env.Self.Name); isMember {
+		return self
+	}
+	return s.env.Self
 }
 
 func (s *Service) findChannel(id string) *channel {
@@ -259,7 +278,7 @@ func (s *Service) openChannel(record *cluster.Channel, now time.Time) *channel {
 
 // retireIfIdle unsubscribes from channel if no viewer uses it.
 func (s *Service) retireIfIdle(channel *channel, now time.Time) bool {
-	if channel.usage.pushResponses[media.TrackIndex].Load() > 0 {
+	if channel.usage.pushResponses[media.TrackIndex].Load() > 0 || channel.usage.waitingJoins.Load() > 0 {
 		channel.usage.channel.renew(now)
 	}
 	if !channel.usage.channel.isIdle(now, channelIdleTimeout) {

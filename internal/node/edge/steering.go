@@ -63,5 +63,5 @@ func (a *admitter) selectSiteNode(channel string) cluster.Node {
 		a.ownerJoins.allowJoin(a.service.now(), channel, max(1, maxOwnerJoins/nodeCount), ownerWindow) {
 		return owner
 	}
-	return env.Self
+	return a.service.getSelf()
 }

@@ -33,6 +33,7 @@ type view struct {
 	isClosed, isPrivate bool
 	budget              time.Duration
 	status              *status
+	showCheck           showCheck
 }
 
 // status is the state that viewers are told.
@@ -128,8 +129,8 @@ func (w window) findJoinSlot(track media.Track, earliest, latest time.Time) *slo
 
 // contentAge returns the time since the end of the newest entry was captured,
 // or 0 if no show is running.
-func (w window) contentAge(now time.Time) time.Duration {
-	if newest := w.newest(); newest != nil && !newest.entry.EndOfShow {
+func (v *view) contentAge(now time.Time) time.Duration {
+	if newest := v.newest(); newest != nil && !v.hasShowEnded() {
 		return newest.age(now) - newest.entry.Duration
 	}
 	return 0
@@ -161,6 +162,5 @@ func newAgeLimits(maxContentAge time.Duration) ageLimits {
 
 // isLive reports whether a new viewer can start playing.
 func (v *view) isLive(now time.Time, limits ageLimits) bool {
-	newest := v.newest()
-	return v.isWarm && newest != nil && !newest.entry.EndOfShow && newest.age(now) < limits.unlist
+	return v.isWarm && !v.lacksLiveMedia(now, limits)
 }
