@@ -125,6 +125,9 @@ func (s *Service) takeCensus(now time.Time) {
 func (s *Service) fillReport(report *plan.Report) {
 	report.Degraded = s.health.Load().isUnhealthy()
 	for id, census := range s.census.Load().channels {
+		if census.hasEnded {
+			continue
+		}
 		channelReport := report.Channel(id)
 		for track := range media.TrackCount {
 			channelReport.Viewers[track] = census.pushViewers[track] + census.hlsViewers[track]

@@ -29,6 +29,8 @@ type playbackCensus struct {
 	players []plan.PlayerReport
 	// isStalled is true if the node had no media from the host to send, so that every viewer holds.
 	isStalled bool
+	// hasEnded is true if no show is live, so that the viewers use no capacity that placement allocates.
+	hasEnded bool
 	// heldHLSViewers fetch no parts, by which LL-HLS viewers are otherwise counted.
 	heldHLSViewers int
 }
@@ -39,8 +41,8 @@ func (p *playback) takeCensus(current *view, census *channelCensus) (result play
 	p.mutex.Unlock()
 	newest := current.newest()
 	switch {
-	case current.isClosed || newest != nil && current.hasShowEnded():
-		p.hlsViewerCount = 0
+	case current.isClosed || current.hasShowEnded():
+		p.hlsViewerCount, result.hasEnded = 0, true
 	case census.entryCount == 0 || newest != nil && newest.entry.Hold:
 		result.isStalled, result.heldHLSViewers = true, max(p.hlsViewerCount-census.hlsViewers.sum(), 0)
 	case census.entryCount < nominalPartsPerCensus:
