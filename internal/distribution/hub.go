@@ -244,7 +244,7 @@ func (h *Hub) Drain(ctx context.Context) {
 	}
 }
 
-// IsUpstreamReachable reports whether some regional node that the hub watches is not silent.
+// IsUpstreamReachable reports whether some regional node that the hub watches is neither silent nor, for an edge, cut off itself.
 func (h *Hub) IsUpstreamReachable() bool { return !h.isIsolated.Load() }
 
 func (h *Hub) listStreams() []*stream {

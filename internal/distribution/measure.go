@@ -78,7 +78,7 @@ func (m *meter) measureReady(r *row, track media.Track) {
 func (h *Hub) AddToReport(report *plan.Report) {
 	for _, s := range h.listStreams() {
 		s.mutex.Lock()
-		if !s.isRemoved && s.window.manifest.Last() != nil {
+		if last := s.window.manifest.Last(); !s.isRemoved && last != nil && !last.EndOfShow {
 			s.meter.addToReport(report.Channel(s.channel))
 		}
 		s.meter.measurements = measurements{}

@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,9 @@ func (v *verdict) shedsInbound() bool { return v.PeerCutoff < bandBackfill.getFi
 func (v *verdict) shedsLowestRendition() bool {
 	return v.Cutoff < transport.NewPriority(transport.Video, 1, 0)
 }
+
+// shedsLiveVideo reports whether the link to the peer lacks capacity for the live parts of watched renditions.
+func (v *verdict) shedsLiveVideo() bool { return v.Cutoff < bandDetour.getFirstPriority() }
 
 // isInboundFull reports whether the peer sheds anything towards this node, and so transport.RedundantAudio.
 func (v *verdict) isInboundFull() bool { return v.PeerCutoff != transport.NoCutoff }
@@ -235,7 +239,9 @@ func (s *peerSet) poll(now time.Time) {
 	peers := s.list
 	s.mutex.Unlock()
 	h, members := s.hub, s.hub.Directory.Members()
-	var regionalCount, silentCount int
+	var regionalCount int
+	// A relay that is cut off from the other regions has no media, and neither has the rest of its site.
+	var heardSites, isolatedSites []string
 	// The queue is this node's own if it is on the paths from two sites, and on all that are heard.
 	queuedSite, hasQueuedSites, hasFreePath := "", false, false
 	for _, p := range peers {
@@ -247,9 +253,14 @@ func (s *peerSet) poll(now time.Time) {
 			continue
 		}
 		regionalCount++
-		switch verdict := p.verdict.Load(); {
-		case verdict.Silent:
-			silentCount++
+		verdict := p.verdict.Load()
+		if verdict.Silent {
+			continue
+		}
+		if heardSites = append(heardSites, node.Site); h.Tier == TierEdge && verdict.isIsolated {
+			isolatedSites = append(isolatedSites, node.Site)
+		}
+		switch {
 		case !verdict.Alive || node.Site == h.Self.Site:
 		case now.Sub(verdict.queuedAt) < returnDelay:
 			queuedSite = cmp.Or(queuedSite, node.Site)
@@ -258,7 +269,7 @@ func (s *peerSet) poll(now time.Time) {
 			hasFreePath = true
 		}
 	}
-	h.isIsolated.Store(regionalCount > 0 && silentCount == regionalCount)
+	h.isIsolated.Store(regionalCount > 0 && !slices.ContainsFunc(heardSites, func(site string) bool { return !slices.Contains(isolatedSites, site) }))
 	if h.isBacklogged.Store(hasQueuedSites && !hasFreePath || h.Network.GetLag() > queueThreshold); !h.isBacklogged.Load() {
 		s.unloadedAt = now
 	}

@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -18,9 +19,12 @@ const (
 	placementDwell = 30 * time.Second
 	// moveTimeout ends a move that no part confirms, as when the host pauses.
 	moveTimeout = 2 * time.Second
-	// withdrawalTime is how long a watched rendition continues after a cap
-	// excludes it, so that its viewers reach a keyframe of a lower one.
-	withdrawalTime = 4500 * time.Millisecond
+	// A watched rendition continues for at least withdrawalTime after a cap excludes it, and until
+	// a keyframe of the next lower one that leaves its viewers switchTime to request it.
+	// maxWithdrawalTime applies if the host sends no such keyframe.
+	withdrawalTime    = 4500 * time.Millisecond
+	switchTime        = time.Second
+	maxWithdrawalTime = time.Minute
 )
 
 // placement is the cut of a stream on an edge node.
@@ -31,7 +35,7 @@ type placement struct {
 	active, target plan.Assignment
 	moveIndex      uint64
 	movedAt        time.Time
-	// withdrawn are the capped tracks that continue until withdrawalTime after movedAt.
+	// withdrawn are the capped tracks that continue until isWithdrawalOver.
 	withdrawn media.TrackSet
 	// isPending is set until the planned assignment is active.
 	isPending bool
@@ -61,7 +65,7 @@ func (p *placement) update() {
 	if s.hub.Tier != TierEdge {
 		return
 	}
-	if p.withdrawn &= s.need.demanded; now.Sub(p.movedAt) > withdrawalTime {
+	if p.withdrawn &= s.need.demanded; p.withdrawn != 0 && p.isWithdrawalOver() {
 		p.withdrawn = 0
 	}
 	if p.moveIndex != 0 {
@@ -92,6 +96,19 @@ func (p *placement) update() {
 	}
 	s.hub.warmUpCount.Add(1)
 	p.target, p.moveIndex, p.movedAt = planned, max(s.window.next, s.route.primary.newest+1), now
+}
+
+// isWithdrawalOver reports whether the viewers of the withdrawn tracks have been able to leave them without a gap.
+func (p *placement) isWithdrawalOver() bool {
+	w, elapsed := &p.stream.window, p.stream.now.Sub(p.movedAt)
+	_, capped := p.filterRenditions(p.active)
+	if allowed := w.renditions &^ capped; allowed != 0 && withdrawalTime < elapsed && elapsed < maxWithdrawalTime {
+		highest := media.Track(bits.TrailingZeros8(uint8(allowed)))
+		return slices.ContainsFunc(w.rows, func(r *row) bool {
+			return r.createdAt.Sub(p.movedAt) >= switchTime && r.index+dueRowCount < w.next && r.startsWithKeyframe(highest)
+		})
+	}
+	return elapsed > withdrawalTime
 }
 
 // observeCut finishes the move when a saved index record shows that the relay

@@ -112,3 +112,36 @@ func TestEntryRuleCapsANewFeedUntilThePlanPlacesIt(t *testing.T) {
 		require.Equal(t, allTracks, v.Available())
 	})
 }
+
+func TestCappedRenditionContinuesUntilAKeyframeOfTheLowerOne(t *testing.T) {
+	const keyframeInterval = 50
+	simulate(t, 1, func(s *simulation) {
+		s.startHost(testChannel).editEntry.Store(new(func(entry *media.IndexEntry) {
+			for position := range entry.Tracks {
+				entry.Tracks[position].Keyframe = entry.Index%keyframeInterval == 0
+			}
+		}))
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(2 * time.Second)
+		s.setAssignment(plan.Assignment{Cut: plan.DefaultCut, RenditionCap: 1}, true)
+		time.Sleep(keyframeInterval * partDuration)
+		v.requireComplete(topTrack, 0, keyframeInterval-1, steadyPause)
+		require.Equal(t, newTrackSet(middleTrack, lowTrack), v.Reachable())
+	})
+}
+
+func TestEndedShowIsNotReported(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		const lastIndex = 9
+		h := s.startHost(testChannel)
+		h.editEntry.Store(new(func(entry *media.IndexEntry) {
+			entry.EndOfShow = entry.Index == lastIndex
+			h.isStalled.Store(entry.Index > lastIndex)
+		}))
+		s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(time.Second)
+		require.Len(t, s.getReport(TierEdge, "b-edge-0").Channels, 1)
+		time.Sleep(2 * time.Second)
+		require.Empty(t, s.getReport(TierEdge, "b-edge-0").Channels)
+	})
+}

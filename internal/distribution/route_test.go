@@ -286,3 +286,15 @@ func TestRelayPrefersTheOriginUnlessItIsMuchFarther(t *testing.T) {
 		require.Equal(t, expected, names)
 	}
 }
+
+func TestEdgeInACutOffRegionIsIsolated(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		s.startHost(testChannel)
+		s.startViewer("d-edge-0", testChannel, topDemand)
+		for _, isIsolated := range []bool{false, true, false} {
+			s.setIsolated(isIsolated, "d-0", "d-1", "d-edge-0")
+			time.Sleep(3 * time.Second)
+			require.Equal(t, !isIsolated, s.hubs[TierEdge]["d-edge-0"].IsUpstreamReachable())
+		}
+	})
+}

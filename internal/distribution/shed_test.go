@@ -123,3 +123,24 @@ func TestPartsFromAShortCutoffCanBeRequestedAfterwards(t *testing.T) {
 		v.requireComplete(topTrack, first, h.newest.Load()-1, steadyPause)
 	})
 }
+
+func TestJoinGetsTheWholeWindowWhileTheLinkCarriesLiveVideo(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		s.startHost("ch1")
+		s.startViewer("b-edge-0", "ch1", Demand{})
+		s.hubs[TierRelay]["b-0"].Subscribe(testChannel, &viewer{t: s.t})
+		time.Sleep(10 * time.Second)
+		s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) {
+			link.videoBitsPerSecond = 5_000_000
+			link.demands = append(link.demands, linkDemand{time.Now(), bandBackfill.getFirstPriority(), 1_000_000})
+		})
+		time.Sleep(2 * TickInterval)
+		listedIndex := h.newest.Load() - uint64(5*time.Second/partDuration)
+		v := s.startViewer("b-edge-0", testChannel, Demand{})
+		time.Sleep(partDuration)
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		require.LessOrEqual(t, v.entries[0].Index, listedIndex)
+	})
+}

@@ -185,6 +185,8 @@ type host struct {
 	stalledReplica atomic.Pointer[string]
 	// isStalled keeps the parts from every replica.
 	isStalled atomic.Bool
+	// editEntry, if set, changes each entry before it is published.
+	editEntry atomic.Pointer[func(*media.IndexEntry)]
 	// newest is the newest index that is cut.
 	newest atomic.Uint64
 }
@@ -217,6 +219,9 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 func (h *host) publishPart(ctx context.Context, index uint64) bool {
 	record := &media.IndexRecord{Entry: *newEntry(index), OriginState: []byte("state"), Audio: newPayload(media.TrackAudio, index, 1600)}
 	record.Entry.CaptureTime = time.Now()
+	if editEntry := h.editEntry.Load(); editEntry != nil {
+		(*editEntry)(&record.Entry)
+	}
 	if h.channel != testChannel {
 		record.Entry.Tracks = record.Entry.Tracks[:1] // The other channels only add to the count, and need no video.
 		record.Entry.Configs = record.Entry.Configs[:min(len(record.Entry.Configs), 1)]

@@ -16,7 +16,7 @@ import (
 const (
 	// maxFanOut is the number of nodes of its site that an owner feeds directly.
 	maxFanOut = 8
-	// shortWindow is the span of past entries that a subscriber without a recent position gets in a trial or over a full link.
+	// shortWindow is the span of past entries that a subscriber without a recent position gets in a trial or over a link that sheds live video.
 	shortWindow = 1500 * time.Millisecond
 	// recentPartCount parts span about outageThreshold.
 	recentPartCount = 3 * livePartCount
@@ -103,12 +103,12 @@ func (sub *subscriber) updateShedKey() {
 }
 
 // startIndexTrack sends the index records that a new subscriber lacks. One that
-// joins gets the window, or only its end in a trial or over a full link, and at
-// least back to its position, which is then that of its own subscribers.
+// joins gets the window, or only its end in a trial or over a link that sheds live video,
+// and at least back to its position, which is then that of its own subscribers.
 func (sub *subscriber) startIndexTrack() {
 	w, lacking := &sub.stream.window, sub.ranges[media.TrackIndex]
 	// What one node of a site has listed, all of them must be able to serve.
-	isLimited := sub.depth == 0 && (sub.mode == modeTrial || sub.peer.verdict.Load().isOutboundFull())
+	isLimited := sub.depth == 0 && (sub.mode == modeTrial || sub.peer.verdict.Load().shedsLiveVideo())
 	isRecent := lacking.from != 0 && lacking.from+recentPartCount > w.newestSaved
 	if sub.joining.Contains(media.TrackIndex) || isLimited && !isRecent {
 		if sub.windowStart = w.oldest; isLimited {
