@@ -52,6 +52,7 @@ type flight struct {
 	awaitedCount                         int
 	awaitedSince, waitingSince           time.Duration
 	latestRTT, smoothedRTT, rttDeviation time.Duration
+	rttSampleTime                        time.Duration
 	hasRTT                               bool
 	reordering                           time.Duration
 	onAcknowledgedOrLost                 func(datagram *sentDatagram)
@@ -139,7 +140,7 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 				SentAt: datagram.sentAt, ArrivedAt: arrivedAt, SentCount: newest + 1,
 				SentBytes: datagram.totalBytes, BulkBytes: datagram.totalBulkBytes, ReceivedBytes: receivedBytes,
 			}
-			f.observeRTT(max(now-datagram.sentAt-ackDelay, 0))
+			f.observeRTT(now, max(now-datagram.sentAt-ackDelay, 0))
 		}
 	}
 	// The acknowledgement left the peer when a datagram sent at horizon was due there.
@@ -171,11 +172,18 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 	return feedback, isNew
 }
 
+// staleRTTAge is the age of the last sample at which a lower one replaces smoothedRTT.
+// An idle link gets one sample a second, and would report a past delay for over 20 s.
+const staleRTTAge = 500 * time.Millisecond
+
 // observeRTT follows RFC 6298, section 2.
-func (f *flight) observeRTT(sample time.Duration) {
+func (f *flight) observeRTT(now, sample time.Duration) {
 	if f.latestRTT = sample; !f.hasRTT {
 		f.smoothedRTT, f.rttDeviation, f.hasRTT = sample, sample/8, true
 	}
 	f.rttDeviation += ((f.smoothedRTT - sample).Abs() - f.rttDeviation) / 4
-	f.smoothedRTT += (sample - f.smoothedRTT) / 8
+	if f.smoothedRTT += (sample - f.smoothedRTT) / 8; now-f.rttSampleTime >= staleRTTAge {
+		f.smoothedRTT = min(f.smoothedRTT, sample)
+	}
+	f.rttSampleTime = now
 }
