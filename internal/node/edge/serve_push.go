@@ -63,7 +63,7 @@ func (e *exchange) startPush(query []byte) *failure {
 		return newFailure(http.StatusBadRequest, err.Error())
 	}
 	e.push = &pushStream{request: request, isPositioned: request.Resume, nextEntry: request.From, nextVideo: request.From, rank: rand.Float32()}
-	if request.VideoFrom != 0 {
+	if request.VideoFrom != 0 || request.IsVideoFromZero {
 		e.push.nextVideo = request.VideoFrom
 	}
 	if request.AlignToKeyframe || !request.Resume {

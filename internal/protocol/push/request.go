@@ -23,6 +23,8 @@ type Request struct {
 	// VideoFrom is the first video index if Resume is set and VideoFrom is not
 	// zero. The default is From. It may be less than From.
 	VideoFrom uint64
+	// IsVideoFromZero distinguishes a VideoFrom of 0, a channel's first index, from the default.
+	IsVideoFromZero bool
 	// AlignToKeyframe omits video until the first keyframe at or after VideoFrom.
 	AlignToKeyframe bool
 	// AllowsSubstitute lets the edge send a lower rendition while it does not offer the requested one.
@@ -57,7 +59,7 @@ func (r Request) Encode() string {
 		return query + "&delay=" + strconv.FormatInt(r.Delay.Milliseconds(), 10)
 	}
 	query += "&from=" + strconv.FormatUint(r.From, 10)
-	if r.VideoFrom != 0 {
+	if r.VideoFrom != 0 || r.IsVideoFromZero {
 		query += "&video_from=" + strconv.FormatUint(r.VideoFrom, 10)
 	}
 	if r.MaxBacklog != 0 {
@@ -101,6 +103,7 @@ func ParseRequest(query url.Values) (Request, error) {
 			return request, fmt.Errorf("%s %.40q must be an integer from 0 to 2^%d-1", field.name, query.Get(field.name), field.bitSize)
 		}
 	}
+	request.IsVideoFromZero = query.Has("video_from") && request.VideoFrom == 0
 	request.Delay = time.Duration(delayMilliseconds) * time.Millisecond
 	request.MaxBacklog = time.Duration(backlogMilliseconds) * time.Millisecond
 	return request, nil
