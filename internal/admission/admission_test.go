@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/knownbug"
 )
 
 var testLadder = []int{2_464_000, 864_000, 364_000}
@@ -416,4 +418,13 @@ func TestEveryStateIsNormalSoonAfterRandomFaults(t *testing.T) {
 			m.requireNormal(t)
 		})
 	}
+}
+
+func TestGuestsDoNotDisplaceANodesOwnViewers(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) {
+		m := newModel(Limits{Viewers: 1000}, 100_000, "wa0", "ea0")
+		m.run(10*time.Second, func() { m.join(m.nodes[0], 100) })
+		m.run(10*time.Second, func() { m.join(m.nodes[1], 15) })
+		assert.Zero(t, m.nodes[1].refusedCount)
+	})
 }

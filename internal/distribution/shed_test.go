@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -142,5 +143,21 @@ func TestJoinGetsTheWholeWindowWhileTheLinkCarriesLiveVideo(t *testing.T) {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		require.LessOrEqual(t, v.entries[0].Index, listedIndex)
+	})
+}
+
+func TestSiteLeavesAnOwnerWhoseOwnLinksShedVideo(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-4", func(t *testing.T) {
+		simulate(t, 2, func(s *simulation) {
+			s.startHost(testChannel)
+			owner, other := s.findOwner("b")
+			v := s.startViewer(other, testChannel, topDemand)
+			time.Sleep(3 * time.Second)
+			for _, node := range s.members.WithRole(cluster.RoleRegional) {
+				s.updateLink(node.Name, owner, func(link *simulatedLink) { link.videoBitsPerSecond = 1 })
+			}
+			time.Sleep(10 * time.Second)
+			require.Equal(s.t, allTracks, v.Available())
+		})
 	})
 }

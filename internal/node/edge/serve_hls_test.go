@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -274,4 +275,16 @@ func TestPartBeforeAShortWindowIsUnavailable(t *testing.T) {
 	f.putParts(30)
 	assert.Equal(t, http.StatusGone, f.get("audio/%d.m4s", missing.Index).status)
 	assert.Equal(t, http.StatusGone, f.get("audio/s%d.m4s", missing.Segment).status)
+}
+
+func TestStockPlayerGetsVideoWhileALowerRenditionArrives(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-3", func(t *testing.T) {
+		f := newFixture(t, servicetest.Options{})
+		f.putParts(10)
+		f.source.shedTracks.Store(1 << topTrack)
+		last := f.putParts(10)
+		if f.get(reloadPath, "v0", last.Segment, 0).status == http.StatusOK {
+			assert.NotEqual(t, "slate", f.get("v0/%d.m4s?fallback=slate", last.Index).header.Get(push.HeaderFallback))
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/mediatest"
 )
@@ -179,4 +180,18 @@ func TestNewGenerationIncreasesTheDiscontinuitySequence(t *testing.T) {
 	for generation := range uint32(31) {
 		assert.Greater(t, renderSequence(generation+1, 0), renderSequence(generation, 100_000))
 	}
+}
+
+func TestChannelThatIsCreatedAgainStartsFarFromAWrap(t *testing.T) {
+	for minGeneration := range uint32(100) {
+		first := SelectFirstGeneration(minGeneration)
+		assert.GreaterOrEqual(t, first, minGeneration)
+		assert.Greater(t, ToSequenceNumber(media.FirstIndex(first+16)), ToSequenceNumber(media.FirstIndex(first)), "from generation %d", minGeneration)
+	}
+}
+
+func TestMediaSequenceIncreasesAtThe32ndGeneration(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-4", func(t *testing.T) {
+		assert.Greater(t, ToSequenceNumber(media.FirstIndex(32)), ToSequenceNumber(media.FirstIndex(31)))
+	})
 }

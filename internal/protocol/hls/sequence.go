@@ -24,6 +24,15 @@ func ToSequenceNumber(segment uint64) uint64 {
 	return (uint64(generation)<<generationBits + segment - media.FirstIndex(generation)) % (1 << sequenceBits)
 }
 
+// SelectFirstGeneration returns the generation, from minGeneration on, in which a channel starts.
+// It leaves the channel at least half of the generations between two wraps of ToSequenceNumber.
+func SelectFirstGeneration(minGeneration uint32) uint32 {
+	if remaining := generationPeriod - minGeneration%generationPeriod; remaining <= generationPeriod/2 {
+		return minGeneration + remaining
+	}
+	return minGeneration
+}
+
 // toDiscontinuitySequence returns the discontinuity sequence number of entry. It
 // increases across generations, because each has a timeline that starts at 0.
 func toDiscontinuitySequence(entry *media.IndexEntry) uint64 {
