@@ -16,6 +16,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
 )
 
 const (
@@ -126,7 +127,7 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 		}
 		replicaSet := cluster.ReplicaSet{Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC()}
 		if channel.Deleted {
-			replicaSet.Generation = channel.Generation + 1
+			replicaSet.Generation = hls.SelectFirstGeneration(channel.Generation + 1)
 		}
 		*channel = cluster.Channel{
 			ID: request.ID, Revision: channel.Revision, Region: region, StreamKeyHash: cluster.HashStreamKey(streamKey),
@@ -230,7 +231,14 @@ type propagation func(context.Context, *cluster.Channel) error
 
 // changeChannel commits change to the channel of the request's path, propagates it and writes the result.
 func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey string, propagate propagation, change func(*cluster.Channel) error) error {
-	channel, err := s.registry.UpdateChannel(r.Context(), r.PathValue("id"), change)
+	channel, err := s.registry.UpdateChannel(r.Context(), r.PathValue("id"), func(channel *cluster.Channel) error {
+		wasEnded := channel.Ended
+		err := change(channel)
+		if channel.Ended && !wasEnded {
+			channel.EndedAt = slices.MaxFunc([]time.Time{s.env.Transport.Now().UTC(), channel.EndedAt.Add(time.Microsecond)}, time.Time.Compare)
+		}
+		return err
+	})
 	if err != nil {
 		return addStatus(err)
 	}

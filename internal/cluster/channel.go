@@ -33,6 +33,8 @@ type Channel struct {
 	AccessVersion uint64 `json:"access_version,omitempty"`
 	// Ended channels accept no host and serve no live media.
 	Ended bool `json:"ended,omitempty"`
+	// EndedAt is the cluster time of the latest end, also after a reopening. No show or host session from before it continues.
+	EndedAt time.Time `json:"ended_at,omitzero"`
 	// Deleted marks a tombstone. A channel that is created again under the same
 	// ID starts at the next generation.
 	Deleted  bool          `json:"deleted,omitempty"`
