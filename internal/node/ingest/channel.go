@@ -29,6 +29,8 @@ type channel struct {
 
 	mutex       sync.Mutex // guards the fields below
 	connections map[*connection]struct{}
+	// lastSequence is the sequence of the newest connection.
+	lastSequence uint64
 	// show is nil unless this node is the origin.
 	show *show
 }
@@ -36,7 +38,8 @@ type channel struct {
 func (c *channel) addConnection(host *connection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.connections[host] = struct{}{}
+	c.lastSequence++
+	c.connections[host], host.sequence = struct{}{}, c.lastSequence
 	// The key may have changed since it was checked.
 	record, _ := c.service.env.Directory.FindChannel(c.id)
 	if c.checkConnection(host, record) {
@@ -225,12 +228,27 @@ func (c *channel) startSession(host *connection) error {
 		previous.refuse(publish.Refusal{Code: publish.CodeReplaced, Reason: client.ErrReplaced.Error()})
 	}
 	if host.hello.Lane == publish.LaneControl {
+		if previous := show.host; previous != nil && previous != host && c.disconnectOlder(previous, host) == host {
+			return nil
+		}
 		show.host, show.hostHeardAt, show.finish = host, now, nil
 	} else if host.start.Session == show.cutter.Session() {
 		return nil
 	}
 	show.cutter.Start(host.start, now)
 	return nil
+}
+
+// disconnectOlder ends and returns the older of two control lanes of one session.
+// TCP can deliver the Start of an abandoned connection after that of its successor.
+func (c *channel) disconnectOlder(first, second *connection) *connection {
+	older := first
+	if second.sequence < first.sequence {
+		older = second
+	}
+	c.detachConnection(older)
+	older.disconnect()
+	return older
 }
 
 // claimOrigin makes this node the origin, or sends the host to the node that is.

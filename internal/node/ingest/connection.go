@@ -28,6 +28,8 @@ var errNotReady = errors.New("this node cannot check the stream key, because it 
 type connection struct {
 	conn  net.Conn
 	hello publish.Hello
+	// sequence orders the connections of a channel. It is set before the first Route, and so before the host can send a Start.
+	sequence uint64
 	// start is the host's latest Start, and isClaiming is true during a claim. channel.mutex guards both.
 	start      publish.Start
 	isClaiming bool
@@ -112,14 +114,26 @@ func (c *connection) enqueue(message publish.Message, delay time.Duration) {
 	switch {
 	case c.isRefused:
 	case len(c.outbox) > maxOutboxBytes:
-		c.isRefused = true
-		_ = c.conn.SetDeadline(time.Now()) // This ends the connection without blocking.
+		c.expireDeadline()
 	default:
 		if !c.isWriting && (delay == 0 || len(c.outbox) == 0) {
 			c.flushTimer.Reset(delay)
 		}
 		c.outbox = publish.Append(c.outbox, message)
 	}
+}
+
+// disconnect ends the connection without a refusal, so a host that still uses it connects again.
+func (c *connection) disconnect() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.expireDeadline()
+}
+
+// expireDeadline ends the connection without blocking. It requires c.mutex.
+func (c *connection) expireDeadline() {
+	c.isRefused = true
+	_ = c.conn.SetDeadline(time.Now()) // A failure shows in the next read.
 }
 
 // refuse makes refusal the last message, and ends the connection after refusalTimeout.

@@ -1,0 +1,92 @@
+package ingest
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+// controlLane is a native control connection to the origin, node "a".
+type controlLane struct {
+	fixture *fixture
+	conn    net.Conn
+	reader  *publish.Reader
+	term    publish.Term
+}
+
+func (f *fixture) openControlLane() *controlLane {
+	address := strings.TrimPrefix(f.cluster.Node("a").Self.PublishURL, publish.Scheme+"://")
+	conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: f.cluster.Authority.Pool(), NextProtos: []string{publish.ALPN}})
+	require.NoError(f, err)
+	f.Cleanup(func() { conn.Close() })
+	require.NoError(f, conn.SetDeadline(time.Now().Add(testTimeout)))
+	lane := &controlLane{fixture: f, conn: conn, reader: publish.NewReader(conn)}
+	lane.sendMessages(publish.Hello{Channel: testChannel, StreamKey: testStreamKey}, publish.Claim{})
+	for {
+		route, err := readMessage[publish.Route](lane)
+		require.NoError(f, err)
+		if lane.term = route.Term; route.IsOrigin {
+			return lane
+		}
+	}
+}
+
+func (l *controlLane) sendMessages(messages ...publish.Message) {
+	var buffer []byte
+	for _, message := range messages {
+		buffer = publish.Append(buffer, message)
+	}
+	_, err := l.conn.Write(buffer)
+	require.NoError(l.fixture, err)
+}
+
+// startSession returns once the origin has handled the Start.
+func (l *controlLane) startSession(startedAt time.Time) error {
+	l.sendMessages(publish.Start{Term: l.term, Session: uint64(startedAt.UnixMicro())}, publish.Ping{})
+	_, err := readMessage[publish.Pong](l)
+	return err
+}
+
+// readMessage skips messages of other types, and returns a Refusal as the error.
+func readMessage[Expected publish.Message](lane *controlLane) (expected Expected, err error) {
+	for {
+		message, err := lane.reader.Read()
+		if refusal, isRefusal := message.(publish.Refusal); isRefusal {
+			err = refusal
+		}
+		if expected, isExpected := message.(Expected); isExpected || err != nil {
+			return expected, err
+		}
+	}
+}
+
+func TestLateStartOnAnAbandonedConnectionKeepsTheHost(t *testing.T) {
+	f := newFixture(t)
+	abandoned, current, startedAt := f.openControlLane(), f.openControlLane(), time.Now()
+	require.NoError(t, current.startSession(startedAt))
+	lateError := abandoned.startSession(startedAt)
+	abandoned.conn.Close()
+
+	current.sendMessages(publish.Finish{})
+	_, err := readMessage[publish.Finish](current)
+	require.NoError(t, err, "the origin ignores the current connection")
+	require.Error(t, lateError)
+	require.True(t, f.getStatus().HostConnected)
+}
+
+func TestOriginClosesTheConnectionThatASessionLeaves(t *testing.T) {
+	f := newFixture(t)
+	previous, current, startedAt := f.openControlLane(), f.openControlLane(), time.Now()
+	require.NoError(t, previous.startSession(startedAt))
+	require.NoError(t, current.startSession(startedAt))
+	require.NoError(t, previous.conn.SetDeadline(time.Now().Add(idleTimeout/2)))
+	_, err := readMessage[publish.Pong](previous)
+	require.ErrorIs(t, err, io.EOF)
+}
