@@ -87,7 +87,8 @@ type HostFrame struct {
 	CompositionOffset time.Duration
 	// Keyframe is true for an IDR access unit or a recovery point.
 	Keyframe bool
-	// CaptureTime is when the media at DecodeTime was captured. The default is now.
+	// CaptureTime is when the media at DecodeTime was captured. The default is
+	// now, minus the time by which the track is written later than the earliest one.
 	CaptureTime time.Time
 	// Data is retained until it is acknowledged, and must not be modified.
 	Data []byte
@@ -112,12 +113,15 @@ type Publisher struct {
 	cancel    context.CancelCauseFunc
 	workers   sync.WaitGroup
 	// drained is closed when Finish has nothing left to wait for.
-	drained       chan struct{}
-	callbackMutex sync.Mutex
+	drained chan struct{}
+
+	callbackMutex sync.Mutex // guards isClosed
+	isClosed      bool
 
 	mutex   sync.Mutex // guards the fields below and all links
 	backlog backlog
 	batcher batcher
+	lags    lagEstimator
 	// flushTimer runs flushFrames.
 	flushTimer *time.Timer
 	clock      clockEstimator
@@ -212,6 +216,9 @@ func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, 
 	case p.backlog.tracks[frame.Track].config == nil:
 		return nil, fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
 	}
+	if lag := p.lags.measureLag(frame); frame.CaptureTime.IsZero() {
+		frame.capturedAt -= lag
+	}
 	p.backlog.add(frame)
 	if p.batcher.addFrame(frame) {
 		p.flushTimer.Reset(flushDelay)
@@ -284,6 +291,8 @@ func (p *Publisher) Close() {
 	p.cancel(ErrPublisherClosed)
 	p.workers.Wait()
 	p.flushTimer.Stop()
+	// WriteFrame runs callbacks on its caller's goroutine, which is no worker.
+	p.runCallback(func() { p.isClosed = true })
 }
 
 // Reconnect closes every connection, as an application does after a change of
@@ -329,5 +338,7 @@ func (p *Publisher) reportAcknowledgements(acknowledgements []Acknowledgement) {
 func (p *Publisher) runCallback(callback func()) {
 	p.callbackMutex.Lock()
 	defer p.callbackMutex.Unlock()
-	callback()
+	if !p.isClosed {
+		callback()
+	}
 }
