@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // MaxBodyBytes limits a request body.
@@ -71,6 +72,9 @@ func Read(w http.ResponseWriter, r *http.Request, target any) error {
 		return Errorf(http.StatusRequestTimeout, "request body is incomplete after %d bytes and the read timeout", len(body))
 	} else if err != nil {
 		return Errorf(http.StatusBadRequest, "read request body: %w", err)
+	}
+	if !utf8.Valid(body) {
+		return Errorf(http.StatusBadRequest, "request body must be UTF-8")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()

@@ -3,6 +3,7 @@ package httpjson
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +29,12 @@ func TestRoutingErrorsAreJSON(t *testing.T) {
 		require.Equal(t, "application/json", response.Header().Get("Content-Type"))
 		require.JSONEq(t, test.expected, response.Body.String())
 	}
+}
+
+func TestBodyMustBeUTF8(t *testing.T) {
+	var target struct{ ID string }
+	err := Read(httptest.NewRecorder(), httptest.NewRequest("POST", "/", strings.NewReader("{\"id\": \"m\xfcller\"}")), &target)
+	var statusError *Error
+	require.ErrorAs(t, err, &statusError)
+	require.Equal(t, http.StatusBadRequest, statusError.Status)
 }
