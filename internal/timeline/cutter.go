@@ -49,6 +49,8 @@ type Options struct {
 	NextIndex uint64
 	// Tail is the saved records before NextIndex, oldest first.
 	Tail []*media.IndexRecord
+	// ContinuesShow is true if the generation's first entry may belong to a show of the previous generation.
+	ContinuesShow bool
 	// ReconnectWindow is how long a show holds for a silent host.
 	ReconnectWindow time.Duration
 	// TimelineOffset is added to the start of a timeline without a Tail. Only tests set it.
@@ -82,6 +84,8 @@ type Cutter struct {
 	// unsaved is the entries that are not yet saved, in order.
 	unsaved []*media.IndexEntry
 	events  []queuedEvent
+	// showStartedAt is zero if the latest show started before the tail.
+	showStartedAt time.Time
 	// session is nil until a host connects or the tail names one.
 	session *session
 	// resumedAt is when a session of an earlier generation arrived in this one, or
@@ -94,7 +98,7 @@ type Cutter struct {
 	progressPosition time.Duration
 	// heardAt is when the host last sent any frame.
 	heardAt time.Time
-	// tickedAt is the time of the latest Tick.
+	// tickedAt is the time of the latest Tick, Start or frame.
 	tickedAt time.Time
 }
 
@@ -124,10 +128,10 @@ func (c *Cutter) IsLive() bool { return c.last != nil && !c.last.EndOfShow }
 // IsSettled reports whether every written entry is saved.
 func (c *Cutter) IsSettled() bool { return len(c.unsaved) == 0 }
 
-// Start begins a session that is newer than Session, or resumes that one and
+// Start begins a session that replaces Session, or resumes that one and
 // repeats the acknowledgements that its host lacks.
 func (c *Cutter) Start(start publish.Start, now time.Time) {
-	if start.Session > c.Session() {
+	if c.observeTime(now); start.Session != c.Session() {
 		if c.session != nil {
 			c.session.isReplaced = true
 			c.session.dropIncompleteFrames()
@@ -161,7 +165,7 @@ func (c *Cutter) endShow(now time.Time) {
 // Tick writes the hold entries that are due, ends the show after the reconnect
 // window and expires slots. Call it at least every 100 ms.
 func (c *Cutter) Tick(now time.Time) {
-	if c.tickedAt = now; c.session != nil {
+	if c.observeTime(now); c.session != nil {
 		c.expireSlots(now)
 	}
 	if c.cutIdleTracks(now) || now.Sub(c.progressAt) < HoldDelay {
@@ -179,6 +183,32 @@ func (c *Cutter) Tick(now time.Time) {
 	target := c.progressPosition + now.Sub(c.progressAt) - holdMargin - c.lag
 	for c.findHead()+targetPartDuration <= target {
 		c.writeEntry(cut{end: min(c.findHead()+targetPartDuration, c.findLatestEnd()), isHold: true}, now)
+	}
+}
+
+// observeTime moves the starts of running timeouts, and the waiting events, back with cluster time.
+func (c *Cutter) observeTime(now time.Time) {
+	step := now.Sub(c.tickedAt)
+	if c.tickedAt = now; step > -maxCaptureError {
+		return
+	}
+	instants := []*time.Time{&c.progressAt, &c.heardAt}
+	if !c.resumedAt.IsZero() {
+		instants = append(instants, &c.resumedAt)
+	}
+	for index := range c.events {
+		instants = append(instants, &c.events[index].addedAt)
+	}
+	if c.session != nil {
+		instants = append(instants, &c.session.startedAt, &c.session.burstAt)
+		for input := range c.session.listInputs() {
+			instants = append(instants, &input.starvedAt)
+		}
+	}
+	for _, instant := range instants {
+		if instant.After(now) {
+			*instant = instant.Add(step)
+		}
 	}
 }
 

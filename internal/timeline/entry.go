@@ -27,7 +27,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	record := &media.IndexRecord{Entry: media.IndexEntry{Index: c.nextIndex, Start: c.findHead(), Hold: next.isHold}}
 	entry := &record.Entry
 	entry.Duration = next.end - entry.Start
-	entry.CaptureTime = c.findCaptureTime(entry).Truncate(time.Microsecond)
+	entry.CaptureTime = c.findCaptureTime(entry, now).Truncate(time.Microsecond)
 
 	isAnchored := c.session != nil && c.session.isAnchored
 	layout, state := c.layout, originState{session: c.Session(), isAnchored: isAnchored}
@@ -56,8 +56,11 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	}
 	entry.EndOfShow = next.endsShow && (c.session == nil || !c.session.hasPendingFrames())
 	c.placeInSegment(entry, layout)
-	c.deferCaptureCorrection(entry)
+	if entry.CaptureTime.Before(now) {
+		c.deferCaptureCorrection(entry)
+	}
 	entry.CutDelay = now.Sub(entry.CaptureTime.Add(entry.Duration)).Truncate(time.Microsecond)
+	c.updateShowStart(entry)
 	c.attachEvents(entry)
 	if c.options.GetAccessVersion != nil {
 		entry.AccessVersion = c.options.GetAccessVersion()
@@ -89,13 +92,15 @@ func hideFromViewers(entry *media.IndexEntry) {
 }
 
 // findCaptureTime follows the host's capture clock, and moves backward only at a discontinuity.
-func (c *Cutter) findCaptureTime(entry *media.IndexEntry) time.Time {
+func (c *Cutter) findCaptureTime(entry *media.IndexEntry, now time.Time) time.Time {
 	if entry.Hold {
 		return c.last.CaptureTime.Add(c.last.Duration)
 	}
 	captureTime := time.UnixMicro(int64(c.session.id)).Add(entry.Start - c.session.offset + c.session.captureOffset)
 	if c.last != nil && !c.session.isDiscontinuous {
-		if earliest := c.last.CaptureTime.Add(c.last.Duration / 4); captureTime.Before(earliest) {
+		// Media that arrives faster than real time must not move capture times into the future.
+		minAdvance := max(min(c.last.Duration/4, now.Sub(c.last.CaptureTime)), time.Microsecond)
+		if earliest := c.last.CaptureTime.Add(minAdvance); captureTime.Before(earliest) {
 			return earliest
 		}
 	}
@@ -139,13 +144,15 @@ func (c *Cutter) selectLayout(end time.Duration) (layout [media.TrackCount]*form
 
 // countVideoFrames returns how many pending frames the part that ends at end takes.
 func (c *Cutter) countVideoFrames(input *input, end time.Duration) int {
+	size := 0
 	for index, pending := range input.pending {
+		size += pending.Size
 		position := pending.DecodeTime + c.session.offset
 		if index == 0 && c.wasPresent(input.track) && position < end+targetPartDuration && !c.canRepeat(input) {
 			// An empty part would put viewers on the slate until the next keyframe.
 			continue
 		}
-		if position >= end-timestampTolerance || index == maxVideoFramesPerSlot || index > 0 && !pending.follows(input.pending[index-1]) {
+		if position >= end-timestampTolerance || index == maxVideoFramesPerSlot || size > maxVideoBytesPerSlot || index > 0 && !pending.follows(input.pending[index-1]) {
 			return index
 		}
 	}

@@ -3,6 +3,8 @@ package timeline
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -22,33 +24,41 @@ type queuedEvent struct {
 	addedAt time.Time
 }
 
-// AddEvent attaches event to the media that was captured at addedAt, or to the
-// start of the next entry if that media is already cut. The entry that carries it sets its Time.
+// AddEvent attaches event to the media that was captured at addedAt, which must be in the current show.
+// The entry that carries it sets its Time. If that media is already cut, Time precedes the entry.
 func (c *Cutter) AddEvent(event media.Event, addedAt time.Time) error {
 	switch {
-	case !c.IsLive():
+	case !c.IsLive() || addedAt.Before(c.showStartedAt):
 		return ErrNotLive
 	case len(c.events) >= maxQueuedEvents:
 		return ErrTooManyEvents
 	}
-	c.events = append(c.events, queuedEvent{Event: event, addedAt: addedAt})
+	index := sort.Search(len(c.events), func(index int) bool { return c.events[index].addedAt.After(addedAt) })
+	c.events = slices.Insert(c.events, index, queuedEvent{Event: event, addedAt: addedAt})
 	return nil
 }
 
-func (c *Cutter) attachEvents(entry *media.IndexEntry) {
-	position := entry.Start
-	if c.IsLive() {
-		// A host that reconnects before the hold starts leaves capture time without an entry.
-		position -= max(0, entry.CaptureTime.Sub(c.last.CaptureTime.Add(c.last.Duration)))
+// updateShowStart takes the entry after c.last.
+func (c *Cutter) updateShowStart(entry *media.IndexEntry) {
+	switch {
+	case c.last != nil && c.last.EndOfShow:
+		c.showStartedAt = slices.MaxFunc([]time.Time{entry.CaptureTime, findWriteTime(c.last)}, time.Time.Compare)
+	case entry.Index == media.FirstIndex(media.GenerationOf(entry.Index)) && !c.options.ContinuesShow:
+		c.showStartedAt = entry.CaptureTime
 	}
+	if writtenAt := findWriteTime(entry); writtenAt.Before(c.showStartedAt) {
+		c.showStartedAt = writtenAt // Cluster time has stepped back.
+	}
+}
+
+func (c *Cutter) attachEvents(entry *media.IndexEntry) {
 	for ; len(c.events) > 0; c.events = c.events[1:] {
 		event := c.events[0]
 		sinceStart := event.addedAt.Sub(entry.CaptureTime)
 		if !entry.EndOfShow && sinceStart >= entry.Duration {
 			break
 		}
-		position = min(max(position, entry.Start+sinceStart), entry.End()-1)
-		event.Time = position
+		event.Time = min(entry.Start+sinceStart, entry.End()-1)
 		entry.Events = append(entry.Events, event.Event)
 	}
 }

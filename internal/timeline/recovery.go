@@ -127,6 +127,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		if err != nil {
 			return err
 		}
+		c.updateShowStart(&record.Entry)
 		if c.last = &record.Entry; !c.last.Hold {
 			c.heardAt = findWriteTime(c.last)
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,7 +20,10 @@ const (
 	// maxCaptureOverlap is how far capture times may move back at a discontinuity.
 	maxCaptureOverlap = time.Second
 
-	maxHeldFrames = 1 << 15
+	// maxPendingFrames limits a track's frames that are in no entry, and those without a header.
+	maxPendingFrames = 1 << 15
+	// maxHeldFrames limits a session's video frames that are in no part, to what the slots of one track can hold.
+	maxHeldFrames = maxVideoFramesPerSlot * int(slotLifetime/targetPartDuration)
 	maxHeldBytes  = 96 << 20
 )
 
@@ -42,6 +44,8 @@ type session struct {
 	// frame. Both are valid if hasFrames is true.
 	hasFrames           bool
 	lead, captureOffset time.Duration
+	// backlogShift is what deferBreak last added to a decode time.
+	backlogShift time.Duration
 	// hasOutlier is true if the latest frame's capture offset was ignored.
 	hasOutlier bool
 	// burstAt is when captureOffset last fell by minBurstStep.
@@ -83,6 +87,8 @@ type input struct {
 	slots []*slot
 	// held has the video frames that are not yet encoded, by number.
 	held map[uint64]*frame
+	// headerless has the numbers of the held frames whose header has not arrived.
+	headerless map[uint64]struct{}
 	// nextData is the number after the newest frame whose data has arrived.
 	nextData  uint64
 	starvedAt time.Time
@@ -117,13 +123,20 @@ func (s *session) listInputs() iter.Seq[*input] {
 
 func (s *session) getInput(track media.Track) *input {
 	if s.inputs[track] == nil {
-		s.inputs[track] = &input{track: track, held: map[uint64]*frame{}}
+		s.inputs[track] = &input{track: track, held: map[uint64]*frame{}, headerless: map[uint64]struct{}{}}
 	}
 	return s.inputs[track]
 }
 
 func (s *session) hasPendingFrames() bool {
 	return slices.ContainsFunc(s.inputs[:], func(input *input) bool { return input != nil && len(input.pending) > 0 })
+}
+
+func (s *session) countHeldFrames() (count int) {
+	for input := range s.listInputs() {
+		count += len(input.held)
+	}
+	return count
 }
 
 // dropIncompleteFrames removes the pending video that a replaced host will never complete.
@@ -151,6 +164,7 @@ func (c *Cutter) Configure(config media.TrackConfig) error {
 // AddFrame takes an audio frame or a video frame's header of the current
 // session, and writes the entries that it completes. It ignores duplicates.
 func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
+	c.observeTime(now)
 	session := c.session
 	input := session.getInput(header.Track)
 	switch {
@@ -160,8 +174,12 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		return fmt.Errorf("frame %d of track %s precedes the track's configuration", header.Number, header.Track)
 	case header.Size == 0:
 		return fmt.Errorf("frame %d of track %s is empty", header.Number, header.Track)
-	case len(input.pending)+len(input.held) > maxHeldFrames:
-		return fmt.Errorf("track %s has more than %d frames that are not in a part", header.Track, maxHeldFrames)
+	case input.held[header.Number] != nil && len(input.held[header.Number].Data) != header.Size:
+		return newSizeError(header, input.held[header.Number].Data)
+	case len(input.pending) > maxPendingFrames:
+		return fmt.Errorf("track %s has more than %d frames that are not in a part", header.Track, maxPendingFrames)
+	case session.countHeldFrames() > maxHeldFrames:
+		return fmt.Errorf("more than %d video frames wait for their data", maxHeldFrames)
 	case session.cutDuration > slotLifetime+2*now.Sub(session.startedAt):
 		return fmt.Errorf("%s of media in %s is faster than real time", session.cutDuration, now.Sub(session.startedAt))
 	}
@@ -174,11 +192,16 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		return nil
 	}
 	session.ignoreCaptureOutlier(added)
-	if c.isBreak(input, added) {
+	if c.isBreak(input, added) && !c.deferBreak(input, added) || session.hasOtherAudioFormat(added) && !c.precedesTimeline(added, now) {
 		c.flush(now, false)
 		session.resetAnchor()
 	}
-	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added) {
+	if session.hasFrames && session.lead-added.DecodeTime > slotLifetime {
+		// As a session's earliest frame, it would need entries for all the time up to the other tracks.
+		c.discardFrame(input, added)
+		return nil
+	}
+	if session.hasOtherAudioFormat(added) || !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
 		// Hold entries pause, so that a host with a constant delay catches up.
 		c.progressAt, c.progressPosition = now, c.findHead()
 		c.discardFrame(input, added)
@@ -219,11 +242,13 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 		return nil
 	case len(data) == 0:
 		return fmt.Errorf("frame %d of track %s is empty", number, track)
-	case c.session.heldBytes+len(data) > maxHeldBytes || len(input.held) > maxHeldFrames:
-		return fmt.Errorf("video that is not in a part exceeds %d bytes or %d frames", maxHeldBytes, maxHeldFrames)
+	case held != nil && held.Size != len(data):
+		return newSizeError(held.Frame, data)
+	case c.session.heldBytes+len(data) > maxHeldBytes || len(input.headerless) > maxPendingFrames:
+		return fmt.Errorf("video that is not in a part exceeds %d bytes or %d frames", maxHeldBytes, maxPendingFrames)
 	case held == nil:
 		held = &frame{}
-		input.held[number] = held
+		input.held[number], input.headerless[number] = held, struct{}{}
 	}
 	held.Data = data
 	c.session.heldBytes += len(data)
@@ -237,16 +262,20 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 	return nil
 }
 
+func newSizeError(header publish.Frame, data []byte) error {
+	return fmt.Errorf("frame %d of track %s has %d bytes, but its header declares %d", header.Number, header.Track, len(data), header.Size)
+}
+
 // registerFrame joins header with video data that arrived before it.
 func (s *session) registerFrame(input *input, header publish.Frame, now time.Time) *frame {
 	if header.Number > input.nextHeader {
-		maps.DeleteFunc(input.held, func(number uint64, held *frame) bool {
-			isOrphan := held.format == nil && number < header.Number
-			if isOrphan {
-				s.heldBytes -= len(held.Data)
+		for number := range input.headerless {
+			if number < header.Number {
+				s.heldBytes -= len(input.held[number].Data)
+				delete(input.held, number)
+				delete(input.headerless, number)
 			}
-			return isOrphan
-		})
+		}
 		input.nextData = max(input.nextData, header.Number)
 	}
 	input.nextHeader = header.Number + 1
@@ -254,6 +283,7 @@ func (s *session) registerFrame(input *input, header publish.Frame, now time.Tim
 	if header.Track.IsVideo() {
 		if early := input.held[header.Number]; early != nil {
 			added.Data = early.Data
+			delete(input.headerless, header.Number)
 		}
 		input.held[header.Number] = added
 	}
@@ -283,10 +313,8 @@ func (s *session) ignoreCaptureOutlier(added *frame) {
 // isBreak reports whether added cannot continue the session's mapping to the timeline.
 func (c *Cutter) isBreak(input *input, added *frame) bool {
 	session := c.session
-	if input.track == media.TrackAudio {
-		if session.isAnchored && !added.format.isSame(session.audioFormat) || len(input.pending) > 0 && !added.format.isSame(input.pending[0].format) {
-			return true
-		}
+	if session.hasOtherAudioFormat(added) || input.track == media.TrackAudio && len(input.pending) > 0 && !added.format.isSame(input.pending[0].format) {
+		return true
 	}
 	if audio := session.inputs[media.TrackAudio]; session.isAnchored && added.Keyframe && audio != nil && audio.format != nil && !audio.format.isSame(session.audioFormat) {
 		// An encoder that restarts with another audio format may send its keyframe first.
@@ -296,23 +324,33 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 		// A new show does not start with filler for the time since the last one.
 		return true
 	}
-	return session.hasFrames && ((added.CaptureOffset-session.captureOffset).Abs() > maxClockStep ||
-		added.DecodeTime-session.lead > 2*slotLifetime ||
+	return session.isTimestampBreak(input, added)
+}
+
+func (s *session) isTimestampBreak(input *input, added *frame) bool {
+	return s.hasFrames && ((added.CaptureOffset-s.captureOffset).Abs() > maxClockStep ||
+		added.DecodeTime-s.lead > 2*slotLifetime ||
 		input.hasFrames && added.DecodeTime < input.lastDecodeTime-maxBackwardStep)
 }
 
 // precedesTimeline reports whether added was captured during entries that
 // another session or mapping wrote. Those have no slot for it.
-func (c *Cutter) precedesTimeline(added *frame) bool {
+func (c *Cutter) precedesTimeline(added *frame, now time.Time) bool {
 	if earlier := c.abandonedSession; earlier != nil && earlier.id == c.session.id && added.Number < earlier.getInput(added.Track).nextUnassigned {
 		return true
 	}
-	captureTime := time.UnixMicro(int64(c.session.id)).Add(added.DecodeTime + added.CaptureOffset)
-	return c.last != nil && captureTime.Before(c.last.CaptureTime.Add(c.last.Duration-maxCaptureOverlap))
+	if c.last == nil || c.last.CaptureTime.Sub(now) > maxCaptureOverlap/2 {
+		return false // An entry from the future was written under a wrong clock.
+	}
+	return c.session.findCaptureTime(added).Before(c.last.CaptureTime.Add(c.last.Duration - maxCaptureOverlap))
+}
+
+func (s *session) findCaptureTime(source *frame) time.Time {
+	return time.UnixMicro(int64(s.id)).Add(source.DecodeTime + source.CaptureOffset)
 }
 
 func (s *session) resetAnchor() {
-	s.isAnchored, s.hasFrames = false, false
+	s.isAnchored, s.hasFrames, s.backlogShift = false, false, 0
 	for input := range s.listInputs() {
 		input.hasFrames, input.regularCount = false, 0
 	}

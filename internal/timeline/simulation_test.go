@@ -288,6 +288,11 @@ func (s *simulation) publish(tracks ...[]*hostFrame) {
 			s.sendConfig(track[0].config)
 		}
 	}
+	s.sendFrames(frames)
+}
+
+// sendFrames continues the current session.
+func (s *simulation) sendFrames(frames []*hostFrame) {
 	for _, frame := range frames {
 		if s.advance(frame.sendAt); s.isResumePending {
 			s.isResumePending = false

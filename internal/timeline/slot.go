@@ -12,6 +12,9 @@ import (
 // maxVideoFramesPerSlot is less than the ticks in minCutDuration, so that every frame has a duration.
 const maxVideoFramesPerSlot = 256
 
+// maxVideoBytesPerSlot exceeds what a host within the bitrate limit sends in a part's time, and fits one message of a link.
+const maxVideoBytesPerSlot = 24 << 20
+
 // frameRange is the host's frames in one slot.
 type frameRange struct {
 	first uint64
@@ -41,7 +44,9 @@ type slot struct {
 	// limit is the first frame of the next slot that is not late.
 	limit  uint64
 	frames []*frame
-	prefix videoEncoder
+	// lateBytes is the size of the frames of a late slot.
+	lateBytes int
+	prefix    videoEncoder
 	// hash is that of the payload, once it is built or saved.
 	hash uint64
 }
@@ -112,7 +117,8 @@ func (i *input) findOpenSlot(added *frame) *slot {
 			if added.audioTicks >= candidate.startTicks && added.audioTicks < candidate.endTicks && candidate.count < maxAudioFramesPerSlot {
 				return candidate
 			}
-		case toVideoTicks(added.DecodeTime+candidate.offset+timestampTolerance) < candidate.endTicks && candidate.count < maxVideoFramesPerSlot:
+		case toVideoTicks(added.DecodeTime+candidate.offset+timestampTolerance) < candidate.endTicks && candidate.count < maxVideoFramesPerSlot &&
+			candidate.lateBytes+added.Size <= maxVideoBytesPerSlot:
 			return candidate
 		}
 	}
@@ -165,6 +171,7 @@ func (c *Cutter) addLateFrame(input *input, target *slot, added *frame) {
 	}
 	target.frames, added.slot = append(target.frames, added), target
 	target.count++
+	target.lateBytes += added.Size
 	input.closeSlotsBefore(target.index)
 	target.isOpen = added.Number+1 < target.limit
 	c.saveCompleteSlots(input)
@@ -310,7 +317,8 @@ func (c *Cutter) expireSlots(now time.Time) {
 	for len(session.unsavedSlots) > 0 && isExpired(session.unsavedSlots[0]) {
 		session.unsavedSlots = session.unsavedSlots[1:]
 	}
-	for len(session.savedSlots) > 0 && now.Sub(session.savedSlots[0].changedAt) > acknowledgementLifetime {
+	// A host that has been silent since may not have received these acknowledgements.
+	for len(session.savedSlots) > 0 && c.heardAt.Sub(session.savedSlots[0].changedAt) > acknowledgementLifetime {
 		session.savedSlots = session.savedSlots[1:]
 	}
 }
