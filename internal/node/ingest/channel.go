@@ -60,10 +60,10 @@ func (c *channel) detachConnection(host *connection) {
 	}
 }
 
-// checkConnection refuses host unless record accepts its key.
+// checkConnection refuses host unless record accepts its key and its session.
 func (c *channel) checkConnection(host *connection, record *cluster.Channel) bool {
 	var refusal publish.Refusal
-	if errors.As(checkStreamKey(record, host.hello.StreamKey), &refusal) {
+	if errors.As(c.service.checkSession(record, host.hello.StreamKey, host.start.Session), &refusal) {
 		c.detachConnection(host)
 		host.refuse(refusal)
 		return false
@@ -94,6 +94,7 @@ func (c *channel) sendRoute(host *connection) {
 	}
 	route.URLs = c.service.listPublishURLs(c.id, origin)
 	host.send(route, 0)
+	host.answeredAt = time.Now()
 }
 
 func (c *channel) startOrigin(origin *replica.Origin, recordRefreshed <-chan struct{}) {
@@ -172,6 +173,13 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 			go c.claimOrigin(ctx, host, message)
 		}
 		return nil
+	case publish.Ping:
+		host.answeredAt = time.Now()
+	case publish.Frame:
+		// On a slow uplink the pings wait behind a resend. A host that hears nothing would start that again.
+		if time.Since(host.answeredAt) > routeRepeatInterval {
+			c.sendRoute(host)
+		}
 	case publish.Start:
 		host.start = message
 		return c.startSession(host)
@@ -191,7 +199,7 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 func (c *channel) authorizeSession(ctx context.Context, host *connection, start publish.Start) error {
 	c.mutex.Lock()
 	current := c.show
-	isNew := current != nil && start.Session > current.cutter.Session()
+	isNew := current != nil && start.Session != current.cutter.Session()
 	c.mutex.Unlock()
 	if current != nil {
 		select {
@@ -207,7 +215,7 @@ func (c *channel) authorizeSession(ctx context.Context, host *connection, start 
 		}
 	}
 	record, _ := c.service.env.Directory.FindChannel(c.id)
-	return checkStreamKey(record, host.hello.StreamKey)
+	return c.service.checkSession(record, host.hello.StreamKey, start.Session)
 }
 
 // startSession handles a Start on either lane, since either may arrive first.
@@ -216,13 +224,16 @@ func (c *channel) startSession(host *connection) error {
 	if show == nil || host.start.Term != show.term {
 		return nil
 	}
-	if host.start.Session == 0 || host.start.Session > uint64(now.Add(maxClockError).UnixMicro()) {
+	current := show.cutter.Session()
+	if host.start.Session == 0 || host.start.Session != current && host.start.Session > uint64(now.Add(maxClockError).UnixMicro()) {
 		return publish.Refusal{Code: publish.CodeInvalidMedia, Reason: "the session's start time is zero or in the future"}
 	}
-	if host.start.Session < show.cutter.Session() {
+	// A current session from the future started under a wrong clock, and is not the newer one.
+	if host.start.Session < current && current <= uint64(now.Add(maxNodeClockError).UnixMicro()) {
 		return client.ErrReplaced
 	}
-	if previous := show.host; previous != nil && previous.start.Session < host.start.Session {
+	show.applyEnd(now)
+	if previous := show.host; previous != nil && previous.start.Session != host.start.Session {
 		c.service.env.Logger.Info("a newer publisher replaced the current one", "channel", c.id)
 		c.detachConnection(previous)
 		previous.refuse(publish.Refusal{Code: publish.CodeReplaced, Reason: client.ErrReplaced.Error()})
@@ -232,7 +243,7 @@ func (c *channel) startSession(host *connection) error {
 			return nil
 		}
 		show.host, show.hostHeardAt, show.finish = host, now, nil
-	} else if host.start.Session == show.cutter.Session() {
+	} else if host.start.Session == current {
 		return nil
 	}
 	show.cutter.Start(host.start, now)

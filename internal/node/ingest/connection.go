@@ -18,6 +18,8 @@ const (
 	refusalTimeout = 2 * time.Second
 	// acknowledgementDelay gathers the acknowledgements of one entry's tracks into one write.
 	acknowledgementDelay = 25 * time.Millisecond
+	// routeRepeatInterval is how long a control lane delivers frames without a Ping before the node repeats its Route.
+	routeRepeatInterval = 400 * time.Millisecond
 	// maxOutboxBytes limits what is queued for a host that does not read.
 	maxOutboxBytes = 256 << 10
 )
@@ -33,6 +35,8 @@ type connection struct {
 	// start is the host's latest Start, and isClaiming is true during a claim. channel.mutex guards both.
 	start      publish.Start
 	isClaiming bool
+	// answeredAt is when the node last sent a Route or a Pong. channel.mutex guards it.
+	answeredAt time.Time
 
 	mutex  sync.Mutex // guards the fields below
 	outbox []byte

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -89,4 +91,32 @@ func TestOriginClosesTheConnectionThatASessionLeaves(t *testing.T) {
 	require.NoError(t, previous.conn.SetDeadline(time.Now().Add(idleTimeout/2)))
 	_, err := readMessage[publish.Pong](previous)
 	require.ErrorIs(t, err, io.EOF)
+}
+
+// sendAudio sends the audio frames from number first to before end, each 64 ms long.
+func (l *controlLane) sendAudio(first, end uint64) {
+	l.sendMessages(publish.Config{Track: media.TrackAudio, Data: []byte{0x14, 0x08}})
+	for number := first; number < end; number++ {
+		l.sendMessages(publish.Frame{Track: media.TrackAudio, Number: number, DecodeTime: time.Duration(number) * 64 * time.Millisecond, Size: 1, Data: []byte{1}})
+	}
+}
+
+func TestOriginAnswersWhilePingsWaitBehindAResend(t *testing.T) {
+	lane := newFixture(t).openControlLane()
+	require.NoError(t, lane.startSession(time.Now()))
+	for range 3 {
+		time.Sleep(500 * time.Millisecond)
+		lane.sendAudio(0, 1)
+		_, err := readMessage[publish.Route](lane)
+		require.NoError(t, err)
+	}
+}
+
+func TestSessionFromTheFutureDoesNotRefuseLaterHosts(t *testing.T) {
+	f := newFixture(t)
+	older, newer := f.openControlLane(), f.openControlLane()
+	require.NoError(t, older.startSession(time.Now().Add(maxClockError*9/10)))
+	require.NoError(t, newer.startSession(time.Now()))
+	_, err := readMessage[publish.Pong](older)
+	require.ErrorIs(t, err, client.ErrReplaced)
 }

@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 	"unicode/utf8"
 
 	"golang.org/x/time/rate"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service"
 )
@@ -40,6 +42,8 @@ var (
 	ErrUnknownOutcome = errors.New("the event may or may not be saved: repeat the request with the same id")
 )
 
+var errChannelDeleted = errors.New("the channel was deleted during the request, so its events cannot be read")
+
 // SavedEvent is an event that is saved in two regions.
 type SavedEvent struct {
 	media.Event
@@ -56,6 +60,17 @@ type appendEventRequest struct {
 	ReceivedAt time.Time
 	// HasNewID reports that no request before ReceivedAt had Event.ID.
 	HasNewID bool
+	// Generation is the channel's generation in the caller's directory at ReceivedAt.
+	Generation uint32
+}
+
+// checkChannel returns errChannelDeleted if the channel that r arrived for is deleted, even if its ID is in use again.
+func (r appendEventRequest) checkChannel(directory *cluster.Directory) error {
+	record, found := directory.FindChannel(r.Channel)
+	if !found || record.Generation > r.Generation && len(record.EarlierSets) == 0 && record.CreatedAt.After(r.ReceivedAt) {
+		return errChannelDeleted
+	}
+	return nil
 }
 
 type appendEventResult struct {
@@ -68,7 +83,9 @@ type appendEventResult struct {
 // ID within five minutes returns the first event, so a caller can retry after any error.
 // An empty ID is generated, and the result has it also with ErrUnknownOutcome.
 func AppendEvent(ctx context.Context, env *service.Environment, channel string, event media.Event) (SavedEvent, error) {
-	request := appendEventRequest{Channel: channel, Event: event, ReceivedAt: env.Transport.Now(), HasNewID: event.ID == ""}
+	request := appendEventRequest{
+		Channel: channel, Event: event, ReceivedAt: env.Transport.Now(), HasNewID: event.ID == "", Generation: env.Directory.GetChannelRecord(channel).Generation,
+	}
 	if request.HasNewID {
 		request.Event.ID = rand.Text()
 	}
@@ -76,6 +93,9 @@ func AppendEvent(ctx context.Context, env *service.Environment, channel string, 
 		return SavedEvent{}, fmt.Errorf("%w: %w", ErrInvalidEvent, err)
 	}
 	result, _, err := callOrigin[appendEventRequest, appendEventResult](ctx, env, channel, methodAppendEvent, request)
+	if result == nil && err == nil {
+		err = request.checkChannel(env.Directory)
+	}
 	switch {
 	case err != nil:
 		return SavedEvent{Event: request.Event}, fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
@@ -92,6 +112,10 @@ func validateEvent(event media.Event) error {
 		if field[1] == "" || len(field[1]) > maxEventNameSize || !utf8.ValidString(field[1]) {
 			return fmt.Errorf("%s must be 1 to %d bytes of UTF-8", field[0], maxEventNameSize)
 		}
+	}
+	// JSON decodes every unpaired surrogate to this character, so different IDs would become one.
+	if strings.ContainsRune(event.ID, utf8.RuneError) {
+		return fmt.Errorf("id %+q must not contain U+FFFD or an unpaired surrogate", event.ID)
 	}
 	if len(event.Data) > maxEventDataSize || len(event.Data) > 0 && !json.Valid(event.Data) {
 		return fmt.Errorf("data of %d bytes must be JSON of at most %d bytes", len(event.Data), maxEventDataSize)
@@ -115,12 +139,14 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 	var record *eventRecord
 	s.withShow(request.Channel, func(show *show) {
 		if show == current {
-			record, err = show.addEvent(request.Event, request.ReceivedAt)
+			record, err = show.addEvent(request)
 		}
 	})
 	switch {
 	case errors.Is(err, ErrNotLive):
 		reply.Result = &appendEventResult{Status: eventStatusNoShow}
+	case errors.Is(err, errChannelDeleted):
+		return reply, err
 	case err != nil:
 		reply.Result = &appendEventResult{Status: eventStatusFull}
 	case record != nil:
@@ -153,24 +179,32 @@ func (s *Service) findEventOfEndedShow(request appendEventRequest) (reply origin
 	if log.Last != nil {
 		key.nextIndex = log.Last.Index + 1
 	}
-	reply.Result, err = s.findEarlierEvent(key, request.Event.ID)
+	if reply.Result, err = s.findEarlierEvent(key, request.Event.ID); reply.Result == nil && err == nil {
+		err = request.checkChannel(s.env.Directory)
+	}
 	return reply, err
 }
 
-// addEvent returns no record and no error while a show is moving to this generation.
-func (s *show) addEvent(event media.Event, receivedAt time.Time) (*eventRecord, error) {
-	switch record := s.events.byID[event.ID]; {
-	case record != nil:
+// addEvent returns no record and no error while a show is moving to this
+// origin or generation, and for a request whose caller has timed out.
+func (s *show) addEvent(request appendEventRequest) (*eventRecord, error) {
+	event, receivedAt, now := request.Event, request.ReceivedAt, s.service.env.Transport.Now()
+	if record := s.events.byID[event.ID]; record != nil || !s.isRecordRefreshed() {
 		return record, nil
-	case !s.cutter.IsLive() && s.findState() == StateReconnecting:
+	}
+	if err := request.checkChannel(s.service.env.Directory); err != nil {
+		return nil, err
+	}
+	if receivedAt.IsZero() || receivedAt.After(now) {
+		receivedAt = now
+	}
+	switch s.applyEnd(now); {
+	case now.Sub(receivedAt) > originCallTimeout+maxNodeClockError, !s.cutter.IsLive() && s.findState() == StateReconnecting:
 		return nil, nil
 	case !s.cutter.IsLive():
 		return nil, ErrNotLive
 	case !s.eventLimiter.allow(time.Now(), len(event.ID)+len(event.Type)+len(event.Data)):
 		return nil, ErrTooManyEvents
-	}
-	if now := s.service.env.Transport.Now(); receivedAt.IsZero() || receivedAt.After(now) {
-		receivedAt = now
 	}
 	if err := s.cutter.AddEvent(event, receivedAt); err != nil {
 		return nil, err

@@ -3,10 +3,12 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // eventLog holds a channel's queued events and its recently saved ones.
@@ -14,6 +16,8 @@ type eventLog struct {
 	byID map[string]*eventRecord
 	// saved is about in order of program time.
 	saved []*eventRecord
+	// lostBefore is the time before which entries were saved that no replica has any longer, or zero.
+	lostBefore time.Time
 }
 
 type eventRecord struct {
@@ -33,6 +37,10 @@ func (l *eventLog) getRecord(id string) *eventRecord {
 
 func (l *eventLog) recordEntry(entry *media.IndexEntry) {
 	for _, event := range entry.Events {
+		// An earlier generation's copy of a repeated event was never confirmed.
+		if earlier := l.getRecord(event.ID).saved; earlier.ID != "" && media.GenerationOf(earlier.PartIndex) < media.GenerationOf(entry.Index) {
+			delete(l.byID, event.ID)
+		}
 		if record := l.getRecord(event.ID); record.saved.ID == "" {
 			record.saved = SavedEvent{Event: event, PartIndex: entry.Index, ProgramTime: entry.CaptureTime.Add(event.Time - entry.Start).UTC()}
 			l.saved = append(l.saved, record)
@@ -75,17 +83,32 @@ func (s *Service) findEarlierEvent(key historyKey, id string) (*appendEventResul
 	if record := history.byID[id]; record != nil && !record.isExpired(s.env.Transport.Now()) {
 		return &appendEventResult{Status: eventStatusSaved, Saved: record.saved}, nil
 	}
+	if s.env.Transport.Now().Sub(history.lostBefore) < min(eventIDLifetime, s.env.Config.Retention) {
+		return nil, fmt.Errorf("the id cannot be checked, because every copy of channel %s before %s is lost", key.channel, history.lostBefore.UTC().Format(time.RFC3339))
+	}
 	return nil, nil
+}
+
+// continuesEarlierGeneration reports whether record starts a generation after an earlier one acknowledged frames of its session.
+func continuesEarlierGeneration(record *media.IndexRecord) bool {
+	generation := media.GenerationOf(record.Entry.Index)
+	return generation > 0 && record.Entry.Index == media.FirstIndex(generation) && slices.ContainsFunc(record.Entry.Tracks, func(track media.TrackEntry) bool {
+		return timeline.FindPartFrames(record, track.Track).First > 0
+	})
 }
 
 func (s *Service) readEventHistory(channel string) (*eventLog, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), originCallTimeout)
 	defer cancel()
-	history := newEventLog()
+	history, isFirst := newEventLog(), true
 	for record, err := range s.reader.ScanIndex(ctx, channel, s.env.Transport.Now().Add(-eventIDLifetime), time.Time{}) {
 		if err != nil {
 			return nil, fmt.Errorf("the id cannot be checked against the recent events of channel %s: %w", channel, err)
 		}
+		if isFirst && continuesEarlierGeneration(record) {
+			history.lostBefore = record.Entry.CaptureTime.Add(record.Entry.CutDelay)
+		}
+		isFirst = false
 		// The data would otherwise keep the record's audio in memory.
 		for position, event := range record.Entry.Events {
 			record.Entry.Events[position].Data = append([]byte(nil), event.Data...)

@@ -39,39 +39,67 @@ type originReply[Result any] struct {
 
 // callOrigin tries the channel's replicas until the origin answers, or until a
 // majority expects no origin. It then returns no result and the state of the show.
+// A call to a silent replica stays open, and does not delay the calls to the others.
 func callOrigin[Request, Result any](ctx context.Context, env *service.Environment, channel, method string, request Request) (*Result, ShowState, error) {
 	ctx, cancel := context.WithTimeout(ctx, originCallTimeout)
 	defer cancel()
+	type response struct {
+		originReply[Result]
+		name string
+		err  error
+	}
+	responses, isCalling := make(chan response), map[string]bool{}
+	callReplica := func(name string) {
+		reply, err := transport.Call[Request, originReply[Result]](ctx, env.Transport, name, method, request)
+		select {
+		case responses <- response{reply, name, err}:
+		case <-ctx.Done():
+		}
+	}
+	var lastError error
 	for {
 		record, found := env.Directory.FindChannel(channel)
 		if !found {
 			return nil, StateEnded, nil
 		}
-		var lastError error
 		stateCounts := map[ShowState]int{}
-		for _, name := range sortSilentLast(env, listVoters(record)) {
-			reply, err := transport.Call[Request, originReply[Result]](ctx, env.Transport, name, method, request)
-			switch stateCounts[reply.State]++; {
-			case err != nil:
-				lastError = err
-			case reply.Result != nil:
-				return reply.Result, "", nil
-			case reply.State != "" && stateCounts[reply.State] > len(record.Replicas)/2:
-				return nil, reply.State, nil
+		// The empty name is the delay between two rounds.
+		for _, name := range append(sortSilentLast(env, listVoters(record)), "") {
+			if name != "" && !isCalling[name] {
+				isCalling[name] = true
+				go callReplica(name)
+			}
+			for isWaiting := name == "" || !isSilent(env, name); isWaiting; {
+				select {
+				case reply := <-responses:
+					switch isCalling[reply.name], isWaiting = false, reply.name != name; {
+					case reply.err != nil:
+						lastError = reply.err
+					case reply.Result != nil:
+						return reply.Result, "", nil
+					case reply.State != "" && reply.name == name:
+						if stateCounts[reply.State]++; stateCounts[reply.State] > len(record.Replicas)/2 {
+							return nil, reply.State, nil
+						}
+					}
+				case <-time.After(originCallRetryDelay):
+					isWaiting = name != "" && !isSilent(env, name)
+				case <-ctx.Done():
+					return nil, "", fmt.Errorf("reach the origin of channel %s: %w", channel, errors.Join(ctx.Err(), lastError))
+				}
 			}
 		}
-		select {
-		case <-time.After(originCallRetryDelay):
-		case <-ctx.Done():
-			return nil, "", fmt.Errorf("reach the origin of channel %s: %w", channel, errors.Join(ctx.Err(), lastError))
-		}
 	}
+}
+
+func isSilent(env *service.Environment, name string) bool {
+	return name != env.Self.Name && env.Transport.Peer(name).Silent
 }
 
 func sortSilentLast(env *service.Environment, names []string) (sorted []string) {
 	var silent []string
 	for _, name := range names {
-		if name != env.Self.Name && env.Transport.Peer(name).Silent {
+		if isSilent(env, name) {
 			silent = append(silent, name)
 		} else {
 			sorted = append(sorted, name)

@@ -39,6 +39,8 @@ const (
 	refreshTimeout = 5 * time.Second
 )
 
+var errChannelEnded = publish.Refusal{Code: publish.CodeUnauthorized, Reason: "the channel has ended"}
+
 // Service is the ingest of one regional node.
 type Service struct {
 	env      *service.Environment
@@ -251,11 +253,26 @@ func checkStreamKey(record *cluster.Channel, streamKey string) error {
 	case record == nil || record.Deleted:
 		return client.ErrUnknownChannel
 	case record.Ended:
-		return publish.Refusal{Code: publish.CodeUnauthorized, Reason: "the channel has ended"}
+		return errChannelEnded
 	case !record.AcceptsStreamKey(streamKey):
 		return client.ErrUnauthorized
 	}
 	return nil
+}
+
+// checkSession is checkStreamKey for a host whose session, unless it is 0, must also be later than the channel's last end.
+func (s *Service) checkSession(record *cluster.Channel, streamKey string, session uint64) error {
+	err := checkStreamKey(record, streamKey)
+	if err == nil && session != 0 && hasEndedSince(record, time.UnixMicro(int64(session)), s.env.Transport.Now()) {
+		return errChannelEnded
+	}
+	return err
+}
+
+// hasEndedSince reports whether the channel is ended, or was ended after since. record is nil for a deleted channel.
+// An EndedAt after now comes from a wrong clock, and must not refuse the hosts of later shows.
+func hasEndedSince(record *cluster.Channel, since, now time.Time) bool {
+	return record == nil || record.Ended || record.EndedAt.After(since) && record.EndedAt.Before(now.Add(maxNodeClockError))
 }
 
 // listVoters returns the replicas that can become the origin.

@@ -55,9 +55,11 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 		s.events.recordEntry(s.lastSaved)
 	}
 	s.isTakeover = s.lastSaved != nil && !s.lastSaved.EndOfShow
+	hasEarlierGeneration := len(service.env.Directory.GetChannelRecord(origin.Channel()).EarlierSets) > 0
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: origin, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
+		ContinuesShow:    hasEarlierGeneration && (len(tail) > 0 || s.findState() == StateReconnecting),
 		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {
@@ -130,17 +132,29 @@ func (s *show) handleSaved(notice media.SaveNotice) {
 	s.echoFinish()
 }
 
-// tick reports whether the origin is no longer needed.
-func (s *show) tick() bool {
+func (s *show) isRecordRefreshed() bool {
 	select {
 	case <-s.recordRefreshed:
+		return true
 	default:
 		return false
 	}
-	now := s.service.env.Transport.Now()
-	if record, found := s.service.env.Directory.FindChannel(s.origin.Channel()); (!found || record.Ended) && s.cutter.IsLive() {
+}
+
+// applyEnd ends the show if an operator has, also if the channel has been reopened since.
+func (s *show) applyEnd(now time.Time) {
+	if record, _ := s.service.env.Directory.FindChannel(s.origin.Channel()); s.cutter.IsLive() && hasEndedSince(record, time.UnixMicro(int64(s.cutter.Session())), now) {
 		s.cutter.Finish(true, now)
 	}
+}
+
+// tick reports whether the origin is no longer needed.
+func (s *show) tick() bool {
+	if !s.isRecordRefreshed() {
+		return false
+	}
+	now := s.service.env.Transport.Now()
+	s.applyEnd(now)
 	s.cutter.Tick(now)
 	s.events.expire(now)
 	if s.host != nil || s.cutter.IsLive() || !s.cutter.IsSettled() {

@@ -126,7 +126,7 @@ func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) 
 	default:
 		interruptedAt = record.CreatedAt
 	}
-	if !record.Ended && s.env.Transport.Now().Sub(interruptedAt) < s.env.Config.ReconnectWindow {
+	if now := s.env.Transport.Now(); !hasEndedSince(record, interruptedAt, now) && now.Sub(interruptedAt) < s.env.Config.ReconnectWindow {
 		return StateReconnecting
 	}
 	return StateEnded
