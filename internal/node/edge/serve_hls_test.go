@@ -282,7 +282,8 @@ func TestStockPlayerGetsVideoWhileALowerRenditionArrives(t *testing.T) {
 		f := newFixture(t, servicetest.Options{})
 		f.putParts(10)
 		f.source.shedTracks.Store(1 << topTrack)
-		last := f.putParts(10)
+		last := f.putEntry(f.timeline.Next())
+		f.openChannel().PutVideo(lowTrack, last.Index, f.makePart(lowTrack, last.Index))
 		if f.get(reloadPath, "v0", last.Segment, 0).status == http.StatusOK {
 			assert.NotEqual(t, "slate", f.get("v0/%d.m4s?fallback=slate", last.Index).header.Get(push.HeaderFallback))
 		}
