@@ -8,8 +8,8 @@
 
 **Fix.** Silence has `Livedge-Fallback: silence` and `no-store`, as the slate does. On a push stream the entry marks the track as not present.
 
-**Alternatives and limits.** The bytes still differ: live audio cannot wait, and dropping the late audio would lose it from the recording. A separate URL for silence would break players that build audio URLs themselves.
+**Alternatives and limits.** **Still open:** the bytes differ, because live audio cannot wait, and dropping the late audio would lose it from the recording. A separate URL for silence would break players that build audio URLs themselves.
 
 **Cost.** Silence is not cached.
 
-**Tests.** `TestSilenceIsMarkedAsAFallback`.
+**Tests.** `TestSilenceIsMarkedAsAFallback`. `TestCanonicalAudioURLNeverGivesSilence` is an expected failure.

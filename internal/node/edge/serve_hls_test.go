@@ -289,3 +289,13 @@ func TestStockPlayerGetsVideoWhileALowerRenditionArrives(t *testing.T) {
 		}
 	})
 }
+
+func TestCanonicalAudioURLNeverGivesSilence(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-13", func(t *testing.T) {
+		f := newFixture(t, servicetest.Options{})
+		silent := f.timeline.Next()
+		silent.Tracks[0].Present = false
+		f.putEntry(silent)
+		assert.NotEqual(t, http.StatusOK, f.get("audio/%d.m4s", silent.Index).status)
+	})
+}
