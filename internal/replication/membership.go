@@ -96,6 +96,13 @@ func (s *stream) isOwnPredecessor(other *peer) bool {
 	return other.name == s.config.Retiring && s.config.Joining == s.machine.self
 }
 
+// CanTakeSeat reports whether the node called name may be the spare for seat. One that
+// still holds the history of another seat may not: two copies of a slot would become one.
+func (c *Config) CanTakeSeat(name string, seat int) bool {
+	formerSeat, isFormer := c.Former[name]
+	return !slices.Contains(c.Replicas, name) && (!isFormer || formerSeat == seat)
+}
+
 // Change is the next step in the replacement of a replica.
 type Change struct {
 	// Replaced is the node that must lose its seat, if any.

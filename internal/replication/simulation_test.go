@@ -241,7 +241,7 @@ func (s *simulation) requestChange(base Config, change Change) {
 // replaceSeat gives seat to a spare node. The old node keeps running, and hears of it late.
 func (s *simulation) replaceSeat(seat int) {
 	spares := slices.DeleteFunc(slices.Clone(s.nodes), func(node *simulatedNode) bool {
-		return slices.Contains(s.config.Replicas, node.name) || node.destroyedAt != 0 || node.isDraining
+		return !s.config.CanTakeSeat(node.name, seat) || node.destroyedAt != 0 || node.isDraining
 	})
 	if len(spares) == 0 {
 		return

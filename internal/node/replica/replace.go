@@ -110,7 +110,7 @@ func (s *Service) selectChange(channel string, set *cluster.ReplicaSet) (setChan
 	for _, planned := range s.machine.PlanChanges(replication.StreamID{Channel: channel, Generation: set.Generation}, config.Version) {
 		change, isPossible := setChange{Change: planned, channel: channel, set: *set}, true
 		if seat := slices.Index(config.Replicas, planned.Replaced); seat >= 0 {
-			change.spare, isPossible = s.selectSpare(channel, config.Replicas, seat)
+			change.spare, isPossible = s.selectSpare(channel, config, seat)
 		}
 		if isPossible {
 			return change, true
@@ -160,10 +160,10 @@ func (s *Service) confirmSilence(ctx context.Context, witness, name string) bool
 
 // selectSpare returns a live node for seat, in a region of its own and as near
 // to the seat's present node as possible.
-func (s *Service) selectSpare(channel string, replicas []string, seat int) (string, bool) {
+func (s *Service) selectSpare(channel string, config replication.Config, seat int) (string, bool) {
 	members, nearRegion := s.env.Directory.Members(), s.env.Self.Region
 	var usedRegions []string
-	for position, name := range replicas {
+	for position, name := range config.Replicas {
 		if node, found := members.FindNode(name); found && position == seat {
 			nearRegion = node.Region
 		} else if found {
@@ -175,7 +175,7 @@ func (s *Service) selectSpare(channel string, replicas []string, seat int) (stri
 			continue
 		}
 		for _, node := range cluster.RankNodes(channel, members.InRegion(cluster.RoleRegional, region)) {
-			if node.Draining || slices.Contains(replicas, node.Name) {
+			if node.Draining || !config.CanTakeSeat(node.Name, seat) {
 				continue
 			}
 			if status := s.env.Transport.Peer(node.Name); node.Name == s.env.Self.Name || status.Alive {
@@ -211,7 +211,7 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 		for seat, name := range replicas {
 			if name == s.env.Self.Name || !s.env.Transport.Peer(name).Silent {
 				liveCount++
-			} else if spare, found := s.selectSpare(channel.ID, replicas, seat); found {
+			} else if spare, found := s.selectSpare(channel.ID, replication.Config{Replicas: replicas}, seat); found {
 				replicas[seat] = spare
 				liveCount++
 			}
