@@ -21,6 +21,8 @@ type checker struct {
 	flushedBy map[uint64]uint8
 	// saved has the announced content of each slot.
 	saved map[Slot]uint64
+	// confirmed has the slots that relays or the host were told of.
+	confirmed map[Slot]bool
 	// unmarked has the saved slots of which a loss left at most tentative copies.
 	unmarked map[Slot]bool
 	// hasOverlap reports that a replica was unrepaired after a restart while another had lost data.
@@ -33,7 +35,9 @@ type checker struct {
 }
 
 func newChecker() checker {
-	return checker{appended: map[uint64]appendedPart{}, flushedBy: map[uint64]uint8{}, saved: map[Slot]uint64{}, unmarked: map[Slot]bool{}}
+	return checker{
+		appended: map[uint64]appendedPart{}, flushedBy: map[uint64]uint8{}, saved: map[Slot]uint64{}, confirmed: map[Slot]bool{}, unmarked: map[Slot]bool{},
+	}
 }
 
 func (s *simulation) fail(format string, arguments ...any) {
@@ -89,7 +93,10 @@ func (s *simulation) noteRestart(node *simulatedNode) {
 
 // mayBeGone reports whether slot has lost every copy that can be trusted. A tentative
 // copy is trusted unless a second replica has restarted, since its disk may be old too.
-func (s *simulation) mayBeGone(slot Slot) bool { return s.hasOverlap && s.unmarked[slot] }
+// One loss at a time and any number of crashes lose no confirmed slot.
+func (s *simulation) mayBeGone(slot Slot) bool {
+	return s.hasOverlap && s.unmarked[slot] && (s.hasManyLosses || !s.confirmed[slot])
+}
 
 // checkAbsence requires that no two replicas of one version deny a saved slot,
 // and that any replica that claims the slot has the saved content.

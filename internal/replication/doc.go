@@ -7,8 +7,8 @@
 // Each slot of a stream is one instance of Paxos, and all slots share the
 // stream's epoch as their ballot. The origin flushes a record before it sends
 // it. With three replicas, a follower that flushes the record has therefore
-// completed a majority, and stores and announces it as saved. Only an origin
-// creates tentative records, whose outcome is unknown.
+// completed a majority, and stores it as saved. Only an origin creates tentative
+// records, whose outcome is unknown. A slot is announced once two disks mark it as saved.
 //
 // Entries form a chain, as in Raft: a term is the epoch in which an entry was
 // created, and a follower accepts a record only when its parent is saved. The

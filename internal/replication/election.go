@@ -298,6 +298,8 @@ func (s *stream) finishHandOver(hasJustSaved bool) {
 	}
 	if hasJustSaved || s.machine.now >= request.receivedAt+handOverTimeout {
 		s.promise(request)
+		// An early vote must not shorten the time that the successor has to use it.
+		s.follower.probeAt += max(0, request.receivedAt+handOverTimeout-s.machine.now)
 	}
 }
 

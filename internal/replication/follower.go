@@ -45,7 +45,7 @@ func (s *stream) handleAccept(from *peer, message *Message) {
 	}
 	state, record := &s.follower, message.Records[0]
 	s.noteOriginHeard()
-	s.learnSavedIndex(message.index)
+	state.savedIndex = max(state.savedIndex, message.index)
 	if message.hasFlag(flagForward) {
 		state.forwardBefore = max(state.forwardBefore, record.Index+1)
 	}
@@ -56,24 +56,6 @@ func (s *stream) handleAccept(from *peer, message *Message) {
 		state.parked = slices.Insert(state.parked, position, record)
 	}
 	s.acceptParked()
-	for _, slot := range message.slots {
-		s.reportSavedElsewhere(slot)
-	}
-}
-
-// reportSavedElsewhere reports a slot that the other follower has saved while
-// it waits for this node's disk, so that a slow disk does not hold up the relays.
-func (s *stream) reportSavedElsewhere(slot Slot) {
-	if pending := s.log.pending[slot]; pending != nil && pending.Saved {
-		s.machine.effects.OnSaved(s.id, pending.Record)
-	}
-}
-
-func (s *stream) learnSavedIndex(savedIndex uint64) {
-	for index := max(savedIndex, s.follower.savedIndex+LiveWindow) - LiveWindow; index < savedIndex; index++ {
-		s.reportSavedElsewhere(Slot{Index: index})
-	}
-	s.follower.savedIndex = max(s.follower.savedIndex, savedIndex)
 }
 
 // acceptParked accepts the proposals whose parent is saved.
@@ -115,6 +97,7 @@ func (s *stream) accept(record Record) bool {
 	if s.log.pending[record.Slot] != nil {
 		s.follower.unacknowledged = append(s.follower.unacknowledged, record.Slot)
 	}
+	s.reportSavedElsewhere(record.Slot)
 	return true
 }
 

@@ -20,10 +20,9 @@ type Effects interface {
 	// OnHeld reports a record in the live window, with its payload, on arrival.
 	// It may repeat, and the record may never be written.
 	OnHeld(stream StreamID, record Record)
-	// OnSaved reports that two replicas have flushed a slot in the live window. It may repeat.
+	// OnSaved reports that two replicas have flushed a slot in the live window as saved. It may repeat.
 	OnSaved(stream StreamID, record Record)
-	// OnDurable reports that the origin has also flushed the fact that a slot is
-	// saved, so each of the two replicas can serve it without the other.
+	// OnDurable reports the same on the origin, once and for a slot of any age.
 	OnDurable(stream StreamID, record Record)
 	// OnStatusChange reports that Status.Leading, Origin or RefusalCount may have changed.
 	OnStatusChange(stream StreamID)
@@ -67,7 +66,9 @@ func NewMachine(self string, seed uint64, effects Effects) *Machine {
 
 func (m *Machine) getOrAddStream(id StreamID) *stream {
 	if m.streams[id] == nil {
-		m.streams[id] = &stream{machine: m, id: id, log: newSlotLog(id.Generation), sweepAt: m.now + m.drawDelay(sweepInterval)}
+		m.streams[id] = &stream{
+			machine: m, id: id, log: newSlotLog(id.Generation), confirmationState: newConfirmationState(), sweepAt: m.now + m.drawDelay(sweepInterval),
+		}
 		m.order = append(m.order, m.streams[id])
 	}
 	return m.streams[id]

@@ -48,6 +48,9 @@ const (
 	typeCopy
 	// typeBacklogOffer says that the sender, which has no seat any more, holds tentative records.
 	typeBacklogOffer
+	// typeMarked says that the sender has flushed Slots as saved. Nonce is the hash of the content if another node has too. With
+	// flagIncomplete, it asks which of them the receiver has marked. With flagLost, it asks the receiver to fetch the others.
+	typeMarked
 )
 
 type messageFlags uint16
@@ -72,6 +75,8 @@ const (
 	flagFirst
 	// flagForward asks the receiver to pass the entry on to the other follower once it is saved.
 	flagForward
+	// flagUnmarked says that the sender has not flushed all of Records as saved.
+	flagUnmarked
 )
 
 func selectFlag(condition bool, flag messageFlags) messageFlags {

@@ -42,9 +42,6 @@ type originState struct {
 	// connectedAt is when a follower was last heard, or none was needed.
 	connectedAt time.Duration
 
-	// savedVideo has the live video that has been saved since an entry was last sent.
-	savedVideo []Slot
-
 	inspections map[Slot]*inspection
 	// deferred has the appended parts that could not be proposed yet, oldest first.
 	deferred []Record
@@ -186,12 +183,9 @@ func (s *stream) handleAcknowledge(message *Message) {
 func (s *stream) markSaved(pending *pendingRecord) {
 	if s.isProposal(pending) && pending.flushed {
 		record := pending.Record
-		record.Saved = true
+		record.Saved, record.isMarkedElsewhere = true, true
 		s.write(record)
 		s.announce(pending)
-		if s.origin != nil && record.Track.IsVideo() && record.Index+liveMediaWindow >= s.origin.nextIndex {
-			s.origin.savedVideo = append(s.origin.savedVideo, record.Slot)
-		}
 	}
 }
 
@@ -261,8 +255,7 @@ func (s *stream) sendEntry(entry *pendingRecord) {
 		if entry.urgentPeers[position] != other && !other.Silent && (relay == nil || other == relay) {
 			message.Priority, entry.urgentPeers[position] = PriorityEntry, other
 		}
-		message.flags, message.slots = selectFlag(other == relay, flagForward), s.origin.savedVideo
+		message.flags = selectFlag(other == relay, flagForward)
 		s.send(other, message)
 	}
-	s.origin.savedVideo = nil
 }

@@ -35,6 +35,7 @@ var plantedBugs = []plantedBug{
 	{"take a seat from its predecessor twice", "catchup.go", " && (s.transfer.nonce == 0 || s.transfer.nonce == request.message.nonce)", ""},
 	{"count a promise from a voter's earlier process", "catchup.go", "\t\ts.campaign = nil\n", ""},
 	{"skip tentative slots in repair", "repair.go", "if message.hasFlag(flagIncomplete) {", "if false {"},
+	{"announce a slot that one disk marks as saved", "confirmation.go", "isMarkedElsewhere || record.isMarkedElsewhere", "isMarkedElsewhere || true"},
 }
 
 // plantedOutageBugs show only in the schedules of TestLongOutages.

@@ -66,6 +66,8 @@ type Record struct {
 	// IsCopy marks a record from catch-up, an election or repair, whose Time may be
 	// long past. It is neither sent nor stored.
 	IsCopy bool
+	// isMarkedElsewhere reports that another node has flushed the record as saved. It is neither sent nor stored.
+	isMarkedElsewhere bool
 }
 
 // RankBackground is the Rank of a record that no viewer waits for.

@@ -311,7 +311,10 @@ func (n *simulatedNode) OnSaved(_ StreamID, record Record) {
 	if n.lastAnnouncedIndex = max(n.lastAnnouncedIndex, record.Index); record.Track.IsVideo() {
 		n.lastAnnouncedVideoIndex = max(n.lastAnnouncedVideoIndex, record.Index)
 	}
-	n.checkAnnouncement(n, &record)
+	n.OnDurable(simulatedStream, record)
 }
 
-func (n *simulatedNode) OnDurable(_ StreamID, record Record) { n.checkAnnouncement(n, &record) }
+func (n *simulatedNode) OnDurable(_ StreamID, record Record) {
+	n.confirmed[record.Slot] = true
+	n.checkAnnouncement(n, &record)
+}

@@ -37,6 +37,7 @@ type stream struct {
 	campaign *campaign
 	origin   *originState
 	electionState
+	confirmationState
 	follower followerState
 	repair   repairState
 
@@ -50,6 +51,7 @@ func (s *stream) isLeading() bool { return s.origin != nil && s.origin.active }
 
 func (s *stream) send(to *peer, message Message) {
 	message.Stream, message.config.Version = s.id, s.config.Version
+	message.flags |= selectFlag(slices.ContainsFunc(message.Records, func(record Record) bool { return !s.log.isSaved(record.Slot) }), flagUnmarked)
 	s.machine.effects.Send(to.name, message)
 }
 
@@ -60,6 +62,7 @@ func (s *stream) broadcast(message Message) {
 }
 
 func (s *stream) tick() {
+	s.requestConfirmations()
 	if !s.member {
 		s.offerBacklog()
 		return
@@ -88,7 +91,12 @@ func (s *stream) tick() {
 }
 
 func (s *stream) receive(from *peer, message *Message) {
+	for index := range message.Records {
+		message.Records[index].isMarkedElsewhere = !message.hasFlag(flagUnmarked)
+	}
 	switch message.kind {
+	case typeMarked:
+		s.handleMarked(from, message)
 	case typeCatchUp:
 		s.handleCatchUp(from, message)
 	case typeState:
@@ -254,27 +262,22 @@ func (s *stream) onSavedRecordFlushed(pending *pendingRecord) {
 	s.log.setSaved(pending.Record)
 	s.scheduleRepair(2 * activeRepairInterval)
 	s.announce(pending)
+	s.onMarked(pending.Record)
 	if s.origin == nil {
 		s.acknowledge(&pending.Record)
 		return
 	}
 	delete(s.origin.inspections, pending.Slot)
-	if s.origin.active {
-		s.machine.effects.OnDurable(s.id, pending.Record)
-	}
 	s.advanceOrigin()
 	s.finishHandOver(pending.Index+1 == s.origin.nextIndex)
 }
 
-// announce reports, once, that two replicas have flushed pending.
+// announce notes, once, that two replicas have flushed pending.
 func (s *stream) announce(pending *pendingRecord) {
 	if pending.announced {
 		return
 	}
 	pending.announced = true
-	if s.log.isLive(pending.Index) {
-		s.machine.effects.OnSaved(s.id, pending.Record)
-	}
 	if pending.transferPeer != nil {
 		delete(pending.transferPeer.backlog, s.id.Key(pending.Slot))
 		s.sendBacklog()

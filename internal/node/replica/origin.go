@@ -99,9 +99,10 @@ func (o *Origin) Done() <-chan struct{} { return o.done }
 // NextIndex returns the index of the next record to append.
 func (o *Origin) NextIndex() uint64 { return o.service.getStatus(o.stream).NextIndex }
 
-// IsSaved reports whether this node knows the slot to be saved.
+// IsSaved reports whether this node knows the slot to be saved, and may tell the host so.
 func (o *Origin) IsSaved(track media.Track, index uint64) bool {
-	return o.service.getSlotState(o.stream.Key(replication.Slot{Index: index, Track: track})) == replication.SlotSaved
+	key := o.stream.Key(replication.Slot{Index: index, Track: track})
+	return o.service.getSlotState(key) == replication.SlotSaved && !o.service.isWithheld(key)
 }
 
 // FindSaved returns the notice of a slot for which IsSaved holds.

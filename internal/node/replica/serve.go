@@ -66,7 +66,7 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 	response := binary.AppendUvarint([]byte{byte(state)}, version)
 	for end := key.Index + count; state == replication.SlotSaved && key.Index < end; key.Index++ {
 		payload := s.readSaved(key).Payload
-		if payload == nil {
+		if payload == nil || s.isWithheld(key) {
 			break
 		}
 		response = wire.AppendBytes(response, payload)
@@ -78,6 +78,12 @@ func (s *Service) getSlotState(key media.PartKey) replication.SlotState {
 	s.lock()
 	defer s.unlock()
 	return s.machine.GetSlotState(replication.SplitKey(key))
+}
+
+func (s *Service) isWithheld(key media.PartKey) bool {
+	s.lock()
+	defer s.unlock()
+	return s.machine.IsWithheld(replication.SplitKey(key))
 }
 
 // readSaved returns the slot's record, or the zero Record unless it is saved and readable here.
