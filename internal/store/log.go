@@ -106,7 +106,7 @@ func splitBlockKey(key media.PartKey) (media.PartKey, uint64) {
 }
 
 func (l *partLog) addFrame(target *segment, write *replication.Write, at location) {
-	target.newestTime = max(target.newestTime, write.Time)
+	target.includeTime(write.Time)
 	if write.Kind != replication.WritePart {
 		return
 	}

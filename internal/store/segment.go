@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,14 +28,18 @@ type segment struct {
 	path         string
 	number, salt uint32
 	size         int64
-	// newestTime is the largest Record.Time in the segment.
-	newestTime int64
-	isActive   atomic.Bool
+	// oldestTime and newestTime span Record.Time in the segment.
+	oldestTime, newestTime int64
+	isActive               atomic.Bool
 
 	readerMutex sync.Mutex // guards the fields below
 	// reader is opened by the first read.
 	reader   *os.File
 	isClosed bool
+}
+
+func (s *segment) includeTime(unixMilliseconds int64) {
+	s.oldestTime, s.newestTime = min(cmp.Or(s.oldestTime, unixMilliseconds), unixMilliseconds), max(s.newestTime, unixMilliseconds)
 }
 
 // activeSegment is the segment that a log appends to.

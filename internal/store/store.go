@@ -87,7 +87,7 @@ func Open(options Options, restore func(replication.Write)) (*Store, error) {
 	s := &Store{options: options, lockFile: lockFile}
 	s.fault.Store(&Fault{})
 	s.indexLog, s.mediaLog = newPartLog(s, indexSettings), newPartLog(s, mediaSettings)
-	if err = errors.Join(s.indexLog.replay(restore), s.mediaLog.replay(restore), s.measureCapacity()); err == nil {
+	if err = errors.Join(os.RemoveAll(filepath.Join(options.Directory, compactionFileName)), s.indexLog.replay(restore), s.mediaLog.replay(restore), s.measureCapacity()); err == nil {
 		var newestTime int64
 		for _, stored := range s.indexLog.segments {
 			newestTime = max(newestTime, stored.newestTime)
@@ -164,7 +164,28 @@ func (s *Store) AdvanceCutoff(clusterTime time.Time) int64 { return s.guard.adva
 // Expire deletes the segments whose records were all created before cutoff, a
 // result of AdvanceCutoff, and measures the free space. Call it about once a second.
 func (s *Store) Expire(cutoff int64) error {
-	return errors.Join(s.indexLog.expire(cutoff), s.mediaLog.expire(cutoff), s.guard.save(false), s.measureCapacity())
+	return errors.Join(s.indexLog.expire(cutoff), s.mediaLog.expire(cutoff), s.guard.save(false), s.compact(cutoff), s.measureCapacity())
+}
+
+// compact frees the parts that have outlasted cutoff by a SegmentDuration, while space is short and the disk keeps up.
+func (s *Store) compact(cutoff int64) error {
+	for startedAt := time.Now(); time.Since(startedAt) < compactionTimeLimit; {
+		health, overdueTime := s.GetHealth(), cutoff-s.options.SegmentDuration.Milliseconds()
+		if health.UsedBytes < health.CapacityBytes/100*compactionPercent || health.BacklogBytes > 0 {
+			return nil
+		}
+		log, source := s.mediaLog, s.mediaLog.findMixedSegment(overdueTime)
+		if source == nil {
+			log, source = s.indexLog, s.indexLog.findMixedSegment(overdueTime)
+		}
+		if source == nil {
+			return nil
+		}
+		if err := log.compact(source, cutoff); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Store) measureCapacity() error {
