@@ -7,9 +7,10 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"weak"
 )
 
-// reloadInterval is the least time between two reads of the same files.
+// reloadInterval is the time between two reads of the same files.
 const reloadInterval = time.Second
 
 // Reloader holds a value parsed from files and parses it again when their
@@ -23,6 +24,7 @@ type Reloader[T any] struct {
 	checkedAt time.Time
 	contents  [][]byte
 	value     T
+	lastErr   error
 }
 
 // NewReloader reads paths and passes their contents, in order, to parse.
@@ -31,7 +33,21 @@ func NewReloader[T any](parse func(contents [][]byte) (T, error), paths ...strin
 	if err := reloader.load(); err != nil {
 		return nil, err
 	}
+	pollFiles(weak.Make(reloader))
 	return reloader, nil
+}
+
+// pollFiles reloads until the Reloader is garbage. Without it, the last valid value
+// of a Reloader that is rarely used could be one that was replaced long ago.
+func pollFiles[T any](pointer weak.Pointer[Reloader[T]]) {
+	time.AfterFunc(reloadInterval, func() {
+		if reloader := pointer.Value(); reloader != nil {
+			reloader.mutex.Lock()
+			defer reloader.mutex.Unlock()
+			reloader.reload()
+			pollFiles(pointer)
+		}
+	})
 }
 
 // Get returns the value, which lags the files by at most a second.
@@ -39,11 +55,17 @@ func (r *Reloader[T]) Get() T {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.checkedAt) >= reloadInterval {
-		if err := r.load(); err != nil {
-			slog.Warn("reload failed; the previous content stays in use", "files", r.paths, "error", err)
-		}
+		r.reload()
 	}
 	return r.value
+}
+
+func (r *Reloader[T]) reload() {
+	err := r.load()
+	if err != nil && (r.lastErr == nil || r.lastErr.Error() != err.Error()) {
+		slog.Warn("reload failed; the previous content stays in use", "files", r.paths, "error", err)
+	}
+	r.lastErr = err
 }
 
 func (r *Reloader[T]) load() error {
