@@ -8,138 +8,117 @@ import (
 	"github.com/sobel-market/livedge/internal/timeline"
 )
 
+// The time between two consecutive pictures of the host is a gap from maxStillDuration on. Before
+// a keyframe, and while the origin heard nothing from the host, it is from maxKeyframeDistance on.
 const (
-	// Between minOutage and maxOutage, the capture time that a show's timeline leaves out becomes filler.
-	minOutage = 100 * time.Millisecond
-	maxOutage = time.Minute
-	// A picture stays on screen for up to maxStillDuration if the host's next
-	// frame depends on it, and for maxKeyframeDistance if that is a keyframe.
 	maxStillDuration    = 10 * time.Second
 	maxKeyframeDistance = time.Second
 )
 
-// joinRecords makes the file continue with next.
-func (w *fileWriter) joinRecords(previous, next *media.IndexRecord) error {
-	outage := next.Entry.CaptureTime.Sub(getEndTime(&previous.Entry))
-	isContinuous := next.Entry.Index == previous.Entry.Index+1 && !previous.Entry.EndOfShow
-	if isContinuous && (next.Entry.DiscontinuitySequence == previous.Entry.DiscontinuitySequence || outage < minOutage) {
-		return nil
-	}
-	if err := w.fillEmptyParts(); err != nil {
-		return err
-	}
-	if isContinuous && outage <= maxOutage {
-		return w.appendOutage(&previous.Entry, &next.Entry, outage)
-	}
-	w.joinTimelines(previous, next)
-	return nil
-}
-
-// appendOutage restores the time in which a host reconnected and the origin wrote no hold entry.
-func (w *fileWriter) appendOutage(previous, next *media.IndexEntry, outage time.Duration) error {
-	count := outage/media.MaxPartDuration + 1
-	for index := range count {
-		start, end := outage*index/count, outage*(index+1)/count
-		hold := &media.IndexRecord{Entry: media.IndexEntry{
-			Index: previous.Index + uint64(index) + 1, Start: previous.End() + start, Duration: end - start, CaptureTime: getEndTime(previous).Add(start), Hold: true,
-		}}
-		for _, track := range w.tracks {
-			if following, _ := next.FindTrack(track.config.Track); following.Present && !following.Keyframe {
-				// A slate would make the following frames undecodable.
-				continue
-			}
-			if err := w.appendPart(hold, track, nil); err != nil {
-				return err
-			}
-		}
-	}
-	w.shift += outage
-	return nil
-}
-
-// joinTimelines makes the file continue with next, which does not follow previous on one timeline.
-func (w *fileWriter) joinTimelines(previous, next *media.IndexRecord) {
-	if position, found := findResentPosition(previous, next); found {
-		w.shift += position - next.Entry.Start
-		for _, track := range w.tracks {
-			track.overlap = overlap{isRepeating: true}
-		}
-		return
-	}
-	w.shift += previous.Entry.End() - next.Entry.Start
-	endedAt := getEndTime(&previous.Entry)
+// addOffAirGaps reports the time that the file leaves out before record.
+func (w *fileWriter) addOffAirGaps(record fileRecord) {
 	// A second publisher's first frames may have been captured before the first one's last.
-	resumedAt := slices.MaxFunc([]time.Time{endedAt, next.Entry.CaptureTime}, time.Time.Compare)
+	resumedAt := slices.MaxFunc([]time.Time{record.offAirSince, record.Entry.CaptureTime}, time.Time.Compare)
 	for _, track := range w.tracks {
-		track.isDecodable, track.openGap, track.overlap = false, 0, overlap{}
+		track.openGap = 0
 		w.manifest.Gaps = append(w.manifest.Gaps, Gap{
-			Track: track.config.Track, From: endedAt.UTC(), To: resumedAt.UTC(), Offset: (next.Entry.Start + w.shift).Seconds(), Cause: CauseOffAir,
+			Track: track.config.Track, From: record.offAirSince.UTC(), To: resumedAt.UTC(), Offset: record.getStart().Seconds(), Cause: CauseOffAir,
 		})
 	}
 }
 
-// appendOrHoldPart writes a part, except for a video part in which the host has
-// no picture, as at a low frame rate. The previous picture then stays on screen.
-func (w *fileWriter) appendOrHoldPart(record *media.IndexRecord, track *trackWriter, payload []byte) error {
-	entry, described := &record.Entry, timeline.FindPartFrames(record, track.config.Track)
-	if described.IsRepeat {
-		return nil
+// extendGap reports that track lacks the host's media during record.
+func (w *fileWriter) extendGap(record fileRecord, track *trackWriter, cause string) {
+	if track.openGap == 0 || w.manifest.Gaps[track.openGap-1].Cause != cause {
+		w.manifest.Gaps = append(w.manifest.Gaps, Gap{Track: track.config.Track, From: record.Entry.CaptureTime.UTC(), Offset: record.getStart().Seconds(), Cause: cause})
+		track.openGap = len(w.manifest.Gaps)
 	}
-	// isNext is true if the host has sent no frame between the file's last one and this part.
-	isNext := track.config.Track.IsVideo() && track.isDecodable && !entry.Hold && track.nextFrame != 0 &&
-		(described.First == track.nextFrame || described.Count == 0 && described.First < track.nextFrame && described.First > 0)
-	var distance time.Duration
-	if len(track.emptyParts) > 0 {
-		distance = entry.Start - track.emptyParts[0].Entry.Start
-	}
-	if isNext && len(payload) == 0 && described.Count == 0 && distance < maxStillDuration {
-		track.emptyParts = append(track.emptyParts, record)
-		return nil
-	}
-	frames, err := media.DecodeFrames(nil, payload)
-	if err != nil {
-		return err
-	}
-	if isNext && len(frames) > 0 && (!frames[0].Keyframe || distance < maxKeyframeDistance) {
-		track.emptyParts = nil
-	} else if entry.Hold {
-		track.dropFinalPart()
-	}
-	if err := w.fillTrack(track); err != nil {
-		return err
-	}
-	if described.Count > 0 {
-		track.nextFrame = described.First
-	}
-	track.nextFrame += uint64(len(frames))
-	return w.appendPart(record, track, frames)
+	w.manifest.Gaps[track.openGap-1].To = getEndTime(&record.Entry).UTC()
 }
 
-// fillEmptyParts writes filler for the parts that were waiting for a next picture.
-func (w *fileWriter) fillEmptyParts() error {
-	for _, track := range w.tracks {
-		track.dropFinalPart()
-		if err := w.fillTrack(track); err != nil {
+// fillEmptyPart covers w.records[index], from which track takes no frame. The previous picture
+// stays on screen if the next one depends on it, since a slate would make that one undecodable.
+func (w *fileWriter) fillEmptyPart(index int, track *trackWriter) error {
+	record, isUncovered := w.findUncoveredRange(index, track)
+	described := timeline.FindPartFrames(w.records[index].IndexRecord, track.config.Track)
+	if !isUncovered || described.IsRepeat {
+		return nil
+	}
+	cause := CauseNotSaved
+	if record.Entry.Hold {
+		cause = CauseHostOutage
+	}
+	if track.audio != nil || !track.isDecodable {
+		return w.appendFiller(record, track, cause)
+	}
+	// The host's tracks never end at the same instant, so one empty part before it stops is no gap.
+	isFinal := index+1 == len(w.records) || w.records[index+1].Entry.Hold || !w.records[index+1].offAirSince.IsZero()
+	if track.emptyCount++; isFinal && track.emptyCount == 1 && !record.Entry.Hold && described.Count == 0 && described.First > 0 && described.First <= track.lastRun.getEndNumber() {
+		return nil
+	}
+	for len(track.runs) == 0 && track.queuedCount < len(w.records) && !w.hasExclusiveFrames(track.queuedCount-1, track) {
+		if err := w.queueNextPart(track); err != nil {
 			return err
 		}
+	}
+	if len(track.runs) == 0 || !track.isContinuedBy(track.runs[0]) {
+		return w.appendFiller(record, track, cause)
+	}
+	switch distance := track.runs[0].getStart() - track.getEnd(); {
+	case distance < maxKeyframeDistance:
+	case track.runs[0].frames[0].Keyframe:
+		return w.appendFiller(record, track, cause)
+	case record.Entry.Hold || distance >= maxStillDuration:
+		w.extendGap(record, track, cause)
 	}
 	return nil
 }
 
-// dropFinalPart leaves out a single empty part before the host stops: its tracks never end at the same instant.
-func (t *trackWriter) dropFinalPart() {
-	if len(t.emptyParts) == 1 {
-		t.emptyParts = nil
-	}
+// hasExclusiveFrames reports whether w.records[index] names frames of track that no other record can have.
+func (w *fileWriter) hasExclusiveFrames(index int, track *trackWriter) bool {
+	return timeline.FindFrameEnd(w.records[index].IndexRecord, track.config.Track) != 0 && len(listOverlapping(w.records, index)) == 0
 }
 
-func (w *fileWriter) fillTrack(track *trackWriter) error {
-	for ; len(track.emptyParts) > 0; track.emptyParts = track.emptyParts[1:] {
-		if err := w.appendPart(track.emptyParts[0], track, nil); err != nil {
-			return err
-		}
+// findUncoveredRange returns w.records[index] without the time in which track has another generation's media.
+func (w *fileWriter) findUncoveredRange(index int, track *trackWriter) (uncovered fileRecord, found bool) {
+	record := w.records[index]
+	if len(listOverlapping(w.records, index)) == 0 {
+		return record, true
 	}
-	return nil
+	start, end := max(record.getStart(), track.getEnd(), w.start), record.getEnd()
+	if len(track.runs) > 0 {
+		end = min(end, track.runs[0].getStart())
+	}
+	return fileRecord{shift: record.shift, IndexRecord: &media.IndexRecord{Entry: media.IndexEntry{
+		Index: record.Entry.Index, Start: start - record.shift, Duration: end - start,
+		CaptureTime: record.Entry.CaptureTime.Add(start - record.getStart()), Hold: record.Entry.Hold,
+	}}}, end-start > track.getTolerance()
+}
+
+// getTolerance returns the longest time between the media of two generations that needs no filler.
+func (t *trackWriter) getTolerance() time.Duration {
+	return max(edgeTolerance, media.TicksToDuration(media.AudioFrameSamples*3/2, t.timescale))
+}
+
+// isContinuedBy reports whether the host has sent no video frame between t.lastRun and next.
+func (t *trackWriter) isContinuedBy(next *frameRun) bool {
+	last := t.lastRun
+	switch {
+	case next.session != last.session:
+		return false
+	case next.isNumbered && next.firstNumber == last.getEndNumber():
+		return true
+	case last.isNumbered && (next.isNumbered || next.firstNumber > last.getEndNumber()):
+		return false
+	case next.record.Entry.Index == last.record.Entry.Index+1 && next.startsPart:
+		return true
+	case !next.frames[0].Keyframe:
+		// The index does not number the frames of late parts.
+		return isNextPicture(t.lastKeyframe, last.frames[len(last.frames)-1].Data, next.frames[0].Data)
+	}
+	// Nothing depends on the frames before a keyframe, so the frame rate decides.
+	frameInterval := (t.getEnd() - last.record.getStart()) / time.Duration(len(last.frames))
+	return next.getPresentationTime(next.frames[0])-t.getEnd() < frameInterval || len(last.frames) == 1 && !next.isNumbered
 }
 
 // restoreDecodeTimes moves frames that missed their own part back to their

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -9,9 +10,9 @@ import (
 )
 
 // A host resends to a new generation every frame that is not acknowledged, and
-// the previous generation may have saved some of them. The file overlays the two
-// timelines by the host's decode times. Each track has the previous generation up
-// to its last saved part, and the new one from there.
+// the previous generation may have saved any of them. The file overlays the two
+// timelines by the host's decode times, and takes each frame from the latest
+// generation that has it.
 
 const (
 	// edgeTolerance covers the difference between the edges of an entry and of its audio.
@@ -21,15 +22,10 @@ const (
 	maxCaptureError = 1500 * time.Millisecond
 	// frameTolerance covers the rounding of timestamps.
 	frameTolerance = 3 * time.Millisecond
+	// overlapWindow is the greatest distance between the starts of two records with the same
+	// frame, which can be in the part before or after that of its decode time.
+	overlapWindow = 3 * media.MaxPartDuration
 )
-
-// overlap is a track's state around a change of generation.
-type overlap struct {
-	// deferred are the latest records, which have no saved part and which the next generation covers.
-	deferred []*media.IndexRecord
-	// isRepeating is set while the parts of a new generation start before the end of the track.
-	isRepeating bool
-}
 
 // findResentPosition returns the position of next on the timeline of previous,
 // if next starts a generation and resumes the same session without a gap.
@@ -40,59 +36,74 @@ func findResentPosition(previous, next *media.IndexRecord) (position time.Durati
 	previousSession, previousTime := timeline.FindHostTime(previous)
 	nextSession, nextTime := timeline.FindHostTime(next)
 	distance := nextTime - previousTime
-	return previous.Entry.Start + distance, nextSession != 0 && nextSession == previousSession &&
-		distance < previous.Entry.Duration+edgeTolerance && (next.Entry.CaptureTime.Sub(previous.Entry.CaptureTime)-distance).Abs() < maxCaptureError
+	hasGap := distance >= previous.Entry.Duration+edgeTolerance && slices.ContainsFunc(next.Entry.Tracks, func(track media.TrackEntry) bool {
+		last := timeline.FindPartFrames(previous, track.Track)
+		return timeline.FindPartFrames(next, track.Track).First > last.First+uint64(last.Count)
+	})
+	return previous.Entry.Start + distance, nextSession != 0 && nextSession == previousSession && !hasGap &&
+		(next.Entry.CaptureTime.Sub(previous.Entry.CaptureTime)-distance).Abs() < maxCaptureError
 }
 
-// findResentRanges returns fileWriter.resentFrom for records.
-func findResentRanges(records []*media.IndexRecord) map[uint32]time.Duration {
-	resentFrom := map[uint32]time.Duration{}
-	for index, next := range records[1:] {
-		if position, found := findResentPosition(records[index], next); found {
-			resentFrom[media.GenerationOf(records[index].Entry.Index)] = position
+// listOverlapping returns the indexes of the records of other generations that may share frames with records[index].
+func listOverlapping(records []fileRecord, index int) (indexes []int) {
+	for _, step := range []int{-1, 1} {
+		for other := index + step; other >= 0 && other < len(records); other += step {
+			if (records[other].getStart()-records[index].getStart()).Abs() > overlapWindow || !records[max(other, other-step)].offAirSince.IsZero() {
+				break
+			} else if records[other].getGeneration() != records[index].getGeneration() {
+				indexes = append(indexes, other)
+			}
 		}
 	}
-	return resentFrom
+	return indexes
 }
 
-// appendOrDeferPart writes filler for a range that the next generation covers
-// only if this generation has a later part.
-func (w *fileWriter) appendOrDeferPart(record *media.IndexRecord, track *trackWriter, payload []byte) error {
-	entry := &record.Entry
-	if from, found := w.resentFrom[media.GenerationOf(entry.Index)]; found && len(payload) == 0 && entry.Start+edgeTolerance > from {
-		track.deferred = append(track.deferred, record)
-		return nil
-	}
-	for _, deferred := range track.deferred {
-		if err := w.appendOrHoldPart(deferred, track, nil); err != nil {
-			return err
+// subtractRuns returns the ranges of r that none of others supersedes. All are whole parts.
+func (r *frameRun) subtractRuns(others []*frameRun) (remaining []*frameRun) {
+	start := 0
+	for end := 0; end <= len(r.frames); end++ {
+		if end < len(r.frames) && !slices.ContainsFunc(others, func(other *frameRun) bool { return other.supersedesFrame(r, end) }) {
+			continue
 		}
+		if start < end {
+			run := *r
+			run.frames, run.firstNumber, run.startsPart = r.frames[start:end], r.firstNumber+uint64(start), start == 0
+			remaining = append(remaining, &run)
+		}
+		start = end + 1
 	}
-	track.deferred = nil
-	return w.appendOrHoldPart(record, track, payload)
+	return remaining
 }
 
-// dropRepeatedFrames returns the frames of record that the track does not have. It
-// clears t.isRepeating if there are any, or if record's filler starts after the track's end.
-func (t *trackWriter) dropRepeatedFrames(record *media.IndexRecord, frames []media.Frame, shiftTicks int64) []media.Frame {
-	endTicks, tolerance := t.endTicks-shiftTicks, media.DurationToTicks(frameTolerance, t.timescale)
-	if len(frames) == 0 {
-		t.isRepeating = media.DurationToTicks(record.Entry.Start+edgeTolerance, t.timescale) < endTicks
-		return nil
+// supersedesFrame reports whether the file takes r in place of frame index of other.
+func (r *frameRun) supersedesFrame(other *frameRun, index int) bool {
+	frame, isLater := other.frames[index], r.record.getGeneration() > other.record.getGeneration()
+	if r.silentFrame == nil {
+		return isLater && slices.ContainsFunc(r.frames, func(candidate media.Frame) bool {
+			return (r.getPresentationTime(candidate) - other.getPresentationTime(frame)).Abs() < frameTolerance
+		})
 	}
-	if frameEnd := timeline.FindFrameEnd(record, t.config.Track); frameEnd != 0 && t.frameEnd != 0 {
-		newCount := int(max(frameEnd, t.frameEnd) - t.frameEnd)
-		t.isDecodable = t.isDecodable && newCount <= len(frames)
-		frames = frames[max(0, len(frames)-newCount):]
-	} else {
-		// Without frame numbers, the first frame that is kept may depend on one that is not.
-		frames, t.isDecodable = slices.DeleteFunc(frames, func(frame media.Frame) bool { return frame.DecodeTime < endTicks-tolerance }), false
+	// Each origin aligns audio to its own grid, and pads its parts with silence.
+	start, duration := other.getPresentationTime(frame), media.TicksToDuration(frame.Duration, other.timescale)
+	isWithin := func(frames []media.Frame, margin time.Duration) bool {
+		return len(frames) > 0 && start >= r.getPresentationTime(frames[0])-margin && start < r.getPresentationTime(frames[len(frames)-1])+margin
 	}
-	if t.isRepeating = len(frames) == 0; !t.isRepeating && t.config.Track.IsVideo() {
-		// The origin has moved a part's first frame to the start of the part.
-		excess := min(max(endTicks-frames[0].DecodeTime, 0), frames[0].Duration-1)
-		frames[0].DecodeTime, frames[0].Duration = frames[0].DecodeTime+excess, frames[0].Duration-excess
-		frames[0].CompositionOffset -= excess
+	first, end := r.findUnpaddedRange()
+	if otherFirst, otherEnd := other.findUnpaddedRange(); index < otherFirst || index >= otherEnd {
+		return isWithin(r.frames[first:end], duration/2) || isLater && isWithin(r.frames, duration/2)
 	}
-	return frames
+	return isLater && (isWithin(r.frames[first:end], -duration/2) || slices.ContainsFunc(r.frames[first:end], func(candidate media.Frame) bool {
+		return (r.getPresentationTime(candidate)-start).Abs() < 2*duration && bytes.Equal(candidate.Data, frame.Data)
+	}))
+}
+
+// findUnpaddedRange returns the range of r.frames without the silence at either end.
+func (r *frameRun) findUnpaddedRange() (first, end int) {
+	for end = len(r.frames); end > 0 && bytes.Equal(r.frames[end-1].Data, r.silentFrame); {
+		end--
+	}
+	for first < end && bytes.Equal(r.frames[first].Data, r.silentFrame) {
+		first++
+	}
+	return first, end
 }

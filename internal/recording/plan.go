@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // keyframeSearchWindow is how far before Range.From an export looks for a keyframe.
@@ -20,7 +21,8 @@ const keyframeSearchWindow = 12 * time.Second
 // ErrEmpty reports a range without saved media.
 var ErrEmpty = errors.New("no saved media")
 
-// Store reads saved parts. ReadPart returns replica.ErrAbsent for a slot that is not saved.
+// Store reads saved parts. ReadPart returns replica.ErrAbsent for a slot that is not saved,
+// and replica.ErrRemoved for one that may have been.
 type Store interface {
 	ReadPart(ctx context.Context, key media.PartKey) ([]byte, error)
 	ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error]
@@ -39,8 +41,10 @@ type Export struct {
 	store     Store
 	selection Range
 	// records are without their audio, which would be most of their size. hasAudio has the indexes of those that had any.
-	records  []*media.IndexRecord
+	records  []fileRecord
 	hasAudio map[uint64]bool
+	// start is the position of the record with the keyframe at or before Range.From.
+	start time.Duration
 	// configs has the first configuration of each exported track, video first.
 	configs          []media.TrackConfig
 	configsByVersion map[uint32]media.TrackConfig
@@ -49,6 +53,7 @@ type Export struct {
 // Plan reads the index of selection. The export starts at the last keyframe at or before From.
 func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 	export := &Export{store: store, selection: selection, hasAudio: map[uint64]bool{}, configsByVersion: map[uint32]media.TrackConfig{}}
+	var records []*media.IndexRecord
 	for record, err := range export.scanIndex(ctx) {
 		if err == nil {
 			export.hasAudio[record.Entry.Index] = len(record.Audio) > 0
@@ -61,18 +66,19 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		for _, config := range record.Entry.Configs {
 			export.configsByVersion[config.Version()] = config
 		}
-		video, hasVideo := record.Entry.FindTrack(selection.Rendition)
-		if !record.Entry.CaptureTime.After(selection.From) && (!hasVideo || video.Keyframe || !video.Track.IsVideo()) {
-			export.records = export.records[:0]
-		}
-		export.records = append(export.records, record)
+		records = append(records, record)
 	}
-	for _, track := range slices.Compact([]media.Track{selection.Rendition, media.TrackAudio}) {
-		export.addTrack(track)
-	}
-	if err := export.trimHolds(ctx); err != nil {
+	records = trimAfter(records, selection.To)
+	export.selectTracks(records)
+	records, err := export.trimHolds(ctx, records)
+	if err != nil {
 		return nil, err
 	}
+	export.records = layOutRecords(records)
+	if err := export.trimBeforeKeyframe(ctx); err != nil {
+		return nil, err
+	}
+	export.selectTracks(listIndexRecords(export.records))
 	if count := len(export.records); count == 0 || !getEndTime(&export.records[count-1].Entry).After(selection.From) {
 		return nil, fmt.Errorf("%w of channel %s in the range", ErrEmpty, selection.Channel)
 	}
@@ -88,49 +94,121 @@ func (e *Export) scanIndex(ctx context.Context) iter.Seq2[*media.IndexRecord, er
 	if !from.IsZero() {
 		from = from.Add(-keyframeSearchWindow)
 	}
-	return e.store.ScanIndex(ctx, e.selection.Channel, from, e.selection.To)
+	to := e.selection.To
+	if !to.IsZero() {
+		// An event during an outage is in the first entry after it.
+		to = to.Add(maxOutage)
+	}
+	return e.store.ScanIndex(ctx, e.selection.Channel, from, to)
 }
 
-// trimHolds removes the hold entries without media or events at the end of each
-// show and of the range: the wait for a host that did not return.
-func (e *Export) trimHolds(ctx context.Context) error {
-	recordCount := len(e.records)
-	for end := recordCount; end > 0; end-- {
-		if end < recordCount && !e.records[end-1].Entry.EndOfShow {
-			continue
+// trimAfter ends each generation with its last record that starts before to, or has an event before to.
+func trimAfter(records []*media.IndexRecord, to time.Time) []*media.IndexRecord {
+	endIndexes := map[uint32]uint64{}
+	for _, record := range records {
+		entry := &record.Entry
+		if to.IsZero() || entry.CaptureTime.Before(to) || slices.ContainsFunc(entry.Events, func(event media.Event) bool { return getEventTime(entry, event).Before(to) }) {
+			endIndexes[media.GenerationOf(entry.Index)] = entry.Index + 1
 		}
+	}
+	return slices.DeleteFunc(records, func(record *media.IndexRecord) bool {
+		return record.Entry.Index >= endIndexes[media.GenerationOf(record.Entry.Index)]
+	})
+}
+
+// trimBeforeKeyframe removes the records before the last keyframe at or before Range.From.
+func (e *Export) trimBeforeKeyframe(ctx context.Context) error {
+	if len(e.records) == 0 {
+		return nil
+	}
+	count := 0
+	for count < len(e.records) && !e.records[count].Entry.CaptureTime.After(e.selection.From) {
+		count++
+	}
+	// An entry states the keyframe of a present part only, so the other parts are read.
+	var lateRecords []fileRecord
+	e.start = e.records[0].getStart()
+	for _, record := range slices.Backward(e.records[:count]) {
+		if video, hasVideo := record.Entry.FindTrack(e.selection.Rendition); !hasVideo && len(record.Entry.Tracks) > 0 || video.Keyframe || e.selection.Rendition == media.TrackAudio {
+			e.start = record.getStart()
+			break
+		} else if hasVideo && !video.Present && !timeline.FindPartFrames(record.IndexRecord, video.Track).IsRepeat {
+			lateRecords = append(lateRecords, record)
+		}
+	}
+	for parts, err := range e.readParts(ctx, listIndexRecords(lateRecords)) {
+		if errors.Is(err, errRemoved) {
+			break
+		} else if err != nil {
+			return err
+		}
+		frames, err := media.DecodeFrames(nil, parts[0])
+		if err != nil {
+			return err
+		}
+		entry := &lateRecords[0].Entry
+		fromTicks := media.DurationToTicks(entry.Start+e.selection.From.Sub(entry.CaptureTime), media.VideoTimescale)
+		if slices.ContainsFunc(frames, func(frame media.Frame) bool { return frame.Keyframe && frame.DecodeTime <= fromTicks }) {
+			e.start = lateRecords[0].getStart()
+			break
+		}
+		lateRecords = lateRecords[1:]
+	}
+	e.records = slices.DeleteFunc(e.records, func(record fileRecord) bool {
+		return record.getEnd() <= e.start+frameTolerance && record.getStart() < e.start
+	})
+	return nil
+}
+
+// trimHolds removes the hold entries without media or events at the end of each show and of the
+// range, which are the wait for a host that did not return, and those that the next generation covers.
+func (e *Export) trimHolds(ctx context.Context, records []*media.IndexRecord) ([]*media.IndexRecord, error) {
+	recordCount := len(records)
+	for end := recordCount; end > 0; end-- {
 		var holds []*media.IndexRecord
-		for _, record := range slices.Backward(e.records[:end]) {
-			if !record.Entry.Hold || len(record.Entry.Events) > 0 || e.hasAudio[record.Entry.Index] {
+		for index, record := range slices.Backward(records[:end]) {
+			isRemovable := end == recordCount || records[end-1].Entry.EndOfShow
+			if !isRemovable && index > 0 && end < len(records) {
+				_, isRemovable = findResentPosition(records[index-1], records[end])
+				isRemovable = isRemovable && record.Entry.Index == records[index-1].Entry.Index+1
+			}
+			if !isRemovable || !record.Entry.Hold || len(record.Entry.Events) > 0 || e.hasAudio[record.Entry.Index] {
 				break
 			}
 			holds = append(holds, record)
 		}
 		emptyCount := 0
 		for parts, err := range e.readParts(ctx, holds) {
-			if err != nil {
-				return err
-			} else if parts[0] != nil || parts[1] != nil {
+			if err != nil && !errors.Is(err, errRemoved) {
+				return nil, err
+			} else if err != nil || parts[0] != nil || parts[1] != nil {
 				break
 			}
 			emptyCount++
 		}
-		e.records = slices.Delete(e.records, end-emptyCount, end)
+		records = slices.Delete(records, end-emptyCount, end)
 		end = min(end-len(holds)+1, end)
 	}
-	return nil
+	return records, nil
 }
 
-// addTrack exports track if the range has it. Later configurations of the track go in-band.
-func (e *Export) addTrack(track media.Track) {
-	for _, record := range e.records {
-		trackEntry, _ := record.Entry.FindTrack(track)
-		if config, found := e.configsByVersion[trackEntry.InitVersion]; found {
-			config.Track = track
-			e.configs = append(e.configs, config)
-			return
+// selectTracks exports the rendition and the audio, if records have them. Later configurations of a track go in-band.
+func (e *Export) selectTracks(records []*media.IndexRecord) {
+	e.configs = nil
+	for _, track := range slices.Compact([]media.Track{e.selection.Rendition, media.TrackAudio}) {
+		for _, record := range records {
+			trackEntry, _ := record.Entry.FindTrack(track)
+			if config, found := e.configsByVersion[trackEntry.InitVersion]; found {
+				config.Track = track
+				e.configs = append(e.configs, config)
+				break
+			}
 		}
 	}
+}
+
+func getEventTime(entry *media.IndexEntry, event media.Event) time.Time {
+	return entry.CaptureTime.Add(event.Time - entry.Start)
 }
 
 func getEndTime(entry *media.IndexEntry) time.Time { return entry.CaptureTime.Add(entry.Duration) }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,9 @@ const (
 	maxReadAheadBytes   = 4 << 20
 	maxReadAheadEntries = 32
 )
+
+// errRemoved reports a record of the plan that no longer exists, so that it is unknown which of its parts were saved.
+var errRemoved = fmt.Errorf("%w: media of the range has expired or was deleted during the export", replica.ErrUnknown)
 
 // entryParts has the payload of each exported track of an entry, or nil where none is saved.
 type entryParts [2][]byte
@@ -62,7 +66,9 @@ func (e *Export) startRead(ctx context.Context, record *media.IndexRecord, runni
 		running.Add(1)
 		pending.reads.Go(func() (err error) {
 			defer running.Done()
-			if pending.parts[position], err = e.store.ReadPart(ctx, key); err != nil && !errors.Is(err, replica.ErrAbsent) {
+			if pending.parts[position], err = e.store.ReadPart(ctx, key); errors.Is(err, replica.ErrRemoved) {
+				return fmt.Errorf("read part %s: %w", key, errRemoved)
+			} else if err != nil && !errors.Is(err, replica.ErrAbsent) {
 				return fmt.Errorf("read part %s: %w", key, err)
 			}
 			return nil
@@ -71,26 +77,82 @@ func (e *Export) startRead(ctx context.Context, record *media.IndexRecord, runni
 	return pending
 }
 
-// audioReader scans the index a second time, for the audio that Plan did not keep.
-type audioReader struct {
-	pull func() (*media.IndexRecord, error, bool)
-	// current is nil before the first record.
-	current *media.IndexRecord
+func listIndexRecords(records []fileRecord) (indexRecords []*media.IndexRecord) {
+	for _, record := range records {
+		indexRecords = append(indexRecords, record.IndexRecord)
+	}
+	return indexRecords
 }
 
-// readAudio returns the audio of the record at index, or nil if it has expired. Indexes must increase.
-func (r *audioReader) readAudio(index uint64) ([]byte, error) {
-	for r.current == nil || r.current.Entry.Index < index {
-		record, err, found := r.pull()
+// partBuffer holds the parts of a sliding range of records.
+type partBuffer struct {
+	export  *Export
+	records []fileRecord
+	pull    func() (entryParts, error, bool)
+	audio   *audioReader
+	// parts belong to the records from firstIndex on.
+	parts      []entryParts
+	firstIndex int
+}
+
+// readPayload returns the part of Export.configs[trackIndex] in records[index], or nil if none is saved.
+func (b *partBuffer) readPayload(index, trackIndex int) (_ []byte, err error) {
+	for b.firstIndex+len(b.parts) <= index {
+		parts, err, _ := b.pull()
 		if err != nil {
 			return nil, err
-		} else if !found {
-			return nil, fmt.Errorf("%w: the index ends before entry %d, which it had when the export started", replica.ErrUnknown, index)
 		}
-		r.current = record
+		b.parts = append(b.parts, parts)
 	}
-	if r.current.Entry.Index > index {
-		return nil, nil
+	entry, payload, track := &b.records[index].Entry, &b.parts[index-b.firstIndex][trackIndex], b.export.configs[trackIndex].Track
+	if _, found := entry.FindTrack(track); found && *payload == nil && track == media.TrackAudio && b.export.hasAudio[entry.Index] {
+		*payload, err = b.audio.readAudio(entry.Index)
 	}
-	return r.current.Audio, nil
+	return *payload, err
+}
+
+// releaseBefore frees the parts of the records that start before position, which have been read.
+func (b *partBuffer) releaseBefore(position time.Duration) {
+	for ; b.records[b.firstIndex].getStart() < position; b.firstIndex++ {
+		b.parts[0], b.parts = entryParts{}, b.parts[1:]
+	}
+}
+
+// audioReader scans the index a second time, for the audio that Plan did not keep.
+type audioReader struct {
+	pull    func() (*media.IndexRecord, error, bool)
+	current *media.IndexRecord
+	// payloads has the audio of the records that the scan has passed and for which isPending is true.
+	isPending map[uint64]bool
+	payloads  map[uint64][]byte
+}
+
+// advance reads the next record, which the plan has.
+func (r *audioReader) advance() (err error) {
+	var found bool
+	if r.current, err, found = r.pull(); !found {
+		return errRemoved
+	}
+	return err
+}
+
+// readAudio returns the audio of the record at index, once.
+func (r *audioReader) readAudio(index uint64) ([]byte, error) {
+	for {
+		if r.isPending[r.current.Entry.Index] {
+			r.payloads[r.current.Entry.Index] = r.current.Audio
+		}
+		if r.current.Entry.Index >= index {
+			break
+		} else if err := r.advance(); err != nil {
+			return nil, err
+		}
+	}
+	payload, found := r.payloads[index]
+	if !found {
+		return nil, errRemoved
+	}
+	delete(r.payloads, index)
+	delete(r.isPending, index)
+	return payload, nil
 }

@@ -1,35 +1,37 @@
 package recording
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/filler"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
-// writeBufferSize is the size at which the file's next bytes are written.
-const writeBufferSize = 256 << 10
+const (
+	// writeBufferSize is the size at which the file's next bytes are written.
+	writeBufferSize = 256 << 10
+	// maxWriteAttempts bounds how often a file starts again because its first records have expired.
+	maxWriteAttempts = 4
+)
 
 // fileWriter is the state of one Export.Write.
 type fileWriter struct {
 	manifest Manifest
 	tracks   []*trackWriter
 	buffer   []byte
-	// shift maps the channel's timeline to the file's.
-	shift    time.Duration
-	previous *media.IndexRecord
-	// resentFrom has, for each generation whose end the next one repeats, the
-	// position on its timeline from which it does.
-	resentFrom       map[uint32]time.Duration
+	records  []fileRecord
+	parts    *partBuffer
+	// start is the position of the record with the first keyframe. Only another generation's records start before it.
+	start            time.Duration
 	fragmentCount    uint32
 	configsByVersion map[uint32]media.TrackConfig
 }
@@ -40,78 +42,99 @@ type trackWriter struct {
 	timescale uint32
 	// minTicks is the earliest decode time of the next frame.
 	minTicks int64
-	// endTicks is the end of the last frame in the file. frameEnd is the host's
-	// number after that frame, or 0 if it is unknown.
+	// endTicks is the end of the last frame in the file.
 	endTicks int64
-	frameEnd uint64
 	// reorderTicks is the composition offset of the last keyframe. Filler takes it
 	// over, so that presentation times do not go backward after B-frames.
 	reorderTicks int64
-	// isDecodable reports that the previous part had the host's media.
-	isDecodable bool
+	// isDecodable reports that the track ends with lastRun, and not with filler.
+	isDecodable  bool
+	lastRun      *frameRun
+	lastKeyframe []byte
 	// openGap is 1 + the index in Manifest.Gaps of the gap that the previous part was in.
 	openGap int
-	// emptyParts are the latest parts of a video track, if the host may have had no
-	// picture for them. nextFrame is the host's number after the frames before them.
-	emptyParts []*media.IndexRecord
-	nextFrame  uint64
+	// emptyCount is the number of parts without a frame since lastRun.
+	emptyCount int
+	// runs are the frames of the first queuedCount records that are not written yet, in decode order.
+	runs        []*frameRun
+	queuedCount int
 	// audio is nil for a video track.
 	audio *audioConverter
-	overlap
 }
 
+func (t *trackWriter) getEnd() time.Duration { return media.TicksToDuration(t.endTicks, t.timescale) }
+
 // Write writes the file to output. Filler replaces parts that are not saved.
-// The same saved parts always give the same bytes.
+// The same saved parts always give the same bytes. Records that expire before the first
+// byte is written are left out of the range, and any later expiry is an error.
 func (e *Export) Write(ctx context.Context, output io.Writer) (*Manifest, error) {
-	first, last := &e.records[0].Entry, &e.records[len(e.records)-1].Entry
-	writer := &fileWriter{shift: -getEarliestStart(first), resentFrom: findResentRanges(e.records), configsByVersion: e.configsByVersion, manifest: Manifest{
-		Channel: e.selection.Channel, From: first.CaptureTime.UTC(), To: getEndTime(last).UTC(),
+	for attempt := 1; ; attempt++ {
+		writer := &fileWriter{configsByVersion: e.configsByVersion}
+		err := e.writeFile(ctx, writer, output)
+		if err == nil {
+			return &writer.manifest, nil
+		} else if !errors.Is(err, errRemoved) || writer.manifest.Size > 0 || attempt == maxWriteAttempts {
+			return nil, err
+		}
+	}
+}
+
+func (e *Export) writeFile(ctx context.Context, writer *fileWriter, output io.Writer) error {
+	pull, stop := iter.Pull2(e.scanIndex(ctx))
+	defer stop()
+	audio := &audioReader{pull: pull, isPending: map[uint64]bool{}, payloads: map[uint64][]byte{}}
+	if err := audio.advance(); err != nil {
+		return err
+	}
+	records := slices.DeleteFunc(slices.Clone(e.records), func(record fileRecord) bool { return record.Entry.Index < audio.current.Entry.Index })
+	if len(records) == 0 {
+		return errRemoved
+	}
+	origin := getEarliestStart(&records[0].Entry) + records[0].shift
+	records[0].offAirSince = time.Time{}
+	for index, record := range records {
+		records[index].shift -= origin
+		audio.isPending[record.Entry.Index] = e.hasAudio[record.Entry.Index]
+	}
+	pullParts, stopParts := iter.Pull2(e.readParts(ctx, listIndexRecords(records)))
+	defer stopParts()
+	writer.records, writer.start = records, e.start-origin
+	writer.parts = &partBuffer{export: e, records: records, pull: pullParts, audio: audio}
+	writer.manifest = Manifest{
+		Channel: e.selection.Channel, From: records[0].Entry.CaptureTime.UTC(), To: getEndTime(&records[len(records)-1].Entry).UTC(),
 		Events: []Event{}, Gaps: []Gap{}, Parts: []Part{},
-	}}
+	}
 	var err error
 	if writer.buffer, err = fmp4.EncodeInit(e.configs...); err != nil {
-		return nil, err
+		return err
 	}
 	for index, config := range e.configs {
 		description, err := fmp4.Describe(config)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		track := &trackWriter{id: uint32(index + 1), config: config, timescale: description.Timescale}
 		if writer.tracks = append(writer.tracks, track); config.Track == media.TrackAudio {
 			track.audio = &audioConverter{}
 			if err := track.audio.setConfig(config); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	pull, stop := iter.Pull2(e.scanIndex(ctx))
-	defer stop()
-	audio, records := audioReader{pull: pull}, e.records
-	for parts, err := range e.readParts(ctx, e.records) {
-		record := records[0]
-		records = records[1:]
-		if last := len(e.configs) - 1; err == nil && e.configs[last].Track == media.TrackAudio && e.hasAudio[record.Entry.Index] {
-			parts[last], err = audio.readAudio(record.Entry.Index)
+	for index, record := range records {
+		if err := writer.appendEntry(index); err != nil {
+			return fmt.Errorf("export part %d: %w", record.Entry.Index, err)
 		}
-		if err == nil {
-			err = writer.appendEntry(record, parts)
-		}
-		if err == nil && len(records) == 0 {
-			err = writer.fillEmptyParts()
-		}
-		if err != nil {
-			return nil, fmt.Errorf("export part %d: %w", record.Entry.Index, err)
-		}
-		if len(writer.buffer) >= writeBufferSize || len(records) == 0 {
+		if len(writer.buffer) >= writeBufferSize || index == len(records)-1 {
 			if _, err := output.Write(writer.buffer); err != nil {
-				return nil, err
+				return err
 			}
 			writer.manifest.Size += int64(len(writer.buffer))
 			writer.buffer = writer.buffer[:0]
 		}
 	}
-	return &writer.manifest, nil
+	slices.SortStableFunc(writer.manifest.Parts, func(a, b Part) int { return cmp.Compare(a.Offset, b.Offset) })
+	return nil
 }
 
 // getEarliestStart allows for tracks that start up to one frame before their entry.
@@ -123,17 +146,15 @@ func getEarliestStart(entry *media.IndexEntry) time.Duration {
 	return start
 }
 
-func (w *fileWriter) appendEntry(record *media.IndexRecord, payloads entryParts) error {
+func (w *fileWriter) appendEntry(index int) error {
+	record := w.records[index]
 	entry := &record.Entry
-	if w.previous != nil {
-		if err := w.joinRecords(w.previous, record); err != nil {
-			return err
-		}
+	if !record.offAirSince.IsZero() {
+		w.addOffAirGaps(record)
 	}
-	w.previous = record
 	for _, event := range entry.Events {
-		offset := max(event.Time+w.shift, 0)
-		exported := Event{ID: event.ID, Type: event.Type, Time: entry.CaptureTime.Add(event.Time - entry.Start).UTC(), Offset: offset.Seconds(), Data: event.Data}
+		offset := max(event.Time+record.shift, 0)
+		exported := Event{ID: event.ID, Type: event.Type, Time: getEventTime(entry, event).UTC(), Offset: offset.Seconds(), Data: event.Data}
 		message, err := json.Marshal(exported)
 		if err != nil {
 			return err
@@ -141,65 +162,101 @@ func (w *fileWriter) appendEntry(record *media.IndexRecord, payloads entryParts)
 		w.manifest.Events = append(w.manifest.Events, exported)
 		w.buffer = fmp4.AppendEvent(w.buffer, uint32(len(w.manifest.Events)), uint64(offset.Milliseconds()), "", message)
 	}
-	for index, track := range w.tracks {
-		if err := w.appendOrDeferPart(record, track, payloads[index]); err != nil {
+	lastIndex := slices.Max(append(listOverlapping(w.records, index), index))
+	w.parts.releaseBefore(record.getStart() - overlapWindow)
+	for _, track := range w.tracks {
+		for track.queuedCount <= lastIndex {
+			if err := w.queueNextPart(track); err != nil {
+				return err
+			}
+		}
+		if err := w.appendPart(index, track); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// appendPart writes frames, or filler if none of them is decodable.
-func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, frames []media.Frame) (err error) {
-	entry := &record.Entry
-	offset, cause := (entry.Start + w.shift).Seconds(), CauseNotSaved
-	if entry.Hold {
-		cause = CauseHostOutage
+// appendPart writes the track's frames up to the last one of w.records[index], or filler if that has none.
+func (w *fileWriter) appendPart(index int, track *trackWriter) error {
+	isOfRecord := func(run *frameRun) bool { return run.recordIndex == index }
+	if !slices.ContainsFunc(track.runs, isOfRecord) {
+		return w.fillEmptyPart(index, track)
 	}
-	if len(frames) > 0 {
-		checksum := sha256.Sum256(fmp4.AppendPart(nil, entry.Index, frames))
-		w.manifest.Parts = append(w.manifest.Parts, Part{
-			Track: track.config.Track, Index: entry.Index, Time: entry.CaptureTime.UTC(), Offset: offset, SHA256: hex.EncodeToString(checksum[:]),
-		})
+	for slices.ContainsFunc(track.runs, isOfRecord) {
+		run := track.runs[0]
+		track.runs = slices.Delete(track.runs, 0, 1)
+		if err := w.appendRun(run, track); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// appendRun writes the decodable frames of run, or filler if it has none.
+func (w *fileWriter) appendRun(run *frameRun, track *trackWriter) (err error) {
+	frames, last, followsFiller := run.frames, track.lastRun, !track.isDecodable
 	if track.audio != nil {
-		if frames, err = w.convertAudio(entry, track.audio, frames); err != nil {
+		if frames, err = w.convertAudio(&run.record.Entry, track.audio, frames); err != nil {
 			return err
 		}
-	}
-	shiftTicks, followsFiller := media.DurationToTicks(w.shift, track.timescale), !track.isDecodable
-	if track.isRepeating {
-		if frames = track.dropRepeatedFrames(record, frames, shiftTicks); track.isRepeating {
-			return nil
+	} else if followsFiller || !track.isContinuedBy(run) {
+		for len(frames) > 0 && !frames[0].Keyframe {
+			frames = frames[1:]
 		}
 	}
-	for !track.isDecodable && len(frames) > 0 && !frames[0].Keyframe {
-		frames, cause = frames[1:], CauseNoKeyframe
+	if !run.isNumbered && last != nil && last.session == run.session {
+		run.firstNumber = max(run.firstNumber, last.getEndNumber())
 	}
-	if track.isDecodable = len(frames) > 0; track.isDecodable {
-		restoreDecodeTimes(frames, track.minTicks-shiftTicks)
-		for index := 0; followsFiller && index < len(frames) && frames[index].CompositionOffset < 0; index++ {
-			frames[index].CompositionOffset = 0
-		}
-		if track.openGap = 0; frames[0].Keyframe {
-			track.reorderTicks = max(frames[0].CompositionOffset, 0)
-		}
-	} else {
-		if track.openGap == 0 || w.manifest.Gaps[track.openGap-1].Cause != cause {
-			w.manifest.Gaps = append(w.manifest.Gaps, Gap{Track: track.config.Track, From: entry.CaptureTime.UTC(), Offset: offset, Cause: cause})
-			track.openGap = len(w.manifest.Gaps)
-		}
-		w.manifest.Gaps[track.openGap-1].To = getEndTime(entry).UTC()
-		if frames, err = track.buildFiller(entry, w.shift); err != nil {
-			return err
-		}
-	}
+	track.lastRun, track.emptyCount, track.isDecodable = run, 0, len(frames) > 0
 	if len(frames) == 0 {
+		if record, found := w.findUncoveredRange(run.recordIndex, track); found {
+			return w.appendFiller(record, track, CauseNoKeyframe)
+		}
 		return nil
 	}
+	shiftTicks := media.DurationToTicks(run.record.shift, track.timescale)
+	if track.audio == nil && len(listOverlapping(w.records, run.recordIndex)) > 0 {
+		// The origin has moved a part's first frame to the start of the part.
+		excess := min(max(track.endTicks-shiftTicks-frames[0].DecodeTime, 0), frames[0].Duration-1)
+		frames[0].DecodeTime, frames[0].Duration = frames[0].DecodeTime+excess, frames[0].Duration-excess
+		frames[0].CompositionOffset -= excess
+	}
+	restoreDecodeTimes(frames, track.minTicks-shiftTicks)
+	for index := 0; followsFiller && index < len(frames) && frames[index].CompositionOffset < 0; index++ {
+		frames[index].CompositionOffset = 0
+	}
+	if track.openGap = 0; frames[0].Keyframe {
+		track.reorderTicks = max(frames[0].CompositionOffset, 0)
+	}
+	for _, frame := range frames {
+		if frame.Keyframe {
+			track.lastKeyframe = frame.Data
+		}
+	}
+	w.appendFragment(track, frames, shiftTicks)
+	return nil
+}
+
+// appendFiller writes the slate or silence for the time of record.
+func (w *fileWriter) appendFiller(record fileRecord, track *trackWriter, cause string) error {
+	if track.audio != nil {
+		if _, err := w.convertAudio(&record.Entry, track.audio, nil); err != nil {
+			return err
+		}
+	}
+	track.isDecodable = false
+	w.extendGap(record, track, cause)
+	frames, err := track.buildFiller(&record.Entry, record.shift)
+	if err == nil && len(frames) > 0 {
+		w.appendFragment(track, frames, media.DurationToTicks(record.shift, track.timescale))
+	}
+	return err
+}
+
+func (w *fileWriter) appendFragment(track *trackWriter, frames []media.Frame, shiftTicks int64) {
 	last := &frames[len(frames)-1]
 	track.endTicks = last.DecodeTime + last.Duration + shiftTicks
-	track.frameEnd = timeline.FindFrameEnd(record, track.config.Track)
 	// A fragment stores only its first decode time, which must not go backward.
 	frames[0].DecodeTime = max(frames[0].DecodeTime+shiftTicks, track.minTicks)
 	track.minTicks = frames[0].DecodeTime + 1
@@ -208,7 +265,6 @@ func (w *fileWriter) appendPart(record *media.IndexRecord, track *trackWriter, f
 	}
 	w.fragmentCount++
 	w.buffer = fmp4.AppendFragment(w.buffer, w.fragmentCount, track.id, frames)
-	return nil
 }
 
 // convertAudio returns frames, which are in the format of entry, in that of the file.

@@ -36,6 +36,8 @@ const (
 var (
 	// ErrAbsent reports a slot that is not saved, is past retention or has lost every copy.
 	ErrAbsent = errors.New("part is not saved")
+	// ErrRemoved is the ErrAbsent of a slot that is past retention or of a deleted channel, and so may have been saved.
+	ErrRemoved = fmt.Errorf("%w: its index has expired or was deleted", ErrAbsent)
 	// ErrUnknown reports a slot whose state the reachable replicas cannot determine.
 	ErrUnknown = errors.New("too few replicas can answer")
 )
@@ -75,6 +77,9 @@ func (r *Reader) findReplicaSet(ctx context.Context, key media.PartKey) (*cluste
 		if set.Generation == generation {
 			return &set, nil
 		}
+	}
+	if channel == nil || generation <= channel.Generation {
+		return nil, ErrRemoved
 	}
 	return nil, ErrAbsent
 }
@@ -133,7 +138,7 @@ func (r *Reader) listHolders(set *cluster.ReplicaSet) []string {
 		}
 		return members.RoundTrip(r.env.Self.Region, node.Region)
 	}
-	holders := slices.Compact(slices.Sorted(slices.Values(slices.Concat(set.Replicas, set.ProposedReplicas))))
+	holders := set.ListHolders()
 	slices.SortStableFunc(holders, func(a, b string) int { return cmp.Compare(getCost(a), getCost(b)) })
 	return holders
 }
@@ -172,9 +177,13 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 	askUpTo(min(1, len(holders)))
 	hedge := time.After(hedgeDelay)
 	absentCounts, lostCounts, isLost := map[uint64]int{}, map[uint64]int{}, false
+	expiredCounts, isRemoved := map[uint64]int{}, false
 	for answeredCount := 0; answeredCount < len(holders); askUpTo(len(holders)) {
 		select {
 		case <-hedge:
+			if isRemoved {
+				return nil, ErrRemoved
+			}
 		case answer := <-answers:
 			answeredCount++
 			if len(answer.payloads) > 0 {
@@ -183,14 +192,24 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 			switch answer.state {
 			case replication.SlotAbsent:
 				absentCounts[answer.version]++
+			case slotExpired:
+				expiredCounts[answer.version]++
 			case replication.SlotLost:
 				lostCounts[answer.version]++
 				isLost = isLost || lostCounts[answer.version] == 2
 			}
 			if absentCounts[answer.version] == 2 {
 				return nil, ErrAbsent
+			} else if expiredCounts[answer.version] == 2 {
+				return nil, ErrRemoved
+			} else if absentCounts[answer.version]+expiredCounts[answer.version] == 2 {
+				// One replica's retention does not decide, so the last replica has hedgeDelay more to answer.
+				isRemoved, hedge = true, time.After(hedgeDelay)
 			}
 		}
+	}
+	if isRemoved {
+		return nil, ErrRemoved
 	}
 	// A replica that has lost the slot does not know whether another has got it back since.
 	if isLost {

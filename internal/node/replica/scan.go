@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"sort"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -50,8 +51,10 @@ func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, s
 		}
 		for key := (media.PartKey{Channel: channel.ID, Index: span.First}); key.Index < span.Next; {
 			payloads, err := r.readSlots(ctx, key, span.Next-key.Index)
-			if errors.Is(err, ErrAbsent) {
-				key.Index++ // Retention has just removed it.
+			if errors.Is(err, ErrRemoved) {
+				key.Index = r.findFirstRetained(ctx, key, span.Next)
+			} else if errors.Is(err, ErrAbsent) {
+				key.Index++
 			} else if err != nil {
 				yield(nil, err)
 				return
@@ -64,6 +67,15 @@ func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, s
 			}
 		}
 	}
+}
+
+// findFirstRetained returns the first index after that of removed, and at most end, that is not known to be removed.
+func (r *Reader) findFirstRetained(ctx context.Context, removed media.PartKey, end uint64) uint64 {
+	isRetained := func(offset int) bool {
+		_, err := r.readSlots(ctx, media.PartKey{Channel: removed.Channel, Index: removed.Index + 1 + uint64(offset)}, 1)
+		return !errors.Is(err, ErrRemoved)
+	}
+	return removed.Index + 1 + uint64(sort.Search(int(end-removed.Index-1), isRetained))
 }
 
 // findRange returns the union of the replicas' ranges. It covers every saved entry

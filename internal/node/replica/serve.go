@@ -18,6 +18,10 @@ const (
 	rangeMethod = "replica.range.v1"
 	// pageSize is the largest count of readMethod.
 	pageSize = 256
+	// slotExpired replaces SlotAbsent in a response for a slot before the replica's oldest one.
+	slotExpired replication.SlotState = 128
+	// expiryStepsPerRetention is at most the number of steps in which the store's cutoff passes one retention.
+	expiryStepsPerRetention = 128
 )
 
 type rangeRequest struct {
@@ -49,7 +53,11 @@ func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest)
 	defer s.unlock()
 	status := s.machine.GetStatus(stream)
 	answer := indexRange{Repaired: status.Repaired, Version: status.Version, LatestGeneration: latest.Generation}
-	answer.First, answer.Next = s.machine.FindRange(stream, request.UnixMilliseconds)
+	// The cutoff moves in steps. Entries that are past retention and that the next step removes
+	// are left out, so that a reader who keeps up with real time stays ahead of it.
+	retention := s.env.Config.Retention
+	nextCutoff := min(s.env.Transport.Now().Add(-retention).UnixMilli(), s.cutoff+(retention/expiryStepsPerRetention+2*expiryInterval).Milliseconds())
+	answer.First, answer.Next = s.machine.FindRange(stream, max(request.UnixMilliseconds, nextCutoff))
 	return answer, nil
 }
 
@@ -62,6 +70,11 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 	stream, slot := replication.SplitKey(key)
 	s.lock()
 	state, version := s.machine.GetSlotState(stream, slot), s.machine.GetStatus(stream).Version
+	if state == replication.SlotAbsent {
+		if first, _ := s.machine.FindRange(stream, 0); key.Index < first {
+			state = slotExpired
+		}
+	}
 	s.unlock()
 	response := binary.AppendUvarint([]byte{byte(state)}, version)
 	for end := key.Index + count; state == replication.SlotSaved && key.Index < end; key.Index++ {
