@@ -12,7 +12,7 @@ export interface Timing {
   start: number;
   end: number;
   keyframe: boolean;
-  /** The composition offset of the first sample. */
+  /** The time from start to the earliest presentation of a sample. */
   offset: number;
 }
 
@@ -75,6 +75,15 @@ export function readSamples(part: Bytes): { start: number; samples: Sample[] } {
   return { start, samples };
 }
 
+/** Returns the presentation time of each sample, in ticks from the decode time of the first. */
+function listPresentationTimes(samples: Sample[]): number[] {
+  let end = 0;
+  return samples.map(({ duration, offset }) => {
+    end += duration;
+    return end - duration + offset;
+  });
+}
+
 /** Returns the timing of a part. Throws RangeError if it is malformed. */
 export function readTiming(part: Bytes, timescale: number): Timing {
   const { start, samples } = readSamples(part);
@@ -82,7 +91,7 @@ export function readTiming(part: Bytes, timescale: number): Timing {
   return {
     start: toTime(start),
     end: toTime(samples.reduce((end, { duration }) => end + duration, start)),
-    offset: toTime(samples[0]?.offset ?? 0),
+    offset: toTime(Math.min(samples[0]?.offset ?? 0, ...listPresentationTimes(samples))),
     keyframe: ((samples[0]?.flags ?? 0) & SAMPLE_IS_NOT_SYNC) === 0,
   };
 }
@@ -105,7 +114,7 @@ function encodeBox(type: string, ...items: (number | Bytes)[]): Bytes {
 }
 
 /** Returns a fragment with one track, whose decode time is start ticks. */
-function encodeFragment(start: number, samples: Sample[]): Bytes {
+export function encodeFragment(start: number, samples: Sample[]): Bytes {
   const table = samples.flatMap(({ duration, data, flags, offset }) => [duration, data.length, flags, offset]);
   const encodeHeader = (dataOffset: number) =>
     encodeBox(
@@ -123,6 +132,19 @@ function encodeFragment(start: number, samples: Sample[]): Bytes {
   fragment.set(header);
   fragment.set(body, header.length);
   return fragment;
+}
+
+/** Returns part without the frames that are shown before its keyframe. In an open GOP they depend on the previous part. */
+export function removeLeadingFrames(part: Bytes): Bytes {
+  const { start, samples } = readSamples(part);
+  const [keyframe] = samples;
+  const leadingCount = listPresentationTimes(samples).findLastIndex((time) => time < (keyframe?.offset ?? 0));
+  const lastLeading = samples[leadingCount];
+  if (!keyframe || !lastLeading) return part;
+  // The keyframe takes the decode time of the last removed frame, and keeps its presentation time.
+  const shift = samples.slice(0, leadingCount).reduce((sum, { duration }) => sum + duration, 0);
+  const moved = { ...keyframe, duration: lastLeading.duration, offset: keyframe.offset - shift };
+  return encodeFragment(start + shift, [moved, ...samples.slice(leadingCount + 1)]);
 }
 
 /** Chromium decodes but never shows a frame within 1 ms of another. This is less, in ticks. */

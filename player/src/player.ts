@@ -35,7 +35,7 @@ export interface PlayerOptions {
  * - offline: the channel has no live show. The player keeps trying.
  * - refused: the edges are full or unhealthy. The player keeps trying.
  * - playing: audio is playing; see rung for the video.
- * - hold: audio from the host is missing. The player resumes by itself.
+ * - hold: audio from the host is missing, or the element does not play. Unless that is paused, the player resumes by itself.
  * - failed: the channel or the token was rejected.
  */
 export type PlayerState = "idle" | "joining" | "offline" | "refused" | "playing" | "hold" | "failed";
@@ -133,7 +133,7 @@ export class Player {
     const [viewer, playout] = [this.#viewer, this.#playout];
     const programTime = playout?.programTime;
     let state = this.#state;
-    if (playout?.hasStarted) state = playout.isPlaying && !playout.currentAudio?.hold ? "playing" : "hold";
+    if (playout?.hasStarted) state = playout.isPlaying && !playout.isStuck && !playout.currentAudio?.hold ? "playing" : "hold";
     const track = playout?.videoTrack ?? 0;
     const trackName = track >= TRACK_VIDEO_0 ? TRACK_NAMES[track] : undefined;
     return {

@@ -79,9 +79,12 @@ export class Playout {
   /** True from the first play until a stall, and again after it. */
   isPlaying = false;
   hasStarted = false;
+  /** True once the element has been seeking, waiting or paused for STUCK_TIMEOUT, even with audio buffered. */
+  isStuck = false;
 
   readonly #options: PlayoutOptions;
   #listeners = new AbortController();
+  #source: MediaSource | undefined;
   #sourceUrl = "";
   #audioBuffer: TrackBuffer | undefined;
   #video: VideoQueue | undefined;
@@ -94,6 +97,9 @@ export class Playout {
   #isPausedByUser = false;
   /** When the element could last play. */
   #readyTime = 0;
+  /** When the element last played, and whether it has skipped since then. */
+  #progressTime = 0;
+  #hasSkipped = false;
   #waitingSince = Infinity;
   #waitingAge = Infinity;
   #audioTime = 0;
@@ -113,6 +119,7 @@ export class Playout {
     const Source = findMediaSource();
     if (!Source) throw new Error("this browser has neither MediaSource nor ManagedMediaSource");
     const source = new Source();
+    this.#source = source;
     const { element, audioCodec, hasVideo } = this.#options;
     this.#listeners = new AbortController();
     const { signal } = this.#listeners;
@@ -231,6 +238,7 @@ export class Playout {
   /** Appends what is due and steers the element. The caller runs it after each change, and every few tens of ms. */
   update(now: number): void {
     const newest = this.#audio.at(-1);
+    if (!this.#isOpen && newest) this.#discardStaleParts(newest);
     if (!this.#isOpen || !newest || this.#options.element.error) return;
     this.#isPausedByUser = this.#options.element.paused && this.hasStarted;
     for (const part of this.#pendingAudio.splice(0)) this.#audioBuffer?.append(part.init, part.data);
@@ -239,6 +247,7 @@ export class Playout {
     else this.#tryStart(now, newest);
     if (this.hasStarted) this.#fillVideo(newest);
     this.#trimBuffers(newest);
+    this.isStuck = now - this.#progressTime > STUCK_TIMEOUT;
   }
 
   close(): void {
@@ -247,6 +256,21 @@ export class Playout {
     this.#video?.buffer.close();
     this.#isOpen = false;
     URL.revokeObjectURL(this.#sourceUrl);
+  }
+
+  /** Bounds the parts that wait for the MediaSource, which does not open in a background tab. */
+  #discardStaleParts(newest: AudioPart): void {
+    const oldest = newest.start - MAX_DELAY;
+    this.#audio = this.#audio.filter(({ end }) => end > oldest);
+    this.#pendingAudio = this.#pendingAudio.filter(({ end }) => end > oldest);
+    const first = this.#earlyVideo.findLastIndex(({ keyframe, start }) => keyframe && start <= oldest);
+    this.#earlyVideo = this.#earlyVideo.filter(({ end }, index) => index >= first && end > newest.end - BACK_BUFFER);
+  }
+
+  /** An element clamps a seek to the range in which all tracks are buffered, but filler is appended only at the playhead. */
+  #seekTo(position: number): void {
+    if (this.#source?.readyState === "open") this.#source.setLiveSeekableRange(0, (Math.max(position, 0) + TOLERANCE) / 1000);
+    this.#options.element.currentTime = position / 1000;
   }
 
   /** After filler, the video since the keyframe must be decoded again, so a part that is merely late is awaited first. */
@@ -267,13 +291,16 @@ export class Playout {
     const isWaiting = element.seeking || element.readyState < element.HAVE_FUTURE_DATA;
     if (!isWaiting) this.#readyTime = now;
     if (element.paused) return;
+    if (!isWaiting) [this.#progressTime, this.#hasSkipped] = [now, false];
     const delay = clock.measureAge(now, this.programTime ?? newest.captureTime);
     const targetPosition = this.#findTargetPosition(now, newest);
     const shouldSkip = isWaiting ? now - this.#readyTime > STUCK_TIMEOUT : delay > MAX_DELAY;
     const gain = targetPosition - this.position;
     if (shouldSkip && (gain >= MIN_SKIP || (delay - gain <= MAX_DELAY - DRAINING_DELAY && !isWaiting))) {
-      this.#readyTime = now;
-      element.currentTime = targetPosition / 1000;
+      // The last skip went to buffered audio, so video blocks the element, as when its keyframe is far behind.
+      if (this.#hasSkipped && this.#audioBuffer) this.#video?.clear();
+      [this.#readyTime, this.#hasSkipped] = [now, isWaiting];
+      this.#seekTo(targetPosition);
     }
     const isDraining =
       now - this.#audioTime >= OVERDUE_TIMEOUT && this.bufferLength < LOW_BUFFER && delay < MAX_DELAY - DRAINING_DELAY;
@@ -327,7 +354,7 @@ export class Playout {
       if (!this.#isPositioned && video.length > 0 && first < newest.end) {
         // The keyframe is on screen while the rest of the backlog arrives.
         this.#isPositioned = true;
-        element.currentTime = first / 1000;
+        this.#seekTo(first);
       }
       // With a reserve the target is known, and a slow link would take long to deliver its backlog.
       const hasVideo = (video.at(-1)?.end ?? -Infinity) - Math.max(position, first) >= MIN_JOIN_VIDEO;
@@ -337,10 +364,12 @@ export class Playout {
       if (!isReady && now < Math.max(joinTime + JOIN_DEADLINE, this.#waitingSince + MIN_JOIN_WAIT)) return;
       if (position - first < MIN_SKIP / 3 && first < newest.end) position = first;
     }
-    if (this.hasStarted || !this.#isPositioned || position > this.position + TOLERANCE) element.currentTime = position / 1000;
+    if (this.hasStarted || !this.#isPositioned || position > this.position + TOLERANCE) this.#seekTo(position);
     const isFirstStart = !this.hasStarted;
     [this.isPlaying, this.hasStarted, this.#readyTime] = [true, true, now];
-    if (isFirstStart) this.#play();
+    if (!isFirstStart) return;
+    this.#progressTime = now;
+    this.#play();
   }
 
   #play(): void {
@@ -357,7 +386,7 @@ export class Playout {
     // A paused element keeps a bounded buffer too, and resumes at the live point.
     const end = newest.end - BACK_BUFFER;
     if (!this.hasStarted || end < this.#removedUntil + BACK_BUFFER / 2) return;
-    if (this.position < end + BACK_BUFFER / 2) this.#options.element.currentTime = newest.start / 1000;
+    if (this.position < end + BACK_BUFFER / 2) this.#seekTo(newest.start);
     this.#removedUntil = end;
     this.#audioBuffer?.removeBefore(end);
     this.#video?.removeBefore(end);

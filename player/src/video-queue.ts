@@ -1,6 +1,6 @@
 // Appends video to its SourceBuffer in order. Missing video is replaced by filler on the
 // same timeline, so it cannot stop the audio. Times are in ms.
-import { encodeFiller, encodePreroll, FILLER_INIT, type Init, MAX_FILLER_DURATION } from "./fmp4.js";
+import { encodeFiller, encodePreroll, FILLER_INIT, type Init, MAX_FILLER_DURATION, removeLeadingFrames } from "./fmp4.js";
 import type { Part } from "./playout.js";
 import { type Bytes, TRACK_ENTRIES } from "./protocol.js";
 import type { TrackBuffer } from "./track-buffer.js";
@@ -11,13 +11,13 @@ export const TOLERANCE = 1;
 export const FILLER_LEAD = 170;
 /** How long a late video part is awaited while the audio goes on. */
 export const VIDEO_GRACE = 400;
-/** The media that is kept behind the playhead. It exceeds any keyframe interval. */
+/** The media that is kept behind the playhead. Video is kept from the keyframe before that. */
 export const BACK_BUFFER = 20_000;
 /** Bounds the parts that are kept for decoding forward, at 10 s. */
 const MAX_SEQUENCE_LENGTH = 50;
 
 /** An appended range. The track of filler is TRACK_ENTRIES. */
-type VideoRange = Pick<Part, "start" | "end" | "track" | "index">;
+type VideoRange = Pick<Part, "start" | "end" | "track" | "index" | "keyframe">;
 
 export class VideoQueue {
   ranges: VideoRange[] = [];
@@ -55,7 +55,7 @@ export class VideoQueue {
     // Filler far behind the playhead would never be shown.
     let start = Math.max(this.ranges.at(-1)?.end ?? 0, Math.min(end, position) - 2 * VIDEO_GRACE);
     if (end - start <= TOLERANCE || end - start > BACK_BUFFER) return;
-    this.ranges.push({ start, end, track: TRACK_ENTRIES, index: 0 });
+    this.ranges.push({ start, end, track: TRACK_ENTRIES, index: 0, keyframe: true });
     for (let count = Math.ceil((end - start) / MAX_FILLER_DURATION); count > 0; count--) {
       const fragmentEnd = start + (end - start) / count;
       this.#append(FILLER_INIT, encodeFiller(start, fragmentEnd));
@@ -63,9 +63,10 @@ export class VideoQueue {
     }
   }
 
-  /** Removes the video before end. */
+  /** Removes the video before the last keyframe up to end. A SourceBuffer also removes the frames that depend on removed ones. */
   removeBefore(end: number): void {
-    this.buffer.removeBefore(end);
+    const first = this.ranges.findLast(({ keyframe, start }) => keyframe && start <= end);
+    if (first && first.start > TOLERANCE) this.buffer.removeBefore(first.start - TOLERANCE);
     this.ranges = this.ranges.filter((range, index, ranges) => range.end > end || index === ranges.length - 1);
   }
 
@@ -80,11 +81,14 @@ export class VideoQueue {
     this.#lastFragment = fragment;
   }
 
-  #appendPart(part: Part, position: number): void {
-    const [last, earlier] = [this.ranges.at(-1), part.keyframe ? [] : this.#sequence];
+  #appendPart(received: Part, position: number): void {
+    const [last, earlier] = [this.ranges.at(-1), received.keyframe ? [] : this.#sequence];
+    // Filler between consecutive parts would reset the decoder, whose state an open GOP needs.
+    const isConsecutive = last?.track === received.track && last.index === received.index - 1;
+    const part = received.keyframe && !isConsecutive ? { ...received, data: removeLeadingFrames(received.data) } : received;
     const isDecodable = part.keyframe || earlier.at(-1)?.index === part.index - 1;
     this.#sequence = isDecodable && earlier.length < MAX_SEQUENCE_LENGTH ? [...earlier, part] : [];
-    if (part.keyframe || last?.track !== part.track || last.index !== part.index - 1) {
+    if (!isConsecutive) {
       const followsLast =
         !last || part.start >= last.end - TOLERANCE || (part.index > last.index && last.track !== TRACK_ENTRIES);
       if (!isDecodable || !followsLast) return;
@@ -97,6 +101,6 @@ export class VideoQueue {
       }
     }
     this.#append(part.init, part.data);
-    this.ranges.push({ start: part.start, end: part.end, track: part.track, index: part.index });
+    this.ranges.push({ start: part.start, end: part.end, track: part.track, index: part.index, keyframe: part.keyframe });
   }
 }

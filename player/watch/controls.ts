@@ -30,8 +30,14 @@ function connectPause(video: HTMLVideoElement, playback: Playback): void {
   };
   getElement("pause-button").addEventListener("click", () => (playback.isPaused() ? playback.returnToLive() : pause()));
   // Media keys and the operating system pause the element itself.
+  const isElementPaused = () =>
+    video.paused && !video.ended && !video.error && video.readyState > video.HAVE_NOTHING && !playback.isPaused();
   video.addEventListener("pause", () => {
-    if (video.paused && !video.ended && !video.error && video.readyState > video.HAVE_NOTHING && !playback.isPaused()) pause();
+    // The browser pauses a muted element while its page is hidden.
+    if (isElementPaused() && !(document.hidden && video.muted)) pause();
+  });
+  document.addEventListener("visibilitychange", () => {
+    if (!document.hidden && isElementPaused()) video.play().catch(() => {}); // Where autoplay is refused, Unmute starts playback.
   });
 }
 
