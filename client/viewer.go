@@ -28,7 +28,8 @@ var (
 	// ErrViewerUnknownChannel means that the edges do not know the channel.
 	ErrViewerUnknownChannel = errors.New("unknown channel")
 
-	errShowEnded = errors.New("show ended")
+	errShowEnded    = errors.New("show ended")
+	errNoAudioTrack = errors.New("ProtocolHLS needs a channel with an audio track")
 )
 
 const (
@@ -129,8 +130,8 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 
 // Run joins the channel and plays it until ctx is done or the show ends, and
 // then returns nil. It retries refusals and network errors, and returns an error
-// only if the edge rejects the channel or the token. No callback follows its
-// return. It may be called once.
+// only if the edges reject the channel or the token, or if ProtocolHLS finds no
+// audio track. No callback follows its return. It may be called once.
 func (v *Viewer) Run(parent context.Context) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
@@ -199,6 +200,7 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 		return
 	case !v.showEnded:
 		v.checkLiveness(now)
+		v.applyPendingMove(now)
 		v.reconcileStreams(now)
 		v.startBackgroundRequests(now)
 		next = min(next, v.findNextCheck(now))

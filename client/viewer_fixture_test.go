@@ -44,13 +44,15 @@ type mockShow struct {
 	keyframeInterval uint64
 	// lastIndex ends the show if it is not 0.
 	lastIndex uint64
-	edges     map[string]*mockEdge
+	// topTrackIndex is a discontinuity, before which the sessions do not list v0.
+	topTrackIndex uint64
+	edges         map[string]*mockEdge
 }
 
 // mockEdge serves a mockShow. A cut-off edge sends heartbeats but no media.
 type mockEdge struct {
 	show                           *mockShow
-	name                           string
+	name, region                   string
 	server                         http.Server
 	accepted                       chan net.Conn
 	closed                         chan struct{}
@@ -64,6 +66,10 @@ type mockEdge struct {
 	// During the interval suspension, if set, the edge receives no media but is not isolated.
 	suspension atomic.Pointer[[2]time.Time]
 	dialCount  atomic.Int64
+	// rejection, unless 0, is the status of every response.
+	rejection atomic.Int64
+	// partDelay, unless 0, makes the edge degraded, and is its time in ns to send each part of a push response.
+	partDelay atomic.Int64
 	// admit, if set, may answer a new join in place of the session.
 	admit func(http.ResponseWriter) bool
 }
@@ -115,6 +121,9 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 			Track: track, Timescale: media.VideoTimescale, Present: true, Keyframe: index%s.keyframeInterval == 0,
 			StartTicks: media.DurationToTicks(start, media.VideoTimescale), DurationTicks: media.DurationToTicks(mockPartDuration, media.VideoTimescale),
 		})
+	}
+	if index >= s.topTrackIndex {
+		entry.DiscontinuitySequence = 1
 	}
 	if index%mockEventInterval == 0 {
 		entry.Events = []media.Event{{ID: strconv.FormatUint(index, 10), Type: "bid", Time: start + mockPartDuration/2, Data: []byte("{}")}}
@@ -190,6 +199,9 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	index, _ := strconv.ParseUint(strings.TrimSuffix(path[len(path)-1], hls.MediaSuffix), 10, 64)
 	var body []byte
 	switch {
+	case e.rejection.Load() != 0:
+		writer.WriteHeader(int(e.rejection.Load()))
+		return
 	case request.URL.Path == "/time":
 		body = fmt.Appendf(nil, `{"server_time_us": %d}`, time.Now().UnixMicro())
 	case path[0] == "session":
@@ -236,7 +248,7 @@ func (e *mockEdge) isWithdrawn(track media.Track) bool {
 func (e *mockEdge) buildSession() push.Session {
 	newest := e.show.buildEntry(e.findNewestIndex())
 	session := push.Session{
-		Edge: push.Edge{Site: e.name}, ServerTimeMicroseconds: time.Now().UnixMicro(),
+		Edge: push.Edge{Site: e.name, Region: e.region}, ServerTimeMicroseconds: time.Now().UnixMicro(),
 		Position: &push.Position{
 			Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, CaptureTimeMicroseconds: newest.CaptureTime.UnixMicro(),
 			KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval, KeyframeInterval: e.show.keyframeInterval,
@@ -249,10 +261,13 @@ func (e *mockEdge) buildSession() push.Session {
 		session.Position.KeyframeInterval = 0 // The keyframe before it has expired.
 	}
 	for _, track := range newest.Tracks {
+		if track.Track == media.TrackVideo0 && newest.Index < e.show.topTrackIndex {
+			continue
+		}
 		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: !e.isWithdrawn(track.Track)})
 	}
 	for _, name := range slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == e.name }) {
-		session.Alternates = append(session.Alternates, push.Edge{Site: name, URL: fmt.Sprint("http://", name)})
+		session.Alternates = append(session.Alternates, push.Edge{Site: name, Region: e.show.edges[name].region, URL: fmt.Sprint("http://", name)})
 	}
 	return session
 }
@@ -267,7 +282,7 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		writer.(http.Flusher).Flush()
 	}
 	sendStatus := func() {
-		status := push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load(), Isolated: e.isCutOff.Load(), Available: 0xff}
+		status := push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load() || e.partDelay.Load() > 0, Isolated: e.isCutOff.Load(), Available: 0xff}
 		if e.isAudioOnly.Load() {
 			status.Degraded, status.Available = true, media.TrackSet(0).With(media.TrackAudio)
 		} else if e.isTopWithdrawn.Load() {
@@ -298,6 +313,10 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		index = e.findNewestIndex() - mockWindow
 	}
 	for hasMoved, wasReduced := false, false; e.waitForPart(ctx, index, sendStatus); index++ {
+		if delay := e.partDelay.Load(); delay > 0 {
+			time.Sleep(time.Duration(delay))
+			sendStatus()
+		}
 		hasAudio := index >= request.From && request.Tracks.Contains(media.TrackAudio)
 		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); hasAudio && (index < firstAudio || index+mockMaxAudioBacklog < e.findNewestIndex()) {
 			send(entry, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseExpired})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/failover"
@@ -26,7 +27,7 @@ func isServingAudio(stream *viewerStream) bool { return stream.role == roleActiv
 
 // observeState records the state that the edge of stream has sent.
 func (v *Viewer) observeState(now time.Duration, stream *viewerStream, status push.Status) {
-	if isHedge(stream) && !stream.answered {
+	if v.route.acceptTime = now; isHedge(stream) && !stream.answered {
 		v.hedger.ObserveAnswer(now, status.Isolated)
 	}
 	if v.isInOutage && !stream.answered && !status.Degraded {
@@ -40,14 +41,20 @@ func (v *Viewer) observeState(now time.Duration, stream *viewerStream, status pu
 }
 
 // observeAudio updates the route for an audio part on stream. isFirstCopy is
-// false if another stream has delivered the part already.
-func (v *Viewer) observeAudio(now time.Duration, stream *viewerStream, isFirstCopy bool) {
+// false if another stream has delivered the part already. A part that isLate ends
+// no fault, since a trickle of such parts would prevent every hedge.
+func (v *Viewer) observeAudio(now time.Duration, stream *viewerStream, isFirstCopy, isLate bool) {
 	if isFirstCopy {
+		v.route.audioEdgeURL, v.route.acceptTime = stream.edge.URL, now
+	}
+	if isFirstCopy && !isLate {
+		v.timelyAudioTime = now
 		v.hedger.ObserveAudio(now)
 	}
 	if stream.role == roleActive && stream.nextAudio >= v.nextAudio {
-		v.route.failureCount = 0
-		v.streams.close(isHedge)
+		if v.route.failureCount = 0; !isLate {
+			v.streams.close(isHedge)
+		}
 	}
 	if !isHedge(stream) || !isFirstCopy {
 		return
@@ -83,7 +90,7 @@ func (v *Viewer) checkLiveness(now time.Duration) {
 		return
 	}
 	reception := failover.Reception{
-		Missing: now - v.audioTime, Silence: serving.measureSilence(now), EdgeSilence: now, LinkSilence: now - time.Duration(v.readTime.Load()),
+		Missing: now - v.timelyAudioTime, Silence: serving.measureSilence(now), EdgeSilence: now, LinkSilence: now - time.Duration(v.readTime.Load()),
 		IsConstrained: v.ladder.IsConstrained(now), IsIsolated: serving.isolated,
 	}
 	if reception.Silence >= outageTimeout || !serving.answered && reception.Silence >= answerTimeout {
@@ -111,7 +118,8 @@ func (v *Viewer) checkLiveness(now time.Duration) {
 	case failover.TargetNone:
 		return
 	case failover.TargetAlternate, failover.TargetOtherSite:
-		if edge = v.takeAlternate(target); target == failover.TargetOtherSite && edge.URL == v.route.edge.URL {
+		edge = v.takeAlternate(target, v.hedger.PrefersOtherRegion(now, target, serving.isolated))
+		if target == failover.TargetOtherSite && edge.URL == v.route.edge.URL {
 			return
 		}
 	case failover.TargetServingEdge:
@@ -121,45 +129,61 @@ func (v *Viewer) checkLiveness(now time.Duration) {
 }
 
 // takeAlternate returns the next alternate for target that has no hedge, or else the serving edge.
-func (v *Viewer) takeAlternate(target failover.Target) push.Edge {
-	return v.route.takeAlternate(func(edge push.Edge) bool {
+func (v *Viewer) takeAlternate(target failover.Target, prefersOtherRegion bool) push.Edge {
+	isEligible := func(edge push.Edge) bool {
 		return (target != failover.TargetOtherSite || edge.Site != v.route.edge.Site) &&
 			v.streams.find(func(stream *viewerStream) bool { return isHedge(stream) && stream.edge.URL == edge.URL }) == nil
-	})
+	}
+	isInOtherRegion := func(edge push.Edge) bool { return edge.Region != v.route.edge.Region && isEligible(edge) }
+	if prefersOtherRegion && slices.ContainsFunc(v.route.alternates, isInOtherRegion) {
+		return v.route.takeAlternate(isInOtherRegion)
+	}
+	return v.route.takeAlternate(isEligible)
 }
 
 func (v *Viewer) handleEdgeFailure(now time.Duration, edge push.Edge) {
 	if edge.URL == v.route.edge.URL {
-		v.route.handleEdgeFailure(now, v.takeAlternate(failover.TargetAlternate))
+		v.route.handleEdgeFailure(now, v.takeAlternate(failover.TargetAlternate, false))
 	}
 }
 
 // handleMove leaves the edge of stream for the one that move names, or else for an alternate.
-func (v *Viewer) handleMove(now time.Duration, stream *viewerStream, move push.Move) {
+func (v *Viewer) handleMove(stream *viewerStream, move push.Move) {
 	switch {
 	case isHedge(stream):
 		v.streams.close(func(other *viewerStream) bool { return other == stream })
 	case stream.role != roleActive:
 	case move.URL == "":
-		v.route.moveTo(v.takeAlternate(failover.TargetAlternate))
+		v.route.moveTo(v.takeAlternate(failover.TargetAlternate, false))
 	case move.URL != v.route.edge.URL:
 		v.route.moveTo(v.route.findEdge(move))
-	case now-stream.roleTime >= minMoveInterval:
+	default:
 		// The URL is a load balancer's, so new connections reach another node.
-		for _, other := range v.streams {
-			other.retire(now)
-			other.hasMoved = true
-		}
+		stream.hasPendingMove = true
+	}
+}
+
+// applyPendingMove retires every stream once a move to the same URL is due. An edge sends it only once a response.
+func (v *Viewer) applyPendingMove(now time.Duration) {
+	isDue := func(stream *viewerStream) bool {
+		return stream.hasPendingMove && stream.role == roleActive && now-stream.roleTime >= minMoveInterval
+	}
+	if v.streams.find(isDue) == nil {
+		return
+	}
+	for _, stream := range v.streams {
+		stream.retire(now)
+		stream.hasMoved = true
 	}
 }
 
 // findNextCheck returns the next time at which a timeout can expire.
 func (v *Viewer) findNextCheck(now time.Duration) time.Duration {
 	next := now + idleTickInterval
-	if now-v.audioTime >= failover.SilenceTimeout {
+	if now-v.timelyAudioTime >= failover.SilenceTimeout {
 		next = now + 4*busyTickInterval
 	}
-	for _, deadline := range [...]time.Duration{v.audioTime + failover.SilenceTimeout, v.route.retryTime} {
+	for _, deadline := range [...]time.Duration{v.timelyAudioTime + failover.SilenceTimeout, v.route.retryTime} {
 		if deadline > now {
 			next = min(next, deadline)
 		}

@@ -183,7 +183,7 @@ func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Respon
 		}
 		r.viewer.observeState(now, r.stream, push.Status{Degraded: response.State == push.StateDegraded})
 		if response.MoveURL != "" {
-			r.viewer.handleMove(now, r.stream, push.Move{URL: response.MoveURL})
+			r.viewer.handleMove(r.stream, push.Move{URL: response.MoveURL})
 		}
 	})
 	return nil
@@ -280,12 +280,19 @@ func (r *hlsReader) handlePart(request hlsRequest, response *httpconn.Response, 
 		viewer.update(stream, func(now time.Duration) { viewer.handleVideo(now, stream, &part) })
 		return nil
 	}
-	if listed, ok := r.playlist.Find(request.index); ok {
+	listed, isListed := r.playlist.Find(request.index)
+	if isListed {
 		request.captureTime = listed.CaptureTime
 	} else if request.hinted {
 		return fmt.Errorf("hinted audio part %d is not in the playlist that followed the hint", request.index)
 	}
 	viewer.update(stream, func(now time.Duration) {
+		if isListed && part.Index >= viewer.nextAudio {
+			if viewer.lastAudio.End > 0 && listed.DiscontinuitySequence != viewer.discontinuitySequence {
+				viewer.trackChange = &trackChange{index: part.Index, time: now}
+			}
+			viewer.discontinuitySequence = listed.DiscontinuitySequence
+		}
 		part.timing.Captured = viewer.clock.ToLocal(request.captureTime)
 		viewer.handleAudio(now, stream, &part)
 	})

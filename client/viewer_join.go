@@ -35,11 +35,10 @@ func (r *requester) join(ctx context.Context, edgeURLs []string, acceptsSteering
 		var session timedSession
 		var err error
 		session, conn, err = r.requestAdmission(ctx, conn, edgeURL, strings.TrimRight(target, "?&"))
-		if errors.Is(err, ErrViewerUnauthorized) || errors.Is(err, errShowEnded) ||
-			errors.Is(err, ErrViewerUnknownChannel) && time.Since(start) >= unknownChannelTimeout {
+		delay, isAccepted := joiner.Observe(describeAttempt(session, err, time.Since(requested)))
+		if isRejection(err) && joiner.IsRejected() && (!errors.Is(err, ErrViewerUnknownChannel) || time.Since(start) >= unknownChannelTimeout) {
 			return session, err
 		}
-		delay, isAccepted := joiner.Observe(describeAttempt(session, err, time.Since(requested)))
 		if isAccepted {
 			if conn != nil {
 				r.addIdleConn(conn)
@@ -57,6 +56,8 @@ func (r *requester) join(ctx context.Context, edgeURLs []string, acceptsSteering
 func describeAttempt(session timedSession, err error, duration time.Duration) failover.Attempt {
 	attempt := failover.Attempt{Outcome: failover.OutcomeFailed, Duration: duration}
 	switch status, isStatus := errors.AsType[*statusError](err); {
+	case isRejection(err):
+		attempt.Outcome = failover.OutcomeRejected
 	case isStatus:
 		if attempt.RetryAfter = status.RetryAfter; status.Status == http.StatusServiceUnavailable && status.Refusal != "" {
 			attempt.Outcome = failover.OutcomeRefused

@@ -45,6 +45,10 @@ type viewerPosition struct {
 	// without a failover.SilenceTimeout since audioResumeTime.
 	lastAudio                            playout.Part
 	audioTime, audioAge, audioResumeTime time.Duration
+	// timelyAudioTime is audioTime without the parts that were late at a degraded edge.
+	timelyAudioTime time.Duration
+	// discontinuitySequence is that of lastAudio, over LL-HLS.
+	discontinuitySequence uint64
 	// listedPosition is the newest part in any playlist, and nextListed follows
 	// the newest index in the audio playlists and in the video playlists.
 	listedPosition playlistPosition
@@ -60,6 +64,7 @@ func (v *Viewer) setStartPosition(now time.Duration, position *push.Position) {
 	v.joinIndex, v.joinTime, v.joinCaptured = position.Index, now, v.clock.ToLocal(time.UnixMicro(position.CaptureTimeMicroseconds))
 	v.nextAudio = max(position.KeyframeIndex, max(position.Index, joinAudioParts)-joinAudioParts)
 	v.nextEntry, v.audioTime, v.audioResumeTime = v.nextAudio, now+2*v.clock.RoundTrip(), now
+	v.timelyAudioTime = v.audioTime
 	v.listedPosition = playlistPosition{position.Segment, position.PartInSegment}
 }
 
@@ -170,7 +175,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	stream.isLive = stream.isLive || stream.nextAudio > 0 && now-stream.messageTime >= minLiveIdle
 	stream.nextAudio, stream.messageTime = max(stream.nextAudio, part.Index+1), now
 	isFirstCopy := part.Index >= v.nextAudio
-	v.observeAudio(now, stream, isFirstCopy)
+	v.observeAudio(now, stream, isFirstCopy, stream.degraded && now-part.timing.Captured > ladder.MaxTarget)
 	if !isFirstCopy {
 		return
 	}

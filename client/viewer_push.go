@@ -89,7 +89,7 @@ func (r *pushReader) handleMessage(message push.Message) error {
 	case push.Switch:
 		viewer.update(stream, func(now time.Duration) { viewer.handleSwitch(now, stream, message.Track) })
 	case push.Move:
-		viewer.update(stream, func(now time.Duration) { viewer.handleMove(now, stream, message) })
+		viewer.update(stream, func(time.Duration) { viewer.handleMove(stream, message) })
 	case push.End:
 		switch message.Reason {
 		case push.EndOfShow, push.EndChannelClosed:

@@ -35,7 +35,7 @@ func (e *statusError) Error() string {
 	return text
 }
 
-// Unwrap returns the meaning of a status that no other edge would answer differently, or nil.
+// Unwrap returns the meaning of a status that every edge with a current directory would answer, or nil.
 func (e *statusError) Unwrap() error {
 	switch {
 	case e.Status == http.StatusUnauthorized:
@@ -46,6 +46,11 @@ func (e *statusError) Unwrap() error {
 		return errShowEnded
 	}
 	return nil
+}
+
+// isRejection reports whether err denies the token, the channel or its show.
+func isRejection(err error) bool {
+	return errors.Is(err, ErrViewerUnauthorized) || errors.Is(err, ErrViewerUnknownChannel) || errors.Is(err, errShowEnded)
 }
 
 // requester sends one viewer's requests and reports their outcome. It keeps

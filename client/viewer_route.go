@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/failover"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -19,6 +20,14 @@ type viewerRoute struct {
 	failureCount, videoFailureCount int
 	// No active stream opens before retryTime.
 	retryTime time.Duration
+	// audioEdgeURL delivered the last audio part, and an edge last sent audio or its state at acceptTime.
+	audioEdgeURL string
+	acceptTime   time.Duration
+}
+
+// isRejectionFinal reports whether the viewing ends because the edge at edgeURL has rejected a request.
+func (r *viewerRoute) isRejectionFinal(now time.Duration, edgeURL string) bool {
+	return failover.IsRejectionFinal(edgeURL == r.audioEdgeURL, now-r.acceptTime)
 }
 
 // takeAlternate returns the first alternate that passes isEligible, and moves it

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
+	"github.com/sobel-market/livedge/internal/failover"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -34,6 +35,19 @@ type sessionState struct {
 	// sessionConn is idle between the frequent refreshes of an LL-HLS viewer that lacks a track.
 	sessionConn *httpconn.Conn
 	reporter    playbackReporter
+	// trackChange is nil while the last session describes the tracks.
+	trackChange *trackChange
+}
+
+// trackChange records that the viewer noticed at time that the tracks may differ from index on.
+type trackChange struct {
+	index uint64
+	time  time.Duration
+}
+
+// lacksRequiredAudio reports whether session has no audio track although the protocol needs one.
+func (v *Viewer) lacksRequiredAudio(session *push.Session) bool {
+	return v.options.Protocol == ProtocolHLS && !slices.ContainsFunc(session.Tracks, func(track push.Track) bool { return track.Name == media.TrackAudio })
 }
 
 // start joins the channel, and starts playing at the edge that admits the viewer.
@@ -45,8 +59,8 @@ func (v *Viewer) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if v.options.Protocol == ProtocolHLS && !slices.ContainsFunc(session.Tracks, func(track push.Track) bool { return track.Name == media.TrackAudio }) {
-		return errors.New("ProtocolHLS needs a channel with an audio track")
+	if v.lacksRequiredAudio(&session.Session) {
+		return errNoAudioTrack
 	}
 	v.mutex.Lock()
 	v.ctx, v.route.edge = ctx, session.Edge
@@ -56,7 +70,7 @@ func (v *Viewer) start(ctx context.Context) error {
 	}
 	v.timer = time.AfterFunc(idleTickInterval, func() { v.update(nil, func(time.Duration) {}) })
 	now := v.readClock()
-	v.checkTime = now
+	v.checkTime, v.route.acceptTime, v.route.audioEdgeURL = now, now, session.Edge.URL
 	v.reporter.scheduleFirst(now, session.ReportSchedule)
 	v.setStartPosition(now, session.Position)
 	v.applySession(now, &session.Session)
@@ -71,7 +85,14 @@ func (v *Viewer) observeClockSample(session timedSession) {
 }
 
 func (v *Viewer) applySession(now time.Duration, session *push.Session) {
-	v.sessionTime, v.route.alternates = now, session.Alternates
+	v.sessionTime, v.route.edge = now, session.Edge
+	// During a fault, the order of the alternates records which ones have been tried.
+	if len(v.route.alternates) == 0 || now-v.timelyAudioTime < failover.SilenceTimeout {
+		v.route.alternates = session.Alternates
+	}
+	if v.trackChange != nil && len(session.Tracks) > 0 && session.Position != nil && session.Position.Index >= v.trackChange.index {
+		v.trackChange = nil
+	}
 	v.buffer.Pacer.Budget = time.Duration(session.BudgetMilliseconds) * time.Millisecond
 	if len(session.Tracks) > 0 {
 		v.bitrates, v.available = [media.TrackCount]int{}, 0
@@ -88,9 +109,9 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 // startBackgroundRequests starts a session refresh, a spare connection or a probe when one is due.
 func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	interval := sessionRefreshInterval
-	if v.fallbackTime > v.sessionTime && !v.lacksAllVideo() {
+	if v.fallbackTime > v.sessionTime && !v.lacksAllVideo() || v.trackChange != nil && v.trackChange.time > v.sessionTime {
 		interval = availabilityRefreshInterval / 4
-	} else if v.options.Protocol == ProtocolHLS && v.findDeclaredVideo()&^v.available != 0 {
+	} else if v.trackChange != nil || v.options.Protocol == ProtocolHLS && v.findDeclaredVideo()&^v.available != 0 {
 		interval = availabilityRefreshInterval
 	}
 	edgeURL := v.route.edge.URL
@@ -126,11 +147,18 @@ func (v *Viewer) refreshSession(conn *httpconn.Conn, edgeURL, target string) {
 		conn.SetIdle(maxIdleDuration)
 	}
 	v.update(nil, func(now time.Duration) {
-		if v.sessionConn = conn; err != nil {
-			return
-		}
-		if v.observeClockSample(session); v.route.edge.URL == edgeURL {
-			v.applySession(now, &session.Session)
+		v.sessionConn = conn
+		switch isFinal := v.route.isRejectionFinal(now, edgeURL); {
+		case v.showEnded:
+		case isFinal && errors.Is(err, ErrViewerUnknownChannel) && v.buffer.IsEmpty():
+			v.stop(err)
+		case err != nil:
+		case len(session.Tracks) > 0 && v.lacksRequiredAudio(&session.Session):
+			v.stop(errNoAudioTrack)
+		default:
+			if v.observeClockSample(session); v.route.edge.URL == edgeURL {
+				v.applySession(now, &session.Session)
+			}
 		}
 	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"time"
 
@@ -46,8 +47,9 @@ type viewerStream struct {
 	// meter belongs to the stream's goroutine. Viewer.mutex guards the remaining fields.
 	meter transferMeter
 	role  streamRole
-	// hasMoved is true once the edge has sent the viewer to another node behind the same URL.
-	closed, hasMoved bool
+	// hasPendingMove is true once the edge has sent the viewer to another node behind
+	// the same URL, and hasMoved once the viewer has followed.
+	closed, hasPendingMove, hasMoved bool
 	// roleTime is when the stream got its role, and messageTime when its last message was complete.
 	roleTime, messageTime time.Duration
 	// answered is true once the edge has sent a state. degraded, isolated and
@@ -197,8 +199,11 @@ func (v *Viewer) runStream(ctx context.Context, stream *viewerStream, conn *http
 
 func (v *Viewer) handleStreamEnd(now time.Duration, stream *viewerStream, err error) {
 	v.streams.close(func(other *viewerStream) bool { return other == stream })
+	if status, isStatus := errors.AsType[*statusError](err); isStatus && status.Status == http.StatusNotFound && stream.role == roleActive && v.trackChange == nil {
+		v.trackChange = &trackChange{index: v.nextAudio, time: now}
+	}
 	switch {
-	case errors.Is(err, ErrViewerUnauthorized):
+	case errors.Is(err, ErrViewerUnauthorized) && v.route.isRejectionFinal(now, stream.edge.URL):
 		v.stop(err)
 	case errors.Is(err, errShowEnded) && stream.audio && stream.role == roleActive:
 		v.showEnded = true

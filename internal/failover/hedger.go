@@ -51,7 +51,7 @@ const (
 
 // Reception is a snapshot of what a viewer receives.
 type Reception struct {
-	// Missing is the time since the last new audio part.
+	// Missing is the time since the last new audio part that was not late at a degraded edge.
 	Missing time.Duration `json:"missing"`
 	// Silence is the time since the last byte of the serving edge's audio stream,
 	// EdgeSilence of any of its streams, and LinkSilence of any edge.
@@ -107,6 +107,17 @@ func (h *Hedger) SelectTarget(now time.Duration, reception Reception) Target {
 		return TargetOtherSite
 	}
 	return TargetNone
+}
+
+// PrefersOtherRegion reports whether the next hedge, for target, should leave the
+// serving edge's region. The sites of a region share its regional nodes, so they are
+// suspect if the serving edge reaches those and lacks audio, or if a first hedge was
+// answered without audio. The last of maxHedges covers a region that is silent.
+func (h *Hedger) PrefersOtherRegion(now time.Duration, target Target, isIsolated bool) bool {
+	if h.count == 0 {
+		return target == TargetOtherSite && !isIsolated
+	}
+	return h.count == maxHedges-1 || h.count == 1 && h.IsInBackoff(now)
 }
 
 // ObserveHedge records that a hedge has opened.

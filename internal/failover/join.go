@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -12,17 +13,29 @@ const (
 	maxJoinInterval = time.Second
 	// showSpreadTime lets a show that has just started at one edge reach the others.
 	showSpreadTime = 300 * time.Millisecond
+	// rejectionTimeout lets a playing viewer try its other edges.
+	rejectionTimeout = 10 * time.Second
 )
+
+// IsRejectionFinal reports whether an edge's rejection of the token or the channel ends
+// a viewing. An edge that is cut off has a stale directory, so the rejection must come
+// from the edge that delivered the last audio, or no edge may have accepted the viewer
+// for rejectionTimeout.
+func IsRejectionFinal(isAudioEdge bool, sinceAccepted time.Duration) bool {
+	return isAudioEdge || sinceAccepted >= rejectionTimeout
+}
 
 // Outcome is the result of a request for admission.
 type Outcome string
 
-// The outcomes. OutcomeRefused has a Livedge-Refusal, and OutcomeFailed is any other error.
+// The outcomes. OutcomeRefused has a Livedge-Refusal, OutcomeRejected denies the
+// token or the channel, and OutcomeFailed is any other error.
 const (
-	OutcomeLive    Outcome = "live"
-	OutcomeOffline Outcome = "offline"
-	OutcomeRefused Outcome = "refused"
-	OutcomeFailed  Outcome = "failed"
+	OutcomeLive     Outcome = "live"
+	OutcomeOffline  Outcome = "offline"
+	OutcomeRefused  Outcome = "refused"
+	OutcomeRejected Outcome = "rejected"
+	OutcomeFailed   Outcome = "failed"
 )
 
 // Attempt describes one request for admission, with its redirects.
@@ -42,20 +55,38 @@ type Joiner struct {
 	// index selects the next of edgeURLs. waitIndex is the first that had no show, or -1.
 	index, waitIndex, attemptCount int
 	hasAlternate, hasReturned      bool
+	// outcomes has the last outcome at each edge, and answers the last one other than OutcomeFailed.
+	outcomes, answers map[string]Outcome
 }
 
 // NewJoiner returns a Joiner for edgeURLs, which are in order of preference and
 // must not be empty. spread is a random value in [0, 1).
 func NewJoiner(edgeURLs []string, spread float64) Joiner {
-	return Joiner{edgeURLs: slices.Clone(edgeURLs), spread: spread, waitIndex: -1}
+	return Joiner{edgeURLs: slices.Clone(edgeURLs), spread: spread, waitIndex: -1, outcomes: map[string]Outcome{}, answers: map[string]Outcome{}}
 }
 
 // EdgeURL returns the edge for the next attempt.
 func (j *Joiner) EdgeURL() string { return j.edgeURLs[j.index] }
 
+// IsRejected reports whether the first edge that has answered rejects the viewer,
+// and every other edge does too or fails. A single edge may have a stale directory.
+func (j *Joiner) IsRejected() bool {
+	var firstAnswer Outcome
+	for _, edgeURL := range j.edgeURLs {
+		if outcome := j.outcomes[edgeURL]; outcome != OutcomeRejected && outcome != OutcomeFailed {
+			return false
+		}
+		firstAnswer = cmp.Or(firstAnswer, j.answers[edgeURL])
+	}
+	return firstAnswer == OutcomeRejected
+}
+
 // Observe takes the result of an attempt at EdgeURL. It reports whether the viewer
 // plays that session, and otherwise returns the wait before the next attempt.
 func (j *Joiner) Observe(attempt Attempt) (delay time.Duration, isAccepted bool) {
+	if j.outcomes[j.EdgeURL()] = attempt.Outcome; attempt.Outcome != OutcomeFailed {
+		j.answers[j.EdgeURL()] = attempt.Outcome
+	}
 	switch attempt.Outcome {
 	case OutcomeLive:
 		if j.waitIndex < 0 || j.index <= j.waitIndex || j.hasReturned {

@@ -13,6 +13,7 @@ const BACKOFF_DURATION = 3000;
 const BACKOFF_TIMEOUT = 1300;
 const MIN_PAUSE = 50;
 const MAX_GRACE = 300;
+const REJECTION_TIMEOUT = 10_000;
 const MIN_JOIN_INTERVAL = 100;
 const MAX_JOIN_INTERVAL = 1000;
 const SHOW_SPREAD_TIME = 300;
@@ -59,6 +60,12 @@ export class Hedger {
     const isCongested = reception.isConstrained || reception.linkSilence < SILENCE_TIMEOUT / 2;
     if (isCongested && silence < CONGESTED_TIMEOUT) return "";
     return reception.edgeSilence < SILENCE_TIMEOUT - 100 ? "serving_edge" : "alternate";
+  }
+
+  /** Reports whether the next hedge, for target, should leave the serving edge's region. */
+  prefersOtherRegion(now: number, target: HedgeTarget, isIsolated: boolean): boolean {
+    if (this.#count === 0) return target === "other_site" && !isIsolated;
+    return this.#count === MAX_HEDGES - 1 || (this.#count === 1 && this.isInBackoff(now));
   }
 
   observeHedge(now: number): void {
@@ -112,9 +119,14 @@ export function replacesServingEdge({ duration, silence, isIsolated, isInBackoff
   return isIsolated || duration >= MIN_LEAD || (silence >= SILENCE_TIMEOUT && !isInBackoff && !hasWaited);
 }
 
+/** Reports whether an edge's rejection of the token or the channel ends a viewing. */
+export function isRejectionFinal(isAudioEdge: boolean, sinceAccepted: number): boolean {
+  return isAudioEdge || sinceAccepted >= REJECTION_TIMEOUT;
+}
+
 /** One request for admission, with its redirects. */
 export interface Attempt {
-  outcome: "live" | "offline" | "refused" | "failed";
+  outcome: "live" | "offline" | "refused" | "rejected" | "failed";
   duration: number;
   retryAfter?: number | undefined;
   /** The first alternate of a session without a show. */
@@ -129,6 +141,9 @@ export class Joiner {
   #attemptCount = 0;
   #hasAlternate = false;
   #hasReturned = false;
+  /** The last outcome at each edge, and the last one other than "failed". */
+  readonly #outcomes = new Map<string, Attempt["outcome"]>();
+  readonly #answers = new Map<string, Attempt["outcome"]>();
 
   constructor(
     edgeUrls: string[],
@@ -141,9 +156,18 @@ export class Joiner {
     return this.#edgeUrls[this.#index] ?? "";
   }
 
+  /** True if the first edge that has answered rejects the viewer, and every other edge does too or fails. */
+  get isRejected(): boolean {
+    const firstAnswer = this.#edgeUrls.map((url) => this.#answers.get(url)).find(Boolean);
+    const outcomes = this.#edgeUrls.map((url) => this.#outcomes.get(url));
+    return firstAnswer === "rejected" && outcomes.every((outcome) => outcome === "rejected" || outcome === "failed");
+  }
+
   /** Returns the wait before the next attempt, or 0 if the viewer plays this attempt's session. */
   observe({ outcome, duration, retryAfter = 0, alternate }: Attempt): number {
     const urls = this.#edgeUrls;
+    this.#outcomes.set(this.edgeUrl, outcome);
+    if (outcome !== "failed") this.#answers.set(this.edgeUrl, outcome);
     if (outcome === "live") {
       if (this.#index <= this.#waitIndex || this.#hasReturned) return 0;
       [this.#index, this.#hasReturned] = [this.#waitIndex, true];

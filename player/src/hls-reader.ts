@@ -17,16 +17,19 @@ export interface ListedPart extends PlaylistPosition {
   initName: string;
   independent: boolean;
   captureTime: number;
+  discontinuity: number;
 }
 
 /** Parses a livedge media playlist. Its parts have consecutive indexes. */
 export function parsePlaylist(text: string): { parts: ListedPart[]; events: TimedEvent[]; ended: boolean } {
   const parts: ListedPart[] = [];
   const events: TimedEvent[] = [];
-  const next = { segment: 0, part: 0, initName: "", captureTime: 0 };
-  for (const [, tag, value = ""] of text.matchAll(/^#(EXT[A-Z-]+):(.*)$/gm)) {
+  const next = { segment: 0, part: 0, initName: "", captureTime: 0, discontinuity: 0 };
+  for (const [, tag, value = ""] of text.matchAll(/^#(EXT[A-Z-]+)(?::(.*))?$/gm)) {
     const getAttribute = (name: string) => value.match(`(?:^|,)${name}="?([^",]*)`)?.[1] ?? "";
     if (tag === "EXT-X-MEDIA-SEQUENCE") next.segment = Number(value);
+    else if (tag === "EXT-X-DISCONTINUITY-SEQUENCE") next.discontinuity = Number(value);
+    else if (tag === "EXT-X-DISCONTINUITY") next.discontinuity++;
     else if (tag === "EXT-X-MAP") next.initName = getAttribute("URI");
     else if (tag === "EXT-X-PROGRAM-DATE-TIME") next.captureTime = Date.parse(value);
     else if (tag === "EXTINF") [next.segment, next.part] = [next.segment + 1, 0];
@@ -71,7 +74,7 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
   };
   let init: (Init & { name: string; timescale: number }) | undefined;
 
-  const readPart = async (index: number, { initName, captureTime }: ListedPart) => {
+  const readPart = async (index: number, { initName, captureTime, discontinuity }: ListedPart) => {
     if (init?.name !== initName) {
       const data = new Uint8Array(await (await request(initName)).arrayBuffer());
       init = { name: initName, data, codec: sink.findCodec(track), timescale: readTimescale(data) };
@@ -84,8 +87,8 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     stream.controller.signal.throwIfAborted();
     const part = { ...readTiming(data, init.timescale), track, index, data, init };
     const hold = response.headers.has(HEADER_HOLD);
-    if (track === TRACK_SLATE) sink.onAudio({ ...part, track: TRACK_ENTRIES, captureTime, hold });
-    else if (!video) sink.onAudio({ ...part, captureTime, hold }, transfer);
+    if (track === TRACK_SLATE) sink.onAudio({ ...part, track: TRACK_ENTRIES, captureTime, hold, discontinuity });
+    else if (!video) sink.onAudio({ ...part, captureTime, hold, discontinuity }, transfer);
     else if (response.headers.has("Livedge-Fallback")) sink.onVideoGap(index + 1);
     else sink.onVideo(part, transfer);
   };

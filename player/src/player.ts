@@ -16,6 +16,8 @@ const TICK_INTERVAL = 25;
 const PROGRESS_INTERVAL = 250;
 /** A rejoin waits this long if the previous viewing lasted less, so a permanent error cannot cause a busy loop. */
 const MIN_REJOIN_INTERVAL = 1000;
+/** A channel that is loaded again within this time continues its events. No edge repeats older ones. */
+const MAX_RESUME_DELAY = 10_000;
 
 export interface PlayerOptions {
   /** Base URLs of edge nodes, such as "https://edge.example". The player joins at the first one that answers. */
@@ -78,6 +80,10 @@ export class Player {
   readonly #sessionId = Math.random().toString(36).slice(2);
   #controller = new AbortController();
   #state: PlayerState = "idle";
+  /** The last loaded channel, when it was closed, and the first index that it has not received. */
+  #source: ChannelSource | undefined;
+  #closeTime = 0;
+  #resumeIndex = Infinity;
   #viewer: Viewer | undefined;
   #playout: Playout | undefined;
   #reporter: Reporter | undefined;
@@ -104,14 +110,29 @@ export class Player {
     return () => this.#emitter.removeEventListener(name, handleEvent);
   }
 
-  /** Plays channel, in place of the current one. token is the playback token of a private channel. */
+  /**
+   * Plays channel, in place of the current one. token is the playback token of a private
+   * channel. For the current channel, it replaces the token without an interruption.
+   */
   load(channel: string, token?: string): void {
+    const previous = this.#source?.channel === channel ? this.#source : undefined;
+    if (previous && !previous.signal.aborted && token !== previous.token) {
+      previous.token = token;
+      this.#viewer?.router.renewStreams(performance.now());
+      return;
+    }
+    const isReconnect = previous !== undefined && this.#viewer !== undefined;
     this.#closeChannel();
+    if (!previous || performance.now() - this.#closeTime > MAX_RESUME_DELAY) {
+      this.#events.clear();
+      this.#resumeIndex = Infinity;
+    }
     this.#state = "joining";
     const { signal } = this.#controller;
     const timer = setInterval(() => this.#update(), TICK_INTERVAL);
     signal.addEventListener("abort", () => clearInterval(timer));
-    this.#playChannel({ channel, token, clock: this.#clock, signal }).catch((error: Error) => {
+    this.#source = { channel, token, clock: this.#clock, signal };
+    this.#playChannel(this.#source, isReconnect).catch((error: Error) => {
       if (signal.aborted) return;
       this.#closeChannel();
       this.#state = "failed";
@@ -151,9 +172,9 @@ export class Player {
   }
 
   /** Joins again after each show, new timeline and decode error. */
-  async #playChannel(source: ChannelSource): Promise<never> {
+  async #playChannel(source: ChannelSource, isReconnect: boolean): Promise<never> {
     if (!isSupported()) throw new Error("this browser cannot play H.264 and AAC through Media Source Extensions");
-    for (let isReconnect = false; ;) {
+    for (;;) {
       const joinTime = performance.now();
       const admission = isReconnect ? "from=0&" : this.#options.acceptSteering ? "steer=1&" : "";
       const session = await joinChannel(source, this.#edgeUrls, admission + this.#formatCmcd(source.channel), (reason) => {
@@ -169,6 +190,7 @@ export class Player {
       if (!isReconnect && !source.signal.aborted) this.#emitEvents(Infinity);
       source.signal.throwIfAborted();
       this.#closeSession();
+      if (!isReconnect) this.#resumeIndex = Infinity;
       this.#state = isReconnect ? "hold" : "offline";
       if (performance.now() - joinTime < MIN_REJOIN_INTERVAL) await sleep(addJitter(MIN_REJOIN_INTERVAL));
     }
@@ -196,6 +218,7 @@ export class Player {
         playout,
         protocol: this.#options.protocol ?? "auto",
         initialBandwidth: this.#bandwidth,
+        resumeIndex: this.#resumeIndex,
         maxBitrate: this.#options.maxBitrate,
         formatCmcd: () => this.#formatCmcd(source.channel),
         onEvent: (event) => this.#events.add(event),
@@ -209,8 +232,8 @@ export class Player {
 
   #closeSession(): void {
     if (this.#viewer) {
-      const { ladder, router } = this.#viewer;
-      this.#bandwidth = ladder.bandwidth;
+      const { ladder, router, nextAudio } = this.#viewer;
+      [this.#bandwidth, this.#resumeIndex] = [ladder.bandwidth, nextAudio];
       const urls = [router.edge.url, ...this.#options.edgeUrls, ...router.alternates.map(({ url }) => url)];
       this.#edgeUrls = [...new Set(urls.map((url) => url.replace(/\/$/, "")))];
     }
@@ -221,9 +244,9 @@ export class Player {
 
   #closeChannel(): void {
     this.#closeSession();
+    if (!this.#source?.signal.aborted) this.#closeTime = performance.now();
     this.#controller.abort();
     this.#controller = new AbortController();
-    this.#events.clear();
   }
 
   #emitEvents(programTime: number): void {

@@ -46,6 +46,8 @@ export interface AudioPart extends Part {
   captureTime: number;
   /** True if the origin wrote it while the host was silent. */
   hold: boolean;
+  /** The discontinuity sequence number, over LL-HLS. */
+  discontinuity?: number;
 }
 
 export interface PlayoutOptions {

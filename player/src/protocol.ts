@@ -129,7 +129,7 @@ class FieldReader {
   }
 
   readString(): string {
-    return new TextDecoder().decode(this.readBytes());
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(this.readBytes());
   }
 
   readRemaining(): Bytes {

@@ -28,7 +28,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   let entry: Entry | undefined;
 
   const handleEntry = ({ index, hold, start, duration, captureTime, tracks, bitrates, events }: Entry) => {
-    if (bitrates.size > 0) sink.onBitrates(bitrates);
+    if (bitrates.size > 0) sink.onBitrates(index, bitrates);
     for (const event of events) sink.onEvent(event);
     if (tracks.findLast(({ track }) => track >= TRACK_VIDEO_0)?.keyframe) sink.onKeyframe(index);
     if (!tracks.some(({ track }) => track === TRACK_AUDIO)) {

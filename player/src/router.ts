@@ -21,8 +21,8 @@ export interface RouterHost {
   readonly nextAudio: number;
   readonly nextVideo: number;
   readonly videoTrack: number;
-  /** When the last audio part arrived. */
-  readonly audioTime: number;
+  /** When the last audio part arrived that was not late at a degraded edge. */
+  readonly timelyAudioTime: number;
   readonly hasHeartbeats: boolean;
   /** When any response last delivered bytes. */
   readonly readTime: number;
@@ -39,7 +39,7 @@ export class Router {
   #retryTime = 0;
   #checkTime = Infinity;
   readonly #hedger = new Hedger();
-  /** The streams of a node that has sent the viewer to another one behind the same URL. */
+  /** The retired streams that must not become active again. */
   readonly #movedStreams = new WeakSet<Stream>();
 
   /** edge is the serving edge, and alternates are the others in the order in which to try them. */
@@ -55,9 +55,20 @@ export class Router {
     for (const stream of closed) stream.controller.abort();
   }
 
+  /** Replaces every stream by a new request. Each continues until its replacement has caught up. */
+  renewStreams(now: number): void {
+    for (const stream of this.streams) {
+      [stream.role, stream.roleTime] = ["retired", now];
+      this.#movedStreams.add(stream);
+    }
+  }
+
   /** Opens the required streams at the serving edge, and closes the others once they are replaced. */
   reconcile(now: number, required: StreamTracks[]): void {
     const { host } = this;
+    const isMoveDue = ({ role, roleTime, hasPendingMove }: Stream) =>
+      role === "active" && hasPendingMove && now - roleTime >= MIN_MOVE_INTERVAL;
+    if (this.streams.some(isMoveDue)) this.renewStreams(now);
     const carries = (stream: Stream, tracks: StreamTracks) =>
       stream.hasAudio === tracks.hasAudio && stream.video === tracks.video && stream.edge.url === this.edge.url;
     for (const stream of this.streams) {
@@ -107,7 +118,7 @@ export class Router {
     );
     if (!audio) return;
     const target = this.#hedger.selectTarget(now, {
-      missing: now - host.audioTime,
+      missing: now - host.timelyAudioTime,
       silence: audioSilence,
       edgeSilence: now - Math.max(...active.map(({ meter }) => meter.readTime)),
       linkSilence: now - host.readTime,
@@ -116,18 +127,19 @@ export class Router {
       hedgeCount: this.streams.filter(({ role }) => role === "hedge").length,
     });
     if (!target) return;
-    const edge = target === "serving_edge" ? this.edge : this.#takeAlternate(target);
+    const prefersOtherRegion = this.#hedger.prefersOtherRegion(now, target, audio.state?.isolated ?? false);
+    const edge = target === "serving_edge" ? this.edge : this.#takeAlternate(target, prefersOtherRegion);
     if (target === "other_site" && edge === this.edge) return;
     this.#hedger.observeHedge(now);
     this.#open(now, edge, { hasAudio: true, video: 0 }, "hedge").isInBackoff = this.#hedger.isInBackoff(now);
   }
 
-  /** Takes note of an audio part. isFirstCopy is false if another stream has delivered it already. */
-  observeAudio(now: number, stream: Stream, isFirstCopy: boolean): void {
-    if (isFirstCopy) this.#hedger.observeAudio(now);
+  /** Takes note of an audio part. isFirstCopy is false if another stream has delivered it already. A late part ends no fault. */
+  observeAudio(now: number, stream: Stream, isFirstCopy: boolean, isLate: boolean): void {
+    if (isFirstCopy && !isLate) this.#hedger.observeAudio(now);
     if (stream.role === "active" && stream.nextAudio >= this.host.nextAudio) {
       this.#failureCount = 0;
-      this.closeStreams(({ role }) => role === "hedge");
+      if (!isLate) this.closeStreams(({ role }) => role === "hedge");
     }
     if (stream.role !== "hedge" || !isFirstCopy) return;
     stream.leadTime ??= now;
@@ -165,17 +177,14 @@ export class Router {
   }
 
   /** Leaves the edge of stream for target, or for an alternate if its URL is empty. */
-  handleMove(now: number, stream: Stream, target: Edge): void {
+  handleMove(stream: Stream, target: Edge): void {
     if (stream.role === "hedge") this.closeStreams((other) => other === stream);
     if (stream.role !== "active") return;
     if (target.url !== this.edge.url) {
       this.#moveTo(target.url ? (this.alternates.find(({ url }) => url === target.url) ?? target) : this.#takeAlternate());
-    } else if (now - stream.roleTime >= MIN_MOVE_INTERVAL) {
+    } else {
       // The URL is a load balancer's, so new requests reach another node.
-      for (const other of this.streams) {
-        [other.role, other.roleTime] = ["retired", now];
-        this.#movedStreams.add(other);
-      }
+      stream.hasPendingMove = true;
     }
   }
 
@@ -199,12 +208,13 @@ export class Router {
   }
 
   /** Returns the first alternate for target without a hedge and moves it to the end, or else the serving edge. */
-  #takeAlternate(target: HedgeTarget = "alternate"): Edge {
-    const edge = this.alternates.find(
+  #takeAlternate(target: HedgeTarget = "alternate", prefersOtherRegion = false): Edge {
+    const eligible = this.alternates.filter(
       ({ site, url }) =>
         (target !== "other_site" || site !== this.edge.site) &&
         !this.streams.some((stream) => stream.role === "hedge" && stream.edge.url === url),
     );
+    const edge = eligible.find(({ region }) => prefersOtherRegion && region !== this.edge.region) ?? eligible[0];
     if (edge) this.alternates = [...this.alternates.filter((other) => other !== edge), edge];
     return edge ?? this.edge;
   }

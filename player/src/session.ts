@@ -5,6 +5,7 @@ import { fetchOk, StatusError } from "./stream.js";
 
 /** Covers the 800 ms for which an edge waits for a cold channel, and two redirects. */
 const SESSION_TIMEOUT = 2500;
+const STATUS_OUTCOMES: Record<number, Attempt["outcome"]> = { 401: "rejected", 404: "rejected", 410: "offline" };
 
 /** A channel and the means to reach it. */
 export interface ChannelSource {
@@ -61,7 +62,9 @@ export async function joinChannel(
   for (let attemptCount = 0; ; attemptCount++) {
     const requested = performance.now();
     const attempt: Attempt = { outcome: "failed", duration: 0 };
+    const { token } = source;
     let session: Session | undefined;
+    let rejection: StatusError | undefined;
     try {
       session = await fetchSession(source, joiner.edgeUrl, query);
       const { site } = session.edge;
@@ -70,13 +73,16 @@ export async function joinChannel(
       if (!session.position) onWaiting("offline");
     } catch (error) {
       source.signal.throwIfAborted();
-      if (error instanceof StatusError) {
-        if (error.status === 401 || error.status === 400 || (error.status === 404 && attemptCount >= 3)) throw error;
-        [attempt.outcome, attempt.retryAfter] = [error.refusal ? "refused" : "failed", error.retryAfter];
-        onWaiting(error.status === 503 ? "refused" : "offline");
+      if (error instanceof StatusError && token === source.token) {
+        if (error.status === 400) throw error;
+        if (error.status === 401 || (error.status === 404 && attemptCount >= 3)) rejection = error;
+        attempt.outcome = error.refusal ? "refused" : (STATUS_OUTCOMES[error.status] ?? "failed");
+        attempt.retryAfter = error.retryAfter;
+        if (error.status !== 401) onWaiting(error.status === 503 ? "refused" : "offline");
       }
     }
     const delay = joiner.observe({ ...attempt, duration: performance.now() - requested });
+    if (rejection && joiner.isRejected) throw rejection;
     if (delay === 0 && session?.position) return { ...session, position: session.position };
     await sleep(delay);
   }

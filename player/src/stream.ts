@@ -147,6 +147,8 @@ export interface Stream {
   leadTime?: number;
   isInBackoff?: boolean;
   wasAhead?: boolean;
+  /** True once the edge has asked the viewer to continue at another node behind the same URL. */
+  hasPendingMove?: boolean;
   /** One more than the last index of each kind on this stream, or 0. */
   nextAudio: number;
   nextVideo: number;
@@ -161,7 +163,7 @@ export interface StreamSink {
   /** Returns the codec of a track according to the session. */
   findCodec(track: number): string;
   onState(state: EdgeState): void;
-  onBitrates(bitrates: Map<number, number>): void;
+  onBitrates(index: number, bitrates: Map<number, number>): void;
   /** The stream's rendition still flows, but is no longer available. */
   onWithdrawn(): void;
   onKeyframe(index: number): void;

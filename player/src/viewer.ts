@@ -1,8 +1,9 @@
 // One viewing of one timeline: takes parts from the router's streams, feeds the
 // ladder and passes decodable media to the playout. Times are in ms.
-import { SILENCE_TIMEOUT } from "./failover.js";
+import { isRejectionFinal, SILENCE_TIMEOUT } from "./failover.js";
 import { readHls } from "./hls-reader.js";
 import { AUDIO_ONLY, Ladder, MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
+import { MAX_TARGET } from "./pacer.js";
 import { PART_DURATION, type Transition } from "./planner.js";
 import type { AudioPart, Part, Playout } from "./playout.js";
 import {
@@ -43,8 +44,10 @@ const PROBE_TIMEOUT = 330;
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
 const SESSION_REFRESH_INTERVAL = 30_000;
 const AVAILABILITY_REFRESH_INTERVAL = 1500;
-/** If push delivers nothing for this long after the session arrived, a proxy is buffering or refusing it. */
+/** If push delivers nothing for this long after a session arrived, a proxy is buffering or refusing it. */
 const FALLBACK_TIMEOUT = 2500;
+/** How far back an edge has the entries, and so the events, that a previous viewing did not receive. */
+const MAX_RESUME_PARTS = 25;
 const GENERATION_SIZE = 2 ** 32;
 
 /** "push" uses one response for audio and one for video, and "push-single" one for both. */
@@ -56,6 +59,8 @@ export interface ViewerOptions {
   playout: Playout;
   protocol: Protocol | "auto";
   initialBandwidth: number;
+  /** The first index that the previous viewing of the channel did not receive, or Infinity. */
+  resumeIndex: number;
   maxBitrate?: number | undefined;
   formatCmcd: () => string;
   onEvent: (event: TimedEvent) => void;
@@ -74,17 +79,27 @@ export class Viewer implements RouterHost {
   nextVideo: number;
   videoTrack = 0;
   audioTime: number;
+  timelyAudioTime: number;
   audioResumeTime: number;
   available = 0;
   degraded = false;
 
   readonly #options: ViewerOptions;
   readonly #position: VideoPosition;
+  /** The first part to play. Earlier ones are requested only for their events. */
+  readonly #firstAudio: number;
   #bitrates = new Map<number, number>();
   #reorderDelay = 0;
   #listed: PlaylistPosition;
   #lastAudio: AudioPart | undefined;
   #sessionTime = 0;
+  /** When the first session arrived during the latest silence of all streams. */
+  #sessionArrivalTime = 0;
+  /** The index from which the tracks may differ from the last session's, and when the viewer noticed. */
+  #trackChange: { index: number; time: number } | undefined;
+  /** The edge that delivered the last audio part, and when any edge last sent its state. */
+  #audioEdgeUrl: string;
+  #stateTime = 0;
   #gapTime = -Infinity;
   /** True from a gap in the video until the next keyframe. */
   #hasVideoGap = false;
@@ -100,10 +115,14 @@ export class Viewer implements RouterHost {
     this.#position = new VideoPosition(session.position, source.clock, options.playout);
     this.nextVideo = this.#position.keyframe;
     this.nextAudio = Math.max(this.nextVideo, index - JOIN_AUDIO_PARTS);
+    this.#firstAudio = this.nextAudio;
+    if (options.resumeIndex >= index - MAX_RESUME_PARTS) this.nextAudio = Math.min(this.nextAudio, options.resumeIndex);
+    this.#audioEdgeUrl = session.edge.url;
     this.#listed = { segment, part };
     this.audioResumeTime = performance.now();
-    this.audioTime = this.audioResumeTime + 2 * source.clock.roundTrip;
-    this.#applySession(session);
+    this.audioTime = this.timelyAudioTime = this.audioResumeTime + 2 * source.clock.roundTrip;
+    this.#applyEdge(session);
+    this.#applyTracks(session);
   }
 
   get declaredVideo(): number {
@@ -128,16 +147,21 @@ export class Viewer implements RouterHost {
     return this.router.streams.some(({ video }) => video > 0 && video === this.videoTrack);
   }
 
+  get #canFallBack(): boolean {
+    return this.#options.protocol === "auto" && this.protocol !== "hls";
+  }
+
+  /** Reports whether push delivers nothing on a path that delivers sessions. */
+  #isPushBlocked(now: number): boolean {
+    if (!this.#lastAudio) return now - this.#position.joinTime >= FALLBACK_TIMEOUT;
+    return this.#sessionArrivalTime > this.readTime && now - this.#sessionArrivalTime >= FALLBACK_TIMEOUT;
+  }
+
   /** Acts on the current state. The caller runs it every few tens of ms. */
   update(now: number): void {
-    const { playout, protocol } = this.#options;
+    const { playout } = this.#options;
     if (!this.#isClosed) {
-      if (
-        protocol === "auto" &&
-        this.protocol !== "hls" &&
-        !this.#lastAudio &&
-        now - this.#position.joinTime >= FALLBACK_TIMEOUT
-      ) {
+      if (this.#canFallBack && this.#isPushBlocked(now)) {
         this.protocol = "hls";
         this.router.closeStreams(() => true);
       }
@@ -181,15 +205,27 @@ export class Viewer implements RouterHost {
       isLive: false,
       lateCount: 0,
     };
+    const { token } = source;
     const handleEnd = (reason: unknown) => {
       if (stream.controller.signal.aborted) return;
       const status = reason instanceof StatusError ? reason.status : 0;
-      if (status === 401 || (status === 410 && stream.hasAudio && stream.role === "active")) this.#options.onEnd(reason);
+      if (status === 404 && stream.role === "active") this.#trackChange ??= { index: this.nextAudio, time: performance.now() };
+      if (
+        (status === 401 && this.#isRejectionFinal(edge.url, token)) ||
+        (status === 410 && stream.hasAudio && stream.role === "active")
+      )
+        this.#options.onEnd(reason);
       else this.router.handleFailure(performance.now(), stream);
     };
     const sink = this.#createSink(stream);
     (this.protocol === "hls" ? readHls(stream, sink) : readPush(stream, sink, formatCmcd())).then(handleEnd, handleEnd);
     return stream;
+  }
+
+  /** Reports whether the viewing ends because the edge at url has rejected a request with token. */
+  #isRejectionFinal(url: string, token: string | undefined): boolean {
+    const sinceAccepted = performance.now() - Math.max(this.#stateTime, this.audioTime);
+    return token === this.#options.source.token && isRejectionFinal(url === this.#audioEdgeUrl, sinceAccepted);
   }
 
   #findStart(now: number, video: number): StreamStart {
@@ -228,14 +264,15 @@ export class Viewer implements RouterHost {
       onState: (state) => {
         if (!stream.state) source.clock.observeRoundTrip(performance.now() - stream.roleTime);
         if (state.serverTime) source.clock.observeServerTime(performance.now(), state.serverTime);
-        this.router.observeState(performance.now(), stream, state);
+        this.#stateTime = performance.now();
+        this.router.observeState(this.#stateTime, stream, state);
         this.#applyState(stream);
       },
-      onBitrates: (bitrates) => {
+      onBitrates: (index, bitrates) => {
+        if (index < this.#position.join.index) return; // The session is newer.
         this.#bitrates = bitrates;
         this.#updateRenditions();
-        if (!playout.accepts(bitrates.has(TRACK_AUDIO), this.declaredVideo !== 0))
-          this.#options.onEnd(new Error("tracks changed"));
+        this.#checkTracks();
       },
       onListed: ({ segment, part }) => {
         if ((segment - this.#listed.segment || part - this.#listed.part) <= 0) return;
@@ -258,16 +295,17 @@ export class Viewer implements RouterHost {
         this.#hasVideoGap ||= stream.video === this.videoTrack && to > this.nextVideo;
         playout.isLive ||= to >= this.nextAudio && this.#gapTime - this.audioResumeTime > 2 * PART_DURATION;
       },
-      onMove: (url, site = "") => this.router.handleMove(performance.now(), stream, { url, site }),
+      onMove: (url, site = "") => this.router.handleMove(stream, { url, site }),
     };
   }
 
   #handleAudio(now: number, stream: Stream, part: AudioPart): void {
-    const { playout, onEnd } = this.#options;
+    const { source, playout, onEnd } = this.#options;
     const isFirstCopy = part.index >= this.nextAudio;
+    const isLate = stream.state?.degraded === true && source.clock.measureAge(now, part.captureTime) > MAX_TARGET;
     stream.isLive ||= stream.nextAudio > 0 && now - stream.audioTime >= MIN_LIVE_IDLE;
     [stream.nextAudio, stream.audioTime] = [part.index + 1, now];
-    this.router.observeAudio(now, stream, isFirstCopy);
+    this.router.observeAudio(now, stream, isFirstCopy, isLate);
     this.#applyState(stream);
     if (!isFirstCopy) return;
     if (Math.floor(part.index / GENERATION_SIZE) !== Math.floor(this.nextAudio / GENERATION_SIZE)) {
@@ -275,12 +313,16 @@ export class Viewer implements RouterHost {
       return;
     }
     if (now - this.audioTime >= SILENCE_TIMEOUT) this.audioResumeTime = now;
+    if (!isLate) this.timelyAudioTime = now;
+    if (this.#lastAudio && part.discontinuity !== this.#lastAudio.discontinuity)
+      this.#trackChange = { index: part.index, time: now };
+    this.#audioEdgeUrl = stream.edge.url;
     [this.nextAudio, this.#lastAudio, this.audioTime] = [part.index + 1, part, now];
     if (stream.isLive) {
       playout.observeArrival(now, part.captureTime);
       playout.isLive ||= (this.available & this.declaredVideo) === 0 || !this.#selectedVideo || this.router.isInOutage;
     }
-    playout.addAudio(now, part);
+    if (part.index >= this.#firstAudio) playout.addAudio(now, part);
     // A video stream that is silent while audio arrives has stalled.
     const video = this.router.streams.find(({ role, hasAudio }) => role === "active" && !hasAudio);
     const lag = now - Math.max(video?.meter.readTime ?? now, this.audioResumeTime);
@@ -361,10 +403,22 @@ export class Viewer implements RouterHost {
     }
   }
 
-  #applySession({ tracks, alternates, state, budget_ms }: Session): void {
+  #checkTracks(): void {
+    const { playout, onEnd } = this.#options;
+    if (!playout.accepts(this.#bitrates.has(TRACK_AUDIO), this.declaredVideo !== 0)) onEnd(new Error("tracks changed"));
+  }
+
+  #applyEdge({ edge, alternates, state, budget_ms }: Session): void {
     this.#options.playout.pacer.budget = budget_ms ?? 0;
-    [this.#sessionTime, this.router.alternates, this.degraded] = [performance.now(), alternates ?? [], state === "degraded"];
+    [this.#sessionTime, this.router.edge, this.degraded] = [performance.now(), edge, state === "degraded"];
+    // During a fault, the order of the alternates records which ones have been tried.
+    if (this.router.alternates.length === 0 || this.#sessionTime - this.timelyAudioTime < SILENCE_TIMEOUT)
+      this.router.alternates = alternates ?? [];
+  }
+
+  #applyTracks({ position, tracks }: Session): void {
     if (!tracks?.length) return;
+    if (position && position.index >= (this.#trackChange?.index ?? 0)) this.#trackChange = undefined;
     this.tracks = tracks;
     this.#bitrates = new Map(tracks.map(({ name, bitrate }) => [TRACK_NAMES.indexOf(name), bitrate]));
     this.available = tracks.reduce((bits, { name, available }) => bits | (Number(available) << TRACK_NAMES.indexOf(name)), 0);
@@ -379,22 +433,46 @@ export class Viewer implements RouterHost {
     this.ladder.setRenditions(performance.now(), renditions.slice(TRACK_VIDEO_0));
   }
 
-  #startBackgroundRequests(now: number): void {
-    const { source, formatCmcd } = this.#options;
-    const { url } = this.router.edge;
+  #isSessionDue(now: number): boolean {
+    if (this.#canFallBack && now - Math.max(this.readTime, this.#sessionTime) >= FALLBACK_TIMEOUT) return true;
+    if (this.#trackChange) {
+      const interval = AVAILABILITY_REFRESH_INTERVAL / (this.#trackChange.time > this.#sessionTime ? 4 : 1);
+      if (now - this.#sessionTime >= interval) return true;
+    }
     const lacksTrack =
       this.protocol === "hls" && (this.#gapTime > this.#sessionTime || (this.declaredVideo & ~this.available) !== 0);
     const lackInterval = AVAILABILITY_REFRESH_INTERVAL / (this.#gapTime > this.#sessionTime && !this.lacksAllVideo ? 4 : 1);
     // LL-HLS has no heartbeat, so a viewer without audio asks for the edge's state, once.
     const stateTime = this.audioTime + AVAILABILITY_REFRESH_INTERVAL;
     const needsState = this.protocol === "hls" && now >= stateTime && this.#sessionTime < stateTime;
-    if (needsState || now - this.#sessionTime >= (lacksTrack ? lackInterval : SESSION_REFRESH_INTERVAL)) {
-      this.#sessionTime = now;
-      fetchSession(source, url, `from=${this.nextAudio}&${formatCmcd()}`).then(
-        (session) => url === this.router.edge.url && this.#applySession(session),
-        () => {}, // The streams detect a failed edge.
-      );
-    }
+    return needsState || now - this.#sessionTime >= (lacksTrack ? lackInterval : SESSION_REFRESH_INTERVAL);
+  }
+
+  #refreshSession(now: number): void {
+    const { source, playout, formatCmcd, onEnd } = this.#options;
+    const [{ url }, { token }] = [this.router.edge, source];
+    this.#sessionTime = now;
+    fetchSession(source, url, `from=${this.nextAudio}&${formatCmcd()}`).then(
+      (session) => {
+        const isFirstInSilence = now - this.readTime >= FALLBACK_TIMEOUT && this.#sessionArrivalTime <= this.readTime;
+        if (isFirstInSilence) this.#sessionArrivalTime = performance.now();
+        if (url !== this.router.edge.url && !this.#trackChange) return;
+        if (url === this.router.edge.url) this.#applyEdge(session);
+        this.#applyTracks(session);
+        this.#checkTracks();
+      },
+      (error) => {
+        // The streams detect a failed edge and a show's end, but their 404 does not say what is unknown.
+        const isUnknown = error instanceof StatusError && error.status === 404;
+        if (isUnknown && !playout.isPlaying && this.#isRejectionFinal(url, token)) onEnd(error);
+      },
+    );
+  }
+
+  #startBackgroundRequests(now: number): void {
+    const { source } = this.#options;
+    const { url } = this.router.edge;
+    if (this.#isSessionDue(now)) this.#refreshSession(now);
     if (now - this.audioTime < SILENCE_TIMEOUT / 2 && this.ladder.startProbe(now)) {
       // The newest video may still be on its way to the site.
       const partUrl = `${formatChannelUrl(url, source.channel, source.token)}v${this.ladder.lowest}/${this.nextAudio - 2}.m4s`;

@@ -92,8 +92,24 @@ s20.m4s
 #EXT-X-ENDLIST
 `);
   const initName = "init-000000a0.mp4";
-  assert.deepEqual(parts[0], { index: 100, segment: 20, part: 0, initName, independent: true, captureTime: 1000 });
-  assert.deepEqual(parts[2], { index: 102, segment: 21, part: 1, initName, independent: false, captureTime: 1300 });
+  assert.deepEqual(parts[0], {
+    index: 100,
+    segment: 20,
+    part: 0,
+    initName,
+    independent: true,
+    captureTime: 1000,
+    discontinuity: 0,
+  });
+  assert.deepEqual(parts[2], {
+    index: 102,
+    segment: 21,
+    part: 1,
+    initName,
+    independent: false,
+    captureTime: 1300,
+    discontinuity: 0,
+  });
   assert.deepEqual(events, [{ id: 'a"b', type: "bid", programTime: 1250, data: { a: 5 } }]);
   assert.ok(ended);
 });

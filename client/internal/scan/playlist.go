@@ -23,11 +23,12 @@ type Playlist struct {
 
 // Part is one EXT-X-PART.
 type Part struct {
-	Index, Segment uint64
-	PartInSegment  int
-	InitVersion    uint32
-	Independent    bool
-	CaptureTime    time.Time
+	Index, Segment        uint64
+	PartInSegment         int
+	InitVersion           uint32
+	Independent           bool
+	CaptureTime           time.Time
+	DiscontinuitySequence uint64
 }
 
 // Event is one timed event.
@@ -47,6 +48,10 @@ func (p *Playlist) Parse(text []byte) error {
 		switch string(tag) {
 		case "#EXT-X-MEDIA-SEQUENCE":
 			next.Segment, err = strconv.ParseUint(string(value), 10, 64)
+		case "#EXT-X-DISCONTINUITY-SEQUENCE":
+			next.DiscontinuitySequence, err = strconv.ParseUint(string(value), 10, 64)
+		case "#EXT-X-DISCONTINUITY":
+			next.DiscontinuitySequence++
 		case "#EXT-X-MAP":
 			var version uint64
 			version, err = strconv.ParseUint(string(findBetween(value, hls.InitPrefix, hls.InitSuffix)), 16, 32)

@@ -69,8 +69,8 @@ func TestParsePlaylist(t *testing.T) {
 	var playlist Playlist
 	require.NoError(t, playlist.Parse(renderPlaylist(t)))
 	require.Len(t, playlist.Parts, 7)
-	assert.Equal(t, Part{100, 20, 0, 0xa0, true, captureStart}, playlist.Parts[0])
-	assert.Equal(t, Part{106, 21, 1, 0xa1, false, captureStart.Add(1200 * time.Millisecond)}, playlist.Parts[6])
+	assert.Equal(t, Part{100, 20, 0, 0xa0, true, captureStart, 0}, playlist.Parts[0])
+	assert.Equal(t, Part{106, 21, 1, 0xa1, false, captureStart.Add(1200 * time.Millisecond), 1}, playlist.Parts[6])
 	assert.Equal(t, []Event{{`a "b",c`, "bid", []byte(`{"amount":5}`), captureStart.Add(450 * time.Millisecond)}}, playlist.Events)
 	_, isListed := playlist.Find(99)
 	assert.False(t, isListed)

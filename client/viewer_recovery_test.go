@@ -1,0 +1,128 @@
+package client_test
+
+import (
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+)
+
+func TestViewerFindsANewRenditionOverHLS(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.topTrackIndex = 70
+		v.play(3 * time.Second)
+		assert.Equal(t, client.Rung(1), v.viewer.Status().Rung)
+		v.finish(8 * time.Second)
+		assert.Equal(t, media.TrackVideo0, v.video[len(v.video)-1].Track)
+	}, client.ProtocolHLS)
+}
+
+func TestViewerIgnoresTheRejectionOfAHedge(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.edges["b"].rejection.Store(http.StatusUnauthorized)
+		v.play(3 * time.Second)
+		v.suspendOrigin(2500 * time.Millisecond)
+		v.finish(3 * time.Second)
+		assert.Positive(t, v.show.edges["b"].dialCount.Load())
+	})
+}
+
+func TestViewerFailsOverPastAnEdgeThatRejectsIt(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.edges["b"].rejection.Store(http.StatusUnauthorized)
+		v.play(3 * time.Second)
+		v.show.edges["a"].kill()
+		v.finish(3 * time.Second)
+		assert.Equal(t, []string{"http://a", "http://c"}, v.edgeURLs)
+	})
+}
+
+func TestViewerJoinsPastAnEdgeThatRejectsIt(t *testing.T) {
+	for _, status := range []int64{http.StatusUnauthorized, http.StatusNotFound, http.StatusGone} {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.show.edges["a"].rejection.Store(status)
+			v.edgeOrder = []string{"http://a", "http://b"}
+			v.createViewer(client.ProtocolPush)
+			v.play(0)
+			v.finish(3 * time.Second)
+			assert.Equal(t, []string{"http://b"}, v.edgeURLs)
+		}, client.ProtocolPush)
+	}
+}
+
+func TestViewerStopsWhenEveryReachableEdgeRejectsIt(t *testing.T) {
+	for status, expected := range map[int64]error{http.StatusUnauthorized: client.ErrViewerUnauthorized, http.StatusNotFound: client.ErrViewerUnknownChannel} {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.play(3 * time.Second)
+			v.show.edges["b"].rejection.Store(status)
+			v.show.edges["c"].rejection.Store(status)
+			v.show.edges["a"].kill()
+			time.Sleep(time.Minute)
+			v.stop()
+			assert.ErrorIs(t, <-v.result, expected)
+		})
+	}
+}
+
+func TestViewerLeavesAPartitionedRegion(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.edges["c"].region = "other"
+		v.play(5 * time.Second)
+		for _, name := range []string{"a", "b"} {
+			v.show.edges[name].suspension.Store(&[2]time.Time{time.Now(), time.Now().Add(time.Minute)})
+		}
+		v.finish(6 * time.Second)
+		assert.Equal(t, []string{"http://a", "http://c"}, v.edgeURLs)
+		assert.Zero(t, v.show.edges["b"].dialCount.Load())
+		assertGapAtMost(t, 2*time.Second, v.audio)
+	}, client.ProtocolPush, client.ProtocolPushSingle)
+}
+
+func TestViewerLeavesAnEdgeWhoseAudioIsLate(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(5 * time.Second)
+		v.show.edges["a"].partDelay.Store(int64(400 * time.Millisecond))
+		time.Sleep(4500 * time.Millisecond)
+		assert.NotEqual(t, "http://a", v.viewer.Status().EdgeURL)
+		v.finish(5 * time.Second)
+		assertGapAtMost(t, 2*time.Second, v.audio)
+	}, client.ProtocolPush, client.ProtocolPushSingle)
+}
+
+func TestViewerDefersAMoveOnANewStream(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		edge, moveURL := v.show.edges["a"], "http://a"
+		edge.moveURL.Store(&moveURL)
+		v.play(400 * time.Millisecond)
+		require.Nil(t, edge.moveURL.Load())
+		dialCount := edge.dialCount.Load()
+		v.finish(2 * time.Second)
+		assert.Equal(t, dialCount+1, edge.dialCount.Load())
+	}, client.ProtocolPushSingle)
+}
+
+func TestViewerGetsTheEventsOfALongOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-8", func(t *testing.T) {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.play(4 * time.Second)
+			v.lastMile.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+			time.Sleep(10 * time.Second)
+			v.lastMile.SetProfile(newLastMileProfile(20))
+			v.finish(8 * time.Second)
+			firstIndex, _ := strconv.Atoi(v.eventIDs[0])
+			var expected []string
+			for position := range v.eventIDs {
+				expected = append(expected, strconv.Itoa(firstIndex+position*mockEventInterval))
+			}
+			assert.Equal(t, expected, v.eventIDs)
+		}, client.ProtocolPush)
+	})
+}

@@ -1,0 +1,98 @@
+// Edges that serve a show whose parts are a function of performance.now(). Each part has one event.
+import { encodeFiller, FILLER_INIT } from "../src/fmp4.js";
+import { PART_DURATION } from "../src/planner.js";
+import type { Edge, Session } from "../src/protocol.js";
+import { sleep } from "../src/session.js";
+
+const WINDOW_PARTS = 20;
+const EDGES: Edge[] = ["west-1", "west-2", "west-3", "west-4", "east-1"].map((site) => ({
+  url: `http://${site}`,
+  site,
+  region: site.slice(0, 4),
+}));
+
+export function findNewestIndex(): number {
+  return Math.floor(performance.now() / PART_DURATION) - 2;
+}
+
+function encodeVarint(value: number): number[] {
+  return value < 128 ? [value] : [128 + (value % 128), ...encodeVarint(Math.floor(value / 128))];
+}
+
+/** Returns the push message of an entry without tracks or events. */
+function encodeEntry(index: number): Uint8Array {
+  const [start, duration, captureTime] = [index * 1e6, 1e6, index * 1e3].map((value) => 2 * PART_DURATION * value);
+  const body = [1, 0, index, index, 0, 0, start, duration, captureTime, 0, 0, 0, 0].flatMap((value = 0) => encodeVarint(value));
+  return Uint8Array.of(2, body.length, ...body);
+}
+
+export class MockEdges {
+  /** The status of every response, and the last index that has arrived, by site. */
+  readonly rejections = new Map<string, number>();
+  readonly lastIndexes = new Map<string, number>();
+  readonly requests: URL[] = [];
+  isLive = true;
+  /** Withholds the bodies of push responses. */
+  isBuffering = false;
+  /** The index from which the session declares twice the audio bitrate. */
+  discontinuityIndex = Infinity;
+
+  async handleRequest(url: URL, signal: AbortSignal): Promise<Response> {
+    this.requests.push(url);
+    await sleep(25);
+    const [status, name = ""] = [this.rejections.get(url.host), url.pathname.split("/").at(-1)];
+    if (status) return new Response(null, { status });
+    if (name === "session") return Response.json(this.#buildSession(url.host));
+    if (name === "init.mp4") return new Response(FILLER_INIT.data);
+    let index = Number.parseInt(url.searchParams.get("from") ?? url.searchParams.get("_HLS_msn") ?? name, 10);
+    if (name === "push") {
+      const pull = async (controller: ReadableStreamDefaultController) => {
+        await this.#waitForPart(url.host, this.isBuffering ? Infinity : index, signal);
+        controller.enqueue(encodeEntry(index++));
+      };
+      return new Response(new ReadableStream({ pull }));
+    }
+    await this.#waitForPart(url.host, index + Number(url.searchParams.get("_HLS_part")), signal);
+    if (name === "playlist.m3u8") return new Response(this.#buildPlaylist(url.host));
+    return new Response(encodeFiller(index * PART_DURATION, (index + 1) * PART_DURATION));
+  }
+
+  #findLastIndex(site: string): number {
+    return this.lastIndexes.get(site) ?? findNewestIndex();
+  }
+
+  async #waitForPart(site: string, index: number, signal: AbortSignal): Promise<void> {
+    while (this.#findLastIndex(site) < index && !signal.aborted) await sleep(25);
+    signal.throwIfAborted();
+  }
+
+  #buildSession(site: string): Session {
+    const index = this.#findLastIndex(site);
+    const position = { index, segment: index, part: 0, capture_time_us: index * PART_DURATION * 1000, keyframe_index: index };
+    return {
+      edge: EDGES.find((edge) => edge.site === site) as Edge,
+      state: "healthy",
+      server_time_us: performance.now() * 1000,
+      held_us: 0,
+      position: this.isLive ? position : null,
+      tracks: [
+        { name: "audio", codec: "mp4a.40.2", bitrate: index < this.discontinuityIndex ? 64_000 : 128_000, available: true },
+      ],
+      alternates: EDGES.filter((edge) => edge.site !== site),
+    };
+  }
+
+  /** Returns a playlist with one part in each segment. */
+  #buildPlaylist(site: string): string {
+    const first = this.#findLastIndex(site) - WINDOW_PARTS;
+    const lines = [`#EXT-X-MEDIA-SEQUENCE:${first}`, '#EXT-X-MAP:URI="init.mp4"'];
+    lines.push(`#EXT-X-DISCONTINUITY-SEQUENCE:${Number(first > this.discontinuityIndex)}`);
+    for (let index = first; index <= first + WINDOW_PARTS; index++) {
+      const date = new Date(index * PART_DURATION).toISOString();
+      if (index === this.discontinuityIndex) lines.push("#EXT-X-DISCONTINUITY");
+      lines.push(`#EXT-X-PROGRAM-DATE-TIME:${date}`, `#EXT-X-DATERANGE:ID="${index}",START-DATE="${date}"`);
+      lines.push(`#EXT-X-PART:DURATION=0.2,URI="${index}.m4s"`, "#EXTINF:0.2,");
+    }
+    return lines.join("\n");
+  }
+}

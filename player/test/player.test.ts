@@ -1,0 +1,107 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { Player, type PlayerOptions } from "../src/player.js";
+import { installBrowser } from "./mock-browser.js";
+import { findNewestIndex, MockEdges } from "./mock-edge.js";
+
+/** Loads a channel at the site west-1, and lets 4 s pass. states has the states from then on. */
+async function startPlayer(context: TestContext, protocol: PlayerOptions["protocol"] = "hls", edges = new MockEdges()) {
+  const { element, advanceTime } = installBrowser(context);
+  context.mock.method(globalThis, "fetch", (url: string, { signal }: Request) => edges.handleRequest(new URL(url), signal));
+  const player = new Player(element, { edgeUrls: ["http://west-1"], protocol });
+  const [eventIds, states] = [[] as number[], new Set<string>()];
+  player.on("timedevent", ({ id }) => eventIds.push(Number(id)));
+  player.load("show", "first");
+  await advanceTime(4000);
+  for (const name of ["statechange", "progress"] as const) player.on(name, ({ state }) => states.add(state));
+  return { player, element, edges, eventIds, states, advanceTime };
+}
+
+function assertCompleteEvents(eventIds: number[]): void {
+  assert.ok((eventIds.at(-1) ?? 0) > findNewestIndex() - 10, `last event ${eventIds.at(-1)}`);
+  assert.deepEqual(
+    eventIds,
+    eventIds.map((_, index) => (eventIds[0] ?? 0) + index),
+  );
+}
+
+test("the state is hold while the element does not play its buffered audio", async (context) => {
+  const { player, element, advanceTime } = await startPlayer(context);
+  Object.assign(element, { seeking: true, readyState: 1 });
+  await advanceTime(1000);
+  assert.equal(player.status.state, "hold");
+  Object.assign(element, { seeking: false, readyState: 4 });
+  await advanceTime(100);
+  assert.equal(player.status.state, "playing");
+});
+
+test("a new token interrupts neither playback nor events", async (context) => {
+  const { player, edges, eventIds, states, advanceTime } = await startPlayer(context);
+  player.load("show", "second");
+  await advanceTime(3000);
+  assert.deepEqual([...states], ["playing"]);
+  assertCompleteEvents(eventIds);
+  assert.ok(edges.requests.slice(-10).every(({ pathname }) => pathname.includes("/token/second/")));
+});
+
+test("events continue after a short stop", async (context) => {
+  const { player, eventIds, advanceTime } = await startPlayer(context);
+  player.stop();
+  await advanceTime(2000);
+  player.load("show", "first");
+  await advanceTime(3000);
+  assertCompleteEvents(eventIds);
+});
+
+test("push continues from its last entry after a short stop", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context, "push");
+  const nextIndex = findNewestIndex() + 1;
+  player.stop();
+  await advanceTime(2000);
+  player.load("show", "first");
+  await advanceTime(200);
+  assert.equal(edges.requests.at(-1)?.searchParams.get("from"), String(nextIndex));
+});
+
+test("LL-HLS learns the tracks after a discontinuity", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context);
+  edges.discontinuityIndex = findNewestIndex() + 1;
+  await advanceTime(1000);
+  assert.equal(player.status.bitrate, 128_000);
+});
+
+test("auto changes to LL-HLS when push stops after the join", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context, "auto");
+  assert.equal(player.status.protocol, "push");
+  edges.isBuffering = true;
+  await advanceTime(6000);
+  assert.equal(player.status.protocol, "hls");
+});
+
+test("a waiting viewer ignores the 404 of an alternate", async (context) => {
+  const edges = Object.assign(new MockEdges(), { isLive: false });
+  edges.rejections.set("west-2", 404);
+  const { player, advanceTime } = await startPlayer(context, "hls", edges);
+  edges.isLive = true;
+  await advanceTime(6000);
+  assert.equal(player.status.state, "playing");
+});
+
+test("a 401 is final from the serving edge, but not from a hedge", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context);
+  edges.rejections.set("west-2", 401);
+  edges.lastIndexes.set("west-1", findNewestIndex());
+  await advanceTime(4000);
+  assert.equal(player.status.state, "playing");
+  edges.rejections.set(new URL(player.status.edgeUrl ?? "").host, 401);
+  await advanceTime(500);
+  assert.equal(player.status.state, "failed");
+});
+
+test("a viewer leaves a partitioned region within 2 s", async (context) => {
+  context.mock.method(Math, "random", () => 0.99);
+  const { player, edges, advanceTime } = await startPlayer(context);
+  for (const site of ["west-1", "west-2", "west-3", "west-4"]) edges.lastIndexes.set(site, findNewestIndex());
+  await advanceTime(2000);
+  assert.equal(player.status.edgeUrl, "http://east-1");
+});

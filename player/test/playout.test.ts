@@ -1,0 +1,93 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { ClusterClock } from "../src/clock.js";
+import { encodeFiller, encodeFragment, FILLER_INIT, readSamples } from "../src/fmp4.js";
+import { type Part, Playout } from "../src/playout.js";
+import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES, TRACK_VIDEO_0 } from "../src/protocol.js";
+import { installBrowser } from "./mock-browser.js";
+
+function createPart(track: number, index: number, keyframe: boolean): Part {
+  const [start, end] = [200 * index, 200 * (index + 1)];
+  return { track, index, start, end, keyframe, offset: 0, init: FILLER_INIT, data: encodeFiller(start, end) };
+}
+
+function startPlayout(context: TestContext) {
+  const { element, advanceTime } = installBrowser(context);
+  const [clock, joinTime] = [new ClusterClock(), performance.now()];
+  clock.observeServerTime(joinTime, 400);
+  const onError = assert.ifError;
+  const playout = new Playout({ element, clock, minDelay: 0, joinTime, audioCodec: "mp4a.40.2", hasVideo: true, onError });
+  playout.isLive = true;
+  let index = 0;
+  /** Lets partCount parts pass, and delivers those of tracks. Only part 0 has a video keyframe. */
+  const deliverParts = async (partCount: number, ...tracks: number[]) => {
+    for (const end = index + partCount; index < end; index++) {
+      const audio = { ...createPart(TRACK_AUDIO, index, true), captureTime: 200 * index, hold: false };
+      if (tracks.includes(TRACK_AUDIO)) playout.addAudio(performance.now(), audio);
+      if (tracks.includes(TRACK_VIDEO_0)) playout.addVideo(createPart(TRACK_VIDEO_0, index, index === 0), false);
+      playout.update(performance.now());
+      await advanceTime(200);
+    }
+  };
+  return { element, playout, deliverParts };
+}
+
+test("audio without video resumes after a hole", async (context) => {
+  const { element, playout, deliverParts } = startPlayout(context);
+  await deliverParts(10, TRACK_AUDIO);
+  Object.assign(element, { bufferedEnd: 2, readyState: 2 }).dispatchEvent(new Event("waiting"));
+  await deliverParts(15);
+  await deliverParts(3, TRACK_AUDIO);
+  assert.ok(playout.position >= 5000, `position ${playout.position}`);
+});
+
+test("a join without buffered video starts at its audio", async (context) => {
+  const { element, playout, deliverParts } = startPlayout(context);
+  Object.assign(element, { bufferedEnd: 0, readyState: 1 });
+  await deliverParts(25);
+  await deliverParts(5, TRACK_AUDIO);
+  assert.ok(playout.position >= 5000, `position ${playout.position}`);
+});
+
+test("video that blocks a skip is replaced by filler", async (context) => {
+  const { element, playout, deliverParts } = startPlayout(context);
+  await deliverParts(10, TRACK_AUDIO, TRACK_VIDEO_0);
+  Object.assign(element, { seeking: true, readyState: 1 });
+  await deliverParts(10, TRACK_AUDIO, TRACK_VIDEO_0);
+  assert.equal(playout.videoTrack, TRACK_ENTRIES);
+});
+
+test("trimming keeps the keyframe of the playing video", async (context) => {
+  const { element, deliverParts } = startPlayout(context);
+  await deliverParts(200, TRACK_AUDIO, TRACK_VIDEO_0);
+  assert.ok(element.source.audio.removedEnd > 0);
+  assert.equal(element.source.video.removedEnd, 0);
+});
+
+test("a source that opens late gets only recent parts", async (context) => {
+  const { element, deliverParts } = startPlayout(context);
+  element.isHidden = true;
+  await deliverParts(300, TRACK_AUDIO, TRACK_VIDEO_0);
+  element.isHidden = false;
+  await deliverParts(2, TRACK_AUDIO, TRACK_VIDEO_0);
+  for (const { appended } of [element.source.audio, element.source.video])
+    assert.ok(appended.length > 0 && appended.length < 20, `${appended.length} appends`);
+});
+
+test("an open GOP loses its leading frames only if the previous part is missing, and follows no filler", async (context) => {
+  const { element, playout, deliverParts } = startPlayout(context);
+  for (const index of [0, 1]) {
+    const samples = [18_000, 0, 0].map((offset) => ({ duration: 6000, flags: 0, offset, data: new Uint8Array(1) }));
+    const part = { ...createPart(TRACK_VIDEO_0, index, true), data: encodeFragment(18_000 * index, samples) };
+    playout.addVideo({ ...part, start: part.start + 67 * index }, false);
+  }
+  await deliverParts(2, TRACK_AUDIO);
+  const fragments = element.source.video.appended.slice(1).map((data) => readSamples(data as Bytes));
+  assert.deepEqual(
+    fragments.map(({ start, samples }) => ({ start, offsets: samples.map(({ offset }) => offset) })),
+    [
+      { start: 12_000, offsets: [6000] },
+      { start: 18_000, offsets: [18_000, 0, 0] },
+    ],
+  );
+});
