@@ -295,6 +295,9 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 	}
 	video, hasVideo := request.VideoTrack()
 	videoFrom, index := request.VideoFrom, request.From
+	if videoFrom == 0 && !request.IsVideoFromZero {
+		videoFrom, request.VideoFrom = index, index
+	}
 	if request.AlignToKeyframe {
 		videoFrom = (videoFrom + e.show.keyframeInterval - 1) / e.show.keyframeInterval * e.show.keyframeInterval
 	}

@@ -97,6 +97,15 @@ func TestViewerLeavesAnEdgeWhoseAudioIsLate(t *testing.T) {
 	}, client.ProtocolPush, client.ProtocolPushSingle)
 }
 
+func TestViewerJoinsAtKeyframeZero(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.start, v.show.keyframeInterval, v.show.lastIndex = time.Now().Add(-2500*time.Millisecond), 25, 1000
+		v.play(0)
+		v.finish(6 * time.Second)
+		assert.Less(t, v.video[0].Start.Sub(v.joined), 2*time.Second)
+	}, client.ProtocolPush, client.ProtocolPushSingle)
+}
+
 func TestViewerDefersAMoveOnANewStream(t *testing.T) {
 	testProtocols(t, func(t *testing.T, v *viewing) {
 		edge, moveURL := v.show.edges["a"], "http://a"

@@ -125,6 +125,7 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 	request.Tracks, request.AlignToKeyframe, request.AllowsSubstitute = request.Tracks.With(track), needsKeyframe, true
 	v.ladder.ObserveRequest()
 	request.VideoFrom = uint64(max(from, int64(media.FirstIndex(media.GenerationOf(v.keyframeIndex)))))
+	request.IsVideoFromZero = request.VideoFrom == 0
 	if next := v.reported[track].next; request.VideoFrom < next && needsKeyframe {
 		// These parts arrived but were not decodable then, and are requested again.
 		v.reportGap(ViewerGap{Track: track, From: request.VideoFrom, To: next - 1, Cause: ViewerGapLadderStep})

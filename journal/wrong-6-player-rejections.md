@@ -1,0 +1,11 @@
+# WRONG-6: players took one edge's rejection as final
+
+The player tester, a model, found viewers of a healthy site that failed while another site was partitioned.
+
+**Cause.** Any 401, and any 404 late in a join, ended the viewing, although a partitioned edge has a stale directory.
+
+**Fix.** `Joiner.IsRejected` and `IsRejectionFinal` decide in both players, as docs/players.md describes.
+
+**Cost.** A bad token is reported only after each edge was tried, or after 10 s if the serving edge is lost.
+
+**Tests.** The four rejection tests in `client/viewer_recovery_test.go`, and `player/test/player.test.ts`.
