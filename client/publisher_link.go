@@ -46,6 +46,8 @@ type linkState struct {
 	pingedAt, videoPingedAt, heardAt time.Time
 	// pongSentAt is when the last answered ping was sent, and queuedAt when one last showed a queue.
 	pongSentAt, queuedAt time.Time
+	// controlBackloggedAt is when the control lane last had more to send than one write takes.
+	controlBackloggedAt time.Time
 	// respondingSince is when the node first answered after the link's last interruption, or zero.
 	respondingSince time.Time
 	// awaitingSince is when the oldest unanswered ping was sent, at the latest, or zero.
@@ -60,7 +62,8 @@ func (s *linkState) isVideoLaneSilent(now time.Time) bool {
 	if s.videoAwaitingSince.IsZero() {
 		return false
 	}
-	if s.roundTrip-s.minRoundTrip > maxQueueDelay || now.Sub(s.heardAt) > standbyPingInterval+2*maintenanceInterval {
+	isPongOverdue := !s.awaitingSince.IsZero() && now.Sub(s.awaitingSince) > s.minRoundTrip+claimAllDelay
+	if isPongOverdue || s.roundTrip-s.minRoundTrip > maxQueueDelay || now.Sub(s.heardAt) > standbyPingInterval+2*maintenanceInterval {
 		s.videoAwaitingSince = now
 	}
 	return now.Sub(s.videoAwaitingSince) > pongTimeout
@@ -192,7 +195,15 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 
 func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane) []byte {
 	if lane == publish.LaneControl {
-		return link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), p.finish)
+		buffer = link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), p.finish)
+		if len(buffer) >= maxBatchSize {
+			link.controlBackloggedAt, link.window.size = time.Now(), min(link.window.size, maxBatchSize)
+		}
+		return buffer
+	}
+	if link.pongSentAt.Before(link.controlBackloggedAt) {
+		// Live audio is at the end of that backlog, and video would take half of a slow uplink.
+		return buffer
 	}
 	// An overdue pong shows a growing queue long before its round-trip time does.
 	roundTrip := link.minRoundTrip + link.window.jitter

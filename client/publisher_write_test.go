@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
 // newOfflinePublisher returns a Publisher with audio and one rendition that reaches no node.
@@ -67,5 +71,24 @@ func TestDefaultCaptureTimeLeavesOutTheLagOfATrack(t *testing.T) {
 				require.Equal(t, time.Duration(number)*interval, frame.capturedAt, "frame %d of track %s", number, frame.Track)
 			}
 		}
+	})
+}
+
+func TestVideoWaitsUntilALongResendIsDelivered(t *testing.T) {
+	publisher := &Publisher{startTime: time.Now(), backlog: *fillBacklog(100, TrackAudio, VideoTrack(0))}
+	link := &nodeLink{linkState: linkState{video: videoSender{stream: 1}, window: newVideoWindow(0, 0)}}
+	require.NotEmpty(t, publisher.appendMedia(nil, link, publish.LaneControl))
+	require.Empty(t, decodeSentFrames(publisher.appendMedia(nil, link, publish.LaneVideo)))
+	link.pongSentAt = time.Now().Add(time.Millisecond)
+	require.NotEmpty(t, publisher.appendMedia(nil, link, publish.LaneVideo))
+}
+
+func TestAudioDoesNotWaitForTheHeadersOfAVideoBacklog(t *testing.T) {
+	knownbug.ExpectFailure(t, "HANG-7", func(t *testing.T) {
+		const frameCount = 500
+		frames := fillBacklog(frameCount, VideoTrack(0), TrackAudio)
+		frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: frameCount - 1, Saved: true})
+		sent := decodeSentFrames(new(controlSender).appendMessages(nil, frames, 0, nil))
+		require.Less(t, slices.Index(sent, sentFrame{TrackAudio, frameCount - 1}), frameCount/10)
 	})
 }

@@ -26,11 +26,7 @@ func TestTimestampJumpInABacklogLosesNoFrame(t *testing.T) {
 	for _, jump := range []time.Duration{time.Hour, 2 * time.Second, -500 * time.Millisecond, -6 * time.Second} {
 		t.Run(jump.String(), func(t *testing.T) {
 			audio, video := generateAudio(48000, 0, 15*time.Second), generateVideo(30, 30, 0, 15*time.Second)
-			for _, frame := range slices.Concat(audio, video) {
-				if frame.capturedAt >= 6*time.Second {
-					frame.DecodeTime += jump
-				}
-			}
+			addTimestampJump(jump, audio, video)
 			summary := newSimulation(t).publishWithOutage(audio, video)
 			assert.Equal(t, noFrames, summary.discardedCount)
 			assert.InDelta(t, jump.Abs(), summary.maxMisalignment, float64(timestampTolerance), "frames must move by exactly the jump")
@@ -61,4 +57,26 @@ func TestAcknowledgementsAreRepeatedAfterALongOutage(t *testing.T) {
 	frames[0].outcome = nil
 	s.resumeSession()
 	assert.Equal(t, noFrames, s.finish(true).discardedCount)
+}
+
+func TestTimestampJumpWithALateTrackLosesNoFrame(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
+		audio, video := generateAudio(48000, 0, 15*time.Second), generateVideo(30, 30, 0, 15*time.Second)
+		for _, frame := range video {
+			frame.sendAt += 2 * time.Second
+		}
+		addTimestampJump(time.Hour, audio, video)
+		s := newSimulation(t)
+		s.publish(audio, video)
+		assert.Equal(t, noFrames, s.finish(true).discardedCount)
+	})
+}
+
+// addTimestampJump adds jump to the decode times from 6 s on.
+func addTimestampJump(jump time.Duration, tracks ...[]*hostFrame) {
+	for _, frame := range slices.Concat(tracks...) {
+		if frame.capturedAt >= 6*time.Second {
+			frame.DecodeTime += jump
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
@@ -128,4 +129,16 @@ func TestBitrateAboveTheLimitIsRefused(t *testing.T) {
 		}
 		assert.Equal(t, expectedCount, acceptedCount)
 	}
+}
+
+func TestReorderedVideoAtALowFrameRateIsLive(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-12", func(t *testing.T) {
+		video := generateVideo(1, 250, 0, 15*time.Second)
+		for _, frame := range video {
+			frame.isPSlice, frame.CompositionOffset = true, 2*time.Second
+		}
+		s := newSimulation(t)
+		s.publish(generateAudio(48000, 0, 15*time.Second), video)
+		assert.Equal(t, len(video), s.finish(true).liveCount[media.TrackVideo0])
+	})
 }
