@@ -104,7 +104,7 @@ func (c *Client) UpdateMembership(ctx context.Context, change func(*cluster.Memb
 // its revision. It builds another only if the last one cannot have taken effect.
 // It reports an error from build only if the directory was up to date.
 func (c *Client) commit(ctx context.Context, build func() (command, error)) (int64, error) {
-	requestID := rand.Uint64() | 1
+	requestID, startedAt := rand.Uint64()|1, c.env.Transport.Now()
 	for isCurrent := false; ; isCurrent = true {
 		revision := c.env.Directory.Revision()
 		change, err := build()
@@ -117,7 +117,9 @@ func (c *Client) commit(ctx context.Context, build func() (command, error)) (int
 			}
 			continue
 		}
-		change.RequestID = requestID
+		if change.RequestID = requestID; c.env.Transport.Now().Sub(startedAt) > starvationTimeout {
+			change.WaitingSince = startedAt
+		}
 		response, wasRetried, err := callMember[commitResponse](ctx, c, methodCommit, commitRequest{Command: change, Revision: revision})
 		if err != nil {
 			return 0, err

@@ -183,7 +183,8 @@ func (s *Service) applyEntry(entry *raftpb.Entry) error {
 	case voterChange != nil:
 		s.voters = s.raft.ApplyConfChange(voterChange)
 	case change != nil:
-		if change.apply(s.state, int64(s.appliedIndex)) {
+		isApplied := change.apply(s.state, int64(s.appliedIndex))
+		if s.claims.recordOutcome(change, isApplied); isApplied {
 			s.history.addRequest(change.RequestID, int64(s.appliedIndex))
 		}
 		s.complete(change.ID)

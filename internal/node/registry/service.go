@@ -63,6 +63,7 @@ type Service struct {
 	reads                []raft.ReadState // confirmed by a quorum, waiting for appliedIndex
 	waiters              map[uint64]chan struct{}
 	history              requestHistory
+	claims               priorityClaims
 	bytesUntilCompaction int
 }
 
@@ -79,7 +80,7 @@ func New(env *service.Environment) (*Service, error) {
 	s := &Service{
 		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log,
 		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
-		snapshotOffers: make(chan receivedMessage), history: requestHistory{revisions: map[uint64]int64{}},
+		snapshotOffers: make(chan receivedMessage), claims: priorityClaims{}, history: requestHistory{revisions: map[uint64]int64{}},
 	}
 	for kind, queue := range map[transport.Kind]chan receivedMessage{kindRaft: s.messages, kindSnapshotOffer: s.snapshotOffers} {
 		env.Transport.Handle(kind, func(from string, _, payload []byte) {
@@ -222,6 +223,7 @@ type commitResponse struct {
 }
 
 func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequest) (commitResponse, error) {
+	s.waitForPriorityClaim(&request.Command)
 	err := s.submit(ctx, func(id uint64) error {
 		request.Command.ID, request.Command.RequestID = id, cmp.Or(request.Command.RequestID, id)
 		data, err := json.Marshal(request.Command)

@@ -3,6 +3,7 @@ package registry
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -16,7 +17,9 @@ type command struct {
 	// ID matches a log entry to the call that waits for it.
 	ID uint64 `json:"id"`
 	// RequestID is the same in every attempt at one change. It is 0 in the entries of earlier releases.
-	RequestID          uint64              `json:"request_id,omitempty"`
+	RequestID uint64 `json:"request_id,omitempty"`
+	// WaitingSince is the cluster time of the first attempt, in a request that claims priority.
+	WaitingSince       time.Time           `json:"waiting_since,omitzero"`
 	Channel            *cluster.Channel    `json:"channel,omitempty"`
 	Setting            *cluster.Setting    `json:"setting,omitempty"`
 	Membership         *cluster.Membership `json:"membership,omitempty"`
