@@ -16,9 +16,11 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
@@ -65,6 +67,8 @@ type owner struct {
 	emulator *process
 	server   *http.Server
 	nodes    map[string]*runningNode
+	// isRestart is true if the state directory was used before.
+	isRestart bool
 	// descriptionMutex orders the writes of DescriptionFile.
 	descriptionMutex sync.Mutex
 	stopOnce         sync.Once
@@ -136,7 +140,7 @@ func (c *Cluster) claimLayout(requested topology.Topology) error {
 		ports.release()
 		return err
 	}
-	c.owner.ports = ports
+	c.owner.ports, c.owner.isRestart = ports, len(saved.PortBlocks) > 0
 	return nil
 }
 
@@ -197,18 +201,52 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 		return cmp.Compare(slices.Index(roles, a.Role), slices.Index(roles, b.Role))
 	})
 	group, ctx := errgroup.WithContext(ctx)
+	isExempt := c.newExemptionCheck(ctx)
 	for _, node := range order {
 		running := c.owner.nodes[node.Name]
 		if err := running.applyFault(NodeFault{Action: ActionRestart}); err != nil {
 			return err
 		}
-		group.Go(func() error { return running.getProcess().waitUntilReady(ctx, node.AdminURL+"/readyz") })
+		group.Go(func() error {
+			return running.getProcess().waitUntil(ctx, func() error {
+				if err := callJSON(ctx, httpClient, http.MethodGet, node.AdminURL+"/readyz", "", nil, nil); err != nil && !isExempt(node.Name) {
+					return err
+				}
+				return nil
+			})
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	c.Nodes = c.listCurrentNodes()
 	return c.writeDescription()
+}
+
+// newExemptionCheck returns a function that reports whether a node need not become
+// ready, because an earlier run removed it, or drained it and it is running.
+func (c *Cluster) newExemptionCheck(ctx context.Context) func(name string) bool {
+	type member struct {
+		Name, State string
+		Draining    bool
+	}
+	var members atomic.Pointer[[]member]
+	refresh := rate.Sometimes{Interval: time.Second}
+	return func(name string) bool {
+		if !c.owner.isRestart {
+			return false
+		}
+		refresh.Do(func() {
+			var response struct{ Nodes []member }
+			if callJSON(ctx, httpClient, http.MethodGet, c.APIURL+"/v1/nodes", c.APIToken, nil, &response) == nil {
+				members.Store(&response.Nodes)
+			}
+		})
+		current := members.Load()
+		return current != nil && !slices.ContainsFunc(*current, func(node member) bool {
+			return node.Name == name && (!node.Draining || node.State == "unreachable")
+		})
+	}
 }
 
 func (c *Cluster) listCurrentNodes() []Node {

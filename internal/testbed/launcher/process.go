@@ -80,8 +80,12 @@ func (p *process) endWithSignal(signal syscall.Signal, timeout time.Duration) {
 
 // waitUntilReady polls url until it answers 200, the process ends or ctx ends.
 func (p *process) waitUntilReady(ctx context.Context, url string) error {
+	return p.waitUntil(ctx, func() error { return callJSON(ctx, httpClient, http.MethodGet, url, "", nil, nil) })
+}
+
+func (p *process) waitUntil(ctx context.Context, checkReady func() error) error {
 	for interval := 20 * time.Millisecond; ; interval = min(interval*5/4, time.Second) {
-		err := callJSON(ctx, httpClient, http.MethodGet, url, "", nil, nil)
+		err := checkReady()
 		if err == nil {
 			return nil
 		}
