@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
@@ -23,6 +22,8 @@ const (
 	maxRevokedSubjects = 1000
 	// enforcementTimeout covers a direct and a forwarded call to a node that is silent.
 	enforcementTimeout = 6 * time.Second
+	// maxLiveMediaAge is the age beyond which no edge serves media.
+	maxLiveMediaAge = 6 * time.Second
 )
 
 // streamKeyPattern allows the characters that encoders pass through a URL unchanged.
@@ -53,16 +54,24 @@ func (s *Server) enforceForHosts(ctx context.Context, channel *cluster.Channel) 
 
 // enforceForViewers returns nil once every later entry has the AccessVersion of
 // channel, so that an edge with an older record withholds it. It also sends the
-// record to the edges, for the media that they already hold, and needs no answer.
+// record to the edges, for the media that they already hold. If one does not
+// confirm, it waits until that media is too old to be served.
 func (s *Server) enforceForViewers(ctx context.Context, channel *cluster.Channel) error {
-	var edges sync.WaitGroup
-	defer edges.Wait()
-	edges.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+	isConfirmed := make(chan bool, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), announcementTimeout)
 		defer cancel()
-		directory.AnnounceToEdges(ctx, s.env, channel)
-	})
-	return s.enforceForHosts(ctx, channel)
+		isConfirmed <- directory.AnnounceToEdges(ctx, s.env, channel)
+	}()
+	if err := s.enforceForHosts(ctx, channel); err != nil || <-isConfirmed {
+		return err
+	}
+	select {
+	case <-time.After(maxLiveMediaAge):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func validateSubject(subject string) error {
@@ -143,7 +152,7 @@ func (s *Server) createPlaybackToken(w http.ResponseWriter, r *http.Request) err
 	}
 	// A token's expiry has whole seconds, so round up.
 	expiry := s.env.Transport.Now().Add(time.Duration(request.LifetimeSeconds+1) * time.Second).Truncate(time.Second).UTC()
-	token, err := s.playbackKeys.SignGrant(channel.ID, auth.Grant{Subject: request.Subject, Expiry: expiry})
+	token, err := s.playbackKeys.SignGrant(channel.ID, auth.Grant{Subject: request.Subject, Generation: channel.Generation, Expiry: expiry})
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -86,10 +87,12 @@ func (s *Server) listChannels(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var refresh sync.WaitGroup
-	refresh.Go(func() { _ = s.refreshDirectory(r.Context()) })
+	var refresh errgroup.Group
+	refresh.Go(func() error { return s.confirmDirectory(r.Context()) })
 	activity := controller.GetActivity(r.Context(), s.env)
-	refresh.Wait()
+	if err := refresh.Wait(); err != nil {
+		return err
+	}
 	matches := query.selectChannels(s.env.Directory.ChangesSince(0).Channels, activity.DescribeChannel)
 	type element struct {
 		channelResponse

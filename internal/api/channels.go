@@ -121,17 +121,23 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := s.clearDeletedPlacement(r.Context(), request.ID); err != nil {
+		return err
+	}
 	channel, err := s.registry.PutChannel(r.Context(), request.ID, func(channel *cluster.Channel) error {
 		if channel.Revision > 0 && !channel.Deleted {
 			return httpjson.Errorf(http.StatusConflict, "channel %q already exists", request.ID)
 		}
 		replicaSet := cluster.ReplicaSet{Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC()}
 		if channel.Deleted {
+			if channel.LastDeletion == nil {
+				s.recordDeletion(channel) // The tombstone is from an earlier release.
+			}
 			replicaSet.Generation = hls.SelectFirstGeneration(channel.Generation + 1)
 		}
 		*channel = cluster.Channel{
 			ID: request.ID, Revision: channel.Revision, Region: region, StreamKeyHash: cluster.HashStreamKey(streamKey),
-			Budget: cluster.DefaultBudget, ReplicaSet: replicaSet, Private: request.Private != nil && *request.Private,
+			LastDeletion: channel.LastDeletion, Budget: cluster.DefaultBudget, ReplicaSet: replicaSet, Private: request.Private != nil && *request.Private,
 		}
 		return request.applyTo(channel)
 	})
@@ -192,13 +198,30 @@ func (s *Server) announceChannel(ctx context.Context, channel *cluster.Channel) 
 	directory.Announce(ctx, s.env, channel)
 }
 
-// refreshDirectory makes this node see every committed change. Without a
-// registry quorum, requests are answered from the node's copy.
+// refreshDirectory makes this node see every committed change.
 func (s *Server) refreshDirectory(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	_, err := s.registry.GetRevision(ctx)
 	return err
+}
+
+// requireCurrentDirectory answers 503 in place of next, which reports the registry's content, if the node cannot confirm its copy.
+func (s *Server) requireCurrentDirectory(next httpjson.HandlerFunc) httpjson.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.confirmDirectory(r.Context()); err != nil {
+			return err
+		}
+		return next(w, r)
+	}
+}
+
+// confirmDirectory is refreshDirectory, but tolerates an election, during which the copy is still current.
+func (s *Server) confirmDirectory(ctx context.Context) error {
+	if err := s.refreshDirectory(ctx); err != nil && !s.env.Directory.IsCurrent() {
+		return err
+	}
+	return nil
 }
 
 // findChannel returns the channel of the request's path. It asks the registry
@@ -218,7 +241,6 @@ func (s *Server) findChannel(r *http.Request) (*cluster.Channel, error) {
 }
 
 func (s *Server) getChannel(w http.ResponseWriter, r *http.Request) error {
-	_ = s.refreshDirectory(r.Context())
 	channel, err := s.findChannel(r)
 	if err != nil {
 		return err
@@ -274,12 +296,31 @@ func (s *Server) endChannel(w http.ResponseWriter, r *http.Request) error {
 	return s.changeChannel(w, r, "", s.enforceForHosts, channelSettings{Ended: new(true)}.applyTo)
 }
 
+func (s *Server) recordDeletion(channel *cluster.Channel) {
+	channel.LastDeletion = &cluster.Deletion{Generation: channel.Generation, Time: s.env.Transport.Now().UTC()}
+}
+
+// clearDeletedPlacement removes a pin or reservation that a node set before it learned of the deletion of channel id.
+func (s *Server) clearDeletedPlacement(ctx context.Context, id string) error {
+	if s.env.Directory.GetChannelRecord(id).Revision == 0 {
+		return nil
+	}
+	if _, err := s.registry.GetRevision(ctx); err != nil || !s.env.Directory.GetChannelRecord(id).Deleted {
+		return err
+	}
+	return controller.ClearChannel(ctx, s.env, s.registry, id)
+}
+
 func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
+	if _, err := s.registry.GetRevision(r.Context()); err != nil {
+		return err
+	}
 	if err := controller.ClearChannel(r.Context(), s.env, s.registry, r.PathValue("id")); err != nil {
 		return err
 	}
 	err := s.changeChannel(w, r, "", s.enforceForHosts, func(channel *cluster.Channel) error {
 		channel.Deleted, channel.StreamKeyHash = true, ""
+		s.recordDeletion(channel)
 		return nil
 	})
 	// The 404 of a repeated request also tells the caller that the deletion is in force.

@@ -55,7 +55,7 @@ func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []Node
 			}
 			statuses[index] = NodeStatus{
 				Node: node, Status: status, State: state, ReplicaCount: replicaCounts[node.Name],
-				Drained: node.Draining && err == nil && replicaCounts[node.Name]+len(status.Hosts)+status.ViewerCount == 0,
+				Drained: node.Draining && err == nil && s.env.Directory.IsCurrent() && replicaCounts[node.Name]+len(status.Hosts)+status.ViewerCount == 0,
 			}
 		})
 	}

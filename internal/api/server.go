@@ -76,7 +76,7 @@ func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
 	routes := map[auth.Scope]map[string]httpjson.HandlerFunc{
 		auth.ScopeRead: {
 			"GET /v1/channels":           s.listChannels,
-			"GET /v1/channels/{id}":      s.getChannel,
+			"GET /v1/channels/{id}":      s.requireCurrentDirectory(s.getChannel),
 			"GET /v1/channels/{id}/show": s.getShow,
 			"GET /v1/nodes":              s.listNodes,
 		},
@@ -103,7 +103,7 @@ func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
 		auth.ScopePlacement: {},
 		auth.ScopeCluster: {
 			"PUT /v1/webhook":               s.putWebhook,
-			"GET /v1/webhook":               s.getWebhook,
+			"GET /v1/webhook":               s.requireCurrentDirectory(s.getWebhook),
 			"DELETE /v1/webhook":            s.deleteWebhook,
 			"PUT /v1/nodes/{name}":          s.putNode,
 			"DELETE /v1/nodes/{name}":       s.removeNodes,
@@ -118,6 +118,9 @@ func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
 		scope := auth.ScopePlacement
 		if strings.HasPrefix(pattern, http.MethodGet) {
 			scope = auth.ScopeRead
+		}
+		if pattern == "GET /v1/placement" {
+			handler = s.requireCurrentDirectory(handler)
 		}
 		routes[scope][pattern] = handler
 	}

@@ -38,7 +38,6 @@ func (s *Server) putWebhook(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) getWebhook(w http.ResponseWriter, r *http.Request) error {
-	_ = s.refreshDirectory(r.Context())
 	target := webhook.GetTarget(s.env)
 	if target.URL == "" {
 		return httpjson.Errorf(http.StatusNotFound, "no webhook is set")

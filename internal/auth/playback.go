@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/sobel-market/livedge/internal/cluster"
 )
 
 // TokenParameter is the query parameter that carries a playback token.
@@ -20,6 +22,15 @@ type Grant struct {
 	// Subject names the viewer, or is empty. It is the claim "subject", since "sub" is the channel.
 	Subject string
 	Expiry  time.Time
+	// Generation is that of the channel when the token was signed, and IssuedAt the claim "iat". Either may be zero.
+	Generation uint32
+	IssuedAt   time.Time
+}
+
+// AllowsChannel is Allows for record. Under the ID of a deleted channel, g must also be newer than the deletion.
+func (g Grant) AllowsChannel(now time.Time, record *cluster.Channel) bool {
+	deletion := record.LastDeletion
+	return g.Allows(now, record.RevokedSubjects) && (deletion == nil || g.Generation > deletion.Generation || g.IssuedAt.After(deletion.Time))
 }
 
 // Allows reports whether g is valid at now, given the channel's sorted revokedSubjects.
@@ -30,7 +41,8 @@ func (g Grant) Allows(now time.Time, revokedSubjects []string) bool {
 
 type playbackClaims struct {
 	jwt.RegisteredClaims
-	Viewer string `json:"subject,omitempty"`
+	Viewer     string `json:"subject,omitempty"`
+	Generation uint32 `json:"generation,omitempty"`
 }
 
 // SignGrant returns an HS256 JWT that carries grant for channel.
@@ -39,7 +51,7 @@ func (s *Secrets) SignGrant(channel string, grant Grant) (string, error) {
 }
 
 func signGrant(secret, channel string, grant Grant) (string, error) {
-	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject}
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject, grant.Generation}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret))
 }
 
@@ -69,5 +81,9 @@ func verifyGrant(secrets []string, token, channel string, now time.Time) (Grant,
 	if strings.ContainsAny(token, "\r\n") {
 		return Grant{}, fmt.Errorf("playback token for channel %s has a line break", channel)
 	}
-	return Grant{Subject: claims.Viewer, Expiry: claims.ExpiresAt.Time}, nil
+	grant := Grant{Subject: claims.Viewer, Expiry: claims.ExpiresAt.Time, Generation: claims.Generation}
+	if claims.IssuedAt != nil {
+		grant.IssuedAt = claims.IssuedAt.Time
+	}
+	return grant, nil
 }

@@ -40,10 +40,18 @@ type Channel struct {
 	Deleted  bool          `json:"deleted,omitempty"`
 	Budget   time.Duration `json:"budget"`
 	Priority int           `json:"priority,omitempty"`
+	// LastDeletion is set once a channel with this ID has been deleted.
+	LastDeletion *Deletion `json:"last_deletion,omitempty"`
 	// ReplicaSet holds the current generation.
 	ReplicaSet
 	// EarlierSets hold the recordings of earlier generations, oldest first.
 	EarlierSets []ReplicaSet `json:"earlier_sets,omitempty"`
+}
+
+// Deletion has the last generation of a deleted channel and the cluster time of its deletion.
+type Deletion struct {
+	Generation uint32    `json:"generation"`
+	Time       time.Time `json:"time"`
 }
 
 // ReplicaSet names the regional nodes that store one generation of a channel.

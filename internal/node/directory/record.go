@@ -31,6 +31,7 @@ type putRequest struct {
 type outcome int
 
 const (
+	// outcomeUnreachable is also a node that has the record only in memory. Either calls Refresh before it acts on an older one.
 	outcomeUnreachable outcome = iota
 	// outcomeUnconfirmed is a node that may be in contact, and did not confirm.
 	outcomeUnconfirmed
@@ -57,12 +58,16 @@ func putRecord(ctx context.Context, env *service.Environment, names []string, re
 	for _, name := range names {
 		group.Go(func() {
 			forwarded, err := transport.Call[putRequest, map[string]outcome](ctx, env.Transport, name, methodPutRecord, request)
+			isInMemory := false
+			if _, hasFailed := errors.AsType[*transport.RemoteError](err); hasFailed && request.IsDurable {
+				isInMemory = putRecord(ctx, env, []string{name}, putRequest{Channel: request.Channel})[name] == outcomeStored
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
 			case err == nil:
 				outcomes[name] = outcomeStored
-			case errors.Is(err, transport.ErrUnreachable):
+			case isInMemory || errors.Is(err, transport.ErrUnreachable):
 				outcomes[name] = outcomeUnreachable
 			default:
 				outcomes[name] = outcomeUnconfirmed
@@ -90,13 +95,14 @@ func Announce(ctx context.Context, env *service.Environment, channel *cluster.Ch
 	putRecord(ctx, env, listReplicas(channel), putRequest{Channel: channel})
 }
 
-// AnnounceToEdges is Announce for every edge.
-func AnnounceToEdges(ctx context.Context, env *service.Environment, channel *cluster.Channel) {
+// AnnounceToEdges is Announce for every edge. It reports whether all of them have confirmed.
+func AnnounceToEdges(ctx context.Context, env *service.Environment, channel *cluster.Channel) bool {
 	var names []string
 	for _, node := range env.Directory.Members().WithRole(cluster.RoleEdge) {
 		names = append(names, node.Name)
 	}
-	putRecord(ctx, env, names, putRequest{Channel: channel})
+	outcomes := putRecord(ctx, env, names, putRequest{Channel: channel})
+	return !slices.ContainsFunc(names, func(name string) bool { return outcomes[name] != outcomeStored })
 }
 
 // Enforce returns nil once no origin can save media under an older record than

@@ -49,24 +49,29 @@ type pollResponse struct {
 type Service struct {
 	env *service.Environment
 	// checkRegistry is set on registry nodes, which need a source only while they have no quorum.
-	checkRegistry func() error
-	connected     atomic.Bool
+	checkRegistry  func() error
+	connected      atomic.Bool
+	loadedRevision int64
 	// saveMutex keeps an older copy from replacing a newer one.
 	saveMutex sync.Mutex
+	// saveCount numbers the calls of save. The last write covered those up to
+	// savedCount and returned saveError, both of which saveMutex guards.
+	saveCount  atomic.Uint64
+	savedCount uint64
+	saveError  error
 }
 
-// New loads a regional node's saved copy. On a registry node, checkRegistry
+// New loads the node's saved copy. On a registry node, checkRegistry
 // reports whether the member has a quorum; elsewhere it is nil.
 func New(env *service.Environment, checkRegistry func() error) (*Service, error) {
 	s := &Service{env: env, checkRegistry: checkRegistry}
 	env.Directory.SetCurrentFor(0)
-	if env.Self.Role == cluster.RoleRegional {
-		saved, err := statefile.Read[cluster.Update](s.getPath())
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath(), "error", err)
-		}
-		env.Directory.Apply(saved)
+	saved, err := statefile.Read[cluster.Update](s.getPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath(), "error", err)
 	}
+	env.Directory.Apply(saved)
+	s.loadedRevision = max(saved.Revision, saved.MembershipRevision)
 	transport.Serve(env.Transport, methodPoll, s.handlePoll)
 	transport.Serve(env.Transport, methodPutRecord, s.handlePutRecord)
 	transport.Serve(env.Transport, methodGetRecord, s.handleGetRecord)
@@ -82,9 +87,7 @@ func New(env *service.Environment, checkRegistry func() error) (*Service, error)
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var group errgroup.Group
-	if s.env.Self.Role == cluster.RoleRegional {
-		group.Go(func() error { s.saveChanges(ctx); return nil })
-	}
+	group.Go(func() error { s.saveChanges(ctx); return nil })
 	s.followSources(ctx)
 	<-ctx.Done()
 	return group.Wait()
@@ -152,17 +155,21 @@ func (s *Service) listSources() (sources []cluster.Node) {
 			sources = append(sources, ranked[0])
 		}
 	}
+	if self.Role == cluster.RoleEdge && s.env.Directory.Revision() == 0 {
+		// Every regional node that the edge knows may have been replaced.
+		sources = append(sources, members.ByDistance(cluster.RoleRegistry, self.Region, self.Name)...)
+	}
 	return sources
 }
 
 func (s *Service) saveChanges(ctx context.Context) {
-	savedRevision := s.env.Directory.Revision()
+	savedRevision := s.loadedRevision
 	for ticker := time.NewTicker(saveInterval); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
 		}
-		revision := s.env.Directory.Revision()
+		revision := s.getRevisionToSave()
 		if revision == savedRevision {
 			continue
 		}
@@ -174,10 +181,34 @@ func (s *Service) saveChanges(ctx context.Context) {
 	}
 }
 
+// getRevisionToSave returns the revision of what save writes, or 0 if the members file has all of it.
+func (s *Service) getRevisionToSave() int64 {
+	if s.env.Self.Role == cluster.RoleRegional {
+		return s.env.Directory.Revision()
+	}
+	if _, revision := s.env.Directory.GetMembership(); revision > 1 {
+		return revision
+	}
+	return 0
+}
+
+// save flushes a regional node's directory, or another node's membership, from
+// which it finds its sources after a restart. Concurrent calls share one write.
 func (s *Service) save() error {
+	number := s.saveCount.Add(1)
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	return statefile.Write(s.getPath(), s.env.Directory.ChangesSince(0))
+	if number <= s.savedCount {
+		return s.saveError
+	}
+	s.savedCount = s.saveCount.Load()
+	membership, revision := s.env.Directory.GetMembership()
+	content := cluster.Update{Membership: &membership, MembershipRevision: revision}
+	if s.env.Self.Role == cluster.RoleRegional {
+		content = s.env.Directory.ChangesSince(0)
+	}
+	s.saveError = statefile.Write(s.getPath(), content)
+	return s.saveError
 }
 
 func (s *Service) getPath() string { return filepath.Join(s.env.Config.DataDirectory, fileName) }

@@ -28,3 +28,14 @@ func TestNoFlippedBitChangesTheSavedCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteFlushesTheDirectoryAfterTheRename(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state.json.gz")
+	t.Cleanup(func() { syncDirectory = (*os.File).Sync })
+	syncDirectory = func(directory *os.File) error {
+		require.Equal(t, filepath.Dir(path), directory.Name())
+		require.FileExists(t, path)
+		return os.ErrInvalid
+	}
+	require.ErrorIs(t, Write(path, 1), os.ErrInvalid)
+}

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
+	"github.com/sobel-market/livedge/internal/node/registry"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+)
+
+// registryFixture has the channel ch0. The node "stale" follows no source, so it learns only from its own requests.
+type registryFixture struct {
+	*servicetest.Cluster
+	t      *testing.T
+	routes map[string]*http.ServeMux
+}
+
+func startRegistryFixture(t *testing.T) *registryFixture {
+	t.Parallel()
+	nodes := []cluster.Node{
+		{Name: "registry", Role: cluster.RoleRegistry, Region: "a"}, {Name: "edge", Role: cluster.RoleEdge, Region: "a"},
+		{Name: "stale", Role: cluster.RoleController, Region: "a"},
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		nodes = append(nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
+	}
+	f := &registryFixture{servicetest.Start(t, servicetest.Options{Nodes: nodes}), t, map[string]*http.ServeMux{}}
+	member, err := registry.New(f.Node("registry").Environment)
+	require.NoError(t, err)
+	f.Node("registry").Run(member.Run)
+	for name, checkRegistry := range map[string]func() error{"registry": member.CheckLeader, "edge": nil, "a": nil, "b": nil, "c": nil} {
+		follower, err := directory.New(f.Node(name).Environment, checkRegistry)
+		require.NoError(t, err)
+		f.Node(name).Run(follower.Run)
+	}
+	for _, name := range []string{"a", "stale"} {
+		server, err := New(f.Node(name).Environment, registry.NewClient(f.Node(name).Environment))
+		require.NoError(t, err)
+		require.NoError(t, server.listener.Close())
+		f.routes[name] = http.NewServeMux()
+		for _, handlers := range server.listRoutes() {
+			for pattern, handler := range handlers {
+				f.routes[name].Handle(pattern, handler)
+			}
+		}
+	}
+	f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0"}`)
+	return f
+}
+
+func (f *registryFixture) requireStatus(expected int, node, request, body string) []byte {
+	f.t.Helper()
+	method, path, _ := strings.Cut(request, " ")
+	response := httptest.NewRecorder()
+	f.routes[node].ServeHTTP(response, httptest.NewRequest(method, path, strings.NewReader(body)))
+	require.Equal(f.t, expected, response.Code, "%s: %s", request, response.Body)
+	return response.Body.Bytes()
+}
+
+func TestPinDoesNotSurviveDeletion(t *testing.T) {
+	f := startRegistryFixture(t)
+	pin := `{"cut":1}`
+	f.requireStatus(http.StatusOK, "a", "PUT /v1/channels/ch0/placement/pin", pin)
+	f.requireStatus(http.StatusNoContent, "stale", "DELETE /v1/channels/ch0", "")
+	require.JSONEq(t, "null", string(f.Node("stale").Directory.FindSetting("placement/pins/ch0").Value))
+
+	f.requireStatus(http.StatusCreated, "stale", "POST /v1/channels", `{"id":"ch0"}`)
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+	f.requireStatus(http.StatusOK, "stale", "PUT /v1/channels/ch0/placement/pin", pin)
+	f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0"}`)
+	require.JSONEq(t, "null", string(f.Node("a").Directory.FindSetting("placement/pins/ch0").Value))
+}
+
+func TestWithdrawalToleratesOneReplicaThatCannotSave(t *testing.T) {
+	f := startRegistryFixture(t)
+	for index, expected := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+		path := f.Node([]string{"b", "c"}[index]).Config.DataDirectory
+		require.NoError(t, os.Rename(path, path+".moved"))
+		f.requireStatus(expected, "a", "DELETE /v1/channels/ch0/stream-key", "")
+	}
+}
+
+func TestWithdrawalOutlastsTheMediaOfAnUnreachableEdge(t *testing.T) {
+	f := startRegistryFixture(t)
+	f.Stop("edge")
+	startedAt := time.Now()
+	f.requireStatus(http.StatusOK, "a", "PATCH /v1/channels/ch0", `{"private":true}`)
+	require.GreaterOrEqual(t, time.Since(startedAt), 6*time.Second)
+}
+
+func TestStaleDirectoryGivesNoDefiniteAnswer(t *testing.T) {
+	f := startRegistryFixture(t)
+	f.Stop("registry")
+	for _, name := range []string{"b", "c"} {
+		f.Stop(name)
+	}
+	// A directory can be stale at first, so the wait covers the validity of the last confirmation.
+	time.Sleep(7 * time.Second)
+	for _, path := range []string{"channels", "channels/ch0", "webhook", "placement"} {
+		f.requireStatus(http.StatusServiceUnavailable, "a", "GET /v1/"+path, "")
+	}
+}
