@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
@@ -107,4 +108,20 @@ func TestStaleDirectoryGivesNoDefiniteAnswer(t *testing.T) {
 	for _, path := range []string{"channels", "channels/ch0", "webhook", "placement"} {
 		f.requireStatus(http.StatusServiceUnavailable, "a", "GET /v1/"+path, "")
 	}
+}
+
+// The handlers of parts, recordings and tokens begin with findChannel.
+func TestStaleNodeDoesNotFindADeletedChannel(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-6", func(t *testing.T) {
+		f := startRegistryFixture(t)
+		f.requireStatus(http.StatusOK, "stale", "GET /v1/channels/ch0", "")
+		f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+		for _, name := range []string{"registry", "b", "c"} {
+			f.Stop(name)
+		}
+		f.Node("stale").Directory.SetCurrentFor(0)
+		response := httptest.NewRecorder()
+		f.routes["stale"].ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/v1/channels/ch0/playback-tokens", strings.NewReader("{}")))
+		require.Contains(t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, response.Code)
+	})
 }

@@ -164,9 +164,10 @@ func (s *Service) listSources() (sources []cluster.Node) {
 
 func (s *Service) saveChanges(ctx context.Context) {
 	savedRevision := s.loadedRevision
-	for ticker := time.NewTicker(saveInterval); ctx.Err() == nil; {
+	for ticker, isStopping := time.NewTicker(saveInterval), false; !isStopping; {
 		select {
 		case <-ctx.Done():
+			isStopping = true
 		case <-ticker.C:
 		}
 		revision := s.getRevisionToSave()

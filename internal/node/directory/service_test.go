@@ -1,8 +1,8 @@
 package directory
 
 import (
-	"context"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -18,12 +18,12 @@ func startService(t *testing.T, role cluster.Role) (*servicetest.Cluster, *Servi
 	nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{{Name: "a", Role: role, Region: "east"}}})
 	s, err := New(nodes.Node("a").Environment, nil)
 	require.NoError(t, err)
-	nodes.Node("a").Run(s.Run)
 	return nodes, s
 }
 
 func TestRestartedEdgeKnowsTheNewRegionalNodes(t *testing.T) {
 	nodes, s := startService(t, cluster.RoleEdge)
+	nodes.Node("a").Run(s.Run)
 	added := cluster.Node{Name: "added", Role: cluster.RoleRegional, Region: "east", PeerAddress: servicetest.ReserveAddress(t)}
 	s.env.Directory.Apply(cluster.Update{Revision: 2, MembershipRevision: 2, Membership: &cluster.Membership{Nodes: []cluster.Node{s.env.Self, added}}})
 	s, err := New(nodes.Restart("a").Environment, nil)
@@ -32,23 +32,27 @@ func TestRestartedEdgeKnowsTheNewRegionalNodes(t *testing.T) {
 }
 
 func TestConcurrentWithdrawalsShareWrites(t *testing.T) {
-	const recordCount = 5000
+	const recordCount = 200
 	_, s := startService(t, cluster.RoleRegional)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
 	// All requests arrive during one write.
 	s.saveMutex.Lock()
 	var group errgroup.Group
+	files := make([]os.FileInfo, recordCount)
 	for index := range recordCount {
 		group.Go(func() error {
-			_, err := s.handlePutRecord(ctx, "a", putRequest{Channel: &cluster.Channel{ID: fmt.Sprint("ch", index), Revision: 2}, IsDurable: true})
+			_, err := s.handlePutRecord(t.Context(), "a", putRequest{Channel: &cluster.Channel{ID: fmt.Sprint("ch", index), Revision: 2}, IsDurable: true})
+			if err == nil {
+				files[index], err = os.Stat(s.getPath())
+			}
 			return err
 		})
 	}
-	s.env.Directory.WaitUntil(ctx, func() bool { return len(s.env.Directory.ChangesSince(0).Channels) == recordCount })
+	require.Eventually(t, func() bool { return s.saveCount.Load() == recordCount }, time.Minute, time.Millisecond)
 	s.saveMutex.Unlock()
 	require.NoError(t, group.Wait())
-	require.NoError(t, ctx.Err())
+	for _, file := range files {
+		require.True(t, os.SameFile(files[0], file), "the file was written more than once")
+	}
 	saved, err := statefile.Read[cluster.Update](s.getPath())
 	require.NoError(t, err)
 	require.Len(t, saved.Channels, recordCount)

@@ -1,0 +1,11 @@
+# WRONG-6: the API answered from a stale or empty directory
+
+Found by the API, operator and storage testers, all models. A restarted member without a quorum listed no channels and no webhook. A cut-off site described a deleted channel.
+
+**Cause.** A member applied its log only after recovery and followed no other source, and handlers ignored a failed refresh.
+
+**Fix.** A member loads its committed log at once, and follows other nodes while it has no quorum. Reads of a channel, the list, the webhook and the placement policy answer 503 unless the directory is current. `drained` needs a current directory too.
+
+**Cost.** Those reads are unavailable without a registry quorum. Still open: a cut-off site serves the stored parts of a deleted channel, because parts must be readable without a quorum and the site cannot tell the two situations apart.
+
+**Tests.** `TestStaleDirectoryGivesNoDefiniteAnswer`, and the expected failure `TestStaleNodeDoesNotFindADeletedChannel`.
