@@ -1,5 +1,7 @@
 # SEC-4: a deleted channel's token opened its successor
 
+**Still open:** edges do not apply the check below yet.
+
 Found by the API tester, a model, from a documented limit. A revoked subject's token played the next private channel of the same ID.
 
 **Cause.** A token named only the channel ID.
