@@ -9,3 +9,5 @@ Found by the API, operator and storage testers, all models. A restarted member w
 **Cost.** Those reads are unavailable without a registry quorum. Still open: a cut-off site serves the stored parts of a deleted channel, because parts must be readable without a quorum and the site cannot tell the two situations apart.
 
 **Tests.** `TestStaleDirectoryGivesNoDefiniteAnswer`, and the expected failure `TestStaleNodeDoesNotFindADeletedChannel`.
+
+**A changed test.** `TestStatusFollowsTheViewers` kills two of three regions and reads only site rows afterwards, but its helper fetched the channel list with every overview and required 200. It failed on the 503. A list with a `stale` flag would have passed it, but a member cannot tell two dead peers from a partition, and existing clients would take that list as complete. The helper now fetches the list, still requiring 200, only when a channel's row is expected, and the test also requires the 503.

@@ -29,21 +29,30 @@ func (r statusRow) String() string {
 	return fmt.Sprint(r.State, " ", r.Viewers, " ", map[bool]string{true: "known", false: "unknown"}[r.Delay != nil])
 }
 
+// addStatusRows adds the regions, sites and channels in the response to requestLine to rows, by name.
+func (c *apiClient) addStatusRows(rows map[string]string, requestLine string) {
+	c.t.Helper()
+	var response struct{ Regions, Channels []statusRow }
+	require.NoError(c.t, json.Unmarshal(c.call(200, requestLine, ""), &response))
+	for _, row := range slices.Concat(response.Regions, response.Channels) {
+		rows[row.Name+row.ID] = row.String()
+		for _, site := range row.Sites {
+			rows[site.Name] = site.String()
+		}
+	}
+}
+
 // waitForRows waits until each named region, site or channel starts with its expected text.
 func (c *apiClient) waitForRows(expected map[string]string) {
 	c.t.Helper()
 	waitUntil(c.t, 40*time.Second, func() error {
-		var response struct{ Regions, Channels []statusRow }
-		require.NoError(c.t, json.Unmarshal(c.call(200, "GET /v1/overview", ""), &response))
-		require.NoError(c.t, json.Unmarshal(c.call(200, "GET /v1/channels", ""), &response))
 		rows := map[string]string{}
-		for _, row := range slices.Concat(response.Regions, response.Channels) {
-			rows[row.Name+row.ID] = row.String()
-			for _, site := range row.Sites {
-				rows[site.Name] = site.String()
-			}
-		}
+		c.addStatusRows(rows, "GET /v1/overview")
 		for name, text := range expected {
+			// The overview works without a registry quorum, and the channel list does not.
+			if _, isListed := rows[name]; !isListed {
+				c.addStatusRows(rows, "GET /v1/channels")
+			}
 			if !strings.HasPrefix(rows[name], text) {
 				return fmt.Errorf("%s is %q, expected %q; all rows: %q", name, rows[name], text, rows)
 			}
@@ -122,4 +131,11 @@ func TestStatusFollowsTheViewers(t *testing.T) {
 	killSite(t, running, "west-1")
 	api.waitForRows(map[string]string{"west": "degraded", "west-1": "unreachable"})
 	api.waitForTimeline("", "hold", "nodes_lost", "origin_changed")
+	// One member of three cannot know whether the other two have changed the list.
+	waitUntil(t, 20*time.Second, func() error {
+		if status, body := api.send("GET /v1/channels", ""); status != 503 {
+			return fmt.Errorf("the channel list has status %d without a registry quorum, expected 503: %s", status, body)
+		}
+		return nil
+	})
 }
