@@ -35,7 +35,7 @@ retention: 1h
 max_disk_bytes: 0
 # How long a show holds for a host that has disconnected.
 reconnect_window: 30s
-# The age at which live URLs answer 410. At least 6s.
+# The age that live media never exceeds: its URL answers 410 from 250 ms earlier. At least 6s.
 max_content_age: 6s
 # Serves viewers with Go's net/http, at several times the CPU and memory per
 # viewer. Use it to rule out livedge's own HTTP server when a client misbehaves.
