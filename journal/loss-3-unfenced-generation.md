@@ -13,3 +13,7 @@ A lease from the registry was rejected by reasoning. Two replicas cannot tell th
 **Cost.** A channel with two silent replicas is off air until one of them runs again, on any disk. It used to continue after 20 s.
 
 **Tests.** `TestGenerationStartsOnlyOnceTwoReplicasHaveSealedTheLast`, `internal/replication/fence_test.go`, and the planted bug "start a generation without a fence".
+
+## A race in the test
+
+The first test failed once under CPU load: `Acquire` returned an origin where it should time out. The test stops the origin and then a follower, which can elect the third replica in between. That replica keeps its role in the old generation for the 300 ms of its isolation timeout, and can save nothing. With that election forced, 4 of 4 runs failed in the same way and the generation stayed 1, so the fence held. The test now waits until the third replica knows no origin.

@@ -142,6 +142,11 @@ func TestGenerationStartsOnlyOnceTwoReplicasHaveSealedTheLast(t *testing.T) {
 	for _, name := range []string{"a", "b"} {
 		f.lengthenSilence("c", name)
 	}
+	// b may have elected c between the two stops. c keeps that role until its isolation timeout.
+	f.waitUntil(func() bool {
+		_, hasOrigin := f.services["c"].FindOrigin(testChannel)
+		return !hasOrigin
+	})
 	_, err := f.services["c"].Acquire(f.withTimeout(5*registryLead), testChannel)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.EqualValues(t, 1, f.getChannel().Generation)
