@@ -30,6 +30,7 @@ func (s *stream) configure(config Config, isNew bool) {
 			s.peers = append(s.peers, s.machine.getOrAddPeer(name))
 		}
 	}
+	s.forgetReplacedReporters()
 	if isSuccessive {
 		s.transfer = &seatTransfer{}
 	}
@@ -44,6 +45,17 @@ func (s *stream) configure(config Config, isNew bool) {
 	s.resumeRepair()
 	s.announceConfig()
 	s.machine.effects.OnStatusChange(s.id)
+}
+
+// forgetReplacedReporters drops the reports of a node that has lost its seat, which its successor's report would count again.
+func (s *stream) forgetReplacedReporters() {
+	if s.origin == nil {
+		return
+	}
+	isReplaced := func(other *peer) bool { return !slices.Contains(s.peers, other) }
+	for _, state := range s.origin.inspections {
+		state.reporters, state.deficientPeers = slices.DeleteFunc(state.reporters, isReplaced), slices.DeleteFunc(state.deficientPeers, isReplaced)
+	}
 }
 
 // updatePredecessors applies a Config of the current version.

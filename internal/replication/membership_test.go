@@ -128,3 +128,34 @@ func TestReplicaChangeDelaysNoVideoThatWaitsForItsEntry(t *testing.T) {
 	s.advance(200 * time.Millisecond)
 	require.NotZero(t, s.saved[Slot{index, media.VideoTrack(1)}])
 }
+
+// Only b has a saved part, and cannot be reached. The reports of c and of its successor d are those of one seat, and no quorum.
+func TestOneSeatReportsOnceAcrossAReplicaChange(t *testing.T) {
+	s := startQuietStream(t)
+	s.drawDirectoryDelay = func() time.Duration { return 0 }
+	origin, holder, slot := s.findNode("a"), s.findNode("b"), Slot{media.FirstIndex(1), media.VideoTrack(1)}
+	origin.links["c"].cappedUntil, holder.links["a"].cappedUntil, holder.links["c"].cappedUntil = s.now+time.Second, time.Hour, time.Hour
+	firstEpoch := s.getStatus("a").Epoch
+	origin.appendPart(slot, 0)
+	s.advance(500 * time.Millisecond)
+	require.Contains(t, s.saved, slot)
+	origin.crash(time.Millisecond)
+	origin.disk[selectLog(slot)] = nil
+	s.advance(2 * time.Second)
+	replica := origin.machine.streams[simulatedStream]
+	replica.takeOver(flagForced)
+	s.advance(time.Second)
+	require.Same(t, origin, s.findOrigin())
+	// This is what a learns if b answers its catch-up before b's flush.
+	position := slices.IndexFunc(replica.log.missing, func(source span) bool { return source.contains(slot) })
+	replica.log.missing[position].epoch, replica.log.missing[position].term = firstEpoch, firstEpoch
+	holder.pausedUntil = time.Hour
+
+	origin.appendPart(slot, 0)
+	s.advance(500 * time.Millisecond)
+	require.Len(t, replica.origin.inspections[slot].reporters, 1)
+	s.replaceSeat(2)
+	s.advance(3 * transferTimeout)
+	require.Same(t, origin, s.findOrigin())
+	require.Nil(t, replica.log.pending[slot])
+}
