@@ -47,6 +47,8 @@ type mockShow struct {
 	// topTrackIndex is a discontinuity, before which the sessions do not list v0.
 	topTrackIndex uint64
 	edges         map[string]*mockEdge
+	// handshakeDelay is added to each dial, in ns.
+	handshakeDelay atomic.Int64
 }
 
 // mockEdge serves a mockShow. A cut-off edge sends heartbeats but no media.
@@ -89,6 +91,7 @@ func startMockShow(ctx context.Context) *mockShow {
 func (s *mockShow) dial(_ context.Context, _, address string) (net.Conn, error) {
 	edge := s.edges[strings.TrimSuffix(address, ":80")]
 	edge.dialCount.Add(1)
+	time.Sleep(time.Duration(s.handshakeDelay.Load()))
 	near, far := net.Pipe()
 	select {
 	case edge.accepted <- far:

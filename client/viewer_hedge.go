@@ -110,7 +110,7 @@ func (v *Viewer) checkLiveness(now time.Duration) {
 	}
 	if reception.HedgeCount > 0 {
 		v.streams.close(func(stream *viewerStream) bool {
-			return isHedge(stream) && (now-stream.roleTime >= hedgeTimeout || !stream.answered && now-stream.roleTime >= answerTimeout)
+			return isHedge(stream) && (now-stream.roleTime >= hedgeTimeout || !stream.answered && stream.measureSilence(now) >= answerTimeout)
 		})
 	}
 	edge := v.route.edge

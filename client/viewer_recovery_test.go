@@ -135,3 +135,15 @@ func TestViewerGetsTheEventsOfALongOutage(t *testing.T) {
 		}, client.ProtocolPush)
 	})
 }
+
+func TestViewerKeepsAConnectionWhoseHandshakeWasSlow(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.lastMile.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Delay: emulator.Duration(150 * time.Millisecond), Mbps: 20}})
+		v.play(10 * time.Second)
+		// The handshake takes 1.45 s, and the edge answers 300 ms later.
+		v.show.handshakeDelay.Store(int64(1150 * time.Millisecond))
+		v.show.edges["a"].kill()
+		v.finish(12 * time.Second)
+		assert.WithinDuration(t, time.Now(), v.audio[len(v.audio)-1].End, time.Second)
+	})
+}

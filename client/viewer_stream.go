@@ -188,6 +188,8 @@ func (v *Viewer) runStream(ctx context.Context, stream *viewerStream, conn *http
 		if conn, err = v.requester.dial(ctx, report); err != nil {
 			return err
 		}
+		// The handshake's reply is the first byte from the edge. After an outage it may have taken most of answerTimeout.
+		stream.meter.readTime.Store(int64(v.readClock()))
 	}
 	defer conn.Close()
 	conn.OnRead = stream.meter.observeRead
