@@ -32,6 +32,8 @@ const (
 	outcomeDropped
 	// outcomeStored has the call's ID and the size of a response that methodReadChunk returns.
 	outcomeStored
+	// outcomeRefused is outcomeError for a caller that may not use the method.
+	outcomeRefused
 )
 
 // ErrUnreachable reports a call whose peer is silent or whose connection
@@ -39,7 +41,11 @@ const (
 var ErrUnreachable = errors.New("peer is unreachable")
 
 // RemoteError is the error that a call's handler returned.
-type RemoteError struct{ Message string }
+type RemoteError struct {
+	Message string
+	// IsRefusal reports that the handler did not run, because the peer does not permit the caller to use it.
+	IsRefusal bool
+}
 
 func (e *RemoteError) Error() string { return e.Message }
 
@@ -282,6 +288,10 @@ func (t *Transport) handleRequest(from string, header, body []byte) {
 		return
 	}
 	acceptsChunks := fields.Len() > 0 && fields.ReadUvarint() == 1
+	if err := t.authorizeCall(from, method); err != nil {
+		t.sendResponse(from, id, Control, outcomeRefused, []byte(err.Error()))
+		return
+	}
 	stored, found := t.server.methods.Load(method)
 	if !found {
 		t.respond(from, id, Control, nil, fmt.Errorf("node %s does not serve method %q", t.self.Name, method))
@@ -333,8 +343,8 @@ func (t *Transport) handleResponse(from string, header, body []byte) {
 	case pending == nil || pending.peer != from || fields.Err() != nil:
 	case outcome == outcomeSuccess || outcome == outcomeStored:
 		pending.finish(callResult{body: body, isStored: outcome == outcomeStored})
-	case outcome == outcomeError:
-		pending.finish(callResult{err: &RemoteError{string(body)}})
+	case outcome == outcomeError || outcome == outcomeRefused:
+		pending.finish(callResult{err: &RemoteError{Message: string(body), IsRefusal: outcome == outcomeRefused}})
 	default:
 		pending.finish(callResult{err: ErrUnreachable})
 	}

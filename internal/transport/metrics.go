@@ -14,6 +14,7 @@ type metrics struct {
 	drops             *prometheus.CounterVec
 	connections       prometheus.Gauge
 	rejectedDatagrams prometheus.Counter
+	refusals          prometheus.Counter
 
 	mutex sync.Mutex // guards totals; acquired after a peer's mutex
 	// totals are the links' counters up to the last call of collect for each.
@@ -37,6 +38,7 @@ func newMetrics(t *Transport, registerer prometheus.Registerer) *metrics {
 		drops:             factory.NewCounterVec(prometheus.CounterOpts{Name: "livedge_link_dropped_messages_total", Help: "Messages that a link gave up on."}, []string{"class", "reason"}),
 		connections:       factory.NewGauge(prometheus.GaugeOpts{Name: "livedge_link_connections", Help: "Open connections to and from peers."}),
 		rejectedDatagrams: factory.NewCounter(prometheus.CounterOpts{Name: "livedge_link_rejected_datagrams_total", Help: "Datagrams of an unknown connection, or that failed authentication."}),
+		refusals:          factory.NewCounter(prometheus.CounterOpts{Name: "livedge_link_refused_messages_total", Help: "Calls and messages from a node that is not a member or lacks the role."}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "livedge_link_lag_seconds", Help: "How late this node's goroutines run, as its peers are told."},
 		func() float64 { return t.GetLag().Seconds() })

@@ -38,9 +38,10 @@ const (
 
 // Options are the arguments of New.
 type Options struct {
-	Self      cluster.Node
-	Directory *cluster.Directory
-	Identity  *pki.Identity
+	Self        cluster.Node
+	Directory   *cluster.Directory
+	Identity    *pki.Identity
+	Permissions Permissions
 	// Listener is a TCP listener on the port of Self.PeerAddress. New binds the same UDP address, and Run closes both.
 	Listener net.Listener
 	// DialProxy is empty, socks5://[user[:password]@]host:port or gateway://host.
@@ -57,6 +58,8 @@ type Transport struct {
 	self        cluster.Node
 	directory   *cluster.Directory
 	identity    *pki.Identity
+	permissions Permissions
+	isVoter     atomic.Pointer[func(name string) bool]
 	listener    net.Listener
 	sockets     []*socket
 	proxy       *proxy
@@ -92,7 +95,7 @@ type Transport struct {
 // handlers before that: a message without one is dropped.
 func New(options Options) (*Transport, error) {
 	t := &Transport{
-		self: options.Self, directory: options.Directory, identity: options.Identity, listener: options.Listener,
+		self: options.Self, directory: options.Directory, identity: options.Identity, permissions: options.Permissions, listener: options.Listener,
 		testing: options.Testing, logger: options.Logger, clock: clock.New(), incarnation: rand.Uint64() | 1,
 		peers: map[string]*peer{}, warnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -214,7 +217,7 @@ func (t *Transport) handleDrop(message *Message, reason link.DropReason) {
 func (t *Transport) Handle(kind Kind, handler Handler) { t.handlers[kind].Store(&handler) }
 
 func (t *Transport) deliver(from string, delivery link.Delivery) {
-	if handler := t.handlers[delivery.Kind].Load(); handler != nil {
+	if handler := t.handlers[delivery.Kind].Load(); handler != nil && t.authorizeMessage(from, delivery.Kind) {
 		(*handler)(from, delivery.Header, delivery.Payload)
 	}
 }

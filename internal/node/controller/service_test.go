@@ -24,7 +24,7 @@ const (
 )
 
 // fixture has a controller in each of two regions, and an edge node in the
-// first that reports one channel and serves the routes.
+// first that reports one channel. A registry node serves the routes.
 type fixture struct {
 	*servicetest.Cluster
 	t           *testing.T
@@ -38,6 +38,7 @@ func newFixture(t *testing.T) *fixture {
 		{Name: "east-controller", Role: cluster.RoleController, Region: "east"},
 		{Name: "west-controller", Role: cluster.RoleController, Region: "west"},
 		{Name: "edge", Role: cluster.RoleEdge, Region: "east", Site: "site"},
+		{Name: "api", Role: cluster.RoleRegistry, Region: "east"},
 	}})}
 	f.startController(f.Node("east-controller"))
 	f.startController(f.Node("west-controller"))
@@ -55,7 +56,7 @@ func newFixture(t *testing.T) *fixture {
 	findChannel := func(request *http.Request) (*cluster.Channel, error) {
 		return &cluster.Channel{ID: request.PathValue("id")}, nil
 	}
-	for pattern, handler := range ListRoutes(edge.Environment, f, findChannel) {
+	for pattern, handler := range ListRoutes(f.Node("api").Environment, f, findChannel) {
 		f.mux.Handle(pattern, handler)
 	}
 	return f

@@ -6,6 +6,7 @@ package directory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/statefile"
+	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -49,8 +51,10 @@ type pollResponse struct {
 type Service struct {
 	env *service.Environment
 	// checkRegistry is set on registry nodes, which need a source only while they have no quorum.
-	checkRegistry  func() error
-	connected      atomic.Bool
+	checkRegistry func() error
+	connected     atomic.Bool
+	// refusal is the answer of a source that does not know this node, unless another has answered since.
+	refusal        atomic.Pointer[transport.RemoteError]
 	loadedRevision int64
 	// saveMutex keeps an older copy from replacing a newer one.
 	saveMutex sync.Mutex
@@ -75,13 +79,25 @@ func New(env *service.Environment, checkRegistry func() error) (*Service, error)
 	transport.Serve(env.Transport, methodPoll, s.handlePoll)
 	transport.Serve(env.Transport, methodPutRecord, s.handlePutRecord)
 	transport.Serve(env.Transport, methodGetRecord, s.handleGetRecord)
-	env.Ready("directory", func() error {
-		if env.Directory.Revision() == 0 {
-			return errors.New("no copy of the registry has arrived")
-		}
-		return nil
-	})
+	env.Ready("directory", s.checkReady)
 	return s, nil
+}
+
+func (s *Service) checkReady() error {
+	self := s.env.Self
+	switch member, isMember := s.env.Directory.Members().FindNode(self.Name); {
+	case !isMember:
+		return fmt.Errorf("node %s is not a member: register it with PUT /v1/nodes/%[1]s, or stop it", self.Name)
+	case member.Role != self.Role:
+		return fmt.Errorf("node %s has role %s in members_file, but %s in the registry", self.Name, self.Role, member.Role)
+	}
+	if refusal := s.refusal.Load(); refusal != nil && !s.env.Directory.IsCurrent() {
+		return refusal
+	}
+	if s.env.Directory.Revision() == 0 {
+		return errors.New("no copy of the registry has arrived")
+	}
+	return nil
 }
 
 // Run works until ctx ends.
@@ -93,14 +109,19 @@ func (s *Service) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *Service) handlePoll(ctx context.Context, _ string, revision int64) (pollResponse, error) {
+func (s *Service) handlePoll(ctx context.Context, from string, revision int64) (pollResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	isEdge := s.env.Transport.FindRole(from) == cluster.RoleEdge
 	wasConnected := s.isConnected()
 	s.env.Directory.WaitUntil(ctx, func() bool { return s.env.Directory.Revision() > revision || s.isConnected() != wasConnected })
 	response := pollResponse{Connected: s.isConnected()}
 	if s.env.Directory.Revision() > revision {
 		response.Update = s.env.Directory.ChangesSince(revision)
+	}
+	if isEdge {
+		// The setting has a secret, which only regional nodes and the API need.
+		response.Update.Settings = slices.DeleteFunc(response.Update.Settings, func(setting cluster.Setting) bool { return setting.Key == webhook.SettingKey })
 	}
 	return response, nil
 }
@@ -127,6 +148,9 @@ func (s *Service) followSources(ctx context.Context) {
 		}
 		source := sources[sourceIndex%len(sources)]
 		response, err := transport.Download[int64, pollResponse](ctx, s.env.Transport, source.Name, methodPoll, s.env.Directory.Revision(), transferTimeout)
+		if refusal, isRemote := errors.AsType[*transport.RemoteError](err); err == nil || isRemote && refusal.IsRefusal {
+			s.refusal.Store(refusal)
+		}
 		if response.Update.Revision > 0 {
 			s.env.Directory.Apply(response.Update)
 		}

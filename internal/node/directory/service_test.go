@@ -12,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/statefile"
+	"github.com/sobel-market/livedge/internal/node/webhook"
 )
 
 func startService(t *testing.T, role cluster.Role) (*servicetest.Cluster, *Service) {
@@ -56,4 +57,18 @@ func TestConcurrentWithdrawalsShareWrites(t *testing.T) {
 	saved, err := statefile.Read[cluster.Update](s.getPath())
 	require.NoError(t, err)
 	require.Len(t, saved.Channels, recordCount)
+}
+
+func TestEdgeDoesNotGetTheWebhookSecret(t *testing.T) {
+	nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
+		{Name: "a", Role: cluster.RoleRegional, Region: "east"}, {Name: "b", Role: cluster.RoleRegional, Region: "east"}, {Name: "edge", Role: cluster.RoleEdge, Region: "east"},
+	}})
+	s, err := New(nodes.Node("a").Environment, nil)
+	require.NoError(t, err)
+	s.env.Directory.Apply(cluster.Update{Revision: 2, Settings: []cluster.Setting{{Key: webhook.SettingKey, Revision: 2, Value: []byte(`{"secret":"s"}`)}}})
+	for caller, expectedCount := range map[string]int{"b": 1, "edge": 0} {
+		response, err := s.handlePoll(t.Context(), caller, 0)
+		require.NoError(t, err)
+		require.Len(t, response.Update.Settings, expectedCount, "caller %s", caller)
+	}
 }

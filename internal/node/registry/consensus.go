@@ -167,7 +167,8 @@ func (s *Service) applySnapshot(snapshot *raftpb.Snapshot) error {
 	if err := loadSnapshot(s.state, snapshot); err != nil {
 		return err
 	}
-	s.appliedIndex, s.voters = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetConfState()
+	s.appliedIndex = snapshot.GetMetadata().GetIndex()
+	s.setVoters(snapshot.GetMetadata().GetConfState())
 	s.bytesUntilCompaction = max(compactionBytes, len(snapshot.GetData()))
 	s.history.start = max(s.history.start, int64(s.appliedIndex))
 	return nil
@@ -181,7 +182,7 @@ func (s *Service) applyEntry(entry *raftpb.Entry) error {
 	case err != nil:
 		return err
 	case voterChange != nil:
-		s.voters = s.raft.ApplyConfChange(voterChange)
+		s.setVoters(s.raft.ApplyConfChange(voterChange))
 	case change != nil:
 		isApplied := change.apply(s.state, int64(s.appliedIndex))
 		if s.claims.recordOutcome(change, isApplied); isApplied {

@@ -137,6 +137,7 @@ func (s *Service) recoverLog(ctx context.Context) error {
 // adoptImage also gives the node's directory the committed part of image, which has the members' addresses.
 func (r *recovery) adoptImage(image *raftpb.Message) (err error) {
 	if r.newest, err = replayLog(image); err == nil {
+		r.service.possibleVoters.Store(&voterSet{slices.Concat(r.newest.voterSets...), r.newest.incarnations})
 		r.service.env.Directory.Apply(r.newest.committed)
 	}
 	return err
@@ -175,13 +176,18 @@ func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 	replies, isCalled := make(chan fenceReply), map[string]bool{self: true}
 	for responders := []string(nil); !r.newest.hasRecoveryQuorum(self, responders); {
 		for _, member := range slices.AppendSeq(r.service.listKnownMembers(), maps.Values(r.newest.names)) {
-			if !isCalled[member] {
+			if !isCalled[member] && r.service.isRaftPeer(member) {
 				isCalled[member] = true
 				go r.service.fenceMember(ctx, member, term, r.newest.image, replies)
 			}
 		}
 		select {
 		case reply := <-replies:
+			// An earlier reply may have shown that the member was removed.
+			if !r.service.isRaftPeer(reply.member) {
+				delete(isCalled, reply.member)
+				continue
+			}
 			if err := r.applyReply(reply); err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,6 +51,8 @@ type Service struct {
 	// snapshotOffers has no buffer, so offers are dropped during a download.
 	snapshotOffers chan receivedMessage
 	wakeup         chan struct{}
+	startedAt      time.Time
+	possibleVoters atomic.Pointer[voterSet]
 
 	mutex sync.Mutex // guards the fields below
 	log   *raftLog
@@ -78,10 +81,11 @@ func New(env *service.Environment) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{
-		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log,
+		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, startedAt: time.Now(),
 		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
 		snapshotOffers: make(chan receivedMessage), claims: priorityClaims{}, history: requestHistory{revisions: map[uint64]int64{}},
 	}
+	env.Transport.SetVoterCheck(s.isVoter)
 	for kind, queue := range map[transport.Kind]chan receivedMessage{kindRaft: s.messages, kindSnapshotOffer: s.snapshotOffers} {
 		env.Transport.Handle(kind, func(from string, _, payload []byte) {
 			if message := (&raftpb.Message{}); proto.Unmarshal(payload, message) == nil {

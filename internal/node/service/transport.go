@@ -21,7 +21,7 @@ func (e *Environment) OpenTransport() error {
 	}
 	e.Transport, err = transport.New(transport.Options{
 		Self: e.Self, Directory: e.Directory, Identity: identity, Listener: listener, DialProxy: e.Config.DialProxy,
-		Testing: e.Config.Testing, Logger: e.Logger, Metrics: e.Metrics,
+		Permissions: Permissions, Testing: e.Config.Testing, Logger: e.Logger, Metrics: e.Metrics,
 	})
 	if err != nil {
 		listener.Close()

@@ -110,6 +110,17 @@ func (c *Cluster) Stop(name string) {
 // and data directory. The caller creates its services again.
 func (c *Cluster) Restart(name string) *Node {
 	c.test.Helper()
+	return c.restart(name, c.Membership, c.registry)
+}
+
+// RestartWithMembers is Restart for a node that has only a members file with membership, and no copy of the registry.
+func (c *Cluster) RestartWithMembers(name string, membership cluster.Membership) *Node {
+	c.test.Helper()
+	return c.restart(name, membership, cluster.NewDirectory(membership))
+}
+
+func (c *Cluster) restart(name string, membership cluster.Membership, source *cluster.Directory) *Node {
+	c.test.Helper()
 	c.Stop(name)
 	self, found := c.registry.Members().FindNode(name)
 	require.True(c.test, found, "node %q is not a member", name)
@@ -118,13 +129,13 @@ func (c *Cluster) Restart(name string) *Node {
 	node.Environment = &service.Environment{
 		Config: c.configureNode(name), Self: self, Metrics: node.Registry, Admin: http.NewServeMux(),
 		Logger:    slog.New(slog.NewTextHandler(c.test.Output(), nil)).With("node", name),
-		Directory: cluster.NewDirectory(c.Membership),
+		Directory: cluster.NewDirectory(membership),
 		Ready:     func(name string, check func() error) { node.checks.Store(name, check) },
 	}
 	require.NoError(c.test, node.OpenTransport())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	node.Directory.Apply(c.registry.ChangesSince(0))
+	node.Directory.Apply(source.ChangesSince(0))
 	c.nodes[name] = node
 	node.Run(node.Transport.Run)
 	return node

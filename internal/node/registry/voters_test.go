@@ -1,0 +1,78 @@
+package registry
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+func TestRegistryRefusesOtherRolesAndRemovedMembers(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.setMembers(c.Membership.Nodes[:4])
+	c.putPriority("ch0", 1)
+	require.Eventually(t, func() bool { return c.Node("m0").Transport.FindRole("m2") == "" }, waitTimeout, tickInterval)
+	for caller, methods := range map[string][]string{
+		"regional": {methodFence, methodSnapshot},
+		"edge":     {methodFence, methodSnapshot, methodCommit, methodRead},
+		"m2":       {methodFence, methodSnapshot, methodCommit, methodRead},
+	} {
+		for _, method := range methods {
+			_, err := transport.CallBytes(t.Context(), c.Node(caller).Transport, "m0", method, []byte("null"))
+			require.ErrorContains(t, err, "refuses method", "%s calls %s", caller, method)
+		}
+	}
+}
+
+func TestMemberWithEmptyDiskCatchesUpFromUnknownMembers(t *testing.T) {
+	t.Parallel()
+	for name, isColdStart := range map[string]bool{"running": false, "cold start": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, 3)
+			c.putPriority("ch0", 1)
+			for member := range c.members {
+				c.requirePriority(member, "ch0", 1)
+			}
+			c.Stop("m0")
+			require.NoError(t, os.Remove(c.getLogPath("m0")))
+			if isColdStart {
+				c.start("m1")
+				c.start("m2")
+			}
+			// Every other node in the members file of m0 has been replaced.
+			replaced := cluster.Node{Name: "replaced", Role: cluster.RoleRegistry, Region: "r1"}
+			node := c.RestartWithMembers("m0", cluster.Membership{Nodes: []cluster.Node{c.Node("m0").Self, replaced}})
+			member, err := New(node.Environment)
+			require.NoError(t, err)
+			c.members["m0"] = member
+			node.Run(member.Run)
+			c.requirePriority("m0", "ch0", 1)
+		})
+	}
+}
+
+func TestRecoveryIgnoresTheLogOfARemovedMember(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.setMembers(c.Membership.Nodes[:4])
+	c.putPriority("ch0", 1)
+	c.requirePriority("m1", "ch0", 1)
+	for name := range c.members {
+		c.Stop(name)
+	}
+	// The removed member starts again from an empty disk, and has a log of a later term.
+	require.NoError(t, os.Remove(c.getLogPath("m2")))
+	c.writeInitialLog("m2", c.Membership.Nodes, &raftpb.Entry{Term: new(uint64(1 << 30)), Index: new(uint64(2))})
+	c.start("m2")
+	c.start("m1")
+	restarted := c.members["m1"]
+	require.Never(t, func() bool { return restarted.CheckLeader() == nil }, 10*tickInterval, tickInterval)
+	c.start("m0")
+	c.requirePriority("m1", "ch0", 1)
+}

@@ -1,0 +1,57 @@
+package service
+
+import (
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+var (
+	allRoles = []cluster.Role{cluster.RoleRegional, cluster.RoleController, cluster.RoleRegistry, cluster.RoleEdge}
+	// apiRoles serve the API, and so act for an operator.
+	apiRoles        = []cluster.Role{cluster.RoleRegional, cluster.RoleController, cluster.RoleRegistry}
+	mediaRoles      = []cluster.Role{cluster.RoleRegional, cluster.RoleEdge}
+	raftRoles       = []cluster.Role{cluster.RoleRegistry, transport.RoleVoter}
+	regionalRoles   = []cluster.Role{cluster.RoleRegional}
+	controllerRoles = []cluster.Role{cluster.RoleController}
+	edgeRoles       = []cluster.Role{cluster.RoleEdge}
+)
+
+// Permissions has the callers of every method and the senders of every kind of message.
+var Permissions = transport.Permissions{
+	Default: apiRoles,
+	Methods: map[string][]cluster.Role{
+		"health.check":           apiRoles,
+		"directory.poll":         allRoles,
+		"directory.get_record":   allRoles,
+		"directory.put_record":   apiRoles,
+		"registry.read":          apiRoles,
+		"registry.commit":        apiRoles,
+		"registry.fence":         raftRoles,
+		"registry.snapshot":      raftRoles,
+		"replica.read.v1":        apiRoles,
+		"replica.range.v1":       apiRoles,
+		"replica.is_silent":      regionalRoles,
+		"replica.has_expired.v1": regionalRoles,
+		"replica.get_cutoff.v1":  regionalRoles,
+		"ingest.GetShowStatus":   allRoles,
+		"ingest.AppendEvent":     apiRoles,
+		"ingest.RequestHandover": regionalRoles,
+		"webhook.merge":          regionalRoles,
+		"edge.get_offer":         edgeRoles,
+		"placement.query":        apiRoles,
+		"placement.get_plan":     controllerRoles,
+		"timeline.list":          apiRoles,
+		"timeline.copy":          controllerRoles,
+	},
+	Kinds: map[transport.Kind][]cluster.Role{
+		16:  regionalRoles,   // Replication.
+		64:  regionalRoles,   // A relay's requests to a replica.
+		65:  regionalRoles,   // A replica's items.
+		66:  edgeRoles,       // An edge's requests to a relay or another edge.
+		67:  mediaRoles,      // Items for an edge.
+		128: raftRoles,       // Raft messages.
+		129: raftRoles,       // Snapshot offers.
+		144: mediaRoles,      // Reports to a controller.
+		145: controllerRoles, // Plan updates.
+	},
+}
