@@ -129,6 +129,9 @@ type Publisher struct {
 	session        uint64
 	finish         *publish.Finish
 	isFinishEchoed bool
+	// flushRequest is set during a Flush. emptied, unless it is nil, is closed when the backlog is empty.
+	flushRequest *publish.Finish
+	emptied      chan struct{}
 	// links are in the order of their round trips.
 	links []*nodeLink
 	// active is the link to the origin, or nil.
@@ -213,7 +216,7 @@ func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, 
 		return nil, p.Err()
 	case p.finish != nil:
 		return nil, ErrPublisherClosed
-	case p.backlog.tracks[frame.Track].config == nil:
+	case p.backlog.tracks[frame.Track].config == nil || len(p.backlog.tracks[frame.Track].config.Data) == 0:
 		return nil, fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
 	}
 	if lag := p.lags.measureLag(frame); frame.CaptureTime.IsZero() {
@@ -261,13 +264,21 @@ func (p *Publisher) Finish(ctx context.Context, endShow bool) error {
 	p.mutex.Lock()
 	p.finish = &publish.Finish{EndShow: endShow}
 	p.isFinishEchoed = p.isFinishEchoed || !endShow && p.backlog.bytes == 0
+	p.startDrain()
+	p.mutex.Unlock()
+	return p.waitForDrain(ctx, p.drained)
+}
+
+func (p *Publisher) startDrain() {
 	p.signalIfDrained()
 	if p.active != nil {
 		p.active.wake(publish.LaneControl)
 	}
-	p.mutex.Unlock()
+}
+
+func (p *Publisher) waitForDrain(ctx context.Context, drained <-chan struct{}) error {
 	select {
-	case <-p.drained:
+	case <-drained:
 		return nil
 	case <-p.ctx.Done():
 		return p.Err()
@@ -277,6 +288,10 @@ func (p *Publisher) Finish(ctx context.Context, endShow bool) error {
 }
 
 func (p *Publisher) signalIfDrained() {
+	if p.emptied != nil && p.backlog.bytes == 0 {
+		close(p.emptied)
+		p.emptied = nil
+	}
 	if p.isFinishEchoed && p.backlog.bytes == 0 {
 		select {
 		case <-p.drained:

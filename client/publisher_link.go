@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -195,7 +196,7 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 
 func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane) []byte {
 	if lane == publish.LaneControl {
-		buffer = link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), p.finish)
+		buffer = link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), cmp.Or(p.finish, p.flushRequest))
 		if len(buffer) >= maxBatchSize {
 			link.controlBackloggedAt, link.window.size = time.Now(), min(link.window.size, maxBatchSize)
 		}
@@ -265,7 +266,7 @@ func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lan
 			reports = p.backlog.acknowledge(reports, message)
 		}
 	case publish.Finish:
-		p.isFinishEchoed = p.finish != nil
+		p.isFinishEchoed = p.isFinishEchoed || p.finish != nil && *p.finish == message
 	}
 	p.signalIfDrained()
 	return reports, nil

@@ -18,9 +18,9 @@ const (
 // controlSender sends audio frames and the headers of video frames, in the
 // order in which they were written.
 type controlSender struct {
-	next         [media.TrackCount]uint64
-	sentConfigs  [media.TrackCount]*TrackConfig
-	isFinishSent bool
+	next        [media.TrackCount]uint64
+	sentConfigs [media.TrackCount]*TrackConfig
+	sentFinish  *publish.Finish
 }
 
 // appendMessages appends unsent frames to buffer. captureBase is the
@@ -45,8 +45,8 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 			}
 		}
 		if oldest == nil {
-			if finish != nil && !s.isFinishSent {
-				s.isFinishSent = true
+			if finish != nil && finish != s.sentFinish {
+				s.sentFinish = finish
 				buffer = publish.Append(buffer, *finish)
 			}
 			break

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +24,6 @@ const (
 	originTimeout = 2 * time.Second
 	// refusalTimeout is how long a refused encoder has to read the reason.
 	refusalTimeout = 2 * time.Second
-	// drainTimeout is how long frames are resent after the encoder has left.
-	drainTimeout = 15 * time.Second
 )
 
 // Gateway serves RTMP connections.
@@ -36,10 +35,12 @@ type Gateway struct {
 	// OnDefect, if set, reports each packet that is dropped or repaired.
 	OnDefect func(Defect)
 	Logger   *slog.Logger
+
+	publishers publisherTable
 }
 
 // ServeConn relays one encoder until it leaves, is refused, or ctx ends, and
-// then waits for its frames to be saved. It is a Handler.
+// then waits until its frames are saved or have expired. It is a Handler.
 func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticated func()) {
 	server := rtmp.NewServerConn(conn)
 	logger := g.Logger.With("remote_address", conn.RemoteAddr().String())
@@ -48,14 +49,19 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 		logger.Debug("RTMP connection ended before publishing", "error", err)
 		return
 	}
-	publisher, err := g.startPublisher(ctx, channel, streamKey)
+	var lease *publisherLease
+	options, err := g.Authorize(ctx, channel, streamKey)
 	if err == nil {
-		defer publisher.Close()
+		if lease = g.publishers.acquireLease(ctx, streamID{channel, streamKey}); lease.publisher == nil {
+			err = g.startPublisher(lease, options)
+		}
+	}
+	if err == nil {
 		markAuthenticated()
 		logger = logger.With("channel", channel)
 		logger.Info("RTMP encoder connected")
 		defectCounts := map[Defect]int{}
-		stream := newStream(publisher, func(defect Defect, cause error) {
+		stream := newStream(lease.publisher, func(defect Defect, cause error) {
 			if defectCounts[defect]++; defectCounts[defect] == 1 {
 				logger.Warn("the encoder's stream has a defect; further ones of its kind are only counted", "defect", defect, "error", cause)
 			}
@@ -63,14 +69,14 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 				g.OnDefect(defect)
 			}
 		})
-		err = relayPackets(conn, server, stream)
+		err = relayPackets(lease.ctx, conn, server, stream)
 		_ = stream.flush() // Its error is that of the publisher, or repeats err.
 		logger = logger.With("defects", defectCounts)
 	}
 	var drain sync.WaitGroup
 	defer drain.Wait()
-	if publisher != nil && publisher.Err() == nil {
-		drain.Go(func() { drainPublisher(ctx, publisher, logger) })
+	if lease != nil {
+		drain.Go(func() { g.publishers.releaseLease(lease, logger) })
 	}
 	var networkError net.Error
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &networkError) {
@@ -99,12 +105,9 @@ func selectRefusalCode(reason error) rtmp.RefusalCode {
 	return rtmp.CodeRejected
 }
 
-func (g *Gateway) startPublisher(ctx context.Context, channel, streamKey string) (*client.Publisher, error) {
-	options, err := g.Authorize(ctx, channel, streamKey)
-	if err != nil {
-		return nil, err
-	}
-	waitContext, stopWaiting := context.WithTimeout(ctx, originTimeout)
+func (g *Gateway) startPublisher(lease *publisherLease, options client.PublisherOptions) error {
+	options.URLs = slices.Concat(options.URLs, g.publishers.listLearnedURLs())
+	waitContext, stopWaiting := context.WithTimeout(lease.ctx, originTimeout)
 	defer stopWaiting()
 	onOrigin := options.OnOrigin
 	options.OnOrigin = func(url string) {
@@ -114,18 +117,31 @@ func (g *Gateway) startPublisher(ctx context.Context, channel, streamKey string)
 	}
 	publisher, err := client.NewPublisher(options)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	g.publishers.setPublisher(lease, publisher)
 	select {
 	case <-publisher.Done():
-		publisher.Close()
-		return nil, publisher.Err()
 	case <-waitContext.Done():
-		return publisher, nil
 	}
+	return publisher.Err()
 }
 
-func relayPackets(conn net.Conn, server *rtmp.ServerConn, stream *stream) error {
+// relayPackets returns client.ErrReplaced if that is the cause of the end of ctx.
+func relayPackets(ctx context.Context, conn net.Conn, server *rtmp.ServerConn, stream *stream) (err error) {
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		_ = conn.SetDeadline(time.Now()) // It fails only if conn is closed.
+		close(interrupted)
+	})
+	defer func() {
+		if stop() {
+			return
+		}
+		if <-interrupted; errors.Is(context.Cause(ctx), client.ErrReplaced) {
+			err = client.ErrReplaced
+		}
+	}()
 	if err := server.Accept(); err != nil {
 		return err
 	}
@@ -134,6 +150,8 @@ func relayPackets(conn net.Conn, server *rtmp.ServerConn, stream *stream) error 
 			extendedAt = time.Now()
 			if err := conn.SetDeadline(extendedAt.Add(idleTimeout)); err != nil {
 				return err
+			} else if ctx.Err() != nil {
+				return net.ErrClosed // The new deadline may have replaced that of the interruption.
 			}
 		}
 		packet, err := server.ReadPacket()
@@ -145,16 +163,5 @@ func relayPackets(conn net.Conn, server *rtmp.ServerConn, stream *stream) error 
 		if err != nil {
 			return err
 		}
-	}
-}
-
-// drainPublisher leaves the show open, because RTMP does not tell the end of a
-// show from a reconnect. The end of ctx shortens the wait to one second.
-func drainPublisher(ctx context.Context, publisher *client.Publisher, logger *slog.Logger) {
-	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, cancel) })()
-	if err := publisher.Finish(drainContext, false); err != nil && !errors.Is(err, client.ErrReplaced) {
-		logger.Warn("the encoder's last frames are not saved", "error", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -192,4 +193,47 @@ func TestIdleConnectionsCannotKeepAHostOut(t *testing.T) {
 	requireEcho(dial())
 	cancel()
 	<-stopped
+}
+
+// bufferedConn is one end of a net.Pipe whose peer can write before this end reads, as the RTMP handshake requires.
+type bufferedConn struct {
+	net.Conn
+	writes chan []byte
+}
+
+func (c bufferedConn) Write(data []byte) (int, error) {
+	c.writes <- slices.Clone(data)
+	return len(data), nil
+}
+
+func TestGatewayKeepsItsBacklogUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var discardedCount int
+		relay := Gateway{Logger: slog.New(slog.DiscardHandler), Authorize: func(_ context.Context, channel, streamKey string) (client.PublisherOptions, error) {
+			return client.PublisherOptions{
+				URLs: []string{"livedge://node.test:1"}, Channel: channel, StreamKey: streamKey,
+				Dial:              func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed },
+				OnAcknowledgement: func(acknowledgement client.Acknowledgement) { discardedCount += acknowledgement.FrameCount },
+			}, nil
+		}}
+		encoderSide, gatewaySide := net.Pipe()
+		conn := bufferedConn{encoderSide, make(chan []byte, 100)}
+		go func() {
+			defer encoderSide.Close()
+			for data := range conn.writes {
+				_, _ = encoderSide.Write(data) // A failure shows in discardedCount.
+			}
+		}()
+		go func() {
+			defer close(conn.writes)
+			if encoder, err := rtmp.NewClient(conn, "ch0", "key"); assert.NoError(t, err) {
+				assert.NoError(t, encoder.WritePacket(rtmp.Packet{IsConfig: true, Data: []byte{0x11, 0x90}}))
+				assert.NoError(t, encoder.WritePacket(rtmp.Packet{Data: []byte{1}}))
+			}
+		}()
+		startedAt := time.Now()
+		relay.ServeConn(t.Context(), gatewaySide, func() {})
+		assert.InDelta(t, 5*time.Minute, time.Since(startedAt), float64(5*time.Second))
+		assert.Equal(t, 1, discardedCount)
+	})
 }

@@ -152,8 +152,10 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 // Finish cuts every frame that the session has sent. If endShow is true, the
 // last entry ends the show.
 func (c *Cutter) Finish(endShow bool, now time.Time) {
-	c.flush(now, endShow)
-	if endShow && c.IsLive() {
+	if !endShow {
+		c.cutPendingFrames(now, false)
+		c.closeStartedSlots()
+	} else if c.flush(now, true); c.IsLive() {
 		c.endShow(now)
 	}
 }

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -207,5 +208,18 @@ func (c *Cutter) flush(now time.Time, endShow bool) {
 	for input := range c.session.listInputs() {
 		input.closeSlotsBefore(c.nextIndex)
 		c.saveCompleteSlots(input)
+	}
+}
+
+// closeStartedSlots saves the late slots that have frames. The empty ones stay open, because the session may continue.
+func (c *Cutter) closeStartedSlots() {
+	if c.session == nil {
+		return
+	}
+	for input := range c.session.listInputs() {
+		if index := slices.IndexFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen && candidate.count > 0 }); index >= 0 {
+			input.closeSlotsBefore(input.slots[index].index + 1)
+			c.saveCompleteSlots(input)
+		}
 	}
 }

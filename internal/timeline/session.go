@@ -78,6 +78,8 @@ type input struct {
 	track media.Track
 	// format applies to the next frame. It is nil until the host sends a configuration.
 	format *format
+	// isRemoved is true if the host has no further frames for the track, which ends at the next break.
+	isRemoved bool
 	// nextHeader is the number after the last header received, and
 	// nextUnassigned the number after the last frame that has a slot.
 	nextHeader, nextUnassigned uint64
@@ -148,15 +150,22 @@ func (s *session) dropIncompleteFrames() {
 	}
 }
 
-// Configure declares a track of the current session or changes its configuration.
+// Configure declares a track of the current session or changes its configuration. One without Data removes the track.
 func (c *Cutter) Configure(config media.TrackConfig) error {
+	input := c.session.getInput(config.Track)
+	if input.isRemoved = len(config.Data) == 0; input.isRemoved {
+		if len(input.pending) == 0 && (!c.session.isAnchored || c.layout[config.Track] == nil && !c.session.isDiscontinuous) {
+			input.format = nil
+		}
+		return nil
+	}
 	build := newFormat
 	if saved := c.layout[config.Track]; saved != nil && bytes.Equal(saved.config.Data, config.Data) {
 		build = parseFormat
 	}
 	format, err := build(config)
 	if err == nil {
-		c.session.getInput(config.Track).format = format
+		input.format = format
 	}
 	return err
 }
@@ -170,7 +179,7 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	switch {
 	case header.Number < input.nextHeader:
 		return nil
-	case input.format == nil:
+	case input.format == nil || input.isRemoved:
 		return fmt.Errorf("frame %d of track %s precedes the track's configuration", header.Number, header.Track)
 	case header.Size == 0:
 		return fmt.Errorf("frame %d of track %s is empty", header.Number, header.Track)
@@ -352,7 +361,9 @@ func (s *session) findCaptureTime(source *frame) time.Time {
 func (s *session) resetAnchor() {
 	s.isAnchored, s.hasFrames, s.backlogShift = false, false, 0
 	for input := range s.listInputs() {
-		input.hasFrames, input.regularCount = false, 0
+		if input.hasFrames, input.regularCount = false, 0; input.isRemoved {
+			input.format = nil
+		}
 	}
 }
 

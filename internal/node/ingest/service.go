@@ -56,6 +56,9 @@ type Service struct {
 	histories sync.Map
 	// encoders maps the net.Conn of each authenticated RTMP encoder to its channel.
 	encoders sync.Map
+	relay    gateway.Gateway
+	// localConnections serve the publishers of relay.
+	localConnections sync.WaitGroup
 	// interruptedShows has the channels whose show has not ended and has no origin.
 	interruptedShows atomic.Pointer[[]string]
 
@@ -73,6 +76,10 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	s := &Service{
 		env: env, replicas: replicas, reader: replica.NewReader(env), metrics: newMetrics(env.Metrics),
 		outbox: webhook.NewOutbox(env), registry: registry.NewClient(env), channels: map[string]*channel{},
+	}
+	s.relay = gateway.Gateway{
+		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect,
+		OnRefused: func(error) { s.metrics.refusals.WithLabelValues("rtmp").Inc() },
 	}
 	var err error
 	if s.authorities, err = pki.NewReloader(parseAuthorities, env.Config.CAFile); err != nil {
@@ -126,6 +133,7 @@ func parseAuthorities(contents [][]byte) (*x509.CertPool, error) {
 
 // Run serves hosts until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	defer s.localConnections.Wait()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for _, bound := range s.listeners {
@@ -297,34 +305,33 @@ func (s *Service) listPublishURLs(id, origin string) (urls []string) {
 	return urls
 }
 
-// serveRTMP runs a gateway whose publisher reaches this node in memory and other nodes over TLS.
+// encoderKey is the context key of an RTMP encoder's net.Conn.
+type encoderKey struct{}
+
 func (s *Service) serveRTMP(ctx context.Context, conn net.Conn, markAuthenticated func()) {
-	var localConnections sync.WaitGroup
-	defer localConnections.Wait()
 	defer s.encoders.Delete(conn)
+	s.relay.ServeConn(context.WithValue(ctx, encoderKey{}, conn), conn, markAuthenticated)
+}
+
+// authorizeEncoder returns the options of a publisher that reaches this node in memory and other nodes over TLS.
+func (s *Service) authorizeEncoder(ctx context.Context, channel, streamKey string) (client.PublisherOptions, error) {
+	if err := s.authenticate(ctx, channel, streamKey); err != nil {
+		return client.PublisherOptions{}, err
+	}
+	s.encoders.Store(ctx.Value(encoderKey{}), channel)
 	connectLocally := func(address string) net.Conn {
 		if address != strings.TrimPrefix(s.env.Self.PublishURL, publish.Scheme+"://") {
 			return nil
 		}
 		hostSide, nodeSide := net.Pipe()
-		localConnections.Go(func() {
+		s.localConnections.Go(func() {
 			defer nodeSide.Close()
 			s.serveNative(ctx, nodeSide, func() {})
 		})
 		return hostSide
 	}
-	relay := gateway.Gateway{
-		Logger: s.env.Logger, OnDefect: s.metrics.countDefect, OnRefused: func(error) { s.metrics.refusals.WithLabelValues("rtmp").Inc() },
-		Authorize: func(ctx context.Context, channel, streamKey string) (client.PublisherOptions, error) {
-			if err := s.authenticate(ctx, channel, streamKey); err != nil {
-				return client.PublisherOptions{}, err
-			}
-			s.encoders.Store(conn, channel)
-			return client.PublisherOptions{
-				URLs: []string{s.env.Self.PublishURL}, Channel: channel, StreamKey: streamKey,
-				TLSConfig: &tls.Config{RootCAs: s.authorities.Get()}, Dial: s.env.Transport.DialContext, Connect: connectLocally,
-			}, nil
-		},
-	}
-	relay.ServeConn(ctx, conn, markAuthenticated)
+	return client.PublisherOptions{
+		URLs: []string{s.env.Self.PublishURL}, Channel: channel, StreamKey: streamKey,
+		TLSConfig: &tls.Config{RootCAs: s.authorities.Get()}, Dial: s.env.Transport.DialContext, Connect: connectLocally,
+	}, nil
 }

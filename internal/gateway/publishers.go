@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/client"
+)
+
+const (
+	// handoverDelay is how long a publisher has to save its backlog once the next encoder has connected, or the gateway stops.
+	handoverDelay = time.Second
+	// maxLearnedURLs limits the replica URLs that a gateway remembers.
+	maxLearnedURLs = 8
+)
+
+// streamID identifies the RTMP connections that may continue each other's publisher.
+type streamID struct{ channel, streamKey string }
+
+// publisherLease is one RTMP connection's exclusive use of its stream's publisher. A new
+// session would make the origin refuse the backlog of the old one, so the next connection continues it.
+type publisherLease struct {
+	id streamID
+	// ctx ends with the gateway, or with the cause client.ErrReplaced when the stream's next connection arrives.
+	ctx     context.Context
+	replace context.CancelCauseFunc
+	// publisher is nil if the connection must start one. publisherTable.mutex guards writes.
+	publisher *client.Publisher
+	// handover passes the publisher, or nil, to the next lease.
+	handover chan *client.Publisher
+}
+
+// publisherTable has the newest lease of each stream. The zero value is ready to use.
+type publisherTable struct {
+	mutex  sync.Mutex // guards the fields below
+	leases map[streamID]*publisherLease
+	// learnedURLs are replicas that closed publishers knew, the most recent first.
+	learnedURLs []string
+}
+
+// acquireLease replaces the stream's current connection, and takes its publisher if that still has a backlog.
+func (t *publisherTable) acquireLease(ctx context.Context, id streamID) *publisherLease {
+	lease := &publisherLease{id: id, handover: make(chan *client.Publisher, 1)}
+	lease.ctx, lease.replace = context.WithCancelCause(ctx)
+	t.mutex.Lock()
+	if t.leases == nil {
+		t.leases = map[streamID]*publisherLease{}
+	}
+	previous := t.leases[id]
+	t.leases[id] = lease
+	t.mutex.Unlock()
+	if previous != nil {
+		previous.replace(client.ErrReplaced)
+		t.setPublisher(lease, <-previous.handover)
+	}
+	return lease
+}
+
+func (t *publisherTable) setPublisher(lease *publisherLease, publisher *client.Publisher) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	lease.publisher = publisher
+}
+
+// releaseLease waits until the backlog is saved or has expired, unless the next connection takes it.
+// It leaves the show open, because RTMP does not tell the end of a show from a reconnect.
+func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger) {
+	defer lease.replace(nil)
+	publisher := lease.publisher
+	var err error
+	if publisher != nil {
+		flushContext, cancel := context.WithCancel(context.WithoutCancel(lease.ctx))
+		defer cancel()
+		defer context.AfterFunc(lease.ctx, func() { time.AfterFunc(handoverDelay, cancel) })()
+		err = publisher.Flush(flushContext)
+	}
+	t.mutex.Lock()
+	hasSuccessor := t.leases[lease.id] != lease
+	if !hasSuccessor {
+		delete(t.leases, lease.id)
+	}
+	if publisher != nil {
+		t.learnedURLs = joinURLs(publisher.ListReplicaURLs(), t.learnedURLs)
+	}
+	t.mutex.Unlock()
+	if hasSuccessor && errors.Is(err, context.Canceled) {
+		logger.Info("the next RTMP connection continues the backlog", "backlog_bytes", publisher.Stats().BacklogBytes)
+		publisher.RemoveTracks()
+		lease.handover <- publisher
+		return
+	}
+	lease.handover <- nil
+	if publisher == nil {
+		return
+	}
+	publisher.Close()
+	if stats := publisher.Stats(); stats.SavedFrames != stats.WrittenFrames {
+		var unsavedCount uint64
+		for track, writtenCount := range stats.WrittenFrames {
+			unsavedCount += writtenCount - stats.SavedFrames[track]
+		}
+		logger.Warn("some of the encoder's frames are not saved", "frame_count", unsavedCount, "backlog_bytes", stats.BacklogBytes, "error", err)
+	}
+}
+
+// listLearnedURLs returns replicas that running or closed publishers know. Any regional node accepts any channel.
+func (t *publisherTable) listLearnedURLs() []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	urls := t.learnedURLs
+	for _, lease := range t.leases {
+		if len(urls) == maxLearnedURLs {
+			break
+		} else if lease.publisher != nil {
+			urls = joinURLs(urls, lease.publisher.ListReplicaURLs())
+		}
+	}
+	return urls
+}
+
+// joinURLs returns the first maxLearnedURLs distinct URLs of first and second.
+func joinURLs(first, second []string) (urls []string) {
+	for _, url := range slices.Concat(first, second) {
+		if len(urls) < maxLearnedURLs && !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	return urls
+}

@@ -1,0 +1,126 @@
+package ingest
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/gateway"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+// testGateway is a gateway whose only URL is that of node "a".
+type testGateway struct {
+	*fixture
+	relay gateway.Gateway
+	// isOffline makes every dial fail.
+	isOffline                 atomic.Bool
+	writtenCounts             [media.TrackCount]int64
+	savedCounts               [media.TrackCount]atomic.Int64
+	hasOrigin                 atomic.Bool
+	unfinishedConnectionCount atomic.Int64
+}
+
+func (f *fixture) newGateway() *testGateway {
+	g := &testGateway{fixture: f}
+	options := client.PublisherOptions{
+		URLs: []string{f.cluster.Node("a").Self.PublishURL}, Channel: testChannel, StreamKey: testStreamKey,
+		TLSConfig: &tls.Config{RootCAs: f.cluster.Authority.Pool()},
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if g.isOffline.Load() {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+		OnOrigin: func(string) { g.hasOrigin.Store(true) },
+		OnAcknowledgement: func(acknowledgement client.Acknowledgement) {
+			if acknowledgement.Saved {
+				g.savedCounts[acknowledgement.Track].Add(int64(acknowledgement.FrameCount))
+			}
+		},
+	}
+	g.relay.Logger = slog.New(slog.DiscardHandler)
+	g.relay.Authorize = func(context.Context, string, string) (client.PublisherOptions, error) { return options, nil }
+	return g
+}
+
+// publishClip connects an encoder that sends 600 ms of renditionCount renditions at once, and disconnects.
+func (g *testGateway) publishClip(renditionCount int) {
+	const clipDuration = 600 * time.Millisecond
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(g, err)
+	defer listener.Close()
+	encoderSide, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(g, err)
+	defer encoderSide.Close()
+	gatewaySide, err := listener.Accept()
+	require.NoError(g, err)
+	g.unfinishedConnectionCount.Add(1)
+	go func() {
+		g.relay.ServeConn(g.Context(), gatewaySide, func() {})
+		g.unfinishedConnectionCount.Add(-1)
+	}()
+	encoder, err := rtmp.NewClient(encoderSide, testChannel, testStreamKey)
+	require.NoError(g, err)
+	source, err := synthetic.NewSource(synthetic.Options{Channel: testChannel, VideoBitrates: []int{300_000, 100_000}[:renditionCount], AudioBitrate: 64000})
+	require.NoError(g, err)
+	writePacket := func(track media.Track, packet rtmp.Packet) {
+		if packet.IsVideo = track.IsVideo(); packet.IsVideo {
+			packet.TrackID = uint8(track.Rendition())
+		}
+		require.NoError(g, encoder.WritePacket(packet))
+	}
+	for _, config := range source.Configs() {
+		writePacket(config.Track, rtmp.Packet{IsConfig: true, Data: config.Data})
+	}
+	for source.NextTime() < clipDuration {
+		frame := source.Next()
+		writePacket(frame.Track, rtmp.Packet{Keyframe: frame.Keyframe, Timestamp: uint32(frame.Time.Milliseconds()), Data: frame.Data})
+		g.writtenCounts[frame.Track]++
+	}
+	// The gateway closes its side once it has read every packet.
+	require.NoError(g, encoderSide.(*net.TCPConn).CloseWrite())
+	_, err = io.Copy(io.Discard, encoderSide)
+	require.NoError(g, err)
+}
+
+func (g *testGateway) requireAllFramesSaved() {
+	g.Helper()
+	g.waitUntil(func() bool { return g.unfinishedConnectionCount.Load() == 0 })
+	for track, writtenCount := range g.writtenCounts {
+		require.Equal(g, writtenCount, g.savedCounts[track].Load(), "saved frames of track %s", media.Track(track))
+	}
+}
+
+func TestGatewayKeepsItsBacklogWhenTheEncoderRestarts(t *testing.T) {
+	g := newFixture(t).newGateway()
+	g.isOffline.Store(true)
+	g.publishClip(2)
+	g.publishClip(1)
+	g.isOffline.Store(false)
+	g.requireAllFramesSaved()
+	entries := g.readEntries()
+	assert.Len(t, entries[0].Tracks, 3)
+	assert.Len(t, entries[len(entries)-1].Tracks, 2, "the second encoder has one rendition")
+}
+
+func TestGatewayReachesTheReplicasAfterItsOnlyURLIsLost(t *testing.T) {
+	g := newFixture(t).newGateway()
+	g.publishClip(1)
+	g.requireAllFramesSaved()
+	g.cluster.Stop("a")
+	g.hasOrigin.Store(false)
+	g.publishClip(1)
+	g.waitUntil(g.hasOrigin.Load)
+}
