@@ -273,6 +273,17 @@ paths:
                       properties:
                         backhaul_bits_per_second: {type: integer, format: int64, minimum: 0}
                         egress_bits_per_second: {type: integer, format: int64, minimum: 0}
+                    round_trips:
+                      type: array
+                      description: Nominal round trips between the node's region and others. Each replaces the one between the same regions.
+                      items:
+                        type: object
+                        required: [from, to, ms]
+                        properties: {from: {type: string}, to: {type: string}, ms: {type: number, minimum: 0}}
+                    secret_fingerprints:
+                      type: array
+                      description: Written by `livedge init`. A new member with an API token or playback key that the cluster does not accept gets 409.
+                      items: {type: string}
       responses:
         "200":
           description: The member.

@@ -4,6 +4,6 @@ The operator tester, a model, found it.
 
 **Cause.** Secrets were read only on use, so an idle node's last valid content predated the rotation.
 
-**Fix.** Files are read each second. `init` and the fault routes of `up` are not fixed.
+**Fix.** Files are read each second.
 
 **Test.** `TestRevokedTokenStaysRevokedAfterAnInvalidEditOnAnIdleNode`

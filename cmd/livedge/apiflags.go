@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sobel-market/livedge/internal/provision"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 
@@ -36,11 +37,10 @@ func (f *apiFlags) connect() (*launcher.Description, error) {
 	}
 	url, token := cmp.Or(f.url, os.Getenv("LIVEDGE_API_URL")), os.Getenv("LIVEDGE_API_TOKEN")
 	if f.tokenFile != "" {
-		content, err := os.ReadFile(f.tokenFile)
-		if err != nil {
+		var err error
+		if token, err = provision.ReadAPIToken(f.tokenFile); err != nil {
 			return nil, err
 		}
-		token, _, _ = strings.Cut(strings.TrimSpace(string(content)), "\n")
 	}
 	if url == "" || token == "" {
 		return nil, errors.New("set --state-dir, or --api-url and --api-token-file")

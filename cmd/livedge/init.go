@@ -21,17 +21,22 @@ func init() {
 		Long: `Write one directory for each node of a topology file whose regions and sites list
 their hosts. Copy a node's directory to its host and run
 "livedge node --config DIRECTORY/node.yaml" there. Run again on the same output
-directory, init keeps the certificate authority, the secrets, the ports and each
-node.yaml, and issues new certificates. An api-token, playback-key or ca.pem that
-was edited anywhere in the output directory replaces the other copies there.`,
+directory, init keeps the certificate authority, the secrets, and each node's host,
+ports and node.yaml, and issues new certificates. An api-token, playback-key or
+ca.pem that was edited anywhere in the output directory replaces the other copies
+there. A deleted copy is restored from the others.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			layout, err := topology.Load(arguments[0])
 			if err != nil {
 				return err
 			}
+			nodes, err := provision.ListNodes(outputDirectory, layout)
+			if err != nil {
+				return err
+			}
 			deployment, err := provision.Write(provision.Options{
-				Directory: outputDirectory, Nodes: layout.ListNodes(), RoundTrips: layout.RoundTrips,
+				Directory: outputDirectory, Nodes: nodes, RoundTrips: layout.RoundTrips,
 				SeparateMachines: true, ExposeAdmin: exposeAdmin,
 			})
 			if err != nil {

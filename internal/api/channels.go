@@ -25,9 +25,12 @@ const (
 	announcementTimeout = time.Second
 	// refreshTimeout bounds the wait for the registry in requests that can do without it.
 	refreshTimeout = 2 * time.Second
-	minBudget      = 300 * time.Millisecond
-	maxBudget      = 5 * time.Second
-	maxPriority    = 100
+	// firstContactTimeout bounds the wait for links to the candidates for a channel's replicas.
+	firstContactTimeout = 2 * time.Second
+	linkPollInterval    = 10 * time.Millisecond
+	minBudget           = 300 * time.Millisecond
+	maxBudget           = 5 * time.Second
+	maxPriority         = 100
 )
 
 // channelSettings are the fields that an operator can change. Nil means unchanged.
@@ -117,7 +120,7 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	region, replicas, err := s.chooseReplicas(request.ID, request.Region)
+	region, replicas, err := s.chooseReplicas(r.Context(), request.ID, request.Region)
 	if err != nil {
 		return err
 	}
@@ -150,7 +153,7 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 
 // chooseReplicas picks one node in each of the three regions nearest to region.
 // It uses draining and silent nodes only if there are too few others.
-func (s *Server) chooseReplicas(id, region string) (chosenRegion string, replicas []string, err error) {
+func (s *Server) chooseReplicas(ctx context.Context, id, region string) (chosenRegion string, replicas []string, err error) {
 	members := s.env.Directory.Members()
 	regions := slices.DeleteFunc(slices.Clone(members.Regions()), func(name string) bool {
 		return len(members.InRegion(cluster.RoleRegional, name)) == 0
@@ -163,17 +166,38 @@ func (s *Server) chooseReplicas(id, region string) (chosenRegion string, replica
 	case !slices.Contains(regions, region):
 		return "", nil, httpjson.Errorf(http.StatusBadRequest, "region %.80q must be one of %q", region, regions)
 	}
+	ctx, cancel := context.WithTimeout(ctx, firstContactTimeout)
+	defer cancel()
+	candidates := members.ByDistance(cluster.RoleRegional, region, id)
+	isAvailable := func(node cluster.Node) bool { return !node.Draining && s.waitUntilAlive(ctx, node) }
+	isRunning := func(node cluster.Node) bool { return s.waitUntilAlive(ctx, node) }
 	usedRegions := map[string]bool{}
-	for _, requireAvailable := range []bool{true, false} {
-		for _, node := range members.ByDistance(cluster.RoleRegional, region, id) {
-			if len(replicas) == replicaCount || usedRegions[node.Region] || requireAvailable && (node.Draining || s.env.Transport.Peer(node.Name).Silent) {
-				continue
+	for _, isEligible := range []func(cluster.Node) bool{isAvailable, isRunning, func(cluster.Node) bool { return true }} {
+		for _, node := range candidates {
+			if len(replicas) < replicaCount && !usedRegions[node.Region] && isEligible(node) {
+				usedRegions[node.Region], replicas = true, append(replicas, node.Name)
 			}
-			usedRegions[node.Region], replicas = true, append(replicas, node.Name)
 		}
 	}
 	shareFailover(members, id, replicas)
 	return region, replicas, nil
+}
+
+// waitUntilAlive reports whether node, a regional node, answers. A link that has
+// never been used is neither alive nor silent, so it waits for either until ctx ends.
+func (s *Server) waitUntilAlive(ctx context.Context, node cluster.Node) bool {
+	for {
+		if status := s.env.Transport.Peer(node.Name); node.Name == s.env.Self.Name || status.Alive {
+			return true
+		} else if status.Silent || ctx.Err() != nil {
+			return false
+		}
+		// Peer opens a link, so the alternatives are dialed within the same timeout.
+		for _, alternative := range s.env.Directory.Members().WithRole(cluster.RoleRegional) {
+			s.env.Transport.Peer(alternative.Name)
+		}
+		time.Sleep(linkPollInterval)
+	}
 }
 
 // shareFailover swaps the two followers for half of the channels, unless the

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -99,9 +100,16 @@ func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
 	if member.SiteLimits.BackhaulBitsPerSecond < 0 || member.SiteLimits.EgressBitsPerSecond < 0 {
 		return httpjson.Errorf(http.StatusBadRequest, "site_limits %+v must not be negative", member.SiteLimits)
 	}
+	if err := errors.Join(validateCapacity(node.Capacity), validateRoundTrips(member.RoundTrips, node.Region)); err != nil {
+		return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
+	}
 	if err := s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
+		membership.RoundTrips = mergeRoundTrips(membership.RoundTrips, member.RoundTrips)
 		index := slices.IndexFunc(membership.Nodes, func(member cluster.Node) bool { return member.Name == node.Name })
 		if index < 0 {
+			if err := s.requireCurrentSecrets(member.SecretFingerprints); err != nil {
+				return err
+			}
 			current := membership.SumSiteLimits(node.Site)
 			membership.Nodes = append(membership.Nodes, node)
 			membership.DivideSiteLimits(node.Site, current)

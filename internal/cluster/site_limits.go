@@ -10,6 +10,10 @@ type SiteLimits struct {
 type Member struct {
 	Node
 	SiteLimits SiteLimits `json:"site_limits,omitzero"`
+	// RoundTrips are those between the node's region and others.
+	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
+	// SecretFingerprints identify the API tokens and playback keys in the node's files.
+	SecretFingerprints []string `json:"secret_fingerprints,omitempty"`
 }
 
 // SetShare gives capacity one of nodeCount equal shares of each stated limit.

@@ -72,7 +72,16 @@ func LoadAuthority(certificateFile, keyFile string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseAuthority(KeyPair{certificatePEM, keyPEM})
+	return SelectAuthority(certificatePEM, keyPEM)
+}
+
+// SelectAuthority returns the authority of keyPEM. During a rotation, bundlePEM has several certificates.
+func SelectAuthority(bundlePEM, keyPEM []byte) (*Authority, error) {
+	authority, err := parseAuthority(KeyPair{bundlePEM, keyPEM})
+	for block, rest := pem.Decode(bundlePEM); err != nil && block != nil; block, rest = pem.Decode(rest) {
+		authority, err = parseAuthority(KeyPair{pem.EncodeToMemory(block), keyPEM})
+	}
+	return authority, err
 }
 
 func parseAuthority(pair KeyPair) (*Authority, error) {

@@ -3,7 +3,6 @@
 package provision
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -96,10 +96,11 @@ func Write(options Options) (*Deployment, error) {
 		return nil, err
 	}
 	deployment := &Deployment{}
-	if deployment.APIToken, err = loadOrCreateSecret(filepath.Join(options.Directory, APITokenFile)); err != nil {
+	fingerprints, err := loadOrCreateSecrets(options.Directory)
+	if err != nil {
 		return nil, err
 	}
-	if _, err := loadOrCreateSecret(filepath.Join(options.Directory, PlaybackKeyFile)); err != nil {
+	if deployment.APIToken, err = ReadAPIToken(filepath.Join(options.Directory, APITokenFile)); err != nil {
 		return nil, err
 	}
 	ports, portsPath := portTable{}, filepath.Join(options.Directory, portsFile)
@@ -123,7 +124,11 @@ func Write(options Options) (*Deployment, error) {
 	}
 	for index := range deployment.Nodes {
 		node := &deployment.Nodes[index]
-		if err := writeNode(options, authority, copies, node, options.Nodes[index], retentions[node.Name]); err != nil {
+		err := writeNode(options, authority, copies, node, options.Nodes[index], retentions[node.Name])
+		if err == nil {
+			err = writeMember(node, options.Nodes[index].SiteLimits, options.RoundTrips, fingerprints)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("write the files of node %q: %w", node.Name, err)
 		}
 	}
@@ -186,10 +191,32 @@ func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, 
 		content = edited
 	}
 	return errors.Join(
-		writeJSON(filepath.Join(directory, "member.json"), cluster.Member{Node: node.Node, SiteLimits: declared.SiteLimits}),
 		os.WriteFile(filepath.Join(directory, "certificate.pem"), pair.CertificatePEM, 0o644),
 		os.WriteFile(filepath.Join(directory, "key.pem"), pair.KeyPEM, 0o600),
 		os.WriteFile(node.ConfigFile, content, 0o644))
+}
+
+// writeMember writes the body of the request that registers node. fingerprints are by file name.
+func writeMember(node *Node, limits cluster.SiteLimits, roundTrips []cluster.RoundTrip, fingerprints map[string][]string) error {
+	member := cluster.Member{Node: node.Node, SiteLimits: limits, SecretFingerprints: fingerprints[PlaybackKeyFile]}
+	if node.APIURL != "" {
+		member.SecretFingerprints = slices.Concat(member.SecretFingerprints, fingerprints[APITokenFile])
+	}
+	for _, roundTrip := range roundTrips {
+		if roundTrip.From == node.Region || roundTrip.To == node.Region {
+			member.RoundTrips = append(member.RoundTrips, roundTrip)
+		}
+	}
+	return writeJSON(filepath.Join(filepath.Dir(node.ConfigFile), "member.json"), member)
+}
+
+// ListNodes returns the nodes of layout. Those that an earlier Write to directory put on a host stay there.
+func ListNodes(directory string, layout topology.Topology) ([]topology.Node, error) {
+	var previous cluster.Membership
+	if err := readOptionalJSON(filepath.Join(directory, MembersFile), &previous); err != nil {
+		return nil, err
+	}
+	return layout.AssignNodes(previous.Nodes), nil
 }
 
 // readOptionalJSON leaves target unchanged if path does not exist.
@@ -209,29 +236,4 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	return os.WriteFile(path, content, 0o644)
-}
-
-func loadOrCreateAuthority(directory string) (*pki.Authority, error) {
-	certificateFile, keyFile := filepath.Join(directory, CAFile), filepath.Join(directory, CAKeyFile)
-	if _, err := os.Stat(certificateFile); !errors.Is(err, fs.ErrNotExist) {
-		return pki.LoadAuthority(certificateFile, keyFile)
-	}
-	authority, err := pki.NewAuthority()
-	if err != nil {
-		return nil, err
-	}
-	return authority, authority.Save(certificateFile, keyFile)
-}
-
-// loadOrCreateSecret returns the first secret in the file at path.
-func loadOrCreateSecret(path string) (string, error) {
-	content, err := os.ReadFile(path)
-	if secrets := strings.Fields(string(content)); len(secrets) > 0 {
-		return secrets[0], nil
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	secret := rand.Text() + rand.Text()
-	return secret, os.WriteFile(path, []byte(secret+"\n"), 0o600)
 }

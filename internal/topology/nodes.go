@@ -2,6 +2,11 @@ package topology
 
 import (
 	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 )
@@ -17,15 +22,18 @@ type Node struct {
 
 // ListNodes returns the nodes of a normalized topology, in the order of the
 // file. A node is called SITE-ROLE-INDEX, with INDEX counting from 0.
-func (t *Topology) ListNodes() []Node {
+func (t *Topology) ListNodes() []Node { return t.AssignNodes(nil) }
+
+// AssignNodes is ListNodes for a cluster that has the members previous. A member whose host
+// is still listed keeps its name and host, unless a lower count drops the highest indexes.
+func (t *Topology) AssignNodes(previous []cluster.Node) []Node {
 	var nodes []Node
 	appendNodes := func(template cluster.Node, limits cluster.SiteLimits, count int, hosts []string) {
-		for index := range count {
-			node := Node{Node: template, SiteLimits: limits}
-			node.Name = fmt.Sprintf("%s-%s-%d", node.Site, node.Role, index)
-			if len(hosts) > 0 {
-				node.Host = hosts[index%len(hosts)]
-			}
+		prefix := fmt.Sprintf("%s-%s-", template.Site, template.Role)
+		assigned := assignHosts(findHosts(previous, prefix), count, hosts)
+		for _, index := range slices.Sorted(maps.Keys(assigned)) {
+			node := Node{Node: template, Host: assigned[index], SiteLimits: limits}
+			node.Name = prefix + strconv.Itoa(index)
 			nodes = append(nodes, node)
 		}
 	}
@@ -47,6 +55,46 @@ func (t *Topology) ListNodes() []Node {
 		appendNodes(cluster.Node{Role: cluster.RoleEdge, Region: site.Region, Site: site.Name, Capacity: capacity}, limits, site.Nodes, site.Hosts)
 	}
 	return nodes
+}
+
+// findHosts returns the host of each of members whose name is prefix and an index, by that index.
+func findHosts(members []cluster.Node, prefix string) map[int]string {
+	hosts := map[int]string{}
+	for _, member := range members {
+		suffix, hasPrefix := strings.CutPrefix(member.Name, prefix)
+		if index, err := strconv.Atoi(suffix); hasPrefix && err == nil {
+			hosts[index], _, _ = net.SplitHostPort(member.PeerAddress) // An invalid address matches no host.
+		}
+	}
+	return hosts
+}
+
+// assignHosts returns the hosts of count nodes by index. It keeps those of previous that are
+// in hosts, and gives each further node the lowest free index and the host with the fewest nodes.
+func assignHosts(previous map[int]string, count int, hosts []string) map[int]string {
+	if len(hosts) == 0 {
+		hosts = []string{""}
+	}
+	assigned, nodeCounts := map[int]string{}, make([]int, len(hosts))
+	assignHost := func(index int, isEligible func(host string) bool) {
+		chosen := -1
+		for position, host := range hosts {
+			if isEligible(host) && (chosen < 0 || nodeCounts[position] < nodeCounts[chosen]) {
+				chosen = position
+			}
+		}
+		if _, isTaken := assigned[index]; chosen >= 0 && !isTaken && len(assigned) < count {
+			assigned[index] = hosts[chosen]
+			nodeCounts[chosen]++
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(previous)) {
+		assignHost(index, func(host string) bool { return host == previous[index] })
+	}
+	for index := range count {
+		assignHost(index, func(string) bool { return true })
+	}
+	return assigned
 }
 
 func (m Machines) getCapacity() cluster.Capacity {

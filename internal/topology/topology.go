@@ -70,7 +70,7 @@ type Machines struct {
 	CPUCores float64 `json:"cpu_cores,omitempty"`
 	MemoryMB int64   `json:"memory_mb,omitempty"`
 	// Hosts are the DNS names or IP addresses of the site's machines, to which
-	// nodes are assigned in turn. A cluster on loopback ignores them.
+	// new nodes are assigned in turn. A cluster on loopback ignores them.
 	Hosts []string `json:"hosts,omitempty"`
 }
 

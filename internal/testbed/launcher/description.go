@@ -77,6 +77,10 @@ func Attach(path string) (*Cluster, error) {
 	if !filepath.IsAbs(attached.CAFile) {
 		attached.CAFile = filepath.Join(attached.StateDirectory, attached.CAFile)
 	}
+	// The token of the description may have been rotated since. A description that was copied alone has no other.
+	if token, err := provision.ReadAPIToken(filepath.Join(attached.StateDirectory, provision.APITokenFile)); err == nil {
+		attached.APIToken = token
+	}
 	return attached, nil
 }
 

@@ -180,11 +180,15 @@ func (c *Cluster) prepare(options Options) error {
 		c.Nodes = append(c.Nodes, node)
 		c.owner.nodes[node.Name] = &runningNode{Node: node, binary: options.Binary, scheduling: chooseScheduling(node.Role, len(nodes), runtime.NumCPU())}
 	}
+	handler, err := c.newAPIHandler()
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", apiAddress)
 	if err != nil {
 		return err
 	}
-	c.owner.server = &http.Server{Handler: c.newAPIHandler(), ReadHeaderTimeout: 10 * time.Second}
+	c.owner.server = &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = c.owner.server.Serve(listener) }() // Stop ends it.
 	return nil
 }

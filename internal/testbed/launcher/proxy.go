@@ -2,17 +2,22 @@ package launcher
 
 import (
 	"bytes"
-	"crypto/subtle"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/provision"
 )
 
 // emulatorPath forwards to the emulator's control API, for the console.
@@ -23,7 +28,11 @@ const maxRequestBytes = 4 << 20
 
 // newAPIHandler serves Description.APIURL: the testbed's own routes, and
 // everything else from a node that works.
-func (c *Cluster) newAPIHandler() http.Handler {
+func (c *Cluster) newAPIHandler() (http.Handler, error) {
+	tokens, err := auth.LoadAPITokens(filepath.Join(c.StateDirectory, provision.APITokenFile))
+	if err != nil {
+		return nil, err
+	}
 	failover := &failoverTransport{}
 	// Registry nodes come first, since they carry no media.
 	for _, role := range []cluster.Role{cluster.RoleRegistry, cluster.RoleController, cluster.RoleRegional} {
@@ -55,9 +64,9 @@ func (c *Cluster) newAPIHandler() http.Handler {
 		request.Out.URL.Scheme, request.Out.URL.Host = "http", strings.TrimPrefix(c.EmulatorURL, "http://")
 	}}))
 	mux.Handle("/testbed/", httpjson.RequireToken(testbed, func(token string) bool {
-		return subtle.ConstantTimeCompare([]byte(token), []byte(c.APIToken)) == 1
+		return slices.Contains(tokens.FindScopes(token), auth.ScopeCluster)
 	}))
-	return http.MaxBytesHandler(mux, maxRequestBytes)
+	return http.MaxBytesHandler(mux, maxRequestBytes), nil
 }
 
 // failoverTransport sends each request to the node that answered last, and to
@@ -68,7 +77,8 @@ type failoverTransport struct {
 }
 
 // RoundTrip repeats a request at another node if it was not sent or was
-// answered with 503, and a GET after any failure.
+// answered with 503, and a GET after any failure. A change that was answered
+// with 503 may have been applied, so that answer stands unless a repetition succeeds.
 func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	var body []byte
 	if request.Body != nil {
@@ -80,6 +90,7 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 	// maxUnavailable bounds the attempts when every node answers 503.
 	const maxUnavailable = 3
 	unavailableCount := 0
+	var unknownOutcome *http.Response
 	lastErr := errors.New("every node that serves the API is paused")
 	for offset, first := 0, int(t.current.Load()); offset < len(t.nodes) && request.Context().Err() == nil; offset++ {
 		index := (first + offset) % len(t.nodes)
@@ -93,21 +104,54 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 		}
 		response, err := httpClient.Transport.RoundTrip(attempt)
 		if err != nil {
-			if dialErr, isNetwork := errors.AsType[*net.OpError](err); request.Method != http.MethodGet && (!isNetwork || dialErr.Op != "dial") {
-				return nil, err
-			}
 			lastErr = err
+			if dialErr, isNetwork := errors.AsType[*net.OpError](err); request.Method != http.MethodGet && (!isNetwork || dialErr.Op != "dial") {
+				break
+			}
 			continue
 		}
-		if response.StatusCode == http.StatusServiceUnavailable {
-			if unavailableCount++; unavailableCount < maxUnavailable {
-				response.Body.Close()
-				lastErr = errors.New(response.Status)
-				continue
+		if response.StatusCode != http.StatusServiceUnavailable {
+			t.current.Store(int64(index))
+			if unknownOutcome == nil || response.StatusCode < http.StatusBadRequest {
+				return response, nil
 			}
+			response.Body.Close()
+			break
 		}
-		t.current.Store(int64(index))
-		return response, nil
+		t.current.Store(int64(index+1) % int64(len(t.nodes)))
+		responseBody, err := bufferBody(response)
+		if err != nil {
+			return nil, err
+		}
+		// The node chose the ID of this event, so another node would save a second one.
+		if id := findEventID(responseBody); id != "" && id != findEventID(body) {
+			return response, nil
+		}
+		if request.Method != http.MethodGet && (unknownOutcome == nil || findEventID(responseBody) != "") {
+			unknownOutcome = response
+		}
+		if unavailableCount++; unavailableCount == maxUnavailable {
+			return cmp.Or(unknownOutcome, response), nil
+		}
+		lastErr = errors.New(response.Status)
+	}
+	if unknownOutcome != nil {
+		return unknownOutcome, nil
 	}
 	return nil, lastErr
+}
+
+// bufferBody reads the body of response, which can then be read again or dropped.
+func bufferBody(response *http.Response) ([]byte, error) {
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	response.Body = io.NopCloser(bytes.NewReader(content))
+	return content, err
+}
+
+// findEventID returns the "id" of a JSON object, or "".
+func findEventID(body []byte) string {
+	var event struct{ ID string }
+	_ = json.Unmarshal(body, &event) // Other content has no ID.
+	return event.ID
 }

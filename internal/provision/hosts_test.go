@@ -1,0 +1,45 @@
+package provision
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/topology"
+)
+
+func TestNodesStayOnTheirHosts(t *testing.T) {
+	directory := t.TempDir()
+	for _, step := range []struct {
+		nodeCount int
+		hosts     []string
+		// expected has the peer address of each edge node of the first site, by its index.
+		expected map[string]string
+	}{
+		{2, []string{"a"}, map[string]string{"0": "a:7000", "1": "a:7001"}},
+		{4, []string{"a", "b"}, map[string]string{"0": "a:7000", "1": "a:7001", "2": "b:7000", "3": "b:7001"}},
+		{5, []string{"c", "b", "a"}, map[string]string{"0": "a:7000", "1": "a:7001", "2": "b:7000", "3": "b:7001", "4": "c:7000"}},
+		{3, []string{"c", "a"}, map[string]string{"0": "a:7000", "1": "a:7001", "4": "c:7000"}},
+		{3, []string{"d", "a"}, map[string]string{"0": "a:7000", "1": "a:7001", "2": "d:7000"}},
+		{2, []string{"d", "a"}, map[string]string{"0": "a:7000", "1": "a:7001"}},
+	} {
+		layout := topology.Default()
+		for index := range layout.Regions {
+			layout.Regions[index].Hosts = []string{layout.Regions[index].Name}
+		}
+		layout.Sites = layout.Sites[:1]
+		layout.Sites[0].Nodes, layout.Sites[0].Hosts = step.nodeCount, step.hosts
+		nodes, err := ListNodes(directory, layout)
+		require.NoError(t, err)
+		deployment, err := Write(Options{Directory: directory, Nodes: nodes, SeparateMachines: true})
+		require.NoError(t, err)
+		addresses := map[string]string{}
+		for _, node := range deployment.Nodes {
+			if node.Role == cluster.RoleEdge {
+				addresses[node.Name[len(node.Name)-1:]] = node.PeerAddress
+			}
+		}
+		require.Equal(t, step.expected, addresses, "%d nodes on %q", step.nodeCount, step.hosts)
+	}
+}
