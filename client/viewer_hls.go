@@ -145,11 +145,8 @@ func (r *hlsReader) requestPlaylist(position playlistPosition) {
 }
 
 func (r *hlsReader) requestNextPart(hinted bool, captureTime time.Time) {
-	query := ""
-	if r.track.IsVideo() {
-		query = "?" + hls.FallbackQuery
-	}
-	r.queueRequest(hlsRequest{kind: ViewerRequestPart, index: r.nextPart, hinted: hinted, captureTime: captureTime}, hls.PartURI(r.track, r.nextPart), query)
+	request := hlsRequest{kind: ViewerRequestPart, index: r.nextPart, hinted: hinted, captureTime: captureTime}
+	r.queueRequest(request, hls.PartURI(r.track, r.nextPart), hls.GetListedQuery(r.track))
 	r.nextPart++
 }
 

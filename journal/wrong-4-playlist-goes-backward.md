@@ -6,10 +6,10 @@
 
 **Cause.** A playlist that was demanded again listed a slot that was complete from the earlier demand. A connection was taken for a viewer. Each creation of a channel used one of the 32 generations between two wraps.
 
-**Fix.** A playlist lists nothing before the entry that was newest when it was demanded. A reload skips its wait only with the node's cookie, or as the first of a segment reader after its join. A channel that is created again starts at least 17 generations before a wrap.
+**Fix.** A playlist lists nothing before the entry that was newest when it was demanded. A reload skips its wait only with the node's cookie, or as the first of a segment reader after its join. From generation 16 on, the origin takes the first segment number and discontinuity number from the capture time, at 3 a second, which exceeds the rate of segments.
 
-**Alternatives and limits.** **Still open:** the sequence wraps at a channel's 17th to 32nd loss of its quorum. gohlslib rejects numbers over 31 bits, so without the modulus such a channel would never play there. Numbers from the clock would need a new field in every entry.
+**Alternatives and limits.** gohlslib rejects numbers over 31 bits, so the modulus cannot go. A first fix started a channel that is created again 17 generations before a wrap, which left the wrap at the 17th to 32nd loss of quorum. Numbers from the clock need no new field, because a segment number has 32 bits within its generation. They wrap in 2038, and every 11 years after it. A generation that an earlier release started, and whose number mod 32 is 17 or more, is still followed by one step back.
 
-**Cost.** A client without cookies that follows hints and reloads without a position now skips parts. gohlslib keeps cookies by default. Generation numbers can skip.
+**Cost.** A client without cookies that follows hints and reloads without a position now skips parts. gohlslib keeps cookies by default. During an upgrade, old and new nodes state different numbers for a generation from 16 on that a new origin starts.
 
-**Tests.** `TestReleasedRenditionResumesAtTheNewestEntry`, `TestReloadOfAnotherViewerOnAPooledConnectionWaits`, `TestChannelThatIsCreatedAgainStartsFarFromAWrap`. `TestMediaSequenceIncreasesAtThe32ndGeneration` is an expected failure.
+**Tests.** `TestReleasedRenditionResumesAtTheNewestEntry`, `TestReloadOfAnotherViewerOnAPooledConnectionWaits`, `TestSequenceNumbersIncreaseInEveryGeneration`.

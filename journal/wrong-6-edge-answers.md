@@ -6,10 +6,10 @@
 
 **Cause.** An empty window meant no show, an old directory meant no channel, and a relay that was heard meant a working upstream.
 
-**Fix.** "No show" needs the origin's confirmation. "Unknown channel" and "ended" need a current directory and a reachable upstream. An edge whose relays are silent or report themselves isolated is cut off.
+**Fix.** "No show" needs the origin's confirmation. "Unknown channel", "ended" and "unauthorized" need a current directory and a reachable upstream. An edge whose relays are silent or report themselves isolated is cut off.
 
-**Alternatives and limits.** A token that an old record rejects still gets 401.
+**Alternatives and limits.** An expired token gets no 401 either, because a newer record may have made the channel public.
 
-**Cost.** While the registry has no quorum, unknown and ended channels answer 503.
+**Cost.** While the registry has no quorum, unknown and ended channels, and invalid tokens, answer 503.
 
-**Tests.** `TestOnlyAConfirmedEndIsReported`, `TestCutOffNodeDoesNotDenyAChannel`, `TestEdgeInACutOffRegionIsIsolated`.
+**Tests.** `TestOnlyAConfirmedEndIsReported`, `TestCutOffNodeDoesNotDenyAChannel`, `TestCutOffNodeDoesNotDenyAToken`, `TestEdgeInACutOffRegionIsIsolated`.

@@ -16,7 +16,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
-	"github.com/sobel-market/livedge/internal/protocol/hls"
 )
 
 const (
@@ -136,7 +135,7 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 			if channel.LastDeletion == nil {
 				s.recordDeletion(channel) // The tombstone is from an earlier release.
 			}
-			replicaSet.Generation = hls.SelectFirstGeneration(channel.Generation + 1)
+			replicaSet.Generation = channel.Generation + 1
 		}
 		*channel = cluster.Channel{
 			ID: request.ID, Revision: channel.Revision, Region: region, StreamKeyHash: cluster.HashStreamKey(streamKey),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
 )
 
 const (
@@ -230,8 +231,7 @@ func startsWithKeyframe(entry *media.IndexEntry) bool {
 
 // placeInSegment sets the entry's segment, discontinuity sequence and configurations.
 func (c *Cutter) placeInSegment(entry *media.IndexEntry, layout [media.TrackCount]*format) {
-	// No earlier segment of the generation has a number as large as its first unused index.
-	entry.Segment = entry.Index
+	entry.Segment, entry.DiscontinuitySequence = hls.SelectFirstNumbers(entry.Index, entry.CaptureTime)
 	if last := c.last; last != nil {
 		isDiscontinuity := last.EndOfShow || c.session != nil && c.session.isDiscontinuous || !slices.EqualFunc(layout[:], c.layout[:], (*format).isSame)
 		startsSegment := startsWithKeyframe(entry) && (!c.segmentHasKeyframe || entry.Start-c.segmentStart >= minSegmentDuration)

@@ -68,7 +68,7 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     request(`playlist.m3u8?${moveQuery}_HLS_msn=${segment}&_HLS_part=${part}`);
   const responses = new Map<number, Promise<Response>>();
   const requestPart = (index: number) => {
-    const response = responses.get(index) ?? request(`${index}.m4s${video ? "?fallback=slate" : ""}`);
+    const response = responses.get(index) ?? request(`${index}.m4s?fallback=${track === TRACK_AUDIO ? "silence" : "slate"}`);
     responses.set(index, response);
     return response;
   };

@@ -51,6 +51,8 @@ type requestState struct {
 	acceptsGzip bool
 	// allowsSlate is fallback=slate on media, and slate=1 on the multivariant playlist.
 	allowsSlate bool
+	// allowsSilence is fallback=silence.
+	allowsSilence bool
 	// readsSegments is true for a player that does not read parts.
 	readsSegments bool
 	// isBrowser is true for a script in a page, and for a browser's own player, which reads segments.
@@ -138,7 +140,7 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 		return failure
 	case resourcePart, resourceSegment:
 		fallback, _ := findParameter(request.Query, "fallback")
-		e.allowsSlate = string(fallback) == "slate"
+		e.allowsSlate, e.allowsSilence = string(fallback) == "slate", string(fallback) == "silence"
 	}
 	return nil
 }
@@ -156,7 +158,7 @@ func (e *exchange) openChannel(request *httpserver.Request, id string) *failure 
 	case !found:
 		return failureUnknownChannel
 	case record.Private && !e.isAuthorized(record, e.startTime):
-		return failureUnauthorized
+		return e.service.explainUnauthorized()
 	case isClosed:
 		return failureClosed
 	}
@@ -180,6 +182,15 @@ func (e *exchange) isAuthorized(record *cluster.Channel, now time.Time) bool {
 		e.grant.Grant, _ = e.service.playbackKeys.VerifyGrant(e.grant.token, record.ID, now) // The zero Grant allows nothing.
 	}
 	return e.grant.Allows(now, record.RevokedSubjects)
+}
+
+// explainUnauthorized returns the failure for a request that the node's record of the channel
+// does not allow. A newer record may have made the channel public, or restored the subject.
+func (s *Service) explainUnauthorized() *failure {
+	if !s.hasCurrentDirectory() {
+		return failureStaleDirectory
+	}
+	return failureUnauthorized
 }
 
 // Poll implements httpserver.Exchange.
@@ -215,7 +226,7 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 	if current.isClosed {
 		denial = failureClosed
 	} else if current.isPrivate && !e.isAuthorized(e.channel.record.Load(), now) {
-		denial = failureUnauthorized
+		denial = e.service.explainUnauthorized()
 	}
 	switch {
 	case e.push != nil && (denial == nil || e.push.hasStarted):

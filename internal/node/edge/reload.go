@@ -51,7 +51,7 @@ func (p reloadPosition) isReachedBy(slots window, last *slot) bool {
 func (p reloadPosition) isFarBeyond(entry *media.IndexEntry) bool {
 	distance := hls.CountSegmentsAfter(p.sequenceNumber, entry.Segment)
 	return (distance > maxSegmentsAhead || distance >= 0 && p.part > uint64(entry.PartInSegment)+maxPartsAhead) &&
-		!hls.StartsNextGeneration(p.sequenceNumber, entry.Segment)
+		!hls.StartsNextGeneration(p.sequenceNumber, entry)
 }
 
 // endsSegment reports whether playlists that end at last list its segment as complete.

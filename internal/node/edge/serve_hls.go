@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
 )
 
 const (
@@ -156,8 +158,10 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 		e.sendBody(output, nil, typeVideo, fieldNoStore)
 		output.AddFields(fieldFallback)
 		e.service.metrics.fallbacks.Inc()
+	case hasSilence && !e.allowsSilence:
+		// The host's audio may still be saved under this index, and is then the canonical content.
+		return e.redirectToSilence(current)
 	case hasSilence:
-		// The host's audio may still be saved under this index.
 		e.sendBody(output, nil, typeAudio, fieldNoStore)
 		output.AddFields(fieldSilence)
 	default:
@@ -173,6 +177,15 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 	e.continuity.recordResponse(now)
 	e.channel.usage.servedParts[servedTrack].Add(int32(len(slots)))
 	return nil
+}
+
+// redirectToSilence returns a redirect to the request's own path with hls.SilenceQuery.
+func (e *exchange) redirectToSilence(current *view) *failure {
+	location := "?" + hls.SilenceQuery
+	if token := e.selectToken(current); token != "" && !e.hasTokenInPath {
+		location += "&" + auth.TokenParameter + "=" + token
+	}
+	return newFailure(http.StatusTemporaryRedirect, "the host's audio did not arrive in time: "+hls.SilenceQuery+" gives silence", httpserver.NewField("Location", location))
 }
 
 // selectPart returns what the request gets for slot, or nil if that is not known yet.

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/auth"
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
@@ -76,7 +78,7 @@ func TestBlockingRequests(t *testing.T) {
 	response := <-wholeSegment
 	assertEndsAt(t, response, next)
 	assert.Equal(t, "max-age=0", response.header.Get("Cache-Control"))
-	assert.Contains(t, listURIs(response.body), fmt.Sprintf("s%d.m4s", next.Segment))
+	assert.Contains(t, listURIs(response.body), fmt.Sprintf("s%d.m4s?fallback=silence", next.Segment))
 	assert.Equal(t, http.StatusOK, f.get("audio/s%d.m4s", next.Segment).status, "a segment is fetchable with its last part")
 	next = f.putParts(1)
 	assertEndsAt(t, <-beyondSegment, next)
@@ -256,7 +258,7 @@ func TestSilenceIsMarkedAsAFallback(t *testing.T) {
 	silent := f.timeline.Next()
 	silent.Tracks[0].Present = false
 	f.putEntry(silent)
-	for _, response := range []result{f.get("audio/%d.m4s", silent.Index), f.get("audio/s%d.m4s", silent.Segment)} {
+	for _, response := range []result{f.get("audio/%d.m4s?fallback=silence", silent.Index), f.get("audio/s%d.m4s?fallback=silence", silent.Segment)} {
 		assert.Equal(t, "silence", response.header.Get(push.HeaderFallback))
 		assert.Equal(t, "no-store", response.header.Get("Cache-Control"))
 	}
@@ -291,11 +293,21 @@ func TestStockPlayerGetsVideoWhileALowerRenditionArrives(t *testing.T) {
 }
 
 func TestCanonicalAudioURLNeverGivesSilence(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-13", func(t *testing.T) {
-		f := newFixture(t, servicetest.Options{})
-		silent := f.timeline.Next()
-		silent.Tracks[0].Present = false
-		f.putEntry(silent)
-		assert.NotEqual(t, http.StatusOK, f.get("audio/%d.m4s", silent.Index).status)
-	})
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(4)
+	silent := f.timeline.Next()
+	silent.Tracks[0].Present = false
+	f.putEntry(silent)
+	assert.Equal(t, http.StatusTemporaryRedirect, f.get("audio/%d.m4s", silent.Index).status)
+	assert.Equal(t, http.StatusTemporaryRedirect, f.get("audio/s%d.m4s", silent.Segment).status)
+	assert.Contains(t, f.get(reloadPath, "audio", silent.Segment, 4).body, fmt.Sprintf(`URI="%d.m4s?fallback=silence"`, silent.Index))
+
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
+	f.waitUntil("the channel is private", func() bool { return f.get("audio/%d.m4s", silent.Index).status == http.StatusUnauthorized })
+	token, err := f.service.playbackKeys.SignGrant(testChannel, auth.Grant{Expiry: f.service.now().Add(time.Hour)})
+	require.NoError(t, err)
+	f.client.CheckRedirect = nil
+	for _, response := range []result{f.get("audio/%d.m4s?token=%s", silent.Index, token), f.get("token/%s/audio/%d.m4s", token, silent.Index)} {
+		assert.Equal(t, "silence", response.header.Get(push.HeaderFallback))
+	}
 }

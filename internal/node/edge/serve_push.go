@@ -158,9 +158,9 @@ func (e *exchange) findEndReason(denial *failure) push.EndReason {
 	switch {
 	case denial == failureClosed:
 		return push.EndChannelClosed
-	case denial != nil:
+	case denial == failureUnauthorized:
 		return push.EndUnauthorized
-	case e.service.isStopping.Load():
+	case denial != nil || e.service.isStopping.Load():
 		return push.EndShutdown
 	}
 	return 0

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/mediatest"
 )
@@ -78,7 +77,7 @@ func TestWindowStopsAtBreaks(t *testing.T) {
 	timeline := newTimeline(8)
 	timeline.Entries[7].EndOfShow = true
 	text := renderText(t, media.TrackAudio, timeline.Entries)
-	assert.True(t, strings.HasSuffix(text, "#EXTINF:0.60000,\ns4294967297.m4s\n#EXT-X-ENDLIST\n"), text)
+	assert.True(t, strings.HasSuffix(text, "#EXTINF:0.60000,\ns4294967297.m4s?fallback=silence\n#EXT-X-ENDLIST\n"), text)
 	first := timeline.Next()
 	assert.Equal(t, []*media.IndexEntry{first}, SelectWindow(timeline.Entries, maxContentAge))
 
@@ -141,7 +140,7 @@ func TestAudioHasTheCommonDateAndDuration(t *testing.T) {
 	entries[4].Tracks[0].DurationTicks += 480
 	entries[5].Tracks[0].StartTicks += 480
 	assert.Contains(t, renderText(t, media.TrackAudio, entries),
-		"DURATION=0.21000,URI=\"4294967300.m4s\",INDEPENDENT=YES\n#EXTINF:1.00000,\ns4294967296.m4s\n#EXT-X-PROGRAM-DATE-TIME:2027-01-08T12:00:01.000Z\n")
+		"DURATION=0.21000,URI=\"4294967300.m4s?fallback=silence\",INDEPENDENT=YES\n#EXTINF:1.00000,\ns4294967296.m4s?fallback=silence\n#EXT-X-PROGRAM-DATE-TIME:2027-01-08T12:00:01.000Z\n")
 }
 
 func TestSequenceNumbersFitIn31BitsAndFollowGenerations(t *testing.T) {
@@ -153,8 +152,10 @@ func TestSequenceNumbersFitIn31BitsAndFollowGenerations(t *testing.T) {
 		assert.EqualValues(t, 2, CountSegmentsAfter(ToSequenceNumber(last)+2, last))
 		assert.Positive(t, CountSegmentsAfter(ToSequenceNumber(next), last))
 		assert.Negative(t, CountSegmentsAfter(ToSequenceNumber(last), next))
-		assert.True(t, StartsNextGeneration(ToSequenceNumber(next+3), last))
-		assert.False(t, StartsNextGeneration(ToSequenceNumber(last+3), last))
+		entry := &media.IndexEntry{Segment: last, CaptureTime: time.Unix(clockEpoch, 0).AddDate(1, 0, 0)}
+		next, _ = SelectFirstNumbers(next, entry.CaptureTime.Add(20*time.Second))
+		assert.True(t, StartsNextGeneration(ToSequenceNumber(next+3), entry))
+		assert.False(t, StartsNextGeneration(ToSequenceNumber(last+3), entry))
 	}
 }
 
@@ -182,16 +183,19 @@ func TestNewGenerationIncreasesTheDiscontinuitySequence(t *testing.T) {
 	}
 }
 
-func TestChannelThatIsCreatedAgainStartsFarFromAWrap(t *testing.T) {
-	for minGeneration := range uint32(100) {
-		first := SelectFirstGeneration(minGeneration)
-		assert.GreaterOrEqual(t, first, minGeneration)
-		assert.Greater(t, ToSequenceNumber(media.FirstIndex(first+16)), ToSequenceNumber(media.FirstIndex(first)), "from generation %d", minGeneration)
+func TestSequenceNumbersIncreaseInEveryGeneration(t *testing.T) {
+	// Each generation has two segments and two discontinuities a second, and the next starts at once.
+	entry := &media.IndexEntry{CaptureTime: time.Unix(clockEpoch, 0)}
+	for generation := uint32(1); generation < 5000; generation++ {
+		lastSequence, lastDiscontinuity := ToSequenceNumber(entry.Segment), toDiscontinuitySequence(entry)
+		entry.Index = media.FirstIndex(generation)
+		entry.Segment, entry.DiscontinuitySequence = SelectFirstNumbers(entry.Index, entry.CaptureTime)
+		require.Equal(t, generation, media.GenerationOf(entry.Segment))
+		require.Greater(t, ToSequenceNumber(entry.Segment), lastSequence, "generation %d", generation)
+		require.Greater(t, toDiscontinuitySequence(entry), lastDiscontinuity, "generation %d", generation)
+		require.Less(t, max(ToSequenceNumber(entry.Segment), toDiscontinuitySequence(entry)), uint64(1<<31))
+		seconds := []uint64{1, 20, 86_400}[generation%3]
+		entry.Segment, entry.DiscontinuitySequence = entry.Segment+2*seconds, entry.DiscontinuitySequence+2*seconds
+		entry.CaptureTime = entry.CaptureTime.Add(time.Duration(seconds) * time.Second)
 	}
-}
-
-func TestMediaSequenceIncreasesAtThe32ndGeneration(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-4", func(t *testing.T) {
-		assert.Greater(t, ToSequenceNumber(media.FirstIndex(32)), ToSequenceNumber(media.FirstIndex(31)))
-	})
 }

@@ -1,7 +1,14 @@
 package hls
 
-import "github.com/sobel-market/livedge/internal/media"
+import (
+	"time"
 
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// A new generation cannot read the numbers of the one before it, and must exceed them.
+// Each of the first generations has its own range, in the lower half of the sequence
+// numbers. Every later one starts in the upper half, at a number that the clock gives.
 const (
 	// sequenceBits is the size of a media sequence number, because some players
 	// parse it as a signed 32-bit integer.
@@ -9,33 +16,52 @@ const (
 	// generationBits is the distance between the first numbers of two
 	// generations, which is two years of segments.
 	generationBits = 26
-	// generationPeriod is the number of generations after which sequence numbers wrap.
+	// generationPeriod is the number of generations after which the numbers of earlier releases wrap.
 	generationPeriod = 1 << (sequenceBits - generationBits)
-	// discontinuityBits is generationBits for discontinuity sequence numbers. It is
-	// smaller, because players use them as array indexes.
+	// discontinuityBits is generationBits for discontinuity sequence numbers.
 	discontinuityBits = 20
+
+	firstClockGeneration = generationPeriod / 2
+	minClockNumber       = firstClockGeneration << generationBits
+	// clockNumbersPerSecond exceeds the rate of segments. The numbers wrap every 11 years from clockEpoch.
+	clockNumbersPerSecond = 3
+	// clockEpoch is 2027-01-01, in Unix seconds.
+	clockEpoch = 1_798_761_600
 )
 
-// ToSequenceNumber returns the media sequence number of an IndexEntry.Segment.
-// It increases across generations, and wraps to 0 at every 32nd. A sequence
-// number maps to itself.
-func ToSequenceNumber(segment uint64) uint64 {
-	generation := media.GenerationOf(segment)
-	return (uint64(generation)<<generationBits + segment - media.FirstIndex(generation)) % (1 << sequenceBits)
+func toClockNumber(captureTime time.Time) uint64 {
+	return minClockNumber + uint64(max(captureTime.Unix()-clockEpoch, 0))*clockNumbersPerSecond%minClockNumber
 }
 
-// SelectFirstGeneration returns the generation, from minGeneration on, in which a channel starts.
-// It leaves the channel at least half of the generations between two wraps of ToSequenceNumber.
-func SelectFirstGeneration(minGeneration uint32) uint32 {
-	if remaining := generationPeriod - minGeneration%generationPeriod; remaining <= generationPeriod/2 {
-		return minGeneration + remaining
+// SelectFirstNumbers returns the Segment and DiscontinuitySequence of an entry
+// at index and captureTime that follows no known entry of its generation.
+func SelectFirstNumbers(index uint64, captureTime time.Time) (segment, discontinuitySequence uint64) {
+	generation := media.GenerationOf(index)
+	if generation < firstClockGeneration {
+		// No earlier segment of the generation has a number as large as its first unused index.
+		return index, 0
 	}
-	return minGeneration
+	number := toClockNumber(captureTime)
+	return media.FirstIndex(generation) + number, number
+}
+
+// ToSequenceNumber returns the media sequence number of an IndexEntry.Segment.
+// It increases across generations. A sequence number maps to itself.
+func ToSequenceNumber(segment uint64) uint64 {
+	generation := media.GenerationOf(segment)
+	number := segment - media.FirstIndex(generation)
+	if number < minClockNumber {
+		number += uint64(generation) << generationBits
+	}
+	return number % (1 << sequenceBits)
 }
 
 // toDiscontinuitySequence returns the discontinuity sequence number of entry. It
 // increases across generations, because each has a timeline that starts at 0.
 func toDiscontinuitySequence(entry *media.IndexEntry) uint64 {
+	if entry.DiscontinuitySequence >= minClockNumber {
+		return entry.DiscontinuitySequence
+	}
 	return uint64(media.GenerationOf(entry.Index)%generationPeriod)<<discontinuityBits + entry.DiscontinuitySequence
 }
 
@@ -54,9 +80,10 @@ func CountSegmentsAfter(sequenceNumber, segment uint64) int64 {
 	}
 }
 
-// StartsNextGeneration reports whether sequenceNumber is among the first of the generation after that of segment.
-func StartsNextGeneration(sequenceNumber, segment uint64) bool {
+// StartsNextGeneration reports whether sequenceNumber is among the first of a generation that begins after entry.
+func StartsNextGeneration(sequenceNumber uint64, entry *media.IndexEntry) bool {
 	const maxSegmentCount = 1000
-	distance := CountSegmentsAfter(sequenceNumber, media.FirstIndex(media.GenerationOf(segment)+1))
+	first, _ := SelectFirstNumbers(media.FirstIndex(media.GenerationOf(entry.Segment)+1), entry.CaptureTime)
+	distance := CountSegmentsAfter(sequenceNumber, first)
 	return 0 <= distance && distance < maxSegmentCount
 }

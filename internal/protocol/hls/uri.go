@@ -26,6 +26,8 @@ const (
 	InitSuffix = ".mp4"
 	// FallbackQuery allows the slate in place of video that the site lacks.
 	FallbackQuery = "fallback=slate"
+	// SilenceQuery allows silence in place of audio that did not reach the origin in time.
+	SilenceQuery = "fallback=silence"
 	// SlateParameter, on MultivariantName, adds the slate as the lowest variant.
 	SlateParameter = "slate"
 )
@@ -52,9 +54,16 @@ func formatInitName(version uint32) string {
 
 // appendMediaName appends the listed URI of a part or a segment of track.
 func appendMediaName(text []byte, track media.Track, prefix string, number uint64) []byte {
-	text = append(strconv.AppendUint(append(text, prefix...), number, 10), MediaSuffix...)
-	if track.IsVideo() {
-		text = append(text, "?"+FallbackQuery...)
+	return append(append(strconv.AppendUint(append(text, prefix...), number, 10), MediaSuffix...), GetListedQuery(track)...)
+}
+
+// GetListedQuery returns the query, with its question mark, that playlists add to the canonical URIs of track.
+func GetListedQuery(track media.Track) string {
+	switch {
+	case track.IsVideo():
+		return "?" + FallbackQuery
+	case track == media.TrackAudio:
+		return "?" + SilenceQuery
 	}
-	return text
+	return ""
 }
