@@ -28,8 +28,7 @@ var (
 	// ErrViewerUnknownChannel means that the edges do not know the channel.
 	ErrViewerUnknownChannel = errors.New("unknown channel")
 
-	errShowEnded    = errors.New("show ended")
-	errNoAudioTrack = errors.New("ProtocolHLS needs a channel with an audio track")
+	errShowEnded = errors.New("show ended")
 )
 
 const (
@@ -81,8 +80,9 @@ type Viewer struct {
 	isInOutage bool
 	// audioDrift is the error that DisableAudioClock has accumulated.
 	audioDrift time.Duration
-	// showEnded is true once the last part has arrived.
-	showEnded bool
+	// showEnded is true once no further part will arrive, and hasLastEntry if the viewer has the show's last entry.
+	showEnded, hasLastEntry bool
+	isRecoveringEvents      bool
 }
 
 // NewViewer validates options and returns a Viewer that has not joined yet.
@@ -130,8 +130,8 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 
 // Run joins the channel and plays it until ctx is done or the show ends, and
 // then returns nil. It retries refusals and network errors, and returns an error
-// only if the edges reject the channel or the token, or if ProtocolHLS finds no
-// audio track. No callback follows its return. It may be called once.
+// only if the edges reject the channel or the token. No callback follows its
+// return. It may be called once.
 func (v *Viewer) Run(parent context.Context) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
@@ -190,12 +190,13 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 		v.ladder.StartPlayout()
 	}
 	if len(v.events.pending) > 0 {
-		v.events.release(v.buffer.FindCaptureTime(now))
+		v.events.release(now, v.buffer.FindCaptureTime(now))
 	}
+	v.startEventRecovery()
 	next := now + idleTickInterval
 	switch {
-	case v.showEnded && v.buffer.IsEmpty():
-		v.events.release(math.MaxInt64)
+	case v.showEnded && v.buffer.IsEmpty() && !v.events.isHolding(now):
+		v.events.release(now, math.MaxInt64)
 		v.stop(errShowEnded)
 		return
 	case !v.showEnded:

@@ -3,11 +3,26 @@ package client
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"time"
 )
 
-// eventMemory is longer than any playlist lists an event.
-const eventMemory = time.Minute
+const (
+	// eventMemory is longer than any playlist lists an event.
+	eventMemory = time.Minute
+	// maxEventHold is how long the events after a hole wait for the next page of its events.
+	maxEventHold = 2500 * time.Millisecond
+)
+
+// entryPosition is an entry's index and its capture time on the cluster's clock.
+type entryPosition struct {
+	index       uint64
+	captureTime time.Time
+}
+
+// entryHole is the entries between two positions, which the viewer has not
+// received. before.captureTime is zero if the hole reaches the end of the show.
+type entryHole struct{ after, before entryPosition }
 
 // eventQueue holds timed events until playout reaches them.
 type eventQueue struct {
@@ -17,34 +32,64 @@ type eventQueue struct {
 	// seen has the capture time of each recent event, by ID.
 	seen     map[string]time.Duration
 	prunedAt time.Duration
+	// newest is the last entry whose events have arrived, and has no captureTime before the first.
+	newest entryPosition
+	// holes await their events, oldest first. The events after them are held until holdTime.
+	holes    []entryHole
+	holdTime time.Duration
 }
 
 type pendingEvent struct {
 	TimedEvent
 	captured time.Duration
+	// index orders the event relative to the holes.
+	index uint64
 }
 
-// add ignores a repetition. A playlist repeats its events, and a new generation
-// repeats one whose request was retried after every copy of it had been lost.
+// observeEntries precedes the add of the events of the consecutive entries from first to last.
+func (q *eventQueue) observeEntries(now time.Duration, first, last entryPosition) {
+	hasNewest := !q.newest.captureTime.IsZero()
+	if hasNewest && first.index > q.newest.index+1 && q.deliver != nil {
+		q.holes, q.holdTime = append(q.holes, entryHole{q.newest, first}), now+maxEventHold
+	}
+	if !hasNewest || last.index > q.newest.index {
+		q.newest = last
+	}
+}
+
+// add takes an event of the newest entries.
 func (q *eventQueue) add(now time.Duration, event TimedEvent, captured time.Duration) {
-	if seenTime, isSeen := q.seen[event.ID]; q.deliver == nil || isSeen && now-seenTime <= eventMemory {
+	q.insert(now, pendingEvent{event, captured, q.newest.index})
+}
+
+// insert ignores a repetition. A playlist repeats its events, and a new generation
+// repeats one whose request was retried after every copy of it had been lost.
+func (q *eventQueue) insert(now time.Duration, event pendingEvent) {
+	if seenTime, isSeen := q.seen[event.ID]; q.deliver == nil || isSeen && (event.captured-seenTime).Abs() <= eventMemory {
 		return
 	}
-	if now-q.prunedAt > eventMemory {
+	if now-q.prunedAt > eventMemory && len(q.holes) == 0 {
 		maps.DeleteFunc(q.seen, func(_ string, seenTime time.Duration) bool { return now-seenTime > eventMemory })
 		q.prunedAt = now
 	}
 	if q.seen == nil {
 		q.seen = map[string]time.Duration{}
 	}
-	q.seen[event.ID] = captured
+	q.seen[event.ID] = event.captured
 	event.Data = bytes.Clone(event.Data) // It aliases a pooled or shared buffer.
-	q.pending = append(q.pending, pendingEvent{event, captured})
+	position := len(q.pending)
+	for position > 0 && q.pending[position-1].index > event.index {
+		position--
+	}
+	q.pending = slices.Insert(q.pending, position, event)
 }
 
+// isHolding reports whether the events after the first hole still wait for it.
+func (q *eventQueue) isHolding(now time.Duration) bool { return len(q.holes) > 0 && now < q.holdTime }
+
 // release delivers the events that were captured by playing.
-func (q *eventQueue) release(playing time.Duration) {
-	for len(q.pending) > 0 && q.pending[0].captured <= playing {
+func (q *eventQueue) release(now, playing time.Duration) {
+	for len(q.pending) > 0 && q.pending[0].captured <= playing && (!q.isHolding(now) || q.pending[0].index <= q.holes[0].after.index) {
 		q.deliver(q.pending[0].TimedEvent)
 		q.pending = q.pending[1:]
 	}

@@ -14,6 +14,6 @@ func TestEventIsDeliveredOnceUntilItsIDIsReused(t *testing.T) {
 	for _, now := range []time.Duration{0, 3 * time.Second, 5 * time.Minute} {
 		queue.add(now, TimedEvent{ID: "bid", Time: now}, now)
 	}
-	queue.release(math.MaxInt64)
+	queue.release(0, math.MaxInt64)
 	assert.Equal(t, []time.Duration{0, 5 * time.Minute}, times)
 }

@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +51,10 @@ type mockShow struct {
 	edges         map[string]*mockEdge
 	// handshakeDelay is added to each dial, in ns.
 	handshakeDelay atomic.Int64
+	// lacksPastEvents makes every request for events fail.
+	lacksPastEvents atomic.Bool
+	// The entries in the range noAudioIndexes have no audio track.
+	noAudioIndexes [2]uint64
 }
 
 // mockEdge serves a mockShow. A cut-off edge sends heartbeats but no media.
@@ -125,8 +131,13 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 			StartTicks: media.DurationToTicks(start, media.VideoTimescale), DurationTicks: media.DurationToTicks(mockPartDuration, media.VideoTimescale),
 		})
 	}
-	if index >= s.topTrackIndex {
-		entry.DiscontinuitySequence = 1
+	for _, boundary := range []uint64{s.topTrackIndex, s.noAudioIndexes[0], s.noAudioIndexes[1]} {
+		if index >= boundary {
+			entry.DiscontinuitySequence++
+		}
+	}
+	if s.noAudioIndexes[0] <= index && index < s.noAudioIndexes[1] {
+		entry.Tracks = entry.Tracks[1:]
 	}
 	if index%mockEventInterval == 0 {
 		entry.Events = []media.Event{{ID: strconv.FormatUint(index, 10), Type: "bid", Time: start + mockPartDuration/2, Data: []byte("{}")}}
@@ -135,7 +146,7 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 }
 
 func (s *mockShow) buildPart(track media.Track, index uint64) []byte {
-	timing, _ := s.buildEntry(index).FindTrack(track)
+	timing, _ := hls.FindTrack(s.buildEntry(index), track)
 	size := mockBitrates[track] / 8 / mockPartsPerSegment
 	if track.IsVideo() {
 		// A keyframe makes its part 1.5 times as large as the others.
@@ -212,6 +223,12 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 			return
 		}
 		body, _ = json.Marshal(e.buildSession())
+	case path[0] == "events":
+		if e.show.lacksPastEvents.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		body, _ = json.Marshal(e.buildEventPage(query))
 	case path[0] == "push":
 		parsed, _ := push.ParseRequest(query)
 		e.servePush(request.Context(), writer, parsed)
@@ -223,7 +240,11 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		for index := e.findNewestIndex() - 25; index <= e.findNewestIndex() && (index <= e.show.lastIndex || e.show.lastIndex == 0); index++ {
 			entries = append(entries, e.show.buildEntry(index))
 		}
-		playlist, _ := hls.Render(track, hls.SelectWindow(entries, 6*time.Second))
+		playlist, isListed := hls.Render(track, hls.SelectWindow(entries, 6*time.Second))
+		if !isListed {
+			writer.WriteHeader(map[bool]int{false: http.StatusNotFound, true: http.StatusGone}[len(entries) == 0])
+			return
+		}
 		writer.Header().Set("Content-Encoding", "gzip")
 		if e.isWithdrawn(track) {
 			writer.Header().Set(push.HeaderWithdrawn, "1")
@@ -242,6 +263,28 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	}
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = writer.Write(body)
+}
+
+// buildEventPage covers at most 20 entries.
+func (e *mockEdge) buildEventPage(query url.Values) (page push.EventPage) {
+	from, _ := strconv.ParseInt(query.Get("from_us"), 10, 64)
+	to, err := strconv.ParseInt(query.Get("to_us"), 10, 64)
+	if err != nil {
+		to = time.Now().UnixMicro()
+	}
+	if end := from + 20*mockPartDuration.Microseconds(); end < to {
+		to, page.NextMicroseconds = end, end
+	}
+	for index := uint64(0); index <= cmp.Or(e.show.lastIndex, e.findNewestIndex()); index += mockEventInterval {
+		if entry := e.show.buildEntry(index); from <= entry.CaptureTime.UnixMicro() && entry.CaptureTime.UnixMicro() < to {
+			event := entry.Events[0]
+			page.Events = append(page.Events, push.PastEvent{
+				Index: index, ID: event.ID, Type: event.Type, Data: event.Data,
+				ProgramTimeMicroseconds: e.show.start.Add(event.Time).UnixMicro(), PositionNanoseconds: int64(event.Time),
+			})
+		}
+	}
+	return page
 }
 
 func (e *mockEdge) isWithdrawn(track media.Track) bool {
@@ -317,6 +360,10 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 	if index+mockWindow < e.findNewestIndex() && !e.isSilent.Load() {
 		send(push.Gap{Track: media.TrackIndex, From: index, To: e.findNewestIndex() - mockWindow, Cause: push.CauseExpired})
 		index = e.findNewestIndex() - mockWindow
+	}
+	if e.show.lastIndex != 0 && index > e.show.lastIndex {
+		send(push.End{Reason: push.EndOfShow})
+		return
 	}
 	for hasMoved, wasReduced := false, false; e.waitForPart(ctx, index, sendStatus); index++ {
 		if delay := e.partDelay.Load(); delay > 0 {

@@ -153,7 +153,9 @@ func (r *hlsReader) requestNextPart(hinted bool, captureTime time.Time) {
 func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Response, body []byte) (err error) {
 	switch request.kind {
 	case ViewerRequestInit:
-		r.viewer.reportInit(r.stream, r.track, body)
+		if r.track != media.TrackSlate {
+			r.viewer.reportInit(r.stream, r.track, body)
+		}
 		r.timescale, err = scan.ReadTimescale(body)
 		return err
 	case ViewerRequestPart:
@@ -256,9 +258,19 @@ func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
 			}
 		}
 	}
-	if !stream.audio || viewer.lastAudio.End == 0 {
+	if stream.audio {
+		r.addEvents(now)
+	}
+}
+
+// addEvents queues the events of the last playlist. Their positions on the timeline need a part first.
+func (r *hlsReader) addEvents(now time.Duration) {
+	viewer, first, last := r.viewer, r.playlist.Parts[0], r.playlist.Parts[len(r.playlist.Parts)-1]
+	if viewer.lastAudio.End == 0 {
 		return
 	}
+	viewer.hasLastEntry = r.playlist.Ended
+	viewer.events.observeEntries(now, entryPosition{first.Index, first.CaptureTime}, entryPosition{last.Index, last.CaptureTime})
 	for _, event := range r.playlist.Events {
 		captured := viewer.clock.ToLocal(event.CaptureTime)
 		eventTime := viewer.lastAudio.Start + captured - viewer.lastAudio.Captured
@@ -277,6 +289,10 @@ func (r *hlsReader) handlePart(request hlsRequest, response *httpconn.Response, 
 		viewer.update(stream, func(now time.Duration) { viewer.handleVideo(now, stream, &part) })
 		return nil
 	}
+	if r.track == media.TrackSlate {
+		// The slate stands for an entry, which is too small to limit a probe.
+		part.Data, part.timing.Track, part.transfer = nil, media.TrackIndex, transfer{byteCount: push.MaxMessageSize}
+	}
 	listed, isListed := r.playlist.Find(request.index)
 	if isListed {
 		request.captureTime = listed.CaptureTime
@@ -291,7 +307,10 @@ func (r *hlsReader) handlePart(request hlsRequest, response *httpconn.Response, 
 			viewer.discontinuitySequence = listed.DiscontinuitySequence
 		}
 		part.timing.Captured = viewer.clock.ToLocal(request.captureTime)
-		viewer.handleAudio(now, stream, &part)
+		isFirstPart := viewer.lastAudio.End == 0
+		if viewer.handleAudio(now, stream, &part); isFirstPart {
+			r.addEvents(now)
+		}
 	})
 	return nil
 }

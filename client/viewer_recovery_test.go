@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"net/http"
-	"strconv"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 )
@@ -116,24 +114,6 @@ func TestViewerDefersAMoveOnANewStream(t *testing.T) {
 		v.finish(2 * time.Second)
 		assert.Equal(t, dialCount+1, edge.dialCount.Load())
 	}, client.ProtocolPushSingle)
-}
-
-func TestViewerGetsTheEventsOfALongOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-8", func(t *testing.T) {
-		testProtocols(t, func(t *testing.T, v *viewing) {
-			v.play(4 * time.Second)
-			v.lastMile.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
-			time.Sleep(10 * time.Second)
-			v.lastMile.SetProfile(newLastMileProfile(20))
-			v.finish(8 * time.Second)
-			firstIndex, _ := strconv.Atoi(v.eventIDs[0])
-			var expected []string
-			for position := range v.eventIDs {
-				expected = append(expected, strconv.Itoa(firstIndex+position*mockEventInterval))
-			}
-			assert.Equal(t, expected, v.eventIDs)
-		}, client.ProtocolPush)
-	})
 }
 
 func TestViewerKeepsAConnectionWhoseHandshakeWasSlow(t *testing.T) {

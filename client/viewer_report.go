@@ -2,11 +2,8 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
 	"time"
 
@@ -68,13 +65,7 @@ func (r *requester) sendReport(ctx context.Context, conn *httpconn.Conn, edgeURL
 			return schedule, nil
 		}
 	}
-	conn.QueueGet(r.channelPath, "report?CMCD=", url.QueryEscape(cmcd))
-	response, err := conn.ReadResponse()
-	var body []byte
-	if err == nil {
-		body, err = io.ReadAll(io.LimitReader(response, maxSessionSize))
-	}
-	if err != nil || response.Status != http.StatusOK || json.Unmarshal(body, &schedule) != nil {
+	if r.fetchJSON(conn, "report?CMCD="+url.QueryEscape(cmcd), maxSessionSize, &schedule) != nil {
 		conn.Close()
 		return schedule, nil
 	}

@@ -145,6 +145,23 @@ func (r *requester) report(ctx context.Context, report ViewerResponse) {
 	r.onResponse(report)
 }
 
+// fetchJSON requests target, which is relative to the channel, and decodes a 200 into value. It reports nothing.
+func (r *requester) fetchJSON(conn *httpconn.Conn, target string, maxSize int64, value any) error {
+	conn.QueueGet(r.channelPath, target)
+	response, err := conn.ReadResponse()
+	if err != nil {
+		return err
+	}
+	if response.Status != http.StatusOK {
+		return &statusError{ViewerResponse{EdgeURL: conn.BaseURL, Status: response.Status}}
+	}
+	body, err := io.ReadAll(io.LimitReader(response, maxSize))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, value)
+}
+
 // timedSession is a session document with its clock sample.
 type timedSession struct {
 	push.Session

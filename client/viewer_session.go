@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"strconv"
 	"time"
 
@@ -45,11 +44,6 @@ type trackChange struct {
 	time  time.Duration
 }
 
-// lacksRequiredAudio reports whether session has no audio track although the protocol needs one.
-func (v *Viewer) lacksRequiredAudio(session *push.Session) bool {
-	return v.options.Protocol == ProtocolHLS && !slices.ContainsFunc(session.Tracks, func(track push.Track) bool { return track.Name == media.TrackAudio })
-}
-
 // start joins the channel, and starts playing at the edge that admits the viewer.
 func (v *Viewer) start(ctx context.Context) error {
 	if v.options.Protocol != ProtocolPushSingle {
@@ -58,9 +52,6 @@ func (v *Viewer) start(ctx context.Context) error {
 	session, err := v.requester.join(ctx, v.options.EdgeURLs, v.options.AcceptSteering)
 	if err != nil {
 		return err
-	}
-	if v.lacksRequiredAudio(&session.Session) {
-		return errNoAudioTrack
 	}
 	v.mutex.Lock()
 	v.ctx, v.route.edge = ctx, session.Edge
@@ -90,10 +81,15 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 	if len(v.route.alternates) == 0 || now-v.timelyAudioTime < failover.SilenceTimeout {
 		v.route.alternates = session.Alternates
 	}
+	v.buffer.Pacer.Budget = time.Duration(session.BudgetMilliseconds) * time.Millisecond
+	v.applyTracks(now, session)
+	v.setDegraded(session.State == push.StateDegraded)
+}
+
+func (v *Viewer) applyTracks(now time.Duration, session *push.Session) {
 	if v.trackChange != nil && len(session.Tracks) > 0 && session.Position != nil && session.Position.Index >= v.trackChange.index {
 		v.trackChange = nil
 	}
-	v.buffer.Pacer.Budget = time.Duration(session.BudgetMilliseconds) * time.Millisecond
 	if len(session.Tracks) > 0 {
 		v.bitrates, v.available = [media.TrackCount]int{}, 0
 	}
@@ -103,7 +99,18 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 		}
 	}
 	v.updateRenditions(now)
-	v.setDegraded(session.State == push.StateDegraded)
+	v.streams.close(func(stream *viewerStream) bool {
+		return stream.video == noVideo && stream.clockTrack != v.selectClockTrack()
+	})
+}
+
+// selectClockTrack returns the track of a stream without video. LL-HLS has no entries, so
+// the slate, which never waits for the host's video, is the clock of a channel without audio.
+func (v *Viewer) selectClockTrack() Track {
+	if v.options.Protocol == ProtocolHLS && v.bitrates[media.TrackAudio] == 0 {
+		return media.TrackSlate
+	}
+	return media.TrackAudio
 }
 
 // startBackgroundRequests starts a session refresh, a spare connection or a probe when one is due.
@@ -153,11 +160,12 @@ func (v *Viewer) refreshSession(conn *httpconn.Conn, edgeURL, target string) {
 		case isFinal && errors.Is(err, ErrViewerUnknownChannel) && v.buffer.IsEmpty():
 			v.stop(err)
 		case err != nil:
-		case len(session.Tracks) > 0 && v.lacksRequiredAudio(&session.Session):
-			v.stop(errNoAudioTrack)
 		default:
 			if v.observeClockSample(session); v.route.edge.URL == edgeURL {
 				v.applySession(now, &session.Session)
+			} else if v.trackChange != nil {
+				// Every edge answers 404 for a removed track, so the viewer keeps changing edges.
+				v.applyTracks(now, &session.Session)
 			}
 		}
 	})

@@ -43,7 +43,9 @@ type viewerStream struct {
 	streamTracks
 	edge    push.Edge
 	request push.Request
-	cancel  context.CancelFunc
+	// clockTrack is the result of selectClockTrack when the stream opened.
+	clockTrack Track
+	cancel     context.CancelFunc
 	// meter belongs to the stream's goroutine. Viewer.mutex guards the remaining fields.
 	meter transferMeter
 	role  streamRole
@@ -153,6 +155,7 @@ func (v *Viewer) openStream(now time.Duration, edge push.Edge, tracks streamTrac
 	ctx, cancel := context.WithCancel(v.ctx)
 	stream := &viewerStream{
 		streamTracks: tracks, edge: edge, request: v.buildRequest(now, tracks), cancel: cancel, role: role, roleTime: now, messageTime: now,
+		clockTrack: v.selectClockTrack(),
 	}
 	if stream.skipCause = ViewerGapLadderStep; v.buffer.HasStarted() && v.buffer.IsEmpty() {
 		stream.skipCause = ViewerGapViewerOutage
@@ -179,7 +182,7 @@ func (v *Viewer) runStream(ctx context.Context, stream *viewerStream, conn *http
 		EdgeURL: stream.edge.URL, Kind: ViewerRequestPush, Track: stream.video, Index: stream.request.From, Reconnect: true, Requested: time.Now(),
 	}
 	if stream.video == noVideo {
-		report.Track = media.TrackAudio
+		report.Track = stream.clockTrack
 	}
 	if v.options.Protocol == ProtocolHLS {
 		report.Kind = ViewerRequestPlaylist
@@ -208,7 +211,7 @@ func (v *Viewer) handleStreamEnd(now time.Duration, stream *viewerStream, err er
 	case errors.Is(err, ErrViewerUnauthorized) && v.route.isRejectionFinal(now, stream.edge.URL):
 		v.stop(err)
 	case errors.Is(err, errShowEnded) && stream.audio && stream.role == roleActive:
-		v.showEnded = true
+		v.observeShowEnd(now)
 	case stream.role != roleActive:
 	case stream.audio || stream.edge.URL != v.route.edge.URL:
 		v.handleEdgeFailure(now, stream.edge)

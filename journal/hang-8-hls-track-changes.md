@@ -6,6 +6,6 @@ The player and edge testers, both models, found silent or frozen viewers after a
 
 **Fix.** A discontinuity or a 404 makes both players request the session until it covers that index. `auto` requests it while push is silent, and changes protocol 2.5 s after an answer.
 
-**Cost.** One session request for each LL-HLS viewer and discontinuity. The Go viewer over LL-HLS returns an error when the audio track is removed, as it does at a join. A proxy with a small buffer still causes no fallback.
+**Cost.** One session request for each LL-HLS viewer and discontinuity. A proxy with a small buffer still causes no fallback.
 
 **Tests.** `TestViewerFindsANewRenditionOverHLS` and `player/test/player.test.ts`.

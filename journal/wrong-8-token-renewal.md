@@ -6,8 +6,6 @@ The player tester, a model, found lost and repeated bids at each `load` with a n
 
 **Fix.** A new token renews the streams in place. A rejoin of the same channel keeps the events, and requests entries from its last index.
 
-**Open.** Events that leave the edge's live window during an outage or a pause are still missed, since no live URL returns them. A fix needs a change of protocol, which was not attempted. `TestViewerGetsTheEventsOfALongOutage` is its expected failure.
-
 **Cost.** A rejoin downloads some audio that it does not play.
 
-**Tests.** `player/test/player.test.ts`.
+**Tests.** `player/test/player.test.ts`. [Long outages](wrong-8-long-outage.md) needed another fix.

@@ -1,35 +1,118 @@
-import type { TimedEvent } from "./protocol.js";
+// client/viewer_events.go and client/viewer_event_recovery.go follow the same rules. Times are in ms.
+import { addJitter } from "./failover.js";
+import { decodeBase64 } from "./fmp4.js";
+import { decodeEventData, type EventPage, type TimedEvent } from "./protocol.js";
+import { StatusError } from "./stream.js";
 
 /** Longer than any playlist lists an event or any reconnect repeats one, and shorter than an ID is reserved. */
 const EVENT_MEMORY = 60_000;
+/** How far back an edge returns events. */
+export const MAX_EVENT_AGE = 300_000;
+/** How long the events after a hole wait for the next page of its events. */
+const MAX_EVENT_HOLD = 2500;
+const MIN_RETRY_DELAY = 100;
+const MAX_RETRY_DELAY = 5000;
 
-/** Holds the timed events of a channel until playout reaches them. */
+export interface EntryPosition {
+  index: number;
+  captureTime: number;
+}
+
+/** The entries between two indexes, which the player has not received. toTime is Infinity at the end of a show. */
+interface Hole {
+  afterIndex: number;
+  beforeIndex: number;
+  /** The from_us of the next page. */
+  fromMicroseconds: number;
+  toTime: number;
+  expiryTime: number;
+}
+
+/** Holds the timed events of a channel until playout reaches them, and requests those of the entries that were missed. */
 export class EventQueue {
-  #pending: TimedEvent[] = [];
-  /** The program time of each recent event, by ID, oldest first. */
+  /** index orders an event relative to the holes. */
+  readonly #pending: { event: TimedEvent; index: number }[] = [];
+  /** The program time of each recent event, by ID, in order of arrival. */
   readonly #seen = new Map<string, number>();
+  /** The last entry of the show whose events have arrived. */
+  #newest: EntryPosition | undefined;
+  #hasLastEntry = false;
+  /** The holes await their events, oldest first. The events after them are held until holdTime. */
+  readonly #holes: Hole[] = [];
+  #holdTime = 0;
+  /** No page is requested before requestTime. */
+  #requestTime = 0;
+  #failureCount = 0;
 
-  /** Adds event, unless it is a repetition. */
-  add(event: TimedEvent): void {
+  get isHolding(): boolean {
+    return this.#holes.length > 0 && performance.now() < this.#holdTime;
+  }
+
+  /** Precedes the add of the events of the consecutive entries from first to last. */
+  observeEntries(first: EntryPosition, last: EntryPosition, endsShow: boolean): void {
+    this.#addHole(first);
+    if (last.index >= (this.#newest?.index ?? 0)) [this.#newest, this.#hasLastEntry] = [last, endsShow];
+  }
+
+  /** Records that no further entry of the show will arrive. The player may have missed the last ones. */
+  observeShowEnd(): void {
+    if (!this.#hasLastEntry) this.#addHole({ index: Infinity, captureTime: Infinity });
+    this.#newest = undefined;
+  }
+
+  #addHole(before: EntryPosition): void {
+    if (!this.#newest || before.index <= this.#newest.index + 1) return;
+    const now = performance.now();
+    this.#holes.push({
+      afterIndex: this.#newest.index,
+      beforeIndex: before.index,
+      fromMicroseconds: Math.floor(this.#newest.captureTime * 1000),
+      toTime: before.captureTime,
+      expiryTime: now + MAX_EVENT_AGE,
+    });
+    this.#holdTime = now + MAX_EVENT_HOLD;
+  }
+
+  /** Adds event, unless it is a repetition. By default it is of the newest entries. */
+  add(event: TimedEvent, index = this.#newest?.index ?? 0): void {
     for (const [id, programTime] of this.#seen) {
       if (event.programTime - programTime <= EVENT_MEMORY) break;
       this.#seen.delete(id);
     }
     if (this.#seen.has(event.id)) return;
     this.#seen.set(event.id, event.programTime);
-    this.#pending.push(event);
+    this.#pending.splice(this.#pending.findLastIndex((other) => other.index <= index) + 1, 0, { event, index });
+  }
+
+  /** Requests the next page of the first hole, if that is due. The hole is given up if an edge refuses the request. */
+  async recover(fetchPage: (query: string) => Promise<EventPage>): Promise<void> {
+    const [hole] = this.#holes;
+    if (!hole || performance.now() < this.#requestTime) return;
+    this.#requestTime = Infinity;
+    try {
+      const end = Number.isFinite(hole.toTime) ? `&to_us=${Math.ceil(hole.toTime * 1000)}` : "";
+      const { events, next_us = 0 } = await fetchPage(`from_us=${hole.fromMicroseconds}${end}`);
+      for (const { index, id, type, program_time_us, data } of events) {
+        if (index <= hole.afterIndex || index >= hole.beforeIndex) continue;
+        const programTime = program_time_us / 1000;
+        this.add({ id, type, programTime, data: decodeEventData(decodeBase64(data ?? "")) }, hole.afterIndex);
+      }
+      if (next_us <= hole.fromMicroseconds) this.#holes.shift();
+      hole.fromMicroseconds = next_us;
+      [this.#holdTime, this.#requestTime, this.#failureCount] = [performance.now() + MAX_EVENT_HOLD, 0, 0];
+    } catch (error) {
+      const isRefusal = error instanceof StatusError && error.status < 500 && error.status !== 401;
+      if (isRefusal || performance.now() > hole.expiryTime) this.#holes.shift();
+      this.#requestTime = performance.now() + addJitter(Math.min(MIN_RETRY_DELAY * 2 ** this.#failureCount++, MAX_RETRY_DELAY));
+    }
   }
 
   /** Removes and yields the events up to programTime, in order. */
   *release(programTime: number): Generator<TimedEvent> {
-    for (let event = this.#pending[0]; event && event.programTime <= programTime; event = this.#pending[0]) {
+    for (let next = this.#pending[0]; next && next.event.programTime <= programTime; next = this.#pending[0]) {
+      if (this.isHolding && next.index > (this.#holes[0]?.afterIndex ?? Infinity)) return;
       this.#pending.shift();
-      yield event;
+      yield next.event;
     }
-  }
-
-  clear(): void {
-    this.#pending = [];
-    this.#seen.clear();
   }
 }

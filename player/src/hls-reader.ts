@@ -107,7 +107,7 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     if (video && response.headers.has("Livedge-Withdrawn")) sink.onWithdrawn();
     const moveUrl = response.headers.get("Livedge-Move");
     if (moveUrl) sink.onMove(moveUrl);
-    if (!video) events.forEach(sink.onEvent);
+    if (!video) sink.onEntries(first, last, ended, events);
     // Filler is independent too, so a run of independent parts says nothing.
     for (const [position, { index, independent }] of parts.entries()) {
       if (video && independent && parts[position - 1]?.independent === false) sink.onKeyframe(index);

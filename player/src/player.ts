@@ -1,11 +1,11 @@
 // The public API of the livedge browser player. docs/players.md describes it.
 import { ClusterClock } from "./clock.js";
-import { EventQueue } from "./event-queue.js";
+import { EventQueue, MAX_EVENT_AGE } from "./event-queue.js";
 import { addJitter } from "./failover.js";
 import { isSupported, Playout } from "./playout.js";
 import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
 import { Reporter } from "./reporter.js";
-import { type ChannelSource, explainJoinError, joinChannel, type LiveSession, sleep } from "./session.js";
+import { type ChannelSource, explainJoinError, fetchEventPage, joinChannel, type LiveSession, sleep } from "./session.js";
 import { StatusError } from "./stream.js";
 import { type Protocol, Viewer } from "./viewer.js";
 
@@ -16,8 +16,6 @@ const TICK_INTERVAL = 25;
 const PROGRESS_INTERVAL = 250;
 /** A rejoin waits this long if the previous viewing lasted less, so a permanent error cannot cause a busy loop. */
 const MIN_REJOIN_INTERVAL = 1000;
-/** A channel that is loaded again within this time continues its events. No edge repeats older ones. */
-const MAX_RESUME_DELAY = 10_000;
 
 export interface PlayerOptions {
   /** Base URLs of edge nodes, such as "https://edge.example". The player joins at the first one that answers. */
@@ -90,7 +88,7 @@ export class Player {
   /** What the next channel inherits from the last one. */
   #bandwidth = 0;
   #edgeUrls: string[];
-  readonly #events = new EventQueue();
+  #events = new EventQueue();
   #reportedState = "";
   #progressTime = 0;
   #hasStarved = false;
@@ -123,8 +121,8 @@ export class Player {
     }
     const isReconnect = previous !== undefined && this.#viewer !== undefined;
     this.#closeChannel();
-    if (!previous || performance.now() - this.#closeTime > MAX_RESUME_DELAY) {
-      this.#events.clear();
+    if (!previous || performance.now() - this.#closeTime > MAX_EVENT_AGE) {
+      this.#events = new EventQueue();
       this.#resumeIndex = Infinity;
     }
     this.#state = "joining";
@@ -184,16 +182,22 @@ export class Player {
       const reason = await this.#playSession(source, session, joinTime);
       if (reason instanceof StatusError && reason.status === 401) throw reason;
       isReconnect = !(reason instanceof StatusError);
-      // The end of a show plays out first.
-      if (!isReconnect) await sleep(this.#playout?.bufferLength ?? 0);
-      // The playhead stops short of a show's last events.
-      if (!isReconnect && !source.signal.aborted) this.#emitEvents(Infinity);
+      if (!isReconnect) await this.#finishShow(source.signal);
       source.signal.throwIfAborted();
       this.#closeSession();
       if (!isReconnect) this.#resumeIndex = Infinity;
       this.#state = isReconnect ? "hold" : "offline";
       if (performance.now() - joinTime < MIN_REJOIN_INTERVAL) await sleep(addJitter(MIN_REJOIN_INTERVAL));
     }
+  }
+
+  /** Lets the end of a show play out, and emits its last events, short of which the playhead stops. */
+  async #finishShow(signal: AbortSignal): Promise<void> {
+    signal.throwIfAborted();
+    this.#events.observeShowEnd();
+    await sleep(this.#playout?.bufferLength ?? 0);
+    while (this.#events.isHolding && !signal.aborted) await sleep(TICK_INTERVAL);
+    if (!signal.aborted) this.#emitEvents(Infinity);
   }
 
   /** Resolves with the reason for which the session cannot go on. */
@@ -221,7 +225,7 @@ export class Player {
         resumeIndex: this.#resumeIndex,
         maxBitrate: this.#options.maxBitrate,
         formatCmcd: () => this.#formatCmcd(source.channel),
-        onEvent: (event) => this.#events.add(event),
+        events: this.#events,
         onEnd,
       });
       this.#reporter = new Reporter(source, session);
@@ -250,13 +254,19 @@ export class Player {
   }
 
   #emitEvents(programTime: number): void {
-    for (const event of this.#events.release(programTime)) this.#emit("timedevent", event);
+    const events = this.#events;
+    for (const event of events.release(programTime)) {
+      this.#emit("timedevent", event);
+      if (events !== this.#events) return; // A listener has loaded another channel.
+    }
   }
 
   #update(): void {
     const now = performance.now();
     this.#viewer?.update(now);
-    const status = this.status;
+    const [status, source] = [this.status, this.#source];
+    const { edgeUrl } = status;
+    if (source && edgeUrl) this.#events.recover((query) => fetchEventPage(source, edgeUrl, query));
     if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
     this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;
     const stateKey = [status.state, status.rung, status.degraded, status.edgeUrl].join();

@@ -57,9 +57,16 @@ export interface TimedEvent {
   data: unknown;
 }
 
+/** The body of GET events. */
+export interface EventPage {
+  events: { index: number; id: string; type: string; program_time_us: number; data: string | null }[];
+  next_us?: number;
+}
+
 export interface Entry {
   index: number;
   hold: boolean;
+  endsShow: boolean;
   start: number;
   duration: number;
   captureTime: number;
@@ -146,7 +153,8 @@ class FieldReader {
 function readEntry(reader: FieldReader): Entry {
   const version = reader.readByte();
   if (version !== 1) throw new RangeError(`entry format version ${version} is not supported, expected 1`);
-  const hold = (reader.readByte() & 1) === 1;
+  const entryFlags = reader.readByte();
+  const [hold, endsShow] = [(entryFlags & 1) !== 0, (entryFlags & 2) !== 0];
   const index = reader.readVarint();
   for (let skipped = 0; skipped < 3; skipped++) reader.readVarint(); // Segment, part in segment, discontinuity.
   const start = reader.readSignedVarint() / 1e6;
@@ -174,7 +182,7 @@ function readEntry(reader: FieldReader): Entry {
     programTime: captureTime + reader.readSignedVarint() / 1e6 - start,
     data: decodeEventData(reader.readBytes()),
   }));
-  return { index, hold, start, duration, captureTime, tracks, bitrates: new Map(configs), events };
+  return { index, hold, endsShow, start, duration, captureTime, tracks, bitrates: new Map(configs), events };
 }
 
 function decodeMessage(type: number, body: Bytes): Message | undefined {

@@ -1,10 +1,12 @@
 import type { ClusterClock } from "./clock.js";
 import { type Attempt, Joiner } from "./failover.js";
-import { formatChannelUrl, formatTlsQuery, type Position, type Session } from "./protocol.js";
+import { type EventPage, formatChannelUrl, formatTlsQuery, type Position, type Session } from "./protocol.js";
 import { fetchOk, StatusError } from "./stream.js";
 
 /** Covers the 800 ms for which an edge waits for a cold channel, and two redirects. */
 const SESSION_TIMEOUT = 2500;
+/** Exceeds the 3 s for which an edge waits for the replicas. */
+const EVENT_PAGE_TIMEOUT = 5000;
 const STATUS_OUTCOMES: Record<number, Attempt["outcome"]> = { 401: "rejected", 404: "rejected", 410: "offline" };
 
 /** A channel and the means to reach it. */
@@ -46,6 +48,16 @@ export async function fetchSession(source: ChannelSource, edgeUrl: string, query
   // The edge's own URL may not be reachable from here, as behind a proxy.
   session.edge.url = response.redirected ? new URL(response.url).origin : edgeUrl;
   return session;
+}
+
+export async function fetchEventPage(
+  { channel, token, signal }: ChannelSource,
+  edgeUrl: string,
+  query: string,
+): Promise<EventPage> {
+  return (
+    await fetchOk(`${formatChannelUrl(edgeUrl, channel, token)}events?${query}`, limitSignal(signal, EVENT_PAGE_TIMEOUT))
+  ).json();
 }
 
 /**

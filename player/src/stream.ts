@@ -1,3 +1,4 @@
+import type { EntryPosition } from "./event-queue.js";
 import type { Init } from "./fmp4.js";
 import { MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
 import type { AudioPart, Part } from "./playout.js";
@@ -168,7 +169,8 @@ export interface StreamSink {
   onWithdrawn(): void;
   onKeyframe(index: number): void;
   onListed(position: PlaylistPosition): void;
-  onEvent(event: TimedEvent): void;
+  /** events are those of the consecutive entries from first to last. */
+  onEntries(first: EntryPosition, last: EntryPosition, endsShow: boolean, events: TimedEvent[]): void;
   /** transfer is absent for the entry of a channel without audio. */
   onAudio(part: AudioPart, transfer?: Transfer): void;
   onVideo(part: Part, transfer: Transfer): void;

@@ -1,5 +1,6 @@
 // One viewing of one timeline: takes parts from the router's streams, feeds the
 // ladder and passes decodable media to the playout. Times are in ms.
+import type { EventQueue } from "./event-queue.js";
 import { isRejectionFinal, SILENCE_TIMEOUT } from "./failover.js";
 import { readHls } from "./hls-reader.js";
 import { AUDIO_ONLY, Ladder, MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
@@ -11,7 +12,6 @@ import {
   formatChannelUrl,
   type Session,
   type SessionTrack,
-  type TimedEvent,
   TRACK_AUDIO,
   TRACK_NAMES,
   TRACK_VIDEO_0,
@@ -63,7 +63,7 @@ export interface ViewerOptions {
   resumeIndex: number;
   maxBitrate?: number | undefined;
   formatCmcd: () => string;
-  onEvent: (event: TimedEvent) => void;
+  events: EventQueue;
   /** The viewer cannot go on: the show ended (410), the token failed (401), or a new timeline needs a new join. */
   onEnd: (reason: unknown) => void;
 }
@@ -258,7 +258,7 @@ export class Viewer implements RouterHost {
   }
 
   #createSink(stream: Stream): StreamSink {
-    const { source, playout, onEvent } = this.#options;
+    const { source, playout, events } = this.#options;
     return {
       findCodec: (track) => this.tracks.find(({ name }) => name === TRACK_NAMES[track])?.codec ?? "",
       onState: (state) => {
@@ -284,7 +284,10 @@ export class Viewer implements RouterHost {
         this.#updateRenditions();
       },
       onKeyframe: (index) => this.#position.observeKeyframe(index),
-      onEvent,
+      onEntries: (first, last, endsShow, listed) => {
+        events.observeEntries(first, last, endsShow);
+        for (const event of listed) events.add(event);
+      },
       onAudio: (part, transfer = { byteCount: Infinity, duration: 0 }) => {
         this.ladder.observeAudio(transfer);
         this.#handleAudio(performance.now(), stream, part);

@@ -1,7 +1,7 @@
 // Edges that serve a show whose parts are a function of performance.now(). Each part has one event.
 import { encodeFiller, FILLER_INIT } from "../src/fmp4.js";
 import { PART_DURATION } from "../src/planner.js";
-import type { Edge, Session } from "../src/protocol.js";
+import type { Edge, EventPage, Session } from "../src/protocol.js";
 import { sleep } from "../src/session.js";
 
 const WINDOW_PARTS = 20;
@@ -19,11 +19,31 @@ function encodeVarint(value: number): number[] {
   return value < 128 ? [value] : [128 + (value % 128), ...encodeVarint(Math.floor(value / 128))];
 }
 
-/** Returns the push message of an entry without tracks or events. */
+/** Returns the push message of an entry without tracks. */
 function encodeEntry(index: number): Uint8Array {
   const [start, duration, captureTime] = [index * 1e6, 1e6, index * 1e3].map((value) => 2 * PART_DURATION * value);
-  const body = [1, 0, index, index, 0, 0, start, duration, captureTime, 0, 0, 0, 0].flatMap((value = 0) => encodeVarint(value));
+  const id = new TextEncoder().encode(String(index));
+  const event = [id.length, ...id, 0, start, 0];
+  const body = [1, 0, index, index, 0, 0, start, duration, captureTime, 0, 0, 0, 1, ...event].flatMap((value = 0) =>
+    encodeVarint(value),
+  );
   return Uint8Array.of(2, body.length, ...body);
+}
+
+/** Covers at most WINDOW_PARTS entries, up to lastIndex. */
+function buildEventPage(query: URLSearchParams, lastIndex: number): EventPage {
+  const partMicroseconds = PART_DURATION * 1000;
+  const first = Math.ceil(Number(query.get("from_us")) / partMicroseconds);
+  const end = Math.min(Math.ceil(Number(query.get("to_us") ?? Infinity) / partMicroseconds), lastIndex + 1);
+  const indexes = Array.from({ length: Math.min(end - first, WINDOW_PARTS) }, (_, offset) => first + offset);
+  const events = indexes.map((index) => ({
+    index,
+    id: String(index),
+    type: "",
+    program_time_us: index * partMicroseconds,
+    data: null,
+  }));
+  return end - first > WINDOW_PARTS ? { events, next_us: (first + WINDOW_PARTS) * partMicroseconds } : { events };
 }
 
 export class MockEdges {
@@ -32,6 +52,10 @@ export class MockEdges {
   readonly lastIndexes = new Map<string, number>();
   readonly requests: URL[] = [];
   isLive = true;
+  /** The show's last index. Requests for later media get 410. */
+  endIndex = Infinity;
+  /** Fails every request, and withholds the parts of open ones. */
+  isPartitioned = false;
   /** Withholds the bodies of push responses. */
   isBuffering = false;
   /** The index from which the session declares twice the audio bitrate. */
@@ -41,11 +65,15 @@ export class MockEdges {
     this.requests.push(url);
     await sleep(25);
     const [status, name = ""] = [this.rejections.get(url.host), url.pathname.split("/").at(-1)];
+    if (this.isPartitioned) throw new TypeError("network error");
     if (status) return new Response(null, { status });
     if (name === "session") return Response.json(this.#buildSession(url.host));
+    if (name === "events") return Response.json(buildEventPage(url.searchParams, this.endIndex));
+    if (findNewestIndex() > this.endIndex) return new Response(null, { status: 410 });
     if (name === "init.mp4") return new Response(FILLER_INIT.data);
     let index = Number.parseInt(url.searchParams.get("from") ?? url.searchParams.get("_HLS_msn") ?? name, 10);
     if (name === "push") {
+      index = Math.max(index, findNewestIndex() - WINDOW_PARTS);
       const pull = async (controller: ReadableStreamDefaultController) => {
         await this.#waitForPart(url.host, this.isBuffering ? Infinity : index, signal);
         controller.enqueue(encodeEntry(index++));
@@ -62,7 +90,7 @@ export class MockEdges {
   }
 
   async #waitForPart(site: string, index: number, signal: AbortSignal): Promise<void> {
-    while (this.#findLastIndex(site) < index && !signal.aborted) await sleep(25);
+    while ((this.isPartitioned || this.#findLastIndex(site) < index) && !signal.aborted) await sleep(25);
     signal.throwIfAborted();
   }
 

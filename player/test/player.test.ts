@@ -53,6 +53,35 @@ test("events continue after a short stop", async (context) => {
   assertCompleteEvents(eventIds);
 });
 
+for (const protocol of ["push", "hls"] as const) {
+  test(`events continue over ${protocol} after a long outage and a long stop`, async (context) => {
+    const { player, edges, eventIds, advanceTime } = await startPlayer(context, protocol);
+    edges.isPartitioned = true;
+    await advanceTime(15_000);
+    edges.isPartitioned = false;
+    await advanceTime(5000);
+    assertCompleteEvents(eventIds);
+    player.stop();
+    await advanceTime(70_000);
+    player.load("show", "first");
+    await advanceTime(5000);
+    assertCompleteEvents(eventIds);
+  });
+
+  test(`a show that ends during an outage has its last events over ${protocol}`, async (context) => {
+    const { edges, eventIds, advanceTime } = await startPlayer(context, protocol);
+    Object.assign(edges, { isPartitioned: true, isLive: false, endIndex: findNewestIndex() + 30 });
+    await advanceTime(15_000);
+    edges.isPartitioned = false;
+    await advanceTime(5000);
+    const [first = 0] = eventIds;
+    assert.deepEqual(
+      eventIds,
+      Array.from({ length: edges.endIndex - first + 1 }, (_, offset) => first + offset),
+    );
+  });
+}
+
 test("push continues from its last entry after a short stop", async (context) => {
   const { player, edges, advanceTime } = await startPlayer(context, "push");
   const nextIndex = findNewestIndex() + 1;

@@ -47,6 +47,7 @@ type channel struct {
 	renderMutex      sync.Mutex
 	subscriptionTime time.Time
 	showChecker      showChecker
+	events           eventCache
 
 	mutex        sync.Mutex // guards the fields below
 	subscription subscription

@@ -63,6 +63,7 @@ type requestState struct {
 	continuity    continuity
 	reload        reloadPosition
 	playerReport  plan.PlayerReport
+	eventRange    eventRange
 	// join is set on entry points, the steering manifest and playlists that accept a move.
 	join *joinRequest
 	push *pushStream
@@ -130,6 +131,8 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 		e.allowsSlate = string(slate) == "1"
 	case resourceReport:
 		return e.startReport(request)
+	case resourceEvents:
+		return e.eventRange.parse(request.Query, e.startTime)
 	case resourcePush:
 		return e.startPush(request.Query)
 	case resourcePlaylist:
@@ -253,6 +256,8 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 	case resourceReport:
 		e.sendReportSchedule(output)
 		return nil
+	case resourceEvents:
+		return e.pollEvents(output, current, now)
 	case resourceSteering:
 		e.sendSteering(output, current)
 		return nil

@@ -22,6 +22,7 @@ const (
 	resourceSegment
 	resourceInit
 	resourceReport
+	resourceEvents
 )
 
 // isEntryPoint reports whether viewers join at r.
@@ -71,7 +72,7 @@ func parseRoute(path []byte) (result route) {
 }
 
 var channelResources = map[string]resource{
-	"session": resourceSession, "push": resourcePush, "report": resourceReport,
+	"session": resourceSession, "push": resourcePush, "report": resourceReport, "events": resourceEvents,
 	hls.MultivariantName: resourceMultivariant, hls.AudioOnlyName: resourceAudioOnly, hls.SteeringName: resourceSteering,
 }
 

@@ -79,6 +79,9 @@ type Service struct {
 	// getShowStatus asks the origin or the replicas of a channel.
 	getShowStatus      func(ctx context.Context, env *service.Environment, channel string) (ingest.ShowStatus, error)
 	showCheckSemaphore chan struct{}
+	// listEventEntries asks the replicas of a channel.
+	listEventEntries   func(ctx context.Context, env *service.Environment, channel string, start time.Time) ([]media.IndexEntry, error)
+	eventReadSemaphore chan struct{}
 	// healthyCMSD and degradedCMSD are the values of CMSD-Dynamic (CTA-5006).
 	healthyCMSD, degradedCMSD *httpserver.Field
 	// coalescingTimeout is 0 if SafeguardWriteCoalescing is disabled.
@@ -151,6 +154,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 		cachesPlaylists: env.Config.Testing.IsDisabled(SafeguardPlaylistFreshness),
 		channels:        map[string]*channel{},
 		getShowStatus:   ingest.GetShowStatus, showCheckSemaphore: make(chan struct{}, maxConcurrentShowChecks),
+		listEventEntries: ingest.ListEventEntries, eventReadSemaphore: make(chan struct{}, maxConcurrentEventReads),
 	}
 	if !env.Config.Testing.IsDisabled(SafeguardWriteCoalescing) {
 		s.coalescingTimeout = coalescingTimeout

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// This file requests the events of the entries that the viewer has missed.
+
+const (
+	// eventPageTimeout exceeds the 3 s for which an edge waits for the replicas.
+	eventPageTimeout = 5 * time.Second
+	// The delay after a failure doubles from minRetryDelay to maxEventRetryDelay.
+	maxEventRetryDelay = 5 * time.Second
+)
+
+// observeShowEnd records that no further part will arrive. The viewer may have missed the last entries.
+func (v *Viewer) observeShowEnd(now time.Duration) {
+	if v.showEnded = true; !v.hasLastEntry {
+		end := entryPosition{index: math.MaxUint64}
+		v.events.observeEntries(now, end, entryPosition{})
+	}
+}
+
+// startEventRecovery runs recoverEvents if there is a hole and it is not running.
+func (v *Viewer) startEventRecovery() {
+	if len(v.events.holes) > 0 && !v.isRecoveringEvents {
+		v.isRecoveringEvents = true
+		hole, edgeURL := v.events.holes[0], v.route.edge.URL
+		v.goroutines.Go(func() { v.recoverEvents(hole, edgeURL) })
+	}
+}
+
+// recoverEvents queues the events of hole, which is the first, and removes it. It
+// gives up if an edge refuses the request, or after push.MaxEventAge of failures.
+func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
+	ctx, cancel := context.WithTimeout(v.ctx, push.MaxEventAge)
+	defer cancel()
+	defer v.update(nil, func(time.Duration) { v.events.holes, v.isRecoveringEvents = v.events.holes[1:], false })
+	from, delay := hole.after.captureTime.UnixMicro(), minRetryDelay
+	for ctx.Err() == nil {
+		page, err := v.requester.fetchEventPage(ctx, edgeURL, from, hole.before.captureTime)
+		if status, isStatus := errors.AsType[*statusError](err); isStatus && status.Status < http.StatusInternalServerError && status.Status != http.StatusUnauthorized {
+			return
+		}
+		if err != nil {
+			select {
+			case <-time.After(addJitter(delay)):
+			case <-ctx.Done():
+			}
+			delay = min(2*delay, maxEventRetryDelay)
+			v.update(nil, func(time.Duration) { edgeURL = v.route.edge.URL })
+			continue
+		}
+		v.update(nil, func(now time.Duration) {
+			v.events.holdTime = now + maxEventHold
+			for _, past := range page.Events {
+				if hole.after.index < past.Index && past.Index < hole.before.index {
+					event := TimedEvent{ID: past.ID, Type: past.Type, Time: time.Duration(past.PositionNanoseconds), Data: past.Data}
+					v.events.insert(now, pendingEvent{event, v.clock.ToLocal(time.UnixMicro(past.ProgramTimeMicroseconds)), hole.after.index})
+				}
+			}
+		})
+		if page.NextMicroseconds <= from {
+			return
+		}
+		from = page.NextMicroseconds
+	}
+}
+
+// fetchEventPage requests the events from fromMicroseconds on, and before to unless that is zero.
+func (r *requester) fetchEventPage(ctx context.Context, edgeURL string, fromMicroseconds int64, to time.Time) (page push.EventPage, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, eventPageTimeout)
+	defer cancel()
+	conn, err := r.dialer.Dial(ctx, edgeURL)
+	if err != nil {
+		return page, err
+	}
+	defer conn.Close()
+	target := "events?from_us=" + strconv.FormatInt(fromMicroseconds, 10)
+	if !to.IsZero() {
+		target += "&to_us=" + strconv.FormatInt(to.UnixMicro(), 10)
+	}
+	err = r.fetchJSON(conn, target, push.MaxMessageSize, &page)
+	return page, err
+}

@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+)
+
+func (v *viewing) partitionLastMile(duration time.Duration) {
+	v.lastMile.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	time.Sleep(duration)
+	v.lastMile.SetProfile(newLastMileProfile(20))
+}
+
+// assertEveryEvent checks that eventIDs has each event once, in order, from its first one to the last up to index.
+func assertEveryEvent(t *testing.T, eventIDs []string, index uint64) {
+	t.Helper()
+	require.NotEmpty(t, eventIDs)
+	firstIndex, _ := strconv.ParseUint(eventIDs[0], 10, 64)
+	var expected []string
+	for next := firstIndex; next <= index || len(expected) < len(eventIDs); next += mockEventInterval {
+		expected = append(expected, strconv.FormatUint(next, 10))
+	}
+	assert.Equal(t, expected, eventIDs)
+}
+
+func TestViewerGetsTheEventsOfALongOutage(t *testing.T) {
+	for _, duration := range []time.Duration{6 * time.Second, 10 * time.Second, 90 * time.Second} {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.play(4 * time.Second)
+			v.partitionLastMile(duration)
+			v.finish(8 * time.Second)
+			assertEveryEvent(t, v.eventIDs, v.audio[len(v.audio)-3].Index)
+		})
+	}
+}
+
+func TestViewerGetsTheEventsOfAShowThatEndsDuringAnOutage(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.lastIndex = 100
+		v.play(4 * time.Second)
+		v.partitionLastMile(20 * time.Second)
+		require.NoError(t, <-v.result)
+		assertEveryEvent(t, v.eventIDs, v.show.lastIndex)
+	})
+}
+
+func TestViewerDeliversLiveEventsWhileMissedOnesAreUnavailable(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.lacksPastEvents.Store(true)
+		v.play(4 * time.Second)
+		v.partitionLastMile(10 * time.Second)
+		time.Sleep(10 * time.Second)
+		v.show.lacksPastEvents.Store(false)
+		v.finish(10 * time.Second)
+		compareIDs := func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
+		assert.False(t, slices.IsSortedFunc(v.eventIDs, compareIDs), "live events must not wait for the missed ones")
+		assertEveryEvent(t, slices.SortedFunc(slices.Values(v.eventIDs), compareIDs), v.audio[len(v.audio)-3].Index)
+	})
+}
+
+func TestViewerGetsVideoAndEventsOfAShowWithoutAudioOverHLS(t *testing.T) {
+	// The viewer joins at index 47, and stops near index 145.
+	for _, noAudioIndexes := range [][2]uint64{{0, math.MaxUint64}, {0, 80}, {70, math.MaxUint64}, {70, 100}} {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.show.noAudioIndexes = noAudioIndexes
+			v.play(20 * time.Second)
+			v.stop()
+			require.NoError(t, <-v.result)
+			assertEveryEvent(t, v.eventIDs, 135)
+			assert.Greater(t, v.video[len(v.video)-1].Index, uint64(135))
+			assert.Equal(t, noAudioIndexes[1] < 135, slices.Contains(v.audioIndexes, 135))
+		}, client.ProtocolHLS)
+	}
+}

@@ -1,0 +1,55 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+const (
+	methodListEventEntries = "ingest.ListEventEntries"
+	// EventBlockDuration is the span of capture times of one ListEventEntries.
+	EventBlockDuration = 10 * time.Second
+)
+
+type listEventEntriesRequest struct {
+	Channel string
+	Start   time.Time
+}
+
+// ListEventEntries returns the saved entries that have events and were captured in the
+// EventBlockDuration from start, without their tracks. It works from any node.
+func ListEventEntries(ctx context.Context, env *service.Environment, channel string, start time.Time) ([]media.IndexEntry, error) {
+	entries, _, err := callOrigin[listEventEntriesRequest, []media.IndexEntry](ctx, env, channel, methodListEventEntries, listEventEntriesRequest{channel, start})
+	if entries == nil {
+		return nil, err
+	}
+	return *entries, nil
+}
+
+// serveListEventEntries needs no origin, so every replica returns a Result.
+func (s *Service) serveListEventEntries(ctx context.Context, _ string, request listEventEntriesRequest) (reply originReply[[]media.IndexEntry], _ error) {
+	if maxAge := 2 * push.MaxEventAge; s.env.Transport.Now().Sub(request.Start) > maxAge {
+		return reply, fmt.Errorf("start %s is more than %s ago", request.Start.UTC().Format(time.RFC3339), maxAge)
+	}
+	// Without the channel's record, a scan would find no entry.
+	if _, found := s.env.Directory.FindChannel(request.Channel); !found {
+		return reply, fmt.Errorf("node %s does not know channel %s", s.env.Self.Name, request.Channel)
+	}
+	entries := []media.IndexEntry{}
+	for record, err := range s.reader.ScanIndex(ctx, request.Channel, request.Start, request.Start.Add(EventBlockDuration)) {
+		if err != nil {
+			return reply, fmt.Errorf("read the events of channel %s: %w", request.Channel, err)
+		}
+		if entry := record.Entry; len(entry.Events) > 0 && !entry.CaptureTime.Before(request.Start) {
+			entry.Tracks, entry.Configs = nil, nil
+			entries = append(entries, entry)
+		}
+	}
+	reply.Result = &entries
+	return reply, nil
+}
