@@ -8,8 +8,8 @@
 
 **Fix.** "No show" needs the origin's confirmation. "Unknown channel", "ended" and "unauthorized" need a current directory and a reachable upstream. An edge whose relays are silent or report themselves isolated is cut off.
 
-**Alternatives and limits.** An expired token gets no 401 either, because a newer record may have made the channel public.
+**Alternatives and limits.** A token that has expired or has a wrong signature still gets 401, so that the application renews it while the registry has no quorum. An open push stream ends as unauthorized, because the record that denies it has just arrived.
 
-**Cost.** While the registry has no quorum, unknown and ended channels, and invalid tokens, answer 503.
+**Cost.** While the registry has no quorum, unknown and ended channels, and missing or revoked tokens, answer 503.
 
-**Tests.** `TestOnlyAConfirmedEndIsReported`, `TestCutOffNodeDoesNotDenyAChannel`, `TestCutOffNodeDoesNotDenyAToken`, `TestEdgeInACutOffRegionIsIsolated`.
+**Tests.** `TestOnlyAConfirmedEndIsReported`, `TestCutOffNodeDoesNotDenyAChannel`, `TestCutOffNodeDeniesOnlyAnInvalidToken`, `TestEdgeInACutOffRegionIsIsolated`.

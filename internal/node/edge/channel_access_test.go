@@ -1,18 +1,16 @@
 package edge
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
-	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
 // putNextGeneration delivers the next entry as the first one of the generation after the record's.
@@ -85,20 +83,16 @@ func TestCutOffNodeDoesNotDenyAChannel(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, f.getURL(f.findURL("edge-a")+"/live/other/session").status)
 }
 
-func TestCutOffNodeDoesNotDenyAToken(t *testing.T) {
+func TestCutOffNodeDeniesOnlyAnInvalidToken(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	last := f.putParts(10)
-	response, err := f.client.Get(f.formatURL("push?tracks=audio&from=%d", last.Index))
-	require.NoError(t, err)
-	defer response.Body.Close()
+	token := f.makePrivate()
 	f.source.isUnreachable.Store(true)
-	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Private: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.True(t, bytes.HasSuffix(body, push.End{Reason: push.EndShutdown}.AppendTo(nil)), "the end of the push response must not be final")
 	for _, path := range []string{"session", fmt.Sprintf("audio/%d.m4s", last.Index), "audio/playlist.m3u8"} {
 		require.Equal(t, http.StatusServiceUnavailable, f.get("%s", path).status, path)
 	}
+	f.advanceClock(2 * time.Hour)
+	require.Equal(t, http.StatusUnauthorized, f.get("session?token=%s", token).status)
 	f.source.isUnreachable.Store(false)
 	require.Equal(t, http.StatusUnauthorized, f.get("session").status)
 }

@@ -161,7 +161,7 @@ func (e *exchange) openChannel(request *httpserver.Request, id string) *failure 
 	case !found:
 		return failureUnknownChannel
 	case record.Private && !e.isAuthorized(record, e.startTime):
-		return e.service.explainUnauthorized()
+		return e.explainUnauthorized(e.startTime)
 	case isClosed:
 		return failureClosed
 	}
@@ -187,13 +187,13 @@ func (e *exchange) isAuthorized(record *cluster.Channel, now time.Time) bool {
 	return e.grant.Allows(now, record.RevokedSubjects)
 }
 
-// explainUnauthorized returns the failure for a request that the node's record of the channel
-// does not allow. A newer record may have made the channel public, or restored the subject.
-func (s *Service) explainUnauthorized() *failure {
-	if !s.hasCurrentDirectory() {
-		return failureStaleDirectory
+// explainUnauthorized returns the failure for a request that isAuthorized has denied. Unless the
+// token itself is at fault, a newer record may have made the channel public or restored the subject.
+func (e *exchange) explainUnauthorized(now time.Time) *failure {
+	if hasInvalidToken := e.grant.token != "" && !e.grant.Allows(now, nil); hasInvalidToken || e.service.hasCurrentDirectory() {
+		return failureUnauthorized
 	}
-	return failureUnauthorized
+	return failureStaleDirectory
 }
 
 // Poll implements httpserver.Exchange.
@@ -229,7 +229,7 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 	if current.isClosed {
 		denial = failureClosed
 	} else if current.isPrivate && !e.isAuthorized(e.channel.record.Load(), now) {
-		denial = e.service.explainUnauthorized()
+		denial = e.explainUnauthorized(now)
 	}
 	switch {
 	case e.push != nil && (denial == nil || e.push.hasStarted):

@@ -158,9 +158,9 @@ func (e *exchange) findEndReason(denial *failure) push.EndReason {
 	switch {
 	case denial == failureClosed:
 		return push.EndChannelClosed
-	case denial == failureUnauthorized:
+	case denial != nil:
 		return push.EndUnauthorized
-	case denial != nil || e.service.isStopping.Load():
+	case e.service.isStopping.Load():
 		return push.EndShutdown
 	}
 	return 0

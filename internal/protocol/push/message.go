@@ -133,7 +133,7 @@ const (
 	EndChannelClosed
 	// EndUnauthorized means that the playback token expired or became necessary.
 	EndUnauthorized
-	// EndShutdown means that the edge is stopping, or cannot verify the viewer's access. Another edge can continue.
+	// EndShutdown means that the edge is stopping. Another edge can continue.
 	EndShutdown
 )
 
