@@ -1,7 +1,5 @@
 # SEC-4: a deleted channel's token opened its successor
 
-**Still open:** edges do not apply the check below yet.
-
 Found by the API tester, a model, from a documented limit. A revoked subject's token played the next private channel of the same ID.
 
 **Cause.** A token named only the channel ID.
@@ -10,4 +8,4 @@ Found by the API tester, a model, from a documented limit. A revoked subject's t
 
 **Cost.** A server that signs its own tokens must set `iat` for a reused ID. Channels that were created again before the upgrade accept old tokens until they expire.
 
-**Tests.** `TestTokenOfADeletedChannelDoesNotOpenItsSuccessor`.
+**Tests.** `TestTokenOfADeletedChannelDoesNotOpenItsSuccessor`, and `TestEdgeRefusesTheTokenOfADeletedChannel` for the edge, which at first did not apply the check.

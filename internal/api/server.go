@@ -58,6 +58,10 @@ func (s *Server) Run(ctx context.Context) error {
 	routes := http.NewServeMux()
 	for scope, handlers := range s.listRoutes() {
 		for pattern, handler := range handlers {
+			// Nodes and sites need no time, and show the operator what is wrong.
+			if !strings.Contains(pattern, " /v1/nodes") && !strings.Contains(pattern, " /v1/sites") {
+				handler = s.requireClock(handler)
+			}
 			routes.Handle(pattern, s.requireScope(scope, handler))
 		}
 	}
@@ -65,7 +69,7 @@ func (s *Server) Run(ctx context.Context) error {
 	root.Handle("/v1/", httpjson.RequireToken(httpjson.DescribeRoutingErrors(routes), func(token string) bool {
 		return s.apiTokens.FindScopes(token) != nil
 	}))
-	root.Handle("GET "+recordingLinkPath+"{id}/recording.mp4", httpjson.HandlerFunc(s.getLinkedRecording))
+	root.Handle("GET "+recordingLinkPath+"{id}/recording.mp4", s.requireClock(s.getLinkedRecording))
 	root.Handle("GET /console/", console.Handler())
 	root.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	return s.env.ServeHTTP(ctx, s.listener, root)
@@ -131,6 +135,16 @@ func (s *Server) requireScope(scope auth.Scope, next httpjson.HandlerFunc) httpj
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if !slices.Contains(s.apiTokens.FindScopes(httpjson.ReadBearerToken(r)), scope) {
 			return httpjson.Errorf(http.StatusForbidden, "the API token lacks the scope %q", scope)
+		}
+		return next(w, r)
+	}
+}
+
+// requireClock keeps next from signing, judging or saving a time that no other node has confirmed.
+func (s *Server) requireClock(next httpjson.HandlerFunc) httpjson.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.env.Transport.WaitForClock(r.Context()); err != nil {
+			return &httpjson.Error{Status: http.StatusServiceUnavailable, Err: err}
 		}
 		return next(w, r)
 	}

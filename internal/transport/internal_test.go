@@ -5,10 +5,13 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/transport/clock"
 )
 
 func TestParseProxy(t *testing.T) {
@@ -57,4 +60,24 @@ func TestCeilingIsTheBackhaulOfAnotherSite(t *testing.T) {
 	require.Equal(t, int64(20e6), findCeiling(members, nodes[0], "edge-1"))
 	require.Zero(t, findCeiling(members, nodes[2], "edge-1"))
 	require.Zero(t, findCeiling(members, nodes[1], "relay"))
+}
+
+func TestClockResponseThatWaitedThroughAPauseIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		references := []cluster.Node{{Name: "b", Region: "west"}, {Name: "c", Region: "north"}}
+		node := &Transport{clock: clock.New(), directory: cluster.NewDirectory(cluster.Membership{Nodes: references})}
+		node.clock.SetReferences(references)
+		compareClocks := func(pause time.Duration) {
+			response := encodeFields(node.incarnation, uint64(node.clock.Monotonic()), uint64(time.Now().UnixNano()))
+			time.Sleep(pause)
+			for _, reference := range references {
+				node.handleClockResponse(reference.Name, response, nil)
+			}
+			node.clock.Synchronize()
+		}
+		compareClocks(0)
+		node.clock.InjectFault(-3*time.Second, 0)
+		compareClocks(4500 * time.Millisecond)
+		require.Zero(t, time.Until(node.Now()))
+	})
 }

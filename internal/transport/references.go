@@ -1,35 +1,72 @@
 package transport
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/transport/clock"
 )
 
-// synchronizeInterval is the time between corrections of cluster time.
-const synchronizeInterval = time.Second
+const (
+	// synchronizeInterval is the time between corrections of cluster time.
+	synchronizeInterval = time.Second
+	// confirmInterval replaces it until cluster time is confirmed.
+	confirmInterval = 250 * time.Millisecond
+	// confirmTimeout is how long WaitForClock waits.
+	confirmTimeout = 2 * time.Second
+)
+
+// ErrUnconfirmedClock reports a node that cannot judge an age or an expiry yet.
+var ErrUnconfirmedClock = errors.New("no other node has confirmed this node's clock: a majority of the regions must be reachable and agree on the time")
+
+// CheckClock returns ErrUnconfirmedClock until cluster time is confirmed. It then stays so.
+func (t *Transport) CheckClock() error {
+	if !t.clock.IsConfirmed() {
+		return ErrUnconfirmedClock
+	}
+	return nil
+}
+
+// WaitForClock is CheckClock, but gives a node that has just started some time.
+func (t *Transport) WaitForClock(ctx context.Context) error {
+	select {
+	case <-t.clock.Confirmed():
+	case <-ctx.Done():
+	case <-time.After(confirmTimeout):
+	}
+	return t.CheckClock()
+}
 
 // synchronizeClock samples the references' clocks and corrects cluster time.
 func (t *Transport) synchronizeClock() {
 	var members *cluster.Members
 	var references []cluster.Node
-	for interval := 2 * tickInterval; ; interval = min(2*interval, synchronizeInterval) {
+	for round := 0; ; round++ {
+		if current := t.directory.Members(); current != members {
+			members, references = current, clock.SelectReferences(current, t.self)
+		}
+		peers, interval := references, synchronizeInterval
+		if !t.clock.IsConfirmed() {
+			if interval = confirmInterval; round > 1 {
+				peers = slices.Concat(references, clock.SelectFallbacks(members, t.self, references))
+			}
+		}
+		// A node of this region has no vote, but its cluster time may be confirmed.
+		t.clock.SetReferences(slices.DeleteFunc(slices.Clone(peers), func(node cluster.Node) bool { return node.Region == t.self.Region }))
+		for _, peer := range peers {
+			t.requestWallClock(peer.Name)
+		}
+		t.clock.Synchronize()
 		select {
 		case <-t.lifetime.Done():
 			return
 		case <-time.After(interval):
 		}
-		if current := t.directory.Members(); current != members {
-			members, references = current, clock.SelectReferences(current, t.self)
-			t.clock.SetReferences(references)
-		}
-		for _, reference := range references {
-			t.requestWallClock(reference.Name)
-		}
-		t.clock.Synchronize()
 	}
 }
 

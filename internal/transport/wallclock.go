@@ -29,13 +29,33 @@ func (t *Transport) requestWallClock(reference string) {
 func (t *Transport) registerClockHandlers() {
 	t.Handle(kindClockRequest, func(from string, header, _ []byte) {
 		fields := wire.NewReader(header)
-		t.sendClockMessage(from, kindClockResponse, fields.ReadUvarint(), fields.ReadUvarint(), uint64(t.clock.Wall().UnixNano()))
-	})
-	t.Handle(kindClockResponse, func(from string, header, _ []byte) {
-		fields := wire.NewReader(header)
-		incarnation, sentAt, wall := fields.ReadUvarint(), time.Duration(fields.ReadUvarint()), int64(fields.ReadUvarint())
-		if fields.Err() == nil && incarnation == t.incarnation {
-			t.clock.AddSample(from, time.Unix(0, wall), t.clock.Monotonic()-sentAt)
+		response := []uint64{fields.ReadUvarint(), fields.ReadUvarint(), uint64(t.clock.Wall().UnixNano())}
+		if t.clock.IsConfirmed() {
+			response = append(response, uint64(t.Now().UnixNano()))
 		}
+		t.sendClockMessage(from, kindClockResponse, response...)
 	})
+	t.Handle(kindClockResponse, t.handleClockResponse)
+}
+
+func (t *Transport) handleClockResponse(from string, header, _ []byte) {
+	fields, members := wire.NewReader(header), t.directory.Members()
+	incarnation, sentAt, wall := fields.ReadUvarint(), time.Duration(fields.ReadUvarint()), int64(fields.ReadUvarint())
+	var clusterTime int64
+	if fields.Len() > 0 {
+		clusterTime = int64(fields.ReadUvarint())
+	}
+	node, _ := members.FindNode(from)
+	roundTrip := t.clock.Monotonic() - sentAt
+	// A response that has waited through a pause is so imprecise that it would agree with a wrong clock.
+	if fields.Err() != nil || incarnation != t.incarnation || roundTrip > members.RoundTrip(t.self.Region, node.Region)+2*clockLifetime {
+		return
+	}
+	t.clock.AddSample(from, time.Unix(0, wall), roundTrip)
+	if clusterTime != 0 {
+		t.clock.Adopt(time.Unix(0, clusterTime), roundTrip)
+	}
+	if !t.clock.IsConfirmed() {
+		t.clock.Synchronize()
+	}
 }

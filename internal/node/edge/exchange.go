@@ -76,6 +76,7 @@ type requestState struct {
 
 // Start implements httpserver.Exchange.
 func (e *exchange) Start(request *httpserver.Request) {
+	isClockConfirmed := e.service.env.Transport.CheckClock() == nil
 	e.startTime, e.acceptsGzip = e.service.now(), request.AcceptsGzip
 	livePath, isLive := bytes.CutPrefix(request.Path, []byte(livePrefix))
 	switch method := request.Method; {
@@ -83,6 +84,8 @@ func (e *exchange) Start(request *httpserver.Request) {
 		e.respond = respondToPreflight
 	case string(method) != http.MethodGet && string(method) != http.MethodHead:
 		e.failure = failureMethod
+	case !isClockConfirmed && (isLive || string(request.Path) == timePath):
+		e.failure = failureUnconfirmedClock
 	case isLive:
 		if e.failure = e.startLive(request, parseRoute(livePath)); e.failure == failureUnknownChannel {
 			e.deferred = request.Clone()
@@ -184,7 +187,7 @@ func (e *exchange) isAuthorized(record *cluster.Channel, now time.Time) bool {
 		e.grant.verifyTime = now.Add(grantVerifyInterval)
 		e.grant.Grant, _ = e.service.playbackKeys.VerifyGrant(e.grant.token, record.ID, now) // The zero Grant allows nothing.
 	}
-	return e.grant.Allows(now, record.RevokedSubjects)
+	return e.grant.AllowsChannel(now, record)
 }
 
 // explainUnauthorized returns the failure for a request that isAuthorized has denied. Unless the

@@ -78,7 +78,7 @@ func (s *Service) updateHealth(now time.Time) {
 		}
 	}
 	next := &health{
-		isIsolated: !s.source.IsUpstreamReachable() && now.UnixNano()-s.lastEntryTime.Load() > int64(isolationTimeout),
+		isIsolated: s.env.Transport.CheckClock() != nil || !s.source.IsUpstreamReachable() && now.UnixNano()-s.lastEntryTime.Load() > int64(isolationTimeout),
 		impairment: s.impairment.Update(time.Duration(now.UnixNano()), shows),
 		isDraining: s.getSelf().Draining || s.isLeaving.Load(),
 	}
@@ -110,5 +110,5 @@ func (s *Service) checkReadiness() error {
 	case !s.source.IsUpstreamReachable():
 		return errors.New("no regional node is reachable")
 	}
-	return nil
+	return s.env.Transport.CheckClock()
 }

@@ -15,10 +15,12 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
+const timePath = "/time"
+
 // newResponder returns the responder of a request outside /live/.
 func (s *Service) newResponder(request *httpserver.Request) func(*httpserver.Output) {
 	switch string(request.Path) {
-	case "/time":
+	case timePath:
 		return s.respondWithTime
 	case "/healthz":
 		return s.respondWithHealth

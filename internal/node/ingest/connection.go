@@ -73,6 +73,10 @@ func (s *Service) serveNative(ctx context.Context, conn net.Conn, markAuthentica
 }
 
 func (s *Service) readMessages(ctx context.Context, host *connection, reader *publish.Reader) error {
+	// A host takes its session and capture times from this node's clock.
+	if err := s.env.Transport.WaitForClock(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	channel := s.retainChannel(host.hello.Channel)

@@ -28,5 +28,6 @@ func (e *Environment) OpenTransport() error {
 		return err
 	}
 	e.Transport.RegisterAdmin(e.Admin)
+	e.Ready("clock", e.Transport.CheckClock)
 	return nil
 }

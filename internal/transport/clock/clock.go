@@ -47,17 +47,18 @@ type Clock struct {
 	// correction maps the oscillator to nanoseconds since the Unix epoch.
 	correction atomic.Pointer[line]
 	wallStep   atomic.Int64
+	// confirmed is closed, under mutex, once other nodes have confirmed cluster time.
+	confirmed chan struct{}
 
 	mutex   sync.Mutex // guards the fields below and stores to the pointers above
 	samples map[string]sample
 	// references has the names of the references in each region.
-	references   map[string][]string
-	synchronized bool
+	references map[string][]string
 }
 
 // New returns a clock that starts at the local wall time.
 func New() *Clock {
-	clock := &Clock{start: time.Now(), samples: map[string]sample{}}
+	clock := &Clock{start: time.Now(), samples: map[string]sample{}, confirmed: make(chan struct{})}
 	clock.oscillator.Store(&line{})
 	clock.correction.Store(&line{offset: time.Duration(clock.start.UnixNano())})
 	return clock
@@ -68,6 +69,20 @@ func (c *Clock) Monotonic() time.Duration { return time.Since(c.start) }
 
 // Now returns cluster time.
 func (c *Clock) Now() time.Time { return c.ToClusterTime(c.Monotonic()) }
+
+// Confirmed returns a channel that is closed once a majority of the regions, or a node that has
+// their vote, has confirmed cluster time. Until then it is only the local wall clock at the start.
+func (c *Clock) Confirmed() <-chan struct{} { return c.confirmed }
+
+// IsConfirmed reports whether Confirmed is closed.
+func (c *Clock) IsConfirmed() bool {
+	select {
+	case <-c.confirmed:
+		return true
+	default:
+		return false
+	}
+}
 
 // ToClusterTime converts a recent value of Monotonic.
 func (c *Clock) ToClusterTime(monotonic time.Duration) time.Time {
@@ -104,6 +119,20 @@ func (c *Clock) AddSample(reference string, wall time.Time, roundTrip time.Durat
 	}
 }
 
+// Adopt confirms the clock, unless it is confirmed, with the confirmed clusterTime
+// that a peer read during a round trip that has just ended.
+func (c *Clock) Adopt(clusterTime time.Time, roundTrip time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.IsConfirmed() {
+		return
+	}
+	if difference := clusterTime.Add(roundTrip / 2).Sub(c.Now()); difference.Abs() > roundTrip/2+tolerance {
+		c.correction.Store(&line{offset: c.correction.Load().offset + difference})
+	}
+	close(c.confirmed)
+}
+
 // SetReferences replaces the nodes whose samples vote.
 func (c *Clock) SetReferences(references []cluster.Node) {
 	c.mutex.Lock()
@@ -115,7 +144,8 @@ func (c *Clock) SetReferences(references []cluster.Node) {
 }
 
 // Synchronize corrects cluster time if a majority of the regions has a recent
-// sample. Otherwise cluster time stays on the local oscillator.
+// sample. Otherwise cluster time stays on the local oscillator. The first
+// correction also needs votes that determine the time to within stepThreshold.
 func (c *Clock) Synchronize() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -128,16 +158,22 @@ func (c *Clock) Synchronize() {
 	if len(votes) < majority {
 		return
 	}
+	isConfirmed := c.IsConfirmed()
+	if !isConfirmed {
+		if lower, upper := findBounds(votes, majority); upper-lower > stepThreshold {
+			return
+		}
+		defer close(c.confirmed)
+	}
 	target := selectOffset(votes, majority, current)
 	next := &line{start: now, end: now, offset: current}
 	switch difference := target - current; {
-	case difference.Abs() > stepThreshold, !c.synchronized && difference.Abs() > tolerance:
+	case difference.Abs() > stepThreshold, !isConfirmed && difference.Abs() > tolerance:
 		next.offset = target
 	case difference > 0:
 		next.slope, next.end = slewRate, now+time.Duration(float64(difference)/slewRate)
 	default:
 		next.slope, next.end = -slewRate, now-time.Duration(float64(difference)/slewRate)
 	}
-	c.synchronized = true
 	c.correction.Store(next)
 }

@@ -68,3 +68,27 @@ func TestIsolatedNodeIgnoresItsWallClock(t *testing.T) {
 		require.Zero(t, runClock(t, clock, 30))
 	})
 }
+
+func TestTiedVoteDoesNotConfirmTheClock(t *testing.T) {
+	for offset, isConfirmed := range map[time.Duration]bool{0: true, 300 * time.Millisecond: true, time.Hour: false, -time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			clock := New()
+			clock.SetReferences([]cluster.Node{{Name: "a", Region: "a"}, {Name: "down", Region: "b"}})
+			clock.Synchronize()
+			require.False(t, clock.IsConfirmed(), "without a sample")
+			clock.AddSample("a", time.Now().Add(offset), 0)
+			clock.Synchronize()
+			require.Equal(t, isConfirmed, clock.IsConfirmed(), "offset %s", offset)
+		})
+	}
+}
+
+func TestOnlyAnUnconfirmedClockAdoptsAPeersTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := New()
+		clock.Adopt(time.Now().Add(time.Hour), 0)
+		clock.Adopt(time.Now().Add(-time.Hour), 0)
+		require.True(t, clock.IsConfirmed())
+		require.Equal(t, time.Hour, time.Until(clock.Now()))
+	})
+}

@@ -32,6 +32,20 @@ func SelectReferences(members *cluster.Members, self cluster.Node) (references [
 	return references
 }
 
+// SelectFallbacks returns further nodes for self to ask while references leave its clock unconfirmed: two
+// regional nodes of each of their regions, and of its own. Live shows need no other role to be running.
+func SelectFallbacks(members *cluster.Members, self cluster.Node, references []cluster.Node) (fallbacks []cluster.Node) {
+	for _, region := range members.Regions() {
+		if region == self.Region || slices.ContainsFunc(references, func(node cluster.Node) bool { return node.Region == region }) {
+			ranked := slices.DeleteFunc(cluster.RankNodes(self.Name, members.InRegion(cluster.RoleRegional, region)), func(node cluster.Node) bool {
+				return node.Name == self.Name || slices.Contains(references, node)
+			})
+			fallbacks = append(fallbacks, ranked[:min(2, len(ranked))]...)
+		}
+	}
+	return fallbacks
+}
+
 // listVotes returns one sample for each region that has any: that nearest to the
 // offset current. It requires c.mutex.
 func (c *Clock) listVotes(current time.Duration) (votes []sample) {
@@ -64,6 +78,12 @@ func selectOffset(votes []sample, majority int, current time.Duration) time.Dura
 			return candidate.offset
 		}
 	}
+	lower, upper := findBounds(votes, majority)
+	return min(max(current, lower), upper)
+}
+
+// findBounds returns the range of the offsets that do not have majority votes on one side. It sorts votes.
+func findBounds(votes []sample, majority int) (lower, upper time.Duration) {
 	slices.SortFunc(votes, func(a, b sample) int { return cmp.Compare(a.offset, b.offset) })
-	return min(max(current, votes[len(votes)-majority].offset), votes[majority-1].offset)
+	return votes[len(votes)-majority].offset, votes[majority-1].offset
 }

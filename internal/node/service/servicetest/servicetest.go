@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -65,7 +66,7 @@ type Node struct {
 	checks     sync.Map
 }
 
-// Start starts the transport of every node. Each has its own Directory.
+// Start starts the transport of every node, and waits until its clock is confirmed. Each has its own Directory.
 func Start(test testing.TB, options Options) *Cluster {
 	test.Helper()
 	authority, err := pki.NewAuthority()
@@ -87,6 +88,12 @@ func Start(test testing.TB, options Options) *Cluster {
 	})
 	for _, node := range c.Membership.Nodes {
 		c.Restart(node.Name)
+	}
+	for _, node := range c.nodes {
+		// A test starts its proxy once it has the nodes' addresses.
+		if node.Config.DialProxy == "" {
+			require.Eventually(test, func() bool { return node.Transport.CheckClock() == nil }, time.Minute, time.Millisecond, "the clock of %s", node.Self.Name)
+		}
 	}
 	return c
 }
