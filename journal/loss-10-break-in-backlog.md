@@ -4,11 +4,15 @@
 
 **Cause.** The break closed the slots of the hold entries, and later frames were too old for new entries.
 
-**Fix.** In part. A break waits until the backlog has passed the open slots. Until then, frames whose timestamps jumped are placed by their capture times.
+**Fix.**
 
-**Open.** The host gets `Saved: false` in two cases.
+- A break waits until the backlog has passed the open slots. Until then, frames whose timestamps jumped are placed by their capture times.
+- Audio in the new format goes into the late parts with an ADTS header, which recordings already use after a change. New entries for it would have had to go back in capture time.
+- The frames after a break wait until each track that lags has reached it. Entries wait for that track in any case, so this adds no delay.
+- A new origin keeps the late slots from before a break open. It used to close them, which lost 228 of 450 video frames when their data was still on its way.
 
-- Audio in the new format does not fit the hold entries, which are saved with the old format. New entries for it would have to go back in capture time, which the live window does not allow, or state a wrong time. Neither was built. A late part that carries its own configuration would work, and changes the stored format.
-- When the leading track breaks at the live point, a track that lags loses its frames from before the break.
+**Cost.** An earlier release puts a second ADTS header on such audio when it exports it.
 
-**Tests.** `TestTimestampJumpInABacklogLosesNoFrame`, `TestAudioFormatChangeInABacklogLosesNoVideo`. Expected to fail: `TestAudioFormatChangeInABacklogLosesNoAudio`, `TestTimestampJumpWithALateTrackLosesNoFrame`.
+**Open.** A track that starts inside a backlog has no slots, and its frames up to the live point get `Saved: false`. After a failover inside a backlog whose timestamps jumped, the two origins can round the jump differently, and a frame at the edge of a part can then be lost or repeated.
+
+**Tests.** `TestTimestampJumpInABacklogLosesNoFrame`, `TestAudioFormatChangeInABacklogLosesNoAudio`, `TestAudioFormatChangeInABacklogIsRecorded`, `TestTimestampJumpWithALateTrackLosesNoFrame`, `TestAudioFormatChangeWithALateTrackLosesNoFrame`, `TestFailoverInABacklogLosesNoFrame`. Expected to fail: `TestTrackThatStartsInABacklogLosesNoFrame`.

@@ -8,6 +8,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
+	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	// maxAudioConfigSize is the size of an AudioSpecificConfig with both backward-compatible extensions.
 	maxAudioConfigSize = 7
-	adtsHeaderSize     = 7
+	adtsHeaderSize     = bitstream.ADTSHeaderSize
 	adtsChecksumSize   = 2
 )
 
@@ -33,10 +34,10 @@ type aacReader struct {
 // readPacket returns the frames of packet, which are in r.config.
 func (r *aacReader) readPacket(packet rtmp.Packet) ([][]byte, error) {
 	data := packet.Data
-	// A raw frame cannot start like either: it would end at once, or have an element tag that no encoder uses.
-	if len(data) > adtsHeaderSize && data[0] == 0xff && data[1]&0xf6 == 0xf0 {
+	if bitstream.HasADTSHeader(data) {
 		return r.readADTS(data), nil
 	}
+	// A raw frame that started like a configuration would have an element tag that no encoder uses.
 	if packet.IsConfig || len(data) <= maxAudioConfigSize {
 		config, err := parseAudioConfig(data)
 		switch {

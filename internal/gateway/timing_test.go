@@ -250,3 +250,15 @@ func TestEachRenditionHasItsOwnLagAndRepairs(t *testing.T) {
 	live := removeOthers(decodeFile(t, result.packageLiveVideo(media.VideoTrack(1), 0)), lower.pictures)
 	assert.Equal(t, listChecksums(lower.pictures), slices.Compact(listChecksums(live)))
 }
+
+func TestAudioFormatChangeInABacklogIsRecorded(t *testing.T) {
+	t.Parallel()
+	source := encodeClip(t, "").append(encodeClip(t, "-vf negate -ar 44100 -ac 2"))
+	result := runPipeline(t, applyRewrites(source.arrivals, modify(func(a arrival) bool { return a.at > 4*time.Second }, func(_ int, a *arrival) {
+		a.at = max(a.at, 11*time.Second)
+	})))
+	file := result.exportRecording(media.TrackVideo0)
+	assert.Equal(t, listChecksums(source.pictures), listChecksums(removeOthers(decodeFile(t, file), source.pictures)))
+	shifts := result.requireAudio(file, source, expectation{silentCount: 6})
+	assert.Less(t, slices.Max(shifts)-slices.Min(shifts), 100*time.Millisecond)
+}

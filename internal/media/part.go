@@ -66,7 +66,8 @@ func (n SaveNotice) Matches(payload []byte) bool {
 
 // Frame is one H.264 access unit (4-byte length-prefixed NAL units) or one raw
 // AAC frame on the channel's timeline. Times are in ticks of the track's
-// timescale: VideoTimescale, or the sample rate.
+// timescale: VideoTimescale, or the sample rate. A late AAC frame whose format
+// is not that of its entry has an ADTS header.
 type Frame struct {
 	DecodeTime        int64
 	Duration          int64

@@ -6,6 +6,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/bitstream"
 )
 
 // audioConverter fits audio of any format into a track that has the first one's
@@ -17,7 +18,9 @@ type audioConverter struct {
 	config      media.TrackConfig
 	format      mpeg4audio.AudioSpecificConfig
 	trackFormat mpeg4audio.AudioSpecificConfig
-	hasChanged  bool
+	// lastFormat is that of the latest frame.
+	lastFormat mpeg4audio.AudioSpecificConfig
+	hasChanged bool
 }
 
 // setConfig selects the format of the next frames. The first call sets the track's.
@@ -27,27 +30,35 @@ func (c *audioConverter) setConfig(config media.TrackConfig) error {
 		return fmt.Errorf("parse AAC configuration: %w", err)
 	}
 	if c.config.Data == nil {
-		c.trackFormat = c.format
+		c.trackFormat, c.lastFormat = c.format, c.format
 	}
 	c.config, c.hasChanged = config, c.hasChanged || c.format != c.trackFormat
 	return nil
 }
 
-// convertFrames changes frames in place.
-func (c *audioConverter) convertFrames(frames []media.Frame) (err error) {
-	if !c.hasChanged {
-		return nil
-	}
+// convertFrames changes frames in place, and reports whether they change the format. Late
+// frames whose format is not that of their entry already have a header, and are in the entry's timescale.
+func (c *audioConverter) convertFrames(frames []media.Frame) (changesFormat bool, err error) {
 	rescale := func(ticks int64) int64 {
 		return media.DurationToTicks(media.TicksToDuration(ticks, uint32(c.format.SampleRate)), uint32(c.trackFormat.SampleRate))
 	}
 	for index := range frames {
-		frame := &frames[index]
-		frame.DecodeTime, frame.Duration = rescale(frame.DecodeTime), rescale(frame.DecodeTime+frame.Duration)-rescale(frame.DecodeTime)
-		packets := mpeg4audio.ADTSPackets{{Type: c.format.Type, SampleRate: c.format.SampleRate, ChannelConfig: c.format.ChannelConfig, AU: frame.Data}}
-		if frame.Data, err = packets.Marshal(); err != nil {
-			return fmt.Errorf("encode an ADTS header: %w", err)
+		frame, format := &frames[index], c.format
+		var packets mpeg4audio.ADTSPackets
+		if bitstream.HasADTSHeader(frame.Data) && packets.Unmarshal(frame.Data) == nil {
+			format, c.hasChanged = mpeg4audio.AudioSpecificConfig{SampleRate: packets[0].SampleRate, ChannelConfig: packets[0].ChannelConfig}, true
+		} else if c.hasChanged {
+			packets = mpeg4audio.ADTSPackets{{Type: format.Type, SampleRate: format.SampleRate, ChannelConfig: format.ChannelConfig, AU: frame.Data}}
+			if frame.Data, err = packets.Marshal(); err != nil {
+				return false, fmt.Errorf("encode an ADTS header: %w", err)
+			}
 		}
+		if c.hasChanged {
+			frame.DecodeTime, frame.Duration = rescale(frame.DecodeTime), rescale(frame.DecodeTime+frame.Duration)-rescale(frame.DecodeTime)
+		}
+		last := c.lastFormat
+		changesFormat = changesFormat || format.SampleRate != last.SampleRate || format.ChannelConfig != last.ChannelConfig || format.ExtensionType != last.ExtensionType
+		c.lastFormat = format
 	}
-	return nil
+	return changesFormat, nil
 }

@@ -194,10 +194,10 @@ func (w *fileWriter) appendPart(index int, track *trackWriter) error {
 }
 
 // appendRun writes the decodable frames of run, or filler if it has none.
-func (w *fileWriter) appendRun(run *frameRun, track *trackWriter) (err error) {
+func (w *fileWriter) appendRun(run *frameRun, track *trackWriter) error {
 	frames, last, followsFiller := run.frames, track.lastRun, !track.isDecodable
 	if track.audio != nil {
-		if frames, err = w.convertAudio(&run.record.Entry, track.audio, frames); err != nil {
+		if err := cmp.Or(w.selectAudioFormat(&run.record.Entry, track.audio), w.convertAudio(&run.record.Entry, track.audio, frames)); err != nil {
 			return err
 		}
 	} else if followsFiller || !track.isContinuedBy(run) {
@@ -241,13 +241,16 @@ func (w *fileWriter) appendRun(run *frameRun, track *trackWriter) (err error) {
 // appendFiller writes the slate or silence for the time of record.
 func (w *fileWriter) appendFiller(record fileRecord, track *trackWriter, cause string) error {
 	if track.audio != nil {
-		if _, err := w.convertAudio(&record.Entry, track.audio, nil); err != nil {
+		if err := w.selectAudioFormat(&record.Entry, track.audio); err != nil {
 			return err
 		}
 	}
 	track.isDecodable = false
 	w.extendGap(record, track, cause)
 	frames, err := track.buildFiller(&record.Entry, record.shift)
+	if err == nil && track.audio != nil {
+		err = w.convertAudio(&record.Entry, track.audio, frames)
+	}
 	if err == nil && len(frames) > 0 {
 		w.appendFragment(track, frames, media.DurationToTicks(record.shift, track.timescale))
 	}
@@ -267,18 +270,22 @@ func (w *fileWriter) appendFragment(track *trackWriter, frames []media.Frame, sh
 	w.buffer = fmp4.AppendFragment(w.buffer, w.fragmentCount, track.id, frames)
 }
 
-// convertAudio returns frames, which are in the format of entry, in that of the file.
-func (w *fileWriter) convertAudio(entry *media.IndexEntry, converter *audioConverter, frames []media.Frame) ([]media.Frame, error) {
+// selectAudioFormat makes the format of entry that of the next frames.
+func (w *fileWriter) selectAudioFormat(entry *media.IndexEntry, converter *audioConverter) error {
 	trackEntry, _ := entry.FindTrack(media.TrackAudio)
 	if config, found := w.configsByVersion[trackEntry.InitVersion]; found {
-		previous := converter.format
-		if err := converter.setConfig(config); err != nil {
-			return nil, err
-		} else if converter.format != previous {
-			w.manifest.AudioFormatChanges = append(w.manifest.AudioFormatChanges, entry.CaptureTime.UTC())
-		}
+		return converter.setConfig(config)
 	}
-	return frames, converter.convertFrames(frames)
+	return nil
+}
+
+// convertAudio changes frames of entry to the format of the file.
+func (w *fileWriter) convertAudio(entry *media.IndexEntry, converter *audioConverter, frames []media.Frame) error {
+	changesFormat, err := converter.convertFrames(frames)
+	if changesFormat {
+		w.manifest.AudioFormatChanges = append(w.manifest.AudioFormatChanges, entry.CaptureTime.UTC())
+	}
+	return err
 }
 
 func (t *trackWriter) buildFiller(entry *media.IndexEntry, shift time.Duration) ([]media.Frame, error) {
@@ -296,9 +303,5 @@ func (t *trackWriter) buildFiller(entry *media.IndexEntry, shift time.Duration) 
 		missingTicks := media.DurationToTicks(entry.End(), sampleRate) - timeRange.StartTicks
 		timeRange.DurationTicks = (missingTicks + media.AudioFrameSamples/2) / media.AudioFrameSamples * media.AudioFrameSamples
 	}
-	frames, err := media.DecodeFrames(nil, filler.SilencePayload(timeRange, t.audio.config))
-	if err != nil {
-		return nil, err
-	}
-	return frames, t.audio.convertFrames(frames)
+	return media.DecodeFrames(nil, filler.SilencePayload(timeRange, t.audio.config))
 }

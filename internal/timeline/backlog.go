@@ -10,6 +10,9 @@ import (
 // maxCaptureJitter is how far the capture offsets of frames with continuous timestamps may differ.
 const maxCaptureJitter = 250 * time.Millisecond
 
+// shiftResolution exceeds the rounding of timestamps, so that a new origin usually finds the same shift and builds the same parts.
+const shiftResolution = 10 * time.Millisecond
+
 // deferBreak reports whether added, which is a break, continues the session's mapping instead.
 // A break closes the open slots, which are the only ones for the rest of a backlog. It therefore waits
 // for a frame from after them, and until then deferBreak moves decode times to their capture times.
@@ -20,22 +23,58 @@ func (c *Cutter) deferBreak(input *input, added *frame) bool {
 		return false
 	}
 	if !session.isTimestampBreak(input, added) {
-		return true
+		return c.precedesAudioEnd(added)
 	}
-	shift := added.CaptureOffset - session.captureOffset
+	shift := (added.CaptureOffset - session.captureOffset).Round(shiftResolution)
 	if session.backlogShift != 0 && (shift-session.backlogShift).Abs() < maxCaptureJitter {
 		shift = session.backlogShift
 	}
 	shifted := *added
 	shifted.DecodeTime, shifted.CaptureOffset = added.DecodeTime+shift, added.CaptureOffset-shift
-	if session.isTimestampBreak(input, &shifted) {
+	if session.isTimestampBreak(input, &shifted) || !c.precedesAudioEnd(&shifted) {
 		return false
 	}
 	*added, session.backlogShift = shifted, shift
 	return true
 }
 
+// precedesAudioEnd is false for audio in another format that is after the last audio slot, which can end before its entry.
+func (c *Cutter) precedesAudioEnd(added *frame) bool {
+	format := c.session.audioFormat
+	return !c.session.hasOtherAudioFormat(added) || format != nil && media.DurationToTicks(added.DecodeTime+c.session.offset, format.description.Timescale) < c.audioStart
+}
+
 // hasOtherAudioFormat reports whether added is audio that the slots of the current mapping cannot hold.
 func (s *session) hasOtherAudioFormat(added *frame) bool {
 	return added.Track == media.TrackAudio && s.isAnchored && !added.format.isSame(s.audioFormat)
+}
+
+// refillState continues the mapping from before a break, for the late frames that a host resends to a new origin.
+type refillState struct {
+	offset, shift time.Duration
+	aligner       audioAligner
+}
+
+// mapResentFrame gives added its time in the mapping of reference, the first open slot that may take it.
+func (c *Cutter) mapResentFrame(input *input, added *frame, reference *slot) {
+	state, aligner, minShift := &input.refill, &input.aligner, maxClockStep
+	if reference.isBeforeBreak {
+		if state.offset != reference.offset || !state.aligner.isContinuous {
+			state.offset, state.aligner = reference.offset, audioAligner{nextTicks: reference.startTicks}
+		}
+		aligner, minShift = &state.aligner, maxCaptureJitter
+	}
+	// The earlier origin may have deferred a break.
+	if shift := c.session.findCaptureTime(added).Sub(reference.capturedAt) - added.DecodeTime; shift.Abs() < minShift {
+		state.shift = 0
+	} else if (shift - state.shift).Abs() >= maxCaptureJitter {
+		state.shift = shift.Round(shiftResolution)
+	}
+	added.DecodeTime += state.shift
+	if input.track == media.TrackAudio {
+		added.audioTicks = media.DurationToTicks(added.DecodeTime+reference.offset, reference.timescale)
+		if added.hasOtherFormat = added.format.version != reference.initVersion; !added.hasOtherFormat {
+			aligner.alignFrame(added, added.audioTicks)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -44,9 +45,16 @@ func TestAudioFormatChangeInABacklogLosesNoVideo(t *testing.T) {
 }
 
 func TestAudioFormatChangeInABacklogLosesNoAudio(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
-		assert.Zero(t, publishFormatChangeInABacklog(t).discardedCount[media.TrackAudio])
-	})
+	assert.Zero(t, publishFormatChangeInABacklog(t).discardedCount[media.TrackAudio])
+	for _, rates := range [][3]int{{48000, 16000, 48000}, {16000, 96000, 44100}, {44100, 48000, 48000}} {
+		for changeAt := 5 * time.Second; changeAt < 5200*time.Millisecond; changeAt += 50 * time.Millisecond {
+			audio := slices.Concat(generateAudio(rates[0], 0, changeAt), generateAudio(rates[1], changeAt+60*time.Millisecond, 8*time.Second),
+				generateAudio(rates[2], 8060*time.Millisecond, 15*time.Second))
+			summary := newSimulation(t).publishWithOutage(audio, generateVideo(30, 30, 0, 15*time.Second))
+			assert.Equal(t, noFrames, summary.discardedCount, "rates %v from %s", rates, changeAt)
+			assert.Less(t, summary.maxMisalignment, 70*time.Millisecond, "one frame at 16 kHz")
+		}
+	}
 }
 
 func TestAcknowledgementsAreRepeatedAfterALongOutage(t *testing.T) {
@@ -59,17 +67,75 @@ func TestAcknowledgementsAreRepeatedAfterALongOutage(t *testing.T) {
 	assert.Equal(t, noFrames, s.finish(true).discardedCount)
 }
 
-func TestTimestampJumpWithALateTrackLosesNoFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
-		audio, video := generateAudio(48000, 0, 15*time.Second), generateVideo(30, 30, 0, 15*time.Second)
-		for _, frame := range video {
-			frame.sendAt += 2 * time.Second
+// forEachLag runs test with audio and then video as the track that lags.
+func forEachLag(t *testing.T, test func(t *testing.T, lateIndex int, lag time.Duration)) {
+	for lateIndex, name := range []string{"audio", "video"} {
+		for _, lag := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 2800 * time.Millisecond} {
+			t.Run(name+" "+lag.String(), func(t *testing.T) { test(t, lateIndex, lag) })
 		}
-		addTimestampJump(time.Hour, audio, video)
-		s := newSimulation(t)
-		s.publish(audio, video)
-		assert.Equal(t, noFrames, s.finish(true).discardedCount)
+	}
+}
+
+func TestTimestampJumpWithALateTrackLosesNoFrame(t *testing.T) {
+	forEachLag(t, func(t *testing.T, lateIndex int, lag time.Duration) {
+		for _, jump := range []time.Duration{time.Hour, -6 * time.Second} {
+			for _, hasOutage := range []bool{false, true} {
+				tracks := [][]*hostFrame{generateAudio(48000, 0, 15*time.Second), generateVideo(30, 30, 0, 15*time.Second)}
+				addLag(tracks[lateIndex], lag)
+				addTimestampJump(jump, tracks...)
+				s := newSimulation(t)
+				if s.declarationWindow = MaxTrackLag; hasOutage {
+					assert.Equal(t, noFrames, s.publishWithOutage(tracks...).discardedCount, "jump %s in an outage", jump)
+					continue
+				}
+				s.publish(tracks...)
+				summary := s.finish(true)
+				assert.Equal(t, noFrames, summary.discardedCount, "jump %s", jump)
+				assert.Equal(t, 1, summary.discontinuityCount, "jump %s", jump)
+			}
+		}
 	})
+}
+
+func TestAudioFormatChangeWithALateTrackLosesNoFrame(t *testing.T) {
+	forEachLag(t, func(t *testing.T, lateIndex int, lag time.Duration) {
+		audio := slices.Concat(generateAudio(48000, 0, 6*time.Second), generateAudio(44100, 6*time.Second, 15*time.Second))
+		tracks := [][]*hostFrame{audio, generateVideo(30, 30, 0, 15*time.Second)}
+		addLag(tracks[lateIndex], lag)
+		s := newSimulation(t)
+		s.declarationWindow = MaxTrackLag
+		s.publish(tracks...)
+		summary := s.finish(true)
+		assert.Equal(t, noFrames, summary.discardedCount)
+		assert.Equal(t, 1, summary.discontinuityCount)
+	})
+}
+
+func TestFailoverInABacklogLosesNoFrame(t *testing.T) {
+	for name, addBreak := range map[string]func(audio, video []*hostFrame) []*hostFrame{
+		"no break": func(audio, _ []*hostFrame) []*hostFrame { return audio },
+		"timestamp jump": func(audio, video []*hostFrame) []*hostFrame {
+			addTimestampJump(time.Hour, audio, video)
+			return audio
+		},
+		"audio format": func(_, _ []*hostFrame) []*hostFrame {
+			return slices.Concat(generateAudio(48000, 0, 6*time.Second), generateAudio(44100, 6*time.Second, 15*time.Second))
+		},
+	} {
+		for _, dataDelay := range []time.Duration{0, 500 * time.Millisecond} {
+			for failoverAt := 11 * time.Second; failoverAt < 11400*time.Millisecond; failoverAt += 20 * time.Millisecond {
+				t.Run(fmt.Sprint(name, " ", dataDelay, " ", failoverAt), func(t *testing.T) {
+					video := generateVideo(30, 30, 0, 15*time.Second)
+					for _, frame := range video {
+						frame.dataDelay = dataDelay
+					}
+					s := newSimulation(t)
+					s.failovers = []time.Duration{failoverAt}
+					assert.Equal(t, noFrames, s.publishWithOutage(addBreak(generateAudio(48000, 0, 15*time.Second), video), video).discardedCount)
+				})
+			}
+		}
+	}
 }
 
 // addTimestampJump adds jump to the decode times from 6 s on.
@@ -79,4 +145,18 @@ func addTimestampJump(jump time.Duration, tracks ...[]*hostFrame) {
 			frame.DecodeTime += jump
 		}
 	}
+}
+
+func publishAudioThatStartsInABacklog(t *testing.T) result {
+	return newSimulation(t).publishWithOutage(generateAudio(48000, 6*time.Second, 15*time.Second), generateVideo(30, 30, 0, 15*time.Second))
+}
+
+func TestAudioThatStartsInABacklogCostsNoVideo(t *testing.T) {
+	assert.Zero(t, publishAudioThatStartsInABacklog(t).discardedCount[media.TrackVideo0])
+}
+
+func TestTrackThatStartsInABacklogLosesNoFrame(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
+		assert.Zero(t, publishAudioThatStartsInABacklog(t).discardedCount[media.TrackAudio])
+	})
 }

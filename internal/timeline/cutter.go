@@ -134,6 +134,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 	if c.observeTime(now); start.Session != c.Session() {
 		if c.session != nil {
 			c.session.isReplaced = true
+			c.releaseAllBreaks(now)
 			c.session.dropIncompleteFrames()
 			c.flush(now, false)
 		}
@@ -152,7 +153,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 // Finish cuts every frame that the session has sent. If endShow is true, the
 // last entry ends the show.
 func (c *Cutter) Finish(endShow bool, now time.Time) {
-	if !endShow {
+	if c.releaseAllBreaks(now); !endShow {
 		c.cutPendingFrames(now, false)
 		c.closeStartedSlots()
 	} else if c.flush(now, true); c.IsLive() {
@@ -169,6 +170,7 @@ func (c *Cutter) endShow(now time.Time) {
 func (c *Cutter) Tick(now time.Time) {
 	if c.observeTime(now); c.session != nil {
 		c.expireSlots(now)
+		c.expireBreak(now)
 	}
 	if c.cutIdleTracks(now) || now.Sub(c.progressAt) < HoldDelay {
 		return

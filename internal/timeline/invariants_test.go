@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -86,9 +87,21 @@ func (s *simulation) checkFrames() (summary result) {
 			frames, err := media.DecodeFrames(nil, payload)
 			require.NoError(s.t, err)
 			ticks, hash := track.StartTicks, media.HashPayload(payload)
+			// Late frames in another format have their own duration, so they fill the part to within one of them.
+			var maxEdgeError int64
+			if slices.ContainsFunc(frames, func(frame media.Frame) bool { return bitstream.HasADTSHeader(frame.Data) }) {
+				maxEdgeError = max(frames[0].Duration, frames[len(frames)-1].Duration, media.AudioFrameSamples) * 3 / 2
+				ticks = frames[0].DecodeTime
+				s.failUnless(!track.Present && ticks >= track.StartTicks && ticks-track.StartTicks <= maxEdgeError, entry, "audio in another format is live or misplaced")
+			}
 			for position, frame := range frames {
 				s.failUnless(frame.DecodeTime == ticks && frame.Duration > 0, entry, "frames are not contiguous")
-				s.failUnless(track.Track.IsVideo() || frame.Duration == media.AudioFrameSamples, entry, "audio frame has the wrong duration")
+				sampleRate := int(track.Timescale)
+				if packets := (mpeg4audio.ADTSPackets{}); bitstream.HasADTSHeader(frame.Data) {
+					require.NoError(s.t, packets.Unmarshal(frame.Data))
+					sampleRate = packets[0].SampleRate
+				}
+				s.failUnless(track.Track.IsVideo() || frame.Duration == media.AudioFrameSamples*int64(track.Timescale)/int64(sampleRate), entry, "audio frame has the wrong duration")
 				s.failUnless(position > 0 || !track.Present || track.Keyframe == frame.Keyframe, entry, "keyframe flag is wrong")
 				ticks += frame.Duration
 				id, found := readStamp(frame.Data)
@@ -101,6 +114,7 @@ func (s *simulation) checkFrames() (summary result) {
 				s.failUnless(source.outcome != nil && source.outcome.Saved && source.outcome.PartIndex == entry.Index && source.outcome.Hash == hash,
 					entry, "acknowledgement does not name the part")
 				s.failUnless(!track.Present || source.config.Version() == track.InitVersion, entry, "frame has another configuration")
+				s.failUnless(track.Track.IsVideo() || source.config.Version() == newAudioConfig(sampleRate).Version(), entry, "audio frame does not state its format")
 				if track.Track.IsVideo() && frame.Keyframe {
 					s.failUnless(len(slices.Collect(bitstream.NALUnits(frame.Data))) == 3, entry, "keyframe lacks in-band parameter sets")
 				}
@@ -118,7 +132,8 @@ func (s *simulation) checkFrames() (summary result) {
 				minShift, maxShift = min(minShift, shift), max(maxShift, shift)
 				summary.maxMisalignment = max(summary.maxMisalignment, maxShift-minShift)
 			}
-			s.failUnless(payload == nil || ticks == track.StartTicks+track.DurationTicks, entry, "frames do not fill the part")
+			excess := ticks - track.StartTicks - track.DurationTicks
+			s.failUnless(payload == nil || max(excess, -excess) <= maxEdgeError, entry, "frames do not fill the part")
 		}
 	}
 	for id, source := range s.allFrames {

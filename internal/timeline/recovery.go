@@ -128,6 +128,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 			return err
 		}
 		c.updateShowStart(&record.Entry)
+		previous := c.last
 		if c.last = &record.Entry; !c.last.Hold {
 			c.heardAt = findWriteTime(c.last)
 		}
@@ -135,7 +136,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 			segmentStart = c.last
 		}
 		lags = state.lags
-		c.recoverSlots(record, state, now)
+		c.recoverSlots(record, previous, state, now)
 	}
 	if segmentStart == nil {
 		// Retention or an incomplete repair has left no segment start, so the track
@@ -185,14 +186,14 @@ func findWriteTime(entry *media.IndexEntry) time.Time {
 	return entry.CaptureTime.Add(entry.Duration + entry.CutDelay)
 }
 
-func (c *Cutter) recoverSlots(record *media.IndexRecord, state originState, now time.Time) {
+func (c *Cutter) recoverSlots(record *media.IndexRecord, previous *media.IndexEntry, state originState, now time.Time) {
 	if c.session == nil || c.session.id != state.session {
 		c.session = &session{id: state.session, startedAt: now}
 	}
 	session, entry := c.session, &record.Entry
 	for _, input := range session.inputs {
-		if input != nil && (!session.isAnchored || session.offset != state.offset) {
-			input.closeSlotsBefore(entry.Index)
+		if input != nil && (!session.isAnchored || session.offset != state.offset || previous != nil && !hasSameAudioFormat(previous, entry)) {
+			input.endRecoveredMapping(FindPartFrames(record, input.track).First)
 		}
 	}
 	session.isAnchored, session.offset = state.isAnchored, state.offset
@@ -210,4 +211,20 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, state originState, now 
 			session.savedSlots = append(session.savedSlots, recovered)
 		}
 	}
+}
+
+func hasSameAudioFormat(first, second *media.IndexEntry) bool {
+	firstAudio, _ := first.FindTrack(media.TrackAudio)
+	secondAudio, _ := second.FindTrack(media.TrackAudio)
+	return firstAudio.InitVersion == secondAudio.InitVersion
+}
+
+// endRecoveredMapping leaves the open slots to the frames before limit. The earlier origin may not have saved their parts.
+func (i *input) endRecoveredMapping(limit uint64) {
+	i.slots = slices.DeleteFunc(i.slots, func(earlier *slot) bool {
+		if !earlier.isBeforeBreak {
+			earlier.isBeforeBreak, earlier.limit = true, min(earlier.limit, limit)
+		}
+		return earlier.isOpen && earlier.first >= earlier.limit
+	})
 }

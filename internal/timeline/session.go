@@ -46,6 +46,7 @@ type session struct {
 	lead, captureOffset time.Duration
 	// backlogShift is what deferBreak last added to a decode time.
 	backlogShift time.Duration
+	pendingBreak pendingBreak
 	// hasOutlier is true if the latest frame's capture offset was ignored.
 	hasOutlier bool
 	// burstAt is when captureOffset last fell by minBurstStep.
@@ -71,6 +72,8 @@ type frame struct {
 	// audioTicks is an audio frame's position. isSkipped marks one that has none.
 	audioTicks int64
 	isSkipped  bool
+	// hasOtherFormat marks late audio whose format is not that of its slot's entry.
+	hasOtherFormat bool
 }
 
 // input is the state of one track of a session.
@@ -96,6 +99,7 @@ type input struct {
 	starvedAt time.Time
 	prefix    videoEncoder
 	aligner   audioAligner
+	refill    refillState
 
 	// lastDecodeTime is valid if hasFrames is true.
 	hasFrames      bool
@@ -189,8 +193,6 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		return fmt.Errorf("track %s has more than %d frames that are not in a part", header.Track, maxPendingFrames)
 	case session.countHeldFrames() > maxHeldFrames:
 		return fmt.Errorf("more than %d video frames wait for their data", maxHeldFrames)
-	case session.cutDuration > slotLifetime+2*now.Sub(session.startedAt):
-		return fmt.Errorf("%s of media in %s is faster than real time", session.cutDuration, now.Sub(session.startedAt))
 	}
 	// A capture time in the future is an error of the host's clock estimate.
 	header.CaptureOffset = min(header.CaptureOffset, now.Sub(time.UnixMicro(int64(session.id)))-header.DecodeTime)
@@ -200,17 +202,24 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 		c.refillSlot(input, added)
 		return nil
 	}
-	session.ignoreCaptureOutlier(added)
-	if c.isBreak(input, added) && !c.deferBreak(input, added) || session.hasOtherAudioFormat(added) && !c.precedesTimeline(added, now) {
-		c.flush(now, false)
-		session.resetAnchor()
+	return c.receiveFrame(input, added, now)
+}
+
+// placeFrame puts added into a slot or after the end of the timeline, or discards it.
+func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.Time) error {
+	session := c.session
+	if session.cutDuration > slotLifetime+2*now.Sub(session.startedAt) {
+		return fmt.Errorf("%s of media in %s is faster than real time", session.cutDuration, now.Sub(session.startedAt))
+	}
+	if isBreak {
+		c.endMapping(input, added, now)
 	}
 	if session.hasFrames && session.lead-added.DecodeTime > slotLifetime {
 		// As a session's earliest frame, it would need entries for all the time up to the other tracks.
 		c.discardFrame(input, added)
 		return nil
 	}
-	if session.hasOtherAudioFormat(added) || !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
+	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
 		// Hold entries pause, so that a host with a constant delay catches up.
 		c.progressAt, c.progressPosition = now, c.findHead()
 		c.discardFrame(input, added)
@@ -219,14 +228,20 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	if err := session.limiter.addFrame(added.Size, session.findAdvance(added)); err != nil {
 		return err
 	}
+	if session.hasOtherAudioFormat(added) && !c.addOtherFormatFrame(input, added) {
+		c.discardFrame(input, added)
+		return nil
+	}
 	if session.hasFrames && session.captureOffset-added.CaptureOffset > minBurstStep {
 		session.burstAt = now
 	}
 	session.measureFrame(input, added)
-	if session.isAnchored {
+	if !session.isAnchored {
+		if input.pending = append(input.pending, added); c.canAnchor() {
+			c.anchorSession()
+		}
+	} else if !added.hasOtherFormat {
 		c.assignFrame(input, added)
-	} else if input.pending = append(input.pending, added); c.canAnchor() {
-		c.anchorSession()
 	}
 	switch {
 	case !session.isAnchored || c.isInFirstBurst(now):

@@ -32,11 +32,16 @@ func (r frameRange) end() uint64 { return r.first + uint64(r.count) }
 // its frames, any origin builds the same part from them. Otherwise the slot is
 // late: it stays open for frames from first on that fall in its time range.
 type slot struct {
-	track                media.Track
-	index                uint64
-	startTicks, endTicks int64
+	track                  media.Track
+	index                  uint64
+	startTicks, endTicks   int64
+	timescale, initVersion uint32
 	// offset maps the frames' decode times to the timeline.
 	offset time.Duration
+	// capturedAt is the capture time of decode time 0 under offset.
+	capturedAt time.Time
+	// isBeforeBreak marks a recovered slot whose offset is no longer the session's.
+	isBeforeBreak bool
 	// changedAt is when the slot was created, or saved.
 	changedAt time.Time
 	frameRange
@@ -54,6 +59,7 @@ type slot struct {
 func newSlot(entry *media.IndexEntry, trackEntry media.TrackEntry, offset time.Duration, now time.Time) *slot {
 	return &slot{
 		track: trackEntry.Track, index: entry.Index, offset: offset, changedAt: now, limit: math.MaxUint64,
+		timescale: trackEntry.Timescale, initVersion: trackEntry.InitVersion, capturedAt: entry.CaptureTime.Add(offset - entry.Start),
 		startTicks: trackEntry.StartTicks, endTicks: trackEntry.StartTicks + trackEntry.DurationTicks,
 	}
 }
@@ -112,7 +118,7 @@ func (i *input) findOpenSlot(added *frame) *slot {
 	for _, candidate := range i.slots {
 		switch {
 		case !candidate.isOpen || added.Number < candidate.first || added.Number >= candidate.limit:
-		case candidate.count > 0 && !added.follows(candidate.frames[candidate.count-1]):
+		case candidate.count > 0 && (added.Number != candidate.end() || i.track.IsVideo() && !added.follows(candidate.frames[candidate.count-1])):
 		case i.track == media.TrackAudio:
 			if added.audioTicks >= candidate.startTicks && added.audioTicks < candidate.endTicks && candidate.count < maxAudioFramesPerSlot {
 				return candidate
@@ -187,9 +193,8 @@ func (c *Cutter) refillSlot(input *input, added *frame) {
 			return
 		}
 	}
-	mayBeLate := slices.ContainsFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen && added.Number < candidate.limit })
-	if mayBeLate && input.track == media.TrackAudio {
-		input.aligner.alignFrame(added, media.DurationToTicks(added.DecodeTime+c.session.offset, added.format.description.Timescale))
+	if index := slices.IndexFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen && added.Number < candidate.limit }); index >= 0 {
+		c.mapResentFrame(input, added, input.slots[index])
 	}
 	if target := input.findOpenSlot(added); target != nil {
 		c.addLateFrame(input, target, added)
@@ -223,6 +228,8 @@ func (c *Cutter) saveCompleteSlots(input *input) {
 		}
 		var payload []byte
 		switch {
+		case target.hasOtherFormat():
+			payload = encodeMixedAudio(target)
 		case target.track == media.TrackAudio:
 			payload = encodeAudio(target)
 		case target.isRepeat:
