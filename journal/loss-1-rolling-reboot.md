@@ -15,3 +15,9 @@ The pacing of repair is unchanged, because no part's safety depends on it any mo
 **Cost.** One more field in the registry and one more message type. If a dead node may have held the only copy of a slot, that slot answers 503, and recordings of the channel may too, until the node returns or is removed or the slot expires.
 
 **Tests.** `TestLongOutages` and the other tests in `internal/replication/outage_test.go`. Both causes are in `plantedOutageBugs`.
+
+## A sealed stream waited for a lost site for good
+
+**Found by** the core tester, a model. After a restart of the whole cluster and a later site loss, the repair never ended, and one more restart made recordings 503. A replica of a sealed stream must copy from every node, and the fix above no longer counted a silent one as copied.
+
+A sealed stream does not grow, so a peer that finished its repair after the seal has everything. It now says so in its inventory, and stands in for silent predecessors. `TestSealedStreamIsRepairedAfterTheLossOfASite`.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/recording"
 )
@@ -41,7 +42,9 @@ func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
 		return httpjson.Errorf(http.StatusBadRequest, "index %.80q must be a non-negative integer", r.PathValue("index"))
 	}
 	payload, err := s.parts.ReadPart(r.Context(), key)
-	if err != nil {
+	if errors.Is(err, replica.ErrLost) {
+		return httpjson.Errorf(http.StatusServiceUnavailable, "part %s may have been saved, and no replica has a copy", key)
+	} else if err != nil {
 		return addStatus(fmt.Errorf("read part %s: %w", key, err))
 	}
 	part, err := fmp4.EncodePart(key.Index, payload)

@@ -39,6 +39,8 @@ func (s *stream) sweepPending() {
 			record := pending.Record
 			record.Saved = true
 			s.write(record)
+		case s.isStranded(pending):
+			s.saveStranded(pending)
 		case term != 0 && term != pending.Term, s.ambiguous && s.isRepaired(), s.isLost(slot) && !s.isProposal(pending),
 			term == 0 && s.isLost(Slot{Index: slot.Index}):
 			delete(s.log.pending, slot)

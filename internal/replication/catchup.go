@@ -52,8 +52,8 @@ func (s *stream) startCatchUp() {
 	s.restartRepair()
 }
 
-// seal ends the stream for good: no slot that is not saved yet ever will be. The
-// replica catches up again, to learn which slots those are.
+// seal ends the stream for good: no origin saves another slot. The
+// replica catches up again, to learn which slots are not saved.
 func (s *stream) seal() {
 	if s.ambiguous {
 		return
@@ -167,7 +167,7 @@ func (s *stream) finishCatchUp(histories []*Message) {
 	}
 	s.log.requireSavedCopies(s.ambiguous)
 	proposals := s.catchUp.proposals
-	s.catchUp = nil
+	s.catchUp, s.isDiskEmpty, s.isDiskOutdated = nil, s.isDiskEmpty && s.ambiguous, s.isDiskOutdated && s.ambiguous
 	for _, request := range proposals {
 		s.receive(request.from, &request.message)
 	}
@@ -187,6 +187,7 @@ func (s *stream) handleCatchUp(from *peer, message *Message) {
 	if message.hasFlag(flagAmbiguous) {
 		s.seal()
 	}
+	s.forgetFlushedCopies()
 	// A replacement that does not need the peer can give it a complete answer in a moment.
 	if s.catchUp != nil && !s.ambiguous && s.findPredecessor() != nil {
 		return

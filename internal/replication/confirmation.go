@@ -26,6 +26,8 @@ type confirmationState struct {
 type unconfirmedRecord struct {
 	Record
 	requestAt time.Duration
+	// copyRequestCount counts the requests that asked a peer to copy the slot, because the other was silent.
+	copyRequestCount int
 }
 
 func newConfirmationState() confirmationState {
@@ -41,7 +43,7 @@ func (s *stream) onMarked(record Record) {
 		notice.nonce = record.Hash
 		s.announceConfirmed(record)
 	} else {
-		s.unconfirmed[record.Slot] = &unconfirmedRecord{record, s.machine.now + s.getQuorumRoundTrip() + confirmationTimeout}
+		s.unconfirmed[record.Slot] = &unconfirmedRecord{Record: record, requestAt: s.machine.now + s.getQuorumRoundTrip() + confirmationTimeout}
 	}
 	if record.IsCopy && !s.log.isLive(record.Index) {
 		return
@@ -65,8 +67,9 @@ func (s *stream) announceConfirmed(record Record) {
 
 func (s *stream) handleMarked(from *peer, message *Message) {
 	var marked, absent []Slot
+	isSecondMark := s.hasOtherSeat(from)
 	for _, slot := range message.slots {
-		if waiting := s.unconfirmed[slot]; waiting != nil {
+		if waiting := s.unconfirmed[slot]; waiting != nil && isSecondMark {
 			delete(s.unconfirmed, slot)
 			s.announceConfirmed(waiting.Record)
 		}
@@ -77,7 +80,7 @@ func (s *stream) handleMarked(from *peer, message *Message) {
 		if pending := s.log.pending[slot]; pending == nil || !pending.Saved {
 			absent = append(absent, slot)
 		}
-		if s.log.isLive(slot.Index) {
+		if s.log.isLive(slot.Index) && isSecondMark {
 			s.markedElsewhere[slot] = max(s.markedElsewhere[slot], message.nonce)
 			s.reportSavedElsewhere(slot)
 		}
@@ -85,7 +88,7 @@ func (s *stream) handleMarked(from *peer, message *Message) {
 	if message.hasFlag(flagIncomplete) && len(marked) > 0 {
 		s.send(from, Message{kind: typeMarked, slots: marked})
 	}
-	if message.hasFlag(flagLost) && len(absent) > 0 {
+	if (message.hasFlag(flagLost) || s.ambiguous && s.isRepaired()) && len(absent) > 0 {
 		s.send(from, Message{kind: typeFetch, slots: absent})
 	}
 }
@@ -116,16 +119,24 @@ func (s *stream) requestConfirmations() {
 		return
 	}
 	slices.SortFunc(overdue, compareSlots)
-	for _, slot := range overdue {
-		s.unconfirmed[slot].requestAt = s.machine.now + confirmationRetryInterval
-	}
 	hasSilentPeer := slices.ContainsFunc(s.peers, func(other *peer) bool { return other.Silent })
+	for _, slot := range overdue {
+		if s.unconfirmed[slot].requestAt = s.machine.now + confirmationRetryInterval; hasSilentPeer {
+			s.unconfirmed[slot].copyRequestCount++
+		}
+	}
 	s.broadcast(Message{kind: typeMarked, flags: flagIncomplete | selectFlag(hasSilentPeer, flagLost), slots: overdue})
 }
 
-// IsWithheld reports whether a saved slot must not be confirmed to a reader or host yet, because no second
-// disk is known to mark it. A replica that reaches no peer withholds nothing: its host may have been acknowledged.
+// IsUnconfirmed reports whether no second disk is known to mark a saved slot. No host may be told of such a slot.
+func (m *Machine) IsUnconfirmed(id StreamID, slot Slot) bool {
+	s := m.streams[id]
+	return s != nil && s.unconfirmed[slot] != nil
+}
+
+// IsWithheld reports whether a reader must wait for the confirmation of a saved slot. A silent origin may have
+// acknowledged its host, so the wait ends if no peer answers, or if the one that does has not copied the slot on request.
 func (m *Machine) IsWithheld(id StreamID, slot Slot) bool {
 	s := m.streams[id]
-	return s != nil && s.unconfirmed[slot] != nil && !s.isIsolated()
+	return m.IsUnconfirmed(id, slot) && !s.isIsolated() && s.unconfirmed[slot].copyRequestCount < 2
 }

@@ -38,32 +38,61 @@ func TestSlotOnOneDiskIsConfirmedOnlyOnceASecondDiskMarksIt(t *testing.T) {
 	require.True(t, s.findNode("b").isServing(slot))
 }
 
+// requireSurvivalOfServedSlot restarts b alone with the only mark of slot, and then with an empty disk.
+func (s *simulation) requireSurvivalOfServedSlot(t *testing.T, slot Slot) {
+	follower := s.findNode("b")
+	s.findNode("a").crash(time.Second)
+	s.partitionNodes(s.now+time.Second, "c")
+	follower.crash(time.Millisecond)
+	s.advance(100 * time.Millisecond)
+	wasServed := follower.isServing(slot)
+	follower.crash(time.Second)
+	follower.disk = [2][]Write{}
+	s.advance(20 * time.Second)
+	require.True(t, !wasServed || follower.isServing(slot))
+}
+
 func TestPartThatARestartedReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
+	s := startQuietStream(t)
+	s.requireSurvivalOfServedSlot(t, s.saveOnOneDisk())
+}
+
+func TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, "LOSS-9", func(t *testing.T) {
 		s := startQuietStream(t)
-		slot, follower := s.saveOnOneDisk(), s.findNode("b")
-		s.findNode("a").crash(time.Second)
-		s.partitionNodes(s.now+time.Second, "c")
-		follower.crash(time.Millisecond)
-		s.advance(100 * time.Millisecond)
-		wasServed := follower.isServing(slot)
-		follower.crash(time.Second)
-		follower.disk = [2][]Write{}
-		s.advance(20 * time.Second)
-		require.True(t, !wasServed || follower.isServing(slot))
+		s.advance(150 * time.Millisecond)
+		slot, until := Slot{Index: s.getStatus("a").NextIndex}, s.now+200*time.Millisecond
+		s.findNode("b").links["a"].cutUntil = until
+		s.partitionNodes(until, "c")
+		s.advance(150 * time.Millisecond)
+		s.requireSurvivalOfServedSlot(t, slot)
 	})
 }
 
-func TestBacklogSurvivesTwoConcurrentRestarts(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-9", func(t *testing.T) {
-		s := startQuietStream(t)
-		slot := Slot{s.getStatus("a").Top.Index, media.VideoTrack(1)}
-		s.editLinks("a", func(link *simulatedLink) { link.cappedUntil = s.now + 3*time.Second })
-		s.findNode("a").appendPart(slot, 0)
-		s.advance(2 * time.Second)
-		s.findNode("a").crash(time.Second)
-		s.findNode("b").crash(time.Second)
-		s.advance(20 * time.Second)
-		require.True(t, s.findNode("a").isServing(slot))
-	})
+func TestMarksOfAPredecessorAndItsSuccessorConfirmNothing(t *testing.T) {
+	s := startReplaceableStream(t)
+	slot := s.saveOnOneDisk()
+	s.findNode("a").pausedUntil = time.Hour
+	s.capLinksTo("c", time.Hour)
+	s.replaceSeat(1)
+	s.advance(2 * time.Second)
+	require.True(t, s.findNode("d").hasSavedCopy(slot))
+	require.False(t, s.confirmed[slot])
+}
+
+func TestAcknowledgedPartIsServedAfterTheOriginsLossWhileTheThirdDiskIsFull(t *testing.T) {
+	s := startQuietStream(t)
+	origin, slot := s.findNode("a"), Slot{s.getStatus("a").Top.Index, media.VideoTrack(1)}
+	s.findNode("c").fullUntil = time.Hour
+	s.onSend = func(from, _ string, message *Message) {
+		if from == origin.name && message.kind == typeMarked {
+			message.slots = nil
+		}
+	}
+	origin.appendPart(slot, 0)
+	s.advance(200 * time.Millisecond)
+	require.True(t, s.confirmed[slot])
+	origin.crash(time.Hour)
+	s.advance(5 * time.Second)
+	require.True(t, s.findNode("b").isServing(slot))
 }

@@ -36,6 +36,7 @@
 //
 // If two replicas catch up at the same time, both disks may be old, and nobody knows
 // which slots were saved. The stream is sealed: the replicas copy what is known to be
-// saved and decide nothing more, and the caller continues the channel in a new generation.
+// saved, and save a tentative part only if its entry allows no other content in the slot.
+// The caller continues the channel in a new generation.
 // It may do so only once the stream is fenced: at most one node has not confirmed the seal.
 package replication

@@ -36,6 +36,8 @@ type pendingRecord struct {
 	flushed bool
 	// announced reports that two replicas have flushed the content.
 	announced bool
+	// isFlushedElsewhere and isDetermined are the two conditions for saving a stranded part.
+	isFlushedElsewhere, isDetermined bool
 	// writtenAt and retryAt time the first and the next attempt to get the slot saved.
 	writtenAt, retryAt time.Duration
 	attemptCount       int

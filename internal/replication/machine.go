@@ -51,6 +51,8 @@ type Machine struct {
 	deferredBytes int
 	peers         map[string]*peer
 	streams       map[StreamID]*stream
+	// otherNodes has every other regional node of the cluster.
+	otherNodes []*peer
 	// order has the streams in a deterministic order.
 	order []*stream
 }

@@ -10,6 +10,11 @@ func (s *stream) configure(config Config, isNew bool) {
 	if config.Version < s.promisedVersion {
 		return
 	}
+	hasSettledSeat := slices.Contains(config.Replicas, s.machine.self) && config.Joining != s.machine.self
+	if isFirst {
+		s.isDiskEmpty = !isNew && s.promised == 0 && hasSettledSeat
+	}
+	s.isDiskOutdated = s.isDiskOutdated || hasSettledSeat && !s.isVoter() && config.Version > s.promisedVersion
 	if s.isConfigAdopted = false; !isFirst && config.Version == s.config.Version {
 		s.updatePredecessors(config)
 		return
@@ -102,10 +107,24 @@ func (c *Config) listPredecessors() []string {
 
 // isOwnPredecessor reports whether other has held this replica's seat, and is listed until this replica has its history.
 func (s *stream) isOwnPredecessor(other *peer) bool {
-	if seat, found := s.config.Former[other.name]; found {
-		return seat == slices.Index(s.config.Replicas, s.machine.self)
+	return s.member && s.config.findSeat(other.name) == s.config.findSeat(s.machine.self)
+}
+
+// hasOtherSeat reports whether other holds the history of another seat than this node. A predecessor's
+// copy and its successor's count as one, since the predecessor is forgotten once it is copied.
+func (s *stream) hasOtherSeat(other *peer) bool {
+	seat := s.config.findSeat(other.name)
+	return seat >= 0 && seat != s.config.findSeat(s.machine.self)
+}
+
+// findSeat returns the seat of the replica or predecessor called name, or -1.
+func (c *Config) findSeat(name string) int {
+	if seat, isFormer := c.Former[name]; isFormer {
+		return seat
+	} else if name == c.Retiring {
+		name = c.Joining
 	}
-	return other.name == s.config.Retiring && s.config.Joining == s.machine.self
+	return slices.Index(c.Replicas, name)
 }
 
 // CanTakeSeat reports whether the node called name may be the spare for seat. One that

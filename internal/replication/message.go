@@ -77,6 +77,10 @@ const (
 	flagForward
 	// flagUnmarked says that the sender has not flushed all of Records as saved.
 	flagUnmarked
+	// flagFlushed says that the sender has flushed the tentative record of a typeCopy, and did not start on an empty disk.
+	flagFlushed
+	// flagRepaired says that the sender of a typeInventory has sealed the stream, and has copied from every node since.
+	flagRepaired
 )
 
 func selectFlag(condition bool, flag messageFlags) messageFlags {

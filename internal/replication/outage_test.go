@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 // outageCount is the number of outages, one after the other, in a schedule of TestLongOutages.
@@ -151,4 +153,21 @@ func TestEveryDrainingPeerIsPlannedForReplacement(t *testing.T) {
 	machine.SetPeer("b", PeerState{Draining: true})
 	machine.SetPeer("c", PeerState{Draining: true})
 	require.Equal(t, []Change{{Replaced: "b"}, {Replaced: "c"}}, machine.PlanChanges(simulatedStream, 0))
+}
+
+func TestSealedStreamIsRepairedAfterTheLossOfASite(t *testing.T) {
+	s := startReplaceableStream(t)
+	s.appendBacklog(media.TrackVideo0)
+	s.findNode("a").crash(time.Second)
+	s.findNode("b").crash(time.Second)
+	s.advance(10 * time.Second)
+	s.findNode("c").crash(time.Hour)
+	s.advance(30 * time.Second)
+	require.Equal(t, []string{"a", "b", "d"}, s.config.Replicas)
+	require.Empty(t, s.config.listPredecessors())
+	s.findNode("b").crash(time.Second)
+	s.advance(10 * time.Second)
+	for _, name := range s.config.Replicas {
+		require.True(t, s.getStatus(name).Ambiguous && s.getStatus(name).Repaired, name)
+	}
 }

@@ -57,7 +57,7 @@ func runSimulationProcess(t *testing.T, testName string, scheduleCount int, buil
 }
 
 func TestSimulationOfManySchedules(t *testing.T) {
-	for _, testName := range []string{"TestSimulation", "TestLongOutages"} {
+	for _, testName := range []string{"TestSimulation", "TestLongOutages", "TestSimulationOfStrandedParts"} {
 		output, err := runSimulationProcess(t, testName, 3000)
 		require.NoError(t, err, "%s", output)
 	}

@@ -29,6 +29,8 @@ type repairState struct {
 	// sources has the rest of the current pass.
 	sources []*peer
 	round   *repairRound
+	// searched has the nodes without a seat that the replica of a sealed stream has copied from.
+	searched []*peer
 	// offerAt is when a node without a seat next offers its backlog.
 	offerAt time.Duration
 	// copiedOffers has the nonce of each typeBacklogOffer whose records this replica has copied.
@@ -46,6 +48,8 @@ type repairRound struct {
 	// The round fails at deadline unless it makes progress.
 	deadline time.Duration
 	listed   bool
+	// isSourceRepaired is the flagRepaired of the inventory.
+	isSourceRepaired bool
 	// blocks and tentative are the source's inventory. The round examines blocks twice, newest
 	// index first: for entries, which a new origin needs, and then for the other tracks.
 	blocks        []blockSummary
@@ -56,7 +60,7 @@ type repairRound struct {
 }
 
 func (s *stream) isRepaired() bool {
-	return s.isVoter() && len(s.repair.unsynced) == 0 && (!s.isConfigAdopted || s.hasWholeHistory())
+	return s.isVoter() && len(s.repair.unsynced) == 0 && !s.isSearching() && (!s.isConfigAdopted || s.hasWholeHistory())
 }
 
 // hasWholeHistory reports whether the replica has no slot to search for.
@@ -126,7 +130,7 @@ func (s *stream) tickRepair() {
 		return
 	}
 	if len(state.sources) == 0 {
-		if now < state.notBefore || now < state.dueAt && len(state.unsynced) == 0 {
+		if now < state.notBefore || now < state.dueAt && len(state.unsynced) == 0 && !s.isSearching() {
 			return
 		}
 		s.startPass()
@@ -167,12 +171,15 @@ func (s *stream) startPass() {
 	}
 	state.notBefore = s.machine.now + minRepairInterval
 	state.dueAt = s.machine.now + interval/2 + s.machine.drawDelay(interval)
-	state.sources = s.listSources()
+	state.sources = append(s.listSources(), s.listUnsearched()...)
 }
 
 func (s *stream) startRound(source *peer, offer uint64) {
+	// In a sealed stream, a stranded part waits for the source's tentative copy, and the source may stand in for a predecessor.
+	isExhaustive := offer != 0 || s.isUnsynced(source) || slices.Contains(s.listUnsearched(), source) ||
+		s.ambiguous && len(s.log.pending)+len(s.repair.unsynced) > 0
 	round := &repairRound{
-		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: offer != 0 || s.isUnsynced(source), offer: offer,
+		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: isExhaustive, offer: offer,
 		deadline: s.machine.now + transferTimeout + source.RoundTrip,
 	}
 	s.repair.round = round
@@ -188,8 +195,10 @@ func (s *stream) startRound(source *peer, offer uint64) {
 }
 
 func (s *stream) abortRound() {
+	if !slices.Contains(s.listUnsearched(), s.repair.round.source) {
+		s.scheduleRepair(minRepairInterval)
+	}
 	s.repair.round = nil
-	s.scheduleRepair(minRepairInterval)
 }
 
 func (s *stream) handleSync(from *peer, message *Message) {
@@ -202,7 +211,7 @@ func (s *stream) handleSync(from *peer, message *Message) {
 	for _, summary := range message.blocks {
 		digests[summary.number] = summary.digest
 	}
-	answer := Message{kind: typeInventory, Priority: PriorityBackground, nonce: message.nonce}
+	answer := Message{kind: typeInventory, Priority: PriorityBackground, nonce: message.nonce, flags: selectFlag(s.ambiguous && s.isRepaired(), flagRepaired)}
 	for _, held := range s.log.blocks {
 		if digests[held.number] != xxhash.Sum64(held.saved[:]) {
 			answer.blocks = append(answer.blocks, blockSummary{number: held.number, saved: slices.Clone(held.saved[:])})
@@ -217,6 +226,7 @@ func (s *stream) handleSync(from *peer, message *Message) {
 func (s *stream) handleInventory(message *Message) {
 	if round := s.repair.round; round != nil && round.nonce == message.nonce && !round.listed {
 		round.listed, round.blocks, round.tentative, round.fetching = true, message.blocks, message.slots, map[Slot]bool{}
+		round.isSourceRepaired = message.hasFlag(flagRepaired)
 		s.fetchMissing()
 	}
 }
@@ -242,6 +252,11 @@ func (s *stream) fetchMissing() {
 	if len(round.fetching)+len(round.tentative) == 0 && round.examinedCount == 2*len(round.blocks)*blockSize {
 		if s.repair.round = nil; round.exhaustive {
 			s.setSynced(round.source)
+			if round.isSourceRepaired && s.ambiguous {
+				// A sealed stream does not grow, so the source has all that a silent predecessor had.
+				s.repair.unsynced = slices.DeleteFunc(s.repair.unsynced, func(other *peer) bool { return other.Silent && !slices.Contains(s.peers, other) })
+			}
+			s.noteSearched(round.source)
 			// Tentative copies may be decided soon.
 			s.scheduleRepair(activeRepairInterval)
 		}
@@ -302,7 +317,9 @@ func (s *stream) handleFetch(from *peer, message *Message) {
 }
 
 func (s *stream) sendCopy(to *peer, slot Slot, nonce uint64) {
-	s.send(to, Message{kind: typeCopy, Priority: PriorityBackground, nonce: nonce, slot: slot, Records: s.log.exportSlot(slot)})
+	pending := s.log.pending[slot]
+	flags := selectFlag(pending != nil && pending.flushed && !s.isDiskEmpty, flagFlushed)
+	s.send(to, Message{kind: typeCopy, Priority: PriorityBackground, flags: flags, nonce: nonce, slot: slot, Records: s.log.exportSlot(slot)})
 }
 
 func (s *stream) handleCopy(from *peer, message *Message) {
@@ -318,6 +335,7 @@ func (s *stream) handleCopy(from *peer, message *Message) {
 		s.noteOriginHeard()
 	}
 	isStored := s.mergeAll(message.Records)
+	s.noteFlushedCopy(from, message)
 	switch pending := s.log.pending[slot]; {
 	case !isRequested:
 		delete(from.fetches, s.id.Key(slot))

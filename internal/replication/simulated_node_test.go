@@ -64,6 +64,7 @@ func (n *simulatedNode) start(isNew bool) {
 	}
 	n.machine.FinishRestore(func(key media.PartKey) []byte { return n.read(Slot{key.Index, key.Track}).Payload })
 	n.machine.Configure(simulatedStream, n.directory, isNew)
+	n.machine.SetNodes([]string{"a", "b", "c", "d", "e"})
 }
 
 // crash loses a suffix of each log's unflushed writes, as the store does, and restarts the node after outage.
@@ -177,6 +178,9 @@ func (n *simulatedNode) tick(isPartDue bool) {
 	for _, change := range n.machine.PlanChanges(simulatedStream, n.directory.Version) {
 		n.requestChange(n.directory, change)
 	}
+	for _, key := range n.machine.ListStranded() {
+		n.machine.ResolveStranded(key, key.Track != media.TrackVideo0)
+	}
 	status := n.machine.GetStatus(simulatedStream)
 	if status.Fenced && n.fencedAt == 0 {
 		n.fencedAt = n.now
@@ -209,6 +213,19 @@ func (n *simulatedNode) publish(status *Status) {
 	if earlier := index - 1 - n.random.Uint64N(8); media.GenerationOf(earlier) == simulatedStream.Generation {
 		n.appendPart(Slot{earlier, media.TrackVideo0}, n.entryHashes[earlier])
 	}
+	if n.hasDeterminedParts {
+		n.appendDeterminedPart(index, entry.Hash)
+		if earlier := index - 1 - n.random.Uint64N(8); n.saved[Slot{Index: earlier}] != 0 {
+			n.appendDeterminedPart(earlier, n.saved[Slot{Index: earlier}])
+		}
+	}
+}
+
+// appendDeterminedPart appends a part whose content depends only on its entry, as it does if the entry names its frames.
+func (n *simulatedNode) appendDeterminedPart(index, entryHash uint64) {
+	record := NewRecord(Slot{index, media.VideoTrack(1)}, binary.BigEndian.AppendUint64(nil, entryHash), 0)
+	n.appended[record.Hash] = appendedPart{parentHash: entryHash, at: n.appended[entryHash].at}
+	n.machine.Append(simulatedStream, n.hostEpoch, record)
 }
 
 // appendPart appends a payload that starts with the hash of its parent, or 0 if that is unknown.

@@ -99,6 +99,8 @@ type profile struct {
 	hasManyLosses bool
 	// hasLongOutages makes any node that is silent for simulatedLossDelay count as lost.
 	hasLongOutages bool
+	// hasDeterminedParts adds a rendition that a sealed stream may save. The content of TrackVideo0 is never determined.
+	hasDeterminedParts bool
 }
 
 type simulation struct {

@@ -16,6 +16,8 @@ type Status struct {
 	// Repaired reports that the replica again holds everything that its seat held
 	// before its start, except what no other node has.
 	Repaired bool
+	// Searching reports that the stream's history may be on nodes that its Config does not list.
+	Searching bool
 	// Ambiguous reports that the stream is sealed here, by Machine.Seal or because two replicas
 	// restarted at the same time, after which saved slots may be missing without a trace.
 	Ambiguous bool
@@ -53,7 +55,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 		return Status{}
 	}
 	status := Status{
-		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(),
+		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(), Searching: s.isSearching(),
 		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(),
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
 		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, PendingCount: len(s.log.pending),
@@ -89,6 +91,9 @@ func (m *Machine) GetSlotState(id StreamID, slot Slot) SlotState {
 	switch pending := s.log.pending[slot]; {
 	case s.log.isSaved(slot), pending != nil && pending.announced:
 		return SlotSaved
+	case pending == nil && s.knowsHistory(slot) && s.isDiskEmpty && slot.Index >= s.log.floor && slot.Index < s.log.getNextIndex():
+		// The peers that described this seat's history may have lost their disks too.
+		return SlotLost
 	case pending == nil && s.knowsHistory(slot):
 		return SlotAbsent
 	case pending == nil && s.isLost(slot):

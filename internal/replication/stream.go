@@ -28,6 +28,9 @@ type stream struct {
 	unansweredCatchUps []peerRequest
 	// ambiguous reports that the stream is sealed.
 	ambiguous bool
+	// isDiskEmpty reports that the replica started without data of the stream, and isDiskOutdated that
+	// its data was from before a replacement. A catch-up clears both, unless the stream is sealed.
+	isDiskEmpty, isDiskOutdated bool
 	// sealedPeers has the nodes that have confirmed the seal. The others are asked at sealRequestAt.
 	sealedPeers   []*peer
 	sealRequestAt time.Duration
@@ -92,7 +95,7 @@ func (s *stream) tick() {
 
 func (s *stream) receive(from *peer, message *Message) {
 	for index := range message.Records {
-		message.Records[index].isMarkedElsewhere = !message.hasFlag(flagUnmarked)
+		message.Records[index].isMarkedElsewhere = !message.hasFlag(flagUnmarked) && s.hasOtherSeat(from)
 	}
 	switch message.kind {
 	case typeMarked:
@@ -219,6 +222,9 @@ func (s *stream) write(record Record) bool {
 	if pending == nil {
 		pending = &pendingRecord{}
 		s.log.pending[record.Slot] = pending
+	}
+	if kind == WritePart {
+		pending.isFlushedElsewhere, pending.isDetermined = false, false
 	}
 	now := s.machine.now
 	pending.Record, pending.flushed, pending.writtenAt, pending.retryAt = record, false, now, now+liveSaveTimeout

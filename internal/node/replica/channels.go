@@ -129,6 +129,14 @@ func (s *Service) countSharedStreams(set *cluster.ReplicaSet, change int) {
 // updatePeers passes the links' status and the membership to the machine.
 func (s *Service) updatePeers() {
 	members := s.env.Directory.Members()
+	if members != s.members {
+		var names []string
+		for _, node := range members.WithRole(cluster.RoleRegional) {
+			names = append(names, node.Name)
+		}
+		s.members = members
+		s.machine.SetNodes(names)
+	}
 	for name := range s.sharedStreamCounts {
 		status := s.env.Transport.Peer(name)
 		s.noteSilence(name, &status)

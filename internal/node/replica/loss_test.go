@@ -74,7 +74,7 @@ func TestPartOfTwoLostDisksReadsAsAbsentAndTakesNoOtherContent(t *testing.T) {
 			require.Never(t, func() bool { return successor.IsSaved(video.Track, video.Index) }, time.Second, pollInterval)
 			f.publish(successor, 3)
 			_, err := f.reader.ReadPart(t.Context(), video.PartKey)
-			require.ErrorIs(t, err, ErrAbsent)
+			require.ErrorIs(t, err, ErrLost)
 		})
 	}
 }

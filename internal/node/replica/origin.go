@@ -101,8 +101,10 @@ func (o *Origin) NextIndex() uint64 { return o.service.getStatus(o.stream).NextI
 
 // IsSaved reports whether this node knows the slot to be saved, and may tell the host so.
 func (o *Origin) IsSaved(track media.Track, index uint64) bool {
-	key := o.stream.Key(replication.Slot{Index: index, Track: track})
-	return o.service.getSlotState(key) == replication.SlotSaved && !o.service.isWithheld(key)
+	s, slot := o.service, replication.Slot{Index: index, Track: track}
+	s.lock()
+	defer s.unlock()
+	return s.machine.GetSlotState(o.stream, slot) == replication.SlotSaved && !s.machine.IsUnconfirmed(o.stream, slot)
 }
 
 // FindSaved returns the notice of a slot for which IsSaved holds.

@@ -38,6 +38,8 @@ var (
 	ErrAbsent = errors.New("part is not saved")
 	// ErrRemoved is the ErrAbsent of a slot that is past retention or of a deleted channel, and so may have been saved.
 	ErrRemoved = fmt.Errorf("%w: its index has expired or was deleted", ErrAbsent)
+	// ErrLost is the ErrAbsent of a slot that may have been saved, and of which no node has a copy.
+	ErrLost = fmt.Errorf("%w any more, or never was: the replicas have lost its history", ErrAbsent)
 	// ErrUnknown reports a slot whose state the reachable replicas cannot determine.
 	ErrUnknown = errors.New("too few replicas can answer")
 )
@@ -213,7 +215,7 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 	}
 	// A replica that has lost the slot does not know whether another has got it back since.
 	if isLost {
-		return nil, ErrAbsent
+		return nil, ErrLost
 	}
 	return nil, ErrUnknown
 }

@@ -96,8 +96,8 @@ func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *c
 	hasQuorum, hasEveryAnswer := false, true
 	for range holders {
 		answer := <-answers
-		// A replica with a later version shows that holders is outdated.
-		if hasEveryAnswer = hasEveryAnswer && answer != nil && answer.Version <= getConfig(set).Version; answer == nil {
+		// A later version shows that holders is outdated, and an earlier one that the replica does not know its seat yet.
+		if hasEveryAnswer = hasEveryAnswer && answer != nil && answer.Version == getConfig(set).Version && !answer.Searching; answer == nil {
 			continue
 		}
 		if answer.First < answer.Next {

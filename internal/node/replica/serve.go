@@ -34,9 +34,10 @@ type rangeRequest struct {
 type indexRange struct {
 	First uint64 `json:"first"`
 	Next  uint64 `json:"next"`
-	// Repaired and Version are from replication.Status.
-	Repaired bool   `json:"repaired"`
-	Version  uint64 `json:"version"`
+	// Repaired, Searching and Version are from replication.Status.
+	Repaired  bool   `json:"repaired"`
+	Searching bool   `json:"searching"`
+	Version   uint64 `json:"version"`
 	// LatestGeneration is the channel's generation in the replica's directory.
 	LatestGeneration uint32 `json:"latest_generation"`
 }
@@ -52,7 +53,7 @@ func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest)
 	s.lock()
 	defer s.unlock()
 	status := s.machine.GetStatus(stream)
-	answer := indexRange{Repaired: status.Repaired, Version: status.Version, LatestGeneration: latest.Generation}
+	answer := indexRange{Repaired: status.Repaired, Searching: status.Searching, Version: status.Version, LatestGeneration: latest.Generation}
 	// The cutoff moves in steps. Entries that are past retention and that the next step removes
 	// are left out, so that a reader who keeps up with real time stays ahead of it.
 	retention := s.env.Config.Retention

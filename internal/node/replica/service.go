@@ -68,6 +68,8 @@ type Service struct {
 	machine *replication.Machine
 	// channels has the last applied record of each channel.
 	channels map[string]*cluster.Channel
+	// members is the membership whose regional nodes the machine has.
+	members *cluster.Members
 	// hasBaseline reports that channels has every stream that existed when the process started.
 	hasBaseline bool
 	// streamCount is the number of streams in which this node has a seat, and
@@ -143,6 +145,7 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
 		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, s.expire) },
+		func(ctx context.Context) { periodic.Run(ctx, strandedInterval, s.resolveStranded) },
 		func(ctx context.Context) {
 			periodic.Run(ctx, generationExpiryInterval, func() { s.dropExpiredGenerations(ctx) })
 		},

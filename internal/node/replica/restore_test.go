@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+// The part logs are from before three replacements, and the registry is from after them.
+func TestBackupRestoresAfterEveryReplicaHasMoved(t *testing.T) {
+	t.Parallel()
+	names := []string{"a", "b", "c", "d", "e", "f"}
+	f := newFixture(t, nil, names...)
+	f.publish(f.acquire("a"), 20)
+	for _, name := range names {
+		f.cluster.Stop(name)
+	}
+	_, err := f.UpdateChannel(t.Context(), testChannel, func(channel *cluster.Channel) error {
+		channel.Replicas, channel.ReplicaVersion = names[3:], 3
+		return nil
+	})
+	require.NoError(t, err)
+
+	f.restart(names[3:]...)
+	f.waitUntil(func() bool {
+		return !slices.ContainsFunc(names[3:], func(name string) bool {
+			stream, _ := f.services[name].findCurrentStream(testChannel)
+			return !f.services[name].getStatus(stream).CaughtUp
+		})
+	})
+	require.ErrorIs(t, f.getScanError(), ErrUnknown, "the nodes that have the history have not started")
+
+	f.restart(names[:3]...)
+	for _, name := range names[3:] {
+		f.waitUntilRepaired(name)
+	}
+	for _, name := range names[:3] {
+		f.cluster.Stop(name)
+	}
+	require.Len(t, f.scanIndexes(time.Time{}, time.Time{}), 20)
+	f.requireSavedPartsReadBack()
+}

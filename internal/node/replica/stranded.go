@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/timeline"
+)
+
+// strandedInterval is how often the backlog of sealed streams is checked against its entries.
+const strandedInterval = 500 * time.Millisecond
+
+// resolveStranded saves the backlog of sealed streams as far as its entries name the host's frames.
+// Every origin builds the same part from those, whereas each chooses the frames of a late part.
+func (s *Service) resolveStranded() {
+	s.lock()
+	keys := s.machine.ListStranded()
+	s.unlock()
+	for _, key := range keys {
+		payload := s.readSaved(media.PartKey{Channel: key.Channel, Index: key.Index}).Payload
+		if payload == nil {
+			continue
+		}
+		var frames timeline.PartFrames
+		if record, err := media.DecodeIndexRecord(payload); err == nil {
+			frames = timeline.FindPartFrames(record, key.Track)
+		}
+		s.lock()
+		s.machine.ResolveStranded(key, frames.Count > 0 || frames.IsRepeat)
+		s.unlock()
+	}
+}

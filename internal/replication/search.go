@@ -1,0 +1,43 @@
+package replication
+
+import "slices"
+
+// SetNodes names the regional nodes of the cluster. The replicas of a sealed stream search them all: after
+// the restore of a backup, the history may be only on nodes that the stream's Config no longer lists.
+func (m *Machine) SetNodes(names []string) {
+	m.otherNodes = nil
+	for _, name := range names {
+		if name != m.self {
+			m.otherNodes = append(m.otherNodes, m.getOrAddPeer(name))
+		}
+	}
+	for _, s := range m.order {
+		if len(s.listUnsearched()) > 0 {
+			s.scheduleRepair(0)
+		}
+	}
+}
+
+// listUnsearched returns the nodes that may have held a seat of a sealed stream, and that this replica has not copied from.
+func (s *stream) listUnsearched() []*peer {
+	if !s.ambiguous || s.config.Version == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.machine.otherNodes), func(other *peer) bool {
+		return other.Removed || s.config.findSeat(other.name) >= 0 || slices.Contains(s.repair.searched, other)
+	})
+}
+
+// isSearching reports whether the replica's history is unknown until more nodes answer. A replica
+// whose disk is as new as its Config searches too, but no silent node holds up its repair.
+func (s *stream) isSearching() bool {
+	return s.isDiskOutdated && (s.catchUp != nil || len(s.listUnsearched()) > 0)
+}
+
+// noteSearched records that this replica has copied everything that source holds.
+func (s *stream) noteSearched(source *peer) {
+	if slices.Contains(s.listUnsearched(), source) {
+		s.repair.searched = append(s.repair.searched, source)
+	}
+	s.isDiskOutdated = s.isSearching()
+}

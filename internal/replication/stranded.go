@@ -1,0 +1,64 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// isStranded reports whether pending is a tentative part of a sealed stream that belongs to a saved
+// entry, and of which no node has a saved copy. Two old disks may have forgotten that the slot was saved,
+// so the part can be saved only if its entry allows the slot no other content.
+func (s *stream) isStranded(pending *pendingRecord) bool {
+	return s.ambiguous && !s.isDiskEmpty && !pending.IsEntry() && !pending.Saved && pending.flushed &&
+		s.log.isSaved(Slot{Index: pending.Index}) && s.log.getTerm(pending.Index) == pending.Term && s.isRepaired()
+}
+
+// noteFlushedCopy records that another replica has the same tentative content on its disk after the seal.
+func (s *stream) noteFlushedCopy(from *peer, message *Message) {
+	if pending := s.log.pending[message.slot]; pending != nil && s.ambiguous && slices.Contains(s.peers, from) && message.hasFlag(flagFlushed) && len(message.Records) == 1 {
+		pending.isFlushedElsewhere = pending.isFlushedElsewhere || pending.hasSameContent(&message.Records[0])
+	}
+}
+
+// forgetFlushedCopies undoes noteFlushedCopy when a peer catches up, since it may have lost its disk.
+func (s *stream) forgetFlushedCopies() {
+	for _, pending := range s.log.pending {
+		pending.isFlushedElsewhere = false
+	}
+}
+
+// saveStranded marks a stranded part as saved once its content is known to be determined and on two disks.
+func (s *stream) saveStranded(pending *pendingRecord) {
+	if pending.isDetermined && pending.isFlushedElsewhere {
+		record := pending.Record
+		record.Saved, record.IsCopy = true, false
+		s.write(record)
+	}
+}
+
+// ListStranded returns the tentative parts of sealed streams that wait for ResolveStranded.
+func (m *Machine) ListStranded() (keys []media.PartKey) {
+	for _, s := range m.order {
+		if !s.ambiguous || len(s.log.pending) == 0 {
+			continue
+		}
+		for _, slot := range s.log.listPending(func(pending *pendingRecord) bool { return !pending.isDetermined && s.isStranded(pending) }) {
+			keys = append(keys, s.id.Key(slot))
+		}
+	}
+	return keys
+}
+
+// ResolveStranded has a part from ListStranded saved if isDetermined, and otherwise discards it.
+// isDetermined asserts that every origin builds the same part for the saved entry of its index.
+func (m *Machine) ResolveStranded(key media.PartKey, isDetermined bool) {
+	id, slot := SplitKey(key)
+	s := m.streams[id]
+	if s == nil || s.log.pending[slot] == nil || !s.isStranded(s.log.pending[slot]) {
+		return
+	}
+	if s.log.pending[slot].isDetermined = isDetermined; !isDetermined {
+		delete(s.log.pending, slot)
+	}
+}

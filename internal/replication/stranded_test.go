@@ -1,0 +1,83 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// TestSimulationOfStrandedParts is TestSimulation with seals, and with parts that a sealed stream saves.
+func TestSimulationOfStrandedParts(t *testing.T) {
+	runSchedules(t, func(s *simulation) error {
+		s.hasDeterminedParts, s.hasConcurrentRestarts = true, true
+		return s.run()
+	})
+}
+
+// appendBacklog returns a slot of track that only the origin, a, holds.
+func (s *simulation) appendBacklog(track media.Track) Slot {
+	slot := Slot{s.getStatus("a").NextIndex, track}
+	s.editLinks("a", func(link *simulatedLink) { link.cappedUntil = s.now + 3*time.Second })
+	s.advance(partInterval)
+	s.findNode("a").appendPart(slot, 0)
+	s.advance(2*time.Second - partInterval)
+	return slot
+}
+
+func TestBacklogSurvivesTwoConcurrentRestarts(t *testing.T) {
+	for name, restarted := range map[string][]string{"origin and follower": {"a", "b"}, "followers": {"b", "c"}, "all": {"a", "b", "c"}} {
+		t.Run(name, func(t *testing.T) {
+			s := startQuietStream(t)
+			slot := s.appendBacklog(media.VideoTrack(1))
+			for _, name := range restarted {
+				s.findNode(name).crash(time.Second)
+			}
+			s.advance(20 * time.Second)
+			require.True(t, s.getStatus("a").Ambiguous)
+			for _, name := range s.config.Replicas {
+				require.True(t, s.findNode(name).isServing(slot), name)
+			}
+		})
+	}
+}
+
+func TestSealedStreamDiscardsAPartThatMayHaveHadOtherContent(t *testing.T) {
+	s := startQuietStream(t)
+	slot := s.appendBacklog(media.TrackVideo0)
+	s.findNode("a").crash(time.Second)
+	s.findNode("b").crash(time.Second)
+	s.advance(20 * time.Second)
+	require.NotContains(t, s.saved, slot)
+	require.Equal(t, SlotLost, s.findNode("a").machine.GetSlotState(simulatedStream, slot))
+}
+
+func TestTwoEmptyDisksSaveNoStrandedPart(t *testing.T) {
+	s := startQuietStream(t)
+	slot := s.appendBacklog(media.VideoTrack(1))
+	for _, name := range []string{"b", "c"} {
+		s.findNode(name).crash(time.Second)
+		s.findNode(name).disk = [2][]Write{}
+	}
+	s.advance(time.Minute)
+	require.NotContains(t, s.saved, slot)
+}
+
+func TestTwoEmptyDisksCallNoSlotAbsent(t *testing.T) {
+	s := startQuietStream(t)
+	slot := Slot{s.getStatus("a").Top.Index, media.VideoTrack(1)}
+	s.capLinksTo("c", s.now+time.Second)
+	s.findNode("a").appendPart(slot, 0)
+	s.advance(500 * time.Millisecond)
+	require.True(t, s.confirmed[slot])
+	for _, name := range []string{"a", "b"} {
+		s.findNode(name).crash(time.Second)
+		s.findNode(name).disk = [2][]Write{}
+	}
+	s.advance(20 * time.Second)
+	for _, name := range []string{"a", "b"} {
+		require.Equal(t, SlotLost, s.findNode(name).machine.GetSlotState(simulatedStream, slot))
+	}
+}
