@@ -20,7 +20,6 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/statefile"
-	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -121,7 +120,7 @@ func (s *Service) handlePoll(ctx context.Context, from string, revision int64) (
 	}
 	if isEdge {
 		// The setting has a secret, which only regional nodes and the API need.
-		response.Update.Settings = slices.DeleteFunc(response.Update.Settings, func(setting cluster.Setting) bool { return setting.Key == webhook.SettingKey })
+		response.Update.Settings = slices.DeleteFunc(response.Update.Settings, func(setting cluster.Setting) bool { return setting.Key == cluster.WebhookSettingKey })
 	}
 	return response, nil
 }

@@ -142,7 +142,7 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	workers.Go(func() { s.env.Directory.Watch(ctx, s.applyDirectoryUpdate) })
 	workers.Go(func() { s.outbox.Run(ctx) })
-	workers.Go(func() { periodic.Run(ctx, unattendedShowInterval, s.reportUnattendedShows) })
+	workers.Go(func() { newShowMonitor(s).run(ctx) })
 	periodic.Run(ctx, tickInterval, func() {
 		for _, channel := range s.listChannels() {
 			channel.tick()

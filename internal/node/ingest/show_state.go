@@ -14,8 +14,6 @@ const (
 	// stateChangeEntries is the number of consecutive entries that move a show
 	// between live and degraded.
 	stateChangeEntries = 5
-	// unattendedShowInterval is how often a replica looks for shows that ended without an origin to report it.
-	unattendedShowInterval = time.Second
 )
 
 // ShowState is the state of a channel's show, as its saved entries give it.
@@ -36,7 +34,7 @@ const (
 const notificationPrefix = "channel."
 
 func newNotification(channel string, state ShowState, partIndex uint64, captureTime time.Time) webhook.Notification {
-	return webhook.Notification{Type: notificationPrefix + string(state), Channel: channel, Time: captureTime.UTC(), PartIndex: partIndex}
+	return webhook.Notification{Type: notificationPrefix + string(state), Channel: channel, Time: captureTime.UTC(), PartIndex: partIndex, CauseTime: captureTime.UnixMicro()}
 }
 
 func getNotifiedState(notification webhook.Notification) ShowState {
@@ -79,14 +77,23 @@ func hasFiller(entry *media.IndexEntry) bool {
 // replayTail returns the state after tail. It sends the changes in tail again,
 // since the origin that wrote an entry may never have learned that it was saved.
 func replayTail(outbox *webhook.Outbox, channel string, tail []*media.IndexRecord) stateTracker {
-	tracker := stateTracker{state: StateEnded}
+	tracker, changes := listTailChanges(outbox, channel, tail)
+	for _, notification := range changes {
+		outbox.Send(notification)
+	}
+	return tracker
+}
+
+// listTailChanges returns the state after tail, and the changes in it that follow those of outbox.
+func listTailChanges(outbox *webhook.Outbox, channel string, tail []*media.IndexRecord) (tracker stateTracker, changes []webhook.Notification) {
+	tracker.state = StateEnded
 	if len(tail) == 0 {
-		return tracker
+		return tracker, nil
 	}
 	// Unless the state before tail is known, its first entries only establish one.
 	first := tail[0].Entry.Index
 	firstReported := first + stateChangeEntries + 1
-	latest, found := outbox.FindLatest(channel)
+	latest, found := outbox.FindLatestUpTo(channel, media.GenerationOf(first))
 	switch found = found && media.GenerationOf(latest.PartIndex) == media.GenerationOf(first); {
 	case found && latest.PartIndex >= first:
 		tracker.state, first, firstReported = getNotifiedState(latest), latest.PartIndex+1, 0
@@ -97,10 +104,10 @@ func replayTail(outbox *webhook.Outbox, channel string, tail []*media.IndexRecor
 	}
 	for _, record := range tail {
 		if entry := &record.Entry; entry.Index >= first && tracker.observeEntry(entry) && entry.Index >= firstReported {
-			outbox.Send(newNotification(channel, tracker.state, entry.Index, entry.CaptureTime))
+			changes = append(changes, newNotification(channel, tracker.state, entry.Index, entry.CaptureTime))
 		}
 	}
-	return tracker
+	return tracker, changes
 }
 
 // findStateWithoutOrigin returns the state of a show that no origin will
@@ -136,52 +143,4 @@ func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) 
 func isOfDeletedChannel(notification webhook.Notification, record *cluster.Channel) bool {
 	generation := media.GenerationOf(notification.PartIndex)
 	return record.Deleted && generation <= record.Generation || generation < record.Generation && len(record.EarlierSets) == 0
-}
-
-// reportUnattendedShows reports the changes that no origin will: the origin
-// was lost as it saved the last entry, the generation was closed, or the channel was deleted.
-func (s *Service) reportUnattendedShows() {
-	var interrupted []string
-	defer s.interruptedShows.Store(&interrupted)
-	for _, latest := range s.outbox.ListLatest() {
-		record := s.env.Directory.GetChannelRecord(latest.Channel)
-		isDeleted, hasEnded := isOfDeletedChannel(latest, &record), getNotifiedState(latest) == StateEnded
-		switch {
-		case record.Revision == 0 || record.Generation < media.GenerationOf(latest.PartIndex):
-		case isDeleted && !hasEnded:
-			s.reportInterruption(latest.Channel, media.GenerationOf(latest.PartIndex), StateEnded)
-		case isDeleted || !slices.Contains(listVoters(&record), s.env.Self.Name):
-			s.outbox.Forget(latest.Channel)
-		case !hasEnded:
-			log := s.replicas.GetLogStatus(latest.Channel)
-			state := s.findStateWithoutOrigin(latest.Channel, log)
-			s.reportUnattendedShow(latest, log, state)
-			if _, hasOrigin := s.replicas.FindOrigin(latest.Channel); state == StateReconnecting || state == "" && !hasOrigin {
-				interrupted = append(interrupted, latest.Channel)
-			}
-		}
-	}
-}
-
-// reportUnattendedShow reports state, the result of findStateWithoutOrigin for log, unless latest does.
-func (s *Service) reportUnattendedShow(latest webhook.Notification, log replica.LogStatus, state ShowState) {
-	switch {
-	case state == "" || state == getNotifiedState(latest):
-	case log.Last == nil:
-		s.reportInterruption(latest.Channel, media.GenerationOf(latest.PartIndex), state)
-	case log.Last.EndOfShow:
-		s.outbox.Hold(newNotification(latest.Channel, state, log.Last.Index, log.Last.CaptureTime))
-	default:
-		s.reportInterruption(latest.Channel, log.Generation, state)
-	}
-}
-
-// reportInterruption reports a state that no entry marks, at one of the last two
-// indexes of generation. Every replica therefore makes the same notification.
-func (s *Service) reportInterruption(channel string, generation uint32, state ShowState) {
-	index := media.FirstIndex(generation+1) - 1
-	if state == StateReconnecting {
-		index--
-	}
-	s.outbox.Hold(newNotification(channel, state, index, s.env.Transport.Now()))
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/node/service"
@@ -24,7 +24,9 @@ const (
 	// takeoverDelay is how often a replica asks whether another one is delivering what it holds.
 	takeoverDelay = 3 * time.Second
 	mergeTimeout  = 2 * time.Second
-	// maxPendingCount exceeds the changes that a show can have within maxAge.
+	// minFailureDuration lets another replica try a notification before a node that fails discards it.
+	minFailureDuration = 2*takeoverDelay + refreshTimeout + requestTimeout
+	// maxPendingCount exceeds the changes that a show can have within MaxAge.
 	maxPendingCount = 512
 )
 
@@ -48,6 +50,8 @@ type channelState struct {
 	hasWorker, isSending bool
 	// isUrgent makes the worker deliver even if another replica is doing so.
 	isUrgent bool
+	// failingSince is the time of the first failed attempt since the last success, or zero.
+	failingSince time.Time
 }
 
 type mergeMessage struct {
@@ -91,10 +95,15 @@ func (o *Outbox) Send(notification Notification) {
 
 // FindLatest returns the channel's latest notification that this node knows.
 func (o *Outbox) FindLatest(channel string) (Notification, bool) {
+	return o.FindLatestUpTo(channel, math.MaxUint32)
+}
+
+// FindLatestUpTo is FindLatest without the generations after maxGeneration.
+func (o *Outbox) FindLatestUpTo(channel string, maxGeneration uint32) (Notification, bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if state := o.channels[channel]; state != nil {
-		return state.findLatest()
+		return state.findLatest(maxGeneration)
 	}
 	return Notification{}, false
 }
@@ -104,7 +113,7 @@ func (o *Outbox) ListLatest() (latest []Notification) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, state := range o.channels {
-		if notification, found := state.findLatest(); found {
+		if notification, found := state.findLatest(math.MaxUint32); found {
 			latest = append(latest, notification)
 		}
 	}
@@ -136,7 +145,8 @@ func (o *Outbox) merge(channel string, other queue) mergeMessage {
 	} else if !isWaiting {
 		o.waiting[channel] = time.Now().Add(takeoverDelay)
 	}
-	return mergeMessage{Channel: channel, Queue: state.queue, IsSending: state.isSending}
+	// A node whose attempts fail may be the only one that cannot reach the receiver.
+	return mergeMessage{Channel: channel, Queue: state.queue, IsSending: state.isSending && state.failingSince.IsZero()}
 }
 
 // Run saves and delivers notifications until ctx ends.
@@ -182,12 +192,17 @@ func (o *Outbox) save() {
 	}
 }
 
-// exchange merges the channel's queue with those of its other replicas, and reports whether one of them is delivering.
-func (o *Outbox) exchange(ctx context.Context, channel string) bool {
+// Synchronize adds the notifications that the channel's other replicas know, and reports whether one has answered.
+func (o *Outbox) Synchronize(ctx context.Context, channel string) bool {
+	return len(o.exchange(ctx, channel)) > 0
+}
+
+// exchange merges the channel's queue with those of its other replicas, and returns their responses.
+func (o *Outbox) exchange(ctx context.Context, channel string) (responses []mergeMessage) {
 	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
 	defer cancel()
 	record, request := o.env.Directory.GetChannelRecord(channel), o.merge(channel, queue{})
-	var isOtherSending atomic.Bool
+	var responsesMutex sync.Mutex
 	var group sync.WaitGroup
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(record.Replicas, record.ProposedReplicas)))) {
 		if name == o.env.Self.Name || o.env.Transport.Peer(name).Silent {
@@ -196,36 +211,76 @@ func (o *Outbox) exchange(ctx context.Context, channel string) bool {
 		group.Go(func() {
 			if response, err := transport.Call[mergeMessage, mergeMessage](ctx, o.env.Transport, name, methodMerge, request); err == nil {
 				o.merge(channel, response.Queue)
-				isOtherSending.CompareAndSwap(false, response.IsSending)
+				responsesMutex.Lock()
+				defer responsesMutex.Unlock()
+				responses = append(responses, response)
 			}
 		})
 	}
 	group.Wait()
-	return isOtherSending.Load()
+	return responses
 }
 
 // serveChannel delivers the channel's pending notifications in order, unless another replica is doing so.
 func (o *Outbox) serveChannel(ctx context.Context, channel string, state *channelState) {
-	isOtherSending := o.exchange(ctx, channel)
+	isOtherSending := slices.ContainsFunc(o.exchange(ctx, channel), func(response mergeMessage) bool { return response.IsSending })
 	for {
 		o.mutex.Lock()
 		if state.isSending = (state.isSending || !isOtherSending) && len(state.Pending) > 0 && ctx.Err() == nil; !state.isSending {
-			state.hasWorker = false
+			state.hasWorker, state.failingSince = false, time.Time{}
 			o.mutex.Unlock()
 			return
 		}
 		notification, isOverfull := state.Pending[0], len(state.Pending) > maxPendingCount
 		o.mutex.Unlock()
-		isSettled := func() bool {
-			pending := o.merge(channel, queue{}).Queue.Pending
-			return len(pending) == 0 || pending[0].PartIndex > notification.PartIndex
-		}
 		if isOverfull {
 			o.sender.discard(notification, "the channel's queue is full")
 		}
-		if isOverfull || o.sender.deliver(ctx, notification, isSettled) {
+		if isOverfull || o.deliver(ctx, state, notification) {
 			o.merge(channel, queue{Settled: &notification})
 			o.exchange(ctx, channel)
+		}
+	}
+}
+
+// deliver posts notification until the receiver accepts it, or until it is older than MaxAge and the other
+// replicas have had time to take over. It returns false if ctx ends or another replica settles it first.
+func (o *Outbox) deliver(ctx context.Context, state *channelState, notification Notification) bool {
+	isSettled := func() bool {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		return state.isSettled(notification)
+	}
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		target, isKnown := o.sender.findTarget(ctx)
+		if isSettled() {
+			return false
+		}
+		failure := ""
+		if target.URL != "" {
+			failure = o.sender.post(ctx, target, notification)
+		}
+		o.mutex.Lock()
+		if isKnown && failure == "" {
+			state.failingSince = time.Time{}
+		} else if state.failingSince.IsZero() {
+			state.failingSince = time.Now()
+		}
+		failingSince := state.failingSince
+		o.mutex.Unlock()
+		if failingSince.IsZero() {
+			return true
+		}
+		if ctx.Err() == nil && o.env.Transport.Now().Sub(notification.Time) > MaxAge && time.Since(failingSince) > minFailureDuration {
+			if target.URL != "" {
+				o.sender.discard(notification, failure)
+			}
+			return true
+		}
+		select {
+		case <-time.After(backoff):
+		case <-ctx.Done():
+			return false
 		}
 	}
 }

@@ -12,22 +12,28 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service"
 )
 
 // SettingKey is the registry setting that holds the Target.
-const SettingKey = "webhook"
+const SettingKey = cluster.WebhookSettingKey
 
 const (
 	requestTimeout = 5 * time.Second
 	firstBackoff   = 500 * time.Millisecond
 	maxBackoff     = 15 * time.Second
-	// maxAge is how long a notification is retried.
-	maxAge = 5 * time.Minute
+	// MaxAge is how long a notification is retried.
+	MaxAge = 5 * time.Minute
+	// refreshTimeout bounds a read of the registry, and refreshRetryDelay is the time from a failed one to the next.
+	refreshTimeout    = 3 * time.Second
+	refreshRetryDelay = 10 * time.Second
 )
 
 // Target is where notifications go. An empty URL turns them off.
@@ -44,18 +50,26 @@ type Notification struct {
 	Time    time.Time `json:"time"`
 	// PartIndex orders the notifications of a channel, across origins.
 	PartIndex uint64 `json:"part_index"`
+	// CauseTime, in Unix microseconds, distinguishes the changes that a restore gives one
+	// PartIndex. It is the same on every node, is not in the body, and is 0 from earlier releases.
+	CauseTime int64 `json:"cause_time,omitempty"`
 }
 
 // sender makes the HTTP requests of one node.
 type sender struct {
-	env     *service.Environment
-	client  *http.Client
-	results *prometheus.CounterVec
+	env      *service.Environment
+	client   *http.Client
+	results  *prometheus.CounterVec
+	registry *registry.Client
+
+	refreshMutex sync.Mutex // guards the start and the result of the last read of the registry
+	refreshedAt  time.Time
+	refreshErr   error
 }
 
 func newSender(env *service.Environment) *sender {
 	s := &sender{
-		env: env,
+		env: env, registry: registry.NewClient(env),
 		client: &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error {
 			return http.ErrUseLastResponse
 		}},
@@ -76,44 +90,43 @@ func GetTarget(env *service.Environment) (target Target) {
 
 // computeID returns the same Webhook-Id on every node.
 func (n Notification) computeID() string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %s %d", n.Channel, n.Type, n.PartIndex))
+	content := fmt.Appendf(nil, "%s %s %d", n.Channel, n.Type, n.PartIndex)
+	if n.CauseTime != 0 {
+		content = fmt.Appendf(content, " %d", n.CauseTime)
+	}
+	sum := sha256.Sum256(content)
 	return fmt.Sprintf("msg_%x", sum[:16])
 }
 
-// deliver posts notification until the receiver accepts it, or at least once
-// and until maxAge. It returns false if ctx ends or isSettled holds first.
-func (s *sender) deliver(ctx context.Context, notification Notification, isSettled func() bool) bool {
-	for backoff := firstBackoff; !isSettled(); backoff = min(2*backoff, maxBackoff) {
-		// A node without a directory cannot tell whether there is a target.
-		if !s.env.Directory.WaitUntil(ctx, func() bool { return s.env.Directory.Revision() > 0 }) {
-			break
-		}
-		target := GetTarget(s.env)
-		if target.URL == "" {
-			return true
-		}
-		failure := s.post(ctx, target, notification)
-		if failure == "" {
-			s.results.WithLabelValues("delivered").Inc()
-			return true
-		}
-		s.results.WithLabelValues("failed").Inc()
-		if ctx.Err() == nil && s.env.Transport.Now().Sub(notification.Time) > maxAge {
-			s.discard(notification, failure)
-			return true
-		}
-		select {
-		case <-time.After(backoff):
-		case <-ctx.Done():
-			return false
-		}
+// findTarget returns the target that the registry has, or else the one in the directory.
+// isKnown is false if the directory has none and the registry cannot confirm that.
+func (s *sender) findTarget(ctx context.Context) (target Target, isKnown bool) {
+	calledAt := time.Now()
+	s.refreshMutex.Lock()
+	defer s.refreshMutex.Unlock()
+	// One read serves every call from before its start.
+	if s.refreshedAt.Before(calledAt) && (s.refreshErr == nil || time.Since(s.refreshedAt) > refreshRetryDelay) {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		s.refreshedAt = time.Now()
+		_, s.refreshErr = s.registry.GetRevision(ctx)
 	}
-	return false
+	target = GetTarget(s.env)
+	return target, target.URL != "" || s.refreshErr == nil
 }
 
 // post signs by the Standard Webhooks scheme. It describes a failure without
 // quoting the URL, which may hold a credential.
 func (s *sender) post(ctx context.Context, target Target, notification Notification) (failure string) {
+	defer func() {
+		if failure == "" {
+			s.results.WithLabelValues("delivered").Inc()
+		} else {
+			s.results.WithLabelValues("failed").Inc()
+		}
+	}()
+	id, timestamp := notification.computeID(), strconv.FormatInt(s.env.Transport.Now().Unix(), 10)
+	notification.CauseTime = 0
 	body, err := json.Marshal(notification)
 	if err != nil {
 		return err.Error()
@@ -122,7 +135,6 @@ func (s *sender) post(ctx context.Context, target Target, notification Notificat
 	if err != nil {
 		return "the URL is invalid"
 	}
-	id, timestamp := notification.computeID(), strconv.FormatInt(s.env.Transport.Now().Unix(), 10)
 	signature := hmac.New(sha256.New, target.Secret)
 	fmt.Fprintf(signature, "%s.%s.%s", id, timestamp, body)
 	request.Header.Set("Content-Type", "application/json")

@@ -1,0 +1,242 @@
+package ingest
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/node/webhook"
+	"github.com/sobel-market/livedge/internal/periodic"
+)
+
+const (
+	// unattendedShowInterval is how often a replica looks for shows that ended without an origin to report it.
+	unattendedShowInterval = time.Second
+	// replayLength is the number of entries, about 10 s, that cover the changes which a crash can take from every outbox.
+	replayLength = 50
+	// recoveryTimeout bounds one attempt to recover a channel's notifications.
+	recoveryTimeout = 5 * time.Second
+	// maxReplayAttempts bounds how long an unreadable tail delays the report of the final state.
+	maxReplayAttempts       = 3
+	maxConcurrentRecoveries = 64
+)
+
+// showMonitor reports the changes that no origin will: the origin was lost as it saved an entry,
+// the generation was closed, or the channel was deleted. The saved entries and the channel's record
+// decide, because an outbox can be behind them: after a crash, a restore or a change of replicas.
+type showMonitor struct {
+	*Service
+	recoveries errgroup.Group
+
+	progressMutex sync.Mutex // guards progress and its values
+	// progress has the channels whose outbox is not known to have the end of the last show.
+	progress map[string]*recoveryProgress
+}
+
+// recoveryProgress is how far a channel's outbox has been compared with its other sources.
+type recoveryProgress struct {
+	isRecovering bool
+	// needsExchange is true from a change of the record until another replica has given its notifications.
+	needsExchange bool
+	// attemptCounts has the attempts to replay each tail, by the index that it ends at or before.
+	attemptCounts map[uint64]int
+}
+
+func newShowMonitor(service *Service) *showMonitor {
+	m := &showMonitor{Service: service, progress: map[string]*recoveryProgress{}}
+	m.recoveries.SetLimit(maxConcurrentRecoveries)
+	return m
+}
+
+func (m *showMonitor) run(ctx context.Context) {
+	var watcher sync.WaitGroup
+	watcher.Go(func() { m.env.Directory.Watch(ctx, m.applyUpdate) })
+	periodic.Run(ctx, unattendedShowInterval, func() { m.checkChannels(ctx) })
+	watcher.Wait()
+	_ = m.recoveries.Wait() // No recovery returns an error.
+}
+
+func (m *showMonitor) applyUpdate(update cluster.Update) {
+	m.progressMutex.Lock()
+	defer m.progressMutex.Unlock()
+	for _, record := range update.Channels {
+		if m.reportDeletion(record); m.isReplica(record) {
+			m.getOrAddProgress(record.ID).needsExchange = true
+		}
+	}
+}
+
+func (m *showMonitor) getOrAddProgress(channel string) *recoveryProgress {
+	if m.progress[channel] == nil {
+		m.progress[channel] = &recoveryProgress{attemptCounts: map[uint64]int{}}
+	}
+	return m.progress[channel]
+}
+
+func (m *showMonitor) isReplica(record *cluster.Channel) bool {
+	return !record.Deleted && slices.Contains(listVoters(record), m.env.Self.Name)
+}
+
+// reportDeletion ends the show of the last deleted channel with the ID of record, also if the next one is live.
+func (m *showMonitor) reportDeletion(record *cluster.Channel) {
+	latest, found := m.outbox.FindLatest(record.ID)
+	if !found {
+		return
+	}
+	causeTime := latest.Time
+	if deletion := record.LastDeletion; deletion != nil && (record.Deleted || !isOfDeletedChannel(latest, record) || media.GenerationOf(latest.PartIndex) <= deletion.Generation) {
+		latest, found = m.outbox.FindLatestUpTo(record.ID, deletion.Generation)
+		causeTime = deletion.Time
+	} else {
+		found = isOfDeletedChannel(latest, record)
+	}
+	if !found || getNotifiedState(latest) == StateEnded {
+		return
+	}
+	notification := m.newInterruption(record.ID, media.GenerationOf(latest.PartIndex), StateEnded, causeTime)
+	// One replica does not wait for a takeover, so that the end normally precedes the next channel's start.
+	if slices.Index(record.Replicas, m.env.Self.Name) == 0 {
+		m.outbox.Send(notification)
+	} else {
+		m.outbox.Hold(notification)
+	}
+}
+
+func (m *showMonitor) checkChannels(ctx context.Context) {
+	m.progressMutex.Lock()
+	defer m.progressMutex.Unlock()
+	for _, latest := range m.outbox.ListLatest() {
+		record := m.env.Directory.GetChannelRecord(latest.Channel)
+		if record.Revision == 0 || record.Generation < media.GenerationOf(latest.PartIndex) {
+			continue
+		}
+		if m.reportDeletion(&record); !m.isReplica(&record) {
+			m.outbox.Forget(record.ID)
+		} else if getNotifiedState(latest) != StateEnded {
+			m.getOrAddProgress(record.ID)
+		}
+	}
+	var interrupted []string
+	maps.DeleteFunc(m.progress, func(channel string, progress *recoveryProgress) bool {
+		record := m.env.Directory.GetChannelRecord(channel)
+		if !m.isReplica(&record) {
+			return true
+		}
+		log := m.replicas.GetLogStatus(channel)
+		state := m.findStateWithoutOrigin(channel, log)
+		latest, hasLatest := m.outbox.FindLatest(channel)
+		isUnfinished := hasLatest && getNotifiedState(latest) != StateEnded
+		if log.Last != nil && (!hasLatest || latest.PartIndex < log.Last.Index) {
+			isUnfinished = isUnfinished || !log.Last.EndOfShow
+		}
+		if _, hasOrigin := m.replicas.FindOrigin(channel); isUnfinished && (state == StateReconnecting || state == "" && !hasOrigin) {
+			interrupted = append(interrupted, channel)
+		}
+		if !log.IsCaughtUp || log.Generation != record.Generation || m.startRecovery(ctx, progress, &record, log, state) {
+			return false
+		}
+		if isUnfinished && state != "" && (!hasLatest || state != getNotifiedState(latest)) {
+			m.reportState(channel, latest, log, state)
+		}
+		return state == StateEnded
+	})
+	m.interruptedShows.Store(&interrupted)
+}
+
+// reportState reports state, the result of findStateWithoutOrigin for log. latest is set if log is empty.
+func (m *showMonitor) reportState(channel string, latest webhook.Notification, log replica.LogStatus, state ShowState) {
+	switch {
+	case log.Last == nil:
+		m.outbox.Hold(m.newInterruption(channel, media.GenerationOf(latest.PartIndex), state, latest.Time))
+	case log.Last.EndOfShow:
+		m.outbox.Hold(newNotification(channel, state, log.Last.Index, log.Last.CaptureTime))
+	default:
+		m.outbox.Hold(m.newInterruption(channel, log.Generation, state, log.Last.CaptureTime))
+	}
+}
+
+// newInterruption returns the notification of a state that no entry marks, at one of the
+// last two indexes of generation. Every replica therefore makes the same notification.
+func (m *showMonitor) newInterruption(channel string, generation uint32, state ShowState, causeTime time.Time) webhook.Notification {
+	index := media.FirstIndex(generation+1) - 1
+	if state == StateReconnecting {
+		index--
+	}
+	notification := newNotification(channel, state, index, causeTime)
+	notification.Time = m.env.Transport.Now().UTC()
+	return notification
+}
+
+// startRecovery starts the next step that the outbox of record needs to have
+// every change in the channel's entries. It reports whether any is left.
+func (m *showMonitor) startRecovery(ctx context.Context, progress *recoveryProgress, record *cluster.Channel, log replica.LogStatus, state ShowState) bool {
+	set, endIndex := m.findUnreplayedTail(progress, record, log, state)
+	needsExchange := progress.needsExchange && log.Last != nil && !log.Last.EndOfShow && state == ""
+	if progress.isRecovering || set == nil && !needsExchange {
+		return progress.isRecovering
+	}
+	progress.isRecovering = m.recoveries.TryGo(func() error {
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
+		hasExchanged := m.outbox.Synchronize(ctx, record.ID)
+		hasReplayed := set != nil && m.replayGeneration(ctx, record, set, log)
+		m.progressMutex.Lock()
+		defer m.progressMutex.Unlock()
+		progress.isRecovering = false
+		if hasExchanged && m.env.Directory.GetChannelRecord(record.ID).Revision == record.Revision {
+			progress.needsExchange = false
+		}
+		if hasReplayed {
+			progress.attemptCounts[endIndex] = maxReplayAttempts
+		} else if set != nil {
+			progress.attemptCounts[endIndex]++
+		}
+		return nil
+	})
+	return true
+}
+
+// findUnreplayedTail returns a generation whose last entries no origin will replay, and the key of its attempts, or nil.
+// What has been over for longer than a notification is retried was reported, even if this outbox does not know it.
+func (m *showMonitor) findUnreplayedTail(progress *recoveryProgress, record *cluster.Channel, log replica.LogStatus, state ShowState) (*cluster.ReplicaSet, uint64) {
+	isRecent := func(at time.Time) bool { return m.env.Transport.Now().Sub(at) < webhook.MaxAge }
+	if count := len(record.EarlierSets); count > 0 && isRecent(record.CreatedAt) {
+		previous := &record.EarlierSets[count-1]
+		if endIndex := media.FirstIndex(previous.Generation+1) - 1; progress.attemptCounts[endIndex] < maxReplayAttempts {
+			return previous, endIndex
+		}
+	}
+	if state == "" || log.Last == nil || progress.attemptCounts[log.Last.Index] >= maxReplayAttempts {
+		return nil, 0
+	}
+	latest, hasLatest := m.outbox.FindLatest(record.ID)
+	if hasLatest && latest.PartIndex >= log.Last.Index || !hasLatest && log.Last.EndOfShow && !isRecent(log.Last.CaptureTime) {
+		return nil, 0
+	}
+	return &record.ReplicaSet, log.Last.Index
+}
+
+// replayGeneration adds the changes in the last entries of set to the outbox, and reports whether it could read them.
+func (m *showMonitor) replayGeneration(ctx context.Context, record *cluster.Channel, set *cluster.ReplicaSet, log replica.LogStatus) bool {
+	tail, err := m.reader.ReadTail(ctx, record, set, replayLength)
+	if err != nil || len(tail) == 0 {
+		return err == nil
+	}
+	_, changes := listTailChanges(m.outbox, record.ID, tail)
+	for _, notification := range changes {
+		m.outbox.Hold(notification)
+	}
+	// Without an entry in the current generation, only this notification tells that a show has not ended.
+	last := &tail[len(tail)-1].Entry
+	if latest, found := m.outbox.FindLatest(record.ID); log.Last == nil && !last.EndOfShow && (!found || latest.PartIndex < last.Index && getNotifiedState(latest) == StateEnded) {
+		m.outbox.Hold(m.newInterruption(record.ID, set.Generation, StateReconnecting, last.CaptureTime))
+	}
+	return true
+}

@@ -1,0 +1,110 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/node/webhook"
+	"github.com/sobel-market/livedge/internal/testbed/host"
+)
+
+func getOutboxPath(node *servicetest.Node) string {
+	return filepath.Join(node.Config.DataDirectory, "webhooks.v1.json.gz")
+}
+
+func skipDrain(options *host.Options) { options.DrainTimeout = time.Millisecond }
+
+// stopAndDeleteOutboxes stops the nodes at once, and removes their notifications as a crash before a save or a restore does.
+func (f *fixture) stopAndDeleteOutboxes(names ...string) {
+	var group sync.WaitGroup
+	for _, name := range names {
+		group.Go(func() { f.cluster.Stop(name) })
+	}
+	group.Wait()
+	for _, name := range names {
+		require.NoError(f, os.RemoveAll(getOutboxPath(f.cluster.Node(name))))
+	}
+}
+
+func TestChangesOfLostOutboxesAreRecoveredFromTheLog(t *testing.T) {
+	for _, hasNewGeneration := range []bool{false, true} {
+		t.Run(fmt.Sprint("new generation ", hasNewGeneration), func(t *testing.T) {
+			f := newFixture(t)
+			f.rejectsWebhooks.Store(true)
+			started := f.startHost(skipDrain)
+			f.waitForParts(3)
+			f.stopAndDeleteOutboxes(replicaNames...)
+			started.stop()
+			<-started.done
+			f.rejectsWebhooks.Store(false)
+			if hasNewGeneration {
+				f.record.EarlierSets = []cluster.ReplicaSet{f.record.ReplicaSet}
+				f.record.Generation, f.record.CreatedAt = f.record.Generation+1, time.Now()
+				f.cluster.PutChannel(f.record)
+			}
+			for _, name := range replicaNames {
+				f.startServices(f.cluster.Restart(name))
+			}
+			f.expectStates(StateLive)
+			f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
+		})
+	}
+}
+
+func TestReplicaThatMissedTheStartReportsTheDeletion(t *testing.T) {
+	f := newFixture(t)
+	f.startHost(skipDrain)
+	f.expectStates(StateLive)
+	f.waitForParts(5)
+	f.stopAndDeleteOutboxes("c")
+	f.startServices(f.cluster.Restart("c"))
+	f.waitUntil(func() bool { _, err := os.Stat(getOutboxPath(f.cluster.Node("c"))); return err == nil })
+	f.stopAndDeleteOutboxes("a", "b")
+	f.record.Deleted = true
+	f.cluster.PutChannel(f.record)
+	f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
+}
+
+func TestDeletionIsReportedAfterTheNextChannelHasGoneLive(t *testing.T) {
+	f := newFixture(t)
+	f.cluster.Stop("d")
+	node := f.cluster.Restart("d")
+	saved := webhook.NewOutbox(node.Environment)
+	for generation := range uint32(2) {
+		saved.Hold(newNotification(testChannel, StateLive, media.FirstIndex(generation), time.Now()))
+	}
+	stopped, cancel := context.WithCancel(t.Context())
+	cancel()
+	saved.Run(stopped)
+	f.record.LastDeletion = &cluster.Deletion{Time: time.Now()}
+	f.cluster.PutChannel(f.record)
+	f.startServices(f.cluster.Restart("d"))
+	f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
+}
+
+// A restore lets another show have the same indexes.
+func TestAnotherShowAtTheSameIndexHasAnotherWebhookID(t *testing.T) {
+	t.Parallel()
+	nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{{Name: "a", Role: cluster.RoleRegional, Region: "a"}}})
+	f := &fixture{T: t, cluster: nodes, states: make(chan ShowState, 100)}
+	setting := cluster.Setting{Key: webhook.SettingKey, Revision: 1, Value: fmt.Appendf(nil, `{"url":%q}`, f.startWebhookReceiver())}
+	for range 2 {
+		f.stopAndDeleteOutboxes("a")
+		node := nodes.Restart("a")
+		node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{setting}})
+		outbox := webhook.NewOutbox(node.Environment)
+		node.Run(func(ctx context.Context) error { outbox.Run(ctx); return nil })
+		outbox.Send(newNotification(testChannel, StateLive, 0, time.Now()))
+		f.expectStates(StateLive)
+	}
+}
