@@ -21,7 +21,7 @@ const (
 
 // ChannelActivity is the state of a channel's show and of its viewers in all regions.
 type ChannelActivity struct {
-	// State is an ingest.ShowState, or ShowUnknown if a replica that may be the origin does not report.
+	// State is an ingest.ShowState, or ShowUnknown if a replica that may be the origin has not reported it.
 	State  string `json:"state"`
 	Origin string `json:"origin,omitempty"`
 	// The Delay of Playback is that of the slowest region.
@@ -95,10 +95,14 @@ func (a Activity) DescribeChannel(channel *cluster.Channel) ChannelActivity {
 	}
 	// The report of a lost origin outlives it by a few seconds, so the latest takeover counts.
 	const never = time.Duration(1<<63 - 1)
-	youngest := never
+	youngest, isRunning := never, false
 	for _, node := range slices.Concat(channel.Replicas, channel.ProposedReplicas) {
 		shows, isReporting := a.shows[node]
 		reported, hasShow := shows[channel.ID]
+		if reported.State == plan.ShowRunning {
+			isRunning = true
+			continue
+		}
 		switch age := cmp.Or(reported.TakeoverAge, never); {
 		case hasShow && reported.State != plan.ShowInterrupted && age <= youngest:
 			result.State, result.Origin, youngest = reported.State, node, age
@@ -108,6 +112,10 @@ func (a Activity) DescribeChannel(channel *cluster.Channel) ChannelActivity {
 		case hasShow && result.State == ShowEnded:
 			result.State = showReconnecting
 		}
+	}
+	// In a handover, the old origin's report can be from after it and the new one's from before.
+	if isRunning && result.State == ShowEnded && result.Origin == "" && !channel.Ended {
+		result.State = ShowUnknown
 	}
 	return result
 }

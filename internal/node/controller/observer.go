@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/placement"
 	"github.com/sobel-market/livedge/internal/plan"
 )
@@ -16,9 +15,7 @@ const maxTakeoverAge = 8 * time.Second
 // observer turns the changes between the rounds of one region into events.
 type observer struct {
 	roundCount int
-	// reporting has each node that has reported or is known as lost, with its state in the last round.
-	reporting map[string]bool
-	shows     map[string]map[string]show
+	shows      map[string]map[string]show
 	// steppedDown has the rung of each channel that has lost its video, by site.
 	steppedDown map[string]map[string]string
 	// events are those of the current round.
@@ -32,7 +29,7 @@ type eventKey struct {
 }
 
 func newObserver() *observer {
-	return &observer{reporting: map[string]bool{}, steppedDown: map[string]map[string]string{}, events: map[eventKey]*Event{}}
+	return &observer{steppedDown: map[string]map[string]string{}, events: map[eventKey]*Event{}}
 }
 
 func (o *observer) ensureEvent(key eventKey) *Event {
@@ -58,10 +55,6 @@ func (o *observer) observeRound(r *region, status placement.RegionStatus) (event
 	if o.roundCount++; o.roundCount == 1 {
 		o.ensureEvent(eventKey{kind: eventController, node: r.env.Self.Name})
 	}
-	members := r.env.Directory.Members()
-	for _, node := range slices.Concat(members.InRegion(cluster.RoleRegional, r.name), members.InRegion(cluster.RoleEdge, r.name)) {
-		o.observeNode(node, r.followers[node.Name] != nil)
-	}
 	o.observeShows(r.listShows())
 	for _, site := range status.Sites {
 		o.observeRungs(site, r.planner)
@@ -75,18 +68,6 @@ func (o *observer) observeRound(r *region, status placement.RegionStatus) (event
 	}
 	clear(o.events)
 	return events
-}
-
-// observeNode counts a node that has never reported as lost once all have had time to turn to this controller.
-func (o *observer) observeNode(node cluster.Node, isReporting bool) {
-	wasReporting, isKnown := o.reporting[node.Name]
-	if !isKnown && !isReporting && time.Duration(o.roundCount)*placement.RoundInterval <= nodeTimeout {
-		return
-	}
-	if o.reporting[node.Name] = isReporting; isReporting != (wasReporting || !isKnown) {
-		event := o.ensureEvent(eventKey{kind: map[bool]string{true: eventNodesReturned, false: eventNodesLost}[isReporting], site: node.Site})
-		event.Nodes = append(event.Nodes, node.Name)
-	}
 }
 
 func (o *observer) observeShows(shows map[string]map[string]show) {

@@ -51,6 +51,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { s.timeline.copyFromPeers(ctx, s.env) })
+	group.Go(func() { s.monitorNodes(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -65,6 +65,8 @@ type storedEvent struct {
 	Event
 	// sequence counts the events that this process observed, and is 0 for a copy.
 	sequence uint64
+	// isProvisional keeps the event from other controllers; see timeline.addProvisional.
+	isProvisional bool
 }
 
 // timeline holds the events of all regions. Every controller copies those of
@@ -85,12 +87,51 @@ func newTimeline() *timeline {
 
 // add stores events that this controller observed at now.
 func (t *timeline) add(now time.Time, region string, events []Event) {
+	t.addObserved(now, region, events, false)
+}
+
+// addProvisional is add for a controller that reaches no other, and so may itself be what is cut off.
+func (t *timeline) addProvisional(now time.Time, region string, events []Event) {
+	t.addObserved(now, region, events, true)
+}
+
+// resolveProvisional makes the provisional events ordinary ones, or removes them.
+func (t *timeline) resolveProvisional(areConfirmed bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for kind, events := range t.events {
+		for index := range events {
+			if events[index].isProvisional && areConfirmed {
+				t.sequence++
+				events[index].sequence, events[index].isProvisional = t.sequence, false
+			}
+		}
+		t.events[kind] = slices.DeleteFunc(events, func(event storedEvent) bool { return event.isProvisional })
+	}
+}
+
+// findLatestNodeEvents returns the latest loss or return of each node that has one.
+func (t *timeline) findLatestNodeEvents() map[string]Event {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	latest := map[string]Event{}
+	for _, event := range slices.Concat(t.events[eventNodesLost], t.events[eventNodesReturned]) {
+		for _, node := range event.Nodes {
+			if compareEvents(event.Event, latest[node]) > 0 {
+				latest[node] = event.Event
+			}
+		}
+	}
+	return latest
+}
+
+func (t *timeline) addObserved(now time.Time, region string, events []Event, isProvisional bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, event := range events {
 		event.ID, event.Time, event.Region, event.ChannelCount = rand.Text(), now.UTC(), region, len(event.Channels)
 		t.sequence++
-		t.insert(storedEvent{event, t.sequence})
+		t.insert(storedEvent{event, t.sequence, isProvisional})
 	}
 }
 
@@ -131,7 +172,7 @@ func (t *timeline) serveCopy(_ context.Context, _ string, position copyPosition)
 	}
 	for _, events := range t.events {
 		for _, event := range events {
-			if position.Incarnation != t.incarnation || event.sequence > position.Sequence {
+			if !event.isProvisional && (position.Incarnation != t.incarnation || event.sequence > position.Sequence) {
 				response.Events = append(response.Events, event.Event)
 			}
 		}

@@ -10,11 +10,11 @@ import (
 )
 
 // FillReport adds to the controller's report the state of each show whose
-// origin this node is, and of each that it replicates and that has no origin.
+// origin this node is, and of each unfinished one that it replicates.
 func (s *Service) FillReport(report *plan.Report) {
-	if interrupted := s.interruptedShows.Load(); interrupted != nil {
-		for _, channel := range *interrupted {
-			report.Channel(channel).ShowState = plan.ShowInterrupted
+	if unfinished := s.unfinishedShows.Load(); unfinished != nil {
+		for channel, state := range *unfinished {
+			report.Channel(channel).ShowState = state
 		}
 	}
 	for _, channel := range s.listChannels() {

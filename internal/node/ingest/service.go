@@ -59,8 +59,8 @@ type Service struct {
 	relay    gateway.Gateway
 	// localConnections serve the publishers of relay.
 	localConnections sync.WaitGroup
-	// interruptedShows has the channels whose show has not ended and has no origin.
-	interruptedShows atomic.Pointer[[]string]
+	// unfinishedShows has plan.ShowInterrupted or plan.ShowRunning for each replicated channel whose show has not ended.
+	unfinishedShows atomic.Pointer[map[string]string]
 
 	mutex    sync.Mutex // guards channels and their referenceCount
 	channels map[string]*channel

@@ -14,6 +14,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/periodic"
+	"github.com/sobel-market/livedge/internal/plan"
 )
 
 const (
@@ -123,7 +124,7 @@ func (m *showMonitor) checkChannels(ctx context.Context) {
 			m.getOrAddProgress(record.ID)
 		}
 	}
-	var interrupted []string
+	unfinished := map[string]string{}
 	maps.DeleteFunc(m.progress, func(channel string, progress *recoveryProgress) bool {
 		record := m.env.Directory.GetChannelRecord(channel)
 		if !m.isReplica(&record) {
@@ -137,7 +138,9 @@ func (m *showMonitor) checkChannels(ctx context.Context) {
 			isUnfinished = isUnfinished || !log.Last.EndOfShow
 		}
 		if _, hasOrigin := m.replicas.FindOrigin(channel); isUnfinished && (state == StateReconnecting || state == "" && !hasOrigin) {
-			interrupted = append(interrupted, channel)
+			unfinished[channel] = plan.ShowInterrupted
+		} else if isUnfinished && state == "" {
+			unfinished[channel] = plan.ShowRunning
 		}
 		if !log.IsCaughtUp || log.Generation != record.Generation || m.startRecovery(ctx, progress, &record, log, state) {
 			return false
@@ -147,7 +150,7 @@ func (m *showMonitor) checkChannels(ctx context.Context) {
 		}
 		return state == StateEnded
 	})
-	m.interruptedShows.Store(&interrupted)
+	m.unfinishedShows.Store(&unfinished)
 }
 
 // reportState reports state, the result of findStateWithoutOrigin for log. latest is set if log is empty.

@@ -13,8 +13,10 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/webhook"
+	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 )
 
@@ -107,4 +109,29 @@ func TestAnotherShowAtTheSameIndexHasAnotherWebhookID(t *testing.T) {
 		outbox.Send(newNotification(testChannel, StateLive, 0, time.Now()))
 		f.expectStates(StateLive)
 	}
+}
+
+// The reports of two origins can both lack a show that is handed over between them.
+func TestFollowerReportsARunningShow(t *testing.T) {
+	f := newFixture(t)
+	f.cluster.Stop("c")
+	node := f.cluster.Restart("c")
+	node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{f.cluster.Node("a").Directory.FindSetting(webhook.SettingKey)}})
+	replicas, err := replica.New(node.Environment, nil)
+	require.NoError(t, err)
+	follower, err := New(node.Environment, replicas)
+	require.NoError(t, err)
+	node.Run(replicas.Run)
+	node.Run(follower.Run)
+	waitForState := func(expected string) {
+		f.waitUntil(func() bool {
+			var report plan.Report
+			follower.FillReport(&report)
+			return report.Channel(testChannel).ShowState == expected
+		})
+	}
+	started := f.startHost(nil)
+	waitForState(plan.ShowRunning)
+	f.finishHost(started)
+	waitForState("")
 }
