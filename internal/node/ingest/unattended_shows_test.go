@@ -47,7 +47,7 @@ func TestChangesOfLostOutboxesAreRecoveredFromTheLog(t *testing.T) {
 			f.waitForParts(3)
 			f.stopAndDeleteOutboxes(replicaNames...)
 			started.stop()
-			<-started.done
+			_ = <-started.done // Its result depends on what was saved before the replicas stopped.
 			f.rejectsWebhooks.Store(false)
 			if hasNewGeneration {
 				f.record.EarlierSets = []cluster.ReplicaSet{f.record.ReplicaSet}
