@@ -454,6 +454,7 @@ components:
         id: {type: string}
         stream_key: {type: string, description: "Only in the response that sets it, where the RTMP URLs include it too."}
         has_stream_key: {type: boolean}
+        stream_key_id: {type: string, description: "Changes with the stream key, and with the first line of the playback-key file. Absent without a key."}
         region: {type: string}
         private: {type: boolean}
         revoked_subjects: {$ref: "#/components/schemas/Names"}

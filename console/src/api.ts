@@ -62,10 +62,14 @@ export interface Channel {
   private: boolean;
   ended: boolean;
   budget_ms: number;
+  replicas: string[];
   rtmp_urls: string[];
+  stream_key?: string;
+  stream_key_id?: string;
 }
 
 export interface Show {
+  state: string;
   tracks?: { warnings?: string[] }[];
 }
 
@@ -86,6 +90,7 @@ export interface ClusterNode {
   replica_count: number;
   viewer_count?: number;
   hosts?: { channel: string }[];
+  rtmp_url?: string;
   http_url?: string;
   https_url?: string;
   public_url?: string;

@@ -1,26 +1,34 @@
 import type { JSX } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { type Channel, callApi, type Polled } from "./api";
+import { type Channel, type ClusterNode, callApi, type Polled } from "./api";
 import { Selector } from "./common";
 import { ActionButton, Dialog, DialogButton } from "./dialog";
 
-/** The publish URLs whose keys this page has set, by channel. The cluster stores only a key's hash. */
-const publishUrls = new Map<string, string>();
+/** The responses in which this page has set a stream key, by channel. The cluster stores only a key's hash. */
+const keyResponses = new Map<string, Channel>();
 
-export function rememberPublishUrl(channel: Channel): void {
-  publishUrls.set(channel.id, channel.rtmp_urls[0] ?? "");
+export function rememberStreamKey(channel: Channel): void {
+  keyResponses.set(channel.id, channel);
 }
 
-function PublishUrl({ channel }: { channel: Channel }): JSX.Element {
-  const url = publishUrls.get(channel.id);
+/** Every regional node accepts a host. Returns the URL at a ready one, preferably a replica, or else at the first replica. */
+function selectPublishUrl(channel: Channel, nodes: ClusterNode[]): string | undefined {
+  const replicas = channel.replicas.flatMap((name) => nodes.filter((node) => node.name === name));
+  const node = [...replicas, ...nodes].find((node) => node.rtmp_url && node.state === "ready" && !node.draining);
+  return node ? `${node.rtmp_url}/live/${channel.id}` : channel.rtmp_urls[0];
+}
+
+function PublishUrl({ channel, nodes }: { channel: Channel; nodes: ClusterNode[] }): JSX.Element {
+  const response = keyResponses.get(channel.id);
+  const key = response?.stream_key_id === channel.stream_key_id ? response?.stream_key : undefined;
   const [copiedUrl, setCopiedUrl] = useState<string>();
-  const shownUrl = url ?? `${channel.rtmp_urls[0]}?key=`;
+  const shownUrl = `${selectPublishUrl(channel, nodes)}?key=${key ?? ""}`;
   const copyUrl = async (): Promise<void> => {
     await navigator.clipboard.writeText(shownUrl);
     setCopiedUrl(shownUrl);
   };
   const replaceKey = async (): Promise<void> => {
-    rememberPublishUrl(await callApi<Channel>(`/v1/channels/${channel.id}/stream-key`, "POST"));
+    rememberStreamKey(await callApi<Channel>(`/v1/channels/${channel.id}/stream-key`, "POST"));
   };
   return (
     <div class="publish">
@@ -33,7 +41,7 @@ function PublishUrl({ channel }: { channel: Channel }): JSX.Element {
         run={replaceKey}
       />
       <small class="muted">
-        {url
+        {key
           ? "Copy the publish URL now: a reload forgets its key."
           : "Append the stream key to the publish URL, or set a new one."}
       </small>
@@ -41,16 +49,18 @@ function PublishUrl({ channel }: { channel: Channel }): JSX.Element {
   );
 }
 
-function RecordingDialog({
-  channel,
-  serverTime,
-  onClose,
-}: {
+interface ActionsProps {
   channel: Channel;
+  nodes: ClusterNode[];
+  /** False if the show has ended or its state is unknown. */
+  isOnAir: boolean;
   serverTime: string;
-  onClose(): void;
-}): JSX.Element {
-  const [minutes, setMinutes] = useState("5");
+  onDelete(): void;
+}
+
+function RecordingDialog({ channel, isOnAir, serverTime, onClose }: ActionsProps & { onClose(): void }): JSX.Element {
+  // The last minutes have nothing of a show that ended before them.
+  const [minutes, setMinutes] = useState(isOnAir ? "5" : "");
   const [link, setLink] = useState<Polled<string>>({});
   useEffect(() => {
     const from = minutes && `&from=${new Date(Date.parse(serverTime) - Number(minutes) * 60_000).toISOString()}`;
@@ -88,17 +98,17 @@ function RecordingDialog({
   );
 }
 
-export function ChannelActions(props: { channel: Channel; serverTime: string; onDelete(): void }): JSX.Element {
+export function ChannelActions(props: ActionsProps): JSX.Element {
   const { channel } = props;
   const path = `/v1/channels/${channel.id}`;
   const deleteChannel = async (): Promise<void> => {
     await callApi(path, "DELETE");
-    publishUrls.delete(channel.id);
+    keyResponses.delete(channel.id);
     props.onDelete();
   };
   return (
     <>
-      <PublishUrl channel={channel} />
+      <PublishUrl channel={channel} nodes={props.nodes} />
       <div class="tools">
         <DialogButton
           name="recording"

@@ -1,7 +1,7 @@
 import type { JSX } from "preact";
 import { useEffect } from "preact/hooks";
 import { type Channel, type ChannelPage, callApi, usePolling } from "./api";
-import { rememberPublishUrl } from "./channel-actions";
+import { rememberStreamKey } from "./channel-actions";
 import { countViewers, Delay, Panel, RungBar, Selector, StateBadge } from "./common";
 import { Dialog, DialogButton } from "./dialog";
 import { formatCount, formatMilliseconds } from "./labels";
@@ -13,7 +13,7 @@ function CreateButton({ regions, selection }: { regions: string[]; selection: Se
   const createChannel = async (fields: FormData): Promise<void> => {
     const body = { id: fields.get("id"), region: fields.get("region"), private: fields.has("private") };
     const channel = await callApi<Channel>("/v1/channels", "POST", body);
-    rememberPublishUrl(channel);
+    rememberStreamKey(channel);
     selection.set({ channel: channel.id });
   };
   const renderDialog = (close: () => void): JSX.Element => (
@@ -36,7 +36,7 @@ function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][n
   const isSelected = channel.id === selection.get("channel");
   return (
     <tr data-channel={channel.id} class={isSelected ? "selected" : ""}>
-      <th>
+      <th class="name">
         <button
           type="button"
           class="plain"
@@ -51,7 +51,7 @@ function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][n
           state={channel.state === "live" && 100 * channel.late_viewers > countViewers(channel.viewers) ? "late" : channel.state}
         />
       </td>
-      <td class="muted wide">{channel.region}</td>
+      <td class="muted wide name">{channel.region}</td>
       <td class="number">{countViewers(channel.viewers).toLocaleString("en")}</td>
       <td class={channel.late_viewers > 0 ? "number warning" : "number muted"}>{channel.late_viewers.toLocaleString("en")}</td>
       <td class="number">
@@ -114,16 +114,16 @@ export function ChannelList({ regions, selection }: { regions: string[]; selecti
         <table class="fixed">
           <thead>
             <tr>
-              <th class="name">Channel</th>
-              <th class="name">Show</th>
-              <th class="wide">Region</th>
+              <th>Channel</th>
+              <th class="status">Show</th>
+              <th class="wide home">Region</th>
               <th class="number viewers">Viewers</th>
-              <th class="number" title="Viewers over the budget or without video">
+              <th class="number viewers" title="Viewers over the budget or without video">
                 Late
               </th>
               <th class="number delay">p99 delay</th>
-              <th class="number wide">Budget</th>
-              <th class="wide">By rung</th>
+              <th class="number wide delay">Budget</th>
+              <th class="wide rungs">By rung</th>
             </tr>
           </thead>
           <tbody>

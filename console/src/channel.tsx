@@ -42,9 +42,11 @@ interface ChannelProps {
 /** The panels of one channel. Its key must be id. */
 export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps): JSX.Element {
   const path = `/v1/channels/${encodeURIComponent(id)}`;
-  const { value: channel, error } = usePolling<Channel>(path, 5000);
+  const { value: channel, error } = usePolling<Channel>(path, 2000);
   const placement = usePolling<Placement>(`${path}/placement`, 1000);
-  const warnings = new Set(usePolling<Show>(`${path}/show`, 5000).value?.tracks?.flatMap((track) => track.warnings ?? []));
+  const show = usePolling<Show>(`${path}/show`, 2000);
+  const warnings = new Set(show.value?.tracks?.flatMap((track) => track.warnings ?? []));
+  const showState = show.error ? undefined : show.value?.state;
   if (!channel || (error instanceof ApiError && error.status === 404)) {
     return (
       <Panel id="channel" title={id}>
@@ -55,7 +57,7 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
   const sites = overview.regions.flatMap((region) => region.sites.map(({ name }) => name));
   const site = selection.get("site") || overview.regions.find(({ name }) => name === channel.region)?.sites[0]?.name || sites[0];
   const edges = nodes.filter((node) => node.role === "edge" && node.site === site);
-  const edge = edges.find((node) => node.state === "ready") ?? edges[0];
+  const edge = edges.find((node) => node.state === "ready") ?? edges.find((node) => node.state !== "unreachable");
   const feed = placement.value?.regions.flatMap((region) => region.sites).find((candidate) => candidate.site === site);
   const selectSite = (name: string): void => selection.set({ site: name });
   const tools = (
@@ -67,8 +69,16 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
   return (
     <>
       <Panel id="channel" title={id} tools={tools} error={placement.error}>
-        {edge && <Player key={edge.name} channel={channel} edge={edge} />}
-        <ChannelActions channel={channel} serverTime={overview.time} onDelete={() => selection.set({ channel: "", site: "" })} />
+        {/* A frame that failed to load stays an error page, so a change of the edge's state replaces it. */}
+        {edge && <Player key={`${edge.name} ${edge.state}`} channel={channel} edge={edge} />}
+        {!edge && edges.length > 0 && <p class="warning">No player: no edge node of {site} answers.</p>}
+        <ChannelActions
+          channel={channel}
+          nodes={nodes}
+          isOnAir={(showState ?? "ended") !== "ended"}
+          serverTime={overview.time}
+          onDelete={() => selection.set({ channel: "", site: "" })}
+        />
         {[...warnings].map((warning) => (
           <p key={warning} class="warning">
             For the host: {warning}
@@ -77,7 +87,10 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
         {feed?.waterfall.length ? (
           <Waterfall feed={feed} budget={channel.budget_ms} />
         ) : (
-          <p class="muted">No delay is known at {site}: the show is off air, or the site reports no media that is watched.</p>
+          <p class="muted">
+            No delay is known at {site}:{" "}
+            {showState === "ended" ? "the show is off air" : "the site reports no media that is watched"}.
+          </p>
         )}
       </Panel>
       <PlacementPanel channelId={id} placement={placement} policy={overview.policy} onSelectSite={selectSite} />

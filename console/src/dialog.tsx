@@ -1,5 +1,12 @@
 import type { ComponentChildren, JSX } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { ApiError } from "./api";
+
+/** A change that fails by a timeout or on the server's side may have been committed. */
+function describeFailure(error: Error): string {
+  const isUnknown = error instanceof ApiError ? error.status >= 500 : error.name === "TimeoutError" || error instanceof TypeError;
+  return isUnknown ? `${error.message}. The change may still take effect.` : error.message;
+}
 
 interface DialogProps {
   title: string;
@@ -11,6 +18,9 @@ interface DialogProps {
   children?: ComponentChildren;
 }
 
+/** The returnValue of a dialog whose request has succeeded. */
+const succeeded = "succeeded";
+
 /** A modal form. The focus starts on its first field or on Cancel, never on the action. */
 export function Dialog({ title, submitLabel, onSubmit, onClose, children }: DialogProps): JSX.Element {
   const dialog = useRef<HTMLDialogElement>(null);
@@ -20,22 +30,33 @@ export function Dialog({ title, submitLabel, onSubmit, onClose, children }: Dial
     event.preventDefault();
     setRequest({ isPending: true });
     onSubmit?.(new FormData(event.target as HTMLFormElement)).then(
-      () => dialog.current?.close(),
+      () => dialog.current?.close(succeeded),
       (error: Error) => setRequest({ error }),
     );
   };
+  // A page cannot refuse a repeated Escape, so a dialog that awaits its answer opens again.
+  const handleClose = (): void => {
+    if (request.isPending && dialog.current?.returnValue !== succeeded) dialog.current?.showModal();
+    else onClose();
+  };
   return (
-    <dialog ref={dialog} aria-label={title} onClose={onClose}>
+    <dialog
+      ref={dialog}
+      aria-label={title}
+      onCancel={(event) => request.isPending && event.preventDefault()}
+      onClose={handleClose}
+    >
       <form onSubmit={submit}>
         <h2>{title}</h2>
         {children}
+        {request.isPending && <p role="status">The request was sent and cannot be cancelled. Waiting for the answer…</p>}
         {request.error && (
           <p role="alert" class="warning">
-            {request.error.message}
+            {describeFailure(request.error)}
           </p>
         )}
         <div class="tools">
-          <button type="button" name="cancel" onClick={() => dialog.current?.close()}>
+          <button type="button" name="cancel" disabled={request.isPending} onClick={() => dialog.current?.close()}>
             {submitLabel ? "Cancel" : "Close"}
           </button>
           {submitLabel && (
@@ -66,6 +87,8 @@ interface Action {
   name: string;
   /** It names the target of a destructive action. */
   label: string;
+  /** The button's text in a row that already names the target. */
+  shortLabel?: string;
   /** The consequence of a destructive action, which the operator must confirm. */
   warning?: string;
   isPressed?: boolean;
@@ -76,15 +99,26 @@ export function ActionButton(action: Action): JSX.Element {
   // The action is kept as it was at the click, although a poll may reverse the button meanwhile.
   const [pending, setPending] = useState<Action>();
   const [error, setError] = useState<Error>();
+  const [isSent, setIsSent] = useState(false);
+  const sendRequest = (): void => {
+    if (isSent) return;
+    setIsSent(true);
+    void action
+      .run()
+      .catch(setError)
+      .finally(() => setIsSent(false));
+  };
   return (
     <>
       <button
         type="button"
         name={action.name}
         aria-pressed={action.isPressed}
-        onClick={() => (action.warning ? setPending(action) : void action.run().catch(setError))}
+        aria-label={action.shortLabel && action.label}
+        aria-disabled={isSent}
+        onClick={() => (action.warning ? setPending(action) : sendRequest())}
       >
-        {action.label}
+        {isSent ? (action.shortLabel ? "Sent…" : "Request sent…") : (action.shortLabel ?? action.label)}
       </button>
       {pending && (
         <Dialog
@@ -98,7 +132,7 @@ export function ActionButton(action: Action): JSX.Element {
       )}
       {error && (
         <Dialog title="The request failed" onClose={() => setError(undefined)}>
-          <p role="alert">{error.message}</p>
+          <p role="alert">{describeFailure(error)}</p>
         </Dialog>
       )}
     </>

@@ -32,6 +32,17 @@ function TokenForm({ message }: { message?: string }): JSX.Element {
   );
 }
 
+/** During a fault, a viewer that changes its site can count at both, and one at a silent site counts nowhere. */
+function describeViewers(overview: Overview, nodes: ClusterNode[]): string {
+  const count = countViewers(sumViewers(overview));
+  const states = overview.regions.flatMap((region) => [region, ...region.sites]).map(({ state }) => state);
+  if (states.includes("unknown") || states.includes("unreachable")) {
+    return `viewers unknown (${count.toLocaleString("en")} reported)`;
+  }
+  const isExact = states.every((state) => state === "healthy") && nodes.every((node) => node.state !== "unreachable");
+  return `${isExact ? "" : "about "}${formatCount(count, "viewer")}`;
+}
+
 function Dashboard({ overview, error }: { overview: Overview; error?: Error }): JSX.Element {
   const selection = useSelection();
   const polledNodes = usePolling<{ nodes: ClusterNode[] }>("/v1/nodes", 5000);
@@ -44,7 +55,7 @@ function Dashboard({ overview, error }: { overview: Overview; error?: Error }): 
     <>
       <header id="summary">
         <h1>livedge</h1>
-        <span>{error ? "viewers unknown" : formatCount(countViewers(sumViewers(overview)), "viewer")}</span>
+        <span>{error ? "viewers unknown" : describeViewers(overview, nodes)}</span>
         <a href="#problems" class={nodeError || readyCount < nodes.length ? "warning" : ""}>
           {nodeError || nodes.length === 0 ? "nodes unknown" : `${readyCount} of ${nodes.length} nodes ready`}
         </a>
@@ -81,10 +92,16 @@ function Console(): JSX.Element {
   );
 }
 
-// "livedge up" passes the token in the fragment, which is never sent to a server.
-const fragmentToken = new URLSearchParams(location.hash.slice(1)).get("token");
-if (fragmentToken) {
-  sessionStorage.setItem(tokenStorageKey, fragmentToken);
+/** "livedge up" passes the token in the fragment, which is never sent to a server. Returns whether there is one. */
+function storeFragmentToken(): boolean {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!token) return false;
+  sessionStorage.setItem(tokenStorageKey, token);
   history.replaceState(null, "", location.pathname + location.search);
+  return true;
 }
+
+storeFragmentToken();
+// A URL that differs only in its fragment does not load the page again.
+addEventListener("hashchange", () => storeFragmentToken() && location.reload());
 render(sessionStorage.getItem(tokenStorageKey) ? <Console /> : <TokenForm />, document.body);

@@ -1,4 +1,5 @@
 import type { JSX } from "preact";
+import { useState } from "preact/hooks";
 import { callApi, type Overview, type Pin, type Placement, type Polled } from "./api";
 import { countViewers, Delay, Panel, Selector } from "./common";
 import { ActionButton, Dialog, DialogButton } from "./dialog";
@@ -26,15 +27,28 @@ export function PolicyControl({ policy }: { policy: Overview["policy"] }): JSX.E
   );
 }
 
+function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(): void }): JSX.Element {
+  const [cut, setCut] = useState(String(props.pin?.cut ?? 0));
+  const [cap, setCap] = useState(String(props.pin?.rendition_cap ?? 0));
+  const sites = props.pin?.sites;
+  const putPin = (): Promise<unknown> => callApi(props.path, "PUT", { cut: Number(cut), rendition_cap: Number(cap), sites });
+  return (
+    <Dialog
+      title={`Pin ${props.channelId} at ${sites?.join(", ") ?? "every site"}`}
+      submitLabel="Pin"
+      onSubmit={putPin}
+      onClose={props.onClose}
+    >
+      <Selector label="Stages" name="cut" value={cut} options={Object.entries(cutLabels)} onSelect={setCut} />
+      <Selector label="Renditions" name="cap" value={cap} options={Object.entries(capLabels)} onSelect={setCap} />
+    </Dialog>
+  );
+}
+
 function PinControl({ channelId, pin, clusterPin }: { channelId: string; pin?: Pin; clusterPin?: Pin }): JSX.Element {
   const path = `/v1/channels/${channelId}/placement/pin`;
-  const putPin = (fields: FormData): Promise<unknown> =>
-    callApi(path, "PUT", { cut: Number(fields.get("cut")), rendition_cap: Number(fields.get("cap")) });
   const renderDialog = (close: () => void): JSX.Element => (
-    <Dialog title={`Pin ${channelId} at every site`} submitLabel="Pin" onSubmit={putPin} onClose={close}>
-      <Selector label="Stages" name="cut" options={Object.entries(cutLabels)} />
-      <Selector label="Renditions" name="cap" options={Object.entries(capLabels)} />
-    </Dialog>
+    <PinDialog channelId={channelId} path={path} pin={pin} onClose={close} />
   );
   return (
     <>

@@ -13,12 +13,12 @@ function SiteRow({ site, overview, testbed }: Context & { site: Site }): JSX.Ele
   const isReachable = !["unreachable", "unknown"].includes(site.state);
   return (
     <tr data-site={site.name}>
-      <td class="site-name">{site.name}</td>
+      <td class="site-name name">{site.name}</td>
       <td>
         <StateBadge state={site.state} problems={site.problems} />
       </td>
-      <td class={`number wide ${site.congested ? "warning" : ""}`}>
-        {isReachable ? `${site.congested ? "congested · " : ""}${formatMilliseconds(site.round_trip_ms)}` : "–"}
+      <td class={`number wide ${site.congested ? "warning" : ""}`} title={site.congested ? "Congested" : undefined}>
+        {isReachable ? `${site.congested ? "! " : ""}${formatMilliseconds(site.round_trip_ms)}` : "–"}
       </td>
       <td class="number">
         <Delay playback={site} budget={overview.budget_ms} />
@@ -38,7 +38,9 @@ function RegionRows({ region, overview, testbed }: Context & { region: Region })
   return (
     <tbody>
       <tr class="region" data-site={region.name}>
-        <th title={`Active controller: ${region.controller || "none"}`}>{region.name}</th>
+        <th class="name" title={`Active controller: ${region.controller || "none"}`}>
+          {region.name}
+        </th>
         <td>
           <StateBadge state={region.state} problems={region.problems} />
         </td>
@@ -74,12 +76,12 @@ export function Regions({ overview, testbed, error }: Context & { error?: Error 
       <table class="fixed">
         <thead>
           <tr>
-            <th class="site">Site</th>
-            <th class="site">State</th>
-            <th class="number wide">Link</th>
-            <th class="number">p99 delay</th>
-            <th class="number">Viewers</th>
-            <th class="wide">By rung</th>
+            <th>Site</th>
+            <th class="status">State</th>
+            <th class="number wide delay">Link</th>
+            <th class="number delay">p99 delay</th>
+            <th class="number viewers">Viewers</th>
+            <th class="wide rungs">By rung</th>
             {testbed && <th class="faults">Test faults</th>}
           </tr>
         </thead>

@@ -39,19 +39,22 @@ export function FaultButtons({ site, testbed }: { site: string; testbed?: Testbe
     Promise.all(
       nodes.map((node) => callApi("/testbed/node-faults", "POST", { node: node.name, action: isStopped ? "restart" : "kill" })),
     );
+  const [linkVerb, siteVerb] = [isDegraded ? "Restore" : "Degrade", isStopped ? "Start" : "Stop"];
   const degradeWarning = "Its links to regional nodes are capped at 600 kbit/s, and their round trip grows by 80 ms.";
   return (
     <td class="faults">
       <ActionButton
         name="link"
-        label={`${isDegraded ? "Restore" : "Degrade"} ${site}`}
+        label={`${linkVerb} ${site}`}
+        shortLabel={linkVerb}
         isPressed={isDegraded}
         warning={isDegraded ? undefined : degradeWarning}
         run={toggleLink}
       />
       <ActionButton
         name="site"
-        label={`${isStopped ? "Start" : "Stop"} ${site}`}
+        label={`${siteVerb} ${site}`}
+        shortLabel={siteVerb}
         isPressed={isStopped}
         warning={isStopped ? undefined : `This kills ${nodes.map((node) => node.name).join(", ")}.`}
         run={toggleSite}

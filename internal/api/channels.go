@@ -3,6 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -60,8 +62,10 @@ func (c channelSettings) applyTo(channel *cluster.Channel) error {
 type channelResponse struct {
 	ID string `json:"id"`
 	// StreamKey is only in the response that sets it.
-	StreamKey          string   `json:"stream_key,omitempty"`
-	HasStreamKey       bool     `json:"has_stream_key"`
+	StreamKey    string `json:"stream_key,omitempty"`
+	HasStreamKey bool   `json:"has_stream_key"`
+	// StreamKeyID tells a client that holds a key whether it has been replaced.
+	StreamKeyID        string   `json:"stream_key_id,omitempty"`
 	Region             string   `json:"region"`
 	Private            bool     `json:"private"`
 	RevokedSubjects    []string `json:"revoked_subjects,omitempty"`
@@ -81,6 +85,11 @@ func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) cha
 		ID: channel.ID, StreamKey: streamKey, HasStreamKey: channel.StreamKeyHash != "", Region: channel.Region,
 		Private: channel.Private, RevokedSubjects: channel.RevokedSubjects, Ended: channel.Ended, BudgetMilliseconds: channel.Budget.Milliseconds(),
 		Priority: channel.Priority, Generation: channel.Generation, Replicas: channel.Replicas,
+	}
+	if response.HasStreamKey {
+		// The playback key is mixed in, so that a reader cannot test guesses of a chosen stream key.
+		digest := sha256.Sum256([]byte(s.playbackKeys.ListFingerprints()[0] + channel.StreamKeyHash))
+		response.StreamKeyID = hex.EncodeToString(digest[:8])
 	}
 	path := "/live/" + channel.ID
 	if streamKey != "" {

@@ -226,3 +226,16 @@ func BenchmarkSafeguards(b *testing.B) {
 		runVariant("without/"+safeguard, []string{safeguard})
 	}
 }
+
+func TestReasonNamesNoRemovedPin(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 40, scarceBackhaul, config.Testing{})
+	s.inputs.Policy.Frozen = true
+	s.run(20)
+	s.pins["ch7"] = &Pin{Assignment: plan.Assignment{Cut: plan.CutAllEdge, RenditionCap: 1}}
+	s.run(1)
+	require.Equal(t, ReasonPin, s.planner.DescribeChannel("ch7").Sites[0].Reason)
+	delete(s.pins, "ch7")
+	s.run(1)
+	require.EqualValues(t, "released", s.planner.DescribeChannel("ch7").Sites[0].Reason)
+}

@@ -42,6 +42,8 @@ const (
 	ReasonEntry Reason = "entry"
 	// ReasonInherited is that of a feed that an earlier controller placed, until it moves.
 	ReasonInherited Reason = "inherited"
+	// ReasonReleased is that of a feed whose pin or fixed strategy was removed, until it moves.
+	ReasonReleased Reason = "released"
 	// ReasonStrategy follows a fixed strategy of a scenario.
 	ReasonStrategy Reason = "strategy"
 	// ReasonBudget brings viewers within the budget.

@@ -231,6 +231,8 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	}
 	if status.Reason == "" {
 		status.Reason = "default"
+	} else if status.Reason == ReasonPin && !feed.channel.pin.appliesTo(site.Name) || status.Reason == ReasonStrategy && p.strategy == "" {
+		status.Reason = ReasonReleased
 	}
 	for stage := range plan.Stage(plan.StageCount) {
 		tier, millisecondsPerSecond := "edge", feed.stageTime[stage].value

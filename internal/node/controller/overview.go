@@ -167,7 +167,22 @@ func (a *routes) getOverview(writer http.ResponseWriter, request *http.Request) 
 		}
 		overview.Regions, overview.Links = append(overview.Regions, answer.Overview), append(overview.Links, answer.Links...)
 	}
+	overview.addInboundCongestion()
 	return httpjson.Write(writer, http.StatusOK, overview)
+}
+
+// addInboundCongestion degrades each region to which another's link is congested. Only the sender measures that.
+func (o *Overview) addInboundCongestion() {
+	for _, link := range o.Links {
+		index := slices.IndexFunc(o.Regions, func(region RegionOverview) bool { return region.Name == link.To })
+		if index < 0 || !link.Congested {
+			continue
+		}
+		region := &o.Regions[index]
+		if region.Problems = append(region.Problems, fmt.Sprintf("the link from %s is congested", link.From)); region.State == placement.StateHealthy {
+			region.State = placement.StateDegraded
+		}
+	}
 }
 
 func (a *routes) getChannelPlacement(writer http.ResponseWriter, request *http.Request) error {
