@@ -14,7 +14,7 @@ const reasonLabels: Record<string, string> = {
   entry: "the site's rule for new channels",
   inherited: "placed by an earlier controller",
   strategy: "a fixed strategy",
-  released: "unchanged since an override was removed",
+  released: "the override was removed",
   pin: "pinned by an operator",
   budget: "to meet the delay budget",
   congestion: "the link is congested",

@@ -47,7 +47,7 @@ func TestChangesOfLostOutboxesAreRecoveredFromTheLog(t *testing.T) {
 			f.waitForParts(3)
 			f.stopAndDeleteOutboxes(replicaNames...)
 			started.stop()
-			_ = <-started.done // Its result depends on what was saved before the replicas stopped.
+			t.Log("the host stopped with the result", <-started.done)
 			f.rejectsWebhooks.Store(false)
 			if hasNewGeneration {
 				f.record.EarlierSets = []cluster.ReplicaSet{f.record.ReplicaSet}
