@@ -63,7 +63,8 @@ func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
 			for _, past := range page.Events {
 				if hole.after.index < past.Index && past.Index < hole.before.index {
 					event := TimedEvent{ID: past.ID, Type: past.Type, Time: time.Duration(past.PositionNanoseconds), Data: past.Data}
-					v.events.insert(now, pendingEvent{event, v.clock.ToLocal(time.UnixMicro(past.ProgramTimeMicroseconds)), hole.after.index})
+					programTime := time.UnixMicro(past.ProgramTimeMicroseconds)
+					v.events.insert(now, pendingEvent{event, programTime, v.clock.ToLocal(programTime), hole.after.index})
 				}
 			}
 		})

@@ -41,7 +41,9 @@ type eventQueue struct {
 
 type pendingEvent struct {
 	TimedEvent
-	captured time.Duration
+	// captured is programTime on the local clock, whose offset varies between events.
+	programTime time.Time
+	captured    time.Duration
 	// index orders the event relative to the holes.
 	index uint64
 }
@@ -58,8 +60,8 @@ func (q *eventQueue) observeEntries(now time.Duration, first, last entryPosition
 }
 
 // add takes an event of the newest entries.
-func (q *eventQueue) add(now time.Duration, event TimedEvent, captured time.Duration) {
-	q.insert(now, pendingEvent{event, captured, q.newest.index})
+func (q *eventQueue) add(now time.Duration, event TimedEvent, programTime time.Time, captured time.Duration) {
+	q.insert(now, pendingEvent{event, programTime, captured, q.newest.index})
 }
 
 // insert ignores a repetition. A playlist repeats its events, and a new generation
@@ -77,8 +79,9 @@ func (q *eventQueue) insert(now time.Duration, event pendingEvent) {
 	}
 	q.seen[event.ID] = event.captured
 	event.Data = bytes.Clone(event.Data) // It aliases a pooled or shared buffer.
+	// An event from a distant API node can be in a later entry than events with a later time.
 	position := len(q.pending)
-	for position > 0 && q.pending[position-1].index > event.index {
+	for position > 0 && q.pending[position-1].programTime.After(event.programTime) {
 		position--
 	}
 	q.pending = slices.Insert(q.pending, position, event)

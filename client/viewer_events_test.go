@@ -12,8 +12,20 @@ func TestEventIsDeliveredOnceUntilItsIDIsReused(t *testing.T) {
 	var times []time.Duration
 	queue := eventQueue{deliver: func(event TimedEvent) { times = append(times, event.Time) }}
 	for _, now := range []time.Duration{0, 3 * time.Second, 5 * time.Minute} {
-		queue.add(now, TimedEvent{ID: "bid", Time: now}, now)
+		queue.add(now, TimedEvent{ID: "bid", Time: now}, time.Unix(0, int64(now)), now)
 	}
 	queue.release(0, math.MaxInt64)
 	assert.Equal(t, []time.Duration{0, 5 * time.Minute}, times)
+}
+
+func TestEventsAreDeliveredInOrderOfProgramTime(t *testing.T) {
+	var ids []string
+	queue := eventQueue{deliver: func(event TimedEvent) { ids = append(ids, event.ID) }}
+	for position, milliseconds := range []int64{300, 100, 300, 200} {
+		queue.add(0, TimedEvent{ID: "abcd"[position : position+1]}, time.UnixMilli(milliseconds), time.Duration(milliseconds)*time.Millisecond)
+	}
+	queue.release(0, 200*time.Millisecond)
+	assert.Equal(t, []string{"b", "d"}, ids)
+	queue.release(0, math.MaxInt64)
+	assert.Equal(t, []string{"b", "d", "a", "c"}, ids)
 }

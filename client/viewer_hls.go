@@ -274,7 +274,7 @@ func (r *hlsReader) addEvents(now time.Duration) {
 	for _, event := range r.playlist.Events {
 		captured := viewer.clock.ToLocal(event.CaptureTime)
 		eventTime := viewer.lastAudio.Start + captured - viewer.lastAudio.Captured
-		viewer.events.add(now, TimedEvent{ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, captured)
+		viewer.events.add(now, TimedEvent{ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, event.CaptureTime, captured)
 	}
 }
 

@@ -130,7 +130,7 @@ func (r *pushReader) handleEntry(now time.Duration) {
 			viewer.observeKeyframe(entry.Index)
 		}
 		for _, event := range entry.Events {
-			viewer.events.add(now, event, captured+event.Time-entry.Start)
+			viewer.events.add(now, event, entry.CaptureTime.Add(event.Time-entry.Start), captured+event.Time-entry.Start)
 		}
 	}
 	if _, hasAudio := entry.FindTrack(media.TrackAudio); !hasAudio {

@@ -127,3 +127,16 @@ func TestViewerKeepsAConnectionWhoseHandshakeWasSlow(t *testing.T) {
 		assert.WithinDuration(t, time.Now(), v.audio[len(v.audio)-1].End, time.Second)
 	})
 }
+
+func TestViewerKeepsAWithdrawnRenditionUntilADistantKeyframe(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		// The keyframes are 0, 10 and 20 s after the join.
+		v.show.keyframeInterval = 50
+		v.play(12 * time.Second)
+		require.Equal(t, client.Rung(0), v.viewer.Status().Rung)
+		v.show.edges["a"].isTopWithdrawn.Store(true)
+		v.finish(12 * time.Second)
+		assert.Equal(t, client.Rung(1), v.rungs[len(v.rungs)-1])
+		assertGapAtMost(t, time.Millisecond, v.video)
+	})
+}

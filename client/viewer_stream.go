@@ -15,7 +15,7 @@ import (
 
 const (
 	noVideo = media.TrackIndex
-	// maxRetiredDuration covers the wait for a keyframe of the replacement.
+	// maxRetiredDuration closes a stream whose replacement does not catch up.
 	maxRetiredDuration = 5 * time.Second
 )
 
@@ -134,7 +134,12 @@ func (v *Viewer) reconcileStreams(now time.Duration) {
 	}
 	v.streams.close(func(stream *viewerStream) bool {
 		isReplaced := (hasAudio || !stream.audio) && (hasVideo || stream.video == noVideo)
-		return stream.role == roleRetired && (isReplaced || now-stream.roleTime > maxRetiredDuration)
+		since := stream.roleTime
+		if video != noVideo && stream.video != noVideo && stream.video == v.videoTrack && video != v.videoTrack {
+			// The replacement waits for a keyframe, which may be any time away.
+			since = max(since, stream.messageTime)
+		}
+		return stream.role == roleRetired && (isReplaced || now-since > maxRetiredDuration)
 	})
 }
 

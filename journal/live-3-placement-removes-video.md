@@ -8,8 +8,10 @@
 
 **Fix.** Ended shows are not reported. A capped rendition also continues until a keyframe of the highest one that remains.
 
-**Alternatives and limits.** That removed the gaps over the push stream. Over LL-HLS, a trace showed a second cause: the players close the old rendition 5 s after a step, even before the keyframe. **Still open:** a stock player that stays on a capped rendition gets the slate. An error for its playlist would stop the players that never change variant. The edge would have to serve the lower rendition under the same URIs, from a keyframe.
+Over LL-HLS, a trace showed a second cause: the players closed the old rendition 5 s after a step, even before the keyframe. They now keep it while it plays and delivers. For a stock player, the listed URIs of an unavailable rendition give the best lower one, from a keyframe that is at least 0.9 s after the withdrawal.
 
-**Cost.** A cap frees its bandwidth up to one keyframe interval later. Viewers who wait for a show are not in the controller's status.
+**Alternatives and limits.** An error for the capped playlist would stop the players that never change variant. A rendition that is shed without notice gives the slate until the lower one's next keyframe.
 
-**Tests.** `TestEndedShowIsNotReported`, `TestViewersWhoWaitForTheNextShowAreNotReported`, `TestCappedRenditionContinuesUntilAKeyframeOfTheLowerOne`. `TestStockPlayerGetsVideoWhileALowerRenditionArrives` is an expected failure.
+**Cost.** A cap frees its bandwidth up to one keyframe interval later. Viewers who wait for a show are not in the controller's status. A stock player on an unavailable rendition makes its site demand the lower one. `Livedge-Fallback` can name a rendition.
+
+**Tests.** `TestEndedShowIsNotReported`, `TestViewersWhoWaitForTheNextShowAreNotReported`, `TestCappedRenditionContinuesUntilAKeyframeOfTheLowerOne`, `TestStockPlayerGetsVideoWhileALowerRenditionArrives`, `TestCappedRenditionChangesToTheLowerOneAndBackAtKeyframes`, `TestViewerKeepsAWithdrawnRenditionUntilADistantKeyframe` and `player/test/failover.test.ts`.

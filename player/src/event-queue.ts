@@ -81,7 +81,9 @@ export class EventQueue {
     }
     if (this.#seen.has(event.id)) return;
     this.#seen.set(event.id, event.programTime);
-    this.#pending.splice(this.#pending.findLastIndex((other) => other.index <= index) + 1, 0, { event, index });
+    // An event from a distant API node can be in a later entry than events with a later time.
+    const position = this.#pending.findLastIndex((other) => other.event.programTime <= event.programTime) + 1;
+    this.#pending.splice(position, 0, { event, index });
   }
 
   /** Requests the next page of the first hole, if that is due. The hole is given up if an edge refuses the request. */

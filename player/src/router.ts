@@ -93,7 +93,11 @@ export class Router {
     }
     this.closeStreams((stream) => {
       const isReplaced = (hasAudio || !stream.hasAudio) && (hasVideo || !stream.video);
-      return stream.role === "retired" && (isReplaced || now - stream.roleTime > MAX_RETIRED_DURATION);
+      // The replacement of the playing rendition waits for a keyframe, which may be any time away.
+      const awaitsKeyframe =
+        stream.video > 0 && stream.video === host.videoTrack && required.some(({ video }) => video > 0 && video !== stream.video);
+      const since = awaitsKeyframe ? Math.max(stream.roleTime, stream.meter.readTime) : stream.roleTime;
+      return stream.role === "retired" && (isReplaced || now - since > MAX_RETIRED_DURATION);
     });
   }
 

@@ -8,3 +8,11 @@ test("a repeated event is released once, and a reused ID again", () => {
   const releaseTimes = (until: number): number[] => [...queue.release(until)].map(({ programTime }) => programTime);
   assert.deepEqual([releaseTimes(999), releaseTimes(1000), releaseTimes(Infinity)], [[], [1000], [302_000]]);
 });
+
+test("events are released in order of program time", () => {
+  const queue = new EventQueue();
+  for (const [id, programTime] of Object.entries({ a: 300, b: 100, c: 300, d: 200 }))
+    queue.add({ id, type: "", programTime, data: null });
+  const releaseIds = (until: number): string => [...queue.release(until)].map(({ id }) => id).join("");
+  assert.deepEqual([releaseIds(200), releaseIds(Infinity)], ["bd", "ac"]);
+});

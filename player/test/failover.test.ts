@@ -4,6 +4,8 @@ import { test } from "node:test";
 import hedgerVectors from "../../internal/failover/testdata/hedger.json";
 import joinerVectors from "../../internal/failover/testdata/joiner.json";
 import { type Attempt, Hedger, Joiner, type Lead, type Reception, replacesServingEdge } from "../src/failover.js";
+import { Router, type StreamTracks } from "../src/router.js";
+import type { Stream } from "../src/stream.js";
 
 interface HedgerStep {
   at: number;
@@ -54,3 +56,23 @@ for (const { name, spread, edge_urls, steps } of joinerVectors) {
     }
   });
 }
+
+test("a retired rendition that still plays stays open until a distant keyframe of its successor", () => {
+  const edge = { url: "http://a", site: "a" };
+  const host = {
+    ...{ nextAudio: 0, nextVideo: 1, videoTrack: 3, timelyAudioTime: 0, hasHeartbeats: true, readTime: 0 },
+    ladder: { isConstrained: () => false },
+    openStream: (roleTime: number, _: unknown, tracks: StreamTracks) =>
+      ({ ...tracks, edge, roleTime, nextVideo: 0, meter: { readTime: 0 }, controller: new AbortController() }) as Stream,
+  };
+  const router = new Router(host, edge, []);
+  const requireVideo = (now: number, video: number): number[] => {
+    router.reconcile(now, [{ hasAudio: false, video }]);
+    return router.streams.map((stream) => stream.video);
+  };
+  requireVideo(0, 3);
+  requireVideo(0, 4);
+  for (const { meter } of router.streams) meter.readTime = 8000;
+  assert.deepEqual(requireVideo(8000, 4), [3, 4]);
+  assert.deepEqual(requireVideo(14_000, 4), [4]);
+});

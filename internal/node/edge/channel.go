@@ -57,9 +57,12 @@ type channel struct {
 	// changed has the topics to broadcast at the next publish.
 	changed httpserver.TopicSet
 	// requestTime is when each video track was first requested from the feed.
-	requestTime    [media.TrackCount]time.Time
-	firstEntryTime time.Time
-	listingTime    time.Time
+	requestTime [media.TrackCount]time.Time
+	// demandTime is when the demand for each track began, and availableTime the
+	// arrival of the last entry at which it was available.
+	demandTime, availableTime [media.TrackCount]time.Time
+	firstEntryTime            time.Time
+	listingTime               time.Time
 	// minListedIndex has the newest index at the time when each playlist was demanded.
 	// An older slot may be listable from an earlier demand, but viewers have seen later ones.
 	minListedIndex [media.TrackCount]uint64
@@ -128,6 +131,9 @@ func (c *channel) addSlot(added *slot) {
 	c.next.reachable = c.subscription.Reachable().With(media.TrackAudio).With(media.TrackSlate)
 	c.next.available = c.subscription.Available().With(media.TrackAudio).With(media.TrackSlate) &^ c.absences.update(entry)
 	c.next.available = c.service.admission.withholdRenditions(c.next.available, added.formats)
+	for track := range c.next.available.All() {
+		c.availableTime[track] = now
+	}
 	if c.next.demandedTracks == 0 {
 		c.observeReady(added, now)
 	}
@@ -247,6 +253,7 @@ func (c *channel) publish(now time.Time) {
 	if !c.next.isWarm && len(c.next.window) > 0 && (c.next.lag(now) < warmLag || wakeup.isDue(c.firstEntryTime.Add(warmTimeout), now)) {
 		c.next.isWarm, c.changed = true, httpserver.AllTopics
 	}
+	c.demandSubstitutes(now)
 	for track := range c.next.demandedTracks.All() {
 		c.decideOutcomes(track, now, &wakeup)
 	}
@@ -283,33 +290,6 @@ func (c *channel) awaitsCompletion(now time.Time, wakeup *alarm) bool {
 	}
 	c.incomplete, c.isCoalescing = nil, now.Before(deadline)
 	return false
-}
-
-// decideOutcomes chooses between video and slate for the requested slots of
-// track. After a slate, video resumes only at a keyframe.
-func (c *channel) decideOutcomes(track media.Track, now time.Time, wakeup *alarm) {
-	for position, slot := range c.next.window {
-		state := &slot.tracks[track]
-		if state.outcome.Load() != outcomePending || state.deadline.Load() == 0 {
-			continue
-		}
-		trackEntry, _ := slot.entry.FindTrack(track)
-		reference := uint32(outcomeVideo)
-		if !trackEntry.Keyframe && c.next.continuesAt(position) {
-			reference = c.next.window[position-1].tracks[track].outcome.Load()
-		}
-		hasPart := state.part.Load() != nil
-		switch {
-		case hasPart && reference == outcomeVideo:
-			state.outcome.Store(outcomeVideo)
-		case reference == outcomeSlate || !trackEntry.Present,
-			!hasPart && (!c.next.reachable.Contains(track) || wakeup.isDue(time.Unix(0, state.deadline.Load()), now)):
-			state.outcome.Store(outcomeSlate)
-		default:
-			continue
-		}
-		c.changed |= 1 << track
-	}
 }
 
 // advanceListing lists the newest slot of track that can be served.

@@ -145,6 +145,9 @@ func (c *channel) requirePlaylist(current *view, track media.Track, now time.Tim
 
 func (c *channel) setDemand(tracks, playlists media.TrackSet) {
 	if tracks != c.next.demandedTracks || playlists != c.next.demandedPlaylists {
+		for track := range (tracks &^ c.next.demandedTracks).All() {
+			c.demandTime[track] = c.service.now()
+		}
 		c.next.demandedTracks, c.next.demandedPlaylists = tracks, playlists
 		c.sendDemand()
 	}

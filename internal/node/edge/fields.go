@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
@@ -22,7 +23,6 @@ var (
 
 	fieldHealthy   = httpserver.NewConstantField(push.HeaderState, push.StateHealthy)
 	fieldDegraded  = httpserver.NewConstantField(push.HeaderState, push.StateDegraded)
-	fieldFallback  = httpserver.NewConstantField(push.HeaderFallback, "slate")
 	fieldSilence   = httpserver.NewConstantField(push.HeaderFallback, "silence")
 	fieldHold      = httpserver.NewField(hls.HeaderHold, "1")
 	fieldWithdrawn = httpserver.NewField(push.HeaderWithdrawn, "1")
@@ -39,6 +39,14 @@ var (
 	typeJSON     = httpserver.NewField("Content-Type", "application/json")
 	typeText     = httpserver.NewField("Content-Type", "text/plain; charset=utf-8")
 )
+
+// fallbackFields name the track that replaces the requested video.
+var fallbackFields = func() (fields [media.TrackCount]*httpserver.Field) {
+	for track := range fields {
+		fields[track] = httpserver.NewConstantField(push.HeaderFallback, media.Track(track).String())
+	}
+	return fields
+}()
 
 // failure is an error response.
 type failure struct {

@@ -44,7 +44,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: []float64{.1, .2, .3, .4, .6, .8, 1, 1.25, 1.5, 2, 3, 6}})
 	}
 	m := &metrics{
-		fallbacks:  newCounters("slate_fallbacks_total", "Responses in which the slate replaced video.").WithLabelValues(),
+		fallbacks:  newCounters("slate_fallbacks_total", "Responses in which the slate or a lower rendition replaced video.").WithLabelValues(),
 		failures:   newCounters("failed_requests_total", "Responses with a status other than 200.", "status"),
 		joins:      newCounters("joins_total", "Join requests by result: admitted, redirected or refused.", "result"),
 		moves:      newCounters("moves_total", "Viewers that the node asked to continue elsewhere because it is slow or impaired.").WithLabelValues(),

@@ -139,9 +139,10 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 		return failureUnknownMedia
 	}
 	e.channel.requireVideo(current, e.track, slots[0].entry.Index, now)
-	hasSlate, hasSilence := false, false
+	// servedTrack is the slate if any part is, and otherwise the last substitute.
+	servedTrack, hasSilence := e.track, false
 	for _, slot := range slots {
-		part, isSlate := e.selectPart(slot)
+		part, track := e.selectPart(slot)
 		trackEntry, _ := slot.entry.FindTrack(e.track)
 		if part == nil {
 			if !trackEntry.Present && !e.allowsSlate {
@@ -149,14 +150,15 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 			}
 			return e.waitOrFail(output, now, failureBehind)
 		}
-		hasSlate, hasSilence = hasSlate || isSlate, hasSilence || e.track == media.TrackAudio && !trackEntry.Present
+		if track != e.track && servedTrack != media.TrackSlate {
+			servedTrack = track
+		}
+		hasSilence = hasSilence || e.track == media.TrackAudio && !trackEntry.Present
 	}
-	servedTrack := e.track
 	switch {
-	case hasSlate:
-		servedTrack = media.TrackSlate
+	case servedTrack != e.track:
 		e.sendBody(output, nil, typeVideo, fieldNoStore)
-		output.AddFields(fieldFallback)
+		output.AddFields(fallbackFields[servedTrack])
 		e.service.metrics.fallbacks.Inc()
 	case hasSilence && !e.allowsSilence:
 		// The host's audio may still be saved under this index, and is then the canonical content.
@@ -188,17 +190,20 @@ func (e *exchange) redirectToSilence(current *view) *failure {
 	return newFailure(http.StatusTemporaryRedirect, "the host's audio did not arrive in time: "+hls.SilenceQuery+" gives silence", httpserver.NewField("Location", location))
 }
 
-// selectPart returns what the request gets for slot, or nil if that is not known yet.
-func (e *exchange) selectPart(slot *slot) (selected *part, isSlate bool) {
-	if e.allowsSlate && e.track.IsVideo() {
-		switch slot.tracks[e.track].outcome.Load() {
-		case outcomePending:
-			return nil, false
-		case outcomeSlate:
-			return slot.loadSlate(e.track), true
+// selectPart returns what the request gets for slot, or nil if that is not known yet, and the track that it is of.
+func (e *exchange) selectPart(slot *slot) (*part, media.Track) {
+	track := e.track
+	if e.allowsSlate && track.IsVideo() {
+		switch outcome := slot.tracks[track].outcome.Load(); {
+		case outcome == outcomePending:
+			return nil, track
+		case outcome == outcomeSlate:
+			return slot.loadSlate(track), media.TrackSlate
+		case outcome >= outcomeSubstitute:
+			track = media.Track(outcome - outcomeSubstitute)
 		}
 	}
-	return slot.loadPart(e.track), false
+	return slot.loadPart(track), track
 }
 
 func (e *exchange) pollInit(output *httpserver.Output, current *view, now time.Time) *failure {

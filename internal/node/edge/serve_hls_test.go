@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -14,7 +15,6 @@ import (
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -280,16 +280,45 @@ func TestPartBeforeAShortWindowIsUnavailable(t *testing.T) {
 }
 
 func TestStockPlayerGetsVideoWhileALowerRenditionArrives(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-3", func(t *testing.T) {
-		f := newFixture(t, servicetest.Options{})
-		f.putParts(10)
-		f.source.shedTracks.Store(1 << topTrack)
-		last := f.putEntry(f.timeline.Next())
-		f.openChannel().PutVideo(lowTrack, last.Index, f.makePart(lowTrack, last.Index))
-		if f.get(reloadPath, "v0", last.Segment, 0).status == http.StatusOK {
-			assert.NotEqual(t, "slate", f.get("v0/%d.m4s?fallback=slate", last.Index).header.Get(push.HeaderFallback))
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(10)
+	f.source.shedTracks.Store(1 << topTrack)
+	last := f.putEntry(f.timeline.Next())
+	f.openChannel().PutVideo(lowTrack, last.Index, f.makePart(lowTrack, last.Index))
+	require.Equal(t, http.StatusOK, f.get(reloadPath, "v0", last.Segment, 0).status)
+	response := f.get("v0/%d.m4s?fallback=slate", last.Index)
+	assert.Equal(t, "v1", response.header.Get(push.HeaderFallback))
+	assert.Equal(t, "no-store", response.header.Get("Cache-Control"))
+	assert.Equal(t, string(f.makePart(lowTrack, last.Index)), response.body)
+}
+
+func TestCappedRenditionChangesToTheLowerOneAndBackAtKeyframes(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	require.Equal(t, http.StatusOK, f.get(reloadPath, "v0", f.putParts(8).Segment, 0).status)
+	// Every fifth part has a keyframe. The feed delivers only what is demanded and reachable.
+	playParts := func(count int) (contents string) {
+		for range count {
+			entry := f.putEntry(f.timeline.Next())
+			var demanded media.TrackSet
+			f.source.withLock(func() { demanded = f.source.demand.Tracks })
+			for track := range (demanded & f.source.Reachable()).All() {
+				f.openChannel().PutVideo(track, entry.Index, f.makePart(track, entry.Index))
+			}
+			contents += cmp.Or(f.get("v0/%d.m4s?fallback=slate", entry.Index).header.Get(push.HeaderFallback), "v0") + " "
 		}
-	})
+		return contents
+	}
+	f.source.withdrawnTracks.Store(1 << topTrack)
+	assert.Equal(t, "v0 v0 v0 v0 v0 v0 v0 v1 v1 ", playParts(9))
+	f.source.shedTracks.Store(1 << topTrack)
+	assert.Equal(t, "v1 v1 v1 v1 v1 ", playParts(5))
+	f.source.withdrawnTracks.Store(0)
+	f.source.shedTracks.Store(0)
+	assert.Equal(t, "v1 v1 v1 v0 v0 ", playParts(5))
+	f.source.shedTracks.Store(1 << topTrack)
+	assert.Equal(t, "slate slate slate v1 v1 ", playParts(5))
+	f.source.shedTracks.Store(1<<topTrack | 1<<lowTrack)
+	assert.Equal(t, "slate slate slate slate ", playParts(4))
 }
 
 func TestCanonicalAudioURLNeverGivesSilence(t *testing.T) {

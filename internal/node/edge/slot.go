@@ -43,6 +43,8 @@ const (
 	outcomePending = iota
 	outcomeVideo
 	outcomeSlate
+	// outcomeSubstitute plus a track is the part of that lower rendition.
+	outcomeSubstitute
 )
 
 // part is an fMP4 fragment and the start of its push message.

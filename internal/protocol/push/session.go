@@ -6,7 +6,7 @@ import "github.com/sobel-market/livedge/internal/media"
 const (
 	// HeaderState is StateHealthy or StateDegraded on every live response.
 	HeaderState = "Livedge-State"
-	// HeaderFallback is "slate" on a response in which the slate replaces video.
+	// HeaderFallback is "slate", "silence" or a lower rendition's name on a response in which that replaces the requested track.
 	HeaderFallback = "Livedge-Fallback"
 	// HeaderWithdrawn is "1" on the playlist of a rendition that is about to end at this site.
 	HeaderWithdrawn = "Livedge-Withdrawn"
