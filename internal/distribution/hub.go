@@ -114,6 +114,8 @@ type Hub struct {
 	// site has a queue. Lateness then says nothing about other nodes. isImpaired
 	// is set once that has lasted for confirmationTime, and subscribers are told.
 	isBacklogged, isImpaired atomic.Bool
+	// isBackhaulFull is set while a regional node has recently shed video towards this node.
+	isBackhaulFull atomic.Bool
 	// shouldWakeAll makes the next tick maintain every stream.
 	shouldWakeAll atomic.Bool
 

@@ -207,8 +207,8 @@ func (p *peer) poll(now time.Time) bool {
 type peerSet struct {
 	hub    *Hub
 	byName sync.Map // node name to *peer
-	// unloadedAt is when the hub last was not backlogged. Only poll uses it.
-	unloadedAt time.Time
+	// unloadedAt is when the hub last was not backlogged, and shedAt when a regional node last shed video towards it. Only poll uses them.
+	unloadedAt, shedAt time.Time
 
 	mutex sync.Mutex // guards list
 	// list is in order of creation. Its elements are never overwritten.
@@ -257,6 +257,9 @@ func (s *peerSet) poll(now time.Time) {
 		if verdict.Silent {
 			continue
 		}
+		if verdict.shedsInbound() {
+			s.shedAt = now
+		}
 		if heardSites = append(heardSites, node.Site); h.Tier == TierEdge && verdict.isIsolated {
 			isolatedSites = append(isolatedSites, node.Site)
 		}
@@ -273,6 +276,7 @@ func (s *peerSet) poll(now time.Time) {
 	if h.isBacklogged.Store(hasQueuedSites && !hasFreePath || h.Network.GetLag() > queueThreshold); !h.isBacklogged.Load() {
 		s.unloadedAt = now
 	}
+	h.isBackhaulFull.Store(now.Sub(s.shedAt) < 2*returnDelay)
 	// A relay's subscribers see its lateness and compare other regions. A site's nodes need to know whom to skip.
 	h.isImpaired.Store(h.Tier == TierEdge && now.Sub(s.unloadedAt) >= confirmationTime)
 }

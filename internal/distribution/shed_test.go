@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/plan"
 )
 
 func TestUnwatchedRenditionIsNotOfferedAboveAShedOne(t *testing.T) {
@@ -147,17 +147,50 @@ func TestJoinGetsTheWholeWindowWhileTheLinkCarriesLiveVideo(t *testing.T) {
 }
 
 func TestSiteLeavesAnOwnerWhoseOwnLinksShedVideo(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-4", func(t *testing.T) {
-		simulate(t, 2, func(s *simulation) {
-			s.startHost(testChannel)
-			owner, other := s.findOwner("b")
-			v := s.startViewer(other, testChannel, topDemand)
-			time.Sleep(3 * time.Second)
-			for _, node := range s.members.WithRole(cluster.RoleRegional) {
-				s.updateLink(node.Name, owner, func(link *simulatedLink) { link.videoBitsPerSecond = 1 })
-			}
-			time.Sleep(10 * time.Second)
-			require.Equal(s.t, allTracks, v.Available())
-		})
+	simulate(t, 2, func(s *simulation) {
+		s.startHost(testChannel)
+		owner, other := s.findOwner("b")
+		v := s.startViewer(other, testChannel, topDemand)
+		time.Sleep(3 * time.Second)
+		for _, node := range s.members.WithRole(cluster.RoleRegional) {
+			s.updateLink(node.Name, owner, func(link *simulatedLink) { link.videoBitsPerSecond = 1 })
+		}
+		time.Sleep(10 * time.Second)
+		require.Equal(s.t, allTracks, v.Available())
+		for _, node := range s.members.WithRole(cluster.RoleRegional) {
+			s.updateLink(node.Name, owner, func(link *simulatedLink) { link.videoBitsPerSecond = 0 })
+		}
+		time.Sleep(5 * time.Second)
+		require.Equal(s.t, owner, s.getPrimary(TierEdge, other))
 	})
+}
+
+func TestSiteKeepsItsOwnerUnderACapThatIsSharedOrPlanned(t *testing.T) {
+	for name, applyCap := range map[string]func(s *simulation, owner, other string){
+		"shared": func(s *simulation, owner, other string) {
+			for _, node := range s.members.WithRole(cluster.RoleRegional) {
+				for _, receiver := range []string{owner, other} {
+					s.updateLink(node.Name, receiver, func(link *simulatedLink) { link.videoBitsPerSecond = 1 })
+				}
+			}
+		},
+		"planned": func(s *simulation, _, _ string) {
+			s.setAssignment(plan.Assignment{Cut: plan.DefaultCut, RenditionCap: 1}, true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 2, func(s *simulation) {
+				s.startHost(testChannel)
+				owner, other := s.findOwner("b")
+				v := s.startViewer(other, testChannel, topDemand)
+				time.Sleep(3 * time.Second)
+				applyCap(s, owner, other)
+				for range 40 {
+					time.Sleep(500 * time.Millisecond)
+					require.Equal(s.t, owner, s.getPrimary(TierEdge, other))
+				}
+				require.NotEqual(s.t, allTracks, v.Available())
+			})
+		})
+	}
 }

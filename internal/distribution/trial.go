@@ -88,7 +88,8 @@ func (r *route) startTrial() {
 		// A full path has no capacity for a second copy. Audio that moves there gains only if the primary lacks CPU.
 		isFull := r.isFull(c)
 		// The nodes of a site get their parts by the same links, so one replaces another only if that is slow itself.
-		isUseful := c.site != r.primary.site && r.primary.depth == 0 || primary.health <= healthBacklogged || primary.shedsInbound() && r.primary.depth == 0
+		isUseful := c.site != r.primary.site && r.primary.depth == 0 || primary.health <= healthBacklogged || primary.shedsInbound() && r.primary.depth == 0 ||
+			r.suspectsOwnerLinks()
 		switch {
 		case isUseful && isLagging && !verdict.isLate && (!isFull || !c.isDetour && primary.isBusy && !verdict.isBusy) && r.tryCandidate(c, reasonLag, 0):
 		case mayReturn && !isFull && position < r.primary.position && r.tryCandidate(c, reasonReturn, tracks):
@@ -117,6 +118,18 @@ func (r *route) shouldSeekVideo(c *candidate) bool {
 	hasNoVideo := !r.noVideoSince.IsZero() && r.stream.now.Sub(r.noVideoSince) >= 4*confirmationTime
 	return (hasNoVideo || duration >= 2*confirmationTime && primary.shedsInbound()) &&
 		c.peer.verdict.Load().lastingQueue <= max(primary.lastingQueue/2, queueMargin)
+}
+
+// suspectsOwnerLinks reports whether another node of the site is the primary and lacks video, although the plan allows
+// it and this node's own links shed none. Only a trial can then tell a cap on that node from one on the site's backhaul.
+func (r *route) suspectsOwnerLinks() bool {
+	s := r.stream
+	if r.primary.depth == 0 || r.missingSince.IsZero() || s.now.Sub(r.missingSince) < 4*confirmationTime || s.hub.isBackhaulFull.Load() {
+		return false
+	}
+	_, capped := s.placement.filterRenditions(s.placement.active)
+	_, hasEntryRule := s.hub.GetPlan().FindEntryRule(s.channel, s.hub.Self.Site)
+	return r.getMissing()&^capped != 0 && !hasEntryRule
 }
 
 // isFull reports whether the path from c shows that it has no capacity for a second copy.
