@@ -140,3 +140,22 @@ func TestViewerKeepsAWithdrawnRenditionUntilADistantKeyframe(t *testing.T) {
 		assertGapAtMost(t, time.Millisecond, v.video)
 	})
 }
+
+func TestWaitingViewerIsRejectedAfterItsFirstEdgeIsLost(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.edges["a"].admit = func(writer http.ResponseWriter) bool {
+			_, err := writer.Write([]byte("{}"))
+			return err == nil
+		}
+		v.show.edges["b"].rejection.Store(http.StatusUnauthorized)
+		v.edgeOrder = []string{"http://a", "http://b"}
+		v.createViewer(client.ProtocolPush)
+		v.play(20 * time.Second)
+		v.show.edges["a"].kill()
+		time.Sleep(5 * time.Second)
+		assert.Empty(t, v.result, "the first edge may return")
+		time.Sleep(10 * time.Second)
+		v.stop()
+		assert.ErrorIs(t, <-v.result, client.ErrViewerUnauthorized)
+	}, client.ProtocolPush)
+}

@@ -8,8 +8,12 @@
 
 **Fix.** A join counts from its request until a census has covered it. A response that does not get a new entry gets a status.
 
-**Alternatives and limits.** Counting a join only until the next census still admitted 36. A viewer that joins by `session` and then uses LL-HLS still counts only from a census. **Still open:** guests. When both regions are full, a guest has nowhere to move, and no viewer may be disconnected to make room.
+**Alternatives and limits.** Counting a join only until the next census still admitted 36. A viewer that joins by `session` and then uses LL-HLS still counts only from a census.
 
-**Cost.** A client that fetches `index.m3u8` and leaves counts for up to 3 s.
+The clients tester, a model, then found refusals at 60% of the capacity while stock viewers changed channels every 3 s: a join counted for three censuses unless the total grew. It now counts only for the share of a census that it missed. That lowered the refusals from 28 of 160 to 21 of 153. **Still open:** the rest. LL-HLS has no signal for leaving, so a viewer who changes channels counts twice for up to 2 s. A shorter census would undercount the players that fetch a whole segment each second.
 
-**Tests.** `TestHLSJoinsCountBeforeTheirFirstCensus`, `TestPushThatWaitsForItsPositionHasHeartbeats`. `TestGuestsDoNotDisplaceANodesOwnViewers` is an expected failure.
+**Still open:** guests. When both regions are full, a guest has nowhere to move. The node could serve its own viewers only by exceeding `capacity.viewers`, by disconnecting guests, or by never admitting any, and each of those breaks another promise.
+
+**Cost.** A client that fetches `index.m3u8` and leaves counts for up to 2 s.
+
+**Tests.** `TestHLSJoinsCountBeforeTheirFirstCensus`, `TestPushThatWaitsForItsPositionHasHeartbeats`, `TestHLSViewersWhoChangeChannelsAreNotCountedTwice`. `TestGuestsDoNotDisplaceANodesOwnViewers` and `TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond` are expected failures.

@@ -13,7 +13,7 @@ const (
 	maxJoinInterval = time.Second
 	// showSpreadTime lets a show that has just started at one edge reach the others.
 	showSpreadTime = 300 * time.Millisecond
-	// rejectionTimeout lets a playing viewer try its other edges.
+	// rejectionTimeout lets a playing viewer try its other edges, and a waiting one await the return of its own.
 	rejectionTimeout = 10 * time.Second
 )
 
@@ -56,13 +56,21 @@ type Joiner struct {
 	index, waitIndex, attemptCount int
 	hasAlternate, hasReturned      bool
 	// outcomes has the last outcome at each edge, and answers the last one other than OutcomeFailed.
-	outcomes, answers map[string]Outcome
+	outcomes map[string]Outcome
+	answers  map[string]answer
+	// elapsed is the sum of the attempts and of the delays between them. delay follows the last attempt.
+	elapsed, delay time.Duration
+}
+
+type answer struct {
+	outcome Outcome
+	time    time.Duration
 }
 
 // NewJoiner returns a Joiner for edgeURLs, which are in order of preference and
 // must not be empty. spread is a random value in [0, 1).
 func NewJoiner(edgeURLs []string, spread float64) Joiner {
-	return Joiner{edgeURLs: slices.Clone(edgeURLs), spread: spread, waitIndex: -1, outcomes: map[string]Outcome{}, answers: map[string]Outcome{}}
+	return Joiner{edgeURLs: slices.Clone(edgeURLs), spread: spread, waitIndex: -1, outcomes: map[string]Outcome{}, answers: map[string]answer{}}
 }
 
 // EdgeURL returns the edge for the next attempt.
@@ -70,13 +78,16 @@ func (j *Joiner) EdgeURL() string { return j.edgeURLs[j.index] }
 
 // IsRejected reports whether the first edge that has answered rejects the viewer,
 // and every other edge does too or fails. A single edge may have a stale directory.
+// An answer other than a rejection counts for rejectionTimeout.
 func (j *Joiner) IsRejected() bool {
 	var firstAnswer Outcome
 	for _, edgeURL := range j.edgeURLs {
 		if outcome := j.outcomes[edgeURL]; outcome != OutcomeRejected && outcome != OutcomeFailed {
 			return false
 		}
-		firstAnswer = cmp.Or(firstAnswer, j.answers[edgeURL])
+		if last := j.answers[edgeURL]; last.outcome == OutcomeRejected || j.elapsed-last.time < rejectionTimeout {
+			firstAnswer = cmp.Or(firstAnswer, last.outcome)
+		}
 	}
 	return firstAnswer == OutcomeRejected
 }
@@ -84,9 +95,15 @@ func (j *Joiner) IsRejected() bool {
 // Observe takes the result of an attempt at EdgeURL. It reports whether the viewer
 // plays that session, and otherwise returns the wait before the next attempt.
 func (j *Joiner) Observe(attempt Attempt) (delay time.Duration, isAccepted bool) {
+	j.elapsed += j.delay + attempt.Duration
 	if j.outcomes[j.EdgeURL()] = attempt.Outcome; attempt.Outcome != OutcomeFailed {
-		j.answers[j.EdgeURL()] = attempt.Outcome
+		j.answers[j.EdgeURL()] = answer{attempt.Outcome, j.elapsed}
 	}
+	j.delay, isAccepted = j.planNextAttempt(attempt)
+	return j.delay, isAccepted
+}
+
+func (j *Joiner) planNextAttempt(attempt Attempt) (delay time.Duration, isAccepted bool) {
 	switch attempt.Outcome {
 	case OutcomeLive:
 		if j.waitIndex < 0 || j.index <= j.waitIndex || j.hasReturned {

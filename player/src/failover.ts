@@ -143,7 +143,10 @@ export class Joiner {
   #hasReturned = false;
   /** The last outcome at each edge, and the last one other than "failed". */
   readonly #outcomes = new Map<string, Attempt["outcome"]>();
-  readonly #answers = new Map<string, Attempt["outcome"]>();
+  readonly #answers = new Map<string, { outcome: Attempt["outcome"]; time: number }>();
+  /** The sum of the attempts and of the delays between them. delay follows the last attempt. */
+  #elapsed = 0;
+  #delay = 0;
 
   constructor(
     edgeUrls: string[],
@@ -158,16 +161,26 @@ export class Joiner {
 
   /** True if the first edge that has answered rejects the viewer, and every other edge does too or fails. */
   get isRejected(): boolean {
-    const firstAnswer = this.#edgeUrls.map((url) => this.#answers.get(url)).find(Boolean);
+    // An answer other than a rejection counts for REJECTION_TIMEOUT.
+    const firstAnswer = this.#edgeUrls
+      .map((url) => this.#answers.get(url))
+      .find((last) => last && (last.outcome === "rejected" || this.#elapsed - last.time < REJECTION_TIMEOUT))?.outcome;
     const outcomes = this.#edgeUrls.map((url) => this.#outcomes.get(url));
     return firstAnswer === "rejected" && outcomes.every((outcome) => outcome === "rejected" || outcome === "failed");
   }
 
   /** Returns the wait before the next attempt, or 0 if the viewer plays this attempt's session. */
-  observe({ outcome, duration, retryAfter = 0, alternate }: Attempt): number {
-    const urls = this.#edgeUrls;
+  observe(attempt: Attempt): number {
+    const { outcome, duration } = attempt;
+    this.#elapsed += this.#delay + duration;
     this.#outcomes.set(this.edgeUrl, outcome);
-    if (outcome !== "failed") this.#answers.set(this.edgeUrl, outcome);
+    if (outcome !== "failed") this.#answers.set(this.edgeUrl, { outcome, time: this.#elapsed });
+    this.#delay = this.#planNextAttempt(attempt);
+    return this.#delay;
+  }
+
+  #planNextAttempt({ outcome, duration, retryAfter = 0, alternate }: Attempt): number {
+    const urls = this.#edgeUrls;
     if (outcome === "live") {
       if (this.#index <= this.#waitIndex || this.#hasReturned) return 0;
       [this.#index, this.#hasReturned] = [this.#waitIndex, true];

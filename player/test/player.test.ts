@@ -116,6 +116,17 @@ test("a waiting viewer ignores the 404 of an alternate", async (context) => {
   assert.equal(player.status.state, "playing");
 });
 
+test("a waiting viewer is rejected after its first edge is lost", async (context) => {
+  const edges = Object.assign(new MockEdges(), { isLive: false });
+  edges.rejections.set("west-2", 401);
+  const { player, advanceTime } = await startPlayer(context, "hls", edges);
+  edges.rejections.set("west-1", 502);
+  await advanceTime(5000);
+  assert.equal(player.status.state, "offline");
+  await advanceTime(10_000);
+  assert.equal(player.status.state, "failed");
+});
+
 test("a 401 is final from the serving edge, but not from a hedge", async (context) => {
   const { player, edges, advanceTime } = await startPlayer(context);
   edges.rejections.set("west-2", 401);

@@ -18,6 +18,7 @@ import (
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -387,5 +388,35 @@ func TestHLSJoinsCountBeforeTheirFirstCensus(t *testing.T) {
 		f.service.takeCensus(f.service.now())
 		f.service.admission.update(httpserver.Lag{})
 		return f.get("session").status == http.StatusOK
+	})
+}
+
+// replaceHLSViewers lets a viewer join at every part and another leave, so 5 of them are always present.
+func (f *fixture) replaceHLSViewers() {
+	for range 4 {
+		for range 5 {
+			f.service.admission.update(httpserver.Lag{})
+			require.Equal(f.t, http.StatusOK, f.get("index.m3u8").status)
+			last := f.putParts(1)
+			for range 5 {
+				require.Equal(f.t, http.StatusOK, f.get("audio/%d.m4s", last.Index).status)
+			}
+		}
+		f.service.takeCensus(f.service.now())
+	}
+}
+
+func TestHLSViewersWhoChangeChannelsAreNotCountedTwice(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(15)
+	f.replaceHLSViewers()
+	assert.LessOrEqual(t, f.service.countPendingJoins(), 5, "at most the joins of one census are pending")
+}
+
+func TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) {
+		f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 10}})
+		f.putParts(15)
+		f.replaceHLSViewers()
 	})
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/httpserver"
@@ -26,4 +27,13 @@ func (l ageLimits) selectCacheControl(age time.Duration) *httpserver.Field {
 		return fieldNoStore
 	}
 	return fieldCacheBriefly
+}
+
+// newProxyExpiryField returns the field with which nginx serves a playlist until shortly before its oldest
+// sample, from oldestCaptureTime, must be unlisted. nginx stores no response with fieldRevalidate alone, and
+// with proxy_cache_lock it then passes on the waiting requests one at a time.
+func (l ageLimits) newProxyExpiryField(oldestCaptureTime time.Time) *httpserver.Field {
+	// nginx serves it throughout the named second.
+	lastSecond := oldestCaptureTime.Add(l.abandon).Unix() - 1
+	return httpserver.NewField("X-Accel-Expires", "@"+strconv.FormatInt(lastSecond, 10))
 }

@@ -35,6 +35,7 @@ func TestPrivateChannelIsNotCacheable(t *testing.T) {
 		response := f.get("%s", path)
 		require.Equal(t, http.StatusOK, response.status, path)
 		assert.Equal(t, []string{"no-store"}, response.header.Values("Cache-Control"), path)
+		assert.Empty(t, response.header.Get("X-Accel-Expires"), path)
 	}
 }
 
@@ -42,7 +43,10 @@ func TestCacheLifetimeEndsBeforeTheAgeLimits(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	last := f.putParts(23)
 	assert.Equal(t, "max-age=1", f.get("audio/%d.m4s", last.Index).header.Get("Cache-Control"))
-	assert.Equal(t, "max-age=0", f.get(reloadPath, "audio", last.Segment, 0).header.Get("Cache-Control"))
+	reload := f.get(reloadPath, "audio", last.Segment, 0)
+	assert.Equal(t, "max-age=0", reload.header.Get("Cache-Control"))
+	lastSecond := f.timeline.Entries[5].CaptureTime.Add(5*time.Second).Unix() - 1
+	assert.Equal(t, fmt.Sprint("@", lastSecond), reload.header.Get("X-Accel-Expires"), "nginx may serve the playlist until it lists a sample of 5 s")
 	oldest := f.get("audio/%d.m4s", f.timeline.Entries[0].Index)
 	require.Equal(t, http.StatusOK, oldest.status)
 	assert.Equal(t, "no-store", oldest.header.Get("Cache-Control"))

@@ -81,6 +81,7 @@ func (c *channel) takeCensus() (census channelCensus) {
 
 // nodeCensus is the state of the node at one census.
 type nodeCensus struct {
+	time       time.Time
 	channels   map[string]channelCensus
 	hlsViewers int
 	// expectedHLSViewers is hlsViewers of the previous census plus joinCount, the LL-HLS joins since.
@@ -111,7 +112,9 @@ func (s *Service) takeCensus(now time.Time) {
 	previous, joinCount := s.census.Load(), int(s.recentJoins.Load())
 	result.expectedHLSViewers = previous.hlsViewers + joinCount
 	result.uncountedJoins = max(0, min(previous.expectedHLSViewers+joinCount-result.hlsViewers, previous.joinCount+joinCount))
-	result.joinCount = joinCount
+	// Where as many viewers leave as join, the count never reaches the expected one.
+	result.uncountedJoins = min(result.uncountedJoins, int((time.Duration(s.recentJoinAbsence.Swap(0))+censusInterval-1)/censusInterval))
+	result.joinCount, result.time = joinCount, now
 	s.census.Store(result)
 	s.recentJoins.Add(-int64(joinCount))
 	s.metrics.channels.Set(float64(len(result.channels)))

@@ -178,7 +178,7 @@ func (c *channel) PutPlaylist(track media.Track, index uint64, playlist hls.Play
 func (c *channel) addPlaylist(track media.Track, index uint64, playlist hls.Playlist) {
 	now := c.service.now()
 	if first, last := c.next.find(playlist.FirstIndex), c.next.find(index); first != nil && last != nil && playlist.FirstIndex <= index {
-		last.tracks[track].playlist.CompareAndSwap(nil, c.next.newPlaylistVersion(playlist, last))
+		last.tracks[track].playlist.CompareAndSwap(nil, c.next.newPlaylistVersion(playlist, last, c.service.limits))
 		c.delays.playlistAge.Observe(last.age(now) - last.entry.Duration)
 		c.publish(now)
 	}
@@ -361,7 +361,7 @@ func (c *channel) loadPlaylist(current *view, track media.Track, last *slot, now
 	if !isListable || entries[len(entries)-1] != last.entry {
 		return nil
 	}
-	version := current.newPlaylistVersion(playlist, last)
+	version := current.newPlaylistVersion(playlist, last, c.service.limits)
 	cached.Store(version)
 	return version
 }

@@ -300,12 +300,14 @@ func (e *exchange) sendHeader(output *httpserver.Output, statusCode int, fields 
 }
 
 // sendBody sends a complete, successful response.
-func (e *exchange) sendBody(output *httpserver.Output, body []byte, contentType, cacheControl *httpserver.Field) {
+func (e *exchange) sendBody(output *httpserver.Output, body []byte, contentType *httpserver.Field, cacheFields ...*httpserver.Field) {
+	e.sendHeader(output, http.StatusOK, contentType)
 	if e.channel.record.Load().Private {
 		// A cache checks no token, and its key does not have one from the Authorization header.
-		cacheControl = fieldNoStore
+		output.AddFields(fieldNoStore)
+	} else {
+		output.AddFields(cacheFields...)
 	}
-	e.sendHeader(output, http.StatusOK, contentType, cacheControl)
 	if contentType != typeVideo {
 		output.SetUrgent()
 	}

@@ -49,22 +49,22 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 		}
 		return e.waitOrFail(output, now, failureBehind)
 	}
-	body, cacheControl := version.Gzip, fieldNoStore
-	if e.reload.hasSegment {
-		cacheControl = fieldRevalidate
-	}
+	body := version.Gzip
 	if !e.acceptsGzip {
 		var err error
 		if body, err = version.loadText(); err != nil {
 			return newFailure(http.StatusBadGateway, err.Error())
 		}
 	}
-	e.sendBody(output, body, typePlaylist, cacheControl)
-	output.AddFields(fieldVary)
-	if !e.reload.hasSegment {
+	if e.reload.hasSegment {
+		// Before version 1.23, nginx obeys the first of these fields.
+		e.sendBody(output, body, typePlaylist, version.proxyExpiryField, fieldRevalidate)
+	} else {
+		e.sendBody(output, body, typePlaylist, fieldNoStore)
 		e.continuity.recordPlaylist(now)
 		e.continuity.addCookie(output, e.service.env.Self.Name)
 	}
+	output.AddFields(fieldVary)
 	if e.acceptsGzip {
 		output.AddFields(fieldGzip)
 	}
@@ -163,11 +163,11 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 	case hasSilence && !e.allowsSilence:
 		// The host's audio may still be saved under this index, and is then the canonical content.
 		return e.redirectToSilence(current)
-	case hasSilence:
-		e.sendBody(output, nil, typeAudio, fieldNoStore)
-		output.AddFields(fieldSilence)
 	default:
 		e.sendBody(output, nil, selectMediaType(e.track), e.service.limits.selectCacheControl(slots[0].age(now)))
+	}
+	if hasSilence {
+		output.AddFields(fieldSilence)
 	}
 	if slots.newest().entry.Hold {
 		output.AddFields(fieldHold)

@@ -260,8 +260,8 @@ func TestSilenceIsMarkedAsAFallback(t *testing.T) {
 	f.putEntry(silent)
 	for _, response := range []result{f.get("audio/%d.m4s?fallback=silence", silent.Index), f.get("audio/s%d.m4s?fallback=silence", silent.Segment)} {
 		assert.Equal(t, "silence", response.header.Get(push.HeaderFallback))
-		assert.Equal(t, "no-store", response.header.Get("Cache-Control"))
 	}
+	assert.Equal(t, "no-store", f.get("audio/%d.m4s", silent.Index).header.Get("Cache-Control"))
 	assert.Empty(t, f.get("audio/%d.m4s", previous.Index).header.Get(push.HeaderFallback))
 }
 

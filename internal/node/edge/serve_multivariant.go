@@ -59,7 +59,7 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 		playlist.StartDistance = hls.FindStartDistance(hls.SelectWindow(current.listEntries(), e.service.limits.maxContentAge))
 	}
 	e.continuity.recordResponse(now)
-	e.service.recentJoins.Add(1)
+	e.service.recordJoin()
 	e.setWaitingJoin(false)
 	e.sendBody(output, playlist.Render(), typePlaylist, fieldNoStore)
 	return nil

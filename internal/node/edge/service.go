@@ -101,6 +101,8 @@ type Service struct {
 	// waitingJoins counts the requests for a multivariant playlist in progress, and
 	// recentJoins those answered since the last census. Neither have fetched parts that a census has counted.
 	waitingJoins, recentJoins atomic.Int64
+	// recentJoinAbsence sums, over recentJoins, the nanoseconds from the last census until the viewer fetches parts.
+	recentJoinAbsence atomic.Int64
 	// closeTimes maps the ID of each channel that an operator has ended to the time.Time at which delivery stops.
 	closeTimes sync.Map
 	// isLeaving asks push viewers to move, and isStopping ends their responses.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/filler"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
@@ -149,11 +150,12 @@ type playlistVersion struct {
 	hls.Playlist
 	// oldestCaptureTime is the earliest capture time of a listed sample.
 	oldestCaptureTime time.Time
+	proxyExpiryField  *httpserver.Field
 	loadText          func() ([]byte, error)
 }
 
 // newPlaylistVersion returns playlist, which lists the slots of w from its first index to last.
-func (w window) newPlaylistVersion(playlist hls.Playlist, last *slot) *playlistVersion {
+func (w window) newPlaylistVersion(playlist hls.Playlist, last *slot, limits ageLimits) *playlistVersion {
 	version := &playlistVersion{Playlist: playlist, oldestCaptureTime: last.entry.CaptureTime, loadText: sync.OnceValues(playlist.Text)}
 	// Capture times can step back at a discontinuity.
 	for position, _ := w.search(playlist.FirstIndex); w[position] != last; position++ {
@@ -161,5 +163,6 @@ func (w window) newPlaylistVersion(playlist hls.Playlist, last *slot) *playlistV
 			version.oldestCaptureTime = captureTime
 		}
 	}
+	version.proxyExpiryField = limits.newProxyExpiryField(version.oldestCaptureTime)
 	return version
 }
