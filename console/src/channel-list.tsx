@@ -118,7 +118,7 @@ export function ChannelList({ regions, selection }: { regions: string[]; selecti
               <th class="status">Show</th>
               <th class="wide home">Region</th>
               <th class="number viewers">Viewers</th>
-              <th class="number viewers" title="Viewers over the budget or without video">
+              <th class="number late-count" title="Viewers over the budget or without video">
                 Late
               </th>
               <th class="number delay">p99 delay</th>
