@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
@@ -91,7 +90,7 @@ func removeChecksums(data []byte) (stripped []byte) {
 		}
 		newSize := size - adtsChecksumSize
 		header := []byte{data[0], data[1] | 1, data[2], data[3]&^3 | byte(newSize>>11), byte(newSize >> 3), data[5]&0x1f | byte(newSize<<5), data[6]}
-		stripped, data = slices.Concat(stripped, header, data[adtsHeaderSize+adtsChecksumSize:size]), data[size:]
+		stripped, data = append(append(stripped, header...), data[adtsHeaderSize+adtsChecksumSize:size]...), data[size:]
 	}
 	return append(stripped, data...)
 }

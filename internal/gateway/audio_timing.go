@@ -7,6 +7,8 @@ const (
 	minErrorWindow = time.Second
 	// maxBurstFrames limits the frames that wait for the end of their burst.
 	maxBurstFrames = 64
+	// minDriftFrames is the number of separately stamped frames whose errors show a drift.
+	minDriftFrames = 4
 )
 
 // audioFrame is a raw AAC frame.
@@ -34,6 +36,9 @@ type audioRetimer struct {
 	videoLead time.Duration
 	// spread is the range of the errors in the last window.
 	spread, windowLength, minError, maxError time.Duration
+	// The errors of the last runCount frames have the sign of runError, which is the one nearest to 0.
+	runCount                int
+	runError, lastTimestamp time.Duration
 	// released is the frames that the caller has not taken.
 	released []audioFrame
 }
@@ -68,6 +73,7 @@ func (r *audioRetimer) addFrame(data []byte, timestamp, videoTime time.Duration)
 	r.release(append(r.held, data))
 	if r.isBunched {
 		r.followDrift(frameError)
+		r.followFastDrift(frameError, timestamp)
 	}
 }
 
@@ -82,7 +88,7 @@ func (r *audioRetimer) flush() {
 	} else {
 		r.next += r.lastError
 	}
-	r.isStarted, r.windowLength = true, 0
+	r.isStarted, r.windowLength, r.runError = true, 0, 0
 	r.release(r.held)
 }
 
@@ -103,6 +109,20 @@ func (r *audioRetimer) followDrift(frameError time.Duration) {
 	if r.windowLength += r.frameDuration; r.windowLength >= max(minErrorWindow, 2*r.spread) {
 		// A track's decode times must not move back by more than jitter.
 		r.next += max(r.minError, 0) + max(min(r.maxError, 0), -maxTimestampJitter)
-		r.spread, r.windowLength = r.maxError-r.minError, 0
+		r.spread, r.windowLength, r.runError = r.maxError-r.minError, 0, 0
+	}
+}
+
+// followFastDrift corrects the sample count within a window, when timestamps that only jitter stay on one side of it.
+func (r *audioRetimer) followFastDrift(frameError, timestamp time.Duration) {
+	isInBurst := timestamp-r.lastTimestamp <= timestampTolerance
+	if r.lastTimestamp = timestamp; isInBurst || r.runError == 0 || frameError > 0 != (r.runError > 0) {
+		r.runCount, r.runError = 0, frameError
+	} else if frameError.Abs() < r.runError.Abs() {
+		r.runError = frameError
+	}
+	if r.runCount++; r.runCount == minDriftFrames {
+		correction := max(r.runError, -maxTimestampJitter)
+		r.next, r.minError, r.maxError, r.runError = r.next+correction, r.minError-correction, r.maxError-correction, 0
 	}
 }

@@ -22,12 +22,6 @@ const (
 	timestampTolerance = 2 * time.Millisecond
 	// minRegularCount is the number of equal intervals after which a track is regular.
 	minRegularCount = 8
-	// delayWindow is the period over which the smallest arrival delay is taken.
-	delayWindow = time.Second
-	// maxSlewPerWindow is how fast capture times follow a slow encoder clock.
-	maxSlewPerWindow = 10 * time.Millisecond
-	// maxSteadyDelay is the largest delay that is slewed away rather than stepped.
-	maxSteadyDelay = 300 * time.Millisecond
 )
 
 // encoderClock converts the 32-bit millisecond timestamps of an RTMP encoder
@@ -39,10 +33,7 @@ type encoderClock struct {
 	// tracks are those that have had a frame. lead is their largest media time.
 	tracks []*trackClock
 	lead   time.Duration
-
-	windowStart time.Time
-	// minDelay and previousMinDelay are the smallest delays of this window and the last.
-	minDelay, previousMinDelay time.Duration
+	delays delayFilter
 }
 
 // timestampSequence is a recent timestamp with its media time. Tracks that share one stay aligned.
@@ -66,13 +57,17 @@ type trackClock struct {
 	// delay is the smallest recent difference between the arrival and the media time of a frame.
 	delay     time.Duration
 	arrivedAt time.Time
+	// othersLatest is the other tracks' largest media time at arrivedAt.
+	othersLatest time.Duration
+	// mayBeReordered is true if the timestamps may be presentation times, which step forward before B-frames.
+	mayBeReordered bool
 }
 
 // convert returns the media time of a frame of track, and whether its timestamp has jumped.
 // mayPrecede is true if the frame may be presented before earlier ones.
 func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt time.Time, mayPrecede bool) (mediaTime time.Duration, hasJumped bool) {
 	if c.zeroAt.IsZero() {
-		c.zeroAt, c.windowStart = arrivedAt, arrivedAt
+		c.zeroAt, c.delays.windowStart = arrivedAt, arrivedAt
 	}
 	realTime := arrivedAt.Sub(c.zeroAt)
 	if track.sequence == nil {
@@ -88,10 +83,10 @@ func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt ti
 		track.regularCount, track.interval = 0, max(interval, 0)
 	}
 	// A track's constant lag says nothing about the clock, also while it is the only one that sends.
-	delay, leader := realTime-mediaTime, slices.MinFunc(c.tracks, func(a, b *trackClock) int { return cmp.Compare(a.delay, b.delay) })
+	delay, leader := realTime-mediaTime, c.findLeader()
 	c.trackDelay(delay-max(min(track.delay-leader.delay, delay, timeline.MaxTrackLag), 0), arrivedAt)
 	track.latest, track.delay = max(track.latest, mediaTime), min(arrivedAt.Sub(c.zeroAt)-mediaTime, track.delay+time.Millisecond)
-	track.arrivedAt = arrivedAt
+	track.arrivedAt, track.othersLatest = arrivedAt, c.findOthersLatest(track)
 	return mediaTime, hasJumped
 }
 
@@ -137,7 +132,10 @@ func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, arriv
 		// The last jump was a single wrong timestamp.
 		return track.previous
 	}
-	isBroken := mediaTime < track.latest-backwardLimit || mediaTime > latest+maxTimestampJump
+	// After a gap in a regular track, real time or the other tracks have advanced as far as its timestamps.
+	hasStepped := isRegular && !track.mayBeReordered && len(c.tracks) > 1 &&
+		mediaTime > max(latest, earliest+c.findOthersLatest(track)-track.othersLatest)+maxTimestampJitter
+	isBroken := hasStepped || mediaTime < track.latest-backwardLimit || mediaTime > latest+maxTimestampJump
 	if !isBroken && mediaTime <= latest+maxTimestampJitter {
 		return track.sequence
 	}
@@ -167,21 +165,31 @@ func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, arriv
 	return selected
 }
 
-// trackDelay moves zeroAt so that the smallest recent delay is 0. A delay that
-// shrinks is a backlog being delivered, and keeps its capture times. A delay
-// that stays is an encoder whose timestamps paused.
+// restartTrack gives track a sequence in which timestamp, which arrived at lead, has the track's usual lag.
+func (c *encoderClock) restartTrack(track *trackClock, timestamp uint32, lead time.Duration, arrivedAt time.Time) {
+	lag := min(track.delay-c.findLeader().delay, timeline.MaxTrackLag-maxArrivalJitter)
+	// The frame is at most one interval after the lead.
+	mediaTime := min(c.findPresentTime(track, arrivedAt), lead-lag+c.findLeader().interval)
+	track.sequence, track.previous = &timestampSequence{timestamp, max(mediaTime, lead-lag)}, track.sequence
+	track.latest, track.regularCount = max(track.latest, track.sequence.mediaTime-time.Millisecond), 0
+}
+
+// findLeader returns the track that arrives earliest.
+func (c *encoderClock) findLeader() *trackClock {
+	return slices.MinFunc(c.tracks, func(a, b *trackClock) int { return cmp.Compare(a.delay, b.delay) })
+}
+
+// findOthersLatest returns the largest media time of the tracks other than track.
+func (c *encoderClock) findOthersLatest(track *trackClock) (latest time.Duration) {
+	for _, other := range c.tracks {
+		if other != track {
+			latest = max(latest, other.latest)
+		}
+	}
+	return latest
+}
+
+// trackDelay moves zeroAt so that the smallest recent delay is 0, unless it is that of a backlog.
 func (c *encoderClock) trackDelay(delay time.Duration, now time.Time) {
-	if delay < 0 {
-		c.zeroAt, delay = c.zeroAt.Add(delay), 0
-	}
-	if now.Sub(c.windowStart) < delayWindow {
-		c.minDelay = min(c.minDelay, delay)
-		return
-	}
-	adjustment := min(c.minDelay, maxSlewPerWindow)
-	if c.minDelay > maxSteadyDelay && c.previousMinDelay > maxSteadyDelay && c.minDelay > c.previousMinDelay*4/5 {
-		adjustment = min(c.minDelay, delay)
-	}
-	c.zeroAt = c.zeroAt.Add(adjustment)
-	c.windowStart, c.previousMinDelay, c.minDelay = now, c.minDelay-adjustment, max(delay-adjustment, 0)
+	c.zeroAt = c.zeroAt.Add(min(delay, 0) + c.delays.addDelay(max(delay, 0), now))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -92,4 +93,36 @@ func TestEncoderClockFollowsTimestampsThatPaused(t *testing.T) {
 			assert.Equal(t, getArrival(elapsed), captureTime)
 		}
 	})
+}
+
+func TestEncoderClockKeepsTheCaptureTimesOfASlowBacklog(t *testing.T) {
+	const stallStart, stall = time.Second, 12 * time.Second
+	for _, speed := range []float64{1.05, 1.3, 2} {
+		convertStream(countMilliseconds, func(elapsed time.Duration) time.Duration {
+			if elapsed < stallStart {
+				return elapsed
+			}
+			return stallStart + stall + time.Duration(float64(elapsed-stallStart)/speed)
+		}, func(_ media.Track, elapsed, _, captureTime time.Duration) {
+			require.InDelta(t, elapsed, captureTime, float64(3*maxSlewPerWindow), "speed %v", speed)
+		})
+	}
+}
+
+func TestGrowingDelayIsABacklogOnlyOnASaturatedConnection(t *testing.T) {
+	for _, isSaturated := range []bool{true, false} {
+		filter := delayFilter{windowStart: testStart}
+		var adjustment time.Duration
+		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += clockTestInterval {
+			if isSaturated {
+				filter.busyTime += clockTestInterval
+			}
+			adjustment += filter.addDelay(elapsed/5-adjustment, testStart.Add(elapsed))
+		}
+		if isSaturated {
+			assert.Less(t, adjustment, maxJumpError)
+		} else {
+			assert.InDelta(t, time.Minute/5, adjustment, float64(time.Second), "the encoder's clock is slow")
+		}
+	}
 }

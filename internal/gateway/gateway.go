@@ -155,7 +155,7 @@ func relayPackets(ctx context.Context, conn net.Conn, server *rtmp.ServerConn, s
 			}
 		}
 		packet, err := server.ReadPacket()
-		if err == nil {
+		if stream.clock.delays.busyTime += server.TakeBusyTime(); err == nil {
 			err = stream.writePacket(packet, time.Now())
 		} else if bad, isBad := errors.AsType[rtmp.MessageError](err); isBad {
 			err = stream.dropMessage(bad, time.Now())

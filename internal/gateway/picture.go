@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// maxLeadingBytes limits the NAL units that wait for the next picture.
+	// maxLeadingBytes and maxLeadingUnits limit the NAL units that wait for the next picture.
 	maxLeadingBytes = 64 << 10
+	maxLeadingUnits = 512
 	// maxSliceTimestampSpread is how many milliseconds the messages of one picture may be apart.
 	maxSliceTimestampSpread = 15
 	// recoveryPointType is the SEI payload type of a recovery point (H.264, D.1.8).
@@ -135,14 +136,16 @@ func (a *pictureAssembler) addLeadingUnits(units [][]byte) {
 	for _, unit := range units {
 		switch unitType := bitstream.GetUnitType(unit); {
 		case bitstream.IsParameterSet(unit) && a.config == nil:
-			// The track is declared before its first frame.
 			a.addParameterSet(unit)
-			a.updateConfig(a.sets.FindFirst())
 		case unitType >= h264.NALUTypeSEI && unitType <= h264.NALUTypeAccessUnitDelimiter:
 			a.leading, a.leadingSize = append(a.leading, bytes.Clone(unit)), a.leadingSize+len(unit)
 		}
 	}
-	for a.leadingSize > maxLeadingBytes {
+	if a.config == nil {
+		// The track is declared before its first frame.
+		a.updateConfig(a.sets.FindFirst())
+	}
+	for len(a.leading) > maxLeadingUnits || len(a.leading) > 0 && a.leadingSize > maxLeadingBytes {
 		a.leading, a.leadingSize = a.leading[1:], a.leadingSize-len(a.leading[0])
 	}
 }

@@ -58,6 +58,7 @@ type audioTrack struct {
 	reader  aacReader
 	clock   trackClock
 	retimer audioRetimer
+	late    lateTrack
 	// declared is the configuration that the writer has.
 	declared mpeg4audio.AudioSpecificConfig
 	losses   lossStreak
@@ -68,6 +69,7 @@ type rendition struct {
 	trackID   uint8
 	assembler *pictureAssembler
 	retimer   videoRetimer
+	late      lateTrack
 	// declared is the configuration that the writer has.
 	declared []byte
 	losses   lossStreak
@@ -107,7 +109,7 @@ func (s *stream) dropMessage(bad rtmp.MessageError, now time.Time) error {
 	return s.refusal
 }
 
-func (s *stream) writePacket(packet rtmp.Packet, now time.Time) (err error) {
+func (s *stream) convertPacket(packet rtmp.Packet, now time.Time) (err error) {
 	if s.now = now; !packet.IsConfig && !s.isRanked {
 		err = s.rankRenditions()
 	}
@@ -131,9 +133,11 @@ func (s *stream) writePacket(packet rtmp.Packet, now time.Time) (err error) {
 
 // flush writes the frames that wait for a next packet.
 func (s *stream) flush() error {
+	err := s.releasePackets(&s.audio.late)
 	s.audio.retimer.flush()
-	err := s.writeAudioFrames()
+	err = cmp.Or(err, s.writeAudioFrames())
 	for rank, source := range s.renditions {
+		err = cmp.Or(err, s.releasePackets(&source.late))
 		source.assembler.flush()
 		err = cmp.Or(err, s.writePictures(rank))
 	}

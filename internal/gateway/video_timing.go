@@ -33,6 +33,7 @@ func (r *videoRetimer) retime(clock *encoderClock, p *picture) (decodeTime, comp
 	}
 	r.hasOffsets = r.hasOffsets || compositionOffset != 0
 	mayPrecede := !r.hasOffsets && p.header.Type == bitstream.SliceB
+	r.clock.mayBeReordered = !r.hasOffsets && (r.isReordered || mayPrecede || r.pictureCount < reorderProbeCount)
 	timestamp, hasJumped := clock.convert(&r.clock, p.packet.Timestamp, p.arrivedAt, mayPrecede)
 	r.isReordered = r.isReordered || mayPrecede && timestamp < r.clock.latest
 	if decodeTime = timestamp; !r.hasOffsets {

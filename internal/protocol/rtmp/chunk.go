@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/wire"
 )
@@ -55,6 +56,9 @@ type message struct {
 	body      []byte
 }
 
+// bodyGrowthFactor is the capacity of an incomplete message relative to its received bytes.
+const bodyGrowthFactor = 16
+
 // chunkStream is the state that chunk headers are compressed against (section 5.3.1.2).
 type chunkStream struct {
 	// message.body is nil between messages.
@@ -72,6 +76,8 @@ type chunkConn struct {
 	chunkSize      int
 	streams        map[uint32]*chunkStream
 	bufferedBytes  int
+	// idleTime is how long reads have waited with no incomplete message.
+	idleTime time.Duration
 	// Byte counts are modulo 2^32, like the sequence number of an acknowledgement.
 	receivedBytes, acknowledgedBytes, windowSize uint32
 
@@ -129,12 +135,24 @@ func (c *chunkConn) handleControl(received message) error {
 
 // readChunk returns a message of kind 0 unless the chunk completes its message.
 func (c *chunkConn) readChunk() (message, error) {
+	if c.bufferedBytes == 0 && c.reader.Buffered() == 0 {
+		idleSince := time.Now()
+		_, err := c.reader.Peek(1)
+		if c.idleTime += time.Since(idleSince); err != nil {
+			return message{}, err
+		}
+	}
 	stream, err := c.readChunkHeader()
 	if err != nil {
 		return message{}, err
 	}
 	start := len(stream.body)
-	stream.body = stream.body[:start+min(c.chunkSize, stream.size-start)]
+	end := start + min(c.chunkSize, stream.size-start)
+	if end > cap(stream.body) {
+		// The declared size alone must not allocate, because an Abort can follow the first chunk.
+		stream.body = append(make([]byte, 0, min(bodyGrowthFactor*end, stream.size)), stream.body...)
+	}
+	stream.body = stream.body[:end]
 	if _, err := io.ReadFull(c.reader, stream.body[start:]); err != nil {
 		return message{}, err
 	}
@@ -146,7 +164,9 @@ func (c *chunkConn) readChunk() (message, error) {
 
 func (c *chunkConn) takeMessage(stream *chunkStream) message {
 	taken := stream.message
-	c.bufferedBytes -= cap(stream.body)
+	if stream.body != nil {
+		c.bufferedBytes -= stream.size
+	}
 	stream.body = nil
 	return taken
 }
@@ -242,7 +262,7 @@ func (c *chunkConn) startMessage(stream *chunkStream, format uint8, header wire.
 	if c.bufferedBytes += stream.size; c.bufferedBytes > bufferLimit {
 		return fmt.Errorf("%d bytes of incomplete messages exceed the limit %d", c.bufferedBytes, bufferLimit)
 	}
-	stream.body = make([]byte, 0, stream.size)
+	stream.body = []byte{}
 	return nil
 }
 

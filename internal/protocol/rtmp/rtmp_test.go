@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -202,5 +205,40 @@ func FuzzAppendPackets(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
 		packets, _ := appendPackets(nil, message{kind: kind, body: body})
 		require.LessOrEqual(t, len(packets), len(body))
+	})
+}
+
+func TestAbortedMessagesAllocateInProportionToTheirBytes(t *testing.T) {
+	start := append([]byte{0x04, 0, 0, 0, 0x40, 0, 0, typeVideo, 1, 0, 0, 0}, make([]byte, defaultChunkSize)...)
+	abort := []byte{0x02, 0, 0, 0, 0, 0, 4, typeAbort, 0, 0, 0, 0, 0, 0, 0, 4}
+	input := bytes.Repeat(slices.Concat(start, abort), 200)
+	server := newScriptedConn(input)
+	require.NoError(t, server.Accept())
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := server.ReadPacket()
+	runtime.ReadMemStats(&after)
+	require.ErrorIs(t, err, io.EOF)
+	assert.Less(t, int(after.TotalAlloc-before.TotalAlloc), 100*len(input))
+}
+
+func TestBusyTimeLeavesOutTheWaitBetweenMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		server := NewServerConn(struct {
+			io.Reader
+			io.Writer
+		}{reader, io.Discard})
+		require.NoError(t, server.Accept())
+		go func() {
+			data := encodeMessages(encodePacket(testPackets[0]))
+			time.Sleep(time.Minute)
+			_, _ = writer.Write(data[:len(data)-1])
+			time.Sleep(time.Second)
+			_, _ = writer.Write(data[len(data)-1:])
+		}()
+		_, err := server.ReadPacket()
+		require.NoError(t, err)
+		assert.Equal(t, time.Second, server.TakeBusyTime())
 	})
 }

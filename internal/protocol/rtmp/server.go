@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"time"
 )
 
 const (
@@ -30,14 +31,15 @@ var errBadStreamName = errors.New("the URL must have the form rtmp://host/" + ap
 type ServerConn struct {
 	chunks *chunkConn
 	// source limits the bytes that are read before Accept.
-	source  *io.LimitedReader
-	packets []Packet
+	source      *io.LimitedReader
+	packets     []Packet
+	busyTakenAt time.Time
 }
 
 // NewServerConn returns a ServerConn that has not read from conn.
 func NewServerConn(conn io.ReadWriter) *ServerConn {
 	source := &io.LimitedReader{R: conn, N: maxSetupBytes}
-	return &ServerConn{source: source, chunks: newChunkConn(struct {
+	return &ServerConn{source: source, busyTakenAt: time.Now(), chunks: newChunkConn(struct {
 		io.Reader
 		io.Writer
 	}{source, conn})}
@@ -185,6 +187,15 @@ func (s *ServerConn) ReadPacket() (Packet, error) {
 	packet := s.packets[0]
 	s.packets = s.packets[1:]
 	return packet, nil
+}
+
+// TakeBusyTime returns how long the connection has not been idle between two messages since the last call.
+// On a saturated uplink that is nearly all the time, because its segments end inside messages.
+func (s *ServerConn) TakeBusyTime() time.Duration {
+	now := time.Now()
+	busyTime := now.Sub(s.busyTakenAt) - s.chunks.idleTime
+	s.busyTakenAt, s.chunks.idleTime = now, 0
+	return busyTime
 }
 
 // readCommand skips messages until a command arrives.

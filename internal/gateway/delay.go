@@ -1,0 +1,60 @@
+package gateway
+
+import "time"
+
+const (
+	// delayWindow is the period over which the smallest arrival delay is taken.
+	delayWindow = time.Second
+	// maxSlewPerWindow is how fast capture times follow a slow encoder clock.
+	maxSlewPerWindow = 10 * time.Millisecond
+	// maxSteadyDelay is the largest delay that is slewed away rather than stepped.
+	maxSteadyDelay = 300 * time.Millisecond
+	// maxDelayNoise is how much the smallest delay changes between windows without a queue.
+	maxDelayNoise = 30 * time.Millisecond
+	// backlogWindowCount is the number of windows for which the signs of a backlog count.
+	backlogWindowCount = 5
+	// maxSaturatedIdleTime is how long a saturated connection is between two messages in one window.
+	maxSaturatedIdleTime = delayWindow / 8
+)
+
+// delayFilter tells the two causes of a lasting arrival delay apart. A backlog on the
+// uplink keeps its capture times. An encoder whose timestamps paused or run slowly does not.
+type delayFilter struct {
+	windowStart time.Time
+	// minDelay and previousMinDelay are the smallest delays of this window and the last.
+	minDelay, previousMinDelay time.Duration
+	// busyTime is how long the connection has been inside a message in this window.
+	busyTime time.Duration
+	// backlogCount is the number of further windows in which the delay counts as a backlog.
+	backlogCount int
+	// The smallest delay has been about steadyDelay for steadyCount windows.
+	steadyDelay time.Duration
+	steadyCount int
+}
+
+// addDelay takes a frame's delay, which is not negative, and returns how much later the capture times must be.
+func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment time.Duration) {
+	windowLength := now.Sub(f.windowStart)
+	if windowLength < delayWindow {
+		f.minDelay = min(f.minDelay, delay)
+		return 0
+	}
+	if f.steadyCount++; (f.minDelay - f.steadyDelay).Abs() > 2*maxDelayNoise {
+		f.steadyDelay, f.steadyCount = f.minDelay, 0
+	}
+	// A backlog shrinks, or fills the connection. It does not keep one length, unlike the delay after a pause.
+	if f.backlogCount--; f.minDelay < f.previousMinDelay-maxDelayNoise || windowLength-f.busyTime < maxSaturatedIdleTime {
+		f.backlogCount = backlogWindowCount
+	}
+	switch {
+	case f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay:
+		adjustment = min(f.minDelay, maxSlewPerWindow)
+	case f.backlogCount <= 0 || f.steadyCount >= backlogWindowCount:
+		adjustment = min(f.minDelay, delay)
+	}
+	if f.minDelay-adjustment <= maxSteadyDelay {
+		f.backlogCount = 0
+	}
+	f.windowStart, f.previousMinDelay, f.minDelay, f.busyTime = now, f.minDelay-adjustment, max(delay-adjustment, 0), 0
+	return adjustment
+}
