@@ -22,9 +22,11 @@ const (
 	// holeTimeout is how long later entries wait for one that no node supplies.
 	// Waiting longer would make their audio too old to play.
 	holeTimeout = 1500 * time.Millisecond
-	// A video part is overdue once dueRowCount later entries are released.
+	// A video part is overdue once dueRowCount later entries are released, and minOverdueAge
+	// after its own: a host that sends in bursts has many entries saved before their video.
 	// starvedPartCount such parts in a row make a relay report their track as shed.
 	dueRowCount      = 2
+	minOverdueAge    = 300 * time.Millisecond
 	starvedPartCount = 3
 )
 
@@ -121,7 +123,7 @@ func (p *repair) detectStarvation() {
 			if r.isSaved(track) || r.index+2*livePartCount < w.next || r.index < primary.liveFrom[track] {
 				break
 			}
-			if r.entry != nil && r.index+dueRowCount < w.next && r.lacks(track) {
+			if r.entry != nil && r.index+dueRowCount < w.next && p.stream.now.Sub(r.releasedAt) >= minOverdueAge && r.lacks(track) {
 				overdueCount++
 			}
 		}

@@ -75,6 +75,7 @@ type row struct {
 	slots       [media.TrackCount]*slot
 	// entry is set when the row is released: it is saved and so are its predecessors.
 	entry       *media.IndexEntry
+	releasedAt  time.Time
 	audioConfig *media.TrackConfig
 	// shed are the video tracks that did not arrive for this index. Those that were
 	// demanded then are abandoned. The others can still be requested.

@@ -185,6 +185,8 @@ type host struct {
 	stalledReplica atomic.Pointer[string]
 	// isStalled keeps the parts from every replica.
 	isStalled atomic.Bool
+	// burstInterval, if set, delays parts to its next multiple. Their video is then saved after all their entries.
+	burstInterval atomic.Int64
 	// editEntry, if set, changes each entry before it is published.
 	editEntry atomic.Pointer[func(*media.IndexEntry)]
 	// newest is the newest index that is cut.
@@ -261,6 +263,10 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 			parts = parts[:1]
 		}
 		go func() {
+			burstInterval := time.Duration(h.burstInterval.Load())
+			if burstInterval > 0 {
+				partDelay += time.Until(time.Now().Truncate(burstInterval).Add(burstInterval)) + time.Duration(index)*time.Microsecond
+			}
 			sleep(ctx, partDelay)
 			for _, part := range parts {
 				hubs[name].OnPart(part, epoch)
@@ -269,7 +275,10 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 				parts, saveDelay = parts[:1], partDuration
 			}
 			sleep(ctx, saveDelay)
-			for _, part := range parts {
+			for position, part := range parts {
+				if position == 1 && burstInterval > 0 {
+					sleep(ctx, regionDelay)
+				}
 				hubs[name].OnSaved(media.SaveNotice{PartKey: part.PartKey, Size: len(part.Payload), Hash: media.HashPayload(part.Payload)})
 			}
 		}()

@@ -87,7 +87,7 @@ func (w *window) releaseNext(now time.Time) *row {
 	if r == nil || r.getSavedEntry() == nil {
 		return nil
 	}
-	r.entry = r.getSavedEntry()
+	r.entry, r.releasedAt = r.getSavedEntry(), now
 	for position, config := range r.entry.Configs {
 		if config.Track == media.TrackAudio {
 			w.audioConfig = &r.entry.Configs[position]
