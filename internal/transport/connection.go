@@ -153,7 +153,12 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 	if err := opened.readHello(); err != nil {
 		return err
 	}
-	if opened.route, err = t.openRoute(ctx, t.findNode(opened.peerName, opened.remote.Address), opened.local.ConnectionID); err != nil {
+	node := t.findNode(opened.peerName, opened.remote.Address)
+	address, err := t.resolver.resolveAddress(ctx, node.PeerAddress)
+	if err != nil {
+		return err
+	}
+	if opened.route, err = t.openRoute(ctx, node, address, opened.local.ConnectionID); err != nil {
 		return err
 	}
 	p, now := t.lockPeer(opened.peerName)

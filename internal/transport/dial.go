@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -33,7 +34,11 @@ var errDuplicate = errors.New("the link has another connection")
 
 // DialContext opens a plain TCP connection to another node's public listener, by the same route as a link.
 func (t *Transport) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
-	return t.proxy.connect(ctx, address, false)
+	resolved, err := t.resolver.resolveAddress(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return t.proxy.connect(ctx, resolved.String(), false)
 }
 
 // dialState is the state of the dials to one peer. At most one runs.
@@ -106,14 +111,18 @@ func (p *peer) dial(node cluster.Node) error {
 	if node.PeerAddress == "" {
 		return fmt.Errorf("node %q is not a member", node.Name)
 	}
-	tcp, err := t.connect(node)
+	address, err := t.resolver.resolveAddress(t.lifetime, node.PeerAddress)
+	if err != nil {
+		return err
+	}
+	tcp, err := t.connect(node, address)
 	if err != nil {
 		return err
 	}
 	config := t.identity.ClientConfig(node.Name)
 	config.NextProtos = []string{protocolName}
 	return t.secure(tcp, tls.Client(tcp, config), func(ctx context.Context, opened *connection) (err error) {
-		if opened.route, err = t.openRoute(ctx, node, opened.local.ConnectionID); err != nil {
+		if opened.route, err = t.openRoute(ctx, node, address, opened.local.ConnectionID); err != nil {
 			return err
 		}
 		if err = p.sendHello(opened); err != nil {
@@ -150,7 +159,7 @@ func (p *peer) sendHello(opened *connection) error {
 }
 
 // connect returns the outcome of the first of its staggered attempts that has one.
-func (t *Transport) connect(node cluster.Node) (net.Conn, error) {
+func (t *Transport) connect(node cluster.Node, address netip.AddrPort) (net.Conn, error) {
 	type outcome struct {
 		opened net.Conn
 		err    error
@@ -163,7 +172,7 @@ func (t *Transport) connect(node cluster.Node) (net.Conn, error) {
 	defer cancel()
 	for {
 		t.goroutines.Go(func() {
-			opened, err := t.proxy.connect(ctx, node.PeerAddress, node.Site == t.self.Site)
+			opened, err := t.proxy.connect(ctx, address.String(), node.Site == t.self.Site)
 			select {
 			case outcomes <- outcome{opened, err}:
 			case <-decided:

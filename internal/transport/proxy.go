@@ -114,27 +114,15 @@ type route struct {
 	lifetime context.Context
 }
 
-func resolveAddress(address string) (netip.AddrPort, error) {
-	resolved, err := net.ResolveUDPAddr("udp", address)
-	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("resolve the peer address: %w", err)
-	}
-	return netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port()), nil
-}
-
 // openRoute uses connectionID to spread routes over the node's sockets.
-func (t *Transport) openRoute(ctx context.Context, node cluster.Node, connectionID uint32) (route, error) {
-	peerAddress, err := resolveAddress(node.PeerAddress)
-	if err != nil {
-		return route{}, err
-	}
-	opened := route{socket: t.sockets[connectionID%uint32(len(t.sockets))].UDPConn, destination: peerAddress, lifetime: t.lifetime}
+func (t *Transport) openRoute(ctx context.Context, node cluster.Node, peerAddress netip.AddrPort, connectionID uint32) (opened route, err error) {
+	opened = route{socket: t.sockets[connectionID%uint32(len(t.sockets))].UDPConn, destination: peerAddress, lifetime: t.lifetime}
 	switch t.proxy.getScheme(node.Site == t.self.Site) {
 	case schemeSOCKS:
 		opened.header = socks.AppendDatagramHeader(nil, peerAddress)
 		opened.destination, opened.lifetime, err = t.associate(ctx)
 	case schemeGateway:
-		if opened.destination, err = resolveAddress(net.JoinHostPort(t.proxy.address, fmt.Sprint(peerAddress.Port()))); err == nil {
+		if opened.destination, err = t.resolver.resolveAddress(ctx, net.JoinHostPort(t.proxy.address, fmt.Sprint(peerAddress.Port()))); err == nil {
 			opened.ownsSocket = true
 			opened.socket, err = listenUDP(netip.AddrPortFrom(peerAddress.Addr(), 0).String(), 1)
 		}

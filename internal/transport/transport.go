@@ -63,6 +63,7 @@ type Transport struct {
 	listener    net.Listener
 	sockets     []*socket
 	proxy       *proxy
+	resolver    resolver
 	testing     config.Testing
 	logger      *slog.Logger
 	metrics     *metrics
@@ -97,7 +98,7 @@ func New(options Options) (*Transport, error) {
 	t := &Transport{
 		self: options.Self, directory: options.Directory, identity: options.Identity, permissions: options.Permissions, listener: options.Listener,
 		testing: options.Testing, logger: options.Logger, clock: clock.New(), incarnation: rand.Uint64() | 1,
-		peers: map[string]*peer{}, warnings: rate.Sometimes{Interval: 10 * time.Second},
+		resolver: resolver{lookup: net.DefaultResolver.LookupNetIP}, peers: map[string]*peer{}, warnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	var err error
 	if t.proxy, err = parseProxy(options.DialProxy, t.self.Name); err != nil {

@@ -290,6 +290,10 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	buffer = c.appendSignals(now, appendNumber(buffer, c.flight.datagrams.tail), &record, hasData)
 	protocolBytes := len(buffer) - start + l.config.OverheadBytes
 	limit := start + c.getPacketSize() - l.config.OverheadBytes
+	// If nothing is acknowledged, the path's MTU may have fallen. Only smaller packets can show that.
+	if c.flight.measureWait(now) > c.flight.getAckTimeout()+maxOverdue {
+		limit = start + packetSizes[0] - l.config.OverheadBytes
+	}
 	if hasData {
 		record.needsAck, c.dataSentAt = true, now
 		// A probe carries no message, because it may be too large for the path.

@@ -21,7 +21,7 @@ const (
 	onsetTime = 4 * time.Second
 	// recoveryTime is the time after a fault in which every link must admit everything again.
 	recoveryTime = 5 * time.Second
-	// maxAudioDelay, above the healthy path's own, keeps audio gaps under 1.5 s even for a player without a buffer.
+	// maxAudioDelay keeps audio gaps under 1.5 s even for a player without a buffer.
 	maxAudioDelay = 1500 * ms
 )
 
@@ -206,7 +206,7 @@ func (f faultCase) run(t *testing.T, seed uint64) {
 		audio.getPercentile(100)/ms, steadyAudio.getPercentile(99)/ms, video.getPercentile(50)/ms, video.getPercentile(99)/ms,
 		video.mbps, video.missingCount, shedCount, silenceCount, max(limitedAt-faultEnd, 0)/ms)
 	if f.audioDelay == 0 {
-		f.audioDelay = f.roundTrip/2 + maxAudioDelay
+		f.audioDelay = maxAudioDelay
 	}
 	assert.Zero(t, audio.missingCount, "audio parts missing")
 	assert.LessOrEqual(t, audio.getPercentile(100), f.audioDelay, "worst audio delay")

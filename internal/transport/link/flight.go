@@ -49,8 +49,10 @@ type flight struct {
 	// lostCount leaves out the datagrams that arrived after all.
 	lostCount int64
 	// awaitedCount datagrams in flight need an acknowledgement, and some have since awaitedSince. None has made progress since waitingSince.
-	awaitedCount                         int
-	awaitedSince, waitingSince           time.Duration
+	awaitedCount               int
+	awaitedSince, waitingSince time.Duration
+	// continuesWait is set until the first acknowledgement, if waitingSince includes the wait of the previous connection.
+	continuesWait                        bool
 	latestRTT, smoothedRTT, rttDeviation time.Duration
 	rttSampleTime                        time.Duration
 	hasRTT                               bool
@@ -65,14 +67,16 @@ func (f *flight) add(datagram sentDatagram, byteCount, bulkBytes int) {
 	f.datagrams.push(datagram)
 	if datagram.needsAck {
 		if f.awaitedCount++; f.awaitedCount == 1 {
-			f.awaitedSince, f.waitingSince = datagram.sentAt, datagram.sentAt
+			if f.awaitedSince = datagram.sentAt; !f.continuesWait {
+				f.waitingSince = datagram.sentAt
+			}
 		}
 	}
 }
 
 // measureWait returns how long datagrams have been in flight without any new acknowledgement.
 func (f *flight) measureWait(now time.Duration) time.Duration {
-	if f.awaitedCount == 0 {
+	if f.awaitedCount == 0 && !f.continuesWait {
 		return 0
 	}
 	return now - f.waitingSince
@@ -133,7 +137,7 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 		return feedback, false
 	}
 	if newest >= f.acknowledged {
-		f.acknowledged, f.waitingSince = newest+1, now
+		f.acknowledged, f.waitingSince, f.continuesWait = newest+1, now, false
 		if isNew = newest >= f.datagrams.head; isNew {
 			datagram := f.datagrams.get(newest)
 			feedback = ratecontrol.Feedback{

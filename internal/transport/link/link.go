@@ -54,6 +54,8 @@ type Link struct {
 	tickedAt             time.Duration
 	incarnation, session uint64
 	counters             Counters
+	// ackWait is how long the last connection had waited for an acknowledgement when it ended.
+	ackWait time.Duration
 }
 
 // New returns a link that queues messages until Connect.
@@ -69,7 +71,12 @@ func New(now time.Duration, config Config) *Link {
 // it for the same connection, and no datagram of another connection may reach Receive. A partition needs no new one.
 func (l *Link) Connect(now time.Duration, incarnation uint64) {
 	l.Disconnect()
-	l.connection, l.incarnation = newConnection(l, now), incarnation
+	l.connection = newConnection(l, now)
+	// A process that receives no datagram connects again and again, which is no sign that it does now.
+	if sent := &l.connection.flight; incarnation == l.incarnation && l.ackWait > 0 {
+		sent.waitingSince, sent.continuesWait = now-l.ackWait, true
+	}
+	l.incarnation = incarnation
 	l.detector.expectedFrom, l.detector.confirmAt = now+l.connection.flight.getAckTimeout(), 0
 }
 
@@ -79,6 +86,7 @@ func (l *Link) Disconnect() {
 		for index := range l.outboxes {
 			l.outboxes[index].reset()
 		}
+		l.ackWait = l.connection.flight.measureWait(l.tickedAt)
 		l.connection, l.demand.cutoff, l.demand.limit = nil, noCutoffBucket, noCutoffBucket
 		l.session++
 	}
@@ -248,7 +256,7 @@ func (l *Link) GetDatagramLimit() int {
 	if l.connection == nil {
 		return 0
 	}
-	return min(packetSizes[l.connection.size.index], l.connection.size.limit) - l.config.OverheadBytes
+	return l.connection.size.getLimit() - l.config.OverheadBytes
 }
 
 // CancelCalls drops the queued messages with IsCall that match.

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -56,7 +57,7 @@ func TestEveryMessageArrivesOnceAndIntactOrIsReported(t *testing.T) {
 				"seed %d, message %d: %d deliveries and %d drops", seed, index, sent.deliveryCount, sent.dropCount)
 			deliveryCount += sent.deliveryCount
 		}
-		require.Greater(t, deliveryCount, len(records)/3, "seed %d", seed)
+		require.Greater(t, deliveryCount, len(records)/2, "seed %d", seed)
 		for index := range laneCount {
 			require.True(t, sender.outboxes[index].open.isEmpty() && receiver.connection.inboxes[index].open.isEmpty(), "seed %d: lane %d holds messages", seed, index)
 		}
@@ -241,7 +242,7 @@ func TestPacketSizeFollowsThePath(t *testing.T) {
 		n.forward.mtu = step.mtu
 		n.runUntil(time.Duration(index+1) * 10 * time.Second)
 		require.Equal(t, step.expected, w.sender.connection.getPacketSize(), "MTU %d", step.mtu)
-		require.Less(t, w.withheldAt, n.now-time.Second, "MTU %d", step.mtu)
+		require.Less(t, w.withheldAt, n.now-2*time.Second, "MTU %d", step.mtu)
 	}
 	// A cap makes large packets slow.
 	capStart := n.now
@@ -358,4 +359,53 @@ func TestBulkRecoversAfterItWasDisplaced(t *testing.T) {
 	n.runUntil(26 * time.Second)
 	require.Less(t, summarize([]*workload{w}, Bulk, 12*time.Second, 20*time.Second).mbps, 0.5)
 	require.Greater(t, summarize([]*workload{w}, Bulk, 25*time.Second, 26*time.Second).mbps, 16.0)
+}
+
+// The peer hears nothing, and so dials again before an acknowledgement is 2 s overdue.
+func TestPeerThatReceivesNothingIsSilentAcrossConnections(t *testing.T) {
+	n := newNetwork(t, 0)
+	watcher, blocked := n.connect(40 * ms)
+	n.repeat(0, 100*ms, watcher.watch)
+	n.repeat(0, 100*ms, blocked.watch)
+	n.runUntil(time.Second)
+	n.forward.loss = 1
+	for round := range 4 {
+		n.runUntil(n.now + 1450*ms)
+		require.Equal(t, round > 0, watcher.IsSilent(), "before connection %d", round+2)
+		// No datagram of a connection reaches the next.
+		n.reverse.loss = 1
+		n.runUntil(n.now + 50*ms)
+		n.reverse.loss = 0
+		for _, end := range []*endpoint{watcher, blocked} {
+			end.Connect(end.getTime(), 1)
+			end.setTimer()
+		}
+	}
+	require.EqualValues(t, 1, watcher.Counters()[Silences])
+	n.forward.loss = 0
+	n.runUntil(n.now + 300*ms)
+	require.False(t, watcher.IsSilent())
+}
+
+func TestLinkRecoversFromASmallerMTU(t *testing.T) {
+	for _, test := range []struct{ before, after int }{{9001, 8500}, {9001, 4000}, {9001, 1500}, {1500, 1476}, {32000, 20000}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 0)
+			w := n.startWorkload(20*ms, func(config *Config) { config.MaxPacketBytes = 0 })
+			w.addChannels(16, ladder)
+			n.forward.mtu = test.before
+			n.runUntil(10 * time.Second)
+			largest := w.sender.GetDatagramLimit()
+			n.forward.mtu = test.after
+			n.runUntil(15 * time.Second)
+			require.LessOrEqual(t, w.sender.GetDatagramLimit()+overheadBytes, test.after)
+			n.runUntil(22 * time.Second)
+			require.Zero(t, summarize([]*workload{w}, Video, 10*time.Second+recoveryTime, 20*time.Second).missingCount)
+			require.Less(t, summarize([]*workload{w}, Audio, 0, 20*time.Second).getPercentile(100), maxAudioDelay)
+			n.forward.mtu = test.before
+			n.runUntil(50 * time.Second)
+			require.Equal(t, largest, w.sender.GetDatagramLimit())
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -24,6 +25,8 @@ type sizeSearch struct {
 	limit int
 	// index is that of the largest size in packetSizes that has been acknowledged.
 	index int
+	// ceiling, unless 0, is the largest packet that arrived while the larger ones of that size were lost.
+	ceiling int
 	// probedAtBytes is the link's count of sent bytes at the last probe.
 	probedAtBytes uint64
 	// probeCount counts the probes since the last that was acknowledged.
@@ -31,22 +34,30 @@ type sizeSearch struct {
 	// These count the datagrams sent since periodStart, by the index of the least size in packetSizes that holds them.
 	acknowledgedCounts, lostCounts [len(packetSizes)]int
 	periodStart                    time.Duration
+	// These are sizes of the same datagrams. largestLost is in ascending order.
+	largestAcknowledged int
+	largestLost         [blackHoleCount]int
+}
+
+// getLimit returns the size that the path is known to carry.
+func (s *sizeSearch) getLimit() int {
+	return min(cmp.Or(s.ceiling, packetSizes[s.index]), s.limit)
 }
 
 // getSize returns the size of packets at rate, for a link that gathers messages for batchInterval.
 func (s *sizeSearch) getSize(rate float64, batchInterval time.Duration) int {
-	return min(packetSizes[s.index], s.limit, max(int(rate*max(maxDatagramTime, batchInterval).Seconds()), packetSizes[2]))
+	return min(s.getLimit(), max(int(rate*max(maxDatagramTime, batchInterval).Seconds()), packetSizes[2]))
 }
 
 // takeProbe returns the size of the probe that is due, or 0.
 func (s *sizeSearch) takeProbe(sentBytes uint64, rate float64) int {
-	if s.index == len(packetSizes)-1 {
-		return 0
+	larger := sizeSearch{limit: s.limit, index: s.index}
+	if s.ceiling == 0 {
+		larger.index = min(s.index+1, len(packetSizes)-1)
 	}
+	size := larger.getLimit()
 	// A slow link uses larger packets only behind a queue, when it is too late to probe.
-	larger := sizeSearch{limit: s.limit, index: s.index + 1}
-	size := min(packetSizes[larger.index], s.limit)
-	if sentBytes-s.probedAtBytes < uint64(probeSpacing*size)<<min(s.probeCount, maxProbeBackoff) || size <= packetSizes[s.index] || larger.getSize(rate, 2*tickInterval) < size {
+	if sentBytes-s.probedAtBytes < uint64(probeSpacing*size)<<min(s.probeCount, maxProbeBackoff) || size <= s.getLimit() || larger.getSize(rate, 2*tickInterval) < size {
 		return 0
 	}
 	s.probedAtBytes = sentBytes
@@ -55,6 +66,9 @@ func (s *sizeSearch) takeProbe(sentBytes uint64, rate float64) int {
 }
 
 func (s *sizeSearch) confirm(size int) {
+	if s.ceiling != 0 && size > s.ceiling {
+		s.ceiling, s.probeCount = 0, 0
+	}
 	for s.index < len(packetSizes)-1 && packetSizes[s.index] < size {
 		s.index, s.probeCount = s.index+1, 0
 	}
@@ -72,14 +86,22 @@ func (s *sizeSearch) observe(sentAt time.Duration, size int, isLost bool) {
 		}
 		for index := s.index; index > largest && arrivedCount >= blackHoleCount; index-- {
 			if s.lostCounts[index] >= blackHoleCount {
-				s.index = index - 1
+				s.index, s.ceiling = index-1, 0
 			}
 		}
+		// The path's limit may also lie between two of packetSizes, so that short packets of a size still arrive.
+		if largest > 0 && largest <= s.index && arrivedCount >= blackHoleCount && s.largestAcknowledged < s.largestLost[0] && s.largestLost[0] <= packetSizes[largest] {
+			s.index, s.ceiling = largest, min(s.largestAcknowledged, s.getLimit())
+		}
+		s.largestAcknowledged, s.largestLost = 0, [blackHoleCount]int{}
 		s.acknowledgedCounts, s.lostCounts, s.periodStart = [len(packetSizes)]int{}, [len(packetSizes)]int{}, sentAt
 	}
 	if index, _ := slices.BinarySearch(packetSizes[:], size); isLost {
 		s.lostCounts[index]++
+		s.largestLost[0] = max(s.largestLost[0], size)
+		slices.Sort(s.largestLost[:])
 	} else {
 		s.acknowledgedCounts[index]++
+		s.largestAcknowledged = max(s.largestAcknowledged, size)
 	}
 }
