@@ -9,3 +9,5 @@ Found by the operator tester, a model. A restarted edge never served after the r
 **Cost.** Edges and controllers write one file in `data_dir`.
 
 **Tests.** `TestRestartedEdgeKnowsTheNewRegionalNodes`, `TestFollowerOfTwoMembersCanBeRemoved`, `TestClusterRestartsWithADrainedEdgeAndARemovedMember`.
+
+**An edge that kept running.** The core tester, a model, paused an edge while all regional nodes were replaced. It never recovered, since only an edge without any directory asked the registry. Now every edge does whose directory is not current. Test: `TestStaleEdgeAlsoAsksTheRegistry`.

@@ -143,7 +143,7 @@ func (s *Server) createPlaybackToken(w http.ResponseWriter, r *http.Request) err
 	if err := validateSubject(request.Subject); err != nil && request.Subject != "" {
 		return err
 	}
-	channel, err := s.findChannel(r)
+	channel, err := s.findConfirmedChannel(r)
 	if err != nil {
 		return err
 	}

@@ -272,6 +272,19 @@ func (s *Server) findChannel(r *http.Request) (*cluster.Channel, error) {
 	return nil, addStatus(fmt.Errorf("%w: %.80q", registry.ErrUnknownChannel, id))
 }
 
+// findConfirmedChannel is findChannel for a request that gives access to media. A node without a current
+// directory may have missed a deletion, so the channel's replicas or the registry must confirm its record.
+func (s *Server) findConfirmedChannel(r *http.Request) (*cluster.Channel, error) {
+	if !s.env.Directory.IsCurrent() {
+		ctx, cancel := context.WithTimeout(r.Context(), refreshTimeout)
+		defer cancel()
+		if err := directory.ConfirmRecord(ctx, s.env, r.PathValue("id")); err != nil && s.refreshDirectory(r.Context()) != nil {
+			return nil, &httpjson.Error{Status: http.StatusServiceUnavailable, Err: fmt.Errorf("%w, and %w", registry.ErrUnavailable, err)}
+		}
+	}
+	return s.findChannel(r)
+}
+
 func (s *Server) getChannel(w http.ResponseWriter, r *http.Request) error {
 	channel, err := s.findChannel(r)
 	if err != nil {

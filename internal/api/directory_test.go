@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
@@ -110,18 +109,31 @@ func TestStaleDirectoryGivesNoDefiniteAnswer(t *testing.T) {
 	}
 }
 
-// The handlers of parts, recordings and tokens begin with findChannel.
 func TestStaleNodeDoesNotFindADeletedChannel(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-6", func(t *testing.T) {
-		f := startRegistryFixture(t)
-		f.requireStatus(http.StatusOK, "stale", "GET /v1/channels/ch0", "")
-		f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
-		for _, name := range []string{"registry", "b", "c"} {
-			f.Stop(name)
-		}
-		f.Node("stale").Directory.SetCurrentFor(0)
-		response := httptest.NewRecorder()
-		f.routes["stale"].ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/v1/channels/ch0/playback-tokens", strings.NewReader("{}")))
-		require.Contains(t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, response.Code)
-	})
+	f := startRegistryFixture(t)
+	f.requireStatus(http.StatusOK, "stale", "GET /v1/channels/ch0", "")
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+	for _, name := range []string{"registry", "b", "c"} {
+		f.Stop(name)
+	}
+	f.Node("stale").Directory.SetCurrentFor(0)
+	response := httptest.NewRecorder()
+	f.routes["stale"].ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/v1/channels/ch0/playback-tokens", strings.NewReader("{}")))
+	require.Contains(t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, response.Code)
+}
+
+func TestStaleNodeServesMediaOnlyIfTheReplicasConfirmTheChannel(t *testing.T) {
+	f := startRegistryFixture(t)
+	f.requireStatus(http.StatusOK, "stale", "GET /v1/channels/ch0", "")
+	for _, name := range []string{"a", "b"} {
+		require.Eventually(t, func() bool { _, found := f.Node(name).Directory.FindChannel("ch0"); return found }, time.Minute, time.Millisecond)
+	}
+	f.Stop("registry")
+	f.Stop("c")
+	f.Node("stale").Directory.SetCurrentFor(0)
+	f.requireStatus(http.StatusCreated, "stale", "POST /v1/channels/ch0/playback-tokens", "{}")
+	f.Stop("b")
+	for _, request := range []string{"POST /v1/channels/ch0/playback-tokens", "GET /v1/channels/ch0/parts/audio/1", "GET /v1/channels/ch0/recording.json"} {
+		require.Contains(t, string(f.requireStatus(http.StatusServiceUnavailable, "stale", request, "{}")), "has confirmed the record")
+	}
 }

@@ -29,7 +29,7 @@ func hasGeneration(channel *cluster.Channel, subject string) bool {
 }
 
 func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) error {
-	channel, err := s.findChannel(r)
+	channel, err := s.findConfirmedChannel(r)
 	if err != nil {
 		return err
 	}

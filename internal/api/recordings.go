@@ -30,7 +30,7 @@ func parseSavedTrack(parameter, name string) (media.Track, error) {
 }
 
 func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
-	channel, err := s.findChannel(r)
+	channel, err := s.findConfirmedChannel(r)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) readRecordingRange(r *http.Request) (recording.Range, error) {
-	channel, err := s.findChannel(r)
+	channel, err := s.findConfirmedChannel(r)
 	if err != nil {
 		return recording.Range{}, err
 	}

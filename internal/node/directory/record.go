@@ -134,6 +134,18 @@ func (s *Service) handleGetRecord(_ context.Context, _, id string) (cluster.Chan
 	return s.env.Directory.GetChannelRecord(id), nil
 }
 
+// copyRecord applies the record of channel id that the node called name has.
+func copyRecord(ctx context.Context, env *service.Environment, name, id string) error {
+	record, err := transport.Call[string, cluster.Channel](ctx, env.Transport, name, methodGetRecord, id)
+	if err == nil && record.Revision == 0 {
+		return fmt.Errorf("node %s has no record of channel %s", name, id)
+	}
+	if record.Revision > env.Directory.GetChannelRecord(id).Revision {
+		env.Directory.Apply(cluster.Update{Channels: []*cluster.Channel{&record}})
+	}
+	return err
+}
+
 // Refresh copies the record of channel id from the first of its other replicas
 // that answers. On a replica, the directory then has every change for which
 // Enforce had succeeded. It does not involve the registry.
@@ -142,15 +154,7 @@ func Refresh(ctx context.Context, env *service.Environment, id string) error {
 	others := slices.DeleteFunc(listReplicas(&current), func(name string) bool { return name == env.Self.Name })
 	failures := make(chan error, len(others))
 	for _, name := range others {
-		go func() {
-			record, err := transport.Call[string, cluster.Channel](ctx, env.Transport, name, methodGetRecord, id)
-			if err == nil && record.Revision == 0 {
-				err = fmt.Errorf("node %s has no record of channel %s", name, id)
-			} else if record.Revision > current.Revision {
-				env.Directory.Apply(cluster.Update{Channels: []*cluster.Channel{&record}})
-			}
-			failures <- err
-		}()
+		go func() { failures <- copyRecord(ctx, env, name, id) }()
 	}
 	var err error
 	for range others {

@@ -178,7 +178,7 @@ func (s *Service) listSources() (sources []cluster.Node) {
 			sources = append(sources, ranked[0])
 		}
 	}
-	if self.Role == cluster.RoleEdge && s.env.Directory.Revision() == 0 {
+	if self.Role == cluster.RoleEdge && !s.env.Directory.IsCurrent() {
 		// Every regional node that the edge knows may have been replaced.
 		sources = append(sources, members.ByDistance(cluster.RoleRegistry, self.Region, self.Name)...)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/statefile"
-	"github.com/sobel-market/livedge/internal/node/webhook"
 )
 
 func startService(t *testing.T, role cluster.Role) (*servicetest.Cluster, *Service) {
@@ -65,10 +64,19 @@ func TestEdgeDoesNotGetTheWebhookSecret(t *testing.T) {
 	}})
 	s, err := New(nodes.Node("a").Environment, nil)
 	require.NoError(t, err)
-	s.env.Directory.Apply(cluster.Update{Revision: 2, Settings: []cluster.Setting{{Key: webhook.SettingKey, Revision: 2, Value: []byte(`{"secret":"s"}`)}}})
+	s.env.Directory.Apply(cluster.Update{Revision: 2, Settings: []cluster.Setting{{Key: cluster.WebhookSettingKey, Revision: 2, Value: []byte(`{"secret":"s"}`)}}})
 	for caller, expectedCount := range map[string]int{"b": 1, "edge": 0} {
 		response, err := s.handlePoll(t.Context(), caller, 0)
 		require.NoError(t, err)
 		require.Len(t, response.Update.Settings, expectedCount, "caller %s", caller)
 	}
+}
+
+func TestStaleEdgeAlsoAsksTheRegistry(t *testing.T) {
+	_, s := startService(t, cluster.RoleEdge)
+	regional, member := cluster.Node{Name: "replaced", Role: cluster.RoleRegional, Region: "east"}, cluster.Node{Name: "m0", Role: cluster.RoleRegistry, Region: "east"}
+	s.env.Directory.Apply(cluster.Update{Revision: 2, MembershipRevision: 2, Membership: &cluster.Membership{Nodes: []cluster.Node{s.env.Self, regional, member}}})
+	require.Equal(t, []cluster.Node{regional, member}, s.listSources())
+	s.env.Directory.SetCurrentFor(time.Hour)
+	require.Equal(t, []cluster.Node{regional}, s.listSources())
 }

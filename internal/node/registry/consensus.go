@@ -47,6 +47,8 @@ func (s *Service) startRaft() (err error) {
 	if err := s.applySnapshot(s.log.getImage().GetSnapshot()); err != nil {
 		return err
 	}
+	s.voterChangeIndex, s.deferredProposals = 0, nil
+	s.recordVoterChanges(s.log.getImage().GetEntries())
 	s.raft, err = raft.NewRawNode(&raft.Config{
 		ID: s.id, Storage: s.log.MemoryStorage, Applied: s.appliedIndex,
 		ElectionTick: electionTicks, HeartbeatTick: 2, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
@@ -72,6 +74,7 @@ func (s *Service) processReady() error {
 			break
 		}
 		s.raft.Advance(ready)
+		s.releaseProposals()
 		for _, message := range ready.Messages {
 			if message.GetType() == raftpb.MsgSnap {
 				// If the snapshot is lost, the follower rejects the next append and gets another.
@@ -92,6 +95,7 @@ func (s *Service) handleReady(ready raft.Ready) error {
 			return fmt.Errorf("save the registry log: %w", err)
 		}
 	}
+	s.recordVoterChanges(ready.Entries)
 	for _, message := range ready.Messages {
 		s.sendRaftMessage(message)
 	}
@@ -197,7 +201,7 @@ func (s *Service) applyEntry(entry *raftpb.Entry) error {
 // equals the registry nodes of the membership. Raft ignores the proposal while
 // an earlier one is pending.
 func (s *Service) reconcileVoters() {
-	if s.raft.BasicStatus().RaftState != raft.StateLeader {
+	if !s.isLeading() {
 		return
 	}
 	extraVoters, incarnations := slices.Clone(s.voters.GetVoters()), readIncarnations(s.state)
@@ -212,5 +216,37 @@ func (s *Service) reconcileVoters() {
 	}
 	if len(extraVoters) > 0 && len(s.voters.GetVoters()) > 1 {
 		_ = s.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &extraVoters[0]})
+	}
+}
+
+func (s *Service) isLeading() bool { return s.raft.BasicStatus().RaftState == raft.StateLeader }
+
+// propose passes a MsgProp to Raft, or defers it while this leader has not applied a change of voters. The previous
+// voters could commit it until then, and recovery asks only the new ones once it knows that the change is committed.
+func (s *Service) propose(proposal *raftpb.Message) error {
+	if s.isLeading() && s.voterChangeIndex > s.appliedIndex {
+		s.deferredProposals = append(s.deferredProposals, proposal)
+		return nil
+	}
+	return s.raft.Step(proposal)
+}
+
+// releaseProposals repeats propose for the deferred proposals.
+func (s *Service) releaseProposals() {
+	proposals := s.deferredProposals
+	s.deferredProposals = nil
+	for _, proposal := range proposals {
+		_ = s.propose(proposal) // The client repeats a proposal that Raft drops.
+	}
+}
+
+// recordVoterChanges sets voterChangeIndex for entries, which replace the log from their first index on.
+func (s *Service) recordVoterChanges(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			s.voterChangeIndex = entry.GetIndex()
+		} else if entry.GetIndex() <= s.voterChangeIndex {
+			s.voterChangeIndex = entry.GetIndex() - 1
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"regexp"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +23,9 @@ const (
 	logHeader = logMagic + "1\n"
 )
 
+// anyLogHeader matches the header of every version.
+var anyLogHeader = regexp.MustCompile("^" + logMagic + "[0-9]+\n")
+
 // raftLog is the Raft state in memory and in one file. The file is logHeader
 // and then records: a length-prefixed raftpb.Message and its CRC-32 as a varint.
 // The first record is an image: a snapshot, the entries after it and the hard
@@ -35,18 +38,15 @@ type raftLog struct {
 
 // openLog reads the file at path up to its first damaged record. A shortened
 // log is no different from an old disk, which recovery handles. Without a
-// readable image, the log starts from initial.
+// readable image, the log starts from initial. The header has no checksum, so a valid
+// image overrules it: the records of a later version must fail this version's CRC.
 func openLog(path string, initial *raftpb.Message) (*raftLog, error) {
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	records, isCurrentVersion := bytes.CutPrefix(content, []byte(logHeader))
-	if !isCurrentVersion && bytes.HasPrefix(content, []byte(logMagic)) {
-		return nil, fmt.Errorf("%s has an unsupported format version, expected %q", path, logHeader)
-	}
 	log := &raftLog{MemoryStorage: raft.NewMemoryStorage(), path: path}
-	for reader := wire.NewReader(records); reader.Len() > 0; {
+	for reader := wire.NewReader(content[min(len(logHeader), len(content)):]); reader.Len() > 0; {
 		encoded, record := reader.ReadBytes(), &raftpb.Message{}
 		if reader.ReadUvarint() != uint64(crc32.ChecksumIEEE(encoded)) || len(encoded) == 0 || proto.Unmarshal(encoded, record) != nil {
 			break
@@ -56,6 +56,9 @@ func openLog(path string, initial *raftpb.Message) (*raftLog, error) {
 		}
 	}
 	if lastIndex, _ := log.LastIndex(); lastIndex == 0 {
+		if header := anyLogHeader.Find(content); header != nil && string(header) != logHeader {
+			return nil, fmt.Errorf("%s has an unsupported format version %q, expected %q", path, header, logHeader)
+		}
 		return log, log.replace(initial)
 	}
 	return log, log.rewrite()

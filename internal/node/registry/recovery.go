@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -101,6 +103,33 @@ type recovery struct {
 	newest  *replayedLog
 	// term is the highest term in any reply.
 	term uint64
+	// isMembershipConfirmed is set once the regional nodes have supplied their membership.
+	isMembershipConfirmed atomic.Bool
+}
+
+// isFirstStartInDoubt reports a log without entries whose members file may predate a growth of the registry.
+// Any other member in that file would have a later log, so only a sole member must ask the regional nodes.
+func (r *recovery) isFirstStartInDoubt() bool {
+	if r.newest.image.GetIndex() > initialIndex {
+		return false
+	}
+	if len(r.newest.names) == 1 && !r.isMembershipConfirmed.Load() {
+		return true
+	}
+	membership, revision := r.service.env.Directory.GetMembership()
+	return revision > initialIndex && slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool {
+		return node.Role == cluster.RoleRegistry && r.newest.names[getRaftID(node.Name, nil)] == ""
+	})
+}
+
+// confirmMembership sets isMembershipConfirmed, unless ctx ends first.
+func (r *recovery) confirmMembership(ctx context.Context) {
+	for ticker := time.NewTicker(recoveryRetryInterval); ctx.Err() == nil; <-ticker.C {
+		if directory.ConfirmMembership(ctx, r.service.env) == nil {
+			r.isMembershipConfirmed.Store(true)
+			return
+		}
+	}
 }
 
 // recoverLog runs the recovery and starts Raft.
@@ -111,6 +140,11 @@ func (s *Service) recoverLog(ctx context.Context) error {
 	r := &recovery{service: s, term: image.GetTerm()}
 	if err := r.adoptImage(image); err != nil {
 		return err
+	}
+	if r.isFirstStartInDoubt() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go r.confirmMembership(ctx)
 	}
 	for voterSets := [][]uint64(nil); !slices.EqualFunc(voterSets, r.newest.voterSets, slices.Equal); {
 		if err := r.collectReplies(ctx, 0); err != nil {
@@ -174,7 +208,7 @@ func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 	defer cancel()
 	self := r.service.env.Self.Name
 	replies, isCalled := make(chan fenceReply), map[string]bool{self: true}
-	for responders := []string(nil); !r.newest.hasRecoveryQuorum(self, responders); {
+	for responders := []string(nil); !r.newest.hasRecoveryQuorum(self, responders) || r.isFirstStartInDoubt(); {
 		for _, member := range slices.AppendSeq(r.service.listKnownMembers(), maps.Values(r.newest.names)) {
 			if !isCalled[member] && r.service.isRaftPeer(member) {
 				isCalled[member] = true

@@ -58,11 +58,14 @@ type Service struct {
 	log   *raftLog
 	id    uint64 // set by recovery
 	// senders has the name of each Raft ID that has sent a message or was in the recovered log.
-	senders              map[uint64]string
-	raft                 *raft.RawNode // nil until recovery is complete
-	failure              error
-	appliedIndex         uint64
-	voters               *raftpb.ConfState
+	senders      map[uint64]string
+	raft         *raft.RawNode // nil until recovery is complete
+	failure      error
+	appliedIndex uint64
+	voters       *raftpb.ConfState
+	// voterChangeIndex is at least the index of the last change of voters in the log.
+	voterChangeIndex     uint64
+	deferredProposals    []*raftpb.Message
 	reads                []raft.ReadState // confirmed by a quorum, waiting for appliedIndex
 	waiters              map[uint64]chan struct{}
 	history              requestHistory
@@ -166,6 +169,10 @@ func (s *Service) step(message receivedMessage, isTick bool) error {
 	if isTick {
 		s.raft.Tick()
 		s.reconcileVoters()
+		// A change of voters must be in the log before the next proposal.
+		if err := s.processReady(); err != nil {
+			return err
+		}
 	}
 	isAddedAgain := message.Message != nil && s.receive(message)
 	for range len(s.messages) {
@@ -186,7 +193,11 @@ func (s *Service) receive(message receivedMessage) (isAddedAgain bool) {
 	}
 	s.senders[message.GetFrom()] = message.from
 	// Step fails only for messages that Raft ignores, such as those of a removed member.
-	_ = s.raft.Step(message.Message)
+	if message.GetType() == raftpb.MsgProp {
+		_ = s.propose(message.Message)
+	} else {
+		_ = s.raft.Step(message.Message)
+	}
 	return false
 }
 
@@ -207,7 +218,7 @@ func (s *Service) CheckLeader() error {
 func (s *Service) IsLeader() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.raft != nil && s.raft.BasicStatus().RaftState == raft.StateLeader
+	return s.raft != nil && s.isLeading()
 }
 
 type commitRequest struct {
@@ -234,7 +245,7 @@ func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequ
 		if err != nil {
 			return err
 		}
-		return s.raft.Propose(data)
+		return s.propose(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(s.id), Entries: []*raftpb.Entry{{Data: data}}})
 	})
 	if err != nil {
 		return commitResponse{}, err

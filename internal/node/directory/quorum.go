@@ -1,0 +1,63 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+// callMajority runs call for each of names at once, and returns nil when a majority has succeeded.
+func callMajority(ctx context.Context, names []string, call func(ctx context.Context, name string) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, len(names))
+	for _, name := range names {
+		go func() { results <- call(ctx, name) }()
+	}
+	var failures []error
+	for count := range len(names) {
+		if err := <-results; err != nil {
+			failures = append(failures, err)
+		} else if count+1-len(failures) > len(names)/2 {
+			return nil
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// ConfirmRecord copies the record of channel id from a majority of its replicas. On any node, the
+// directory then has every change for which Enforce had succeeded. It does not involve the registry.
+func ConfirmRecord(ctx context.Context, env *service.Environment, id string) error {
+	var asked []string
+	for {
+		record := env.Directory.GetChannelRecord(id)
+		if record.Deleted || slices.Equal(record.Replicas, asked) {
+			return nil
+		}
+		asked = record.Replicas
+		if err := callMajority(ctx, asked, func(ctx context.Context, name string) error { return copyRecord(ctx, env, name, id) }); err != nil {
+			return fmt.Errorf("no majority of the replicas %q has confirmed the record of channel %s: %w", asked, id, err)
+		}
+	}
+}
+
+// ConfirmMembership copies the membership from a majority of the regional nodes, which save it. It does not involve the registry.
+func ConfirmMembership(ctx context.Context, env *service.Environment) error {
+	var names []string
+	for _, node := range env.Directory.Members().WithRole(cluster.RoleRegional) {
+		names = append(names, node.Name)
+	}
+	return callMajority(ctx, names, func(ctx context.Context, name string) error {
+		// Every directory is newer than revision -1, so the node does not hold the poll.
+		response, err := transport.Download[int64, pollResponse](ctx, env.Transport, name, methodPoll, -1, transferTimeout)
+		if err == nil {
+			env.Directory.Apply(cluster.Update{Membership: response.Update.Membership, MembershipRevision: response.Update.MembershipRevision})
+		}
+		return err
+	})
+}

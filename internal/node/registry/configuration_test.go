@@ -1,0 +1,119 @@
+package registry
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+func TestFirstMemberOfAGrownRegistryDoesNotLeadAloneOnAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	nodes := c.Membership.Nodes
+	for _, node := range nodes[2:] {
+		c.writeInitialLog(node.Name, nodes[:3])
+	}
+	c.start("regional")
+	c.start("m0")
+	c.client = NewClient(c.Node("m0").Environment)
+	c.requirePriority("m0", "ch0", 0)
+	c.start("m1")
+	c.start("m2")
+	c.putPriority("ch0", 1)
+	c.setMembers(nodes)
+	require.Eventually(t, func() bool { _, revision := c.Node("regional").Directory.GetMembership(); return revision > 1 }, waitTimeout, tickInterval)
+	for _, node := range nodes {
+		c.Stop(node.Name)
+	}
+	require.NoError(t, os.RemoveAll(c.Node("m0").Config.DataDirectory))
+
+	node := c.RestartWithMembers("m0", cluster.Membership{Nodes: nodes[:3]})
+	member, err := New(node.Environment)
+	require.NoError(t, err)
+	c.members["m0"] = member
+	node.Run(member.Run)
+	isLeading := func() bool { return member.CheckLeader() == nil }
+	require.Never(t, isLeading, time.Second, tickInterval, "no other node is running")
+	c.start("regional")
+	require.Never(t, isLeading, 2*time.Second, tickInterval, "only the regional node is running")
+	c.start("m1")
+	c.start("m2")
+	c.requirePriority("m0", "ch0", 1)
+}
+
+// Raft commits with the previous voters until it has applied a change, and recovery does not ask those after the change's commit.
+func TestLeaderAppendsNothingBehindAnUnappliedVoterChange(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	c.putPriority("ch0", 1)
+	data, err := json.Marshal(command{Channel: &cluster.Channel{ID: "ch1", Priority: 2}})
+	require.NoError(t, err)
+	var lastType raftpb.EntryType
+	require.Eventually(t, func() bool {
+		for _, member := range c.members {
+			member.mutex.Lock()
+			defer member.mutex.Unlock()
+			if member.raft == nil || !member.isLeading() {
+				continue
+			}
+			if err = member.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &member.id}); err == nil {
+				err = member.processReady()
+			}
+			member.receive(receivedMessage{member.env.Self.Name, &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &member.id, To: &member.id, Entries: []*raftpb.Entry{{Data: data}}}})
+			err = errors.Join(err, member.processReady())
+			entries := member.log.getImage().GetEntries()
+			lastType = entries[len(entries)-1].GetType()
+			return true
+		}
+		return false
+	}, waitTimeout, tickInterval)
+	require.NoError(t, err)
+	require.Equal(t, raftpb.EntryConfChange, lastType)
+	require.Eventually(t, func() bool { return c.members["m0"].state.GetChannelRecord("ch1").Priority == 2 }, waitTimeout, tickInterval)
+}
+
+func TestDamagedHeaderLosesNoRecord(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "registry.log")
+	initial, err := newInitialImage(cluster.NewMembers(cluster.Membership{}))
+	require.NoError(t, err)
+	log, err := openLog(path, initial)
+	require.NoError(t, err)
+	require.NoError(t, log.save(&raftpb.Message{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}}}))
+	log.close()
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	reopen := func(content []byte) (lastIndex uint64, err error) {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		log, err := openLog(path, initial)
+		if err != nil {
+			return 0, err
+		}
+		defer log.close()
+		return log.LastIndex()
+	}
+	for offset := range len(logHeader) {
+		for _, value := range []byte{0, '2'} {
+			damaged := bytes.Clone(intact)
+			damaged[offset] = value
+			lastIndex, err := reopen(damaged)
+			require.NoError(t, err, "byte %d is %q", offset, value)
+			require.EqualValues(t, 2, lastIndex, "byte %d is %q", offset, value)
+		}
+	}
+	for _, content := range []string{logMagic, logMagic + "1", logMagic + "\x00\x00\x00\x00"} {
+		lastIndex, err := reopen([]byte(content))
+		require.NoError(t, err, "content %q", content)
+		require.EqualValues(t, initialIndex, lastIndex)
+	}
+	_, err = reopen([]byte(logMagic + "2\nrecords of another format"))
+	require.ErrorContains(t, err, "unsupported format version")
+}
