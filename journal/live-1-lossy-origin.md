@@ -1,4 +1,4 @@
-# LIVE-1: heavy loss at the origin's site silences its shows (open)
+# LIVE-1: heavy loss at the origin's site silenced its shows
 
 **Found by** the history tester, a model. With 70% loss or a cap of 0.1 Mbit/s between the origin's site and the other regional nodes, viewers everywhere had no audio for up to the whole fault.
 
@@ -6,6 +6,14 @@
 
 **Failed attempt.** Two replicas gave no vote to a node that had been silent twice within 10 s. Both faults still silenced shows for 30 s, and the change was undone. Loss lengthens the failure detector's threshold: one follower found the origin silent only once in 14 s.
 
-**Next to try.** Count an epoch's owner as live only while it delivers entries, and give no vote for some seconds to a node whose epoch saved none.
+**Fix.** The replicas judge an origin by its entries, and not by its heartbeats:
 
-**Test.** `TestVotersReplaceACandidateThatTheirVotesDoNotReach`, an expected failure.
+- A replica takes over when the host reports late audio and no entry has arrived for 0.5 s. It used to need a deep queue, which loss does not cause.
+- A voter that gets no entries votes for a candidate whom the origin has not refused.
+- A node whose saves have stalled says so in its campaigns for 10 s. Two replicas that hear each other then elect one of themselves.
+
+With 12 channels, each player had one audio gap under either fault, which ended within 3 s of the fault's start. None was silent for 2 s.
+
+**Cost.** An origin that resigns after a stall is now replaced, even if the cause was on its followers. Two flags are new in a campaign's request.
+
+**Tests.** `internal/replication/stalled_candidate_test.go`.

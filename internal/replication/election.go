@@ -33,10 +33,10 @@ const (
 // campaign is an attempt to become the origin. The candidate promises its own
 // epoch only after a peer has, so a failed campaign disturbs no origin.
 type campaign struct {
-	epoch, nonce uint64
-	flags        messageFlags
-	retryAt      time.Duration
-	attemptCount int
+	epoch, nonce       uint64
+	flags              messageFlags
+	startedAt, retryAt time.Duration
+	attemptCount       int
 }
 
 // peerRequest is a message that has not been answered.
@@ -143,8 +143,9 @@ func (s *stream) updateCampaign() {
 		return
 	}
 	if s.campaign == nil {
-		s.campaign = &campaign{epoch: s.config.getNextEpoch(s.promised, s.machine.self), nonce: s.machine.random.Uint64()}
+		s.campaign = &campaign{epoch: s.config.getNextEpoch(s.promised, s.machine.self), nonce: s.machine.random.Uint64(), startedAt: s.machine.now}
 	}
+	flags |= s.describeStall()
 	state := s.campaign
 	if s.machine.now < state.retryAt && flags == state.flags {
 		return
@@ -171,10 +172,13 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 	if s.config.getOwner(message.epoch) != from.name {
 		return
 	}
+	request := &peerRequest{from: from, message: *message, receivedAt: s.machine.now}
+	if message.epoch > s.promised && s.findLiveOriginPeer() == from && s.outranksCandidate(request) {
+		s.follower.originResigned = true
+	}
 	if s.origin == nil {
 		s.updateCampaign()
 	}
-	request := &peerRequest{from: from, message: *message, receivedAt: s.machine.now}
 	switch {
 	case message.nonce == s.promisedNonce && s.machine.now < s.repeatPromiseAt:
 		// The promise is probably queued on a slow link, where copies would delay it further.
@@ -195,13 +199,16 @@ func (s *stream) handlePrepare(from *peer, message *Message) {
 }
 
 func (s *stream) mayPromise(request *peerRequest) bool {
+	if s.outranksCandidate(request) {
+		return false
+	}
 	if request.message.hasFlag(flagForced) {
 		return true
 	}
 	if s.origin != nil {
 		return s.origin.idle && request.message.hasFlag(flagHostWaiting)
 	}
-	if s.campaign != nil && s.campaign.epoch > request.message.epoch {
+	if s.campaign != nil && s.campaign.epoch > request.message.epoch && (!s.hasStalled() || request.message.hasFlag(flagStalled)) {
 		return false
 	}
 	// When a partition ends, the requests of campaigns that are long over arrive first.
@@ -209,7 +216,7 @@ func (s *stream) mayPromise(request *peerRequest) bool {
 		return false
 	}
 	origin := s.findLiveOriginPeer()
-	return origin == nil || origin == request.from
+	return origin == nil || origin == request.from || request.message.hasFlag(flagUnanswered) && s.isOriginStalled()
 }
 
 func (s *stream) promise(request *peerRequest) {
@@ -268,6 +275,8 @@ func (s *stream) sendEpoch(to *peer) {
 func (s *stream) handleEpoch(from *peer, message *Message) {
 	if message.hasFlag(flagRecovering) {
 		s.peerRecoversUntil = s.machine.now + recoveringPeerMemory
+		// A node that catches up is not the origin, whatever epoch it owns.
+		s.follower.originResigned = s.follower.originResigned || s.findLiveOriginPeer() == from
 	}
 	s.raisePromise(message.epoch)
 	if message.hasFlag(flagLeading) && message.epoch == s.promised && s.findLiveOriginPeer() == from {

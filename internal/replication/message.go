@@ -81,6 +81,10 @@ const (
 	flagFlushed
 	// flagRepaired says that the sender of a typeInventory has sealed the stream, and has copied from every node since.
 	flagRepaired
+	// flagStalled says that the candidate has recently failed to save entries as the origin.
+	flagStalled
+	// flagUnanswered says that no origin has refused the campaign in time.
+	flagUnanswered
 )
 
 func selectFlag(condition bool, flag messageFlags) messageFlags {

@@ -228,6 +228,9 @@ func (s *stream) tickOrigin() {
 	if s.origin == nil || origin.active && len(origin.unsaved) == 0 {
 		return
 	}
+	if now >= origin.progressAt+stallTimeout+s.getQuorumRoundTrip() {
+		s.stalledUntil = now + stallMemory
+	}
 	if now >= origin.progressAt+progressTimeout+2*s.getQuorumRoundTrip() {
 		s.resign()
 		return

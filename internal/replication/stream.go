@@ -40,6 +40,7 @@ type stream struct {
 	campaign *campaign
 	origin   *originState
 	electionState
+	stallState
 	confirmationState
 	follower followerState
 	repair   repairState
@@ -265,6 +266,9 @@ func (s *stream) onFlushed(write *Write) {
 }
 
 func (s *stream) onSavedRecordFlushed(pending *pendingRecord) {
+	if pending.IsEntry() && pending.Index >= s.log.getNextIndex() {
+		s.advancedAt = s.machine.now
+	}
 	s.log.setSaved(pending.Record)
 	s.scheduleRepair(2 * activeRepairInterval)
 	s.announce(pending)

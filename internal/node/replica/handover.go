@@ -32,13 +32,13 @@ func (s *Service) TakeOver(channel string) {
 }
 
 // TakeOverBehindQueue is TakeOver for a host whose own path to the origin is not slow. It acts only
-// if this node's link to the origin has a deep queue, which the host's path here then avoids.
+// if this node's link to the origin has a deep queue or delivers no entries, which the host's path here then avoids.
 func (s *Service) TakeOverBehindQueue(channel string) {
 	stream, _ := s.findCurrentStream(channel)
 	s.lock()
 	defer s.unlock()
-	if s.machine.IsOriginQueued(stream) && s.machine.TakeOver(stream) {
-		s.env.Logger.Info("taking over from an origin behind a deep queue", "channel", channel)
+	if (s.machine.IsOriginQueued(stream) || s.machine.IsOriginStalled(stream)) && s.machine.TakeOver(stream) {
+		s.env.Logger.Info("taking over from an origin behind a slow link", "channel", channel)
 	}
 }
 
