@@ -9,3 +9,13 @@
 **Cost.** Entries of a burst can be as little as 1 µs apart in program time.
 
 **Tests.** `TestHostAfterABurstLosesNoFrame`, `TestTimelineRecoversFromAClockThatWasAhead`, `TestSessionFromTheFutureDoesNotRefuseLaterHosts`.
+
+## Recordings and expiry after the step
+
+A scan of the index stopped at the first entry at or after `to`, which hid everything after an entry from the future. And each entry's creation time was at least the last one's, so every later part expired a day late after a step of a day.
+
+An origin now lets that time decrease, but only as far as its monotonic clock shows that the wall clock had run ahead. Without that bound, a clock that falls behind would expire the channel's whole history on a replica that copied the entries later. A replica expires everything before its last expired entry. It also tells a reader where the time decreased or stood still, and the scan continues there. Scanning every range to the end of the log was rejected for its cost.
+
+**Still open.** An origin whose process started while the clock was ahead cannot tell the correction from an error, and its parts expire late by that step.
+
+**Tests.** `TestPartsAfterATransientClockStepExpireOnTime`, `TestClockThatFallsBehindExpiresNoPart`, `TestScanFindsEntriesAfterAClockStep`.

@@ -31,6 +31,8 @@ const (
 	hedgeDelay = 400 * time.Millisecond
 	// captureTimeSlack covers entries that were created before their stated capture time.
 	captureTimeSlack = 10 * time.Second
+	// maxCaptureReordering is how far capture times can move back outside indexRange.ClockSteps.
+	maxCaptureReordering = 2 * time.Second
 )
 
 var (

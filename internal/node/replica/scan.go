@@ -26,15 +26,13 @@ func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.
 			if position+1 < len(sets) && sets[position+1].CreatedAt.Add(generationOverlap).Before(from) {
 				continue
 			}
-			for record, err := range r.scanGeneration(ctx, channel, &set, from) {
+			for record, err := range r.scanGeneration(ctx, channel, &set, from, to) {
 				if err != nil {
 					yield(nil, err)
 					return
 				}
-				if !to.IsZero() && !record.Entry.CaptureTime.Before(to) {
-					break
-				}
-				if record.Entry.CaptureTime.Add(record.Entry.Duration).After(from) && !yield(record, nil) {
+				entry := &record.Entry
+				if (to.IsZero() || entry.CaptureTime.Before(to)) && entry.CaptureTime.Add(entry.Duration).After(from) && !yield(record, nil) {
 					return
 				}
 			}
@@ -42,7 +40,8 @@ func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.
 	}
 }
 
-func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) iter.Seq2[*media.IndexRecord, error] {
+// scanGeneration iterates over at least the records of set that overlap [from, to).
+func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
 		span, err := r.findRange(ctx, channel, set, from)
 		if err != nil {
@@ -60,13 +59,30 @@ func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, s
 				return
 			}
 			for _, payload := range payloads {
-				if !yield(media.DecodeIndexRecord(payload)) {
+				record, err := media.DecodeIndexRecord(payload)
+				if !yield(record, err) || err != nil {
 					return
 				}
-				key.Index++
+				if key.Index++; !to.IsZero() && record.Entry.CaptureTime.Sub(to) >= maxCaptureReordering {
+					if resumed := span.findClockStep(key.Index); resumed > key.Index {
+						key.Index = resumed
+						break
+					}
+				}
 			}
 		}
 	}
+}
+
+// findClockStep returns the first index from index on that is in ClockSteps, or Next.
+func (r *indexRange) findClockStep(index uint64) uint64 {
+	found := r.Next
+	for _, step := range r.ClockSteps {
+		if index < step.Next {
+			found = min(found, max(step.First, index))
+		}
+	}
+	return found
 }
 
 // findFirstRetained returns the first index after that of removed, and at most end, that is not known to be removed.
@@ -106,6 +122,7 @@ func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *c
 		if answer.Repaired {
 			repairedCounts[answer.Version]++
 		}
+		union.ClockSteps = append(union.ClockSteps, answer.ClockSteps...)
 		union.LatestGeneration = max(union.LatestGeneration, answer.LatestGeneration)
 		hasQuorum = hasQuorum || repairedCounts[answer.Version] >= 2
 	}

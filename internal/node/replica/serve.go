@@ -38,6 +38,8 @@ type indexRange struct {
 	Repaired  bool   `json:"repaired"`
 	Searching bool   `json:"searching"`
 	Version   uint64 `json:"version"`
+	// ClockSteps is the result of Machine.FindClockSteps.
+	ClockSteps []replication.IndexSpan `json:"clock_steps,omitempty"`
 	// LatestGeneration is the channel's generation in the replica's directory.
 	LatestGeneration uint32 `json:"latest_generation"`
 }
@@ -59,6 +61,7 @@ func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest)
 	retention := s.env.Config.Retention
 	nextCutoff := min(s.env.Transport.Now().Add(-retention).UnixMilli(), s.cutoff+(retention/expiryStepsPerRetention+2*expiryInterval).Milliseconds())
 	answer.First, answer.Next = s.machine.FindRange(stream, max(request.UnixMilliseconds, nextCutoff))
+	answer.ClockSteps = s.machine.FindClockSteps(stream, answer.First)
 	return answer, nil
 }
 

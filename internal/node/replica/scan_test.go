@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/replication"
+)
+
+// saveEntriesAt saves count entries that were captured and created from start on, and returns their indexes.
+func (f *fixture) saveEntriesAt(origin *Origin, start time.Time, count int) (indexes []uint64) {
+	for offset := range count {
+		record, err := media.DecodeIndexRecord(buildEntry(origin, origin.NextIndex()).Payload)
+		require.NoError(f, err)
+		record.Entry.CaptureTime = start.Add(time.Duration(offset) * record.Entry.Duration)
+		entry := replication.NewRecord(replication.Slot{Index: record.Entry.Index}, record.Encode(), record.Entry.CaptureTime.UnixMilli())
+		origin.withLock(func(s *Service) { s.machine.Append(origin.stream, origin.epoch, entry) })
+		indexes = append(indexes, entry.Index)
+	}
+	f.waitUntil(func() bool { return origin.IsSaved(media.TrackIndex, indexes[count-1]) })
+	return indexes
+}
+
+func TestScanFindsEntriesAfterAClockStep(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin, now := f.acquire("a"), time.Now()
+	before := f.saveEntriesAt(origin, now, 10)
+	f.saveEntriesAt(origin, now.Add(24*time.Hour), 100)
+	after := f.saveEntriesAt(origin, now.Add(time.Minute), 200)
+	require.Equal(t, append(before, after[:100]...), f.scanIndexes(now.Add(-time.Second), now.Add(80*time.Second-time.Millisecond)))
+}
+
+func TestExpiredAndDeletedSlotsReadAsRemoved(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin, now := f.acquire("a"), time.Now()
+	expired, retained := f.saveEntriesAt(origin, now, 10), f.saveEntriesAt(origin, now.Add(time.Minute), 10)
+	read := func(track media.Track, index uint64) error {
+		_, err := f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Track: track, Index: index})
+		return err
+	}
+	expire := func(name string) {
+		service := f.services[name]
+		f.waitUntil(func() bool {
+			return service.getSlotState(media.PartKey{Channel: testChannel, Index: retained[9]}) == replication.SlotSaved
+		})
+		service.lock()
+		defer service.unlock()
+		service.machine.Expire(now.Add(30 * time.Second).UnixMilli())
+	}
+	expire("a")
+	require.NoError(t, read(media.TrackIndex, expired[9]), "the retention of one replica does not decide")
+	expire("b")
+	expire("c")
+	require.ErrorIs(t, read(media.TrackIndex, expired[9]), ErrRemoved)
+	require.ErrorIs(t, read(media.TrackVideo0, expired[0]), ErrRemoved)
+	require.Equal(t, retained, f.scanIndexes(time.Time{}, time.Time{}))
+
+	neverSaved := read(media.TrackVideo0, retained[0])
+	require.ErrorIs(t, neverSaved, ErrAbsent)
+	require.NotErrorIs(t, neverSaved, ErrRemoved)
+
+	_, err := f.UpdateChannel(t.Context(), testChannel, func(channel *cluster.Channel) error { channel.Deleted = true; return nil })
+	require.NoError(t, err)
+	require.ErrorIs(t, read(media.TrackIndex, retained[0]), ErrRemoved)
+}
