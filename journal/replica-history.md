@@ -75,3 +75,5 @@ slow disk refuses by design, and a sibling test did fail in a way that such a re
 
 Later, on two cores of a machine with a load of 150, several tests failed because the origin moved to another node while the test held the old one. That was the new rule for a
 slow CPU, and the fixture now reports no lag. The old rule for a slow disk could do the same, which is the other candidate.
+
+Twelve copies of the package's tests on four cores then failed 13 times in 24 runs. In 9, the origin had moved, which a pause of the process causes through the failure detector or the disk's lag. The fixture now calls only stopped nodes silent, and only disks with an injected fault slow. The other 4 were a fault of the product: a replica sent its host to the previous origin while that node was still catching up. A node that answers so no longer counts as the origin.

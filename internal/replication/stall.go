@@ -36,8 +36,8 @@ func (s *stream) hasStalled() bool { return s.machine.now < s.stalledUntil }
 
 // describeStall returns what the voters of the current campaign must know of a stall.
 func (s *stream) describeStall() messageFlags {
-	// A working origin ends a campaign by its refusal.
-	isUnanswered := s.machine.now >= s.campaign.startedAt+stallTimeout+s.getQuorumRoundTrip()
+	// A working origin ends a campaign by its refusal. A pause of this node counts as one attempt.
+	isUnanswered := s.campaign.attemptCount >= eagerAttemptCount && s.machine.now >= s.campaign.startedAt+stallTimeout+s.getQuorumRoundTrip()
 	return selectFlag(s.hasStalled(), flagStalled) | selectFlag(isUnanswered, flagUnanswered)
 }
 

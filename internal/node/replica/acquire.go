@@ -104,7 +104,7 @@ func (s *Service) selectRedirect(call *acquisition, channel *cluster.Channel, st
 		return ""
 	}
 	others := slices.DeleteFunc(slices.Clone(getConfig(&channel.ReplicaSet).Replicas), func(name string) bool {
-		return name == s.env.Self.Name || s.env.Transport.Peer(name).Silent || status.Member && s.isDraining(name)
+		return name == s.env.Self.Name || s.getPeer(name).Silent || status.Member && s.isDraining(name)
 	})
 	if slices.Contains(others, status.Origin) {
 		return status.Origin

@@ -138,7 +138,7 @@ func (s *Service) updatePeers() {
 		s.machine.SetNodes(names)
 	}
 	for name := range s.sharedStreamCounts {
-		status := s.env.Transport.Peer(name)
+		status := s.getPeer(name)
 		s.noteSilence(name, &status)
 		node, found := members.FindNode(name)
 		state := replication.DescribeLink(&status)
@@ -199,7 +199,8 @@ func (s *Service) getStatus(stream replication.StreamID) replication.Status {
 // streamCounts sums the status of the streams in which this node has a seat.
 type streamCounts struct {
 	catchingUp, noQuorum, repairing, healthy int
-	pendingSlots                             int
+	// blocked counts those of noQuorum in which this node has not caught up.
+	blocked, pendingSlots int
 }
 
 func (s *Service) countStreams() (counts streamCounts) {
@@ -207,7 +208,9 @@ func (s *Service) countStreams() (counts streamCounts) {
 		counts.pendingSlots += status.PendingCount
 		switch {
 		case status.QuorumLost:
-			counts.noQuorum++
+			if counts.noQuorum++; !status.CaughtUp {
+				counts.blocked++
+			}
 		case !status.CaughtUp:
 			counts.catchingUp++
 		case !status.Repaired:
@@ -219,16 +222,18 @@ func (s *Service) countStreams() (counts streamCounts) {
 	return counts
 }
 
-// checkReady fails until the node votes in every stream whose peers are up, so
-// that a rolling restart never has two replicas of a stream catching up at once.
+// checkReady fails until the node has caught up in every stream, so that a
+// rolling restart never has two replicas of a stream catching up at once.
 func (s *Service) checkReady() error {
 	s.lock()
 	defer s.unlock()
 	if !s.hasBaseline && time.Since(s.startedAt) < baselineWait {
 		return errors.New("waiting for the registry's list of channels")
 	}
-	if count := s.countStreams().catchingUp; count > 0 {
-		return fmt.Errorf("catching up with the other replicas of %d streams", count)
+	if counts := s.countStreams(); counts.blocked > 0 {
+		return fmt.Errorf("cannot catch up in %d streams, because another of their replicas is silent", counts.blocked)
+	} else if counts.catchingUp > 0 {
+		return fmt.Errorf("catching up with the other replicas of %d streams", counts.catchingUp)
 	}
 	return nil
 }

@@ -100,7 +100,7 @@ func TestOriginLeavesASlowOrFullDisk(t *testing.T) {
 			f := newFixture(t, nil, "a", "b", "c")
 			origin := f.acquire("a")
 			f.publish(origin, 5)
-			f.services["a"].store.SetFault(fault)
+			f.setDiskFault("a", fault)
 			origin.Append(buildEntry(origin, origin.NextIndex()))
 			f.publish(f.waitForOrigin("b", "c"), 5)
 			f.requireSavedPartsReadBack()
@@ -243,4 +243,21 @@ func TestOutdatedDirectoryDoesNotDenyALaterGeneration(t *testing.T) {
 	_, err = f.reader.ReadPart(f.withTimeout(time.Second), key)
 	require.ErrorIs(t, err, ErrUnknown)
 	require.ErrorIs(t, f.getScanError(), ErrUnknown)
+}
+
+func TestNodeThatCannotCatchUpIsNotReady(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	f.publish(origin, 5)
+	f.cluster.Stop("c")
+	f.cluster.Stop("b")
+	require.NoError(t, os.RemoveAll(f.getPartsDirectory("b")))
+	f.restart("b")
+	f.services["b"].setBaseline()
+	f.waitUntil(func() bool { return f.services["b"].getStatus(origin.stream).QuorumLost })
+	require.Error(t, f.services["b"].checkReady())
+
+	f.restart("c")
+	f.waitUntil(func() bool { return f.services["b"].checkReady() == nil })
 }

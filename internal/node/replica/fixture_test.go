@@ -17,6 +17,8 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/store"
+	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (
@@ -46,6 +48,8 @@ type fixture struct {
 
 	// slowNodes has the names of the nodes that count as overloaded.
 	slowNodes sync.Map
+	// runningNodes has the nodes that are never silent, and faultyDisks those whose disk may be slow.
+	runningNodes, faultyDisks sync.Map
 	// beforeChange, if set, is called before a change to the registry takes effect.
 	beforeChange func(*cluster.Channel)
 
@@ -112,9 +116,32 @@ func (f *fixture) startService(node *servicetest.Node) {
 		}
 		return 0
 	}
+	// It also leaves when a pause of the test's process looks like silence or like a slow disk.
+	service.getPeer = func(name string) transport.PeerStatus {
+		status := node.Transport.Peer(name)
+		_, isRunning := f.runningNodes.Load(name)
+		status.Silent = status.Silent && !isRunning
+		return status
+	}
+	service.getDiskHealth = func() store.Health {
+		health := service.store.GetHealth()
+		if _, hasFault := f.faultyDisks.Load(node.Self.Name); !hasFault {
+			health.IndexLag, health.MediaLag, health.BacklogBytes = 0, 0, 0
+		}
+		return health
+	}
 	service.OnOrigin(func(origin *Origin) { f.elected <- origin })
 	f.services[node.Self.Name] = service
-	node.Run(service.Run)
+	f.runningNodes.Store(node.Self.Name, true)
+	node.Run(func(ctx context.Context) error {
+		defer f.runningNodes.Delete(node.Self.Name)
+		return service.Run(ctx)
+	})
+}
+
+func (f *fixture) setDiskFault(name string, fault store.Fault) {
+	f.faultyDisks.Store(name, true)
+	f.services[name].store.SetFault(fault)
 }
 
 func (f *fixture) restart(names ...string) {

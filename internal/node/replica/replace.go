@@ -178,7 +178,7 @@ func (s *Service) selectSpare(channel string, config replication.Config, seat in
 			if node.Draining || !config.CanTakeSeat(node.Name, seat) {
 				continue
 			}
-			if status := s.env.Transport.Peer(node.Name); node.Name == s.env.Self.Name || status.Alive {
+			if status := s.getPeer(node.Name); node.Name == s.env.Self.Name || status.Alive {
 				return node.Name, true
 			} else if !status.Silent {
 				return "", false // The first connection is still being established.
@@ -209,7 +209,7 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 		}
 		liveCount := 0
 		for seat, name := range replicas {
-			if name == s.env.Self.Name || !s.env.Transport.Peer(name).Silent {
+			if name == s.env.Self.Name || !s.getPeer(name).Silent {
 				liveCount++
 			} else if spare, found := s.selectSpare(channel.ID, replication.Config{Replicas: replicas}, seat); found {
 				replicas[seat] = spare

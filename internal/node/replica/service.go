@@ -19,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/replication"
 	"github.com/sobel-market/livedge/internal/store"
+	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (
@@ -59,10 +60,13 @@ type Service struct {
 	onOrigin  func(*Origin)
 	observers []Observer
 	// getLag returns the event-loop lag of any node, also of this one.
-	getLag       func(name string) time.Duration
-	background   *backgroundSender
-	eventsQueued chan struct{}
-	queue        actionQueue
+	getLag func(name string) time.Duration
+	// getPeer and getDiskHealth return the state of a link and of the store.
+	getPeer       func(name string) transport.PeerStatus
+	getDiskHealth func() store.Health
+	background    *backgroundSender
+	eventsQueued  chan struct{}
+	queue         actionQueue
 
 	mutex   sync.Mutex // guards the fields below; use lock and unlock
 	machine *replication.Machine
@@ -108,6 +112,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the part log: %w", err)
 	}
+	s.getPeer, s.getDiskHealth = env.Transport.Peer, s.store.GetHealth
 	s.machine.FinishRestore(func(key media.PartKey) []byte {
 		record, _ := s.store.Read(key)
 		return record.Payload
@@ -163,7 +168,7 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) tick() {
-	health := s.store.GetHealth()
+	health := s.getDiskHealth()
 	s.lock()
 	defer s.unlock()
 	s.updatePeers()
