@@ -65,6 +65,8 @@ type ReplicaSet struct {
 	ProposedReplicas []string `json:"proposed_replicas,omitempty"`
 	// FormerReplicas has the seat of each replaced node whose history is not yet copied. Treat the map as immutable.
 	FormerReplicas map[string]int `json:"former_replicas,omitempty"`
+	// PreviousSession is the last host session of the earlier generations, or 0. It has replaced every older one.
+	PreviousSession uint64 `json:"previous_session,omitempty"`
 	// CreatedAt is the cluster time at which the generation was created.
 	CreatedAt time.Time `json:"created_at"`
 }

@@ -73,6 +73,12 @@ func decodeOriginState(record *media.IndexRecord) (originState, error) {
 	return state, nil
 }
 
+// FindSession returns the session that was current when record was written, or 0.
+func FindSession(record *media.IndexRecord) uint64 {
+	state, _ := decodeOriginState(record)
+	return state.session
+}
+
 // FindHostTime returns the session that record belongs to, and the decode time
 // of its host at the entry's start. The session is 0 if the entry has no such time.
 func FindHostTime(record *media.IndexRecord) (session uint64, decodeTime time.Duration) {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -228,8 +229,9 @@ func (c *channel) startSession(host *connection) error {
 	if host.start.Session == 0 || host.start.Session != current && host.start.Session > uint64(now.Add(maxClockError).UnixMicro()) {
 		return publish.Refusal{Code: publish.CodeInvalidMedia, Reason: "the session's start time is zero or in the future"}
 	}
-	// A current session from the future started under a wrong clock, and is not the newer one.
-	if host.start.Session < current && current <= uint64(now.Add(maxNodeClockError).UnixMicro()) {
+	latest := cmp.Or(current, c.service.env.Directory.GetChannelRecord(c.id).PreviousSession)
+	// A latest session from the future started under a wrong clock, and is not the newer one.
+	if host.start.Session < latest && latest <= uint64(now.Add(maxNodeClockError).UnixMicro()) {
 		return client.ErrReplaced
 	}
 	show.applyEnd(now)

@@ -261,3 +261,22 @@ func TestNodeThatCannotCatchUpIsNotReady(t *testing.T) {
 	f.restart("c")
 	f.waitUntil(func() bool { return f.services["b"].checkReady() == nil })
 }
+
+func TestGenerationsInheritTheLastSession(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	entry := buildEntry(origin, origin.NextIndex())
+	record, err := media.DecodeIndexRecord(entry.Payload)
+	require.NoError(t, err)
+	// The fields are the version, the session and whether it is anchored.
+	record.OriginState = []byte{1, 42, 0}
+	entry.Payload = record.Encode()
+	f.save(origin, entry)
+	for _, generation := range []uint32{2, 3} {
+		f.restart("a", "b", "c")
+		f.waitUntilRepaired("a")
+		require.Equal(t, media.FirstIndex(generation), f.acquire("a").NextIndex())
+		require.EqualValues(t, 42, f.getChannel().PreviousSession)
+	}
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,8 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/timeline"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -195,6 +198,10 @@ func storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet) {
 
 // startGeneration makes the successor of stream, with this node as a replica.
 func (s *Service) startGeneration(ctx context.Context, stream replication.StreamID) {
+	var session uint64
+	if top, err := media.DecodeIndexRecord(s.getStatus(stream).Top.Payload); err == nil {
+		session = timeline.FindSession(top)
+	}
 	_, err := s.registry.UpdateChannel(ctx, stream.Channel, func(channel *cluster.Channel) error {
 		if channel.Generation != stream.Generation {
 			return errOutdated
@@ -219,7 +226,10 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 		if liveCount < 2 {
 			return errOutdated
 		}
-		next := cluster.ReplicaSet{Generation: channel.Generation + 1, Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC()}
+		next := cluster.ReplicaSet{
+			Generation: channel.Generation + 1, Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC(),
+			PreviousSession: cmp.Or(session, channel.PreviousSession),
+		}
 		channel.EarlierSets, channel.ReplicaSet = listReplicaSets(channel), next
 		return nil
 	})
