@@ -9,3 +9,5 @@ Found by the links, storage and operator testers, all models. After 800 reservat
 **Cost.** A response over 64 KiB takes more round trips. A member of the previous release that falls behind an upgraded leader's snapshot catches up only when it restarts. Tombstones still use memory.
 
 **Tests.** `TestLogThatExceedsAMessageIsRecoveredAndCompacted`, `TestDownloadReturnsResponsesOfAnySize`, `TestOversizedCallFailsWithItsCause`.
+
+**A regression of this fix.** The core tester, a model, found that a member behind a snapshot never caught up at 8 Mbit/s or less. The leader reported the snapshot as delivered once it had sent the offer, and then probed with up to 256 KiB of entries at each heartbeat, ahead of the snapshot's chunks. It now reports a failure, so Raft repeats only the offer. Test: `TestLeaderSendsNoEntriesDuringASnapshotDownload`.

@@ -77,8 +77,9 @@ func (s *Service) processReady() error {
 		s.releaseProposals()
 		for _, message := range ready.Messages {
 			if message.GetType() == raftpb.MsgSnap {
-				// If the snapshot is lost, the follower rejects the next append and gets another.
-				s.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+				// Raft then repeats the offer until the follower has acknowledged the snapshot.
+				// After SnapshotFinish it would repeat an append, which delays the download.
+				s.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 			}
 		}
 	}
@@ -129,7 +130,7 @@ func (s *Service) handleReady(ready raft.Ready) error {
 func (s *Service) sendRaftMessage(message *raftpb.Message) {
 	kind := kindRaft
 	if message.GetType() == raftpb.MsgSnap {
-		kind, message = kindSnapshotOffer, &raftpb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term}
+		kind, message = kindSnapshotOffer, &raftpb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term, Index: message.GetSnapshot().GetMetadata().Index}
 	}
 	encoded, err := proto.Marshal(message)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// kindSnapshotOffer is a MsgSnap without its snapshot, which may not fit
+	// kindSnapshotOffer is a MsgSnap with only the Index of its snapshot, which may not fit
 	// a message. The follower gets it with methodSnapshot.
 	kindSnapshotOffer transport.Kind = 129
 	methodSnapshot                   = "registry.snapshot"
@@ -25,6 +25,12 @@ func (s *Service) handleSnapshot(context.Context, string, struct{}) ([]byte, err
 	return proto.Marshal(s.log.getImage().GetSnapshot())
 }
 
+func (s *Service) hasApplied(index uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return index <= s.appliedIndex
+}
+
 // downloadSnapshots completes each offer and passes it to Raft, until ctx ends.
 // The leader repeats its offer, so a failure needs no retry.
 func (s *Service) downloadSnapshots(ctx context.Context) {
@@ -34,6 +40,12 @@ func (s *Service) downloadSnapshots(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case offer = <-s.snapshotOffers:
+		}
+		// An offer can cross the acknowledgement. Raft acknowledges an old snapshot by its index alone.
+		if s.hasApplied(offer.GetIndex()) {
+			offer.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: offer.Index}}
+			enqueueMessage(s.messages, offer)
+			continue
 		}
 		encoded, err := transport.Download[struct{}, []byte](ctx, s.env.Transport, offer.from, methodSnapshot, struct{}{}, transferStartTimeout)
 		if offer.Snapshot = new(raftpb.Snapshot); err == nil {
