@@ -12,7 +12,7 @@
 - A voter that gets no entries votes for a candidate whom the origin has not refused.
 - A node whose saves have stalled says so in its campaigns for 10 s. Two replicas that hear each other then elect one of themselves.
 
-With 12 channels, each player had one audio gap under either fault, which ended within 3 s of the fault's start. None was silent for 2 s.
+With 12 channels, each player had one audio gap under either fault, which ended within 3 s of the fault's start. None was silent for 2 s, nor with 35%, 50% or 90% loss, 70% in one direction, or 0.5 Mbit/s (one run each). At 35%, video was missing for up to 10.9 s.
 
 **Cost.** An origin that resigns after a stall is now replaced, even if the cause was on its followers. Two flags are new in a campaign's request.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The replicas of a sealed stream whose set has ever changed copy from every regional node. One whose disk is older than the set answers "unknown" until all have answered, also for the range of a recording. Replacements run in turn, so if two copies of a history are incomplete, at least one of them is older than the set.
 
-**Cost.** After a restart of the cluster, each replica of such a stream sends one request to each other regional node. A replica on an empty or old disk stays `repairing` while any regional node is silent and not removed.
+**Cost.** After a restart of the cluster, each replica of such a stream sends one request to each other regional node. Two replicas on empty or old disks stay `repairing` while any regional node is silent and not removed.
 
-**Test.** `TestBackupRestoresAfterEveryReplicaHasMoved`.
+**A regression.** The core tester, a model, found that an idle channel's promise expires with its segment, so an intact disk looked outdated, and one dead node made recordings 503. Replicas now write that record again ten times in a retention period.
+
+**Tests.** `TestBackupRestoresAfterEveryReplicaHasMoved` and `internal/replication/search_test.go`.

@@ -29,7 +29,7 @@ type repairState struct {
 	// sources has the rest of the current pass.
 	sources []*peer
 	round   *repairRound
-	// searched has the nodes without a seat that the replica of a sealed stream has copied from.
+	// searched has the nodes without a seat, and the repaired peers, that the replica of a sealed stream has copied from.
 	searched []*peer
 	// offerAt is when a node without a seat next offers its backlog.
 	offerAt time.Duration
@@ -176,7 +176,7 @@ func (s *stream) startPass() {
 
 func (s *stream) startRound(source *peer, offer uint64) {
 	// In a sealed stream, a stranded part waits for the source's tentative copy, and the source may stand in for a predecessor.
-	isExhaustive := offer != 0 || s.isUnsynced(source) || slices.Contains(s.listUnsearched(), source) ||
+	isExhaustive := offer != 0 || s.isUnsynced(source) || slices.Contains(s.listUnsearched(), source) || s.isSearching() ||
 		s.ambiguous && len(s.log.pending)+len(s.repair.unsynced) > 0
 	round := &repairRound{
 		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: isExhaustive, offer: offer,
@@ -256,7 +256,7 @@ func (s *stream) fetchMissing() {
 				// A sealed stream does not grow, so the source has all that a silent predecessor had.
 				s.repair.unsynced = slices.DeleteFunc(s.repair.unsynced, func(other *peer) bool { return other.Silent && !slices.Contains(s.peers, other) })
 			}
-			s.noteSearched(round.source)
+			s.noteSearched(round)
 			// Tentative copies may be decided soon.
 			s.scheduleRepair(activeRepairInterval)
 		}

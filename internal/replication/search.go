@@ -34,10 +34,22 @@ func (s *stream) isSearching() bool {
 	return s.isDiskOutdated && (s.catchUp != nil || len(s.listUnsearched()) > 0)
 }
 
-// noteSearched records that this replica has copied everything that source holds.
-func (s *stream) noteSearched(source *peer) {
-	if slices.Contains(s.listUnsearched(), source) {
-		s.repair.searched = append(s.repair.searched, source)
+// noteSearched records that this replica has copied everything that the source of round holds. Two repaired
+// peers have searched every node or have current disks, so a silent node no longer holds up the repair.
+func (s *stream) noteSearched(round *repairRound) {
+	state := &s.repair
+	if (round.isSourceRepaired || slices.Contains(s.listUnsearched(), round.source)) && !slices.Contains(state.searched, round.source) {
+		state.searched = append(state.searched, round.source)
 	}
-	s.isDiskOutdated = s.isSearching()
+	s.isDiskOutdated = s.isSearching() && slices.ContainsFunc(s.peers, func(other *peer) bool { return !slices.Contains(state.searched, other) })
+}
+
+// RenewPromises writes the version of each changed replica set again. Call it several times
+// in a retention period: a disk on which that record has expired counts as outdated.
+func (m *Machine) RenewPromises() {
+	for _, s := range m.order {
+		if s.member && s.promisedVersion > 0 {
+			s.writePromise()
+		}
+	}
 }

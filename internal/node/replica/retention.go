@@ -143,3 +143,9 @@ func (s *Service) fetchPeerCutoff(ctx context.Context) int64 {
 	}
 	return slices.Min(cutoffs)
 }
+
+func (s *Service) renewPromises() {
+	s.lock()
+	defer s.unlock()
+	s.machine.RenewPromises()
+}

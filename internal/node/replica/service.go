@@ -150,6 +150,9 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
 		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, s.expire) },
+		func(ctx context.Context) {
+			periodic.Run(ctx, max(expiryInterval, s.env.Config.Retention/segmentsPerRetention), s.renewPromises)
+		},
 		func(ctx context.Context) { periodic.Run(ctx, strandedInterval, s.resolveStranded) },
 		func(ctx context.Context) {
 			periodic.Run(ctx, generationExpiryInterval, func() { s.dropExpiredGenerations(ctx) })
