@@ -82,3 +82,23 @@ func TestViewerGetsVideoAndEventsOfAShowWithoutAudioOverHLS(t *testing.T) {
 		}, client.ProtocolHLS)
 	}
 }
+
+func TestViewerAtACutOffEdgeLearnsOfTheEndFromAHedge(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.lastIndex = 100
+		v.play(4 * time.Second)
+		v.show.edges["a"].isCutOff.Store(true)
+		v.show.edges["b"].isCutOff.Store(true)
+		v.show.edges["c"].isCutOff.Store(true)
+		time.Sleep(20 * time.Second)
+		v.show.edges["c"].isCutOff.Store(false)
+		select {
+		case err := <-v.result:
+			require.NoError(t, err)
+		case <-time.After(time.Minute):
+			v.stop()
+			require.Fail(t, "Run has not returned")
+		}
+		assertEveryEvent(t, v.eventIDs, v.show.lastIndex)
+	}, client.ProtocolPush, client.ProtocolPushSingle)
+}

@@ -224,7 +224,7 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		}
 		body, _ = json.Marshal(e.buildSession())
 	case path[0] == "events":
-		if e.show.lacksPastEvents.Load() {
+		if e.show.lacksPastEvents.Load() || e.isCutOff.Load() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
@@ -361,11 +361,11 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		send(push.Gap{Track: media.TrackIndex, From: index, To: e.findNewestIndex() - mockWindow, Cause: push.CauseExpired})
 		index = e.findNewestIndex() - mockWindow
 	}
-	if e.show.lastIndex != 0 && index > e.show.lastIndex {
-		send(push.End{Reason: push.EndOfShow})
-		return
-	}
 	for hasMoved, wasReduced := false, false; e.waitForPart(ctx, index, sendStatus); index++ {
+		if e.show.lastIndex != 0 && index > e.show.lastIndex {
+			send(push.End{Reason: push.EndOfShow})
+			return
+		}
 		if delay := e.partDelay.Load(); delay > 0 {
 			time.Sleep(time.Duration(delay))
 			sendStatus()

@@ -215,7 +215,9 @@ func (v *Viewer) handleStreamEnd(now time.Duration, stream *viewerStream, err er
 	switch {
 	case errors.Is(err, ErrViewerUnauthorized) && v.route.isRejectionFinal(now, stream.edge.URL):
 		v.stop(err)
-	case errors.Is(err, errShowEnded) && stream.audio && stream.role == roleActive:
+	case errors.Is(err, errShowEnded) && stream.audio && stream.role != roleRetired:
+		// The origin confirms an end, so that of a hedge counts. Its edge is the one that can read missed events.
+		v.route.moveTo(stream.edge)
 		v.observeShowEnd(now)
 	case stream.role != roleActive:
 	case stream.audio || stream.edge.URL != v.route.edge.URL:

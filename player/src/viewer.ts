@@ -210,11 +210,10 @@ export class Viewer implements RouterHost {
       if (stream.controller.signal.aborted) return;
       const status = reason instanceof StatusError ? reason.status : 0;
       if (status === 404 && stream.role === "active") this.#trackChange ??= { index: this.nextAudio, time: performance.now() };
-      if (
-        (status === 401 && this.#isRejectionFinal(edge.url, token)) ||
-        (status === 410 && stream.hasAudio && stream.role === "active")
-      )
-        this.#options.onEnd(reason);
+      // The origin confirms an end, so that of a hedge counts. Its edge is the one that can read missed events.
+      const hasEnded = status === 410 && stream.hasAudio && stream.role !== "retired";
+      if (hasEnded) this.router.edge = edge;
+      if (hasEnded || (status === 401 && this.#isRejectionFinal(edge.url, token))) this.#options.onEnd(reason);
       else this.router.handleFailure(performance.now(), stream);
     };
     const sink = this.#createSink(stream);

@@ -127,6 +127,14 @@ test("a waiting viewer is rejected after its first edge is lost", async (context
   assert.equal(player.status.state, "failed");
 });
 
+test("the end of a show counts from a hedge", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context, "push");
+  edges.lastIndexes.set("west-1", findNewestIndex());
+  Object.assign(edges, { isLive: false, endIndex: findNewestIndex() });
+  await advanceTime(1500);
+  assert.equal(player.status.state, "offline");
+});
+
 test("a 401 is final from the serving edge, but not from a hedge", async (context) => {
   const { player, edges, advanceTime } = await startPlayer(context);
   edges.rejections.set("west-2", 401);
