@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,11 +21,12 @@ import (
 
 func TestRejectedChannelsBlockNoOtherAndSurviveARestart(t *testing.T) {
 	const rejectedCount, acceptedChannel = 64, "accepted"
-	var acceptsAll atomic.Bool
+	// A request of the stopped node can arrive after the restart, so only the path tells whose it is.
+	const rejectingPath, acceptingPath = "/rejecting", "/accepting"
 	received := make(chan Notification, 4*rejectedCount)
 	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var notification Notification
-		if json.NewDecoder(r.Body).Decode(&notification) != nil || notification.Channel != acceptedChannel && !acceptsAll.Load() {
+		if json.NewDecoder(r.Body).Decode(&notification) != nil || notification.Channel != acceptedChannel && r.URL.Path != acceptingPath {
 			w.WriteHeader(http.StatusInternalServerError)
 			return
 		}
@@ -43,23 +43,21 @@ func TestRejectedChannelsBlockNoOtherAndSurviveARestart(t *testing.T) {
 		}
 	}
 	nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{{Name: "a", Role: cluster.RoleRegional, Region: "a"}}})
-	startOutbox := func(node *servicetest.Node) *Outbox {
-		node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{{Key: SettingKey, Revision: 1, Value: fmt.Appendf(nil, `{"url":%q}`, receiver.URL)}}})
+	startOutbox := func(node *servicetest.Node, path string) *Outbox {
+		node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{{Key: SettingKey, Revision: 1, Value: fmt.Appendf(nil, `{"url":%q}`, receiver.URL+path)}}})
 		outbox := NewOutbox(node.Environment)
 		node.Run(func(ctx context.Context) error { outbox.Run(ctx); return nil })
 		return outbox
 	}
 
-	outbox := startOutbox(nodes.Node("a"))
+	outbox := startOutbox(nodes.Node("a"), rejectingPath)
 	for index := range 2 * rejectedCount {
 		outbox.Send(Notification{Channel: fmt.Sprint("rejected-", index/2), Time: time.Now(), PartIndex: uint64(index % 2)})
 	}
 	outbox.Send(Notification{Channel: acceptedChannel, Time: time.Now()})
 	require.Equal(t, acceptedChannel, receive().Channel)
 
-	restarted := nodes.Restart("a")
-	acceptsAll.Store(true)
-	startOutbox(restarted)
+	startOutbox(nodes.Restart("a"), acceptingPath)
 	nextIndexes := map[string]uint64{}
 	for count := 0; count < 2*rejectedCount; {
 		if notification := receive(); notification.Channel != acceptedChannel {
