@@ -233,8 +233,8 @@ func TestNewLinkCarriesAGigabitWithoutDelay(t *testing.T) {
 	require.LessOrEqual(t, video.getPercentile(100), 110*ms)
 }
 
-func TestPacketSizeFollowsThePath(t *testing.T) {
-	t.Parallel()
+// followPathMTUs requires that a link's packet size follows three changes of the path's MTU.
+func followPathMTUs(t *testing.T) (*network, *workload) {
 	n := newNetwork(t, 0)
 	w := n.startWorkload(20*ms, func(config *Config) { config.MaxPacketBytes = 0 })
 	w.addChannels(16, ladder)
@@ -244,6 +244,12 @@ func TestPacketSizeFollowsThePath(t *testing.T) {
 		require.Equal(t, step.expected, w.sender.connection.getPacketSize(), "MTU %d", step.mtu)
 		require.Less(t, w.withheldAt, n.now-2*time.Second, "MTU %d", step.mtu)
 	}
+	return n, w
+}
+
+func TestPacketSizeFollowsThePath(t *testing.T) {
+	t.Parallel()
+	n, w := followPathMTUs(t)
 	// A cap makes large packets slow.
 	capStart := n.now
 	n.forward.mbps = twiceTheAudio(16)
