@@ -58,7 +58,9 @@ func (c *Client) PutChannel(ctx context.Context, id string, change func(*cluster
 		channel = c.env.Directory.GetChannelRecord(id)
 		channel.Replicas, channel.ProposedReplicas = slices.Clone(channel.Replicas), slices.Clone(channel.ProposedReplicas)
 		channel.EarlierSets = slices.Clone(channel.EarlierSets)
-		return command{Channel: &channel}, change(&channel)
+		err := change(&channel)
+		raiseGeneration(c.env.Directory, &channel)
+		return command{Channel: &channel}, err
 	})
 	if err != nil {
 		return nil, err

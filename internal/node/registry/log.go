@@ -146,7 +146,9 @@ func (l *raftLog) getImageAfter(position logPosition) *raftpb.Message {
 }
 
 func (l *raftLog) rewrite() error {
-	content, err := appendRecord([]byte(logHeader), l.getImage())
+	image := l.getImage()
+	image.Context = []byte(hasSourceFile)
+	content, err := appendRecord([]byte(logHeader), image)
 	if err != nil {
 		return err
 	}

@@ -53,6 +53,8 @@ type Service struct {
 	wakeup         chan struct{}
 	startedAt      time.Time
 	possibleVoters atomic.Pointer[voterSet]
+	// backupHash is the result of identifyBackup.
+	backupHash string
 
 	mutex sync.Mutex // guards the fields below
 	log   *raftLog
@@ -79,12 +81,17 @@ func New(env *service.Environment) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	log, err := openLog(filepath.Join(env.Config.DataDirectory, "registry.log"), initial)
+	path := filepath.Join(env.Config.DataDirectory, "registry.log")
+	backupHash, err := identifyBackup(path)
+	if err != nil {
+		return nil, err
+	}
+	log, err := openLog(path, initial)
 	if err != nil {
 		return nil, err
 	}
 	s := &Service{
-		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, startedAt: time.Now(),
+		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, backupHash: backupHash, startedAt: time.Now(),
 		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
 		snapshotOffers: make(chan receivedMessage), claims: priorityClaims{}, history: requestHistory{revisions: map[uint64]int64{}},
 	}
@@ -238,6 +245,9 @@ type commitResponse struct {
 }
 
 func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequest) (commitResponse, error) {
+	if isValid, err := s.checkGeneration(ctx, request.Command.Channel); !isValid {
+		return commitResponse{IsConflict: true, Update: s.state.ChangesSince(request.Revision)}, err
+	}
 	s.waitForPriorityClaim(&request.Command)
 	err := s.submit(ctx, func(id uint64) error {
 		request.Command.ID, request.Command.RequestID = id, cmp.Or(request.Command.RequestID, id)

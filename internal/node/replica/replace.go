@@ -202,7 +202,7 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 	if top, err := media.DecodeIndexRecord(s.getStatus(stream).Top.Payload); err == nil {
 		session = timeline.FindSession(top)
 	}
-	_, err := s.registry.UpdateChannel(ctx, stream.Channel, func(channel *cluster.Channel) error {
+	updated, err := s.registry.UpdateChannel(ctx, stream.Channel, func(channel *cluster.Channel) error {
 		if channel.Generation != stream.Generation {
 			return errOutdated
 		}
@@ -235,6 +235,6 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 	})
 	if err == nil {
 		s.metrics.generations.Inc()
-		s.env.Logger.Info("continuing in a new generation", "channel", stream.Channel, "generation", stream.Generation+1)
+		s.env.Logger.Info("continuing in a new generation", "channel", stream.Channel, "generation", updated.Generation)
 	}
 }

@@ -1,0 +1,82 @@
+package registry
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+// startGeneration creates the channel called id, or continues it, and returns its new generation.
+func (c *testCluster) startGeneration(id string) uint32 {
+	channel, err := c.client.PutChannel(c.t.Context(), id, func(channel *cluster.Channel) error {
+		if channel.Revision > 0 {
+			channel.Generation++
+		}
+		return nil
+	})
+	require.NoError(c.t, err)
+	return channel.Generation
+}
+
+func (c *testCluster) stopAll() {
+	for _, node := range c.Membership.Nodes {
+		c.Stop(node.Name)
+	}
+}
+
+// restoreLog empties every data directory, and starts each member on backup.
+func (c *testCluster) restoreLog(backup []byte) {
+	c.stopAll()
+	for _, node := range c.Membership.Nodes {
+		dataDirectory := filepath.Dir(c.getLogPath(node.Name))
+		require.NoError(c.t, os.RemoveAll(dataDirectory))
+		require.NoError(c.t, os.Mkdir(dataDirectory, 0o700))
+		if node.Role == cluster.RoleRegistry {
+			require.NoError(c.t, os.WriteFile(c.getLogPath(node.Name), backup, 0o600))
+		}
+	}
+	c.startAll()
+}
+
+func (c *testCluster) waitForMembers(id string) {
+	for member := range c.members {
+		c.requirePriority(member, id, 0)
+	}
+}
+
+func TestRestoreReusesNoGeneration(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitForMembers("earlier")
+	require.Zero(t, c.startGeneration("earlier"))
+	c.waitForMembers("earlier")
+	backup, err := os.ReadFile(c.getLogPath("m0"))
+	require.NoError(t, err)
+
+	c.stopAll()
+	c.startAll()
+	c.waitForMembers("earlier")
+	require.EqualValues(t, 1, c.startGeneration("earlier"), "a restart is no restore")
+	require.Zero(t, c.startGeneration("later"))
+
+	c.restoreLog(backup)
+	// The restore must outlast a restart before the first change.
+	c.stopAll()
+	c.startAll()
+	c.waitForMembers("earlier")
+	c.putPriority("earlier", 0)
+	require.Zero(t, c.Node("regional").Directory.GetChannelRecord("earlier").Generation, "the backup's generation has its recordings")
+	first := c.startGeneration("earlier")
+	require.Greater(t, first, uint32(1))
+	require.Equal(t, first, c.startGeneration("later"))
+
+	c.Stop("m0")
+	for _, member := range []string{"m1", "m2"} {
+		c.requirePriority(member, "earlier", 0)
+	}
+	require.Equal(t, first+1, c.startGeneration("earlier"), "the other members know that the restore is handled")
+}
