@@ -20,19 +20,28 @@ const (
 	maxEventRetryDelay = 5 * time.Second
 )
 
-// observeShowEnd records that no further part will arrive. The viewer may have missed the last entries.
-func (v *Viewer) observeShowEnd(now time.Duration) {
-	if v.showEnded = true; !v.hasLastEntry {
-		end := entryPosition{index: math.MaxUint64}
-		v.events.observeEntries(now, end, entryPosition{})
+// observeEntries records that stream has delivered the consecutive entries from first to last.
+func (v *Viewer) observeEntries(now time.Duration, stream *viewerStream, first, last entryPosition, endsShow bool) {
+	if last.index > v.events.newest.index {
+		v.route.entryEdgeURL, v.hasLastEntry = stream.edge.URL, endsShow
 	}
+	v.events.observeEntries(now, first, last)
+}
+
+// observeShowEnd records that the edge of stream has no further part. The viewer may have missed the last entries.
+func (v *Viewer) observeShowEnd(now time.Duration, stream *viewerStream) {
+	if !v.showEnded && !v.hasLastEntry {
+		end := entryPosition{index: math.MaxUint64}
+		v.observeEntries(now, stream, end, end, true)
+	}
+	v.showEnded = true
 }
 
 // startEventRecovery runs recoverEvents if there is a hole and it is not running.
 func (v *Viewer) startEventRecovery() {
 	if len(v.events.holes) > 0 && !v.isRecoveringEvents {
 		v.isRecoveringEvents = true
-		hole, edgeURL := v.events.holes[0], v.route.edge.URL
+		hole, edgeURL := v.events.holes[0], v.route.entryEdgeURL
 		v.goroutines.Go(func() { v.recoverEvents(hole, edgeURL) })
 	}
 }
@@ -55,7 +64,7 @@ func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
 			case <-ctx.Done():
 			}
 			delay = min(2*delay, maxEventRetryDelay)
-			v.update(nil, func(time.Duration) { edgeURL = v.route.edge.URL })
+			v.update(nil, func(time.Duration) { edgeURL = v.route.entryEdgeURL })
 			continue
 		}
 		v.update(nil, func(now time.Duration) {

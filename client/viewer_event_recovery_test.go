@@ -102,3 +102,17 @@ func TestViewerAtACutOffEdgeLearnsOfTheEndFromAHedge(t *testing.T) {
 		assertEveryEvent(t, v.eventIDs, v.show.lastIndex)
 	}, client.ProtocolPush, client.ProtocolPushSingle)
 }
+
+func TestViewerAsksTheEdgeThatHasEntriesForMissedEvents(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(4 * time.Second)
+		for _, edge := range v.show.edges {
+			edge.isCutOff.Store(true)
+		}
+		time.Sleep(12 * time.Second)
+		other := v.show.edges[map[bool]string{false: "c", true: "b"}[v.viewer.Status().EdgeURL == "http://c"]]
+		other.isCutOff.Store(false)
+		v.finish(30 * time.Second)
+		assertEveryEvent(t, v.eventIDs, v.audio[len(v.audio)-3].Index)
+	}, client.ProtocolPush, client.ProtocolPushSingle)
+}

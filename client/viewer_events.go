@@ -5,13 +5,18 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 const (
 	// eventMemory is longer than any playlist lists an event.
 	eventMemory = time.Minute
-	// maxEventHold is how long the events after a hole wait for the next page of its events.
-	maxEventHold = 2500 * time.Millisecond
+	// maxEventHold is how long the events after a hole wait for the next page of
+	// its events. It covers an edge's failure after 3 s, and a slow read at another.
+	maxEventHold = 6 * time.Second
+	// generationOverlap covers the frames that a host sends again in a new generation.
+	generationOverlap = 5 * time.Second
 )
 
 // entryPosition is an entry's index and its capture time on the cluster's clock.
@@ -21,7 +26,7 @@ type entryPosition struct {
 }
 
 // entryHole is the entries between two positions, which the viewer has not
-// received. before.captureTime is zero if the hole reaches the end of the show.
+// received. before.captureTime is zero if any entry until now may be in the hole.
 type entryHole struct{ after, before entryPosition }
 
 // eventQueue holds timed events until playout reaches them.
@@ -52,7 +57,12 @@ type pendingEvent struct {
 func (q *eventQueue) observeEntries(now time.Duration, first, last entryPosition) {
 	hasNewest := !q.newest.captureTime.IsZero()
 	if hasNewest && first.index > q.newest.index+1 && q.deliver != nil {
-		q.holes, q.holdTime = append(q.holes, entryHole{q.newest, first}), now+maxEventHold
+		hole := entryHole{q.newest, first}
+		if !first.captureTime.IsZero() && media.GenerationOf(first.index) != media.GenerationOf(q.newest.index) {
+			hole.after.captureTime = slices.MinFunc([]time.Time{q.newest.captureTime, first.captureTime}, time.Time.Compare).Add(-generationOverlap)
+			hole.before.captureTime = time.Time{}
+		}
+		q.holes, q.holdTime = append(q.holes, hole), now+maxEventHold
 	}
 	if !hasNewest || last.index > q.newest.index {
 		q.newest = last

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 func TestEventIsDeliveredOnceUntilItsIDIsReused(t *testing.T) {
@@ -28,4 +30,13 @@ func TestEventsAreDeliveredInOrderOfProgramTime(t *testing.T) {
 	assert.Equal(t, []string{"b", "d"}, ids)
 	queue.release(0, math.MaxInt64)
 	assert.Equal(t, []string{"b", "d", "a", "c"}, ids)
+}
+
+func TestHoleAcrossGenerationsCoversTheirOverlap(t *testing.T) {
+	queue := eventQueue{deliver: func(TimedEvent) {}}
+	last, first := entryPosition{50, time.Unix(100, 0)}, entryPosition{media.FirstIndex(1) + 2, time.Unix(99, 0)}
+	queue.observeEntries(0, last, last)
+	queue.observeEntries(0, first, first)
+	assert.Less(t, queue.holes[0].after.captureTime.Unix(), int64(98), "the new generation's first entries precede both")
+	assert.Zero(t, queue.holes[0].before.captureTime, "the old generation's last entries follow both")
 }

@@ -225,6 +225,7 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		body, _ = json.Marshal(e.buildSession())
 	case path[0] == "events":
 		if e.show.lacksPastEvents.Load() || e.isCutOff.Load() {
+			time.Sleep(3 * time.Second)
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
@@ -327,7 +328,9 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		_, _ = writer.Write(data)
 		writer.(http.Flusher).Flush()
 	}
+	wasCutOff := false
 	sendStatus := func() {
+		wasCutOff = wasCutOff || e.isCutOff.Load()
 		status := push.Status{ServerTime: time.Now(), Degraded: e.isCutOff.Load() || e.partDelay.Load() > 0, Isolated: e.isCutOff.Load(), Available: 0xff}
 		if e.isAudioOnly.Load() {
 			status.Degraded, status.Available = true, media.TrackSet(0).With(media.TrackAudio)
@@ -362,6 +365,10 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		index = e.findNewestIndex() - mockWindow
 	}
 	for hasMoved, wasReduced := false, false; e.waitForPart(ctx, index, sendStatus); index++ {
+		if oldest := e.findNewestIndex() - mockWindow; wasCutOff && index < oldest {
+			send(push.Gap{Track: media.TrackIndex, From: index, To: oldest, Cause: push.CauseUpstream})
+			index = oldest
+		}
 		if e.show.lastIndex != 0 && index > e.show.lastIndex {
 			send(push.End{Reason: push.EndOfShow})
 			return

@@ -269,8 +269,7 @@ func (r *hlsReader) addEvents(now time.Duration) {
 	if viewer.lastAudio.End == 0 {
 		return
 	}
-	viewer.hasLastEntry = r.playlist.Ended
-	viewer.events.observeEntries(now, entryPosition{first.Index, first.CaptureTime}, entryPosition{last.Index, last.CaptureTime})
+	viewer.observeEntries(now, r.stream, entryPosition{first.Index, first.CaptureTime}, entryPosition{last.Index, last.CaptureTime}, r.playlist.Ended)
 	for _, event := range r.playlist.Events {
 		captured := viewer.clock.ToLocal(event.CaptureTime)
 		eventTime := viewer.lastAudio.Start + captured - viewer.lastAudio.Captured

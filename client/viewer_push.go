@@ -116,9 +116,9 @@ func (r *pushReader) handleEntry(now time.Duration) {
 	stream.nextEntry = max(stream.nextEntry, entry.Index+1)
 	captured := viewer.clock.ToLocal(entry.CaptureTime)
 	if entry.Index >= viewer.nextEntry {
-		viewer.nextEntry, viewer.hasLastEntry = entry.Index+1, entry.EndOfShow
+		viewer.nextEntry = entry.Index + 1
 		position := entryPosition{entry.Index, entry.CaptureTime}
-		viewer.events.observeEntries(now, position, position)
+		viewer.observeEntries(now, stream, position, position, entry.EndOfShow)
 		if len(entry.Configs) > 0 {
 			viewer.bitrates = [media.TrackCount]int{}
 			for _, config := range entry.Configs {

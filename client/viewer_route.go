@@ -23,6 +23,8 @@ type viewerRoute struct {
 	// audioEdgeURL delivered the last audio part, and an edge last sent audio or its state at acceptTime.
 	audioEdgeURL string
 	acceptTime   time.Duration
+	// entryEdgeURL delivered the newest entry or the show's end, so it is not cut off from the replicas.
+	entryEdgeURL string
 }
 
 // isRejectionFinal reports whether the viewing ends because the edge at edgeURL has rejected a request.

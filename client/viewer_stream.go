@@ -216,9 +216,8 @@ func (v *Viewer) handleStreamEnd(now time.Duration, stream *viewerStream, err er
 	case errors.Is(err, ErrViewerUnauthorized) && v.route.isRejectionFinal(now, stream.edge.URL):
 		v.stop(err)
 	case errors.Is(err, errShowEnded) && stream.audio && stream.role != roleRetired:
-		// The origin confirms an end, so that of a hedge counts. Its edge is the one that can read missed events.
-		v.route.moveTo(stream.edge)
-		v.observeShowEnd(now)
+		// The origin confirms an end, so that of a hedge counts.
+		v.observeShowEnd(now, stream)
 	case stream.role != roleActive:
 	case stream.audio || stream.edge.URL != v.route.edge.URL:
 		v.handleEdgeFailure(now, stream.edge)

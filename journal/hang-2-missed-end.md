@@ -8,7 +8,7 @@
 
 **Fix.** An edge without live media asks the origin or the replicas for the show's state, with the call that the API uses. A show that has ended or stopped at its origin does not count toward the node's health. A confirmed end closes push streams and makes playlists answer 410. It is not used while the last entry is young enough to arrive, because that may hold the last events.
 
-The clients tester, a model, then found that a viewer at a cut-off edge ignored the end that its hedges got, and never returned. Both players now accept it, and move to that edge for the last events.
+The clients tester, a model, then found that a viewer at a cut-off edge ignored the end that its hedges got, and never returned. Both players now accept it, and ask that edge for the last events.
 
 **Alternatives and limits.** Keeping the last entry at the relays would not cover a closed generation or a restart. While a channel has no quorum, its stalled show still counts against the node.
 

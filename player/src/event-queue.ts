@@ -1,7 +1,7 @@
 // client/viewer_events.go and client/viewer_event_recovery.go follow the same rules. Times are in ms.
 import { addJitter } from "./failover.js";
 import { decodeBase64 } from "./fmp4.js";
-import { decodeEventData, type EventPage, type TimedEvent } from "./protocol.js";
+import { decodeEventData, type EventPage, GENERATION_SIZE, type TimedEvent } from "./protocol.js";
 import { StatusError } from "./stream.js";
 
 /** Longer than any playlist lists an event or any reconnect repeats one, and shorter than an ID is reserved. */
@@ -9,16 +9,20 @@ const EVENT_MEMORY = 60_000;
 /** How far back an edge returns events. */
 export const MAX_EVENT_AGE = 300_000;
 /** How long the events after a hole wait for the next page of its events. */
-const MAX_EVENT_HOLD = 2500;
+const MAX_EVENT_HOLD = 6000;
+/** Covers the frames that a host sends again in a new generation. */
+const GENERATION_OVERLAP = 5000;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETRY_DELAY = 5000;
+
+const getGeneration = (index: number) => Math.floor(index / GENERATION_SIZE);
 
 export interface EntryPosition {
   index: number;
   captureTime: number;
 }
 
-/** The entries between two indexes, which the player has not received. toTime is Infinity at the end of a show. */
+/** The entries between two indexes, which the player has not received. toTime is Infinity if any entry until now may be among them. */
 interface Hole {
   afterIndex: number;
   beforeIndex: number;
@@ -48,10 +52,12 @@ export class EventQueue {
     return this.#holes.length > 0 && performance.now() < this.#holdTime;
   }
 
-  /** Precedes the add of the events of the consecutive entries from first to last. */
-  observeEntries(first: EntryPosition, last: EntryPosition, endsShow: boolean): void {
+  /** Precedes the add of the events of the consecutive entries from first to last. Reports whether last is new. */
+  observeEntries(first: EntryPosition, last: EntryPosition, endsShow: boolean): boolean {
     this.#addHole(first);
-    if (last.index >= (this.#newest?.index ?? 0)) [this.#newest, this.#hasLastEntry] = [last, endsShow];
+    const isNew = last.index > (this.#newest?.index ?? -1);
+    if (isNew) [this.#newest, this.#hasLastEntry] = [last, endsShow];
+    return isNew;
   }
 
   /** Records that no further entry of the show will arrive. The player may have missed the last ones. */
@@ -63,11 +69,14 @@ export class EventQueue {
   #addHole(before: EntryPosition): void {
     if (!this.#newest || before.index <= this.#newest.index + 1) return;
     const now = performance.now();
+    const spansGenerations = getGeneration(before.index) !== getGeneration(this.#newest.index) && before.index !== Infinity;
+    const { captureTime } = this.#newest;
+    const fromTime = spansGenerations ? Math.min(captureTime, before.captureTime) - GENERATION_OVERLAP : captureTime;
     this.#holes.push({
       afterIndex: this.#newest.index,
       beforeIndex: before.index,
-      fromMicroseconds: Math.floor(this.#newest.captureTime * 1000),
-      toTime: before.captureTime,
+      fromMicroseconds: Math.floor(fromTime * 1000),
+      toTime: spansGenerations ? Infinity : before.captureTime,
       expiryTime: now + MAX_EVENT_AGE,
     });
     this.#holdTime = now + MAX_EVENT_HOLD;

@@ -265,7 +265,7 @@ export class Player {
     const now = performance.now();
     this.#viewer?.update(now);
     const [status, source] = [this.status, this.#source];
-    const { edgeUrl } = status;
+    const edgeUrl = this.#viewer?.entryEdgeUrl;
     if (source && edgeUrl) this.#events.recover((query) => fetchEventPage(source, edgeUrl, query));
     if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
     this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;

@@ -57,6 +57,9 @@ export interface TimedEvent {
   data: unknown;
 }
 
+/** The distance between the first indexes of two generations. */
+export const GENERATION_SIZE = 2 ** 32;
+
 /** The body of GET events. */
 export interface EventPage {
   events: { index: number; id: string; type: string; program_time_us: number; data: string | null }[];

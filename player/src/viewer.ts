@@ -10,6 +10,7 @@ import type { AudioPart, Part, Playout } from "./playout.js";
 import {
   type Edge,
   formatChannelUrl,
+  GENERATION_SIZE,
   type Session,
   type SessionTrack,
   TRACK_AUDIO,
@@ -48,7 +49,6 @@ const AVAILABILITY_REFRESH_INTERVAL = 1500;
 const FALLBACK_TIMEOUT = 2500;
 /** How far back an edge has the entries, and so the events, that a previous viewing did not receive. */
 const MAX_RESUME_PARTS = 25;
-const GENERATION_SIZE = 2 ** 32;
 
 /** "push" uses one response for audio and one for video, and "push-single" one for both. */
 export type Protocol = "push" | "push-single" | "hls";
@@ -83,6 +83,8 @@ export class Viewer implements RouterHost {
   audioResumeTime: number;
   available = 0;
   degraded = false;
+  /** The edge that delivered the newest entry or the show's end, so it is not cut off from the replicas. */
+  entryEdgeUrl: string;
 
   readonly #options: ViewerOptions;
   readonly #position: VideoPosition;
@@ -117,7 +119,7 @@ export class Viewer implements RouterHost {
     this.nextAudio = Math.max(this.nextVideo, index - JOIN_AUDIO_PARTS);
     this.#firstAudio = this.nextAudio;
     if (options.resumeIndex >= index - MAX_RESUME_PARTS) this.nextAudio = Math.min(this.nextAudio, options.resumeIndex);
-    this.#audioEdgeUrl = session.edge.url;
+    this.#audioEdgeUrl = this.entryEdgeUrl = session.edge.url;
     this.#listed = { segment, part };
     this.audioResumeTime = performance.now();
     this.audioTime = this.timelyAudioTime = this.audioResumeTime + 2 * source.clock.roundTrip;
@@ -210,9 +212,9 @@ export class Viewer implements RouterHost {
       if (stream.controller.signal.aborted) return;
       const status = reason instanceof StatusError ? reason.status : 0;
       if (status === 404 && stream.role === "active") this.#trackChange ??= { index: this.nextAudio, time: performance.now() };
-      // The origin confirms an end, so that of a hedge counts. Its edge is the one that can read missed events.
+      // The origin confirms an end, so that of a hedge counts.
       const hasEnded = status === 410 && stream.hasAudio && stream.role !== "retired";
-      if (hasEnded) this.router.edge = edge;
+      if (hasEnded) this.entryEdgeUrl = edge.url;
       if (hasEnded || (status === 401 && this.#isRejectionFinal(edge.url, token))) this.#options.onEnd(reason);
       else this.router.handleFailure(performance.now(), stream);
     };
@@ -284,7 +286,7 @@ export class Viewer implements RouterHost {
       },
       onKeyframe: (index) => this.#position.observeKeyframe(index),
       onEntries: (first, last, endsShow, listed) => {
-        events.observeEntries(first, last, endsShow);
+        if (events.observeEntries(first, last, endsShow)) this.entryEdgeUrl = stream.edge.url;
         for (const event of listed) events.add(event);
       },
       onAudio: (part, transfer = { byteCount: Infinity, duration: 0 }) => {

@@ -16,3 +16,17 @@ test("events are released in order of program time", () => {
   const releaseIds = (until: number): string => [...queue.release(until)].map(({ id }) => id).join("");
   assert.deepEqual([releaseIds(200), releaseIds(Infinity)], ["bd", "ac"]);
 });
+
+test("a hole across generations covers their overlap", async () => {
+  const [queue, queries] = [new EventQueue(), [] as string[]];
+  for (const position of [
+    { index: 50, captureTime: 100_000 },
+    { index: 2 ** 32 + 2, captureTime: 99_000 },
+  ])
+    queue.observeEntries(position, position, false);
+  await queue.recover(async (query) => {
+    queries.push(query);
+    return { events: [] };
+  });
+  assert.deepEqual(queries, ["from_us=94000000"]);
+});

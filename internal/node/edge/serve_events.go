@@ -18,10 +18,12 @@ import (
 // longer, so the node reads them from the replicas, in blocks that its viewers share.
 
 const (
-	// minEventReadInterval follows a read that failed or may be repeated. With
+	// minEventReadInterval separates two reads of a block. With
 	// maxConcurrentEventReads it bounds the load on regional nodes.
 	minEventReadInterval    = 200 * time.Millisecond
 	maxConcurrentEventReads = 16
+	// eventReadTimeout exceeds requestTimeout, so a read that waits for a lost replica serves the viewer's retry.
+	eventReadTimeout = 8 * time.Second
 )
 
 var (
@@ -52,14 +54,30 @@ type eventBlock struct {
 	entries []media.IndexEntry
 	// Every entry that was captured before savedUntil had been saved when the read began.
 	savedUntil time.Time
+	// isReading is true while a read is in progress, and for minEventReadInterval after it.
+	isReading bool
 }
 
 // eventCache has the blocks that a channel's viewers have asked for.
 type eventCache struct {
-	mutex sync.Mutex // guards the fields below
+	mutex sync.Mutex // guards blocks
 	// blocks are keyed by their start in Unix seconds.
-	blocks    map[int64]eventBlock
-	isReading bool
+	blocks map[int64]eventBlock
+}
+
+// update applies change to the block at start.
+func (c *eventCache) update(start time.Time, change func(*eventBlock)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	block, found := c.blocks[start.Unix()]
+	if c.blocks == nil {
+		c.blocks = map[int64]eventBlock{}
+	} else if !found {
+		oldestStart := start.Add(-push.MaxEventAge - 2*ingest.EventBlockDuration).Unix()
+		maps.DeleteFunc(c.blocks, func(blockStart int64, _ eventBlock) bool { return blockStart < oldestStart })
+	}
+	change(&block)
+	c.blocks[start.Unix()] = block
 }
 
 func (c *eventCache) getBlock(start time.Time) eventBlock {
@@ -68,40 +86,29 @@ func (c *eventCache) getBlock(start time.Time) eventBlock {
 	return c.blocks[start.Unix()]
 }
 
-// requireEventBlock reads the block at start, unless a read is in progress. The end of either wakes the exchanges.
+// requireEventBlock reads the block at start, unless a read of it is in progress. The end of either wakes the exchanges.
 func (c *channel) requireEventBlock(start, savedUntil time.Time) {
-	c.events.mutex.Lock()
-	defer c.events.mutex.Unlock()
-	if !c.events.isReading {
-		c.events.isReading = true
-		go c.readEventBlock(start, savedUntil)
-	}
+	c.events.update(start, func(block *eventBlock) {
+		if !block.isReading {
+			block.isReading = true
+			go c.readEventBlock(start, savedUntil)
+		}
+	})
 }
 
 func (c *channel) readEventBlock(start, savedUntil time.Time) {
-	s, cache := c.service, &c.events
+	s := c.service
 	s.eventReadSemaphore <- struct{}{}
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), eventReadTimeout)
 	entries, err := s.listEventEntries(ctx, s.env, c.id, start)
 	cancel()
 	<-s.eventReadSemaphore
 	if err == nil {
-		oldestStart := s.now().Add(-push.MaxEventAge - 2*ingest.EventBlockDuration).Unix()
-		cache.mutex.Lock()
-		if cache.blocks == nil {
-			cache.blocks = map[int64]eventBlock{}
-		}
-		maps.DeleteFunc(cache.blocks, func(blockStart int64, _ eventBlock) bool { return blockStart < oldestStart })
-		cache.blocks[start.Unix()] = eventBlock{entries, savedUntil}
-		cache.mutex.Unlock()
-	}
-	if err != nil || savedUntil.Before(start.Add(ingest.EventBlockDuration)) {
+		c.events.update(start, func(block *eventBlock) { block.entries, block.savedUntil = entries, savedUntil })
 		c.signal.Broadcast(1 << media.TrackIndex)
-		time.Sleep(minEventReadInterval)
 	}
-	cache.mutex.Lock()
-	cache.isReading = false
-	cache.mutex.Unlock()
+	time.Sleep(minEventReadInterval)
+	c.events.update(start, func(block *eventBlock) { block.isReading = false })
 	c.signal.Broadcast(1 << media.TrackIndex)
 }
 
