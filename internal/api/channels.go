@@ -26,6 +26,8 @@ const (
 	announcementTimeout = time.Second
 	// refreshTimeout bounds the wait for the registry in requests that can do without it.
 	refreshTimeout = 2 * time.Second
+	// electionTimeout exceeds the 6 s for which one confirmation keeps a directory current.
+	electionTimeout = 7 * time.Second
 	// firstContactTimeout bounds the wait for links to the candidates for a channel's replicas.
 	firstContactTimeout = 2 * time.Second
 	linkPollInterval    = 10 * time.Millisecond
@@ -248,10 +250,13 @@ func (s *Server) requireCurrentDirectory(next httpjson.HandlerFunc) httpjson.Han
 	}
 }
 
-// confirmDirectory is refreshDirectory, but tolerates an election, during which the copy is still current.
+// confirmDirectory is refreshDirectory, but waits out an election while the copy is current. A copy
+// that is still current after electionTimeout has been confirmed since the call, through another node.
 func (s *Server) confirmDirectory(ctx context.Context) error {
-	if err := s.refreshDirectory(ctx); err != nil && !s.env.Directory.IsCurrent() {
-		return err
+	for startedAt := time.Now(); time.Since(startedAt) < electionTimeout; {
+		if err := s.refreshDirectory(ctx); err == nil || ctx.Err() != nil || !s.env.Directory.IsCurrent() {
+			return err
+		}
 	}
 	return nil
 }

@@ -137,3 +137,12 @@ func TestStaleNodeServesMediaOnlyIfTheReplicasConfirmTheChannel(t *testing.T) {
 		require.Contains(t, string(f.requireStatus(http.StatusServiceUnavailable, "stale", request, "{}")), "has confirmed the record")
 	}
 }
+
+func TestReadAfterACutDoesNotTrustAnEarlierConfirmation(t *testing.T) {
+	f := startRegistryFixture(t)
+	f.requireStatus(http.StatusOK, "stale", "GET /v1/channels/ch0", "")
+	f.requireStatus(http.StatusOK, "a", "PATCH /v1/channels/ch0", `{"priority":7}`)
+	f.Stop("registry")
+	f.Node("stale").Directory.SetCurrentFor(6 * time.Second)
+	f.requireStatus(http.StatusServiceUnavailable, "stale", "GET /v1/channels/ch0", "")
+}
