@@ -16,6 +16,6 @@ A scan of the index stopped at the first entry at or after `to`, which hid every
 
 An origin now lets that time decrease, but only as far as its monotonic clock shows that the wall clock had run ahead. Without that bound, a clock that falls behind would expire the channel's whole history on a replica that copied the entries later. A replica expires everything before its last expired entry. It also tells a reader where the time decreased or stood still, and the scan continues there. Scanning every range to the end of the log was rejected for its cost.
 
-**Still open.** An origin whose process started while the clock was ahead cannot tell the correction from an error, and its parts expire late by that step.
+**Still open.** An origin whose process did not see the step ahead cannot tell the correction from an error, and its parts expire late by that step. A first version trusted such a process, which would have expired parts early after a start with a clock behind. `TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime` is an expected failure.
 
 **Tests.** `TestPartsAfterATransientClockStepExpireOnTime`, `TestClockThatFallsBehindExpiresNoPart`, `TestScanFindsEntriesAfterAClockStep`.

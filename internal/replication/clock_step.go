@@ -1,7 +1,13 @@
 package replication
 
-// clampedRunLength is the number of entries, about 2 s, with the same Record.Time that shows a clock behind that time.
-const clampedRunLength = 10
+import "time"
+
+const (
+	// clampedRunLength is the number of entries, about 2 s, with the same Record.Time that shows a clock behind that time.
+	clampedRunLength = 10
+	// maxClockSkew is how far another origin's readings of cluster time may be ahead of this node's.
+	maxClockSkew = time.Second
+)
 
 // IndexSpan is the indexes from First to before Next.
 type IndexSpan struct {
@@ -9,17 +15,19 @@ type IndexSpan struct {
 	Next  uint64 `json:"next"`
 }
 
-// ObserveTime takes a reading of the clock that gives Record.Time. Only the first of a process counts.
+// ObserveTime takes a reading of the clock that gives Record.Time.
 func (m *Machine) ObserveTime(unixMilliseconds int64) {
-	if m.clockOffset == 0 {
+	if m.maxClockReading = max(m.maxClockReading, unixMilliseconds); m.clockOffset == 0 {
 		m.clockOffset = unixMilliseconds - m.now.Milliseconds()
 	}
 }
 
 // selectEntryTime returns the Record.Time of an entry that follows one of lastTime. A clock that falls behind
-// must not make parts expire early, so the time decreases only as far as the clock had moved ahead of the monotonic one.
+// must not make parts expire early, so the time decreases only as far as this process saw the clock move ahead of the monotonic one.
 func (m *Machine) selectEntryTime(reading, lastTime int64) int64 {
-	m.ObserveTime(reading)
+	if m.ObserveTime(reading); lastTime > m.maxClockReading+maxClockSkew.Milliseconds() {
+		return lastTime
+	}
 	return max(reading, min(lastTime, m.clockOffset+m.now.Milliseconds()))
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/knownbug"
 )
 
 func TestPartsAfterATransientClockStepExpireOnTime(t *testing.T) {
@@ -28,4 +30,34 @@ func TestClockThatFallsBehindExpiresNoPart(t *testing.T) {
 	follower.Expire(cutoff)
 	require.Equal(t, first, s.getStatus("b").FirstIndex)
 	require.Equal(t, []IndexSpan{{stepIndex - 1, s.getStatus("b").Top.Index + LiveWindow}}, follower.FindClockSteps(simulatedStream, first))
+}
+
+// restartOriginWithOffset makes a the origin again, in a process that has read only a clock with this error.
+func (s *simulation) restartOriginWithOffset(t *testing.T, offset time.Duration) {
+	s.findNode("a").wallOffset = offset
+	s.findNode("a").crash(time.Millisecond)
+	s.advance(2 * time.Second)
+	s.findOrigin().machine.HandOver(simulatedStream, "a")
+	s.advance(2 * time.Second)
+	require.True(t, s.getStatus("a").Leading)
+}
+
+func TestOriginThatStartsWithAClockBehindExpiresNoPart(t *testing.T) {
+	s := startQuietStream(t)
+	before := s.getStatus("b")
+	s.restartOriginWithOffset(t, -2*time.Hour)
+	s.findNode("b").machine.Expire(before.Top.Time - time.Hour.Milliseconds())
+	require.Equal(t, before.FirstIndex, s.getStatus("b").FirstIndex)
+}
+
+func TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-12", func(t *testing.T) {
+		s := startQuietStream(t)
+		startedAt := s.getStatus("a").Top.Time
+		s.restartOriginWithOffset(t, 24*time.Hour)
+		s.findNode("a").wallOffset = 0
+		s.advance(2 * time.Second)
+		s.findNode("a").machine.Expire(startedAt + time.Hour.Milliseconds())
+		require.Equal(t, s.getStatus("a").Top.Index+1, s.getStatus("a").FirstIndex)
+	})
 }

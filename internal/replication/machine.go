@@ -45,8 +45,8 @@ type Machine struct {
 	now, timersDueAt time.Duration
 	// process is random for each start of the node.
 	process uint64
-	// clockOffset is the first reading of the wall clock less now, in milliseconds, or 0.
-	clockOffset int64
+	// clockOffset is the first reading of the wall clock less now, and maxClockReading the highest, in milliseconds.
+	clockOffset, maxClockReading int64
 	loadState
 	moveLimits
 	// deferredBytes is the size of the deferred parts of all origins.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/store"
 )
@@ -279,4 +280,21 @@ func TestGenerationsInheritTheLastSession(t *testing.T) {
 		require.Equal(t, media.FirstIndex(generation), f.acquire("a").NextIndex())
 		require.EqualValues(t, 42, f.getChannel().PreviousSession)
 	}
+}
+
+// Recordings and the check of event IDs need this scan.
+func TestScanSucceedsAfterASiteLossAndARestart(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-8", func(t *testing.T) {
+		f := newFixture(t, nil, "a", "b", "c", "d")
+		origin := f.acquire("a")
+		f.publish(origin, 5)
+		f.cluster.Stop("c")
+		f.restart("b")
+		origin.Append(buildEntry(origin, origin.NextIndex()))
+		<-origin.Done()
+		f.lengthenSilence("a", "c")
+		f.lengthenSilence("b", "c")
+		f.publish(f.acquire("a"), 5)
+		require.NoError(t, f.getScanError())
+	})
 }
