@@ -70,7 +70,8 @@ type PublisherOptions struct {
 
 	// OnAcknowledgement reports each frame's outcome. A saved part can include
 	// frames that were reported as discarded while its acknowledgement was
-	// delayed. Callbacks are serialised and must not block.
+	// delayed. Callbacks are serialised and must not block. They may call
+	// WriteFrame, but not Close, Finish or Flush.
 	OnAcknowledgement func(Acknowledgement)
 	// OnOrigin reports the URL of each origin to which the publisher starts sending.
 	OnOrigin func(url string)
@@ -115,13 +116,17 @@ type Publisher struct {
 	// drained is closed when Finish has nothing left to wait for.
 	drained chan struct{}
 
-	callbackMutex sync.Mutex // guards isClosed
-	isClosed      bool
+	// callbackMutex serialises the callbacks, which only workers run.
+	callbackMutex sync.Mutex
+	// hasDiscards wakes reportDiscards.
+	hasDiscards chan struct{}
 
 	mutex   sync.Mutex // guards the fields below and all links
 	backlog backlog
-	batcher batcher
-	lags    lagEstimator
+	// discards are the outcomes that WriteFrame has caused and that are not yet reported.
+	discards []Acknowledgement
+	batcher  batcher
+	lags     lagEstimator
 	// flushTimer runs flushFrames.
 	flushTimer *time.Timer
 	clock      clockEstimator
@@ -168,12 +173,13 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{Control: bbr.Select}).DialContext
 	}
-	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{})}
+	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{}), hasDiscards: make(chan struct{}, 1)}
 	p.originHeardAt = p.startTime.Add(firstOriginDelay)
 	p.backlog.maxBytes = cmp.Or(options.MaxBacklogBytes, defaultMaxBacklogBytes)
 	p.flushTimer = time.AfterFunc(flushDelay, p.flushFrames)
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.workers.Go(p.maintainLinks)
+	p.workers.Go(p.reportDiscards)
 	return p, nil
 }
 
@@ -204,10 +210,32 @@ func (p *Publisher) WriteFrame(frame HostFrame) error {
 		queued.capturedAt -= p.options.Now().Sub(frame.CaptureTime)
 	}
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	discarded, err := p.queueFrame(queued)
-	p.mutex.Unlock()
-	p.reportAcknowledgements(discarded)
+	if len(discarded) > 0 {
+		p.discards = append(p.discards, discarded...)
+		select {
+		case p.hasDiscards <- struct{}{}:
+		default:
+		}
+	}
 	return err
+}
+
+// reportDiscards runs the callbacks for WriteFrame, whose caller may be a callback or hold a lock that one needs.
+func (p *Publisher) reportDiscards() {
+	for isRunning := true; isRunning; {
+		select {
+		case <-p.hasDiscards:
+		case <-p.ctx.Done():
+			isRunning = false
+		}
+		p.mutex.Lock()
+		discards := p.discards
+		p.discards = nil
+		p.mutex.Unlock()
+		p.reportAcknowledgements(discards)
+	}
 }
 
 func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, err error) {
@@ -306,8 +334,6 @@ func (p *Publisher) Close() {
 	p.cancel(ErrPublisherClosed)
 	p.workers.Wait()
 	p.flushTimer.Stop()
-	// WriteFrame runs callbacks on its caller's goroutine, which is no worker.
-	p.runCallback(func() { p.isClosed = true })
 }
 
 // Reconnect closes every connection, as an application does after a change of
@@ -353,7 +379,5 @@ func (p *Publisher) reportAcknowledgements(acknowledgements []Acknowledgement) {
 func (p *Publisher) runCallback(callback func()) {
 	p.callbackMutex.Lock()
 	defer p.callbackMutex.Unlock()
-	if !p.isClosed {
-		callback()
-	}
+	callback()
 }

@@ -34,6 +34,10 @@ type trackQueue struct {
 	savedCount, discardedCount uint64
 	// savedUntil is the writtenAt of the newest saved frame.
 	savedUntil time.Duration
+	// savedOffset is that frame's capturedAt minus its decode time, and savedGeneration that of its part.
+	savedOffset     time.Duration
+	savedGeneration uint32
+	savedConfig     *TrackConfig
 }
 
 // end returns the number of the next frame to be written.
@@ -80,7 +84,10 @@ func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowl
 		b.bytes -= len(frame.Data)
 		frame.Data = nil
 		if acknowledgement.Saved {
-			queue.savedCount, queue.savedUntil = queue.savedCount+1, max(queue.savedUntil, frame.writtenAt)
+			if queue.savedCount++; frame.writtenAt >= queue.savedUntil {
+				queue.savedUntil, queue.savedOffset, queue.savedConfig = frame.writtenAt, frame.capturedAt-frame.DecodeTime, frame.config
+				queue.savedGeneration = media.GenerationOf(acknowledgement.PartIndex)
+			}
 		} else {
 			queue.discardedCount++
 		}

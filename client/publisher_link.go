@@ -197,12 +197,16 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane) []byte {
 	if lane == publish.LaneControl {
 		buffer = link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), cmp.Or(p.finish, p.flushRequest))
-		if len(buffer) >= maxBatchSize {
+		if pacer := &link.control.pacer; pacer.isFull() && pacer.sentAt.IsZero() {
+			pacer.sentAt = time.Now()
+			p.sendPing(link, pacer.sentAt)
+		}
+		if len(buffer) >= maxBatchSize || link.control.isDeferring {
 			link.controlBackloggedAt, link.window.size = time.Now(), min(link.window.size, maxBatchSize)
 		}
 		return buffer
 	}
-	if link.pongSentAt.Before(link.controlBackloggedAt) {
+	if link.control.isDeferring || link.pongSentAt.Before(link.controlBackloggedAt) {
 		// Live audio is at the end of that backlog, and video would take half of a slow uplink.
 		return buffer
 	}

@@ -14,6 +14,8 @@ const (
 	// maintenanceInterval is also the ping interval of the link to the origin.
 	maintenanceInterval = 250 * time.Millisecond
 	standbyPingInterval = 2 * time.Second
+	// videoPingInterval applies to the video lane of the link to the origin.
+	videoPingInterval = 500 * time.Millisecond
 	// claimAllDelay is how long an origin is silent or absent before the
 	// publisher asks the other replicas to take over.
 	claimAllDelay = 750 * time.Millisecond
@@ -110,7 +112,7 @@ func (p *Publisher) reportStandbys() {
 
 func (p *Publisher) sendPing(link *nodeLink, now time.Time) {
 	link.enqueue(publish.LaneControl, publish.Ping{Value: uint64(now.Sub(p.startTime))})
-	if now.Sub(link.videoPingedAt) >= standbyPingInterval {
+	if elapsed := now.Sub(link.videoPingedAt); elapsed >= standbyPingInterval || link == p.active && elapsed >= videoPingInterval {
 		if link.videoPingedAt = now; link.videoAwaitingSince.IsZero() {
 			link.videoAwaitingSince = now
 		}
@@ -177,7 +179,7 @@ func (p *Publisher) selectOrigin() {
 	if p.term = start.Term; p.hasChangedGeneration {
 		start.FirstUnacknowledged[media.TrackIndex] = 1
 	}
-	origin.control, origin.video = controlSender{}, videoSender{stream: uint64(time.Since(p.startTime))}
+	origin.control, origin.video = controlSender{generation: start.Term.Generation}, videoSender{stream: uint64(time.Since(p.startTime))}
 	origin.window, origin.reportedStandbys = newVideoWindow(origin.window.sent, time.Since(p.startTime)), nil
 	origin.enqueue(publish.LaneControl, start)
 	origin.enqueue(publish.LaneVideo, start)
@@ -205,6 +207,9 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 	}
 	if link.pongSentAt = p.startTime.Add(sentAt); link.roundTrip-link.minRoundTrip > maxQueueDelay {
 		link.queuedAt = now
+	}
+	if link.control.pacer.handlePong(link.pongSentAt, link.roundTrip-link.minRoundTrip) {
+		link.wake(publish.LaneControl)
 	}
 	// The minimum rises slowly, so that it follows a change of route.
 	link.minRoundTrip += time.Millisecond / 2

@@ -16,8 +16,13 @@ const (
 )
 
 // controlSender sends audio frames and the headers of video frames, in the
-// order in which they were written.
+// order in which they were written, except for the headers that it defers.
 type controlSender struct {
+	// generation is that of the origin.
+	generation uint32
+	// isDeferring is true while old headers are unsent.
+	isDeferring bool
+	pacer       resendPacer
 	next        [media.TrackCount]uint64
 	sentConfigs [media.TrackCount]*TrackConfig
 	sentFinish  *publish.Finish
@@ -27,7 +32,7 @@ type controlSender struct {
 // publisher's start minus the session's start, in cluster time.
 func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBase time.Duration, finish *publish.Finish) []byte {
 	for len(buffer) < maxBatchSize {
-		var oldest *queuedFrame
+		var oldest, deferred *queuedFrame
 		for track := range frames.tracks {
 			queue := &frames.tracks[track]
 			frame, number := queue.findUnacknowledged(s.next[track])
@@ -35,14 +40,23 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 			config := queue.config
 			if frame != nil {
 				config = frame.config
-				if oldest == nil || frame.order < oldest.order {
-					oldest = frame
+				candidate := &oldest
+				if s.canDefer(frame, frames) {
+					candidate = &deferred
+				}
+				if *candidate == nil || frame.order < (*candidate).order {
+					*candidate = frame
 				}
 			}
 			if config != s.sentConfigs[track] {
 				s.sentConfigs[track] = config
 				buffer = publish.Append(buffer, publish.Config(*config))
 			}
+		}
+		if s.isDeferring = deferred != nil; s.isDeferring && !s.pacer.isFull() {
+			oldest = deferred
+		} else if s.isDeferring && (oldest == nil || !s.mayOvertake(oldest, frames)) {
+			break
 		}
 		if oldest == nil {
 			if finish != nil && finish != s.sentFinish {
@@ -59,7 +73,10 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 		if !oldest.Track.IsVideo() {
 			message.Data = oldest.Data
 		}
-		buffer = publish.Append(buffer, message)
+		initialSize := len(buffer)
+		if buffer = publish.Append(buffer, message); oldest == deferred {
+			s.pacer.usedBytes += len(buffer) - initialSize
+		}
 		s.next[oldest.Track]++
 	}
 	return buffer

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -84,11 +83,57 @@ func TestVideoWaitsUntilALongResendIsDelivered(t *testing.T) {
 }
 
 func TestAudioDoesNotWaitForTheHeadersOfAVideoBacklog(t *testing.T) {
-	knownbug.ExpectFailure(t, "HANG-7", func(t *testing.T) {
-		const frameCount = 500
-		frames := fillBacklog(frameCount, VideoTrack(0), TrackAudio)
-		frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: frameCount - 1, Saved: true})
-		sent := decodeSentFrames(new(controlSender).appendMessages(nil, frames, 0, nil))
-		require.Less(t, slices.Index(sent, sentFrame{TrackAudio, frameCount - 1}), frameCount/10)
-	})
+	const frameCount = 500
+	frames := fillBacklog(frameCount, VideoTrack(0), TrackAudio)
+	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: frameCount - 1, Saved: true})
+	sent := decodeSentFrames(new(controlSender).appendMessages(nil, frames, 0, nil))
+	require.Contains(t, sent[:min(len(sent), frameCount/10)], sentFrame{TrackAudio, frameCount - 1})
+}
+
+func TestWriteFrameInACallbackDoesNotDeadlock(t *testing.T) {
+	var publisher atomic.Pointer[Publisher]
+	var discardedCount atomic.Int32
+	oversized := HostFrame{Track: TrackAudio, Data: []byte{1, 2}}
+	publisher.Store(newOfflinePublisher(t, PublisherOptions{MaxBacklogBytes: 1, OnAcknowledgement: func(Acknowledgement) {
+		if discardedCount.Add(1) == 1 {
+			assert.NoError(t, publisher.Load().WriteFrame(oversized))
+		}
+	}}))
+	go func() { assert.NoError(t, publisher.Load().WriteFrame(oversized)) }()
+	require.Eventually(t, func() bool { return discardedCount.Load() == 2 }, 20*time.Second, time.Millisecond)
+}
+
+func TestSilentVideoLaneOfTheOriginIsDetectedWithinFourSeconds(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	link := &nodeLink{linkState: linkState{videoPingedAt: start}}
+	publisher := &Publisher{startTime: start, active: link}
+	for link.heardAt = start; !link.isVideoLaneSilent(link.heardAt); link.heardAt = link.heardAt.Add(maintenanceInterval) {
+		require.Less(t, link.heardAt.Sub(start), 4*time.Second)
+		publisher.sendPing(link, link.heardAt)
+		link.awaitingSince = time.Time{}
+	}
+}
+
+func TestDeferredHeadersArePacedAndSentInOrder(t *testing.T) {
+	const frameCount = 2000
+	frames := fillBacklog(frameCount, VideoTrack(0), TrackAudio)
+	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: frameCount - 1, Saved: true, PartIndex: media.FirstIndex(1)})
+	newGeneration := controlSender{generation: 2}
+	require.Equal(t, sentFrame{VideoTrack(0), 0}, decodeSentFrames(newGeneration.appendMessages(nil, frames, 0, nil))[0], "a new generation has no entry for them")
+
+	sender, nextNumber := controlSender{generation: 1}, uint64(0)
+	for nextNumber < frameCount {
+		buffer := sender.appendMessages(nil, frames, 0, nil)
+		require.NotEmpty(t, buffer)
+		require.Less(t, len(buffer), 2*minResendBatch)
+		for _, sent := range decodeSentFrames(buffer) {
+			if sent.track.IsVideo() {
+				require.Equal(t, nextNumber, sent.number)
+				nextNumber++
+			}
+		}
+		require.Empty(t, sender.appendMessages(nil, frames, 0, nil), "the next batch waits for a pong")
+		sender.pacer.sentAt = time.Unix(1, 0)
+		require.True(t, sender.pacer.handlePong(sender.pacer.sentAt, time.Second))
+	}
 }

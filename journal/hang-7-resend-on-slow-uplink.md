@@ -6,8 +6,8 @@
 
 **Fix.** The origin repeats its Route while frames arrive without a Ping. That alone left 15.5 s of silence. The publisher therefore also holds video data until a long resend is delivered, and does not blame the video lane while the control lane's pong is overdue. The silence was then 5.1 s, in one run.
 
-**Open.** Audio still waits for the headers, which can exceed the 2 s of P4. Sending them later needs a change of the protocol.
+Audio then still waited for the headers. The origin needs order only within a track, so headers that are over 4 s older than the newest saved audio now go in batches, one a round trip, and later frames overtake them. A new generation has no entries for them, and gets the original order. The silence is 1.3 s, in two runs.
 
-**Cost.** After a resend of over 32 KiB, video starts one ping later.
+**Cost.** Video data waits until the old headers are sent, and their renditions resume at a keyframe.
 
-**Tests.** `TestOriginAnswersWhilePingsWaitBehindAResend`, `TestVideoWaitsUntilALongResendIsDelivered`. Expected to fail: `TestAudioDoesNotWaitForTheHeadersOfAVideoBacklog`.
+**Tests.** `TestOriginAnswersWhilePingsWaitBehindAResend`, `TestVideoWaitsUntilALongResendIsDelivered`, `TestAudioDoesNotWaitForTheHeadersOfAVideoBacklog`, `TestDeferredHeadersArePacedAndSentInOrder`.

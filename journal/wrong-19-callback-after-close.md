@@ -4,7 +4,7 @@
 
 **Cause.** `WriteFrame` reports discards on its caller's goroutine, for which `Close` did not wait.
 
-**Fix.** `Close` takes the callbacks' mutex and disables them.
+**Fix.** A worker, for which `Close` waits, reports those discards.
 
 **Cost.** No callback may call `Close` itself. That already blocked in all other callbacks.
 

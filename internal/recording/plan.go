@@ -68,6 +68,7 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		}
 		records = append(records, record)
 	}
+	removeRepeatedEvents(records)
 	records = trimAfter(records, selection.To)
 	export.selectTracks(records)
 	records, err := export.trimHolds(ctx, records)

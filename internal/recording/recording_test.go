@@ -210,3 +210,40 @@ func TestSlateKeepsTheReorderDelayOfTheVideo(t *testing.T) {
 		require.EqualValues(t, 6000, parts[index].Tracks[0].Samples[0].PTSOffset)
 	}
 }
+
+// startGeneration moves the records from index on, without video, to generation 1 and delay later.
+func (s *memoryStore) startGeneration(index uint64, delay time.Duration) {
+	for _, record := range s.records[index:] {
+		record.Entry.Index += media.FirstIndex(1) - index
+		record.Entry.CaptureTime = record.Entry.CaptureTime.Add(delay)
+	}
+}
+
+func (s *memoryStore) addEvent(index int, id string, sinceStart time.Duration) {
+	entry := &s.records[index].Entry
+	entry.Events = append(entry.Events, media.Event{ID: id, Type: "bid", Time: entry.Start + sinceStart})
+}
+
+func TestEventThatALaterGenerationRepeatsIsExportedOnce(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{time.Second: 1, 6 * time.Minute: 2} {
+		store := newMemoryStore(t)
+		store.addEvent(5, "bid", 0)
+		store.addEvent(12, "bid", 0)
+		store.startGeneration(10, delay)
+		_, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
+		require.Len(t, manifest.Events, expectedCount)
+		require.Equal(t, store.records[12].Entry.CaptureTime, manifest.Events[expectedCount-1].Time)
+	}
+}
+
+func TestEventOffsetLeavesOutTheTimeOffAir(t *testing.T) {
+	store := newMemoryStore(t)
+	store.addEvent(10, "before", -3500*time.Millisecond)
+	store.addEvent(10, "during", -time.Second)
+	store.addEvent(11, "after", -100*time.Millisecond)
+	store.startGeneration(10, 3*time.Second)
+	_, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
+	for index, expected := range []float64{1.5, 2, 2.1} {
+		require.InDelta(t, expected, manifest.Events[index].Offset, 0.001, manifest.Events[index].ID)
+	}
+}

@@ -153,7 +153,7 @@ func (w *fileWriter) appendEntry(index int) error {
 		w.addOffAirGaps(record)
 	}
 	for _, event := range entry.Events {
-		offset := max(event.Time+record.shift, 0)
+		offset := findEventOffset(w.records, index, event)
 		exported := Event{ID: event.ID, Type: event.Type, Time: getEventTime(entry, event).UTC(), Offset: offset.Seconds(), Data: event.Data}
 		message, err := json.Marshal(exported)
 		if err != nil {

@@ -86,6 +86,8 @@ type Cutter struct {
 	events  []queuedEvent
 	// showStartedAt is zero if the latest show started before the tail.
 	showStartedAt time.Time
+	// continuedAt is the capture time of the generation's first entry, if that may continue a show.
+	continuedAt time.Time
 	// session is nil until a host connects or the tail names one.
 	session *session
 	// resumedAt is when a session of an earlier generation arrived in this one, or

@@ -38,6 +38,11 @@ func (c *Cutter) AddEvent(event media.Event, addedAt time.Time) error {
 	return nil
 }
 
+// PrecedesGeneration reports whether only an earlier generation's entries can tell if the current show was live at addedAt.
+func (c *Cutter) PrecedesGeneration(addedAt time.Time) bool {
+	return c.IsLive() && c.showStartedAt.IsZero() && addedAt.Before(c.continuedAt)
+}
+
 // updateShowStart takes the entry after c.last.
 func (c *Cutter) updateShowStart(entry *media.IndexEntry) {
 	switch {
@@ -45,6 +50,8 @@ func (c *Cutter) updateShowStart(entry *media.IndexEntry) {
 		c.showStartedAt = slices.MaxFunc([]time.Time{entry.CaptureTime, findWriteTime(c.last)}, time.Time.Compare)
 	case entry.Index == media.FirstIndex(media.GenerationOf(entry.Index)) && !c.options.ContinuesShow:
 		c.showStartedAt = entry.CaptureTime
+	case entry.Index == media.FirstIndex(media.GenerationOf(entry.Index)):
+		c.continuedAt = entry.CaptureTime
 	}
 	if writtenAt := findWriteTime(entry); writtenAt.Before(c.showStartedAt) {
 		c.showStartedAt = writtenAt // Cluster time has stepped back.

@@ -127,8 +127,10 @@ func validateEvent(event media.Event) error {
 // repeats the event at the new origin, whose tail has it if it was saved.
 func (s *Service) serveAppendEvent(ctx context.Context, _ string, request appendEventRequest) (reply originReply[appendEventResult], err error) {
 	var current *show
-	var needsHistory bool
-	if !s.withShow(request.Channel, func(show *show) { current, needsHistory = show, show.mayLackEvent(request) }) {
+	var needsHistory, precedesGeneration bool
+	if !s.withShow(request.Channel, func(show *show) {
+		current, needsHistory, precedesGeneration = show, show.mayLackEvent(request), show.cutter.PrecedesGeneration(request.ReceivedAt)
+	}) {
 		return s.findEventOfEndedShow(request)
 	}
 	if needsHistory {
@@ -136,10 +138,19 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 			return reply, err
 		}
 	}
+	var history *eventLog
+	if precedesGeneration {
+		if history, err = s.loadEventHistory(historyKey{request.Channel, current.firstIndex}); err != nil {
+			return reply, err
+		}
+	}
 	var record *eventRecord
 	s.withShow(request.Channel, func(show *show) {
-		if show == current {
-			record, err = show.addEvent(request)
+		if show != current {
+			return
+		}
+		if record, err = show.addEvent(request, history); errors.Is(err, ErrNotLive) && !show.cutter.IsLive() {
+			reply.State = StateEnded
 		}
 	})
 	switch {
@@ -186,8 +197,8 @@ func (s *Service) findEventOfEndedShow(request appendEventRequest) (reply origin
 }
 
 // addEvent returns no record and no error while a show is moving to this
-// origin or generation, and for a request whose caller has timed out.
-func (s *show) addEvent(request appendEventRequest) (*eventRecord, error) {
+// origin or generation, and for a request whose caller has timed out. history may be nil.
+func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRecord, error) {
 	event, receivedAt, now := request.Event, request.ReceivedAt, s.service.env.Transport.Now()
 	if record := s.events.byID[event.ID]; record != nil || !s.isRecordRefreshed() {
 		return record, nil
@@ -201,7 +212,9 @@ func (s *show) addEvent(request appendEventRequest) (*eventRecord, error) {
 	switch s.applyEnd(now); {
 	case now.Sub(receivedAt) > originCallTimeout+maxNodeClockError, !s.cutter.IsLive() && s.findState() == StateReconnecting:
 		return nil, nil
-	case !s.cutter.IsLive():
+	case s.cutter.PrecedesGeneration(receivedAt) && history == nil:
+		return nil, nil
+	case !s.cutter.IsLive(), s.cutter.PrecedesGeneration(receivedAt) && !history.continuesShowOf(receivedAt):
 		return nil, ErrNotLive
 	case !s.eventLimiter.allow(time.Now(), len(event.ID)+len(event.Type)+len(event.Data)):
 		return nil, ErrTooManyEvents

@@ -18,6 +18,9 @@ type eventLog struct {
 	saved []*eventRecord
 	// lostBefore is the time before which entries were saved that no replica has any longer, or zero.
 	lostBefore time.Time
+	// earlierShowStartedAt is the start of the last show of the earlier generations, or zero if that is older than the history.
+	earlierShowStartedAt time.Time
+	hasEarlierShowEnded  bool
 }
 
 type eventRecord struct {
@@ -66,11 +69,15 @@ type historyKey struct {
 	nextIndex uint64
 }
 
-// findEarlierEvent returns the event called id that was saved before
-// key.nextIndex and is still reserved, or nil. The calls for a key share one read of the log.
-func (s *Service) findEarlierEvent(key historyKey, id string) (*appendEventResult, error) {
+// continuesShowOf reports whether the earlier generations left the show open that was live at receivedAt.
+func (l *eventLog) continuesShowOf(receivedAt time.Time) bool {
+	return !l.hasEarlierShowEnded && !receivedAt.Before(l.earlierShowStartedAt)
+}
+
+// loadEventHistory reads the log once for each key.
+func (s *Service) loadEventHistory(key historyKey) (*eventLog, error) {
 	// A *func is comparable, which CompareAndDelete needs.
-	created := new(sync.OnceValues(func() (*eventLog, error) { return s.readEventHistory(key.channel) }))
+	created := new(sync.OnceValues(func() (*eventLog, error) { return s.readEventHistory(key) }))
 	load, exists := s.histories.LoadOrStore(key, created)
 	if !exists {
 		time.AfterFunc(eventIDLifetime, func() { s.histories.CompareAndDelete(key, load) })
@@ -78,6 +85,14 @@ func (s *Service) findEarlierEvent(key historyKey, id string) (*appendEventResul
 	history, err := (*load.(*func() (*eventLog, error)))()
 	if err != nil {
 		s.histories.CompareAndDelete(key, load)
+	}
+	return history, err
+}
+
+// findEarlierEvent returns the event called id that was saved before key.nextIndex and is still reserved, or nil.
+func (s *Service) findEarlierEvent(key historyKey, id string) (*appendEventResult, error) {
+	history, err := s.loadEventHistory(key)
+	if err != nil {
 		return nil, err
 	}
 	if record := history.byID[id]; record != nil && !record.isExpired(s.env.Transport.Now()) {
@@ -97,18 +112,24 @@ func continuesEarlierGeneration(record *media.IndexRecord) bool {
 	})
 }
 
-func (s *Service) readEventHistory(channel string) (*eventLog, error) {
+func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), originCallTimeout)
 	defer cancel()
 	history, isFirst := newEventLog(), true
-	for record, err := range s.reader.ScanIndex(ctx, channel, s.env.Transport.Now().Add(-eventIDLifetime), time.Time{}) {
+	for record, err := range s.reader.ScanIndex(ctx, key.channel, s.env.Transport.Now().Add(-eventIDLifetime), time.Time{}) {
 		if err != nil {
-			return nil, fmt.Errorf("the id cannot be checked against the recent events of channel %s: %w", channel, err)
+			return nil, fmt.Errorf("the event cannot be checked against the recent events and shows of channel %s: %w", key.channel, err)
 		}
 		if isFirst && continuesEarlierGeneration(record) {
 			history.lostBefore = record.Entry.CaptureTime.Add(record.Entry.CutDelay)
 		}
 		isFirst = false
+		if entry := &record.Entry; media.GenerationOf(entry.Index) < media.GenerationOf(key.nextIndex) {
+			if history.hasEarlierShowEnded {
+				history.earlierShowStartedAt = entry.CaptureTime
+			}
+			history.hasEarlierShowEnded = entry.EndOfShow
+		}
 		// The data would otherwise keep the record's audio in memory.
 		for position, event := range record.Entry.Events {
 			record.Entry.Events[position].Data = append([]byte(nil), event.Data...)

@@ -33,7 +33,8 @@ var ErrNotLive = timeline.ErrNotLive
 type originReply[Result any] struct {
 	// Result is nil if the replica is not the origin.
 	Result *Result
-	// State is set if the replica expects no origin.
+	// State is set if the replica expects no origin. With a Result it means that the origin's show has
+	// ended. Such an origin writes nothing, so only a majority shows that no other has started the next show.
 	State ShowState
 }
 
@@ -63,6 +64,7 @@ func callOrigin[Request, Result any](ctx context.Context, env *service.Environme
 			return nil, StateEnded, nil
 		}
 		stateCounts := map[ShowState]int{}
+		var unconfirmed *Result
 		// The empty name is the delay between two rounds.
 		for _, name := range append(sortSilentLast(env, listVoters(record)), "") {
 			if name != "" && !isCalling[name] {
@@ -75,11 +77,15 @@ func callOrigin[Request, Result any](ctx context.Context, env *service.Environme
 					switch isCalling[reply.name], isWaiting = false, reply.name != name; {
 					case reply.err != nil:
 						lastError = reply.err
-					case reply.Result != nil:
+					case reply.Result != nil && reply.State == "":
 						return reply.Result, "", nil
 					case reply.State != "" && reply.name == name:
-						if stateCounts[reply.State]++; stateCounts[reply.State] > len(record.Replicas)/2 {
-							return nil, reply.State, nil
+						stateCounts[reply.State]++
+						if unconfirmed = cmp.Or(reply.Result, unconfirmed); stateCounts[reply.State] > len(record.Replicas)/2 {
+							if reply.State != StateEnded {
+								unconfirmed = nil
+							}
+							return unconfirmed, reply.State, nil
 						}
 					}
 				case <-time.After(originCallRetryDelay):
@@ -157,6 +163,9 @@ func (s *Service) serveGetShowStatus(_ context.Context, _, channel string) (repl
 	reply.State = s.findStateWithoutOrigin(channel, s.replicas.GetLogStatus(channel))
 	s.withShow(channel, func(show *show) {
 		reply.Result = &ShowStatus{State: show.findState(), Origin: s.env.Self.Name, HostConnected: show.host != nil, Tracks: show.cutter.DescribeTracks()}
+		if reply.State = ""; reply.Result.State == StateEnded {
+			reply.State = StateEnded
+		}
 		if entry := show.lastSaved; entry != nil {
 			reply.Result.PartIndex, reply.Result.CaptureTime = entry.Index, entry.CaptureTime.UTC()
 			reply.Result.CutDelayMilliseconds = entry.CutDelay.Milliseconds()

@@ -1,0 +1,57 @@
+package ingest
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/transport"
+)
+
+func TestOriginAloneCannotConfirmTheEndOfAShow(t *testing.T) {
+	f := newFixture(t)
+	started := f.startHost(nil)
+	f.waitForParts(1)
+	// The other replicas answer as they do while one of them starts the next show.
+	for _, name := range []string{"b", "c"} {
+		for _, method := range []string{methodGetShowStatus, methodAppendEvent} {
+			transport.Serve(f.cluster.Node(name).Transport, method, func(context.Context, string, any) (struct{}, error) { return struct{}{}, nil })
+		}
+	}
+	f.finishHost(started)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := GetShowStatus(ctx, f.cluster.Node("d").Environment, testChannel)
+	assert.ErrorIs(t, err, context.DeadlineExceeded)
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = AppendEvent(ctx, f.cluster.Node("d").Environment, testChannel, media.Event{Type: "bid"})
+	assert.ErrorIs(t, err, ErrUnknownOutcome)
+}
+
+func TestEventBetweenShowsIsNotSavedInTheNextGeneration(t *testing.T) {
+	f := newFixture(t)
+	started := f.startHost(nil)
+	f.waitForParts(1)
+	f.finishHost(started)
+	receivedAt := f.getTime()
+	f.record.EarlierSets = []cluster.ReplicaSet{f.record.ReplicaSet}
+	f.record.Generation, f.record.CreatedAt = 2, receivedAt
+	f.cluster.PutChannel(f.record)
+	f.startHost(nil)
+	f.waitUntil(func() bool { return media.GenerationOf(f.getStatus().PartIndex) == 2 })
+	// The next origin cannot tell from its tail whether the generation continues a show.
+	f.cluster.Stop(f.getStatus().Origin)
+	request := appendEventRequest{Channel: testChannel, Event: media.Event{ID: "between", Type: "bid"}, ReceivedAt: receivedAt, Generation: 1}
+	result, _, err := callOrigin[appendEventRequest, appendEventResult](t.Context(), f.cluster.Node("d").Environment, testChannel, methodAppendEvent, request)
+	if err != nil && f.getTime().Sub(receivedAt) > originCallTimeout {
+		t.Skip("the request has expired during the failover")
+	}
+	require.NoError(t, err)
+	assert.Equal(t, eventStatusNoShow, result.Status)
+}
