@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	mp4 "github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -261,4 +263,14 @@ func TestAudioFormatChangeInABacklogIsRecorded(t *testing.T) {
 	assert.Equal(t, listChecksums(source.pictures), listChecksums(removeOthers(decodeFile(t, file), source.pictures)))
 	shifts := result.requireAudio(file, source, expectation{silentCount: 6})
 	assert.Less(t, slices.Max(shifts)-slices.Min(shifts), 100*time.Millisecond)
+}
+
+func TestRecordingHasOneSampleRate(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-9", func(t *testing.T) {
+		source := encodeClip(t, "").append(encodeClip(t, "-vf negate -ar 44100 -ac 2"))
+		var parts mp4.Parts
+		require.NoError(t, parts.Unmarshal(runPipeline(t, source.arrivals).exportRecording(media.TrackAudio)))
+		samples := parts[len(parts)-1].Tracks[0].Samples
+		assert.EqualValues(t, media.AudioFrameSamples, samples[0].Duration, "Chromium stops at a frame with another rate than its track's")
+	})
 }

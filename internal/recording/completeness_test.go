@@ -32,6 +32,8 @@ type hostSchedule struct {
 	outageStart, outageEnd time.Duration
 	// The host captures nothing for pause, from pauseStart on.
 	pauseStart, pause time.Duration
+	// jump is added to the timestamps from pauseStart on.
+	jump time.Duration
 }
 
 func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
@@ -47,6 +49,9 @@ func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
 			decodeTime += schedule.pause
 		}
 		header := publish.Frame{Track: frame.Track, Keyframe: frame.Keyframe, Number: numbers[frame.Track], DecodeTime: decodeTime, Size: len(frame.Data), Data: frame.Data}
+		if decodeTime >= schedule.pauseStart {
+			header.DecodeTime, header.CaptureOffset = decodeTime+schedule.jump, -schedule.jump
+		}
 		if numbers[frame.Track]++; header.Number < schedule.firstNumbers[frame.Track] {
 			continue
 		}
@@ -271,4 +276,24 @@ func TestExpiryDuringAnExportIsNeverFiller(t *testing.T) {
 	require.NoError(t, err, "an expiry before the first byte only shortens the range")
 	require.Equal(t, showStart.Add(15*partDuration), manifest.From)
 	require.Empty(t, manifest.Gaps)
+}
+
+func TestResendAcrossAnEncoderRestartHasEachFrameOnce(t *testing.T) {
+	for _, jump := range []time.Duration{-6 * time.Second, -500 * time.Millisecond, time.Hour} {
+		for _, pause := range []time.Duration{0, 1200 * time.Millisecond, 4 * time.Second} {
+			t.Run(fmt.Sprint(jump, " after ", pause), func(t *testing.T) {
+				store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+				schedule := hostSchedule{options: synthetic.Options{AudioBitrate: 32_000}, end: 10 * time.Second, pauseStart: 6 * time.Second, pause: pause, jump: jump}
+				store.runSchedule(0, schedule)
+				store.records = store.records[:len(store.records)-3]
+				schedule.firstNumbers[media.TrackIndex], schedule.firstNumbers[media.TrackAudio], schedule.firstNumbers[media.TrackVideo0] = 1, 170, 90
+				schedule.end, schedule.outageEnd = 14*time.Second, 11*time.Second+pause
+				store.runSchedule(1, schedule)
+				actual, manifest := store.exportHostFrames(time.Time{})
+				require.Equal(t, store.listDecodableFrames(), actual)
+				require.Len(t, actual[0], 14*30)
+				require.False(t, slices.ContainsFunc(manifest.Gaps, func(gap Gap) bool { return gap.Cause == CauseOffAir }))
+			})
+		}
+	}
 }

@@ -32,18 +32,26 @@ func (r fileRecord) getGeneration() uint32   { return media.GenerationOf(r.Entry
 func layOutRecords(records []*media.IndexRecord) (layout []fileRecord) {
 	// latest is the record that ends last.
 	var previous, latest fileRecord
+	// earlier is the records of the generations before the current one.
+	var earlier []fileRecord
 	for index, record := range records {
 		next := fileRecord{IndexRecord: record, shift: previous.shift}
 		if index > 0 {
 			outage := next.Entry.CaptureTime.Sub(getEndTime(&previous.Entry))
 			isContinuous := next.Entry.Index == previous.Entry.Index+1 && !previous.Entry.EndOfShow
-			switch position, isResent := findResentPosition(previous.IndexRecord, record); {
-			case isContinuous && (next.Entry.DiscontinuitySequence == previous.Entry.DiscontinuitySequence || outage < minOutage):
+			if next.getGeneration() != previous.getGeneration() {
+				earlier = layout
+			}
+			if isContinuous && next.Entry.DiscontinuitySequence == previous.Entry.DiscontinuitySequence {
+				outage = 0
+			} else if start, isResent := findResentStart(earlier, record); isResent {
+				next.shift, isContinuous, outage = start-next.Entry.Start, true, 0
+			}
+			switch {
+			case isContinuous && outage < minOutage:
 			case isContinuous && outage <= maxOutage:
 				layout = appendOutage(layout, previous, outage)
 				next.shift += outage
-			case isResent:
-				next.shift += position - next.Entry.Start
 			default:
 				next.shift, next.offAirSince = latest.getEnd()-next.Entry.Start, getEndTime(&latest.Entry)
 			}

@@ -20,6 +20,8 @@ const (
 	// maxCaptureError is how far decode times and capture times may disagree
 	// across a change of generation, unless the host's timestamps have jumped.
 	maxCaptureError = 1500 * time.Millisecond
+	// maxCaptureCorrection is how far the capture times of entries with one mapping may be from it.
+	maxCaptureCorrection = 100 * time.Millisecond
 	// frameTolerance covers the rounding of timestamps.
 	frameTolerance = 3 * time.Millisecond
 	// overlapWindow is the greatest distance between the starts of two records with the same
@@ -42,6 +44,24 @@ func findResentPosition(previous, next *media.IndexRecord) (position time.Durati
 	})
 	return previous.Entry.Start + distance, nextSession != 0 && nextSession == previousSession && !hasGap &&
 		(next.Entry.CaptureTime.Sub(previous.Entry.CaptureTime)-distance).Abs() < maxCaptureError
+}
+
+// findResentStart returns the start in the file of next, which begins a generation or follows a break, if
+// it continues the host's timestamps of one of earlier. A resend can span breaks, so that need not be the last one.
+func findResentStart(earlier []fileRecord, next *media.IndexRecord) (start time.Duration, found bool) {
+	var minError time.Duration
+	for index, candidate := range slices.Backward(earlier) {
+		distance := next.Entry.CaptureTime.Sub(candidate.Entry.CaptureTime)
+		if distance > maxCaptureError && index < len(earlier)-1 {
+			break
+		}
+		// After a small jump of the timestamps, several mappings are plausible, and the capture times decide.
+		position, isResent := findResentPosition(candidate.IndexRecord, next)
+		if mappingError := (position - candidate.Entry.Start - distance).Abs(); isResent && (!found || mappingError < minError-maxCaptureCorrection) {
+			start, found, minError = position+candidate.shift, true, mappingError
+		}
+	}
+	return start, found
 }
 
 // listOverlapping returns the indexes of the records of other generations that may share frames with records[index].

@@ -142,3 +142,13 @@ func TestReorderedVideoAtALowFrameRateIsLive(t *testing.T) {
 		assert.Equal(t, len(video), s.finish(true).liveCount[media.TrackVideo0])
 	})
 }
+
+func TestAudioIsAtMostTwoSecondsOldWhileVideoLags(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
+		s := newSimulation(t)
+		s.declarationWindow = MaxTrackLag
+		s.publish(generateAudio(48000, 0, showLength), addLag(generateVideo(30, 30, 0, showLength), 2500*time.Millisecond))
+		s.finish(true)
+		assert.Zero(t, s.countEntries(func(entry *media.IndexEntry) bool { return entry.CutDelay > 2*time.Second }))
+	})
+}
