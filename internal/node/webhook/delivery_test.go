@@ -13,6 +13,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 )
@@ -92,6 +93,11 @@ func TestConfirmedTargetAppliesOnANodeWithAStaleDirectory(t *testing.T) {
 	for name, staleSetting := range map[string]json.RawMessage{"no target": nil, "earlier target": startReceiver(t, http.StatusOK).setting} {
 		t.Run(name, func(t *testing.T) {
 			nodes, accepting := startNodes(t), startReceiver(t, http.StatusOK)
+			// A sole member starts only after the regional nodes have confirmed its membership.
+			for _, name := range []string{"a", "b"} {
+				_, err := directory.New(nodes.Node(name).Environment, nil)
+				require.NoError(t, err)
+			}
 			member, err := registry.New(nodes.Node("registry").Environment)
 			require.NoError(t, err)
 			nodes.Node("registry").Run(member.Run)
