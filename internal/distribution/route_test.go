@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -92,6 +93,14 @@ func (s *simulation) findOwner(region string) (owner, other string) {
 }
 
 func TestOriginLossLosesNoPart(t *testing.T) {
+	requireCompleteAfterOriginLoss(t, silenceTimeout+TickInterval+2*regionDelay)
+}
+
+func TestOriginLossNeedsNoResubscription(t *testing.T) {
+	knownbug.ExpectFailure(t, "K66", func(t *testing.T) { requireCompleteAfterOriginLoss(t, steadyPause) })
+}
+
+func requireCompleteAfterOriginLoss(t *testing.T, maxPause time.Duration) {
 	simulate(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		viewers := []*viewer{s.startViewer("d-edge-0", testChannel, topDemand), s.startViewer("c-edge-0", testChannel, topDemand)}
@@ -100,7 +109,7 @@ func TestOriginLossLosesNoPart(t *testing.T) {
 		h.origin.Store(1)
 		time.Sleep(5 * time.Second)
 		for _, v := range viewers {
-			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, silenceTimeout+TickInterval+2*regionDelay)
+			v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, maxPause)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -81,13 +82,21 @@ func TestCappedRegionGetsOneCopyOfAudio(t *testing.T) {
 }
 
 func TestCapOnTheRegionalSiteAloneIsBypassedUntilItEnds(t *testing.T) {
+	requireBypassOfACap(t, 4*time.Second)
+}
+
+func TestCapOnTheRegionalSiteIsBypassedIn2Seconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "K64", func(t *testing.T) { requireBypassOfACap(t, 2*time.Second) })
+}
+
+func requireBypassOfACap(t *testing.T, detourTime time.Duration) {
 	simulate(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("d-edge-0", testChannel, Demand{Tracks: allTracks})
 		time.Sleep(5 * time.Second)
 		home := s.getPrimary(TierEdge, "d-edge-0")
 		s.setInboundCap(1, 2*queueMargin, "d-0", "d-1")
-		time.Sleep(4 * time.Second)
+		time.Sleep(detourTime)
 		first := h.newest.Load()
 		time.Sleep(15 * time.Second)
 		require.Contains(t, replicaNames, s.getPrimary(TierEdge, "d-edge-0"))
@@ -155,6 +164,14 @@ func TestLostSiteIsReplacedForAllChannelsAtOnce(t *testing.T) {
 }
 
 func TestRelayLeavesAReplicaThatLacksCPUWhileAllLinksShedVideo(t *testing.T) {
+	requireMoveFromADelayingReplica(t, 2*busyLag)
+}
+
+func TestRelayLeavesALinkThatDelaysAudioWhileAllLinksShedVideo(t *testing.T) {
+	knownbug.ExpectFailure(t, "K65", func(t *testing.T) { requireMoveFromADelayingReplica(t, 0) })
+}
+
+func requireMoveFromADelayingReplica(t *testing.T, replicaLag time.Duration) {
 	simulate(t, 1, func(s *simulation) {
 		s.startHost(testChannel)
 		s.startViewer("d-edge-0", testChannel, topDemand)
@@ -163,7 +180,7 @@ func TestRelayLeavesAReplicaThatLacksCPUWhileAllLinksShedVideo(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		relay := s.getPrimary(TierEdge, "d-edge-0")
 		overloaded := s.getPrimary(TierRelay, relay)
-		s.updateLink(relay, overloaded, func(link *simulatedLink) { link.peerLag = 2 * busyLag })
+		s.updateLink(relay, overloaded, func(link *simulatedLink) { link.peerLag = replicaLag })
 		for range 12 {
 			s.updateLink(overloaded, relay, func(link *simulatedLink) { link.delay += 100 * time.Millisecond })
 			time.Sleep(partDuration)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/topology"
@@ -180,11 +181,24 @@ func TestWaterfallAddsUpToTheDelay(t *testing.T) {
 
 func TestPopularFirstFillsTheEdgeInOrderOfAudience(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 40, cluster.Capacity{BackhaulBitsPerSecond: 160e6}, config.Testing{})
+	requirePopularFirst(t, 160e6)
+}
+
+func TestPopularFirstUsesAllBackhaulAndNoOtherControl(t *testing.T) {
+	knownbug.ExpectFailure(t, "K69", func(t *testing.T) {
+		s := requirePopularFirst(t, 135e6)
+		require.Empty(t, s.plan.EntryRules)
+		require.Zero(t, s.plan.Channels["ch39"].Steering)
+	})
+}
+
+func requirePopularFirst(t *testing.T, backhaulBitsPerSecond int64) *simulation {
+	s := newSimulation(t, 40, cluster.Capacity{BackhaulBitsPerSecond: backhaulBitsPerSecond}, config.Testing{})
 	s.inputs.Policy.Strategy = StrategyPopularFirst
 	s.run(130)
 	require.Equal(t, plan.Assignment{Cut: plan.CutAllEdge}, s.plan.Lookup("ch0", "a"))
 	require.Equal(t, plan.Assignment{Cut: plan.CutAllRegional}, s.plan.Lookup("ch39", "a"))
+	return s
 }
 
 func TestSizeTopologyKeepsTheBackhaulLimit(t *testing.T) {

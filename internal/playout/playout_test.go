@@ -232,7 +232,7 @@ func TestLatePartsThatArriveInTimeAddNoDelay(t *testing.T) {
 		return arrivalAge
 	})
 	for _, span := range f.audio {
-		require.InDelta(t, f.audio[10].Delay.Milliseconds(), span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
 	}
 }
 
@@ -246,7 +246,7 @@ func TestHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
 	})
 	assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
 	for _, span := range f.audio[60:] {
-		require.InDelta(t, f.audio[10].Delay.Milliseconds(), span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
 	}
 }
 
@@ -262,7 +262,7 @@ func TestDelayIsNormalFiveSecondsAfterAFault(t *testing.T) {
 		})
 		for _, span := range f.audio {
 			if span.Start >= faultEndIndex*partDuration+arrivalAge+5*time.Second {
-				require.InDelta(t, f.audio[10].Delay.Milliseconds(), span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+				require.InDelta(t, 780, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
 			}
 		}
 	}

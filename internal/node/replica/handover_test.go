@@ -36,7 +36,7 @@ func TestReplacementsOfALostNodeAreSpreadOverTime(t *testing.T) {
 	f.waitUntil(func() bool {
 		count := len(f.services["a"].planChanges())
 		require.LessOrEqual(t, count, 4)
-		return count >= minReplacementRate
+		return count == 4
 	})
 }
 
