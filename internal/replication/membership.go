@@ -214,5 +214,7 @@ func (s *stream) planReplacement(replaced *peer) (change Change, isDue bool) {
 	}
 	// A draining replica first hands over its show.
 	isServingShow := s.findLiveOriginPeer() == replaced && s.needsOrigin() && m.now < s.follower.heardAt+idleProbeDelay
-	return Change{Replaced: replaced.name}, s.config.Joining == "" && s.isRepaired() && !isServingShow
+	// A lost predecessor stays listed through the change, so the drain need not wait for it.
+	hasCopiedLiveNodes := s.isVoter() && !s.isSearching() && !s.isConfigAdopted && !slices.ContainsFunc(s.repair.unsynced, func(source *peer) bool { return !source.Lost })
+	return Change{Replaced: replaced.name}, s.config.Joining == "" && (s.isRepaired() || hasCopiedLiveNodes) && !isServingShow
 }

@@ -171,3 +171,16 @@ func TestSealedStreamIsRepairedAfterTheLossOfASite(t *testing.T) {
 		require.True(t, s.getStatus(name).Ambiguous && s.getStatus(name).Repaired, name)
 	}
 }
+
+func TestLostPredecessorOfASealedStreamBlocksNoDrain(t *testing.T) {
+	s := startReplaceableStream(t)
+	s.findNode("c").crash(time.Hour)
+	s.findNode("b").crash(time.Second)
+	s.advance(20 * time.Second)
+	require.True(t, s.getStatus("a").Ambiguous)
+	s.findNode("a").isDraining = true
+	s.advance(20 * time.Second)
+	require.Equal(t, []string{"e", "b", "d"}, s.config.Replicas)
+	require.Equal(t, []string{"c"}, s.config.listPredecessors())
+	s.checkCopies()
+}

@@ -284,7 +284,7 @@ func TestGenerationsInheritTheLastSession(t *testing.T) {
 
 // Recordings and the check of event IDs need this scan.
 func TestScanSucceedsAfterASiteLossAndARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-8", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "HANG-18", func(t *testing.T) {
 		f := newFixture(t, nil, "a", "b", "c", "d")
 		origin := f.acquire("a")
 		f.publish(origin, 5)
