@@ -204,7 +204,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
 	isSameTrack := part.Track == v.videoTrack
 	// After a hole, the first keyframe of any rendition is used.
-	isSwitch := !isSameTrack && part.keyframe && !part.isFallback && (part.Track == v.selectVideo() || part.Index > v.nextVideo)
+	isSwitch := !isSameTrack && part.keyframe && !part.isFallback && (part.Track == v.selectVideo() || part.Index > v.nextVideo || stream.isInterim && v.videoTrack == noVideo)
 	if isSwitch && v.videoTrack != noVideo {
 		v.reportGap(ViewerGap{Track: v.videoTrack, From: min(v.nextVideo, part.Index), To: math.MaxUint64, Cause: ViewerGapLadderStep})
 	}

@@ -253,3 +253,19 @@ func TestViewerResumesAudioAfterAnOutageOnAWeakLink(t *testing.T) {
 	})
 	assert.Less(t, total.longestSilence, 1500*time.Millisecond)
 }
+
+func TestViewerJoinsOnASlowLinkWithLongKeyframeIntervalsWithinTwoSeconds(t *testing.T) {
+	for phase := range 20 {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.show.keyframeInterval, v.initialBandwidth = 20, 1_800_000
+			v.lastMile.SetProfile(newLastMileProfile(1.8))
+			v.createViewer(client.ProtocolPush)
+			time.Sleep(time.Duration(phase) * mockPartDuration)
+			v.play(0)
+			v.finish(7 * time.Second)
+			assert.Less(t, v.video[0].Start.Sub(v.joined), 2*time.Second)
+			assertGapAtMost(t, time.Millisecond, v.video)
+			assert.Equal(t, client.Rung(1), v.rungs[len(v.rungs)-1])
+		}, client.ProtocolPush)
+	}
+}

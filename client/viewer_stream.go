@@ -66,6 +66,8 @@ type viewerStream struct {
 	nextEntry, nextAudio, nextVideo uint64
 	// isLive is true once the stream has waited for a part, so its backlog has arrived.
 	isLive, hasVideoPart bool
+	// isInterim marks the stream of openInterimStream.
+	isInterim bool
 	// lateCount counts the latest video parts that arrived after they were due.
 	lateCount int
 	// skipCause explains the video that request leaves out.
@@ -150,10 +152,24 @@ func (v *Viewer) resumeStream(now time.Duration, tracks streamTracks) *viewerStr
 			tracks.video == v.videoTrack && now-stream.messageTime < idleTickInterval
 	})
 	if stream == nil {
+		v.openInterimStream(now, tracks)
 		return v.openStream(now, v.route.edge, tracks, roleActive)
 	}
 	stream.role = roleActive
 	return stream
+}
+
+// openInterimStream opens the lowest rendition if a join would wait long for a keyframe
+// of tracks. It is retired from the start, so that keyframe replaces it.
+func (v *Viewer) openInterimStream(now time.Duration, tracks streamTracks) {
+	if tracks.audio {
+		return
+	}
+	lowest := media.VideoTrack(v.ladder.Lowest())
+	if v.streams.find(func(stream *viewerStream) bool { return stream.video == lowest }) == nil &&
+		v.newPlanner(now).NeedsInterimRendition(v.measureSpeed(tracks.video), v.measureSpeed(lowest)) {
+		v.openStream(now, v.route.edge, streamTracks{video: lowest}, roleRetired).isInterim = true
+	}
 }
 
 func (v *Viewer) openStream(now time.Duration, edge push.Edge, tracks streamTracks, role streamRole) *viewerStream {

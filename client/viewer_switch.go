@@ -54,7 +54,7 @@ func (v *Viewer) measureSpeed(track Track) float64 {
 func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 	selected, next := v.selectVideo(), max(stream.nextVideo, stream.request.VideoFrom)
 	switch {
-	case stream.closed || selected != noVideo && stream.video > selected && v.buffer.HasStarted():
+	case stream.closed || selected != noVideo && stream.video > selected && (v.buffer.HasStarted() || stream.isInterim):
 		return
 	case stream.video == selected:
 		if v.newPlanner(now).KeepsLateStream(int64(next), v.measureSpeed(selected), stream.lateCount) {
@@ -122,6 +122,9 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 		transition = ladder.TransitionStepDown
 	}
 	from, needsKeyframe := v.newPlanner(now).FindStart(transition, v.measureSpeed(track))
+	if v.streams.find(func(stream *viewerStream) bool { return stream.isInterim && stream.video != track }) != nil && !v.buffer.HasStarted() {
+		from, needsKeyframe = v.newPlanner(now).Newest+1, true
+	}
 	request.Tracks, request.AlignToKeyframe, request.AllowsSubstitute = request.Tracks.With(track), needsKeyframe, true
 	v.ladder.ObserveRequest()
 	request.VideoFrom = uint64(max(from, int64(media.FirstIndex(media.GenerationOf(v.keyframeIndex)))))

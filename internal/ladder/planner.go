@@ -19,6 +19,12 @@ const (
 	maxLateParts = 3
 	// A join starts joinWait after its first part, if that is the newest.
 	joinWait = 1
+	// A keyframe within maxJoinWait parts plays within 2 s of the join.
+	maxJoinWait = 5
+	// A backlog that takes up to maxCatchUpTime parts does too, since playout starts behind the newest part.
+	maxCatchUpTime = 7
+	// With a keyframe every maxShortInterval parts, so few joins are late that a switch costs more than it gains.
+	maxShortInterval = 10
 	// timeMargin, in parts, covers the error of each estimate.
 	timeMargin = 0.5
 )
@@ -86,6 +92,16 @@ func (p Planner) FindStart(transition Transition, speed float64) (from int64, ne
 		return previous, true
 	}
 	return needed, true
+}
+
+// NeedsInterimRendition reports whether a join plays the lowest rendition until the next keyframe,
+// because that is far away and the selected one would take too long from the previous keyframe.
+func (p Planner) NeedsInterimRendition(speed, lowestSpeed float64) bool {
+	keyframe := p.findKeyframe(p.Newest)
+	// This much arrives in maxCatchUpTime, while the newest part moves on as far.
+	isSlow := maxCatchUpTime*(speedMargin*speed-1) < float64(p.Newest-keyframe)
+	isFar := p.KeyframeInterval > maxShortInterval && keyframe+p.KeyframeInterval-p.Newest > maxJoinWait
+	return !p.HasStarted && isFar && isSlow && lowestSpeed > speed && p.isDecodingSooner(keyframe, lowestSpeed, false)
 }
 
 // KeepsLateStream reports whether the stream of the selected rendition continues at

@@ -128,6 +128,8 @@ func TestPlannerVectors(t *testing.T) {
 			switch speed := cmp.Or(step.Speed, math.Inf(1)); step.Do {
 			case "late":
 				result = planner.KeepsLateStream(step.Next, speed, step.LateCount)
+			case "interim":
+				result = planner.NeedsInterimRendition(speed, step.SuccessorSpeed)
 			case "predecessor":
 				result = planner.KeepsPredecessor(step.Next, speed, step.SuccessorSpeed)
 			default:

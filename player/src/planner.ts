@@ -9,6 +9,9 @@ const KEYFRAME_SIZE = 1.4;
 const DRAIN_DURATION = 200;
 const MAX_LATE_PARTS = 3;
 const JOIN_WAIT = 1;
+const MAX_JOIN_WAIT = 5;
+const MAX_CATCH_UP_TIME = 7;
+const MAX_SHORT_INTERVAL = 10;
 const TIME_MARGIN = 0.5;
 
 /** The relation of a new video stream to the video before it. A step has a predecessor that still delivers video. */
@@ -49,6 +52,15 @@ export class Planner {
     if (transition === "step_down") return [needed, true];
     if (SPEED_MARGIN * speed < 1) return [Math.max(needed, newest) + (next + MAX_LATE_PARTS > playhead ? 2 : 0), true];
     return [isSooner(previous) ? previous : needed, true];
+  }
+
+  /** Reports whether a join plays the lowest rendition until the next keyframe. */
+  needsInterimRendition(speed: number, lowestSpeed: number): boolean {
+    const { keyframeInterval, newest, hasStarted } = this.position;
+    const keyframe = this.#findKeyframe(newest);
+    const isSlow = MAX_CATCH_UP_TIME * (SPEED_MARGIN * speed - 1) < newest - keyframe;
+    const isFar = keyframeInterval > MAX_SHORT_INTERVAL && keyframe + keyframeInterval - newest > MAX_JOIN_WAIT;
+    return !hasStarted && isFar && isSlow && lowestSpeed > speed && this.#isDecodingSooner(keyframe, lowestSpeed, false);
   }
 
   /** Reports whether the stream of the selected rendition continues at next. Its last lateCount parts were late. */

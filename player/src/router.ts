@@ -27,6 +27,8 @@ export interface RouterHost {
   /** When any response last delivered bytes. */
   readonly readTime: number;
   readonly ladder: Pick<Ladder, "isConstrained">;
+  /** Returns the track that a join plays until a distant keyframe of video, or 0. */
+  selectInterimVideo(now: number, video: number): number;
   openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream;
 }
 
@@ -86,6 +88,9 @@ export class Router {
       const candidates = this.streams.filter((stream) => carries(stream, tracks));
       let stream = candidates.find(({ role }) => role === "active") ?? candidates.find(isReusable);
       if (!stream && now < this.#retryTime) continue;
+      // A stream that is retired from the start ends at the first keyframe of the required one.
+      const interimVideo = stream || tracks.hasAudio ? 0 : host.selectInterimVideo(now, tracks.video);
+      if (interimVideo) this.#open(now, this.edge, { hasAudio: false, video: interimVideo }, "retired").isInterim = true;
       stream ??= this.#open(now, this.edge, tracks, "active");
       stream.role = "active";
       hasAudio ||= tracks.hasAudio && stream.nextAudio >= host.nextAudio;

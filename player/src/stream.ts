@@ -150,6 +150,8 @@ export interface Stream {
   wasAhead?: boolean;
   /** True once the edge has asked the viewer to continue at another node behind the same URL. */
   hasPendingMove?: boolean;
+  /** True if the stream carries the result of RouterHost.selectInterimVideo. */
+  isInterim?: boolean;
   /** One more than the last index of each kind on this stream, or 0. */
   nextAudio: number;
   nextVideo: number;

@@ -190,6 +190,13 @@ export class Viewer implements RouterHost {
     this.router.closeStreams(() => true);
   }
 
+  selectInterimVideo(now: number, video: number): number {
+    const lowest = TRACK_VIDEO_0 + this.ladder.lowest;
+    if (this.router.streams.some((stream) => stream.video === lowest)) return 0;
+    const planner = this.#position.createPlanner(now, this.#lastAudio, this.nextVideo);
+    return planner.needsInterimRendition(this.#measureSpeed(video), this.#measureSpeed(lowest)) ? lowest : 0;
+  }
+
   openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream {
     const { source, formatCmcd } = this.#options;
     const stream: Stream = {
@@ -233,9 +240,12 @@ export class Viewer implements RouterHost {
     let transition: Transition = "restart";
     if (video === this.videoTrack) transition = this.#hasVideoGap ? "restart" : "same_track";
     else if (this.#isFed) transition = video < this.videoTrack ? "step_up" : "step_down";
-    const [videoFrom, alignToKeyframe] = this.#position
-      .createPlanner(now, this.#lastAudio, this.nextVideo)
-      .findStart(transition, this.#measureSpeed(video));
+    const planner = this.#position.createPlanner(now, this.#lastAudio, this.nextVideo);
+    const followsInterim =
+      !planner.position.hasStarted && this.router.streams.some((stream) => stream.isInterim && stream.video !== video);
+    const [videoFrom, alignToKeyframe] = followsInterim
+      ? [planner.position.newest + 1, true]
+      : planner.findStart(transition, this.#measureSpeed(video));
     const firstIndex = this.nextAudio - (this.nextAudio % GENERATION_SIZE);
     const maxBacklog = now - this.audioTime >= OUTAGE_TIMEOUT ? OUTAGE_BACKLOG : 0;
     return {
@@ -343,7 +353,9 @@ export class Viewer implements RouterHost {
     const isSameTrack = part.track === this.videoTrack;
     const isNext = isSameTrack ? part.index === this.nextVideo || (part.index > this.nextVideo && part.keyframe) : false;
     // After a hole, the first keyframe of any rendition is used.
-    const isSwitch = !isSameTrack && part.keyframe && (part.track === this.#selectedVideo || part.index > this.nextVideo);
+    const startsInterim = stream.isInterim === true && this.videoTrack === 0;
+    const isSwitch =
+      !isSameTrack && part.keyframe && (part.track === this.#selectedVideo || part.index > this.nextVideo || startsInterim);
     if (stream.isLive && this.#lastAudio && (isSameTrack || isSwitch)) {
       playout.observeArrival(now, this.#lastAudio.captureTime + part.start - this.#lastAudio.start);
       playout.isLive = true;
@@ -352,7 +364,8 @@ export class Viewer implements RouterHost {
     const offset = part.keyframe ? part.offset : this.#reorderDelay;
     const shown = { ...part, start: part.start + offset, end: part.end + offset };
     if (isNext || isSwitch) {
-      const isProvisional = part.keyframe && part.track !== this.#selectedVideo && part.index === this.nextVideo;
+      const isProvisional =
+        part.keyframe && part.track !== this.#selectedVideo && part.index === this.nextVideo && !startsInterim;
       this.#reorderDelay = offset;
       [this.videoTrack, this.nextVideo, this.#hasVideoGap] = [part.track, part.index + 1, false];
       if (part.keyframe) this.#position.observeKeyframe(part.index);
@@ -380,7 +393,8 @@ export class Viewer implements RouterHost {
   #abandonLateVideo(now: number, stream: Stream): void {
     const { playout } = this.#options;
     const [selected, next] = [this.#selectedVideo, Math.max(stream.nextVideo, stream.start.videoFrom)];
-    if (stream.controller.signal.aborted || (selected && stream.video > selected && playout.hasStarted)) return;
+    if (stream.controller.signal.aborted || (selected && stream.video > selected && (playout.hasStarted || stream.isInterim)))
+      return;
     const [planner, speed] = [
       this.#position.createPlanner(now, this.#lastAudio, this.nextVideo),
       this.#measureSpeed(stream.video),

@@ -22,7 +22,7 @@ interface LadderStep {
 }
 
 interface PlannerStep {
-  do: Transition | "late" | "predecessor";
+  do: Transition | "late" | "interim" | "predecessor";
   speed: number;
   successor_speed?: number;
   next?: number;
@@ -86,6 +86,7 @@ for (const { name, position, steps } of plannerVectors) {
     for (const step of steps as PlannerStep[]) {
       const [speed, next] = [step.speed || Infinity, step.next ?? 0];
       if (step.do === "late") assert.equal(planner.keepsLateStream(next, speed, step.late_count ?? 0), step.result);
+      else if (step.do === "interim") assert.equal(planner.needsInterimRendition(speed, step.successor_speed ?? 0), step.result);
       else if (step.do === "predecessor")
         assert.equal(planner.keepsPredecessor(next, speed, step.successor_speed ?? 0), step.result);
       else assert.deepEqual(planner.findStart(step.do, speed), [step.from, step.result]);
