@@ -43,7 +43,7 @@ const (
 	maxReduction       = 2
 	// maxMovedShare of a node's viewers may move in one Interval.
 	maxMovedShare = 0.15
-	// An impaired node in a site that is not moves maxImpairedShare, or minImpairedMoves. Its neighbors may be as
+	// A late or stalled node in a healthy site moves maxImpairedShare, or minImpairedMoves. Its neighbors may be as
 	// close to the same bottleneck, which their offers do not show, and a few moves may relieve it.
 	maxImpairedShare = 0.01
 	minImpairedMoves = 20
@@ -172,10 +172,10 @@ func (c *Controller) planMoves(now time.Duration) int {
 	case c.load.isSaturated():
 		excess = viewerCount * (1 - targetUtilization/c.load.estimateOverload())
 	case c.condition == Late, c.condition == Stalled, c.condition == AudioOnly && now-c.healthyTime >= impairmentDelay:
-		if !c.neighbors.isSiteImpaired() {
+		if c.condition != AudioOnly && !c.neighbors.isSiteImpaired() {
 			return min(c.viewerCount, max(minImpairedMoves, int(maxImpairedShare*viewerCount)))
 		}
-		// The site's link is at fault, and video must return within 5 s.
+		// The links of the site or the node are at fault, and video must return within 5 s.
 		excess = math.Inf(1)
 	}
 	// The bound includes those who have just left, so that it does not shrink with the audience.

@@ -367,6 +367,26 @@ func TestImpairedNodeOfAHealthySiteMovesViewersSlowly(t *testing.T) {
 	assert.InDelta(t, 350, m.nodes[0].movedCount, 50)
 }
 
+func TestNodeWithoutVideoInAHealthySiteMovesItsViewersWithinFiveSeconds(t *testing.T) {
+	m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0")
+	m.setViewerCounts(4000)
+	m.run(5*time.Second, nil)
+	m.nodes[0].condition = AudioOnly
+	m.run(5*time.Second, nil)
+	assert.Equal(t, 4000, m.nodes[0].movedCount)
+}
+
+func TestLateNodeOfAHealthySiteMovesItsViewersWithinFiveSeconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
+		m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0")
+		m.setViewerCounts(4000)
+		m.run(5*time.Second, nil)
+		m.nodes[0].condition = Late
+		m.run(5*time.Second, nil)
+		assert.Equal(t, 4000, m.nodes[0].movedCount)
+	})
+}
+
 func TestCommonFaultMovesNobody(t *testing.T) {
 	m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0", "wc0", "wd0", "ea0")
 	m.setViewerCounts(1000)
