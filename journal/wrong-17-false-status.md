@@ -18,4 +18,6 @@
 
 **Fix.** The first running controller of each region checks its nodes by their links, against the last state in the shared timeline. An isolated controller would blame all other regions, so its events are provisional: it removes them when it meets a controller that ran throughout.
 
+**A second attempt.** A checking tester, a model, found two faults in the first. A node without inbound UDP still sends reports, and "returned" every 9 s. A paused region was recorded after 12 s, because a first connection to it is not silent until its handshake times out. A return now needs a working link for 3 s, and a loss only the absence of any sign of life. `TestOnlyALastingStateIsALossOrAReturn` checks that rule; the faults themselves were shown on real processes.
+
 **Tests.** `TestTimelineHasTheLossAndReturnOfAWholeRegion`, `TestProvisionalEventsAreCopiedOnlyOnceConfirmed`. `TestNodeThatChangesItsControllerIsNotLost` also passed before the fix.

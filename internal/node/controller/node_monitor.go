@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,8 +26,8 @@ const (
 type nodeMonitor struct {
 	*Service
 	startedAt, checkedAt time.Time
-	// heardAt has the last sign of life of each monitored node, or else the time since which it is monitored.
-	heardAt map[string]time.Time
+	// nodes has the nodes that the last round monitored.
+	nodes map[string]*nodeLiveness
 	// wasHeard has the nodes that have given a sign of life.
 	wasHeard map[string]bool
 	// incarnations has the last known process of each other controller.
@@ -40,12 +41,12 @@ func (s *Service) monitorNodes(ctx context.Context) {
 }
 
 func (m *nodeMonitor) checkNodes() {
-	previous := m.heardAt
+	previous := m.nodes
 	// While this process was paused, it could hear no node.
 	if time.Since(m.checkedAt) > nodeTimeout {
 		previous = nil
 	}
-	m.checkedAt, m.heardAt = time.Now(), map[string]time.Time{}
+	m.checkedAt, m.nodes = time.Now(), map[string]*nodeLiveness{}
 	members, latestEvents, reportTimes := m.env.Directory.Members(), m.timeline.findLatestNodeEvents(), m.listReportTimes()
 	isRunning := m.checkControllers(members)
 	for _, region := range members.Regions() {
@@ -55,8 +56,13 @@ func (m *nodeMonitor) checkNodes() {
 		}
 		events, now := map[eventKey]Event{}, m.env.Transport.Now()
 		for _, node := range slices.Concat(members.InRegion(cluster.RoleRegional, region), members.InRegion(cluster.RoleEdge, region)) {
-			kind, latest := m.checkNode(node.Name, reportTimes[node.Name], previous[node.Name]), latestEvents[node.Name]
-			if kind == "" || (kind == eventNodesLost) == (latest.Kind == eventNodesLost) {
+			latest := latestEvents[node.Name]
+			isLost := latest.Kind == eventNodesLost
+			heardAt, isHeard := m.findEvidence(node.Name, reportTimes[node.Name], isLost)
+			m.nodes[node.Name], m.wasHeard[node.Name] = cmp.Or(previous[node.Name], &nodeLiveness{heardAt: m.checkedAt}), m.wasHeard[node.Name] || isHeard
+			kind := m.nodes[node.Name].observe(m.checkedAt, heardAt, isHeard)
+			mayBeStarting := !m.wasHeard[node.Name] && time.Since(m.startedAt) < startupDuration
+			if kind == "" || (kind == eventNodesLost) == isLost || mayBeStarting {
 				continue
 			}
 			key := eventKey{kind: kind, site: node.Site}
@@ -97,25 +103,42 @@ func (m *nodeMonitor) checkControllers(members *cluster.Members) map[string]bool
 	return isRunning
 }
 
-// checkNode returns eventNodesReturned if the node called name runs, eventNodesLost if it has been silent
-// for nodeTimeout, and otherwise "". reportedAt and previous, its last value of heardAt, may be zero.
-func (m *nodeMonitor) checkNode(name string, reportedAt, previous time.Time) string {
-	heardAt, isSilent := reportedAt, false
-	if time.Since(reportedAt) > maxEvidenceAge {
-		status := m.env.Transport.Peer(name)
-		if isSilent = status.Silent; !status.LastHeard.IsZero() {
-			heardAt = time.Now().Add(status.LastHeard.Sub(m.env.Transport.Now()))
+// findEvidence returns the last sign of life of the node called name, which may be zero, and whether it still runs.
+// A node that receives nothing also sends reports, so they do not show the return of one that is lost.
+func (m *nodeMonitor) findEvidence(name string, reportedAt time.Time, isLost bool) (heardAt time.Time, isRunning bool) {
+	if !isLost && time.Since(reportedAt) <= maxEvidenceAge {
+		return reportedAt, true
+	}
+	status := m.env.Transport.Peer(name)
+	if !status.Alive {
+		return time.Time{}, false
+	}
+	heardAt = time.Now().Add(status.LastHeard.Sub(m.env.Transport.Now()))
+	return heardAt, time.Since(heardAt) <= maxEvidenceAge
+}
+
+// nodeLiveness is what a monitor has seen of a node.
+type nodeLiveness struct {
+	// heardAt is the last sign of life, or else the time since which the node is monitored.
+	heardAt time.Time
+	// runningSince is the start of the current run of signs of life, or zero.
+	runningSince time.Time
+}
+
+// observe takes a result of findEvidence. It returns eventNodesLost or eventNodesReturned once that state
+// has lasted for nodeTimeout, which exceeds the time in which a link detects a peer that hears nothing.
+func (l *nodeLiveness) observe(now, heardAt time.Time, isRunning bool) string {
+	if !isRunning {
+		if l.runningSince = (time.Time{}); now.Sub(l.heardAt) > nodeTimeout {
+			return eventNodesLost
 		}
+		return ""
 	}
-	if !isSilent && time.Since(heardAt) <= maxEvidenceAge {
-		m.heardAt[name], m.wasHeard[name] = heardAt, true
+	if l.heardAt = heardAt; l.runningSince.IsZero() {
+		l.runningSince = now
+	}
+	if now.Sub(l.runningSince) > nodeTimeout {
 		return eventNodesReturned
-	}
-	if m.heardAt[name] = previous; previous.IsZero() {
-		m.heardAt[name] = time.Now()
-	}
-	if isSilent && time.Since(m.heardAt[name]) > nodeTimeout && (m.wasHeard[name] || time.Since(m.startedAt) > startupDuration) {
-		return eventNodesLost
 	}
 	return ""
 }

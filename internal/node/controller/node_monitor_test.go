@@ -89,3 +89,15 @@ func TestShowIsNotEndedBetweenTheReportsOfTwoOrigins(t *testing.T) {
 		require.Equal(t, expected, Activity{shows: shows}.DescribeChannel(channel).State)
 	}
 }
+
+func TestOnlyALastingStateIsALossOrAReturn(t *testing.T) {
+	// Each character is one round. Of the evidence, "+" is a running node. Of the results, "L" is a loss and "R" a return.
+	const evidence, expected = "----++----+++++-+", "...L.....L....R.."
+	startedAt := time.Unix(1e9, 0)
+	liveness, actual := nodeLiveness{heardAt: startedAt}, ""
+	for round, sign := range evidence {
+		now := startedAt.Add(time.Duration(round+1) * time.Second)
+		actual += map[string]string{"": ".", eventNodesLost: "L", eventNodesReturned: "R"}[liveness.observe(now, now, sign == '+')]
+	}
+	require.Equal(t, expected, actual)
+}
