@@ -279,7 +279,7 @@ paths:
                       items:
                         type: object
                         required: [from, to, ms]
-                        properties: {from: {type: string}, to: {type: string}, ms: {type: number, minimum: 0}}
+                        properties: {from: {type: string}, to: {type: string}, ms: {type: number, minimum: 0, maximum: 60000}}
                     secret_fingerprints:
                       type: array
                       description: Written by `livedge init`. A new member with an API token or playback key that the cluster does not accept gets 409.

@@ -26,7 +26,7 @@ func validateCapacity(capacity cluster.Capacity) error {
 
 func validateRoundTrips(roundTrips []cluster.RoundTrip, region string) error {
 	for index, roundTrip := range roundTrips {
-		if err := errors.Join(cluster.ValidateName("from", roundTrip.From), cluster.ValidateName("to", roundTrip.To), requireNonNegative("ms", roundTrip.Milliseconds)); err != nil {
+		if err := errors.Join(cluster.ValidateName("from", roundTrip.From), cluster.ValidateName("to", roundTrip.To), roundTrip.ValidateDuration()); err != nil {
 			return fmt.Errorf("round_trips[%d]: %w", index, err)
 		}
 		if roundTrip.From != region && roundTrip.To != region {

@@ -53,7 +53,9 @@ func TestRegistrationSetsTheRoundTripsOfItsRegion(t *testing.T) {
 		require.Equal(t, time.Duration(roundTrip.Milliseconds)*time.Millisecond, members.RoundTrip("a", "d"))
 		require.Len(t, members.RoundTrips, 1)
 	}
-	f.requireStatus(http.StatusBadRequest, "a", "PUT /v1/nodes/new", provisionMember(t, "new", "d", []cluster.RoundTrip{{From: "a", To: "d", Milliseconds: -1}}, nil))
+	for _, milliseconds := range []float64{-1, 1e18} {
+		f.requireStatus(http.StatusBadRequest, "a", "PUT /v1/nodes/new", provisionMember(t, "new", "d", []cluster.RoundTrip{{From: "a", To: "d", Milliseconds: milliseconds}}, nil))
+	}
 }
 
 func TestNegativeCapacityIsRefused(t *testing.T) {

@@ -34,7 +34,7 @@ func (t *Topology) validate() error {
 	}
 	for index, roundTrip := range t.RoundTrips {
 		if err := errors.Join(t.requireRegion("from", roundTrip.From), t.requireRegion("to", roundTrip.To),
-			requireNonNegative("ms", roundTrip.Milliseconds)); err != nil {
+			roundTrip.ValidateDuration()); err != nil {
 			return fmt.Errorf("round_trips[%d]: %w", index, err)
 		}
 	}
