@@ -1,0 +1,32 @@
+# Review of changed tests
+
+A model that did not write these changes read every removed or changed line of the tests since the last release. It ran something only where the table says so. It wrote the change of `TestRejectedChannelsBlockNoOtherAndSurviveARestart`, which this page therefore does not judge.
+
+| Test | Was the original wrong? | Verdict |
+|---|---|---|
+| `TestStatusFollowsTheViewers` | Yes: it needed 200 for a list without a quorum | As strict, and it now requires the 503 |
+| Playout delay, link delivery, audio delay and packet size, the count of replacements, `ErrLost`, cache headers | They were loose, or described the fixed behaviour | Stricter |
+| `TestTailReachesBackToUnsavedVideo`, audio URIs, discontinuity and sequence numbers | They described a format or behaviour that a fix changed | As strict. The two tests of the wrap became one of 5,000 generations |
+| `TestSilenceIsMarkedAsAFallback` | Yes: silence was served under the canonical URL | **Slightly weaker:** `no-store` is checked for the part's redirect, and not the segment's |
+| `TestTimestampJumpWithALateTrackLosesNoFrame` | Yes: it declared a late track after the first frame | Stricter: 24 cases |
+| Invariants of `timeline` | Late audio in another format had been dropped | Looser by 1.5 frames, only for such parts, which had no content before |
+| `TestBacklogSurvivesTwoConcurrentRestarts` | No | Three sets of restarts, but **narrower:** only for a part whose entry names its frames. Another test requires that other parts are discarded |
+| `checkCopies` of the replication simulation | It predates former replicas | **Weaker:** it also counts copies on them. `TestSimulation` passed 3,000 schedules with the old rule, so only the new schedules need this |
+| The `replica` fixture | Yes: a pause of the process looked like a fault | Same assertions. The package no longer tests that a running node or healthy disk is not suspected |
+| Other fixtures, mocks and signatures | | No assertion is lost |
+
+## Earlier relaxations
+
+| ID | Verdict |
+|---|---|
+| K64, K65, K66 | The originals were not wrong: they measured behaviour that later changes gave up. The replacements are weaker, and the originals are expected failures again |
+| K69 | The original's last two assertions contradict a deliberate change. The higher backhaul is a weaker input. The original is an expected failure again |
+| K75 | Restored for every slot that was announced or acknowledged |
+| K76, a repeated event | Weaker. It applies only after a fault that destroys every copy, where a [repeat can still be saved](loss-3-repeated-event.md). But it excuses every earlier event, also for hosts whose session survives, for which that is fixed |
+| K76, an outage of 28 s | The original was wrong, since such a show may end. The exemption is wider than needed: it lasts for the rest of the run |
+| K76, recovery time | Sound: renditions have a limit of their own, and faults beyond the model got a stricter one |
+| K76, event offsets | Sound: it compares with the nearer of two adjacent frames, and skips an event if either is unidentified |
+
+## Cases that lost their precondition
+
+A side with one replica starts no generation now, so the testers' cases of a hidden generation and of two lost replicas cannot reach their checks. For the first, that removes the cause. For the second it does not: with one of the two restarted on an empty disk, the show is live and a bid with a new `id` gets 503 (K27, one run on real processes).
