@@ -4,8 +4,10 @@
 
 **Cause.** The gateway aligned tracks by arrival only at their first timestamps. A track that fell more than 3 s behind later stayed there, and the origin does not wait that long.
 
-**Fix.** The packets of such a track, audio or video, wait for 500 ms. If the track does not catch up, it gets a new sequence with its earlier lag. Deciding at the first packet was rejected, because a track that was only delayed would lose its alignment.
+**Fix.** The packets of such a track, audio or video, wait for its earlier lag and 500 ms. If its lag stays constant, it gets a new sequence with its earlier lag. Deciding at the first packet was rejected, because a track that was only delayed would lose its alignment.
+
+The first version realigned any track that had not caught up after 500 ms. A verifying tester, a model, showed that it rewrote correct timestamps: an encoder with lookahead whose camera slowed down stayed up to 2.9 s out of sync. Video is now realigned only if the lag came in one step, and neither the lag nor the frame rate changes afterwards.
 
 **Limit.** A pause of under 3 s cannot be told from a track that starts to lag, and keeps its timestamps.
 
-**Test.** `TestTracksStayAlignedWhenOneTracksTimestampsAreWrong`.
+**Tests.** `TestTracksStayAlignedWhenOneTracksTimestampsAreWrong`, `TestLookaheadThatHoldsVideoBackKeepsItsTimestamps`.

@@ -106,3 +106,24 @@ func TestAudioWithDriftAndJitterFollowsItsTimestamps(t *testing.T) {
 		assert.LessOrEqual(t, misalignment, 2*jitter+time.Second/30, "jitter %s", jitter)
 	}
 }
+
+func TestLookaheadThatHoldsVideoBackKeepsItsTimestamps(t *testing.T) {
+	// The camera gives every step-th frame from 4 to 14 s, and the encoder holds depth frames.
+	for _, test := range []struct{ depth, step int }{{20, 6}, {15, 6}, {40, 3}, {4, 30}, {1, 120}, {20, 1000}, {75, 1000}} {
+		isCaptured := func(number int) bool { return number < 120 || number >= 420 || number%test.step == 0 }
+		misalignment := measureMisalignment(t, []byte{0x11, 0x90}, func(frame *sourceFrame) {
+			if !frame.isVideo {
+				return
+			}
+			number := int(frame.capturedAt / (time.Second / 30))
+			frame.isDropped = !isCaptured(number)
+			for heldCount := 0; heldCount < test.depth; {
+				if number++; isCaptured(number) {
+					heldCount++
+				}
+			}
+			frame.arrivalTime = time.Duration(number) * time.Second / 30
+		})
+		assert.LessOrEqual(t, misalignment, time.Second/30, "%+v", test)
+	}
+}

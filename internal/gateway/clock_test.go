@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -123,6 +124,24 @@ func TestGrowingDelayIsABacklogOnlyOnASaturatedConnection(t *testing.T) {
 			assert.Less(t, adjustment, maxJumpError)
 		} else {
 			assert.InDelta(t, time.Minute/5, adjustment, float64(time.Second), "the encoder's clock is slow")
+		}
+	}
+}
+
+func TestPauseIsFollowedOnAPathWhoseDelayVaries(t *testing.T) {
+	const pause = 8 * time.Second
+	for _, isSaturated := range []bool{false, true} {
+		for period := 2 * time.Second; period < 12*time.Second; period += 700 * time.Millisecond {
+			filter := delayFilter{windowStart: testStart}
+			var adjustment time.Duration
+			for elapsed := time.Duration(0); elapsed < 15*time.Second; elapsed += clockTestInterval {
+				if isSaturated {
+					filter.busyTime += clockTestInterval
+				}
+				variation := time.Duration(float64(100*time.Millisecond) * (1 + math.Cos(2*math.Pi*elapsed.Seconds()/period.Seconds())))
+				adjustment += filter.addDelay(max(pause+variation-adjustment, 0), testStart.Add(elapsed))
+			}
+			assert.GreaterOrEqual(t, adjustment, pause, "period %s, saturated %t", period, isSaturated)
 		}
 	}
 }

@@ -12,7 +12,10 @@ const (
 	// maxDelayNoise is how much the smallest delay changes between windows without a queue.
 	maxDelayNoise = 30 * time.Millisecond
 	// backlogWindowCount is the number of windows for which the signs of a backlog count.
-	backlogWindowCount = 5
+	backlogWindowCount = 6
+	// A delay that stays within maxDelayVariation for steadyWindowCount windows is no backlog, whatever the other signs.
+	maxDelayVariation = 250 * time.Millisecond
+	steadyWindowCount = 10
 	// maxSaturatedIdleTime is how long a saturated connection is between two messages in one window.
 	maxSaturatedIdleTime = delayWindow / 8
 )
@@ -27,6 +30,10 @@ type delayFilter struct {
 	busyTime time.Duration
 	// backlogCount is the number of further windows in which the delay counts as a backlog.
 	backlogCount int
+	// lowestDelay is the smallest delay since it last grew by more than a path varies.
+	lowestDelay time.Duration
+	// hasShrunk is true if it has fallen since then. Only a fall beyond the path's variation counts again.
+	hasShrunk bool
 	// The smallest delay has been about steadyDelay for steadyCount windows.
 	steadyDelay time.Duration
 	steadyCount int
@@ -39,21 +46,25 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 		f.minDelay = min(f.minDelay, delay)
 		return 0
 	}
-	if f.steadyCount++; (f.minDelay - f.steadyDelay).Abs() > 2*maxDelayNoise {
+	if f.steadyCount++; (f.minDelay - f.steadyDelay).Abs() > maxDelayVariation {
 		f.steadyDelay, f.steadyCount = f.minDelay, 0
 	}
 	// A backlog shrinks, or fills the connection. It does not keep one length, unlike the delay after a pause.
-	if f.backlogCount--; f.minDelay < f.previousMinDelay-maxDelayNoise || windowLength-f.busyTime < maxSaturatedIdleTime {
+	isShrinking := f.minDelay < f.lowestDelay-maxDelayVariation || !f.hasShrunk && f.minDelay < f.lowestDelay-maxDelayNoise
+	if f.backlogCount--; isShrinking || windowLength-f.busyTime < maxSaturatedIdleTime {
 		f.backlogCount = backlogWindowCount
+	}
+	if isShrinking || f.minDelay > f.lowestDelay+maxDelayVariation {
+		f.lowestDelay, f.hasShrunk = f.minDelay, isShrinking
 	}
 	switch {
 	case f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay:
 		adjustment = min(f.minDelay, maxSlewPerWindow)
-	case f.backlogCount <= 0 || f.steadyCount >= backlogWindowCount:
+	case f.backlogCount <= 0 || f.steadyCount >= steadyWindowCount:
 		adjustment = min(f.minDelay, delay)
 	}
 	if f.minDelay-adjustment <= maxSteadyDelay {
-		f.backlogCount = 0
+		f.backlogCount, f.lowestDelay = 0, 0
 	}
 	f.windowStart, f.previousMinDelay, f.minDelay, f.busyTime = now, f.minDelay-adjustment, max(delay-adjustment, 0), 0
 	return adjustment

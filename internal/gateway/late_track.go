@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// lateTrackWindow is how long a track has to show that it is catching up.
+	// lateTrackWindow is the media time in which a track can show that it is only delayed.
 	lateTrackWindow = 500 * time.Millisecond
 	// maxLateBytes limits the packets of one track that wait for that.
 	maxLateBytes = 16 << 20
@@ -18,15 +18,16 @@ const (
 )
 
 // lateTrack holds the packets of a track that is further behind the others than a cutter absorbs. Either
-// they were delayed, and the track catches up, or its timestamps paused, and it needs a new sequence.
+// they were delayed, or its timestamps paused, and it needs a new sequence.
 type lateTrack struct {
 	packets []latePacket
 	size    int
-	// isCatchingUp is true from that finding until the track's lag is absorbed.
-	isCatchingUp bool
-	// minLag is the smallest lag since then, at minLagAt.
-	minLag   time.Duration
-	minLagAt time.Time
+	// lag and mediaTime are those of the latest packet, and firstLag is that of packets[0].
+	lag, mediaTime, firstLag time.Duration
+	// decisionTime is the media time from which the timestamps count as paused.
+	decisionTime time.Duration
+	// isDelayed is true once the timestamps have shown to be right, until the lag is absorbed or steps again.
+	isDelayed bool
 }
 
 type latePacket struct {
@@ -56,26 +57,38 @@ func (s *stream) writePacket(packet rtmp.Packet, now time.Time) error {
 		return cmp.Or(s.releasePackets(late), s.convertPacket(packet, now))
 	}
 	mediaTime := clock.sequence.convert(packet.Timestamp)
-	lag := s.clock.lead - mediaTime
+	lag, previousLag, interval := s.clock.lead-mediaTime, late.lag, mediaTime-late.mediaTime
+	late.lag, late.mediaTime = lag, mediaTime
 	if lag <= timeline.MaxTrackLag || mediaTime < clock.latest-maxTimestampJump || clock.latest > s.clock.lead-timeline.MaxTrackLag+maxTimestampJump {
-		late.isCatchingUp = false
-		return cmp.Or(s.releasePackets(late), s.convertPacket(packet, now))
-	}
-	if len(late.packets) == 0 && !late.isCatchingUp {
-		late.minLag, late.minLagAt = lag, now
-	} else if lag < late.minLag-maxArrivalJitter {
-		late.isCatchingUp, late.minLag, late.minLagAt = true, lag, now
-	}
-	late.packets, late.size = append(late.packets, latePacket{packet, now, s.clock.lead}), late.size+len(packet.Data)+latePacketOverhead
-	if now.Sub(late.minLagAt) >= lateTrackWindow {
+		late.isDelayed = false
+	} else if late.testPause(packet, clock, previousLag, interval) {
+		late.packets, late.size = append(late.packets, latePacket{packet, now, s.clock.lead}), late.size+len(packet.Data)+latePacketOverhead
+		if mediaTime < late.decisionTime || len(late.packets) < minRegularCount {
+			return nil
+		}
 		first := late.packets[0]
 		s.clock.restartTrack(clock, first.Timestamp, first.lead, first.arrivedAt)
 		s.onDefect(DefectTimestamp, nil)
-		late.isCatchingUp = false
-	} else if !late.isCatchingUp && late.size < maxLateBytes {
-		return nil
+		late.lag = 0
+		return s.releasePackets(late)
 	}
-	return s.releasePackets(late)
+	return cmp.Or(s.releasePackets(late), s.convertPacket(packet, now))
+}
+
+// testPause reports whether packet, which is late, agrees with timestamps that paused: the lag
+// and the frame rate stay constant. A video encoder's lookahead changes both with the camera's frame rate.
+func (l *lateTrack) testPause(packet rtmp.Packet, clock *trackClock, previousLag, interval time.Duration) bool {
+	if len(l.packets) == 0 {
+		hasStepped := l.lag-previousLag > lateTrackWindow
+		if packet.IsVideo && (!hasStepped || clock.regularCount < minRegularCount) || l.isDelayed && !hasStepped {
+			return false
+		}
+		// As much media as the earlier lag may be from before a gap in the capture.
+		l.firstLag, l.decisionTime = l.lag, l.mediaTime+min(max(previousLag, 0), timeline.MaxTrackLag)+lateTrackWindow
+	}
+	l.isDelayed = l.size > maxLateBytes || l.lag < l.firstLag-maxArrivalJitter ||
+		packet.IsVideo && (l.lag > l.firstLag+maxArrivalJitter || interval > clock.interval*3/2)
+	return !l.isDelayed
 }
 
 // releasePackets converts the packets of late, which may be nil.

@@ -18,7 +18,10 @@ const shiftResolution = 10 * time.Millisecond
 // for a frame from after them, and until then deferBreak moves decode times to their capture times.
 func (c *Cutter) deferBreak(input *input, added *frame) bool {
 	session := c.session
-	hasOpenSlot := slices.ContainsFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen })
+	hasOpenSlot := input.findFirstOpenSlot() != nil
+	for other := range session.listInputs() {
+		hasOpenSlot = hasOpenSlot || input.isNew && other.findFirstOpenSlot() != nil
+	}
 	if !session.isAnchored || !hasOpenSlot || !session.findCaptureTime(added).Before(c.last.CaptureTime.Add(c.last.Duration)) {
 		return false
 	}
@@ -36,6 +39,22 @@ func (c *Cutter) deferBreak(input *input, added *frame) bool {
 	}
 	*added, session.backlogShift = shifted, shift
 	return true
+}
+
+func (i *input) findFirstOpenSlot() *slot {
+	if index := slices.IndexFunc(i.slots, func(candidate *slot) bool { return candidate.isOpen }); index >= 0 {
+		return i.slots[index]
+	}
+	return nil
+}
+
+// precedesNewTrack reports whether added is video of a backlog, from before the first entry that has or can have its track.
+func (c *Cutter) precedesNewTrack(input *input, added *frame) bool {
+	start := c.findHead()
+	if first := input.findFirstOpenSlot(); first != nil {
+		start = media.TicksToDuration(first.startTicks, first.timescale)
+	}
+	return input.isNew && input.track.IsVideo() && c.session.isAnchored && c.last.Hold && added.DecodeTime+c.session.offset < start-maxEdgeMismatch
 }
 
 // precedesAudioEnd is false for audio in another format that is after the last audio slot, which can end before its entry.

@@ -160,3 +160,14 @@ func TestTrackThatStartsInABacklogLosesNoFrame(t *testing.T) {
 		assert.Zero(t, publishAudioThatStartsInABacklog(t).discardedCount[media.TrackAudio])
 	})
 }
+
+func TestRenditionThatStartsInABacklogCostsNoOtherFrame(t *testing.T) {
+	for _, jump := range []time.Duration{0, -6 * time.Second} {
+		added := generateFrames(newVideoConfig(media.VideoTrack(1), 160, 96), 30, 30, 6*time.Second, 15*time.Second)
+		tracks := [][]*hostFrame{generateAudio(48000, 0, 15*time.Second), generateVideo(30, 30, 0, 15*time.Second), added}
+		addTimestampJump(jump, tracks...)
+		summary := newSimulation(t).publishWithOutage(tracks...)
+		assert.Zero(t, summary.discardedCount[media.TrackAudio]+summary.discardedCount[media.TrackVideo0], "jump %s", jump)
+		assert.Greater(t, summary.liveCount[media.VideoTrack(1)], 60, "jump %s", jump)
+	}
+}

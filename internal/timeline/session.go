@@ -83,6 +83,8 @@ type input struct {
 	format *format
 	// isRemoved is true if the host has no further frames for the track, which ends at the next break.
 	isRemoved bool
+	// isNew is true from the track's addition to a running timeline until its first frame is taken.
+	isNew bool
 	// nextHeader is the number after the last header received, and
 	// nextUnassigned the number after the last frame that has a slot.
 	nextHeader, nextUnassigned uint64
@@ -169,6 +171,7 @@ func (c *Cutter) Configure(config media.TrackConfig) error {
 	}
 	format, err := build(config)
 	if err == nil {
+		input.isNew = input.isNew || input.format == nil && c.session.isAnchored && !c.session.isDiscontinuous && c.layout[config.Track] == nil
 		input.format = format
 	}
 	return err
@@ -216,6 +219,10 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 	}
 	if session.hasFrames && session.lead-added.DecodeTime > slotLifetime {
 		// As a session's earliest frame, it would need entries for all the time up to the other tracks.
+		c.discardFrame(input, added)
+		return nil
+	}
+	if c.precedesNewTrack(input, added) {
 		c.discardFrame(input, added)
 		return nil
 	}
@@ -394,7 +401,7 @@ func (s *session) measureFrame(input *input, added *frame) {
 	if !s.hasFrames || added.DecodeTime > s.lead {
 		s.lead = added.DecodeTime
 	}
-	s.hasFrames, s.captureOffset = true, added.CaptureOffset
+	s.hasFrames, s.captureOffset, input.isNew = true, added.CaptureOffset, false
 	if !input.hasFrames {
 		input.hasFrames, input.lastDecodeTime, input.lastKeyframeAt = true, added.DecodeTime, added.DecodeTime
 	}

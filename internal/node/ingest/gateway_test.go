@@ -55,15 +55,13 @@ func (f *fixture) newGateway() *testGateway {
 	return g
 }
 
-// publishClip connects an encoder that sends 600 ms of renditionCount renditions at once, and disconnects.
-func (g *testGateway) publishClip(renditionCount int) {
-	const clipDuration = 600 * time.Millisecond
+func (g *testGateway) connectEncoder() (*rtmp.Client, *net.TCPConn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(g, err)
 	defer listener.Close()
 	encoderSide, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(g, err)
-	defer encoderSide.Close()
+	g.Cleanup(func() { encoderSide.Close() })
 	gatewaySide, err := listener.Accept()
 	require.NoError(g, err)
 	g.unfinishedConnectionCount.Add(1)
@@ -73,6 +71,13 @@ func (g *testGateway) publishClip(renditionCount int) {
 	}()
 	encoder, err := rtmp.NewClient(encoderSide, testChannel, testStreamKey)
 	require.NoError(g, err)
+	return encoder, encoderSide.(*net.TCPConn)
+}
+
+// publishClip connects an encoder that sends 600 ms of renditionCount renditions at once, and disconnects.
+func (g *testGateway) publishClip(renditionCount int) {
+	const clipDuration = 600 * time.Millisecond
+	encoder, encoderSide := g.connectEncoder()
 	source, err := synthetic.NewSource(synthetic.Options{Channel: testChannel, VideoBitrates: []int{300_000, 100_000}[:renditionCount], AudioBitrate: 64000})
 	require.NoError(g, err)
 	writePacket := func(track media.Track, packet rtmp.Packet) {
@@ -90,7 +95,7 @@ func (g *testGateway) publishClip(renditionCount int) {
 		g.writtenCounts[frame.Track]++
 	}
 	// The gateway closes its side once it has read every packet.
-	require.NoError(g, encoderSide.(*net.TCPConn).CloseWrite())
+	require.NoError(g, encoderSide.CloseWrite())
 	_, err = io.Copy(io.Discard, encoderSide)
 	require.NoError(g, err)
 }
@@ -123,4 +128,12 @@ func TestGatewayReachesTheReplicasAfterItsOnlyURLIsLost(t *testing.T) {
 	g.hasOrigin.Store(false)
 	g.publishClip(1)
 	g.waitUntil(g.hasOrigin.Load)
+}
+
+func TestGatewayDisconnectsTheOlderOfTwoEncoders(t *testing.T) {
+	g := newFixture(t).newGateway()
+	older, _ := g.connectEncoder()
+	g.publishClip(1)
+	assert.ErrorContains(t, older.ReadStatus(), client.ErrReplaced.Error())
+	g.requireAllFramesSaved()
 }

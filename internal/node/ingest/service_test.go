@@ -53,14 +53,19 @@ type fixture struct {
 	rejectsWebhooks atomic.Bool
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newConfiguredFixture(t, func(*config.Node) {}) }
+
+func newConfiguredFixture(t *testing.T, editConfig func(*config.Node)) *fixture {
 	t.Parallel()
 	var nodes []cluster.Node
 	for _, name := range []string{"a", "b", "c", "d"} {
 		nodes = append(nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
 	}
 	registryNode := cluster.Node{Name: registryName, Role: cluster.RoleRegistry, Region: "a"}
-	configure := func(node *config.Node) { node.ReconnectWindow = 4 * time.Second }
+	configure := func(node *config.Node) {
+		node.ReconnectWindow = 4 * time.Second
+		editConfig(node)
+	}
 	f := &fixture{T: t, cluster: servicetest.Start(t, servicetest.Options{Nodes: append(nodes, registryNode), Configure: configure}), states: make(chan ShowState, 100)}
 	f.webhookURL = f.startWebhookReceiver()
 	for _, member := range nodes {
