@@ -77,10 +77,6 @@ func (s *Server) readRecordingRange(r *http.Request) (recording.Range, error) {
 	if !selection.To.IsZero() && !selection.From.Before(selection.To) {
 		return selection, httpjson.Errorf(http.StatusBadRequest, "from %s must be before to %s", r.FormValue("from"), r.FormValue("to"))
 	}
-	// The export of a live channel ends at the time of the request.
-	if now := s.env.Transport.Now(); selection.To.IsZero() || selection.To.After(now) {
-		selection.To = now
-	}
 	if name := r.URL.Query().Get("rendition"); name != "" {
 		selection.Rendition, err = parseSavedTrack("rendition", name)
 	}
