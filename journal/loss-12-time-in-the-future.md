@@ -16,6 +16,18 @@ A scan of the index stopped at the first entry at or after `to`, which hid every
 
 An origin now lets that time decrease, but only as far as its monotonic clock shows that the wall clock had run ahead. Without that bound, a clock that falls behind would expire the channel's whole history on a replica that copied the entries later. A replica expires everything before its last expired entry. It also tells a reader where the time decreased or stood still, and the scan continues there. Scanning every range to the end of the log was rejected for its cost.
 
-**Still open.** An origin whose process did not see the step ahead cannot tell the correction from an error, and its parts expire late by that step. A first version trusted such a process, which would have expired parts early after a start with a clock behind. `TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime` is an expected failure.
+## A clock that was behind at the start
+
+The second core tester, a model, started an origin while cluster time was 2 h behind, and then drained the replicas. The new replicas expired the channel's whole history: the origin had taken its first reading for the truth, and lowered the creation times. Requiring that the process saw the step ahead fixed that case. The loss remained if the clock was corrected and then fell behind again. Now any record from a time that the process has never read raises the bound. `TestOriginThatStartsWithAClockBehindExpiresNoPartWhenTheErrorReturns`.
+
+That bound is only as recent as the node's newest record at its start. If the same error returns in the life of such a process, a replica that copies the parts afterwards can expire them early by the age of that record.
+
+## A recording lacked the frames from a clock that was ahead
+
+The same tester found that a recording ended at the time of the request, whatever `to` said, so frames with a capture time in the future were missing. The scan already ends at the last entry saved at the request, so that limit is gone. The manifest still reports the step ahead as an `off_air` gap. `TestRecordingHasAShowFromAClockThatWasAhead`.
+
+## Still open
+
+An origin whose process did not see the step ahead cannot tell the correction from an error, and its parts expire late by that step. A first version trusted such a process, which would have expired parts early after a start with a clock behind. `TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime` is an expected failure.
 
 **Tests.** `TestPartsAfterATransientClockStepExpireOnTime`, `TestClockThatFallsBehindExpiresNoPart`, `TestScanFindsEntriesAfterAClockStep`.

@@ -20,14 +20,21 @@ func (m *Machine) ObserveTime(unixMilliseconds int64) {
 	if m.maxClockReading = max(m.maxClockReading, unixMilliseconds); m.clockOffset == 0 {
 		m.clockOffset = unixMilliseconds - m.now.Milliseconds()
 	}
+	// A record from a time that this process has never read shows that its first reading may have been behind.
+	if m.maxRecordTime > m.maxClockReading+maxClockSkew.Milliseconds() {
+		m.clockOffset = max(m.clockOffset, m.maxRecordTime-m.now.Milliseconds())
+	}
+}
+
+func (m *Machine) observeRecordTime(unixMilliseconds int64) {
+	m.maxRecordTime = max(m.maxRecordTime, unixMilliseconds)
 }
 
 // selectEntryTime returns the Record.Time of an entry that follows one of lastTime. A clock that falls behind
 // must not make parts expire early, so the time decreases only as far as this process saw the clock move ahead of the monotonic one.
 func (m *Machine) selectEntryTime(reading, lastTime int64) int64 {
-	if m.ObserveTime(reading); lastTime > m.maxClockReading+maxClockSkew.Milliseconds() {
-		return lastTime
-	}
+	m.observeRecordTime(lastTime)
+	m.ObserveTime(reading)
 	return max(reading, min(lastTime, m.clockOffset+m.now.Milliseconds()))
 }
 

@@ -50,6 +50,18 @@ func TestOriginThatStartsWithAClockBehindExpiresNoPart(t *testing.T) {
 	require.Equal(t, before.FirstIndex, s.getStatus("b").FirstIndex)
 }
 
+func TestOriginThatStartsWithAClockBehindExpiresNoPartWhenTheErrorReturns(t *testing.T) {
+	s := startQuietStream(t)
+	before := s.getStatus("b")
+	s.restartOriginWithOffset(t, -2*time.Hour)
+	for _, offset := range []time.Duration{0, -2 * time.Hour} {
+		s.findNode("a").wallOffset = offset
+		s.advance(2 * time.Second)
+	}
+	s.findNode("b").machine.Expire(before.Top.Time - time.Hour.Milliseconds())
+	require.Equal(t, before.FirstIndex, s.getStatus("b").FirstIndex)
+}
+
 func TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime(t *testing.T) {
 	knownbug.ExpectFailure(t, "LOSS-12", func(t *testing.T) {
 		s := startQuietStream(t)
