@@ -130,10 +130,10 @@ func (m *Machine) MeasureUnsavedTail(id StreamID, tracks media.TrackSet) int {
 func (m *Machine) HasStream(id StreamID) bool { return m.streams[id] != nil }
 
 // Statuses iterates over the status of every stream in which this node has a seat.
-func (m *Machine) Statuses() iter.Seq[Status] {
-	return func(yield func(Status) bool) {
+func (m *Machine) Statuses() iter.Seq2[StreamID, Status] {
+	return func(yield func(StreamID, Status) bool) {
 		for _, s := range m.order {
-			if s.member && !yield(m.GetStatus(s.id)) {
+			if s.member && !yield(s.id, m.GetStatus(s.id)) {
 				return
 			}
 		}

@@ -199,16 +199,16 @@ func (s *Service) getStatus(stream replication.StreamID) replication.Status {
 // streamCounts sums the status of the streams in which this node has a seat.
 type streamCounts struct {
 	catchingUp, noQuorum, repairing, healthy int
-	// blocked counts those of noQuorum in which this node has not caught up.
+	// blocked counts those of noQuorum in which this node has not caught up. Earlier generations need no quorum.
 	blocked, pendingSlots int
 }
 
 func (s *Service) countStreams() (counts streamCounts) {
-	for status := range s.machine.Statuses() {
+	for stream, status := range s.machine.Statuses() {
 		counts.pendingSlots += status.PendingCount
 		switch {
 		case status.QuorumLost:
-			if counts.noQuorum++; !status.CaughtUp {
+			if counts.noQuorum++; !status.CaughtUp && s.isCurrent(stream) {
 				counts.blocked++
 			}
 		case !status.CaughtUp:

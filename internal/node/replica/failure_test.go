@@ -14,6 +14,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/replication"
 	"github.com/sobel-market/livedge/internal/store"
 )
 
@@ -82,6 +83,8 @@ func TestHandOverAllLosesNoAppendedEntry(t *testing.T) {
 	origin := f.acquire("a")
 	f.publish(origin, 5)
 	origin.SetReachable([]string{"c"})
+	// If c is late, the origin rightly asks b. TestLeavingOriginPrefersAReplicaThatTheHostReaches checks the order on a simulated clock.
+	f.dropMessages("b", func(string, *replication.Message) bool { return true })
 	last := buildEntry(origin, origin.NextIndex())
 	origin.Append(last)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -261,6 +264,28 @@ func TestNodeThatCannotCatchUpIsNotReady(t *testing.T) {
 
 	f.restart("c")
 	f.waitUntil(func() bool { return f.services["b"].checkReady() == nil })
+}
+
+func TestEarlierGenerationThatWaitsForALostSiteLeavesNodesReady(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	f.publish(origin, 5)
+	f.cluster.Stop("c")
+	f.restart("b")
+	origin.Append(buildEntry(origin, origin.NextIndex()))
+	<-origin.Done()
+	for _, name := range []string{"a", "b"} {
+		f.services[name].setBaseline()
+		f.lengthenSilence(name, "c")
+	}
+	successor := f.acquire("a")
+	require.Equal(t, media.FirstIndex(2), successor.NextIndex())
+	f.publish(successor, 5)
+	for _, name := range []string{"a", "b"} {
+		f.waitUntil(func() bool { return f.services[name].getStatus(origin.stream).QuorumLost })
+		require.NoError(t, f.services[name].checkReady(), name)
+	}
 }
 
 func TestGenerationsInheritTheLastSession(t *testing.T) {
