@@ -25,7 +25,7 @@ A seal discarded every tentative part, and a direct RTMP encoder never resends. 
 
 A replica marks such a part once it has searched every node for a saved copy, and has seen the part on a second replica's disk after the seal. A replica that started on an empty disk takes no part in that. The simulation refuted two earlier versions, which counted a copy from before the seal or on a disk that was lost since.
 
-**Cost.** Two rolled-back disks and a host that resends other bytes under the same frame number can now give a URL a second content. Two flags are new in the replication messages.
+**Cost.** Two rolled-back disks and a host that resends other bytes under the same frame number can now give a URL a second content ([WRONG-21](wrong-21-stranded-part-second-content.md)). Two flags are new in the replication messages.
 
 **Tests.** `stranded_test.go`, and `TestBacklogSurvivesARestartOfEveryReplica` on a cluster.
 

@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -52,6 +54,34 @@ func TestSealedStreamDiscardsAPartThatMayHaveHadOtherContent(t *testing.T) {
 	s.advance(20 * time.Second)
 	require.NotContains(t, s.saved, slot)
 	require.Equal(t, SlotLost, s.findNode("a").machine.GetSlotState(simulatedStream, slot))
+}
+
+// The host breaks the publish protocol here: appendPart sends other bytes for the same slot to each origin.
+func TestTwoOldDisksGiveAStrandedSlotNoSecondContent(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-21", func(t *testing.T) {
+		s := startQuietStream(t)
+		slot := s.appendBacklog(media.VideoTrack(1))
+		s.findNode("a").crash(10 * time.Second)
+		oldDisks := map[string][2][]Write{}
+		for _, name := range []string{"b", "c"} {
+			disk := s.findNode(name).disk
+			oldDisks[name] = [2][]Write{slices.Clone(disk[0]), slices.Clone(disk[1])}
+		}
+		s.advance(time.Second)
+		resent, _ := s.findOrigin().appendPart(slot, 0)
+		s.advance(time.Second)
+		require.True(t, s.confirmed[slot])
+		for name, disk := range oldDisks {
+			s.findNode(name).crash(time.Second)
+			s.findNode(name).disk = disk
+		}
+		s.advance(30 * time.Second)
+		for _, name := range s.config.Replicas {
+			if node := s.findNode(name); node.isServing(slot) {
+				require.Equal(t, resent.Hash, node.read(slot).Hash, "%s serves a second content", name)
+			}
+		}
+	})
 }
 
 func TestTwoEmptyDisksSaveNoStrandedPart(t *testing.T) {
