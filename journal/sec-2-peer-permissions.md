@@ -7,7 +7,7 @@ Found by the tester who followed up leads, a model. A removed controller with a 
 **Fix.** The transport checks each call and message against one table of roles, with the role from the receiver's directory. A role in the certificate was rejected: existing certificates have none, and it would not express a removal. Three cases needed more:
 
 - A removed registry member votes until its vote is removed, so the registry accepts Raft from the voters of its log.
-- A member with an empty disk may know no current node. After 5 s without a directory it accepts Raft from names that it does not know.
+- A stale node may know no current member. At first only a registry member with an empty disk accepted unknown names. The operator tester, a model, then paused a region during a growth: it refused the new members for good, and three of five had no quorum. Now the membership lists removed names, and any node that has been stale for 5 s takes a newer membership from a peer that it has never heard of (`TestStaleNodeLearnsTheMembersOnlyFromANodeThatWasNeverRemoved`).
 - Recovery asked every node that the log had ever named, and adopted the log with the highest term. It now uses only members and voters.
 
 Edges no longer get the webhook's secret, and `/readyz` fails on a node that is not a member or has another role than the registry says.

@@ -111,4 +111,6 @@ type RoundTrip struct {
 type Membership struct {
 	Nodes      []Node      `json:"nodes"`
 	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
+	// RemovedNodes tells former members from nodes that were added after this membership.
+	RemovedNodes []string `json:"removed_nodes,omitempty"`
 }

@@ -103,6 +103,7 @@ func (s *Service) checkReady() error {
 func (s *Service) Run(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { s.saveChanges(ctx); return nil })
+	group.Go(func() error { s.discoverMembers(ctx); return nil })
 	s.followSources(ctx)
 	<-ctx.Done()
 	return group.Wait()

@@ -97,7 +97,14 @@ func (c *Client) UpdateMembership(ctx context.Context, change func(*cluster.Memb
 	_, err := c.commit(ctx, func() (command, error) {
 		membership, revision := c.env.Directory.GetMembership()
 		membership.Nodes, membership.RoundTrips = slices.Clone(membership.Nodes), slices.Clone(membership.RoundTrips)
-		return command{Membership: &membership, MembershipRevision: revision, AssignsIDs: true}, change(&membership)
+		names := slices.Clone(membership.RemovedNodes)
+		for _, node := range membership.Nodes {
+			names = append(names, node.Name)
+		}
+		err := change(&membership)
+		members := cluster.NewMembers(membership)
+		membership.RemovedNodes = slices.DeleteFunc(names, func(name string) bool { _, isMember := members.FindNode(name); return isMember })
+		return command{Membership: &membership, MembershipRevision: revision, AssignsIDs: true}, err
 	})
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/sobel-market/livedge/internal/cluster"
 )
@@ -116,4 +117,43 @@ func TestDamagedHeaderLosesNoRecord(t *testing.T) {
 	}
 	_, err = reopen([]byte(logMagic + "2\nrecords of another format"))
 	require.ErrorContains(t, err, "unsupported format version")
+}
+
+func TestMembersRestartRightAfterTheRemovalOfADeadOne(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	for name := range c.members {
+		c.requirePriority(name, "ch0", 0)
+	}
+	c.Stop("m2")
+	require.NoError(t, c.client.UpdateMembership(t.Context(), func(membership *cluster.Membership) error {
+		membership.Nodes = c.Membership.Nodes[:4]
+		return nil
+	}))
+	c.Stop("m0")
+	c.Stop("m1")
+	c.start("m0")
+	c.start("m1")
+	c.requirePriority("m0", "ch0", 0)
+}
+
+func TestMemberThatIsAddedAgainLearnsItsIDWithoutALeader(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	c.requirePriority("m1", "ch0", 0)
+	c.setMembers(c.Membership.Nodes[:3])
+	// The leader steps down before the added voter gets one of its heartbeats.
+	leader, added := c.members["m0"], c.members["m1"]
+	added.env.Transport.Handle(kindRaft, func(string, []byte, []byte) {})
+	require.NoError(t, c.client.UpdateMembership(t.Context(), func(membership *cluster.Membership) error {
+		membership.Nodes = c.Membership.Nodes
+		return nil
+	}))
+	require.Eventually(t, func() bool { return !leader.IsLeader() }, waitTimeout, tickInterval)
+	added.env.Transport.Handle(kindRaft, func(from string, _, payload []byte) {
+		if message := (&raftpb.Message{}); proto.Unmarshal(payload, message) == nil {
+			enqueueMessage(added.messages, receivedMessage{from, message})
+		}
+	})
+	c.requirePriority("m1", "ch0", 0)
 }

@@ -159,7 +159,7 @@ func (s *Service) recoverLog(ctx context.Context) error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.id = getRaftID(s.env.Self.Name, r.newest.incarnations)
+	s.id, s.incarnation = getRaftID(s.env.Self.Name, r.newest.incarnations), r.newest.incarnations[s.env.Self.Name]
 	maps.Copy(s.senders, r.newest.names)
 	r.newest.image.Term, r.newest.image.Vote = new(max(r.term, s.log.getImage().GetTerm())), new(s.id)
 	if err := s.log.replace(r.newest.image); err != nil {

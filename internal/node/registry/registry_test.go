@@ -52,12 +52,15 @@ func (c *testCluster) startAll() {
 }
 
 func (c *testCluster) start(name string) {
-	node := c.Restart(name)
+	c.startServices(c.Restart(name))
+}
+
+func (c *testCluster) startServices(node *servicetest.Node) {
 	var checkLeader func() error
 	if node.Self.Role == cluster.RoleRegistry {
 		member, err := New(node.Environment)
 		require.NoError(c.t, err)
-		c.members[name], checkLeader = member, member.CheckLeader
+		c.members[node.Self.Name], checkLeader = member, member.CheckLeader
 		node.Run(member.Run)
 	}
 	follower, err := directory.New(node.Environment, checkLeader)

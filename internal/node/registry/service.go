@@ -10,6 +10,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,6 @@ type Service struct {
 	// snapshotOffers has no buffer, so offers are dropped during a download.
 	snapshotOffers chan receivedMessage
 	wakeup         chan struct{}
-	startedAt      time.Time
 	possibleVoters atomic.Pointer[voterSet]
 	// backupHash is the result of identifyBackup.
 	backupHash string
@@ -59,6 +59,8 @@ type Service struct {
 	mutex sync.Mutex // guards the fields below
 	log   *raftLog
 	id    uint64 // set by recovery
+	// incarnation is the revision from which id derives, or 0.
+	incarnation int64
 	// senders has the name of each Raft ID that has sent a message or was in the recovered log.
 	senders      map[uint64]string
 	raft         *raft.RawNode // nil until recovery is complete
@@ -91,7 +93,7 @@ func New(env *service.Environment) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{
-		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, backupHash: backupHash, startedAt: time.Now(),
+		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, backupHash: backupHash,
 		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
 		snapshotOffers: make(chan receivedMessage), claims: priorityClaims{}, history: requestHistory{revisions: map[uint64]int64{}},
 	}
@@ -193,10 +195,13 @@ func (s *Service) step(message receivedMessage, isTick bool) error {
 }
 
 // receive passes message to Raft if it is for this member's ID. It reports whether
-// a current leader knows this node under another ID.
+// the sender knows this node under a later ID.
 func (s *Service) receive(message receivedMessage) (isAddedAgain bool) {
 	if message.GetTo() != s.id {
-		return message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= s.raft.BasicStatus().GetTerm()
+		// Without a leader, which may need this node's vote, the directory has the new ID.
+		name, incarnations := s.env.Self.Name, readIncarnations(s.env.Directory)
+		return message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= s.raft.BasicStatus().GetTerm() ||
+			incarnations[name] > s.incarnation && message.GetTo() == getRaftID(name, incarnations)
 	}
 	s.senders[message.GetFrom()] = message.from
 	// Step fails only for messages that Raft ignores, such as those of a removed member.
@@ -215,7 +220,8 @@ func (s *Service) CheckLeader() error {
 	switch {
 	case s.raft == nil:
 		return errRecovering
-	case s.raft.BasicStatus().Lead == raft.None:
+	// A removed voter has no election timeout, and so never forgets its last leader.
+	case s.raft.BasicStatus().Lead == raft.None || !slices.Contains(s.voters.GetVoters(), s.id):
 		return errNoLeader
 	}
 	return nil
@@ -259,6 +265,11 @@ func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequ
 	})
 	if err != nil {
 		return commitResponse{}, err
+	}
+	if request.Command.Membership != nil {
+		if err := s.waitForVoterRemoval(ctx); err != nil {
+			return commitResponse{}, err
+		}
 	}
 	s.mutex.Lock()
 	revision, historyStart := s.history.revisions[request.Command.RequestID], s.history.start

@@ -16,6 +16,8 @@ func TestRegistryRefusesOtherRolesAndRemovedMembers(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.setMembers(c.Membership.Nodes[:4])
 	c.putPriority("ch0", 1)
+	require.Equal(t, []string{"m2"}, c.Node("regional").Directory.Members().RemovedNodes)
+	require.Eventually(t, func() bool { return c.members["m2"].CheckLeader() != nil }, waitTimeout, tickInterval)
 	require.Eventually(t, func() bool { return c.Node("m0").Transport.FindRole("m2") == "" }, waitTimeout, tickInterval)
 	for caller, methods := range map[string][]string{
 		"regional": {methodFence, methodSnapshot},
@@ -35,23 +37,20 @@ func TestMemberWithEmptyDiskCatchesUpFromUnknownMembers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t, 3)
+			c.setMembers(c.Membership.Nodes)
 			c.putPriority("ch0", 1)
 			for member := range c.members {
 				c.requirePriority(member, "ch0", 1)
 			}
 			c.Stop("m0")
-			require.NoError(t, os.Remove(c.getLogPath("m0")))
+			require.NoError(t, os.RemoveAll(c.Node("m0").Config.DataDirectory))
 			if isColdStart {
 				c.start("m1")
 				c.start("m2")
 			}
 			// Every other node in the members file of m0 has been replaced.
 			replaced := cluster.Node{Name: "replaced", Role: cluster.RoleRegistry, Region: "r1"}
-			node := c.RestartWithMembers("m0", cluster.Membership{Nodes: []cluster.Node{c.Node("m0").Self, replaced}})
-			member, err := New(node.Environment)
-			require.NoError(t, err)
-			c.members["m0"] = member
-			node.Run(member.Run)
+			c.startServices(c.RestartWithMembers("m0", cluster.Membership{Nodes: []cluster.Node{c.Node("m0").Self, replaced}}))
 			c.requirePriority("m0", "ch0", 1)
 		})
 	}
