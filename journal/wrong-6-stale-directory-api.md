@@ -12,6 +12,8 @@ Found by the API, operator and storage testers, all models. A restarted member w
 
 **Parts, recordings and tokens.** These must work while the registry is down, and a site cannot tell that from being cut off, so at first it went on serving a deleted channel. But a deletion is confirmed only when a majority of the channel's replicas has it. A node without a current directory now reads the record from such a majority, and answers 503 if it cannot. That costs a round trip for each request while the registry is down. After the loss of two of three sites, the last one serves no part until another returns, since it cannot tell that from a partition. A directory counts as current for up to 6 s after a cut, so a deletion in that time is seen late.
 
+A checking tester, a model, saw the same for a deleted channel's placement, which now needs the same confirmation (`TestStaleNodeDoesNotDescribeThePlacementOfADeletedChannel`).
+
 **Tests.** `TestStaleDirectoryGivesNoDefiniteAnswer`, `TestStaleNodeDoesNotFindADeletedChannel`, `TestStaleNodeServesMediaOnlyIfTheReplicasConfirmTheChannel`.
 
 **A changed test.** `TestStatusFollowsTheViewers` kills two of three regions and reads only site rows afterwards, but its helper fetched the channel list with every overview and required 200. It failed on the 503. A list with a `stale` flag would have passed it, but a member cannot tell two dead peers from a partition, and existing clients would take that list as complete. The helper now fetches the list, still requiring 200, only when a channel's row is expected, and the test also requires the 503.

@@ -146,3 +146,14 @@ func TestReadAfterACutDoesNotTrustAnEarlierConfirmation(t *testing.T) {
 	f.Node("stale").Directory.SetCurrentFor(6 * time.Second)
 	f.requireStatus(http.StatusServiceUnavailable, "stale", "GET /v1/channels/ch0", "")
 }
+
+func TestStaleNodeDoesNotDescribeThePlacementOfADeletedChannel(t *testing.T) {
+	f := startRegistryFixture(t)
+	f.requireStatus(http.StatusOK, "stale", "GET /v1/channels/ch0/placement", "")
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+	for _, name := range []string{"registry", "a", "b", "c"} {
+		f.Stop(name)
+	}
+	f.Node("stale").Directory.SetCurrentFor(0)
+	f.requireStatus(http.StatusServiceUnavailable, "stale", "GET /v1/channels/ch0/placement", "")
+}
