@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -53,8 +54,12 @@ func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
 	defer cancel()
 	defer v.update(nil, func(time.Duration) { v.events.holes, v.isRecoveringEvents = v.events.holes[1:], false })
 	from, delay := hole.after.captureTime.UnixMicro(), minRetryDelay
+	// conn carries every page until a failure, and closes with ctx.
+	var conn *httpconn.Conn
 	for ctx.Err() == nil {
-		page, err := v.requester.fetchEventPage(ctx, edgeURL, from, hole.before.captureTime)
+		var page push.EventPage
+		var err error
+		page, conn, err = v.requester.fetchEventPage(ctx, conn, edgeURL, from, hole.before.captureTime)
 		if status, isStatus := errors.AsType[*statusError](err); isStatus && status.Status < http.StatusInternalServerError && status.Status != http.StatusUnauthorized {
 			return
 		}
@@ -85,18 +90,23 @@ func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
 }
 
 // fetchEventPage requests the events from fromMicroseconds on, and before to unless that is zero.
-func (r *requester) fetchEventPage(ctx context.Context, edgeURL string, fromMicroseconds int64, to time.Time) (page push.EventPage, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, eventPageTimeout)
+// It uses conn unless that is nil. It returns the connection, which closes with ctx, or nil after a failure.
+func (r *requester) fetchEventPage(ctx context.Context, conn *httpconn.Conn, edgeURL string, fromMicroseconds int64, to time.Time) (page push.EventPage, _ *httpconn.Conn, err error) {
+	requestContext, cancel := context.WithTimeout(ctx, eventPageTimeout)
 	defer cancel()
-	conn, err := r.dialer.Dial(ctx, edgeURL)
-	if err != nil {
-		return page, err
+	if conn != nil {
+		conn.Rebind(requestContext)
+	} else if conn, err = r.dialer.Dial(requestContext, edgeURL); err != nil {
+		return page, nil, err
 	}
-	defer conn.Close()
 	target := "events?from_us=" + strconv.FormatInt(fromMicroseconds, 10)
 	if !to.IsZero() {
 		target += "&to_us=" + strconv.FormatInt(to.UnixMicro(), 10)
 	}
-	err = r.fetchJSON(conn, target, push.MaxMessageSize, &page)
-	return page, err
+	if err := r.fetchJSON(conn, target, push.MaxMessageSize, &page); err != nil {
+		conn.Close()
+		return page, nil, err
+	}
+	conn.Rebind(ctx)
+	return page, conn, nil
 }

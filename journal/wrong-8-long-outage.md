@@ -10,6 +10,8 @@
 
 Two testers, both models, broke the first version. A new generation starts at or before the capture time of the old one's last entries, so a hole across generations now reaches from 5 s before it until now. With a region partitioned, 11 of 18 viewers got the missed bids after newer ones: they asked the cut-off edge that they were leaving, held later events for less than its timeout, and a healthy edge read one block of a channel at a time.
 
+A connection for each page made `TestViewerBacksOffDuringALongOriginOutage` fail in 2% of its runs, so the Go viewer keeps one for all pages.
+
 **Alternatives and limits.** A longer memory at the edge fails for an edge that the viewer has just moved to, or that closed the channel when its only viewer left. Events that are older than five minutes, or of a channel that an operator has ended, are only in the recording. Stock players get only the listed events.
 
 **Cost.** A new URL, and a new call from edges to regional nodes. After a hole, events are late by a round trip for each 10 s of it. If the replicas cannot be read, live events wait 6 s, and the missed ones come out of order. A channel that is made public exposes the events of its last five minutes.
