@@ -17,3 +17,9 @@ With 12 channels, each player had one audio gap under either fault, which ended 
 **Cost.** An origin that resigns after a stall is now replaced, even if the cause was on its followers. Two flags are new in a campaign's request.
 
 **Tests.** `internal/replication/stalled_candidate_test.go`.
+
+## A regression with slow disks
+
+The second core tester, a model, gave both followers a flush time of 600 ms and paused the healthy origin for 1.5 s. No audio was saved for 12 to 17 s, against about 4 s in the released version.
+
+The first guess was that the stalled origin's candidacy was refused. A trace showed an older fault: a voter gave its candidate 300 ms from the request, but sent its vote only after the flush, and so campaigned against its own candidate. Since the fix above, the stalled origin yielded to those campaigns. The wait now runs from the flush. The longest gap in that case is 2.5 s. `TestVoterWithASlowDiskDoesNotCampaignAgainstItsCandidate`.

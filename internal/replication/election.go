@@ -222,10 +222,22 @@ func (s *stream) mayPromise(request *peerRequest) bool {
 func (s *stream) promise(request *peerRequest) {
 	s.raisePromise(request.message.epoch)
 	s.unansweredPrepare, s.promisedNonce, s.repeatPromiseAt = request, request.message.nonce, s.machine.now+promiseRepeatInterval
-	s.campaignAfter = s.machine.now + request.from.RoundTrip + candidateGrace
-	// A candidate that has given up says nothing, so its first entry is awaited only briefly.
-	s.follower.probeAt = s.campaignAfter + request.from.RoundTrip + candidateGrace
+	s.campaignAfter, s.follower.probeAt = 0, 0
+	s.waitForCandidate(request.from)
 	s.onPromiseFlushed()
+}
+
+// isFlushingVote reports whether a candidate waits for this replica's promise to be on disk.
+func (s *stream) isFlushingVote() bool {
+	return s.unansweredPrepare != nil && s.unansweredPrepare.message.epoch == s.promised
+}
+
+// waitForCandidate postpones this replica's campaigns until candidate has had time to use a promise that is sent now.
+func (s *stream) waitForCandidate(candidate *peer) {
+	grace := candidate.RoundTrip + candidateGrace
+	s.campaignAfter = max(s.campaignAfter, s.machine.now+grace)
+	// A candidate that has given up says nothing, so its first entry is awaited only briefly.
+	s.follower.probeAt = max(s.follower.probeAt, s.campaignAfter+grace)
 }
 
 // onPromiseFlushed continues the work that waits for s.promised to be on disk.
@@ -235,7 +247,7 @@ func (s *stream) onPromiseFlushed() {
 		return
 	}
 	s.answerCatchUps()
-	if request := s.unansweredPrepare; request != nil && request.message.epoch == s.promised {
+	if request := s.unansweredPrepare; s.isFlushingVote() {
 		s.unansweredPrepare = nil
 		s.send(request.from, Message{
 			kind: typePromise, epoch: s.promised, nonce: request.message.nonce,

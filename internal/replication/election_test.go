@@ -53,3 +53,28 @@ func TestRepeatedRequestDoesNotEndALaterCampaign(t *testing.T) {
 	voter.RequestOrigin(simulatedStream)
 	require.Same(t, later, stream.campaign)
 }
+
+func TestVoterWithASlowDiskDoesNotCampaignAgainstItsCandidate(t *testing.T) {
+	const flushDelay = 600 * time.Millisecond
+	s := startQuietStream(t)
+	var rivals []string
+	s.onSend = func(from, _ string, message *Message) {
+		if message.kind == typePrepare && from != "a" {
+			rivals = append(rivals, from)
+		}
+	}
+	candidate := s.findNode("a").machine.streams[simulatedStream]
+	candidate.stepDown()
+	for deadline := s.now + 5*time.Second; s.now < deadline && candidate.origin == nil; s.advance(simulatedTick) {
+		candidate.requestOrigin()
+		for _, voter := range []*simulatedNode{s.findNode("b"), s.findNode("c")} {
+			// A host that finds no origin asks every replica.
+			if voter.slowUntil = s.now + flushDelay; s.getStatus(voter.name).Epoch > candidate.promised {
+				voter.machine.RequestOrigin(simulatedStream)
+			}
+		}
+	}
+	require.Empty(t, rivals)
+	s.advance(2 * time.Second)
+	require.True(t, s.getStatus("a").Leading)
+}

@@ -173,6 +173,6 @@ func (m *Machine) IsOriginQueued(id StreamID) bool {
 // HasHandedOver reports whether no show that could move has its origin here, and no successor waits for this node's vote.
 func (m *Machine) HasHandedOver() bool {
 	return !slices.ContainsFunc(m.order, func(s *stream) bool {
-		return s.isLeading() && !s.origin.idle && len(s.listSuccessors()) > 0 || s.unansweredPrepare != nil && s.unansweredPrepare.message.epoch == s.promised
+		return s.isLeading() && !s.origin.idle && len(s.listSuccessors()) > 0 || s.isFlushingVote()
 	})
 }

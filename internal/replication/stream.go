@@ -81,6 +81,9 @@ func (s *stream) tick() {
 	case s.origin != nil:
 		s.tickOrigin()
 	case !s.ambiguous:
+		if s.isFlushingVote() {
+			s.waitForCandidate(s.unansweredPrepare.from)
+		}
 		s.relieveOrigin()
 		s.tickElection()
 	}
