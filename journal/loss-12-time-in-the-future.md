@@ -14,13 +14,19 @@
 
 A scan of the index stopped at the first entry at or after `to`, which hid everything after an entry from the future. And each entry's creation time was at least the last one's, so every later part expired a day late after a step of a day.
 
-An origin now lets that time decrease, but only as far as its monotonic clock shows that the wall clock had run ahead. Without that bound, a clock that falls behind would expire the channel's whole history on a replica that copied the entries later. A replica expires everything before its last expired entry. It also tells a reader where the time decreased or stood still, and the scan continues there. Scanning every range to the end of the log was rejected for its cost.
+A replica now tells a reader where the creation time stood still, and the scan continues there. Scanning every range to the end of the log was rejected for its cost. `TestScanFindsEntriesAfterAClockStep`.
 
-## A clock that was behind at the start
+## Failed attempts: letting creation times decrease
 
-The second core tester, a model, started an origin while cluster time was 2 h behind, and then drained the replicas. The new replicas expired the channel's whole history: the origin had taken its first reading for the truth, and lowered the creation times. Requiring that the process saw the step ahead fixed that case. The loss remained if the clock was corrected and then fell behind again. Now any record from a time that the process has never read raises the bound. `TestOriginThatStartsWithAClockBehindExpiresNoPartWhenTheErrorReturns`.
+The second core tester, a model, showed that each of the first two loses data: a replica that copies entries with lowered times expires the channel's whole history. The third still failed in the simulation, so all were undone. Late expiry is the lesser bug.
 
-That bound is only as recent as the node's newest record at its start. If the same error returns in the life of such a process, a replica that copies the parts afterwards can expire them early by the age of that record.
+| The time may decrease | Loses data if |
+|---|---|
+| To the process's first reading, plus monotonic time | The process started with a clock behind |
+| Only if the process also saw the step ahead | That clock was corrected, and fell behind again |
+| Only above the newest record that the node had at its start | The same, on a node with no recent record |
+
+To one process, "behind, right, behind" looks exactly like "right, ahead, right". The tests are `TestClockThatFallsBehindExpiresNoPart`, `TestOriginThatStartsWithAClockBehindExpiresNoPart`, `TestOriginThatStartsWithAClockBehindExpiresNoPartWhenTheErrorReturns` and `TestClockThatFallsBehindAgainExpiresNoPartOfANewStream`.
 
 ## A recording lacked the frames from a clock that was ahead
 
@@ -28,6 +34,4 @@ The same tester found that a recording ended at the time of the request, whateve
 
 ## Still open
 
-An origin whose process did not see the step ahead cannot tell the correction from an error, and its parts expire late by that step. A first version trusted such a process, which would have expired parts early after a start with a clock behind. `TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime` is an expected failure.
-
-**Tests.** `TestPartsAfterATransientClockStepExpireOnTime`, `TestClockThatFallsBehindExpiresNoPart`, `TestScanFindsEntriesAfterAClockStep`.
+After a step ahead and back, a channel's parts expire late by that step. `TestPartsAfterATransientClockStepExpireOnTime` and `TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime` are expected failures.

@@ -10,14 +10,16 @@ import (
 )
 
 func TestPartsAfterATransientClockStepExpireOnTime(t *testing.T) {
-	s := startQuietStream(t)
-	origin, startedAt := s.findNode("a"), s.getStatus("a").Top.Time
-	origin.wallOffset = 24 * time.Hour
-	s.advance(time.Second)
-	origin.wallOffset = 0
-	s.advance(2 * time.Second)
-	origin.machine.Expire(startedAt + time.Hour.Milliseconds())
-	require.Equal(t, SlotAbsent, origin.machine.GetSlotState(simulatedStream, Slot{Index: s.getStatus("a").Top.Index - 1}))
+	knownbug.ExpectFailure(t, "LOSS-12", func(t *testing.T) {
+		s := startQuietStream(t)
+		origin, startedAt := s.findNode("a"), s.getStatus("a").Top.Time
+		origin.wallOffset = 24 * time.Hour
+		s.advance(time.Second)
+		origin.wallOffset = 0
+		s.advance(2 * time.Second)
+		origin.machine.Expire(startedAt + time.Hour.Milliseconds())
+		require.Equal(t, SlotAbsent, origin.machine.GetSlotState(simulatedStream, Slot{Index: s.getStatus("a").Top.Index - 1}))
+	})
 }
 
 func TestClockThatFallsBehindExpiresNoPart(t *testing.T) {
@@ -60,6 +62,25 @@ func TestOriginThatStartsWithAClockBehindExpiresNoPartWhenTheErrorReturns(t *tes
 	}
 	s.findNode("b").machine.Expire(before.Top.Time - time.Hour.Milliseconds())
 	require.Equal(t, before.FirstIndex, s.getStatus("b").FirstIndex)
+}
+
+func TestClockThatFallsBehindAgainExpiresNoPartOfANewStream(t *testing.T) {
+	s := newSimulation(1)
+	s.profile, s.isEndless = profile{maxFlushDelay: 2 * time.Millisecond}, true
+	for _, node := range s.nodes {
+		node.start(true)
+	}
+	origin := s.findNode("a")
+	origin.machine.RequestOrigin(simulatedStream)
+	origin.wallOffset = -2 * time.Hour
+	s.advance(2 * time.Second)
+	origin.wallOffset = 0
+	s.advance(2 * time.Second)
+	retained := s.getStatus("b").Top
+	origin.wallOffset = -2 * time.Hour
+	s.advance(2 * time.Second)
+	s.findNode("b").machine.Expire(retained.Time - time.Hour.Milliseconds())
+	require.Less(t, s.getStatus("b").FirstIndex, retained.Index)
 }
 
 func TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime(t *testing.T) {

@@ -27,8 +27,6 @@ type block struct {
 	terms [blockSize]uint32
 	// times has Record.Time of each index that has a saved slot.
 	times [blockSize]int64
-	// minTime is the least value that times has had, other than 0.
-	minTime int64
 }
 
 // pendingRecord is a record that is tentative, or saved but not yet flushed as such.
@@ -137,7 +135,6 @@ func (l *slotLog) getTerm(index uint64) uint64 {
 func (l *slotLog) setTerms(record *Record) {
 	target := l.getOrAddBlock(record.Index)
 	target.terms[record.Index%blockSize], target.times[record.Index%blockSize] = uint32(record.Term), record.Time
-	target.minTime = min(cmp.Or(target.minTime, record.Time), record.Time)
 	if record.IsEntry() && record.Index > l.floor {
 		l.getOrAddBlock(record.Index - 1).terms[(record.Index-1)%blockSize] = uint32(record.PreviousTerm)
 	}
@@ -220,26 +217,14 @@ func (l *slotLog) findIndexAt(unixMilliseconds int64) uint64 {
 	return l.getNextIndex()
 }
 
-// findExpiredEnd returns the index after the last one with a saved slot created before cutoff, or 0.
-// Earlier entries are older, even if a clock that was ahead has given them a later time.
-func (l *slotLog) findExpiredEnd(cutoff int64) uint64 {
-	for _, candidate := range slices.Backward(l.blocks) {
-		if candidate.minTime >= cutoff {
-			continue
-		}
-		for offset, created := range slices.Backward(candidate.times[:]) {
-			if index := candidate.number*blockSize + uint64(offset); created != 0 && created < cutoff && index < l.getNextIndex() {
-				return index + 1
-			}
-		}
-	}
-	return 0
-}
-
 // expire forgets the slots that were created before cutoff.
 func (l *slotLog) expire(cutoff int64) {
 	// The floor stops at the last expired slot, since repair may yet fill the gap after it.
-	l.floor = max(l.floor, l.findExpiredEnd(cutoff))
+	for index := l.findIndexAt(cutoff); len(l.blocks) > 0 && index > max(l.floor, l.blocks[0].number*blockSize); index-- {
+		if l.getBlock(index - 1).times[(index-1)%blockSize] != 0 {
+			l.floor = index
+		}
+	}
 	for len(l.blocks) > 0 && l.blocks[0].number < l.floor/blockSize {
 		l.blocks[0] = nil
 		l.blocks = l.blocks[1:]
@@ -253,6 +238,6 @@ func (l *slotLog) expire(cutoff int64) {
 	}
 	l.missing = slices.DeleteFunc(l.missing, func(source span) bool { return source.getEnd() <= l.floor })
 	maps.DeleteFunc(l.pending, func(slot Slot, pending *pendingRecord) bool {
-		return (pending.Time < cutoff || slot.Index < l.floor) && !pending.Saved && (!slot.IsEntry() || slot.Index < l.getNextIndex())
+		return pending.Time < cutoff && !pending.Saved && (!slot.IsEntry() || slot.Index < l.getNextIndex())
 	})
 }

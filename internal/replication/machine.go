@@ -45,9 +45,6 @@ type Machine struct {
 	now, timersDueAt time.Duration
 	// process is random for each start of the node.
 	process uint64
-	// clockOffset plus now is the least time to which an origin may lower Record.Time. maxClockReading is the highest
-	// reading of the wall clock, and maxRecordTime the highest Record.Time on this node. All are in milliseconds.
-	clockOffset, maxClockReading, maxRecordTime int64
 	loadState
 	moveLimits
 	// deferredBytes is the size of the deferred parts of all origins.

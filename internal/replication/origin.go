@@ -119,7 +119,7 @@ func (s *stream) appendEntry(record Record) bool {
 	if record.Index != origin.nextIndex {
 		return false
 	}
-	record.Term, record.PreviousTerm, record.Time = s.promised, origin.last.Term, s.machine.selectEntryTime(record.Time, origin.last.Time)
+	record.Term, record.PreviousTerm, record.Time = s.promised, origin.last.Term, max(record.Time, origin.last.Time)
 	if !s.propose(record) {
 		s.resign()
 		return false

@@ -53,7 +53,7 @@ type Record struct {
 	// EndsShow marks an entry after which the stream needs no origin.
 	EndsShow bool
 	// Time is when the entry at Index was created, in Unix milliseconds. It
-	// starts the retention period, and decreases along a stream only after a clock that was ahead.
+	// starts the retention period and never decreases along a stream.
 	Time int64
 	// Size and Hash describe the payload.
 	Size int

@@ -219,7 +219,6 @@ func (s *stream) write(record Record) bool {
 	}
 	if record.Saved {
 		s.log.setTerms(&record)
-		s.machine.observeRecordTime(record.Time)
 		if s.origin != nil && s.origin.isContradictedBy(&record) {
 			s.stepDown()
 		}
@@ -308,7 +307,6 @@ func (s *stream) restore(write Write) {
 		// The payload was lost.
 	case write.Saved:
 		s.log.setTerms(&write.Record)
-		s.machine.observeRecordTime(write.Time)
 		s.log.setSaved(write.Record)
 	default:
 		if s.log.isSaved(write.Slot) {

@@ -180,9 +180,6 @@ func (s *Service) tick() {
 		EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
-	if s.env.Transport.CheckClock() == nil {
-		s.machine.ObserveTime(s.env.Transport.Now().UnixMilli())
-	}
 	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))
 }
 
