@@ -10,10 +10,11 @@
 - Audio in the new format goes into the late parts with an ADTS header, which recordings already use after a change. New entries for it would have had to go back in capture time.
 - The frames after a break wait until each track that lags has reached it. Entries wait for that track in any case, so this adds no delay.
 - A track that starts inside a backlog makes no break there, which would close the other tracks' slots.
+- A keyframe does not start the new audio format while the audio lags.
 - A new origin keeps the late slots from before a break open. It used to close them, which lost 228 of 450 video frames when their data was still on its way.
 
 **Cost.** An earlier release puts a second ADTS header on such audio when it exports it.
 
 **Open.** A track that starts inside a backlog has no slots, and its frames up to the live point get `Saved: false`. After a failover inside a backlog whose timestamps jumped, the two origins can round the jump differently, and a frame at the edge of a part can then be lost or repeated.
 
-**Tests.** `TestTimestampJumpInABacklogLosesNoFrame`, `TestAudioFormatChangeInABacklogLosesNoAudio`, `TestAudioFormatChangeInABacklogIsRecorded`, `TestTimestampJumpWithALateTrackLosesNoFrame`, `TestAudioFormatChangeWithALateTrackLosesNoFrame`, `TestFailoverInABacklogLosesNoFrame`, `TestRenditionThatStartsInABacklogCostsNoOtherFrame`. Expected to fail: `TestTrackThatStartsInABacklogLosesNoFrame`.
+**Tests.** `TestTimestampJumpInABacklogLosesNoFrame`, `TestAudioFormatChangeInABacklogLosesNoAudio`, `TestAudioFormatChangeInABacklogIsRecorded`, `TestTimestampJumpWithALateTrackLosesNoFrame`, `TestAudioFormatChangeWithALateTrackLosesNoFrame`, `TestAudioFormatChangeInABacklogWithALateTrackLosesNoFrame`, `TestFailoverInABacklogLosesNoFrame`, `TestRenditionThatStartsInABacklogCostsNoOtherFrame`. Expected to fail: `TestTrackThatStartsInABacklogLosesNoFrame`.

@@ -171,3 +171,35 @@ func TestRenditionThatStartsInABacklogCostsNoOtherFrame(t *testing.T) {
 		assert.Greater(t, summary.liveCount[media.VideoTrack(1)], 60, "jump %s", jump)
 	}
 }
+
+func TestAudioFormatChangeInABacklogWithALateTrackLosesNoFrame(t *testing.T) {
+	forEachLag(t, func(t *testing.T, lateIndex int, lag time.Duration) {
+		audio := slices.Concat(generateAudio(48000, 0, 6*time.Second), generateAudio(44100, 6*time.Second, 15*time.Second))
+		tracks := [][]*hostFrame{audio, generateVideo(30, 15, 0, 15*time.Second)}
+		addLag(tracks[lateIndex], lag)
+		s := newSimulation(t)
+		s.declarationWindow = MaxTrackLag
+		assert.Equal(t, noFrames, s.publishWithOutage(tracks...).discardedCount)
+	})
+}
+
+func TestFailoverInASlowlyDeliveredBurstLosesNoFrame(t *testing.T) {
+	tracks := [][]*hostFrame{generateAudio(48000, 0, 60*time.Second), generateVideo(30, 30, 0, 60*time.Second)}
+	for _, frame := range slices.Concat(tracks...) {
+		// A gateway dates a file that is sent at 50 times real time by its arrival.
+		frame.sendAt, frame.captureError = frame.capturedAt/5+testEncoderDelay, frame.capturedAt/50-frame.capturedAt
+	}
+	s := newSimulation(t)
+	s.failovers = []time.Duration{8 * time.Second}
+	s.publish(tracks...)
+	summary := s.finish(true)
+	assert.Equal(t, noFrames, summary.discardedCount)
+	assert.Zero(t, summary.discontinuityCount)
+}
+
+func TestPartAfterAnEmptyOneDoesNotContinueItsPrefix(t *testing.T) {
+	// The format change makes a short entry without video after the prefix has started.
+	audio := slices.Concat(generateAudio(48000, 0, 6*time.Second), generateAudio(44100, 6*time.Second, 15*time.Second))
+	summary := newSimulation(t).publishWithOutage(addLag(audio, 90*time.Millisecond), generateVideo(30, 4, 0, 15*time.Second))
+	assert.Equal(t, noFrames, summary.discardedCount)
+}

@@ -192,6 +192,8 @@ func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *me
 			trackEntry.Present = true
 			c.repeatPicture(input, target)
 		}
+		// A prefix starts at this entry's position, so the next part cannot continue it.
+		input.prefix = videoEncoder{}
 		input.addSlot(target)
 		return target.frameRange
 	}

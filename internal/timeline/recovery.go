@@ -166,7 +166,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 
 	session := c.session
 	session.audioFormat, session.hasFrames = c.layout[media.TrackAudio], session.isAnchored
-	session.lead = c.last.End() - session.offset
+	session.lead, session.isOffsetRecovered = c.last.End()-session.offset, true
 	session.captureOffset = c.last.CaptureTime.Sub(time.UnixMicro(int64(session.id))) - (c.last.Start - session.offset)
 	if trackEntry, found := c.last.FindTrack(media.TrackAudio); found {
 		c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks

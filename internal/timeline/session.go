@@ -47,6 +47,8 @@ type session struct {
 	// backlogShift is what deferBreak last added to a decode time.
 	backlogShift time.Duration
 	pendingBreak pendingBreak
+	// isOffsetRecovered is true while captureOffset comes from an entry, and not from a frame.
+	isOffsetRecovered bool
 	// hasOutlier is true if the latest frame's capture offset was ignored.
 	hasOutlier bool
 	// burstAt is when captureOffset last fell by minBurstStep.
@@ -335,6 +337,11 @@ func (s *session) releaseFrames(input *input, frames ...*frame) {
 // ignoreCaptureOutlier gives added the session's capture offset if its capture time has
 // stepped back and its decode time has not moved. The next frame may confirm the step as a break.
 func (s *session) ignoreCaptureOutlier(added *frame) {
+	if s.isOffsetRecovered && (added.DecodeTime-s.lead).Abs() < maxClockStep/2 {
+		// The capture times of entries advance even if those of a burst do not, so the host's offset may be lower.
+		s.captureOffset = min(s.captureOffset, added.CaptureOffset)
+	}
+	s.isOffsetRecovered = false
 	hasStepped := s.hasFrames && s.captureOffset-added.CaptureOffset > maxClockStep && added.DecodeTime-s.lead < maxClockStep/2
 	if s.hasOutlier = hasStepped && !s.hasOutlier; s.hasOutlier {
 		added.CaptureOffset = s.captureOffset
@@ -347,8 +354,9 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 	if session.hasOtherAudioFormat(added) || input.track == media.TrackAudio && len(input.pending) > 0 && !added.format.isSame(input.pending[0].format) {
 		return true
 	}
-	if audio := session.inputs[media.TrackAudio]; session.isAnchored && added.Keyframe && audio != nil && audio.format != nil && !audio.format.isSame(session.audioFormat) {
-		// An encoder that restarts with another audio format may send its keyframe first.
+	if audio := session.inputs[media.TrackAudio]; session.isAnchored && added.Keyframe && audio != nil && audio.format != nil && !audio.format.isSame(session.audioFormat) &&
+		(session.audioFormat == nil || audio.lag.latest < minReportedLag) {
+		// An encoder that restarts with another audio format may send its keyframe first. Audio that lags makes the break itself.
 		return true
 	}
 	if session.isAnchored && !c.IsLive() && !session.hasPendingFrames() && added.DecodeTime+session.offset > c.findHead()+maxLiveLateness {
