@@ -6,6 +6,6 @@
 
 **Fix.** If the first new frame continues the decode times, a new origin adopts its lower capture offset.
 
-**Open.** An encoder that connects while such a burst is still being sent can lose its first frames, and its video up to the next keyframe.
+**Open.** An encoder that connects while such a burst is still being sent can lose its first frames, and its video up to the next keyframe. Its entries would have to go back in capture time.
 
-**Test.** `TestFailoverInASlowlyDeliveredBurstLosesNoFrame`.
+**Tests.** `TestFailoverInASlowlyDeliveredBurstLosesNoFrame`. Expected to fail: `TestEncoderThatFollowsASlowlyDeliveredBurstLosesNoFrame`.
