@@ -14,4 +14,6 @@ Found by the operator tester, a model. A restarted edge never served after the r
 
 **A restart right after a removal.** The core tester, a model, removed a dead member and killed the other two at once. They stayed in recovery, because the 204 came before the dead one had lost its vote. A change of the membership now waits for that, about 100 ms and a round trip. Test: `TestMembersRestartRightAfterTheRemovalOfADeadOne`.
 
-**A running member that is added again.** Found through a new test that failed now and then. The member learned its new Raft ID only from a heartbeat, and if the leader stepped down first, no leader could be elected without its vote. It now also takes the ID from its directory. That needed a second fix: a removed member never forgot its leader, and so took its directory as current. Test: `TestMemberThatIsAddedAgainLearnsItsIDWithoutALeader`.
+**A running member that is added again.** Found while tracing a new test that failed now and then. The member learned its new Raft ID only from a heartbeat, and if the leader stepped down first, no leader could be elected without its vote. It now also takes the ID from its directory. That needed a second fix: a removed member never forgot its leader, and so took its directory as current. Test: `TestMemberThatIsAddedAgainLearnsItsIDWithoutALeader`.
+
+That was not the flaky test's cause, though. A dump of the members' state showed that a member which was no voter in its own log failed every fence, because the fence was a Raft response from itself. Another member's recovery then waited for it for good. The response now names a voter. Test: `TestMemberThatIsNoVoterCanBeFenced`.

@@ -157,3 +157,19 @@ func TestMemberThatIsAddedAgainLearnsItsIDWithoutALeader(t *testing.T) {
 	})
 	c.requirePriority("m1", "ch0", 0)
 }
+
+// A member that lags behind its own addition is no voter in its log, and others need its reply to recover.
+func TestMemberThatIsNoVoterCanBeFenced(t *testing.T) {
+	t.Parallel()
+	const term = 1000 * fenceTermStep
+	c := newTestCluster(t, 2)
+	for _, name := range []string{"m0", "m1"} {
+		c.writeInitialLog(name, c.Membership.Nodes[:3])
+	}
+	c.startAll()
+	member := c.members["m1"]
+	require.Eventually(t, func() bool { return !errors.Is(member.CheckLeader(), errRecovering) }, waitTimeout, tickInterval)
+	response, err := member.handleFence(t.Context(), "m0", fenceRequest{Term: term})
+	require.NoError(t, err)
+	require.EqualValues(t, term, response.Term)
+}

@@ -85,8 +85,12 @@ func (s *Service) handleFence(_ context.Context, _ string, request fenceRequest)
 	if image := s.log.getImage(); request.Term > image.GetTerm() {
 		if s.raft == nil {
 			err = s.log.save(&raftpb.Message{Term: &request.Term, Commit: image.Commit})
-		} else if err = s.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &s.id, To: &s.id, Term: &request.Term}); err == nil {
-			err = s.processReady()
+		} else {
+			// Raft takes a response only from a voter, which this member may not be.
+			voter := s.voters.GetVoters()[0]
+			if err = s.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &voter, To: &s.id, Term: &request.Term}); err == nil {
+				err = s.processReady()
+			}
 		}
 		if err != nil {
 			return response, err
