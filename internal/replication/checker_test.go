@@ -125,10 +125,15 @@ func (s *simulation) checkAbsence() {
 
 // checkCopies requires that every saved slot would survive the next loss.
 func (s *simulation) checkCopies() {
+	holders := append(slices.Clone(s.config.Replicas), s.config.Retiring)
+	if s.hasLongOutages {
+		// A seat can then be replaced again before its history is copied.
+		holders = append(holders, s.config.listPredecessors()...)
+	}
 	for slot, hash := range s.saved {
 		copyCount := 0
 		for _, node := range s.nodes {
-			if (slices.Contains(s.config.Replicas, node.name) || slices.Contains(s.config.listPredecessors(), node.name)) && node.read(slot).Hash == hash {
+			if slices.Contains(holders, node.name) && node.read(slot).Hash == hash {
 				copyCount++
 			}
 		}
