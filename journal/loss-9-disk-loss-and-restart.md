@@ -31,7 +31,7 @@ A replica marks such a part once it has searched every node for a saved copy, an
 
 ## A lost part answered 404
 
-Two replicas that have lost a slot now give 503. So do two that started on empty disks in a sealed stream, which cannot know what they held. A discarded tentative slot answers 503 too. `TestPartThatLostEveryCopyIsUnavailable`.
+Two replicas that have lost a slot now give 503. So do two that started on empty disks in a sealed stream, which cannot know what they held. A discarded tentative slot answers 503 too. A first version forgot the empty disks at the next restart, and answered 404 again. Their promises now record it. `TestPartThatLostEveryCopyIsUnavailable`, `TestTwoEmptyDisksCallNoSlotAbsent`.
 
 ## One seat confirmed a part twice
 
@@ -45,4 +45,4 @@ The core tester, a model, lost the origin's site while the third replica's disk 
 
 - A lone replica cannot tell whether the origin acknowledged its last parts, and must serve those that it did. So the API can read an unacknowledged entry that is lost if that disk fails while the origin restarts. The entry then answers 503. Closing this needs another round trip before each acknowledgement. `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk`.
 - A seal still discards tentative parts whose frames arrived after the cut, because each origin chooses their frames.
-- The list of lost slots is in memory. After a restart of all three replicas they answer 404.
+- The list of lost slots is in memory. If old or damaged disks caused the loss, and not two empty ones, they answer 404 after a restart of all three replicas.

@@ -88,4 +88,8 @@ func TestPartThatLostEveryCopyIsUnavailable(t *testing.T) {
 	api.restartRegionalNodes(map[string]launcher.Disk{"east-regional-0": launcher.DiskEmpty, "west-regional-0": launcher.DiskEmpty})
 	api.waitForParts("shop", media.TrackAudio, 5)
 	require.Contains(t, string(api.call(503, request, "")), "no replica has a copy")
+
+	api.restartRegionalNodes(nil)
+	api.waitForParts("shop", media.TrackAudio, 5)
+	require.Contains(t, string(api.call(503, request, "")), "no replica has a copy")
 }

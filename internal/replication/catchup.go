@@ -63,6 +63,9 @@ func (s *stream) seal() {
 	} else if s.member {
 		s.startCatchUp()
 	}
+	if s.isDiskEmpty {
+		s.writePromise()
+	}
 	s.machine.effects.OnStatusChange(s.id)
 }
 

@@ -12,7 +12,7 @@ func (s *stream) configure(config Config, isNew bool) {
 	}
 	hasSettledSeat := slices.Contains(config.Replicas, s.machine.self) && config.Joining != s.machine.self
 	if isFirst {
-		s.isDiskEmpty = !isNew && s.promised == 0 && hasSettledSeat
+		s.isDiskEmpty = s.isDiskEmpty || !isNew && s.promised == 0 && hasSettledSeat
 	}
 	s.isDiskOutdated = s.isDiskOutdated || hasSettledSeat && !s.isVoter() && config.Version > s.promisedVersion
 	if s.isConfigAdopted = false; !isFirst && config.Version == s.config.Version {

@@ -110,4 +110,12 @@ func TestTwoEmptyDisksCallNoSlotAbsent(t *testing.T) {
 	for _, name := range []string{"a", "b"} {
 		require.Equal(t, SlotLost, s.findNode(name).machine.GetSlotState(simulatedStream, slot))
 	}
+
+	for _, name := range s.config.Replicas {
+		s.findNode(name).crash(time.Second)
+	}
+	s.advance(20 * time.Second)
+	for _, name := range []string{"a", "b"} {
+		require.Equal(t, SlotLost, s.findNode(name).machine.GetSlotState(simulatedStream, slot), "after a restart of every replica")
+	}
 }

@@ -180,6 +180,9 @@ func (s *stream) raisePromise(epoch uint64) {
 func (s *stream) writePromise() {
 	s.unflushedPromiseCount++
 	record := Record{Slot: Slot{Index: s.log.firstIndex}, Epoch: s.promised, Term: s.promisedVersion}
+	if s.ambiguous && s.isDiskEmpty {
+		record.PreviousTerm = emptyDiskMarker
+	}
 	s.machine.effects.Write(Write{Kind: WritePromise, Stream: s.id, Record: record})
 }
 
@@ -303,6 +306,7 @@ func (s *stream) restore(write Write) {
 	switch {
 	case write.Kind == WritePromise:
 		s.promisedVersion = max(s.promisedVersion, write.Term)
+		s.isDiskEmpty = s.isDiskEmpty || write.PreviousTerm == emptyDiskMarker
 	case write.Kind == WriteMark && (pending == nil || !pending.hasSameContent(&write.Record)):
 		// The payload was lost.
 	case write.Saved:
