@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -39,4 +40,16 @@ func TestHoleAcrossGenerationsCoversTheirOverlap(t *testing.T) {
 	queue.observeEntries(0, first, first)
 	assert.Less(t, queue.holes[0].after.captureTime.Unix(), int64(98), "the new generation's first entries precede both")
 	assert.Zero(t, queue.holes[0].before.captureTime, "the old generation's last entries follow both")
+}
+
+func TestEventThatArrivesAfterItsTimeIsDeliveredInOrder(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-22", func(t *testing.T) {
+		var ids []string
+		queue := eventQueue{deliver: func(event TimedEvent) { ids = append(ids, event.ID) }}
+		queue.add(0, TimedEvent{ID: "later"}, time.UnixMilli(200), 200*time.Millisecond)
+		queue.release(0, 300*time.Millisecond)
+		queue.add(0, TimedEvent{ID: "earlier"}, time.UnixMilli(100), 100*time.Millisecond)
+		queue.release(0, math.MaxInt64)
+		assert.Equal(t, []string{"earlier", "later"}, ids)
+	})
 }

@@ -12,4 +12,4 @@
 
 **Cost.** Listed audio URIs change at the upgrade. The Go viewer of earlier releases follows no redirect for a part, so over LL-HLS it retries until the silent part leaves the playlist.
 
-**Tests.** `TestSilenceIsMarkedAsAFallback`, `TestCanonicalAudioURLNeverGivesSilence`.
+**Tests.** `TestSilenceIsMarkedAsAFallback`, `TestCanonicalAudioURLNeverGivesSilence`. `TestPushGivesNoSilenceUnderTheIndexOfLateAudio` is an expected failure.

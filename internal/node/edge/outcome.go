@@ -15,20 +15,29 @@ const substituteDelay = 900 * time.Millisecond
 
 // findSubstitute returns the best available rendition below track, if track is not available.
 func (v *view) findSubstitute(track media.Track, formats *formats) (substitute media.Track, found bool) {
+	if !track.IsVideo() || v.available.Contains(track) {
+		return track, false
+	}
 	substitute, _ = selectSubstitute(track, v.available, formats)
-	return substitute, track.IsVideo() && substitute > track && v.available.Contains(substitute)
+	return substitute, substitute > track && v.available.Contains(substitute)
 }
 
-// demandSubstitutes demands the substitute of each rendition whose playlist is demanded.
+// demandSubstitutes demands the substitute of each rendition whose playlist is demanded. One that is
+// in use stays demanded, because its successor starts only at a keyframe.
 func (c *channel) demandSubstitutes(now time.Time) {
 	newest := c.next.newest()
 	if newest == nil {
 		return
 	}
-	for track := range (c.next.demandedPlaylists &^ c.next.available).All() {
+	for track := range c.next.demandedPlaylists.All() {
 		if substitute, found := c.next.findSubstitute(track, newest.formats); found {
 			c.usage.tracks[substitute].renew(now)
 			c.setDemand(c.next.demandedTracks.With(substitute), c.next.demandedPlaylists)
+		}
+		if listed := c.next.listed[track]; listed != nil {
+			if outcome := listed.tracks[track].outcome.Load(); outcome >= outcomeSubstitute {
+				c.usage.tracks[outcome-outcomeSubstitute].renew(now)
+			}
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -262,6 +263,7 @@ func TestSilenceIsMarkedAsAFallback(t *testing.T) {
 		assert.Equal(t, "silence", response.header.Get(push.HeaderFallback))
 	}
 	assert.Equal(t, "no-store", f.get("audio/%d.m4s", silent.Index).header.Get("Cache-Control"))
+	assert.Equal(t, "no-store", f.get("audio/s%d.m4s", silent.Segment).header.Get("Cache-Control"))
 	assert.Empty(t, f.get("audio/%d.m4s", previous.Index).header.Get(push.HeaderFallback))
 }
 
@@ -319,6 +321,35 @@ func TestCappedRenditionChangesToTheLowerOneAndBackAtKeyframes(t *testing.T) {
 	assert.Equal(t, "slate slate slate v1 v1 ", playParts(5))
 	f.source.shedTracks.Store(1<<topTrack | 1<<lowTrack)
 	assert.Equal(t, "slate slate slate slate ", playParts(4))
+}
+
+func TestSubstituteStaysDemandedUntilAKeyframeOfTheReturnedRendition(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.source.shedTracks.Store(1 << topTrack)
+	require.Equal(t, http.StatusOK, f.get(reloadPath, "v0", f.putParts(11).Segment, 0).status)
+	f.source.shedTracks.Store(0)
+	for range 2 * trackIdleTimeout / (200 * time.Millisecond) {
+		entry := f.timeline.Next()
+		entry.Tracks[1].Keyframe, entry.Tracks[2].Keyframe = false, false
+		f.putVideo(f.putEntry(entry))
+		require.Equal(t, http.StatusOK, f.get(reloadPath, "v0", entry.Segment, entry.PartInSegment).status)
+		require.Equal(t, "v1", f.get("v0/%d.m4s?fallback=slate", entry.Index).header.Get(push.HeaderFallback))
+		f.service.takeCensus(f.service.now())
+		var demanded media.TrackSet
+		f.source.withLock(func() { demanded = f.source.demand.Tracks })
+		require.True(t, demanded.Contains(lowTrack), "at index %d", entry.Index)
+	}
+}
+
+func TestPushGivesNoSilenceUnderTheIndexOfLateAudio(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-13", func(t *testing.T) {
+		f := newFixture(t, servicetest.Options{})
+		f.putParts(4)
+		silent := f.timeline.Next()
+		silent.Tracks[0].Present, silent.EndOfShow = false, true
+		f.putEntry(silent)
+		assert.NotContains(t, f.get("push?tracks=audio&from=%d", silent.Index).body, string(f.makePart(media.TrackAudio, silent.Index)))
+	})
 }
 
 func TestCanonicalAudioURLNeverGivesSilence(t *testing.T) {

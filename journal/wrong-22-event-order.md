@@ -1,4 +1,4 @@
-# WRONG-21: players delivered concurrent bids out of order
+# WRONG-22: players delivered concurrent bids out of order
 
 **Found by.** The history tester, a model.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestEventsAreDeliveredInOrderOfProgramTime` and `player/test/event-queue.test.ts`.
+**Tests.** `TestEventsAreDeliveredInOrderOfProgramTime` and `player/test/event-queue.test.ts`. `TestEventThatArrivesAfterItsTimeIsDeliveredInOrder` is an expected failure.
