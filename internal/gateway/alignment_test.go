@@ -127,3 +127,20 @@ func TestLookaheadThatHoldsVideoBackKeepsItsTimestamps(t *testing.T) {
 		assert.LessOrEqual(t, misalignment, time.Second/30, "%+v", test)
 	}
 }
+
+func TestTrackThatFallsBehindOrCatchesUpSlowlyKeepsItsTimestamps(t *testing.T) {
+	const faultTime = 3 * time.Second
+	for _, test := range []struct {
+		stall time.Duration
+		speed float64
+	}{{4 * time.Second, 1.1}, {4 * time.Second, 1.3}, {4 * time.Second, 2}, {0, 0.7}} {
+		for _, isVideo := range []bool{false, true} {
+			misalignment := measureMisalignment(t, []byte{0x11, 0x90}, func(frame *sourceFrame) {
+				if frame.isVideo == isVideo && frame.capturedAt >= faultTime {
+					frame.arrivalTime = max(frame.arrivalTime, faultTime+test.stall+time.Duration(float64(frame.capturedAt-faultTime)/test.speed))
+				}
+			})
+			assert.LessOrEqual(t, misalignment, time.Second/30, "%+v, video %t", test, isVideo)
+		}
+	}
+}

@@ -145,3 +145,16 @@ func TestPauseIsFollowedOnAPathWhoseDelayVaries(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseIsFollowedOnAPathWhoseDelayVariesWidely(t *testing.T) {
+	const pause = 8 * time.Second
+	for period := 2 * time.Second; period < 12*time.Second; period += 700 * time.Millisecond {
+		filter := delayFilter{windowStart: testStart}
+		var adjustment time.Duration
+		for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += clockTestInterval {
+			variation := time.Duration(float64(400*time.Millisecond) * (1 + math.Cos(2*math.Pi*elapsed.Seconds()/period.Seconds())))
+			adjustment += filter.addDelay(max(pause+variation-adjustment, 0), testStart.Add(elapsed))
+		}
+		assert.GreaterOrEqual(t, adjustment, pause, "period %s", period)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	// A delay that stays within maxDelayVariation for steadyWindowCount windows is no backlog, whatever the other signs.
 	maxDelayVariation = 250 * time.Millisecond
 	steadyWindowCount = 10
+	// minStallDuration is the growth of a delay that starts another backlog.
+	minStallDuration = time.Second
 	// maxSaturatedIdleTime is how long a saturated connection is between two messages in one window.
 	maxSaturatedIdleTime = delayWindow / 8
 )
@@ -30,7 +32,7 @@ type delayFilter struct {
 	busyTime time.Duration
 	// backlogCount is the number of further windows in which the delay counts as a backlog.
 	backlogCount int
-	// lowestDelay is the smallest delay since it last grew by more than a path varies.
+	// lowestDelay is the smallest delay since the last stall.
 	lowestDelay time.Duration
 	// hasShrunk is true if it has fallen since then. Only a fall beyond the path's variation counts again.
 	hasShrunk bool
@@ -54,7 +56,7 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 	if f.backlogCount--; isShrinking || windowLength-f.busyTime < maxSaturatedIdleTime {
 		f.backlogCount = backlogWindowCount
 	}
-	if isShrinking || f.minDelay > f.lowestDelay+maxDelayVariation {
+	if isShrinking || f.lowestDelay == 0 || f.minDelay > f.lowestDelay+minStallDuration {
 		f.lowestDelay, f.hasShrunk = f.minDelay, isShrinking
 	}
 	switch {

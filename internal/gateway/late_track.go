@@ -10,7 +10,10 @@ import (
 
 const (
 	// lateTrackWindow is the media time in which a track can show that it is only delayed.
-	lateTrackWindow = 500 * time.Millisecond
+	lateTrackWindow = 2 * time.Second
+	// minLagStep is the least growth of the lag at a pause. maxLagNoise is how much interleaving changes it afterwards.
+	minLagStep  = 500 * time.Millisecond
+	maxLagNoise = 100 * time.Millisecond
 	// maxLateBytes limits the packets of one track that wait for that.
 	maxLateBytes = 16 << 20
 	// latePacketOverhead is about the size of a latePacket.
@@ -26,8 +29,6 @@ type lateTrack struct {
 	lag, mediaTime, firstLag time.Duration
 	// decisionTime is the media time from which the timestamps count as paused.
 	decisionTime time.Duration
-	// isDelayed is true once the timestamps have shown to be right, until the lag is absorbed or steps again.
-	isDelayed bool
 }
 
 type latePacket struct {
@@ -59,9 +60,8 @@ func (s *stream) writePacket(packet rtmp.Packet, now time.Time) error {
 	mediaTime := clock.sequence.convert(packet.Timestamp)
 	lag, previousLag, interval := s.clock.lead-mediaTime, late.lag, mediaTime-late.mediaTime
 	late.lag, late.mediaTime = lag, mediaTime
-	if lag <= timeline.MaxTrackLag || mediaTime < clock.latest-maxTimestampJump || clock.latest > s.clock.lead-timeline.MaxTrackLag+maxTimestampJump {
-		late.isDelayed = false
-	} else if late.testPause(packet, clock, previousLag, interval) {
+	isLate := lag > timeline.MaxTrackLag && mediaTime >= clock.latest-maxTimestampJump && clock.latest <= s.clock.lead-timeline.MaxTrackLag+maxTimestampJump
+	if isLate && late.testPause(packet, clock, previousLag, interval) {
 		late.packets, late.size = append(late.packets, latePacket{packet, now, s.clock.lead}), late.size+len(packet.Data)+latePacketOverhead
 		if mediaTime < late.decisionTime || len(late.packets) < minRegularCount {
 			return nil
@@ -79,16 +79,13 @@ func (s *stream) writePacket(packet rtmp.Packet, now time.Time) error {
 // and the frame rate stay constant. A video encoder's lookahead changes both with the camera's frame rate.
 func (l *lateTrack) testPause(packet rtmp.Packet, clock *trackClock, previousLag, interval time.Duration) bool {
 	if len(l.packets) == 0 {
-		hasStepped := l.lag-previousLag > lateTrackWindow
-		if packet.IsVideo && (!hasStepped || clock.regularCount < minRegularCount) || l.isDelayed && !hasStepped {
+		if l.lag-previousLag <= minLagStep || packet.IsVideo && clock.regularCount < minRegularCount {
 			return false
 		}
 		// As much media as the earlier lag may be from before a gap in the capture.
 		l.firstLag, l.decisionTime = l.lag, l.mediaTime+min(max(previousLag, 0), timeline.MaxTrackLag)+lateTrackWindow
 	}
-	l.isDelayed = l.size > maxLateBytes || l.lag < l.firstLag-maxArrivalJitter ||
-		packet.IsVideo && (l.lag > l.firstLag+maxArrivalJitter || interval > clock.interval*3/2)
-	return !l.isDelayed
+	return l.size <= maxLateBytes && (l.lag-l.firstLag).Abs() <= maxLagNoise && (!packet.IsVideo || interval <= clock.interval*3/2)
 }
 
 // releasePackets converts the packets of late, which may be nil.
