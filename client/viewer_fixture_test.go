@@ -67,13 +67,15 @@ type mockEdge struct {
 	isSilent, isCutOff, isDraining atomic.Bool
 	// isTopWithdrawn makes v0 unavailable, although its parts continue.
 	isTopWithdrawn atomic.Bool
-	// isAudioOnly makes the edge degraded, and replaces all video in push responses with gaps.
+	// isAudioOnly makes the edge degraded, and replaces all video with gaps or fallbacks.
 	isAudioOnly atomic.Bool
 	// moveURL, if set, is sent once to the next viewer.
 	moveURL atomic.Pointer[string]
 	// During the interval suspension, if set, the edge receives no media but is not isolated.
 	suspension atomic.Pointer[[2]time.Time]
 	dialCount  atomic.Int64
+	// topPartCount counts the parts of v0 that were served over LL-HLS.
+	topPartCount atomic.Int64
 	// rejection, unless 0, is the status of every response.
 	rejection atomic.Int64
 	// partDelay, unless 0, makes the edge degraded, and is its time in ns to send each part of a push response.
@@ -260,7 +262,12 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		body = mockInit()
 	default:
 		e.waitForPart(request.Context(), index, func() {})
-		body = e.show.buildPart(track, index)
+		if body = e.show.buildPart(track, index); track == media.TrackVideo0 {
+			e.topPartCount.Add(1)
+		}
+		if track.IsVideo() && e.isAudioOnly.Load() {
+			writer.Header().Set(push.HeaderFallback, "slate")
+		}
 	}
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = writer.Write(body)

@@ -35,6 +35,8 @@ type viewerPosition struct {
 	// nextVideo continues videoTrack, which is noVideo before the first keyframe.
 	nextVideo  uint64
 	videoTrack Track
+	// videoTime is when the last part of videoTrack arrived that was not a fallback.
+	videoTime time.Duration
 	// reorderDelay is the last keyframe's composition offset. B-frames delay the display of all video by it.
 	reorderDelay time.Duration
 	// reported has the reported parts of each video track.
@@ -224,7 +226,7 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 		return
 	}
 	if isSwitch || isSameTrack && (part.Index == v.nextVideo || part.Index > v.nextVideo && part.keyframe) {
-		v.videoTrack, v.nextVideo = part.Track, part.Index+1
+		v.videoTrack, v.nextVideo, v.videoTime = part.Track, part.Index+1, now
 		if part.keyframe {
 			v.observeKeyframe(part.Index)
 			v.reorderDelay = part.compositionOffset

@@ -159,3 +159,16 @@ func TestWaitingViewerIsRejectedAfterItsFirstEdgeIsLost(t *testing.T) {
 		assert.ErrorIs(t, <-v.result, client.ErrViewerUnauthorized)
 	}, client.ProtocolPush)
 }
+
+func TestViewerClosesARetiredRenditionThatGetsOnlySlates(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		edge := v.show.edges["a"]
+		v.play(4 * time.Second)
+		edge.isAudioOnly.Store(true)
+		edge.isTopWithdrawn.Store(true)
+		time.Sleep(8 * time.Second)
+		topPartCount := edge.topPartCount.Load()
+		v.finish(2 * time.Second)
+		assert.Equal(t, topPartCount, edge.topPartCount.Load())
+	}, client.ProtocolHLS)
+}

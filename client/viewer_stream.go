@@ -139,7 +139,7 @@ func (v *Viewer) reconcileStreams(now time.Duration) {
 		since := stream.roleTime
 		if video != noVideo && stream.video != noVideo && stream.video == v.videoTrack && video != v.videoTrack {
 			// The replacement waits for a keyframe, which may be any time away.
-			since = max(since, stream.messageTime)
+			since = max(since, v.videoTime)
 		}
 		return stream.role == roleRetired && (isReplaced || now-since > maxRetiredDuration)
 	})

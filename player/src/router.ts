@@ -21,6 +21,8 @@ export interface RouterHost {
   readonly nextAudio: number;
   readonly nextVideo: number;
   readonly videoTrack: number;
+  /** When the last part of videoTrack arrived that was not a fallback. */
+  readonly videoTime: number;
   /** When the last audio part arrived that was not late at a degraded edge. */
   readonly timelyAudioTime: number;
   readonly hasHeartbeats: boolean;
@@ -101,7 +103,7 @@ export class Router {
       // The replacement of the playing rendition waits for a keyframe, which may be any time away.
       const awaitsKeyframe =
         stream.video > 0 && stream.video === host.videoTrack && required.some(({ video }) => video > 0 && video !== stream.video);
-      const since = awaitsKeyframe ? Math.max(stream.roleTime, stream.meter.readTime) : stream.roleTime;
+      const since = awaitsKeyframe ? Math.max(stream.roleTime, host.videoTime) : stream.roleTime;
       return stream.role === "retired" && (isReplaced || now - since > MAX_RETIRED_DURATION);
     });
   }

@@ -78,6 +78,7 @@ export class Viewer implements RouterHost {
   nextAudio: number;
   nextVideo: number;
   videoTrack = 0;
+  videoTime = 0;
   audioTime: number;
   timelyAudioTime: number;
   audioResumeTime: number;
@@ -366,7 +367,7 @@ export class Viewer implements RouterHost {
     if (isNext || isSwitch) {
       const isProvisional =
         part.keyframe && part.track !== this.#selectedVideo && part.index === this.nextVideo && !startsInterim;
-      this.#reorderDelay = offset;
+      [this.#reorderDelay, this.videoTime] = [offset, now];
       [this.videoTrack, this.nextVideo, this.#hasVideoGap] = [part.track, part.index + 1, false];
       if (part.keyframe) this.#position.observeKeyframe(part.index);
       playout.addVideo(shown, isProvisional);

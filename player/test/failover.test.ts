@@ -60,7 +60,7 @@ for (const { name, spread, edge_urls, steps } of joinerVectors) {
 test("a retired rendition that still plays stays open until a distant keyframe of its successor", () => {
   const edge = { url: "http://a", site: "a" };
   const host = {
-    ...{ nextAudio: 0, nextVideo: 1, videoTrack: 3, timelyAudioTime: 0, hasHeartbeats: true, readTime: 0 },
+    ...{ nextAudio: 0, nextVideo: 1, videoTrack: 3, videoTime: 0, timelyAudioTime: 0, hasHeartbeats: true, readTime: 0 },
     ladder: { isConstrained: () => false },
     selectInterimVideo: () => 0,
     openStream: (roleTime: number, _: unknown, tracks: StreamTracks) =>
@@ -73,7 +73,9 @@ test("a retired rendition that still plays stays open until a distant keyframe o
   };
   requireVideo(0, 3);
   requireVideo(0, 4);
-  for (const { meter } of router.streams) meter.readTime = 8000;
+  host.videoTime = 8000;
   assert.deepEqual(requireVideo(8000, 4), [3, 4]);
+  // Heartbeats and slates are no video.
+  for (const { meter } of router.streams) meter.readTime = 14_000;
   assert.deepEqual(requireVideo(14_000, 4), [4]);
 });
