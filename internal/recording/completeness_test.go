@@ -2,6 +2,7 @@ package recording
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -34,6 +35,22 @@ type hostSchedule struct {
 	pauseStart, pause time.Duration
 	// jump is added to the timestamps from pauseStart on.
 	jump time.Duration
+	// lags delays the arrival of each track.
+	lags [media.TrackCount]time.Duration
+	// mutedTrack alone captures nothing for mute, from muteStart on.
+	mutedTrack      media.Track
+	muteStart, mute time.Duration
+}
+
+// getCaptureTime returns when the host captures the frame of track that the source has at sourceTime.
+func (s *hostSchedule) getCaptureTime(track media.Track, sourceTime time.Duration) time.Duration {
+	if track == s.mutedTrack && sourceTime >= s.muteStart {
+		sourceTime += s.mute
+	}
+	if sourceTime >= s.pauseStart {
+		sourceTime += s.pause
+	}
+	return sourceTime
 }
 
 func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
@@ -41,23 +58,33 @@ func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
 	options.Channel, options.VideoBitrates, options.StartTime = "ch0", []int{50_000}, showStart
 	source, err := synthetic.NewSource(options)
 	require.NoError(s.t, err)
-	var cutter *timeline.Cutter
+	type sentFrame struct {
+		header   publish.Frame
+		sendTime time.Duration
+	}
+	var frames []sentFrame
 	var numbers [media.TrackCount]uint64
-	for elapsed := time.Duration(0); source.NextTime() < schedule.end; {
-		decodeTime, frame := source.NextTime(), source.Next()
-		if decodeTime >= schedule.pauseStart {
-			decodeTime += schedule.pause
+	for source.NextTime() < schedule.end {
+		sourceTime, frame := source.NextTime(), source.Next()
+		decodeTime := schedule.getCaptureTime(frame.Track, sourceTime)
+		if decodeTime >= schedule.end+schedule.pause {
+			continue
 		}
 		header := publish.Frame{Track: frame.Track, Keyframe: frame.Keyframe, Number: numbers[frame.Track], DecodeTime: decodeTime, Size: len(frame.Data), Data: frame.Data}
 		if decodeTime >= schedule.pauseStart {
 			header.DecodeTime, header.CaptureOffset = decodeTime+schedule.jump, -schedule.jump
 		}
-		if numbers[frame.Track]++; header.Number < schedule.firstNumbers[frame.Track] {
-			continue
+		if numbers[frame.Track]++; header.Number >= schedule.firstNumbers[frame.Track] {
+			frames = append(frames, sentFrame{header, decodeTime + schedule.lags[frame.Track]})
 		}
-		arrivalTime := decodeTime
-		if decodeTime >= schedule.outageStart {
-			arrivalTime = max(decodeTime, schedule.outageEnd)
+	}
+	slices.SortStableFunc(frames, func(a, b sentFrame) int { return cmp.Compare(a.sendTime, b.sendTime) })
+	var cutter *timeline.Cutter
+	var elapsed time.Duration
+	for _, frame := range frames {
+		header, arrivalTime := frame.header, frame.sendTime
+		if arrivalTime >= schedule.outageStart {
+			arrivalTime = max(arrivalTime, schedule.outageEnd)
 		}
 		if cutter == nil {
 			elapsed = arrivalTime
@@ -69,14 +96,16 @@ func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
 			for _, config := range source.Configs() {
 				require.NoError(s.t, cutter.Configure(config))
 			}
-			defer func() { cutter.Finish(true, showStart.Add(max(schedule.end+schedule.pause, schedule.outageEnd))) }()
+			defer func() {
+				cutter.Finish(true, showStart.Add(max(schedule.end+schedule.pause+slices.Max(schedule.lags[:]), schedule.outageEnd)))
+			}()
 		}
 		for ; elapsed+50*time.Millisecond < arrivalTime; elapsed += 50 * time.Millisecond {
 			cutter.Tick(showStart.Add(elapsed + 50*time.Millisecond))
 		}
-		if elapsed = arrivalTime; frame.Track.IsVideo() {
+		if elapsed = arrivalTime; header.Track.IsVideo() {
 			header.Data = nil
-			require.NoError(s.t, cutter.AddVideoData(frame.Track, header.Number, frame.Data))
+			require.NoError(s.t, cutter.AddVideoData(header.Track, header.Number, frame.header.Data))
 		}
 		require.NoError(s.t, cutter.AddFrame(header, showStart.Add(arrivalTime)))
 	}
@@ -112,7 +141,11 @@ var stampReaders = [2]func([]byte) (synthetic.Stamp, bool){synthetic.ReadVideoSt
 
 // exportHostFrames returns the indexes of the host's video and audio frames in the export from from on.
 func (s *cutStore) exportHostFrames(from time.Time) (indexes [2][]int, manifest *Manifest) {
-	export, err := Plan(s.t.Context(), s, Range{Channel: "ch0", Rendition: media.TrackVideo0, From: from})
+	return s.exportHostRange(from, time.Time{})
+}
+
+func (s *cutStore) exportHostRange(from, to time.Time) (indexes [2][]int, manifest *Manifest) {
+	export, err := Plan(s.t.Context(), s, Range{Channel: "ch0", Rendition: media.TrackVideo0, From: from, To: to})
 	require.NoError(s.t, err)
 	var file bytes.Buffer
 	manifest, err = export.Write(s.t.Context(), &file)

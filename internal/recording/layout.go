@@ -28,8 +28,8 @@ func (r fileRecord) getEnd() time.Duration   { return r.Entry.End() + r.shift }
 func (r fileRecord) getGeneration() uint32   { return media.GenerationOf(r.Entry.Index) }
 
 // layOutRecords puts records, which are in index order, on one timeline and returns them in
-// its order. Only records of different generations overlap there.
-func layOutRecords(records []*media.IndexRecord) (layout []fileRecord) {
+// its order. Only records of different generations overlap there. scanned also has the records around the range.
+func layOutRecords(records, scanned []*media.IndexRecord) (layout []fileRecord) {
 	// latest is the record that ends last.
 	var previous, latest fileRecord
 	// earlier is the records of the generations before the current one.
@@ -44,7 +44,7 @@ func layOutRecords(records []*media.IndexRecord) (layout []fileRecord) {
 			}
 			if isContinuous && next.Entry.DiscontinuitySequence == previous.Entry.DiscontinuitySequence {
 				outage = 0
-			} else if start, isResent := findResentStart(earlier, record); isResent {
+			} else if start, isResent := findResentStart(earlier, record, scanned); isResent {
 				next.shift, isContinuous, outage = start-next.Entry.Start, true, 0
 			}
 			switch {

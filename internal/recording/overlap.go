@@ -25,8 +25,8 @@ const (
 	// frameTolerance covers the rounding of timestamps.
 	frameTolerance = 3 * time.Millisecond
 	// overlapWindow is the greatest distance between the starts of two records with the same
-	// frame, which can be in the part before or after that of its decode time.
-	overlapWindow = 3 * media.MaxPartDuration
+	// frame, which can be in the part before or after that of its decode time, or later by its track's lag.
+	overlapWindow = timeline.MaxTrackLag + 3*media.MaxPartDuration
 )
 
 // findResentPosition returns the position of next on the timeline of previous,
@@ -47,8 +47,8 @@ func findResentPosition(previous, next *media.IndexRecord) (position time.Durati
 }
 
 // findResentStart returns the start in the file of next, which begins a generation or follows a break, if
-// it continues the host's timestamps of one of earlier. A resend can span breaks, so that need not be the last one.
-func findResentStart(earlier []fileRecord, next *media.IndexRecord) (start time.Duration, found bool) {
+// it continues the host's frames of one of earlier. A resend can span breaks, so that need not be the last one.
+func findResentStart(earlier []fileRecord, next *media.IndexRecord, scanned []*media.IndexRecord) (start time.Duration, found bool) {
 	var minError time.Duration
 	for index, candidate := range slices.Backward(earlier) {
 		distance := next.Entry.CaptureTime.Sub(candidate.Entry.CaptureTime)
@@ -61,7 +61,42 @@ func findResentStart(earlier []fileRecord, next *media.IndexRecord) (start time.
 			start, found, minError = position+candidate.shift, true, mappingError
 		}
 	}
-	return start, found
+	if !found {
+		return findStartInBacklog(earlier, next, scanned)
+	}
+	return start, true
+}
+
+// findStartInBacklog returns the start in the file of next, if it was captured during a hold entry of its
+// session in earlier. That origin has saved the frames after a jump of the timestamps at their capture times.
+func findStartInBacklog(earlier []fileRecord, next *media.IndexRecord, scanned []*media.IndexRecord) (start time.Duration, found bool) {
+	session, _ := timeline.FindHostTime(next)
+	for _, hold := range slices.Backward(earlier) {
+		if distance := next.Entry.CaptureTime.Sub(hold.Entry.CaptureTime); distance >= 0 {
+			return hold.getStart() + distance, hold.Entry.Hold && distance < hold.Entry.Duration && session != 0 &&
+				timeline.FindSession(hold.IndexRecord) == session && isCapturedInRealTime(scanned, hold.IndexRecord, next)
+		}
+	}
+	return 0, false
+}
+
+// isCapturedInRealTime reports whether the session's audio from previous to next fits between their capture times.
+// It does not after a burst or a backward step of the clock, where equal capture times are different frames.
+func isCapturedInRealTime(scanned []*media.IndexRecord, previous, next *media.IndexRecord) bool {
+	var first *media.IndexRecord
+	for _, record := range scanned {
+		frames := timeline.FindPartFrames(record, media.TrackAudio)
+		switch {
+		case timeline.FindSession(record) != timeline.FindSession(next):
+		case record.Entry.Index <= previous.Entry.Index && (first == nil || frames.Count > 0):
+			first = record
+		case record.Entry.Index >= next.Entry.Index && first != nil && frames.Count > 0:
+			audio, _ := record.Entry.FindTrack(media.TrackAudio)
+			frameCount := int64(frames.First) - int64(timeline.FindPartFrames(first, media.TrackAudio).First)
+			return frameCount >= 0 && media.TicksToDuration(frameCount*media.AudioFrameSamples, audio.Timescale) < record.Entry.CaptureTime.Sub(first.Entry.CaptureTime)+maxCaptureError
+		}
+	}
+	return false
 }
 
 // listOverlapping returns the indexes of the records of other generations that may share frames with records[index].
@@ -100,7 +135,9 @@ func (r *frameRun) supersedesFrame(other *frameRun, index int) bool {
 	frame, isLater := other.frames[index], r.record.getGeneration() > other.record.getGeneration()
 	if r.silentFrame == nil {
 		return isLater && slices.ContainsFunc(r.frames, func(candidate media.Frame) bool {
-			return (r.getPresentationTime(candidate) - other.getPresentationTime(frame)).Abs() < frameTolerance
+			// Around a break, the two origins may put a frame at different positions.
+			return (r.getPresentationTime(candidate)-other.getPresentationTime(frame)).Abs() < frameTolerance ||
+				r.getCaptureTime(candidate).Sub(other.getCaptureTime(frame)).Abs() < edgeTolerance && bytes.Equal(candidate.Data, frame.Data)
 		})
 	}
 	// Each origin aligns audio to its own grid, and pads its parts with silence.

@@ -18,6 +18,9 @@ import (
 // keyframeSearchWindow is how far before Range.From an export looks for a keyframe.
 const keyframeSearchWindow = 12 * time.Second
 
+// maxVideoDelay is how far after Range.To an export looks for pictures from before it.
+const maxVideoDelay = 12 * time.Second
+
 // ErrEmpty reports a range without saved media.
 var ErrEmpty = errors.New("no saved media")
 
@@ -69,13 +72,16 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		records = append(records, record)
 	}
 	removeRepeatedEvents(records)
-	records = trimAfter(records, selection.To)
-	export.selectTracks(records)
-	records, err := export.trimHolds(ctx, records)
+	scanned := records
+	records, err := export.trimAfter(ctx, slices.Clone(scanned))
 	if err != nil {
 		return nil, err
 	}
-	export.records = layOutRecords(records)
+	export.selectTracks(records)
+	if records, err = export.trimHolds(ctx, records); err != nil {
+		return nil, err
+	}
+	export.records = layOutRecords(records, scanned)
 	if err := export.trimBeforeKeyframe(ctx); err != nil {
 		return nil, err
 	}
@@ -103,18 +109,77 @@ func (e *Export) scanIndex(ctx context.Context) iter.Seq2[*media.IndexRecord, er
 	return e.store.ScanIndex(ctx, e.selection.Channel, from, to)
 }
 
-// trimAfter ends each generation with its last record that starts before to, or has an event before to.
-func trimAfter(records []*media.IndexRecord, to time.Time) []*media.IndexRecord {
+// trimAfter removes the records after the last one that has media or an event from before Range.To.
+func (e *Export) trimAfter(ctx context.Context, records []*media.IndexRecord) ([]*media.IndexRecord, error) {
+	if e.selection.To.IsZero() {
+		return records, nil
+	}
+	// All generations end at the same time, because their overlap determines the layout.
+	end := e.selection.To
+	if e.selection.Rendition.IsVideo() {
+		_, removed := splitGenerations(records, e.selection.To)
+		for _, later := range removed {
+			delayedEnd, err := e.findDelayedVideoEnd(ctx, later)
+			if err != nil {
+				return nil, err
+			} else if delayedEnd.After(end) {
+				end = delayedEnd
+			}
+		}
+	}
+	records, _ = splitGenerations(records, end)
+	return records, nil
+}
+
+// splitGenerations splits each generation after its last record that starts before to, or has an event before to.
+func splitGenerations(records []*media.IndexRecord, to time.Time) (earlier []*media.IndexRecord, laterByGeneration map[uint32][]*media.IndexRecord) {
 	endIndexes := map[uint32]uint64{}
 	for _, record := range records {
 		entry := &record.Entry
-		if to.IsZero() || entry.CaptureTime.Before(to) || slices.ContainsFunc(entry.Events, func(event media.Event) bool { return getEventTime(entry, event).Before(to) }) {
+		// After a stall, the audio can start more than a frame before its entry.
+		start := entry.CaptureTime.Add(min(getEarliestStart(entry)+edgeTolerance-entry.Start, 0))
+		if start.Before(to) || slices.ContainsFunc(entry.Events, func(event media.Event) bool { return getEventTime(entry, event).Before(to) }) {
 			endIndexes[media.GenerationOf(entry.Index)] = entry.Index + 1
 		}
 	}
-	return slices.DeleteFunc(records, func(record *media.IndexRecord) bool {
-		return record.Entry.Index >= endIndexes[media.GenerationOf(record.Entry.Index)]
+	laterByGeneration = map[uint32][]*media.IndexRecord{}
+	for _, record := range records {
+		if generation := media.GenerationOf(record.Entry.Index); record.Entry.Index < endIndexes[generation] {
+			earlier = append(earlier, record)
+		} else {
+			laterByGeneration[generation] = append(laterByGeneration[generation], record)
+		}
+	}
+	return earlier, laterByGeneration
+}
+
+// findDelayedVideoEnd returns a time just after the start of the last of records whose part has a picture from before Range.To, or zero.
+// The origin puts a picture into a later part if its own is closed or is a repeat, and the index does not state that.
+func (e *Export) findDelayedVideoEnd(ctx context.Context, records []*media.IndexRecord) (end time.Time, _ error) {
+	records = slices.DeleteFunc(records, func(record *media.IndexRecord) bool {
+		return record.Entry.CaptureTime.Sub(e.selection.To) > maxVideoDelay || timeline.FindPartFrames(record, e.selection.Rendition).IsRepeat
 	})
+	video := &Export{store: e.store, selection: e.selection, configs: []media.TrackConfig{{Track: e.selection.Rendition}}}
+	for parts, err := range video.readParts(ctx, records) {
+		if errors.Is(err, errRemoved) {
+			break
+		} else if err != nil {
+			return end, err
+		}
+		frames, err := media.DecodeFrames(nil, parts[0])
+		if err != nil {
+			return end, err
+		}
+		entry := &records[0].Entry
+		toTicks := media.DurationToTicks(entry.Start+e.selection.To.Sub(entry.CaptureTime)-frameTolerance, media.VideoTimescale)
+		if slices.ContainsFunc(frames, func(frame media.Frame) bool { return frame.DecodeTime+frame.CompositionOffset < toTicks }) {
+			end = entry.CaptureTime.Add(time.Nanosecond)
+		} else if len(frames) > 0 {
+			break
+		}
+		records = records[1:]
+	}
+	return end, nil
 }
 
 // trimBeforeKeyframe removes the records before the last keyframe at or before Range.From.
@@ -148,8 +213,10 @@ func (e *Export) trimBeforeKeyframe(ctx context.Context) error {
 			return err
 		}
 		entry := &lateRecords[0].Entry
-		fromTicks := media.DurationToTicks(entry.Start+e.selection.From.Sub(entry.CaptureTime), media.VideoTimescale)
-		if slices.ContainsFunc(frames, func(frame media.Frame) bool { return frame.Keyframe && frame.DecodeTime <= fromTicks }) {
+		fromTicks := media.DurationToTicks(entry.Start+e.selection.From.Sub(entry.CaptureTime)+frameTolerance, media.VideoTimescale)
+		if slices.ContainsFunc(frames, func(frame media.Frame) bool {
+			return frame.Keyframe && frame.DecodeTime+frame.CompositionOffset <= fromTicks
+		}) {
 			e.start = lateRecords[0].getStart()
 			break
 		}

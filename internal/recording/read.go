@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -111,9 +111,12 @@ func (b *partBuffer) readPayload(index, trackIndex int) (_ []byte, err error) {
 	return *payload, err
 }
 
-// releaseBefore frees the parts of the records that start before position, which have been read.
-func (b *partBuffer) releaseBefore(position time.Duration) {
-	for ; b.records[b.firstIndex].getStart() < position; b.firstIndex++ {
+// releaseBefore frees the parts of the records before index, which have been read, up to the first that a later record may overlap.
+func (b *partBuffer) releaseBefore(index int) {
+	for ; b.firstIndex < index; b.firstIndex++ {
+		if slices.ContainsFunc(listOverlapping(b.records, b.firstIndex), func(other int) bool { return other >= index }) {
+			return
+		}
 		b.parts[0], b.parts = entryParts{}, b.parts[1:]
 	}
 }

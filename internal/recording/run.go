@@ -36,7 +36,16 @@ func (r *frameRun) getPresentationTime(frame media.Frame) time.Duration {
 	return r.getFileTime(frame.DecodeTime + frame.CompositionOffset)
 }
 
-func (r *frameRun) getStart() time.Duration { return r.getFileTime(r.frames[0].DecodeTime) }
+func (r *frameRun) getCaptureTime(frame media.Frame) time.Time {
+	return r.record.Entry.CaptureTime.Add(r.getPresentationTime(frame) - r.record.getStart())
+}
+
+// getRestoredTime is the decode time of frame, or its presentation time if it missed its own part.
+func (r *frameRun) getRestoredTime(frame media.Frame) time.Duration {
+	return r.getFileTime(frame.DecodeTime + min(frame.CompositionOffset, 0))
+}
+
+func (r *frameRun) getStart() time.Duration { return r.getRestoredTime(r.frames[0]) }
 func (r *frameRun) getEndNumber() uint64    { return r.firstNumber + uint64(len(r.frames)) }
 
 // getLastFrameTime orders runs that share no frame.
@@ -45,7 +54,7 @@ func (r *frameRun) getLastFrameTime() time.Duration {
 		// The origin has moved the decode time of a part's first frame to the start of the part.
 		return r.getPresentationTime(r.frames[0])
 	}
-	return r.getFileTime(r.frames[len(r.frames)-1].DecodeTime)
+	return r.getRestoredTime(r.frames[len(r.frames)-1])
 }
 
 // readRun returns the part of track in w.records[index], or nil if it has none of the host's frames.

@@ -163,7 +163,7 @@ func (w *fileWriter) appendEntry(index int) error {
 		w.buffer = fmp4.AppendEvent(w.buffer, uint32(len(w.manifest.Events)), uint64(offset.Milliseconds()), "", message)
 	}
 	lastIndex := slices.Max(append(listOverlapping(w.records, index), index))
-	w.parts.releaseBefore(record.getStart() - overlapWindow)
+	w.parts.releaseBefore(index)
 	for _, track := range w.tracks {
 		for track.queuedCount <= lastIndex {
 			if err := w.queueNextPart(track); err != nil {
