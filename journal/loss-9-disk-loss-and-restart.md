@@ -44,5 +44,5 @@ The core tester, a model, lost the origin's site while the third replica's disk 
 ## Still open
 
 - A lone replica cannot tell whether the origin acknowledged its last parts, and must serve those that it did. So the API can read an unacknowledged entry that is lost if that disk fails while the origin restarts. The entry then answers 503. Closing this needs another round trip before each acknowledgement. `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk`.
-- A seal still discards tentative parts whose frames arrived after the cut, because each origin chooses their frames.
+- A seal still discards tentative parts whose frames arrived after the cut, because each origin chooses their frames. Saving them would allow [WRONG-21](wrong-21-stranded-part-second-content.md) with a correct host. `TestLatePartSurvivesTwoConcurrentRestarts` is an expected failure.
 - The list of lost slots is in memory. If old or damaged disks caused the loss, and not two empty ones, they answer 404 after a restart of all three replicas.

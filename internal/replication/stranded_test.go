@@ -56,6 +56,17 @@ func TestSealedStreamDiscardsAPartThatMayHaveHadOtherContent(t *testing.T) {
 	require.Equal(t, SlotLost, s.findNode("a").machine.GetSlotState(simulatedStream, slot))
 }
 
+func TestLatePartSurvivesTwoConcurrentRestarts(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-9", func(t *testing.T) {
+		s := startQuietStream(t)
+		slot := s.appendBacklog(media.TrackVideo0)
+		s.findNode("a").crash(time.Second)
+		s.findNode("b").crash(time.Second)
+		s.advance(20 * time.Second)
+		require.True(t, s.findNode("a").isServing(slot))
+	})
+}
+
 // The host breaks the publish protocol here: appendPart sends other bytes for the same slot to each origin.
 func TestTwoOldDisksGiveAStrandedSlotNoSecondContent(t *testing.T) {
 	knownbug.ExpectFailure(t, "WRONG-21", func(t *testing.T) {
