@@ -30,3 +30,18 @@ A model that did not write these changes read every removed or changed line of t
 ## Cases that lost their precondition
 
 A side with one replica starts no generation now, so the testers' cases of a hidden generation and of two lost replicas cannot reach their checks. For the first, that removes the cause. For the second it does not: with one of the two restarted on an empty disk, the show is live and a bid with a new `id` gets 503 (K27, one run on real processes).
+
+## Changes after that review
+
+Another model, which wrote none of these changes, read the tests' removed and changed lines after commit 097145b. It did not run them.
+
+| Test | Was the original wrong? | Verdict |
+|---|---|---|
+| `TestHandOverAllLosesNoAppendedEntry` | Yes: it required c, although the origin rightly asks b if c is late | As strict on the appended entry, but **narrower:** b receives no messages, so the choice between two running successors is not tested here. `TestLeavingOriginPrefersAReplicaThatTheHostReaches` checks it in the state machine, but not through the service's `SetReachable` |
+| `TestSilenceIsMarkedAsAFallback` | Yes, as above | As strict now: `no-store` is checked for the segment again |
+| `TestStatusFollowsTheViewers` | Yes, as above | Unchanged since. The verdict holds |
+| `TestPartsAfterATransientClockStepExpireOnTime` | No | **Weaker:** the same body is now an expected failure, because its fix could expire parts early and was undone. LOSS-12 is open for this case |
+| `checkCopies` | No | Stricter: former replicas count only in schedules with long outages, and the retiring one in all |
+| The retired rendition in `failover.test.ts` | Yes: it took any read for video | Stricter: the same assertions, and heartbeats must not keep the rendition open |
+| `TestMemberWithEmptyDiskCatchesUpFromUnknownMembers` | No | The same assertion. The whole data directory is removed, and the member now runs all its services |
+| Fixtures of `client`, `ingest`, `recording` and `registry` | | No assertion is lost |
