@@ -11,3 +11,5 @@ The first version realigned any track that had not caught up after 500 ms. A ver
 **Limit.** A pause of under 3 s cannot be told from a track that starts to lag, and keeps its timestamps. A stalled track that catches up by under 5% is taken for a pause, and stays misaligned. A pause is not repaired if the lag then varies by over 100 ms, as it can with audio in bursts or video below 10 fps.
 
 **Tests.** `TestTracksStayAlignedWhenOneTracksTimestampsAreWrong`, `TestTrackThatFallsBehindOrCatchesUpSlowlyKeepsItsTimestamps`, `TestLookaheadThatHoldsVideoBackKeepsItsTimestamps`.
+
+**Open.** `TestStalledTrackThatCatchesUpByThreePercentKeepsItsTimestamps` is the expected failure of the second limit. Audio or video that stalls for 4 s and then runs at 1.03 times real time is misaligned by 4 s, because its lag falls by less than `maxLagNoise` within `lateTrackWindow`.

@@ -18,3 +18,8 @@
 **Open.** A track that starts inside a backlog has no slots, and its frames up to the live point get `Saved: false`. After a failover inside a backlog whose timestamps jumped, the two origins can round the jump differently, and a frame at the edge of a part can then be lost or repeated.
 
 **Tests.** `TestTimestampJumpInABacklogLosesNoFrame`, `TestAudioFormatChangeInABacklogLosesNoAudio`, `TestAudioFormatChangeInABacklogIsRecorded`, `TestTimestampJumpWithALateTrackLosesNoFrame`, `TestAudioFormatChangeWithALateTrackLosesNoFrame`, `TestAudioFormatChangeInABacklogWithALateTrackLosesNoFrame`, `TestFailoverInABacklogLosesNoFrame`, `TestRenditionThatStartsInABacklogCostsNoOtherFrame`. Expected to fail: `TestTrackThatStartsInABacklogLosesNoFrame`.
+
+**Open, on a slow uplink.** A verifying tester, a model, found two more cases on real processes. No fix was attempted.
+
+- A change of sample rate discards 2 s of video that lags by 2 s. `TestAudioFormatChangeThatOvertakesLaggingVideoLosesNoFrame` is the expected failure: after a stall, the audio arrives before the queued video. `TestAudioThatOvertakesLaggingVideoLosesNoFrame`, the same without the change, passes. The cause was not traced, so the test may reach the loss by another path than the real uplink did.
+- After a timestamp jump of 100 s in a backlog and a failover, a video frame is saved with the jump as its composition offset. `TestFailoverAfterAJumpInABacklogKeepsPresentationTimes` is the expected failure. The suspected cause is that `refillSlot` does not call `mapResentFrame` for a slot that is not late.

@@ -1,0 +1,69 @@
+package timeline
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// publishAudioFirstAfterAStall publishes audio and video that lags by 2 s. The uplink
+// stalls from 5.1 to 6.9 s, and then delivers the queued audio before the queued video.
+func publishAudioFirstAfterAStall(t *testing.T, audio []*hostFrame) result {
+	const stallStart, stallEnd = 5100 * time.Millisecond, 6900 * time.Millisecond
+	video := addLag(generateVideo(30, 60, 0, 16*time.Second), 2*time.Second)
+	for _, frame := range slices.Concat(audio, video) {
+		if frame.sendAt > stallStart {
+			frame.sendAt = max(frame.sendAt, stallEnd)
+		}
+	}
+	s := newSimulation(t)
+	s.declarationWindow = MaxTrackLag
+	s.publish(audio, video)
+	return s.finish(true)
+}
+
+func TestAudioThatOvertakesLaggingVideoLosesNoFrame(t *testing.T) {
+	assert.Equal(t, noFrames, publishAudioFirstAfterAStall(t, generateAudio(48000, 0, 16*time.Second)).discardedCount)
+}
+
+func TestAudioFormatChangeThatOvertakesLaggingVideoLosesNoFrame(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
+		audio := slices.Concat(generateAudio(48000, 0, 5980*time.Millisecond), generateAudio(44100, 6*time.Second, 16*time.Second))
+		assert.Equal(t, noFrames, publishAudioFirstAfterAStall(t, audio).discardedCount)
+	})
+}
+
+func TestFailoverAfterAJumpInABacklogKeepsPresentationTimes(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
+		const outageStart, outageEnd, videoDataArrival = 3600 * time.Millisecond, 6600 * time.Millisecond, 14 * time.Second
+		audio, video := generateAudio(48000, 0, 16*time.Second), generateVideo(12, 24, 0, 16*time.Second)
+		addTimestampJump(100*time.Second, audio, video)
+		for _, frame := range slices.Concat(audio, video) {
+			if frame.sendAt > outageStart {
+				frame.sendAt = max(frame.sendAt, outageEnd+frame.sendAt/100)
+			}
+			if frame.Track.IsVideo() && frame.sendAt > 2*time.Second {
+				frame.dataDelay = max(videoDataArrival-frame.sendAt, 0)
+			}
+		}
+		s := newSimulation(t)
+		s.declarationWindow, s.failovers = MaxTrackLag, []time.Duration{11400 * time.Millisecond}
+		s.publish(audio, video)
+		s.finish(true)
+		for _, record := range s.records {
+			frames, err := media.DecodeFrames(nil, s.payloads[media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index}])
+			require.NoError(t, err)
+			for _, frame := range frames {
+				// The host's composition offsets are 0.
+				offset := media.TicksToDuration(frame.CompositionOffset, media.VideoTimescale)
+				assert.LessOrEqual(t, offset.Abs(), MaxTrackLag, "composition offset in the part at %s", record.Entry.Start)
+			}
+		}
+	})
+}
