@@ -73,27 +73,32 @@ func findStartInBacklog(earlier []fileRecord, next *media.IndexRecord, scanned [
 	session, _ := timeline.FindHostTime(next)
 	for _, hold := range slices.Backward(earlier) {
 		if distance := next.Entry.CaptureTime.Sub(hold.Entry.CaptureTime); distance >= 0 {
-			return hold.getStart() + distance, hold.Entry.Hold && distance < hold.Entry.Duration && session != 0 &&
+			return hold.getStart() + distance, hold.Entry.Hold && distance < hold.Entry.Duration+edgeTolerance && session != 0 && len(next.Entry.Tracks) > 0 &&
 				timeline.FindSession(hold.IndexRecord) == session && isCapturedInRealTime(scanned, hold.IndexRecord, next)
 		}
 	}
 	return 0, false
 }
 
-// isCapturedInRealTime reports whether the session's audio from previous to next fits between their capture times.
+// isCapturedInRealTime reports whether the session's frames from previous to next fit between their capture times.
 // It does not after a burst or a backward step of the clock, where equal capture times are different frames.
 func isCapturedInRealTime(scanned []*media.IndexRecord, previous, next *media.IndexRecord) bool {
+	// The first track is the audio, if the show has any.
+	track := next.Entry.Tracks[0]
 	var first *media.IndexRecord
 	for _, record := range scanned {
-		frames := timeline.FindPartFrames(record, media.TrackAudio)
+		frames := timeline.FindPartFrames(record, track.Track)
 		switch {
 		case timeline.FindSession(record) != timeline.FindSession(next):
 		case record.Entry.Index <= previous.Entry.Index && (first == nil || frames.Count > 0):
 			first = record
 		case record.Entry.Index >= next.Entry.Index && first != nil && frames.Count > 0:
-			audio, _ := record.Entry.FindTrack(media.TrackAudio)
-			frameCount := int64(frames.First) - int64(timeline.FindPartFrames(first, media.TrackAudio).First)
-			return frameCount >= 0 && media.TicksToDuration(frameCount*media.AudioFrameSamples, audio.Timescale) < record.Entry.CaptureTime.Sub(first.Entry.CaptureTime)+maxCaptureError
+			minInterval := record.Entry.Duration / time.Duration(frames.Count+1)
+			if track.Track == media.TrackAudio {
+				minInterval = media.TicksToDuration(media.AudioFrameSamples, track.Timescale)
+			}
+			frameCount := int64(frames.First) - int64(timeline.FindPartFrames(first, track.Track).First)
+			return frameCount >= 0 && time.Duration(frameCount)*minInterval < record.Entry.CaptureTime.Sub(first.Entry.CaptureTime)+maxCaptureError
 		}
 	}
 	return false

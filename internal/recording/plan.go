@@ -194,11 +194,14 @@ func (e *Export) trimBeforeKeyframe(ctx context.Context) error {
 	// An entry states the keyframe of a present part only, so the other parts are read.
 	var lateRecords []fileRecord
 	e.start = e.records[0].getStart()
-	for _, record := range slices.Backward(e.records[:count]) {
-		if video, hasVideo := record.Entry.FindTrack(e.selection.Rendition); !hasVideo && len(record.Entry.Tracks) > 0 || video.Keyframe || e.selection.Rendition == media.TrackAudio {
+	for index, record := range slices.Backward(e.records[:count]) {
+		video, hasVideo := record.Entry.FindTrack(e.selection.Rendition)
+		// Where generations overlap, a stated keyframe may be saved only in an earlier part of the other one.
+		isStart := video.Keyframe && len(listOverlapping(e.records, index)) == 0
+		if !hasVideo && len(record.Entry.Tracks) > 0 || isStart || e.selection.Rendition == media.TrackAudio {
 			e.start = record.getStart()
 			break
-		} else if hasVideo && !video.Present && !timeline.FindPartFrames(record.IndexRecord, video.Track).IsRepeat {
+		} else if hasVideo && (!video.Present || video.Keyframe) && !timeline.FindPartFrames(record.IndexRecord, video.Track).IsRepeat {
 			lateRecords = append(lateRecords, record)
 		}
 	}

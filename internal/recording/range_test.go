@@ -62,13 +62,13 @@ func (s *cutStore) runNextGeneration(random *rand.Rand, schedule *hostSchedule) 
 }
 
 // checkRandomShow exports the whole show that seed selects, and random ranges of it.
-func checkRandomShow(t *testing.T, seed uint64) {
+func checkRandomShow(t *testing.T, seed uint64, audioBitrate int) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	pickDuration := func(limit time.Duration) time.Duration {
 		return time.Duration(random.Int64N(int64(limit))).Round(time.Millisecond)
 	}
 	schedule := hostSchedule{end: 16 * time.Second, options: synthetic.Options{
-		FrameRate: []float64{2, 12, 30, 60}[random.IntN(4)], KeyframeInterval: time.Duration(1+random.IntN(2)) * time.Second, AudioBitrate: 32_000,
+		FrameRate: []float64{2, 12, 30, 60}[random.IntN(4)], KeyframeInterval: time.Duration(1+random.IntN(2)) * time.Second, AudioBitrate: audioBitrate,
 	}}
 	schedule.lags[exportedTracks[random.IntN(2)]] = []time.Duration{0, 300, 700, 2000, 2800}[random.IntN(5)] * time.Millisecond
 	changeStart, changeDuration := 4*time.Second+pickDuration(4*time.Second), pickDuration(5*time.Second)
@@ -102,20 +102,21 @@ func checkRandomShow(t *testing.T, seed uint64) {
 
 func TestEveryRangeHasItsDecodableFrames(t *testing.T) {
 	// These seeds have failed.
-	seeds := []uint64{58, 83, 111, 148, 150, 192, 331, 368, 456, 505, 534, 632, 638, 643, 957, 1291, 1713, 1846}
+	seeds := []uint64{58, 83, 111, 148, 150, 192, 331, 368, 456, 505, 534, 632, 638, 643, 957, 1184, 1291, 1713, 1846, 2539, 2980}
 	for seed := range uint64(30) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			checkRandomShow(t, seed)
+			checkRandomShow(t, seed, 32_000)
+			checkRandomShow(t, seed, 0)
 		})
 	}
 }
 
-func TestLaggingVideoAfterAJumpInABacklogIsExportedOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-18", func(t *testing.T) { checkRandomShow(t, 2539) })
+func TestPictureThatIsDelayedBeyondTheOverlapWindowIsExportedOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-18", func(t *testing.T) { checkRandomShow(t, 3747, 0) })
 }
 
 func TestRangeThatEndsBeforeAudioResumesHasTheLaggingVideo(t *testing.T) {
@@ -133,18 +134,20 @@ func TestRangeThatEndsBeforeAudioResumesHasTheLaggingVideo(t *testing.T) {
 }
 
 func TestGenerationWithAnEarlierClockDoesNotReplaceABacklog(t *testing.T) {
-	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
-	schedule := hostSchedule{options: synthetic.Options{AudioBitrate: 32_000}, end: 12 * time.Second, outageStart: 2 * time.Second, outageEnd: 12 * time.Second}
-	store.runSchedule(0, schedule)
-	firstCount := len(store.records)
-	for position, indexes := range store.listDecodableFrames() {
-		schedule.firstNumbers[exportedTracks[position]] = uint64(len(indexes))
+	for _, audioBitrate := range []int{32_000, 0} {
+		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+		schedule := hostSchedule{options: synthetic.Options{AudioBitrate: audioBitrate}, end: 12 * time.Second, outageStart: 2 * time.Second, outageEnd: 12 * time.Second}
+		store.runSchedule(0, schedule)
+		firstCount := len(store.records)
+		for position, indexes := range store.listDecodableFrames() {
+			schedule.firstNumbers[exportedTracks[position]] = uint64(len(indexes))
+		}
+		schedule.firstNumbers[media.TrackIndex], schedule.end = 1, 15*time.Second
+		store.runSchedule(1, schedule)
+		for _, record := range store.records[firstCount:] {
+			record.Entry.CaptureTime = record.Entry.CaptureTime.Add(-7 * time.Second)
+		}
+		actual, _ := store.exportHostFrames(time.Time{})
+		require.Equal(t, store.listDecodableFrames(), actual)
 	}
-	schedule.firstNumbers[media.TrackIndex], schedule.end = 1, 15*time.Second
-	store.runSchedule(1, schedule)
-	for _, record := range store.records[firstCount:] {
-		record.Entry.CaptureTime = record.Entry.CaptureTime.Add(-7 * time.Second)
-	}
-	actual, _ := store.exportHostFrames(time.Time{})
-	require.Equal(t, store.listDecodableFrames(), actual)
 }
