@@ -83,17 +83,40 @@ func (c *Cutter) mapResentFrame(input *input, added *frame, reference *slot) {
 		}
 		aligner, minShift = &state.aligner, maxCaptureJitter
 	}
-	// The earlier origin may have deferred a break.
-	if shift := c.session.findCaptureTime(added).Sub(reference.capturedAt) - added.DecodeTime; shift.Abs() < minShift {
-		state.shift = 0
-	} else if (shift - state.shift).Abs() >= maxCaptureJitter {
-		state.shift = shift.Round(shiftResolution)
-	}
-	added.DecodeTime += state.shift
+	added.DecodeTime += c.updateRefillShift(state, added, reference, minShift)
 	if input.track == media.TrackAudio {
 		added.audioTicks = media.DurationToTicks(added.DecodeTime+reference.offset, reference.timescale)
 		if added.hasOtherFormat = added.format.version != reference.initVersion; !added.hasOtherFormat {
 			aligner.alignFrame(added, added.audioTicks)
 		}
 	}
+}
+
+// updateRefillShift returns what an earlier origin added to the decode time of added if it deferred a break.
+// It is 0 if the capture offsets of added and reference differ by less than minShift.
+func (c *Cutter) updateRefillShift(state *refillState, added *frame, reference *slot, minShift time.Duration) time.Duration {
+	if shift := c.session.findCaptureTime(added).Sub(reference.capturedAt) - added.DecodeTime; shift.Abs() < minShift {
+		state.shift = 0
+	} else if (shift - state.shift).Abs() >= maxCaptureJitter {
+		state.shift = shift.Round(shiftResolution)
+	}
+	return state.shift
+}
+
+// restoreBacklogShift repeats the shift of deferBreak for a resent video frame that the entry of target names.
+// A frame whose decode time fits target had no shift, whatever its capture time is.
+func (c *Cutter) restoreBacklogShift(input *input, added *frame, target *slot) {
+	distance := target.measureDistance(added.DecodeTime)
+	if distance <= maxCaptureJitter {
+		return
+	}
+	if shifted := added.DecodeTime + c.updateRefillShift(&input.refill, added, target, maxCaptureJitter); target.measureDistance(shifted) < distance {
+		added.DecodeTime = shifted
+	}
+}
+
+// measureDistance returns how far decodeTime is outside the time range of s.
+func (s *slot) measureDistance(decodeTime time.Duration) time.Duration {
+	position := decodeTime + s.offset
+	return max(media.TicksToDuration(s.startTicks, s.timescale)-position, position-media.TicksToDuration(s.endTicks, s.timescale), 0)
 }

@@ -116,17 +116,25 @@ func (c *Cutter) expireBreak(now time.Time) {
 
 // endMapping cuts the frames before added, which is a break. If the timestamps continue, the
 // video that has arrived ahead of it stays pending: its entries would leave no slot for a track that lags.
+// Video that is behind it keeps its open slots, each of which has its own offset.
 func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 	session := c.session
 	var later [media.TrackCount][]*frame
-	if session.lead-added.DecodeTime >= minReportedLag && !session.isTimestampBreak(source, added) {
+	isContinuous := !session.isTimestampBreak(source, added)
+	if session.lead-added.DecodeTime >= minReportedLag && isContinuous {
 		for input := range session.listInputs() {
 			if index := slices.IndexFunc(input.pending, func(pending *frame) bool { return pending.DecodeTime >= added.DecodeTime }); index >= 0 && input.track.IsVideo() {
 				later[input.track], input.pending, input.prefix = slices.Clone(input.pending[index:]), input.pending[:index], videoEncoder{}
 			}
 		}
 	}
-	c.flush(now, false)
+	c.cutPendingFrames(now, false)
+	for input := range session.listInputs() {
+		if !isContinuous || input == source || !input.track.IsVideo() || input.isRemoved || len(later[input.track]) > 0 {
+			input.closeSlotsBefore(c.nextIndex)
+		}
+		c.saveCompleteSlots(input)
+	}
 	session.resetAnchor()
 	for track, frames := range later {
 		for _, pending := range frames {
@@ -135,4 +143,21 @@ func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 			input.pending = append(input.pending, pending)
 		}
 	}
+}
+
+// addFrameBeforeBreak puts video into a slot that endMapping left open, and reports whether it has one.
+// The frame does not belong to the next mapping, so it must not anchor it.
+func (c *Cutter) addFrameBeforeBreak(input *input, added *frame) bool {
+	if !input.track.IsVideo() || len(input.pending) > 0 {
+		return false
+	}
+	target := input.findOpenSlot(added)
+	if target == nil || target.measureDistance(added.DecodeTime) > maxCaptureJitter {
+		input.closeSlotsBefore(c.nextIndex)
+		c.saveCompleteSlots(input)
+		return false
+	}
+	input.nextUnassigned = added.Number + 1
+	c.addLateFrame(input, target, added)
+	return true
 }

@@ -197,8 +197,11 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, previous *media.IndexEn
 		c.session = &session{id: state.session, startedAt: now}
 	}
 	session, entry := c.session, &record.Entry
+	hasFormatChanged := previous != nil && !hasSameAudioFormat(previous, entry)
+	// endMapping leaves the video slots open at a change of audio format whose timestamps continue.
+	keepsVideoSlots := hasFormatChanged && session.isAnchored && state.isAnchored && (state.offset-session.offset).Abs() <= maxBackwardStep
 	for _, input := range session.inputs {
-		if input != nil && (!session.isAnchored || session.offset != state.offset || previous != nil && !hasSameAudioFormat(previous, entry)) {
+		if input != nil && (!keepsVideoSlots || !input.track.IsVideo()) && (!session.isAnchored || session.offset != state.offset || hasFormatChanged) {
 			input.endRecoveredMapping(FindPartFrames(record, input.track).First)
 		}
 	}

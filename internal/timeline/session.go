@@ -228,6 +228,9 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 		c.discardFrame(input, added)
 		return nil
 	}
+	if !session.isAnchored && c.addFrameBeforeBreak(input, added) {
+		return session.limiter.addFrame(added.Size, 0)
+	}
 	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
 		// Hold entries pause, so that a host with a constant delay catches up.
 		c.progressAt, c.progressPosition = now, c.findHead()

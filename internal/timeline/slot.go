@@ -187,6 +187,7 @@ func (c *Cutter) addLateFrame(input *input, target *slot, added *frame) {
 func (c *Cutter) refillSlot(input *input, added *frame) {
 	for _, candidate := range input.slots {
 		if !candidate.isLate && added.Number >= candidate.first && added.Number < candidate.end() {
+			c.restoreBacklogShift(input, added, candidate)
 			if candidate.frames, added.slot = append(candidate.frames, added), candidate; candidate.isComplete() {
 				c.saveCompleteSlots(input)
 			}

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -33,37 +33,59 @@ func TestAudioThatOvertakesLaggingVideoLosesNoFrame(t *testing.T) {
 }
 
 func TestAudioFormatChangeThatOvertakesLaggingVideoLosesNoFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
-		audio := slices.Concat(generateAudio(48000, 0, 5980*time.Millisecond), generateAudio(44100, 6*time.Second, 16*time.Second))
-		assert.Equal(t, noFrames, publishAudioFirstAfterAStall(t, audio).discardedCount)
-	})
+	audio := slices.Concat(generateAudio(48000, 0, 5980*time.Millisecond), generateAudio(44100, 6*time.Second, 16*time.Second))
+	assert.Equal(t, noFrames, publishAudioFirstAfterAStall(t, audio).discardedCount)
+}
+
+func TestFailoverAfterAFormatChangeThatOvertakesVideoLosesNoFrame(t *testing.T) {
+	for _, stallDuration := range []time.Duration{1800 * time.Millisecond, 4 * time.Second} {
+		for _, lag := range []time.Duration{0, 2 * time.Second} {
+			for failoverAt := 6500 * time.Millisecond; failoverAt < 11*time.Second; failoverAt += 450 * time.Millisecond {
+				t.Run(fmt.Sprint(stallDuration, " ", lag, " ", failoverAt), func(t *testing.T) {
+					const stallStart = 5100 * time.Millisecond
+					audio := slices.Concat(generateAudio(48000, 0, 5980*time.Millisecond), generateAudio(44100, 6*time.Second, 16*time.Second))
+					video := addLag(generateVideo(30, 60, 0, 16*time.Second), lag)
+					for _, frame := range slices.Concat(audio, video) {
+						if frame.sendAt > stallStart {
+							frame.sendAt = max(frame.sendAt, stallStart+stallDuration)
+						}
+						if frame.Track.IsVideo() && frame.sendAt > 3*time.Second {
+							frame.dataDelay = 3 * time.Second
+						}
+					}
+					s := newSimulation(t)
+					s.declarationWindow, s.failovers = MaxTrackLag, []time.Duration{failoverAt}
+					s.publish(audio, video)
+					assert.Equal(t, noFrames, s.finish(true).discardedCount)
+				})
+			}
+		}
+	}
 }
 
 func TestFailoverAfterAJumpInABacklogKeepsPresentationTimes(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
-		const outageStart, outageEnd, videoDataArrival = 3600 * time.Millisecond, 6600 * time.Millisecond, 14 * time.Second
-		audio, video := generateAudio(48000, 0, 16*time.Second), generateVideo(12, 24, 0, 16*time.Second)
-		addTimestampJump(100*time.Second, audio, video)
-		for _, frame := range slices.Concat(audio, video) {
-			if frame.sendAt > outageStart {
-				frame.sendAt = max(frame.sendAt, outageEnd+frame.sendAt/100)
-			}
-			if frame.Track.IsVideo() && frame.sendAt > 2*time.Second {
-				frame.dataDelay = max(videoDataArrival-frame.sendAt, 0)
-			}
+	const outageStart, outageEnd, videoDataArrival = 3600 * time.Millisecond, 6600 * time.Millisecond, 14 * time.Second
+	audio, video := generateAudio(48000, 0, 16*time.Second), generateVideo(12, 24, 0, 16*time.Second)
+	addTimestampJump(100*time.Second, audio, video)
+	for _, frame := range slices.Concat(audio, video) {
+		if frame.sendAt > outageStart {
+			frame.sendAt = max(frame.sendAt, outageEnd+frame.sendAt/100)
 		}
-		s := newSimulation(t)
-		s.declarationWindow, s.failovers = MaxTrackLag, []time.Duration{11400 * time.Millisecond}
-		s.publish(audio, video)
-		s.finish(true)
-		for _, record := range s.records {
-			frames, err := media.DecodeFrames(nil, s.payloads[media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index}])
-			require.NoError(t, err)
-			for _, frame := range frames {
-				// The host's composition offsets are 0.
-				offset := media.TicksToDuration(frame.CompositionOffset, media.VideoTimescale)
-				assert.LessOrEqual(t, offset.Abs(), MaxTrackLag, "composition offset in the part at %s", record.Entry.Start)
-			}
+		if frame.Track.IsVideo() && frame.sendAt > 2*time.Second {
+			frame.dataDelay = max(videoDataArrival-frame.sendAt, 0)
 		}
-	})
+	}
+	s := newSimulation(t)
+	s.declarationWindow, s.failovers = MaxTrackLag, []time.Duration{11400 * time.Millisecond}
+	s.publish(audio, video)
+	s.finish(true)
+	for _, record := range s.records {
+		frames, err := media.DecodeFrames(nil, s.payloads[media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index}])
+		require.NoError(t, err)
+		for _, frame := range frames {
+			// The host's composition offsets are 0.
+			offset := media.TicksToDuration(frame.CompositionOffset, media.VideoTimescale)
+			assert.LessOrEqual(t, offset.Abs(), MaxTrackLag, "composition offset in the part at %s", record.Entry.Start)
+		}
+	}
 }
