@@ -21,9 +21,19 @@ type pendingBreak struct {
 	timeout   time.Duration
 }
 
+// endedMapping is the session's state at a break, for video that was too far behind to be awaited.
+type endedMapping struct {
+	// endIndex is the first entry after the break.
+	endIndex                    uint64
+	captureOffset, backlogShift time.Duration
+}
+
 // receiveFrame takes a frame that no entry has yet.
 func (c *Cutter) receiveFrame(input *input, added *frame, now time.Time) error {
 	session := c.session
+	if c.addFrameBeforeBreak(input, added) {
+		return session.limiter.addFrame(added.Size, 0)
+	}
 	waiting := &session.pendingBreak
 	if len(waiting.frames) == 0 {
 		session.ignoreCaptureOutlier(added)
@@ -120,8 +130,7 @@ func (c *Cutter) expireBreak(now time.Time) {
 func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 	session := c.session
 	var later [media.TrackCount][]*frame
-	isContinuous := !session.isTimestampBreak(source, added)
-	if session.lead-added.DecodeTime >= minReportedLag && isContinuous {
+	if session.lead-added.DecodeTime >= minReportedLag && !session.isTimestampBreak(source, added) {
 		for input := range session.listInputs() {
 			if index := slices.IndexFunc(input.pending, func(pending *frame) bool { return pending.DecodeTime >= added.DecodeTime }); index >= 0 && input.track.IsVideo() {
 				later[input.track], input.pending, input.prefix = slices.Clone(input.pending[index:]), input.pending[:index], videoEncoder{}
@@ -130,8 +139,11 @@ func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 	}
 	c.cutPendingFrames(now, false)
 	for input := range session.listInputs() {
-		if !isContinuous || input == source || !input.track.IsVideo() || input.isRemoved || len(later[input.track]) > 0 {
+		if input == source || !input.track.IsVideo() || input.isRemoved || len(later[input.track]) > 0 {
+			input.endedMapping = nil
 			input.closeSlotsBefore(c.nextIndex)
+		} else {
+			input.endedMapping = &endedMapping{endIndex: c.nextIndex, captureOffset: session.captureOffset, backlogShift: session.backlogShift}
 		}
 		c.saveCompleteSlots(input)
 	}
@@ -148,16 +160,23 @@ func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 // addFrameBeforeBreak puts video into a slot that endMapping left open, and reports whether it has one.
 // The frame does not belong to the next mapping, so it must not anchor it.
 func (c *Cutter) addFrameBeforeBreak(input *input, added *frame) bool {
-	if !input.track.IsVideo() || len(input.pending) > 0 {
+	mapping := input.endedMapping
+	if mapping == nil {
 		return false
 	}
-	target := input.findOpenSlot(added)
-	if target == nil || target.measureDistance(added.DecodeTime) > maxCaptureJitter {
-		input.closeSlotsBefore(c.nextIndex)
+	shifted, step := *added, added.CaptureOffset-mapping.captureOffset
+	if (step - mapping.backlogShift).Abs() < step.Abs() {
+		shifted.DecodeTime, step = added.DecodeTime+mapping.backlogShift, step-mapping.backlogShift
+	}
+	target := input.findOpenSlot(&shifted)
+	if target == nil || target.index >= mapping.endIndex || target.measureDistance(shifted.DecodeTime) > maxCaptureJitter ||
+		step.Abs() > maxClockStep || shifted.DecodeTime < input.lastDecodeTime-maxBackwardStep {
+		input.endedMapping = nil
+		input.closeSlotsBefore(mapping.endIndex)
 		c.saveCompleteSlots(input)
 		return false
 	}
-	input.nextUnassigned = added.Number + 1
+	added.DecodeTime, input.lastDecodeTime, input.nextUnassigned = shifted.DecodeTime, shifted.DecodeTime, added.Number+1
 	c.addLateFrame(input, target, added)
 	return true
 }

@@ -94,6 +94,8 @@ type input struct {
 	pending []*frame
 	// slots is the slots that still lack frames or data, in index order.
 	slots []*slot
+	// endedMapping is set while slots from before the latest break wait for video.
+	endedMapping *endedMapping
 	// held has the video frames that are not yet encoded, by number.
 	held map[uint64]*frame
 	// headerless has the numbers of the held frames whose header has not arrived.
@@ -227,9 +229,6 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 	if c.precedesNewTrack(input, added) {
 		c.discardFrame(input, added)
 		return nil
-	}
-	if !session.isAnchored && c.addFrameBeforeBreak(input, added) {
-		return session.limiter.addFrame(added.Size, 0)
 	}
 	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
 		// Hold entries pause, so that a host with a constant delay catches up.

@@ -37,22 +37,45 @@ func TestAudioFormatChangeThatOvertakesLaggingVideoLosesNoFrame(t *testing.T) {
 	assert.Equal(t, noFrames, publishAudioFirstAfterAStall(t, audio).discardedCount)
 }
 
+// addUplinkStall stops the uplink for duration from 5.1 s on, and delays video data by 3 s from 3 s on.
+func addUplinkStall(duration time.Duration, tracks ...[]*hostFrame) {
+	const stallStart = 5100 * time.Millisecond
+	for _, frame := range slices.Concat(tracks...) {
+		if frame.sendAt > stallStart {
+			frame.sendAt = max(frame.sendAt, stallStart+duration)
+		}
+		if frame.Track.IsVideo() && frame.sendAt > 3*time.Second {
+			frame.dataDelay = 3 * time.Second
+		}
+	}
+}
+
+func TestTimestampJumpThatOvertakesVideoLosesNoFrame(t *testing.T) {
+	for _, jump := range []time.Duration{100 * time.Second, 2 * time.Second, -300 * time.Millisecond, -100 * time.Second} {
+		for _, stallDuration := range []time.Duration{1800 * time.Millisecond, 4 * time.Second} {
+			for _, lag := range []time.Duration{0, 700 * time.Millisecond, 2 * time.Second} {
+				t.Run(fmt.Sprint(jump, " ", stallDuration, " ", lag), func(t *testing.T) {
+					audio, video := generateAudio(48000, 0, 16*time.Second), addLag(generateVideo(30, 60, 0, 16*time.Second), lag)
+					addTimestampJump(jump, audio, video)
+					addUplinkStall(stallDuration, audio, video)
+					s := newSimulation(t)
+					s.declarationWindow = MaxTrackLag
+					s.publish(audio, video)
+					assert.Equal(t, noFrames, s.finish(true).discardedCount)
+				})
+			}
+		}
+	}
+}
+
 func TestFailoverAfterAFormatChangeThatOvertakesVideoLosesNoFrame(t *testing.T) {
 	for _, stallDuration := range []time.Duration{1800 * time.Millisecond, 4 * time.Second} {
 		for _, lag := range []time.Duration{0, 2 * time.Second} {
 			for failoverAt := 6500 * time.Millisecond; failoverAt < 11*time.Second; failoverAt += 450 * time.Millisecond {
 				t.Run(fmt.Sprint(stallDuration, " ", lag, " ", failoverAt), func(t *testing.T) {
-					const stallStart = 5100 * time.Millisecond
 					audio := slices.Concat(generateAudio(48000, 0, 5980*time.Millisecond), generateAudio(44100, 6*time.Second, 16*time.Second))
 					video := addLag(generateVideo(30, 60, 0, 16*time.Second), lag)
-					for _, frame := range slices.Concat(audio, video) {
-						if frame.sendAt > stallStart {
-							frame.sendAt = max(frame.sendAt, stallStart+stallDuration)
-						}
-						if frame.Track.IsVideo() && frame.sendAt > 3*time.Second {
-							frame.dataDelay = 3 * time.Second
-						}
-					}
+					addUplinkStall(stallDuration, audio, video)
 					s := newSimulation(t)
 					s.declarationWindow, s.failovers = MaxTrackLag, []time.Duration{failoverAt}
 					s.publish(audio, video)
