@@ -19,7 +19,4 @@
 
 **Tests.** `TestTimestampJumpInABacklogLosesNoFrame`, `TestAudioFormatChangeInABacklogLosesNoAudio`, `TestAudioFormatChangeInABacklogIsRecorded`, `TestTimestampJumpWithALateTrackLosesNoFrame`, `TestAudioFormatChangeWithALateTrackLosesNoFrame`, `TestAudioFormatChangeInABacklogWithALateTrackLosesNoFrame`, `TestFailoverInABacklogLosesNoFrame`, `TestRenditionThatStartsInABacklogCostsNoOtherFrame`. Expected to fail: `TestTrackThatStartsInABacklogLosesNoFrame`.
 
-**Open, on a slow uplink.** A verifying tester, a model, found two more cases on real processes. No fix was attempted.
-
-- A change of sample rate discards 2 s of video that lags by 2 s. `TestAudioFormatChangeThatOvertakesLaggingVideoLosesNoFrame` is the expected failure: after a stall, the audio arrives before the queued video. `TestAudioThatOvertakesLaggingVideoLosesNoFrame`, the same without the change, passes. The cause was not traced, so the test may reach the loss by another path than the real uplink did.
-- After a timestamp jump of 100 s in a backlog and a failover, a video frame is saved with the jump as its composition offset. `TestFailoverAfterAJumpInABacklogKeepsPresentationTimes` is the expected failure. The suspected cause is that `refillSlot` does not call `mapResentFrame` for a slot that is not late.
+Two more cases on a slow uplink are in [loss-10-breaks-on-a-slow-uplink.md](loss-10-breaks-on-a-slow-uplink.md).

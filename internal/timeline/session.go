@@ -357,8 +357,8 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 		return true
 	}
 	if audio := session.inputs[media.TrackAudio]; session.isAnchored && added.Keyframe && audio != nil && audio.format != nil && !audio.format.isSame(session.audioFormat) &&
-		(session.audioFormat == nil || audio.lag.latest < minReportedLag) {
-		// An encoder that restarts with another audio format may send its keyframe first. Audio that lags makes the break itself.
+		(session.audioFormat == nil || audio.lag.latest < minReportedLag && session.lead-added.DecodeTime < minReportedLag) {
+		// An encoder that restarts with another audio format may send its keyframe first. If either track lags, the audio makes the break itself.
 		return true
 	}
 	if session.isAnchored && !c.IsLive() && !session.hasPendingFrames() && added.DecodeTime+session.offset > c.findHead()+maxLiveLateness {

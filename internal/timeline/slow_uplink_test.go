@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -111,4 +113,35 @@ func TestFailoverAfterAJumpInABacklogKeepsPresentationTimes(t *testing.T) {
 			assert.LessOrEqual(t, offset.Abs(), MaxTrackLag, "composition offset in the part at %s", record.Entry.Start)
 		}
 	}
+}
+
+func TestLaggingKeyframeDoesNotStartTheNextAudioFormat(t *testing.T) {
+	for _, frameRate := range []int{2, 30} {
+		audio, changedAudio := generateAudio(48000, 0, 5980*time.Millisecond), generateAudio(44100, 6*time.Second, 16*time.Second)
+		video := addLag(generateVideo(float64(frameRate), 2*frameRate, 0, 16*time.Second), 2*time.Second)
+		// The keyframe of 4 s arrives between the new configuration and its first audio frame.
+		keyframeIndex := 4 * frameRate
+		s := newSimulation(t)
+		s.declarationWindow = MaxTrackLag
+		s.publish(audio, video[:keyframeIndex])
+		s.sendConfig(changedAudio[0].config)
+		remaining := slices.Concat(video[keyframeIndex:], changedAudio)
+		slices.SortStableFunc(remaining, func(a, b *hostFrame) int { return cmp.Compare(a.sendAt, b.sendAt) })
+		s.sendFrames(remaining)
+		summary := s.finish(true)
+		assert.Equal(t, noFrames, summary.discardedCount, "%d fps", frameRate)
+		assert.Equal(t, 1, summary.discontinuityCount, "%d fps", frameRate)
+	}
+}
+
+func TestFailoverAfterAJumpThatOvertakesVideoKeepsItsParts(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
+		audio, video := generateAudio(48000, 0, 16*time.Second), generateVideo(30, 60, 0, 16*time.Second)
+		addTimestampJump(100*time.Second, audio, video)
+		addUplinkStall(1800*time.Millisecond, audio, video)
+		s := newSimulation(t)
+		s.declarationWindow, s.failovers = MaxTrackLag, []time.Duration{7400 * time.Millisecond}
+		s.publish(audio, video)
+		assert.Equal(t, noFrames, s.finish(true).discardedCount)
+	})
 }
