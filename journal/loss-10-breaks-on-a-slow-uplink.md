@@ -22,6 +22,7 @@
 
 - If audio overtakes video at a timestamp jump and the origin then fails before that video is saved, the new origin can save it in a later part. A sweep of 936 simulated failovers had 32 such cases, and 307 before the fix.
 - The tester saw the misdated keyframe once without a failover. That was not reproduced, and the third cause does not explain it.
-- One run with only part of the fix lost 43 frames of audio that lagged by 2 s at a change of sample rate. It did not recur, and was not traced.
+- Audio that lags by 2 s can lose 43 frames at a change of sample rate on that uplink: 1 of 9 runs before the fix, and 1 of 9 after it. Not traced, and no test shows it.
+- After the fix, a 2 fps host whose format and timestamps changed had 2 frames 0.92 s off in 1 of 13 runs, and in none of 12 before it. Not traced.
 
 **Tests.** `TestAudioFormatChangeThatOvertakesLaggingVideoLosesNoFrame`, `TestTimestampJumpThatOvertakesVideoLosesNoFrame`, `TestFailoverAfterAFormatChangeThatOvertakesVideoLosesNoFrame`, `TestLaggingKeyframeDoesNotStartTheNextAudioFormat`, `TestFailoverAfterAJumpInABacklogKeepsPresentationTimes`. Expected to fail: `TestFailoverAfterAJumpThatOvertakesVideoKeepsItsParts`.
