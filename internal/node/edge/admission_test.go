@@ -377,6 +377,7 @@ func FuzzParseRoute(f *testing.F) {
 
 func TestHLSJoinsCountBeforeTheirFirstCensus(t *testing.T) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 2}})
+	f.isCensusManual.Store(true)
 	f.putParts(1)
 	f.addHeader("User-Agent", "Mozilla/5.0")
 	first, second := f.startGet("index.m3u8?"), f.startGet("index.m3u8?")
@@ -408,6 +409,7 @@ func (f *fixture) replaceHLSViewers() {
 
 func TestHLSViewersWhoChangeChannelsAreNotCountedTwice(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
+	f.isCensusManual.Store(true)
 	f.putParts(15)
 	f.replaceHLSViewers()
 	assert.LessOrEqual(t, f.service.countPendingJoins(), 5, "at most the joins of one census are pending")
@@ -416,6 +418,7 @@ func TestHLSViewersWhoChangeChannelsAreNotCountedTwice(t *testing.T) {
 func TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) {
 		f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 10}})
+		f.isCensusManual.Store(true)
 		f.putParts(15)
 		f.replaceHLSViewers()
 	})

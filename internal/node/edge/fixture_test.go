@@ -79,6 +79,8 @@ type fixture struct {
 	clock    atomic.Int64
 	timeline *mediatest.Timeline
 	client   *http.Client
+	// isCensusManual stops the periodic census, which would reset the counters between a test's steps.
+	isCensusManual atomic.Bool
 	// showStatus is the answer of the channel's origin, which is unreachable while it is nil.
 	showStatus atomic.Pointer[ingest.ShowStatus]
 	// partPadding is added to each video part.
@@ -112,6 +114,11 @@ func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fix
 	// The test decides the node's load, whatever the machine's.
 	f.service.admission.readCPUTime = func() time.Duration { return 0 }
 	f.service.admission.readLinkLag = f.service.admission.readCPUTime
+	f.service.takePeriodicCensus = func(now time.Time) {
+		if !f.isCensusManual.Load() {
+			f.service.takeCensus(now)
+		}
+	}
 	node.Run(f.service.serve)
 	f.client = &http.Client{
 		Transport: &http.Transport{}, Timeout: testTimeout,

@@ -26,6 +26,7 @@ func TestStallWithinACensusHoldsEveryHLSViewer(t *testing.T) {
 
 func TestViewersWhoWaitForTheNextShowAreNotReported(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
+	f.isCensusManual.Store(true)
 	countChannels := func() int {
 		var report plan.Report
 		f.service.takeCensus(f.service.now())

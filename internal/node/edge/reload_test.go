@@ -185,6 +185,7 @@ func TestReloadOfAnotherViewerOnAPooledConnectionWaits(t *testing.T) {
 
 func TestReleasedRenditionResumesAtTheNewestEntry(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
+	f.isCensusManual.Store(true)
 	watched := f.putParts(10)
 	assertEndsAt(t, f.get(reloadPath, "v0", watched.Segment, 0), watched)
 	f.putParts(22)
@@ -204,6 +205,7 @@ func TestReleasedRenditionResumesAtTheNewestEntry(t *testing.T) {
 
 func TestWaitingJoinKeepsItsChannelSubscribed(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
+	f.isCensusManual.Store(true)
 	f.addHeader("Range", "bytes=0-")
 	join, channel := f.startGet("index.m3u8?"), f.openChannel()
 	for range 1 + segmentReaderTiming.timeout/(200*time.Millisecond) {

@@ -192,6 +192,7 @@ func TestSlateReplacesLateVideoUntilTheNextKeyframe(t *testing.T) {
 
 func TestUnwatchedRenditionIsBackfilledFromItsKeyframe(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
+	f.isCensusManual.Store(true)
 	for range 20 {
 		f.putEntry(f.timeline.Next())
 	}
@@ -325,6 +326,7 @@ func TestCappedRenditionChangesToTheLowerOneAndBackAtKeyframes(t *testing.T) {
 
 func TestSubstituteStaysDemandedUntilAKeyframeOfTheReturnedRendition(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
+	f.isCensusManual.Store(true)
 	f.source.shedTracks.Store(1 << topTrack)
 	require.Equal(t, http.StatusOK, f.get(reloadPath, "v0", f.putParts(11).Segment, 0).status)
 	f.source.shedTracks.Store(0)

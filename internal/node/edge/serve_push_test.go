@@ -193,6 +193,7 @@ func TestRenditionThatTheHostOmitsIsUnavailable(t *testing.T) {
 
 func TestViewersAreCountedByRung(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
+	f.isCensusManual.Store(true)
 	f.putParts(5)
 	var clients []pushClient
 	for _, tracks := range []string{"audio,v0", "audio", "v1", "audio"} {
@@ -210,6 +211,7 @@ func TestViewersAreCountedByRung(t *testing.T) {
 
 func TestViewerWhoseVideoIsOmittedCountsAsAudioOnly(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
+	f.isCensusManual.Store(true)
 	waitForRung := func(track media.Track) {
 		var expected [media.TrackCount]int
 		expected[track] = 1

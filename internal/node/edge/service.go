@@ -76,6 +76,8 @@ type Service struct {
 	metrics      *metrics
 	admission    *admitter
 	assets       assets
+	// takePeriodicCensus runs every censusInterval.
+	takePeriodicCensus func(now time.Time)
 	// getShowStatus asks the origin or the replicas of a channel.
 	getShowStatus      func(ctx context.Context, env *service.Environment, channel string) (ingest.ShowStatus, error)
 	showCheckSemaphore chan struct{}
@@ -158,6 +160,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 		getShowStatus:   ingest.GetShowStatus, showCheckSemaphore: make(chan struct{}, maxConcurrentShowChecks),
 		listEventEntries: ingest.ListEventEntries, eventReadSemaphore: make(chan struct{}, maxConcurrentEventReads),
 	}
+	s.takePeriodicCensus = s.takeCensus
 	if !env.Config.Testing.IsDisabled(SafeguardWriteCoalescing) {
 		s.coalescingTimeout = coalescingTimeout
 	}
@@ -189,7 +192,7 @@ func (s *Service) serve(ctx context.Context) error {
 			s.directorySignal.Broadcast(httpserver.AllTopics)
 		})
 	})
-	tasks.Go(func() { periodic.Run(ctx, censusInterval, func() { s.takeCensus(s.now()) }) })
+	tasks.Go(func() { periodic.Run(ctx, censusInterval, func() { s.takePeriodicCensus(s.now()) }) })
 	err := httpserver.Serve(ctx, httpserver.Options{
 		NewExchange:         func() httpserver.Exchange { return &exchange{service: s} },
 		Logger:              s.env.Logger,

@@ -57,6 +57,11 @@ func newFixture(t *testing.T) *fixture { return newConfiguredFixture(t, func(*co
 
 func newConfiguredFixture(t *testing.T, editConfig func(*config.Node)) *fixture {
 	t.Parallel()
+	return newSerialFixture(t, editConfig)
+}
+
+// newSerialFixture does not compete with the other tests' clusters for the CPU.
+func newSerialFixture(t *testing.T, editConfig func(*config.Node)) *fixture {
 	var nodes []cluster.Node
 	for _, name := range []string{"a", "b", "c", "d"} {
 		nodes = append(nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
@@ -195,7 +200,8 @@ func (f *fixture) readEntries() (entries []media.IndexEntry) {
 }
 
 func TestHostWithWrongClockIsRedirectedAndSaved(t *testing.T) {
-	f := newFixture(t)
+	// A host claims another replica if the preferred one has not answered within 2.25 s.
+	f := newSerialFixture(t, func(*config.Node) {})
 	startTime := time.Now()
 	started := f.startHost(func(options *host.Options) {
 		options.Source.StartTime, options.Publisher.Now = startTime, func() time.Time { return time.Now().Add(-time.Hour) }
