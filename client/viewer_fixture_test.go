@@ -67,6 +67,8 @@ type mockEdge struct {
 	isSilent, isCutOff, isDraining atomic.Bool
 	// isTopWithdrawn makes v0 unavailable, although its parts continue.
 	isTopWithdrawn atomic.Bool
+	// substitutableCount counts the part requests that a lower rendition may answer.
+	substitutableCount atomic.Int32
 	// isAudioOnly makes the edge degraded, and replaces all video with gaps or fallbacks.
 	isAudioOnly atomic.Bool
 	// moveURL, if set, is sent once to the next viewer.
@@ -267,6 +269,9 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		}
 		if track.IsVideo() && e.isAudioOnly.Load() {
 			writer.Header().Set(push.HeaderFallback, "slate")
+		}
+		if track.IsVideo() && query.Has("fallback") && query.Get("substitute") != "0" {
+			e.substitutableCount.Add(1)
 		}
 	}
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))

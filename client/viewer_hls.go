@@ -146,7 +146,11 @@ func (r *hlsReader) requestPlaylist(position playlistPosition) {
 
 func (r *hlsReader) requestNextPart(hinted bool, captureTime time.Time) {
 	request := hlsRequest{kind: ViewerRequestPart, index: r.nextPart, hinted: hinted, captureTime: captureTime}
-	r.queueRequest(request, hls.PartURI(r.track, r.nextPart), hls.GetListedQuery(r.track))
+	query := hls.GetListedQuery(r.track)
+	if r.track.IsVideo() {
+		query += "&" + hls.NoSubstituteQuery // The ladder selects the rendition.
+	}
+	r.queueRequest(request, hls.PartURI(r.track, r.nextPart), query)
 	r.nextPart++
 }
 

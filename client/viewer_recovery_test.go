@@ -172,3 +172,11 @@ func TestViewerClosesARetiredRenditionThatGetsOnlySlates(t *testing.T) {
 		assert.Equal(t, topPartCount, edge.topPartCount.Load())
 	}, client.ProtocolHLS)
 }
+
+func TestHLSViewerAcceptsNoPartOfAnotherRendition(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(2 * time.Second)
+		v.finish(time.Second)
+		assert.Zero(t, v.show.edges["a"].substitutableCount.Load())
+	}, client.ProtocolHLS)
+}

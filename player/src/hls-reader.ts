@@ -67,8 +67,9 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
   const requestPlaylist = ({ segment, part }: PlaylistPosition) =>
     request(`playlist.m3u8?${moveQuery}_HLS_msn=${segment}&_HLS_part=${part}`);
   const responses = new Map<number, Promise<Response>>();
+  const fallback = track === TRACK_AUDIO ? "silence" : "slate&substitute=0";
   const requestPart = (index: number) => {
-    const response = responses.get(index) ?? request(`${index}.m4s?fallback=${track === TRACK_AUDIO ? "silence" : "slate"}`);
+    const response = responses.get(index) ?? request(`${index}.m4s?fallback=${fallback}`);
     responses.set(index, response);
     return response;
   };

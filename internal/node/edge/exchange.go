@@ -51,6 +51,8 @@ type requestState struct {
 	acceptsGzip bool
 	// allowsSlate is fallback=slate on media, and slate=1 on the multivariant playlist.
 	allowsSlate bool
+	// allowsSubstitute is false with substitute=0.
+	allowsSubstitute bool
 	// allowsSilence is fallback=silence.
 	allowsSilence bool
 	// readsSegments is true for a player that does not read parts.
@@ -147,6 +149,8 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	case resourcePart, resourceSegment:
 		fallback, _ := findParameter(request.Query, "fallback")
 		e.allowsSlate, e.allowsSilence = string(fallback) == "slate", string(fallback) == "silence"
+		substitute, _ := findParameter(request.Query, "substitute")
+		e.allowsSubstitute = string(substitute) != "0"
 	}
 	return nil
 }

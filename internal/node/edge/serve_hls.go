@@ -197,7 +197,7 @@ func (e *exchange) selectPart(slot *slot) (*part, media.Track) {
 		switch outcome := slot.tracks[track].outcome.Load(); {
 		case outcome == outcomePending:
 			return nil, track
-		case outcome == outcomeSlate:
+		case outcome == outcomeSlate, outcome >= outcomeSubstitute && !e.allowsSubstitute:
 			return slot.loadSlate(track), media.TrackSlate
 		case outcome >= outcomeSubstitute:
 			track = media.Track(outcome - outcomeSubstitute)

@@ -373,3 +373,18 @@ func TestCanonicalAudioURLNeverGivesSilence(t *testing.T) {
 		assert.Equal(t, "silence", response.header.Get(push.HeaderFallback))
 	}
 }
+
+func TestOnlyAListedURIGivesALowerRendition(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(10)
+	f.source.shedTracks.Store(1 << topTrack)
+	last := f.putEntry(f.timeline.Next())
+	f.openChannel().PutVideo(lowTrack, last.Index, f.makePart(lowTrack, last.Index))
+	require.Equal(t, "v1", f.get("v0/%d.m4s?fallback=slate", last.Index).header.Get(push.HeaderFallback))
+	response := f.get("v0/%d.m4s?fallback=slate&substitute=0", last.Index)
+	assert.Equal(t, "slate", response.header.Get(push.HeaderFallback))
+	assert.NotEqual(t, string(f.makePart(lowTrack, last.Index)), response.body)
+	canonical := f.startGet("v0/%d.m4s?", last.Index)
+	f.advanceClock(requestTimeout)
+	assert.Equal(t, http.StatusServiceUnavailable, (<-canonical).status)
+}

@@ -24,8 +24,10 @@ const (
 	// An initialization section is InitPrefix{version in hexadecimal}InitSuffix.
 	InitPrefix = "init-"
 	InitSuffix = ".mp4"
-	// FallbackQuery allows the slate in place of video that the site lacks.
+	// FallbackQuery allows a lower rendition or the slate in place of video that the site lacks.
 	FallbackQuery = "fallback=slate"
+	// NoSubstituteQuery, beside FallbackQuery, excludes the parts of a lower rendition.
+	NoSubstituteQuery = "substitute=0"
 	// SilenceQuery allows silence in place of audio that did not reach the origin in time.
 	SilenceQuery = "fallback=silence"
 	// SlateParameter, on MultivariantName, adds the slate as the lowest variant.
