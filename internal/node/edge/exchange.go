@@ -127,7 +127,7 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	}
 	e.setWaitingJoin(e.resource == resourceMultivariant || e.resource == resourceAudioOnly)
 	e.service.metrics.recordCMCD(request, &e.channel.usage)
-	e.continuity.freshTime = request.ConnectionValue
+	e.continuity.readRequest(request, e.service.cookies)
 	// Browsers' own players and ffmpeg request a playlist as they do a media file.
 	e.readsSegments, e.isBrowser = request.HasRange, request.IsFromBrowser
 	switch e.resource {
@@ -143,7 +143,7 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	case resourcePlaylist:
 		failure := e.reload.parse(request.Query)
 		if !e.reload.hasSegment {
-			e.continuity.checkReload(request, e.service.env.Self.Name, e.startTime)
+			e.continuity.checkReload(request, e.startTime)
 		}
 		return failure
 	case resourcePart, resourceSegment:

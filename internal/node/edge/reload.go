@@ -1,15 +1,9 @@
 package edge
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 )
@@ -58,71 +52,6 @@ func (p reloadPosition) isFarBeyond(entry *media.IndexEntry) bool {
 func (w window) endsSegment(last *slot) bool {
 	first := w.find(last.entry.Index - uint64(last.entry.PartInSegment))
 	return last.entry.EndOfShow || first != nil && last.entry.EndsSegment(first.entry.Start)
-}
-
-const (
-	// continuityTimeout is how long after a hinted part a connection's viewer is
-	// known to be at this node. It exceeds a round trip and the next part.
-	continuityTimeout = 500 * time.Millisecond
-	freshBit          = 1
-)
-
-// continuity recognizes a viewer that follows this node's preload hints and
-// reloads without a position, as gohlslib does. Such a viewer has seen no newer
-// playlist elsewhere, and would miss a part if its reload waited.
-type continuity struct {
-	// freshTime is when the request's connection last got a playlist or a fresh response, in Unix
-	// nanoseconds, with freshBit set for the latter. It is nil if a proxy opened the
-	// connection for this request alone.
-	freshTime *atomic.Int64
-	// isFresh is true if the request has waited for an entry that the node did not have.
-	isFresh bool
-	// isContinuous is the result for a playlist request without a position.
-	isContinuous bool
-}
-
-// recordPlaylist follows a playlist response.
-func (c *continuity) recordPlaylist(now time.Time) {
-	if c.freshTime != nil && !c.wasRecentlyFresh(now) {
-		c.freshTime.Store(now.UnixNano() &^ freshBit)
-	}
-}
-
-// recordResponse follows a successful response.
-func (c *continuity) recordResponse(now time.Time) {
-	if c.isFresh && c.freshTime != nil {
-		c.freshTime.Store(now.UnixNano() | freshBit)
-	}
-}
-
-// recordWait notes a request for a part that the node does not have yet. Without
-// a recent playlist from this node, another node has listed that part, and maybe later ones.
-func (c *continuity) recordWait(requestTime time.Time) {
-	c.isFresh = c.freshTime != nil && requestTime.UnixNano()-c.freshTime.Load() < int64(continuityTimeout)
-}
-
-func (c *continuity) wasRecentlyFresh(now time.Time) bool {
-	freshTime := c.freshTime.Load()
-	return freshTime&freshBit != 0 && now.UnixNano()-freshTime&^freshBit < int64(continuityTimeout)
-}
-
-// checkReload requires the cookie, because a proxy may share a connection among
-// viewers. A reader of segments, whose join was timed, has no cookie yet.
-func (c *continuity) checkReload(request *httpserver.Request, node string, now time.Time) {
-	hasCookie := bytes.Contains(request.Cookie, []byte(formatNodeCookie(node)))
-	if c.isContinuous = hasCookie; c.freshTime != nil {
-		c.isContinuous = (hasCookie || request.HasRange) && c.wasRecentlyFresh(now)
-	}
-}
-
-// addCookie adds the field that checkReload needs to a playlist response.
-func (c *continuity) addCookie(output *httpserver.Output, node string) {
-	// Expiry has a resolution of 1 s in some clients.
-	output.AddFields(httpserver.NewField("Set-Cookie", formatNodeCookie(node)+"; Max-Age=2"))
-}
-
-func formatNodeCookie(node string) string {
-	return fmt.Sprintf("livedge-node=%016x", xxhash.Sum64String(node))
 }
 
 // isAnsweredBy reports whether the playlist that ends at last may be the response.

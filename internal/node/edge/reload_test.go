@@ -217,3 +217,33 @@ func TestWaitingJoinKeepsItsChannelSubscribed(t *testing.T) {
 	}
 	assert.Equal(t, http.StatusOK, (<-join).status)
 }
+
+func TestReloadOnANewConnectionDependsOnTheViewersOwnHintedPart(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.client.Transport = &http.Transport{}
+	last := f.putParts(13)
+	var jars [2]http.CookieJar
+	for index := range jars {
+		jars[index], _ = cookiejar.New(nil)
+		f.client.Jar = jars[index]
+		first := f.startGet("audio/playlist.m3u8?")
+		assertPending(t, first)
+		last = f.putParts(1)
+		assertEndsAt(t, <-first, last)
+	}
+	f.client.CloseIdleConnections()
+	hint := f.startGet("audio/%d.m4s?", last.Index+1)
+	assertPending(t, hint)
+	last = f.putParts(1)
+	require.Equal(t, http.StatusOK, (<-hint).status)
+	f.client.CloseIdleConnections()
+	assertEndsAt(t, f.get("audio/playlist.m3u8"), last)
+
+	// The first viewer has requested no hinted part, so it may have been at another node.
+	f.client.Jar = jars[0]
+	f.client.CloseIdleConnections()
+	other := f.startGet("audio/playlist.m3u8?")
+	assertPending(t, other)
+	last = f.putParts(1)
+	assertEndsAt(t, <-other, last)
+}

@@ -61,8 +61,7 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 		e.sendBody(output, body, typePlaylist, version.proxyExpiryField, fieldRevalidate)
 	} else {
 		e.sendBody(output, body, typePlaylist, fieldNoStore)
-		e.continuity.recordPlaylist(now)
-		e.continuity.addCookie(output, e.service.env.Self.Name)
+		e.continuity.recordPlaylist(output, e.service.cookies, now)
 	}
 	output.AddFields(fieldVary)
 	if e.acceptsGzip {

@@ -76,6 +76,7 @@ type Service struct {
 	metrics      *metrics
 	admission    *admitter
 	assets       assets
+	cookies      *cookieTable
 	// takePeriodicCensus runs every censusInterval.
 	takePeriodicCensus func(now time.Time)
 	// getShowStatus asks the origin or the replicas of a channel.
@@ -151,6 +152,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 	s := &Service{
 		env: env, source: source, plans: plans, now: env.Transport.Now, playbackKeys: playbackKeys,
 		limits:          newAgeLimits(env.Config.MaxContentAge),
+		cookies:         newCookieTable(env.Self.Name),
 		metrics:         newMetrics(env.Metrics),
 		assets:          assets{handler: player.Handler()},
 		healthyCMSD:     httpserver.NewConstantField("CMSD-Dynamic", fmt.Sprintf("%q", env.Self.Site)),
