@@ -85,6 +85,10 @@ func (c *Checker) checkContent(event *history.Event) {
 		c.report(RuleOneContent, event, "part %s/%d %s", event.Track, event.Index, event.Frames.Defect)
 		return
 	}
+	if event.Frames.Substitute != 0 {
+		c.checkSubstitute(*event)
+		return
+	}
 	if event.Flags.Has(history.FlagFallback) {
 		return
 	}
@@ -95,6 +99,17 @@ func (c *Checker) checkContent(event *history.Event) {
 		c.report(RuleOneContent, event, "part %s/%d has hash %x (%d bytes, %d host frames), and had %x at %s",
 			event.Track, event.Index, event.Hash, event.Size, event.Frames.Count, first.hash, c.getNodeName(first.node))
 	}
+}
+
+// checkSubstitute requires a lower rendition, and the bytes of that rendition's canonical URL.
+func (c *Checker) checkSubstitute(event history.Event) {
+	substitute := event.Frames.Substitute
+	if !event.Track.IsVideo() || substitute <= event.Track {
+		c.report(RuleOneContent, &event, "part %s/%d is replaced by %s, which is not a lower rendition", event.Track, event.Index, substitute)
+		return
+	}
+	event.Track, event.Frames.Substitute, event.Flags = substitute, 0, event.Flags&^history.FlagFallback
+	c.checkContent(&event)
 }
 
 func (c *Checker) checkDigest(event *history.Event) {

@@ -75,6 +75,7 @@ func (c *codec) codeEvent(e *Event) {
 func (c *codec) codeFrames(frames *Frames) {
 	codeIntegers(c, &frames.First, &frames.Last, &frames.Digest)
 	codeIntegers(c, &frames.Count)
+	codeIntegers(c, &frames.Substitute)
 	codeIntegers(c, &frames.Capture, &frames.MediaStart, &frames.MediaEnd)
 	c.codeString(&frames.Defect)
 }

@@ -69,7 +69,7 @@ const (
 	FlagRefusal
 	// FlagReconnect marks a request that continues from a position.
 	FlagReconnect
-	// FlagFallback marks a slate in place of video.
+	// FlagFallback marks a slate or a lower rendition in place of video.
 	FlagFallback
 	// FlagFromEdge marks a gap that the edge signalled.
 	FlagFromEdge
@@ -133,6 +133,8 @@ type Frames struct {
 	MediaStart, MediaEnd time.Duration
 	// Digest chains the hashes of the frames. Only a read-back sets it.
 	Digest uint64
+	// Substitute is the rendition that a fallback holds, or 0 for the slate and for the requested track.
+	Substitute media.Track
 	// Defect says why the bytes are not frames of the expected channel and track.
 	Defect string
 }

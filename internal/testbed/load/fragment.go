@@ -114,6 +114,18 @@ func walkSamples(fragment []byte, visit func(decodeTime, duration, compositionOf
 // chainDigest extends the digest of a sequence of frames by one frame's hash.
 func chainDigest(digest, frameHash uint64) uint64 { return digest*0x9e3779b97f4a7c15 + frameHash }
 
+// describeResponse reads the stamps in a response for a part of track. If fallback, its
+// Livedge-Fallback header, names a rendition, the frames must be that rendition's.
+func describeResponse(fragment []byte, channel *scenario.Channel, track media.Track, fallback string, start time.Time) history.Frames {
+	substitute, err := media.ParseTrack(fallback)
+	if err != nil || !substitute.IsVideo() {
+		return describeFrames(fragment, channel, track, start, false)
+	}
+	frames := describeFrames(fragment, channel, substitute, start, false)
+	frames.Substitute = substitute
+	return frames
+}
+
 // describeFrames reads the stamps in a part of channel. It sets Digest only if withDigest.
 func describeFrames(fragment []byte, channel *scenario.Channel, track media.Track, start time.Time, withDigest bool) (frames history.Frames) {
 	readStamp, timescale := synthetic.ReadVideoStamp, uint32(media.VideoTimescale)

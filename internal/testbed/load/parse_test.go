@@ -101,3 +101,13 @@ func FuzzParsePlaylist(f *testing.F) {
 	f.Add(testPlaylist)
 	f.Fuzz(func(_ *testing.T, text string) { _, _ = parsePlaylist(text) })
 }
+
+func TestResponseMustHoldTheRenditionThatItNames(t *testing.T) {
+	fragment := encodeFrames(t, "ch0", 5)
+	for _, fallback := range []string{"", "slate", "v2"} {
+		assert.Equal(t, "holds frame 5 of ch0/v0", describeResponse(fragment, testChannel, media.VideoTrack(1), fallback, testStart).Defect, fallback)
+	}
+	frames := describeResponse(fragment, testChannel, media.VideoTrack(1), "v0", testStart)
+	assert.Empty(t, frames.Defect)
+	assert.Equal(t, media.TrackVideo0, frames.Substitute)
+}

@@ -100,9 +100,10 @@ func (p *probe) requestItem(ctx context.Context, item listedItem, isPart bool, a
 		}
 		event, body, header := p.fetch(ctx, nodes[draw%len(nodes)], item.uri)
 		event.Capture, event.Index, event.Size = capture, item.number, len(body)
-		event.Flags = history.FlagFailover.If(offset > 0) | history.FlagFallback.If(header.Get("Livedge-Fallback") != "")
+		fallback := header.Get("Livedge-Fallback")
+		event.Flags = history.FlagFailover.If(offset > 0) | history.FlagFallback.If(fallback != "")
 		if isPart && event.Status == http.StatusOK {
-			event.Hash, event.Frames = xxhash.Sum64(body), describeFrames(body, p.channel, p.track, p.start, false)
+			event.Hash, event.Frames = xxhash.Sum64(body), describeResponse(body, p.channel, p.track, fallback, p.start)
 		}
 		if ctx.Err() == nil {
 			p.Recorder.Record(&event)
