@@ -99,7 +99,7 @@ func (v *pushViewer) run(ctx context.Context) {
 	v.entries, v.nextFrames, v.hasGap, v.seenEvents = map[uint64]*pushEntry{}, map[int]int{}, map[int]bool{}, map[string]bool{}
 	for v.needsKeyframe = true; sleepContext(ctx, 20*time.Millisecond); {
 		channelURL, stay := v.selectNextEdge()
-		url := channelURL + "push?tracks=audio," + formatTrack(v.videoTrack)
+		url := channelURL + "push?fallback=silence&tracks=audio," + formatTrack(v.videoTrack)
 		if v.isPositioned {
 			url += fmt.Sprintf("&from=%d&video_from=%d", v.nextEntry, v.nextVideo)
 		}
