@@ -55,6 +55,8 @@ type mockShow struct {
 	lacksPastEvents atomic.Bool
 	// The entries in the range noAudioIndexes have no audio track.
 	noAudioIndexes [2]uint64
+	// The audio of silentIndex is not present, unless that is 0.
+	silentIndex uint64
 }
 
 // mockEdge serves a mockShow. A cut-off edge sends heartbeats but no media.
@@ -135,6 +137,7 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 			StartTicks: media.DurationToTicks(start, media.VideoTimescale), DurationTicks: media.DurationToTicks(mockPartDuration, media.VideoTimescale),
 		})
 	}
+	entry.Tracks[0].Present = index == 0 || index != s.silentIndex
 	for _, boundary := range []uint64{s.topTrackIndex, s.noAudioIndexes[0], s.noAudioIndexes[1]} {
 		if index >= boundary {
 			entry.DiscontinuitySequence++
@@ -392,6 +395,8 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 		hasAudio := index >= request.From && request.Tracks.Contains(media.TrackAudio)
 		if entry := (push.Entry{IndexEntry: e.show.buildEntry(index)}); hasAudio && (index < firstAudio || index+mockMaxAudioBacklog < e.findNewestIndex()) {
 			send(entry, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseExpired})
+		} else if hasAudio && !entry.Tracks[0].Present && !request.AllowsSilence {
+			send(entry, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseHost})
 		} else if hasAudio {
 			send(entry, push.Part{Track: media.TrackAudio, Index: index, Data: e.show.buildPart(media.TrackAudio, index)})
 		} else if index >= request.From {

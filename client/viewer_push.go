@@ -166,7 +166,7 @@ func (r *pushReader) handlePart(message push.Part) error {
 		return err
 	}
 	viewer.update(stream, func(now time.Duration) {
-		part.timing.Hold = r.entry.Hold
+		part.timing.Hold, part.isFallback = r.entry.Hold, !trackEntry.Present
 		part.timing.Captured = viewer.clock.ToLocal(r.entry.CaptureTime) + trackEntry.Start() - r.entry.Start
 		viewer.handleAudio(now, stream, &part)
 	})

@@ -180,3 +180,12 @@ func TestHLSViewerAcceptsNoPartOfAnotherRendition(t *testing.T) {
 		assert.Zero(t, v.show.edges["a"].substitutableCount.Load())
 	}, client.ProtocolHLS)
 }
+
+func TestPushViewerReportsSilenceAsAFallback(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.silentIndex = v.show.edges["a"].findNewestIndex() + 7
+		v.play(2 * time.Second)
+		v.finish(time.Second)
+		assert.Equal(t, []uint64{v.show.silentIndex}, v.fallbackIndexes)
+	}, client.ProtocolPush, client.ProtocolPushSingle)
+}

@@ -102,7 +102,7 @@ func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, track Tra
 func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Request {
 	request := push.Request{Resume: true, From: v.nextAudio}
 	if tracks.audio {
-		request.Tracks = request.Tracks.With(media.TrackAudio)
+		request.Tracks, request.AllowsSilence = request.Tracks.With(media.TrackAudio), true
 		if now-v.audioTime >= outageTimeout {
 			request.MaxBacklog = outageBacklog
 		}

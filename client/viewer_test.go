@@ -34,13 +34,14 @@ type viewing struct {
 	result    chan error
 
 	// The trace writes the remaining fields, which may be read after finish.
-	audio, video []client.ViewerPlayed
-	audioIndexes []uint64
-	rungs        []client.Rung
-	gaps         []client.ViewerGap
-	edgeURLs     []string
-	eventIDs     []string
-	statuses     []int
+	audio, video    []client.ViewerPlayed
+	audioIndexes    []uint64
+	fallbackIndexes []uint64
+	rungs           []client.Rung
+	gaps            []client.ViewerGap
+	edgeURLs        []string
+	eventIDs        []string
+	statuses        []int
 }
 
 func newLastMileProfile(mbps float64) emulator.Profile {
@@ -79,6 +80,9 @@ func (v *viewing) createViewer(protocol client.Protocol) {
 				}
 			},
 			OnPart: func(part client.ViewerPart) {
+				if part.Fallback {
+					v.fallbackIndexes = append(v.fallbackIndexes, part.Index)
+				}
 				if part.Track == media.TrackAudio {
 					v.audioIndexes = append(v.audioIndexes, part.Index)
 				}

@@ -162,7 +162,7 @@ type ViewerPart struct {
 	Index   uint64
 	// Data is one fMP4 fragment.
 	Data []byte
-	// Fallback marks a slate that the edge sent in place of the video.
+	// Fallback marks a slate or silence that the edge sent in place of the host's media.
 	Fallback bool
 	// Started and Finished are the arrival times of the first and the last byte.
 	Started, Finished time.Time

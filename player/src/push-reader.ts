@@ -18,7 +18,8 @@ import { EMPTY_INIT, fetchOk, StatusError, type Stream, type StreamSink } from "
 function formatQuery({ hasAudio, video, start }: Stream): string {
   const tracks = [hasAudio && "audio", video && TRACK_NAMES[video]].filter(Boolean);
   const videoQuery = video ? `&video_from=${start.videoFrom}${start.alignToKeyframe ? "&align=keyframe" : ""}` : "";
-  return `tracks=${tracks}&from=${start.from}${videoQuery}${start.maxBacklog ? `&max_backlog=${start.maxBacklog}` : ""}`;
+  const audioQuery = hasAudio ? "&fallback=silence" : "";
+  return `tracks=${tracks}&from=${start.from}${audioQuery}${videoQuery}${start.maxBacklog ? `&max_backlog=${start.maxBacklog}` : ""}`;
 }
 
 /** Reads a push response until it ends. The end of the show is a StatusError of 410. */

@@ -15,7 +15,6 @@ import (
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -344,14 +343,14 @@ func TestSubstituteStaysDemandedUntilAKeyframeOfTheReturnedRendition(t *testing.
 }
 
 func TestPushGivesNoSilenceUnderTheIndexOfLateAudio(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-13", func(t *testing.T) {
-		f := newFixture(t, servicetest.Options{})
-		f.putParts(4)
-		silent := f.timeline.Next()
-		silent.Tracks[0].Present, silent.EndOfShow = false, true
-		f.putEntry(silent)
-		assert.NotContains(t, f.get("push?tracks=audio&from=%d", silent.Index).body, string(f.makePart(media.TrackAudio, silent.Index)))
-	})
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(4)
+	silent := f.timeline.Next()
+	silent.Tracks[0].Present, silent.EndOfShow = false, true
+	f.putEntry(silent)
+	assert.NotContains(t, f.get("push?tracks=audio&from=%d", silent.Index).body, string(f.makePart(media.TrackAudio, silent.Index)))
+	f.openPush("push?tracks=audio&from=%d", silent.Index).expect("entry 4", "gap audio 4-5 host")
+	f.openPush("push?tracks=audio&fallback=silence&from=%d", silent.Index).expect("entry 4", "init audio", "audio 4")
 }
 
 func TestCanonicalAudioURLNeverGivesSilence(t *testing.T) {

@@ -244,7 +244,7 @@ func (e *exchange) writeEntries(output *httpserver.Output, current *view, now ti
 	}
 }
 
-// writeAudio writes the audio of slot, or a gap if it is too old to play.
+// writeAudio writes the audio of slot, or a gap if it is too old to play or is silence that the request does not allow.
 func (e *exchange) writeAudio(output *httpserver.Output, current *view, slot *slot, now time.Time) {
 	newest, index := current.newest().entry, slot.entry.Index
 	isBacklogged, cause := e.measureBacklog(slot, now) > maxAudioBacklog, push.CauseExpired
@@ -257,6 +257,9 @@ func (e *exchange) writeAudio(output *httpserver.Output, current *view, slot *sl
 	}
 	if (isBacklogged || e.push.request.Resume) && newest.CaptureTime.Sub(slot.entry.CaptureTime) > maxLag {
 		e.writeGap(output, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: cause})
+	} else if trackEntry, _ := slot.entry.FindTrack(media.TrackAudio); !trackEntry.Present && !e.push.request.AllowsSilence {
+		// The host's audio may still be saved under this index.
+		e.writeGap(output, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseHost})
 	} else {
 		writePart(output, slot.loadPart(media.TrackAudio), slot.formats[media.TrackAudio], &e.push.audioInit)
 	}

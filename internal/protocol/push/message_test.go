@@ -49,7 +49,7 @@ func TestTruncatedMessageIsNotEndOfFile(t *testing.T) {
 
 func TestRequestRoundTrip(t *testing.T) {
 	tracks := media.TrackSet(0).With(media.TrackAudio).With(media.VideoTrack(1))
-	for _, expected := range []Request{{}, {Tracks: tracks, Delay: time.Second}, {Tracks: tracks, Resume: true, From: 9, VideoFrom: 5, AlignToKeyframe: true, MaxBacklog: time.Second}} {
+	for _, expected := range []Request{{}, {Tracks: tracks, AllowsSilence: true}, {Tracks: tracks, Delay: time.Second}, {Tracks: tracks, Resume: true, From: 9, VideoFrom: 5, AlignToKeyframe: true, MaxBacklog: time.Second}} {
 		query, err := url.ParseQuery(expected.Encode())
 		require.NoError(t, err)
 		request, err := ParseRequest(query)

@@ -29,6 +29,8 @@ type Request struct {
 	AlignToKeyframe bool
 	// AllowsSubstitute lets the edge send a lower rendition while it does not offer the requested one.
 	AllowsSubstitute bool
+	// AllowsSilence lets the edge send silence, instead of a gap, for audio that its entry marks as not present.
+	AllowsSilence bool
 	// Delay applies to a new join, which starts at the last keyframe that was
 	// captured at least Delay ago.
 	Delay time.Duration
@@ -55,6 +57,9 @@ func (r Request) Encode() string {
 	if r.AllowsSubstitute {
 		query += "&substitute=1"
 	}
+	if r.AllowsSilence {
+		query += "&fallback=silence"
+	}
 	if !r.Resume {
 		return query + "&delay=" + strconv.FormatInt(r.Delay.Milliseconds(), 10)
 	}
@@ -74,6 +79,7 @@ func (r Request) Encode() string {
 // ParseRequest is the inverse of Request.Encode. It ignores unknown parameters.
 func ParseRequest(query url.Values) (Request, error) {
 	request := Request{Resume: query.Has("from"), AlignToKeyframe: query.Get("align") == "keyframe", AllowsSubstitute: query.Get("substitute") == "1"}
+	request.AllowsSilence = query.Get("fallback") == "silence"
 	if !query.Has("tracks") {
 		return request, errors.New("parameter tracks is required, for example tracks=audio,v0")
 	}
