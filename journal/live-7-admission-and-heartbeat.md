@@ -10,10 +10,19 @@
 
 **Alternatives and limits.** Counting a join only until the next census still admitted 36. A viewer that joins by `session` and then uses LL-HLS still counts only from a census.
 
-The clients tester, a model, then found refusals at 60% of the capacity while stock viewers changed channels every 3 s: a join counted for three censuses unless the total grew. It now counts only for the share of a census that it missed. That lowered the refusals from 28 of 160 to 21 of 153. **Still open:** the rest. LL-HLS has no signal for leaving, so a viewer who changes channels counts twice for up to 2 s. A shorter census would undercount the players that fetch a whole segment each second.
+The clients tester, a model, then found refusals at 60% of the capacity while stock viewers changed channels every 3 s: a join counted for three censuses unless the total grew. It now counts only for the share of a census that it missed. That lowered the refusals from 28 of 160 to 21 of 153. Two causes remained. The backlog with which a player starts counted as further viewers, and a viewer who had left counted for up to 1.5 s. Admission now leaves out that backlog, and subtracts the departures that recent censuses predict.
 
-**Still open:** guests. When both regions are full, a guest has nowhere to move. The node could serve its own viewers only by exceeding `capacity.viewers`, by disconnecting guests, or by never admitting any, and each of those breaks another promise.
+Refused joins with 3 s on each channel, a 1 s backlog and 2 s keyframes, in one run of 40 s each, for a player in a page and for another:
 
-**Cost.** A client that fetches `index.m3u8` and leaves counts for up to 2 s.
+| Viewers of the capacity | 5468474 | Before | Now |
+|---|--:|--:|--:|
+| 12 of 20 | 0%, 0% | 18%, 21% | 0%, 0% |
+| 170 of 200 | 19%, 20% | 39%, 41% | 12%, 4% |
 
-**Tests.** `TestHLSJoinsCountBeforeTheirFirstCensus`, `TestPushThatWaitsForItsPositionHasHeartbeats`, `TestHLSViewersWhoChangeChannelsAreNotCountedTwice`. `TestGuestsDoNotDisplaceANodesOwnViewers` and `TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond` are expected failures.
+Predicting from the last census alone left 16% and 14%, because joins that wait for a keyframe come in bursts. **Still open:** the rest. LL-HLS has no signal for leaving, so a burst of joins may be new viewers or the same ones. A connection does not identify a viewer behind a proxy, and an identifier in the URLs would defeat caches.
+
+**Still open:** guests, for which no fix is possible. In the test, 2,250 viewers want two nodes for 1,000 each, and the guests come first. The node could serve its own only by exceeding `capacity.viewers`, by disconnecting guests, or by refusing them while it is empty, and each of those breaks another promise.
+
+**Cost.** A client that fetches `index.m3u8` and leaves counts for up to 2 s. When LL-HLS viewers stop leaving, a node can exceed its capacity by 1.5 s of their earlier departures.
+
+**Tests.** `TestHLSJoinsCountBeforeTheirFirstCensus`, `TestPushThatWaitsForItsPositionHasHeartbeats`, `TestHLSViewersWhoChangeChannelsAreNotCountedTwice`, `TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond`, `TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity`. `TestGuestsDoNotDisplaceANodesOwnViewers` is an expected failure.

@@ -18,7 +18,6 @@ import (
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -416,10 +415,43 @@ func TestHLSViewersWhoChangeChannelsAreNotCountedTwice(t *testing.T) {
 }
 
 func TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) {
-		f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 10}})
-		f.isCensusManual.Store(true)
-		f.putParts(15)
-		f.replaceHLSViewers()
-	})
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 10}})
+	f.isCensusManual.Store(true)
+	f.putParts(15)
+	f.replaceHLSViewers()
+}
+
+func TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity(t *testing.T) {
+	const capacity, switchingCount, backlogPartCount = 20, 15, 10
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: capacity}})
+	f.isCensusManual.Store(true)
+	last, viewerCount := f.putParts(15), 0
+	f.service.takeCensus(f.service.now())
+	// A viewer tries to join at every part, and one leaves if there would be more than maxViewerCount.
+	playSeconds := func(seconds, maxViewerCount int) (refusedCount int) {
+		for step := range 5 * seconds {
+			f.service.admission.update(httpserver.Lag{})
+			if f.get("index.m3u8").status == http.StatusOK {
+				viewerCount = min(viewerCount+1, maxViewerCount)
+				for offset := range uint64(backlogPartCount) {
+					require.Equal(t, http.StatusOK, f.get("audio/%d.m4s", last.Index-1-offset).status)
+				}
+			} else {
+				refusedCount++
+			}
+			last = f.putParts(1)
+			for range viewerCount {
+				require.Equal(t, http.StatusOK, f.get("audio/%d.m4s", last.Index).status)
+			}
+			if step%5 == 4 {
+				f.service.takeCensus(f.service.now())
+			}
+		}
+		return refusedCount
+	}
+	assert.Zero(t, playSeconds(3, switchingCount), "while the audience grows")
+	playSeconds(2, switchingCount) // A census shows the first departures.
+	assert.Zero(t, playSeconds(4, switchingCount), "while viewers change channels every 3 s")
+	assert.Positive(t, playSeconds(5, 2*capacity), "after they stop leaving")
+	assert.InDelta(t, capacity+3, viewerCount, 3, "the excess is at most the departures of about one census")
 }

@@ -84,10 +84,7 @@ type nodeCensus struct {
 	time       time.Time
 	channels   map[string]channelCensus
 	hlsViewers int
-	// expectedHLSViewers is hlsViewers of the previous census plus joinCount, the LL-HLS joins since.
-	expectedHLSViewers, joinCount int
-	// uncountedJoins are those of the last two intervals that hlsViewers does not include yet.
-	uncountedJoins int
+	turnover
 }
 
 // takeCensus counts viewers, releases what they no longer use and updates the gauges.
@@ -109,14 +106,9 @@ func (s *Service) takeCensus(now time.Time) {
 		}
 	}
 	result.hlsViewers = hlsViewers.sum()
-	previous, joinCount := s.census.Load(), int(s.recentJoins.Load())
-	result.expectedHLSViewers = previous.hlsViewers + joinCount
-	result.uncountedJoins = max(0, min(previous.expectedHLSViewers+joinCount-result.hlsViewers, previous.joinCount+joinCount))
-	// Where as many viewers leave as join, the count never reaches the expected one.
-	result.uncountedJoins = min(result.uncountedJoins, int((time.Duration(s.recentJoinAbsence.Swap(0))+censusInterval-1)/censusInterval))
-	result.joinCount, result.time = joinCount, now
+	result.turnover, result.time = s.measureTurnover(result.hlsViewers), now
 	s.census.Store(result)
-	s.recentJoins.Add(-int64(joinCount))
+	s.recentJoins.Add(-int64(result.joinCount))
 	s.metrics.channels.Set(float64(len(result.channels)))
 	for track := media.TrackAudio; int(track) < media.TrackCount; track++ {
 		s.metrics.viewers.WithLabelValues("push", track.String()).Set(float64(pushViewers[track]))

@@ -1,9 +1,48 @@
 package edge
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// joinStartDelay is the usual time from a multivariant playlist until its viewer fetches parts.
-const joinStartDelay = 300 * time.Millisecond
+const (
+	// joinStartDelay is the usual time from a multivariant playlist until its viewer fetches parts.
+	joinStartDelay = 300 * time.Millisecond
+	// maxJoinBacklogParts is three segments, the furthest from the live edge that a stock player starts.
+	maxJoinBacklogParts = 15
+	// turnoverDecay applies at each census. Joins wait for keyframes, so viewers change channels in bursts some seconds apart.
+	turnoverDecay = 0.8
+	// maxCensusAge, in intervals, is from the middle of one census's interval until the next census.
+	maxCensusAge = 1.5
+)
+
+// turnover describes the LL-HLS viewers that arrived and left during one census.
+type turnover struct {
+	// presentCount is the census's count of viewers without the backlog that joins fetched.
+	presentCount, joinCount int
+	// expectedCount is the previous presentCount plus joinCount.
+	expectedCount int
+	// absentCount is joinCount weighted by the share of a census that each join missed.
+	absentCount float64
+	// uncountedJoins are those of the last two intervals that presentCount does not include yet.
+	uncountedJoins float64
+	// replacedCount is the recent peak of the viewers that left in one census while as many joined.
+	replacedCount float64
+}
+
+// measureTurnover ends the interval in which a census has counted hlsViewers.
+func (s *Service) measureTurnover(hlsViewers int) (next turnover) {
+	previous := s.census.Load().turnover
+	next.joinCount, next.absentCount = int(s.recentJoins.Load()), float64(s.recentJoinAbsence.Swap(0))/float64(censusInterval)
+	startingCount := previous.joinCount + next.joinCount
+	backlogPartCount := min(int(s.backlogParts.Swap(0)), startingCount*maxJoinBacklogParts)
+	next.presentCount = max(0, hlsViewers-backlogPartCount/nominalPartsPerCensus)
+	next.expectedCount = previous.presentCount + next.joinCount
+	next.uncountedJoins = min(float64(max(0, min(previous.expectedCount+next.joinCount-next.presentCount, startingCount))), next.absentCount)
+	departureCount := float64(next.expectedCount-next.presentCount) + previous.absentCount - next.absentCount
+	next.replacedCount = max(turnoverDecay*previous.replacedCount, min(departureCount, float64(previous.presentCount)+previous.uncountedJoins, float64(startingCount)))
+	return next
+}
 
 // recordJoin counts an answered request for a multivariant playlist.
 func (s *Service) recordJoin() {
@@ -14,7 +53,11 @@ func (s *Service) recordJoin() {
 // CountViewers returns the node's push and LL-HLS viewers.
 func (s *Service) CountViewers() int { return int(s.pushViewers.Load()) + s.census.Load().hlsViewers }
 
-// countPendingJoins returns the admitted LL-HLS joins that CountViewers does not include yet.
+// countPendingJoins returns the admitted LL-HLS joins that CountViewers does not include yet, less the
+// backlog and the departed viewers that it does. LL-HLS has no signal for leaving, so
+// viewers are taken to be replaced at their recent rate.
 func (s *Service) countPendingJoins() int {
-	return int(s.waitingJoins.Load()+s.recentJoins.Load()) + s.census.Load().uncountedJoins
+	census := s.census.Load()
+	departedCount := min(maxCensusAge*census.replacedCount, float64(census.presentCount))
+	return int(s.waitingJoins.Load()+s.recentJoins.Load()) + int(math.Round(census.uncountedJoins-departedCount)) - (census.hlsViewers - census.presentCount)
 }
