@@ -8,8 +8,8 @@
 
 **Fix.** The delay belongs to the node, from when it learns of the end, and covers every request but a new join, also at a node that has yet to subscribe. It is 1.5 s in place of 1 s.
 
-**Alternatives and limits.** A viewer that is away for longer gets 410, because delivery must stop within 2 s.
+**Alternatives and limits.** A viewer that is away for longer gets 410 for media, because delivery must stop within 2 s. The clients tester, a model, found that such a viewer lost the last events, since `events` answered 410 too. It now answers for an ended channel.
 
 **Cost.** Delivery stops 0.5 s later.
 
-**Tests.** `TestNewConnectionGetsTheLastEntriesOfAnEndedChannel`.
+**Tests.** `TestNewConnectionGetsTheLastEntriesOfAnEndedChannel`, `TestViewerThatMissedAnOperatorsEndGetsTheLastEvents`.

@@ -161,7 +161,7 @@ func (e *exchange) openChannel(request *httpserver.Request, id string) *failure 
 	record, found := e.service.env.Directory.FindChannel(id)
 	_, isReconnect := findParameter(request.Query, "from")
 	isNewJoin := e.resource.isEntryPoint() && !isReconnect
-	isClosed := found && record.Ended && (isNewJoin || e.service.getTimeUntilClose(id) <= 0)
+	isClosed := found && record.Ended && e.resource != resourceEvents && (isNewJoin || e.service.getTimeUntilClose(id) <= 0)
 	switch {
 	case (!found || isClosed) && !e.service.hasCurrentDirectory():
 		return failureStaleDirectory
@@ -233,7 +233,9 @@ func (e *exchange) Poll(output *httpserver.Output) {
 // pollLive responds, waits or returns a failure.
 func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.Time) *failure {
 	var denial *failure
-	if current.isClosed {
+	// A viewer that was away during an operator's end still gets the last events.
+	isClosed := current.isClosed && (e.resource != resourceEvents || e.channel.record.Load().Deleted)
+	if isClosed {
 		denial = failureClosed
 	} else if current.isPrivate && !e.isAuthorized(e.channel.record.Load(), now) {
 		denial = e.explainUnauthorized(now)
@@ -242,7 +244,7 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 	case e.push != nil && (denial == nil || e.push.hasStarted):
 		e.pollPush(output, current, denial, now)
 		return nil
-	case current.isClosed && !e.service.hasCurrentDirectory():
+	case isClosed && !e.service.hasCurrentDirectory():
 		return failureStaleDirectory
 	case denial != nil:
 		return denial

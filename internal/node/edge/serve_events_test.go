@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/service"
@@ -91,4 +92,16 @@ func TestEventsAfterAnUnknownChangeOfAccessAreUnavailable(t *testing.T) {
 	f.waitUntil("the replicas are read", func() bool { return readCount.Load() > 0 })
 	f.advanceClock(requestTimeout)
 	assert.Equal(t, http.StatusServiceUnavailable, (<-response).status)
+}
+
+func TestViewerThatMissedAnOperatorsEndGetsTheLastEvents(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.saveEvents(10, func(*media.IndexEntry) {})
+	f.showStatus.Store(&ingest.ShowStatus{State: ingest.StateEnded})
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, Ended: true, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
+	last := f.timeline.Entries[9]
+	f.waitUntil("delivery stops", func() bool { return f.get("audio/%d.m4s", last.Index).status == http.StatusGone })
+	f.advanceClock(f.service.limits.unlist)
+	f.client.CloseIdleConnections()
+	assert.Equal(t, []uint64{last.Index}, f.listEvents(last, &media.IndexEntry{CaptureTime: f.service.now()}))
 }
