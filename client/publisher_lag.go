@@ -21,20 +21,47 @@ type lagEstimator struct {
 		hasFrames bool
 		// offset is the latest frame's writtenAt minus its decode time.
 		writtenAt, offset, lag time.Duration
+		// captureOffset is offset minus the lag that measureLag returned for that frame.
+		captureOffset time.Duration
+		// lead is the largest decode time of the tracks whose captureOffset agrees with
+		// this one, and leadOffset is the captureOffset of the frame that reached it first.
+		lead, leadOffset time.Duration
 	}
 	// Lags stay constant from steppedAt to settledAt, because a step reaches the tracks one after another.
 	steppedAt, settledAt time.Duration
 }
 
-// measureLag takes each frame in the order of writing, and returns its track's lag.
+// measureLag takes each frame in the order of writing, and returns its lag.
 func (e *lagEstimator) measureLag(frame queuedFrame) time.Duration {
+	track := &e.tracks[frame.Track]
+	isInOrder := track.hasFrames && frame.DecodeTime >= track.writtenAt-track.offset
+	lag, isMeasured := e.measureTrackLag(frame)
+	if !isMeasured && isInOrder && frame.DecodeTime <= track.lead {
+		// Another track has passed this decode time without a step, so the frame was buffered.
+		lag = max(lag, track.offset-track.leadOffset)
+	}
+	captureOffset := track.offset - lag
+	if !isInOrder || (captureOffset-track.captureOffset).Abs() > minOffsetStep {
+		track.lead, track.leadOffset = frame.DecodeTime, captureOffset
+	}
+	track.captureOffset = captureOffset
+	for index := range e.tracks {
+		if other := &e.tracks[index]; frame.DecodeTime > other.lead && (captureOffset-other.captureOffset).Abs() <= minOffsetStep {
+			other.lead, other.leadOffset = frame.DecodeTime, captureOffset
+		}
+	}
+	return lag
+}
+
+// measureTrackLag returns the lag of the track of frame. isMeasured is false if that is the lag of an earlier frame.
+func (e *lagEstimator) measureTrackLag(frame queuedFrame) (lag time.Duration, isMeasured bool) {
 	track, offset := &e.tracks[frame.Track], frame.writtenAt-frame.DecodeTime
 	if track.hasFrames && (offset-track.offset).Abs() > minOffsetStep {
 		e.steppedAt, e.settledAt = frame.writtenAt, frame.writtenAt+maxTrackLag
 	}
 	track.hasFrames, track.writtenAt, track.offset = true, frame.writtenAt, offset
 	if frame.writtenAt < e.settledAt {
-		return track.lag
+		return track.lag, false
 	}
 	// A track keeps its lag when the others stop, so that its capture times do not jump.
 	var lags []time.Duration
@@ -47,5 +74,5 @@ func (e *lagEstimator) measureLag(frame queuedFrame) time.Duration {
 	if len(lags) > 0 {
 		track.lag = slices.Max(lags)
 	}
-	return track.lag
+	return track.lag, len(lags) > 0
 }

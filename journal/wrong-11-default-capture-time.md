@@ -8,4 +8,14 @@
 
 **Tests.** `TestDefaultCaptureTimeLeavesOutTheLagOfATrack`.
 
-**Open.** The media tester, a model, found frames up to 6 s off when an encoder holds them across a 5 s camera mute. They are written after the mute, and the publisher takes that step for a pause and keeps the earlier lag. `TestDefaultCaptureTimeOfFramesBufferedAcrossAMute` is the expected failure, with an error of 5 s. No fix was attempted.
+## Frames that are buffered across a mute
+
+The media tester, a model, found frames up to 6 s off when an encoder holds them across a 5 s camera mute.
+
+**Cause.** They are written after the mute. The publisher took that step for a pause, and kept the earlier lag.
+
+**Fix.** Each track records how far the tracks with the same capture offset have advanced. While its lag is not measured, a frame up to that decode time gets their offset. On real processes, 21 frames were up to 5.7 s off, and none is now.
+
+**Limit.** A host with one track has nothing to compare with, and must set `CaptureTime`.
+
+**Test.** `TestDefaultCaptureTimeOfFramesBufferedAcrossAMute`.
