@@ -8,8 +8,10 @@
 
 The first version realigned any track that had not caught up after 500 ms. A verifying tester, a model, showed that it rewrote correct timestamps: an encoder with lookahead whose camera slowed down stayed up to 2.9 s out of sync. A second tester showed the same for a track that catches up at 1.1 to 2 times real time. A track is now realigned only if the lag came in one step, and neither the lag nor the frame rate changes afterwards.
 
-**Limit.** A pause of under 3 s cannot be told from a track that starts to lag, and keeps its timestamps. A stalled track that catches up by under 5% is taken for a pause, and stays misaligned. A pause is not repaired if the lag then varies by over 100 ms, as it can with audio in bursts or video below 10 fps.
+That rule compared single packets with a tolerance of 100 ms. It took a track that catches up by 3% for a pause, and missed the pause of audio in bursts or of video with uneven intervals. The gateway now fits a line through the lags of the waiting packets, and realigns once the slope is under 1% with two standard errors to spare. The lag may vary as much as in the 2 s before the step, and frame rates are compared as means. The packet with the least delay sets the alignment.
 
-**Tests.** `TestTracksStayAlignedWhenOneTracksTimestampsAreWrong`, `TestTrackThatFallsBehindOrCatchesUpSlowlyKeepsItsTimestamps`, `TestLookaheadThatHoldsVideoBackKeepsItsTimestamps`.
+**Cost.** With an uneven lag, the decision takes longer than 2 s, and at most 20 s. Those packets are too late for viewers in any case.
 
-**Open.** `TestStalledTrackThatCatchesUpByThreePercentKeepsItsTimestamps` is the expected failure of the second limit. Audio or video that stalls for 4 s and then runs at 1.03 times real time is misaligned by 4 s, because its lag falls by less than `maxLagNoise` within `lateTrackWindow`.
+**Tests.** `TestTracksStayAlignedWhenOneTracksTimestampsAreWrong`, `TestTrackThatFallsBehindOrCatchesUpSlowlyKeepsItsTimestamps`, `TestLookaheadThatHoldsVideoBackKeepsItsTimestamps`, `TestStalledTrackThatCatchesUpByThreePercentKeepsItsTimestamps`, `TestUnevenTrackWhoseTimestampsPauseIsRealigned`.
+
+**Open, with no possible fix.** A track that is delayed by a constant time sends the same bytes at the same instants as one whose timestamps paused for that time. Any rule is therefore wrong for one of them. The gateway assumes a lag up to 3 s, and a pause beyond. `TestStalledTrackThatCatchesUpLaterKeepsItsTimestamps` is the expected failure.

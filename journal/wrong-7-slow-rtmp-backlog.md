@@ -8,8 +8,24 @@
 
 The first version counted any fall of 30 ms. A verifying tester, a model, showed that a path whose delay varies by 200 ms then kept a show on hold after a pause of its encoder. A second tester showed the same at 500 ms, so only a growth of over 1 s now starts another backlog.
 
-**Cost.** On such a path a show can resume 6 s later after a pause than on a steady one, and 10 s later if the connection looks saturated. If it looks saturated and its delay varies by over 250 ms, the show stays on hold.
+## A path with jitter stayed on hold
 
-**Limit.** An uplink that exactly matches the bitrate looks like a pause. So does a growing delay if each read ends with a whole message, as it can behind a proxy. The gateway beside the encoder has neither problem.
+| Cause | Fix |
+|---|---|
+| A delay counted as constant only within 250 ms, which a larger jitter never met | The gateway compares the smallest delays of five equal blocks, at every block length from 2 to 60 s, with a tolerance of 3.2% of their distance. Any bounded jitter passes at some length, and a lasting trend at none |
+| Each track's recorded delay rose by 1 ms a frame. The track with more frames then seemed to lag, and the delay seemed to shrink, by 45 ms a second at 2 fps | It rises with the media time |
 
-**Tests.** `TestEncoderClockKeepsTheCaptureTimesOfASlowBacklog`, `TestGrowingDelayIsABacklogOnlyOnASaturatedConnection`, `TestPauseIsFollowedOnAPathWhoseDelayVaries`, `TestBusyTimeLeavesOutTheWaitBetweenMessages`.
+On real processes, after a pause of 8 s, live audio resumed after:
+
+| Jitter | Frame rate | Before | Now |
+|--:|--:|--:|--:|
+| None | 30 | 2.3 s | 2.3 s |
+| 200 ms | 2 | Not within 41 s | 8.9 s |
+| 500 ms | 30 | 8.8 s | 8.8 s |
+| 1.5 s | 30 | Not within 41 s | 19 s |
+
+**Cost.** The later resumption on such a path remains. A delay that falls by 250 ms in 5 s is the same input whether it is jitter or a backlog that drains at 5%. Resuming earlier would serve the backlog as live, so the show holds.
+
+**Open, with no possible fix.** An uplink within about 3% of the bitrate delivers the same bytes at the same instants as an encoder that paused. A growing delay also looks like a pause if each read ends with a whole message, as it can behind a proxy. The gateway beside the encoder has neither problem.
+
+**Tests.** `TestEncoderClockKeepsTheCaptureTimesOfASlowBacklog`, `TestGrowingDelayIsABacklogOnlyOnASaturatedConnection`, `TestPauseIsFollowedOnAPathWhoseDelayVaries`, `TestPauseIsFollowedWhateverTheJitterAndTheFrameRate`, `TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes`, `TestBusyTimeLeavesOutTheWaitBetweenMessages`.

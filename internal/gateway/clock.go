@@ -22,6 +22,9 @@ const (
 	timestampTolerance = 2 * time.Millisecond
 	// minRegularCount is the number of equal intervals after which a track is regular.
 	minRegularCount = 8
+	// delayGrowthDivisor limits the growth of trackClock.delay to a fraction of the media time. The rate
+	// must be equal for all tracks, or a delay that they share would appear as the lag of one of them.
+	delayGrowthDivisor = 25
 )
 
 // encoderClock converts the 32-bit millisecond timestamps of an RTMP encoder
@@ -85,7 +88,8 @@ func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt ti
 	// A track's constant lag says nothing about the clock, also while it is the only one that sends.
 	delay, leader := realTime-mediaTime, c.findLeader()
 	c.trackDelay(delay-max(min(track.delay-leader.delay, delay, timeline.MaxTrackLag), 0), arrivedAt)
-	track.latest, track.delay = max(track.latest, mediaTime), min(arrivedAt.Sub(c.zeroAt)-mediaTime, track.delay+time.Millisecond)
+	track.delay = min(arrivedAt.Sub(c.zeroAt)-mediaTime, track.delay+max(mediaTime-track.latest, 0)/delayGrowthDivisor)
+	track.latest = max(track.latest, mediaTime)
 	track.arrivedAt, track.othersLatest = arrivedAt, c.findOthersLatest(track)
 	return mediaTime, hasJumped
 }
@@ -165,13 +169,13 @@ func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, arriv
 	return selected
 }
 
-// restartTrack gives track a sequence in which timestamp, which arrived at lead, has the track's usual lag.
-func (c *encoderClock) restartTrack(track *trackClock, timestamp uint32, lead time.Duration, arrivedAt time.Time) {
+// restartTrack gives track a sequence from firstTimestamp on, in which reference has the track's usual lag.
+func (c *encoderClock) restartTrack(track *trackClock, firstTimestamp uint32, reference latePacket) {
 	lag := min(track.delay-c.findLeader().delay, timeline.MaxTrackLag-maxArrivalJitter)
 	// The frame is at most one interval after the lead.
-	mediaTime := min(c.findPresentTime(track, arrivedAt), lead-lag+c.findLeader().interval)
-	track.sequence, track.previous = &timestampSequence{timestamp, max(mediaTime, lead-lag)}, track.sequence
-	track.latest, track.regularCount = max(track.latest, track.sequence.mediaTime-time.Millisecond), 0
+	mediaTime := min(c.findPresentTime(track, reference.arrivedAt), reference.lead-lag+c.findLeader().interval)
+	track.sequence, track.previous = &timestampSequence{reference.Timestamp, max(mediaTime, reference.lead-lag)}, track.sequence
+	track.latest, track.regularCount = max(track.latest, track.sequence.convert(firstTimestamp)-time.Millisecond), 0
 }
 
 // findLeader returns the track that arrives earliest.

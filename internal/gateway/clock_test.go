@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,5 +157,70 @@ func TestPauseIsFollowedOnAPathWhoseDelayVariesWidely(t *testing.T) {
 			adjustment += filter.addDelay(max(pause+variation-adjustment, 0), testStart.Add(elapsed))
 		}
 		assert.GreaterOrEqual(t, adjustment, pause, "period %s", period)
+	}
+}
+
+// measureCaptureErrors passes 90 s of 48 kHz audio and of video through an encoderClock. getDelay returns the delay
+// of the frames from 4 s on. The result has the estimated capture time minus the timestamp, for each second.
+func measureCaptureErrors(frameRate int, isSaturated bool, getDelay func(elapsed time.Duration) time.Duration) (errors []time.Duration) {
+	const delayStart = 4 * time.Second
+	var clock encoderClock
+	var tracks [2]trackClock
+	var nextTimes [2]time.Duration
+	var arrivedAt time.Duration
+	for elapsed := time.Duration(0); elapsed < 90*time.Second; elapsed += time.Millisecond {
+		previous := arrivedAt
+		if arrivedAt = max(arrivedAt, elapsed); elapsed >= delayStart {
+			arrivedAt = max(arrivedAt, elapsed+getDelay(elapsed-delayStart))
+		}
+		if isSaturated {
+			clock.delays.busyTime += arrivedAt - previous
+		}
+		for index, interval := range []time.Duration{audioFrameDuration, time.Second / time.Duration(frameRate)} {
+			if elapsed >= nextTimes[index] {
+				nextTimes[index] += interval
+				clock.convert(&tracks[index], uint32(elapsed.Milliseconds()), testStart.Add(arrivedAt), false)
+			}
+		}
+		if elapsed >= delayStart && elapsed%time.Second == 0 {
+			errors = append(errors, clock.findCaptureTime(0).Sub(testStart)+assumedEncoderDelay)
+		}
+	}
+	return errors
+}
+
+func computeJitter(size, period, elapsed time.Duration) time.Duration {
+	return time.Duration(float64(size/2) * (1 + math.Cos(2*math.Pi*elapsed.Seconds()/period.Seconds())))
+}
+
+func TestPauseIsFollowedWhateverTheJitterAndTheFrameRate(t *testing.T) {
+	const pause = 8 * time.Second
+	for jitter, maxSeconds := range map[time.Duration]int{200 * time.Millisecond: 11, 500 * time.Millisecond: 21, 1500 * time.Millisecond: 31} {
+		for _, frameRate := range []int{2, 15, 30, 120} {
+			for _, isSaturated := range []bool{false, true} {
+				for period := 2 * time.Second; period < 12*time.Second; period += 1300 * time.Millisecond {
+					errors := measureCaptureErrors(frameRate, isSaturated, func(elapsed time.Duration) time.Duration { return pause + computeJitter(jitter, period, elapsed) })
+					assert.Greater(t, slices.Min(errors[maxSeconds:]), pause-maxSteadyDelay, "jitter %s with period %s, %d fps, saturated %t", jitter, period, frameRate, isSaturated)
+				}
+			}
+		}
+	}
+}
+
+func TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes(t *testing.T) {
+	for period := 2 * time.Second; period < 12*time.Second; period += 1300 * time.Millisecond {
+		for name, getDelay := range map[string]func(time.Duration) time.Duration{
+			"shrinks": func(elapsed time.Duration) time.Duration {
+				return 20*time.Second - elapsed/8 + computeJitter(500*time.Millisecond, period, elapsed)
+			},
+			"grows": func(elapsed time.Duration) time.Duration {
+				return 8*time.Second + elapsed/8 + computeJitter(500*time.Millisecond, period, elapsed)
+			},
+			"stalls again": func(elapsed time.Duration) time.Duration {
+				return 20*time.Second - elapsed/2 + elapsed.Truncate(period)/3
+			},
+		} {
+			assert.Less(t, slices.Max(measureCaptureErrors(30, true, getDelay)), maxJumpError, "backlog that %s, period %s", name, period)
+		}
 	}
 }

@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// delayWindow is the period over which the smallest arrival delay is taken.
@@ -13,9 +16,14 @@ const (
 	maxDelayNoise = 30 * time.Millisecond
 	// backlogWindowCount is the number of windows for which the signs of a backlog count.
 	backlogWindowCount = 6
-	// A delay that stays within maxDelayVariation for steadyWindowCount windows is no backlog, whatever the other signs.
+	// maxDelayVariation is the fall of the delay that prolongs a backlog.
 	maxDelayVariation = 250 * time.Millisecond
-	steadyWindowCount = 10
+	// A delay is constant, whatever the other signs, if the minima of delayBlockCount equal blocks
+	// of minBlockLength to maxBlockLength windows differ by at most maxDelayTrend for each window between them.
+	delayBlockCount = 5
+	minBlockLength  = 2
+	maxBlockLength  = 60
+	maxDelayTrend   = 32 * time.Millisecond
 	// minStallDuration is the growth of a delay that starts another backlog.
 	minStallDuration = time.Second
 	// maxSaturatedIdleTime is how long a saturated connection is between two messages in one window.
@@ -36,9 +44,8 @@ type delayFilter struct {
 	lowestDelay time.Duration
 	// hasShrunk is true if it has fallen since then. Only a fall beyond the path's variation counts again.
 	hasShrunk bool
-	// The smallest delay has been about steadyDelay for steadyCount windows.
-	steadyDelay time.Duration
-	steadyCount int
+	// history has the smallest delay of each window of the current backlog, oldest first.
+	history []time.Duration
 }
 
 // addDelay takes a frame's delay, which is not negative, and returns how much later the capture times must be.
@@ -48,9 +55,7 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 		f.minDelay = min(f.minDelay, delay)
 		return 0
 	}
-	if f.steadyCount++; (f.minDelay - f.steadyDelay).Abs() > maxDelayVariation {
-		f.steadyDelay, f.steadyCount = f.minDelay, 0
-	}
+	f.history = append(f.history[max(len(f.history)+1-delayBlockCount*maxBlockLength, 0):], f.minDelay)
 	// A backlog shrinks, or fills the connection. It does not keep one length, unlike the delay after a pause.
 	isShrinking := f.minDelay < f.lowestDelay-maxDelayVariation || !f.hasShrunk && f.minDelay < f.lowestDelay-maxDelayNoise
 	if f.backlogCount--; isShrinking || windowLength-f.busyTime < maxSaturatedIdleTime {
@@ -62,12 +67,32 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 	switch {
 	case f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay:
 		adjustment = min(f.minDelay, maxSlewPerWindow)
-	case f.backlogCount <= 0 || f.steadyCount >= steadyWindowCount:
+	case f.backlogCount <= 0:
 		adjustment = min(f.minDelay, delay)
+	default:
+		adjustment = min(f.findConstantDelay(), delay)
 	}
 	if f.minDelay-adjustment <= maxSteadyDelay {
-		f.backlogCount, f.lowestDelay = 0, 0
+		f.backlogCount, f.lowestDelay, f.history = 0, 0, f.history[:0]
+	}
+	for index := range f.history {
+		f.history[index] = max(f.history[index]-adjustment, 0)
 	}
 	f.windowStart, f.previousMinDelay, f.minDelay, f.busyTime = now, f.minDelay-adjustment, max(delay-adjustment, 0), 0
 	return adjustment
+}
+
+// findConstantDelay returns the lower bound of the recent delays if it has no trend, and otherwise 0.
+// The tolerance grows with the block length, so every bounded jitter passes at some length, and no lasting trend does.
+func (f *delayFilter) findConstantDelay() time.Duration {
+	for blockLength := minBlockLength; blockLength*delayBlockCount <= len(f.history); blockLength++ {
+		var minima [delayBlockCount]time.Duration
+		for index := range minima {
+			minima[index] = slices.Min(f.history[len(f.history)-(index+1)*blockLength:][:blockLength])
+		}
+		if lowest := slices.Min(minima[:]); slices.Max(minima[:])-lowest <= time.Duration((delayBlockCount-1)*blockLength)*maxDelayTrend {
+			return lowest
+		}
+	}
+	return 0
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
@@ -9,8 +10,12 @@ import (
 )
 
 const (
-	// lateTrackWindow is the media time in which a track can show that it is only delayed.
-	lateTrackWindow = 2 * time.Second
+	// lateTrackWindow is the least media time in which a track can show that it is only delayed.
+	// With an uneven lag, the decision takes up to maxLateTrackWindow.
+	lateTrackWindow    = 2 * time.Second
+	maxLateTrackWindow = 20 * time.Second
+	// maxLagSlope is the change of the lag, as a fraction of the media time, from which a track is catching up or falling behind.
+	maxLagSlope = 0.01
 	// minLagStep is the least growth of the lag at a pause. maxLagNoise is how much interleaving changes it afterwards.
 	minLagStep  = 500 * time.Millisecond
 	maxLagNoise = 100 * time.Millisecond
@@ -25,9 +30,11 @@ const (
 type lateTrack struct {
 	packets []latePacket
 	size    int
-	// lag and mediaTime are those of the latest packet, and firstLag is that of packets[0].
-	lag, mediaTime, firstLag time.Duration
-	// decisionTime is the media time from which the timestamps count as paused.
+	// samples belong to packets, and earlier to the packets of the lateTrackWindow before them.
+	samples, earlier lagSamples
+	// maxLagChange is how far a constant lag may be from that of packets[0].
+	maxLagChange time.Duration
+	// decisionTime is the media time of the next test for paused timestamps.
 	decisionTime time.Duration
 }
 
@@ -58,34 +65,50 @@ func (s *stream) writePacket(packet rtmp.Packet, now time.Time) error {
 		return cmp.Or(s.releasePackets(late), s.convertPacket(packet, now))
 	}
 	mediaTime := clock.sequence.convert(packet.Timestamp)
-	lag, previousLag, interval := s.clock.lead-mediaTime, late.lag, mediaTime-late.mediaTime
-	late.lag, late.mediaTime = lag, mediaTime
-	isLate := lag > timeline.MaxTrackLag && mediaTime >= clock.latest-maxTimestampJump && clock.latest <= s.clock.lead-timeline.MaxTrackLag+maxTimestampJump
-	if isLate && late.testPause(packet, clock, previousLag, interval) {
-		late.packets, late.size = append(late.packets, latePacket{packet, now, s.clock.lead}), late.size+len(packet.Data)+latePacketOverhead
-		if mediaTime < late.decisionTime || len(late.packets) < minRegularCount {
-			return nil
-		}
-		first := late.packets[0]
-		s.clock.restartTrack(clock, first.Timestamp, first.lead, first.arrivedAt)
-		s.onDefect(DefectTimestamp, nil)
-		late.lag = 0
-		return s.releasePackets(late)
+	sample := lagSample{mediaTime: mediaTime, lag: s.clock.lead - mediaTime}
+	isLate := sample.lag > timeline.MaxTrackLag && mediaTime >= clock.latest-maxTimestampJump && clock.latest <= s.clock.lead-timeline.MaxTrackLag+maxTimestampJump
+	if !isLate || !late.testPause(sample) {
+		err := s.releasePackets(late)
+		late.earlier = late.earlier.addRecent(sample)
+		return cmp.Or(err, s.convertPacket(packet, now))
 	}
-	return cmp.Or(s.releasePackets(late), s.convertPacket(packet, now))
+	late.packets, late.size = append(late.packets, latePacket{packet, now, s.clock.lead}), late.size+len(packet.Data)+latePacketOverhead
+	if late.samples = append(late.samples, sample); mediaTime < late.decisionTime || len(late.packets) < minRegularCount {
+		return nil
+	}
+	switch {
+	case packet.IsVideo && late.samples.selectRecent().measureInterval() > late.earlier.measureInterval()*3/2:
+		// An encoder's lookahead is a number of frames, so its lag grows when the camera slows down.
+	case late.samples.boundSlope() < maxLagSlope:
+		s.clock.restartTrack(clock, late.packets[0].Timestamp, late.findLeastDelayed())
+		s.onDefect(DefectTimestamp, nil)
+		late.samples, late.earlier = nil, nil
+	default:
+		late.decisionTime = mediaTime + lateTrackWindow/4
+		return nil
+	}
+	return s.releasePackets(late)
 }
 
-// testPause reports whether packet, which is late, agrees with timestamps that paused: the lag
-// and the frame rate stay constant. A video encoder's lookahead changes both with the camera's frame rate.
-func (l *lateTrack) testPause(packet rtmp.Packet, clock *trackClock, previousLag, interval time.Duration) bool {
-	if len(l.packets) == 0 {
-		if l.lag-previousLag <= minLagStep || packet.IsVideo && clock.regularCount < minRegularCount {
-			return false
-		}
-		// As much media as the earlier lag may be from before a gap in the capture.
-		l.firstLag, l.decisionTime = l.lag, l.mediaTime+min(max(previousLag, 0), timeline.MaxTrackLag)+lateTrackWindow
+// testPause reports whether sample, which is late, agrees with timestamps that paused:
+// the lag has grown in one step, and varies no more than before it.
+func (l *lateTrack) testPause(sample lagSample) bool {
+	if len(l.packets) > 0 {
+		first := l.samples[0]
+		return l.size <= maxLateBytes && (sample.lag-first.lag).Abs() <= l.maxLagChange && sample.mediaTime-first.mediaTime <= maxLateTrackWindow
 	}
-	return l.size <= maxLateBytes && (l.lag-l.firstLag).Abs() <= maxLagNoise && (!packet.IsVideo || interval <= clock.interval*3/2)
+	minLag, maxLag := l.earlier.findLagRange()
+	// As much media as the earlier lag may be from before a gap in the capture.
+	l.maxLagChange, l.decisionTime = maxLag-minLag+maxLagNoise, sample.mediaTime+min(max(maxLag, 0), timeline.MaxTrackLag)+lateTrackWindow
+	return sample.lag-maxLag > minLagStep
+}
+
+// findLeastDelayed returns the packet that arrived soonest after its media time, such as the last of a burst.
+func (l *lateTrack) findLeastDelayed() latePacket {
+	return slices.MinFunc(l.packets, func(a, b latePacket) int {
+		sequence := timestampSequence{timestamp: b.Timestamp}
+		return cmp.Compare(a.arrivedAt.Sub(b.arrivedAt), sequence.convert(a.Timestamp))
+	})
 }
 
 // releasePackets converts the packets of late, which may be nil.
@@ -98,6 +121,9 @@ func (s *stream) releasePackets(late *lateTrack) (err error) {
 			err = s.convertPacket(held.Packet, held.arrivedAt)
 		}
 	}
-	late.packets, late.size = nil, 0
+	for _, sample := range late.samples {
+		late.earlier = late.earlier.addRecent(sample)
+	}
+	late.packets, late.samples, late.size = nil, nil, 0
 	return err
 }
