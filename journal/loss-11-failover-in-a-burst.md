@@ -6,6 +6,17 @@
 
 **Fix.** If the first new frame continues the decode times, a new origin adopts its lower capture offset.
 
-**Open.** An encoder that connects while such a burst is still being sent can lose its first frames, and its video up to the next keyframe. Its entries would have to go back in capture time.
+## The next encoder
 
-**Tests.** `TestFailoverInASlowlyDeliveredBurstLosesNoFrame`. Expected to fail: `TestEncoderThatFollowsASlowlyDeliveredBurstLosesNoFrame`.
+An encoder that connected while the burst was still being sent lost its first frames: 921 of 1,407 audio frames and 600 of 900 video frames on real processes, with an uplink of 300 kbit/s.
+
+| Cause | Fix |
+|---|---|
+| After a break, the origin discarded frames from over 1 s before the last entry's capture time, which a burst inflates | Within a session it compares with the host's own last capture time. The new entries go back by at most 1 s, as before, and are hold entries for viewers until the host's capture times have caught up |
+| After a stall and a failover, a resent frame of a burst was taken for one after a jump, and placed by its capture time | A frame whose capture time precedes every open slot, and whose decode time fits one, keeps its decode time |
+
+**Cost.** Viewers hold until the capture times agree again. The recording dates those frames late, as it does the burst.
+
+**Open.** If the uplink stalls for seconds just at the change of encoder, and the origin then fails before that backlog is saved, up to 2 s of video is lost or frames are repeated. The first origin placed them by the host's capture offset, which no entry states. A sweep of 150 stalls with a failover had 4 such cases, and 150 failures before the fix.
+
+**Tests.** `TestFailoverInASlowlyDeliveredBurstLosesNoFrame`, `TestEncoderThatFollowsASlowlyDeliveredBurstLosesNoFrame`, `TestEncoderThatFollowsABurstIsSavedAcrossAFailover`, `TestBurstWithAStallAndAFailoverLosesNoFrame`. Expected to fail: `TestFailoverAfterAStallAtTheEndOfABurstLosesNoFrame`.

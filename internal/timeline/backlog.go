@@ -33,7 +33,7 @@ func (c *Cutter) deferBreak(input *input, added *frame) bool {
 		shift = session.backlogShift
 	}
 	shifted := *added
-	shifted.DecodeTime, shifted.CaptureOffset = added.DecodeTime+shift, added.CaptureOffset-shift
+	shifted.applyShift(shift)
 	if session.isTimestampBreak(input, &shifted) || !c.precedesAudioEnd(&shifted) {
 		return false
 	}
@@ -41,8 +41,9 @@ func (c *Cutter) deferBreak(input *input, added *frame) bool {
 	return true
 }
 
+// findFirstOpenSlot returns the first slot that may take a frame that no entry names or follows, or nil.
 func (i *input) findFirstOpenSlot() *slot {
-	if index := slices.IndexFunc(i.slots, func(candidate *slot) bool { return candidate.isOpen }); index >= 0 {
+	if index := slices.IndexFunc(i.slots, func(candidate *slot) bool { return candidate.isOpen && candidate.limit > i.nextUnassigned }); index >= 0 {
 		return i.slots[index]
 	}
 	return nil
@@ -68,28 +69,89 @@ func (s *session) hasOtherAudioFormat(added *frame) bool {
 	return added.Track == media.TrackAudio && s.isAnchored && !added.format.isSame(s.audioFormat)
 }
 
-// refillState continues the mapping from before a break, for the late frames that a host resends to a new origin.
+// refillState continues a mapping for late frames: one from before a break, or that of an earlier origin.
 type refillState struct {
-	offset, shift time.Duration
-	aligner       audioAligner
+	// breakIndex is that of the mapping's slots.
+	breakIndex uint64
+	shift      time.Duration
+	aligner    audioAligner
+	// previous is the track's latest frame in the mapping, or nil.
+	previous *frame
 }
 
-// mapResentFrame gives added its time in the mapping of reference, the first open slot that may take it.
-func (c *Cutter) mapResentFrame(input *input, added *frame, reference *slot) {
-	state, aligner, minShift := &input.refill, &input.aligner, maxClockStep
-	if reference.isBeforeBreak {
-		if state.offset != reference.offset || !state.aligner.isContinuous {
-			state.offset, state.aligner = reference.offset, audioAligner{nextTicks: reference.startTicks}
-		}
-		aligner, minShift = &state.aligner, maxCaptureJitter
+// addToMapping puts added into an open slot of the mapping of reference, which is
+// the first one that may take it. It reports false, and changes nothing, if none does.
+func (c *Cutter) addToMapping(input *input, added *frame, reference *slot) bool {
+	state, mapped, minShift := input.refill, *added, maxCaptureJitter
+	if state.breakIndex != reference.breakIndex {
+		state = refillState{breakIndex: reference.breakIndex, shift: state.shift, aligner: audioAligner{nextTicks: reference.startTicks}}
 	}
-	added.DecodeTime += c.updateRefillShift(state, added, reference, minShift)
+	if reference.breakIndex == 0 {
+		state.aligner, minShift = input.aligner, maxClockStep
+	}
+	isNext := state.previous != nil && added.Number == state.previous.Number+1
+	if isNext {
+		mapped.applyShift(state.previous.shift)
+	}
+	isContinuous := isNext && (mapped.CaptureOffset-state.previous.CaptureOffset).Abs() <= maxClockStep && mapped.DecodeTime >= state.previous.DecodeTime-maxBackwardStep
+	if !isContinuous {
+		if mapped = *added; isNext || !c.session.continuesBurst(input, added, reference) {
+			mapped.applyShift(c.updateRefillShift(&state, added, reference, minShift))
+		}
+	}
 	if input.track == media.TrackAudio {
-		added.audioTicks = media.DurationToTicks(added.DecodeTime+reference.offset, reference.timescale)
-		if added.hasOtherFormat = added.format.version != reference.initVersion; !added.hasOtherFormat {
-			aligner.alignFrame(added, added.audioTicks)
+		mapped.audioTicks = media.DurationToTicks(mapped.DecodeTime+reference.offset, reference.timescale)
+		if mapped.hasOtherFormat = added.format.version != reference.initVersion; !mapped.hasOtherFormat {
+			state.aligner.alignFrame(&mapped, mapped.audioTicks)
 		}
 	}
+	target := input.findOpenSlot(&mapped, reference.breakIndex)
+	switch {
+	case target == nil:
+		return false
+	case reference.breakIndex == 0:
+		input.aligner = state.aligner
+	case isContinuous:
+	case isNext && added.Number >= input.nextUnassigned && !c.session.findCaptureTime(added).Before(target.brokenAt.Add(-maxCaptureJitter)),
+		mapped.shift != 0 && target.measureDistance(mapped.DecodeTime) > maxCaptureJitter:
+		return false // The track has reached the break.
+	}
+	*added, state.previous = mapped, added
+	input.refill, input.nextUnassigned = state, max(input.nextUnassigned, added.Number+1)
+	c.addLateFrame(input, target, added)
+	return true
+}
+
+// continuesBurst reports whether only the decode time of added fits the slots from first on, which may be nil.
+// The capture times of a burst are earlier than those of its entries, whereas a jump leaves them right.
+func (s *session) continuesBurst(input *input, added *frame, first *slot) bool {
+	return first != nil && first.capturedAt.Add(first.findDecodeTime()).Sub(s.findCaptureTime(added)) > maxCaptureError &&
+		slices.ContainsFunc(input.slots, func(candidate *slot) bool {
+			return candidate.breakIndex == first.breakIndex && candidate.measureDistance(added.DecodeTime) <= maxCaptureJitter
+		})
+}
+
+// findDecodeTime returns the decode time at which s starts.
+func (s *slot) findDecodeTime() time.Duration {
+	return media.TicksToDuration(s.startTicks, s.timescale) - s.offset
+}
+
+// addResentFrame tries addToMapping for each mapping that has an open slot for the number of added.
+func (c *Cutter) addResentFrame(input *input, added *frame) bool {
+	var reference *slot
+	for _, candidate := range input.slots {
+		if candidate.isOpen && added.Number < candidate.limit && (reference == nil || candidate.breakIndex != reference.breakIndex) {
+			if reference = candidate; c.addToMapping(input, added, reference) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// applyShift adds shift to the decode time of f, and keeps its capture time.
+func (f *frame) applyShift(shift time.Duration) {
+	f.DecodeTime, f.CaptureOffset, f.shift = f.DecodeTime+shift, f.CaptureOffset-shift, f.shift+shift
 }
 
 // updateRefillShift returns what an earlier origin added to the decode time of added if it deferred a break.

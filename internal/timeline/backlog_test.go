@@ -205,19 +205,17 @@ func TestPartAfterAnEmptyOneDoesNotContinueItsPrefix(t *testing.T) {
 }
 
 func TestEncoderThatFollowsASlowlyDeliveredBurstLosesNoFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-11", func(t *testing.T) {
-		const burstLength = 20 * time.Second
-		tracks := [][]*hostFrame{generateAudio(48000, 0, 30*time.Second), generateVideo(30, 30, 0, 30*time.Second)}
-		for _, frame := range slices.Concat(tracks...) {
-			if frame.sendAt = frame.capturedAt/5 + testEncoderDelay; frame.capturedAt < burstLength {
-				frame.captureError = frame.capturedAt/50 - frame.capturedAt
-			} else {
-				frame.DecodeTime, frame.captureError = frame.DecodeTime-burstLength, 1500*time.Millisecond-burstLength
-				frame.sendAt = max(frame.sendAt, frame.capturedAt+frame.captureError+testEncoderDelay)
-			}
+	const burstLength = 20 * time.Second
+	tracks := [][]*hostFrame{generateAudio(48000, 0, 30*time.Second), generateVideo(30, 30, 0, 30*time.Second)}
+	for _, frame := range slices.Concat(tracks...) {
+		if frame.sendAt = frame.capturedAt/5 + testEncoderDelay; frame.capturedAt < burstLength {
+			frame.captureError = frame.capturedAt/50 - frame.capturedAt
+		} else {
+			frame.DecodeTime, frame.captureError = frame.DecodeTime-burstLength, 1500*time.Millisecond-burstLength
+			frame.sendAt = max(frame.sendAt, frame.capturedAt+frame.captureError+testEncoderDelay)
 		}
-		s := newSimulation(t)
-		s.publish(tracks...)
-		assert.Equal(t, noFrames, s.finish(true).discardedCount)
-	})
+	}
+	s := newSimulation(t)
+	s.publish(tracks...)
+	assert.Equal(t, noFrames, s.finish(true).discardedCount)
 }

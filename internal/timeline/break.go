@@ -15,17 +15,11 @@ type pendingBreak struct {
 	frames []*frame
 	// decodeTime is where the break is on the media clock before it.
 	decodeTime time.Duration
-	// isAwaited marks the tracks that may still send frames from before the break, until timeout after the first frame.
+	// isAwaited marks the tracks that may still send frames from before the break, until frames spans timeout.
+	// That is media time, because a stalled uplink delays all tracks alike.
 	isAwaited [media.TrackCount]bool
 	hasFrames [media.TrackCount]bool
 	timeout   time.Duration
-}
-
-// endedMapping is the session's state at a break, for video that was too far behind to be awaited.
-type endedMapping struct {
-	// endIndex is the first entry after the break.
-	endIndex                    uint64
-	captureOffset, backlogShift time.Duration
 }
 
 // receiveFrame takes a frame that no entry has yet.
@@ -34,9 +28,10 @@ func (c *Cutter) receiveFrame(input *input, added *frame, now time.Time) error {
 	if c.addFrameBeforeBreak(input, added) {
 		return session.limiter.addFrame(added.Size, 0)
 	}
+	session.shiftFrameBeforeBreak(input, added)
 	waiting := &session.pendingBreak
 	if len(waiting.frames) == 0 {
-		session.ignoreCaptureOutlier(added)
+		session.ignoreCaptureOutlier(input, added)
 		isBreak := c.startsBreak(input, added, now)
 		if !isBreak || !session.awaitLateTracks(input, added) {
 			return c.placeFrame(input, added, isBreak, now)
@@ -50,7 +45,7 @@ func (c *Cutter) receiveFrame(input *input, added *frame, now time.Time) error {
 	}
 	waiting.frames = append(waiting.frames, added)
 	waiting.hasFrames[added.Track], waiting.isAwaited[added.Track] = true, false
-	if slices.Contains(waiting.isAwaited[:], true) && len(waiting.frames) < maxPendingFrames {
+	if slices.Contains(waiting.isAwaited[:], true) && len(waiting.frames) < maxPendingFrames && !waiting.hasExpired() {
 		return nil
 	}
 	return c.releaseBreak(now)
@@ -79,11 +74,15 @@ func (c *Cutter) precedesBreak(input *input, added *frame) bool {
 func (s *session) awaitLateTracks(source *input, added *frame) bool {
 	waiting := pendingBreak{decodeTime: added.DecodeTime}
 	if s.isTimestampBreak(source, added) {
-		waiting.decodeTime = max(s.lead, source.lastDecodeTime+source.frameInterval)
+		waiting.decodeTime = max(s.lead, source.lastDecodeTime+source.frameInterval, added.DecodeTime+added.CaptureOffset-s.captureOffset)
 	}
 	for other := range s.listInputs() {
 		maxLag := other.lag.allowance + trackLagMargin
-		if other != source && other.hasFrames && !other.isRemoved && s.lead-other.lastDecodeTime <= maxLag && other.expectsFrameBefore(waiting.decodeTime) {
+		isBehind := s.lead-other.lastDecodeTime <= maxLag && other.expectsFrameBefore(waiting.decodeTime)
+		if !other.hasFrames {
+			isBehind = other.lag.findReported() > 0 && other.findFirstOpenSlot() != nil
+		}
+		if other != source && !other.isRemoved && isBehind {
 			waiting.isAwaited[other.track], waiting.timeout = true, max(waiting.timeout, maxLag)
 		}
 	}
@@ -117,16 +116,16 @@ func (c *Cutter) releaseAllBreaks(now time.Time) {
 	}
 }
 
-// expireBreak stops waiting for a late track that has stopped.
-func (c *Cutter) expireBreak(now time.Time) {
-	if waiting := &c.session.pendingBreak; len(waiting.frames) > 0 && now.Sub(waiting.frames[0].arrivedAt).Abs() > waiting.timeout {
-		_ = c.releaseBreak(now) // The frames beyond a limit of the session are not saved.
-	}
+// hasExpired reports whether the awaited tracks have stopped while another has continued.
+func (b *pendingBreak) hasExpired() bool {
+	first, last := b.frames[0], b.frames[len(b.frames)-1]
+	// The capture times advance even if the timestamps jump back again.
+	return last.DecodeTime-first.DecodeTime+max(last.CaptureOffset-first.CaptureOffset, 0) > b.timeout
 }
 
 // endMapping cuts the frames before added, which is a break. If the timestamps continue, the
 // video that has arrived ahead of it stays pending: its entries would leave no slot for a track that lags.
-// Video that is behind it keeps its open slots, each of which has its own offset.
+// A track that is behind it keeps its open slots, each of which has its own offset.
 func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 	session := c.session
 	var later [media.TrackCount][]*frame
@@ -138,15 +137,17 @@ func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 		}
 	}
 	c.cutPendingFrames(now, false)
+	session.mappingEnd = session.findMappingEnd(added)
 	for input := range session.listInputs() {
-		if input == source || !input.track.IsVideo() || input.isRemoved || len(later[input.track]) > 0 {
-			input.endedMapping = nil
+		if input == source || input.isRemoved || len(later[input.track]) > 0 {
 			input.closeSlotsBefore(c.nextIndex)
-		} else {
-			input.endedMapping = &endedMapping{endIndex: c.nextIndex, captureOffset: session.captureOffset, backlogShift: session.backlogShift}
+		} else if first := input.findFirstOpenSlot(); first != nil && first.breakIndex == 0 {
+			input.refill = refillState{breakIndex: c.nextIndex, shift: session.backlogShift, aligner: input.aligner, previous: input.latest}
 		}
+		input.markBreak(c.nextIndex, session.findCaptureTime(added))
 		c.saveCompleteSlots(input)
 	}
+	source.brokenAt = time.Time{}
 	session.resetAnchor()
 	for track, frames := range later {
 		for _, pending := range frames {
@@ -157,26 +158,35 @@ func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 	}
 }
 
-// addFrameBeforeBreak puts video into a slot that endMapping left open, and reports whether it has one.
-// The frame does not belong to the next mapping, so it must not anchor it.
+// markBreak ends the mapping of the track's slots at the entry breakIndex, whose media was captured at brokenAt.
+func (i *input) markBreak(breakIndex uint64, brokenAt time.Time) {
+	i.brokenAt = brokenAt
+	for _, earlier := range i.slots {
+		if earlier.breakIndex == 0 {
+			earlier.breakIndex, earlier.brokenAt = breakIndex, brokenAt
+		}
+	}
+}
+
+// addFrameBeforeBreak puts added into a slot that is open from before a break, and otherwise closes those slots.
+// It reports whether added has one. The frame does not belong to the next mapping then, so it must not anchor it.
 func (c *Cutter) addFrameBeforeBreak(input *input, added *frame) bool {
-	mapping := input.endedMapping
-	if mapping == nil {
-		return false
-	}
-	shifted, step := *added, added.CaptureOffset-mapping.captureOffset
-	if (step - mapping.backlogShift).Abs() < step.Abs() {
-		shifted.DecodeTime, step = added.DecodeTime+mapping.backlogShift, step-mapping.backlogShift
-	}
-	target := input.findOpenSlot(&shifted)
-	if target == nil || target.index >= mapping.endIndex || target.measureDistance(shifted.DecodeTime) > maxCaptureJitter ||
-		step.Abs() > maxClockStep || shifted.DecodeTime < input.lastDecodeTime-maxBackwardStep {
-		input.endedMapping = nil
-		input.closeSlotsBefore(mapping.endIndex)
+	for first := input.findFirstOpenSlot(); first != nil && first.breakIndex != 0; first = input.findFirstOpenSlot() {
+		if c.addToMapping(input, added, first) {
+			return true
+		}
+		input.closeSlotsBefore(first.breakIndex)
 		c.saveCompleteSlots(input)
-		return false
 	}
-	added.DecodeTime, input.lastDecodeTime, input.nextUnassigned = shifted.DecodeTime, shifted.DecodeTime, added.Number+1
-	c.addLateFrame(input, target, added)
-	return true
+	return false
+}
+
+// shiftFrameBeforeBreak moves a frame from before the latest break, which has no
+// slot there, to its capture time in the current mapping. It would otherwise be another break.
+func (s *session) shiftFrameBeforeBreak(input *input, added *frame) {
+	if step := added.CaptureOffset - s.captureOffset; s.hasFrames && step.Abs() > maxCaptureJitter && s.findCaptureTime(added).Before(input.brokenAt) {
+		added.applyShift(step)
+	} else {
+		input.brokenAt = time.Time{}
+	}
 }

@@ -172,7 +172,6 @@ func (c *Cutter) endShow(now time.Time) {
 func (c *Cutter) Tick(now time.Time) {
 	if c.observeTime(now); c.session != nil {
 		c.expireSlots(now)
-		c.expireBreak(now)
 	}
 	if c.cutIdleTracks(now) || now.Sub(c.progressAt) < HoldDelay {
 		return
@@ -182,6 +181,8 @@ func (c *Cutter) Tick(now time.Time) {
 		return
 	}
 	if now.Sub(c.heardAt) > c.options.ReconnectWindow {
+		c.releaseAllBreaks(now)
+		c.cutPendingFrames(now, false)
 		// The slots stay open: a host that returns fills them, and then starts a new show.
 		c.endShow(now)
 		return

@@ -44,7 +44,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 		trackEntry := c.measureTrack(media.Track(track), format, entry)
 		if isAnchored {
 			input := c.session.getInput(trackEntry.Track)
-			state.ranges = append(state.ranges, c.cutTrack(input, &trackEntry, record, now))
+			state.ranges = append(state.ranges, c.cutTrack(input, next, &trackEntry, record, now))
 			state.lags[track] = input.lag.findReported()
 		}
 		if trackEntry.Track == media.TrackAudio {
@@ -52,7 +52,10 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 		}
 		entry.Tracks = append(entry.Tracks, trackEntry)
 	}
-	if entry.CaptureTime.Before(c.resumedAt) {
+	if isAnchored && !next.isHold && entry.CaptureTime.Sub(c.findHostCaptureTime(entry)) < maxCaptureError {
+		c.session.overlapsTimeline = false
+	}
+	if entry.CaptureTime.Before(c.resumedAt) || isAnchored && c.session.overlapsTimeline {
 		hideFromViewers(entry)
 	}
 	entry.EndOfShow = next.endsShow && (c.session == nil || !c.session.hasPendingFrames())
@@ -97,7 +100,10 @@ func (c *Cutter) findCaptureTime(entry *media.IndexEntry, now time.Time) time.Ti
 	if entry.Hold {
 		return c.last.CaptureTime.Add(c.last.Duration)
 	}
-	captureTime := time.UnixMicro(int64(c.session.id)).Add(entry.Start - c.session.offset + c.session.captureOffset)
+	captureTime := c.findHostCaptureTime(entry)
+	if c.session.isDiscontinuous && c.session.overlapsTimeline {
+		return captureTime.Add(max(c.last.CaptureTime.Add(c.last.Duration-maxCaptureOverlap).Sub(captureTime), 0))
+	}
 	if c.last != nil && !c.session.isDiscontinuous {
 		// Media that arrives faster than real time must not move capture times into the future.
 		minAdvance := max(min(c.last.Duration/4, now.Sub(c.last.CaptureTime)), time.Microsecond)
@@ -106,6 +112,10 @@ func (c *Cutter) findCaptureTime(entry *media.IndexEntry, now time.Time) time.Ti
 		}
 	}
 	return captureTime
+}
+
+func (c *Cutter) findHostCaptureTime(entry *media.IndexEntry) time.Time {
+	return time.UnixMicro(int64(c.session.id)).Add(entry.Start - c.session.offset + c.session.captureOffset)
 }
 
 // deferCaptureCorrection keeps the difference between capture time and position
@@ -176,7 +186,7 @@ func (c *Cutter) measureTrack(track media.Track, format *format, entry *media.In
 }
 
 // cutTrack creates the track's slot in record and moves pending frames into it.
-func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *media.IndexRecord, now time.Time) frameRange {
+func (c *Cutter) cutTrack(input *input, next cut, trackEntry *media.TrackEntry, record *media.IndexRecord, now time.Time) frameRange {
 	target := newSlot(&record.Entry, *trackEntry, c.session.offset, now)
 	count := 0
 	if input.track.IsVideo() {
@@ -188,7 +198,7 @@ func (c *Cutter) cutTrack(input *input, trackEntry *media.TrackEntry, record *me
 		}
 	}
 	if count == 0 {
-		if target.first = input.nextUnassigned; !record.Entry.Hold && c.canRepeat(input) && !input.checkStarved(now) {
+		if target.first = input.nextUnassigned; !next.isHold && c.canRepeat(input) && !c.expectsLateFrame(input, next) && !input.checkStarved(now) {
 			trackEntry.Present = true
 			c.repeatPicture(input, target)
 		}

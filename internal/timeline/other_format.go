@@ -17,7 +17,7 @@ func (c *Cutter) addOtherFormatFrame(input *input, added *frame) bool {
 	}
 	added.hasOtherFormat = true
 	added.audioTicks = media.DurationToTicks(added.DecodeTime+c.session.offset, c.session.audioFormat.description.Timescale)
-	target := input.findOpenSlot(added)
+	target := input.findOpenSlot(added, 0)
 	if target != nil {
 		input.nextUnassigned = added.Number + 1
 		c.addLateFrame(input, target, added)

@@ -25,6 +25,8 @@ type cut struct {
 	end time.Duration
 	// isHold marks an entry without frames for a silent host.
 	isHold bool
+	// isFinal marks a cut that does not wait for a track that lags.
+	isFinal bool
 	// endsShow applies if no frame is pending after the cut.
 	endsShow bool
 }
@@ -67,7 +69,7 @@ func (c *Cutter) planCut(isFinal bool, idleTime time.Duration) (next cut, isRead
 		// Every audio part has a frame, so a run of short parts would move audio ahead of the timeline.
 		end = max(end, media.TicksToDuration(c.audioStart-media.AudioFrameSamples, format.description.Timescale))
 	}
-	return cut{end: end}, isReady
+	return cut{end: end, isFinal: isFinal}, isReady
 }
 
 // findLatestEnd returns the latest end of the next entry at which no track's

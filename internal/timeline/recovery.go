@@ -167,6 +167,9 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 	session := c.session
 	session.audioFormat, session.hasFrames = c.layout[media.TrackAudio], session.isAnchored
 	session.lead, session.isOffsetRecovered = c.last.End()-session.offset, true
+	// Only a hidden entry is a hold entry with frames.
+	session.overlapsTimeline = c.last.Hold && !c.last.CaptureTime.Before(c.resumedAt) &&
+		slices.ContainsFunc(c.last.Tracks, func(track media.TrackEntry) bool { return FindFrameEnd(tail[len(tail)-1], track.Track) > 0 })
 	session.captureOffset = c.last.CaptureTime.Sub(time.UnixMicro(int64(session.id))) - (c.last.Start - session.offset)
 	if trackEntry, found := c.last.FindTrack(media.TrackAudio); found {
 		c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks
@@ -198,11 +201,9 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, previous *media.IndexEn
 	}
 	session, entry := c.session, &record.Entry
 	hasFormatChanged := previous != nil && !hasSameAudioFormat(previous, entry)
-	// endMapping leaves the video slots open at a change of audio format whose timestamps continue.
-	keepsVideoSlots := hasFormatChanged && session.isAnchored && state.isAnchored && (state.offset-session.offset).Abs() <= maxBackwardStep
 	for _, input := range session.inputs {
-		if input != nil && (!keepsVideoSlots || !input.track.IsVideo()) && (!session.isAnchored || session.offset != state.offset || hasFormatChanged) {
-			input.endRecoveredMapping(FindPartFrames(record, input.track).First)
+		if input != nil && (!session.isAnchored || session.offset != state.offset || hasFormatChanged) {
+			input.markBreak(entry.Index, entry.CaptureTime)
 		}
 	}
 	session.isAnchored, session.offset = state.isAnchored, state.offset
@@ -210,6 +211,9 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, previous *media.IndexEn
 		input := session.getInput(entry.Tracks[position].Track)
 		recovered := newSlot(entry, entry.Tracks[position], state.offset, now)
 		recovered.frameRange, input.nextUnassigned = frames, frames.end()
+		if frames.count > 0 {
+			input.brokenAt = time.Time{}
+		}
 		input.repeater.recoverSlot(frames, entry.Duration)
 		input.addSlot(recovered)
 		if recovered.findSavedTrack() == media.TrackIndex {
@@ -218,6 +222,8 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, previous *media.IndexEn
 		} else if notice, isSaved := c.options.Log.FindSaved(recovered.track, entry.Index); isSaved && !recovered.isLate {
 			recovered.hash, input.slots = notice.Hash, input.slots[:len(input.slots)-1]
 			session.savedSlots = append(session.savedSlots, recovered)
+		} else if isSaved {
+			recovered.maxLateBytes = notice.Size
 		}
 	}
 }
@@ -226,14 +232,4 @@ func hasSameAudioFormat(first, second *media.IndexEntry) bool {
 	firstAudio, _ := first.FindTrack(media.TrackAudio)
 	secondAudio, _ := second.FindTrack(media.TrackAudio)
 	return firstAudio.InitVersion == secondAudio.InitVersion
-}
-
-// endRecoveredMapping leaves the open slots to the frames before limit. The earlier origin may not have saved their parts.
-func (i *input) endRecoveredMapping(limit uint64) {
-	i.slots = slices.DeleteFunc(i.slots, func(earlier *slot) bool {
-		if !earlier.isBeforeBreak {
-			earlier.isBeforeBreak, earlier.limit = true, min(earlier.limit, limit)
-		}
-		return earlier.isOpen && earlier.first >= earlier.limit
-	})
 }

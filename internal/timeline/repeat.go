@@ -87,6 +87,11 @@ func (c *Cutter) canRepeat(input *input) bool {
 		len(input.slots) > 0 && input.slots[len(input.slots)-1].end() == input.nextUnassigned
 }
 
+// expectsLateFrame reports whether next cuts ahead of a frame of input, which lags. A repeat would take that frame's slot.
+func (c *Cutter) expectsLateFrame(input *input, next cut) bool {
+	return next.isFinal && input.expectsFrameBefore(c.session.lead-minReportedLag) && input.expectsFrameBefore(next.end-c.session.offset)
+}
+
 // isIdle reports whether input has a low frame rate and no further picture before end.
 // idleTime is how long the session has sent nothing.
 func (c *Cutter) isIdle(input *input, end, idleTime time.Duration) bool {

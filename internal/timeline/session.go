@@ -47,6 +47,10 @@ type session struct {
 	// backlogShift is what deferBreak last added to a decode time.
 	backlogShift time.Duration
 	pendingBreak pendingBreak
+	// mappingEnd is the host's latest capture time before the latest break, or zero.
+	mappingEnd time.Time
+	// overlapsTimeline is true while the entries since that break have later capture times than the host's.
+	overlapsTimeline bool
 	// isOffsetRecovered is true while captureOffset comes from an entry, and not from a frame.
 	isOffsetRecovered bool
 	// hasOutlier is true if the latest frame's capture offset was ignored.
@@ -76,6 +80,8 @@ type frame struct {
 	isSkipped  bool
 	// hasOtherFormat marks late audio whose format is not that of its slot's entry.
 	hasOtherFormat bool
+	// shift has been added to the host's decode time, to continue a mapping after a jump.
+	shift time.Duration
 }
 
 // input is the state of one track of a session.
@@ -94,8 +100,10 @@ type input struct {
 	pending []*frame
 	// slots is the slots that still lack frames or data, in index order.
 	slots []*slot
-	// endedMapping is set while slots from before the latest break wait for video.
-	endedMapping *endedMapping
+	// latest is the track's last frame of the current mapping, or nil.
+	latest *frame
+	// brokenAt is the capture time of the latest break until the track has passed it, and then zero.
+	brokenAt time.Time
 	// held has the video frames that are not yet encoded, by number.
 	held map[uint64]*frame
 	// headerless has the numbers of the held frames whose header has not arrived.
@@ -231,10 +239,13 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 		return nil
 	}
 	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
-		// Hold entries pause, so that a host with a constant delay catches up.
-		c.progressAt, c.progressPosition = now, c.findHead()
-		c.discardFrame(input, added)
-		return nil
+		if !session.followsMapping(added) {
+			// Hold entries pause, so that a host with a constant delay catches up.
+			c.progressAt, c.progressPosition = now, c.findHead()
+			c.discardFrame(input, added)
+			return nil
+		}
+		session.overlapsTimeline = true
 	}
 	if err := session.limiter.addFrame(added.Size, session.findAdvance(added)); err != nil {
 		return err
@@ -338,16 +349,25 @@ func (s *session) releaseFrames(input *input, frames ...*frame) {
 
 // ignoreCaptureOutlier gives added the session's capture offset if its capture time has
 // stepped back and its decode time has not moved. The next frame may confirm the step as a break.
-func (s *session) ignoreCaptureOutlier(added *frame) {
-	if s.isOffsetRecovered && (added.DecodeTime-s.lead).Abs() < maxClockStep/2 {
+func (s *session) ignoreCaptureOutlier(input *input, added *frame) {
+	advance := added.DecodeTime - s.findNextDecodeTime(input)
+	if s.isOffsetRecovered && (advance.Abs() < maxClockStep/2 || s.continuesBurst(input, added, input.findFirstOpenSlot())) {
 		// The capture times of entries advance even if those of a burst do not, so the host's offset may be lower.
 		s.captureOffset = min(s.captureOffset, added.CaptureOffset)
 	}
 	s.isOffsetRecovered = false
-	hasStepped := s.hasFrames && s.captureOffset-added.CaptureOffset > maxClockStep && added.DecodeTime-s.lead < maxClockStep/2
+	hasStepped := s.hasFrames && s.captureOffset-added.CaptureOffset > maxClockStep && advance < maxClockStep/2
 	if s.hasOutlier = hasStepped && !s.hasOutlier; s.hasOutlier {
 		added.CaptureOffset = s.captureOffset
 	}
+}
+
+// findNextDecodeTime returns about where input continues: at its first open slot, or at the lead.
+func (s *session) findNextDecodeTime(input *input) time.Duration {
+	if first := input.findFirstOpenSlot(); first != nil {
+		return first.findDecodeTime()
+	}
+	return s.lead
 }
 
 // isBreak reports whether added cannot continue the session's mapping to the timeline.
@@ -369,9 +389,11 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 }
 
 func (s *session) isTimestampBreak(input *input, added *frame) bool {
+	// A recovered lastDecodeTime is only the end of an entry, which late frames precede without any jump.
+	mayStepBack := input.hasFrames && (input.latest != nil || added.CaptureOffset-s.captureOffset > maxBackwardStep)
 	return s.hasFrames && ((added.CaptureOffset-s.captureOffset).Abs() > maxClockStep ||
 		added.DecodeTime-s.lead > 2*slotLifetime ||
-		input.hasFrames && added.DecodeTime < input.lastDecodeTime-maxBackwardStep)
+		mayStepBack && added.DecodeTime < input.lastDecodeTime-maxBackwardStep)
 }
 
 // precedesTimeline reports whether added was captured during entries that
@@ -386,6 +408,25 @@ func (c *Cutter) precedesTimeline(added *frame, now time.Time) bool {
 	return c.session.findCaptureTime(added).Before(c.last.CaptureTime.Add(c.last.Duration - maxCaptureOverlap))
 }
 
+// followsMapping reports whether the host captured added after the session's frames from before the latest
+// break, apart from the lag of its track. Their entries can have later capture times, which advance even during a burst.
+func (s *session) followsMapping(added *frame) bool {
+	return !s.mappingEnd.IsZero() && s.mappingEnd.Sub(s.findCaptureTime(added)) <= MaxTrackLag
+}
+
+// findMappingEnd returns the latest capture time of the frames of the current mapping, or that of next if this origin has received none.
+func (s *session) findMappingEnd(next *frame) (end time.Time) {
+	for input := range s.listInputs() {
+		if input.latest != nil && s.findCaptureTime(input.latest).After(end) {
+			end = s.findCaptureTime(input.latest)
+		}
+	}
+	if end.IsZero() {
+		return s.findCaptureTime(next)
+	}
+	return end
+}
+
 func (s *session) findCaptureTime(source *frame) time.Time {
 	return time.UnixMicro(int64(s.id)).Add(source.DecodeTime + source.CaptureOffset)
 }
@@ -393,7 +434,7 @@ func (s *session) findCaptureTime(source *frame) time.Time {
 func (s *session) resetAnchor() {
 	s.isAnchored, s.hasFrames, s.backlogShift = false, false, 0
 	for input := range s.listInputs() {
-		if input.hasFrames, input.regularCount = false, 0; input.isRemoved {
+		if input.hasFrames, input.regularCount, input.latest = false, 0, nil; input.isRemoved {
 			input.format = nil
 		}
 	}
@@ -411,7 +452,10 @@ func (s *session) measureFrame(input *input, added *frame) {
 	if !s.hasFrames || added.DecodeTime > s.lead {
 		s.lead = added.DecodeTime
 	}
-	s.hasFrames, s.captureOffset, input.isNew = true, added.CaptureOffset, false
+	if input.latest == nil {
+		input.lastDecodeTime = min(input.lastDecodeTime, added.DecodeTime)
+	}
+	s.hasFrames, s.captureOffset, input.isNew, input.latest = true, added.CaptureOffset, false, added
 	if !input.hasFrames {
 		input.hasFrames, input.lastDecodeTime, input.lastKeyframeAt = true, added.DecodeTime, added.DecodeTime
 	}

@@ -42,6 +42,8 @@ type hostFrame struct {
 	dataDelay, captureError time.Duration
 	// isPSlice gives the data a slice header after which a picture can be repeated.
 	isPSlice bool
+	// paddingSize is the number of further bytes in the data.
+	paddingSize int
 	// id is unique in a simulation, and is the stamp in the frame's data.
 	id      uint64
 	outcome *publish.Acknowledgement
@@ -56,6 +58,7 @@ func (f *hostFrame) encodeData() []byte {
 	if f.isPSlice {
 		unit = append(unit, 0xff, 0xff, 0xff)
 	}
+	unit = append(unit, bytes.Repeat([]byte{0xff}, f.paddingSize)...)
 	return bitstream.AppendNALUnit(nil, binary.BigEndian.AppendUint64(append(unit, 0xa5), f.id))
 }
 

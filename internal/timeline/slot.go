@@ -40,8 +40,10 @@ type slot struct {
 	offset time.Duration
 	// capturedAt is the capture time of decode time 0 under offset.
 	capturedAt time.Time
-	// isBeforeBreak marks a recovered slot whose offset is no longer the session's.
-	isBeforeBreak bool
+	// breakIndex is 0 while offset is the session's. Otherwise it is the first entry after
+	// the break that ended the mapping, and brokenAt is the capture time of that break.
+	breakIndex uint64
+	brokenAt   time.Time
 	// changedAt is when the slot was created, or saved.
 	changedAt time.Time
 	frameRange
@@ -49,16 +51,17 @@ type slot struct {
 	// limit is the first frame of the next slot that is not late.
 	limit  uint64
 	frames []*frame
-	// lateBytes is the size of the frames of a late slot.
-	lateBytes int
-	prefix    videoEncoder
+	// lateBytes is the size of the frames of a late slot. Its limit maxLateBytes is
+	// the size of the part if an earlier origin has saved one, which cannot hold more.
+	lateBytes, maxLateBytes int
+	prefix                  videoEncoder
 	// hash is that of the payload, once it is built or saved.
 	hash uint64
 }
 
 func newSlot(entry *media.IndexEntry, trackEntry media.TrackEntry, offset time.Duration, now time.Time) *slot {
 	return &slot{
-		track: trackEntry.Track, index: entry.Index, offset: offset, changedAt: now, limit: math.MaxUint64,
+		track: trackEntry.Track, index: entry.Index, offset: offset, changedAt: now, limit: math.MaxUint64, maxLateBytes: maxVideoBytesPerSlot,
 		timescale: trackEntry.Timescale, initVersion: trackEntry.InitVersion, capturedAt: entry.CaptureTime.Add(offset - entry.Start),
 		startTicks: trackEntry.StartTicks, endTicks: trackEntry.StartTicks + trackEntry.DurationTicks,
 	}
@@ -113,18 +116,18 @@ func (i *input) findSlotAfter(added *frame, nextIndex uint64) uint64 {
 	return nextIndex
 }
 
-// findOpenSlot returns the open slot that takes added, or nil.
-func (i *input) findOpenSlot(added *frame) *slot {
+// findOpenSlot returns the open slot with breakIndex that takes added, or nil.
+func (i *input) findOpenSlot(added *frame, breakIndex uint64) *slot {
 	for _, candidate := range i.slots {
 		switch {
-		case !candidate.isOpen || added.Number < candidate.first || added.Number >= candidate.limit:
+		case !candidate.isOpen || candidate.breakIndex != breakIndex || added.Number < candidate.first || added.Number >= candidate.limit:
 		case candidate.count > 0 && (added.Number != candidate.end() || i.track.IsVideo() && !added.follows(candidate.frames[candidate.count-1])):
 		case i.track == media.TrackAudio:
 			if added.audioTicks >= candidate.startTicks && added.audioTicks < candidate.endTicks && candidate.count < maxAudioFramesPerSlot {
 				return candidate
 			}
 		case toVideoTicks(added.DecodeTime+candidate.offset+timestampTolerance) < candidate.endTicks && candidate.count < maxVideoFramesPerSlot &&
-			candidate.lateBytes+added.Size <= maxVideoBytesPerSlot:
+			candidate.lateBytes+added.Size <= candidate.maxLateBytes:
 			return candidate
 		}
 	}
@@ -137,7 +140,7 @@ func (c *Cutter) assignFrame(input *input, added *frame) {
 		input.aligner.alignFrame(added, media.DurationToTicks(added.DecodeTime+c.session.offset, added.format.description.Timescale))
 	}
 	if len(input.pending) == 0 {
-		if target := input.findOpenSlot(added); target != nil && !c.canStartNextPart(target, added) {
+		if target := input.findOpenSlot(added, 0); target != nil && !c.canStartNextPart(target, added) {
 			input.nextUnassigned = added.Number + 1
 			c.addLateFrame(input, target, added)
 			return
@@ -194,11 +197,7 @@ func (c *Cutter) refillSlot(input *input, added *frame) {
 			return
 		}
 	}
-	if index := slices.IndexFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen && added.Number < candidate.limit }); index >= 0 {
-		c.mapResentFrame(input, added, input.slots[index])
-	}
-	if target := input.findOpenSlot(added); target != nil {
-		c.addLateFrame(input, target, added)
+	if c.addResentFrame(input, added) {
 		return
 	}
 	isCovered := func(known *slot) bool {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -135,13 +134,11 @@ func TestLaggingKeyframeDoesNotStartTheNextAudioFormat(t *testing.T) {
 }
 
 func TestFailoverAfterAJumpThatOvertakesVideoKeepsItsParts(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
-		audio, video := generateAudio(48000, 0, 16*time.Second), generateVideo(30, 60, 0, 16*time.Second)
-		addTimestampJump(100*time.Second, audio, video)
-		addUplinkStall(1800*time.Millisecond, audio, video)
-		s := newSimulation(t)
-		s.declarationWindow, s.failovers = MaxTrackLag, []time.Duration{7400 * time.Millisecond}
-		s.publish(audio, video)
-		assert.Equal(t, noFrames, s.finish(true).discardedCount)
-	})
+	audio, video := generateAudio(48000, 0, 16*time.Second), generateVideo(30, 60, 0, 16*time.Second)
+	addTimestampJump(100*time.Second, audio, video)
+	addUplinkStall(1800*time.Millisecond, audio, video)
+	s := newSimulation(t)
+	s.declarationWindow, s.failovers = MaxTrackLag, []time.Duration{7400 * time.Millisecond}
+	s.publish(audio, video)
+	assert.Equal(t, noFrames, s.finish(true).discardedCount)
 }
