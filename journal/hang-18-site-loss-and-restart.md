@@ -1,14 +1,30 @@
-# HANG-18: recordings, and bids with an ID, get 503 after a site loss and a restart (open)
+# HANG-18: recordings, and bids with an ID, get 503 after a site loss and a restart
 
 **Found by** the API tester, a model, after the loss of two replicas (LIVE-8). The core tester, a model, found the same cause behind a recording that answers 503 after one site is lost and another replica restarts.
 
-**State.** Two silent replicas no longer give a live show ([loss-3-unfenced-generation.md](loss-3-unfenced-generation.md)). With one silent and one restarted, the show continues in a new generation, and the old one cannot be scanned. An unknown event ID then gets 503 for up to five minutes. A recording that includes the old generation gets 503 until the silent node returns or is removed with `DELETE /v1/nodes/NAME`. Single parts stay readable. Drains waited too, and no longer do: the silent node stays listed through them.
-
-**Why the scan cannot be fixed.** Two histories leave the two running replicas in the same state:
+**Cause.** A restarted replica needed both peers to catch up. With three regions, the lost one has no spare and cannot be removed, so any restart during the outage left the node unready and the generation without a scan. Two histories leave the running replicas, a and b, in the same state:
 
 - c is destroyed, and b restarts on its disk.
 - b and c save entries behind a partition, c goes down, and b returns with an old disk.
 
-The second is within the fault model, and only c has those entries. An answer from a and b would record a bid twice, or give a recording without acknowledged frames. Only the operator can say that c is gone. The released version answered after 20 s of silence, which is how [a rolling reboot lost parts](loss-1-rolling-reboot.md).
+The second is within the fault model, and only c has those entries. An answer from a and b would record a bid twice, or give a recording without acknowledged frames. An earlier version answered after 20 s of silence, which is how [a rolling reboot lost parts](loss-1-rolling-reboot.md).
 
-**Tests.** `TestLostPredecessorOfASealedStreamBlocksNoDrain`, and `TestScanSucceedsAfterASiteLossAndARestart`, an expected failure.
+**Fix.** a and b rule out the second history in advance. Once c counts as lost, each promises to save nothing more with c, and [deposits its state](../docs/replication.md#while-a-replica-is-lost) with the other. The deposit replaces c's answer in one catch-up. In a sealed stream, a replica that was repaired after the seal stands in for c.
+
+The restarted replica first increases the set's version in the registry. That fails if it had ended the exclusion without its partner, or if an earlier process of it had fenced the stream with c and a generation has started. A fence in turn starts a generation only in the version in which it was confirmed.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| Shrink the set to two seats | c's return would need the registry and a copy for every channel, which slows each reboot |
+| Hand over the state at SIGTERM | Covers no crash |
+| Use the deposit only to read a sealed stream | The show still stops, and the origin's last entries stay undecided |
+
+**Cost.** If c returns without a restart while a is silent, b needs one registry write before it saves with c. That takes up to a second more than before, and the channel stays off air while the registry and a are both down. There are four new messages and one flag, which earlier versions ignore. A restart with a deposit takes one registry write for each channel of the node.
+
+**Tests.** `exclusion_test.go` with six planted bugs, `TestSealedStreamWithoutASpareIsRepairedAfterASiteLossAndRestarts`, `TestLostPredecessorOfASealedStreamBlocksNoDrain`, and `TestReplicasRestartInTurnWhileTheThirdIsLost` on a cluster.
+
+## Still open
+
+There is no deposit if b restarts within about 22 s of c's loss, if a and b restart together, or if b restarts again before it has caught up. The two histories then cannot be told apart. A shorter delay would only narrow this, and would give each brief partition the cost above.
+
+The show continues in a new generation, and single parts stay readable. An unknown event ID gets 503 for up to five minutes. A recording that needs the old generation gets 503 until c runs again on any disk, or is replaced and removed with `DELETE /v1/nodes/NAME`. `TestScanSucceedsAfterASiteLossAndARestart` is an expected failure.

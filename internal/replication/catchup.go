@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -58,6 +59,7 @@ func (s *stream) seal() {
 	if s.ambiguous {
 		return
 	}
+	s.clearExclusion()
 	if s.ambiguous, s.overdue = true, nil; s.catchUp != nil {
 		s.catchUp.retryAt = 0
 	} else if s.member {
@@ -114,12 +116,25 @@ func (s *stream) selectHistories() []*Message {
 	}
 	var answers []*Message
 	for _, other := range s.peers {
+		answer := state.answers[other]
 		if !s.isCurrentAnswer(other) {
+			answer = cmp.Or(s.findDepositAnswer(other), s.findRepairedAnswer(other))
+		}
+		if answer == nil {
 			return nil
 		}
-		answers = append(answers, state.answers[other])
+		answers = append(answers, answer)
 	}
 	return answers
+}
+
+// findRepairedAnswer returns the answer that replaces that of the silent peer other in a sealed stream, or nil.
+// Its sender has copied from other since other confirmed the seal.
+func (s *stream) findRepairedAnswer(other *peer) *Message {
+	if third := s.findThirdPeer(other); third != nil && other.Silent && s.isCurrentAnswer(third) && s.catchUp.answers[third].hasFlag(flagRepaired) {
+		return s.catchUp.answers[third]
+	}
+	return nil
 }
 
 func (s *stream) tickCatchUp() {
@@ -174,6 +189,8 @@ func (s *stream) finishCatchUp(histories []*Message) {
 	for _, request := range proposals {
 		s.receive(request.from, &request.message)
 	}
+	s.rejoin, s.hasRejoined = nil, s.rejoin != nil
+	s.requestDeposit()
 	s.checkRepaired()
 	s.scheduleRepair(0)
 	s.machine.effects.OnStatusChange(s.id)
@@ -211,18 +228,25 @@ func (s *stream) answerCatchUps() {
 			s.transfer.nonce = request.message.nonce
 		}
 		flags := selectFlag(isFirst, flagFirst) | selectFlag(s.config.Retiring != "" && s.machine.getOrAddPeer(s.config.Retiring).Lost, flagLost)
-		s.send(request.from, Message{
-			kind: typeState, nonce: request.message.nonce, index: request.message.index, process: s.machine.process, config: s.config, epoch: s.promised,
-			flags:   selectFlag(s.ambiguous, flagAmbiguous) | selectFlag(s.catchUp != nil, flagRecovering) | flags,
-			Records: s.log.exportTail(nil, math.MaxUint64), spans: s.log.describeHistory(),
+		answer := s.describeState(Message{
+			kind: typeState, nonce: request.message.nonce, index: request.message.index, process: s.machine.process, config: s.config,
+			flags: selectFlag(s.ambiguous, flagAmbiguous) | selectFlag(s.catchUp != nil, flagRecovering) | selectFlag(s.ambiguous && s.isRepaired(), flagRepaired) | flags,
 		})
+		s.returnDeposit(request.from, &answer)
+		s.send(request.from, answer)
 	}
 	s.unansweredCatchUps = nil
 }
 
+// describeState returns message with the replica's promise, the end of its index log and its history.
+func (s *stream) describeState(message Message) Message {
+	message.epoch, message.Records, message.spans = s.promised, s.log.exportTail(nil, math.MaxUint64), s.log.describeHistory()
+	return message
+}
+
 func (s *stream) handleState(from *peer, message *Message) {
 	s.adoptConfig(message.config)
-	if message.hasFlag(flagAmbiguous) && !slices.Contains(s.sealedPeers, from) {
+	if message.hasFlag(flagAmbiguous) && message.config.Version == s.config.Version && !slices.Contains(s.sealedPeers, from) {
 		s.sealedPeers = append(s.sealedPeers, from)
 	}
 	state := s.catchUp
@@ -241,6 +265,9 @@ func (s *stream) handleState(from *peer, message *Message) {
 	answer := *message
 	if state.answers[from] = &answer; message.hasFlag(flagAmbiguous) {
 		s.seal()
+	}
+	if third := s.findThirdPeer(from); third != nil && message.hasFlag(flagDeposit) && s.rejoin == nil {
+		s.rejoin = &rejoin{excluded: third, answer: &answer}
 	}
 	s.raisePromise(message.epoch)
 	if len(state.answers) >= len(s.peers) && state.attemptCount < eagerAttemptCount {

@@ -30,6 +30,8 @@
 // "unknown" for those slots until it has copied them, and counts in no quorum for
 // them. A slot of which no node has a copy stays missing, so it is never written again.
 //
+// While a peer is lost, a deposit with the other peer replaces its answer: see exclusionState.
+//
 // A replacement replica takes over the seat of its predecessor. It catches up like
 // one with an empty disk, or from the predecessor and either peer. The predecessor
 // remains a source of repair until its history is copied, however long it is silent.

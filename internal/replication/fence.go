@@ -12,7 +12,7 @@ func (s *stream) listUnfencedHolders() []*peer {
 }
 
 // isFenced reports whether too few nodes are left to save a slot. A sealed node that
-// restarts must catch up from another one, and so is sealed again.
+// restarts must catch up from another one, and so is sealed again, or must first increase the Config's version.
 func (s *stream) isFenced() bool {
 	return s.member && s.ambiguous && !s.isConfigAdopted && len(s.listUnfencedHolders()) < 2
 }
@@ -37,7 +37,7 @@ func (s *stream) requestSeals() {
 // Two silent nodes may be saving on the other side of a partition, so their stream is left as it is.
 func (m *Machine) Seal(id StreamID) {
 	s := m.streams[id]
-	if s == nil || !s.hasLostQuorum() {
+	if s == nil || !s.hasLostQuorum() || s.delaySeal() {
 		return
 	}
 	if silentHolders := slices.DeleteFunc(s.listUnfencedHolders(), func(other *peer) bool { return !other.Silent }); len(silentHolders) < 2 {

@@ -93,9 +93,11 @@ func (l *slotLog) isMissing(slot Slot, minEpoch uint64) bool {
 }
 
 // pruneMissing removes the slots that have been copied or have expired from l.missing.
-func (l *slotLog) pruneMissing() {
-	var remaining []span
-	for _, source := range l.missing {
+func (l *slotLog) pruneMissing() { l.missing = l.selectLacking(l.missing) }
+
+// selectLacking returns the slots of spans that the replica lacks.
+func (l *slotLog) selectLacking(spans []span) (remaining []span) {
+	for _, source := range spans {
 		rest := source
 		rest.count = 0
 		for slot := (Slot{max(source.first.Index, l.floor), source.first.Track}); slot.Index <= source.getEnd(); slot.Index++ {
@@ -107,7 +109,7 @@ func (l *slotLog) pruneMissing() {
 			}
 		}
 	}
-	l.missing = remaining
+	return remaining
 }
 
 // setDamaged forgets the copy of slot, which is then missing.

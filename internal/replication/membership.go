@@ -36,6 +36,7 @@ func (s *stream) configure(config Config, isNew bool) {
 		}
 	}
 	s.forgetReplacedReporters()
+	s.clearExclusion()
 	if isSuccessive {
 		s.transfer = &seatTransfer{}
 	}
@@ -45,6 +46,8 @@ func (s *stream) configure(config Config, isNew bool) {
 		s.follower.parked = nil
 	}
 	if s.member && !isContinuous {
+		// A peer that had confirmed a seal may have restarted, and rejoined in this version with a deposit.
+		s.sealedPeers = nil
 		s.startCatchUp()
 	}
 	s.resumeRepair()
@@ -134,8 +137,10 @@ func (c *Config) CanTakeSeat(name string, seat int) bool {
 	return !slices.Contains(c.Replicas, name) && (!isFormer || formerSeat == seat)
 }
 
-// Change is the next step in the replacement of a replica.
+// Change is the next step in the replacement of a replica, or the end of an exclusion.
 type Change struct {
+	// IncreasesVersion keeps every seat. The caller that stores it calls Machine.ConfirmVersion.
+	IncreasesVersion bool
 	// Replaced is the node that must lose its seat, if any.
 	Replaced string
 	// Witness must confirm that Replaced is silent, unless it is empty.
@@ -151,6 +156,9 @@ func (c *Config) ApplyChange(change Change, spare string) Config {
 	next := *c
 	next.Former = map[string]int{}
 	maps.Copy(next.Former, c.Former)
+	if change.IncreasesVersion {
+		next.Version++
+	}
 	if c.Retiring != "" && (change.EndsReplacement || change.Replaced != "") {
 		next.Former[c.Retiring] = slices.Index(c.Replicas, c.Joining)
 		next.Joining, next.Retiring = "", ""
@@ -170,8 +178,14 @@ func (m *Machine) PlanChanges(id StreamID, version uint64) (changes []Change) {
 	if s == nil || !s.member || s.config.Version != version {
 		return nil
 	}
+	if s.mustRecordRejoin() || s.isReadmissionOverdue() {
+		return []Change{{IncreasesVersion: true}}
+	}
 	if change := s.planCompletion(); change.EndsReplacement || len(change.Copied) > 0 {
 		return []Change{change}
+	}
+	if s.isRejoinExpected() {
+		return nil
 	}
 	for _, other := range s.peers {
 		if !other.Lost && (!other.Draining || s.hasLostPeer()) {

@@ -51,6 +51,14 @@ const (
 	// typeMarked says that the sender has flushed Slots as saved. Nonce is the hash of the content if another node has too. With
 	// flagIncomplete, it asks which of them the receiver has marked. With flagLost, it asks the receiver to fetch the others.
 	typeMarked
+	// typeExclude asks the receiver to save nothing more with the third replica, and to answer typeDeposit.
+	typeExclude
+	// typeDeposit has the sender's promise, the end of its index log and its history at the start of the exclusion.
+	typeDeposit
+	// typeReadmit asks the receiver to drop the sender's deposit, and to answer typeReadmitted.
+	typeReadmit
+	// typeReadmitted ends the receiver's exclusion.
+	typeReadmitted
 )
 
 type messageFlags uint16
@@ -79,12 +87,14 @@ const (
 	flagUnmarked
 	// flagFlushed says that the sender has flushed the tentative record of a typeCopy, and did not start on an empty disk.
 	flagFlushed
-	// flagRepaired says that the sender of a typeInventory has sealed the stream, and has copied from every node since.
+	// flagRepaired says that the sender of a typeInventory or typeState has sealed the stream, and has copied from every node since.
 	flagRepaired
 	// flagStalled says that the candidate has recently failed to save entries as the origin.
 	flagStalled
 	// flagUnanswered says that no origin has refused the campaign in time.
 	flagUnanswered
+	// flagDeposit says that a typeState includes the deposit of the receiver's previous process.
+	flagDeposit
 )
 
 func selectFlag(condition bool, flag messageFlags) messageFlags {

@@ -184,3 +184,16 @@ func TestLostPredecessorOfASealedStreamBlocksNoDrain(t *testing.T) {
 	require.Equal(t, []string{"c"}, s.config.listPredecessors())
 	s.checkCopies()
 }
+
+func TestSealedStreamWithoutASpareIsRepairedAfterASiteLossAndRestarts(t *testing.T) {
+	s := startQuietStream(t)
+	s.findNode("a").crash(time.Second)
+	s.findNode("b").crash(time.Second)
+	s.advance(10 * time.Second)
+	s.findNode("c").crash(time.Hour)
+	for _, name := range []string{"b", "a"} {
+		s.findNode(name).crash(time.Second)
+		s.advance(5 * time.Second)
+		require.True(t, s.getStatus(name).Ambiguous && s.getStatus(name).Repaired, name)
+	}
+}

@@ -45,6 +45,16 @@ var plantedOutageBugs = []plantedBug{
 	{"start a generation without a fence", "status.go", "Fenced: s.isFenced()", "Fenced: s.hasLostQuorum() && s.hasLostPeer()"},
 }
 
+// plantedExclusionBugs show only in the schedules of TestSimulationWithoutSpares.
+var plantedExclusionBugs = []plantedBug{
+	{"save with an excluded replica", "exclusion.go", "return s.exclusion != nil && s.exclusion.excluded == other", "s.exclusion = nil\n\treturn false"},
+	{"keep a deposit after the readmission", "exclusion.go", "s.dropDeposit()\n\ts.send(", "s.send("},
+	{"return a deposit without its records", "exclusion.go", "answer.Records = append(answer.Records, record)", ""},
+	{"return a deposit without its spans", "exclusion.go", "s.log.selectLacking(state.history.spans)", "s.log.selectLacking(nil)"},
+	{"return a deposit twice", "exclusion.go", "if state.catchUpNonce != answer.nonce {", "if false {"},
+	{"keep the confirmations of a seal", "membership.go", "s.sealedPeers = nil", ""},
+}
+
 // runSimulationProcess runs the test called testName without the race detector, which has
 // nothing to find in it and makes it ten times slower.
 func runSimulationProcess(t *testing.T, testName string, scheduleCount int, buildFlags ...string) ([]byte, error) {
@@ -57,7 +67,7 @@ func runSimulationProcess(t *testing.T, testName string, scheduleCount int, buil
 }
 
 func TestSimulationOfManySchedules(t *testing.T) {
-	for _, testName := range []string{"TestSimulation", "TestLongOutages", "TestSimulationOfStrandedParts"} {
+	for _, testName := range []string{"TestSimulation", "TestLongOutages", "TestSimulationOfStrandedParts", "TestSimulationWithoutSpares"} {
 		output, err := runSimulationProcess(t, testName, 3000)
 		require.NoError(t, err, "%s", output)
 	}
@@ -67,6 +77,7 @@ func TestSimulationOfManySchedules(t *testing.T) {
 func TestSimulationCatchesPlantedBugs(t *testing.T) {
 	requireViolations(t, "TestSimulation", plantedBugs)
 	requireViolations(t, "TestLongOutages", plantedOutageBugs)
+	requireViolations(t, "TestSimulationWithoutSpares", plantedExclusionBugs)
 }
 
 func requireViolations(t *testing.T, testName string, bugs []plantedBug) {

@@ -253,8 +253,8 @@ func (s *stream) fetchMissing() {
 		if s.repair.round = nil; round.exhaustive {
 			s.setSynced(round.source)
 			if round.isSourceRepaired && s.ambiguous {
-				// A sealed stream does not grow, so the source has all that a silent predecessor had.
-				s.repair.unsynced = slices.DeleteFunc(s.repair.unsynced, func(other *peer) bool { return other.Silent && !slices.Contains(s.peers, other) })
+				// A sealed stream does not grow, so the source has all that a silent node had.
+				s.repair.unsynced = slices.DeleteFunc(s.repair.unsynced, func(other *peer) bool { return other.Silent })
 			}
 			s.noteSearched(round)
 			// Tentative copies may be decided soon.

@@ -161,7 +161,7 @@ func (n *simulatedNode) tick(isPartDue bool) {
 		}
 		// An operator removes a destroyed node.
 		isRemoved := other.destroyedAt != 0 && n.now > other.destroyedAt+simulatedLossDelay
-		isLost := isRemoved || n.hasLongOutages && n.now > n.heardAt[other.name]+simulatedLossDelay
+		isLost := isRemoved || n.hasLongOutages && n.now > n.heardAt[other.name]+simulatedLossDelay || n.hasNoSpares && isSilent
 		n.machine.SetPeer(other.name, PeerState{
 			Silent: isSilent, Lost: isLost, Removed: isRemoved, Draining: other.isDraining,
 			Congested: isCapped, AudioOnly: isCapped, Lag: other.state.Lag,
@@ -176,13 +176,13 @@ func (n *simulatedNode) tick(isPartDue bool) {
 		return
 	}
 	for _, change := range n.machine.PlanChanges(simulatedStream, n.directory.Version) {
-		n.requestChange(n.directory, change)
+		n.requestChange(n.machine, n.directory, change)
 	}
 	for _, key := range n.machine.ListStranded() {
 		n.machine.ResolveStranded(key, key.Track != media.TrackVideo0)
 	}
 	status := n.machine.GetStatus(simulatedStream)
-	if status.Fenced && n.fencedAt == 0 {
+	if status.Fenced && n.fencedAt == 0 && status.Version >= n.minFenceVersion {
 		n.fencedAt = n.now
 	}
 	if n.now < n.sealsUntil {

@@ -99,6 +99,8 @@ type profile struct {
 	hasManyLosses bool
 	// hasLongOutages makes any node that is silent for simulatedLossDelay count as lost.
 	hasLongOutages bool
+	// hasNoSpares allows no replacement, and makes every silent node count as lost.
+	hasNoSpares bool
 	// hasDeterminedParts adds a rendition that a sealed stream may save. The content of TrackVideo0 is never determined.
 	hasDeterminedParts bool
 }
@@ -112,6 +114,8 @@ type simulation struct {
 	nodes      []*simulatedNode
 	// config is the registry's record.
 	config Config
+	// minFenceVersion is the result of the last Change with IncreasesVersion. The registry refuses a generation for an earlier fence.
+	minFenceVersion uint64
 	// lost is the node whose lost data is not yet repaired. The fault model allows one.
 	lost *simulatedNode
 	// hasRestartDuringChange reports that the joining node may have to catch up like one with an empty disk.
@@ -227,12 +231,17 @@ func (s *simulation) updateLoss() {
 }
 
 // requestChange applies change to the registry by compare-and-swap, as a Service does.
-func (s *simulation) requestChange(base Config, change Change) {
+func (s *simulation) requestChange(machine *Machine, base Config, change Change) {
 	s.schedule(s.drawDelay(200*time.Millisecond), func() {
 		switch {
 		case base.Version != s.config.Version || base.Joining != s.config.Joining:
+		case change.IncreasesVersion && s.fencedAt != 0 && s.fencedAt%(2*partInterval) == 0:
+			// Half of the fences are followed by a new generation before this change.
 		case change.Replaced == "":
-			s.config = s.config.ApplyChange(change, "")
+			if s.config = s.config.ApplyChange(change, ""); change.IncreasesVersion {
+				s.fencedAt, s.minFenceVersion = 0, s.config.Version
+				machine.ConfirmVersion(simulatedStream, base.Version)
+			}
 			s.publishConfig()
 		default:
 			s.replaceSeat(slices.Index(s.config.Replicas, change.Replaced))
@@ -243,7 +252,7 @@ func (s *simulation) requestChange(base Config, change Change) {
 // replaceSeat gives seat to a spare node. The old node keeps running, and hears of it late.
 func (s *simulation) replaceSeat(seat int) {
 	spares := slices.DeleteFunc(slices.Clone(s.nodes), func(node *simulatedNode) bool {
-		return !s.config.CanTakeSeat(node.name, seat) || node.destroyedAt != 0 || node.isDraining
+		return s.hasNoSpares || !s.config.CanTakeSeat(node.name, seat) || node.destroyedAt != 0 || node.isDraining
 	})
 	if len(spares) == 0 {
 		return

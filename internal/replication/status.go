@@ -13,6 +13,8 @@ type Status struct {
 	Member  bool
 	// CaughtUp reports that the replica votes and accepts.
 	CaughtUp bool
+	// AwaitsDeposit reports that the replica has caught up without a lost peer, and that the other peer cannot yet restart and do the same.
+	AwaitsDeposit bool
 	// Repaired reports that the replica again holds everything that its seat held
 	// before its start, except what no other node has.
 	Repaired bool
@@ -21,7 +23,7 @@ type Status struct {
 	// Ambiguous reports that the stream is sealed here, by Machine.Seal or because two replicas
 	// restarted at the same time, after which saved slots may be missing without a trace.
 	Ambiguous bool
-	// Fenced reports that so many nodes have sealed the stream that no origin can save another part.
+	// Fenced reports that so many nodes have sealed the stream that no origin can save another part in this Version.
 	Fenced bool
 	// QuorumLost reports that fewer than two replicas seem able to vote, and that
 	// the others cannot catch up.
@@ -56,7 +58,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 	}
 	status := Status{
 		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(), Searching: s.isSearching(),
-		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(),
+		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(), AwaitsDeposit: s.awaitsDeposit(),
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
 		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, PendingCount: len(s.log.pending),
 	}

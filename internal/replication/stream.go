@@ -42,6 +42,7 @@ type stream struct {
 	electionState
 	stallState
 	confirmationState
+	exclusionState
 	follower followerState
 	repair   repairState
 
@@ -54,6 +55,9 @@ func (s *stream) isVoter() bool   { return s.member && s.catchUp == nil }
 func (s *stream) isLeading() bool { return s.origin != nil && s.origin.active }
 
 func (s *stream) send(to *peer, message Message) {
+	if s.isExcluded(to) && (message.kind == typeAccept || message.kind == typePrepare) {
+		return
+	}
 	message.Stream, message.config.Version = s.id, s.config.Version
 	message.flags |= selectFlag(slices.ContainsFunc(message.Records, func(record Record) bool { return !s.log.isSaved(record.Slot) }), flagUnmarked)
 	s.machine.effects.Send(to.name, message)
@@ -72,6 +76,7 @@ func (s *stream) tick() {
 		return
 	}
 	s.requestSeals()
+	s.tickExclusion()
 	switch {
 	case s.catchUp != nil:
 		if s.tickCatchUp(); s.hasLostPeer() {
@@ -118,6 +123,10 @@ func (s *stream) receive(from *peer, message *Message) {
 		s.handleCopy(from, message)
 	case typeBacklogOffer:
 		s.handleBacklogOffer(from, message)
+	case typeReadmit:
+		s.handleReadmit(from, message)
+	case typeReadmitted:
+		s.handleReadmitted(message)
 	default:
 		// Two nodes that are members of consecutive versions have kept their seats.
 		// Across a larger distance, either may have left and returned without knowing.
@@ -131,6 +140,9 @@ func (s *stream) receive(from *peer, message *Message) {
 func (s *stream) receiveFromReplica(from *peer, message *Message) {
 	if message.hasFlag(flagAmbiguous) {
 		s.seal()
+	}
+	if s.isExcluded(from) {
+		return
 	}
 	if s.catchUp != nil || s.ambiguous {
 		if message.kind == typePrepare {
@@ -161,6 +173,10 @@ func (s *stream) receiveFromReplica(from *peer, message *Message) {
 		s.handleReport(from, message)
 	case typeOffer:
 		s.handleOffer(from, message)
+	case typeExclude:
+		s.handleExclude(from, message)
+	case typeDeposit:
+		s.handleDeposit(from, message)
 	}
 }
 

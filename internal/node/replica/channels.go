@@ -211,7 +211,7 @@ func (s *Service) countStreams() (counts streamCounts) {
 			if counts.noQuorum++; !status.CaughtUp && s.isCurrent(stream) {
 				counts.blocked++
 			}
-		case !status.CaughtUp:
+		case !status.CaughtUp || status.AwaitsDeposit:
 			counts.catchingUp++
 		case !status.Repaired:
 			counts.repairing++

@@ -307,7 +307,7 @@ func TestGenerationsInheritTheLastSession(t *testing.T) {
 	}
 }
 
-// Recordings and the check of event IDs need this scan.
+// Recordings and the check of event IDs need this scan. b restarts before c counts as lost.
 func TestScanSucceedsAfterASiteLossAndARestart(t *testing.T) {
 	knownbug.ExpectFailure(t, "HANG-18", func(t *testing.T) {
 		f := newFixture(t, nil, "a", "b", "c", "d")

@@ -135,7 +135,8 @@ func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 			return set.Generation == change.set.Generation && set.ReplicaVersion == change.set.ReplicaVersion &&
 				slices.Equal(set.ProposedReplicas, change.set.ProposedReplicas)
 		})
-		if position < 0 {
+		// A replica must not rejoin a generation that has a successor.
+		if position < 0 || change.IncreasesVersion && change.set.Generation != channel.Generation {
 			return errOutdated
 		}
 		config := getConfig(&sets[position])
@@ -145,6 +146,10 @@ func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 	})
 	if errors.Is(err, errOutdated) {
 		return nil
+	} else if err == nil && change.IncreasesVersion {
+		s.lock()
+		defer s.unlock()
+		s.machine.ConfirmVersion(replication.StreamID{Channel: change.channel, Generation: change.set.Generation}, getConfig(&change.set).Version)
 	} else if err == nil && change.Replaced != "" {
 		s.metrics.replacements.Inc()
 		s.env.Logger.Info("replacing a replica", "channel", change.channel, "old", change.Replaced, "new", change.spare)
@@ -199,11 +204,12 @@ func storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet) {
 // startGeneration makes the successor of stream, with this node as a replica.
 func (s *Service) startGeneration(ctx context.Context, stream replication.StreamID) {
 	var session uint64
-	if top, err := media.DecodeIndexRecord(s.getStatus(stream).Top.Payload); err == nil {
+	status := s.getStatus(stream)
+	if top, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
 		session = timeline.FindSession(top)
 	}
 	updated, err := s.registry.UpdateChannel(ctx, stream.Channel, func(channel *cluster.Channel) error {
-		if channel.Generation != stream.Generation {
+		if channel.Generation != stream.Generation || !status.Fenced || getConfig(&channel.ReplicaSet).Version > status.Version {
 			return errOutdated
 		}
 		replicas := slices.Clone(getConfig(&channel.ReplicaSet).Replicas)
