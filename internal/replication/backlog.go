@@ -29,7 +29,8 @@ func (s *stream) sweepPending() {
 		return
 	}
 	slots := s.log.listPending(func(pending *pendingRecord) bool {
-		return pending.flushed && !pending.Saved && (pending.retryAt <= s.machine.now || s.ambiguous || pending.IsEntry() && !s.isProposal(pending))
+		return pending.flushed && !pending.Saved && !pending.isUndetermined &&
+			(pending.retryAt <= s.machine.now || s.ambiguous || pending.IsEntry() && !s.isProposal(pending))
 	})
 	// Each entry that proves to be saved gives the term of the one before it.
 	for _, slot := range slices.Backward(slots) {

@@ -60,7 +60,7 @@ func (s *stream) seal() {
 		return
 	}
 	s.clearExclusion()
-	if s.ambiguous, s.overdue = true, nil; s.catchUp != nil {
+	if s.ambiguous, s.sealedAt, s.overdue = true, s.machine.now, nil; s.catchUp != nil {
 		s.catchUp.retryAt = 0
 	} else if s.member {
 		s.startCatchUp()

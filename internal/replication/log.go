@@ -38,6 +38,8 @@ type pendingRecord struct {
 	announced bool
 	// isFlushedElsewhere and isDetermined are the two conditions for saving a stranded part.
 	isFlushedElsewhere, isDetermined bool
+	// isUndetermined marks a stranded part that is never saved, because its slot may have had other content.
+	isUndetermined bool
 	// writtenAt and retryAt time the first and the next attempt to get the slot saved.
 	writtenAt, retryAt time.Duration
 	attemptCount       int
@@ -192,6 +194,16 @@ func (l *slotLog) listPending(matches func(*pendingRecord) bool) []Slot {
 	}
 	slices.SortFunc(slots, compareSlots)
 	return slots
+}
+
+// countUndecided returns the number of pending slots that may yet be saved.
+func (l *slotLog) countUndecided() (count int) {
+	for _, pending := range l.pending {
+		if !pending.isUndetermined {
+			count++
+		}
+	}
+	return count
 }
 
 // listGaps returns those of the last count entries that are not saved here.

@@ -177,7 +177,7 @@ func (s *stream) startPass() {
 func (s *stream) startRound(source *peer, offer uint64) {
 	// In a sealed stream, a stranded part waits for the source's tentative copy, and the source may stand in for a predecessor.
 	isExhaustive := offer != 0 || s.isUnsynced(source) || slices.Contains(s.listUnsearched(), source) || s.isSearching() ||
-		s.ambiguous && len(s.log.pending)+len(s.repair.unsynced) > 0
+		s.ambiguous && s.log.countUndecided()+len(s.repair.unsynced) > 0
 	round := &repairRound{
 		source: source, nonce: s.machine.random.Uint64() | 1, exhaustive: isExhaustive, offer: offer,
 		deadline: s.machine.now + transferTimeout + source.RoundTrip,
@@ -289,7 +289,8 @@ func (s *stream) takeMissing(round *repairRound) (slots []Slot) {
 		}
 	}
 	for ; len(round.tentative) > 0 && len(slots) < fetchBatchSize; round.tentative = round.tentative[1:] {
-		if slot := round.tentative[0]; !s.log.isSaved(slot) {
+		slot := round.tentative[0]
+		if pending := s.log.pending[slot]; !s.log.isSaved(slot) && (pending == nil || !pending.isUndetermined) {
 			slots = append(slots, slot)
 		}
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"iter"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -23,6 +24,8 @@ type Status struct {
 	// Ambiguous reports that the stream is sealed here, by Machine.Seal or because two replicas
 	// restarted at the same time, after which saved slots may be missing without a trace.
 	Ambiguous bool
+	// SealAge is the time since this process sealed the stream.
+	SealAge time.Duration
 	// Fenced reports that so many nodes have sealed the stream that no origin can save another part in this Version.
 	Fenced bool
 	// QuorumLost reports that fewer than two replicas seem able to vote, and that
@@ -46,7 +49,7 @@ type Status struct {
 	NextIndex uint64
 	// FirstIndex is the first index that retention has not removed here.
 	FirstIndex uint64
-	// PendingCount is the number of slots that are held but not known to be saved.
+	// PendingCount is the number of slots that are held and may yet be saved.
 	PendingCount int
 }
 
@@ -62,6 +65,9 @@ func (m *Machine) GetStatus(id StreamID) Status {
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
 		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, PendingCount: len(s.log.pending),
 	}
+	if s.ambiguous {
+		status.PendingCount, status.SealAge = s.log.countUndecided(), m.now-s.sealedAt
+	}
 	if status.Leading {
 		status.NextIndex, status.Idle = s.origin.nextIndex, s.origin.idle
 	}
@@ -75,7 +81,7 @@ const (
 	// SlotUnknown means that the replica may have lost the slot, or has a tentative copy.
 	SlotUnknown SlotState = iota
 	// SlotAbsent means that the replica never accepted the slot, or that it has
-	// expired. The slot is not saved if two replicas with the same Version say so.
+	// expired. The slot is not saved if two replicas with the same Version say so, unless the stream is sealed.
 	SlotAbsent
 	// SlotSaved means that the store has the slot's saved content.
 	SlotSaved
@@ -98,7 +104,7 @@ func (m *Machine) GetSlotState(id StreamID, slot Slot) SlotState {
 		return SlotLost
 	case pending == nil && s.knowsHistory(slot):
 		return SlotAbsent
-	case pending == nil && s.isLost(slot):
+	case pending == nil && s.isLost(slot), pending != nil && pending.isUndetermined && s.isRepaired():
 		return SlotLost
 	}
 	return SlotUnknown

@@ -10,7 +10,7 @@ import (
 // entry, and of which no node has a saved copy. Two old disks may have forgotten that the slot was saved,
 // so the part can be saved only if its entry allows the slot no other content.
 func (s *stream) isStranded(pending *pendingRecord) bool {
-	return s.ambiguous && !s.isDiskEmpty && !pending.IsEntry() && !pending.Saved && pending.flushed &&
+	return s.ambiguous && !pending.IsEntry() && !pending.Saved && pending.flushed &&
 		s.log.isSaved(Slot{Index: pending.Index}) && s.log.getTerm(pending.Index) == pending.Term && s.isRepaired()
 }
 
@@ -43,14 +43,16 @@ func (m *Machine) ListStranded() (keys []media.PartKey) {
 		if !s.ambiguous || len(s.log.pending) == 0 {
 			continue
 		}
-		for _, slot := range s.log.listPending(func(pending *pendingRecord) bool { return !pending.isDetermined && s.isStranded(pending) }) {
+		for _, slot := range s.log.listPending(func(pending *pendingRecord) bool {
+			return !pending.isDetermined && !pending.isUndetermined && s.isStranded(pending)
+		}) {
 			keys = append(keys, s.id.Key(slot))
 		}
 	}
 	return keys
 }
 
-// ResolveStranded has a part from ListStranded saved if isDetermined, and otherwise discards it.
+// ResolveStranded has a part from ListStranded saved if isDetermined, and otherwise keeps it unsaved.
 // isDetermined asserts that every origin builds the same part for the saved entry of its index.
 func (m *Machine) ResolveStranded(key media.PartKey, isDetermined bool) {
 	id, slot := SplitKey(key)
@@ -58,7 +60,12 @@ func (m *Machine) ResolveStranded(key media.PartKey, isDetermined bool) {
 	if s == nil || s.log.pending[slot] == nil || !s.isStranded(s.log.pending[slot]) {
 		return
 	}
-	if s.log.pending[slot].isDetermined = isDetermined; !isDetermined {
-		delete(s.log.pending, slot)
-	}
+	maySave := isDetermined && !s.isDiskEmpty
+	s.log.pending[slot].isDetermined, s.log.pending[slot].isUndetermined = maySave, !maySave
+}
+
+// HasUnsavedPart reports whether the store has a stranded part in a slot that is SlotLost. The part
+// has frames of the host, but need not be the content that the slot may have had.
+func (m *Machine) HasUnsavedPart(id StreamID, slot Slot) bool {
+	return m.GetSlotState(id, slot) == SlotLost && m.streams[id].log.pending[slot] != nil
 }

@@ -46,7 +46,7 @@ func TestBacklogSurvivesTwoConcurrentRestarts(t *testing.T) {
 	}
 }
 
-func TestSealedStreamDiscardsAPartThatMayHaveHadOtherContent(t *testing.T) {
+func TestSealedStreamSavesNoPartThatMayHaveHadOtherContent(t *testing.T) {
 	s := startQuietStream(t)
 	slot := s.appendBacklog(media.TrackVideo0)
 	s.findNode("a").crash(time.Second)
@@ -57,14 +57,27 @@ func TestSealedStreamDiscardsAPartThatMayHaveHadOtherContent(t *testing.T) {
 }
 
 func TestLatePartSurvivesTwoConcurrentRestarts(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-9", func(t *testing.T) {
-		s := startQuietStream(t)
-		slot := s.appendBacklog(media.TrackVideo0)
-		s.findNode("a").crash(time.Second)
-		s.findNode("b").crash(time.Second)
-		s.advance(20 * time.Second)
-		require.True(t, s.findNode("a").isServing(slot))
-	})
+	for name, restarted := range map[string][]string{"origin and follower": {"a", "b"}, "followers": {"b", "c"}, "all": {"a", "b", "c"}} {
+		t.Run(name, func(t *testing.T) {
+			s := startReplaceableStream(t)
+			slot := s.appendBacklog(media.TrackVideo0)
+			expected := s.findNode("a").read(slot).Payload
+			requireCopies := func() {
+				s.advance(20 * time.Second)
+				for _, name := range s.config.Replicas {
+					require.True(t, s.findNode(name).machine.HasUnsavedPart(simulatedStream, slot), name)
+					require.Equal(t, expected, s.findNode(name).read(slot).Payload, name)
+					require.Zero(t, s.getStatus(name).PendingCount, name)
+				}
+			}
+			for _, name := range restarted {
+				s.findNode(name).crash(time.Second)
+			}
+			requireCopies()
+			s.findNode("a").destroy()
+			requireCopies()
+		})
+	}
 }
 
 // The host breaks the publish protocol here: appendPart sends other bytes for the same slot to each origin.

@@ -28,6 +28,7 @@ type stream struct {
 	unansweredCatchUps []peerRequest
 	// ambiguous reports that the stream is sealed.
 	ambiguous bool
+	sealedAt  time.Duration
 	// isDiskEmpty reports that the replica started without data of the stream, and isDiskOutdated that
 	// its data was from before a replacement. A catch-up clears both, unless the stream is sealed.
 	isDiskEmpty, isDiskOutdated bool
@@ -250,6 +251,7 @@ func (s *stream) write(record Record) bool {
 		pending.isFlushedElsewhere, pending.isDetermined = false, false
 	}
 	now := s.machine.now
+	pending.isUndetermined = false
 	pending.Record, pending.flushed, pending.writtenAt, pending.retryAt = record, false, now, now+liveSaveTimeout
 	clear(pending.urgentPeers[:])
 	return true

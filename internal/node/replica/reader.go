@@ -42,6 +42,9 @@ var (
 	ErrRemoved = fmt.Errorf("%w: its index has expired or was deleted", ErrAbsent)
 	// ErrLost is the ErrAbsent of a slot that may have been saved, and of which no node has a copy.
 	ErrLost = fmt.Errorf("%w any more, or never was: the replicas have lost its history", ErrAbsent)
+	// ErrUnsaved is the ErrLost of a slot in which a seal has left a late part unsaved. Its
+	// frames are the host's, but another origin may have saved a different selection of them in the slot.
+	ErrUnsaved = fmt.Errorf("%w, and have only a tentative part", ErrLost)
 	// ErrUnknown reports a slot whose state the reachable replicas cannot determine.
 	ErrUnknown = errors.New("too few replicas can answer")
 )
@@ -90,6 +93,7 @@ func (r *Reader) findReplicaSet(ctx context.Context, key media.PartKey) (*cluste
 
 // ReadPart returns the payload of a saved slot, ErrAbsent or ErrUnknown. For
 // TrackAudio, it returns the audio of the index record if that has any.
+// With ErrUnsaved, it also returns the payload, which must not be served under key.
 func (r *Reader) ReadPart(ctx context.Context, key media.PartKey) ([]byte, error) {
 	if key.Track == media.TrackAudio {
 		payload, err := r.ReadPart(ctx, media.PartKey{Channel: key.Channel, Index: key.Index})
@@ -103,17 +107,17 @@ func (r *Reader) ReadPart(ctx context.Context, key media.PartKey) ([]byte, error
 		}
 	}
 	payloads, err := r.readSlots(ctx, key, 1)
-	if err != nil {
+	if len(payloads) == 0 {
 		return nil, err
 	}
-	return payloads[0], nil
+	return payloads[0], err
 }
 
 // readSlots returns the payloads of 1 to count consecutive slots from key on.
 func (r *Reader) readSlots(ctx context.Context, key media.PartKey, count uint64) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	request := binary.AppendUvarint(key.AppendTo(nil), count)
+	request := append(binary.AppendUvarint(key.AppendTo(nil), count), extendedReadMarker)
 	for {
 		var payloads [][]byte
 		set, err := r.findReplicaSet(ctx, key)
@@ -123,7 +127,7 @@ func (r *Reader) readSlots(ctx context.Context, key media.PartKey, count uint64)
 		if err == nil {
 			return payloads, nil
 		} else if errors.Is(err, ErrAbsent) || ctx.Err() != nil {
-			return nil, fmt.Errorf("read %s: %w", key, err)
+			return payloads, fmt.Errorf("read %s: %w", key, err)
 		}
 		select {
 		case <-time.After(readRetryInterval):
@@ -182,6 +186,8 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 	hedge := time.After(hedgeDelay)
 	absentCounts, lostCounts, isLost := map[uint64]int{}, map[uint64]int{}, false
 	expiredCounts, isRemoved := map[uint64]int{}, false
+	var unsaved [][]byte
+	isUnproven := false
 	for answeredCount := 0; answeredCount < len(holders); askUpTo(len(holders)) {
 		select {
 		case <-hedge:
@@ -190,19 +196,24 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 			}
 		case answer := <-answers:
 			answeredCount++
-			if len(answer.payloads) > 0 {
+			if answer.state == slotUnsaved {
+				unsaved, answer.state = answer.payloads, replication.SlotLost
+			} else if len(answer.payloads) > 0 {
 				return answer.payloads, nil
 			}
 			switch answer.state {
-			case replication.SlotAbsent:
+			case replication.SlotAbsent, slotUnproven:
 				absentCounts[answer.version]++
+				isUnproven = isUnproven || answer.state == slotUnproven
 			case slotExpired:
 				expiredCounts[answer.version]++
 			case replication.SlotLost:
 				lostCounts[answer.version]++
 				isLost = isLost || lostCounts[answer.version] == 2
 			}
-			if absentCounts[answer.version] == 2 {
+			if absentCounts[answer.version] == 2 && isUnproven {
+				return nil, ErrLost
+			} else if absentCounts[answer.version] == 2 {
 				return nil, ErrAbsent
 			} else if expiredCounts[answer.version] == 2 {
 				return nil, ErrRemoved
@@ -216,7 +227,9 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 		return nil, ErrRemoved
 	}
 	// A replica that has lost the slot does not know whether another has got it back since.
-	if isLost {
+	if isLost && unsaved != nil {
+		return unsaved, ErrUnsaved
+	} else if isLost {
 		return nil, ErrLost
 	}
 	return nil, ErrUnknown

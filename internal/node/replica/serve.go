@@ -14,12 +14,18 @@ const (
 	// readMethod takes a PartKey and a count. It returns the slot's SlotState, the
 	// replica set's version and the payloads of up to count consecutive saved slots.
 	readMethod = "replica.read.v1"
+	// extendedReadMarker follows the count in a request whose sender knows slotUnproven and slotUnsaved.
+	extendedReadMarker = 1
 	// rangeMethod takes a rangeRequest and returns an indexRange.
 	rangeMethod = "replica.range.v1"
 	// pageSize is the largest count of readMethod.
 	pageSize = 256
 	// slotExpired replaces SlotAbsent in a response for a slot before the replica's oldest one.
 	slotExpired replication.SlotState = 128
+	// slotUnproven replaces SlotAbsent in a sealed stream, where two old disks may have forgotten the slot.
+	slotUnproven replication.SlotState = 129
+	// slotUnsaved replaces SlotLost if the payload of a part that is not saved follows.
+	slotUnsaved replication.SlotState = 130
 	// expiryStepsPerRetention is at most the number of steps in which the store's cutoff passes one retention.
 	expiryStepsPerRetention = 128
 )
@@ -71,16 +77,12 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
-	stream, slot := replication.SplitKey(key)
-	s.lock()
-	state, version := s.machine.GetSlotState(stream, slot), s.machine.GetStatus(stream).Version
-	if state == replication.SlotAbsent {
-		if first, _ := s.machine.FindRange(stream, 0); key.Index < first {
-			state = slotExpired
-		}
-	}
-	s.unlock()
+	state, version := s.describeSlot(key, reader.Len() > 0)
 	response := binary.AppendUvarint([]byte{byte(state)}, version)
+	if state == slotUnsaved {
+		record, err := s.readStore(key)
+		return wire.AppendBytes(response, record.Payload), err
+	}
 	for end := key.Index + count; state == replication.SlotSaved && key.Index < end; key.Index++ {
 		payload := s.readSaved(key).Payload
 		if payload == nil || s.isWithheld(key) {
@@ -89,6 +91,26 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 		response = wire.AppendBytes(response, payload)
 	}
 	return response, nil
+}
+
+// describeSlot returns the state and the version for a response of readMethod.
+func (s *Service) describeSlot(key media.PartKey, isExtended bool) (replication.SlotState, uint64) {
+	stream, slot := replication.SplitKey(key)
+	s.lock()
+	defer s.unlock()
+	state, status := s.machine.GetSlotState(stream, slot), s.machine.GetStatus(stream)
+	switch {
+	case isExtended && s.machine.HasUnsavedPart(stream, slot):
+		state = slotUnsaved
+	case state != replication.SlotAbsent:
+	case isExtended && status.Ambiguous && key.Index >= status.FirstIndex && status.SealAge < s.env.Config.Retention:
+		state = slotUnproven
+	default:
+		if first, _ := s.machine.FindRange(stream, 0); key.Index < first {
+			state = slotExpired
+		}
+	}
+	return state, status.Version
 }
 
 func (s *Service) getSlotState(key media.PartKey) replication.SlotState {

@@ -11,7 +11,7 @@ import (
 const strandedInterval = 500 * time.Millisecond
 
 // resolveStranded saves the backlog of sealed streams as far as its entries name the host's frames.
-// Every origin builds the same part from those, whereas each chooses the frames of a late part.
+// Every origin builds the same part from those, whereas each chooses the frames of a late part, which only recordings get.
 func (s *Service) resolveStranded() {
 	s.lock()
 	keys := s.machine.ListStranded()
