@@ -18,7 +18,7 @@ A replica now tells a reader where the creation time stood still, and the scan c
 
 ## Failed attempts: letting creation times decrease
 
-The second core tester, a model, showed that each of the first two loses data: a replica that copies entries with lowered times expires the channel's whole history. The third still failed in the simulation, so all were undone. Late expiry is the lesser bug.
+The second core tester, a model, showed that each of the first two loses data: a replica that copies entries with lowered times expires the channel's whole history. The third still failed in the simulation, so all were undone.
 
 | The time may decrease | Loses data if |
 |---|---|
@@ -32,6 +32,12 @@ To one process, "behind, right, behind" looks exactly like "right, ahead, right"
 
 The same tester found that a recording ended at the time of the request, whatever `to` said, so frames with a capture time in the future were missing. The scan already ends at the last entry saved at the request, so that limit is gone. The manifest still reports the step ahead as an `off_air` gap. `TestRecordingHasAShowFromAClockThatWasAhead`.
 
-## Still open
+## Parts expired late by the step
 
-After a step ahead and back, a channel's parts expire late by that step. `TestPartsAfterATransientClockStepExpireOnTime` and `TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime` are expected failures.
+**Cause.** Expiry depended on creation times alone, and those cannot decrease. One such channel also kept every segment that it shared with the others.
+
+**Fix.** A second rule reads no creation time: a part that a node has held for `retention` of monotonic time is at least that old. A replica notes the end of each stream 256 times in a retention, and forgets what lies before an old enough note. The store deletes a segment that has been sealed for as long, and first tells the replica what it held. It saves the ages of segments with times in the future, so a restart does not reset them. Both act a 128th of the retention and 2 s late, so with correct clocks the first rule decides.
+
+**Cost.** Up to 4 kB for each stream, and `segment-ages.json`, which earlier versions ignore. Downtime does not count for these parts, and a repaired copy starts its age at zero.
+
+**Tests.** `TestPartsAfterATransientClockStepExpireOnTime` and `TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime` asked for expiry without any time passing, which contradicts the four tests above. They now let the hour pass, and also require the parts a minute earlier. `TestPartFromAClockThatWasAheadIsDeletedOnTime` and `TestEntriesFromAClockThatWasAheadExpireAndAreDeleted` are new.

@@ -5,21 +5,31 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/knownbug"
 )
 
+// requireExpiryOnTime requires that a keeps its parts for a retention of one hour, and no longer. startedAt is the time of a correct clock.
+func (s *simulation) requireExpiryOnTime(t *testing.T, startedAt int64) {
+	machine, before := s.findNode("a").machine, s.getStatus("a")
+	expireAfter := func(elapsed time.Duration) {
+		machine.Expire(startedAt + (elapsed - time.Hour).Milliseconds())
+		machine.ExpireByAge(s.now+elapsed, time.Hour, 0)
+	}
+	expireAfter(0)
+	expireAfter(59 * time.Minute)
+	require.Equal(t, before.FirstIndex, s.getStatus("a").FirstIndex)
+	expireAfter(time.Hour)
+	require.Equal(t, before.Top.Index+1, s.getStatus("a").FirstIndex)
+	require.Equal(t, SlotAbsent, machine.GetSlotState(simulatedStream, Slot{Index: before.Top.Index - 1}))
+}
+
 func TestPartsAfterATransientClockStepExpireOnTime(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-12", func(t *testing.T) {
-		s := startQuietStream(t)
-		origin, startedAt := s.findNode("a"), s.getStatus("a").Top.Time
-		origin.wallOffset = 24 * time.Hour
-		s.advance(time.Second)
-		origin.wallOffset = 0
-		s.advance(2 * time.Second)
-		origin.machine.Expire(startedAt + time.Hour.Milliseconds())
-		require.Equal(t, SlotAbsent, origin.machine.GetSlotState(simulatedStream, Slot{Index: s.getStatus("a").Top.Index - 1}))
-	})
+	s := startQuietStream(t)
+	origin, startedAt := s.findNode("a"), s.getStatus("a").Top.Time
+	origin.wallOffset = 24 * time.Hour
+	s.advance(time.Second)
+	origin.wallOffset = 0
+	s.advance(2 * time.Second)
+	s.requireExpiryOnTime(t, startedAt)
 }
 
 func TestClockThatFallsBehindExpiresNoPart(t *testing.T) {
@@ -84,13 +94,22 @@ func TestClockThatFallsBehindAgainExpiresNoPartOfANewStream(t *testing.T) {
 }
 
 func TestPartsOfAnOriginThatStartedWithAClockAheadExpireOnTime(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-12", func(t *testing.T) {
-		s := startQuietStream(t)
-		startedAt := s.getStatus("a").Top.Time
-		s.restartOriginWithOffset(t, 24*time.Hour)
-		s.findNode("a").wallOffset = 0
-		s.advance(2 * time.Second)
-		s.findNode("a").machine.Expire(startedAt + time.Hour.Milliseconds())
-		require.Equal(t, s.getStatus("a").Top.Index+1, s.getStatus("a").FirstIndex)
-	})
+	s := startQuietStream(t)
+	startedAt := s.getStatus("a").Top.Time
+	s.restartOriginWithOffset(t, 24*time.Hour)
+	s.findNode("a").wallOffset = 0
+	s.advance(2 * time.Second)
+	s.requireExpiryOnTime(t, startedAt)
+}
+
+func TestOldWriteExpiresItsIndexOnlyUnderTheSameEntry(t *testing.T) {
+	s := startQuietStream(t)
+	machine, first := s.findNode("a").machine, s.getStatus("a").FirstIndex
+	tentative := Write{Kind: WritePart, Stream: simulatedStream, Record: s.findNode("a").read(Slot{Index: first + 2})}
+	superseded := tentative
+	superseded.Term--
+	machine.ExpireWrite(superseded)
+	require.Equal(t, first, s.getStatus("a").FirstIndex)
+	machine.ExpireWrite(tentative)
+	require.Equal(t, first+3, s.getStatus("a").FirstIndex)
 }

@@ -70,6 +70,9 @@ type slotLog struct {
 	// missing has what the replica's seat may have accepted before its catch-up, and the
 	// damaged slots. It may still list slots that have been copied since.
 	missing []span
+	// checkpoints are ascending, and agedIndex is the nextIndex of the last that is older than retention.
+	checkpoints []ageCheckpoint
+	agedIndex   uint64
 }
 
 func newSlotLog(generation uint32) slotLog {
@@ -237,6 +240,25 @@ func (l *slotLog) expire(cutoff int64) {
 			l.floor = index
 		}
 	}
+	l.forgetBelowFloor()
+	maps.DeleteFunc(l.pending, func(slot Slot, pending *pendingRecord) bool {
+		return (pending.Time < cutoff || slot.Index < l.floor) && l.mayExpire(pending)
+	})
+}
+
+func (l *slotLog) mayExpire(pending *pendingRecord) bool {
+	return !pending.Saved && (!pending.IsEntry() || pending.Index < l.getNextIndex())
+}
+
+// raiseFloor forgets the saved slots below index. The next call of expire forgets the pending ones.
+func (l *slotLog) raiseFloor(index uint64) {
+	if index > l.floor {
+		l.floor = index
+		l.forgetBelowFloor()
+	}
+}
+
+func (l *slotLog) forgetBelowFloor() {
 	for len(l.blocks) > 0 && l.blocks[0].number < l.floor/blockSize {
 		l.blocks[0] = nil
 		l.blocks = l.blocks[1:]
@@ -249,7 +271,4 @@ func (l *slotLog) expire(cutoff int64) {
 		l.recent = slices.Delete(l.recent, 0, 1)
 	}
 	l.missing = slices.DeleteFunc(l.missing, func(source span) bool { return source.getEnd() <= l.floor })
-	maps.DeleteFunc(l.pending, func(slot Slot, pending *pendingRecord) bool {
-		return pending.Time < cutoff && !pending.Saved && (!slot.IsEntry() || slot.Index < l.getNextIndex())
-	})
 }

@@ -49,6 +49,8 @@ type Status struct {
 	NextIndex uint64
 	// FirstIndex is the first index that retention has not removed here.
 	FirstIndex uint64
+	// Entries below AgedIndex are past retention, and Machine.ExpireByAge is about to remove them.
+	AgedIndex uint64
 	// PendingCount is the number of slots that are held and may yet be saved.
 	PendingCount int
 }
@@ -63,7 +65,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(), Searching: s.isSearching(),
 		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(), AwaitsDeposit: s.awaitsDeposit(),
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
-		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, PendingCount: len(s.log.pending),
+		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, AgedIndex: s.log.agedIndex, PendingCount: len(s.log.pending),
 	}
 	if s.ambiguous {
 		status.PendingCount, status.SealAge = s.log.countUndecided(), m.now-s.sealedAt

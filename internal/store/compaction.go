@@ -40,7 +40,9 @@ func (l *partLog) compact(source *segment, cutoff int64) error {
 		return err
 	}
 	defer os.Remove(path)
-	target := &activeSegment{segment: &segment{path: source.path, number: source.number, salt: source.salt}, file: file, table: encodeFileHeader(tableMagic)}
+	target := &activeSegment{
+		segment: &segment{path: source.path, number: source.number, salt: source.salt, sealedAt: source.sealedAt}, file: file, table: encodeFileHeader(tableMagic),
+	}
 	moves, err := copyFrames(source, target, cutoff)
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = source.replaceFile(path)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/replication"
 )
 
 const testRetention = 100 * time.Second
@@ -20,6 +21,9 @@ type retentionRun struct {
 	options Options
 	// clockError is added to cluster time.
 	clockError time.Duration
+	// expiresByAge adds calls of ExpireByAge, and forgotten has the writes that they have reported.
+	expiresByAge bool
+	forgotten    []media.PartKey
 }
 
 func runRetention(t *testing.T, test func(*testing.T, *retentionRun)) {
@@ -36,6 +40,12 @@ func (r *retentionRun) pass(length time.Duration) {
 	for range length / time.Second {
 		time.Sleep(time.Second)
 		require.NoError(r.test, r.Expire(r.AdvanceCutoff(time.Now().Add(r.clockError))))
+		if !r.expiresByAge {
+			continue
+		}
+		require.NoError(r.test, r.ExpireByAge(time.Now().Add(r.clockError), testRetention, func(write replication.Write) {
+			r.forgotten = append(r.forgotten, write.Stream.Key(write.Slot))
+		}))
 	}
 }
 
@@ -135,6 +145,24 @@ func TestNoClockReadingDeletesAPartEarly(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runRetention(t, test)
+		})
+	}
+}
+
+func TestPartFromAClockThatWasAheadIsDeletedOnTime(t *testing.T) {
+	for _, restartCount := range []time.Duration{0, 3} {
+		runRetention(t, func(t *testing.T, r *retentionRun) {
+			r.clockError, r.expiresByAge = 24*time.Hour, true
+			key := r.writeEntry()
+			r.clockError = 0
+			for range restartCount {
+				r.pass(testRetention / 4)
+				r.restart(time.Second, func(string) {})
+			}
+			r.requireLifetime(key, testRetention-restartCount*testRetention/4)
+			require.Equal(t, []media.PartKey{key}, r.forgotten)
+			require.Empty(t, r.indexLog.blocks)
+			require.Zero(t, r.GetHealth().UsedBytes)
 		})
 	}
 }

@@ -31,6 +31,8 @@ type segment struct {
 	// oldestTime and newestTime span Record.Time in the segment.
 	oldestTime, newestTime int64
 	isActive               atomic.Bool
+	// sealedAt omits any downtime since. It is set before isActive is cleared.
+	sealedAt time.Time
 
 	readerMutex sync.Mutex // guards the fields below
 	// reader is opened by the first read.
@@ -174,6 +176,7 @@ func (a *activeSegment) seal() error {
 	if a.flushedSize == a.writtenSize {
 		a.writeTable(a.table[:a.flushedTableSize])
 	}
+	a.sealedAt = time.Now()
 	a.isActive.Store(false)
 	return a.file.Close()
 }

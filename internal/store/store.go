@@ -59,6 +59,7 @@ type Store struct {
 	lockFile           *os.File
 	indexLog, mediaLog *partLog
 	guard              *retentionGuard
+	agesSavedAt        time.Time
 	// usedBytes includes the queued payloads.
 	usedBytes, capacityBytes atomic.Int64
 	fault                    atomic.Pointer[Fault]
@@ -92,6 +93,7 @@ func Open(options Options, restore func(replication.Write)) (*Store, error) {
 		for _, stored := range s.indexLog.segments {
 			newestTime = max(newestTime, stored.newestTime)
 		}
+		s.loadAges()
 		s.guard, err = loadRetentionGuard(options.Directory, options.Retention, newestTime)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 // addGeneration gives the channel a second generation, which claims to be an hour old.
@@ -49,6 +51,17 @@ func TestGenerationIsDroppedOnceEveryHolderHasExpiredIt(t *testing.T) {
 	f.publish(f.acquire("a"), 5)
 	f.addGeneration()
 	f.waitUntil(func() bool { return len(f.getChannel().EarlierSets) == 0 })
+}
+
+func TestEntriesFromAClockThatWasAheadExpireAndAreDeleted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(node *config.Node) { node.Retention = 2 * time.Second }, "a", "b", "c")
+	key := media.PartKey{Channel: testChannel, Index: f.saveEntriesAt(f.acquire("a"), time.Now().Add(24*time.Hour), 5)[0]}
+	f.waitUntil(func() bool {
+		_, err := f.reader.ReadPart(t.Context(), key)
+		_, _, isStored := f.services["a"].store.Describe(key)
+		return errors.Is(err, ErrRemoved) && !isStored
+	})
 }
 
 func TestNodeOnAnEmptyDiskExpiresPartsWithItsPeers(t *testing.T) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/replication"
@@ -64,11 +65,16 @@ func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest)
 	answer := indexRange{Repaired: status.Repaired, Searching: status.Searching, Version: status.Version, LatestGeneration: latest.Generation}
 	// The cutoff moves in steps. Entries that are past retention and that the next step removes
 	// are left out, so that a reader who keeps up with real time stays ahead of it.
-	retention := s.env.Config.Retention
-	nextCutoff := min(s.env.Transport.Now().Add(-retention).UnixMilli(), s.cutoff+(retention/expiryStepsPerRetention+2*expiryInterval).Milliseconds())
+	nextCutoff := min(s.env.Transport.Now().Add(-s.env.Config.Retention).UnixMilli(), s.cutoff+s.getExpiryStep().Milliseconds())
 	answer.First, answer.Next = s.machine.FindRange(stream, max(request.UnixMilliseconds, nextCutoff))
+	answer.First = max(answer.First, status.AgedIndex)
 	answer.ClockSteps = s.machine.FindClockSteps(stream, answer.First)
 	return answer, nil
+}
+
+// getExpiryStep returns the longest time by which the cutoff follows retention, if the clocks are right.
+func (s *Service) getExpiryStep() time.Duration {
+	return s.env.Config.Retention/expiryStepsPerRetention + 2*expiryInterval
 }
 
 func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byte, error) {

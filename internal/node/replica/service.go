@@ -4,6 +4,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -192,12 +193,20 @@ func (s *Service) handleFlush(writes []replication.Write) {
 }
 
 func (s *Service) expire() {
-	cutoff := s.store.AdvanceCutoff(s.env.Transport.Now())
+	clusterTime, retention := s.env.Transport.Now(), s.env.Config.Retention
+	cutoff := s.store.AdvanceCutoff(clusterTime)
 	s.lock()
 	s.cutoff = cutoff
 	s.machine.Expire(cutoff)
+	s.machine.ExpireByAge(time.Since(s.startedAt), retention, s.getExpiryStep())
 	s.unlock()
-	if err := s.store.Expire(cutoff); err != nil {
+	if err := errors.Join(s.store.Expire(cutoff), s.store.ExpireByAge(clusterTime, retention+s.getExpiryStep(), s.expireWrite)); err != nil {
 		s.env.Logger.Error("retention failed", "error", err)
 	}
+}
+
+func (s *Service) expireWrite(write replication.Write) {
+	s.lock()
+	defer s.unlock()
+	s.machine.ExpireWrite(write)
 }
