@@ -28,7 +28,7 @@ type tailRecord struct {
 }
 
 // Tail returns consecutive saved records that end with the last one, oldest
-// first: up to 5 minutes whose video a host may yet resend, and the 30 s
+// first: up to 5 minutes whose media a host may yet resend, and the 30 s
 // before. After retention only the last is left. It is empty in a new generation.
 func (o *Origin) Tail() []*media.IndexRecord {
 	status := o.service.getStatus(o.stream)
@@ -41,9 +41,11 @@ func (o *Origin) Tail() []*media.IndexRecord {
 		length += s.machine.MeasureUnsavedTail(o.stream, stage.ListRenditions(&last.Entry))
 	})
 	end := status.Top.Index
-	first := min(end, max(end, status.FirstIndex+uint64(length-1))-uint64(length-1))
+	findFirst := func(length int) uint64 {
+		return min(end, max(end, status.FirstIndex+uint64(length-1))-uint64(length-1))
+	}
 	records, isTruncated := []*media.IndexRecord{last}, false
-	for _, stored := range slices.Backward(o.readRecords(first, end)) {
+	for _, stored := range slices.Backward(o.readTailRecords(findFirst(tailLength+replication.ResendWindow), findFirst(length), end)) {
 		record, err := media.DecodeIndexRecord(stored.payload)
 		if err != nil {
 			isTruncated = stored.payload == nil && !stored.isAbsent
@@ -82,9 +84,33 @@ func (o *Origin) mayHoldOlderFrames(slot replication.Slot) bool {
 	return !track.Present
 }
 
-// readRecords returns the records from index first to before end. It reads the newest pageSize that
-// this replica lacks from the others: it may be under repair, or a link may have dropped them.
-func (o *Origin) readRecords(first, end uint64) []tailRecord {
+// readTailRecords returns the records from index first to before end. It goes back further, as far as
+// lowest, until tailLength records precede the first open slot, which may be of any track.
+func (o *Origin) readTailRecords(lowest, first, end uint64) []tailRecord {
+	deadline := time.Now().Add(olderRecordTimeout)
+	records := o.readRecords(first, end, minTailLength, olderRecordTimeout)
+	for first > lowest {
+		position := slices.IndexFunc(records[:min(len(records), tailLength)], o.hasOpenSlot)
+		if position < 0 {
+			break
+		}
+		first, end = first-min(uint64(tailLength-position), first-lowest), first
+		records = append(o.readRecords(first, end, 0, time.Until(deadline)), records...)
+	}
+	return records
+}
+
+// hasOpenSlot reports whether stored was cut without the media of a track, and that media is not saved yet.
+func (o *Origin) hasOpenSlot(stored tailRecord) bool {
+	record, err := media.DecodeIndexRecord(stored.payload)
+	return err == nil && slices.ContainsFunc(record.Entry.Tracks, func(track media.TrackEntry) bool {
+		return !track.Present && !o.IsSaved(track.Track, record.Entry.Index)
+	})
+}
+
+// readRecords returns the records from index first to before end. It reads the newest pageSize that this replica
+// lacks from the others: it may be under repair, or a link may have dropped them. timeout limits all but the last requiredCount.
+func (o *Origin) readRecords(first, end uint64, requiredCount int, timeout time.Duration) []tailRecord {
 	records := make([]tailRecord, end-first)
 	getKey := func(position int) media.PartKey {
 		return o.stream.Key(replication.Slot{Index: first + uint64(position)})
@@ -92,13 +118,13 @@ func (o *Origin) readRecords(first, end uint64) []tailRecord {
 	for position := range records {
 		records[position].payload = o.service.readSaved(getKey(position)).Payload
 	}
-	olderContext, cancel := context.WithTimeout(context.Background(), olderRecordTimeout)
+	olderContext, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var group sync.WaitGroup
 	for gapEnd, missingCount := len(records), 0; gapEnd > 0 && missingCount < pageSize; {
 		ctx, lowest := olderContext, max(0, gapEnd-pageSize+missingCount)
-		if gapEnd > len(records)-minTailLength {
-			ctx, lowest = context.Background(), max(lowest, len(records)-minTailLength)
+		if gapEnd > len(records)-requiredCount {
+			ctx, lowest = context.Background(), max(lowest, len(records)-requiredCount)
 		}
 		gapStart := gapEnd
 		for gapStart > lowest && records[gapStart-1].payload == nil {

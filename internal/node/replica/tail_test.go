@@ -79,3 +79,23 @@ func TestTruncatedTailIsFollowedByAnOriginWithTheWholeTail(t *testing.T) {
 	require.Len(t, renewed.Tail(), 5+missedEntryCount+replication.LiveWindow)
 	require.False(t, renewed.IsSaved(misplaced.Track, misplaced.Index))
 }
+
+func TestTailOfAnAudioShowIncludesAllItsHoldEntries(t *testing.T) {
+	t.Parallel()
+	const liveCount, holdCount = 200, 400
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	var entries []media.Part
+	for offset := range uint64(liveCount + holdCount) {
+		part := buildEntry(origin, media.FirstIndex(1)+offset)
+		record, err := media.DecodeIndexRecord(part.Payload)
+		require.NoError(t, err)
+		record.Entry.Tracks = []media.TrackEntry{{Track: media.TrackAudio, Timescale: 48000, Present: offset < liveCount}}
+		part.Payload = record.Encode()
+		entries = append(entries, part)
+	}
+	for batch := range slices.Chunk(entries, 25) {
+		f.save(origin, batch...)
+	}
+	require.Equal(t, tailLength+holdCount, len(origin.Tail()))
+}
