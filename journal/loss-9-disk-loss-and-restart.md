@@ -31,7 +31,7 @@ A replica marks such a part once it has searched every node for a saved copy, an
 
 ## A lost part answered 404
 
-Two replicas that have lost a slot now give 503. So do two that started on empty disks in a sealed stream, which cannot know what they held. A discarded tentative slot answers 503 too. A first version forgot the empty disks at the next restart, and answered 404 again. Their promises now record it. `TestPartThatLostEveryCopyIsUnavailable`, `TestTwoEmptyDisksCallNoSlotAbsent`.
+Two replicas that have lost a slot now give 503. So do two that started on empty disks in a sealed stream, which cannot know what they held. A tentative slot that stays unsaved answers 503 too. A first version forgot the empty disks at the next restart, and answered 404 again. Their promises now record it. `TestPartThatLostEveryCopyIsUnavailable`, `TestTwoEmptyDisksCallNoSlotAbsent`.
 
 ## One seat confirmed a part twice
 
@@ -41,8 +41,22 @@ The new simulation found that the marks of a replaced node and of its successor 
 
 The core tester, a model, lost the origin's site while the third replica's disk was full. Parts whose notice was in flight answered 503 and broke recordings, because the second mark never came. Readers now wait for it only until one request for a copy has failed. Hosts still wait. `TestAcknowledgedPartIsServedAfterTheOriginsLossWhileTheThirdDiskIsFull`.
 
+## Two restarts discarded late parts
+
+**Cause.** Each origin chooses the frames of a part that arrives after its entry's cut. Saving such a part in a sealed stream would allow [WRONG-21](wrong-21-stranded-part-second-content.md) with a correct host, so the seal discarded it.
+
+**Fix.** Only the part's URL needs one content. Its frames are the host's in any case. The replicas now keep the part tentative, and repair copies it to all three. A reader gets it with `ErrUnsaved`, and the recording takes its frames. The URL still answers 503, and `recording.json` does not list it among the saved parts.
+
+**Cost.** The part stays in the replicas' memory, without its payload, until it expires. A read request has one more byte, and its response one more state.
+
+**Tests.** `TestLatePartSurvivesTwoConcurrentRestarts` required the part to be saved, which contradicts `TestSealedStreamSavesNoPartThatMayHaveHadOtherContent`. It now requires the bytes on every replica, after three kinds of restart and again after the loss of the origin. `TestLatePartOfASealedGenerationIsReadAsUnsaved` and `TestUnsavedPartIsInTheFileAndNotInTheManifest` are new.
+
 ## Still open
 
-- A lone replica cannot tell whether the origin acknowledged its last parts, and must serve those that it did. So the API can read an unacknowledged entry that is lost if that disk fails while the origin restarts. The entry then answers 503. Closing this needs another round trip before each acknowledgement. `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk`.
-- A seal still discards tentative parts whose frames arrived after the cut, because each origin chooses their frames. Saving them would allow [WRONG-21](wrong-21-stranded-part-second-content.md) with a correct host. `TestLatePartSurvivesTwoConcurrentRestarts` is an expected failure.
-- The list of lost slots is in memory. If old or damaged disks caused the loss, and not two empty ones, they answer 404 after a restart of all three replicas.
+The API can read an unacknowledged entry or late part from a lone replica. If that disk fails while the origin restarts, the URL answers 503. `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk` is an expected failure.
+
+| Attempt | Result |
+|---|---|
+| Withhold every slot without a second mark, and the live window after a restart | Built and undone. The test passed, but acknowledged parts became unreadable, in one case after the loss of a single site. Four tests failed, among them `TestAcknowledgedPartIsServedAfterTheOriginsLossWhileTheThirdDiskIsFull` |
+| Acknowledge the host only once a follower has flushed that it knows of the second mark | Not built. It adds a round trip and a write to every part, and the other follower still cannot tell |
+| Save the origin's tentative entry after the seal | Not built. The disks are the same if the followers saved another entry there and both lost it, so a URL could get a second content |
