@@ -79,12 +79,14 @@ func listSegments(directory, name string) ([]*segment, error) {
 	return segments, nil
 }
 
-// loadTable returns the segment's table. If the table is missing or damaged, it
-// rebuilds it from the segment and returns the number of unreadable bytes there.
+// loadTable returns the segment's table. If the table is missing or damaged, or lists frames
+// beyond the end of the file, it rebuilds it from the segment and returns the number of unreadable bytes there.
 func (s *segment) loadTable() (table []byte, damagedBytes int, err error) {
 	if content, err := os.ReadFile(s.path + tableSuffix); err == nil {
 		if table, err = trimChecksum(content); err == nil {
-			return table, 0, checkFileHeader(table, tableMagic)
+			if err := checkFileHeader(table, tableMagic); err != nil || !s.isTruncated(table) {
+				return table, 0, err
+			}
 		}
 	}
 	content, err := readFromDisk(s.path + segmentSuffix)
@@ -97,6 +99,12 @@ func (s *segment) loadTable() (table []byte, damagedBytes int, err error) {
 	table, damagedBytes = scanSegment(content, s.salt)
 	s.writeTable(table)
 	return table, damagedBytes, nil
+}
+
+func (s *segment) isTruncated(table []byte) bool {
+	var end int64
+	err := visitTable(table, s.number, func(row *frame) { end = int64(row.offset) + int64(row.size) })
+	return err != nil || end > s.size
 }
 
 // writeTable ignores errors and does not flush, since a table only shortens the next start.

@@ -319,3 +319,17 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*channelCount*entryCount*4), "ns/frame")
 }
+
+func TestTableOfATruncatedSegmentIsRebuilt(t *testing.T) {
+	options := buildOptions(t.TempDir())
+	intact, truncated := buildWrite(media.TrackVideo0, 0), buildWrite(media.TrackVideo0, 1)
+	first := startStore(t, options)
+	first.commit(intact, truncated)
+	first.stop()
+	editFile(t, findFile(t, options.Directory, "media-*.log"), func(content []byte) []byte {
+		return content[:bytes.Index(content, truncated.Payload)+truncated.Size-1]
+	})
+	reopened := startStore(t, options)
+	require.Len(t, reopened.restored, 1)
+	reopened.requireReadable(intact)
+}
