@@ -232,14 +232,20 @@ func (l *slotLog) findIndexAt(unixMilliseconds int64) uint64 {
 	return l.getNextIndex()
 }
 
+// findOlderEnd returns the index after the last saved slot from floor on that was created before unixMilliseconds, or 0.
+func (l *slotLog) findOlderEnd(unixMilliseconds int64) uint64 {
+	for index := l.findIndexAt(unixMilliseconds); len(l.blocks) > 0 && index > max(l.floor, l.blocks[0].number*blockSize); index-- {
+		if l.getBlock(index - 1).times[(index-1)%blockSize] != 0 {
+			return index
+		}
+	}
+	return 0
+}
+
 // expire forgets the slots that were created before cutoff.
 func (l *slotLog) expire(cutoff int64) {
 	// The floor stops at the last expired slot, since repair may yet fill the gap after it.
-	for index := l.findIndexAt(cutoff); len(l.blocks) > 0 && index > max(l.floor, l.blocks[0].number*blockSize); index-- {
-		if l.getBlock(index - 1).times[(index-1)%blockSize] != 0 {
-			l.floor = index
-		}
-	}
+	l.floor = max(l.floor, l.findOlderEnd(cutoff))
 	l.forgetBelowFloor()
 	maps.DeleteFunc(l.pending, func(slot Slot, pending *pendingRecord) bool {
 		return (pending.Time < cutoff || slot.Index < l.floor) && l.mayExpire(pending)

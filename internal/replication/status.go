@@ -121,6 +121,21 @@ func (m *Machine) FindRange(id StreamID, unixMilliseconds int64) (first, next ui
 	return 0, 0
 }
 
+// FindUncopiedRange supplements FindRange on a replica that is not repaired. firstMissing is the first entry that its seat may have
+// accepted and that it lacks, or 0. Every entry below olderEnd was created before unixMilliseconds.
+func (m *Machine) FindUncopiedRange(id StreamID, unixMilliseconds int64) (firstMissing, olderEnd uint64) {
+	s := m.streams[id]
+	if s == nil {
+		return 0, 0
+	}
+	for _, source := range s.log.missing {
+		if source.first.IsEntry() && (firstMissing == 0 || source.first.Index < firstMissing) {
+			firstMissing = source.first.Index
+		}
+	}
+	return firstMissing, s.log.findOlderEnd(unixMilliseconds)
+}
+
 // MeasureUnsavedTail returns the number of saved entries, at most ResendWindow, from the
 // first one for which this replica lacks one of tracks.
 func (m *Machine) MeasureUnsavedTail(id StreamID, tracks media.TrackSet) int {

@@ -136,12 +136,16 @@ func (r *Reader) readSlots(ctx context.Context, key media.PartKey, count uint64)
 	}
 }
 
+func (r *Reader) isSilent(name string) bool {
+	return name != r.env.Self.Name && r.env.Transport.Peer(name).Silent
+}
+
 // listHolders returns the nodes that may hold parts of set, nearest first and silent ones last.
 func (r *Reader) listHolders(set *cluster.ReplicaSet) []string {
 	members := r.env.Directory.Members()
 	getCost := func(name string) time.Duration {
 		node, found := members.FindNode(name)
-		if !found || name != r.env.Self.Name && r.env.Transport.Peer(name).Silent {
+		if !found || r.isSilent(name) {
 			return math.MaxInt64
 		}
 		return members.RoundTrip(r.env.Self.Region, node.Region)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -94,40 +95,88 @@ func (r *Reader) findFirstRetained(ctx context.Context, removed media.PartKey, e
 	return removed.Index + 1 + uint64(sort.Search(int(end-removed.Index-1), isRetained))
 }
 
-// findRange returns the union of the replicas' ranges. It covers every saved entry
-// if two repaired replicas of one version have answered, or all replicas have.
+// findRange returns a range with every saved entry from the time from on. It needs
+// the answers of two replicas of one version that know their history, or of all replicas.
 func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) (indexRange, error) {
-	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
-	defer cancel()
-	request := rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()}
 	holders := r.listHolders(set)
-	answers := make(chan *indexRange, len(holders))
-	for _, name := range holders {
-		go func() {
-			answer, _ := transport.Call[rangeRequest, *indexRange](ctx, r.env.Transport, name, rangeMethod, request)
-			answers <- answer
-		}()
-	}
-	union, repairedCounts := indexRange{First: math.MaxUint64}, map[uint64]int{}
-	hasQuorum, hasEveryAnswer := false, true
-	for range holders {
-		answer := <-answers
+	answers := r.fetchRanges(ctx, holders, rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()})
+	union, hasEveryAnswer := indexRange{First: math.MaxUint64}, len(answers) == len(holders)
+	for _, answer := range answers {
 		// A later version shows that holders is outdated, and an earlier one that the replica does not know its seat yet.
-		if hasEveryAnswer = hasEveryAnswer && answer != nil && answer.Version == getConfig(set).Version && !answer.Searching; answer == nil {
-			continue
-		}
+		hasEveryAnswer = hasEveryAnswer && answer.Version == getConfig(set).Version && !answer.Searching
 		if answer.First < answer.Next {
 			union.First, union.Next = min(union.First, answer.First), max(union.Next, answer.Next)
 		}
-		if answer.Repaired {
-			repairedCounts[answer.Version]++
-		}
 		union.ClockSteps = append(union.ClockSteps, answer.ClockSteps...)
 		union.LatestGeneration = max(union.LatestGeneration, answer.LatestGeneration)
-		hasQuorum = hasQuorum || repairedCounts[answer.Version] >= 2
 	}
-	if !hasQuorum && !hasEveryAnswer || union.LatestGeneration > channel.Generation {
+	isUnionComplete := hasEveryAnswer || hasQuorum(answers, func(answer *indexRange) bool { return answer.Repaired })
+	if !isUnionComplete && !hasQuorum(answers, (*indexRange).knowsHistory) || union.LatestGeneration > channel.Generation {
 		return union, fmt.Errorf("find the entries of channel %s in generation %d: %w", channel.ID, set.Generation, ErrUnknown)
+	} else if !isUnionComplete {
+		union.First = min(union.First, findFirstUncopied(answers))
 	}
 	return union, nil
+}
+
+func (r *indexRange) knowsHistory() bool { return r.Repaired || r.CaughtUp }
+
+// hasQuorum reports whether two answers of one version match.
+func hasQuorum(answers []*indexRange, matches func(*indexRange) bool) bool {
+	counts := map[uint64]int{}
+	for _, answer := range answers {
+		if matches(answer) {
+			counts[answer.Version]++
+		}
+		if counts[answer.Version] == 2 {
+			return true
+		}
+	}
+	return false
+}
+
+// findFirstUncopied returns the first entry that an unrepaired replica lacks and that may be in the requested range, or math.MaxUint64.
+func findFirstUncopied(answers []*indexRange) uint64 {
+	first := uint64(math.MaxUint64)
+	for _, unrepaired := range answers {
+		if unrepaired.Repaired || !unrepaired.CaughtUp || unrepaired.FirstMissing == 0 {
+			continue
+		}
+		index := unrepaired.FirstMissing
+		for _, answer := range answers {
+			if index = max(index, answer.OlderEnd); answer.Retention >= unrepaired.Retention {
+				index = max(index, answer.ExpiredEnd)
+			}
+		}
+		first = min(first, index)
+	}
+	return first
+}
+
+// fetchRanges returns the answers of holders. Once it has a quorum, it waits for no silent node.
+func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rangeRequest) (answers []*indexRange) {
+	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
+	defer cancel()
+	type result struct {
+		name   string
+		answer *indexRange
+	}
+	results, awaited := make(chan result, len(holders)), slices.Clone(holders)
+	for _, name := range holders {
+		go func() {
+			answer, _ := transport.Call[rangeRequest, *indexRange](ctx, r.env.Transport, name, rangeMethod, request)
+			results <- result{name, answer}
+		}()
+	}
+	isAwaited := func(name string) bool { return !r.isSilent(name) || !hasQuorum(answers, (*indexRange).knowsHistory) }
+	for slices.ContainsFunc(awaited, isAwaited) {
+		select {
+		case <-time.After(readRetryInterval):
+		case received := <-results:
+			if awaited = slices.DeleteFunc(awaited, func(name string) bool { return name == received.name }); received.answer != nil {
+				answers = append(answers, received.answer)
+			}
+		}
+	}
+	return answers
 }

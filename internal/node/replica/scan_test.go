@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,4 +69,34 @@ func TestExpiredAndDeletedSlotsReadAsRemoved(t *testing.T) {
 	_, err := f.UpdateChannel(t.Context(), testChannel, func(channel *cluster.Channel) error { channel.Deleted = true; return nil })
 	require.NoError(t, err)
 	require.ErrorIs(t, read(media.TrackIndex, retained[0]), ErrRemoved)
+}
+
+func TestScanSucceedsAfterASiteLossWhileAReplicaCopiesItsHistory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c", "d")
+	origin, now := f.acquire("a"), time.Now()
+	const missedCount = 20
+	// Only a and c get the first entries, so only the list from d's catch-up shows that they exist once both have stopped.
+	for _, name := range []string{"b", "d"} {
+		f.dropMessages(name, func(_ string, message *replication.Message) bool {
+			return len(message.Records) == 1 && message.Records[0].Index < media.FirstIndex(1)+missedCount
+		})
+	}
+	indexes := f.saveEntriesAt(origin, now, missedCount)
+	later := f.saveEntriesAt(origin, now.Add(time.Minute), replication.LiveWindow)
+	latest := f.saveEntriesAt(origin, now.Add(2*time.Minute), 5)
+	f.waitUntil(func() bool { return f.services["b"].getStatus(origin.stream).NextIndex == origin.NextIndex() })
+	f.drain("c")
+	f.waitUntil(func() bool {
+		return f.services["d"].getStatus(origin.stream).CaughtUp && f.services["b"].getStatus(origin.stream).Version == 1
+	})
+	f.cluster.Stop("a")
+	require.Equal(t, slices.Concat(indexes, later, latest), f.scanIndexes(time.Time{}, time.Time{}))
+
+	f.cluster.Stop("c")
+	channel := f.getChannel()
+	span, err := f.reader.findRange(t.Context(), channel, &channel.ReplicaSet, time.Time{})
+	require.NoError(t, err)
+	require.Equal(t, indexes[0], span.First, "a scan must not omit the entries that it cannot read")
+	require.Equal(t, latest, f.scanIndexes(now.Add(100*time.Second), time.Time{}))
 }

@@ -45,6 +45,14 @@ type indexRange struct {
 	Repaired  bool   `json:"repaired"`
 	Searching bool   `json:"searching"`
 	Version   uint64 `json:"version"`
+	// CaughtUp reports a voter of a stream that is not sealed. It knows every slot of its seat, also before its repair.
+	CaughtUp bool `json:"caught_up"`
+	// FirstMissing and OlderEnd are the results of Machine.FindUncopiedRange.
+	FirstMissing uint64 `json:"first_missing"`
+	OlderEnd     uint64 `json:"older_end"`
+	// Entries below ExpiredEnd are older than the replica's Retention.
+	ExpiredEnd uint64        `json:"expired_end"`
+	Retention  time.Duration `json:"retention_ns"`
 	// ClockSteps is the result of Machine.FindClockSteps.
 	ClockSteps []replication.IndexSpan `json:"clock_steps,omitempty"`
 	// LatestGeneration is the channel's generation in the replica's directory.
@@ -68,6 +76,8 @@ func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest)
 	nextCutoff := min(s.env.Transport.Now().Add(-s.env.Config.Retention).UnixMilli(), s.cutoff+s.getExpiryStep().Milliseconds())
 	answer.First, answer.Next = s.machine.FindRange(stream, max(request.UnixMilliseconds, nextCutoff))
 	answer.First = max(answer.First, status.AgedIndex)
+	answer.CaughtUp, answer.ExpiredEnd, answer.Retention = status.CaughtUp && !status.Ambiguous, status.FirstIndex, s.env.Config.Retention
+	answer.FirstMissing, answer.OlderEnd = s.machine.FindUncopiedRange(stream, request.UnixMilliseconds)
 	answer.ClockSteps = s.machine.FindClockSteps(stream, answer.First)
 	return answer, nil
 }
