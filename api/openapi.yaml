@@ -181,7 +181,7 @@ paths:
       - {name: index, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
     get:
       summary: Read one saved part from any surviving replica
-      description: 404 means that the part is not saved or is past retention. 503 means that too few replicas answered to tell, or that the part may have been saved and has lost every copy.
+      description: 404 means that the part is not saved or is past retention. 503 means that too few replicas answered to tell, or that the part may have been saved and has lost every copy, as may any part that a sealed generation lacks.
       responses:
         "200":
           description: The part's canonical bytes, the same as at an edge.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -51,6 +52,8 @@ type Export struct {
 	// configs has the first configuration of each exported track, video first.
 	configs          []media.TrackConfig
 	configsByVersion map[uint32]media.TrackConfig
+	// unsavedParts has the media.PartKey of each part that was read with replica.ErrUnsaved.
+	unsavedParts sync.Map
 }
 
 // Plan reads the index of selection. The export starts at the last keyframe at or before From.

@@ -68,6 +68,8 @@ func (e *Export) startRead(ctx context.Context, record *media.IndexRecord, runni
 			defer running.Done()
 			if pending.parts[position], err = e.store.ReadPart(ctx, key); errors.Is(err, replica.ErrRemoved) {
 				return fmt.Errorf("read part %s: %w", key, errRemoved)
+			} else if errors.Is(err, replica.ErrUnsaved) {
+				e.unsavedParts.Store(key, true)
 			} else if err != nil && !errors.Is(err, replica.ErrAbsent) {
 				return fmt.Errorf("read part %s: %w", key, err)
 			}

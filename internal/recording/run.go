@@ -83,11 +83,13 @@ func (w *fileWriter) queueNextPart(track *trackWriter) error {
 	if err != nil || part == nil {
 		return err
 	}
-	entry := &part.record.Entry
-	checksum := sha256.Sum256(fmp4.AppendPart(nil, entry.Index, part.frames))
-	w.manifest.Parts = append(w.manifest.Parts, Part{
-		Track: track.config.Track, Index: entry.Index, Time: entry.CaptureTime.UTC(), Offset: part.record.getStart().Seconds(), SHA256: hex.EncodeToString(checksum[:]),
-	})
+	entry, export := &part.record.Entry, w.parts.export
+	if _, isUnsaved := export.unsavedParts.Load(media.PartKey{Channel: export.selection.Channel, Track: track.config.Track, Index: entry.Index}); !isUnsaved {
+		checksum := sha256.Sum256(fmp4.AppendPart(nil, entry.Index, part.frames))
+		w.manifest.Parts = append(w.manifest.Parts, Part{
+			Track: track.config.Track, Index: entry.Index, Time: entry.CaptureTime.UTC(), Offset: part.record.getStart().Seconds(), SHA256: hex.EncodeToString(checksum[:]),
+		})
+	}
 	var others []*frameRun
 	for _, otherIndex := range listOverlapping(w.records, index) {
 		if other, err := w.readRun(otherIndex, track); err != nil {

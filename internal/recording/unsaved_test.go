@@ -1,0 +1,40 @@
+package recording
+
+import (
+	"context"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+)
+
+const unsavedIndex = 7
+
+// sealedStore returns the video at unsavedIndex with replica.ErrUnsaved.
+type sealedStore struct{ *memoryStore }
+
+func (s sealedStore) ReadPart(ctx context.Context, key media.PartKey) ([]byte, error) {
+	payload, err := s.memoryStore.ReadPart(ctx, key)
+	if err == nil && key.Index == unsavedIndex {
+		err = replica.ErrUnsaved
+	}
+	return payload, err
+}
+
+func TestUnsavedPartIsInTheFileAndNotInTheManifest(t *testing.T) {
+	writeManifest := func(store Store) *Manifest {
+		export, err := Plan(t.Context(), store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
+		require.NoError(t, err)
+		manifest, err := export.Write(t.Context(), io.Discard)
+		require.NoError(t, err)
+		return manifest
+	}
+	store := newMemoryStore(t)
+	expected, actual := writeManifest(store), writeManifest(sealedStore{store})
+	require.Equal(t, expected.SHA256, actual.SHA256)
+	require.Equal(t, slices.DeleteFunc(expected.Parts, func(part Part) bool { return part.Index == unsavedIndex && part.Track.IsVideo() }), actual.Parts)
+}
