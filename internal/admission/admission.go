@@ -19,6 +19,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -43,12 +44,15 @@ const (
 	maxReduction       = 2
 	// maxMovedShare of a node's viewers may move in one Interval.
 	maxMovedShare = 0.15
-	// A late or stalled node in a healthy site moves maxImpairedShare, or minImpairedMoves. Its neighbors may be as
+	// A late or stalled node in a healthy site first moves maxImpairedShare, or minImpairedMoves, while it mayBeOverloaded. Its neighbors may be as
 	// close to the same bottleneck, which their offers do not show, and a few moves may relieve it.
 	maxImpairedShare = 0.01
 	minImpairedMoves = 20
 	// impairmentDelay lets every site behind one bottleneck notice it before any moves viewers.
 	impairmentDelay = 2 * time.Second
+	// A node moves the viewers above its limit, who have failed over to it, once it has had them for excessDelay.
+	// That covers the smoothing of its CPU time.
+	excessDelay = 3 * time.Second
 	// A node makes no offer for recoveryTime after a fault, so the first site that
 	// recovers does not get the viewers of those that are about to.
 	recoveryTime = 3 * time.Second
@@ -77,6 +81,7 @@ type Sample struct {
 	// CPUUtilization is the process's CPU time as a share of its cores.
 	CPUUtilization float64
 	ViewerCount    int
+	Machine        Machine
 	// Audiences may be empty if Limits.EgressBitsPerSecond is 0. Update does not retain it.
 	Audiences []Audience
 }
@@ -110,11 +115,17 @@ type Controller struct {
 	// healthyTime is when condition was last Healthy, and faultTime when the
 	// node was last saturated or not Healthy.
 	healthyTime, faultTime time.Duration
+	// healthyCounts are the viewers in the last Healthy samples, newest first. At
+	// growthTime the node was last Healthy, or had more viewers than the least of them.
+	healthyCounts [recoveryTime / Interval]int
+	growthTime time.Duration
 	// viewerCount is that of the last Sample, plus the joins that were admitted since.
 	viewerCount int
 	// The last join came at joinTime, and the last that found the node full at fullTime.
 	joinTime, fullTime time.Duration
 	hasBacklog         bool
+	// withinLimitTime is when the node last had no more viewers than its limit.
+	withinLimitTime time.Duration
 	// moveCount viewers remain to be moved in this Interval. recentMoves have
 	// been told to, and may still be counted as viewers.
 	moveCount   int
@@ -150,7 +161,11 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	c.recentMoves.advance()
 	c.viewerCount, c.hasBacklog = sample.ViewerCount, now-c.fullTime < backlogTime
 	if c.condition == Healthy {
-		c.healthyTime = now
+		copy(c.healthyCounts[1:], c.healthyCounts[:])
+		c.healthyTime, c.healthyCounts[0] = now, c.viewerCount
+	}
+	if c.condition == Healthy || c.viewerCount > slices.Min(c.healthyCounts[:]) {
+		c.growthTime = now
 	}
 	if !c.load.isSaturated() {
 		c.reduction = max(0, c.reduction-reductionGain*max(0, restoreUtilization-c.load.utilization))
@@ -159,6 +174,9 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	}
 	if c.condition != Healthy || c.load.isSaturated() {
 		c.faultTime = now
+	}
+	if c.countExcessViewers() <= 0 {
+		c.withinLimitTime = now
 	}
 	c.moveCount = c.planMoves(now)
 }
@@ -172,16 +190,25 @@ func (c *Controller) planMoves(now time.Duration) int {
 	case c.load.isSaturated():
 		excess = viewerCount * (1 - targetUtilization/c.load.estimateOverload())
 	case c.condition == Late, c.condition == Stalled, c.condition == AudioOnly && now-c.healthyTime >= impairmentDelay:
-		if c.condition != AudioOnly && !c.neighbors.isSiteImpaired() {
+		if c.condition != AudioOnly && c.mayBeOverloaded(now) && !c.neighbors.isSiteImpaired() {
 			return min(c.viewerCount, max(minImpairedMoves, int(maxImpairedShare*viewerCount)))
 		}
 		// The links of the site or the node are at fault, and video must return within 5 s.
 		excess = math.Inf(1)
+	case c.condition == Healthy && now-c.withinLimitTime > excessDelay:
+		return max(0, min(c.countExcessViewers()-c.recentMoves.sum(), int(math.Ceil(maxMovedShare*viewerCount))))
 	}
 	// The bound includes those who have just left, so that it does not shrink with the audience.
 	movedCount := float64(c.recentMoves.sum())
 	return int(math.Ceil(max(0, min(excess-movedCount/2, maxMovedShare*(viewerCount+movedCount), viewerCount))))
 }
+
+// mayBeOverloaded reports whether fewer viewers may yet end the node's impairment. Its links are
+// at fault once it has stayed impaired with an audience that it served in time before.
+func (c *Controller) mayBeOverloaded(now time.Duration) bool { return now-c.growthTime <= impairmentDelay }
+
+// countExcessViewers returns the viewers beyond the number at which the node's processors or its stated limit make it full.
+func (c *Controller) countExcessViewers() int { return c.viewerCount - c.load.findViewerLimit(false) }
 
 // Load returns the demand for the node's scarcest resource, as a share of that
 // resource. Egress counts as if no rendition were withheld, so Load can exceed 1
@@ -236,6 +263,9 @@ func (c *Controller) DecideJoin(now time.Duration, redirectCount int) Decision {
 	default:
 		if mustLeave = false; redirectCount == 0 && c.Load() >= handoverLoad {
 			reason, target = ReasonBalanced, c.neighbors.selectLessLoaded(handoverRatio*c.Load(), c.Load()/float64(max(c.viewerCount, 1)))
+		}
+		if target == nil && redirectCount == 0 && c.isMachineAbove(maxMachineUtilization) {
+			reason, target = ReasonFull, c.neighbors.selectLessBusyMachine(c.load.machine)
 		}
 	}
 	if target != nil && redirectCount < MaxRedirects {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,6 +23,8 @@ type modelNode struct {
 	// speed is the number of viewers that its processors serve, and cores what they serve when nothing else runs.
 	speed, cores float64
 	condition    Condition
+	// machineCapacity, unless 0, is the number of viewers that saturate its machine, with the other programs there.
+	machineCapacity float64
 	// pause is added to the next sample's lag.
 	pause       time.Duration
 	viewerCount int
@@ -115,6 +118,7 @@ func (m *model) run(duration time.Duration, step func()) {
 			node.Update(m.now, Sample{
 				Lag: node.measureLag() + node.pause, LoopUtilization: min(1, node.measureDemand()), CPUUtilization: min(float64(node.viewerCount), node.speed) / node.cores,
 				ViewerCount: node.viewerCount, Audiences: []Audience{audience},
+				Machine: Machine{ID: node.name, Utilization: min(1, float64(node.viewerCount)/cmp.Or(node.machineCapacity, math.Inf(1)))},
 			})
 			node.pause = 0
 		}
@@ -377,14 +381,12 @@ func TestNodeWithoutVideoInAHealthySiteMovesItsViewersWithinFiveSeconds(t *testi
 }
 
 func TestLateNodeOfAHealthySiteMovesItsViewersWithinFiveSeconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
-		m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0")
-		m.setViewerCounts(4000)
-		m.run(5*time.Second, nil)
-		m.nodes[0].condition = Late
-		m.run(5*time.Second, nil)
-		assert.Equal(t, 4000, m.nodes[0].movedCount)
-	})
+	m := newModel(Limits{}, 10_000, "wa0", "wa1", "wb0")
+	m.setViewerCounts(4000)
+	m.run(5*time.Second, nil)
+	m.nodes[0].condition = Late
+	m.run(5*time.Second, nil)
+	assert.Equal(t, 4000, m.nodes[0].movedCount)
 }
 
 func TestCommonFaultMovesNobody(t *testing.T) {
@@ -447,4 +449,69 @@ func TestGuestsDoNotDisplaceANodesOwnViewers(t *testing.T) {
 		m.run(10*time.Second, func() { m.join(m.nodes[1], 15) })
 		assert.Zero(t, m.nodes[1].refusedCount)
 	})
+}
+
+func TestLateNodeOfAHealthySiteCausesNoCascade(t *testing.T) {
+	m := newModel(Limits{}, 20_000, "wa0", "wa1", "wa2", "wa3", "wa4", "wb0", "wb1", "wc0", "wc1")
+	m.setViewerCounts(4000)
+	m.run(5*time.Second, nil)
+	m.nodes[0].viewerCount = 6500
+	// Every node has a bottleneck at 4,600 viewers that its offers do not show, and notices a change after 1 s.
+	history := map[*modelNode][]int{}
+	updateConditions := func() {
+		for _, node := range m.nodes {
+			history[node], node.condition = append(history[node], node.viewerCount), Healthy
+			if history[node][max(0, len(history[node])-5)] > 4600 {
+				node.condition = Late
+			}
+		}
+	}
+	m.run(10*time.Second, updateConditions)
+	m.run(30*time.Second, func() {
+		updateConditions()
+		for _, node := range m.nodes {
+			require.Equal(t, Healthy, node.condition, "%s at %s", node.name, m.now)
+		}
+	})
+}
+
+func TestViewersOfALostSiteSpreadBeyondTheNearestOne(t *testing.T) {
+	for name, limits := range map[string]Limits{"shared processors": {}, "stated viewers": {Viewers: 8000}} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(limits, 10_000, "wa0", "wb0", "wc0")
+			nearest := m.nodes[0]
+			nearest.cores = 30_000
+			m.setViewerCounts(4000)
+			m.run(5*time.Second, nil)
+			nearest.viewerCount = 9500 // Viewers that fail over pass no admission.
+			m.run(5*time.Second, nil)
+			limit := cmp.Or(limits.Viewers, int(contendedUtilization*nearest.speed))
+			assert.LessOrEqual(t, nearest.viewerCount, limit)
+			assert.Greater(t, nearest.viewerCount, limit*9/10)
+		})
+	}
+}
+
+func TestJoinsOfALostSiteDoNotSaturateTheNearestMachines(t *testing.T) {
+	m := newModel(Limits{}, 30_000, "wa0", "wa1", "wb0", "wc0")
+	for _, node := range m.nodes {
+		node.viewerCount, node.machineCapacity = 5400, 10_000
+	}
+	m.run(30*time.Second, func() {
+		m.join(m.nodes[0], 30)
+		m.join(m.nodes[1], 30)
+	})
+	for _, node := range m.nodes {
+		assert.Less(t, node.viewerCount, 9000, node.name)
+		assert.Zero(t, node.refusedCount, node.name)
+	}
+}
+
+func TestBusyMachineRedirectsNoJoinToItself(t *testing.T) {
+	node := newModel(Limits{}, 10_000, "wa0", "wb0").nodes[0]
+	for range 30 {
+		node.Update(0, Sample{ViewerCount: 1000, LoopUtilization: 0.1, Machine: Machine{ID: "shared", Utilization: 1}})
+	}
+	node.SetOffer(0, "wb0", Offer{ViewerCount: 1000, IsOpen: true, Machine: Machine{ID: "shared", Utilization: 0.1}})
+	assert.Equal(t, Decision{}, node.DecideJoin(0, 0))
 }

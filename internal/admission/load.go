@@ -55,6 +55,7 @@ type loadEstimator struct {
 	loopLoad
 	// cpuUtilization and meanViewerCount are smoothed alike, so their ratio is the cost of a viewer.
 	cpuUtilization, meanViewerCount float64
+	machine                         Machine
 }
 
 func (e *loadEstimator) update(sample Sample) {
@@ -68,6 +69,8 @@ func (e *loadEstimator) update(sample Sample) {
 		}
 	}
 	e.cpuUtilization += smoothingWeight * (sample.CPUUtilization - e.cpuUtilization)
+	e.machine.ID = sample.Machine.ID
+	e.machine.Utilization += smoothingWeight * (sample.Machine.Utilization - e.machine.Utilization)
 	e.meanViewerCount += smoothingWeight * (float64(sample.ViewerCount) - e.meanViewerCount)
 }
 

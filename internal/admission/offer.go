@@ -29,7 +29,8 @@ type Offer struct {
 	// IsImpaired is true if the node is not Healthy.
 	IsImpaired bool
 	// IsOpen is true if the node is healthy and not full, whatever it offers.
-	IsOpen bool
+	IsOpen  bool
+	Machine Machine
 }
 
 // Request asks a neighbor for an Offer.
@@ -47,7 +48,7 @@ func (c *Controller) PlanPoll(now time.Duration) (request Request, names []strin
 	}
 	request.IsSending = c.condition != Healthy || c.load.isSaturated() || c.IsFull()
 	isNearlyFull := float64(c.viewerCount) >= handoverLoad*float64(c.findViewerLimit())
-	pollsAll := request.IsSending || isNearlyFull || c.load.isLagRising()
+	pollsAll := request.IsSending || isNearlyFull || c.load.isLagRising() || c.isMachineAbove(handoverLoad)
 	for _, n := range c.neighbors {
 		if request.IsSending = request.IsSending || n.sent.sum() > 0; pollsAll || n.Distance == SameSite && c.Load() >= pollLoad {
 			names = append(names, n.Name)
@@ -70,7 +71,7 @@ func (c *Controller) MakeOffer(now time.Duration, requester string, request Requ
 	if request.IsSending {
 		c.senders[requester] = now
 	}
-	offer := Offer{Load: c.Load(), IsImpaired: c.condition != Healthy, IsOpen: c.condition == Healthy && !c.IsFull()}
+	offer := Offer{Load: c.Load(), IsImpaired: c.condition != Healthy, IsOpen: c.condition == Healthy && !c.IsFull(), Machine: c.load.machine}
 	if !offer.IsOpen {
 		return offer
 	}

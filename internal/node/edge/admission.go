@@ -42,6 +42,7 @@ type admitter struct {
 	lag                  httpserver.LagMonitor
 	readLinkLag          func() time.Duration
 	readCPUTime          func() time.Duration
+	readMachine          func() admission.Machine
 	origin               time.Time
 	// hasMoves, maxBitrate and reduction, in float64 bits, copy the controller's state, so that responses read it without the mutex.
 	hasMoves   atomic.Bool
@@ -59,7 +60,7 @@ type admitter struct {
 func newAdmitter(service *Service) *admitter {
 	a := &admitter{
 		service: service, readLinkLag: service.env.Transport.GetLag, readCPUTime: threads.ReadCPUTime, origin: time.Now(), polled: map[string]bool{},
-		controller: admission.New(newLimits(service.env.Self.Capacity)),
+		controller: admission.New(newLimits(service.env.Self.Capacity)), readMachine: new(machineMeter).measure,
 	}
 	a.maxBitrate.Store(admission.NoMaxBitrate)
 	transport.Serve(service.env.Transport, methodGetOffer, func(_ context.Context, from string, request admission.Request) (admission.Offer, error) {
@@ -89,7 +90,7 @@ func (a *admitter) run(ctx context.Context) {
 // update passes a sample with the event loops' lag to the controller.
 func (a *admitter) update(lag httpserver.Lag) {
 	s := a.service
-	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins()}
+	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins(), Machine: a.readMachine()}
 	a.loadNeighborhood()
 	self := s.getSelf()
 	if self.Capacity.EgressBitsPerSecond > 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/admission"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
@@ -114,6 +115,7 @@ func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fix
 	// The test decides the node's load, whatever the machine's.
 	f.service.admission.readCPUTime = func() time.Duration { return 0 }
 	f.service.admission.readLinkLag = f.service.admission.readCPUTime
+	f.service.admission.readMachine = func() admission.Machine { return admission.Machine{} }
 	f.service.takePeriodicCensus = func(now time.Time) {
 		if !f.isCensusManual.Load() {
 			f.service.takeCensus(now)
