@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
+
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
@@ -155,7 +157,13 @@ func (r *requester) fetchJSON(conn *httpconn.Conn, target string, maxSize int64,
 	if response.Status != http.StatusOK {
 		return &statusError{ViewerResponse{EdgeURL: conn.BaseURL, Status: response.Status}}
 	}
-	body, err := io.ReadAll(io.LimitReader(response, maxSize))
+	var reader io.Reader = response
+	if response.IsGzip {
+		if reader, err = gzip.NewReader(response); err != nil {
+			return err
+		}
+	}
+	body, err := io.ReadAll(io.LimitReader(reader, maxSize))
 	if err != nil {
 		return err
 	}

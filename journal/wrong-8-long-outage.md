@@ -17,3 +17,5 @@ A connection for each page made `TestViewerBacksOffDuringALongOriginOutage` fail
 **Cost.** A new URL, and a new call from edges to regional nodes. After a hole, events are late by a round trip for each 10 s of it. If the replicas cannot be read, live events wait 6 s, and the missed ones come out of order. A channel that is made public exposes the events of its last five minutes.
 
 **Tests.** `client/viewer_event_recovery_test.go`, `internal/node/edge/serve_events_test.go`, `TestViewersGetTheEventsOfALongOutageFromTheReplicas` and `player/test/player.test.ts`.
+
+**Later finds.** The clients tester, a model, found two more cases. On a slow link, a 10 s page of a busy auction never arrived within its timeout, and its retries delayed the audio. Pages now end at 16 KiB and are compressed, which costs more round trips (`TestEventPagesAreSmallEnoughForASlowLink`). The browser player requested missed events only during a live show, so one that was stopped across the end emitted the last ones in the next show. It now requests them when a join finds no show (`player/test/player.test.ts`).

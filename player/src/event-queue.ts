@@ -30,6 +30,8 @@ interface Hole {
   fromMicroseconds: number;
   toTime: number;
   expiryTime: number;
+  /** The highest index of an event that has been recovered. */
+  lastIndex: number;
 }
 
 /** Holds the timed events of a channel until playout reaches them, and requests those of the entries that were missed. */
@@ -44,9 +46,12 @@ export class EventQueue {
   /** The holes await their events, oldest first. The events after them are held until holdTime. */
   readonly #holes: Hole[] = [];
   #holdTime = 0;
+  #previousHole: Hole | undefined;
   /** No page is requested before requestTime. */
   #requestTime = 0;
   #failureCount = 0;
+  /** The newest entry at the last observeOffline. */
+  #offlinePosition: EntryPosition | undefined;
 
   get isHolding(): boolean {
     return this.#holes.length > 0 && performance.now() < this.#holdTime;
@@ -66,6 +71,12 @@ export class EventQueue {
     this.#newest = undefined;
   }
 
+  /** Records that a join finds no live media. The show may have ended since the newest entry, or may yet continue. */
+  observeOffline(): void {
+    if (!this.#hasLastEntry && this.#offlinePosition !== this.#newest) this.#addHole({ index: Infinity, captureTime: Infinity });
+    this.#offlinePosition = this.#newest;
+  }
+
   #addHole(before: EntryPosition): void {
     if (!this.#newest || before.index <= this.#newest.index + 1) return;
     const now = performance.now();
@@ -78,6 +89,7 @@ export class EventQueue {
       fromMicroseconds: Math.floor(fromTime * 1000),
       toTime: spansGenerations ? Infinity : before.captureTime,
       expiryTime: now + MAX_EVENT_AGE,
+      lastIndex: -1,
     });
     this.#holdTime = now + MAX_EVENT_HOLD;
   }
@@ -103,17 +115,21 @@ export class EventQueue {
     try {
       const end = Number.isFinite(hole.toTime) ? `&to_us=${Math.ceil(hole.toTime * 1000)}` : "";
       const { events, next_us = 0 } = await fetchPage(`from_us=${hole.fromMicroseconds}${end}`);
+      // The hole of observeOffline starts where the next one does.
+      const previous = this.#previousHole?.afterIndex === hole.afterIndex ? this.#previousHole : undefined;
+      const recoveredIndex = Math.max(hole.afterIndex, previous?.lastIndex ?? -1);
       for (const { index, id, type, program_time_us, data } of events) {
-        if (index <= hole.afterIndex || index >= hole.beforeIndex) continue;
+        if (index <= recoveredIndex || index >= hole.beforeIndex) continue;
+        hole.lastIndex = Math.max(hole.lastIndex, index);
         const programTime = program_time_us / 1000;
         this.add({ id, type, programTime, data: decodeEventData(decodeBase64(data ?? "")) }, hole.afterIndex);
       }
-      if (next_us <= hole.fromMicroseconds) this.#holes.shift();
+      if (next_us <= hole.fromMicroseconds) this.#previousHole = this.#holes.shift();
       hole.fromMicroseconds = next_us;
       [this.#holdTime, this.#requestTime, this.#failureCount] = [performance.now() + MAX_EVENT_HOLD, 0, 0];
     } catch (error) {
       const isRefusal = error instanceof StatusError && error.status < 500 && error.status !== 401;
-      if (isRefusal || performance.now() > hole.expiryTime) this.#holes.shift();
+      if (isRefusal || performance.now() > hole.expiryTime) this.#previousHole = this.#holes.shift();
       this.#requestTime = performance.now() + addJitter(Math.min(MIN_RETRY_DELAY * 2 ** this.#failureCount++, MAX_RETRY_DELAY));
     }
   }

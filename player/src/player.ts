@@ -88,6 +88,8 @@ export class Player {
   /** What the next channel inherits from the last one. */
   #bandwidth = 0;
   #edgeUrls: string[];
+  /** The edge that answered the last attempt to join. */
+  #joinEdgeUrl = "";
   #events = new EventQueue();
   #reportedState = "";
   #progressTime = 0;
@@ -172,12 +174,15 @@ export class Player {
   /** Joins again after each show, new timeline and decode error. */
   async #playChannel(source: ChannelSource, isReconnect: boolean): Promise<never> {
     if (!isSupported()) throw new Error("this browser cannot play H.264 and AAC through Media Source Extensions");
+    const onWaiting = (reason: "offline" | "refused", edgeUrl: string) => {
+      if (source.signal.aborted) return;
+      [this.#state, this.#joinEdgeUrl] = [reason, edgeUrl];
+      if (reason === "offline") this.#events.observeOffline();
+    };
     for (;;) {
       const joinTime = performance.now();
       const admission = isReconnect ? "from=0&" : this.#options.acceptSteering ? "steer=1&" : "";
-      const session = await joinChannel(source, this.#edgeUrls, admission + this.#formatCmcd(source.channel), (reason) => {
-        this.#state = reason;
-      });
+      const session = await joinChannel(source, this.#edgeUrls, admission + this.#formatCmcd(source.channel), onWaiting);
       source.signal.throwIfAborted();
       const reason = await this.#playSession(source, session, joinTime);
       if (reason instanceof StatusError && reason.status === 401) throw reason;
@@ -265,7 +270,7 @@ export class Player {
     const now = performance.now();
     this.#viewer?.update(now);
     const [status, source] = [this.status, this.#source];
-    const edgeUrl = this.#viewer?.entryEdgeUrl;
+    const edgeUrl = status.state === "offline" ? this.#joinEdgeUrl : this.#viewer?.entryEdgeUrl;
     if (source && edgeUrl) this.#events.recover((query) => fetchEventPage(source, edgeUrl, query));
     if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
     this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;
@@ -278,7 +283,7 @@ export class Player {
       this.#progressTime = now;
       this.#emit("progress", status);
     }
-    this.#emitEvents(status.programTime ?? 0);
+    this.#emitEvents(status.state === "offline" ? Infinity : (status.programTime ?? 0));
   }
 
   /** Returns the CMCD query parameter (CTA-5004). Keys are in alphabetical order, and sizes in the specified units. */

@@ -68,7 +68,7 @@ export async function joinChannel(
   source: ChannelSource,
   edgeUrls: string[],
   query: string,
-  onWaiting: (reason: "offline" | "refused") => void,
+  onWaiting: (reason: "offline" | "refused", edgeUrl: string) => void,
 ): Promise<LiveSession> {
   const joiner = new Joiner(edgeUrls);
   for (let attemptCount = 0; ; attemptCount++) {
@@ -82,7 +82,7 @@ export async function joinChannel(
       const { site } = session.edge;
       const elsewhere = session.alternates?.find((edge) => edge.site !== site);
       [attempt.outcome, attempt.alternate] = [session.position ? "live" : "offline", elsewhere?.url];
-      if (!session.position) onWaiting("offline");
+      if (!session.position) onWaiting("offline", joiner.edgeUrl);
     } catch (error) {
       source.signal.throwIfAborted();
       if (error instanceof StatusError && token === source.token) {
@@ -90,7 +90,7 @@ export async function joinChannel(
         if (error.status === 401 || (error.status === 404 && attemptCount >= 3)) rejection = error;
         attempt.outcome = error.refusal ? "refused" : (STATUS_OUTCOMES[error.status] ?? "failed");
         attempt.retryAfter = error.retryAfter;
-        if (error.status !== 401) onWaiting(error.status === 503 ? "refused" : "offline");
+        if (error.status !== 401) onWaiting(error.status === 503 ? "refused" : "offline", joiner.edgeUrl);
       }
     }
     const delay = joiner.observe({ ...attempt, duration: performance.now() - requested });

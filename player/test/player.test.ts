@@ -82,6 +82,29 @@ for (const protocol of ["push", "hls"] as const) {
   });
 }
 
+test("a show that ends during a stop has its last events", async (context) => {
+  const { player, edges, eventIds, advanceTime } = await startPlayer(context);
+  player.stop();
+  Object.assign(edges, { isLive: false, endIndex: findNewestIndex() + 5 });
+  await advanceTime(2000);
+  player.load("show", "first");
+  await advanceTime(2000);
+  assert.equal(eventIds.at(-1), edges.endIndex);
+  assert.equal(eventIds.length, edges.endIndex - (eventIds[0] ?? 0) + 1);
+});
+
+test("events come once if a show only seems to have ended during a stop", async (context) => {
+  const { player, edges, eventIds, advanceTime } = await startPlayer(context);
+  player.stop();
+  await advanceTime(90_000);
+  Object.assign(edges, { isLive: false, endIndex: findNewestIndex() });
+  player.load("show", "first");
+  await advanceTime(10_000);
+  Object.assign(edges, { isLive: true, endIndex: Infinity });
+  await advanceTime(8000);
+  assertCompleteEvents(eventIds);
+});
+
 test("push continues from its last entry after a short stop", async (context) => {
   const { player, edges, advanceTime } = await startPlayer(context, "push");
   const nextIndex = findNewestIndex() + 1;

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"encoding/base64"
 	"maps"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/ingest"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -24,6 +26,10 @@ const (
 	maxConcurrentEventReads = 16
 	// eventReadTimeout exceeds requestTimeout, so a read that waits for a lost replica serves the viewer's retry.
 	eventReadTimeout = 8 * time.Second
+	// A page ends with the entry that brings its JSON to eventPageBytes, so that it delays audio
+	// only briefly on a slow link. eventOverheadBytes is the names and numbers of one event.
+	eventPageBytes     = 16 << 10
+	eventOverheadBytes = 110
 )
 
 var (
@@ -135,6 +141,9 @@ func (e *exchange) pollEvents(output *httpserver.Output, current *view, now time
 	}) {
 		return e.waitOrFail(output, now, failureStaleDirectory)
 	}
+	if end, isFull := block.findPageEnd(from); isFull && end.Before(to) {
+		to, page.NextMicroseconds = end, end.UnixMicro()
+	}
 	for _, entry := range block.entries {
 		if entry.CaptureTime.Before(from) || !entry.CaptureTime.Before(to) || media.GenerationOf(entry.Index) < getOldestGeneration(record) {
 			continue
@@ -146,6 +155,28 @@ func (e *exchange) pollEvents(output *httpserver.Output, current *view, now time
 			})
 		}
 	}
-	e.sendJSON(output, page)
+	if e.acceptsGzip {
+		e.sendBody(output, hls.Compress(encodeJSON(page)), typeJSON, fieldNoStore)
+		output.AddFields(fieldGzip)
+	} else {
+		e.sendJSON(output, page)
+	}
 	return nil
+}
+
+// findPageEnd returns the capture time before which the events from from on reach eventPageBytes.
+func (b eventBlock) findPageEnd(from time.Time) (end time.Time, isFull bool) {
+	size := 0
+	for _, entry := range b.entries {
+		if entry.CaptureTime.Before(from) {
+			continue
+		}
+		for _, event := range entry.Events {
+			size += eventOverheadBytes + len(event.ID) + len(event.Type) + base64.StdEncoding.EncodedLen(len(event.Data))
+		}
+		if size >= eventPageBytes {
+			return time.UnixMicro(entry.CaptureTime.UnixMicro() + 1), true
+		}
+	}
+	return end, false
 }

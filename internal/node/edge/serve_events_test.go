@@ -105,3 +105,13 @@ func TestViewerThatMissedAnOperatorsEndGetsTheLastEvents(t *testing.T) {
 	f.client.CloseIdleConnections()
 	assert.Equal(t, []uint64{last.Index}, f.listEvents(last, &media.IndexEntry{CaptureTime: f.service.now()}))
 }
+
+func TestEventPagesAreSmallEnoughForASlowLink(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.saveEvents(100, func(entry *media.IndexEntry) { entry.Events[0].Data = make([]byte, 2048) })
+	entries := f.timeline.Entries
+	assert.Len(t, f.listEvents(entries[0], entries[99]), 99)
+	for _, entry := range entries[:50] {
+		require.Less(t, len(f.get("events?from_us=%d&to_us=%d", entry.CaptureTime.UnixMicro(), entries[99].CaptureTime.UnixMicro()).body), 20<<10)
+	}
+}

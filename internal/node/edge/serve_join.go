@@ -90,9 +90,13 @@ func (e *exchange) describeMedia(session *push.Session, current *view, now time.
 }
 
 func (e *exchange) sendJSON(output *httpserver.Output, value any) {
+	e.sendBody(output, encodeJSON(value), typeJSON, fieldNoStore)
+}
+
+func encodeJSON(value any) []byte {
 	body, err := json.Marshal(value)
 	if err != nil {
 		panic(fmt.Errorf("encode %T: %w", value, err))
 	}
-	e.sendBody(output, body, typeJSON, fieldNoStore)
+	return body
 }

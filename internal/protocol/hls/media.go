@@ -88,6 +88,14 @@ func Render(track media.Track, window []*media.IndexEntry) (Playlist, bool) {
 	return Playlist{FirstIndex: window[first].Index, Gzip: renderer.compressText()}, true
 }
 
+// Compress returns text in the gzip format.
+func Compress(text []byte) []byte {
+	renderer := rendererPool.Get().(*mediaRenderer)
+	defer rendererPool.Put(renderer)
+	renderer.text = append(renderer.text[:0], text...)
+	return renderer.compressText()
+}
+
 // Text returns the uncompressed playlist.
 func (p Playlist) Text() ([]byte, error) {
 	reader, err := gzip.NewReader(bytes.NewReader(p.Gzip))
