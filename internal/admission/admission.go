@@ -118,7 +118,7 @@ type Controller struct {
 	// healthyCounts are the viewers in the last Healthy samples, newest first. At
 	// growthTime the node was last Healthy, or had more viewers than the least of them.
 	healthyCounts [recoveryTime / Interval]int
-	growthTime time.Duration
+	growthTime    time.Duration
 	// viewerCount is that of the last Sample, plus the joins that were admitted since.
 	viewerCount int
 	// The last join came at joinTime, and the last that found the node full at fullTime.
@@ -205,7 +205,9 @@ func (c *Controller) planMoves(now time.Duration) int {
 
 // mayBeOverloaded reports whether fewer viewers may yet end the node's impairment. Its links are
 // at fault once it has stayed impaired with an audience that it served in time before.
-func (c *Controller) mayBeOverloaded(now time.Duration) bool { return now-c.growthTime <= impairmentDelay }
+func (c *Controller) mayBeOverloaded(now time.Duration) bool {
+	return now-c.growthTime <= impairmentDelay
+}
 
 // countExcessViewers returns the viewers beyond the number at which the node's processors or its stated limit make it full.
 func (c *Controller) countExcessViewers() int { return c.viewerCount - c.load.findViewerLimit(false) }
