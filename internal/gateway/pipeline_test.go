@@ -37,6 +37,8 @@ import (
 type arrival struct {
 	rtmp.Packet
 	at time.Duration
+	// uplinkDelay is how much later its frame reaches the cutter.
+	uplinkDelay time.Duration
 }
 
 func (a arrival) isVideoFrame() bool { return a.IsVideo && !a.IsConfig }
@@ -117,7 +119,7 @@ func parseFLV(file []byte) (arrivals []arrival) {
 			packet.Keyframe, packet.CompositionOffset, packet.Data = body[0]>>4 == 1, int32(binary.BigEndian.Uint32(body[1:])<<8)>>8, body[5:]
 		}
 		if packet.IsVideo || file[0] == audioTag {
-			arrivals = append(arrivals, arrival{packet, time.Duration(timestamp) * time.Millisecond})
+			arrivals = append(arrivals, arrival{Packet: packet, at: time.Duration(timestamp) * time.Millisecond})
 		}
 		file = file[15+size:]
 	}
@@ -197,29 +199,37 @@ func (p *pipeline) ScanIndex(context.Context, string, time.Time, time.Time) iter
 	}
 }
 
-// runPipeline publishes arrivals in the order of their times.
-func runPipeline(t *testing.T, arrivals []arrival) *pipeline {
+// runPipeline publishes the arrivals of each session in the order of their times.
+func runPipeline(t *testing.T, sessions ...[]arrival) *pipeline {
 	p := &pipeline{t: t, now: testStart, payloads: map[media.PartKey][]byte{}, defects: map[Defect]int{}}
 	var err error
 	p.cutter, err = timeline.NewCutter(timeline.Options{Log: p, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, p.now)
 	require.NoError(t, err)
-	p.cutter.Start(publish.Start{Session: uint64(testStart.UnixMicro())}, p.now)
+	for _, arrivals := range sessions {
+		p.publishSession(arrivals)
+	}
+	p.cutter.Finish(true, p.now)
+	return p
+}
+
+func (p *pipeline) publishSession(arrivals []arrival) {
+	t := p.t
+	p.numbers = [media.TrackCount]uint64{}
+	p.cutter.Start(publish.Start{Session: max(uint64(testStart.UnixMicro()), p.cutter.Session()+1)}, p.now)
 	converter := newStream(p, func(defect Defect, _ error) { p.defects[defect]++ })
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
-	tickAt := testStart
+	tickAt := p.now
 	for _, next := range arrivals {
-		for ; tickAt.Before(testStart.Add(next.at)); tickAt = tickAt.Add(100 * time.Millisecond) {
+		for ; tickAt.Before(testStart.Add(next.at + next.uplinkDelay)); tickAt = tickAt.Add(100 * time.Millisecond) {
 			p.cutter.Tick(tickAt)
 		}
-		p.now = testStart.Add(next.at)
-		require.NoError(t, converter.writePacket(next.Packet, p.now))
+		p.now = testStart.Add(next.at + next.uplinkDelay)
+		require.NoError(t, converter.writePacket(next.Packet, testStart.Add(next.at)))
 		if next.at < 6*time.Second {
 			p.status = p.cutter.DescribeTracks()
 		}
 	}
 	require.NoError(t, converter.flush())
-	p.cutter.Finish(true, p.now)
-	return p
 }
 
 func (p *pipeline) exportRecording(track media.Track) []byte {

@@ -265,6 +265,22 @@ func TestAudioFormatChangeInABacklogIsRecorded(t *testing.T) {
 	assert.Less(t, slices.Max(shifts)-slices.Min(shifts), 100*time.Millisecond)
 }
 
+func TestBacklogOfAPublisherThatRestartsInAnOutageIsRecorded(t *testing.T) {
+	t.Parallel()
+	const restartTime, connectTime = 6100 * time.Millisecond, 10700 * time.Millisecond
+	for _, options := range []string{"-vf negate", "-vf negate -s 64x48 -ar 44100 " + withBFrames} {
+		first, second := encodeClip(t, ""), encodeClip(t, options)
+		result := runPipeline(t, first.arrivals, applyRewrites(second.arrivals, modify(func(arrival) bool { return true }, func(_ int, a *arrival) {
+			a.at += restartTime
+			a.uplinkDelay = max(connectTime-a.at, 0)
+		})))
+		file, source := result.exportRecording(media.TrackVideo0), first.append(second)
+		assert.Equal(t, listChecksums(source.pictures), listChecksums(removeOthers(decodeFile(t, file), source.pictures)), options)
+		shifts := result.requireAudio(file, source, expectation{silentCount: 8})
+		assert.Less(t, slices.Max(shifts)-slices.Min(shifts), 100*time.Millisecond, options)
+	}
+}
+
 func TestRecordingHasOneSampleRate(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-9", func(t *testing.T) {
 		source := encodeClip(t, "").append(encodeClip(t, "-vf negate -ar 44100 -ac 2"))

@@ -112,9 +112,12 @@ func (c *Cutter) addToMapping(input *input, added *frame, reference *slot) bool 
 	case reference.breakIndex == 0:
 		input.aligner = state.aligner
 	case isContinuous:
-	case isNext && added.Number >= input.nextUnassigned && !c.session.findCaptureTime(added).Before(target.brokenAt.Add(-maxCaptureJitter)),
+	case isNext && added.Number >= input.nextUnassigned && !target.brokenAt.IsZero() && !c.session.findCaptureTime(added).Before(target.brokenAt.Add(-maxCaptureJitter)),
 		mapped.shift != 0 && target.measureDistance(mapped.DecodeTime) > maxCaptureJitter:
 		return false // The track has reached the break.
+	}
+	if !isContinuous && reference.breakIndex == adoptedBreakIndex {
+		c.session.shareAdoptedShift(state.shift)
 	}
 	*added, state.previous = mapped, added
 	input.refill, input.nextUnassigned = state, max(input.nextUnassigned, added.Number+1)

@@ -25,8 +25,12 @@ type pendingBreak struct {
 // receiveFrame takes a frame that no entry has yet.
 func (c *Cutter) receiveFrame(input *input, added *frame, now time.Time) error {
 	session := c.session
+	if c.declineAdoptedSlots(added, now); session.precedesAdoptedSlots(input, added) {
+		c.discardFrame(input, added)
+		return nil
+	}
 	if c.addFrameBeforeBreak(input, added) {
-		return session.limiter.addFrame(added.Size, 0)
+		return session.limiter.addLateFrame(added.Size, added.DecodeTime+added.slot.offset)
 	}
 	session.shiftFrameBeforeBreak(input, added)
 	waiting := &session.pendingBreak
@@ -175,7 +179,13 @@ func (c *Cutter) addFrameBeforeBreak(input *input, added *frame) bool {
 		if c.addToMapping(input, added, first) {
 			return true
 		}
-		input.closeSlotsBefore(first.breakIndex)
+		endIndex := first.index
+		for _, candidate := range input.slots {
+			if candidate.breakIndex == first.breakIndex {
+				endIndex = candidate.index + 1
+			}
+		}
+		input.closeSlotsBefore(endIndex)
 		c.saveCompleteSlots(input)
 	}
 	return false

@@ -73,6 +73,8 @@ type Cutter struct {
 	// last is the latest entry, or nil if the generation has none.
 	last         *media.IndexEntry
 	segmentStart time.Duration
+	// holdIndex is the index after the latest entry that is not a hold entry.
+	holdIndex uint64
 	// segmentHasKeyframe is true if the current segment starts with a keyframe of its top present rendition.
 	segmentHasKeyframe bool
 	// lag is the constant lag of the latest entry's host, which its next session probably has too.
@@ -138,9 +140,11 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 			c.session.isReplaced = true
 			c.releaseAllBreaks(now)
 			c.session.dropIncompleteFrames()
-			c.flush(now, false)
+			c.cutPendingFrames(now, false)
 		}
-		c.session = &session{id: start.Session, startedAt: now}
+		next := c.newSession(start.Session, now)
+		c.flush(now, false)
+		c.session = next
 	}
 	if c.last == nil && start.IsResumed() {
 		c.resumedAt = now
@@ -163,7 +167,12 @@ func (c *Cutter) Finish(endShow bool, now time.Time) {
 	}
 }
 
+// endShow writes the last entry, after hold entries up to the time of the last waiting event.
 func (c *Cutter) endShow(now time.Time) {
+	// The limit applies after a forward step of cluster time.
+	for limit := c.findHead() + slotLifetime; c.hasEventFrom(c.last.CaptureTime.Add(c.last.Duration+closingHoldDuration)) && c.findHead() < limit; {
+		c.writeHold(now)
+	}
 	c.writeEntry(cut{end: c.findHead() + closingHoldDuration, isHold: true, endsShow: true}, now)
 }
 
@@ -189,8 +198,12 @@ func (c *Cutter) Tick(now time.Time) {
 	}
 	target := c.progressPosition + now.Sub(c.progressAt) - holdMargin - c.lag
 	for c.findHead()+targetPartDuration <= target {
-		c.writeEntry(cut{end: min(c.findHead()+targetPartDuration, c.findLatestEnd()), isHold: true}, now)
+		c.writeHold(now)
 	}
+}
+
+func (c *Cutter) writeHold(now time.Time) {
+	c.writeEntry(cut{end: min(c.findHead()+targetPartDuration, c.findLatestEnd()), isHold: true}, now)
 }
 
 // observeTime moves the starts of running timeouts, and the waiting events, back with cluster time.

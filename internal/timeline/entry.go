@@ -58,13 +58,14 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	if entry.CaptureTime.Before(c.resumedAt) || isAnchored && c.session.overlapsTimeline {
 		hideFromViewers(entry)
 	}
-	entry.EndOfShow = next.endsShow && (c.session == nil || !c.session.hasPendingFrames())
 	c.placeInSegment(entry, layout)
 	if entry.CaptureTime.Before(now) {
 		c.deferCaptureCorrection(entry)
 	}
+	entry.EndOfShow = next.endsShow && (c.session == nil || !c.session.hasPendingFrames()) && (next.isHold || !c.hasEventFrom(entry.CaptureTime.Add(entry.Duration)))
 	entry.CutDelay = now.Sub(entry.CaptureTime.Add(entry.Duration)).Truncate(time.Microsecond)
 	c.updateShowStart(entry)
+	c.trackHolds(entry, now)
 	c.attachEvents(entry)
 	if c.options.GetAccessVersion != nil {
 		entry.AccessVersion = c.options.GetAccessVersion()

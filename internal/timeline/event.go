@@ -58,6 +58,11 @@ func (c *Cutter) updateShowStart(entry *media.IndexEntry) {
 	}
 }
 
+// hasEventFrom reports whether a waiting event was added at or after start.
+func (c *Cutter) hasEventFrom(start time.Time) bool {
+	return len(c.events) > 0 && !c.events[len(c.events)-1].addedAt.Before(start)
+}
+
 func (c *Cutter) attachEvents(entry *media.IndexEntry) {
 	for ; len(c.events) > 0; c.events = c.events[1:] {
 		event := c.events[0]

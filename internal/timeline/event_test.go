@@ -22,3 +22,22 @@ func TestEventDuringAShortReconnectKeepsItsTime(t *testing.T) {
 	entry := s.savedEntries[position]
 	require.WithinDuration(t, addedAt, entry.CaptureTime.Add(entry.Events[0].Time-entry.Start), time.Millisecond)
 }
+
+func TestEventsBeforeTheEndOfAStalledShowKeepTheirTimes(t *testing.T) {
+	s := newSimulation(t)
+	s.publish(generateAudio(48000, 0, 2100*time.Millisecond))
+	var expected, actual []time.Time
+	for range 17 {
+		s.advance(s.now.Truncate(time.Millisecond) + 100*time.Millisecond)
+		require.NoError(t, s.cutter.AddEvent(media.Event{ID: s.now.String()}, s.getTime()))
+		expected = append(expected, s.getTime())
+	}
+	s.finish(true)
+	for _, record := range s.records {
+		for _, event := range record.Entry.Events {
+			actual = append(actual, record.Entry.CaptureTime.Add(event.Time-record.Entry.Start).UTC())
+		}
+	}
+	require.Equal(t, expected, actual)
+	require.Equal(t, 1, s.countEntries(func(entry *media.IndexEntry) bool { return entry.EndOfShow }))
+}

@@ -13,7 +13,18 @@ const (
 )
 
 // bitrateLimiter is a leaky bucket in media time, so a backlog may arrive at any speed.
-type bitrateLimiter struct{ excessBytes float64 }
+type bitrateLimiter struct {
+	excessBytes float64
+	// latePosition is the largest position of addLateFrame.
+	latePosition time.Duration
+}
+
+// addLateFrame takes a frame of size bytes at position on the timeline, which is not in the session's current mapping.
+func (l *bitrateLimiter) addLateFrame(size int, position time.Duration) error {
+	elapsed := max(position-l.latePosition, 0)
+	l.latePosition += elapsed
+	return l.addFrame(size, elapsed)
+}
 
 // addFrame takes a frame of size bytes that advances the session's media time by elapsed.
 func (l *bitrateLimiter) addFrame(size int, elapsed time.Duration) error {

@@ -143,6 +143,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		}
 		lags = state.lags
 		c.recoverSlots(record, previous, state, now)
+		c.trackHolds(&record.Entry, now)
 	}
 	if segmentStart == nil {
 		// Retention or an incomplete repair has left no segment start, so the track
@@ -197,7 +198,7 @@ func findWriteTime(entry *media.IndexEntry) time.Time {
 
 func (c *Cutter) recoverSlots(record *media.IndexRecord, previous *media.IndexEntry, state originState, now time.Time) {
 	if c.session == nil || c.session.id != state.session {
-		c.session = &session{id: state.session, startedAt: now}
+		c.session = c.newSession(state.session, now)
 	}
 	session, entry := c.session, &record.Entry
 	hasFormatChanged := previous != nil && !hasSameAudioFormat(previous, entry)

@@ -34,6 +34,8 @@ type session struct {
 	// isAnchored is true if offset maps decode times to timeline positions.
 	isAnchored bool
 	offset     time.Duration
+	// adoptsSlots is true until the session's first mapping, unless its first frame is recent.
+	adoptsSlots, hasReceivedFrame bool
 	// isReplaced suppresses acknowledgements, which would reach the next session's host.
 	isReplaced bool
 	// isDiscontinuous is true from anchoring until the next entry.
@@ -93,6 +95,8 @@ type input struct {
 	isRemoved bool
 	// isNew is true from the track's addition to a running timeline until its first frame is taken.
 	isNew bool
+	// lacksReference is true if the latest frame was discarded for being before the adopted slots.
+	lacksReference bool
 	// nextHeader is the number after the last header received, and
 	// nextUnassigned the number after the last frame that has a slot.
 	nextHeader, nextUnassigned uint64
@@ -239,7 +243,7 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 		return nil
 	}
 	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
-		if !session.followsMapping(added) {
+		if !session.followsMapping(added) && (!session.adoptsSlots || !input.hasAdoptedFrames()) {
 			// Hold entries pause, so that a host with a constant delay catches up.
 			c.progressAt, c.progressPosition = now, c.findHead()
 			c.discardFrame(input, added)

@@ -127,6 +127,8 @@ type simulation struct {
 	hasChangedGeneration bool
 	// resumesAtNextFrame makes a stalled host reach a new origin only when its stall ends.
 	resumesAtNextFrame, isResumePending bool
+	// configuresBeforeResend makes a host declare every track of its backlog before the first frame, as client.Publisher does.
+	configuresBeforeResend bool
 	// declarationWindow is how early in a session a track must start to be declared with it.
 	declarationWindow time.Duration
 }
@@ -243,6 +245,11 @@ func (s *simulation) resumeSession() {
 	}
 	s.cutter.Start(start, s.getTime())
 	s.sentInOrder = slices.DeleteFunc(s.sentInOrder, func(frame *hostFrame) bool { return frame.outcome != nil })
+	for _, frame := range s.sentInOrder {
+		if s.configuresBeforeResend && s.configs[frame.Track] == nil {
+			s.sendConfig(frame.config)
+		}
+	}
 	for _, frame := range s.sentInOrder {
 		s.sendFrame(frame)
 	}

@@ -1,0 +1,13 @@
+# LOSS-10: a publisher that started during an outage lost its backlog
+
+**Found by** the history tester, a model. A host restarted its publisher while its uplink was down, and 11 of the next 12 s were reported with `Saved: false`.
+
+**Cause.** The hold entries of that time belonged to the previous session, and its end closed their slots. New entries may go back in capture time by only 1 s.
+
+**Fix.** A new session adopts the empty slots of the hold entries at the end of the timeline, and fills them by capture time. A new origin derives the same slots from the entries. A session whose first frame is under 1 s before their end declines them, so an ordinary reconnect is live from its first keyframe. The export continues video from such a part into the next session's entries if `frame_num` shows no gap.
+
+**Cost.** No format changes. An earlier release exports the slate from the end of the hold entries to the next keyframe.
+
+**Open.** A track that the previous session lacked has no slots. A session that declines the slots still overlaps them by up to 1 s, which the recording shows as a gap.
+
+**Tests.** `TestSessionThatStartsInAnOutageSavesItsBacklogAtItsCaptureTimes`, `TestSessionFromBeforeTheOutageIsSavedFromItsNextKeyframe`, `TestSessionThatConnectsPromptlyDuringAHoldIsLiveFromItsFirstFrame`, `TestBacklogOfAPublisherThatRestartsInAnOutageIsRecorded`.
