@@ -28,6 +28,12 @@ func (s *stream) listUnsearched() []*peer {
 	})
 }
 
+// IsUnsearched reports whether this replica of a sealed stream has yet to copy from the node called name, which has no seat.
+func (m *Machine) IsUnsearched(id StreamID, name string) bool {
+	s := m.streams[id]
+	return s != nil && slices.Contains(s.listUnsearched(), m.peers[name])
+}
+
 // isSearching reports whether the replica's history is unknown until more nodes answer. A replica
 // whose disk is as new as its Config searches too, but no silent node holds up its repair.
 func (s *stream) isSearching() bool {

@@ -174,7 +174,7 @@ func (s *Service) setBaseline() {
 	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
 		s.applyChannel(channel)
 	}
-	s.hasBaseline = true
+	s.hasBaseline, s.unlistedStreams = true, s.findUnlistedStreams()
 }
 
 func (s *Service) isCurrent(stream replication.StreamID) bool {

@@ -10,11 +10,10 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 )
 
-// The part logs are from before three replacements, and the registry is from after them.
-func TestBackupRestoresAfterEveryReplicaHasMoved(t *testing.T) {
-	t.Parallel()
-	names := []string{"a", "b", "c", "d", "e", "f"}
-	f := newFixture(t, nil, names...)
+// restoreMovedChannel returns stopped nodes. The part logs are from before three replacements, and the registry is from after them.
+func restoreMovedChannel(t *testing.T) (f *fixture, names []string) {
+	names = []string{"a", "b", "c", "d", "e", "f"}
+	f = newFixture(t, nil, names...)
 	f.publish(f.acquire("a"), 20)
 	for _, name := range names {
 		f.cluster.Stop(name)
@@ -24,7 +23,28 @@ func TestBackupRestoresAfterEveryReplicaHasMoved(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, err)
+	return f, names
+}
 
+func TestRestoredNodeCountsAChannelUntilItsReplicasHaveCopiedIt(t *testing.T) {
+	t.Parallel()
+	f, names := restoreMovedChannel(t)
+	f.restart("a")
+	f.services["a"].setBaseline()
+	f.services["a"].releaseUnlistedStreams(t.Context())
+	require.Equal(t, 1, f.services["a"].CountUnlistedChannels())
+
+	f.restart(names[1:]...)
+	f.waitUntil(func() bool { return f.services["a"].CountUnlistedChannels() == 0 })
+	for _, name := range names[:3] {
+		f.cluster.Stop(name)
+	}
+	f.requireSavedPartsReadBack()
+}
+
+func TestBackupRestoresAfterEveryReplicaHasMoved(t *testing.T) {
+	t.Parallel()
+	f, names := restoreMovedChannel(t)
 	f.restart(names[3:]...)
 	f.waitUntil(func() bool {
 		return !slices.ContainsFunc(names[3:], func(name string) bool {

@@ -53,6 +53,8 @@ type indexRange struct {
 	// Entries below ExpiredEnd are older than the replica's Retention.
 	ExpiredEnd uint64        `json:"expired_end"`
 	Retention  time.Duration `json:"retention_ns"`
+	// SearchesCaller is the result of Machine.IsUnsearched.
+	SearchesCaller bool `json:"searches_caller"`
 	// ClockSteps is the result of Machine.FindClockSteps.
 	ClockSteps []replication.IndexSpan `json:"clock_steps,omitempty"`
 	// LatestGeneration is the channel's generation in the replica's directory.
@@ -64,7 +66,7 @@ func (s *Service) serveReads() {
 	transport.Serve(s.env.Transport, rangeMethod, s.handleRange)
 }
 
-func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest) (indexRange, error) {
+func (s *Service) handleRange(_ context.Context, caller string, request rangeRequest) (indexRange, error) {
 	stream := replication.StreamID{Channel: request.Channel, Generation: request.Generation}
 	latest, _ := s.findCurrentStream(request.Channel)
 	s.lock()
@@ -78,6 +80,7 @@ func (s *Service) handleRange(_ context.Context, _ string, request rangeRequest)
 	answer.First = max(answer.First, status.AgedIndex)
 	answer.CaughtUp, answer.ExpiredEnd, answer.Retention = status.CaughtUp && !status.Ambiguous, status.FirstIndex, s.env.Config.Retention
 	answer.FirstMissing, answer.OlderEnd = s.machine.FindUncopiedRange(stream, request.UnixMilliseconds)
+	answer.SearchesCaller = s.machine.IsUnsearched(stream, caller)
 	answer.ClockSteps = s.machine.FindClockSteps(stream, answer.First)
 	return answer, nil
 }

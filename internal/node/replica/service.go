@@ -77,6 +77,8 @@ type Service struct {
 	members *cluster.Members
 	// hasBaseline reports that channels has every stream that existed when the process started.
 	hasBaseline bool
+	// unlistedStreams has those results of findUnlistedStreams that may still need this node.
+	unlistedStreams map[replication.StreamID]bool
 	// streamCount is the number of streams in which this node has a seat, and
 	// sharedStreamCounts the number that it shares with each of its peers.
 	streamCount        int
@@ -157,6 +159,9 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) { periodic.Run(ctx, strandedInterval, s.resolveStranded) },
 		func(ctx context.Context) {
 			periodic.Run(ctx, generationExpiryInterval, func() { s.dropExpiredGenerations(ctx) })
+		},
+		func(ctx context.Context) {
+			periodic.Run(ctx, maintenanceInterval, func() { s.releaseUnlistedStreams(ctx) })
 		},
 		s.dispatchEvents, s.serveActions, s.background.run, s.maintainReplicaSets, s.followPeerCutoffs,
 	} {
