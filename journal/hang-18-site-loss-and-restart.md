@@ -13,6 +13,8 @@ The second is within the fault model, and only c has those entries. An answer fr
 
 The restarted replica first increases the set's version in the registry. That fails if it had ended the exclusion without its partner, or if an earlier process of it had fenced the stream with c and a generation has started. A fence in turn starts a generation only in the version in which it was confirmed.
 
+The simulation refuted the first version of the stand-in at seed 192,737. A replica searched b before b had copied a part from c, and c after c had lost its disk, and then passed its wrong result on. A sealed stream's search now starts again if a source has restarted: `TestSearchOfASealedStreamRestartsWithItsSource`.
+
 | Option, rejected by reasoning | Why not |
 |---|---|
 | Shrink the set to two seats | c's return would need the registry and a copy for every channel, which slows each reboot |

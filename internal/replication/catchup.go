@@ -60,6 +60,7 @@ func (s *stream) seal() {
 		return
 	}
 	s.clearExclusion()
+	s.repair.processes = map[*peer]uint64{}
 	if s.ambiguous, s.sealedAt, s.overdue = true, s.machine.now, nil; s.catchUp != nil {
 		s.catchUp.retryAt = 0
 	} else if s.member {
@@ -266,6 +267,7 @@ func (s *stream) handleState(from *peer, message *Message) {
 	if state.answers[from] = &answer; message.hasFlag(flagAmbiguous) {
 		s.seal()
 	}
+	s.noteProcess(from, message.process)
 	if third := s.findThirdPeer(from); third != nil && message.hasFlag(flagDeposit) && s.rejoin == nil {
 		s.rejoin = &rejoin{excluded: third, answer: &answer}
 	}

@@ -197,3 +197,27 @@ func TestSealedStreamWithoutASpareIsRepairedAfterASiteLossAndRestarts(t *testing
 		require.True(t, s.getStatus(name).Ambiguous && s.getStatus(name).Repaired, name)
 	}
 }
+
+// a searches b before b has copied a part from c, and searches c after c has lost it.
+func TestSearchOfASealedStreamRestartsWithItsSource(t *testing.T) {
+	s := startQuietStream(t)
+	slot := Slot{s.getStatus("a").Top.Index, media.VideoTrack(1)}
+	s.findNode("a").appendPart(slot, 0)
+	s.advance(time.Second)
+	s.editLinks("c", func(link *simulatedLink) { link.cappedUntil = time.Hour })
+	loseDisks := func(names ...string) {
+		for _, name := range names {
+			s.findNode(name).crash(time.Second)
+			s.findNode(name).disk = [2][]Write{}
+		}
+	}
+	loseDisks("a", "b")
+	s.advance(20 * time.Second)
+	s.findNode("b").links["a"].cappedUntil, s.findNode("c").links["b"].cappedUntil = time.Hour, 0
+	s.advance(20 * time.Second)
+	require.True(t, s.findNode("b").hasSavedCopy(slot))
+	loseDisks("c")
+	s.findNode("c").links["a"].cappedUntil, s.findNode("b").links["c"].cappedUntil = 0, time.Hour
+	s.advance(20 * time.Second)
+	require.Equal(t, SlotUnknown, s.findNode("a").machine.GetSlotState(simulatedStream, slot))
+}

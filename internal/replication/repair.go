@@ -31,6 +31,8 @@ type repairState struct {
 	round   *repairRound
 	// searched has the nodes without a seat, and the repaired peers, that the replica of a sealed stream has copied from.
 	searched []*peer
+	// processes has the last known process of each peer of a sealed stream.
+	processes map[*peer]uint64
 	// offerAt is when a node without a seat next offers its backlog.
 	offerAt time.Duration
 	// copiedOffers has the nonce of each typeBacklogOffer whose records this replica has copied.
@@ -212,6 +214,7 @@ func (s *stream) handleSync(from *peer, message *Message) {
 		digests[summary.number] = summary.digest
 	}
 	answer := Message{kind: typeInventory, Priority: PriorityBackground, nonce: message.nonce, flags: selectFlag(s.ambiguous && s.isRepaired(), flagRepaired)}
+	answer.process = s.machine.process
 	for _, held := range s.log.blocks {
 		if digests[held.number] != xxhash.Sum64(held.saved[:]) {
 			answer.blocks = append(answer.blocks, blockSummary{number: held.number, saved: slices.Clone(held.saved[:])})
@@ -227,8 +230,22 @@ func (s *stream) handleInventory(message *Message) {
 	if round := s.repair.round; round != nil && round.nonce == message.nonce && !round.listed {
 		round.listed, round.blocks, round.tentative, round.fetching = true, message.blocks, message.slots, map[Slot]bool{}
 		round.isSourceRepaired = message.hasFlag(flagRepaired)
+		s.noteProcess(round.source, message.process)
 		s.fetchMissing()
 	}
+}
+
+// noteProcess repeats the search of a sealed stream if source has restarted before it was copied. It may
+// have passed a slot to a node that this replica had already searched, and then lost its disk.
+func (s *stream) noteProcess(source *peer, process uint64) {
+	state := &s.repair
+	if !s.ambiguous || process == 0 {
+		return
+	}
+	if previous := state.processes[source]; previous != 0 && previous != process && s.isUnsynced(source) {
+		state.unsynced = s.listSources()
+	}
+	state.processes[source] = process
 }
 
 // fetchMissing requests the next slots as far as the source's window allows, and
