@@ -86,22 +86,25 @@ func (c *channel) decideOwnOutcome(track media.Track, slot *slot, previous uint3
 func (c *channel) decideSubstitute(track media.Track, position int, previous, own uint32, isOverdue func() bool) uint32 {
 	slot := c.next.window[position]
 	substitute, found := c.next.findSubstitute(track, slot.formats)
+	canContinue := previous >= outcomeSubstitute && (own != outcomeVideo || found)
 	switch {
-	case found && slot.startsVideo(substitute):
-	case previous >= outcomeSubstitute && (own != outcomeVideo || found):
+	case found && slot.startsVideo(substitute) && c.expectsPart(substitute, slot, isOverdue):
+	case canContinue && c.expectsPart(media.Track(previous-outcomeSubstitute), slot, isOverdue):
 		substitute = media.Track(previous - outcomeSubstitute)
 	case previous == outcomePending && own == outcomeSlate && found && c.next.window[position-1].tracks[track].deadline.Load() != 0:
-		return outcomePending // The slot before may yet start the substitute.
+		return outcomePending // The slot before may yet start a substitute.
 	default:
 		return own
 	}
-	trackEntry, _ := slot.entry.FindTrack(substitute)
-	isExpected := trackEntry.Present && (c.next.demandedTracks & c.next.reachable).Contains(substitute) && c.demandTime[substitute].Before(slot.arrivalTime)
-	switch {
-	case slot.loadPart(substitute) != nil:
-		return outcomeSubstitute + uint32(substitute)
-	case isExpected && !isOverdue():
+	if slot.loadPart(substitute) == nil {
 		return outcomePending
 	}
-	return own
+	return outcomeSubstitute + uint32(substitute)
+}
+
+// expectsPart reports whether slot has the part of substitute, or may still get it in time.
+func (c *channel) expectsPart(substitute media.Track, slot *slot, isOverdue func() bool) bool {
+	trackEntry, _ := slot.entry.FindTrack(substitute)
+	return slot.loadPart(substitute) != nil ||
+		trackEntry.Present && (c.next.demandedTracks & c.next.reachable).Contains(substitute) && c.demandTime[substitute].Before(slot.arrivalTime) && !isOverdue()
 }

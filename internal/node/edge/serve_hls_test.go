@@ -387,3 +387,33 @@ func TestOnlyAListedURIGivesALowerRendition(t *testing.T) {
 	f.advanceClock(requestTimeout)
 	assert.Equal(t, http.StatusServiceUnavailable, (<-canonical).status)
 }
+
+func TestSubstituteContinuesUntilItsSuccessorArrives(t *testing.T) {
+	f, lowestTrack := newFixture(t, servicetest.Options{}), media.VideoTrack(2)
+	putPart := func(tracks ...media.Track) (fallback string) {
+		entry := f.timeline.Next()
+		lowest := entry.Tracks[2]
+		lowest.Track = lowestTrack
+		if entry.Tracks = append(entry.Tracks, lowest); len(entry.Configs) > 0 {
+			config := entry.Configs[2]
+			config.Track = lowestTrack
+			entry.Configs = append(entry.Configs[:3:3], config)
+		}
+		f.putEntry(entry)
+		for _, track := range tracks {
+			f.openChannel().PutVideo(track, entry.Index, f.makePart(track, entry.Index))
+		}
+		require.Equal(t, http.StatusOK, f.get(reloadPath, "v0", entry.Segment, entry.PartInSegment).status)
+		return f.get("v0/%d.m4s?fallback=slate", entry.Index).header.Get(push.HeaderFallback)
+	}
+	f.source.shedTracks.Store(1<<topTrack | 1<<lowTrack)
+	for range 5 {
+		require.Equal(t, "v2", putPart(lowestTrack))
+	}
+	f.source.shedTracks.Store(1 << topTrack)
+	require.Equal(t, "v2", putPart(lowestTrack), "v1 is demanded too late for this keyframe")
+	for range 4 {
+		require.Equal(t, "v2", putPart(lowTrack, lowestTrack))
+	}
+	assert.Equal(t, "v1", putPart(lowTrack, lowestTrack))
+}
