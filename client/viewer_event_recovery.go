@@ -75,7 +75,8 @@ func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
 		v.update(nil, func(now time.Duration) {
 			v.events.holdTime = now + maxEventHold
 			for _, past := range page.Events {
-				if hole.after.index < past.Index && past.Index < hole.before.index {
+				// The hole before a viewer's first entry includes index 0.
+				if (hole.after.index < past.Index || hole.after.index == 0) && past.Index < hole.before.index {
 					event := TimedEvent{ID: past.ID, Type: past.Type, Time: time.Duration(past.PositionNanoseconds), Data: past.Data}
 					programTime := time.UnixMicro(past.ProgramTimeMicroseconds)
 					v.events.insert(now, pendingEvent{event, programTime, v.clock.ToLocal(programTime), hole.after.index})

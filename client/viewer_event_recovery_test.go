@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"math"
+	"net/http"
 	"slices"
 	"strconv"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/protocol/push"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 )
 
@@ -115,4 +118,22 @@ func TestViewerAsksTheEdgeThatHasEntriesForMissedEvents(t *testing.T) {
 		v.finish(30 * time.Second)
 		assertEveryEvent(t, v.eventIDs, v.audio[len(v.audio)-3].Index)
 	}, client.ProtocolPush, client.ProtocolPushSingle)
+}
+
+func TestViewerThatWaitsForAShowGetsItsFirstEvents(t *testing.T) {
+	for extraEvents := range uint64(10) {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			firstIndex := ((v.show.edges["a"].findNewestIndex()+50)/mockEventInterval + extraEvents) * mockEventInterval
+			startTime := v.show.findArrival(firstIndex)
+			for _, edge := range v.show.edges {
+				edge.admit = func(writer http.ResponseWriter) bool {
+					return time.Now().Before(startTime) && json.NewEncoder(writer).Encode(push.Session{ServerTimeMicroseconds: time.Now().UnixMicro()}) == nil
+				}
+			}
+			v.show.keyframeInterval = 1
+			v.play(time.Until(startTime) + 3*time.Second)
+			v.finish(3 * time.Second)
+			assert.Contains(t, v.eventIDs, strconv.FormatUint(firstIndex, 10))
+		})
+	}
 }

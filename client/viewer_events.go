@@ -39,6 +39,8 @@ type eventQueue struct {
 	prunedAt time.Duration
 	// newest is the last entry whose events have arrived, and has no captureTime before the first.
 	newest entryPosition
+	// waitTime, unless zero, starts the hole before the first entry.
+	waitTime time.Time
 	// holes await their events, oldest first. The events after them are held until holdTime.
 	holes    []entryHole
 	holdTime time.Duration
@@ -63,6 +65,9 @@ func (q *eventQueue) observeEntries(now time.Duration, first, last entryPosition
 			hole.before.captureTime = time.Time{}
 		}
 		q.holes, q.holdTime = append(q.holes, hole), now+maxEventHold
+	}
+	if !hasNewest && !q.waitTime.IsZero() && first.index > 0 && q.deliver != nil {
+		q.holes, q.holdTime = append(q.holes, entryHole{entryPosition{0, q.waitTime}, first}), now+maxEventHold
 	}
 	if !hasNewest || last.index > q.newest.index {
 		q.newest = last

@@ -18,6 +18,8 @@ const (
 	maxRedirects = 4
 	// unknownChannelTimeout lets a channel that was just created reach the edge.
 	unknownChannelTimeout = 3 * time.Second
+	// maxShowStartDelay is how long after its first capture an edge may still lack a show.
+	maxShowStartDelay = 5 * time.Second
 )
 
 // join repeats admission until an edge has live media. It returns that edge's
@@ -26,6 +28,7 @@ func (r *requester) join(ctx context.Context, edgeURLs []string, acceptsSteering
 	joiner, start := failover.NewJoiner(edgeURLs, rand.Float64()), time.Now()
 	// conn has carried the last attempt. A retry that needs no handshake costs a full edge almost nothing.
 	var conn *httpconn.Conn
+	var waitTime time.Time
 	for {
 		edgeURL, requested := joiner.EdgeURL(), time.Now()
 		target := r.channelPath + "session?" + formatTLSQuery(edgeURL)
@@ -35,6 +38,14 @@ func (r *requester) join(ctx context.Context, edgeURLs []string, acceptsSteering
 		var session timedSession
 		var err error
 		session, conn, err = r.requestAdmission(ctx, conn, edgeURL, strings.TrimRight(target, "?&"))
+		if err == nil && session.Position == nil {
+			if serverTime := time.UnixMicro(session.ServerTimeMicroseconds); waitTime.IsZero() {
+				waitTime = serverTime
+			} else if serverTime.Sub(waitTime) > maxShowStartDelay {
+				waitTime = serverTime.Add(-maxShowStartDelay)
+			}
+		}
+		session.waitTime = waitTime
 		delay, isAccepted := joiner.Observe(describeAttempt(session, err, time.Since(requested)))
 		if isRejection(err) && joiner.IsRejected() && (!errors.Is(err, ErrViewerUnknownChannel) || time.Since(start) >= unknownChannelTimeout) {
 			return session, err

@@ -175,6 +175,8 @@ type timedSession struct {
 	push.Session
 	received  time.Time
 	roundTrip time.Duration
+	// waitTime is the cluster time from which a join may have missed the start of the show, or zero.
+	waitTime time.Time
 }
 
 // fetchSession requests the session document in report from target. It uses conn

@@ -54,7 +54,7 @@ func (v *Viewer) start(ctx context.Context) error {
 		return err
 	}
 	v.mutex.Lock()
-	v.ctx, v.route.edge = ctx, session.Edge
+	v.ctx, v.route.edge, v.events.waitTime = ctx, session.Edge, session.waitTime
 	v.observeClockSample(session)
 	if v.clock.RoundTrip() >= slowRoundTrip {
 		v.goroutines.Go(func() { v.requester.dialSpare(ctx, session.Edge.URL) })

@@ -19,3 +19,5 @@ A connection for each page made `TestViewerBacksOffDuringALongOriginOutage` fail
 **Tests.** `client/viewer_event_recovery_test.go`, `internal/node/edge/serve_events_test.go`, `TestViewersGetTheEventsOfALongOutageFromTheReplicas` and `player/test/player.test.ts`.
 
 **Later finds.** The clients tester, a model, found two more cases. On a slow link, a 10 s page of a busy auction never arrived within its timeout, and its retries delayed the audio. Pages now end at 16 KiB and are compressed, which costs more round trips (`TestEventPagesAreSmallEnoughForASlowLink`). The browser player requested missed events only during a live show, so one that was stopped across the end emitted the last ones in the next show. It now requests them when a join finds no show (`player/test/player.test.ts`).
+
+That tester also found that viewers who wait for a show lost the bids between its start and their next attempt to join. Both players now treat that time as a hole, at the cost of one request (`TestViewerThatWaitsForAShowGetsItsFirstEvents`).

@@ -12,6 +12,8 @@ export const MAX_EVENT_AGE = 300_000;
 const MAX_EVENT_HOLD = 6000;
 /** Covers the frames that a host sends again in a new generation. */
 const GENERATION_OVERLAP = 5000;
+/** How long after its first capture an edge may still lack a show. */
+const MAX_SHOW_START_DELAY = 5000;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETRY_DELAY = 5000;
 
@@ -43,6 +45,8 @@ export class EventQueue {
   /** The last entry of the show whose events have arrived. */
   #newest: EntryPosition | undefined;
   #hasLastEntry = false;
+  /** The time from which a join may have missed the start of the show. */
+  #waitTime: number | undefined;
   /** The holes await their events, oldest first. The events after them are held until holdTime. */
   readonly #holes: Hole[] = [];
   #holdTime = 0;
@@ -59,6 +63,8 @@ export class EventQueue {
 
   /** Precedes the add of the events of the consecutive entries from first to last. Reports whether last is new. */
   observeEntries(first: EntryPosition, last: EntryPosition, endsShow: boolean): boolean {
+    if (this.#waitTime && !this.#newest) this.#newest = { index: -1, captureTime: this.#waitTime };
+    this.#waitTime = undefined;
     this.#addHole(first);
     const isNew = last.index > (this.#newest?.index ?? -1);
     if (isNew) [this.#newest, this.#hasLastEntry] = [last, endsShow];
@@ -72,7 +78,8 @@ export class EventQueue {
   }
 
   /** Records that a join finds no live media. The show may have ended since the newest entry, or may yet continue. */
-  observeOffline(): void {
+  observeOffline(serverTime?: number): void {
+    if (serverTime) this.#waitTime = Math.max(this.#waitTime ?? serverTime, serverTime - MAX_SHOW_START_DELAY);
     if (!this.#hasLastEntry && this.#offlinePosition !== this.#newest) this.#addHole({ index: Infinity, captureTime: Infinity });
     this.#offlinePosition = this.#newest;
   }
@@ -80,7 +87,8 @@ export class EventQueue {
   #addHole(before: EntryPosition): void {
     if (!this.#newest || before.index <= this.#newest.index + 1) return;
     const now = performance.now();
-    const spansGenerations = getGeneration(before.index) !== getGeneration(this.#newest.index) && before.index !== Infinity;
+    const spansGenerations =
+      getGeneration(before.index) !== getGeneration(this.#newest.index) && before.index !== Infinity && this.#newest.index >= 0;
     const { captureTime } = this.#newest;
     const fromTime = spansGenerations ? Math.min(captureTime, before.captureTime) - GENERATION_OVERLAP : captureTime;
     this.#holes.push({

@@ -174,10 +174,10 @@ export class Player {
   /** Joins again after each show, new timeline and decode error. */
   async #playChannel(source: ChannelSource, isReconnect: boolean): Promise<never> {
     if (!isSupported()) throw new Error("this browser cannot play H.264 and AAC through Media Source Extensions");
-    const onWaiting = (reason: "offline" | "refused", edgeUrl: string) => {
+    const onWaiting = (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => {
       if (source.signal.aborted) return;
       [this.#state, this.#joinEdgeUrl] = [reason, edgeUrl];
-      if (reason === "offline") this.#events.observeOffline();
+      if (reason === "offline") this.#events.observeOffline(serverTime);
     };
     for (;;) {
       const joinTime = performance.now();

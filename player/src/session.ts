@@ -68,7 +68,7 @@ export async function joinChannel(
   source: ChannelSource,
   edgeUrls: string[],
   query: string,
-  onWaiting: (reason: "offline" | "refused", edgeUrl: string) => void,
+  onWaiting: (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => void,
 ): Promise<LiveSession> {
   const joiner = new Joiner(edgeUrls);
   for (let attemptCount = 0; ; attemptCount++) {
@@ -82,7 +82,7 @@ export async function joinChannel(
       const { site } = session.edge;
       const elsewhere = session.alternates?.find((edge) => edge.site !== site);
       [attempt.outcome, attempt.alternate] = [session.position ? "live" : "offline", elsewhere?.url];
-      if (!session.position) onWaiting("offline", joiner.edgeUrl);
+      if (!session.position) onWaiting("offline", joiner.edgeUrl, session.server_time_us / 1000);
     } catch (error) {
       source.signal.throwIfAborted();
       if (error instanceof StatusError && token === source.token) {

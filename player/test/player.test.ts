@@ -105,6 +105,15 @@ test("events come once if a show only seems to have ended during a stop", async 
   assertCompleteEvents(eventIds);
 });
 
+test("a player that waits for a show gets its first events", async (context) => {
+  const { edges, eventIds, advanceTime } = await startPlayer(context, "push", Object.assign(new MockEdges(), { isLive: false }));
+  const firstIndex = findNewestIndex();
+  edges.isLive = true;
+  await advanceTime(5000);
+  assert.ok(eventIds.includes(firstIndex), `first event ${eventIds[0]}, expected ${firstIndex}`);
+  assertCompleteEvents(eventIds);
+});
+
 test("push continues from its last entry after a short stop", async (context) => {
   const { player, edges, advanceTime } = await startPlayer(context, "push");
   const nextIndex = findNewestIndex() + 1;
