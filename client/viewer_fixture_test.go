@@ -247,6 +247,9 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		var entries []*media.IndexEntry
 		for index := e.findNewestIndex() - 25; index <= e.findNewestIndex() && (index <= e.show.lastIndex || e.show.lastIndex == 0); index++ {
 			entries = append(entries, e.show.buildEntry(index))
+			if eventsFrom, _ := strconv.ParseUint(query.Get(hls.EventsFromParameter), 10, 64); index < eventsFrom {
+				entries[len(entries)-1].Events = nil
+			}
 		}
 		playlist, isListed := hls.Render(track, hls.SelectWindow(entries, 6*time.Second))
 		if !isListed {

@@ -52,6 +52,9 @@ type hlsReader struct {
 	// nextPart is the first part that has not been requested.
 	nextPart      uint64
 	needsKeyframe bool
+	// The viewer needs no event of the entries before eventsFrom. hasAddedEvents is true once it takes those of each playlist.
+	eventsFrom     uint64
+	hasAddedEvents bool
 	// initVersion is the last requested initialization section, if hasInit.
 	hasInit                bool
 	initVersion, timescale uint32
@@ -73,6 +76,9 @@ func (r *hlsReader) run(ctx context.Context) error {
 	r.nextPart, r.timescale = r.stream.request.From, media.VideoTimescale
 	if r.track.IsVideo() {
 		r.nextPart, r.needsKeyframe = r.stream.request.VideoFrom, r.stream.request.AlignToKeyframe
+	}
+	if r.eventsFrom = hls.NoEventsIndex; r.stream.audio {
+		r.eventsFrom = r.nextPart
 	}
 	r.requestPlaylist(r.position)
 	for len(r.pending) > 0 {
@@ -136,9 +142,9 @@ func (r *hlsReader) queueRequest(request hlsRequest, target ...string) {
 }
 
 func (r *hlsReader) requestPlaylist(position playlistPosition) {
-	query := ""
+	query := hls.EventsFromParameter + "=" + strconv.FormatUint(r.eventsFrom, 10) + "&"
 	if r.stream.audio {
-		query = formatTLSQuery(r.stream.edge.URL) + push.MoveParameter + "=1&"
+		query += formatTLSQuery(r.stream.edge.URL) + push.MoveParameter + "=1&"
 	}
 	r.queueRequest(hlsRequest{kind: ViewerRequestPlaylist},
 		hls.MediaPlaylistURI(r.track), "?", query, "_HLS_msn=", strconv.FormatUint(position.segment, 10), "&_HLS_part=", strconv.Itoa(position.part))
@@ -233,6 +239,9 @@ func (r *hlsReader) requestParts() (gap ViewerGap) {
 		r.pending = append(r.pending, hlsRequest{kind: clockRequest})
 		r.conn.QueueGet("/time")
 	}
+	if r.hasAddedEvents {
+		r.eventsFrom = max(r.eventsFrom, last.Index+1)
+	}
 	if !r.playlist.Ended {
 		r.requestPlaylist(playlistPosition{last.Segment, last.PartInSegment + 1})
 		if r.hasInit && !r.needsKeyframe && r.nextPart == last.Index+1 {
@@ -273,6 +282,10 @@ func (r *hlsReader) addEvents(now time.Duration) {
 	if viewer.lastAudio.End == 0 {
 		return
 	}
+	if requested, isListed := r.playlist.Find(r.stream.request.From); isListed {
+		first = requested // The playlist omits earlier events.
+	}
+	r.hasAddedEvents = true
 	viewer.observeEntries(now, r.stream, entryPosition{first.Index, first.CaptureTime}, entryPosition{last.Index, last.CaptureTime}, r.playlist.Ended)
 	for _, event := range r.playlist.Events {
 		captured := viewer.clock.ToLocal(event.CaptureTime)

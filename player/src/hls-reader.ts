@@ -64,8 +64,9 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     return response;
   };
   const moveQuery = video ? "" : `${formatTlsQuery(stream.channelUrl)}move=1&`;
+  let eventsFrom = video ? Number.MAX_SAFE_INTEGER : start.from;
   const requestPlaylist = ({ segment, part }: PlaylistPosition) =>
-    request(`playlist.m3u8?${moveQuery}_HLS_msn=${segment}&_HLS_part=${part}`);
+    request(`playlist.m3u8?${moveQuery}events_from=${eventsFrom}&_HLS_msn=${segment}&_HLS_part=${part}`);
   const responses = new Map<number, Promise<Response>>();
   const fallback = track === TRACK_AUDIO ? "silence" : "slate&substitute=0";
   const requestPart = (index: number) => {
@@ -101,6 +102,8 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     const { parts, events, ended } = parsePlaylist(await response.text());
     const [first, last] = [parts[0], parts.at(-1)];
     if (!first || !last) throw new Error(`playlist of track ${TRACK_NAMES[track]} lists no part`);
+    const firstWithEvents = parts.find(({ index }) => index >= eventsFrom) ?? last;
+    eventsFrom = Math.max(eventsFrom, last.index + 1);
     if (!ended) reload = requestPlaylist({ segment: last.segment, part: last.part + 1 });
     meter.readTime = performance.now();
     sink.onListed(last);
@@ -108,7 +111,7 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     if (video && response.headers.has("Livedge-Withdrawn")) sink.onWithdrawn();
     const moveUrl = response.headers.get("Livedge-Move");
     if (moveUrl) sink.onMove(moveUrl);
-    if (!video) sink.onEntries(first, last, ended, events);
+    if (!video) sink.onEntries(firstWithEvents, last, ended, events);
     // Filler is independent too, so a run of independent parts says nothing.
     for (const [position, { index, independent }] of parts.entries()) {
       if (video && independent && parts[position - 1]?.independent === false) sink.onKeyframe(index);

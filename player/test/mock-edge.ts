@@ -81,7 +81,7 @@ export class MockEdges {
       return new Response(new ReadableStream({ pull }));
     }
     await this.#waitForPart(url.host, index + Number(url.searchParams.get("_HLS_part")), signal);
-    if (name === "playlist.m3u8") return new Response(this.#buildPlaylist(url.host));
+    if (name === "playlist.m3u8") return new Response(this.#buildPlaylist(url.host, Number(url.searchParams.get("events_from"))));
     return new Response(encodeFiller(index * PART_DURATION, (index + 1) * PART_DURATION));
   }
 
@@ -111,14 +111,15 @@ export class MockEdges {
   }
 
   /** Returns a playlist with one part in each segment. */
-  #buildPlaylist(site: string): string {
+  #buildPlaylist(site: string, eventsFrom: number): string {
     const first = this.#findLastIndex(site) - WINDOW_PARTS;
     const lines = [`#EXT-X-MEDIA-SEQUENCE:${first}`, '#EXT-X-MAP:URI="init.mp4"'];
     lines.push(`#EXT-X-DISCONTINUITY-SEQUENCE:${Number(first > this.discontinuityIndex)}`);
     for (let index = first; index <= first + WINDOW_PARTS; index++) {
       const date = new Date(index * PART_DURATION).toISOString();
       if (index === this.discontinuityIndex) lines.push("#EXT-X-DISCONTINUITY");
-      lines.push(`#EXT-X-PROGRAM-DATE-TIME:${date}`, `#EXT-X-DATERANGE:ID="${index}",START-DATE="${date}"`);
+      lines.push(`#EXT-X-PROGRAM-DATE-TIME:${date}`);
+      if (index >= eventsFrom) lines.push(`#EXT-X-DATERANGE:ID="${index}",START-DATE="${date}"`);
       lines.push(`#EXT-X-PART:DURATION=0.2,URI="${index}.m4s"`, "#EXTINF:0.2,");
     }
     return lines.join("\n");

@@ -66,6 +66,8 @@ type requestState struct {
 	reload        reloadPosition
 	playerReport  plan.PlayerReport
 	eventRange    eventRange
+	// eventsFrom is hls.EventsFromParameter.
+	eventsFrom uint64
 	// join is set on entry points, the steering manifest and playlists that accept a move.
 	join *joinRequest
 	push *pushStream
@@ -141,6 +143,11 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	case resourcePush:
 		return e.startPush(request.Query)
 	case resourcePlaylist:
+		if digits, found := findParameter(request.Query, hls.EventsFromParameter); found {
+			if e.eventsFrom, found = parseNumber(digits, 10); !found {
+				return newFailure(http.StatusBadRequest, hls.EventsFromParameter+" must be an integer from 0 to 2^53-1")
+			}
+		}
 		failure := e.reload.parse(request.Query)
 		if !e.reload.hasSegment {
 			e.continuity.checkReload(request, e.startTime)

@@ -106,5 +106,5 @@ func (c *channel) decideSubstitute(track media.Track, position int, previous, ow
 func (c *channel) expectsPart(substitute media.Track, slot *slot, isOverdue func() bool) bool {
 	trackEntry, _ := slot.entry.FindTrack(substitute)
 	return slot.loadPart(substitute) != nil ||
-		trackEntry.Present && (c.next.demandedTracks & c.next.reachable).Contains(substitute) && c.demandTime[substitute].Before(slot.arrivalTime) && !isOverdue()
+		trackEntry.Present && (c.next.demandedTracks&c.next.reachable).Contains(substitute) && c.demandTime[substitute].Before(slot.arrivalTime) && !isOverdue()
 }

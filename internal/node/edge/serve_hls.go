@@ -49,12 +49,9 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 		}
 		return e.waitOrFail(output, now, failureBehind)
 	}
-	body := version.Gzip
-	if !e.acceptsGzip {
-		var err error
-		if body, err = version.loadText(); err != nil {
-			return newFailure(http.StatusBadGateway, err.Error())
-		}
+	body, err := version.loadBody(e.acceptsGzip, current.countEvents(version.FirstIndex, min(e.eventsFrom, last.entry.Index+1)))
+	if err != nil {
+		return newFailure(http.StatusBadGateway, err.Error())
 	}
 	if e.reload.hasSegment {
 		// Before version 1.23, nginx obeys the first of these fields.

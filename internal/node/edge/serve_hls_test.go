@@ -417,3 +417,23 @@ func TestSubstituteContinuesUntilItsSuccessorArrives(t *testing.T) {
 	}
 	assert.Equal(t, "v1", putPart(lowTrack, lowestTrack))
 }
+
+func TestPlaylistOmitsTheEventsThatAViewerHas(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	var last *media.IndexEntry
+	for count := range 30 {
+		last = f.timeline.Next()
+		last.Events = []media.Event{{ID: fmt.Sprint("a", count), Time: last.Start}, {ID: fmt.Sprint("b", count), Time: last.Start}}
+		f.putEntry(last)
+	}
+	reload := func(eventsFrom any) result {
+		return f.get(reloadPath+"&events_from=%v", "audio", last.Segment, 4, eventsFrom)
+	}
+	for eventsFrom, expected := range map[uint64]int{0: 40, last.Index - 1: 4, last.Index: 2, 1<<53 - 1: 0} {
+		body := reload(eventsFrom).body
+		assert.Contains(t, body, "#EXT-X-PRELOAD-HINT")
+		assert.Equal(t, expected, strings.Count(body, "#EXT-X-DATERANGE"))
+		assert.Equal(t, expected > 0, strings.Contains(body, `ID="a29"`))
+	}
+	assert.Equal(t, http.StatusBadRequest, reload("x").status)
+}

@@ -152,6 +152,36 @@ type playlistVersion struct {
 	oldestCaptureTime time.Time
 	proxyExpiryField  *httpserver.Field
 	loadText          func() ([]byte, error)
+	// reduced maps a number of omitted events to the *playlistVersion without them.
+	reduced sync.Map
+}
+
+// loadBody returns the playlist without its first omittedCount events, compressed if isGzip.
+func (v *playlistVersion) loadBody(isGzip bool, omittedCount int) ([]byte, error) {
+	switch {
+	case omittedCount == 0 && isGzip:
+		return v.Gzip, nil
+	case omittedCount == 0:
+		return v.loadText()
+	}
+	reduced, found := v.reduced.Load(omittedCount)
+	if !found {
+		text, err := v.loadText()
+		if err != nil {
+			return nil, err
+		}
+		playlist := hls.Playlist{Gzip: hls.Compress(hls.OmitEvents(text, omittedCount))}
+		reduced, _ = v.reduced.LoadOrStore(omittedCount, &playlistVersion{Playlist: playlist, loadText: sync.OnceValues(playlist.Text)})
+	}
+	return reduced.(*playlistVersion).loadBody(isGzip, 0)
+}
+
+// countEvents returns the number of events in the entries of w with the indexes [from, to).
+func (w window) countEvents(from, to uint64) (count int) {
+	for position, _ := w.search(from); position < len(w) && w[position].entry.Index < to; position++ {
+		count += len(w[position].entry.Events)
+	}
+	return count
 }
 
 // newPlaylistVersion returns playlist, which lists the slots of w from its first index to last.

@@ -88,6 +88,18 @@ func Render(track media.Track, window []*media.IndexEntry) (Playlist, bool) {
 	return Playlist{FirstIndex: window[first].Index, Gzip: renderer.compressText()}, true
 }
 
+// OmitEvents returns a copy of the playlist text without its first count events.
+func OmitEvents(text []byte, count int) (result []byte) {
+	for line := range bytes.Lines(text) {
+		if count > 0 && bytes.HasPrefix(line, []byte("#EXT-X-DATERANGE:")) {
+			count--
+		} else {
+			result = append(result, line...)
+		}
+	}
+	return result
+}
+
 // Compress returns text in the gzip format.
 func Compress(text []byte) []byte {
 	renderer := rendererPool.Get().(*mediaRenderer)

@@ -30,6 +30,10 @@ const (
 	NoSubstituteQuery = "substitute=0"
 	// SilenceQuery allows silence in place of audio that did not reach the origin in time.
 	SilenceQuery = "fallback=silence"
+	// EventsFromParameter, on a media playlist, omits the events of the entries before an index.
+	EventsFromParameter = "events_from"
+	// NoEventsIndex follows every entry.
+	NoEventsIndex = 1<<53 - 1
 	// SlateParameter, on MultivariantName, adds the slate as the lowest variant.
 	SlateParameter = "slate"
 )
