@@ -70,6 +70,10 @@ type browser struct {
 	ctx context.Context
 }
 
+// onlineScript corrects navigator.onLine, which is false on a machine with only a
+// loopback interface. hls.js then never retries a failed request.
+const onlineScript = `Object.defineProperty(navigator, "onLine", {value: true});`
+
 // startBrowser starts Chromium, which stops when the test ends. Its pages run testdata/recorder.js.
 func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	t.Helper()
@@ -81,7 +85,7 @@ func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *b
 	t.Cleanup(stopAllocator)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	t.Cleanup(closeTab)
-	_, err := chromedp.Call(ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: recorderScript})
+	_, err := chromedp.Call(ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: onlineScript + recorderScript})
 	require.NoError(t, err)
 	return &browser{t, ctx}
 }
