@@ -18,6 +18,6 @@ The origin puts a picture into a later part if its own part is closed or repeats
 
 **Tests.** `TestRangeThatEndsBeforeAudioResumesHasTheLaggingVideo` and `TestEveryRangeHasItsDecodableFrames` fail without the fix. `TestGenerationWithAnEarlierClockDoesNotReplaceABacklog` fails without the check of the frame numbers.
 
-**Open.** The test's seeds 0 to 4,999 were run with and without audio, and one still fails. A show without audio, at 2 frames a second, stalls after its first picture. The origin repeats that picture for 6 s and puts the next eight into one part. A new generation overlaps them, more than the 3.6 s of the window away, so the file lacks three pictures and repeats two. A window that covers the longest repeat, 10 s, would triple the work and memory of every overlap, and was not tried. `TestPictureThatIsDelayedBeyondTheOverlapWindowIsExportedOnce` is the expected failure.
+**Pictures that are later than the largest track lag.** Seed 3747 of that test still failed. A show without audio, at 2 frames a second, stalls after its first picture. The origin repeats that picture for 6 s and puts the next eight into one part. A new generation overlaps them beyond the window of 3.6 s, so the file lacked three pictures and repeated two. The plan now reads the video where generations overlap, and widens the window by the delay that it measures. That video is therefore read twice, the first time before the response starts. `TestPictureThatIsDelayedBeyondTheOverlapWindowIsExportedOnce` fails without it.
 
 **A lead that was no bug.** The history tester, a model, saw 25 acknowledged pictures reported as a `no_keyframe` gap. In its file, the keyframes are pictures 300 and 350. The three parts with pictures 310 to 324 were never saved, because the host closed, so pictures 325 to 349 cannot be decoded.

@@ -29,6 +29,8 @@ type hostSchedule struct {
 	// The host sends the frames from firstNumbers on that it captures before end.
 	firstNumbers [media.TrackCount]uint64
 	end          time.Duration
+	// acknowledged has the later frames that the host does not resend either.
+	acknowledged [media.TrackCount][]int
 	// Frames captured from outageStart on arrive no earlier than outageEnd.
 	outageStart, outageEnd time.Duration
 	// The host captures nothing for pause, from pauseStart on.
@@ -74,7 +76,7 @@ func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
 		if decodeTime >= schedule.pauseStart {
 			header.DecodeTime, header.CaptureOffset = decodeTime+schedule.jump, -schedule.jump
 		}
-		if numbers[frame.Track]++; header.Number >= schedule.firstNumbers[frame.Track] {
+		if numbers[frame.Track]++; header.Number >= schedule.firstNumbers[frame.Track] && !slices.Contains(schedule.acknowledged[frame.Track], int(header.Number)) {
 			frames = append(frames, sentFrame{header, decodeTime + schedule.lags[frame.Track]})
 		}
 	}

@@ -2,6 +2,8 @@ package recording
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,9 +26,6 @@ const (
 	maxCaptureCorrection = 100 * time.Millisecond
 	// frameTolerance covers the rounding of timestamps.
 	frameTolerance = 3 * time.Millisecond
-	// overlapWindow is the greatest distance between the starts of two records with the same
-	// frame, which can be in the part before or after that of its decode time, or later by its track's lag.
-	overlapWindow = timeline.MaxTrackLag + 3*media.MaxPartDuration
 )
 
 // findResentPosition returns the position of next on the timeline of previous,
@@ -104,13 +103,56 @@ func isCapturedInRealTime(scanned []*media.IndexRecord, previous, next *media.In
 	return false
 }
 
+// getOverlapWindow returns the greatest distance between the starts of r and of a record with the same
+// frame, which can be in the part before or after that of its decode time, or later by its track's lag or its delay.
+func (r fileRecord) getOverlapWindow() time.Duration {
+	return max(timeline.MaxTrackLag, r.videoDelay) + 3*media.MaxPartDuration
+}
+
+// measureVideoDelays sets videoDelay, which the index does not state. It reads the video
+// from the start of each overlap to the first part whose pictures no other generation can have.
+func (e *Export) measureVideoDelays(ctx context.Context) error {
+	for index := 0; index < len(e.records) && e.selection.Rendition.IsVideo(); index++ {
+		if len(listOverlapping(e.records, index)) == 0 {
+			continue
+		}
+		for parts, err := range e.readVideoParts(ctx, listIndexRecords(e.records[index:])) {
+			if errors.Is(err, errRemoved) {
+				break
+			} else if err != nil {
+				return err
+			}
+			run := frameRun{record: e.records[index], timescale: media.VideoTimescale}
+			if run.frames, err = media.DecodeFrames(nil, parts[0]); err != nil {
+				return err
+			}
+			if len(run.frames) > 0 && !timeline.FindPartFrames(run.record.IndexRecord, e.selection.Rendition).IsRepeat {
+				if raiseVideoDelay(e.records[:index+1], run.record.getStart()-run.getStart()); len(listOverlapping(e.records, index)) == 0 {
+					break
+				}
+			}
+			index++
+		}
+	}
+	return nil
+}
+
+// raiseVideoDelay applies delay to the last of records, and to those in its overlap window.
+func raiseVideoDelay(records []fileRecord, delay time.Duration) {
+	last := &records[len(records)-1]
+	for index := len(records) - 1; index >= 0 && last.getStart()-records[index].getStart() <= last.getOverlapWindow(); index-- {
+		records[index].videoDelay = max(records[index].videoDelay, delay)
+	}
+}
+
 // listOverlapping returns the indexes of the records of other generations that may share frames with records[index].
 func listOverlapping(records []fileRecord, index int) (indexes []int) {
 	for _, step := range []int{-1, 1} {
 		for other := index + step; other >= 0 && other < len(records); other += step {
-			if (records[other].getStart()-records[index].getStart()).Abs() > overlapWindow || !records[max(other, other-step)].offAirSince.IsZero() {
+			distance := (records[other].getStart() - records[index].getStart()).Abs()
+			if distance > records[index].getOverlapWindow() || !records[max(other, other-step)].offAirSince.IsZero() {
 				break
-			} else if records[other].getGeneration() != records[index].getGeneration() {
+			} else if records[other].getGeneration() != records[index].getGeneration() && distance <= records[other].getOverlapWindow() {
 				indexes = append(indexes, other)
 			}
 		}

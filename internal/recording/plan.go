@@ -81,10 +81,19 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		return nil, err
 	}
 	export.selectTracks(records)
+	isReplaced, err := export.replaceHolds(ctx, records)
+	if err != nil {
+		return nil, err
+	}
+	layout := layOutRecords(records, scanned, isReplaced)
+	records = slices.DeleteFunc(records, func(record *media.IndexRecord) bool { return isReplaced[record.Entry.Index] })
 	if records, err = export.trimHolds(ctx, records); err != nil {
 		return nil, err
 	}
-	export.records = layOutRecords(records, scanned)
+	export.records = joinRecords(layout, records)
+	if err := export.measureVideoDelays(ctx); err != nil {
+		return nil, err
+	}
 	if err := export.trimBeforeKeyframe(ctx); err != nil {
 		return nil, err
 	}
@@ -162,8 +171,7 @@ func (e *Export) findDelayedVideoEnd(ctx context.Context, records []*media.Index
 	records = slices.DeleteFunc(records, func(record *media.IndexRecord) bool {
 		return record.Entry.CaptureTime.Sub(e.selection.To) > maxVideoDelay || timeline.FindPartFrames(record, e.selection.Rendition).IsRepeat
 	})
-	video := &Export{store: e.store, selection: e.selection, configs: []media.TrackConfig{{Track: e.selection.Rendition}}}
-	for parts, err := range video.readParts(ctx, records) {
+	for parts, err := range e.readVideoParts(ctx, records) {
 		if errors.Is(err, errRemoved) {
 			break
 		} else if err != nil {
@@ -251,19 +259,62 @@ func (e *Export) trimHolds(ctx context.Context, records []*media.IndexRecord) ([
 			}
 			holds = append(holds, record)
 		}
-		emptyCount := 0
-		for parts, err := range e.readParts(ctx, holds) {
-			if err != nil && !errors.Is(err, errRemoved) {
-				return nil, err
-			} else if err != nil || parts[0] != nil || parts[1] != nil {
-				break
-			}
-			emptyCount++
+		emptyCount, err := e.countEmptyHolds(ctx, holds)
+		if err != nil {
+			return nil, err
 		}
 		records = slices.Delete(records, end-emptyCount, end)
 		end = min(end-len(holds)+1, end)
 	}
 	return records, nil
+}
+
+// countEmptyHolds returns the number of holds before the first that has a part.
+func (e *Export) countEmptyHolds(ctx context.Context, holds []*media.IndexRecord) (count int, _ error) {
+	for parts, err := range e.readParts(ctx, holds) {
+		if err != nil && !errors.Is(err, errRemoved) {
+			return 0, err
+		} else if err != nil || parts[0] != nil || parts[1] != nil {
+			break
+		}
+		count++
+	}
+	return count, nil
+}
+
+// replaceHolds returns the indexes of the empty hold entries during which the next
+// session captured its first entries, and moves their events to that session.
+func (e *Export) replaceHolds(ctx context.Context, records []*media.IndexRecord) (isReplaced map[uint64]bool, _ error) {
+	isReplaced = map[uint64]bool{}
+	for end, next := range records {
+		start := end
+		for start > 0 && getEndTime(&records[start-1].Entry).Sub(next.Entry.CaptureTime) > frameTolerance {
+			start--
+		}
+		holds := records[start:end]
+		session, _ := timeline.FindHostTime(next)
+		if len(holds) == 0 || slices.ContainsFunc(holds, func(hold *media.IndexRecord) bool {
+			holdSession, _ := timeline.FindHostTime(hold)
+			return !hold.Entry.Hold || e.hasAudio[hold.Entry.Index] || holdSession == session
+		}) {
+			continue
+		}
+		if emptyCount, err := e.countEmptyHolds(ctx, holds); err != nil {
+			return nil, err
+		} else if emptyCount < len(holds) {
+			continue
+		}
+		var events []media.Event
+		for _, hold := range holds {
+			for _, event := range hold.Entry.Events {
+				event.Time = next.Entry.Start + getEventTime(&hold.Entry, event).Sub(next.Entry.CaptureTime)
+				events = append(events, event)
+			}
+			isReplaced[hold.Entry.Index], hold.Entry.Events = true, nil
+		}
+		next.Entry.Events = append(events, next.Entry.Events...)
+	}
+	return isReplaced, nil
 }
 
 // selectTracks exports the rendition and the audio, if records have them. Later configurations of a track go in-band.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
@@ -61,12 +60,16 @@ func (s *cutStore) runNextGeneration(random *rand.Rand, schedule *hostSchedule) 
 	s.runSchedule(1, *schedule)
 }
 
+func newDurationPicker(random *rand.Rand) func(limit time.Duration) time.Duration {
+	return func(limit time.Duration) time.Duration {
+		return time.Duration(random.Int64N(int64(limit))).Round(time.Millisecond)
+	}
+}
+
 // checkRandomShow exports the whole show that seed selects, and random ranges of it.
 func checkRandomShow(t *testing.T, seed uint64, audioBitrate int) {
 	random := rand.New(rand.NewPCG(seed, 1))
-	pickDuration := func(limit time.Duration) time.Duration {
-		return time.Duration(random.Int64N(int64(limit))).Round(time.Millisecond)
-	}
+	pickDuration := newDurationPicker(random)
 	schedule := hostSchedule{end: 16 * time.Second, options: synthetic.Options{
 		FrameRate: []float64{2, 12, 30, 60}[random.IntN(4)], KeyframeInterval: time.Duration(1+random.IntN(2)) * time.Second, AudioBitrate: audioBitrate,
 	}}
@@ -116,7 +119,7 @@ func TestEveryRangeHasItsDecodableFrames(t *testing.T) {
 }
 
 func TestPictureThatIsDelayedBeyondTheOverlapWindowIsExportedOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-18", func(t *testing.T) { checkRandomShow(t, 3747, 0) })
+	checkRandomShow(t, 3747, 0)
 }
 
 func TestRangeThatEndsBeforeAudioResumesHasTheLaggingVideo(t *testing.T) {

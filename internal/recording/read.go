@@ -56,6 +56,12 @@ func (e *Export) readParts(ctx context.Context, records []*media.IndexRecord) it
 	}
 }
 
+// readVideoParts is readParts for Range.Rendition alone.
+func (e *Export) readVideoParts(ctx context.Context, records []*media.IndexRecord) iter.Seq2[entryParts, error] {
+	video := &Export{store: e.store, selection: e.selection, configs: []media.TrackConfig{{Track: e.selection.Rendition}}}
+	return video.readParts(ctx, records)
+}
+
 func (e *Export) startRead(ctx context.Context, record *media.IndexRecord, running *sync.WaitGroup) *pendingRead {
 	pending := &pendingRead{}
 	for position, config := range e.configs {

@@ -198,16 +198,51 @@ func TestSlateKeepsTheReorderDelayOfTheVideo(t *testing.T) {
 		store.video[15] = frame.AppendTo(store.video[15])
 	}
 	delete(store.video, 16)
-	export, err := Plan(t.Context(), store, Range{From: showStart.Add(3 * time.Second), Rendition: media.TrackVideo0})
+	fragments := exportVideoFragments(t, store, showStart.Add(3*time.Second))
+	require.Len(t, fragments, 5)
+	for _, fragment := range fragments {
+		require.EqualValues(t, 6000, fragment.Samples[0].PTSOffset)
+	}
+}
+
+// exportVideoFragments requires that half of the file's fragments are video, and returns those.
+func exportVideoFragments(t *testing.T, store Store, from time.Time) (fragments []*fmp4.PartTrack) {
+	export, err := Plan(t.Context(), store, Range{From: from, Rendition: media.TrackVideo0})
 	require.NoError(t, err)
 	var file bytes.Buffer
 	_, err = export.Write(t.Context(), &file)
 	require.NoError(t, err)
 	var parts fmp4.Parts
 	require.NoError(t, parts.Unmarshal(file.Bytes()))
-	require.Len(t, parts, 10)
 	for index := 0; index < len(parts); index += 2 {
-		require.EqualValues(t, 6000, parts[index].Tracks[0].Samples[0].PTSOffset)
+		fragments = append(fragments, parts[index].Tracks[0])
+	}
+	require.Len(t, parts, 2*len(fragments))
+	return fragments
+}
+
+func TestSlateAfterAMovedKeyframeKeepsPresentationOrder(t *testing.T) {
+	// The origin has moved the decode time of the first of frameCount frames to the start of its part.
+	for _, frameCount := range []int{1, 2} {
+		store := newMemoryStore(t)
+		frames, err := media.DecodeFrames(nil, store.video[5])
+		require.NoError(t, err)
+		frames[0].CompositionOffset = int64(len(frames)-frameCount) * 3000
+		frames[0].Duration += frames[0].CompositionOffset
+		frames[1].DecodeTime += frames[0].CompositionOffset
+		store.video[5], store.video[6] = nil, nil
+		for _, frame := range frames[:frameCount] {
+			store.video[5] = frame.AppendTo(store.video[5])
+		}
+		var presentationTicks []int64
+		for _, fragment := range exportVideoFragments(t, store, time.Time{}) {
+			decodeTicks := int64(fragment.BaseTime)
+			for _, sample := range fragment.Samples {
+				presentationTicks = append(presentationTicks, decodeTicks+int64(sample.PTSOffset))
+				decodeTicks += int64(sample.Duration)
+			}
+		}
+		require.IsIncreasing(t, presentationTicks)
 	}
 }
 

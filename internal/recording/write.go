@@ -44,9 +44,11 @@ type trackWriter struct {
 	minTicks int64
 	// endTicks is the end of the last frame in the file.
 	endTicks int64
-	// reorderTicks is the composition offset of the last keyframe. Filler takes it
-	// over, so that presentation times do not go backward after B-frames.
+	// reorderTicks is the composition offset of filler, so that presentation times do not go backward after B-frames.
 	reorderTicks int64
+	// keyframeOffsetTicks is the composition offset of the last keyframe.
+	keyframeOffsetTicks  int64
+	maxPresentationTicks int64
 	// isDecodable reports that the track ends with lastRun, and not with filler.
 	isDecodable  bool
 	lastRun      *frameRun
@@ -226,16 +228,27 @@ func (w *fileWriter) appendRun(run *frameRun, track *trackWriter) error {
 	for index := 0; followsFiller && index < len(frames) && frames[index].CompositionOffset < 0; index++ {
 		frames[index].CompositionOffset = 0
 	}
-	if track.openGap = 0; frames[0].Keyframe {
-		track.reorderTicks = max(frames[0].CompositionOffset, 0)
-	}
-	for _, frame := range frames {
-		if frame.Keyframe {
-			track.lastKeyframe = frame.Data
-		}
-	}
+	track.openGap = 0
+	track.observeFrames(frames, shiftTicks)
 	w.appendFragment(track, frames, shiftTicks)
 	return nil
+}
+
+// observeFrames updates lastKeyframe and reorderTicks. A keyframe also has a composition offset if the origin
+// has moved its decode time to the start of its part, so the frames after it limit reorderTicks.
+func (t *trackWriter) observeFrames(frames []media.Frame, shiftTicks int64) {
+	t.reorderTicks = t.keyframeOffsetTicks
+	for _, frame := range frames {
+		if frame.Keyframe {
+			t.lastKeyframe, t.keyframeOffsetTicks, t.reorderTicks = frame.Data, frame.CompositionOffset, frame.CompositionOffset
+		}
+		decodeTicks := frame.DecodeTime + shiftTicks
+		t.maxPresentationTicks = max(t.maxPresentationTicks, decodeTicks+frame.CompositionOffset)
+		t.reorderTicks = max(min(t.reorderTicks, t.maxPresentationTicks-decodeTicks), 0)
+	}
+	if last := frames[len(frames)-1]; t.maxPresentationTicks < last.DecodeTime+last.Duration+shiftTicks {
+		t.reorderTicks = 0
+	}
 }
 
 // appendFiller writes the slate or silence for the time of record.
