@@ -58,6 +58,8 @@ type verdict struct {
 	// isBusy is set until returnDelay after busyAt, when PeerLag last exceeded busyLag.
 	isBusy bool
 	busyAt time.Time
+	// isOverloaded is set for a busy peer that has been late since it became busy. It outlasts the streams that showed the lateness.
+	isOverloaded bool
 	// peakQueue is the highest wait in the queues of the round trip, decaying
 	// over about a second. lastingQueue decays over returnDelay, the period in which links fill and drain a bottleneck.
 	peakQueue, lastingQueue time.Duration
@@ -154,6 +156,7 @@ func (p *peer) judge(now time.Time) {
 		next.busyAt = now
 	}
 	next.isBusy = now.Sub(next.busyAt) < returnDelay
+	next.isOverloaded = next.isBusy && (next.isOverloaded || next.isLate)
 	next.lastingQueue = max(next.peakQueue, next.lastingQueue-next.lastingQueue/(returnDelay/TickInterval))
 	// Heartbeats become frequent one round trip after the watch begins.
 	quietFor := min(now.Sub(next.LastHeard), now.Sub(next.watchedAt)-next.RTT)

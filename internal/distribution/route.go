@@ -201,14 +201,20 @@ func (r *route) isAllowed(c *candidate) bool {
 	return c.position >= 0 && c.depth <= r.stream.need.maxDepth && !c.peer.verdict.Load().isDraining
 }
 
-// selectFirstPrimary takes the first candidate that has not failed.
+// selectFirstPrimary takes the first candidate that has not failed. An overloaded regional node
+// gives way to one with spare capacity. The nodes of a site must agree on its owner, so that one does not.
 func (r *route) selectFirstPrimary() {
-	for position := range r.candidates {
-		if c := &r.candidates[position]; r.isAllowed(c) && c.peer.verdict.Load().health != healthFailed {
-			r.switchPrimary(*c, "")
-			return
-		}
+	position := slices.IndexFunc(r.candidates, func(c candidate) bool { return r.isAllowed(&c) && c.peer.verdict.Load().health != healthFailed })
+	if position < 0 {
+		return
 	}
+	if first := r.candidates[position]; first.depth == 0 && first.peer.verdict.Load().isOverloaded {
+		position = max(position, slices.IndexFunc(r.candidates, func(c candidate) bool {
+			verdict := c.peer.verdict.Load()
+			return r.isAllowed(&c) && verdict.health == healthGood && !verdict.isBusy && !verdict.isLate && !verdict.isInboundFull()
+		}))
+	}
+	r.switchPrimary(r.candidates[position], "")
 }
 
 // findHealthiest returns the first of the healthiest other candidates, or nil if that is worse than minHealth.

@@ -201,3 +201,25 @@ func TestShedKeyFollowsPriorityAndAudience(t *testing.T) {
 	require.Zero(t, newVideoPriority(bandLive, lowTrack, allTracks, 0).rank)
 	require.Zero(t, newVideoPriority(bandLive, topTrack, media.TrackSet(0).With(topTrack), 0).rank)
 }
+
+func TestNewStreamAvoidsARelayThatStreamsHaveLeftForLackOfCPU(t *testing.T) {
+	// A relay that only waits for the CPU, as in a garbage collection, causes no detour.
+	for expected, delay := range map[string]time.Duration{"b-0": 0, "b-1": 400 * time.Millisecond} {
+		simulateCase(t, expected, 1, func(s *simulation) {
+			s.startHost(testChannel)
+			s.startAudioChannels(10, "b-edge-0")
+			time.Sleep(3 * time.Second)
+			s.updateLink("b-edge-0", "b-0", func(link *simulatedLink) { link.peerLag = 2 * busyLag })
+			s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) { link.delay = backhaulDelay + delay })
+			time.Sleep(3 * time.Second)
+			s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) { link.delay = backhaulDelay })
+			time.Sleep(3 * time.Second)
+			s.startViewer("b-edge-0", testChannel, topDemand)
+			time.Sleep(time.Second)
+			require.Equal(s.t, expected, s.getPrimary(TierEdge, "b-edge-0"))
+			s.updateLink("b-edge-0", "b-0", func(link *simulatedLink) { link.peerLag = 0 })
+			time.Sleep(4 * time.Second)
+			require.Equal(s.t, "b-0", s.getPrimary(TierEdge, "b-edge-0"))
+		})
+	}
+}
