@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 type path struct {
 	// unhealthy is when a fault is on the path, or the path recovers from one.
 	unhealthy intervals
+	// followerUnhealthy is the same for a follower through which the media passes. It explains a gap, and excuses nothing else.
+	followerUnhealthy intervals
 	// noVideo is when the lowest rendition has no path, and noAudio when twice
 	// the audio bitrate has none.
 	noVideo, noAudio intervals
@@ -250,10 +253,17 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 		}
 	}
 	origins, followers := []string{channel.Region}, h.scenario.ListFollowerRegions(channel.Region)
+	feedingFollower := h.findFeedingFollower(site.Region, channel.Region, followers)
 	for _, fault := range h.faults {
 		isAtViewer, isAtOrigin := fault.touches(site.Name, site.Region), fault.touches(origins...)
 		ends := slices.Concat([]string{site.Name, site.Region, channel.Region}, followers)
-		if !isAtViewer && !isAtOrigin || fault.Peer != "" && (!containsAny(fault.sites, ends) || !containsAny(fault.peerSites, ends)) {
+		if fault.Peer != "" && (!containsAny(fault.sites, ends) || !containsAny(fault.peerSites, ends)) {
+			continue
+		}
+		if !isAtViewer && !isAtOrigin {
+			if fault.touches(feedingFollower) {
+				p.followerUnhealthy = p.followerUnhealthy.with(fault.listUnhealthy(true)...)
+			}
 			continue
 		}
 		limit := h.findFaultLimit(fault, site, channel, singleSite)
@@ -269,6 +279,18 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 	}
 	addHostEvents(p, channel.Group)
 	return p
+}
+
+// findFeedingFollower returns the follower's region from which docs/distribution.md
+// routes a channel to viewerRegion, or "" if it routes it from the origin.
+func (h *health) findFeedingFollower(viewerRegion, origin string, followers []string) string {
+	const maxOriginDetour = 70 * time.Millisecond
+	getRoundTrip := func(region string) time.Duration { return h.scenario.Topology.RoundTrip(viewerRegion, region) }
+	nearest := slices.MinFunc(followers, func(a, b string) int { return cmp.Compare(getRoundTrip(a), getRoundTrip(b)) })
+	if nearest != viewerRegion && getRoundTrip(origin)-getRoundTrip(nearest) <= maxOriginDetour {
+		return ""
+	}
+	return nearest
 }
 
 // findFaultLimit returns the rendition limit that a fault on the path imposes. A

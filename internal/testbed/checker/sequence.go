@@ -224,7 +224,7 @@ func (s *session) checkGapCause(event *history.Event) (isExplained bool) {
 		// The viewer asked to start a track at a keyframe.
 		return true
 	case "ladder-step", "upstream", "expired", "catch-up":
-		isExplained = isPathImpaired || isHostImpaired || isViewerImpaired
+		isExplained = isPathImpaired || isHostImpaired || isViewerImpaired || s.path.followerUnhealthy.overlaps(from, event.Time)
 	case "host", "new_generation":
 		isExplained = s.path.unhealthy.overlaps(from, event.Time) || isHostImpaired
 	case "slow_reader", "viewer-outage":
