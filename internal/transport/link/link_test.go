@@ -253,8 +253,16 @@ func TestPacketSizeFollowsThePath(t *testing.T) {
 	// A cap makes large packets slow.
 	capStart := n.now
 	n.forward.mbps = twiceTheAudio(16)
-	n.runUntil(n.now + 5*time.Second)
-	require.LessOrEqual(t, w.sender.connection.getPacketSize(), 8800)
+	unqueuedCount := 0
+	for n.runUntil(capStart + 2*time.Second); n.now < capStart+5*time.Second; {
+		// Only a queue justifies more than 1,500 bytes, because the bottleneck may count packets.
+		if n.runUntil(n.now + 10*ms); w.sender.getStatus().QueueDelay < 30*ms {
+			unqueuedCount++
+			require.LessOrEqual(t, w.sender.connection.getPacketSize(), 1500)
+		}
+	}
+	require.Positive(t, unqueuedCount)
+	require.LessOrEqual(t, float64(w.sender.connection.getPacketSize()), n.forward.mbps*125e3*(25*ms).Seconds())
 	audio := summarize([]*workload{w}, Audio, capStart, n.now-time.Second)
 	require.Zero(t, summarize([]*workload{w}, Audio, 0, n.now-time.Second).missingCount)
 	require.Less(t, audio.getPercentile(100), maxAudioDelay)

@@ -34,9 +34,8 @@ var shareCases = []struct {
 		{roundTrip: 250 * ms, channelCount: 20, renditions: ladder[:1], minRankMbps: [3]float64{9}},
 		{roundTrip: 16 * ms, channelCount: 20, renditions: ladder, minRankMbps: [3]float64{9}},
 	}},
-	// The far link notices its overshoot late, and the near one yields meanwhile, so it is sure of only 80%.
 	{"near lowest renditions beside a far ladder", 30, []contender{
-		{roundTrip: 16 * ms, channelCount: 20, renditions: ladder[:1], minRankMbps: [3]float64{8}},
+		{roundTrip: 16 * ms, channelCount: 20, renditions: ladder[:1], minRankMbps: [3]float64{9}},
 		{roundTrip: 250 * ms, channelCount: 20, renditions: ladder, minRankMbps: [3]float64{9}},
 	}},
 	{"unequal ladders", 45, []contender{

@@ -30,6 +30,9 @@ const (
 	pauseTime = 500 * time.Millisecond
 	// reactionTime, plus a round trip, is how long an overshoot goes unnoticed. The rate at most doubles in that time.
 	reactionTime = 100 * time.Millisecond
+	// A search stops at firstSearchRatio times the throughput that last built a queue, until the path has carried confirmedSearchRatio times that.
+	// An unchanged bottleneck then does not overflow, which would take the share of more urgent links.
+	firstSearchRatio, confirmedSearchRatio = 1.3, 1.2
 )
 
 // Controller alternates between two phases. The rate increases on a timer until the congestion
@@ -49,6 +52,10 @@ type Controller struct {
 	// A drain that ends before confirmedAt is undone. previousRate and previousDrainedAt are from before it.
 	confirmedAt, previousDrainedAt time.Duration
 	previousRate                   float64
+	// queuedThroughput is the throughput at the last queue that built up outside a drain.
+	// isSearchLimited is set while a saturated link has not clearly exceeded it.
+	queuedThroughput float64
+	isSearchLimited  bool
 }
 
 // NewController returns a controller that starts at rate, and grows as fast as it can.
@@ -82,6 +89,10 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	if c.congestion <= 2*drainedDelay || !isSaturated {
 		c.emptyAt = now
 	}
+	if c.congestion > queuedDelay && !c.isDraining {
+		c.queuedThroughput = throughput
+	}
+	c.isSearchLimited = isSaturated && throughput < confirmedSearchRatio*c.queuedThroughput
 	switch threshold := minThreshold + time.Duration(urgency*float64(maxThreshold-minThreshold)); {
 	case !c.isDraining && c.congestion <= threshold && now-c.emptyAt < maxQueueTime:
 		if c.congestion > queuedDelay && isSaturated {
@@ -151,6 +162,9 @@ func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit, fixed
 // findSearchGrowth returns the growth with which the rate looks for a higher capacity. Less urgent
 // traffic starts later and more gently, because an overshoot would make other links yield.
 func (c *Controller) findSearchGrowth(now, roundTrip time.Duration) float64 {
+	if c.isSearchLimited && c.rate > firstSearchRatio*c.queuedThroughput {
+		return 0
+	}
 	searchSeconds := max((now-c.drainedAt).Seconds()-(2-c.urgency)*steadyTime.Seconds(), 0)
 	growth := min(acceleration*min(minGrowthShare*(1+searchSeconds*searchSeconds)+3*c.urgency, 1)*searchSeconds, math.Ln2/(reactionTime+roundTrip).Seconds())
 	return growth * min(max((queuedDelay-c.congestion).Seconds()/(queuedDelay-drainedDelay).Seconds(), 0), 1)

@@ -1,0 +1,38 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/knownbug"
+)
+
+// The proportions are those of scenarios/regional-degradation-without-replica.yaml under its first cap.
+func TestLowestRenditionsReturnWithinFiveSecondsOfACapThatTheyFit(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-6", func(t *testing.T) {
+		for seed := range uint64(8) {
+			require.Less(t, measureLowestRenditionShedding(t, seed), recoveryTime, "seed %d", seed)
+		}
+	})
+}
+
+// measureLowestRenditionShedding returns the time from a cap's onset until no link sheds a lowest rendition.
+func measureLowestRenditionShedding(t *testing.T, seed uint64) (duration time.Duration) {
+	const linkCount, channelsPerLink, mbpsPerChannel = 8, 25, 0.16
+	n, loads := newNetwork(t, seed), make([]*workload, linkCount)
+	for index := range loads {
+		loads[index] = n.startWorkload([]time.Duration{146 * ms, 198 * ms}[index%2])
+		loads[index].addChannels(channelsPerLink, []float64{0.055, 0.115, 0.24})
+	}
+	n.during(faultStart, Never, conditions{mbps: linkCount * channelsPerLink * mbpsPerChannel})
+	for ; n.now < faultStart+2*recoveryTime; n.runUntil(n.now + 100*ms) {
+		for _, w := range loads {
+			if w.sender.getStatus().Cutoff < NewPriority(Video, 1, 0) {
+				duration = n.now - faultStart
+			}
+		}
+	}
+	return duration
+}
