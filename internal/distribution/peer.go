@@ -92,6 +92,12 @@ func (v *verdict) isBehindBottleneck(other *verdict) bool {
 	return v.peakQueue > max(other.peakQueue/2, other.PeerLag/2, queueMargin)
 }
 
+// hasUnsharedDelay reports whether the peer lacks CPU time and other does not, or
+// its round trip has risen by stallTimeout while that of other has stayed as usual.
+func (v *verdict) hasUnsharedDelay(other *verdict, now time.Time) bool {
+	return !other.isBusy && (v.isBusy || v.RTT > v.usualRTT+stallTimeout && now.Sub(other.queuedAt) > returnDelay)
+}
+
 // isOutboundFull reports whether the link to the peer has no capacity beyond live media.
 func (v *verdict) isOutboundFull() bool { return v.Cutoff < bandOptional.getFirstPriority() }
 

@@ -85,13 +85,13 @@ func (r *route) startTrial() {
 		if !c.isDetour && (r.primary.isDetour || primary.shedsInbound()) {
 			tracks = delivered
 		}
-		// A full path has no capacity for a second copy. Audio that moves there gains only if the primary lacks CPU.
+		// A full path has no capacity for a second copy. Audio that moves there gains only if the shared bottleneck is not what delays it.
 		isFull := r.isFull(c)
 		// The nodes of a site get their parts by the same links, so one replaces another only if that is slow itself.
 		isUseful := c.site != r.primary.site && r.primary.depth == 0 || primary.health <= healthBacklogged || primary.shedsInbound() && r.primary.depth == 0 ||
 			r.suspectsOwnerLinks()
 		switch {
-		case isUseful && isLagging && !verdict.isLate && (!isFull || !c.isDetour && primary.isBusy && !verdict.isBusy) && r.tryCandidate(c, reasonLag, 0):
+		case isUseful && isLagging && !verdict.isLate && (!isFull || !c.isDetour && primary.hasUnsharedDelay(verdict, r.stream.now)) && r.tryCandidate(c, reasonLag, 0):
 		case mayReturn && !isFull && position < r.primary.position && r.tryCandidate(c, reasonReturn, tracks):
 		case isUseful && !isFull && r.shouldSeekVideo(c) && r.tryCandidate(c, reasonVideo, tracks):
 		case r.primary.depth == 0:

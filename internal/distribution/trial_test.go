@@ -168,7 +168,7 @@ func TestRelayLeavesAReplicaThatLacksCPUWhileAllLinksShedVideo(t *testing.T) {
 }
 
 func TestRelayLeavesALinkThatDelaysAudioWhileAllLinksShedVideo(t *testing.T) {
-	knownbug.ExpectFailure(t, "K65", func(t *testing.T) { requireMoveFromADelayingReplica(t, 0) })
+	requireMoveFromADelayingReplica(t, 0)
 }
 
 func requireMoveFromADelayingReplica(t *testing.T, replicaLag time.Duration) {
