@@ -11,8 +11,8 @@ import (
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
-// callMajority runs call for each of names at once, and returns nil when a majority has succeeded.
-func callMajority(ctx context.Context, names []string, call func(ctx context.Context, name string) error) error {
+// CallMajority runs call for each of names at once, and returns nil when a majority has succeeded.
+func CallMajority(ctx context.Context, names []string, call func(ctx context.Context, name string) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(names))
@@ -40,24 +40,31 @@ func ConfirmRecord(ctx context.Context, env *service.Environment, id string) err
 			return nil
 		}
 		asked = record.Replicas
-		if err := callMajority(ctx, asked, func(ctx context.Context, name string) error { return copyRecord(ctx, env, name, id) }); err != nil {
+		if err := CallMajority(ctx, asked, func(ctx context.Context, name string) error { return copyRecord(ctx, env, name, id) }); err != nil {
 			return fmt.Errorf("no majority of the replicas %q has confirmed the record of channel %s: %w", asked, id, err)
 		}
 	}
 }
 
 // ConfirmMembership copies the membership from a majority of the regional nodes, which save it. It does not involve the registry.
-func ConfirmMembership(ctx context.Context, env *service.Environment) error {
+// It returns the highest revision of their directories.
+func ConfirmMembership(ctx context.Context, env *service.Environment) (revision int64, err error) {
 	var names []string
 	for _, node := range env.Directory.Members().WithRole(cluster.RoleRegional) {
 		names = append(names, node.Name)
 	}
-	return callMajority(ctx, names, func(ctx context.Context, name string) error {
+	revisions := make(chan int64, len(names))
+	err = CallMajority(ctx, names, func(ctx context.Context, name string) error {
 		// Every directory is newer than revision -1, so the node does not hold the poll.
 		response, err := transport.Download[int64, pollResponse](ctx, env.Transport, name, methodPoll, -1, transferTimeout)
 		if err == nil {
 			env.Directory.Apply(cluster.Update{Membership: response.Update.Membership, MembershipRevision: response.Update.MembershipRevision})
+			revisions <- response.Update.Revision
 		}
 		return err
 	})
+	for range len(revisions) {
+		revision = max(revision, <-revisions)
+	}
+	return revision, err
 }

@@ -107,7 +107,7 @@ type recovery struct {
 	newest  *replayedLog
 	// term is the highest term in any reply.
 	term uint64
-	// isMembershipConfirmed is set once the regional nodes have supplied their membership.
+	// isMembershipConfirmed is set once the regional nodes have supplied their membership, and none has a change of an earlier log.
 	isMembershipConfirmed atomic.Bool
 }
 
@@ -129,10 +129,14 @@ func (r *recovery) isFirstStartInDoubt() bool {
 // confirmMembership sets isMembershipConfirmed, unless ctx ends first.
 func (r *recovery) confirmMembership(ctx context.Context) {
 	for ticker := time.NewTicker(recoveryRetryInterval); ctx.Err() == nil; <-ticker.C {
-		if directory.ConfirmMembership(ctx, r.service.env) == nil {
-			r.isMembershipConfirmed.Store(true)
-			return
+		revision, err := directory.ConfirmMembership(ctx, r.service.env)
+		if err != nil {
+			continue
 		}
+		if r.isMembershipConfirmed.Store(revision <= initialIndex); revision > initialIndex {
+			r.service.env.Logger.Warn("the registry log is empty in a cluster that is not new: waiting for another member or a restore", "directory_revision", revision)
+		}
+		return
 	}
 }
 
@@ -176,7 +180,7 @@ func (s *Service) recoverLog(ctx context.Context) error {
 func (r *recovery) adoptImage(image *raftpb.Message) (err error) {
 	if r.newest, err = replayLog(image); err == nil {
 		r.service.possibleVoters.Store(&voterSet{slices.Concat(r.newest.voterSets...), r.newest.incarnations})
-		r.service.env.Directory.Apply(r.newest.committed)
+		r.service.applyRecoveredState(r.newest.committed)
 	}
 	return err
 }

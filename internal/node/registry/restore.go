@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -80,31 +82,92 @@ func raiseGeneration(state *cluster.Directory, channel *cluster.Channel) bool {
 }
 
 // checkGeneration reports whether channel, which may be nil, respects the floor.
-// After a restore, it first commits a floor above every generation of the backup.
 func (s *Service) checkGeneration(ctx context.Context, channel *cluster.Channel) (isValid bool, err error) {
 	if channel == nil {
 		return true, nil
 	}
-	for s.backupHash != "" {
-		floor, revision := readGenerationFloor(s.state)
-		if slices.Contains(floor.Backups, s.backupHash) {
-			break
-		}
-		// The read applies every entry of the restored log.
-		update, err := s.handleRead(ctx, "", 0)
-		if err != nil {
-			return false, err
-		}
-		for _, existing := range update.Channels {
-			floor.Generation = max(floor.Generation, existing.Generation)
-		}
-		floor.Generation += minGenerationSkip + rand.Uint32N(generationSkipRange)
-		floor.Backups = append(floor.Backups, s.backupHash)
-		value, _ := json.Marshal(floor) // Numbers and strings always encode.
-		change := command{Setting: &cluster.Setting{Key: generationFloorKey, Revision: revision, Value: value}}
-		if _, err := s.handleCommit(ctx, "", commitRequest{Command: change, Revision: update.Revision}); err != nil {
-			return false, err
-		}
+	if err := s.commitRestore(ctx); err != nil {
+		return false, err
 	}
 	return !raiseGeneration(s.state, new(*channel)), nil
+}
+
+// isRestorePending reports whether this member's log is from a backup that state does not account for.
+func (s *Service) isRestorePending(state *cluster.Directory) bool {
+	floor, _ := readGenerationFloor(state)
+	return s.backupHash != "" && !slices.Contains(floor.Backups, s.backupHash)
+}
+
+func (s *Service) checkRestore() error {
+	if s.isRestorePending(s.state) {
+		return errors.New("registry has not committed the restore of its log")
+	}
+	return nil
+}
+
+// finishRestore repeats commitRestore until it succeeds or ctx ends. It does not wait
+// for a change of a channel, because a member that joins later has no backupHash.
+func (s *Service) finishRestore(ctx context.Context) {
+	for ticker := time.NewTicker(recoveryRetryInterval); ctx.Err() == nil && s.commitRestore(ctx) != nil; {
+		<-ticker.C
+	}
+}
+
+// commitRestore commits the addresses of the members file, and then a floor above
+// every generation of the backup. It does nothing unless a restore is pending.
+func (s *Service) commitRestore(ctx context.Context) error {
+	for s.isRestorePending(s.state) {
+		// The read applies every entry of the restored log.
+		update, err := s.handleRead(ctx, "", 0)
+		state := newState(update)
+		if err != nil || !s.isRestorePending(state) {
+			return err
+		}
+		change := command{Membership: s.replaceAddresses(state.Members()), MembershipRevision: update.MembershipRevision}
+		if change.Membership == nil {
+			floor, revision := readGenerationFloor(state)
+			for _, existing := range update.Channels {
+				floor.Generation = max(floor.Generation, existing.Generation)
+			}
+			floor.Generation += minGenerationSkip + rand.Uint32N(generationSkipRange)
+			floor.Backups = append(floor.Backups, s.backupHash)
+			value, _ := json.Marshal(floor) // Numbers and strings always encode.
+			change = command{Setting: &cluster.Setting{Key: generationFloorKey, Revision: revision, Value: value}}
+		}
+		if _, err := s.handleCommit(ctx, "", commitRequest{Command: change, Revision: update.Revision}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newState(update cluster.Update) *cluster.Directory {
+	state := cluster.NewDirectory(cluster.Membership{})
+	state.Apply(update)
+	return state
+}
+
+// replaceAddresses returns restored with the addresses of the nodes that the members file has on another host, or nil if it has none.
+func (s *Service) replaceAddresses(restored *cluster.Members) *cluster.Membership {
+	membership, hasChanged := restored.Membership, false
+	membership.Nodes = slices.Clone(membership.Nodes)
+	for index, node := range membership.Nodes {
+		moved, _ := s.fileMembers.FindNode(node.Name)
+		if moved.Role == node.Role && moved.Region == node.Region && moved.Site == node.Site && moved.PeerAddress != node.PeerAddress {
+			moved.Capacity, moved.Draining = node.Capacity, node.Draining
+			membership.Nodes[index], hasChanged = moved, true
+		}
+	}
+	if !hasChanged {
+		return nil
+	}
+	return &membership
+}
+
+// applyRecoveredState gives the node's directory committed. Until a restore is committed, only the members file has the current addresses.
+func (s *Service) applyRecoveredState(committed cluster.Update) {
+	if state := newState(committed); s.isRestorePending(state) {
+		committed.Membership = cmp.Or(s.replaceAddresses(state.Members()), committed.Membership)
+	}
+	s.env.Directory.Apply(committed)
 }

@@ -80,3 +80,57 @@ func TestRestoreReusesNoGeneration(t *testing.T) {
 	}
 	require.Equal(t, first+1, c.startGeneration("earlier"), "the other members know that the restore is handled")
 }
+
+func TestRestoreOnOtherHostsTakesTheirAddresses(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	backup := c.takeBackup()
+	c.stopAll()
+	c.MoveNodes()
+	c.restoreLog(backup)
+	c.waitForRestore()
+	for _, member := range c.members {
+		require.ElementsMatch(t, c.Membership.Nodes, member.state.Members().Nodes)
+	}
+}
+
+func (c *testCluster) takeBackup() []byte {
+	c.waitForMembers("earlier")
+	c.startGeneration("earlier")
+	c.startGeneration("earlier")
+	c.waitForMembers("earlier")
+	backup, err := os.ReadFile(c.getLogPath("m0"))
+	require.NoError(c.t, err)
+	return backup
+}
+
+func (c *testCluster) waitForRestore() {
+	for member := range c.members {
+		require.Eventually(c.t, func() bool { return c.Node(member).CheckReady() == nil }, waitTimeout, tickInterval, "member %s", member)
+	}
+}
+
+func TestMemberWithAnEmptyDiskReusesNoGenerationAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.restoreLog(c.takeBackup())
+	c.waitForRestore()
+	c.Stop("m0")
+	require.NoError(t, os.RemoveAll(c.Node("m0").Config.DataDirectory))
+	c.start("m0")
+	c.waitForMembers("earlier")
+	require.GreaterOrEqual(t, c.startGeneration("later"), uint32(minGenerationSkip))
+}
+
+func TestSoleMemberWithAnEmptyDiskStartsNoSecondRegistry(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	backup := c.takeBackup()
+	c.Stop("m0")
+	require.NoError(t, os.RemoveAll(c.Node("m0").Config.DataDirectory))
+	c.start("m0")
+	emptied := c.members["m0"]
+	require.Never(t, func() bool { return emptied.CheckLeader() == nil }, 40*tickInterval, tickInterval)
+	c.restoreLog(backup)
+	c.waitForRestore()
+}

@@ -55,6 +55,8 @@ type Service struct {
 	possibleVoters atomic.Pointer[voterSet]
 	// backupHash is the result of identifyBackup.
 	backupHash string
+	// fileMembers is the content of the members file.
+	fileMembers *cluster.Members
 
 	mutex sync.Mutex // guards the fields below
 	log   *raftLog
@@ -93,7 +95,7 @@ func New(env *service.Environment) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{
-		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, backupHash: backupHash,
+		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, backupHash: backupHash, fileMembers: env.Directory.Members(),
 		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
 		snapshotOffers: make(chan receivedMessage), claims: priorityClaims{}, history: requestHistory{revisions: map[uint64]int64{}},
 	}
@@ -110,6 +112,7 @@ func New(env *service.Environment) (*Service, error) {
 	transport.Serve(env.Transport, methodCommit, s.handleCommit)
 	transport.Serve(env.Transport, methodRead, s.handleRead)
 	env.Ready("registry", s.CheckLeader)
+	env.Ready("restore", s.checkRestore)
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "livedge_registry_leader", Help: "1 if this member leads the registry."},
 		func() float64 {
@@ -139,6 +142,7 @@ func (s *Service) Run(ctx context.Context) error {
 	}()
 	go s.state.Watch(ctx, s.env.Directory.Apply)
 	go s.downloadSnapshots(ctx)
+	go s.finishRestore(ctx)
 	for {
 		if err := s.recoverLog(ctx); err != nil && ctx.Err() == nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -167,6 +168,15 @@ func (c *Cluster) configureNode(name string) config.Node {
 		c.options.Configure(&settings)
 	}
 	return settings
+}
+
+// MoveNodes gives every node new addresses from its next start on, in its members file.
+func (c *Cluster) MoveNodes() {
+	c.Membership.Nodes = slices.Clone(c.Membership.Nodes)
+	for index, node := range c.Membership.Nodes {
+		c.Membership.Nodes[index] = assignAddresses(c.test, node)
+	}
+	c.registry = cluster.NewDirectory(c.Membership)
 }
 
 // PutChannel stores channel, with the next revision, in every node's Directory.
