@@ -10,7 +10,9 @@ Found by the API, operator and storage testers, all models. A restarted member w
 
 **The first seconds of a cut.** The history tester, a model, still got 200 with a superseded record for about 7 s, because a failed refresh was ignored while the directory counted as current. A read now repeats the refresh until it succeeds or that status lapses. During an election it waits for the new leader. `TestReadAfterACutDoesNotTrustAnEarlierConfirmation` shows it.
 
-**Parts, recordings and tokens.** These must work while the registry is down, and a site cannot tell that from being cut off, so at first it went on serving a deleted channel. But a deletion is confirmed only when a majority of the channel's replicas has it. A node without a current directory now reads the record from such a majority, and answers 503 if it cannot. That costs a round trip for each request while the registry is down. After the loss of two of three sites, the last one serves no part until another returns, since it cannot tell that from a partition. A directory counts as current for up to 6 s after a cut, so a deletion in that time is seen late.
+**Parts, recordings and tokens.** These must work while the registry is down, and a site cannot tell that from being cut off, so at first it went on serving a deleted channel. But a deletion is confirmed only when a majority of the channel's replicas has it. A node without a current directory now reads the record from such a majority, and answers 503 if it cannot. That costs a round trip for each request while the registry is down. After the loss of two of three sites, the last one serves no part until another returns, since it cannot tell that from a partition.
+
+A directory counts as current for up to 6 s after a cut, so a deletion in that time was still missed. Every such request now needs a confirmation that began after it arrived (`TestNodeServesNoDeletedChannelInTheFirstSecondsOfACut`). That costs a round trip to the second nearest replica, or two, because concurrent requests for a channel share one. `TestPinDoesNotSurviveDeletion` relied on a stale node's 200 for a deleted channel. It now requires 404 there, and commits the late pin directly.
 
 A checking tester, a model, saw the same for a deleted channel's placement, which now needs the same confirmation (`TestStaleNodeDoesNotDescribeThePlacementOfADeletedChannel`).
 

@@ -277,17 +277,31 @@ func (s *Server) findChannel(r *http.Request) (*cluster.Channel, error) {
 	return nil, addStatus(fmt.Errorf("%w: %.80q", registry.ErrUnknownChannel, id))
 }
 
-// findConfirmedChannel is findChannel for a request that gives access to media. A node without a current
-// directory may have missed a deletion, so the channel's replicas or the registry must confirm its record.
+// findConfirmedChannel is findChannel for a request that gives access to media. A node may have been cut off just
+// before a deletion, so the channel's replicas or the registry must confirm its record after the request has arrived.
 func (s *Server) findConfirmedChannel(r *http.Request) (*cluster.Channel, error) {
-	if !s.env.Directory.IsCurrent() {
-		ctx, cancel := context.WithTimeout(r.Context(), refreshTimeout)
-		defer cancel()
-		if err := directory.ConfirmRecord(ctx, s.env, r.PathValue("id")); err != nil && s.refreshDirectory(r.Context()) != nil {
-			return nil, &httpjson.Error{Status: http.StatusServiceUnavailable, Err: fmt.Errorf("%w, and %w", registry.ErrUnavailable, err)}
+	for id, arrivedAt := r.PathValue("id"), time.Now(); ; {
+		// Concurrent requests share one confirmation, so the load on the links does not grow with their rate.
+		startedAt, err, _ := s.confirmations.Do(id, func() (any, error) {
+			startedAt := time.Now()
+			return startedAt, s.confirmRecord(context.WithoutCancel(r.Context()), id)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !startedAt.(time.Time).Before(arrivedAt) {
+			return s.findChannel(r)
 		}
 	}
-	return s.findChannel(r)
+}
+
+func (s *Server) confirmRecord(ctx context.Context, id string) error {
+	replicaContext, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if err := directory.ConfirmRecord(replicaContext, s.env, id); err != nil && s.refreshDirectory(ctx) != nil {
+		return &httpjson.Error{Status: http.StatusServiceUnavailable, Err: fmt.Errorf("%w, and %w", registry.ErrUnavailable, err)}
+	}
+	return nil
 }
 
 func (s *Server) getChannel(w http.ResponseWriter, r *http.Request) error {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -74,7 +75,11 @@ func TestPinDoesNotSurviveDeletion(t *testing.T) {
 
 	f.requireStatus(http.StatusCreated, "stale", "POST /v1/channels", `{"id":"ch0"}`)
 	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
-	f.requireStatus(http.StatusOK, "stale", "PUT /v1/channels/ch0/placement/pin", pin)
+	f.requireStatus(http.StatusNotFound, "stale", "PUT /v1/channels/ch0/placement/pin", pin)
+	// A request that found the channel before the deletion can commit its pin after it.
+	require.NoError(t, registry.NewClient(f.Node("stale").Environment).UpdateSetting(t.Context(), "placement/pins/ch0", func(json.RawMessage) (json.RawMessage, error) {
+		return json.RawMessage(pin), nil
+	}))
 	f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0"}`)
 	require.JSONEq(t, "null", string(f.Node("a").Directory.FindSetting("placement/pins/ch0").Value))
 }
@@ -156,4 +161,17 @@ func TestStaleNodeDoesNotDescribeThePlacementOfADeletedChannel(t *testing.T) {
 	}
 	f.Node("stale").Directory.SetCurrentFor(0)
 	f.requireStatus(http.StatusServiceUnavailable, "stale", "GET /v1/channels/ch0/placement", "")
+}
+
+func TestNodeServesNoDeletedChannelInTheFirstSecondsOfACut(t *testing.T) {
+	f := startRegistryFixture(t)
+	f.requireStatus(http.StatusOK, "stale", "GET /v1/channels/ch0", "")
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+	for _, name := range []string{"registry", "a", "b", "c"} {
+		f.Stop(name)
+	}
+	f.Node("stale").Directory.SetCurrentFor(time.Hour)
+	for _, request := range []string{"POST /v1/channels/ch0/playback-tokens", "GET /v1/channels/ch0/parts/audio/1", "GET /v1/channels/ch0/recording.json"} {
+		require.Contains(t, string(f.requireStatus(http.StatusServiceUnavailable, "stale", request, "{}")), "has confirmed the record")
+	}
 }

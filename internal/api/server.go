@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/sobel-market/livedge/console"
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/auth"
@@ -31,6 +33,8 @@ type Server struct {
 	apiTokens    *auth.APITokens
 	playbackKeys *auth.Secrets
 	listener     net.Listener
+	// confirmations has the running confirmRecord of each channel.
+	confirmations singleflight.Group
 }
 
 // New binds the node's APIURL.
