@@ -149,7 +149,7 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 		if show != current {
 			return
 		}
-		if record, err = show.addEvent(request, history); errors.Is(err, ErrNotLive) && !show.cutter.IsLive() {
+		if record, err = show.addEvent(request, history); errors.Is(err, ErrNotLive) && (!show.cutter.IsLive() || show.findState() == StateEnded) {
 			reply.State = StateEnded
 		}
 	})
@@ -215,6 +215,9 @@ func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRe
 	case s.cutter.PrecedesGeneration(receivedAt) && history == nil:
 		return nil, nil
 	case !s.cutter.IsLive(), s.cutter.PrecedesGeneration(receivedAt) && !history.continuesShowOf(receivedAt):
+		return nil, ErrNotLive
+	case s.findState() == StateEnded, receivedAt.Before(s.liveSince) && !now.Before(s.liveSince):
+		// Until a show's first entry is saved, the other replicas can tell the caller that there is none.
 		return nil, ErrNotLive
 	case !s.eventLimiter.allow(time.Now(), len(event.ID)+len(event.Type)+len(event.Data)):
 		return nil, ErrTooManyEvents

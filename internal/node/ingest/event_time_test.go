@@ -79,3 +79,17 @@ func TestEventOfUnknownOutcomeIsNotRefusedAfterADeletion(t *testing.T) {
 	_, err := f.appendEvent("bid", 10)
 	require.ErrorIs(t, err, ErrUnknownOutcome)
 }
+
+func TestRefusedEventIsNotSavedInAShowThatWasCapturedEarlier(t *testing.T) {
+	f := newFixture(t)
+	lane := f.openControlLane()
+	require.NoError(t, lane.startSession(time.Now().Add(-time.Second)))
+	receivedAt := f.getTime()
+	_, err := f.appendEvent("refused", 10)
+	require.ErrorIs(t, err, ErrNotLive)
+	lane.sendAudio(0, 16)
+	f.waitUntil(func() bool { return f.getStatus().PartIndex > 0 })
+	// A slow link delivers the call of that request to the origin only now.
+	assert.Equal(t, eventStatusNoShow, f.appendDelayedEvent("refused", receivedAt).Status)
+	assert.Empty(t, f.listEventIDs())
+}

@@ -32,6 +32,8 @@ type show struct {
 	// firstIndex is the index of this origin's first entry. events has those of the tail and later ones.
 	firstIndex uint64
 	startedAt  time.Time
+	// liveSince is the cluster time at which the first entry of the current show was saved, as far as this origin knows.
+	liveSince time.Time
 	// isTakeover is true if the show was running before this origin.
 	isTakeover   bool
 	events       *eventLog
@@ -51,6 +53,9 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(), eventLimiter: newEventLimiter(),
 	}
 	for _, record := range tail {
+		if entry := &record.Entry; s.lastSaved != nil && s.lastSaved.EndOfShow {
+			s.liveSince = getCutTime(entry)
+		}
 		s.lastSaved = &record.Entry
 		s.events.recordEntry(s.lastSaved)
 	}
@@ -67,6 +72,10 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	}
 	service.metrics.shows.WithLabelValues(string(s.state)).Inc()
 	return s, nil
+}
+
+func getCutTime(entry *media.IndexEntry) time.Time {
+	return entry.CaptureTime.Add(entry.Duration + entry.CutDelay)
 }
 
 // getAccessVersion never falls below that of the saved entries, which an origin with an old record inherits.
@@ -164,6 +173,9 @@ func (s *show) tick() bool {
 }
 
 func (s *show) handleEntrySaved(entry *media.IndexEntry) {
+	if s.findState() == StateEnded {
+		s.liveSince = s.service.env.Transport.Now()
+	}
 	previous := s.state
 	s.lastSaved = entry
 	s.events.recordEntry(entry)
