@@ -27,7 +27,7 @@ func TestNewOriginSavesNothingUnderAnOldRecord(t *testing.T) {
 			return new(net.Dialer).DialContext(ctx, network, address)
 		}
 	})
-	f.waitForParts(3)
+	f.waitForPartsAt("a", 3)
 	// As it stops, a may still vote and answer. Its record is newer than b's, and keeps the host until then.
 	unchanged := f.cluster.Node("a").Directory.GetChannelRecord(testChannel)
 	unchanged.Revision++

@@ -18,7 +18,7 @@ import (
 func TestOriginAloneCannotConfirmTheEndOfAShow(t *testing.T) {
 	f := newFixture(t)
 	started := f.startHost(nil)
-	f.waitForParts(1)
+	f.waitForPartsAt("a", 1)
 	// The other replicas answer as they do while one of them starts the next show.
 	for _, name := range []string{"b", "c"} {
 		for _, method := range []string{methodGetShowStatus, methodAppendEvent} {

@@ -54,7 +54,7 @@ func TestEndedShowAnswersAfterItsOriginIsReleased(t *testing.T) {
 func TestBidsWaitForTheNextOrigin(t *testing.T) {
 	f := newFixture(t)
 	started := f.startHost(nil)
-	f.waitForParts(3)
+	f.waitForPartsAt("a", 3)
 	var bids sync.WaitGroup
 	var expectedIDs []string
 	for index := range 100 {

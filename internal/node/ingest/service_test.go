@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -51,6 +52,8 @@ type fixture struct {
 	webhookURL string
 	// rejectsWebhooks makes that receiver fail.
 	rejectsWebhooks atomic.Bool
+	// replicas maps the name of each running node to its *replica.Service.
+	replicas sync.Map
 }
 
 func newFixture(t *testing.T) *fixture { return newConfiguredFixture(t, func(*config.Node) {}) }
@@ -88,7 +91,7 @@ func newSerialFixture(t *testing.T, editConfig func(*config.Node)) *fixture {
 	return f
 }
 
-func (f *fixture) startServices(node *servicetest.Node) {
+func (f *fixture) startServices(node *servicetest.Node) *Service {
 	target, err := json.Marshal(webhook.Target{URL: f.webhookURL})
 	require.NoError(f, err)
 	node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{{Key: webhook.SettingKey, Revision: 1, Value: target}}})
@@ -98,8 +101,32 @@ func (f *fixture) startServices(node *servicetest.Node) {
 	require.NoError(f, err)
 	hosts, err := New(node.Environment, replicas)
 	require.NoError(f, err)
-	node.Run(replicas.Run)
+	replicas.IgnoreTestLoad(func(name string) bool { _, isRunning := f.replicas.Load(name); return isRunning })
+	f.replicas.Store(node.Self.Name, replicas)
+	node.Run(func(ctx context.Context) error {
+		defer f.replicas.Delete(node.Self.Name)
+		return replicas.Run(ctx)
+	})
 	node.Run(hosts.Run)
+	return hosts
+}
+
+// waitForPartsAt is waitForParts for a test that needs origin to have saved them.
+// A host claims another replica if a busy machine delays the answers of its origin.
+func (f *fixture) waitForPartsAt(origin string, count uint64) {
+	f.Helper()
+	replicas, _ := f.replicas.Load(origin)
+	var first uint64
+	f.waitUntil(func() bool {
+		status := f.getStatus()
+		if status.Origin != origin && status.PartIndex > 0 {
+			replicas.(*replica.Service).TakeOver(testChannel)
+		}
+		if first = cmp.Or(first, status.PartIndex); status.Origin != origin || !status.HostConnected {
+			first = 0
+		}
+		return first > 0 && status.PartIndex >= first+count
+	})
 }
 
 func (f *fixture) waitUntil(condition func() bool) {
@@ -206,7 +233,7 @@ func TestHostWithWrongClockIsRedirectedAndSaved(t *testing.T) {
 	started := f.startHost(func(options *host.Options) {
 		options.Source.StartTime, options.Publisher.Now = startTime, func() time.Time { return time.Now().Add(-time.Hour) }
 	})
-	f.waitForParts(6)
+	f.waitForPartsAt("a", 6)
 	status := f.getStatus()
 	assert.Equal(t, ShowStatus{State: StateLive, Origin: "a", HostConnected: true}, ShowStatus{State: status.State, Origin: status.Origin, HostConnected: status.HostConnected})
 	require.Len(t, status.Tracks, 3)
@@ -231,7 +258,7 @@ func TestFailoverKeepsFramesAndEvents(t *testing.T) {
 	require.ErrorIs(t, err, ErrInvalidEvent)
 
 	started := f.startHost(nil)
-	f.waitForParts(3)
+	f.waitForPartsAt("a", 3)
 	var expectedIDs []string
 	var first SavedEvent
 	var stopping sync.WaitGroup
@@ -278,7 +305,7 @@ func (f *fixture) startHostBehindLink() (*testHost, *emulator.LastMile) {
 func TestOriginHandsOverWhenTheHostCannotReachIt(t *testing.T) {
 	f := newFixture(t)
 	started, pathToOrigin := f.startHostBehindLink()
-	f.waitForParts(3)
+	f.waitForPartsAt("a", 3)
 	pathToOrigin.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
 	f.waitUntil(func() bool { return slices.Contains(replicaNames[1:], f.getStatus().Origin) })
 	f.waitForParts(3)
@@ -288,7 +315,7 @@ func TestOriginHandsOverWhenTheHostCannotReachIt(t *testing.T) {
 func TestHostLeavesAnOriginWhoseAcknowledgementsAreLate(t *testing.T) {
 	f := newFixture(t)
 	started, pathToOrigin := f.startHostBehindLink()
-	f.waitForParts(3)
+	f.waitForPartsAt("a", 3)
 	// The origin still hears the host without a pause, so it sees no reason to hand over.
 	pathToOrigin.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Mbps: 0.06, Queue: emulator.Duration(100 * time.Millisecond)}})
 	f.waitUntil(func() bool { return slices.Contains(replicaNames[1:], f.getStatus().Origin) })

@@ -51,7 +51,7 @@ func TestUndeliveredWebhooksOutliveTheirOrigin(t *testing.T) {
 	f := newFixture(t)
 	f.rejectsWebhooks.Store(true)
 	started := f.startHost(nil)
-	f.waitForParts(3)
+	f.waitForPartsAt("a", 3)
 	f.finishHost(started)
 	f.cluster.Stop("a")
 	f.rejectsWebhooks.Store(false)

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 const (
@@ -212,7 +214,12 @@ func (m *showMonitor) findUnreplayedTail(progress *recoveryProgress, record *clu
 	isRecent := func(at time.Time) bool { return m.env.Transport.Now().Sub(at) < webhook.MaxAge }
 	if count := len(record.EarlierSets); count > 0 && isRecent(record.CreatedAt) {
 		previous := &record.EarlierSets[count-1]
-		if endIndex := media.FirstIndex(previous.Generation+1) - 1; progress.attemptCounts[endIndex] < maxReplayAttempts {
+		endIndex := media.FirstIndex(previous.Generation+1) - 1
+		// The first entry of the current generation needs another replay, since it tells whether the show continues.
+		if log.Last == nil {
+			endIndex--
+		}
+		if progress.attemptCounts[endIndex] < maxReplayAttempts {
 			return previous, endIndex
 		}
 	}
@@ -240,6 +247,24 @@ func (m *showMonitor) replayGeneration(ctx context.Context, record *cluster.Chan
 	last := &tail[len(tail)-1].Entry
 	if latest, found := m.outbox.FindLatest(record.ID); log.Last == nil && !last.EndOfShow && (!found || latest.PartIndex < last.Index && getNotifiedState(latest) == StateEnded) {
 		m.outbox.Hold(m.newInterruption(record.ID, set.Generation, StateReconnecting, last.CaptureTime))
+	}
+	return log.Last == nil || last.EndOfShow || set.Generation == log.Generation || m.reportSupersededShow(ctx, record, tail[len(tail)-1])
+}
+
+// reportSupersededShow reports the end of the show that was interrupted after last, if it ended
+// before the first entry of the current generation. It returns false if that entry cannot be read yet.
+func (m *showMonitor) reportSupersededShow(ctx context.Context, record *cluster.Channel, last *media.IndexRecord) bool {
+	payload, err := m.reader.ReadPart(ctx, media.PartKey{Channel: record.ID, Index: media.FirstIndex(record.Generation)})
+	if err != nil {
+		return errors.Is(err, replica.ErrAbsent)
+	}
+	first, err := media.DecodeIndexRecord(payload)
+	if err != nil || timeline.FindSession(first) == timeline.FindSession(last) {
+		return true
+	}
+	interruptedAt, resumedAt := last.Entry.CaptureTime, getCutTime(&first.Entry)
+	if record.EndedAt.After(interruptedAt) && record.EndedAt.Before(resumedAt) || resumedAt.Sub(interruptedAt) >= m.env.Config.ReconnectWindow {
+		m.outbox.Hold(m.newInterruption(record.ID, media.GenerationOf(last.Entry.Index), StateEnded, interruptedAt))
 	}
 	return true
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/plan"
@@ -115,14 +114,7 @@ func TestAnotherShowAtTheSameIndexHasAnotherWebhookID(t *testing.T) {
 func TestFollowerReportsARunningShow(t *testing.T) {
 	f := newFixture(t)
 	f.cluster.Stop("c")
-	node := f.cluster.Restart("c")
-	node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{f.cluster.Node("a").Directory.FindSetting(webhook.SettingKey)}})
-	replicas, err := replica.New(node.Environment, nil)
-	require.NoError(t, err)
-	follower, err := New(node.Environment, replicas)
-	require.NoError(t, err)
-	node.Run(replicas.Run)
-	node.Run(follower.Run)
+	follower := f.startServices(f.cluster.Restart("c"))
 	waitForState := func(expected string) {
 		f.waitUntil(func() bool {
 			var report plan.Report
@@ -134,4 +126,28 @@ func TestFollowerReportsARunningShow(t *testing.T) {
 	waitForState(plan.ShowRunning)
 	f.finishHost(started)
 	waitForState("")
+}
+
+func TestEndIsReportedAfterTheNextGenerationHasStartedAnotherShow(t *testing.T) {
+	f := newFixture(t)
+	started := f.startHost(skipDrain)
+	f.waitForParts(3)
+	f.stopAndDeleteOutboxes(replicaNames...)
+	started.stop()
+	t.Log("the host stopped with the result", <-started.done)
+	for _, name := range replicaNames {
+		f.startServices(f.cluster.Restart(name))
+	}
+	f.record.EarlierSets = []cluster.ReplicaSet{f.record.ReplicaSet}
+	f.record.Generation, f.record.EndedAt = 2, f.getTime()
+	// The monitors skip a generation of this age, so the next show starts before their first replay.
+	f.record.CreatedAt = f.getTime().Add(-webhook.MaxAge)
+	f.cluster.PutChannel(f.record)
+	f.waitUntil(func() bool { return f.getTime().Sub(f.record.EndedAt) > maxNodeClockError })
+	f.startHost(skipDrain)
+	f.waitUntil(func() bool { return media.GenerationOf(f.getStatus().PartIndex) == 2 })
+	f.waitForParts(3)
+	f.record.CreatedAt = f.getTime()
+	f.cluster.PutChannel(f.record)
+	f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
 }
