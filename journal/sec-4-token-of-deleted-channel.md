@@ -9,3 +9,5 @@ Found by the API tester, a model, from a documented limit. A revoked subject's t
 **Cost.** A server that signs its own tokens must set `iat` for a reused ID. Channels that were created again before the upgrade accept old tokens until they expire.
 
 **Tests.** `TestTokenOfADeletedChannelDoesNotOpenItsSuccessor`, and `TestEdgeRefusesTheTokenOfADeletedChannel` for the edge, which at first did not apply the check.
+
+**The second of a deletion.** The operator tester, a model, found that a fractional `iat` just after the deletion was refused, because the JWT library drops the fraction. It now counts to the millisecond. Test: `TestFractionalIssueTimeDecidesInTheSecondOfADeletion`.

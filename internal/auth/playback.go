@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -43,6 +44,8 @@ type playbackClaims struct {
 	jwt.RegisteredClaims
 	Viewer     string `json:"subject,omitempty"`
 	Generation uint32 `json:"generation,omitempty"`
+	// IssuedAt replaces that of RegisteredClaims, which drops a fraction of a second.
+	IssuedAt json.Number `json:"iat,omitempty"`
 }
 
 // SignGrant returns an HS256 JWT that carries grant for channel.
@@ -51,7 +54,7 @@ func (s *Secrets) SignGrant(channel string, grant Grant) (string, error) {
 }
 
 func signGrant(secret, channel string, grant Grant) (string, error) {
-	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject, grant.Generation}
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject, grant.Generation, ""}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret))
 }
 
@@ -82,8 +85,8 @@ func verifyGrant(secrets []string, token, channel string, now time.Time) (Grant,
 		return Grant{}, fmt.Errorf("playback token for channel %s has a line break", channel)
 	}
 	grant := Grant{Subject: claims.Viewer, Expiry: claims.ExpiresAt.Time, Generation: claims.Generation}
-	if claims.IssuedAt != nil {
-		grant.IssuedAt = claims.IssuedAt.Time
+	if seconds, err := claims.IssuedAt.Float64(); err == nil {
+		grant.IssuedAt = time.UnixMilli(int64(seconds * 1000))
 	}
 	return grant, nil
 }

@@ -1,0 +1,23 @@
+package auth
+
+import (
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+func TestFractionalIssueTimeDecidesInTheSecondOfADeletion(t *testing.T) {
+	const secret = "playback-key-0123456789"
+	now, record := time.Unix(1001, 0), &cluster.Channel{LastDeletion: &cluster.Deletion{Time: time.UnixMilli(1000_500)}}
+	for issuedAt, expected := range map[float64]bool{1000: false, 1000.25: false, 1000.75: true, 1001: true} {
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "ch0", "exp": 2000, "iat": issuedAt}).SignedString([]byte(secret))
+		require.NoError(t, err)
+		grant, err := verifyGrant([]string{secret}, token, "ch0", now)
+		require.NoError(t, err)
+		require.Equal(t, expected, grant.AllowsChannel(now, record), "iat %v", issuedAt)
+	}
+}
