@@ -17,3 +17,7 @@ Found by the operator tester, a model. A restarted edge never served after the r
 **A running member that is added again.** Found while tracing a new test that failed now and then. The member learned its new Raft ID only from a heartbeat, and if the leader stepped down first, no leader could be elected without its vote. It now also takes the ID from its directory. That needed a second fix: a removed member never forgot its leader, and so took its directory as current. Test: `TestMemberThatIsAddedAgainLearnsItsIDWithoutALeader`.
 
 That was not the flaky test's cause, though. A dump of the members' state showed that a member which was no voter in its own log failed every fence, because the fence was a Raft response from itself. Another member's recovery then waited for it for good. The response now names a voter. Test: `TestMemberThatIsNoVoterCanBeFenced`.
+
+**A member that took its own removal.** The operator tester, a model, removed one of two members through the controller of its region, and stopped it after the 204. The controller had called that member, which did not wait, because its log may never have the removal of its vote. It now waits until another member refuses its calls. Test: `TestMemberThatTookItsOwnRemovalCanStopAtOnce`.
+
+**An empty disk after every host has moved.** The same tester found that such a node never becomes ready. It has no address that works, and nothing has to dial an edge, so the procedure now says to copy the current `members.json`. The code is unchanged.

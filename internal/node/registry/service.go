@@ -108,6 +108,7 @@ func New(env *service.Environment) (*Service, error) {
 		})
 	}
 	transport.Serve(env.Transport, methodFence, s.handleFence)
+	transport.Serve(env.Transport, methodCheckVote, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 	transport.Serve(env.Transport, methodSnapshot, s.handleSnapshot)
 	transport.Serve(env.Transport, methodCommit, s.handleCommit)
 	transport.Serve(env.Transport, methodRead, s.handleRead)

@@ -12,6 +12,9 @@ import (
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
+// methodCheckVote does nothing. The transport refuses it to a caller that is neither a member nor a voter.
+const methodCheckVote = "registry.check_vote"
+
 // voterSet is an immutable copy of the Raft IDs that may be voters.
 type voterSet struct {
 	ids          []uint64
@@ -31,22 +34,37 @@ func (s *Service) setVoters(voters *raftpb.ConfState) {
 	s.possibleVoters.Store(&voterSet{slices.Clone(voters.GetVoters()), readIncarnations(s.state)})
 }
 
-// hasRemovedVoter reports a voter outside the membership that the leader will remove. It is false
-// on a removed member, which may not learn of that.
-func (s *Service) hasRemovedVoter() bool {
+// hasRemovedVoter reports a voter outside the membership that the leader will remove.
+func (s *Service) hasRemovedVoter(ctx context.Context) bool {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	self, incarnations, voters := s.id, readIncarnations(s.state), s.voters.GetVoters()
+	members := s.state.Members().WithRole(cluster.RoleRegistry)
+	s.mutex.Unlock()
 	var ids []uint64
-	incarnations, voters := readIncarnations(s.state), s.voters.GetVoters()
-	for _, node := range s.state.Members().WithRole(cluster.RoleRegistry) {
+	for _, node := range members {
 		ids = append(ids, getRaftID(node.Name, incarnations))
 	}
-	return slices.Contains(ids, s.id) && len(voters) > 1 && slices.ContainsFunc(voters, func(id uint64) bool { return !slices.Contains(ids, id) })
+	if !slices.Contains(ids, self) {
+		return !slices.Equal(voters, []uint64{self}) && !s.hasLostVote(ctx, members)
+	}
+	return len(voters) > 1 && slices.ContainsFunc(voters, func(id uint64) bool { return !slices.Contains(ids, id) })
+}
+
+// hasLostVote reports whether one of members refuses this removed member, whose own log may never have the removal of its vote.
+func (s *Service) hasLostVote(ctx context.Context, members []cluster.Node) bool {
+	return slices.ContainsFunc(members, func(member cluster.Node) bool {
+		if s.env.Transport.Peer(member.Name).Silent {
+			return false
+		}
+		_, err := transport.Call[struct{}, struct{}](ctx, s.env.Transport, member.Name, methodCheckVote, struct{}{})
+		_, isRefused := errors.AsType[*transport.RemoteError](err)
+		return isRefused
+	})
 }
 
 // waitForVoterRemoval delays the confirmation of a removal until recovery no longer needs the removed member, which may be lost.
 func (s *Service) waitForVoterRemoval(ctx context.Context) error {
-	for deadline := time.Now().Add(requestTimeout); s.hasRemovedVoter(); time.Sleep(tickInterval / 5) {
+	for deadline := time.Now().Add(requestTimeout); s.hasRemovedVoter(ctx); time.Sleep(tickInterval / 5) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return errors.New("the membership is committed, but a removed member is still a voter")
 		}

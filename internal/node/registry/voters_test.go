@@ -2,6 +2,7 @@ package registry
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,18 @@ func TestRecoveryIgnoresTheLogOfARemovedMember(t *testing.T) {
 	require.Never(t, func() bool { return restarted.CheckLeader() == nil }, 10*tickInterval, tickInterval)
 	c.start("m0")
 	c.requirePriority("m1", "ch0", 1)
+}
+
+func TestMemberThatTookItsOwnRemovalCanStopAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	c.waitForMembers("ch0")
+	// The client calls m0, which is in its region.
+	require.NoError(t, c.client.UpdateMembership(t.Context(), func(membership *cluster.Membership) error {
+		membership.Nodes = slices.DeleteFunc(membership.Nodes, func(node cluster.Node) bool { return node.Name == "m0" })
+		return nil
+	}))
+	require.Empty(t, c.Node("m1").Transport.FindRole("m0"))
+	c.Stop("m0")
+	c.requirePriority("m1", "ch0", 0)
 }

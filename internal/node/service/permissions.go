@@ -26,6 +26,7 @@ var Permissions = transport.Permissions{
 		"directory.put_record":    apiRoles,
 		"registry.read":           apiRoles,
 		"registry.commit":         apiRoles,
+		"registry.check_vote":     raftRoles,
 		"registry.fence":          raftRoles,
 		"registry.snapshot":       raftRoles,
 		"replica.read.v1":         apiRoles,
