@@ -44,6 +44,7 @@ var (
 	ErrUnknownChannel  error = publish.Refusal{Code: publish.CodeUnknownChannel, Reason: "the channel does not exist"}
 	ErrReplaced        error = publish.Refusal{Code: publish.CodeReplaced, Reason: "a newer publisher replaced this one"}
 	ErrInvalidMedia    error = publish.Refusal{Code: publish.CodeInvalidMedia, Reason: "the media is unsupported or malformed"}
+	ErrClusterRestored       = errors.New("the cluster was restored to an earlier generation of the channel: start a new publisher")
 	ErrPublisherClosed       = errors.New("the publisher is closed")
 )
 
@@ -144,6 +145,10 @@ type Publisher struct {
 	// term is that of the latest Start, and is zero before the first.
 	term                 publish.Term
 	hasChangedGeneration bool
+	// lateChangeAt is when the origin last changed, if audio was late then, and otherwise zero.
+	lateChangeAt time.Time
+	// restoredAt is since when all replicas have had a generation before that of term, or zero.
+	restoredAt time.Time
 	// originHeardAt is when an origin was last heard, or is first expected.
 	originHeardAt time.Time
 	replicaURLs   []string

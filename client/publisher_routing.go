@@ -25,6 +25,8 @@ const (
 	pongTimeout = 3 * time.Second
 	// roundTripResolution keeps links with about the same round trip in their order.
 	roundTripResolution = 10 * time.Millisecond
+	// earlierGenerationTimeout is how long only an earlier generation may answer before the publisher stops.
+	earlierGenerationTimeout = 15 * time.Second
 	// maxSeedLinks bounds the connections to PublisherOptions.URLs that are not replicas.
 	maxSeedLinks = 6
 )
@@ -40,6 +42,7 @@ func (p *Publisher) maintainLinks() {
 		now := time.Now()
 		isOriginMissing := p.isOriginMissing(now)
 		p.checkAcknowledgements(now)
+		p.checkGeneration(now)
 		for _, link := range p.links {
 			p.maintainLink(link, now, isOriginMissing)
 		}
@@ -169,6 +172,7 @@ func (p *Publisher) selectOrigin() {
 	if origin == p.active && origin.startedTerm == origin.route.Term {
 		return
 	}
+	isUplinkSlow := p.observeOriginChange(time.Now())
 	p.resetTakeover(time.Now())
 	p.active, origin.startedTerm, p.originHeardAt = origin, origin.route.Term, time.Now()
 	start := publish.Start{Term: origin.route.Term, Session: p.session}
@@ -181,10 +185,33 @@ func (p *Publisher) selectOrigin() {
 	}
 	origin.control, origin.video = controlSender{generation: start.Term.Generation}, videoSender{stream: uint64(time.Since(p.startTime))}
 	origin.window, origin.reportedStandbys = newVideoWindow(origin.window.sent, time.Since(p.startTime)), nil
+	if isUplinkSlow {
+		// A full video window would keep audio late, and so cause the next change of origin.
+		origin.window.size, origin.controlBackloggedAt = minVideoWindow, time.Now()
+	}
 	origin.enqueue(publish.LaneControl, start)
 	origin.enqueue(publish.LaneVideo, start)
 	if p.options.OnOrigin != nil {
 		p.workers.Go(func() { p.runCallback(func() { p.options.OnOrigin(origin.url) }) })
+	}
+}
+
+// checkGeneration stops p if every replica stays in an earlier generation, and one of them is its origin.
+func (p *Publisher) checkGeneration(now time.Time) {
+	hasOrigin := false
+	for _, url := range p.replicaURLs {
+		index := slices.IndexFunc(p.links, func(link *nodeLink) bool { return link.route.SelfURL == url })
+		if p.active != nil || index < 0 || p.links[index].route.Term.Generation >= p.term.Generation {
+			p.restoredAt = time.Time{}
+			return
+		}
+		hasOrigin = hasOrigin || p.links[index].route.IsOrigin
+	}
+	if !hasOrigin {
+		return
+	}
+	if p.restoredAt = cmp.Or(p.restoredAt, now); now.Sub(p.restoredAt) > earlierGenerationTimeout {
+		p.cancel(ErrClusterRestored)
 	}
 }
 

@@ -28,6 +28,8 @@ const (
 	// each origin that is never in time for that long, up to maxTakeoverDwell.
 	minTakeoverDwell = 2 * time.Second
 	maxTakeoverDwell = time.Minute
+	// slowUplinkWindow is the longest time between two changes of origin that have a common cause.
+	slowUplinkWindow = 15 * time.Second
 )
 
 type takeoverState struct {
@@ -99,6 +101,18 @@ func (b *backlog) measureVideoDelay() (delay time.Duration) {
 		}
 	}
 	return delay
+}
+
+// observeOriginChange reports whether audio is late at this change of origin and was at
+// a recent previous one. The host's own uplink is then the likely cause.
+func (p *Publisher) observeOriginChange(now time.Time) (isUplinkSlow bool) {
+	previous := p.lateChangeAt
+	if p.term == (publish.Term{}) || p.backlog.measureAudioDelay() < takeoverDelay {
+		p.lateChangeAt = time.Time{}
+		return false
+	}
+	p.lateChangeAt = now
+	return now.Sub(previous) < slowUplinkWindow+p.takeoverDwell
 }
 
 // measureDelay returns how late the origin's acknowledgements are.

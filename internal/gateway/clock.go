@@ -37,7 +37,12 @@ type encoderClock struct {
 	tracks []*trackClock
 	lead   time.Duration
 	delays delayFilter
+	// steps are the moves of zeroAt that are discontinuities, and that a lagging track may not have reached.
+	steps []clockStep
 }
+
+// clockStep adds size to the capture times from mediaTime on.
+type clockStep struct{ mediaTime, size time.Duration }
 
 // timestampSequence is a recent timestamp with its media time. Tracks that share one stay aligned.
 type timestampSequence struct {
@@ -101,7 +106,13 @@ func (c *encoderClock) findPresentTime(track *trackClock, now time.Time) time.Du
 
 // findCaptureTime returns when the frame at mediaTime was captured.
 func (c *encoderClock) findCaptureTime(mediaTime time.Duration) time.Time {
-	return c.zeroAt.Add(mediaTime - assumedEncoderDelay)
+	captureTime := c.zeroAt.Add(mediaTime - assumedEncoderDelay)
+	for _, step := range c.steps {
+		if mediaTime < step.mediaTime {
+			captureTime = captureTime.Add(-step.size)
+		}
+	}
+	return captureTime
 }
 
 // addTrack takes a difference from another track for a lag, if a cutter can
@@ -195,5 +206,9 @@ func (c *encoderClock) findOthersLatest(track *trackClock) (latest time.Duration
 
 // trackDelay moves zeroAt so that the smallest recent delay is 0, unless it is that of a backlog.
 func (c *encoderClock) trackDelay(delay time.Duration, now time.Time) {
-	c.zeroAt = c.zeroAt.Add(min(delay, 0) + c.delays.addDelay(max(delay, 0), now))
+	adjustment := min(delay, 0) + c.delays.addDelay(max(delay, 0), now)
+	c.steps = slices.DeleteFunc(c.steps, func(step clockStep) bool { return c.lead-step.mediaTime > timeline.MaxTrackLag+maxArrivalJitter })
+	if c.zeroAt = c.zeroAt.Add(adjustment); adjustment > timeline.MaxContinuousStep {
+		c.steps = append(c.steps, clockStep{c.lead, adjustment})
+	}
 }

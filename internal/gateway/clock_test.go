@@ -183,7 +183,7 @@ func measureCaptureErrors(frameRate int, isSaturated bool, getDelay func(elapsed
 			}
 		}
 		if elapsed >= delayStart && elapsed%time.Second == 0 {
-			errors = append(errors, clock.findCaptureTime(0).Sub(testStart)+assumedEncoderDelay)
+			errors = append(errors, clock.findCaptureTime(clock.lead).Sub(testStart)-clock.lead+assumedEncoderDelay)
 		}
 	}
 	return errors
@@ -221,6 +221,21 @@ func TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes(t *testing.T) {
 			},
 		} {
 			assert.Less(t, slices.Max(measureCaptureErrors(30, true, getDelay)), maxJumpError, "backlog that %s, period %s", name, period)
+		}
+	}
+}
+
+func TestClockStepReachesALaggingTrackAtTheSameMediaTime(t *testing.T) {
+	const lag, pauseStart, pause = 400 * time.Millisecond, 4 * time.Second, 3 * time.Second
+	var clock encoderClock
+	var audio, video trackClock
+	captureTimes := map[time.Duration]time.Time{}
+	for elapsed := time.Duration(0); elapsed < showLength; elapsed += clockTestInterval {
+		arrivedAt := testStart.Add(elapsed + min(elapsed/pauseStart, 1)*pause)
+		mediaTime, _ := clock.convert(&audio, uint32(elapsed.Milliseconds()), arrivedAt, false)
+		if captureTimes[mediaTime] = clock.findCaptureTime(mediaTime); elapsed >= lag {
+			mediaTime, _ = clock.convert(&video, uint32((elapsed - lag).Milliseconds()), arrivedAt, false)
+			require.WithinDuration(t, captureTimes[mediaTime], clock.findCaptureTime(mediaTime), maxJumpError, "media time %s", mediaTime)
 		}
 	}
 }

@@ -15,7 +15,7 @@ const adoptedBreakIndex = math.MaxUint64
 
 // newSession returns the session id, with the empty slots of the hold entries at the end of the timeline.
 func (c *Cutter) newSession(id uint64, now time.Time) *session {
-	next := &session{id: id, startedAt: now, adoptsSlots: true}
+	next := &session{id: id, startedAt: now, adoptsSlots: true, minDelay: math.MaxInt64}
 	if c.session == nil {
 		return next
 	}

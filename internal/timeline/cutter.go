@@ -19,6 +19,8 @@ const (
 	HoldDelay = 2 * time.Second
 	// holdMargin keeps hold entries behind the position at which a host would resume.
 	holdMargin = 200 * time.Millisecond
+	// maxHoldAge is the age of a host's media beyond which hold entries with that age would soon be too old to list.
+	maxHoldAge = 3500 * time.Millisecond
 	// maxLiveLateness is how far behind the timeline a host may be for hold entries to stop.
 	maxLiveLateness = time.Second
 	// slotLifetime is how long a slot waits for its media and its save notice.
@@ -97,7 +99,7 @@ type Cutter struct {
 	resumedAt time.Time
 
 	// progressAt is when the host last sent a frame near the end of the
-	// timeline, and progressPosition is how far its frames reached then.
+	// timeline, and progressPosition is how far its frames reached then, with its backlog.
 	progressAt       time.Time
 	progressPosition time.Duration
 	// heardAt is when the host last sent any frame.
@@ -200,6 +202,15 @@ func (c *Cutter) Tick(now time.Time) {
 	for c.findHead()+targetPartDuration <= target {
 		c.writeHold(now)
 	}
+}
+
+// measureBacklog takes the delay of the session's lead, and returns how much media hold
+// entries must cover before they are current. A delay that the host has always had is no backlog.
+func (c *Cutter) measureBacklog(delay time.Duration) time.Duration {
+	if c.session.minDelay = min(c.session.minDelay, delay); delay+c.lag <= maxHoldAge {
+		return 0
+	}
+	return min(delay-c.session.minDelay, slotLifetime)
 }
 
 func (c *Cutter) writeHold(now time.Time) {

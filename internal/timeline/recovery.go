@@ -128,14 +128,14 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 	}
 	var segmentStart *media.IndexEntry
 	var lags [media.TrackCount]time.Duration
-	for _, record := range tail {
+	for position, record := range tail {
 		state, err := decodeOriginState(record)
 		if err != nil {
 			return err
 		}
 		c.updateShowStart(&record.Entry)
 		previous := c.last
-		if c.last = &record.Entry; !c.last.Hold {
+		if c.last = &record.Entry; !c.last.Hold || position > 0 && hasLateFramesBetween(tail[position-1], record) {
 			c.heardAt = findWriteTime(c.last)
 		}
 		if c.last.PartInSegment == 0 {
@@ -144,6 +144,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		lags = state.lags
 		c.recoverSlots(record, previous, state, now)
 		c.trackHolds(&record.Entry, now)
+		c.session.minDelay = min(c.session.minDelay, max(c.last.CutDelay-slices.Max(lags[:]), 0))
 	}
 	if segmentStart == nil {
 		// Retention or an incomplete repair has left no segment start, so the track
@@ -163,7 +164,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		}
 		c.layout[config.Track] = format
 	}
-	c.progressPosition = c.last.End() + c.lag + min(now.Sub(findWriteTime(c.last)), c.options.ReconnectWindow)
+	c.progressPosition = c.last.End() + c.lag + c.measureBacklog(c.last.CutDelay-c.lag) + min(now.Sub(findWriteTime(c.last)), c.options.ReconnectWindow)
 
 	session := c.session
 	session.audioFormat, session.hasFrames = c.layout[media.TrackAudio], session.isAnchored
@@ -190,6 +191,14 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// hasLateFramesBetween reports whether a backlog advanced between the writing of two consecutive records.
+func hasLateFramesBetween(previous, next *media.IndexRecord) bool {
+	return slices.ContainsFunc(next.Entry.Tracks, func(track media.TrackEntry) bool {
+		earlier := FindPartFrames(previous, track.Track)
+		return FindPartFrames(next, track.Track).First > earlier.First+uint64(earlier.Count)
+	})
 }
 
 func findWriteTime(entry *media.IndexEntry) time.Time {

@@ -15,6 +15,8 @@ const (
 	// maxClockStep is the change between a host's media clock and its capture
 	// clock that counts as a break in its timestamps.
 	maxClockStep = 1500 * time.Millisecond
+	// MaxContinuousStep is the largest change of a host's capture offset that is no discontinuity.
+	MaxContinuousStep = maxClockStep
 	// maxBackwardStep is the decrease in a track's decode time that counts as a break.
 	maxBackwardStep = 100 * time.Millisecond
 	// maxCaptureOverlap is how far capture times may move back at a discontinuity.
@@ -57,6 +59,8 @@ type session struct {
 	isOffsetRecovered bool
 	// hasOutlier is true if the latest frame's capture offset was ignored.
 	hasOutlier bool
+	// minDelay is the shortest time from the capture of the lead to its arrival.
+	minDelay time.Duration
 	// burstAt is when captureOffset last fell by minBurstStep.
 	burstAt time.Time
 	// startedAt and cutDuration bound how fast the session may advance the timeline.
@@ -273,7 +277,7 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 	case !session.isAnchored || c.isInFirstBurst(now):
 		c.progressAt, c.progressPosition = now, c.findHead()
 	case session.lead+session.offset > c.findHead()-maxLiveLateness:
-		c.progressAt, c.progressPosition = now, session.lead+session.offset
+		c.progressAt, c.progressPosition = now, session.lead+session.offset+c.measureBacklog(now.Sub(time.UnixMicro(int64(session.id)))-session.lead-session.captureOffset)
 		for next, isReady := c.planCut(false, 0); isReady; next, isReady = c.planCut(false, 0) {
 			c.writeEntry(next, now)
 		}

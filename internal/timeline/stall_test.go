@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 // A host that is short of CPU stalls often and catches up slowly, and its origin changes meanwhile.
@@ -49,4 +51,33 @@ func TestOneWrongCaptureTimeLosesNoFrame(t *testing.T) {
 	summary := s.finish(true)
 	requireAllLive(t, summary)
 	assert.Zero(t, summary.discontinuityCount)
+}
+
+func TestHoldEntriesAreCurrentAfterACongestedUplinkFails(t *testing.T) {
+	for _, failovers := range [][]time.Duration{nil, {13 * time.Second}} {
+		audio := generateAudio(48000, 0, 4*time.Second)
+		for _, frame := range audio {
+			frame.sendAt += 4 * max(frame.capturedAt-2*time.Second, 0)
+		}
+		s := newSimulation(t)
+		s.failovers, s.resumesAtNextFrame = failovers, true
+		s.publish(audio)
+		s.advance(16 * time.Second)
+		assert.WithinDuration(t, s.getTime(), s.records[len(s.records)-1].Entry.CaptureTime, time.Second, "failovers %v", failovers)
+	}
+}
+
+func TestHostWithAConstantDelayIsLiveAgainAfterAStall(t *testing.T) {
+	s := newSimulation(t)
+	s.publish(delayFrames(addLag(generateAudio(48000, 0, showLength), 4*time.Second), 7*time.Second, 10*time.Second))
+	assert.False(t, s.records[len(s.records)-1].Entry.Hold)
+}
+
+func TestFailoverDoesNotEndAShowWhoseBacklogIsArriving(t *testing.T) {
+	audio := generateAudio(48000, 0, 20*time.Second)
+	addLag(audio[100:], 4*time.Second)
+	s := newSimulation(t)
+	s.failovers, s.resumesAtNextFrame = []time.Duration{18 * time.Second}, true
+	s.publish(delayFrames(audio, 17900*time.Millisecond, 18500*time.Millisecond))
+	assert.Zero(t, s.countEntries(func(entry *media.IndexEntry) bool { return entry.EndOfShow }))
 }
