@@ -37,7 +37,7 @@ func (c *Cutter) receiveFrame(input *input, added *frame, now time.Time) error {
 	if len(waiting.frames) == 0 {
 		session.ignoreCaptureOutlier(input, added)
 		isBreak := c.startsBreak(input, added, now)
-		if !isBreak || !session.awaitLateTracks(input, added) {
+		if !isBreak || !session.awaitLateTracks(input, added, c.resumedAt) {
 			return c.placeFrame(input, added, isBreak, now)
 		}
 	} else if !waiting.hasFrames[added.Track] && c.precedesBreak(input, added) {
@@ -75,7 +75,7 @@ func (c *Cutter) precedesBreak(input *input, added *frame) bool {
 }
 
 // awaitLateTracks starts a pending break at added, and reports whether any other track has yet to reach it.
-func (s *session) awaitLateTracks(source *input, added *frame) bool {
+func (s *session) awaitLateTracks(source *input, added *frame, resumedAt time.Time) bool {
 	waiting := pendingBreak{decodeTime: added.DecodeTime}
 	if s.isTimestampBreak(source, added) {
 		waiting.decodeTime = max(s.lead, source.lastDecodeTime+source.frameInterval, added.DecodeTime+added.CaptureOffset-s.captureOffset)
@@ -83,7 +83,11 @@ func (s *session) awaitLateTracks(source *input, added *frame) bool {
 	for other := range s.listInputs() {
 		maxLag := other.lag.allowance + trackLagMargin
 		isBehind := s.lead-other.lastDecodeTime <= maxLag && other.expectsFrameBefore(waiting.decodeTime)
-		if !other.hasFrames {
+		if !other.hasFrames && !s.isAnchored {
+			// The lag is unknown, and media from before resumedAt can wait because viewers do not get it.
+			maxLag = min(resumedAt.Sub(s.findCaptureTime(added)), MaxTrackLag)
+			isBehind = maxLag > 0
+		} else if !other.hasFrames {
 			isBehind = other.lag.findReported() > 0 && other.findFirstOpenSlot() != nil
 		}
 		if other != source && !other.isRemoved && isBehind {

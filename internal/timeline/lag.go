@@ -92,8 +92,8 @@ func (c *Cutter) isInFirstBurst(now time.Time) bool {
 // canAnchor reports whether every declared track has a frame or has had time to send one.
 func (c *Cutter) canAnchor() bool {
 	timeout := maxTrackJitter + c.lag
-	if !c.IsLive() && c.resumedAt.IsZero() {
-		// No viewer waits for this show's audio yet.
+	if !c.IsLive() && c.resumedAt.IsZero() || c.session.findLeadCaptureTime().Before(c.resumedAt) {
+		// No viewer waits for this audio: the show has not started, or its entries are hidden.
 		timeout = MaxTrackLag
 	}
 	for input := range c.session.listInputs() {

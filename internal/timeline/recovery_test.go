@@ -59,3 +59,15 @@ func TestFramesResentToANewGenerationAreSavedButNotLive(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingAudioThatIsResentToANewGenerationIsSaved(t *testing.T) {
+	for _, jump := range []time.Duration{0, time.Minute} {
+		audio, video := addLag(generateAudio(48000, 5*time.Second, showLength), 2*time.Second), generateVideo(30, 30, 5600*time.Millisecond, showLength)
+		addTimestampJump(jump, audio, video)
+		s := newSimulation(t)
+		s.hasChangedGeneration = true
+		s.publish(delayFrames(audio, 0, 10*time.Second), delayFrames(video, 0, 10*time.Second))
+		require.Zero(t, s.finish(true).discardedCount, "jump %s", jump)
+		require.Less(t, s.measureCaptureError(), oneFrame, "jump %s", jump)
+	}
+}

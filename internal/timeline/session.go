@@ -277,7 +277,7 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 	case !session.isAnchored || c.isInFirstBurst(now):
 		c.progressAt, c.progressPosition = now, c.findHead()
 	case session.lead+session.offset > c.findHead()-maxLiveLateness:
-		c.progressAt, c.progressPosition = now, session.lead+session.offset+c.measureBacklog(now.Sub(time.UnixMicro(int64(session.id)))-session.lead-session.captureOffset)
+		c.progressAt, c.progressPosition = now, session.lead+session.offset+c.measureBacklog(now.Sub(session.findLeadCaptureTime()))
 		for next, isReady := c.planCut(false, 0); isReady; next, isReady = c.planCut(false, 0) {
 			c.writeEntry(next, now)
 		}
@@ -437,6 +437,10 @@ func (s *session) findMappingEnd(next *frame) (end time.Time) {
 
 func (s *session) findCaptureTime(source *frame) time.Time {
 	return time.UnixMicro(int64(s.id)).Add(source.DecodeTime + source.CaptureOffset)
+}
+
+func (s *session) findLeadCaptureTime() time.Time {
+	return time.UnixMicro(int64(s.id)).Add(s.lead + s.captureOffset)
 }
 
 func (s *session) resetAnchor() {

@@ -78,6 +78,6 @@ func TestFailoverDoesNotEndAShowWhoseBacklogIsArriving(t *testing.T) {
 	addLag(audio[100:], 4*time.Second)
 	s := newSimulation(t)
 	s.failovers, s.resumesAtNextFrame = []time.Duration{18 * time.Second}, true
-	s.publish(delayFrames(audio, 17900*time.Millisecond, 18500*time.Millisecond))
+	s.publish(delayFrames(audio, 17900*time.Millisecond, 21*time.Second))
 	assert.Zero(t, s.countEntries(func(entry *media.IndexEntry) bool { return entry.EndOfShow }))
 }
