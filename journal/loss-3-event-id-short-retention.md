@@ -4,6 +4,8 @@
 
 **Cause.** A new origin learns the recent IDs from the log, which no longer has them. The default retention of an hour is not affected.
 
-**Fix.** None was attempted. Answering 503 would refuse every bid with an `id` for minutes after each change of origin. A fix needs a store of IDs that outlives the entries.
+**Fix.** With a retention under five minutes, a majority of the replicas also writes each entry's events to a file in `data_dir/events` before the 201, and removes it when the IDs expire. A new origin reads these once. It asks every regional node, so a change of replicas needs no copying. Answering 503 was rejected: it would refuse every bid with an `id` for minutes after each change of origin.
 
-**Test.** Expected to fail: `TestEventIDOutlivesAShortRetention`.
+**Cost,** only with such a retention. A bid takes one more round trip and flush. A new origin answers 503 to an unknown `id` while regional nodes in two regions are silent. Nodes of an earlier release keep no files, so the bug remains during an upgrade.
+
+**Tests.** `TestEventIDOutlivesAShortRetention`, `TestArchiveHasAnEventUntilItsIDExpiresOrItsChannelIsDeleted`.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,17 @@ type RemoteError struct {
 }
 
 func (e *RemoteError) Error() string { return e.Message }
+
+// unknownMethodText is the same in every release.
+const unknownMethodText = "does not serve method"
+
+// IgnoreUnknownMethod returns nil if err is from a peer without the method, as one of an earlier release is.
+func IgnoreUnknownMethod(err error) error {
+	if remote, isRemote := errors.AsType[*RemoteError](err); isRemote && strings.Contains(remote.Message, unknownMethodText) {
+		return nil
+	}
+	return err
+}
 
 // Call sends request as JSON to the handler of method on peer and returns its
 // response. The handler runs at most once. Its context ends when ctx does.
@@ -294,7 +306,7 @@ func (t *Transport) handleRequest(from string, header, body []byte) {
 	}
 	stored, found := t.server.methods.Load(method)
 	if !found {
-		t.respond(from, id, Control, nil, fmt.Errorf("node %s does not serve method %q", t.self.Name, method))
+		t.respond(from, id, Control, nil, fmt.Errorf("node %s %s %q", t.self.Name, unknownMethodText, method))
 		return
 	}
 	handler, key := stored.(methodHandler), callKey{from, id}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/transport"
 )
@@ -59,19 +58,17 @@ func TestEventBetweenShowsIsNotSavedInTheNextGeneration(t *testing.T) {
 }
 
 func TestEventIDOutlivesAShortRetention(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-3", func(t *testing.T) {
-		f := newConfiguredFixture(t, func(node *config.Node) { node.Retention = 10 * time.Second })
-		f.startHost(nil)
-		f.waitForParts(1)
-		first, err := f.appendEvent("bid", 10)
-		require.NoError(t, err)
-		for range 3 {
-			f.waitForParts(55)
-		}
-		f.waitUntil(func() bool { return len(f.listEventIDs()) == 0 })
-		f.cluster.Stop(f.getStatus().Origin)
-		repeated, err := f.appendEvent("bid", 10)
-		require.NoError(t, err)
-		assert.Equal(t, first.PartIndex, repeated.PartIndex)
-	})
+	f := newConfiguredFixture(t, func(node *config.Node) { node.Retention = 10 * time.Second })
+	f.startHost(nil)
+	f.waitForParts(1)
+	first, err := f.appendEvent("bid", 10)
+	require.NoError(t, err)
+	for range 3 {
+		f.waitForParts(55)
+	}
+	f.waitUntil(func() bool { return len(f.listEventIDs()) == 0 })
+	f.cluster.Stop(f.getStatus().Origin)
+	repeated, err := f.appendEvent("bid", 10)
+	require.NoError(t, err)
+	assert.Equal(t, first.PartIndex, repeated.PartIndex)
 }

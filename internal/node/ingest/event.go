@@ -131,10 +131,10 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 	if !s.withShow(request.Channel, func(show *show) {
 		current, needsHistory, precedesGeneration = show, show.mayLackEvent(request), show.cutter.PrecedesGeneration(request.ReceivedAt)
 	}) {
-		return s.findEventOfEndedShow(request)
+		return s.findEventOfEndedShow(ctx, request)
 	}
 	if needsHistory {
-		if reply.Result, err = s.findEarlierEvent(historyKey{request.Channel, current.firstIndex}, request.Event.ID); reply.Result != nil || err != nil {
+		if reply.Result, err = s.findEarlierEvent(ctx, historyKey{request.Channel, current.firstIndex}, request.Event.ID); reply.Result != nil || err != nil {
 			return reply, err
 		}
 	}
@@ -163,12 +163,21 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 	case record != nil:
 		select {
 		case <-record.done:
-			reply.Result = &appendEventResult{Status: eventStatusSaved, Saved: record.saved}
+			reply.Result, err = s.confirmEvent(ctx, request.Channel, record)
+			return reply, err
 		case <-current.closed:
 		case <-ctx.Done():
 		}
 	}
 	return reply, nil
+}
+
+// confirmEvent returns the result for record, which is saved, once its ID outlives its entry.
+func (s *Service) confirmEvent(ctx context.Context, channel string, record *eventRecord) (*appendEventResult, error) {
+	if err := s.archive.saveBatch(ctx, channel, record.batch); err != nil {
+		return nil, fmt.Errorf("archive the event of channel %s: %w", channel, err)
+	}
+	return &appendEventResult{Status: eventStatusSaved, Saved: record.saved}, nil
 }
 
 // mayLackEvent reports whether an earlier origin may have saved the event of
@@ -181,7 +190,7 @@ func (s *show) mayLackEvent(request appendEventRequest) bool {
 
 // findEventOfEndedShow answers on a replica that is not the origin. A repeated
 // request must not be told that there is no show for an event that was saved.
-func (s *Service) findEventOfEndedShow(request appendEventRequest) (reply originReply[appendEventResult], err error) {
+func (s *Service) findEventOfEndedShow(ctx context.Context, request appendEventRequest) (reply originReply[appendEventResult], err error) {
 	log := s.replicas.GetLogStatus(request.Channel)
 	if reply.State = s.findStateWithoutOrigin(request.Channel, log); reply.State != StateEnded {
 		return originReply[appendEventResult]{}, nil
@@ -190,7 +199,7 @@ func (s *Service) findEventOfEndedShow(request appendEventRequest) (reply origin
 	if log.Last != nil {
 		key.nextIndex = log.Last.Index + 1
 	}
-	if reply.Result, err = s.findEarlierEvent(key, request.Event.ID); reply.Result == nil && err == nil {
+	if reply.Result, err = s.findEarlierEvent(ctx, key, request.Event.ID); reply.Result == nil && err == nil {
 		err = request.checkChannel(s.env.Directory)
 	}
 	return reply, err

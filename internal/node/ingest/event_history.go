@@ -27,6 +27,7 @@ type eventRecord struct {
 	// done is closed when saved is set.
 	done  chan struct{}
 	saved SavedEvent
+	batch *eventBatch
 }
 
 func newEventLog() *eventLog { return &eventLog{byID: map[string]*eventRecord{}} }
@@ -38,26 +39,37 @@ func (l *eventLog) getRecord(id string) *eventRecord {
 	return l.byID[id]
 }
 
-func (l *eventLog) recordEntry(entry *media.IndexEntry) {
+// recordEntry returns nil if entry has no event.
+func (l *eventLog) recordEntry(entry *media.IndexEntry) *eventBatch {
+	if len(entry.Events) == 0 {
+		return nil
+	}
+	batch := &eventBatch{}
 	for _, event := range entry.Events {
+		batch.events = append(batch.events, SavedEvent{Event: event, PartIndex: entry.Index, ProgramTime: entry.CaptureTime.Add(event.Time - entry.Start).UTC()})
+	}
+	l.recordBatch(batch)
+	return batch
+}
+
+func (l *eventLog) recordBatch(batch *eventBatch) {
+	for _, event := range batch.events {
 		// An earlier generation's copy of a repeated event was never confirmed.
-		if earlier := l.getRecord(event.ID).saved; earlier.ID != "" && media.GenerationOf(earlier.PartIndex) < media.GenerationOf(entry.Index) {
+		if earlier := l.getRecord(event.ID).saved; earlier.ID != "" && media.GenerationOf(earlier.PartIndex) < media.GenerationOf(event.PartIndex) {
 			delete(l.byID, event.ID)
 		}
 		if record := l.getRecord(event.ID); record.saved.ID == "" {
-			record.saved = SavedEvent{Event: event, PartIndex: entry.Index, ProgramTime: entry.CaptureTime.Add(event.Time - entry.Start).UTC()}
+			record.saved, record.batch = event, batch
 			l.saved = append(l.saved, record)
 			close(record.done)
 		}
 	}
 }
 
-func (r *eventRecord) isExpired(now time.Time) bool {
-	return now.Sub(r.saved.ProgramTime) > eventIDLifetime
-}
+func (e SavedEvent) isExpired(now time.Time) bool { return now.Sub(e.ProgramTime) > eventIDLifetime }
 
 func (l *eventLog) expire(now time.Time) {
-	for len(l.saved) > 0 && l.saved[0].isExpired(now) {
+	for len(l.saved) > 0 && l.saved[0].saved.isExpired(now) {
 		delete(l.byID, l.saved[0].saved.ID)
 		l.saved = l.saved[1:]
 	}
@@ -90,13 +102,13 @@ func (s *Service) loadEventHistory(key historyKey) (*eventLog, error) {
 }
 
 // findEarlierEvent returns the event called id that was saved before key.nextIndex and is still reserved, or nil.
-func (s *Service) findEarlierEvent(key historyKey, id string) (*appendEventResult, error) {
+func (s *Service) findEarlierEvent(ctx context.Context, key historyKey, id string) (*appendEventResult, error) {
 	history, err := s.loadEventHistory(key)
 	if err != nil {
 		return nil, err
 	}
-	if record := history.byID[id]; record != nil && !record.isExpired(s.env.Transport.Now()) {
-		return &appendEventResult{Status: eventStatusSaved, Saved: record.saved}, nil
+	if record := history.byID[id]; record != nil && !record.saved.isExpired(s.env.Transport.Now()) {
+		return s.confirmEvent(ctx, key.channel, record)
 	}
 	if s.env.Transport.Now().Sub(history.lostBefore) < min(eventIDLifetime, s.env.Config.Retention) {
 		return nil, fmt.Errorf("the id cannot be checked, because every copy of channel %s before %s is lost", key.channel, history.lostBefore.UTC().Format(time.RFC3339))
@@ -136,5 +148,9 @@ func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 		}
 		history.recordEntry(&record.Entry)
 	}
-	return history, nil
+	batches, err := s.archive.fetchBatches(ctx, key.channel)
+	for _, events := range batches {
+		history.recordBatch(&eventBatch{events: events})
+	}
+	return history, err
 }

@@ -52,6 +52,7 @@ type Service struct {
 	listeners   []boundListener
 	outbox      *webhook.Outbox
 	registry    *registry.Client
+	archive     *eventArchive
 	// histories maps a historyKey to the read of its events.
 	histories sync.Map
 	// encoders maps the net.Conn of each authenticated RTMP encoder to its channel.
@@ -75,7 +76,7 @@ type boundListener struct {
 func New(env *service.Environment, replicas *replica.Service) (*Service, error) {
 	s := &Service{
 		env: env, replicas: replicas, reader: replica.NewReader(env), metrics: newMetrics(env.Metrics),
-		outbox: webhook.NewOutbox(env), registry: registry.NewClient(env), channels: map[string]*channel{},
+		outbox: webhook.NewOutbox(env), registry: registry.NewClient(env), archive: newEventArchive(env), channels: map[string]*channel{},
 	}
 	s.relay = gateway.Gateway{
 		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect,
@@ -142,6 +143,7 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	workers.Go(func() { s.env.Directory.Watch(ctx, s.applyDirectoryUpdate) })
 	workers.Go(func() { s.outbox.Run(ctx) })
+	workers.Go(func() { periodic.Run(ctx, archiveExpiryInterval, s.archive.removeExpiredFiles) })
 	workers.Go(func() { newShowMonitor(s).run(ctx) })
 	periodic.Run(ctx, tickInterval, func() {
 		for _, channel := range s.listChannels() {

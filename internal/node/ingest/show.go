@@ -57,7 +57,7 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 			s.liveSince = getCutTime(entry)
 		}
 		s.lastSaved = &record.Entry
-		s.events.recordEntry(s.lastSaved)
+		service.archive.startSave(origin.Channel(), s.events.recordEntry(s.lastSaved))
 	}
 	s.isTakeover = s.lastSaved != nil && !s.lastSaved.EndOfShow
 	hasEarlierGeneration := len(service.env.Directory.GetChannelRecord(origin.Channel()).EarlierSets) > 0
@@ -178,7 +178,7 @@ func (s *show) handleEntrySaved(entry *media.IndexEntry) {
 	}
 	previous := s.state
 	s.lastSaved = entry
-	s.events.recordEntry(entry)
+	s.service.archive.startSave(s.origin.Channel(), s.events.recordEntry(entry))
 	s.service.metrics.observeEntry(entry)
 	if !s.observeEntry(entry) {
 		return

@@ -1,0 +1,45 @@
+package ingest
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+func TestArchiveHasAnEventUntilItsIDExpiresOrItsChannelIsDeleted(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.Retention = 10 * time.Second })
+	f.cluster.Stop("c")
+	archive := newEventArchive(f.cluster.Node("d").Environment)
+	var current SavedEvent
+	for index, age := range []time.Duration{2 * eventIDLifetime, 0} {
+		current = SavedEvent{Event: media.Event{ID: "bid"}, PartIndex: media.FirstIndex(1) + uint64(index), ProgramTime: f.getTime().Add(-age).UTC()}
+		f.waitUntil(func() bool {
+			return archive.saveBatch(t.Context(), testChannel, &eventBatch{events: []SavedEvent{current}}) == nil
+		})
+	}
+	f.cluster.Stop("a")
+	_, err := archive.fetchBatches(t.Context(), testChannel)
+	require.Error(t, err, "the two silent regions may have the only copies")
+
+	newEventArchive(f.cluster.Restart("c").Environment)
+	restarted := newEventArchive(f.cluster.Restart("b").Environment)
+	fetchBatches := func() (batches [][]SavedEvent) {
+		f.waitUntil(func() bool { batches, err = archive.fetchBatches(t.Context(), testChannel); return err == nil })
+		return batches
+	}
+	require.Equal(t, [][]SavedEvent{{current}}, fetchBatches())
+	restarted.removeExpiredFiles()
+	files, err := os.ReadDir(restarted.path)
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+
+	f.record.LastDeletion = &cluster.Deletion{Generation: 1}
+	f.cluster.PutChannel(f.record)
+	require.Empty(t, fetchBatches())
+}
