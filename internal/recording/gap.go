@@ -118,7 +118,7 @@ func (t *trackWriter) isContinuedBy(next *frameRun) bool {
 		return isNextPicture(t.lastKeyframe, last.frames[len(last.frames)-1].Data, next.frames[0].Data)
 	}
 	// Nothing depends on the frames before a keyframe, so the frame rate decides.
-	frameInterval := (t.getEnd() - last.record.getStart()) / time.Duration(len(last.frames))
+	frameInterval := (t.getEnd() - min(last.record.getStart(), last.getStart())) / time.Duration(len(last.frames))
 	return next.getPresentationTime(next.frames[0])-t.getEnd() < frameInterval || len(last.frames) == 1 && !next.isNumbered
 }
 

@@ -70,6 +70,10 @@ func TestResendAcrossTheEndOfAShowHasEachFrameOnce(t *testing.T) {
 	}
 }
 
+func TestKeyframeAfterDelayedPicturesLeavesNoGap(t *testing.T) {
+	checkResendAcrossShowEnd(t, 128)
+}
+
 func TestPauseAtANewGenerationIsAGap(t *testing.T) {
 	for pause, expectedCause := range map[time.Duration]string{5 * time.Second: CauseHostOutage, 40 * time.Second: CauseOffAir} {
 		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
