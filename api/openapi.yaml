@@ -646,6 +646,7 @@ components:
         budget_ms: {type: integer}
         priority: {type: integer}
         pin: {$ref: "#/components/schemas/Pin"}
+        has_own_pin: {type: boolean, description: "True if pin is the channel's own, and not that of all channels."}
         reservation: {$ref: "#/components/schemas/Reservation"}
         moves: {$ref: "#/components/schemas/Moves"}
         regions:

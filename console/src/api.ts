@@ -53,6 +53,7 @@ export interface Feed extends Assignment, Playback {
 export interface Placement {
   budget_ms: number;
   pin?: Pin;
+  has_own_pin?: boolean;
   regions: { name: string; controller: string; sites: Feed[]; unreachable_sites?: string[] }[];
 }
 

@@ -6,6 +6,7 @@ import { countViewers, Delay, Panel, RungBar, Selector, StateBadge } from "./com
 import { Dialog, DialogButton } from "./dialog";
 import { formatCount, formatMilliseconds } from "./labels";
 import type { Selection } from "./selection";
+import { ViewerCount } from "./viewer-count";
 
 const pageSize = 50;
 
@@ -52,8 +53,12 @@ function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][n
         />
       </td>
       <td class="muted wide name">{channel.region}</td>
-      <td class="number">{countViewers(channel.viewers).toLocaleString("en")}</td>
-      <td class={channel.late_viewers > 0 ? "number warning" : "number muted"}>{channel.late_viewers.toLocaleString("en")}</td>
+      <td class="number">
+        <ViewerCount count={countViewers(channel.viewers)} />
+      </td>
+      <td class={channel.late_viewers > 0 ? "number warning" : "number muted"}>
+        <ViewerCount count={channel.late_viewers} />
+      </td>
       <td class="number">
         <Delay playback={channel} budget={channel.budget_ms} />
       </td>

@@ -19,13 +19,14 @@ import { Waterfall } from "./waterfall";
 
 function Player({ channel, edge }: { channel: Channel; edge: ClusterNode }): JSX.Element {
   const [query, setQuery] = useState<Polled<string>>({});
+  // A channel that is created again refuses the earlier tokens, and has another stream_key_id.
   useEffect(() => {
     if (!channel.private) return setQuery({ value: "" });
     callApi<{ token: string }>(`/v1/channels/${channel.id}/playback-tokens`, "POST").then(
       ({ token }) => setQuery({ value: `&token=${token}` }),
       (error: Error) => setQuery({ error }),
     );
-  }, [channel.id, channel.private]);
+  }, [channel.id, channel.private, channel.stream_key_id]);
   if (query.error) return <p class="warning">No player: {query.error.message}</p>;
   const origin = edge.public_url ?? (location.protocol === "https:" ? edge.https_url : edge.http_url);
   const source = query.value === undefined ? undefined : `${origin}/watch/${channel.id}?embed=1${query.value}`;
@@ -93,7 +94,7 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
           </p>
         )}
       </Panel>
-      <PlacementPanel channelId={id} placement={placement} policy={overview.policy} onSelectSite={selectSite} />
+      <PlacementPanel channelId={id} placement={placement} onSelectSite={selectSite} />
     </>
   );
 }

@@ -2,6 +2,7 @@ import { type ComponentChildren, createContext, type JSX } from "preact";
 import { useContext } from "preact/hooks";
 import type { Playback, ViewersByRung } from "./api";
 import { formatMilliseconds } from "./labels";
+import { ViewerCount } from "./viewer-count";
 
 /** True inside a panel whose last request failed. Its states and delays are then shown as unknown. */
 const StaleContext = createContext(false);
@@ -110,7 +111,10 @@ export function RungLegend({ viewers }: { viewers: ViewersByRung }): JSX.Element
       {rungs.map(([rung, label]) => (
         <li key={rung}>
           <i class={`rung-${rung}`} />
-          {label}: <b>{(viewers[rung] ?? 0).toLocaleString("en")}</b>
+          {label}:{" "}
+          <b>
+            <ViewerCount count={viewers[rung] ?? 0} />
+          </b>
         </li>
       ))}
     </ul>

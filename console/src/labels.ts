@@ -12,7 +12,7 @@ export const capLabels = ["all renditions", "up to v1", "up to v2", "up to v3", 
 const reasonLabels: Record<string, string> = {
   default: "the default",
   entry: "the site's rule for new channels",
-  inherited: "placed by an earlier controller",
+  inherited: "taken over from an earlier plan",
   strategy: "a fixed strategy",
   released: "the override was removed",
   pin: "pinned by an operator",

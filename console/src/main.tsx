@@ -11,6 +11,7 @@ import { Regions, sumViewers } from "./regions";
 import { useSelection } from "./selection";
 import { useTestbed } from "./testbed";
 import { Timeline } from "./timeline";
+import { type CountAccuracy, CountAccuracyContext, getCountAccuracy } from "./viewer-count";
 
 function TokenForm({ message }: { message?: string }): JSX.Element {
   const submit = (event: SubmitEvent): void => {
@@ -32,15 +33,10 @@ function TokenForm({ message }: { message?: string }): JSX.Element {
   );
 }
 
-/** During a fault, a viewer that changes its site can count at both, and one at a silent site counts nowhere. */
-function describeViewers(overview: Overview, nodes: ClusterNode[]): string {
+function describeViewers(overview: Overview, accuracy: CountAccuracy): string {
   const count = countViewers(sumViewers(overview));
-  const states = overview.regions.flatMap((region) => [region, ...region.sites]).map(({ state }) => state);
-  if (states.includes("unknown") || states.includes("unreachable")) {
-    return `viewers unknown (${count.toLocaleString("en")} reported)`;
-  }
-  const isExact = states.every((state) => state === "healthy") && nodes.every((node) => node.state !== "unreachable");
-  return `${isExact ? "" : "about "}${formatCount(count, "viewer")}`;
+  if (accuracy === "unknown") return `viewers unknown (${count.toLocaleString("en")} reported)`;
+  return `${accuracy === "exact" ? "" : "about "}${formatCount(count, "viewer")}`;
 }
 
 function Dashboard({ overview, error }: { overview: Overview; error?: Error }): JSX.Element {
@@ -51,11 +47,12 @@ function Dashboard({ overview, error }: { overview: Overview; error?: Error }): 
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const nodeError = error ?? polledNodes.error;
   const channelId = selection.get("channel");
+  const accuracy = error ? "unknown" : getCountAccuracy(overview, nodes);
   return (
-    <>
+    <CountAccuracyContext.Provider value={accuracy}>
       <header id="summary">
         <h1>livedge</h1>
-        <span>{error ? "viewers unknown" : describeViewers(overview, nodes)}</span>
+        <span>{error ? "viewers unknown" : describeViewers(overview, accuracy)}</span>
         <a href="#problems" class={nodeError || readyCount < nodes.length ? "warning" : ""}>
           {nodeError || nodes.length === 0 ? "nodes unknown" : `${readyCount} of ${nodes.length} nodes ready`}
         </a>
@@ -73,7 +70,7 @@ function Dashboard({ overview, error }: { overview: Overview; error?: Error }): 
           {channelId && <ChannelPanels key={channelId} id={channelId} overview={overview} nodes={nodes} selection={selection} />}
         </div>
       </main>
-    </>
+    </CountAccuracyContext.Provider>
   );
 }
 

@@ -3,7 +3,8 @@ import { useState } from "preact/hooks";
 import { callApi, type Overview, type Pin, type Placement, type Polled } from "./api";
 import { countViewers, Delay, Panel, Selector } from "./common";
 import { ActionButton, Dialog, DialogButton } from "./dialog";
-import { capLabels, cutLabels, formatAssignment, formatCount, formatReason } from "./labels";
+import { capLabels, cutLabels, formatAssignment, formatReason } from "./labels";
+import { ViewerCount } from "./viewer-count";
 
 function formatPin(pin: Pin): string {
   return `${formatAssignment(pin)}${pin.sites ? ` at ${pin.sites.join(", ")}` : ""}`;
@@ -45,7 +46,7 @@ function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(
   );
 }
 
-function PinControl({ channelId, pin, clusterPin }: { channelId: string; pin?: Pin; clusterPin?: Pin }): JSX.Element {
+function PinControl({ channelId, pin, hasOwnPin }: { channelId: string; pin?: Pin; hasOwnPin?: boolean }): JSX.Element {
   const path = `/v1/channels/${channelId}/placement/pin`;
   const renderDialog = (close: () => void): JSX.Element => (
     <PinDialog channelId={channelId} path={path} pin={pin} onClose={close} />
@@ -54,9 +55,7 @@ function PinControl({ channelId, pin, clusterPin }: { channelId: string; pin?: P
     <>
       <span class={pin ? "warning" : "muted"}>{pin ? `Pinned to ${formatPin(pin)}` : "Not pinned"}</span>
       <DialogButton name="pin" label="Pin" renderDialog={renderDialog} />
-      {pin && JSON.stringify(pin) !== JSON.stringify(clusterPin) && (
-        <ActionButton name="unpin" label="Unpin" run={() => callApi(path, "DELETE")} />
-      )}
+      {hasOwnPin && <ActionButton name="unpin" label="Unpin" run={() => callApi(path, "DELETE")} />}
     </>
   );
 }
@@ -64,12 +63,11 @@ function PinControl({ channelId, pin, clusterPin }: { channelId: string; pin?: P
 interface PlacementProps {
   channelId: string;
   placement: Polled<Placement>;
-  policy: Overview["policy"];
   onSelectSite(site: string): void;
 }
 
-export function PlacementPanel({ channelId, placement: { value, error }, policy, onSelectSite }: PlacementProps): JSX.Element {
-  const tools = <PinControl channelId={channelId} pin={value?.pin} clusterPin={policy.pin} />;
+export function PlacementPanel({ channelId, placement: { value, error }, onSelectSite }: PlacementProps): JSX.Element {
+  const tools = <PinControl channelId={channelId} pin={value?.pin} hasOwnPin={value?.has_own_pin} />;
   return (
     <Panel id="placement" title="Placement" tools={tools} error={error}>
       <table>
@@ -94,7 +92,7 @@ export function PlacementPanel({ channelId, placement: { value, error }, policy,
                   {formatAssignment(feed)} <span class="muted">· {formatReason(feed.reason)}</span>
                 </td>
                 <td class={feed.late_viewers > 0 ? "number wide warning" : "number wide muted"}>
-                  {formatCount(countViewers(feed.viewers), "viewer")}
+                  <ViewerCount count={countViewers(feed.viewers)} /> {countViewers(feed.viewers) === 1 ? "viewer" : "viewers"}
                 </td>
                 <td class="number">
                   <Delay playback={feed} budget={value.budget_ms} />

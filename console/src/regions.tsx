@@ -3,6 +3,7 @@ import type { Overview, Region, Site, ViewersByRung } from "./api";
 import { countViewers, Delay, Panel, RungBar, RungLegend, StateBadge } from "./common";
 import { formatMilliseconds } from "./labels";
 import { FaultButtons, type Testbed } from "./testbed";
+import { ViewerCount } from "./viewer-count";
 
 interface Context {
   overview: Overview;
@@ -23,7 +24,7 @@ function SiteRow({ site, overview, testbed }: Context & { site: Site }): JSX.Ele
       <td class="number">
         <Delay playback={site} budget={overview.budget_ms} />
       </td>
-      <td class="number">{isReachable ? countViewers(site.viewers).toLocaleString("en") : "?"}</td>
+      <td class="number">{isReachable ? <ViewerCount count={countViewers(site.viewers)} /> : "?"}</td>
       <td class="wide">
         <RungBar viewers={site.viewers} />
       </td>

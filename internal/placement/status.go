@@ -229,7 +229,9 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 		Playback: describePlayback(feed), Waterfall: []Hop{}, Gain: p.snapshot.predictGain(site, &feed.Feed),
 		PredictionError: roundTenth(feed.Upstream + site.Transit[feed.Current.Cut] - readyAge),
 	}
-	if status.Reason == "" {
+	if status.Reason == "" && feed.Current != (plan.Assignment{Cut: plan.DefaultCut}) {
+		status.Reason = ReasonInherited
+	} else if status.Reason == "" {
 		status.Reason = "default"
 	} else if status.Reason == ReasonPin && !feed.channel.pin.appliesTo(site.Name) || status.Reason == ReasonStrategy && p.strategy == "" {
 		status.Reason = ReasonReleased

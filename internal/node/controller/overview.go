@@ -71,6 +71,7 @@ type ChannelPlacement struct {
 	Budget      int64                  `json:"budget_ms"`
 	Priority    int                    `json:"priority"`
 	Pin         *placement.Pin         `json:"pin,omitempty"`
+	HasOwnPin   bool                   `json:"has_own_pin,omitempty"`
 	Reservation *placement.Reservation `json:"reservation,omitempty"`
 	Regions     []RegionPlacement      `json:"regions"`
 	Moves       []placement.Move       `json:"moves"`
@@ -192,9 +193,10 @@ func (a *routes) getChannelPlacement(writer http.ResponseWriter, request *http.R
 	}
 	answers := queryControllers(request.Context(), a.env, query{Channel: channel.ID, MoveLimit: recentMoveCount})
 	policy := readSetting[placement.Policy](a.env, policyKey)
+	ownPin := readSetting[*placement.Pin](a.env, formatPinKey(channel.ID))
 	result := ChannelPlacement{
 		Channel: channel.ID, Budget: cmp.Or(channel.Budget, cluster.DefaultBudget).Milliseconds(), Priority: channel.Priority,
-		Pin:   cmp.Or(readSetting[*placement.Pin](a.env, formatPinKey(channel.ID)), policy.Pin),
+		Pin: cmp.Or(ownPin, policy.Pin), HasOwnPin: ownPin != nil,
 		Moves: mergeMoves(answers, recentMoveCount),
 	}
 	for _, reservation := range policy.Reservations {

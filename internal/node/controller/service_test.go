@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
@@ -106,6 +107,7 @@ func TestStandbyInheritsThePlanAndHandsItBack(t *testing.T) {
 	require.NoError(t, json.Unmarshal(f.call(http.MethodGet, "/v1/channels/show/placement", "").Body.Bytes(), &result))
 	require.Equal(t, pinned, result.Regions[0].Sites[0].Assignment)
 	require.EqualValues(t, "pin", result.Moves[0].Reason)
+	require.True(t, result.HasOwnPin)
 
 	// Without the pin, only the inherited plan has this assignment.
 	f.Stop("east-controller")
@@ -113,6 +115,11 @@ func TestStandbyInheritsThePlanAndHandsItBack(t *testing.T) {
 	f.waitForController("west-controller")
 	require.Eventually(t, func() bool { return !f.plans.Plan().FindChannel("show").Pinned }, testTimeout, pollInterval)
 	require.Equal(t, pinned, f.plans.Plan().Lookup("show", "site"))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		body := f.call(http.MethodGet, "/v1/channels/show/placement", "").Body.String()
+		assert.Contains(t, body, `"reason":"inherited"`)
+		assert.NotContains(t, body, "has_own_pin")
+	}, testTimeout, pollInterval)
 
 	f.startController(f.Restart("east-controller"))
 	f.waitForController("east-controller")
