@@ -124,7 +124,8 @@ type Controller struct {
 	// The last join came at joinTime, and the last that found the node full at fullTime.
 	joinTime, fullTime time.Duration
 	hasBacklog         bool
-	// withinLimitTime is when the node last had no more viewers than its limit.
+	// excessCount viewers are above the limit and have not been moved. It was last not positive at withinLimitTime.
+	excessCount     int
 	withinLimitTime time.Duration
 	// moveCount viewers remain to be moved in this Interval. recentMoves have
 	// been told to, and may still be counted as viewers.
@@ -175,9 +176,7 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	if c.condition != Healthy || c.load.isSaturated() {
 		c.faultTime = now
 	}
-	if c.countExcessViewers() <= 0 {
-		c.withinLimitTime = now
-	}
+	c.updateExcess(now)
 	c.moveCount = c.planMoves(now)
 }
 
@@ -196,7 +195,7 @@ func (c *Controller) planMoves(now time.Duration) int {
 		// The links of the site or the node are at fault, and video must return within 5 s.
 		excess = math.Inf(1)
 	case c.condition == Healthy && now-c.withinLimitTime > excessDelay:
-		return max(0, min(c.countExcessViewers()-c.recentMoves.sum(), int(math.Ceil(maxMovedShare*viewerCount))))
+		return min(c.excessCount, int(math.Ceil(maxMovedShare*viewerCount)))
 	}
 	// The bound includes those who have just left, so that it does not shrink with the audience.
 	movedCount := float64(c.recentMoves.sum())
@@ -209,8 +208,16 @@ func (c *Controller) mayBeOverloaded(now time.Duration) bool {
 	return now-c.growthTime <= impairmentDelay
 }
 
-// countExcessViewers returns the viewers beyond the number at which the node's processors or its stated limit make it full.
-func (c *Controller) countExcessViewers() int { return c.viewerCount - c.load.findViewerLimit(false) }
+// updateExcess counts the viewers beyond the number at which the node's processors or its stated limit make it full.
+func (c *Controller) updateExcess(now time.Duration) {
+	count := c.viewerCount - c.load.findViewerLimit(false)
+	if now-c.withinLimitTime > excessDelay {
+		count = min(count, c.excessCount) // A sample includes LL-HLS viewers for seconds after their move.
+	}
+	if c.excessCount = count; count <= 0 {
+		c.withinLimitTime = now
+	}
+}
 
 // Load returns the demand for the node's scarcest resource, as a share of that
 // resource. Egress counts as if no rendition were withheld, so Load can exceed 1
@@ -299,6 +306,7 @@ func (c *Controller) TakeMove() (target string, found bool) {
 		return "", false
 	}
 	c.moveCount--
+	c.excessCount--
 	c.recentMoves.add()
 	selected.sent.add()
 	return selected.Name, true

@@ -515,3 +515,18 @@ func TestBusyMachineRedirectsNoJoinToItself(t *testing.T) {
 	node.SetOffer(0, "wb0", Offer{ViewerCount: 1000, IsOpen: true, Machine: Machine{ID: "shared", Utilization: 0.1}})
 	assert.Equal(t, Decision{}, node.DecideJoin(0, 0))
 }
+
+func TestExcessViewersAreMovedOnceWhileACensusStillCountsThem(t *testing.T) {
+	node := newModel(Limits{Viewers: 40}, 10_000, "wa0", "wb0").nodes[0]
+	counts := []int{100}
+	for step := range 100 {
+		now, count := time.Duration(step)*Interval, counts[step]
+		node.Update(now, Sample{ViewerCount: counts[max(0, step-12)], LoopUtilization: 0.1})
+		node.SetOffer(now, "wb0", Offer{ViewerCount: 1000})
+		for _, found := node.TakeMove(); found; _, found = node.TakeMove() {
+			count--
+		}
+		counts = append(counts, count)
+	}
+	assert.Equal(t, 40, counts[100])
+}

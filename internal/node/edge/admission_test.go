@@ -422,7 +422,7 @@ func TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond(t *testing.T) {
 }
 
 func TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity(t *testing.T) {
-	const capacity, switchingCount, backlogPartCount = 20, 15, 10
+	const capacity, switchingCount, backlogPartCount = 20, 15, 4
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: capacity}})
 	f.isCensusManual.Store(true)
 	last, viewerCount := f.putParts(15), 0
@@ -454,4 +454,26 @@ func TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity(t *testing.T) {
 	assert.Zero(t, playSeconds(4, switchingCount), "while viewers change channels every 3 s")
 	assert.Positive(t, playSeconds(5, 2*capacity), "after they stop leaving")
 	assert.InDelta(t, capacity+3, viewerCount, 3, "the excess is at most the departures of about one census")
+}
+
+func TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 20}})
+	f.isCensusManual.Store(true)
+	f.putParts(15)
+	f.service.takeCensus(f.service.now())
+	viewerCount := 0
+	for step := range 50 {
+		f.service.admission.update(httpserver.Lag{})
+		if f.get("index.m3u8").status == http.StatusOK {
+			viewerCount++
+		}
+		last := f.putParts(1)
+		for range viewerCount {
+			require.Equal(t, http.StatusOK, f.get("audio/%d.m4s", last.Index-1).status)
+		}
+		if step%5 == 4 {
+			f.service.takeCensus(f.service.now())
+		}
+	}
+	assert.InDelta(t, 20, viewerCount, 2)
 }

@@ -174,7 +174,7 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 	}
 	e.continuity.recordResponse(now)
 	e.channel.usage.servedParts[servedTrack].Add(int32(len(slots)))
-	if e.track == media.TrackAudio && current.newest().entry.Index-slots.newest().entry.Index >= uint64(len(slots)) {
+	if e.track == media.TrackAudio && current.newest().entry.Index-slots.newest().entry.Index > uint64(len(slots)) {
 		e.service.backlogParts.Add(int64(len(slots)))
 	}
 	return nil

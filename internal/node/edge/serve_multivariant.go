@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 		playlist.StartDistance = hls.FindStartDistance(hls.SelectWindow(current.listEntries(), e.service.limits.maxContentAge))
 	}
 	e.continuity.recordResponse(now)
-	e.service.recordJoin()
+	e.service.recordJoin(cmp.Or(playlist.StartDistance, segmentReaderBacklog))
 	e.setWaitingJoin(false)
 	e.sendBody(output, playlist.Render(), typePlaylist, fieldNoStore)
 	return nil

@@ -106,6 +106,8 @@ type Service struct {
 	waitingJoins, recentJoins atomic.Int64
 	// recentJoinAbsence sums, over recentJoins, the nanoseconds from the last census until the viewer fetches parts.
 	recentJoinAbsence atomic.Int64
+	// recentJoinBacklog sums the nanoseconds by which they start behind the live edge.
+	recentJoinBacklog atomic.Int64
 	// backlogParts counts the audio parts since the last census that were served over LL-HLS behind the live edge.
 	backlogParts atomic.Int64
 	// closeTimes maps the ID of each channel that an operator has ended to the time.Time at which delivery stops.

@@ -8,8 +8,8 @@ import (
 const (
 	// joinStartDelay is the usual time from a multivariant playlist until its viewer fetches parts.
 	joinStartDelay = 300 * time.Millisecond
-	// maxJoinBacklogParts is three segments, the furthest from the live edge that a stock player starts.
-	maxJoinBacklogParts = 15
+	// segmentReaderBacklog is the first two of the three segments with which such a player starts.
+	segmentReaderBacklog = 2 * time.Second
 	// turnoverDecay applies at each census. Joins wait for keyframes, so viewers change channels in bursts some seconds apart.
 	turnoverDecay = 0.8
 	// maxCensusAge, in intervals, is from the middle of one census's interval until the next census.
@@ -22,6 +22,8 @@ type turnover struct {
 	presentCount, joinCount int
 	// expectedCount is the previous presentCount plus joinCount.
 	expectedCount int
+	// dueBacklogParts is what the joins have yet to fetch of their backlog.
+	dueBacklogParts int
 	// absentCount is joinCount weighted by the share of a census that each join missed.
 	absentCount float64
 	// uncountedJoins are those of the last two intervals that presentCount does not include yet.
@@ -35,7 +37,10 @@ func (s *Service) measureTurnover(hlsViewers int) (next turnover) {
 	previous := s.census.Load().turnover
 	next.joinCount, next.absentCount = int(s.recentJoins.Load()), float64(s.recentJoinAbsence.Swap(0))/float64(censusInterval)
 	startingCount := previous.joinCount + next.joinCount
-	backlogPartCount := min(int(s.backlogParts.Swap(0)), startingCount*maxJoinBacklogParts)
+	// Distant viewers also fetch behind the live edge.
+	joinPartCount := int(s.recentJoinBacklog.Swap(0) * nominalPartsPerCensus / int64(censusInterval))
+	backlogPartCount := min(int(s.backlogParts.Swap(0)), previous.dueBacklogParts+joinPartCount)
+	next.dueBacklogParts = min(joinPartCount, previous.dueBacklogParts+joinPartCount-backlogPartCount)
 	next.presentCount = max(0, hlsViewers-backlogPartCount/nominalPartsPerCensus)
 	next.expectedCount = previous.presentCount + next.joinCount
 	next.uncountedJoins = min(float64(max(0, min(previous.expectedCount+next.joinCount-next.presentCount, startingCount))), next.absentCount)
@@ -44,8 +49,9 @@ func (s *Service) measureTurnover(hlsViewers int) (next turnover) {
 	return next
 }
 
-// recordJoin counts an answered request for a multivariant playlist.
-func (s *Service) recordJoin() {
+// recordJoin counts an answered request for a multivariant playlist, whose viewer starts backlog behind the live edge.
+func (s *Service) recordJoin(backlog time.Duration) {
+	s.recentJoinBacklog.Add(int64(backlog))
 	s.recentJoins.Add(1)
 	s.recentJoinAbsence.Add(int64(min(max(s.now().Sub(s.census.Load().time), 0), censusInterval) + joinStartDelay))
 }
