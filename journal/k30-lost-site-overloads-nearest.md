@@ -15,8 +15,8 @@
 | Viewers at a site for 40, 8 s after a site with 200 freezes | 97 | 40 |
 | Joins of 200 that stay on a node whose processor another program saturates | 200 | 58 |
 
-**Alternatives and limits.** Refusing a viewer that fails over would silence it. A busy machine never refuses, and redirects to no node on the same processors, since neither would relieve it. Moving the excess after 1 s moved viewers from nodes whose smoothed CPU time had yet to catch up. Stock players move only through content steering. The full run was not repeated.
+**Alternatives and limits.** Refusing a viewer that fails over would silence it. A busy machine never refuses, and redirects to no node on the same processors, since neither would relieve it. Moving the excess after 1 s moved viewers from nodes whose smoothed CPU time had yet to catch up. A tester, a model, found that the first version moved the same excess again while a census still counted the LL-HLS viewers who had left. Stock players move only through content steering. The full run was not repeated.
 
 **Cost.** An edge reads `/proc/stat` five times a second. Offers have one more field, which earlier releases ignore.
 
-**Tests.** `TestViewersOfALostSiteSpreadBeyondTheNearestOne`, `TestJoinsOfALostSiteDoNotSaturateTheNearestMachines`, `TestBusyMachineRedirectsNoJoinToItself`, `TestMachineUtilizationCoversOnlyTheProcessorsOfTheNode`.
+**Tests.** `TestViewersOfALostSiteSpreadBeyondTheNearestOne`, `TestJoinsOfALostSiteDoNotSaturateTheNearestMachines`, `TestExcessViewersAreMovedOnceWhileACensusStillCountsThem`, `TestBusyMachineRedirectsNoJoinToItself`, `TestMachineUtilizationCoversOnlyTheProcessorsOfTheNode`.

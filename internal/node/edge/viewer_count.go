@@ -34,14 +34,17 @@ type turnover struct {
 
 // measureTurnover ends the interval in which a census has counted hlsViewers.
 func (s *Service) measureTurnover(hlsViewers int) (next turnover) {
-	previous := s.census.Load().turnover
+	previous := s.census.Load()
 	next.joinCount, next.absentCount = int(s.recentJoins.Load()), float64(s.recentJoinAbsence.Swap(0))/float64(censusInterval)
 	startingCount := previous.joinCount + next.joinCount
 	// Distant viewers also fetch behind the live edge.
 	joinPartCount := int(s.recentJoinBacklog.Swap(0) * nominalPartsPerCensus / int64(censusInterval))
 	backlogPartCount := min(int(s.backlogParts.Swap(0)), previous.dueBacklogParts+joinPartCount)
 	next.dueBacklogParts = min(joinPartCount, previous.dueBacklogParts+joinPartCount-backlogPartCount)
-	next.presentCount = max(0, hlsViewers-backlogPartCount/nominalPartsPerCensus)
+	// While nobody leaves, the backlog makes up for the viewers that start later than joinStartDelay.
+	if next.presentCount = hlsViewers; hlsViewers < previous.hlsViewers+previous.joinCount || previous.replacedCount >= 1 {
+		next.presentCount = max(0, hlsViewers-backlogPartCount/nominalPartsPerCensus)
+	}
 	next.expectedCount = previous.presentCount + next.joinCount
 	next.uncountedJoins = min(float64(max(0, min(previous.expectedCount+next.joinCount-next.presentCount, startingCount))), next.absentCount)
 	departureCount := float64(next.expectedCount-next.presentCount) + previous.absentCount - next.absentCount
@@ -65,5 +68,6 @@ func (s *Service) CountViewers() int { return int(s.pushViewers.Load()) + s.cens
 func (s *Service) countPendingJoins() int {
 	census := s.census.Load()
 	departedCount := min(maxCensusAge*census.replacedCount, float64(census.presentCount))
-	return int(s.waitingJoins.Load()+s.recentJoins.Load()) + int(math.Round(census.uncountedJoins-departedCount)) - (census.hlsViewers - census.presentCount)
+	addedCount := int(s.waitingJoins.Load()+s.recentJoins.Load()) + int(math.Round(census.uncountedJoins-departedCount))
+	return max(0, addedCount) - (census.hlsViewers - census.presentCount)
 }
