@@ -8,7 +8,16 @@
 
 **Fix.** Both queue them in order of program time.
 
-**Alternatives and limits.** A bid that reaches the player after playout has passed a later one is still out of order. To exclude that, every event would wait for the slowest API node and for a failover, or a delayed bid would lose its time, by which an auction is settled.
+**Alternatives and limits.** A bid that reaches the player after playout has passed a later one is still out of order.
+
+**No fix keeps the other promises.** Let bid A reach an API node whose links then stall for 3 s, and bid B reach the origin 100 ms later. Neither the origin nor a player can tell this from a run without A, so B plays at its time. What remains for A:
+
+| Choice | Breaks |
+|---|---|
+| Deliver it after B, as now | The order. Its `time` still shows which came first |
+| Date it after B | Its time, by which an auction is settled. That was WRONG-2 |
+| Refuse it | The wait for a failover. Behind a slow link, every retry during a busy auction would be refused too |
+| Hold B until every API node has answered | Delivery at the program time, by up to 9 s whenever one is unreachable |
 
 **Cost.** None.
 
