@@ -184,7 +184,7 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	now := v.readClock()
 	change(now)
 	v.hedger.ObservePause(now, now-v.checkTime, time.Duration(v.readTime.Load()))
-	v.buffer.Pacer.KeepsReserve = v.ladder.IsConstrained(now) || v.lacksAllVideo()
+	v.buffer.Pacer.KeepsReserve = v.ladder.NeedsReserve(now) || v.lacksAllVideo()
 	v.buffer.Advance(now)
 	if v.buffer.HasStarted() {
 		v.ladder.StartPlayout()

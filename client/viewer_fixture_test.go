@@ -71,6 +71,8 @@ type mockEdge struct {
 	isTopWithdrawn atomic.Bool
 	// substitutableCount counts the part requests that a lower rendition may answer.
 	substitutableCount atomic.Int32
+	// isTopLate replaces v0 with fallbacks over LL-HLS, while it stays available.
+	isTopLate atomic.Bool
 	// isAudioOnly makes the edge degraded, and replaces all video with gaps or fallbacks.
 	isAudioOnly atomic.Bool
 	// moveURL, if set, is sent once to the next viewer.
@@ -273,7 +275,7 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		if body = e.show.buildPart(track, index); track == media.TrackVideo0 {
 			e.topPartCount.Add(1)
 		}
-		if track.IsVideo() && e.isAudioOnly.Load() {
+		if track.IsVideo() && e.isAudioOnly.Load() || track == media.TrackVideo0 && e.isTopLate.Load() {
 			writer.Header().Set(push.HeaderFallback, "slate")
 		}
 		if track.IsVideo() && query.Has("fallback") && query.Get("substitute") != "0" {

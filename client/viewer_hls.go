@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -52,6 +53,8 @@ type hlsReader struct {
 	// nextPart is the first part that has not been requested.
 	nextPart      uint64
 	needsKeyframe bool
+	// lacksKeyframe is true if the last video part was a fallback for an independent one.
+	lacksKeyframe bool
 	// The viewer needs no event of the entries before eventsFrom. hasAddedEvents is true once it takes those of each playlist.
 	eventsFrom     uint64
 	hasAddedEvents bool
@@ -302,7 +305,17 @@ func (r *hlsReader) handlePart(request hlsRequest, response *httpconn.Response, 
 		return err
 	}
 	if r.track.IsVideo() {
-		viewer.update(stream, func(now time.Duration) { viewer.handleVideo(now, stream, &part) })
+		listed, isListed := r.playlist.Find(request.index)
+		// Filler is independent too, so only a dependent part shows that the host sent a keyframe.
+		isKeyframeLate := r.lacksKeyframe && isListed && !listed.Independent
+		r.lacksKeyframe = part.isFallback && listed.Independent
+		viewer.update(stream, func(now time.Duration) {
+			viewer.handleVideo(now, stream, &part)
+			// The smaller keyframes of a lower rendition may reach the edge in time.
+			if isKeyframeLate && viewer.ladder.Rendition() < viewer.ladder.Lowest() {
+				viewer.observeBacklog(now, stream, math.MaxInt64, transfer{})
+			}
+		})
 		return nil
 	}
 	if r.track == media.TrackSlate {

@@ -189,3 +189,27 @@ func TestPushViewerReportsSilenceAsAFallback(t *testing.T) {
 		assert.Equal(t, []uint64{v.show.silentIndex}, v.fallbackIndexes)
 	}, client.ProtocolPush, client.ProtocolPushSingle)
 }
+
+func TestHLSViewerLeavesARenditionWhoseKeyframesAreLate(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(4 * time.Second)
+		v.show.edges["a"].isTopLate.Store(true)
+		time.Sleep(20 * time.Second)
+		v.show.edges["a"].isTopLate.Store(false)
+		v.finish(20 * time.Second)
+		gap, _ := findLongestGap(v.video)
+		assert.Less(t, gap, 3*time.Second)
+		assert.Equal(t, media.TrackVideo0, v.video[len(v.video)-1].Track)
+	}, client.ProtocolHLS)
+}
+
+func TestDelayIsNormalFiveSecondsAfterASlowLinkRecovers(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(4 * time.Second)
+		v.lastMile.SetProfile(newLastMileProfile(1))
+		time.Sleep(10 * time.Second)
+		v.lastMile.SetProfile(newLastMileProfile(20))
+		v.finish(5 * time.Second)
+		assert.Less(t, v.measureDelay(v.audio[len(v.audio)-1]), 800*time.Millisecond)
+	})
+}

@@ -36,6 +36,8 @@ const (
 	// constraintRatio times the top bitrate.
 	constraintRatio  = 3
 	constraintMemory = 20 * time.Second
+	// reserveMemory leaves time to return to the normal delay within 5 s of the link's recovery.
+	reserveMemory = 1500 * time.Millisecond
 
 	// A step down within failureWindow of a step up doubles the dwell time.
 	minDwell      = 2 * time.Second
@@ -128,9 +130,14 @@ func (l *Ladder) Bandwidth() int {
 }
 
 // IsConstrained reports whether the link has recently had so little spare capacity
-// that a step down is likely. The caller then keeps a reserve in its buffer.
+// that a step down is likely.
 func (l *Ladder) IsConstrained(now time.Duration) bool {
 	return now-l.constrainedTime < constraintMemory
+}
+
+// NeedsReserve reports whether the link is still constrained, so that the caller keeps a reserve in its buffer.
+func (l *Ladder) NeedsReserve(now time.Duration) bool {
+	return now-l.constrainedTime < reserveMemory || l.current == AudioOnly && l.IsConstrained(now)
 }
 
 // SetRenditions replaces the renditions, and leaves the current one if it is unavailable.

@@ -76,7 +76,8 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
   };
   let init: (Init & { name: string; timescale: number }) | undefined;
 
-  const readPart = async (index: number, { initName, captureTime, discontinuity }: ListedPart) => {
+  let lacksKeyframe = false;
+  const readPart = async (index: number, { initName, captureTime, discontinuity, independent }: ListedPart) => {
     if (init?.name !== initName) {
       const data = new Uint8Array(await (await request(initName)).arrayBuffer());
       init = { name: initName, data, codec: sink.findCodec(track), timescale: readTimescale(data) };
@@ -88,11 +89,15 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
     const { data, transfer } = await meter.readTransfer(response);
     stream.controller.signal.throwIfAborted();
     const part = { ...readTiming(data, init.timescale), track, index, data, init };
+    const isFallback = response.headers.has("Livedge-Fallback");
     const hold = response.headers.has(HEADER_HOLD);
     if (track === TRACK_SLATE) sink.onAudio({ ...part, track: TRACK_ENTRIES, captureTime, hold, discontinuity });
     else if (!video) sink.onAudio({ ...part, captureTime, hold, discontinuity }, transfer);
-    else if (response.headers.has("Livedge-Fallback")) sink.onVideoGap(index + 1);
+    else if (isFallback) sink.onVideoGap(index + 1);
     else sink.onVideo(part, transfer);
+    // Filler is independent too, so only a dependent part shows that the host sent a keyframe.
+    if (video && lacksKeyframe && !independent) sink.onLateKeyframe();
+    lacksKeyframe = isFallback && independent;
   };
 
   let next = video ? start.videoFrom : start.from;

@@ -15,6 +15,7 @@ const MAX_VIDEO_LAG = 700;
 const CATCH_UP_RATIO = 1.5;
 const CONSTRAINT_RATIO = 3;
 const CONSTRAINT_MEMORY = 20_000;
+const RESERVE_MEMORY = 1500;
 const MIN_DWELL = 2000;
 const MAX_DWELL = 32_000;
 const FAILURE_WINDOW = 8000;
@@ -97,6 +98,10 @@ export class Ladder {
   /** Reports whether a step down is likely, so that the caller should keep a reserve in its buffer. */
   isConstrained(now: number): boolean {
     return now - this.#constrainedTime < CONSTRAINT_MEMORY;
+  }
+
+  needsReserve(now: number): boolean {
+    return now - this.#constrainedTime < RESERVE_MEMORY || (this.rendition === AUDIO_ONLY && this.isConstrained(now));
   }
 
   /** Replaces the renditions, and leaves the current one if it is unavailable. */

@@ -180,7 +180,7 @@ export class Viewer implements RouterHost {
       this.#startBackgroundRequests(now);
     }
     playout.isVideoInterrupted = this.#hasVideoGap || !this.#isFed;
-    playout.pacer.keepsReserve = this.ladder.isConstrained(now) || this.lacksAllVideo;
+    playout.pacer.keepsReserve = this.ladder.needsReserve(now) || this.lacksAllVideo;
     playout.update(now);
     if (playout.hasStarted) this.ladder.startPlayout();
   }
@@ -294,6 +294,10 @@ export class Viewer implements RouterHost {
       onWithdrawn: () => {
         this.available &= ~(1 << stream.video);
         this.#updateRenditions();
+      },
+      onLateKeyframe: () => {
+        if (this.ladder.rendition < this.ladder.lowest)
+          this.#observeBacklog(performance.now(), stream, Infinity, { byteCount: 0, duration: 0 });
       },
       onKeyframe: (index) => this.#position.observeKeyframe(index),
       onEntries: (first, last, endsShow, listed) => {
