@@ -15,3 +15,15 @@ Edges no longer get the webhook's secret, and `/readyz` fails on a node that is 
 **Cost.** One map lookup for each message. A node must be registered before it works. A node that is cut off from the registry and from every regional node learns of a removal late.
 
 **Tests.** `TestRemovedNodeCannotChangeTheCluster`, `TestMethodsRefuseEdgesAndRemovedNodes`, `TestMessagesNeedTheSendersRole`, `TestRegistryRefusesOtherRolesAndRemovedMembers`, `TestRecoveryIgnoresTheLogOfARemovedMember`, `TestMemberWithEmptyDiskCatchesUpFromUnknownMembers`, `TestEdgeDoesNotGetTheWebhookSecret`. The controller's test fixture served the API from an edge, and now does so from a registry node.
+
+## Unknown certificates
+
+A stale node took a membership from any certificate that it had never heard of: one that was never registered, one that an earlier release had removed, or a later edge that called itself a controller.
+
+**Fix.** The node that registers another now signs that, and the membership keeps the signature. A stale node requires a chain of them from a member that it knows and that is no edge. Asking the known members first was rejected, since a partition defeats it.
+
+**Cost.** The membership keeps a certificate and a signature for each registered node other than an edge. There is no chain for nodes that an earlier release added, or across a rotation of the authority. A node that then knows no running member needs the current `members.json` in place of its saved directory.
+
+**Changed tests.** `TestStaleNodeLearnsTheMembersOnlyFromANodeThatWasNeverRemoved` and `TestMemberWithEmptyDiskCatchesUpFromUnknownMembers` had members that nobody had registered. They now have endorsements, and the first has five more cases that must be refused.
+
+**Open.** A node that has missed a removal trusts the removed node. It receives the same messages as if there had been no removal, in which case it must trust that node to rejoin or to keep a show running while the registry is down. So no rule can tell the two apart. `TestStaleNodeRefusesANodeWhoseRemovalItHasMissed` is the expected failure.

@@ -113,4 +113,14 @@ type Membership struct {
 	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
 	// RemovedNodes tells former members from nodes that were added after this membership.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
+	// Endorsements has one element for each registration of a node other than an edge, oldest first.
+	Endorsements []Endorsement `json:"endorsements,omitempty"`
+}
+
+// Endorsement is a member's signed statement that it added Node to the membership of Revision.
+type Endorsement struct {
+	Node             string `json:"node"`
+	Revision         int64  `json:"revision"`
+	CertificateChain []byte `json:"certificate_chain"`
+	Signature        []byte `json:"signature"`
 }

@@ -44,14 +44,14 @@ func (s *Service) isUnknown(name string) bool {
 	return !isMember && !slices.Contains(members.RemovedNodes, name)
 }
 
-// copyMembership applies a newer membership of the node called name, if that is a member in it and no edge.
+// copyMembership applies a newer membership of the node called name, if that is an endorsed member in it and no edge.
 // All other changes then come from the usual sources.
 func (s *Service) copyMembership(ctx context.Context, name string) {
 	_, revision := s.env.Directory.GetMembership()
 	response, _ := transport.Download[int64, pollResponse](ctx, s.env.Transport, name, methodPoll, revision, 2*pollTimeout) // A failed poll has no membership.
 	update := response.Update
 	// Revision 1 is the peer's own members file.
-	if update.Membership == nil || update.MembershipRevision <= 1 || !s.isUnknown(name) {
+	if update.Membership == nil || update.MembershipRevision <= 1 || !s.isUnknown(name) || !s.isEndorsed(name, update.Membership.Endorsements) {
 		return
 	}
 	if source, isMember := cluster.NewMembers(*update.Membership).FindNode(name); isMember && source.Role != cluster.RoleEdge {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/transport"
 )
@@ -101,12 +102,31 @@ func (c *Client) UpdateMembership(ctx context.Context, change func(*cluster.Memb
 		for _, node := range membership.Nodes {
 			names = append(names, node.Name)
 		}
+		previous := cluster.NewMembers(cluster.Membership{Nodes: slices.Clone(membership.Nodes)})
 		err := change(&membership)
+		if err == nil {
+			err = c.endorseAddedNodes(&membership, previous, revision)
+		}
 		members := cluster.NewMembers(membership)
 		membership.RemovedNodes = slices.DeleteFunc(names, func(name string) bool { _, isMember := members.FindNode(name); return isMember })
 		return command{Membership: &membership, MembershipRevision: revision, AssignsIDs: true}, err
 	})
 	return err
+}
+
+// endorseAddedNodes lets the nodes that previous lacks prove their registration to a node that has missed it.
+func (c *Client) endorseAddedNodes(membership *cluster.Membership, previous *cluster.Members, revision int64) error {
+	for _, node := range membership.Nodes {
+		if _, wasMember := previous.FindNode(node.Name); wasMember || node.Role == cluster.RoleEdge {
+			continue
+		}
+		endorsement, err := directory.EndorseNode(c.env.Identity, node.Name, revision)
+		if err != nil {
+			return err
+		}
+		membership.Endorsements = append(slices.Clip(membership.Endorsements), endorsement)
+	}
+	return nil
 }
 
 // commit builds a command from the node's directory until one commits, and returns

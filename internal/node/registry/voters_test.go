@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -38,6 +39,16 @@ func TestMemberWithEmptyDiskCatchesUpFromUnknownMembers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t, 3)
+			// The member "replaced" had registered the others.
+			signer := c.IssueIdentity("replaced")
+			require.NoError(t, c.client.UpdateMembership(t.Context(), func(membership *cluster.Membership) error {
+				for _, name := range []string{"regional", "m1", "m2"} {
+					endorsement, err := directory.EndorseNode(signer, name, initialIndex)
+					require.NoError(t, err)
+					membership.Endorsements = append(membership.Endorsements, endorsement)
+				}
+				return nil
+			}))
 			c.setMembers(c.Membership.Nodes)
 			c.putPriority("ch0", 1)
 			for member := range c.members {
@@ -89,4 +100,15 @@ func TestMemberThatTookItsOwnRemovalCanStopAtOnce(t *testing.T) {
 	require.Empty(t, c.Node("m1").Transport.FindRole("m0"))
 	c.Stop("m0")
 	c.requirePriority("m1", "ch0", 0)
+}
+
+func TestRegistrationEndorsesEveryRoleButEdges(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.waitForMembers("ch0")
+	c.setMembers(append(slices.Clone(c.Membership.Nodes),
+		cluster.Node{Name: "new-edge", Role: cluster.RoleEdge, Region: "r0"}, cluster.Node{Name: "new-controller", Role: cluster.RoleController, Region: "r0"}))
+	endorsements := c.members["m0"].state.Members().Endorsements
+	require.Len(t, endorsements, 1)
+	require.Equal(t, "new-controller", endorsements[0].Node)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/pki"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -29,6 +30,7 @@ type Environment struct {
 	Admin     *http.ServeMux
 	Directory *cluster.Directory
 	Transport *transport.Transport
+	Identity  *pki.Identity
 	// PublicTLS is for listeners that serve hosts and viewers. Clone it before changing it.
 	PublicTLS *tls.Config
 	// Ready adds a check that must return nil for /readyz to succeed.

@@ -6,12 +6,13 @@ import (
 )
 
 // OpenTransport loads the node's certificates, binds its peer port, and sets
-// Transport and PublicTLS. Every other field must be set. The caller runs Transport.
+// Identity, Transport and PublicTLS. Every other field must be set. The caller runs Transport.
 func (e *Environment) OpenTransport() error {
 	identity, err := pki.LoadIdentity(e.Config.CAFile, e.Config.CertificateFile, e.Config.KeyFile)
 	if err != nil {
 		return err
 	}
+	e.Identity = identity
 	if e.PublicTLS, err = pki.LoadPublicConfig(e.Config.PublicCertificateFile, e.Config.PublicKeyFile); err != nil {
 		return err
 	}

@@ -170,6 +170,14 @@ func (c *Cluster) configureNode(name string) config.Node {
 	return settings
 }
 
+// IssueIdentity returns an identity of the cluster's authority for name, which need not be a member.
+func (c *Cluster) IssueIdentity(name string) *pki.Identity {
+	settings := c.configureNode(name)
+	identity, err := pki.LoadIdentity(settings.CAFile, settings.CertificateFile, settings.KeyFile)
+	require.NoError(c.test, err)
+	return identity
+}
+
 // MoveNodes gives every node new addresses from its next start on, in its members file.
 func (c *Cluster) MoveNodes() {
 	c.Membership.Nodes = slices.Clone(c.Membership.Nodes)
