@@ -7,7 +7,7 @@
 | Each new origin got a video window of 256 KiB, 16 s at that rate. Audio stayed late, which changed the origin again | After two changes in a row with late audio, video waits for the audio backlog and starts with the smallest window |
 | A new origin counted the reconnect window from the last entry that was no hold | It also counts hold entries during which a backlog advanced |
 
-The longest silence fell from 43.5 s to 2.4 and 2.5 s at 128 kbit/s. At 150 kbit/s it is 0.7 and 1.0 s, where the tester had 8.5 and 23 s.
+The second cause was found by reading. The longest silence fell from 43.5 s to 2.4 and 2.5 s at 128 kbit/s. At 150 kbit/s it is 0.7 and 1.0 s, where the tester had 8.5 and 23 s.
 
 **Cost.** After two such changes, the window needs about five pings, 1.25 s, to reach 64 KiB.
 

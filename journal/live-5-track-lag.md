@@ -4,6 +4,6 @@
 
 **Cause.** An entry has every track, so it waits for the latest one.
 
-**Fix.** None was attempted. If the audio is the late track, it is that old when it arrives. If the video is, cutting without it would give live viewers no video at all, and keeping both needs entries whose tracks cover different times.
+**No fix keeps all promises.** With a lag of 2.5 s, a picture reaches the origin 2.5 s after its capture. Audio that plays within a frame of it is at least that old. So at most two of these hold: audio within 2 s, aligned tracks, and live video for a lag of up to 3 s. livedge keeps the last two. Cutting without the video would keep the first two, and give that host's viewers no video for the whole show.
 
 **Test.** Expected to fail: `TestAudioIsAtMostTwoSecondsOldWhileVideoLags`.

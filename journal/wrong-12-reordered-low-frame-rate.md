@@ -4,6 +4,8 @@
 
 **Cause.** Each part needs a picture, and the origin cannot insert a repeat between reordered pictures.
 
-**Fix.** None was attempted. It needs either rewritten slice headers in all later pictures, or parts without a picture that every player accepts.
+**Failed attempt.** The origin inserted its usual repeat after each reordered picture, for x264 at 2 fps with three B-frames. ffmpeg then showed only pictures 1, 5, 9 and 13, and no B-frame.
+
+**Not built.** A repeat could take the order count of the picture on screen, and copy the nearest reference picture. The origin would have to model the decoder's reference list, and keep that state across a failover. A picture that is no reference cannot be copied at all, nor can one from before an IDR picture that is still on screen.
 
 **Tests.** Expected to fail: `TestReorderedVideoAtALowFrameRateIsLive`.

@@ -12,7 +12,7 @@ The first version counted any fall of 30 ms. A verifying tester, a model, showed
 
 | Cause | Fix |
 |---|---|
-| A delay counted as constant only within 250 ms, which a larger jitter never met | The gateway compares the smallest delays of five equal blocks, at every block length from 2 to 60 s, with a tolerance of 3.2% of their distance. Any bounded jitter passes at some length, and a lasting trend at none |
+| A delay counted as constant only within 250 ms, which a larger jitter never met | The gateway compares the smallest delays of five equal blocks, without their saturated windows, at every block length from 2 to 60 s, with a tolerance of 3.2% of their distance. Any bounded jitter passes at some length, and a lasting trend at none |
 | Each track's recorded delay rose by 1 ms a frame. The track with more frames then seemed to lag, and the delay seemed to shrink, by 45 ms a second at 2 fps | It rises with the media time |
 
 On real processes, after a pause of 8 s, live audio resumed after:
@@ -24,8 +24,10 @@ On real processes, after a pause of 8 s, live audio resumed after:
 | 500 ms | 30 | 8.8 s | 8.8 s |
 | 1.5 s | 30 | Not within 41 s | 19 s |
 
+**Failed attempts.** A verifying tester, a model, broke the first version twice. It counted saturated windows, so a backlog on an uplink that fluctuated around the bitrate was served 9 to 10 s old. A track that had stopped also stayed the reference for lags, so the delay seemed to shrink by 4%. Lags now keep their values while the leader is silent.
+
 **Cost.** The later resumption on such a path remains. A delay that falls by 250 ms in 5 s is the same input whether it is jitter or a backlog that drains at 5%. Resuming earlier would serve the backlog as live, so the show holds.
 
-**Open, with no possible fix.** An uplink within about 3% of the bitrate delivers the same bytes at the same instants as an encoder that paused. A growing delay also looks like a pause if each read ends with a whole message, as it can behind a proxy. The gateway beside the encoder has neither problem.
+**Open, with no possible fix.** An uplink that matches the bitrate delivers a backlog at the same instants as the frames of an encoder that paused. If that delay is steady, the gateway assumes a pause. If it varies by over 250 ms on a connection that is always saturated, the show holds. A growing delay also looks like a pause if each read ends with a whole message, as it can behind a proxy. The gateway beside the encoder has neither problem.
 
-**Tests.** `TestEncoderClockKeepsTheCaptureTimesOfASlowBacklog`, `TestGrowingDelayIsABacklogOnlyOnASaturatedConnection`, `TestPauseIsFollowedOnAPathWhoseDelayVaries`, `TestPauseIsFollowedWhateverTheJitterAndTheFrameRate`, `TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes`, `TestBusyTimeLeavesOutTheWaitBetweenMessages`.
+**Tests.** `TestEncoderClockKeepsTheCaptureTimesOfASlowBacklog`, `TestGrowingDelayIsABacklogOnlyOnASaturatedConnection`, `TestPauseIsFollowedOnAPathWhoseDelayVaries`, `TestPauseIsFollowedWhateverTheJitterAndTheFrameRate`, `TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes`, `TestPauseIsFollowedAfterTheLeadingTrackHasStopped`, `TestBusyTimeLeavesOutTheWaitBetweenMessages`.

@@ -65,6 +65,8 @@ type trackClock struct {
 	// delay is the smallest recent difference between the arrival and the media time of a frame.
 	delay     time.Duration
 	arrivedAt time.Time
+	// lag is how much delay exceeded that of the leader while the leader was sending.
+	lag time.Duration
 	// othersLatest is the other tracks' largest media time at arrivedAt.
 	othersLatest time.Duration
 	// mayBeReordered is true if the timestamps may be presentation times, which step forward before B-frames.
@@ -92,7 +94,10 @@ func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt ti
 	}
 	// A track's constant lag says nothing about the clock, also while it is the only one that sends.
 	delay, leader := realTime-mediaTime, c.findLeader()
-	c.trackDelay(delay-max(min(track.delay-leader.delay, delay, timeline.MaxTrackLag), 0), arrivedAt)
+	if mediaTime <= leader.latest+leader.interval+maxArrivalJitter || leader == track {
+		track.lag = track.delay - leader.delay
+	}
+	c.trackDelay(delay-max(min(track.lag, track.delay-leader.delay, delay, timeline.MaxTrackLag), 0), arrivedAt)
 	track.delay = min(arrivedAt.Sub(c.zeroAt)-mediaTime, track.delay+max(mediaTime-track.latest, 0)/delayGrowthDivisor)
 	track.latest = max(track.latest, mediaTime)
 	track.arrivedAt, track.othersLatest = arrivedAt, c.findOthersLatest(track)

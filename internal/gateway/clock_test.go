@@ -162,7 +162,7 @@ func TestPauseIsFollowedOnAPathWhoseDelayVariesWidely(t *testing.T) {
 
 // measureCaptureErrors passes 90 s of 48 kHz audio and of video through an encoderClock. getDelay returns the delay
 // of the frames from 4 s on. The result has the estimated capture time minus the timestamp, for each second.
-func measureCaptureErrors(frameRate int, isSaturated bool, getDelay func(elapsed time.Duration) time.Duration) (errors []time.Duration) {
+func measureCaptureErrors(frameRate int, isSaturated func(elapsed time.Duration) bool, getDelay func(elapsed time.Duration) time.Duration) (errors []time.Duration) {
 	const delayStart = 4 * time.Second
 	var clock encoderClock
 	var tracks [2]trackClock
@@ -173,7 +173,7 @@ func measureCaptureErrors(frameRate int, isSaturated bool, getDelay func(elapsed
 		if arrivedAt = max(arrivedAt, elapsed); elapsed >= delayStart {
 			arrivedAt = max(arrivedAt, elapsed+getDelay(elapsed-delayStart))
 		}
-		if isSaturated {
+		if isSaturated(elapsed - delayStart) {
 			clock.delays.busyTime += arrivedAt - previous
 		}
 		for index, interval := range []time.Duration{audioFrameDuration, time.Second / time.Duration(frameRate)} {
@@ -197,10 +197,14 @@ func TestPauseIsFollowedWhateverTheJitterAndTheFrameRate(t *testing.T) {
 	const pause = 8 * time.Second
 	for jitter, maxSeconds := range map[time.Duration]int{200 * time.Millisecond: 11, 500 * time.Millisecond: 21, 1500 * time.Millisecond: 31} {
 		for _, frameRate := range []int{2, 15, 30, 120} {
-			for _, isSaturated := range []bool{false, true} {
+			// Saturated windows do not count, so the blocks must be longer.
+			for isSaturated, extraSeconds := range map[bool]int{false: 0, true: 10} {
 				for period := 2 * time.Second; period < 12*time.Second; period += 1300 * time.Millisecond {
-					errors := measureCaptureErrors(frameRate, isSaturated, func(elapsed time.Duration) time.Duration { return pause + computeJitter(jitter, period, elapsed) })
-					assert.Greater(t, slices.Min(errors[maxSeconds:]), pause-maxSteadyDelay, "jitter %s with period %s, %d fps, saturated %t", jitter, period, frameRate, isSaturated)
+					errors := measureCaptureErrors(frameRate, func(elapsed time.Duration) bool {
+						// A queue causes the peaks of the jitter.
+						return isSaturated && computeJitter(jitter, period, elapsed) > jitter/2
+					}, func(elapsed time.Duration) time.Duration { return pause + computeJitter(jitter, period, elapsed) })
+					assert.Greater(t, slices.Min(errors[maxSeconds+extraSeconds:]), pause-maxSteadyDelay, "jitter %s with period %s, %d fps, saturated %t", jitter, period, frameRate, isSaturated)
 				}
 			}
 		}
@@ -213,6 +217,9 @@ func TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes(t *testing.T) {
 			"shrinks": func(elapsed time.Duration) time.Duration {
 				return 20*time.Second - elapsed/8 + computeJitter(500*time.Millisecond, period, elapsed)
 			},
+			"fluctuates": func(elapsed time.Duration) time.Duration {
+				return 8*time.Second + computeJitter(time.Second, 2*period, elapsed)
+			},
 			"grows": func(elapsed time.Duration) time.Duration {
 				return 8*time.Second + elapsed/8 + computeJitter(500*time.Millisecond, period, elapsed)
 			},
@@ -220,7 +227,7 @@ func TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes(t *testing.T) {
 				return 20*time.Second - elapsed/2 + elapsed.Truncate(period)/3
 			},
 		} {
-			assert.Less(t, slices.Max(measureCaptureErrors(30, true, getDelay)), maxJumpError, "backlog that %s, period %s", name, period)
+			assert.Less(t, slices.Max(measureCaptureErrors(30, func(time.Duration) bool { return true }, getDelay)), maxJumpError, "backlog that %s, period %s", name, period)
 		}
 	}
 }
@@ -238,4 +245,18 @@ func TestClockStepReachesALaggingTrackAtTheSameMediaTime(t *testing.T) {
 			require.WithinDuration(t, captureTimes[mediaTime], clock.findCaptureTime(mediaTime), maxJumpError, "media time %s", mediaTime)
 		}
 	}
+}
+
+func TestPauseIsFollowedAfterTheLeadingTrackHasStopped(t *testing.T) {
+	const audioEnd, pauseStart, pause, interval = 4 * time.Second, 9 * time.Second, 4 * time.Second, 200 * time.Millisecond
+	var clock encoderClock
+	var audio, video trackClock
+	for elapsed := time.Duration(0); elapsed < pauseStart+3*time.Second; elapsed += interval {
+		arrivedAt := testStart.Add(elapsed + min(elapsed/pauseStart, 1)*pause)
+		if elapsed < audioEnd {
+			clock.convert(&audio, uint32(elapsed.Milliseconds()), arrivedAt, false)
+		}
+		clock.convert(&video, uint32(elapsed.Milliseconds()), arrivedAt, false)
+	}
+	assert.WithinDuration(t, testStart.Add(clock.lead+pause-assumedEncoderDelay), clock.findCaptureTime(clock.lead), maxJumpError)
 }

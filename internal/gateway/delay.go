@@ -16,9 +16,10 @@ const (
 	maxDelayNoise = 30 * time.Millisecond
 	// backlogWindowCount is the number of windows for which the signs of a backlog count.
 	backlogWindowCount = 6
-	// maxDelayVariation is the fall of the delay that prolongs a backlog.
+	// A delay that stays within maxDelayVariation for steadyWindowCount windows is no backlog, whatever the other signs.
 	maxDelayVariation = 250 * time.Millisecond
-	// A delay is constant, whatever the other signs, if the minima of delayBlockCount equal blocks
+	steadyWindowCount = 10
+	// On a connection with spare capacity, a delay is also constant if the minima of delayBlockCount equal blocks
 	// of minBlockLength to maxBlockLength windows differ by at most maxDelayTrend for each window between them.
 	delayBlockCount = 5
 	minBlockLength  = 2
@@ -44,8 +45,17 @@ type delayFilter struct {
 	lowestDelay time.Duration
 	// hasShrunk is true if it has fallen since then. Only a fall beyond the path's variation counts again.
 	hasShrunk bool
-	// history has the smallest delay of each window of the current backlog, oldest first.
-	history []time.Duration
+	// The smallest delay has been about steadyDelay for steadyCount windows.
+	steadyDelay time.Duration
+	steadyCount int
+	// history has the windows of the current backlog, oldest first.
+	history []windowDelay
+}
+
+// windowDelay is the smallest delay of one window.
+type windowDelay struct {
+	delay       time.Duration
+	isSaturated bool
 }
 
 // addDelay takes a frame's delay, which is not negative, and returns how much later the capture times must be.
@@ -55,10 +65,14 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 		f.minDelay = min(f.minDelay, delay)
 		return 0
 	}
-	f.history = append(f.history[max(len(f.history)+1-delayBlockCount*maxBlockLength, 0):], f.minDelay)
+	if f.steadyCount++; (f.minDelay - f.steadyDelay).Abs() > maxDelayVariation {
+		f.steadyDelay, f.steadyCount = f.minDelay, 0
+	}
+	isSaturated := windowLength-f.busyTime < maxSaturatedIdleTime
+	f.history = append(f.history[max(len(f.history)+1-delayBlockCount*maxBlockLength, 0):], windowDelay{f.minDelay, isSaturated})
 	// A backlog shrinks, or fills the connection. It does not keep one length, unlike the delay after a pause.
 	isShrinking := f.minDelay < f.lowestDelay-maxDelayVariation || !f.hasShrunk && f.minDelay < f.lowestDelay-maxDelayNoise
-	if f.backlogCount--; isShrinking || windowLength-f.busyTime < maxSaturatedIdleTime {
+	if f.backlogCount--; isShrinking || isSaturated {
 		f.backlogCount = backlogWindowCount
 	}
 	if isShrinking || f.lowestDelay == 0 || f.minDelay > f.lowestDelay+minStallDuration {
@@ -67,7 +81,7 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 	switch {
 	case f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay:
 		adjustment = min(f.minDelay, maxSlewPerWindow)
-	case f.backlogCount <= 0:
+	case f.backlogCount <= 0 || f.steadyCount >= steadyWindowCount:
 		adjustment = min(f.minDelay, delay)
 	default:
 		adjustment = min(f.findConstantDelay(), delay)
@@ -76,7 +90,7 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 		f.backlogCount, f.lowestDelay, f.history = 0, 0, f.history[:0]
 	}
 	for index := range f.history {
-		f.history[index] = max(f.history[index]-adjustment, 0)
+		f.history[index].delay = max(f.history[index].delay-adjustment, 0)
 	}
 	f.windowStart, f.previousMinDelay, f.minDelay, f.busyTime = now, f.minDelay-adjustment, max(delay-adjustment, 0), 0
 	return adjustment
@@ -86,13 +100,25 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 // The tolerance grows with the block length, so every bounded jitter passes at some length, and no lasting trend does.
 func (f *delayFilter) findConstantDelay() time.Duration {
 	for blockLength := minBlockLength; blockLength*delayBlockCount <= len(f.history); blockLength++ {
-		var minima [delayBlockCount]time.Duration
-		for index := range minima {
-			minima[index] = slices.Min(f.history[len(f.history)-(index+1)*blockLength:][:blockLength])
+		minima := make([]time.Duration, 0, delayBlockCount)
+		for block := range slices.Chunk(f.history[len(f.history)-blockLength*delayBlockCount:], blockLength) {
+			if minimum, found := findUnsaturatedMinimum(block); found {
+				minima = append(minima, minimum)
+			}
 		}
-		if lowest := slices.Min(minima[:]); slices.Max(minima[:])-lowest <= time.Duration((delayBlockCount-1)*blockLength)*maxDelayTrend {
-			return lowest
+		if len(minima) == delayBlockCount && slices.Max(minima)-slices.Min(minima) <= time.Duration((delayBlockCount-1)*blockLength)*maxDelayTrend {
+			return slices.Min(minima)
 		}
 	}
 	return 0
+}
+
+// findUnsaturatedMinimum leaves out the windows in which a queue on the uplink can explain the delay.
+func findUnsaturatedMinimum(block []windowDelay) (minimum time.Duration, found bool) {
+	for _, window := range block {
+		if !window.isSaturated && (!found || window.delay < minimum) {
+			minimum, found = window.delay, true
+		}
+	}
+	return minimum, found
 }

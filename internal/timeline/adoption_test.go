@@ -76,3 +76,14 @@ func TestSessionFromBeforeTheOutageIsSavedFromItsNextKeyframe(t *testing.T) {
 func TestSessionThatConnectsPromptlyDuringAHoldIsLiveFromItsFirstFrame(t *testing.T) {
 	requireAllLive(t, newSimulation(t).publishAfterRestart(7*time.Second, 7800*time.Millisecond, 100, 48000, 0))
 }
+
+func TestSessionWithAConstantDelayThatStartsDuringAHoldIsLive(t *testing.T) {
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, 4 * time.Second} {
+		s := newSimulation(t)
+		s.publish(generateAudio(48000, 0, 3*time.Second))
+		s.publish(addLag(generateAudio(48000, 6*time.Second, 20*time.Second), delay))
+		summary := s.finish(true)
+		assert.Equal(t, noFrames, summary.discardedCount, "delay %s", delay)
+		assert.LessOrEqual(t, summary.lateCount[media.TrackAudio], len(generateAudio(48000, 0, delay)), "delay %s", delay)
+	}
+}

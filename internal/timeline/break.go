@@ -30,6 +30,9 @@ func (c *Cutter) receiveFrame(input *input, added *frame, now time.Time) error {
 		return nil
 	}
 	if c.addFrameBeforeBreak(input, added) {
+		if session.adoptsSlots && now.Sub(session.findCaptureTime(added)) < maxHoldAge+maxLiveLateness {
+			c.pauseHolds(now)
+		}
 		return session.limiter.addLateFrame(added.Size, added.DecodeTime+added.slot.offset)
 	}
 	session.shiftFrameBeforeBreak(input, added)

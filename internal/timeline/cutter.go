@@ -213,6 +213,9 @@ func (c *Cutter) measureBacklog(delay time.Duration) time.Duration {
 	return min(delay-c.session.minDelay, slotLifetime)
 }
 
+// pauseHolds lets a host with a constant delay reach the end of the timeline.
+func (c *Cutter) pauseHolds(now time.Time) { c.progressAt, c.progressPosition = now, c.findHead() }
+
 func (c *Cutter) writeHold(now time.Time) {
 	c.writeEntry(cut{end: min(c.findHead()+targetPartDuration, c.findLatestEnd()), isHold: true}, now)
 }

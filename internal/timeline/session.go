@@ -248,8 +248,7 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 	}
 	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
 		if !session.followsMapping(added) && (!session.adoptsSlots || !input.hasAdoptedFrames()) {
-			// Hold entries pause, so that a host with a constant delay catches up.
-			c.progressAt, c.progressPosition = now, c.findHead()
+			c.pauseHolds(now)
 			c.discardFrame(input, added)
 			return nil
 		}
@@ -275,7 +274,7 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 	}
 	switch {
 	case !session.isAnchored || c.isInFirstBurst(now):
-		c.progressAt, c.progressPosition = now, c.findHead()
+		c.pauseHolds(now)
 	case session.lead+session.offset > c.findHead()-maxLiveLateness:
 		c.progressAt, c.progressPosition = now, session.lead+session.offset+c.measureBacklog(now.Sub(session.findLeadCaptureTime()))
 		for next, isReady := c.planCut(false, 0); isReady; next, isReady = c.planCut(false, 0) {
