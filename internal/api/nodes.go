@@ -54,9 +54,10 @@ func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []Node
 			} else if len(status.Problems) > 0 {
 				state = StateNotReady
 			}
+			replicaCount := replicaCounts[node.Name] + status.UnlistedChannelCount
 			statuses[index] = NodeStatus{
-				Node: node, Status: status, State: state, ReplicaCount: replicaCounts[node.Name],
-				Drained: node.Draining && err == nil && s.env.Directory.IsCurrent() && replicaCounts[node.Name]+len(status.Hosts)+status.ViewerCount == 0,
+				Node: node, Status: status, State: state, ReplicaCount: replicaCount,
+				Drained: node.Draining && err == nil && s.env.Directory.IsCurrent() && replicaCount+len(status.Hosts)+status.ViewerCount == 0,
 			}
 		})
 	}
@@ -172,6 +173,9 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 	isUnreachable := map[string]bool{}
 	for _, node := range s.describeNodes(r.Context(), selected) {
 		isUnreachable[node.Name] = node.State == StateUnreachable
+		if node.UnlistedChannelCount > 0 {
+			return httpjson.Errorf(http.StatusConflict, "node %q may have history that the replicas have not copied: wait until it is drained", node.Name)
+		}
 		if len(node.Hosts) > 0 && node.ReplicaCount == 0 {
 			return httpjson.Errorf(http.StatusConflict, "node %q has %d connected hosts, among them that of channel %q: wait until it is drained", node.Name, len(node.Hosts), node.Hosts[0].Channel)
 		}

@@ -90,7 +90,11 @@ func (n *node) addRegionalServices() error {
 		return err
 	}
 	plans.AddSource(hosts.FillReport)
-	n.admin.describeWork = hosts.DescribeWork
+	n.admin.describeWork = func() health.Work {
+		work := hosts.DescribeWork()
+		work.UnlistedChannelCount = replicas.CountUnlistedChannels()
+		return work
+	}
 	n.services = append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run)
 	n.drainSteps = append(n.drainSteps, replicas.HandOverAll, relays.Drain)
 	return n.addAPI()

@@ -23,6 +23,8 @@ type Status struct {
 type Work struct {
 	Hosts       []Host `json:"hosts,omitempty"`
 	ViewerCount int    `json:"viewer_count,omitempty"`
+	// UnlistedChannelCount is the result of replica.Service.CountUnlistedChannels.
+	UnlistedChannelCount int `json:"unlisted_channel_count,omitempty"`
 }
 
 // Host is a publisher that is connected to the node.
