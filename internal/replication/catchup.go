@@ -190,7 +190,9 @@ func (s *stream) finishCatchUp(histories []*Message) {
 	for _, request := range proposals {
 		s.receive(request.from, &request.message)
 	}
-	s.rejoin, s.hasRejoined = nil, s.rejoin != nil
+	if s.rejoin != nil {
+		s.rejoin, s.hasRejoined, s.rejoinDeadline = nil, true, s.machine.now+rejoinTimeout
+	}
 	s.requestDeposit()
 	s.checkRepaired()
 	s.scheduleRepair(0)

@@ -12,14 +12,19 @@ const (
 	readmissionTimeout = time.Second
 	// rejoinTimeout is how long a seal or a replacement waits for a restarted replica to use its deposit.
 	rejoinTimeout = 10 * time.Second
+	// exclusionVersionStep is what a Change with IncreasesVersion adds to Config.Version, whose lower bits count the replacements.
+	exclusionVersionStep = 1 << 20
 )
+
+// countReplacements returns the number of replacements between two versions of a Config.
+func countReplacements(a, b uint64) uint64 { return (max(a, b) - min(a, b)) % exclusionVersionStep }
 
 // exclusionState lets a replica restart while a peer is lost and has no successor.
 //
 // Each of the two remaining replicas stops saving with the lost one, and deposits its history with the other,
 // its partner. The deposit then has all that the lost peer could add to a catch-up. An exclusion ends when the partner
-// has dropped the deposit, or with the Config's version. A restarted replica uses the deposit only after it has itself
-// increased that version in the registry, which proves that the exclusion had not ended and that no new generation had started.
+// has dropped the deposit, or with the Config's version. A restarted replica uses the deposit only in the next version, and only if
+// the registry has stored that since the restart: then no earlier process has ended the exclusion, or confirmed a seal that still counts.
 type exclusionState struct {
 	// exclusion is this replica's promise, deposit is its partner's, and rejoin has the deposit of an earlier process. Each may be nil.
 	exclusion *exclusion
@@ -55,8 +60,8 @@ type rejoin struct {
 	excluded *peer
 	// answer is the partner's typeState with the deposit.
 	answer *Message
-	// isRecorded reports that this process has stored the version after that of answer.
-	isRecorded bool
+	// isConfirmed reports that the registry still had the version of answer after this process started.
+	isConfirmed bool
 }
 
 // findThirdPeer returns the replica that is neither this one nor other, or nil if there is none or a replacement is in progress.
@@ -174,7 +179,8 @@ func (s *stream) returnDeposit(to *peer, answer *Message) {
 
 // findDepositAnswer returns the answer that replaces that of other in the current catch-up, or nil.
 func (s *stream) findDepositAnswer(other *peer) *Message {
-	if state := s.rejoin; state != nil && state.excluded == other && state.isRecorded && s.config.Version == state.answer.config.Version+1 && !s.ambiguous {
+	if state := s.rejoin; state != nil && state.excluded == other && state.isConfirmed &&
+		s.config.Version == state.answer.config.Version+exclusionVersionStep && !s.ambiguous {
 		return state.answer
 	}
 	return nil
@@ -183,7 +189,7 @@ func (s *stream) findDepositAnswer(other *peer) *Message {
 // mustRecordRejoin reports whether the replica's catch-up can end once it has increased the Config's version.
 func (s *stream) mustRecordRejoin() bool {
 	state := s.rejoin
-	return state != nil && !state.isRecorded && state.excluded.Silent && s.config.Version == state.answer.config.Version && !s.ambiguous
+	return state != nil && state.excluded.Silent && s.config.Version == state.answer.config.Version && !s.ambiguous
 }
 
 // isReadmissionOverdue reports whether the excluded peer is back and the partner does not end the exclusion.
@@ -206,9 +212,9 @@ func (s *stream) delaySeal() bool {
 	return s.isRejoinExpected()
 }
 
-// ConfirmVersion reports that this node's own compare-and-swap has stored a Change with IncreasesVersion that was planned for version.
+// ConfirmVersion reports that the registry had no later version of the stream when this process started.
 func (m *Machine) ConfirmVersion(id StreamID, version uint64) {
 	if s := m.streams[id]; s != nil && s.rejoin != nil && s.rejoin.answer.config.Version == version {
-		s.rejoin.isRecorded, s.rejoinDeadline = true, m.now+rejoinTimeout
+		s.rejoin.isConfirmed = true
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -86,5 +87,20 @@ func TestRegistryEndsAnExclusionIfThePartnerIsLost(t *testing.T) {
 	s.findNode("a").crash(time.Hour)
 	s.advance(time.Second)
 	s.requireProgress(t, "b")
-	require.EqualValues(t, 1, s.config.Version)
+	require.EqualValues(t, exclusionVersionStep, s.config.Version)
+}
+
+func TestPartitionedReplicaKeepsItsVoteThroughTwoRejoins(t *testing.T) {
+	s := startStreamWithoutC(t, 14*time.Second)
+	// The partition also keeps the registry's changes from c.
+	s.findNode("c").directory.Version = math.MaxUint64
+	for _, name := range []string{"a", "b"} {
+		s.findNode(name).crash(time.Second)
+		s.advance(5 * time.Second)
+	}
+	s.findNode("a").crash(time.Hour)
+	s.findNode("c").directory = Config{}
+	s.findNode("c").learnConfig(s.config)
+	s.advance(2 * time.Second)
+	s.requireProgress(t, "b")
 }

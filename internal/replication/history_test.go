@@ -82,3 +82,12 @@ func TestHistoryOfAnHourIsAFewSpans(t *testing.T) {
 		{Slot{log.firstIndex + 701, media.TrackVideo0}, 17299, savedEpoch, 0},
 	}, log.describeHistory())
 }
+
+func TestFirstMissingEntryMayHaveIndexZero(t *testing.T) {
+	machine, id := NewMachine("a", 1, nil), StreamID{Channel: "show"}
+	log := &machine.getOrAddStream(id).log
+	log.setDamaged(Slot{Index: 0})
+	log.setDamaged(Slot{Index: 5})
+	firstMissing, _ := machine.FindUncopiedRange(id, 0)
+	require.Zero(t, firstMissing)
+}

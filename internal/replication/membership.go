@@ -22,8 +22,8 @@ func (s *stream) configure(config Config, isNew bool) {
 		s.promisedVersion = config.Version
 		s.writePromise()
 	}
-	// After a skipped version, another node may have held this seat in between.
-	isSuccessive := s.isVoter() && config.Version == s.config.Version+1
+	// After two replacements, another node may have held this seat in between.
+	isSuccessive := s.isVoter() && countReplacements(config.Version, s.config.Version) <= 1
 	isContinuous := isSuccessive || isFirst && isNew && config.Version == 0 && s.promised == 0
 	if !slices.Contains(config.Replicas, s.machine.self) {
 		s.resign()
@@ -139,7 +139,7 @@ func (c *Config) CanTakeSeat(name string, seat int) bool {
 
 // Change is the next step in the replacement of a replica, or the end of an exclusion.
 type Change struct {
-	// IncreasesVersion keeps every seat. The caller that stores it calls Machine.ConfirmVersion.
+	// IncreasesVersion keeps every seat. The caller calls Machine.ConfirmVersion before it stores it.
 	IncreasesVersion bool
 	// Replaced is the node that must lose its seat, if any.
 	Replaced string
@@ -157,7 +157,7 @@ func (c *Config) ApplyChange(change Change, spare string) Config {
 	next.Former = map[string]int{}
 	maps.Copy(next.Former, c.Former)
 	if change.IncreasesVersion {
-		next.Version++
+		next.Version += exclusionVersionStep
 	}
 	if c.Retiring != "" && (change.EndsReplacement || change.Replaced != "") {
 		next.Former[c.Retiring] = slices.Index(c.Replicas, c.Joining)

@@ -232,6 +232,9 @@ func (s *simulation) updateLoss() {
 
 // requestChange applies change to the registry by compare-and-swap, as a Service does.
 func (s *simulation) requestChange(machine *Machine, base Config, change Change) {
+	if base.Version == s.config.Version {
+		machine.ConfirmVersion(simulatedStream, base.Version)
+	}
 	s.schedule(s.drawDelay(200*time.Millisecond), func() {
 		switch {
 		case base.Version != s.config.Version || base.Joining != s.config.Joining:
@@ -240,7 +243,6 @@ func (s *simulation) requestChange(machine *Machine, base Config, change Change)
 		case change.Replaced == "":
 			if s.config = s.config.ApplyChange(change, ""); change.IncreasesVersion {
 				s.fencedAt, s.minFenceVersion = 0, s.config.Version
-				machine.ConfirmVersion(simulatedStream, base.Version)
 			}
 			s.publishConfig()
 		default:

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -16,6 +17,8 @@ type Status struct {
 	CaughtUp bool
 	// AwaitsDeposit reports that the replica has caught up without a lost peer, and that the other peer cannot yet restart and do the same.
 	AwaitsDeposit bool
+	// HasDeposit reports that this replica holds the deposit of its partner.
+	HasDeposit bool
 	// Repaired reports that the replica again holds everything that its seat held
 	// before its start, except what no other node has.
 	Repaired bool
@@ -63,7 +66,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 	}
 	status := Status{
 		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(), Searching: s.isSearching(),
-		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(), AwaitsDeposit: s.awaitsDeposit(),
+		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(), AwaitsDeposit: s.awaitsDeposit(), HasDeposit: s.deposit != nil,
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
 		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, AgedIndex: s.log.agedIndex, PendingCount: len(s.log.pending),
 	}
@@ -122,15 +125,15 @@ func (m *Machine) FindRange(id StreamID, unixMilliseconds int64) (first, next ui
 }
 
 // FindUncopiedRange supplements FindRange on a replica that is not repaired. firstMissing is the first entry that its seat may have
-// accepted and that it lacks, or 0. Every entry below olderEnd was created before unixMilliseconds.
+// accepted and that it lacks, or math.MaxUint64. Every entry below olderEnd was created before unixMilliseconds.
 func (m *Machine) FindUncopiedRange(id StreamID, unixMilliseconds int64) (firstMissing, olderEnd uint64) {
 	s := m.streams[id]
-	if s == nil {
-		return 0, 0
+	if firstMissing = math.MaxUint64; s == nil {
+		return firstMissing, 0
 	}
 	for _, source := range s.log.missing {
-		if source.first.IsEntry() && (firstMissing == 0 || source.first.Index < firstMissing) {
-			firstMissing = source.first.Index
+		if source.first.IsEntry() {
+			firstMissing = min(firstMissing, source.first.Index)
 		}
 	}
 	return firstMissing, s.log.findOlderEnd(unixMilliseconds)

@@ -129,9 +129,9 @@ func (s *stream) receive(from *peer, message *Message) {
 	case typeReadmitted:
 		s.handleReadmitted(message)
 	default:
-		// Two nodes that are members of consecutive versions have kept their seats.
+		// Two nodes that are members of versions at most one replacement apart have kept their seats.
 		// Across a larger distance, either may have left and returned without knowing.
-		distance := max(message.config.Version, s.config.Version) - min(message.config.Version, s.config.Version)
+		distance := countReplacements(message.config.Version, s.config.Version)
 		if s.member && slices.Contains(s.peers, from) && distance <= 1 {
 			s.receiveFromReplica(from, message)
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +53,8 @@ type fixture struct {
 	runningNodes, faultyDisks sync.Map
 	// beforeChange, if set, is called before a change to the registry takes effect.
 	beforeChange func(*cluster.Channel)
+	// losesResponses makes UpdateChannel time out after it has committed.
+	losesResponses atomic.Bool
 
 	mutex sync.Mutex // serializes registry changes and restarts
 }
@@ -98,6 +101,9 @@ func (f *fixture) UpdateChannel(_ context.Context, id string, change func(*clust
 		f.beforeChange(&updated)
 	}
 	f.cluster.PutChannel(updated)
+	if f.losesResponses.Load() {
+		return nil, context.DeadlineExceeded
+	}
 	return &updated, nil
 }
 

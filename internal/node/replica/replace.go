@@ -110,7 +110,10 @@ func (s *Service) planChanges() (changes []setChange) {
 // selectChange returns the most urgent change of set that is possible.
 func (s *Service) selectChange(channel string, set *cluster.ReplicaSet) (setChange, bool) {
 	config := getConfig(set)
-	for _, planned := range s.machine.PlanChanges(replication.StreamID{Channel: channel, Generation: set.Generation}, config.Version) {
+	stream := replication.StreamID{Channel: channel, Generation: set.Generation}
+	// Changes are planned only after loadBaseline, so set is at least as new as this process.
+	s.machine.ConfirmVersion(stream, config.Version)
+	for _, planned := range s.machine.PlanChanges(stream, config.Version) {
 		change, isPossible := setChange{Change: planned, channel: channel, set: *set}, true
 		if seat := slices.Index(config.Replicas, planned.Replaced); seat >= 0 {
 			change.spare, isPossible = s.selectSpare(channel, config, seat)
@@ -146,10 +149,6 @@ func (s *Service) applyChange(ctx context.Context, change *setChange) error {
 	})
 	if errors.Is(err, errOutdated) {
 		return nil
-	} else if err == nil && change.IncreasesVersion {
-		s.lock()
-		defer s.unlock()
-		s.machine.ConfirmVersion(replication.StreamID{Channel: change.channel, Generation: change.set.Generation}, getConfig(&change.set).Version)
 	} else if err == nil && change.Replaced != "" {
 		s.metrics.replacements.Inc()
 		s.env.Logger.Info("replacing a replica", "channel", change.channel, "old", change.Replaced, "new", change.spare)

@@ -139,7 +139,7 @@ func hasQuorum(answers []*indexRange, matches func(*indexRange) bool) bool {
 func findFirstUncopied(answers []*indexRange) uint64 {
 	first := uint64(math.MaxUint64)
 	for _, unrepaired := range answers {
-		if unrepaired.Repaired || !unrepaired.CaughtUp || unrepaired.FirstMissing == 0 {
+		if unrepaired.Repaired || !unrepaired.CaughtUp {
 			continue
 		}
 		index := unrepaired.FirstMissing

@@ -100,3 +100,7 @@ func TestScanSucceedsAfterASiteLossWhileAReplicaCopiesItsHistory(t *testing.T) {
 	require.Equal(t, indexes[0], span.First, "a scan must not omit the entries that it cannot read")
 	require.Equal(t, latest, f.scanIndexes(now.Add(100*time.Second), time.Time{}))
 }
+
+func TestRangeIncludesAnUncopiedEntryAtIndexZero(t *testing.T) {
+	require.Zero(t, findFirstUncopied([]*indexRange{{CaughtUp: true, Repaired: true, First: 90, Next: 100}, {CaughtUp: true, FirstMissing: 0}}))
+}
