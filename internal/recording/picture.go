@@ -17,9 +17,12 @@ func isNextPicture(keyframe, previous, next []byte) bool {
 	if parameters.Unmarshal(findNALUnit(keyframe, h264.NALUTypeSPS)) != nil {
 		return false
 	}
-	previousSlice := findNALUnit(previous, h264.NALUTypeIDR, h264.NALUTypeNonIDR)
+	previousSlice, nextSlice := findNALUnit(previous, h264.NALUTypeIDR, h264.NALUTypeNonIDR), findNALUnit(next, h264.NALUTypeNonIDR)
+	if previousSlice == nil || nextSlice == nil {
+		return false
+	}
 	previousNumber, previousErr := readFrameNumber(previousSlice, &parameters)
-	nextNumber, nextErr := readFrameNumber(findNALUnit(next, h264.NALUTypeNonIDR), &parameters)
+	nextNumber, nextErr := readFrameNumber(nextSlice, &parameters)
 	if previousErr != nil || nextErr != nil {
 		return false
 	}
