@@ -6,7 +6,7 @@
 
 **Fix.** A new session adopts the empty slots of the hold entries at the end of the timeline, and fills them by capture time. A new origin derives the same slots from the entries. A session whose first frame is under 1 s before their end declines them, so an ordinary reconnect is live from its first keyframe. The export continues video from such a part into the next session's entries if `frame_num` shows no gap.
 
-**Failed attempt.** A verifying tester, a model, showed that a host with a constant delay of 1.3 s then filled each new hold entry and never went live. Hold entries now pause once the frames are under 4.5 s old.
+**Failed attempt.** A verifying tester, a model, showed that a host with a constant delay of 1.3 s then filled each new hold entry and never went live. Hold entries now pause once the frames are under 4.5 s old. The tester also found that the export panicked if an IDR picture followed such a part, because it has no `frame_num` to compare (`TestSessionAfterOneThatEndsInABacklogIsRecorded`).
 
 **Cost.** No format changes. An earlier release exports the slate from the end of the hold entries to the next keyframe.
 

@@ -281,6 +281,17 @@ func TestBacklogOfAPublisherThatRestartsInAnOutageIsRecorded(t *testing.T) {
 	}
 }
 
+func TestSessionAfterOneThatEndsInABacklogIsRecorded(t *testing.T) {
+	t.Parallel()
+	const outageStart, outageEnd = 4 * time.Second, 9 * time.Second
+	first, second := encodeClip(t, ""), encodeClip(t, "-vf negate")
+	result := runPipeline(t,
+		applyRewrites(first.arrivals, modify(func(a arrival) bool { return a.at > outageStart }, func(_ int, a *arrival) { a.uplinkDelay = outageEnd - a.at })),
+		applyRewrites(second.arrivals, delayArrivals(func(arrival) bool { return true }, 0, outageEnd)))
+	pictures := slices.Concat(first.pictures, second.pictures)
+	assert.Equal(t, listChecksums(pictures), listChecksums(removeOthers(decodeFile(t, result.exportRecording(media.TrackVideo0)), pictures)))
+}
+
 func TestRecordingHasOneSampleRate(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-9", func(t *testing.T) {
 		source := encodeClip(t, "").append(encodeClip(t, "-vf negate -ar 44100 -ac 2"))
