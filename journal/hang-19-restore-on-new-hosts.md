@@ -7,3 +7,5 @@
 **Fix.** Until a restore is committed, a member takes the address of each moved node from its members file. It commits those addresses as soon as there is a leader.
 
 **Test.** `TestRestoreOnOtherHostsTakesTheirAddresses`.
+
+**A regression.** The core checking tester, a model, put a backup on one member of a running registry, which then reverted a later change of address. A membership that is newer than the backup now stays (`TestBackupOnOneMemberRevertsNoAddress`).

@@ -123,7 +123,7 @@ func (s *Service) commitRestore(ctx context.Context) error {
 		if err != nil || !s.isRestorePending(state) {
 			return err
 		}
-		change := command{Membership: s.replaceAddresses(state.Members()), MembershipRevision: update.MembershipRevision}
+		change := command{Membership: s.replaceAddresses(state), MembershipRevision: update.MembershipRevision}
 		if change.Membership == nil {
 			floor, revision := readGenerationFloor(state)
 			for _, existing := range update.Channels {
@@ -147,9 +147,14 @@ func newState(update cluster.Update) *cluster.Directory {
 	return state
 }
 
-// replaceAddresses returns restored with the addresses of the nodes that the members file has on another host, or nil if it has none.
-func (s *Service) replaceAddresses(restored *cluster.Members) *cluster.Membership {
-	membership, hasChanged := restored.Membership, false
+// replaceAddresses returns the membership of state with the addresses of the nodes that the members file has on
+// another host. It returns nil if there are none, or if other members have a later membership than the backup.
+func (s *Service) replaceAddresses(state *cluster.Directory) *cluster.Membership {
+	membership, revision := state.GetMembership()
+	if revision > s.openedIndex {
+		return nil
+	}
+	hasChanged := false
 	membership.Nodes = slices.Clone(membership.Nodes)
 	for index, node := range membership.Nodes {
 		moved, _ := s.fileMembers.FindNode(node.Name)
@@ -167,7 +172,7 @@ func (s *Service) replaceAddresses(restored *cluster.Members) *cluster.Membershi
 // applyRecoveredState gives the node's directory committed. Until a restore is committed, only the members file has the current addresses.
 func (s *Service) applyRecoveredState(committed cluster.Update) {
 	if state := newState(committed); s.isRestorePending(state) {
-		committed.Membership = cmp.Or(s.replaceAddresses(state.Members()), committed.Membership)
+		committed.Membership = cmp.Or(s.replaceAddresses(state), committed.Membership)
 	}
 	s.env.Directory.Apply(committed)
 }

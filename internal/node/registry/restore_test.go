@@ -3,11 +3,13 @@ package registry
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 )
 
 // startGeneration creates the channel called id, or continues it, and returns its new generation.
@@ -133,4 +135,19 @@ func TestSoleMemberWithAnEmptyDiskStartsNoSecondRegistry(t *testing.T) {
 	require.Never(t, func() bool { return emptied.CheckLeader() == nil }, 40*tickInterval, tickInterval)
 	c.restoreLog(backup)
 	c.waitForRestore()
+}
+
+func TestBackupOnOneMemberRevertsNoAddress(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	backup := c.takeBackup()
+	moved := slices.Clone(c.Membership.Nodes)
+	moved[1].PeerAddress = servicetest.ReserveAddress(t)
+	c.setMembers(moved)
+	c.Stop("m0")
+	require.NoError(t, os.Remove(c.getLogPath("m0")+sourceSuffix))
+	require.NoError(t, os.WriteFile(c.getLogPath("m0"), backup, 0o600))
+	c.start("m0")
+	c.waitForRestore()
+	require.ElementsMatch(t, moved, c.members["m0"].state.Members().Nodes)
 }

@@ -57,6 +57,8 @@ type Service struct {
 	backupHash string
 	// fileMembers is the content of the members file.
 	fileMembers *cluster.Members
+	// openedIndex is the last index of the log that New opened.
+	openedIndex int64
 
 	mutex sync.Mutex // guards the fields below
 	log   *raftLog
@@ -95,7 +97,8 @@ func New(env *service.Environment) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{
-		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, backupHash: backupHash, fileMembers: env.Directory.Members(),
+		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, backupHash: backupHash,
+		fileMembers: env.Directory.Members(), openedIndex: int64(log.getImage().GetIndex()),
 		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
 		snapshotOffers: make(chan receivedMessage), claims: priorityClaims{}, history: requestHistory{revisions: map[uint64]int64{}},
 	}
