@@ -8,6 +8,8 @@
 
 **Cost.** A bid between a show's first frame and its first saved entry, about 250 ms, gets 409.
 
-**Left.** An origin that takes over knows only when the first entry was cut. An origin also takes a bid for the next show while the end of the previous one is unsaved. Neither case was reproduced.
+**A regression.** The core checking tester, a model, found that the origin of a new generation on an empty disk refused the waiting bids of a show that it continued. For a generation's first show, the earlier entries now decide (`TestOriginWithoutNotificationsSavesTheEventsOfAShowThatItContinues`).
+
+**Left.** Those entries do not show that an interrupted show has since timed out. An origin that takes over knows only when the first entry was cut. An origin also takes a bid for the next show while the end of the previous one is unsaved. None of these was reproduced.
 
 **Test.** `TestRefusedEventIsNotSavedInAShowThatWasCapturedEarlier`.

@@ -11,6 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -71,4 +72,26 @@ func TestEventIDOutlivesAShortRetention(t *testing.T) {
 	repeated, err := f.appendEvent("bid", 10)
 	require.NoError(t, err)
 	assert.Equal(t, first.PartIndex, repeated.PartIndex)
+}
+
+func TestOriginWithoutNotificationsSavesTheEventsOfAShowThatItContinues(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.ReconnectWindow = time.Minute })
+	// Node "a" is no replica of generation 2, and the age of generation 3 keeps it from fetching the notifications.
+	f.record.ReplicaSet = cluster.ReplicaSet{Generation: 2, Replicas: []string{"b", "c", "d"}, CreatedAt: f.getTime()}
+	f.cluster.PutChannel(f.record)
+	started := f.startHost(func(options *host.Options) { skipDrain(options); options.EndShow = false })
+	f.waitForParts(3)
+	started.stop()
+	t.Log("the host stopped with the result", <-started.done)
+	f.record.EarlierSets = []cluster.ReplicaSet{f.record.ReplicaSet}
+	f.record.ReplicaSet = cluster.ReplicaSet{Generation: 3, Replicas: replicaNames, CreatedAt: f.getTime().Add(-time.Hour)}
+	f.cluster.PutChannel(f.record)
+	lane := f.openControlLane()
+	require.NoError(t, lane.startSession(time.Now().Add(-time.Second)))
+	receivedAt := f.getTime()
+	lane.sendAudio(0, 16)
+	f.waitUntil(func() bool { return media.GenerationOf(f.getStatus().PartIndex) == 3 })
+	f.record.CreatedAt = receivedAt
+	f.cluster.PutChannel(f.record)
+	assert.Equal(t, eventStatusSaved, f.appendDelayedEvent("waiting", receivedAt).Status)
 }

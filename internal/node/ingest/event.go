@@ -129,7 +129,7 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 	var current *show
 	var needsHistory, precedesGeneration bool
 	if !s.withShow(request.Channel, func(show *show) {
-		current, needsHistory, precedesGeneration = show, show.mayLackEvent(request), show.cutter.PrecedesGeneration(request.ReceivedAt)
+		current, needsHistory, precedesGeneration = show, show.mayLackEvent(request), show.precedesGeneration(request.ReceivedAt)
 	}) {
 		return s.findEventOfEndedShow(ctx, request)
 	}
@@ -188,6 +188,11 @@ func (s *show) mayLackEvent(request appendEventRequest) bool {
 	return lifetime < eventIDLifetime && !isLaterThanOrigin && s.events.byID[request.Event.ID] == nil
 }
 
+// precedesGeneration reports whether only the earlier generations can tell if the show was live at receivedAt. The outbox may be from an empty disk.
+func (s *show) precedesGeneration(receivedAt time.Time) bool {
+	return s.cutter.PrecedesGeneration(receivedAt) || s.mayContinueShow && receivedAt.Before(s.liveSince)
+}
+
 // findEventOfEndedShow answers on a replica that is not the origin. A repeated
 // request must not be told that there is no show for an event that was saved.
 func (s *Service) findEventOfEndedShow(ctx context.Context, request appendEventRequest) (reply originReply[appendEventResult], err error) {
@@ -221,11 +226,11 @@ func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRe
 	switch s.applyEnd(now); {
 	case now.Sub(receivedAt) > originCallTimeout+maxNodeClockError, !s.cutter.IsLive() && s.findState() == StateReconnecting:
 		return nil, nil
-	case s.cutter.PrecedesGeneration(receivedAt) && history == nil:
+	case s.precedesGeneration(receivedAt) && history == nil, s.mayContinueShow && s.lastSaved == nil && s.cutter.IsLive() && s.findState() == StateEnded:
 		return nil, nil
 	case !s.cutter.IsLive(), s.cutter.PrecedesGeneration(receivedAt) && !history.continuesShowOf(receivedAt):
 		return nil, ErrNotLive
-	case s.findState() == StateEnded, receivedAt.Before(s.liveSince) && !now.Before(s.liveSince):
+	case s.findState() == StateEnded, receivedAt.Before(s.liveSince) && !now.Before(s.liveSince) && (!s.mayContinueShow || !history.hasOpenShowAt(receivedAt)):
 		// Until a show's first entry is saved, the other replicas can tell the caller that there is none.
 		return nil, ErrNotLive
 	case !s.eventLimiter.allow(time.Now(), len(event.ID)+len(event.Type)+len(event.Data)):

@@ -21,6 +21,7 @@ type eventLog struct {
 	// earlierShowStartedAt is the start of the last show of the earlier generations, or zero if that is older than the history.
 	earlierShowStartedAt time.Time
 	hasEarlierShowEnded  bool
+	hasEarlierEntry      bool
 }
 
 type eventRecord struct {
@@ -86,6 +87,11 @@ func (l *eventLog) continuesShowOf(receivedAt time.Time) bool {
 	return !l.hasEarlierShowEnded && !receivedAt.Before(l.earlierShowStartedAt)
 }
 
+// hasOpenShowAt is continuesShowOf, but false if the earlier generations had no recent show.
+func (l *eventLog) hasOpenShowAt(receivedAt time.Time) bool {
+	return l.continuesShowOf(receivedAt) && (l.hasEarlierEntry || !l.lostBefore.IsZero())
+}
+
 // loadEventHistory reads the log once for each key.
 func (s *Service) loadEventHistory(key historyKey) (*eventLog, error) {
 	// A *func is comparable, which CompareAndDelete needs.
@@ -140,7 +146,7 @@ func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 			if history.hasEarlierShowEnded {
 				history.earlierShowStartedAt = entry.CaptureTime
 			}
-			history.hasEarlierShowEnded = entry.EndOfShow
+			history.hasEarlierEntry, history.hasEarlierShowEnded = true, entry.EndOfShow
 		}
 		// The data would otherwise keep the record's audio in memory.
 		for position, event := range record.Entry.Events {

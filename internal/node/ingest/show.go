@@ -34,6 +34,8 @@ type show struct {
 	startedAt  time.Time
 	// liveSince is the cluster time at which the first entry of the current show was saved, as far as this origin knows.
 	liveSince time.Time
+	// mayContinueShow is true during the first show of a later generation, if this origin has started it.
+	mayContinueShow bool
 	// isTakeover is true if the show was running before this origin.
 	isTakeover   bool
 	events       *eventLog
@@ -61,6 +63,7 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	}
 	s.isTakeover = s.lastSaved != nil && !s.lastSaved.EndOfShow
 	hasEarlierGeneration := len(service.env.Directory.GetChannelRecord(origin.Channel()).EarlierSets) > 0
+	s.mayContinueShow = hasEarlierGeneration && len(tail) == 0
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: origin, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
@@ -176,6 +179,7 @@ func (s *show) handleEntrySaved(entry *media.IndexEntry) {
 	if s.findState() == StateEnded {
 		s.liveSince = s.service.env.Transport.Now()
 	}
+	s.mayContinueShow = s.mayContinueShow && !entry.EndOfShow
 	previous := s.state
 	s.lastSaved = entry
 	s.service.archive.startSave(s.origin.Channel(), s.events.recordEntry(entry))
