@@ -106,7 +106,7 @@ func (t *trackWriter) isContinuedBy(next *frameRun) bool {
 	switch {
 	case next.session != last.session:
 		// The backlog of a session can be in the hold entries of the one before it.
-		return last.record.Entry.Hold && !last.isNumbered && isNextPicture(t.lastKeyframe, last.frames[len(last.frames)-1].Data, next.frames[0].Data)
+		return (last.isLateHold() || next.isLateHold()) && isNextPicture(t.lastKeyframe, last.frames[len(last.frames)-1].Data, next.frames[0].Data)
 	case next.isNumbered && next.firstNumber == last.getEndNumber():
 		return true
 	case last.isNumbered && (next.isNumbered || next.firstNumber > last.getEndNumber()):

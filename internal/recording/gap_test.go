@@ -18,9 +18,14 @@ import (
 
 // publishSession sends length of media in real time from start on, as a new session.
 func publishSession(t *testing.T, cutter *timeline.Cutter, start time.Time, length time.Duration) {
+	publishBacklog(t, cutter, start, length, 0, func(publish.Frame) bool { return true })
+}
+
+// publishBacklog is publishSession for the frames that isSent selects, of which none arrives before start + delay.
+func publishBacklog(t *testing.T, cutter *timeline.Cutter, start time.Time, length, delay time.Duration, isSent func(publish.Frame) bool) {
 	source, err := synthetic.NewSource(synthetic.Options{Channel: "ch0", VideoBitrates: []int{50_000}, AudioBitrate: 32_000, StartTime: start})
 	require.NoError(t, err)
-	cutter.Start(publish.Start{Session: uint64(start.UnixMicro())}, start)
+	cutter.Start(publish.Start{Session: uint64(start.UnixMicro())}, start.Add(delay))
 	for _, config := range source.Configs() {
 		require.NoError(t, cutter.Configure(config))
 	}
@@ -28,13 +33,15 @@ func publishSession(t *testing.T, cutter *timeline.Cutter, start time.Time, leng
 	for source.NextTime() < length {
 		decodeTime, frame := source.NextTime(), source.Next()
 		header := publish.Frame{Track: frame.Track, Keyframe: frame.Keyframe, Number: numbers[frame.Track], DecodeTime: decodeTime, Size: len(frame.Data), Data: frame.Data}
-		if numbers[frame.Track]++; frame.Track.IsVideo() {
+		if numbers[frame.Track]++; !isSent(header) {
+			continue
+		} else if frame.Track.IsVideo() {
 			header.Data = nil
 			require.NoError(t, cutter.AddVideoData(frame.Track, header.Number, frame.Data))
 		}
-		require.NoError(t, cutter.AddFrame(header, start.Add(decodeTime)))
+		require.NoError(t, cutter.AddFrame(header, start.Add(max(decodeTime, delay))))
 	}
-	cutter.Finish(false, start.Add(length))
+	cutter.Finish(false, start.Add(max(length, delay)))
 }
 
 func TestReconnectOfAnyLengthIsAGapOfThatLength(t *testing.T) {

@@ -44,9 +44,9 @@ func (r fileRecord) hasMappingOf(other fileRecord) bool {
 }
 
 // layOutRecords puts records, which are in index order, on one timeline that includes the time off air, because a later
-// generation may have media for it. A record overlaps only other generations there, and the hold entries in isReplaced.
+// generation may have media for it. A record overlaps only other generations there, unless it is in startsInHolds.
 // scanned also has the records around the range.
-func layOutRecords(records, scanned []*media.IndexRecord, isReplaced map[uint64]bool) (layout []fileRecord) {
+func layOutRecords(records, scanned []*media.IndexRecord, startsInHolds map[uint64]bool) (layout []fileRecord) {
 	// latest is the record that ends last.
 	var previous, latest fileRecord
 	// earlier is the records of the generations before the current one.
@@ -63,7 +63,7 @@ func layOutRecords(records, scanned []*media.IndexRecord, isReplaced map[uint64]
 				outage = 0
 			} else if start, isResent := findResentStart(earlier, record, scanned); isResent {
 				next.shift, isContinuous, outage = start-next.Entry.Start, true, 0
-			} else if isReplaced[previous.Entry.Index] {
+			} else if startsInHolds[next.Entry.Index] {
 				next.shift, isContinuous, outage = previous.getEnd()+outage-next.Entry.Start, true, 0
 			}
 			switch {

@@ -130,3 +130,43 @@ func TestBacklogOfANewSessionReplacesEmptyHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestResendOfABacklogInTheHoldsOfAnotherSessionHasEachFrameOnce(t *testing.T) {
+	const restartTime, bidTime, delay = 5300 * time.Millisecond, 22 * time.Second, 20 * time.Second
+	// Generation 0 receives sentSeconds of the second session. Generation 1 receives all but the acknowledged range.
+	for _, test := range []struct{ sentSeconds, acknowledgedFrom, acknowledgedTo float64 }{{0, 0, 0}, {4, 0, 0}, {4, 0, 2.5}, {4.5, 0, 4.5}, {23, 18.5, 22.5}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+			options := timeline.Options{Channel: "ch0", Log: store, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}
+			cutter, err := timeline.NewCutter(options, showStart)
+			require.NoError(t, err)
+			publishSession(t, cutter, showStart, 3*time.Second)
+			expected := store.listDecodableFrames()
+			require.NoError(t, cutter.AddEvent(media.Event{ID: "bid", Type: "bid"}, showStart.Add(bidTime)))
+			start := showStart.Add(restartTime)
+			cutter.Tick(start.Add(delay))
+			publishBacklog(t, cutter, start, time.Duration(test.sentSeconds*float64(time.Second)), delay, func(publish.Frame) bool { return true })
+			options.NextIndex = media.FirstIndex(1)
+			cutter, err = timeline.NewCutter(options, start.Add(24*time.Second))
+			require.NoError(t, err)
+			publishBacklog(t, cutter, start, 24*time.Second, 24*time.Second, func(frame publish.Frame) bool {
+				return frame.DecodeTime.Seconds() < test.acknowledgedFrom || frame.DecodeTime.Seconds() >= test.acknowledgedTo
+			})
+			for position, frameCount := range []int{24 * 30, 24 * 48000 / media.AudioFrameSamples} {
+				for index := range frameCount {
+					expected[position] = append(expected[position], index)
+				}
+			}
+
+			actual, manifest := store.exportHostFrames(time.Time{})
+			require.Equal(t, fmt.Sprint(expected), fmt.Sprint(actual))
+			require.Len(t, manifest.Gaps, 2)
+			_, rangeManifest := store.exportHostRange(showStart.Add(bidTime-time.Second), showStart.Add(bidTime+time.Second))
+			require.Empty(t, rangeManifest.Gaps)
+			for _, manifest := range []*Manifest{manifest, rangeManifest} {
+				require.Len(t, manifest.Events, 1)
+				require.InDelta(t, showStart.Add(bidTime).Sub(manifest.From).Seconds(), manifest.Events[0].Offset, edgeTolerance.Seconds())
+			}
+		})
+	}
+}

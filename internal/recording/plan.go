@@ -81,11 +81,11 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		return nil, err
 	}
 	export.selectTracks(records)
-	isReplaced, err := export.replaceHolds(ctx, records)
+	startsInHolds, isReplaced, err := export.overlaySessions(ctx, records)
 	if err != nil {
 		return nil, err
 	}
-	layout := layOutRecords(records, scanned, isReplaced)
+	layout := layOutRecords(records, scanned, startsInHolds)
 	records = slices.DeleteFunc(records, func(record *media.IndexRecord) bool { return isReplaced[record.Entry.Index] })
 	if records, err = export.trimHolds(ctx, records); err != nil {
 		return nil, err
@@ -280,41 +280,6 @@ func (e *Export) countEmptyHolds(ctx context.Context, holds []*media.IndexRecord
 		count++
 	}
 	return count, nil
-}
-
-// replaceHolds returns the indexes of the empty hold entries during which the next
-// session captured its first entries, and moves their events to that session.
-func (e *Export) replaceHolds(ctx context.Context, records []*media.IndexRecord) (isReplaced map[uint64]bool, _ error) {
-	isReplaced = map[uint64]bool{}
-	for end, next := range records {
-		start := end
-		for start > 0 && getEndTime(&records[start-1].Entry).Sub(next.Entry.CaptureTime) > frameTolerance {
-			start--
-		}
-		holds := records[start:end]
-		session, _ := timeline.FindHostTime(next)
-		if len(holds) == 0 || slices.ContainsFunc(holds, func(hold *media.IndexRecord) bool {
-			holdSession, _ := timeline.FindHostTime(hold)
-			return !hold.Entry.Hold || e.hasAudio[hold.Entry.Index] || holdSession == session
-		}) {
-			continue
-		}
-		if emptyCount, err := e.countEmptyHolds(ctx, holds); err != nil {
-			return nil, err
-		} else if emptyCount < len(holds) {
-			continue
-		}
-		var events []media.Event
-		for _, hold := range holds {
-			for _, event := range hold.Entry.Events {
-				event.Time = next.Entry.Start + getEventTime(&hold.Entry, event).Sub(next.Entry.CaptureTime)
-				events = append(events, event)
-			}
-			isReplaced[hold.Entry.Index], hold.Entry.Events = true, nil
-		}
-		next.Entry.Events = append(events, next.Entry.Events...)
-	}
-	return isReplaced, nil
 }
 
 // selectTracks exports the rendition and the audio, if records have them. Later configurations of a track go in-band.

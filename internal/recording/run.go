@@ -48,6 +48,8 @@ func (r *frameRun) getRestoredTime(frame media.Frame) time.Duration {
 func (r *frameRun) getStart() time.Duration { return r.getRestoredTime(r.frames[0]) }
 func (r *frameRun) getEndNumber() uint64    { return r.firstNumber + uint64(len(r.frames)) }
 
+func (r *frameRun) isLateHold() bool { return r.record.Entry.Hold && !r.isNumbered }
+
 // getLastFrameTime orders runs that share no frame.
 func (r *frameRun) getLastFrameTime() time.Duration {
 	if len(r.frames) == 1 && r.startsPart {
