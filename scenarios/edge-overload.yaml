@@ -16,8 +16,8 @@ edge_capacity: {viewers_per_node: 750}
 channels:
   - {name: shows, count: 20, bitrate_variation: 0.2}
 viewers:
-  - {name: push, tls: true, count: 3040, ramp: 30s, session_length: 45s}
-  - {name: hls, protocol: hls, tls: true, count: 335, ramp: 30s, session_length: 45s}
+  - {name: push, tls: true, count: 3040, ramp: 15s, session_length: 45s}
+  - {name: hls, protocol: hls, tls: true, count: 335, ramp: 15s, session_length: 45s}
 thresholds:
   - {figure: healthy_delay_ms.p99, max: 1499}
   - {figure: served_capacity_share, min: 0.9, from: 30s}
