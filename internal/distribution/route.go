@@ -248,7 +248,9 @@ func (r *route) findFailoverTarget() (target *candidate, reason string) {
 	if r.primary.isDetour && (r.getMissing() != 0 || r.isLate && primary.isLate) {
 		for position := range max(r.primary.position, 0) {
 			c := &r.candidates[position]
-			if c.region == s.hub.Self.Region && r.isEligible(c) && (r.hasNoVideo() || primary.isBehindBottleneck(c.peer.verdict.Load())) {
+			// Video may be missing on every route, as when the overloaded node is also the origin.
+			verdict := c.peer.verdict.Load()
+			if c.region == s.hub.Self.Region && r.isEligible(c) && (r.hasNoVideo() && !verdict.isOverloaded || primary.isBehindBottleneck(verdict)) {
 				return c, "congestion"
 			}
 		}

@@ -223,3 +223,18 @@ func TestNewStreamAvoidsARelayThatStreamsHaveLeftForLackOfCPU(t *testing.T) {
 		})
 	}
 }
+
+func TestDetourWithoutVideoDoesNotReturnToAnOverloadedRelay(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		s.startHost(testChannel)
+		s.startViewer("b-edge-0", testChannel, Demand{Tracks: allTracks})
+		time.Sleep(3 * time.Second)
+		s.updateLink("b-edge-0", "b-0", func(link *simulatedLink) { link.peerLag = 2 * busyLag })
+		s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) { link.delay = 400 * time.Millisecond })
+		time.Sleep(3 * time.Second)
+		s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) { link.delay = backhaulDelay })
+		s.updateLink("b-1", "b-edge-0", func(link *simulatedLink) { link.videoBitsPerSecond = 1 })
+		time.Sleep(time.Second)
+		require.NotEqual(t, "b-0", s.getPrimary(TierEdge, "b-edge-0"))
+	})
+}

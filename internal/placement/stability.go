@@ -40,7 +40,7 @@ const (
 	ReasonPin Reason = "pin"
 	// ReasonEntry is that of a feed that its site's entry rule capped, until it moves.
 	ReasonEntry Reason = "entry"
-	// ReasonInherited is that of a feed that an earlier controller placed, until it moves.
+	// ReasonInherited is that of a feed that started at the assignment of an earlier plan, until it moves.
 	ReasonInherited Reason = "inherited"
 	// ReasonReleased is that of a feed whose pin or fixed strategy was removed, until it moves.
 	ReasonReleased Reason = "released"
