@@ -4,8 +4,10 @@
 
 **Cause.** A new origin learns the recent IDs from the log, which no longer has them. The default retention of an hour is not affected.
 
-**Fix.** With a retention under five minutes, a majority of the replicas also writes each entry's events to a file in `data_dir/events` before the 201, and removes it when the IDs expire. A new origin reads these once. It asks every regional node, so a change of replicas needs no copying. Answering 503 was rejected: it would refuse every bid with an `id` for minutes after each change of origin.
+**Fix.** With a retention under five minutes, a majority of the replicas also writes each entry's events to a file in `data_dir/events` before the 201, and removes it when the IDs expire. A new origin reads these once. It asks every regional node, since any may have been a replica. Answering 503 was rejected: it would refuse every bid with an `id` for minutes after each change of origin.
 
 **Cost,** only with such a retention. A bid takes one more round trip and flush. A new origin answers 503 to an unknown `id` while regional nodes in two regions are silent. Nodes of an earlier release keep no files, so the bug remains during an upgrade.
 
 **Tests.** `TestEventIDOutlivesAShortRetention`, `TestArchiveHasAnEventUntilItsIDExpiresOrItsChannelIsDeleted`.
+
+**Repair.** The core checking tester, a model, replaced the disks in turn and got a second event, because nothing copied the files. A replica now copies them at its start and when it joins a channel. `healthy` and `/readyz` do not wait for that. Test: `TestArchivedEventIsCopiedToAnEmptyDiskAndToANewReplica`.

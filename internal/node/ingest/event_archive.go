@@ -83,6 +83,10 @@ func (a *eventArchive) startSave(channel string, batch *eventBatch) {
 	}()
 }
 
+func (a *eventArchive) downloadBatches(ctx context.Context, peer, channel string) ([][]SavedEvent, error) {
+	return transport.Download[string, [][]SavedEvent](ctx, a.env.Transport, peer, methodListArchivedEvents, channel, registryTimeout)
+}
+
 // fetchBatches returns the archived events of channel. Any regional node may have been a replica, so those of all regions but one must answer.
 func (a *eventArchive) fetchBatches(ctx context.Context, channel string) ([][]SavedEvent, error) {
 	if !a.isEnabled {
@@ -93,7 +97,7 @@ func (a *eventArchive) fetchBatches(ctx context.Context, channel string) ([][]Sa
 	var group sync.WaitGroup
 	for index, node := range nodes {
 		group.Go(func() {
-			responses[index], failures[index] = transport.Download[string, [][]SavedEvent](ctx, a.env.Transport, node.Name, methodListArchivedEvents, channel, registryTimeout)
+			responses[index], failures[index] = a.downloadBatches(ctx, node.Name, channel)
 		})
 	}
 	group.Wait()
@@ -121,7 +125,11 @@ func (a *eventArchive) serveArchiveEvents(_ context.Context, _ string, request a
 	}
 	last := slices.MaxFunc(request.Events, func(a, b SavedEvent) int { return a.ProgramTime.Compare(b.ProgramTime) })
 	name := fmt.Sprintf("%s.%d.%d.%s", request.Channel, last.PartIndex, last.ProgramTime.Add(eventIDLifetime).Unix(), archiveSuffix)
-	return struct{}{}, statefile.Write(filepath.Join(a.path, name), request.Events)
+	path := filepath.Join(a.path, name)
+	if _, err := statefile.Read[[]SavedEvent](path); err == nil {
+		return struct{}{}, nil
+	}
+	return struct{}{}, statefile.Write(path, request.Events)
 }
 
 func (a *eventArchive) serveListArchivedEvents(_ context.Context, _, channel string) (batches [][]SavedEvent, _ error) {

@@ -43,3 +43,26 @@ func TestArchiveHasAnEventUntilItsIDExpiresOrItsChannelIsDeleted(t *testing.T) {
 	f.cluster.PutChannel(f.record)
 	require.Empty(t, fetchBatches())
 }
+
+func TestArchivedEventIsCopiedToAnEmptyDiskAndToANewReplica(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.Retention = 10 * time.Second })
+	archive := newEventArchive(f.cluster.Node("d").Environment)
+	batch := &eventBatch{events: []SavedEvent{{Event: media.Event{ID: "bid"}, PartIndex: media.FirstIndex(1), ProgramTime: f.getTime().UTC()}}}
+	f.waitUntil(func() bool { return archive.saveBatch(t.Context(), testChannel, batch) == nil })
+	waitForCopy := func(name string) {
+		f.waitUntil(func() bool {
+			batches, _ := archive.downloadBatches(t.Context(), name, testChannel)
+			return len(batches) == 1
+		})
+	}
+	for _, name := range replicaNames {
+		f.cluster.Stop(name)
+		path := f.cluster.Node(name).Config.DataDirectory
+		require.NoError(t, os.Rename(path, path+".replaced"))
+		f.startServices(f.cluster.Restart(name))
+		waitForCopy(name)
+	}
+	f.record.ReplicaSet = cluster.ReplicaSet{Generation: 2, Replicas: []string{"a", "b", "d"}, CreatedAt: f.getTime()}
+	f.cluster.PutChannel(f.record)
+	waitForCopy("d")
+}

@@ -143,6 +143,7 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	workers.Go(func() { s.env.Directory.Watch(ctx, s.applyDirectoryUpdate) })
 	workers.Go(func() { s.outbox.Run(ctx) })
+	workers.Go(func() { s.archive.runRepair(ctx) })
 	workers.Go(func() { periodic.Run(ctx, archiveExpiryInterval, s.archive.removeExpiredFiles) })
 	workers.Go(func() { newShowMonitor(s).run(ctx) })
 	periodic.Run(ctx, tickInterval, func() {
