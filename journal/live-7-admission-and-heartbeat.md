@@ -19,7 +19,7 @@ Refused joins with 3 s on each channel, a 1 s backlog and 2 s keyframes, in one 
 | 12 of 20 | 0%, 0% | 18%, 21% | 0%, 0% |
 | 170 of 200 | 19%, 20% | 39%, 41% | 7%, 9% |
 
-A tester, a model, found that the first version took viewers with a 230 ms round trip for backlog, and admitted 174 to a node for 40. The backlog is now limited to each join's start distance, and predicted departures offset only joins. At 20 such joins a second, that node admitted 43 and 66 in two runs, against 43 before.
+A tester, a model, found that the first version took viewers with a 230 ms round trip for backlog, and admitted 174 to a node for 40. The backlog is now limited to each join's start distance, and predicted departures offset only joins. At 20 such joins a second, that node admitted 43 and 66 in two runs, against 43 before. With a 450 ms round trip the tester measured 71, against 47. A player that starts further back than the playlist says still counts more than once. Allowing each join 2 s of parts that are at least 1 s old gave 43 to 58, but refused over 20% at 170 of 200 again, and was undone.
 
 Predicting from the last census alone left 16% and 14%, because joins that wait for a keyframe come in bursts. **Still open:** the rest. LL-HLS has no signal for leaving, so a burst of joins may be new viewers or the same ones. A connection does not identify a viewer behind a proxy, and an identifier in the URLs would defeat caches.
 
@@ -27,4 +27,4 @@ Predicting from the last census alone left 16% and 14%, because joins that wait 
 
 **Cost.** A client that fetches `index.m3u8` and leaves counts for up to 2 s. When LL-HLS viewers stop leaving, a node can exceed its capacity by 1.5 s of their earlier departures.
 
-**Tests.** `TestHLSJoinsCountBeforeTheirFirstCensus`, `TestPushThatWaitsForItsPositionHasHeartbeats`, `TestHLSViewersWhoChangeChannelsAreNotCountedTwice`, `TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond`, `TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins`, `TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity`. `TestGuestsDoNotDisplaceANodesOwnViewers` is an expected failure.
+**Tests.** `TestHLSJoinsCountBeforeTheirFirstCensus`, `TestPushThatWaitsForItsPositionHasHeartbeats`, `TestHLSViewersWhoChangeChannelsAreNotCountedTwice`, `TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond`, `TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins`, `TestHLSViewersWhoStartWhereThePlaylistSaysFillANodeToItsCapacity`. `TestGuestsDoNotDisplaceANodesOwnViewers`, `TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity` and `TestHLSViewersThreePartsBehindAreNotTakenForTheBacklogOfJoins` are expected failures.

@@ -18,6 +18,7 @@ import (
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -422,7 +423,15 @@ func TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond(t *testing.T) {
 }
 
 func TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity(t *testing.T) {
-	const capacity, switchingCount, backlogPartCount = 20, 15, 4
+	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) { testJoinsWithABacklog(t, 10) })
+}
+
+func TestHLSViewersWhoStartWhereThePlaylistSaysFillANodeToItsCapacity(t *testing.T) {
+	testJoinsWithABacklog(t, 4)
+}
+
+func testJoinsWithABacklog(t *testing.T, backlogPartCount int) {
+	const capacity, switchingCount = 20, 15
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: capacity}})
 	f.isCensusManual.Store(true)
 	last, viewerCount := f.putParts(15), 0
@@ -456,7 +465,14 @@ func TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity(t *testing.T) {
 	assert.InDelta(t, capacity+3, viewerCount, 3, "the excess is at most the departures of about one census")
 }
 
-func TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins(t *testing.T) {
+func TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins(t *testing.T) { testDistantJoins(t, 1) }
+
+func TestHLSViewersThreePartsBehindAreNotTakenForTheBacklogOfJoins(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) { testDistantJoins(t, 3) })
+}
+
+// testDistantJoins fills a node with viewers who fetch lagPartCount parts behind the newest.
+func testDistantJoins(t *testing.T, lagPartCount uint64) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 20}})
 	f.isCensusManual.Store(true)
 	f.putParts(15)
@@ -469,7 +485,7 @@ func TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins(t *testing.T) {
 		}
 		last := f.putParts(1)
 		for range viewerCount {
-			require.Equal(t, http.StatusOK, f.get("audio/%d.m4s", last.Index-1).status)
+			require.Equal(t, http.StatusOK, f.get("audio/%d.m4s", last.Index-lagPartCount).status)
 		}
 		if step%5 == 4 {
 			f.service.takeCensus(f.service.now())
