@@ -57,8 +57,8 @@ func (s *Service) hasLostVote(ctx context.Context, members []cluster.Node) bool 
 			return false
 		}
 		_, err := transport.Call[struct{}, struct{}](ctx, s.env.Transport, member.Name, methodCheckVote, struct{}{})
-		_, isRefused := errors.AsType[*transport.RemoteError](err)
-		return isRefused
+		remote, isRemote := errors.AsType[*transport.RemoteError](err)
+		return isRemote && remote.IsRefusal
 	})
 }
 
