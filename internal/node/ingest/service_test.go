@@ -233,7 +233,7 @@ func TestHostWithWrongClockIsRedirectedAndSaved(t *testing.T) {
 	started := f.startHost(func(options *host.Options) {
 		options.Source.StartTime, options.Publisher.Now = startTime, func() time.Time { return time.Now().Add(-time.Hour) }
 	})
-	f.waitForPartsAt("a", 6)
+	f.waitForParts(6)
 	status := f.getStatus()
 	assert.Equal(t, ShowStatus{State: StateLive, Origin: "a", HostConnected: true}, ShowStatus{State: status.State, Origin: status.Origin, HostConnected: status.HostConnected})
 	require.Len(t, status.Tracks, 3)
