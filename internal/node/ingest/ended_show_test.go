@@ -87,11 +87,13 @@ func TestOriginWithoutNotificationsSavesTheEventsOfAShowThatItContinues(t *testi
 	f.record.ReplicaSet = cluster.ReplicaSet{Generation: 3, Replicas: replicaNames, CreatedAt: f.getTime().Add(-time.Hour)}
 	f.cluster.PutChannel(f.record)
 	lane := f.openControlLane()
-	require.NoError(t, lane.startSession(time.Now().Add(-time.Second)))
+	capturedAt := time.Now().Add(-time.Second)
+	require.NoError(t, lane.startSession(capturedAt))
 	receivedAt := f.getTime()
 	lane.sendAudio(0, 16)
 	f.waitUntil(func() bool { return media.GenerationOf(f.getStatus().PartIndex) == 3 })
 	f.record.CreatedAt = receivedAt
 	f.cluster.PutChannel(f.record)
 	assert.Equal(t, eventStatusSaved, f.appendDelayedEvent("waiting", receivedAt).Status)
+	assert.Equal(t, eventStatusSaved, f.appendDelayedEvent("before-first-frame", capturedAt.Add(-100*time.Millisecond)).Status)
 }
