@@ -35,6 +35,12 @@ type lagEstimator struct {
 func (e *lagEstimator) measureLag(frame queuedFrame) time.Duration {
 	track := &e.tracks[frame.Track]
 	isInOrder := track.hasFrames && frame.DecodeTime >= track.writtenAt-track.offset
+	if track.hasFrames && !isInOrder {
+		// After a backward jump, a decode time up to an earlier lead can be that of a new frame.
+		for index, other := range e.tracks {
+			e.tracks[index].lead = other.writtenAt - other.offset
+		}
+	}
 	lag, isMeasured := e.measureTrackLag(frame)
 	if !isMeasured && isInOrder && frame.DecodeTime <= track.lead {
 		// Another track has passed this decode time without a step, so the frame was buffered.

@@ -18,4 +18,8 @@ The media tester, a model, found frames up to 6 s off when an encoder holds them
 
 **Limit.** A host with one track has nothing to compare with, and must set `CaptureTime`.
 
-**Test.** `TestDefaultCaptureTimeOfFramesBufferedAcrossAMute`.
+**Cost.** A track that resumes from its old timestamp after over 4 s counts as buffered, and is not live again. It used to play with many gaps. Such a host breaks the rule of one media clock, and its frames cannot be told from delayed ones. A verifying tester, a model, found this, and also that a backward jump during a mute left a stale record, which the jump now clears.
+
+**Open.** The same tester blocked both writers for 5 s, and wrote their queues one after the other. 102 to 139 pictures were up to 4.6 s off. Each frame of a burst has another offset, and the publisher keeps only the latest. No fix was attempted. Setting `CaptureTime` avoids it.
+
+**Tests.** `TestDefaultCaptureTimeOfFramesBufferedAcrossAMute`, `TestDefaultCaptureTimeAfterABackwardJumpDuringAMute`. Expected to fail: `TestDefaultCaptureTimeOfQueuesThatAreWrittenOneAfterTheOther`.
