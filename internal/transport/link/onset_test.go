@@ -40,7 +40,7 @@ func measureLowestRenditionShedding(t *testing.T, seed uint64) (duration time.Du
 func TestAudioOfSmallLinksIsAtMostTwoSecondsLateBehindADeepQueue(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
 		fault := faultCase{
-			senderCount: 24, channelCount: 24, renditions: ladder[1:2], roundTrip: 80 * ms,
+			senderCount: 24, channelCount: 24, renditions: ladder[1:2], roundTrip: 200 * ms,
 			conditions: conditions{mbps: 6, queue: 3 * time.Second}, audioDelay: 2 * time.Second,
 		}
 		for seed := range uint64(3) {
