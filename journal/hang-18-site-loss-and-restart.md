@@ -15,7 +15,7 @@ The restarted replica first increases the set's version in the registry. That fa
 
 The simulation refuted the first version of the stand-in at seed 192,737. A replica searched b before b had copied a part from c, and c after c had lost its disk, and then passed its wrong result on. A sealed stream's search now starts again if a source has restarted: `TestSearchOfASealedStreamRestartsWithItsSource`.
 
-The core tester, a model, found two more cases. A rejoin needed the response to its registry write, and never finished if the write timed out and then committed. It now needs only a read of the old version since its start. And a partitioned c that had missed two rejoins lost its vote, as after two replacements. A rejoin now adds 2²⁰ to the version, so the lower bits still count the replacements. The tests are `TestRejoinFinishesIfTheRegistryCommitsAWriteThatTimedOut` and `TestPartitionedReplicaKeepsItsVoteThroughTwoRejoins`.
+The core tester, a model, found two more cases. A rejoin needed the response to its registry write, and never finished if the write timed out and then committed. It now needs only a read of the old version since its start. And a partitioned c that had missed two rejoins lost its vote, as after two replacements. A rejoin now adds 2²⁰ to the version, so the lower bits still bound the replacements. A readmission adds 1: the same tester showed that a larger step takes the vote of a replica that is not yet upgraded. The tests are `TestRejoinFinishesIfTheRegistryCommitsAWriteThatTimedOut` and `TestPartitionedReplicaKeepsItsVoteThroughTwoRejoins`.
 
 | Option, rejected by reasoning | Why not |
 |---|---|

@@ -12,11 +12,11 @@ const (
 	readmissionTimeout = time.Second
 	// rejoinTimeout is how long a seal or a replacement waits for a restarted replica to use its deposit.
 	rejoinTimeout = 10 * time.Second
-	// exclusionVersionStep is what a Change with IncreasesVersion adds to Config.Version, whose lower bits count the replacements.
+	// exclusionVersionStep is what a Change with IsRejoin adds to Config.Version, whose lower bits count the other changes.
 	exclusionVersionStep = 1 << 20
 )
 
-// countReplacements returns the number of replacements between two versions of a Config.
+// countReplacements returns an upper bound for the replacements between two versions of a Config.
 func countReplacements(a, b uint64) uint64 { return (max(a, b) - min(a, b)) % exclusionVersionStep }
 
 // exclusionState lets a replica restart while a peer is lost and has no successor.

@@ -87,7 +87,7 @@ func TestRegistryEndsAnExclusionIfThePartnerIsLost(t *testing.T) {
 	s.findNode("a").crash(time.Hour)
 	s.advance(time.Second)
 	s.requireProgress(t, "b")
-	require.EqualValues(t, exclusionVersionStep, s.config.Version)
+	require.EqualValues(t, 1, s.config.Version, "a replica of an earlier release loses its vote at a larger step")
 }
 
 func TestPartitionedReplicaKeepsItsVoteThroughTwoRejoins(t *testing.T) {

@@ -141,6 +141,8 @@ func (c *Config) CanTakeSeat(name string, seat int) bool {
 type Change struct {
 	// IncreasesVersion keeps every seat. The caller calls Machine.ConfirmVersion before it stores it.
 	IncreasesVersion bool
+	// IsRejoin makes that increase exclusionVersionStep. A readmission adds 1, the only step that keeps the vote of a replica of an earlier release.
+	IsRejoin bool
 	// Replaced is the node that must lose its seat, if any.
 	Replaced string
 	// Witness must confirm that Replaced is silent, unless it is empty.
@@ -156,8 +158,10 @@ func (c *Config) ApplyChange(change Change, spare string) Config {
 	next := *c
 	next.Former = map[string]int{}
 	maps.Copy(next.Former, c.Former)
-	if change.IncreasesVersion {
+	if change.IsRejoin {
 		next.Version += exclusionVersionStep
+	} else if change.IncreasesVersion {
+		next.Version++
 	}
 	if c.Retiring != "" && (change.EndsReplacement || change.Replaced != "") {
 		next.Former[c.Retiring] = slices.Index(c.Replicas, c.Joining)
@@ -179,7 +183,7 @@ func (m *Machine) PlanChanges(id StreamID, version uint64) (changes []Change) {
 		return nil
 	}
 	if s.mustRecordRejoin() || s.isReadmissionOverdue() {
-		return []Change{{IncreasesVersion: true}}
+		return []Change{{IncreasesVersion: true, IsRejoin: s.mustRecordRejoin()}}
 	}
 	if change := s.planCompletion(); change.EndsReplacement || len(change.Copied) > 0 {
 		return []Change{change}

@@ -136,7 +136,7 @@ type Write struct {
 
 // Config names the replicas of a stream.
 type Config struct {
-	// Version increases by one with each replacement, and by exclusionVersionStep to end an exclusion.
+	// Version increases by one with each replacement or readmission, and by exclusionVersionStep with each rejoin.
 	Version uint64
 	// Replicas has two or three seats. A replacement changes the node in one seat.
 	// Lower seats win concurrent elections.
