@@ -13,3 +13,5 @@
 **Open.** A track that the previous session lacked has no slots. A session that declines the slots still overlaps them by up to 1 s, which the recording shows as a gap.
 
 **Tests.** `TestSessionThatStartsInAnOutageSavesItsBacklogAtItsCaptureTimes`, `TestSessionFromBeforeTheOutageIsSavedFromItsNextKeyframe`, `TestSessionThatConnectsPromptlyDuringAHoldIsLiveFromItsFirstFrame`, `TestSessionWithAConstantDelayThatStartsDuringAHoldIsLive`, `TestBacklogOfAPublisherThatRestartsInAnOutageIsRecorded`.
+
+**Open: the next show starts in the same outage.** A verifying tester, a model, ended a show and started the next while the uplink was down. The first 10 s of the new show got `Saved: false`. `Finish` arrives after the outage and ends the show there, so the new session has no slots to adopt. In the cutter's simulation, a backlog of 6 s loses 263 audio and 180 video frames, and none if the first show stays open. Expected to fail: `TestShowThatStartsInTheOutageInWhichThePreviousOneEndedSavesItsBacklog`.
