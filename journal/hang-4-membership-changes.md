@@ -21,3 +21,5 @@ That was not the flaky test's cause, though. A dump of the members' state showed
 **A member that took its own removal.** The operator tester, a model, removed one of two members through the controller of its region, and stopped it after the 204. The controller had called that member, which did not wait, because its log may never have the removal of its vote. It now waits until another member refuses its calls. Test: `TestMemberThatTookItsOwnRemovalCanStopAtOnce`.
 
 **An empty disk after every host has moved.** The same tester found that such a node never becomes ready. It has no address that works, and nothing has to dial an edge, so the procedure now says to copy the current `members.json`. The code is unchanged.
+
+**Open.** The operator tester, a model, also found that a dead regional node cannot be removed without a spare. `DELETE` answers 409 while the node is a replica of a channel, and no other node can replace it. Expected to fail: `TestDeadRegionalNodeCanBeRemovedWithoutASpare`, and for the empty disk `TestNodeOnAnEmptyDiskBecomesReadyAfterEveryPeerHasMoved`.
