@@ -14,3 +14,5 @@ The second cause was found by reading. The longest silence fell from 43.5 s to 2
 **Open.** 2.5 s is still above the limit of P4. Video that is in flight when the cap starts shares the uplink with audio, and audio is sent only in order.
 
 **Tests.** `TestSecondLateOriginStartsWithTheSmallestVideoWindow`, `TestFailoverDoesNotEndAShowWhoseBacklogIsArriving`.
+
+The remaining silence is part of LIVE-5. Expected to fail: `TestUplinkCapOfTwiceTheAudioRateInterruptsAudioForAtMostTwoSeconds`. In five runs, the origin changed three times, and `CutDelay` rose by 2.6 to 3.2 s from one entry to the next. The test passes with a cap of 300 kbit/s.
