@@ -36,6 +36,7 @@ const (
 	subjectPart = iota
 	subjectEntry
 	subjectSegment
+	subjectSilence
 	subjectCount
 )
 
@@ -89,11 +90,17 @@ func (c *Checker) checkContent(event *history.Event) {
 		c.checkSubstitute(*event)
 		return
 	}
+	subject := subjectPart
 	if event.Flags.Has(history.FlagFallback) {
-		return
+		if event.Track.IsVideo() {
+			return
+		}
+		subject = subjectSilence
 	}
-	switch first, isNew := c.contents[event.Channel].findWitness(subjectPart, event); {
-	case isNew:
+	switch first, isNew := c.contents[event.Channel].findWitness(subject, event); {
+	case subject == subjectSilence && event.Frames.Count > 0:
+		c.report(RuleOneContent, event, "part %s/%d is marked as silence, and has %d host frames", event.Track, event.Index, event.Frames.Count)
+	case isNew && subject == subjectPart:
 		c.checkDigest(event)
 	case first.hash != event.Hash:
 		c.report(RuleOneContent, event, "part %s/%d has hash %x (%d bytes, %d host frames), and had %x at %s",

@@ -26,3 +26,23 @@ func TestSubstituteMustEqualALowerRendition(t *testing.T) {
 		{"video in place of audio", nil, addProbes(audio, lower, lowerHash), []Rule{RuleOneContent}},
 	})
 }
+
+func TestSilenceHasOneContentAndNoHostFrame(t *testing.T) {
+	const silenceHash = 777
+	addProbes := func(secondHash uint64, frames history.Frames) func(*fixture) {
+		return func(f *fixture) {
+			capture := makeFrames(10).Capture
+			for _, hash := range []uint64{silenceHash, secondHash} {
+				f.add(history.Event{
+					Kind: history.KindProbe, Status: http.StatusOK, Track: audio, Index: 10, Flags: history.FlagFallback,
+					Hash: hash, Frames: frames, Capture: capture, Time: capture + second,
+				})
+			}
+		}
+	}
+	runRuleCases(t, []ruleCase{
+		{"equal silence", nil, addProbes(silenceHash, history.Frames{}), nil},
+		{"other bytes", nil, addProbes(silenceHash+1, history.Frames{}), []Rule{RuleOneContent}},
+		{"the host's frames", nil, addProbes(silenceHash, makeFrames(10)), []Rule{RuleOneContent}},
+	})
+}
