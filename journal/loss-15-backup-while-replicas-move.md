@@ -13,3 +13,5 @@
 **A regression.** The core tester, a model, found that an idle channel's promise expires with its segment, so an intact disk looked outdated, and one dead node made recordings 503. Replicas now write that record again ten times in a retention period.
 
 **Tests.** `TestBackupRestoresAfterEveryReplicaHasMoved` and `internal/replication/search_test.go`.
+
+**Still open: a stopped node can be removed.** A node whose history the restored registry does not list reports that itself, so `DELETE /v1/nodes/{name}` answers 409 only while the node is reachable. A tester, a model, stopped three such draining nodes after a restore. Each removal got 204, and 12 of 12 recordings answered 404 until the nodes were registered again. No fix has been tried. Test: `TestStoppedNodeWithUnlistedHistoryCannotBeRemoved`, an expected failure, which stubs the node's report and runs no restore.

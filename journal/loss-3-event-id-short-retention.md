@@ -10,4 +10,6 @@
 
 **Tests.** `TestEventIDOutlivesAShortRetention`, `TestArchiveHasAnEventUntilItsIDExpiresOrItsChannelIsDeleted`.
 
-**Repair.** The core checking tester, a model, replaced the disks in turn and got a second event, because nothing copied the files. A replica now copies them at its start and when it joins a channel. `healthy` and `/readyz` do not wait for that. Test: `TestArchivedEventIsCopiedToAnEmptyDiskAndToANewReplica`.
+**Repair.** The core checking tester, a model, replaced the disks in turn and got a second event, because nothing copied the files. A replica now copies them at its start and when it joins a channel. Test: `TestArchivedEventIsCopiedToAnEmptyDiskAndToANewReplica`.
+
+**Still open: a node is ready before it has the files.** `healthy` and `/readyz` do not wait for the copy. A tester, a model, replaced three disks in turn, each after the previous node was ready, and 7 of 681 repeated IDs got a different event. No fix has been tried. Test: `TestNodeOnAnEmptyDiskIsReadyOnlyAfterCopyingTheEventArchive`, an expected failure.
