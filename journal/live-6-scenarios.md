@@ -8,7 +8,7 @@
 | The same | A detour without video returned to that relay, although video was missing because it was also the origin | `TestDetourWithoutVideoDoesNotReturnToAnOverloadedRelay` |
 | Any that sheds video | The checker took a probe's substitute, which `Livedge-Fallback` names, for a second content | It must be a lower rendition, with that rendition's bytes. `TestSubstituteMustEqualALowerRendition` |
 | `random-faults --seed 6`, `power-loss` | The checker knew no follower on the media's path, so a gap from its fault had no cause. Feeding every region from the origin would send five copies out of a capped region | That fault explains a gap, and excuses nothing else. `TestFaultOnTheFeedingFollowerExplainsOnlyAGap` |
-| `random-faults --seed 6` | Every keyframe of the top rendition was late, and an LL-HLS viewer stayed on its slates | The players step down after a late keyframe. The scenario then passed at 0.3 of its load |
+| `random-faults --seed 6` | Every keyframe of the top rendition was late, and an LL-HLS viewer stayed on its slates | The players step down after a late keyframe. The scenario then passed at 0.3 of its load, and once at full size |
 
 **Cost.** A channel that starts during a relay's overload takes a detour without a trial. History files have version 2, and `livedge check` refuses version 1.
 
@@ -17,7 +17,7 @@
 | Scenario | Failure | Cause |
 |---|---|---|
 | `regional-degradation-without-replica`, a tenth of its load | `P4.video_return` | Links take over 5 s to share a cap that the lowest renditions barely fit, in 6 of 48 simulated onsets. None of the [changes for K63](k60-loosened-link-tests.md) lowered that count. `TestLowestRenditionsReturnWithinFiveSecondsOfACapThatTheyFit` is an expected failure |
-| `slow-regional`, 0.6 of its load | In 1 of 4 runs, the slow node's own shows lacked video until 7 s after the fault | Not traced |
+| `slow-regional` | At full size, p99 is infinite 5 s after the fault, in the one run. At 0.6 of its load, in 1 of 4 runs, the slow node's own shows lacked video until 7 s after the fault | Not traced |
 | `capped-region` | A bitrate share of 0.797 in 1 of 5 runs | Viewers get under half of their bitrate for 5 s after the cap, which ends 6 s before the run |
 | `slow-edge` | 2 redirects take up to 1.33 s | [Threads wait for the CPU](edge-admission.md) |
 | `slow-disks` | One viewer stalled for 42 ms, in 1 of 2 runs | Not traced. Another scenario ran on the same cores |
