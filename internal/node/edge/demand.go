@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -122,6 +123,24 @@ func (c *channel) requestBackfill(track media.Track, index uint64, now time.Time
 	}
 	c.next.requestedFrom[track] = index
 	c.subscription.Backfill(track, index)
+}
+
+// limitVideoWait makes the video of track that slots lack a fallback by deadline.
+func (c *channel) limitVideoWait(track media.Track, slots window, deadline time.Time) {
+	isLater := func(slot *slot) bool { return slot.tracks[track].deadline.Load() > deadline.UnixNano() }
+	if !slices.ContainsFunc(slots, isLater) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// The outcome of a slot depends on those before it.
+	end, _ := c.next.search(slots.newest().entry.Index + 1)
+	for _, slot := range c.next.window[:end] {
+		if isLater(slot) {
+			slot.tracks[track].deadline.Store(deadline.UnixNano())
+		}
+	}
+	c.publish(c.service.now())
 }
 
 // requirePlaylist makes the channel list track. It returns the view to use.

@@ -74,12 +74,23 @@ type requestState struct {
 	// respond, if set, replaces the resource's response.
 	respond func(*httpserver.Output)
 	failure *failure
-	// deferred is a request for a channel that the directory does not have yet.
+	// deferred is a request for a channel that the directory does not have yet, or one with a startDeadline.
 	deferred *httpserver.Request
+	// startDeadline, unless zero, ends the wait for Service.hasStarted. It is on the local clock, since cluster time may still step.
+	startDeadline time.Time
 }
 
 // Start implements httpserver.Exchange.
 func (e *exchange) Start(request *httpserver.Request) {
+	// A stock player continues with the URIs that this node listed before its restart.
+	if livePath, isLive := bytes.CutPrefix(request.Path, []byte(livePrefix)); isLive && !e.service.hasStarted() && parseRoute(livePath).resource.isListed() {
+		e.deferred, e.startDeadline = request.Clone(), time.Now().Add(requestTimeout)
+		return
+	}
+	e.startRequest(request)
+}
+
+func (e *exchange) startRequest(request *httpserver.Request) {
 	isClockConfirmed := e.service.env.Transport.CheckClock() == nil
 	e.startTime, e.acceptsGzip = e.service.now(), request.AcceptsGzip
 	livePath, isLive := bytes.CutPrefix(request.Path, []byte(livePrefix))
@@ -212,6 +223,14 @@ func (e *exchange) explainUnauthorized(now time.Time) *failure {
 
 // Poll implements httpserver.Exchange.
 func (e *exchange) Poll(output *httpserver.Output) {
+	if !e.startDeadline.IsZero() {
+		if !e.service.hasStarted() && time.Now().Before(e.startDeadline) {
+			output.Wait(&e.service.directorySignal, 0)
+			return
+		}
+		e.startDeadline = time.Time{}
+		e.startRequest(e.deferred)
+	}
 	if e.respond != nil {
 		e.respond(output)
 		return

@@ -98,6 +98,14 @@ func (s *Service) updateHealth(now time.Time) {
 	}
 }
 
+// hasStarted reports whether the node has the cluster's time and a directory. It never becomes false again.
+func (s *Service) hasStarted() bool {
+	if !s.isStarted.Load() && s.env.Transport.CheckClock() == nil && s.env.Directory.Revision() > 0 {
+		s.isStarted.Store(true)
+	}
+	return s.isStarted.Load()
+}
+
 // hasCurrentDirectory reports whether the node would know of a channel that was created or opened again.
 func (s *Service) hasCurrentDirectory() bool {
 	return s.env.Directory.IsCurrent() && s.source.IsUpstreamReachable()

@@ -28,6 +28,9 @@ const (
 // isEntryPoint reports whether viewers join at r.
 func (r resource) isEntryPoint() bool { return resourceSession <= r && r <= resourceAudioOnly }
 
+// isListed reports whether playlists refer to r.
+func (r resource) isListed() bool { return resourcePlaylist <= r && r <= resourceInit }
+
 // tokenDirectory precedes a playback token in a path.
 const tokenDirectory = "token/"
 

@@ -144,6 +144,9 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 			if !trackEntry.Present && !e.allowsSlate {
 				return failureUnknownMedia
 			}
+			if e.allowsSlate {
+				e.channel.limitVideoWait(e.track, slots, slots[0].entry.CaptureTime.Add(e.service.limits.fallback))
+			}
 			return e.waitOrFail(output, now, failureBehind)
 		}
 		if track != e.track && servedTrack != media.TrackSlate {

@@ -114,6 +114,8 @@ type Service struct {
 	closeTimes sync.Map
 	// isLeaving asks push viewers to move, and isStopping ends their responses.
 	isLeaving, isStopping atomic.Bool
+	// isStarted caches hasStarted.
+	isStarted atomic.Bool
 
 	censusMutex sync.Mutex // serializes takeCensus
 	healthMutex sync.Mutex // guards impairment, and changes of health

@@ -149,6 +149,8 @@ type ageLimits struct {
 	unlist time.Duration
 	// abandon ends a push response's wait for the video of a listed entry.
 	abandon time.Duration
+	// fallback ends an LL-HLS request's wait for video, so that it gets the slate before the URI expires.
+	fallback time.Duration
 	// expire is halfway between maxContentAge less 0.5 s and maxContentAge.
 	expire time.Duration
 }
@@ -156,7 +158,7 @@ type ageLimits struct {
 func newAgeLimits(maxContentAge time.Duration) ageLimits {
 	return ageLimits{
 		maxContentAge: maxContentAge, unlist: maxContentAge - 1500*time.Millisecond,
-		abandon: maxContentAge - time.Second, expire: maxContentAge - 250*time.Millisecond,
+		abandon: maxContentAge - time.Second, fallback: maxContentAge - 350*time.Millisecond, expire: maxContentAge - 250*time.Millisecond,
 	}
 }
 
