@@ -4,6 +4,10 @@
 
 **Cause.** A start trusts the table of a sealed segment that has its full size. Only a read checks a part, and nothing reads stored parts in the background.
 
-**Open.** No fix was attempted. One read of the part on that node repairs it.
+**Fix.** A [scrub](../docs/storage.md#scrub) reads every part that the node would serve, and no stream is `healthy` before its first pass ends. It takes the locations from memory, since a table that is rebuilt omits the damaged frames. An ordinary read confirms each suspect, so an expiry, a compaction or a lack of file descriptors never discards a copy.
 
-**Test.** Expected to fail: `TestCorruptPartOfASealedSegmentIsRepairedWithoutARead`.
+Its pause is a multiple of the last read's duration, and of the wait of the oldest live write. That needs no setting for the disk's speed. Verifying before `/readyz` was rejected: each restart would leave the channels without a third vote for minutes.
+
+**Cost.** After a start, `healthy` comes only after the first pass, so `LivedgeCopiesMissing` can fire for a large part log. The scrub uses a quarter of the disk's time until then, and 1% afterwards.
+
+**Tests.** `TestCorruptPartOfASealedSegmentIsRepairedWithoutARead`, which now requires the copy as soon as the node is healthy, and `scrub_test.go`.

@@ -13,6 +13,12 @@ const (
 	maxFrameHeaderSize = 96
 )
 
+// allocateAligned returns at least size bytes at an address that direct I/O accepts.
+func allocateAligned(size int) []byte {
+	memory := make([]byte, size+directAlignment)
+	return memory[-uintptr(unsafe.Pointer(unsafe.SliceData(memory)))%directAlignment:]
+}
+
 // commitBuffers hold one encoded commit, and are reused for the next.
 type commitBuffers struct {
 	content   []byte
@@ -26,8 +32,7 @@ func (b *commitBuffers) reset(batch []replication.Write) {
 		size += maxFrameHeaderSize + len(batch[position].Stream.Channel) + getPayloadSize(&batch[position])
 	}
 	if size > cap(b.content) {
-		memory := make([]byte, 2*size)
-		b.content = memory[-uintptr(unsafe.Pointer(unsafe.SliceData(memory)))%directAlignment:]
+		b.content = allocateAligned(2 * size)
 	}
 	b.content, b.locations = b.content[:0], b.locations[:0]
 }

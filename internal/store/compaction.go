@@ -58,7 +58,7 @@ func (l *partLog) compact(source *segment, cutoff int64) error {
 			block.parts[offset].location = move.destination
 		}
 	}
-	target.size, l.segments[source.number] = target.writtenSize, target.segment
+	target.size, target.blockKeys, l.segments[source.number] = target.writtenSize, source.blockKeys, target.segment
 	l.mutex.Unlock()
 	l.store.usedBytes.Add(target.size - source.size)
 	source.closeReader()

@@ -34,6 +34,8 @@ type storedPart struct {
 type locationBlock struct {
 	parts      [blockSize]storedPart
 	newestTime int64
+	// lastSegment is the number of the last segment whose blockKeys have the block.
+	lastSegment uint32
 }
 
 // logSettings is what distinguishes the two logs.
@@ -116,6 +118,9 @@ func (l *partLog) addFrame(target *segment, write *replication.Write, at locatio
 		block = &locationBlock{}
 		l.blocks[key] = block
 	}
+	if block.lastSegment != target.number {
+		block.lastSegment, target.blockKeys = target.number, append(target.blockKeys, key)
+	}
 	block.parts[offset], block.newestTime = storedPart{at, uint32(write.Size), write.Hash}, max(block.newestTime, write.Time)
 }
 
@@ -139,17 +144,23 @@ func (l *partLog) read(key media.PartKey) (replication.Record, error) {
 	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, os.ErrClosed) {
 		return replication.Record{}, fmt.Errorf("read %s: %w", key, err)
 	}
-	var write replication.Write
+	var record replication.Record
 	if err == nil {
-		write, _, err = decodeFrame(content, source.salt)
-	}
-	if err == nil && write.Stream.Key(write.Slot) != key {
-		err = errChecksum
+		record, err = decodePart(content, source.salt, key)
 	}
 	if err != nil {
 		return replication.Record{}, fmt.Errorf("read %s at offset %d of %s: %w: %w", key, at.offset, source.path+segmentSuffix, ErrLost, err)
 	}
-	return write.Record, nil
+	return record, nil
+}
+
+// decodePart is decodeFrame for the frame that must have the part of key.
+func decodePart(content []byte, salt uint32, key media.PartKey) (replication.Record, error) {
+	write, _, err := decodeFrame(content, salt)
+	if err == nil && write.Stream.Key(write.Slot) != key {
+		err = errChecksum
+	}
+	return write.Record, err
 }
 
 // enqueue reports whether the queue had room for write. Each lower priority may fill

@@ -116,6 +116,18 @@ func (q *writeQueue) getLag(now time.Time) time.Duration {
 	return now.Sub(q.urgentAt[0])
 }
 
+// getLiveDelay returns the age of the oldest live write of any priority, and at least liveLifetime while the disk is behind.
+func (q *writeQueue) getLiveDelay(now time.Time) time.Duration {
+	delay := q.getLag(now)
+	for _, slot := range q.live {
+		delay = max(delay, now.Sub(slot.queuedAt))
+	}
+	if q.getBacklogBytes(now) > 0 {
+		delay = max(delay, liveLifetime)
+	}
+	return delay
+}
+
 // getBacklogBytes returns the queued payload bytes if the disk is behind, and otherwise 0.
 func (q *writeQueue) getBacklogBytes(now time.Time) int {
 	if q.getLag(now) > liveLifetime || len(q.backlog) > 0 && now.Sub(q.backlog[0].queuedAt) > liveLifetime {

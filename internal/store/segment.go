@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 const (
@@ -33,6 +35,8 @@ type segment struct {
 	isActive               atomic.Bool
 	// sealedAt omits any downtime since. It is set before isActive is cleared.
 	sealedAt time.Time
+	// blockKeys names each locationBlock that has had a part in the segment. partLog.mutex guards it.
+	blockKeys []media.PartKey
 
 	readerMutex sync.Mutex // guards the fields below
 	// reader is opened by the first read.

@@ -63,6 +63,7 @@ type Store struct {
 	// usedBytes includes the queued payloads.
 	usedBytes, capacityBytes atomic.Int64
 	fault                    atomic.Pointer[Fault]
+	isScrubbed               atomic.Bool
 
 	faultMutex sync.Mutex // guards busyUntil
 	// busyUntil is when a disk with Fault.WriteBytesPerSecond is idle again.

@@ -213,7 +213,7 @@ func (s *Service) countStreams() (counts streamCounts) {
 			}
 		case !status.CaughtUp || status.AwaitsDeposit:
 			counts.catchingUp++
-		case !status.Repaired:
+		case !status.Repaired || !s.store.IsScrubbed():
 			counts.repairing++
 		default:
 			counts.healthy++

@@ -66,6 +66,12 @@ func (s *Service) readStore(key media.PartKey) (replication.Record, error) {
 	return record, err
 }
 
+func (s *Service) scrubStore(ctx context.Context) {
+	s.store.Scrub(ctx, func(key media.PartKey) {
+		_, _ = s.readStore(key) // It starts the repair.
+	})
+}
+
 func (s *Service) dispatchEvents(ctx context.Context) {
 	var events []event
 	for {

@@ -163,7 +163,7 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) {
 			periodic.Run(ctx, maintenanceInterval, func() { s.releaseUnlistedStreams(ctx) })
 		},
-		s.dispatchEvents, s.serveActions, s.background.run, s.maintainReplicaSets, s.followPeerCutoffs,
+		s.dispatchEvents, s.serveActions, s.background.run, s.maintainReplicaSets, s.followPeerCutoffs, s.scrubStore,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
