@@ -12,4 +12,10 @@
 
 **Repair.** The core checking tester, a model, replaced the disks in turn and got a second event, because nothing copied the files. A replica now copies them at its start and when it joins a channel. Test: `TestArchivedEventIsCopiedToAnEmptyDiskAndToANewReplica`.
 
-**Still open: a node is ready before it has the files.** `healthy` and `/readyz` do not wait for the copy. A tester, a model, replaced three disks in turn, each after the previous node was ready, and 7 of 681 repeated IDs got a different event. No fix has been tried. Test: `TestNodeOnAnEmptyDiskIsReadyOnlyAfterCopyingTheEventArchive`, an expected failure.
+**A node was ready before it had the files.** A tester, a model, replaced three disks in turn, each after the previous node was ready, and 7 of 681 repeated IDs got a different event. `/readyz` and `healthy` now wait for the copy from every node that answers. Until a restarted node has copied from every holder of the channel, or has run for five minutes, a new origin counts it like a silent one.
+
+**A corrupt file stopped the repair.** It failed the node's whole list, and that error cancelled the copy of the other channels. The list now has the intact files, and a second call names the damaged ones. An unknown `id` gets 503 while one of those has no intact copy. A scrub reads at most 500 files a second, and has a damaged one copied again.
+
+**Cost.** With such a retention, a replica that restarts while another is silent gives unknown IDs 503 at a new origin, until the silent one returns or for five minutes. The two may have had the only copies. A new origin's first check of an ID takes one more round trip.
+
+**Tests.** `event_archive_repair_test.go`.

@@ -87,17 +87,23 @@ func (a *eventArchive) downloadBatches(ctx context.Context, peer, channel string
 	return transport.Download[string, [][]SavedEvent](ctx, a.env.Transport, peer, methodListArchivedEvents, channel, registryTimeout)
 }
 
-// fetchBatches returns the archived events of channel. Any regional node may have been a replica, so those of all regions but one must answer.
+// fetchBatches returns the archived events of channel. Any regional node may have been a replica, so those of all regions but one must have a complete archive.
 func (a *eventArchive) fetchBatches(ctx context.Context, channel string) ([][]SavedEvent, error) {
 	if !a.isEnabled {
 		return nil, nil
 	}
 	nodes := a.env.Directory.Members().WithRole(cluster.RoleRegional)
 	responses, failures := make([][][]SavedEvent, len(nodes)), make([]error, len(nodes))
+	statuses := make([]archiveStatus, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {
 		group.Go(func() {
-			responses[index], failures[index] = a.downloadBatches(ctx, node.Name, channel)
+			if statuses[index], failures[index] = a.fetchStatus(ctx, node.Name, channel); failures[index] == nil {
+				responses[index], failures[index] = a.downloadBatches(ctx, node.Name, channel)
+			}
+			if statuses[index].IsIncomplete {
+				failures[index] = fmt.Errorf("node %s has not copied the events of every regional node since its start", node.Name)
+			}
 		})
 	}
 	group.Wait()
@@ -111,9 +117,21 @@ func (a *eventArchive) fetchBatches(ctx context.Context, channel string) ([][]Sa
 		return nil, fmt.Errorf("read the archived events of channel %s: %w", channel, errors.Join(failures...))
 	}
 	deletion := a.env.Directory.GetChannelRecord(channel).LastDeletion
-	return slices.DeleteFunc(slices.Concat(responses...), func(events []SavedEvent) bool {
-		return len(events) == 0 || deletion != nil && media.GenerationOf(events[0].PartIndex) <= deletion.Generation
-	}), nil
+	isDeleted := func(index uint64) bool { return deletion != nil && media.GenerationOf(index) <= deletion.Generation }
+	batches := slices.DeleteFunc(slices.Concat(responses...), func(events []SavedEvent) bool { return len(events) == 0 || isDeleted(events[0].PartIndex) })
+	for _, status := range statuses {
+		for _, index := range status.DamagedIndexes {
+			if !isDeleted(index) && !slices.ContainsFunc(batches, func(events []SavedEvent) bool { return events[0].PartIndex == index }) {
+				return nil, fmt.Errorf("no intact copy of the archived events of channel %s at part index %d can be read", channel, index)
+			}
+		}
+	}
+	return batches, nil
+}
+
+func (a *eventArchive) fetchStatus(ctx context.Context, peer, channel string) (archiveStatus, error) {
+	status, err := transport.Download[string, archiveStatus](ctx, a.env.Transport, peer, methodDescribeArchive, channel, registryTimeout)
+	return status, transport.IgnoreUnknownMethod(err)
 }
 
 func (a *eventArchive) serveArchiveEvents(_ context.Context, _ string, request archiveRequest) (struct{}, error) {
@@ -132,41 +150,63 @@ func (a *eventArchive) serveArchiveEvents(_ context.Context, _ string, request a
 	return struct{}{}, statefile.Write(path, request.Events)
 }
 
-func (a *eventArchive) serveListArchivedEvents(_ context.Context, _, channel string) (batches [][]SavedEvent, _ error) {
-	paths, err := a.listFiles(func(fileChannel string, isExpired bool) bool { return fileChannel == channel && !isExpired })
-	for _, path := range paths {
-		events, err := statefile.Read[[]SavedEvent](path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		batches = append(batches, slices.DeleteFunc(events, func(event SavedEvent) bool { return event.isExpired(a.env.Transport.Now()) }))
-	}
+// serveListArchivedEvents leaves out the damaged files, which methodDescribeArchive names.
+func (a *eventArchive) serveListArchivedEvents(_ context.Context, _, channel string) ([][]SavedEvent, error) {
+	batches, _, err := a.readBatches(channel)
 	return batches, err
 }
 
+func (a *eventArchive) readBatches(channel string) (batches [][]SavedEvent, damagedIndexes []uint64, _ error) {
+	files, err := a.listFiles(func(fileChannel string, isExpired bool) bool { return fileChannel == channel && !isExpired })
+	for _, file := range files {
+		if events, err := file.readEvents(); err != nil {
+			damagedIndexes = append(damagedIndexes, file.partIndex)
+		} else {
+			batches = append(batches, slices.DeleteFunc(events, func(event SavedEvent) bool { return event.isExpired(a.env.Transport.Now()) }))
+		}
+	}
+	return batches, damagedIndexes, err
+}
+
 func (a *eventArchive) removeExpiredFiles() {
-	paths, err := a.listFiles(func(_ string, isExpired bool) bool { return isExpired })
-	for _, path := range paths {
-		err = errors.Join(err, os.Remove(path))
+	files, err := a.listFiles(func(_ string, isExpired bool) bool { return isExpired })
+	for _, file := range files {
+		err = errors.Join(err, os.Remove(file.path))
 	}
 	if err != nil && !errors.Is(err, transport.ErrUnconfirmedClock) {
 		a.env.Logger.Warn("cannot remove expired events", "error", err)
 	}
 }
 
-func (a *eventArchive) listFiles(matches func(channel string, isExpired bool) bool) (paths []string, _ error) {
-	files, err := os.ReadDir(a.path)
+// archiveFile is the file of one eventBatch.
+type archiveFile struct {
+	path, channel string
+	partIndex     uint64
+}
+
+// readEvents returns no events and no error for a file that has expired since it was listed.
+func (f archiveFile) readEvents() ([]SavedEvent, error) {
+	events, err := statefile.Read[[]SavedEvent](f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return events, err
+}
+
+func (a *eventArchive) listFiles(matches func(channel string, isExpired bool) bool) (files []archiveFile, _ error) {
+	entries, err := os.ReadDir(a.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err := errors.Join(err, a.env.Transport.CheckClock()); err != nil {
 		return nil, err
 	}
-	for _, file := range files {
-		if fields := strings.SplitN(file.Name(), ".", 4); len(fields) == 4 && fields[3] == archiveSuffix {
-			if expiry, err := strconv.ParseInt(fields[2], 10, 64); err == nil && matches(fields[0], a.env.Transport.Now().Unix() > expiry) {
-				paths = append(paths, filepath.Join(a.path, file.Name()))
+	for _, entry := range entries {
+		if fields := strings.SplitN(entry.Name(), ".", 4); len(fields) == 4 && fields[3] == archiveSuffix {
+			partIndex, indexErr := strconv.ParseUint(fields[1], 10, 64)
+			if expiry, err := strconv.ParseInt(fields[2], 10, 64); err == nil && indexErr == nil && matches(fields[0], a.env.Transport.Now().Unix() > expiry) {
+				files = append(files, archiveFile{filepath.Join(a.path, entry.Name()), fields[0], partIndex})
 			}
 		}
 	}
-	return paths, nil
+	return files, nil
 }

@@ -2,51 +2,223 @@ package ingest
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
-const archiveRepairInterval = 250 * time.Millisecond
+const (
+	// methodDescribeArchive takes a channel and returns its archiveStatus.
+	methodDescribeArchive = "ingest.DescribeArchive"
+	archiveRepairInterval = 250 * time.Millisecond
+	archiveScrubInterval  = 5 * time.Second
+	// archiveScrubPause follows the read of each file.
+	archiveScrubPause = 2 * time.Millisecond
+)
 
-// runRepair copies the other nodes' events of each channel that this node replicates, at its start
-// and after each change of the channel's record, until ctx ends. Its disk or its seat may be new.
-func (a *eventArchive) runRepair(ctx context.Context) {
-	if !a.isEnabled {
+// archiveStatus tells what a node's archive may lack of the events that it has confirmed.
+type archiveStatus struct {
+	// IsIncomplete is true if an earlier process may have confirmed events that this disk does not have.
+	IsIncomplete bool
+	// DamagedIndexes has the part index of each file that cannot be read.
+	DamagedIndexes []uint64
+}
+
+// archiveRepair copies the other nodes' events of this node's channels: at its start, since its
+// disk may be old or empty, after each change of a replica set, and when a file is damaged.
+type archiveRepair struct {
+	*eventArchive
+	replicas  *replica.Service
+	startedAt time.Time
+	isReady   atomic.Bool
+
+	mutex sync.Mutex // guards copies
+	// copies has the last complete copy of each channel from each node.
+	copies map[string]map[string]archiveCopy
+}
+
+// archiveCopy identifies the replica set at the start of a copy.
+type archiveCopy struct {
+	generation uint32
+	version    uint64
+	isProposed bool
+	// isDamaged is true if a file of the channel has been found damaged since.
+	isDamaged bool
+}
+
+func newArchiveCopy(record *cluster.Channel) archiveCopy {
+	return archiveCopy{generation: record.Generation, version: record.ReplicaVersion, isProposed: len(record.ProposedReplicas) > 0}
+}
+
+func newArchiveRepair(archive *eventArchive, replicas *replica.Service) *archiveRepair {
+	r := &archiveRepair{eventArchive: archive, replicas: replicas, startedAt: time.Now(), copies: map[string]map[string]archiveCopy{}}
+	transport.Serve(r.env.Transport, methodDescribeArchive, r.serveDescribeArchive)
+	if r.isEnabled {
+		r.env.Ready("event archive", r.checkReady)
+		replicas.SetRepairCheck(r.isRepaired)
+	}
+	return r
+}
+
+func (r *archiveRepair) run(ctx context.Context) {
+	if !r.isEnabled {
 		return
 	}
-	copiedRevisions := map[string]int64{}
+	var scrub sync.WaitGroup
+	defer scrub.Wait()
+	scrub.Go(func() { periodic.Run(ctx, archiveScrubInterval, func() { r.scrubFiles(ctx) }) })
 	periodic.Run(ctx, archiveRepairInterval, func() {
-		for _, node := range a.env.Directory.Members().WithRole(cluster.RoleRegional) {
-			if node.Name == a.env.Self.Name || copiedRevisions[node.Name] == a.env.Directory.Revision() || isSilent(a.env, node.Name) {
-				continue
-			}
-			update := a.env.Directory.ChangesSince(copiedRevisions[node.Name])
-			group, ctx := errgroup.WithContext(ctx)
-			group.SetLimit(maxConcurrentRecoveries)
-			for _, record := range update.Channels {
-				if ctx.Err() == nil && !record.Deleted && slices.Contains(listVoters(record), a.env.Self.Name) {
-					group.Go(func() error { return a.copyBatches(ctx, node.Name, record.ID) })
-				}
-			}
-			if group.Wait() == nil {
-				copiedRevisions[node.Name] = update.Revision
-			}
+		records := r.listChannels()
+		for _, peer := range r.listPeers() {
+			r.copyChannels(ctx, peer, records)
 		}
 	})
 }
 
-func (a *eventArchive) copyBatches(ctx context.Context, peer, channel string) error {
-	batches, err := a.downloadBatches(ctx, peer, channel)
-	for _, events := range batches {
-		if _, err := a.serveArchiveEvents(ctx, peer, archiveRequest{channel, events}); err != nil {
-			return err
+func (r *archiveRepair) listPeers() (names []string) {
+	for _, node := range r.env.Directory.Members().WithRole(cluster.RoleRegional) {
+		if node.Name != r.env.Self.Name {
+			names = append(names, node.Name)
 		}
 	}
-	return transport.IgnoreUnknownMethod(err)
+	return names
+}
+
+// mayHaveLostEvents reports whether an earlier process may have confirmed events of channel that have not expired.
+func (r *archiveRepair) mayHaveLostEvents(channel string) bool {
+	return r.isEnabled && time.Since(r.startedAt) < eventIDLifetime && r.replicas.MayHaveHeld(channel)
+}
+
+// listChannels returns the channels whose events this node must have, and forgets the copies of the others.
+func (r *archiveRepair) listChannels() map[string]*cluster.Channel {
+	records := map[string]*cluster.Channel{}
+	for _, record := range r.env.Directory.ChangesSince(0).Channels {
+		if !record.Deleted && (slices.Contains(listVoters(record), r.env.Self.Name) || r.mayHaveLostEvents(record.ID)) {
+			records[record.ID] = record
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.copies, func(channel string, _ map[string]archiveCopy) bool { return records[channel] == nil })
+	return records
+}
+
+func (r *archiveRepair) findCopy(channel, peer string) (archiveCopy, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last, found := r.copies[channel][peer]
+	return last, found
+}
+
+func (r *archiveRepair) isCopyDue(record *cluster.Channel, peer string) bool {
+	last, found := r.findCopy(record.ID, peer)
+	return (!found || last != newArchiveCopy(record)) && !isSilent(r.env, peer)
+}
+
+// listUncopiedPeers returns the nodes from which this process has never copied channel.
+func (r *archiveRepair) listUncopiedPeers(channel string) []string {
+	return slices.DeleteFunc(r.listPeers(), func(peer string) bool { _, found := r.findCopy(channel, peer); return found })
+}
+
+func (r *archiveRepair) copyChannels(ctx context.Context, peer string, records map[string]*cluster.Channel) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRecoveries)
+	for _, record := range records {
+		if ctx.Err() == nil && r.isCopyDue(record, peer) {
+			group.Go(func() error { return r.copyBatches(ctx, peer, record) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		r.env.Logger.Debug("cannot copy archived events", "node", peer, "error", err)
+	}
+}
+
+func (r *archiveRepair) copyBatches(ctx context.Context, peer string, record *cluster.Channel) error {
+	batches, err := r.downloadBatches(ctx, peer, record.ID)
+	err = transport.IgnoreUnknownMethod(err)
+	for _, events := range batches {
+		_, writeErr := r.serveArchiveEvents(ctx, peer, archiveRequest{record.ID, events})
+		if err = errors.Join(err, writeErr); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.copies[record.ID] == nil {
+		r.copies[record.ID] = map[string]archiveCopy{}
+	}
+	r.copies[record.ID][peer] = newArchiveCopy(record)
+	return nil
+}
+
+// scrubFiles has the channel of each damaged file copied again.
+func (r *archiveRepair) scrubFiles(ctx context.Context) {
+	files, _ := r.listFiles(func(_ string, isExpired bool) bool { return !isExpired }) // removeExpiredFiles logs the error.
+	for _, file := range files {
+		if _, err := file.readEvents(); err != nil {
+			r.env.Logger.Warn("a file of archived events is damaged", "file", file.path, "error", err)
+			r.setDamaged(file.channel)
+		}
+		select {
+		case <-time.After(archiveScrubPause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *archiveRepair) setDamaged(channel string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for peer := range r.copies[channel] {
+		r.copies[channel][peer] = archiveCopy{isDamaged: true}
+	}
+}
+
+func (r *archiveRepair) isRepaired(channel string) bool {
+	record, found := r.env.Directory.FindChannel(channel)
+	return !found || !slices.Contains(listVoters(record), r.env.Self.Name) ||
+		!slices.ContainsFunc(r.listPeers(), func(peer string) bool { return r.isCopyDue(record, peer) })
+}
+
+// checkReady fails until the node has copied what it may have lost from every node that answers.
+func (r *archiveRepair) checkReady() error {
+	if r.isReady.Load() {
+		return nil
+	}
+	hasBaseline := r.replicas.HasBaseline()
+	for _, record := range r.env.Directory.ChangesSince(0).Channels {
+		if record.Deleted || !r.mayHaveLostEvents(record.ID) {
+			continue
+		}
+		for _, peer := range r.listUncopiedPeers(record.ID) {
+			if !isSilent(r.env, peer) {
+				return fmt.Errorf("copying the events of channel %s from %s", record.ID, peer)
+			}
+		}
+	}
+	r.isReady.CompareAndSwap(false, hasBaseline)
+	return nil
+}
+
+func (r *archiveRepair) serveDescribeArchive(_ context.Context, _, channel string) (status archiveStatus, err error) {
+	record, found := r.env.Directory.FindChannel(channel)
+	mayHaveCopy := func(peer string) bool { return !found || replica.IsHolder(record, peer) }
+	status.IsIncomplete = r.mayHaveLostEvents(channel) && slices.ContainsFunc(r.listUncopiedPeers(channel), mayHaveCopy)
+	_, status.DamagedIndexes, err = r.readBatches(channel)
+	return status, err
 }

@@ -53,6 +53,7 @@ type Service struct {
 	outbox      *webhook.Outbox
 	registry    *registry.Client
 	archive     *eventArchive
+	repair      *archiveRepair
 	// histories maps a historyKey to the read of its events.
 	histories sync.Map
 	// encoders maps the net.Conn of each authenticated RTMP encoder to its channel.
@@ -112,6 +113,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 		}
 		s.listeners = append(s.listeners, boundListener{listener, endpoint.handler})
 	}
+	s.repair = newArchiveRepair(s.archive, replicas)
 	replicas.OnOrigin(s.adoptOrigin)
 	transport.Serve(env.Transport, methodGetShowStatus, s.serveGetShowStatus)
 	transport.Serve(env.Transport, methodListEventEntries, s.serveListEventEntries)
@@ -143,7 +145,7 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	workers.Go(func() { s.env.Directory.Watch(ctx, s.applyDirectoryUpdate) })
 	workers.Go(func() { s.outbox.Run(ctx) })
-	workers.Go(func() { s.archive.runRepair(ctx) })
+	workers.Go(func() { s.repair.run(ctx) })
 	workers.Go(func() { periodic.Run(ctx, archiveExpiryInterval, s.archive.removeExpiredFiles) })
 	workers.Go(func() { newShowMonitor(s).run(ctx) })
 	periodic.Run(ctx, tickInterval, func() {

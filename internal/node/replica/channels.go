@@ -171,9 +171,12 @@ func (s *Service) loadBaseline(ctx context.Context) bool {
 func (s *Service) setBaseline() {
 	s.lock()
 	defer s.unlock()
+	isHeld := map[string]bool{}
 	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
 		s.applyChannel(channel)
+		isHeld[channel.ID] = IsHolder(channel, s.env.Self.Name)
 	}
+	s.baselineChannels.Store(&isHeld)
 	s.hasBaseline, s.unlistedStreams = true, s.findUnlistedStreams()
 }
 
@@ -213,7 +216,7 @@ func (s *Service) countStreams() (counts streamCounts) {
 			}
 		case !status.CaughtUp || status.AwaitsDeposit:
 			counts.catchingUp++
-		case !status.Repaired || !s.store.IsScrubbed():
+		case !status.Repaired || !s.store.IsScrubbed() || !s.isChannelRepaired(stream.Channel):
 			counts.repairing++
 		default:
 			counts.healthy++

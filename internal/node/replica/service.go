@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,9 +69,13 @@ type Service struct {
 	background    *backgroundSender
 	eventsQueued  chan struct{}
 	queue         actionQueue
+	// baselineChannels is true for the channels that listed this node when hasBaseline was set.
+	baselineChannels atomic.Pointer[map[string]bool]
 
 	mutex   sync.Mutex // guards the fields below; use lock and unlock
 	machine *replication.Machine
+	// isChannelRepaired is the argument of SetRepairCheck.
+	isChannelRepaired func(channel string) bool
 	// channels has the last applied record of each channel.
 	channels map[string]*cluster.Channel
 	// members is the membership whose regional nodes the machine has.
@@ -98,7 +103,7 @@ type Service struct {
 // New opens the part log. With a nil registry, replica sets and generations never change.
 func New(env *service.Environment, registry Registry) (*Service, error) {
 	s := &Service{
-		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {},
+		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {}, isChannelRepaired: func(string) bool { return true },
 		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
@@ -141,6 +146,13 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 // OnOrigin sets the function that is called, on a new goroutine, with every new
 // Origin: on first use, failover and handover. Call it before Run.
 func (s *Service) OnOrigin(callback func(*Origin)) { s.onOrigin = callback }
+
+// SetRepairCheck makes a channel's streams count as repairing while isRepaired, which must not call s, returns false.
+func (s *Service) SetRepairCheck(isRepaired func(channel string) bool) {
+	s.lock()
+	defer s.unlock()
+	s.isChannelRepaired = isRepaired
+}
 
 // Observe adds observer. Call it before Run.
 func (s *Service) Observe(observer Observer) { s.observers = append(s.observers, observer) }

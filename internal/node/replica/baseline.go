@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+)
+
+// HasBaseline reports whether the node has read the registry since its start.
+func (s *Service) HasBaseline() bool { return s.baselineChannels.Load() != nil }
+
+// MayHaveHeld reports whether an earlier process of this node may have been a replica of the channel called id.
+func (s *Service) MayHaveHeld(id string) bool {
+	if channels := s.baselineChannels.Load(); channels != nil {
+		return (*channels)[id]
+	}
+	channel, found := s.env.Directory.FindChannel(id)
+	return !found || IsHolder(channel, s.env.Self.Name)
+}
+
+// IsHolder reports whether any generation of channel lists the node called name.
+func IsHolder(channel *cluster.Channel, name string) bool {
+	return slices.ContainsFunc(listReplicaSets(channel), func(set cluster.ReplicaSet) bool { return slices.Contains(set.ListHolders(), name) })
+}
