@@ -10,4 +10,14 @@
 
 **Tests.** `TestEventBetweenShowsIsNotSavedInTheNextGeneration`, `TestEventOffsetLeavesOutTheTimeOffAir`.
 
-**Still open after a show that timed out.** Found by a tester, a model. After a restart of the regional nodes, with two replicas paused, bids sent up to 1.5 s before a host started got 201 in the next show. `TestEventAfterATimedOutShowIsNotSavedInTheNextGeneration`, an expected failure, gets that result from a delayed call, and passes if the first host ends its show. The probable cause is that `readEventHistory` recognizes an end only by an `EndOfShow` entry, which is missing if the generation was sealed before the reconnect window expired. No fix has been tried.
+## After a show that timed out
+
+**Found by** a tester, a model. After a restart of the regional nodes, with two replicas paused, bids sent up to 1.5 s before a host started got 201 in the next show.
+
+**Cause.** `readEventHistory` recognized an end only by an `EndOfShow` entry. A sealed generation gets none when its show times out or an operator ends it. A history without entries also counted as an open show.
+
+**Fix.** The origin uses the rule by which webhooks report such an end. The earlier show must have been open when the bid arrived, and the generation must continue it: with the same session, or within `reconnect_window` and without an end in between.
+
+**Cost.** A host that resumes its session after more than `reconnect_window` no longer gets the bids from just before its return. They get 409, as from the other replicas.
+
+**Test.** `TestEventAfterATimedOutShowIsNotSavedInTheNextGeneration`.

@@ -228,9 +228,9 @@ func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRe
 		return nil, nil
 	case s.precedesGeneration(receivedAt) && history == nil, s.mayContinueShow && s.lastSaved == nil && s.cutter.IsLive() && s.findState() == StateEnded:
 		return nil, nil
-	case !s.cutter.IsLive(), s.cutter.PrecedesGeneration(receivedAt) && !history.continuesShowOf(receivedAt):
+	case !s.cutter.IsLive(), s.cutter.PrecedesGeneration(receivedAt) && !s.continuesShowOf(history, receivedAt):
 		return nil, ErrNotLive
-	case s.findState() == StateEnded, receivedAt.Before(s.liveSince) && !now.Before(s.liveSince) && (!s.mayContinueShow || !history.hasOpenShowAt(receivedAt)):
+	case s.findState() == StateEnded, receivedAt.Before(s.liveSince) && !now.Before(s.liveSince) && (!s.mayContinueShow || !s.continuesShowOf(history, receivedAt)):
 		// Until a show's first entry is saved, the other replicas can tell the caller that there is none.
 		return nil, ErrNotLive
 	case !s.eventLimiter.allow(time.Now(), len(event.ID)+len(event.Type)+len(event.Data)):

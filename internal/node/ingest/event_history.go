@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,8 +21,8 @@ type eventLog struct {
 	lostBefore time.Time
 	// earlierShowStartedAt is the start of the last show of the earlier generations, or zero if that is older than the history.
 	earlierShowStartedAt time.Time
-	hasEarlierShowEnded  bool
-	hasEarlierEntry      bool
+	// earlierEnd describes the last entry of the earlier generations, or is nil if the history has none.
+	earlierEnd *showPosition
 }
 
 type eventRecord struct {
@@ -82,14 +83,15 @@ type historyKey struct {
 	nextIndex uint64
 }
 
-// continuesShowOf reports whether the earlier generations left the show open that was live at receivedAt.
-func (l *eventLog) continuesShowOf(receivedAt time.Time) bool {
-	return !l.hasEarlierShowEnded && !receivedAt.Before(l.earlierShowStartedAt)
-}
-
-// hasOpenShowAt is continuesShowOf, but false if the earlier generations had no recent show.
-func (l *eventLog) hasOpenShowAt(receivedAt time.Time) bool {
-	return l.continuesShowOf(receivedAt) && (l.hasEarlierEntry || !l.lostBefore.IsZero())
+// continuesShowOf reports whether a show of the earlier generations in history was open at receivedAt, and is the current one.
+func (s *show) continuesShowOf(history *eventLog, receivedAt time.Time) bool {
+	last, channel := history.earlierEnd, s.origin.Channel()
+	if last == nil {
+		return !history.lostBefore.IsZero()
+	}
+	resumedAt := cmp.Or(s.generationStartedAt, s.service.env.Transport.Now())
+	return !receivedAt.Before(history.earlierShowStartedAt) && s.service.isShowOpen(channel, last, receivedAt) &&
+		s.service.isShowContinued(channel, last, s.cutter.Session(), resumedAt)
 }
 
 // loadEventHistory reads the log once for each key.
@@ -122,10 +124,13 @@ func (s *Service) findEarlierEvent(ctx context.Context, key historyKey, id strin
 	return nil, nil
 }
 
+func startsGeneration(entry *media.IndexEntry) bool {
+	return entry.Index == media.FirstIndex(media.GenerationOf(entry.Index))
+}
+
 // continuesEarlierGeneration reports whether record starts a generation after an earlier one acknowledged frames of its session.
 func continuesEarlierGeneration(record *media.IndexRecord) bool {
-	generation := media.GenerationOf(record.Entry.Index)
-	return generation > 0 && record.Entry.Index == media.FirstIndex(generation) && slices.ContainsFunc(record.Entry.Tracks, func(track media.TrackEntry) bool {
+	return record.Entry.Index > 0 && startsGeneration(&record.Entry) && slices.ContainsFunc(record.Entry.Tracks, func(track media.TrackEntry) bool {
 		return timeline.FindPartFrames(record, track.Track).First > 0
 	})
 }
@@ -143,10 +148,11 @@ func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 		}
 		isFirst = false
 		if entry := &record.Entry; media.GenerationOf(entry.Index) < media.GenerationOf(key.nextIndex) {
-			if history.hasEarlierShowEnded {
+			previous, current := history.earlierEnd, newShowPosition(record)
+			if previous != nil && (previous.endsShow || startsGeneration(entry) && !s.isShowContinued(key.channel, previous, current.session, getCutTime(entry))) {
 				history.earlierShowStartedAt = entry.CaptureTime
 			}
-			history.hasEarlierEntry, history.hasEarlierShowEnded = true, entry.EndOfShow
+			history.earlierEnd = current
 		}
 		// The data would otherwise keep the record's audio in memory.
 		for position, event := range record.Entry.Events {

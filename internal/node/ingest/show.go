@@ -34,6 +34,8 @@ type show struct {
 	startedAt  time.Time
 	// liveSince is the cluster time at which the first entry of the current show was saved, as far as this origin knows.
 	liveSince time.Time
+	// generationStartedAt is when the first entry of the generation was cut, or zero if this origin does not have it.
+	generationStartedAt time.Time
 	// mayContinueShow is true during the first show of a later generation, if this origin has started it.
 	mayContinueShow bool
 	// isTakeover is true if the show was running before this origin.
@@ -58,7 +60,7 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 		if entry := &record.Entry; s.lastSaved != nil && s.lastSaved.EndOfShow {
 			s.liveSince = getCutTime(entry)
 		}
-		s.lastSaved = &record.Entry
+		s.setLastSaved(&record.Entry)
 		service.archive.startSave(origin.Channel(), s.events.recordEntry(s.lastSaved))
 	}
 	s.isTakeover = s.lastSaved != nil && !s.lastSaved.EndOfShow
@@ -75,6 +77,12 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	}
 	service.metrics.shows.WithLabelValues(string(s.state)).Inc()
 	return s, nil
+}
+
+func (s *show) setLastSaved(entry *media.IndexEntry) {
+	if s.lastSaved = entry; startsGeneration(entry) {
+		s.generationStartedAt = getCutTime(entry)
+	}
 }
 
 func getCutTime(entry *media.IndexEntry) time.Time {
@@ -181,7 +189,7 @@ func (s *show) handleEntrySaved(entry *media.IndexEntry) {
 	}
 	s.mayContinueShow = s.mayContinueShow && !entry.EndOfShow
 	previous := s.state
-	s.lastSaved = entry
+	s.setLastSaved(entry)
 	s.service.archive.startSave(s.origin.Channel(), s.events.recordEntry(entry))
 	s.service.metrics.observeEntry(entry)
 	if !s.observeEntry(entry) {

@@ -8,6 +8,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/webhook"
+	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 const (
@@ -137,6 +138,29 @@ func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) 
 		return StateReconnecting
 	}
 	return StateEnded
+}
+
+// showPosition is what the last entry of a generation tells about its show.
+type showPosition struct {
+	session    uint64
+	capturedAt time.Time
+	endsShow   bool
+}
+
+func newShowPosition(record *media.IndexRecord) *showPosition {
+	return &showPosition{session: timeline.FindSession(record), capturedAt: record.Entry.CaptureTime, endsShow: record.Entry.EndOfShow}
+}
+
+// isShowOpen reports whether the show that has no entry after last had not ended by the time at.
+func (s *Service) isShowOpen(channel string, last *showPosition, at time.Time) bool {
+	endedAt := s.env.Directory.GetChannelRecord(channel).EndedAt
+	wasEnded := last.endsShow || endedAt.After(last.capturedAt) && endedAt.Before(at)
+	return !wasEnded && at.Sub(last.capturedAt) < s.env.Config.ReconnectWindow
+}
+
+// isShowContinued reports whether a generation that session starts at resumedAt continues the show of last.
+func (s *Service) isShowContinued(channel string, last *showPosition, session uint64, resumedAt time.Time) bool {
+	return session == last.session && !last.endsShow || s.isShowOpen(channel, last, resumedAt)
 }
 
 // isOfDeletedChannel reports whether the channel of notification is deleted, or has been created again as record.

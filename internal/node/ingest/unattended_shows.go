@@ -259,12 +259,8 @@ func (m *showMonitor) reportSupersededShow(ctx context.Context, record *cluster.
 		return errors.Is(err, replica.ErrAbsent)
 	}
 	first, err := media.DecodeIndexRecord(payload)
-	if err != nil || timeline.FindSession(first) == timeline.FindSession(last) {
-		return true
-	}
-	interruptedAt, resumedAt := last.Entry.CaptureTime, getCutTime(&first.Entry)
-	if record.EndedAt.After(interruptedAt) && record.EndedAt.Before(resumedAt) || resumedAt.Sub(interruptedAt) >= m.env.Config.ReconnectWindow {
-		m.outbox.Hold(m.newInterruption(record.ID, media.GenerationOf(last.Entry.Index), StateEnded, interruptedAt))
+	if err == nil && !m.isShowContinued(record.ID, newShowPosition(last), timeline.FindSession(first), getCutTime(&first.Entry)) {
+		m.outbox.Hold(m.newInterruption(record.ID, media.GenerationOf(last.Entry.Index), StateEnded, last.Entry.CaptureTime))
 	}
 	return true
 }
