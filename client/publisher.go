@@ -90,7 +90,8 @@ type HostFrame struct {
 	// Keyframe is true for an IDR access unit or a recovery point.
 	Keyframe bool
 	// CaptureTime is when the media at DecodeTime was captured. The default is
-	// now, minus the time by which the track is written later than the earliest one.
+	// now, minus the time by which the track is written later than the earliest one,
+	// or that the frame has evidently waited in a queue of its writer.
 	CaptureTime time.Time
 	// Data is retained until it is acknowledged, and must not be modified.
 	Data []byte
@@ -127,10 +128,11 @@ type Publisher struct {
 	// discards are the outcomes that WriteFrame has caused and that are not yet reported.
 	discards []Acknowledgement
 	batcher  batcher
-	lags     lagEstimator
-	// flushTimer runs flushFrames.
-	flushTimer *time.Timer
-	clock      clockEstimator
+	timing   timingEstimator
+	// flushTimer runs flushFrames, repeatedly while hasHeldFrames is true.
+	hasHeldFrames bool
+	flushTimer    *time.Timer
+	clock         clockEstimator
 	// session is zero until the first clock sample.
 	session        uint64
 	finish         *publish.Finish
@@ -252,11 +254,8 @@ func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, 
 	case p.backlog.tracks[frame.Track].config == nil || len(p.backlog.tracks[frame.Track].config.Data) == 0:
 		return nil, fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
 	}
-	if lag := p.lags.measureLag(frame); frame.CaptureTime.IsZero() {
-		frame.capturedAt -= lag
-	}
-	p.backlog.add(frame)
-	if p.batcher.addFrame(frame) {
+	p.hasHeldFrames = p.timing.addFrame(&p.backlog, frame) || p.hasHeldFrames
+	if p.batcher.addFrame(frame) || p.hasHeldFrames && p.batcher.scheduleFlush() {
 		p.flushTimer.Reset(flushDelay)
 	}
 	return p.backlog.enforceLimits(frame.writtenAt), nil
@@ -265,6 +264,11 @@ func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, 
 func (p *Publisher) flushFrames() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.hasHeldFrames && p.ctx.Err() == nil {
+		if p.hasHeldFrames = p.timing.releaseExpired(&p.backlog, time.Since(p.startTime)); p.hasHeldFrames {
+			p.flushTimer.Reset(catchUpTimeout / 4)
+		}
+	}
 	if hasVideo := p.batcher.takeBatch(); p.active != nil {
 		if p.active.wake(publish.LaneControl); hasVideo {
 			p.active.wake(publish.LaneVideo)
@@ -303,6 +307,7 @@ func (p *Publisher) Finish(ctx context.Context, endShow bool) error {
 }
 
 func (p *Publisher) startDrain() {
+	p.timing.releaseAll(&p.backlog)
 	p.signalIfDrained()
 	if p.active != nil {
 		p.active.wake(publish.LaneControl)

@@ -32,6 +32,8 @@ type trackQueue struct {
 	frames                     []queuedFrame
 	lastKeyframe               uint64
 	savedCount, discardedCount uint64
+	// heldCount is the number of last frames whose times are not final. Their headers are not sent yet.
+	heldCount int
 	// savedUntil is the writtenAt of the newest saved frame.
 	savedUntil time.Duration
 	// savedOffset is that frame's capturedAt minus its decode time, and savedGeneration that of its part.

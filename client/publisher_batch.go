@@ -33,6 +33,11 @@ func (b *batcher) addFrame(frame queuedFrame) bool {
 		b.videoWrittenAt > 0 && frame.writtenAt-b.videoWrittenAt < maxAudioDeferral {
 		return false
 	}
+	return b.scheduleFlush()
+}
+
+// scheduleFlush reports whether no flush was scheduled yet.
+func (b *batcher) scheduleFlush() bool {
 	wasScheduled := b.isScheduled
 	b.isScheduled = true
 	return !wasScheduled

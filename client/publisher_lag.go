@@ -29,6 +29,14 @@ type lagEstimator struct {
 	}
 	// Lags stay constant from steppedAt to settledAt, because a step reaches the tracks one after another.
 	steppedAt, settledAt time.Duration
+	// hasShift is true after shiftTrack, which can cause a lag of any length later.
+	hasShift bool
+}
+
+// shiftTrack records that shift is added to the decode times of track, which leaves it with lag.
+func (e *lagEstimator) shiftTrack(track Track, shift, lag time.Duration) {
+	e.tracks[track].offset -= shift
+	e.tracks[track].lag, e.hasShift = lag, true
 }
 
 // measureLag takes each frame in the order of writing, and returns its lag.
@@ -73,7 +81,8 @@ func (e *lagEstimator) measureTrackLag(frame queuedFrame) (lag time.Duration, is
 	var lags []time.Duration
 	for index, other := range e.tracks {
 		isCurrent := other.hasFrames && other.writtenAt >= e.steppedAt
-		if lag := offset - other.offset; Track(index) != frame.Track && isCurrent && lag <= maxTrackLag {
+		isUnlimited := e.hasShift && frame.writtenAt-other.writtenAt < maxTrackLag
+		if lag := offset - other.offset; Track(index) != frame.Track && isCurrent && (lag <= maxTrackLag || isUnlimited) {
 			lags = append(lags, max(lag, 0))
 		}
 	}

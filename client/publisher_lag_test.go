@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/knownbug"
 )
 
 func TestDefaultCaptureTimeOfFramesBufferedAcrossAMute(t *testing.T) {
@@ -70,12 +68,10 @@ func TestDefaultCaptureTimeAfterABackwardJumpDuringAMute(t *testing.T) {
 }
 
 func TestDefaultCaptureTimeOfQueuesThatAreWrittenOneAfterTheOther(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-11", func(t *testing.T) {
-		checkDefaultCaptureTimes(t, func(_ Track, number int) (int, int) {
-			if number >= 40 {
-				return max(number, 90), number
-			}
-			return number, number
-		})
+	checkDefaultCaptureTimes(t, func(_ Track, number int) (int, int) {
+		if number >= 40 {
+			return max(number, 90), number
+		}
+		return number, number
 	})
 }

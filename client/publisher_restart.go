@@ -34,6 +34,8 @@ func (p *Publisher) Flush(ctx context.Context) error {
 func (p *Publisher) RemoveTracks() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.timing.releaseAll(&p.backlog)
+	p.timing = timingEstimator{}
 	for track := range p.backlog.tracks {
 		if queue := &p.backlog.tracks[track]; queue.config != nil {
 			queue.config = &TrackConfig{Track: Track(track)}

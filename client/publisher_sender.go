@@ -40,6 +40,8 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 			config := queue.config
 			if frame != nil {
 				config = frame.config
+			}
+			if number+uint64(queue.heldCount) < queue.end() {
 				candidate := &oldest
 				if s.canDefer(frame, frames) {
 					candidate = &deferred

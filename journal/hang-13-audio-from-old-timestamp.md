@@ -14,4 +14,6 @@ That rule compared single packets with a tolerance of 100 ms. It took a track th
 
 **Tests.** `TestTracksStayAlignedWhenOneTracksTimestampsAreWrong`, `TestTrackThatFallsBehindOrCatchesUpSlowlyKeepsItsTimestamps`, `TestLookaheadThatHoldsVideoBackKeepsItsTimestamps`, `TestStalledTrackThatCatchesUpByThreePercentKeepsItsTimestamps`, `TestUnevenTrackWhoseTimestampsPauseIsRealigned`.
 
-**Open, with no possible fix.** A track that is delayed by a constant time sends the same bytes at the same instants as one whose timestamps paused for that time. Any rule is therefore wrong for one of them. The gateway assumes a lag up to 3 s, and a pause beyond. `TestStalledTrackThatCatchesUpLaterKeepsItsTimestamps` is the expected failure.
+**After a wrong decision.** The fixer, a model, found that the tracks stayed 3.5 or 4 s apart for the rest of the show if a realigned track had only been delayed, and caught up gradually. The other track was then over 3 s behind, and never live. A track that falls that far behind a realigned one, without a delay of its own, now gets the same shift. `TestTracksAreAlignedAgainAfterAConstantDelayEnds` fails in 16 of its 20 cases without this.
+
+**Open, with no possible fix.** A track that is delayed by a constant time sends the same bytes at the same instants as one whose timestamps paused for that time. Any rule is therefore wrong for one of them. The gateway assumes a lag up to 3 s, and a pause beyond. Waiting longer does not help: for any timeout there is a longer delay, and paused audio is silent until the timeout. The tracks are misaligned for as long as the delay lasts. `TestStalledTrackThatCatchesUpLaterKeepsItsTimestamps` is the expected failure.

@@ -18,8 +18,23 @@ The media tester, a model, found frames up to 6 s off when an encoder holds them
 
 **Limit.** A host with one track has nothing to compare with, and must set `CaptureTime`.
 
-**Cost.** A track that resumes from its old timestamp after over 4 s counts as buffered, and is not live again. It used to play with many gaps. Such a host breaks the rule of one media clock, and its frames cannot be told from delayed ones. A verifying tester, a model, found this, and also that a backward jump during a mute left a stale record, which the jump now clears.
+A verifying tester, a model, found that a backward jump during a mute left a stale record, which the jump now clears.
 
-**Open.** The same tester blocked both writers for 5 s, and wrote their queues one after the other. 102 to 139 pictures were up to 4.6 s off. Each frame of a burst has another offset, and the publisher keeps only the latest. No fix was attempted. Setting `CaptureTime` avoids it.
+**Tests.** `TestDefaultCaptureTimeOfFramesBufferedAcrossAMute`, `TestDefaultCaptureTimeAfterABackwardJumpDuringAMute`.
 
-**Tests.** `TestDefaultCaptureTimeOfFramesBufferedAcrossAMute`, `TestDefaultCaptureTimeAfterABackwardJumpDuringAMute`. Expected to fail: `TestDefaultCaptureTimeOfQueuesThatAreWrittenOneAfterTheOther`.
+## Queues, and a track that resumes from its old timestamp
+
+The same tester found two more cases. Both came from dating each frame at once, before anything showed why it was late.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Two writers blocked for 5 s and wrote their queues one after the other. 102 to 139 pictures were up to 4.6 s off | Each queued frame had another capture offset, so each queue made a discontinuity | A late frame waits while its track catches up. The queue then gets the offset of its last frame |
+| A track that resumed from its old timestamp after 5 s was never live again. The previous fix caused this | It counted as buffered for ever | The publisher realigns it with the RTMP listener's detector, now in `internal/media/tracklag` |
+
+On real processes, all 8 hosts with these faults of 5 s have every frame saved and within 10 ms of the other track. The resumed audio plays for 15 or 16 of its 17 s, against 6 s before.
+
+**Cost.** After a pause of over 1 s, the first frames are sent about 100 ms later. The first 2 s of a realigned track are only recorded.
+
+**Limit.** A track whose timestamps pause for under 3 s writes the same frames at the same instants as one that starts to lag, and a lag must stay aligned. Such a host breaks the rule of one media clock.
+
+**Tests.** `TestDefaultCaptureTimeOfQueuesThatAreWrittenOneAfterTheOther`, `TestQueuedFramesKeepTheirCaptureTimes`, `TestTrackThatResumesFromItsOldTimestampIsLiveAndAligned`, `TestHostWhoseTimestampsAllPauseIsLiveAtOnce`, `TestTracksAreAlignedAgainAfterAConstantDelayEnds`.

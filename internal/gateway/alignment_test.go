@@ -24,6 +24,11 @@ type sourceFrame struct {
 // measureMisalignment passes the show through a stream, and returns the range of
 // the differences between decode and capture times. change edits each frame.
 func measureMisalignment(t *testing.T, audioConfig []byte, change func(*sourceFrame)) time.Duration {
+	return measureMisalignmentFrom(t, audioConfig, 0, change)
+}
+
+// measureMisalignmentFrom is measureMisalignment for the frames that are captured from start on.
+func measureMisalignmentFrom(t *testing.T, audioConfig []byte, start time.Duration, change func(*sourceFrame)) time.Duration {
 	var frames []sourceFrame
 	for isVideo, interval := range map[bool]time.Duration{false: audioFrameDuration, true: time.Second / 30} {
 		for capturedAt := time.Duration(0); capturedAt < 20*time.Second; capturedAt += interval {
@@ -53,7 +58,10 @@ func measureMisalignment(t *testing.T, audioConfig []byte, change func(*sourceFr
 	var shifts []time.Duration
 	for _, frame := range writer.frames {
 		isVideo := frame.Track != media.TrackAudio
-		shifts, captureTimes[isVideo] = append(shifts, frame.DecodeTime-captureTimes[isVideo][0]), captureTimes[isVideo][1:]
+		if capturedAt := captureTimes[isVideo][0]; capturedAt >= start {
+			shifts = append(shifts, frame.DecodeTime-capturedAt)
+		}
+		captureTimes[isVideo] = captureTimes[isVideo][1:]
 	}
 	return slices.Max(shifts) - slices.Min(shifts)
 }

@@ -33,6 +33,10 @@ const (
 type encoderClock struct {
 	// zeroAt is when media time 0 would have arrived with no queueing.
 	zeroAt time.Time
+	// startedAt is when the first frame arrived.
+	startedAt time.Time
+	// maxShift is the largest trackClock.shift.
+	maxShift time.Duration
 	// tracks are those that have had a frame. lead is their largest media time.
 	tracks []*trackClock
 	lead   time.Duration
@@ -67,6 +71,8 @@ type trackClock struct {
 	arrivedAt time.Time
 	// lag is how much delay exceeded that of the leader while the leader was sending.
 	lag time.Duration
+	// shift is the sum of the shifts of shiftTrack.
+	shift time.Duration
 	// othersLatest is the other tracks' largest media time at arrivedAt.
 	othersLatest time.Duration
 	// mayBeReordered is true if the timestamps may be presentation times, which step forward before B-frames.
@@ -77,7 +83,7 @@ type trackClock struct {
 // mayPrecede is true if the frame may be presented before earlier ones.
 func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt time.Time, mayPrecede bool) (mediaTime time.Duration, hasJumped bool) {
 	if c.zeroAt.IsZero() {
-		c.zeroAt, c.delays.windowStart = arrivedAt, arrivedAt
+		c.zeroAt, c.startedAt, c.delays.windowStart = arrivedAt, arrivedAt, arrivedAt
 	}
 	realTime := arrivedAt.Sub(c.zeroAt)
 	if track.sequence == nil {
@@ -185,12 +191,19 @@ func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, arriv
 	return selected
 }
 
-// restartTrack gives track a sequence from firstTimestamp on, in which reference has the track's usual lag.
-func (c *encoderClock) restartTrack(track *trackClock, firstTimestamp uint32, reference latePacket) {
+// measurePause returns the shift of track with which reference has the track's usual lag.
+func (c *encoderClock) measurePause(track *trackClock, reference latePacket) time.Duration {
 	lag := min(track.delay-c.findLeader().delay, timeline.MaxTrackLag-maxArrivalJitter)
 	// The frame is at most one interval after the lead.
 	mediaTime := min(c.findPresentTime(track, reference.arrivedAt), reference.lead-lag+c.findLeader().interval)
-	track.sequence, track.previous = &timestampSequence{reference.Timestamp, max(mediaTime, reference.lead-lag)}, track.sequence
+	return max(mediaTime, reference.lead-lag) - track.sequence.convert(reference.Timestamp)
+}
+
+// shiftTrack adds shift to the media times of track from firstTimestamp on.
+func (c *encoderClock) shiftTrack(track *trackClock, firstTimestamp uint32, shift time.Duration) {
+	track.sequence, track.previous = &timestampSequence{firstTimestamp, track.sequence.convert(firstTimestamp) + shift}, track.sequence
+	track.shift += shift
+	c.maxShift = max(c.maxShift, track.shift)
 	track.latest, track.regularCount = max(track.latest, track.sequence.convert(firstTimestamp)-time.Millisecond), 0
 }
 

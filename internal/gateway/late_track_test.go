@@ -64,3 +64,19 @@ func TestStalledTrackThatCatchesUpLaterKeepsItsTimestamps(t *testing.T) {
 		assert.LessOrEqual(t, misalignment, time.Second/30)
 	})
 }
+
+func TestTracksAreAlignedAgainAfterAConstantDelayEnds(t *testing.T) {
+	const stallStart, delayEnd = 2 * time.Second, 6 * time.Second
+	for _, delay := range []time.Duration{3500 * time.Millisecond, 4 * time.Second} {
+		for _, catchUpFraction := range []float64{1, 0.9, 0.7, 0.5, 0.35} {
+			for _, isVideo := range []bool{false, true} {
+				misalignment := measureMisalignmentFrom(t, []byte{0x11, 0x90}, 18*time.Second, func(frame *sourceFrame) {
+					if frame.isVideo == isVideo && frame.capturedAt >= stallStart {
+						frame.arrivalTime += max(delay-time.Duration(catchUpFraction*float64(max(frame.capturedAt-delayEnd, 0))), 0)
+					}
+				})
+				assert.LessOrEqual(t, misalignment, time.Second/30, "delay %s, catch-up fraction %v, isVideo=%t", delay, catchUpFraction, isVideo)
+			}
+		}
+	}
+}

@@ -1,10 +1,14 @@
 package timeline
 
-import "time"
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media/tracklag"
+)
 
 const (
 	// MaxTrackLag is the longest constant lag of one track behind another that is absorbed as delay.
-	MaxTrackLag = 3 * time.Second
+	MaxTrackLag = tracklag.MaxLag
 	// maxTrackJitter is the longest that a cut waits for a track beyond its constant lag, in media time.
 	maxTrackJitter = 700 * time.Millisecond
 	// trackLagMargin is how long a cut waits for a track beyond its usual lag.

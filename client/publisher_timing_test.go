@@ -1,0 +1,143 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	scheduleInterval   = 40 * time.Millisecond
+	scheduleLength     = 40 * time.Second
+	scheduleFrameCount = int(scheduleLength / scheduleInterval)
+	stallStart         = 4 * time.Second
+)
+
+var scheduledTracks = []Track{TrackAudio, VideoTrack(0)}
+
+// sentHeader is a frame as the origin receives it at sentAt.
+type sentHeader struct {
+	publish.Frame
+	sentAt time.Duration
+}
+
+// runWriteSchedule writes two tracks without CaptureTime, and returns what the control lane sends.
+// getDelay returns how long after its decode time a frame is written. Frames after scheduleLength are omitted.
+func runWriteSchedule(t *testing.T, getDelay func(track Track, decodeTime time.Duration) time.Duration) map[Track][]sentHeader {
+	sent := map[Track][]sentHeader{}
+	synctest.Test(t, func(t *testing.T) {
+		publisher, sender, nextTimes := newOfflinePublisher(t, PublisherOptions{}), controlSender{}, map[Track]time.Duration{}
+		collectHeaders := func() {
+			publisher.mutex.Lock()
+			defer publisher.mutex.Unlock()
+			reader := publish.NewReader(bytes.NewReader(sender.appendMessages(nil, &publisher.backlog, 0, nil)))
+			for message, err := reader.Read(); err == nil; message, err = reader.Read() {
+				if frame, isFrame := message.(publish.Frame); isFrame {
+					sent[frame.Track] = append(sent[frame.Track], sentHeader{frame, time.Since(publisher.startTime)})
+				}
+			}
+		}
+		for now := time.Duration(0); now < scheduleLength; now += scheduleInterval {
+			for _, track := range scheduledTracks {
+				for ; nextTimes[track]+getDelay(track, nextTimes[track]) <= now; nextTimes[track] += scheduleInterval {
+					require.NoError(t, publisher.WriteFrame(HostFrame{Track: track, DecodeTime: nextTimes[track], Data: []byte{1}}))
+				}
+				collectHeaders()
+			}
+			time.Sleep(scheduleInterval)
+			synctest.Wait()
+		}
+		time.Sleep(2 * maxTrackLag)
+		collectHeaders()
+		for _, track := range scheduledTracks {
+			require.Len(t, sent[track], int(nextTimes[track]/scheduleInterval), "sent frames of track %s", track)
+		}
+	})
+	return sent
+}
+
+func TestTrackThatResumesFromItsOldTimestampIsLiveAndAligned(t *testing.T) {
+	for _, pausedTrack := range scheduledTracks {
+		for _, pause := range []time.Duration{3800 * time.Millisecond, 5 * time.Second, 20 * time.Second} {
+			for _, videoLag := range []time.Duration{0, 600 * time.Millisecond} {
+				t.Run(fmt.Sprint(pausedTrack, " ", pause, " ", videoLag), func(t *testing.T) {
+					getPause := func(track Track, decodeTime time.Duration) time.Duration {
+						if track == pausedTrack && decodeTime >= stallStart {
+							return pause
+						}
+						return 0
+					}
+					for track, headers := range runWriteSchedule(t, func(track Track, decodeTime time.Duration) time.Duration {
+						if track.IsVideo() {
+							return getPause(track, decodeTime) + videoLag
+						}
+						return getPause(track, decodeTime)
+					}) {
+						for number, header := range headers {
+							timestamp := time.Duration(number) * scheduleInterval
+							require.Equal(t, timestamp+getPause(track, timestamp), header.DecodeTime, "frame %d of track %s", number, track)
+							require.Zero(t, header.CaptureOffset, "frame %d of track %s", number, track)
+							if track != pausedTrack || timestamp > stallStart+3*time.Second {
+								require.LessOrEqual(t, header.sentAt-header.DecodeTime, videoLag, "delay of frame %d of track %s", number, track)
+							}
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestQueuedFramesKeepTheirCaptureTimes(t *testing.T) {
+	for _, stallEnds := range [][2]time.Duration{{9 * time.Second, 9 * time.Second}, {9 * time.Second, 10 * time.Second}, {0, 9 * time.Second}, {9 * time.Second, 0}} {
+		for track, headers := range runWriteSchedule(t, func(track Track, decodeTime time.Duration) time.Duration {
+			if decodeTime < stallStart {
+				return 0
+			} else if track.IsVideo() {
+				return max(stallEnds[1]-decodeTime, 0)
+			}
+			return max(stallEnds[0]-decodeTime, 0)
+		}) {
+			require.Len(t, headers, scheduleFrameCount)
+			for number, header := range headers {
+				require.Equal(t, time.Duration(number)*scheduleInterval, header.DecodeTime)
+				require.Zero(t, header.CaptureOffset.Truncate(minCatchUpStep), "frame %d of track %s with stalls until %v", number, track, stallEnds)
+			}
+		}
+	}
+}
+
+func TestHostWhoseTimestampsAllPauseIsLiveAtOnce(t *testing.T) {
+	const pause = 5 * time.Second
+	getDelay := func(_ Track, decodeTime time.Duration) time.Duration { return min(decodeTime/stallStart, 1) * pause }
+	for track, headers := range runWriteSchedule(t, getDelay) {
+		for _, header := range headers {
+			require.Equal(t, getDelay(track, header.DecodeTime), header.CaptureOffset)
+			require.Less(t, header.sentAt-header.DecodeTime-header.CaptureOffset, 2*catchUpTimeout)
+		}
+	}
+}
+
+func TestTracksAreAlignedAgainAfterAConstantDelayEnds(t *testing.T) {
+	const delay, delayEnd = 5 * time.Second, 12 * time.Second
+	for _, delayedTrack := range scheduledTracks {
+		for _, catchUpFraction := range []float64{1, 0.3} {
+			for track, headers := range runWriteSchedule(t, func(track Track, decodeTime time.Duration) time.Duration {
+				if track != delayedTrack || decodeTime < stallStart {
+					return 0
+				}
+				return max(delay-time.Duration(catchUpFraction*float64(max(decodeTime-delayEnd, 0))), 0)
+			}) {
+				last := headers[scheduleFrameCount-1]
+				require.Equal(t, scheduleLength-scheduleInterval+delay, last.DecodeTime, "track %s after track %s caught up by %v", track, delayedTrack, catchUpFraction)
+				require.Equal(t, last.sentAt, last.DecodeTime+last.CaptureOffset)
+			}
+		}
+	}
+}
