@@ -27,8 +27,12 @@ The core tester, a model, found two more cases. A rejoin needed the response to 
 
 **Tests.** `exclusion_test.go` with six planted bugs, `TestSealedStreamWithoutASpareIsRepairedAfterASiteLossAndRestarts`, `TestLostPredecessorOfASealedStreamBlocksNoDrain`, and `TestReplicasRestartInTurnWhileTheThirdIsLost` on a cluster.
 
+## Without a spare
+
+With three regions, the operator had no way to end the wait, because c kept its seat. A removed node now answers a catch-up as an empty disk would, and repair skips it. The stream is sealed, since b's disk may be old too. `TestRemovalOfALostReplicaWithoutASpareEndsTheCatchUp`.
+
 ## Still open
 
 There is no deposit if b restarts within about 22 s of c's loss, if a and b restart together, or if b restarts again before it has caught up. The two histories then cannot be told apart. A shorter delay would only narrow this, and would give each brief partition the cost above.
 
-The show continues in a new generation, and single parts stay readable. An unknown event ID gets 503 for up to five minutes. A recording that needs the old generation gets 503 until c runs again on any disk, or is replaced and removed with `DELETE /v1/nodes/NAME`. `TestScanSucceedsAfterASiteLossAndARestart` is an expected failure.
+The show continues in a new generation, and single parts stay readable. An unknown event ID gets 503 for up to five minutes. A recording that needs the old generation gets 503 until c runs again on any disk, or is removed with `DELETE /v1/nodes/NAME`. `TestScanSucceedsAfterASiteLossAndARestart` is an expected failure.

@@ -119,7 +119,7 @@ func (s *stream) selectHistories() []*Message {
 	for _, other := range s.peers {
 		answer := state.answers[other]
 		if !s.isCurrentAnswer(other) {
-			answer = cmp.Or(s.findDepositAnswer(other), s.findRepairedAnswer(other))
+			answer = cmp.Or(s.findDepositAnswer(other), s.findRepairedAnswer(other), s.findRemovedAnswer(other))
 		}
 		if answer == nil {
 			return nil
@@ -134,6 +134,15 @@ func (s *stream) selectHistories() []*Message {
 func (s *stream) findRepairedAnswer(other *peer) *Message {
 	if third := s.findThirdPeer(other); third != nil && other.Silent && s.isCurrentAnswer(third) && s.catchUp.answers[third].hasFlag(flagRepaired) {
 		return s.catchUp.answers[third]
+	}
+	return nil
+}
+
+// findRemovedAnswer returns the answer of an empty disk if an operator has declared that of other lost, or nil.
+// That answer seals the stream, so a rejoin comes first.
+func (s *stream) findRemovedAnswer(other *peer) *Message {
+	if other.Removed && !s.mustRecordRejoin() {
+		return &Message{flags: flagRecovering}
 	}
 	return nil
 }
@@ -186,7 +195,10 @@ func (s *stream) finishCatchUp(histories []*Message) {
 	}
 	s.log.requireSavedCopies(s.ambiguous)
 	proposals := s.catchUp.proposals
-	s.catchUp, s.isDiskEmpty, s.isDiskOutdated = nil, s.isDiskEmpty && s.ambiguous, s.isDiskOutdated && s.ambiguous
+	if s.catchUp = nil; !s.ambiguous {
+		s.isDiskEmpty = false
+		s.setDiskCurrent()
+	}
 	for _, request := range proposals {
 		s.receive(request.from, &request.message)
 	}

@@ -119,12 +119,16 @@ const (
 	// WriteMark updates Epoch and Saved of the slot's last WritePart.
 	WriteMark WriteKind = 2
 	// WritePromise stores the stream's promise as Epoch, and the version of its
-	// Config as Term. Its slot is the stream's first entry, and its PreviousTerm may be emptyDiskMarker.
+	// Config as Term. Its slot is the stream's first entry, and its PreviousTerm has the disk markers as bits.
 	WritePromise WriteKind = 3
 )
 
-// emptyDiskMarker says that a replica of a sealed stream started on an empty disk, and cannot know what it held before.
-const emptyDiskMarker = 1
+const (
+	// emptyDiskMarker says that a replica of a sealed stream started on an empty disk, and cannot know what it held before.
+	emptyDiskMarker = 1 << iota
+	// outdatedDiskMarker says that the disk's parts may be older than the version in the promise.
+	outdatedDiskMarker
+)
 
 // Write is one item for the store. Entries and promises must be flushed in order, as must
 // the writes for any other slot, and a crash may lose only a suffix of each sequence.

@@ -140,7 +140,7 @@ func (s *stream) tickRepair() {
 	source := state.sources[0]
 	state.sources = state.sources[1:]
 	switch isPredecessor := !slices.Contains(s.peers, source); {
-	case isPredecessor && source.Removed:
+	case isPredecessor && source.Removed, s.isVoter() && source.Removed:
 		s.setSynced(source)
 	// What a peer holds during a catch-up says nothing about the slots that will be missing after it.
 	case !source.Silent && (s.isVoter() || isPredecessor):

@@ -47,7 +47,17 @@ func (s *stream) noteSearched(round *repairRound) {
 	if (round.isSourceRepaired || slices.Contains(s.listUnsearched(), round.source)) && !slices.Contains(state.searched, round.source) {
 		state.searched = append(state.searched, round.source)
 	}
-	s.isDiskOutdated = s.isSearching() && slices.ContainsFunc(s.peers, func(other *peer) bool { return !slices.Contains(state.searched, other) })
+	if !s.isSearching() || !slices.ContainsFunc(s.peers, func(other *peer) bool { return !slices.Contains(state.searched, other) }) {
+		s.setDiskCurrent()
+	}
+}
+
+// setDiskCurrent ends the search, also for later processes.
+func (s *stream) setDiskCurrent() {
+	if s.isDiskOutdated {
+		s.isDiskOutdated = false
+		s.writePromise()
+	}
 }
 
 // RenewPromises writes the version of each changed replica set again. Call it several times

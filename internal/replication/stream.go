@@ -200,6 +200,9 @@ func (s *stream) writePromise() {
 	if s.ambiguous && s.isDiskEmpty {
 		record.PreviousTerm = emptyDiskMarker
 	}
+	if s.isDiskOutdated {
+		record.PreviousTerm |= outdatedDiskMarker
+	}
 	s.machine.effects.Write(Write{Kind: WritePromise, Stream: s.id, Record: record})
 }
 
@@ -324,7 +327,8 @@ func (s *stream) restore(write Write) {
 	switch {
 	case write.Kind == WritePromise:
 		s.promisedVersion = max(s.promisedVersion, write.Term)
-		s.isDiskEmpty = s.isDiskEmpty || write.PreviousTerm == emptyDiskMarker
+		s.isDiskEmpty = s.isDiskEmpty || write.PreviousTerm&emptyDiskMarker != 0
+		s.isDiskOutdated = write.PreviousTerm&outdatedDiskMarker != 0
 	case write.Kind == WriteMark && (pending == nil || !pending.hasSameContent(&write.Record)):
 		// The payload was lost.
 	case write.Saved:

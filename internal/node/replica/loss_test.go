@@ -3,6 +3,7 @@ package replica
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,6 +76,30 @@ func TestPartOfTwoLostDisksReadsAsAbsentAndTakesNoOtherContent(t *testing.T) {
 			f.publish(successor, 3)
 			_, err := f.reader.ReadPart(t.Context(), video.PartKey)
 			require.ErrorIs(t, err, ErrLost)
+		})
+	}
+}
+
+func TestRemovalOfALostReplicaWithoutASpareEndsTheCatchUp(t *testing.T) {
+	for name, restarted := range map[string][]string{"one restart": {"b"}, "two restarts": {"a", "b"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil, "a", "b", "c")
+			f.publish(f.acquire("a"), 5)
+			f.cluster.Stop("c")
+			f.restart(restarted...)
+			membership := cluster.Membership{Nodes: slices.DeleteFunc(slices.Clone(f.cluster.Membership.Nodes), func(node cluster.Node) bool { return node.Name == "c" })}
+			for _, name := range []string{"a", "b"} {
+				f.cluster.Node(name).Directory.Apply(cluster.Update{Membership: &membership, MembershipRevision: 1 << 40})
+				f.lengthenSilence(name, "c")
+			}
+			for _, name := range []string{"a", "b"} {
+				f.waitUntilRepaired(name)
+			}
+			f.publish(f.acquire("a"), 5)
+			f.waitUntil(func() bool { return f.getScanError() == nil })
+			require.Len(t, f.scanIndexes(time.Time{}, time.Time{}), 10)
+			f.requireSavedPartsReadBack()
 		})
 	}
 }

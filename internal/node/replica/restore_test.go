@@ -64,3 +64,17 @@ func TestBackupRestoresAfterEveryReplicaHasMoved(t *testing.T) {
 	require.Len(t, f.scanIndexes(time.Time{}, time.Time{}), 20)
 	f.requireSavedPartsReadBack()
 }
+
+func TestSearchAfterARestoreSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	f, names := restoreMovedChannel(t)
+	for range 2 {
+		f.restart(names[3:]...)
+		for _, name := range names[3:] {
+			stream, _ := f.services[name].findCurrentStream(testChannel)
+			f.waitUntil(func() bool { return f.services[name].getStatus(stream).CaughtUp })
+			require.True(t, f.services[name].getStatus(stream).Searching, name)
+		}
+		require.ErrorIs(t, f.getScanError(), ErrUnknown)
+	}
+}
