@@ -213,8 +213,9 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 				expiredCounts[answer.version]++
 			case replication.SlotLost:
 				lostCounts[answer.version]++
-				isLost = isLost || lostCounts[answer.version] == 2
 			}
+			// A replica that never accepted the slot rules out more than one that has lost it.
+			isLost = isLost || lostCounts[answer.version]+absentCounts[answer.version]+expiredCounts[answer.version] == 2
 			if absentCounts[answer.version] == 2 && isUnproven {
 				return nil, ErrLost
 			} else if absentCounts[answer.version] == 2 {

@@ -90,3 +90,16 @@ func TestSealedGenerationDeniesAPartOneRetentionAfterTheSeal(t *testing.T) {
 		return errors.Is(err, ErrAbsent) && !errors.Is(err, ErrLost)
 	})
 }
+
+func TestGapOfASealedGenerationHasAnAnswerAfterARepairAndASiteLoss(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	origin := f.acquire("a")
+	f.save(origin, buildEntry(origin, media.FirstIndex(1)))
+	f.cluster.Stop("c")
+	require.NoError(t, os.RemoveAll(f.getPartsDirectory("c")))
+	f.restartAllReplicas()
+	f.cluster.Stop("a")
+	_, err := f.reader.ReadPart(t.Context(), buildVideo(origin, media.FirstIndex(1)).PartKey)
+	require.ErrorIs(t, err, ErrLost)
+}
