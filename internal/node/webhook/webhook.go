@@ -68,9 +68,12 @@ type sender struct {
 }
 
 func newSender(env *service.Environment) *sender {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// A request's timeout leaves an HTTP/2 connection open, so without pings every retry would use one that is dead.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: requestTimeout, PingTimeout: requestTimeout}
 	s := &sender{
 		env: env, registry: registry.NewClient(env),
-		client: &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error {
+		client: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error {
 			return http.ErrUseLastResponse
 		}},
 		results: prometheus.NewCounterVec(prometheus.CounterOpts{
