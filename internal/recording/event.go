@@ -31,14 +31,12 @@ func removeRepeatedEvents(records []*media.IndexRecord) {
 	}
 }
 
-// findEventOffset returns the position in the file of an event of records[index]. The
-// event may precede its record, and any time that the file leaves out before it.
+// findEventOffset returns the position in the file of the media that was captured at the time of an event
+// of records[index]. The event may precede its record, and any step of the capture times before it.
 func findEventOffset(records []fileRecord, index int, event media.Event) time.Duration {
-	offset := event.Time + records[index].shift
-	for ; index >= 0 && offset < records[index].getStart(); index-- {
-		if record := records[index]; !record.offAirSince.IsZero() {
-			offset = min(offset+max(record.Entry.CaptureTime.Sub(record.offAirSince), 0), record.getStart())
-		}
+	eventTime, maxOffset := getEventTime(&records[index].Entry, event), records[index].getEnd()
+	for ; index > 0 && eventTime.Before(records[index].Entry.CaptureTime); index-- {
+		maxOffset = records[index].getStart()
 	}
-	return max(offset, 0)
+	return max(min(records[index].getStart()+eventTime.Sub(records[index].Entry.CaptureTime), maxOffset), 0)
 }

@@ -282,3 +282,17 @@ func TestEventOffsetLeavesOutTheTimeOffAir(t *testing.T) {
 		require.InDelta(t, expected, manifest.Events[index].Offset, 0.001, manifest.Events[index].ID)
 	}
 }
+
+func TestEventOffsetPrecedesTheOverlapOfTwoHosts(t *testing.T) {
+	store := newMemoryStore(t)
+	for _, record := range store.records[10:] {
+		record.Entry.DiscontinuitySequence++
+		record.Entry.CaptureTime = record.Entry.CaptureTime.Add(-time.Second)
+	}
+	store.addEvent(10, "before", -500*time.Millisecond)
+	store.addEvent(11, "during", -100*time.Millisecond)
+	_, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
+	for index, expected := range []float64{0.5, 2.1} {
+		require.InDelta(t, expected, manifest.Events[index].Offset, 0.001, manifest.Events[index].ID)
+	}
+}
