@@ -20,4 +20,4 @@ A checking tester, a model, saw the same for a deleted channel's placement, whic
 
 **A changed test.** `TestStatusFollowsTheViewers` kills two of three regions and reads only site rows afterwards, but its helper fetched the channel list with every overview and required 200. It failed on the 503. A list with a `stale` flag would have passed it, but a member cannot tell two dead peers from a partition, and existing clients would take that list as complete. The helper now fetches the list, still requiring 200, only when a channel's row is expected, and the test also requires the 503.
 
-**Probable cost under load.** `random-faults.yaml` lasts 90 s and then reads parts back through the API. The whole run took 108 s before the confirmation for each request and 212 s after it, in one run each. Other fixes lie between the two builds.
+**Cost under load.** A client with a fixed number of requests in flight reads fewer parts a second. With 96, the read-back of `flapping-link.yaml` took 394 s, and the whole of `random-faults.yaml` 212 s against 108 s before. The generator now keeps 768 in flight, and the read-back of `regional-degradation.yaml` takes 44 s, against about four minutes. Each figure is from one run, some on a busy machine.

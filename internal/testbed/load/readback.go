@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	readBackConcurrency = 96
+	// readBackConcurrency allows for the round trip between regions with which the API confirms a channel for each read.
+	readBackConcurrency = 768
 	// readBackTimeout is longer than the promised 10 s, so that the record shows the excess.
 	readBackTimeout = 12 * time.Second
 	// maxReadBackFailures ends the read-back of a cluster that has stopped answering.
