@@ -291,7 +291,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Remove a member
-      description: A regional node that still stores a channel or has a connected host answers 409. Drain it first.
+      description: A regional node that still stores a channel or has a connected host answers 409. Drain it first. A draining replica that is unreachable and has no spare is removed if the other two replicas answer.
+      parameters: [{$ref: "#/components/parameters/disk_lost"}]
       responses: &noContent
         "204": {description: Committed.}
         default: {$ref: "#/components/responses/Error"}
@@ -301,7 +302,7 @@ paths:
     delete: {summary: Let a node take work again, responses: *noContent}
   /v1/sites/{site}:
     parameters: [{$ref: "#/components/parameters/site"}]
-    delete: {summary: Remove every node of a site, responses: *noContent}
+    delete: {summary: Remove every node of a site, parameters: [{$ref: "#/components/parameters/disk_lost"}], responses: *noContent}
   /v1/sites/{site}/drain:
     parameters: [{$ref: "#/components/parameters/site"}]
     put: {summary: Drain every node of a site, responses: *noContent}
@@ -421,6 +422,7 @@ components:
     id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     site: {name: site, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    disk_lost: {name: disk_lost, in: query, description: Removes an unreachable node although replicas are searching for history that it may have., schema: {type: boolean, default: false}}
   responses:
     Error:
       description: The cause of the failure.

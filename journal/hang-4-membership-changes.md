@@ -22,4 +22,4 @@ That was not the flaky test's cause, though. A dump of the members' state showed
 
 **An empty disk after every host has moved.** The same tester found that such a node never becomes ready. It has no address that works, and nothing has to dial an edge, so the procedure now says to copy the current `members.json`. The code is unchanged.
 
-**Open.** The operator tester, a model, also found that a dead regional node cannot be removed without a spare. `DELETE` answers 409 while the node is a replica of a channel, and no other node can replace it. Expected to fail: `TestDeadRegionalNodeCanBeRemovedWithoutASpare`, and for the empty disk `TestNodeOnAnEmptyDiskBecomesReadyAfterEveryPeerHasMoved`.
+**A dead regional node without a spare.** The operator tester, a model, could not remove one, and so could not revoke its certificate: it stayed a replica of every channel. The API now removes a draining, unreachable replica that has no spare, if the other two replicas of each of its sets answer. The name keeps its seat until a node is added, so it cannot be registered again in another replica's region. The cost is that a cluster with regional nodes in only two regions creates no channel. Tests: `TestDeadRegionalNodeCanBeRemovedWithoutASpare`, `TestDrainingReplicaCannotBeRemoved`.

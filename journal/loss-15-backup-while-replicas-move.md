@@ -14,4 +14,14 @@
 
 **Tests.** `TestBackupRestoresAfterEveryReplicaHasMoved` and `internal/replication/search_test.go`.
 
-**Still open: a stopped node can be removed.** A node whose history the restored registry does not list reports that itself, so `DELETE /v1/nodes/{name}` answers 409 only while the node is reachable. A tester, a model, stopped three such draining nodes after a restore. Each removal got 204, and 12 of 12 recordings answered 404 until the nodes were registered again. No fix has been tried. Test: `TestStoppedNodeWithUnlistedHistoryCannotBeRemoved`, an expected failure, which stubs the node's report and runs no restore.
+## A stopped node could be removed
+
+**Found by** a tester, a model, who stopped three draining nodes after such a restore. Each removal got 204, and 12 of 12 recordings answered 404.
+
+**Cause.** Only the node itself reported history that the registry does not list, and an unreachable node counted as having none.
+
+**Fix.** Before it removes an unreachable regional node, the API asks the replicas of every changed set that does not list the node. It answers 409 if one is searching, or if fewer than two answer. Storing the node's report in the registry was rejected, because a node that has not started since the restore has made none.
+
+**Cost.** Three calls for each changed set. The removal was also what ended the search for a node whose disk is gone, so that case now needs `disk_lost=true`.
+
+**Tests.** `TestStoppedNodeWithUnlistedHistoryCannotBeRemoved`, which now has a moved channel and running replicas in place of a deleted channel, and `TestStoppedNodeCanBeRemovedAfterTheSearch`.

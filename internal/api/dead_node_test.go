@@ -1,18 +1,57 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/node/health"
 )
+
+// startRemovalFixture is startRegistryFixture with nodes that answer health checks.
+func startRemovalFixture(t *testing.T, spares ...string) *registryFixture {
+	f := startRegistryFixture(t, spares...)
+	for _, node := range f.Membership.Nodes {
+		health.Serve(f.Node(node.Name).Transport, func() health.Status { return health.Status{} })
+	}
+	return f
+}
 
 // Each of the three regional nodes is a replica of ch0.
 func TestDeadRegionalNodeCanBeRemovedWithoutASpare(t *testing.T) {
-	knownbug.ExpectFailure(t, "HANG-4", func(t *testing.T) {
-		f := startRegistryFixture(t)
-		f.Stop("c")
-		f.requireStatus(http.StatusNoContent, "a", "PUT /v1/nodes/c/drain", "")
-		f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/c", "")
-	})
+	f := startRemovalFixture(t)
+	f.Stop("c")
+	require.Contains(t, string(f.requireStatus(http.StatusConflict, "a", "DELETE /v1/nodes/c", "")), "drain it")
+	f.requireStatus(http.StatusNoContent, "a", "PUT /v1/nodes/c/drain", "")
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/c", "")
+
+	register := func(expected int, region string) {
+		node := f.Node("c").Self
+		node.Region = region
+		body, err := json.Marshal(node)
+		require.NoError(t, err)
+		f.requireStatus(expected, "a", "PUT /v1/nodes/c", string(body))
+	}
+	register(http.StatusConflict, "b")
+	register(http.StatusOK, "c")
+}
+
+func TestDrainingReplicaCannotBeRemoved(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ spares, stopped []string }{
+		"while it runs":              {},
+		"before a spare replaces it": {spares: []string{"d"}, stopped: []string{"c"}},
+		"with another replica down":  {stopped: []string{"b", "c"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startRemovalFixture(t, test.spares...)
+			f.requireStatus(http.StatusNoContent, "a", "PUT /v1/nodes/c/drain", "")
+			for _, name := range test.stopped {
+				f.Stop(name)
+			}
+			f.requireStatus(http.StatusConflict, "a", "DELETE /v1/nodes/c?disk_lost=true", "")
+		})
+	}
 }

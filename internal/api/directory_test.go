@@ -24,13 +24,14 @@ type registryFixture struct {
 	routes map[string]*http.ServeMux
 }
 
-func startRegistryFixture(t *testing.T) *registryFixture {
+// startRegistryFixture starts the regional nodes a, b and c, which are the replicas of ch0, and spares.
+func startRegistryFixture(t *testing.T, spares ...string) *registryFixture {
 	t.Parallel()
 	nodes := []cluster.Node{
 		{Name: "registry", Role: cluster.RoleRegistry, Region: "a"}, {Name: "edge", Role: cluster.RoleEdge, Region: "a"},
 		{Name: "stale", Role: cluster.RoleController, Region: "a"},
 	}
-	for _, name := range []string{"a", "b", "c"} {
+	for _, name := range append([]string{"a", "b", "c"}, spares...) {
 		nodes = append(nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
 	}
 	f := &registryFixture{servicetest.Start(t, servicetest.Options{Nodes: nodes}), t, map[string]*http.ServeMux{}}

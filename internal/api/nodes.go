@@ -42,7 +42,7 @@ func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
 func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
-	replicaCounts := s.countReplicas(true)
+	replicaCounts := s.countReplicas()
 	statuses := make([]NodeStatus, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {
@@ -65,17 +65,22 @@ func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []Node
 	return statuses
 }
 
-func (s *Server) countReplicas(includesFormer bool) map[string]int {
-	counts := map[string]int{}
+// listReplicaSets returns the set of every generation, by channel ID.
+func (s *Server) listReplicaSets() map[string][]cluster.ReplicaSet {
+	sets := map[string][]cluster.ReplicaSet{}
 	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
-		if channel.Deleted {
-			continue
+		if !channel.Deleted {
+			sets[channel.ID] = append([]cluster.ReplicaSet{channel.ReplicaSet}, channel.EarlierSets...)
 		}
+	}
+	return sets
+}
+
+func (s *Server) countReplicas() map[string]int {
+	counts := map[string]int{}
+	for _, sets := range s.listReplicaSets() {
 		var names []string
-		for _, set := range append([]cluster.ReplicaSet{channel.ReplicaSet}, channel.EarlierSets...) {
-			if !includesFormer {
-				set.FormerReplicas = nil
-			}
+		for _, set := range sets {
 			names = append(names, set.ListHolders()...)
 		}
 		slices.Sort(names)
@@ -84,6 +89,21 @@ func (s *Server) countReplicas(includesFormer bool) map[string]int {
 		}
 	}
 	return counts
+}
+
+// requireDistinctRegions refuses a new member that is still a replica from before its removal, if another replica is in its region.
+func (s *Server) requireDistinctRegions(membership *cluster.Membership, node cluster.Node) error {
+	neighbors := cluster.NewMembers(*membership).InRegion(cluster.RoleRegional, node.Region)
+	for id, sets := range s.listReplicaSets() {
+		for _, set := range sets {
+			for _, neighbor := range neighbors {
+				if slices.Contains(set.Replicas, node.Name) && slices.Contains(set.Replicas, neighbor.Name) {
+					return httpjson.Errorf(http.StatusConflict, "node %q is still a replica of channel %q, whose replica %q is in region %q: use another name", node.Name, id, neighbor.Name, node.Region)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
@@ -109,6 +129,9 @@ func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
 		index := slices.IndexFunc(membership.Nodes, func(member cluster.Node) bool { return member.Name == node.Name })
 		if index < 0 {
 			if err := s.requireCurrentSecrets(member.SecretFingerprints); err != nil {
+				return err
+			}
+			if err := s.requireDistinctRegions(membership, node); err != nil {
 				return err
 			}
 			current := membership.SumSiteLimits(node.Site)
@@ -160,40 +183,6 @@ func (s *Server) setDraining(w http.ResponseWriter, r *http.Request) error {
 			if isSelected(node) {
 				membership.Nodes[index].Draining = r.Method == http.MethodPut
 			}
-		}
-		return nil
-	})
-}
-
-func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
-	if err := s.refreshDirectory(r.Context()); err != nil {
-		return err
-	}
-	selected := slices.DeleteFunc(slices.Clone(s.env.Directory.Members().Nodes), func(node cluster.Node) bool { return !isInPath(r, node) })
-	isUnreachable := map[string]bool{}
-	for _, node := range s.describeNodes(r.Context(), selected) {
-		isUnreachable[node.Name] = node.State == StateUnreachable
-		if node.UnlistedChannelCount > 0 {
-			return httpjson.Errorf(http.StatusConflict, "node %q may have history that the replicas have not copied: wait until it is drained", node.Name)
-		}
-		if len(node.Hosts) > 0 && node.ReplicaCount == 0 {
-			return httpjson.Errorf(http.StatusConflict, "node %q has %d connected hosts, among them that of channel %q: wait until it is drained", node.Name, len(node.Hosts), node.Hosts[0].Channel)
-		}
-	}
-	return s.changeNodes(w, r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
-		replicaCounts, currentCounts := s.countReplicas(true), s.countReplicas(false)
-		for _, node := range membership.Nodes {
-			// Removing an unreachable node declares that the history on its disk is lost.
-			if isSelected(node) && (currentCounts[node.Name] > 0 || replicaCounts[node.Name] > 0 && !isUnreachable[node.Name]) {
-				return httpjson.Errorf(http.StatusConflict, "node %q stores %d channels: drain it and wait until it is drained", node.Name, replicaCounts[node.Name])
-			}
-		}
-		site := membership.Nodes[slices.IndexFunc(membership.Nodes, isSelected)].Site
-		limits := membership.SumSiteLimits(site)
-		membership.Nodes = slices.DeleteFunc(membership.Nodes, isSelected)
-		membership.DivideSiteLimits(site, limits)
-		if !slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool { return node.Role == cluster.RoleRegistry }) {
-			return httpjson.Errorf(http.StatusConflict, "the last registry node cannot be removed")
 		}
 		return nil
 	})

@@ -17,5 +17,5 @@ func TestReplicaCountsIncludeEarlierGenerations(t *testing.T) {
 		{ID: "ch1", Revision: 2, Deleted: true, ReplicaSet: cluster.ReplicaSet{Replicas: []string{"d"}}},
 	}})
 	server := &Server{env: &service.Environment{Directory: directory}}
-	require.Equal(t, map[string]int{"a": 1, "b": 1, "c": 1}, server.countReplicas(true))
+	require.Equal(t, map[string]int{"a": 1, "b": 1, "c": 1}, server.countReplicas())
 }
