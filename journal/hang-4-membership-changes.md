@@ -20,6 +20,6 @@ That was not the flaky test's cause, though. A dump of the members' state showed
 
 **A member that took its own removal.** The operator tester, a model, removed one of two members through the controller of its region, and stopped it after the 204. The controller had called that member, which did not wait, because its log may never have the removal of its vote. It now waits until another member refuses its calls. Test: `TestMemberThatTookItsOwnRemovalCanStopAtOnce`.
 
-**An empty disk after every host has moved.** The same tester found that such a node never becomes ready. It has no address that works, and nothing has to dial an edge, so the procedure now says to copy the current `members.json`. The code is unchanged.
+**An empty disk after every host has moved.** The same tester found that such a node never becomes ready. It had no address that worked, nothing had to dial it, and it answered a peer that did with datagrams to the old address. Now a source dials each of its followers that has no link, and a hello's address wins if it comes from a newer membership. The cost is one field in the hello, and dials to members that are down. Test: `TestNodeOnAnEmptyDiskBecomesReadyAfterEveryPeerHasMoved`.
 
 **A dead regional node without a spare.** The operator tester, a model, could not remove one, and so could not revoke its certificate: it stayed a replica of every channel. The API now removes a draining, unreachable replica that has no spare, if the other two replicas of each of its sets answer. The name keeps its seat until a node is added, so it cannot be registered again in another replica's region. The cost is that a cluster with regional nodes in only two regions creates no channel. Tests: `TestDeadRegionalNodeCanBeRemovedWithoutASpare`, `TestDrainingReplicaCannotBeRemoved`.

@@ -26,4 +26,15 @@ A stale node took a membership from any certificate that it had never heard of: 
 
 **Changed tests.** `TestStaleNodeLearnsTheMembersOnlyFromANodeThatWasNeverRemoved` and `TestMemberWithEmptyDiskCatchesUpFromUnknownMembers` had members that nobody had registered. They now have endorsements, and the first has five more cases that must be refused.
 
-**Open.** A node that has missed a removal trusts the removed node. It receives the same messages as if there had been no removal, in which case it must trust that node to rejoin or to keep a show running while the registry is down. So no rule can tell the two apart. `TestStaleNodeRefusesANodeWhoseRemovalItHasMissed` is the expected failure.
+## A missed removal
+
+**Attempt.** A removal reached a node only through its sources, and was saved up to a second later. The API now sends the membership to every member, and answers once those that it reaches have saved it. A stale node also takes a newer membership from any regional or registry member that connects to it. A removal takes up to 2 s longer while a member is silent. Tests: `TestRemovalReachesAMemberWithoutASource`, `TestStaleNodeLearnsOfARemovalFromAPeerThatIsNotItsSource`.
+
+**Open.** A node that has had no contact with an informed member still trusts the removed node. Take a partition with only those two on one side. The stale node receives the same messages whether or not the other side commits the removal, so it must act the same in both cases. Each way out breaks another promise:
+
+| Rule | Breaks |
+|---|---|
+| Trust a peer only under a lease from the registry | Shows, failover and recordings go on while the registry is down |
+| Confirm a removal only once every member has it | A lost site or a lost edge prevents no withdrawal of access |
+
+`TestStaleNodeRefusesANodeWhoseRemovalItHasMissed` is the expected failure.

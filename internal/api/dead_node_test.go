@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/health"
 )
 
@@ -54,4 +55,12 @@ func TestDrainingReplicaCannotBeRemoved(t *testing.T) {
 			f.requireStatus(http.StatusConflict, "a", "DELETE /v1/nodes/c?disk_lost=true", "")
 		})
 	}
+}
+
+func TestRemovalReachesAMemberWithoutASource(t *testing.T) {
+	f := startRemovalFixture(t)
+	_, err := directory.New(f.Node("stale").Environment, nil)
+	require.NoError(t, err)
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/edge", "")
+	require.Empty(t, f.Node("stale").Transport.FindRole("edge"))
 }

@@ -38,7 +38,11 @@ func startRegistryFixture(t *testing.T, spares ...string) *registryFixture {
 	member, err := registry.New(f.Node("registry").Environment)
 	require.NoError(t, err)
 	f.Node("registry").Run(member.Run)
-	for name, checkRegistry := range map[string]func() error{"registry": member.CheckLeader, "edge": nil, "a": nil, "b": nil, "c": nil} {
+	checks := map[string]func() error{"registry": member.CheckLeader, "edge": nil, "a": nil, "b": nil, "c": nil}
+	for _, name := range spares {
+		checks[name] = nil
+	}
+	for name, checkRegistry := range checks {
 		follower, err := directory.New(f.Node(name).Environment, checkRegistry)
 		require.NoError(t, err)
 		f.Node(name).Run(follower.Run)
@@ -54,7 +58,7 @@ func startRegistryFixture(t *testing.T, spares ...string) *registryFixture {
 			}
 		}
 	}
-	f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0"}`)
+	f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0","region":"a"}`)
 	return f
 }
 

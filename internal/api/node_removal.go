@@ -9,6 +9,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
 )
 
 // maxConcurrentSearchChecks limits the generations that one removal checks at once.
@@ -47,7 +48,7 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	return s.changeNodes(w, r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
+	if err := s.changeNodes(r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
 		remaining := slices.DeleteFunc(slices.Clone(membership.Nodes), func(node cluster.Node) bool { return !isRemaining[node.Name] })
 		for _, node := range membership.Nodes {
 			if !isSelected(node) {
@@ -65,7 +66,12 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 			return httpjson.Errorf(http.StatusConflict, "the last registry node cannot be removed")
 		}
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
+	directory.AnnounceMembership(r.Context(), s.env)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // requireFinishedSearches returns an error if one of the unreachable nodes may have the history of a generation

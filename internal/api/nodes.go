@@ -162,28 +162,28 @@ func isInPath(r *http.Request, node cluster.Node) bool {
 }
 
 // changeNodes commits change for the node or site of the request's path.
-func (s *Server) changeNodes(w http.ResponseWriter, r *http.Request, change func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error) error {
+func (s *Server) changeNodes(r *http.Request, change func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error) error {
 	name, site := r.PathValue("name"), r.PathValue("site")
 	isSelected := func(node cluster.Node) bool { return isInPath(r, node) }
-	if err := s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
+	return s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
 		if !slices.ContainsFunc(membership.Nodes, isSelected) {
 			return httpjson.Errorf(http.StatusNotFound, "no node or site is called %.80q", cmp.Or(name, site))
 		}
 		return change(membership, isSelected)
-	}); err != nil {
-		return err
-	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	})
 }
 
 func (s *Server) setDraining(w http.ResponseWriter, r *http.Request) error {
-	return s.changeNodes(w, r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
+	if err := s.changeNodes(r, func(membership *cluster.Membership, isSelected func(cluster.Node) bool) error {
 		for index, node := range membership.Nodes {
 			if isSelected(node) {
 				membership.Nodes[index].Draining = r.Method == http.MethodPut
 			}
 		}
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
 }

@@ -26,8 +26,10 @@ const (
 // hello is all that a node writes to a TLS connection. The dialer writes first.
 type hello struct {
 	Incarnation uint64 `json:"incarnation"`
-	// Address is the writer's peer address, for a reader that does not know it as a member yet.
+	// Address is the writer's peer address, for a reader that has missed its registration or its move.
 	Address string `json:"address"`
+	// MembershipRevision is that of the writer's directory if that has Address, and otherwise 0.
+	MembershipRevision int64 `json:"membership_revision,omitempty"`
 	// ConnectionID starts each datagram to the writer.
 	ConnectionID uint32 `json:"connection_id"`
 	// IsDuplicate refuses a connection, because the writer's own has won.
@@ -78,7 +80,7 @@ func (t *Transport) secure(tcp net.Conn, secured *tls.Conn, exchange func(contex
 	if opened.peerName == "" || opened.peerName == t.self.Name {
 		return fmt.Errorf("certificate name %q is not a peer's", opened.peerName)
 	}
-	opened.local = hello{Incarnation: t.incarnation, Address: t.self.PeerAddress, ConnectionID: t.allocateConnectionID()}
+	opened.local = t.buildHello()
 	if opened.sendKeys, err = exportKeys(state, t.self.Name); err != nil {
 		return err
 	}
@@ -86,6 +88,16 @@ func (t *Transport) secure(tcp net.Conn, secured *tls.Conn, exchange func(contex
 		return err
 	}
 	return exchange(ctx, opened)
+}
+
+func (t *Transport) buildHello() hello {
+	local := hello{Incarnation: t.incarnation, Address: t.self.PeerAddress, ConnectionID: t.allocateConnectionID()}
+	_, revision := t.directory.GetMembership()
+	// Revision 1 is a members file.
+	if self, _ := t.directory.Members().FindNode(t.self.Name); self.PeerAddress == local.Address && revision > 1 {
+		local.MembershipRevision = revision
+	}
+	return local
 }
 
 // allocateConnectionID returns consecutive IDs, which spread evenly over the sockets. They start at random for each process.
@@ -153,7 +165,7 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 	if err := opened.readHello(); err != nil {
 		return err
 	}
-	node := t.findNode(opened.peerName, opened.remote.Address)
+	node := t.findNode(opened.peerName, opened.remote)
 	address, err := t.resolver.resolveAddress(ctx, node.PeerAddress)
 	if err != nil {
 		return err

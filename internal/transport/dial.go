@@ -46,8 +46,8 @@ type dialState struct {
 	isActive, hasSentHello bool
 	failureCount           int
 	notBefore              time.Duration
-	// announcedAddress is from the peer's last hello.
-	announcedAddress string
+	// lastHello is the peer's.
+	lastHello hello
 }
 
 // backOff schedules the dial after the one that began at startedAt, with exponential backoff and jitter.
@@ -81,7 +81,7 @@ func (p *peer) findDialTime(now time.Duration) time.Duration {
 func (p *peer) startDial(startedAt time.Duration) {
 	t := p.transport
 	p.dialer.isActive = true
-	node := t.findNode(p.name, p.dialer.announcedAddress)
+	node := t.findNode(p.name, p.dialer.lastHello)
 	t.goroutines.Go(func() {
 		err := p.dial(node)
 		p.mutex.Lock()
@@ -98,12 +98,27 @@ func (p *peer) startDial(startedAt time.Duration) {
 	})
 }
 
-// findNode returns the member called name, or else a node at announcedAddress.
-func (t *Transport) findNode(name, announcedAddress string) cluster.Node {
-	if node, isMember := t.directory.Members().FindNode(name); isMember {
-		return node
+// findNode returns the node called name. It has the address of announced if it is no member, or if announced is from a newer membership.
+func (t *Transport) findNode(name string, announced hello) cluster.Node {
+	_, revision := t.directory.GetMembership()
+	node, isMember := t.directory.Members().FindNode(name)
+	if !isMember || announced.MembershipRevision > revision {
+		node.Name, node.PeerAddress = name, announced.Address
 	}
-	return cluster.Node{Name: name, PeerAddress: announcedAddress}
+	return node
+}
+
+// GetMembershipRevision returns the revision of the membership that the peer called name had when it last connected, or 0.
+func (t *Transport) GetMembershipRevision(name string) int64 {
+	t.mutex.RLock()
+	p := t.peers[name]
+	t.mutex.RUnlock()
+	if p == nil {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.dialer.lastHello.MembershipRevision
 }
 
 func (p *peer) dial(node cluster.Node) error {

@@ -145,7 +145,7 @@ func (p *peer) connect(opened *connection, now time.Duration) {
 		p.disconnect()
 	}
 	p.connection, opened.peer, opened.establishedAt = opened, p, now
-	p.dialer.failureCount, p.dialer.announcedAddress = 0, opened.remote.Address
+	p.dialer.failureCount, p.dialer.lastHello = 0, opened.remote
 	p.link.Connect(now, opened.remote.Incarnation)
 	t.register(opened)
 	t.goroutines.Go(func() {

@@ -13,10 +13,37 @@ const (
 	// discoveryDelay is how long a directory must be stale before nodes that it does not name are asked.
 	discoveryDelay    = 5 * time.Second
 	discoveryInterval = 500 * time.Millisecond
+	// followerDialInterval is how often a source looks for followers without a link.
+	followerDialInterval = 2 * time.Second
+	// dialingSourceCount is the number of a follower's sources that may dial it. It allows for the loss of one site.
+	dialingSourceCount = 2
 )
 
+func isSourceRole(role cluster.Role) bool {
+	return role == cluster.RoleRegistry || role == cluster.RoleRegional
+}
+
+// dialFollowers dials each member whose first source that is not silent is this node, and that has
+// no link to it. A member that has missed the moves of its peers has no address to dial.
+func (s *Service) dialFollowers() {
+	members, links := s.env.Directory.Members(), map[string]transport.PeerStatus{}
+	for _, peer := range s.env.Transport.Peers() {
+		links[peer.Name] = peer
+	}
+	for _, follower := range members.Nodes {
+		if links[follower.Name].Alive {
+			continue
+		}
+		sources := selectSources(members, follower)
+		index := slices.IndexFunc(sources, func(source cluster.Node) bool { return !links[source.Name].Silent })
+		if index >= 0 && index < dialingSourceCount && sources[index].Name == s.env.Self.Name {
+			s.env.Transport.Peer(follower.Name)
+		}
+	}
+}
+
 // discoverMembers updates the membership of a node that has missed the replacement of its sources, until ctx ends.
-// It asks the peers that have connected to it, and that its directory names neither as members nor as removed.
+// It asks the peers that have connected to it, if its directory names them neither as members nor as removed, or if they have a newer membership.
 func (s *Service) discoverMembers(ctx context.Context) {
 	for ticker, currentAt := time.NewTicker(discoveryInterval), time.Now(); ; {
 		select {
@@ -31,17 +58,20 @@ func (s *Service) discoverMembers(ctx context.Context) {
 			continue
 		}
 		for _, peer := range s.env.Transport.Peers() {
-			if peer.Alive && s.isUnknown(peer.Name) {
+			if peer.Alive && s.isDiscoverySource(peer.Name) {
 				s.copyMembership(ctx, peer.Name)
 			}
 		}
 	}
 }
 
-func (s *Service) isUnknown(name string) bool {
+func (s *Service) isDiscoverySource(name string) bool {
 	members := s.env.Directory.Members()
-	_, isMember := members.FindNode(name)
-	return !isMember && !slices.Contains(members.RemovedNodes, name)
+	if node, isMember := members.FindNode(name); isMember {
+		_, revision := s.env.Directory.GetMembership()
+		return isSourceRole(node.Role) && s.env.Transport.GetMembershipRevision(name) > revision
+	}
+	return !slices.Contains(members.RemovedNodes, name)
 }
 
 // copyMembership applies a newer membership of the node called name, if that is an endorsed member in it and no edge.
@@ -51,7 +81,7 @@ func (s *Service) copyMembership(ctx context.Context, name string) {
 	response, _ := transport.Download[int64, pollResponse](ctx, s.env.Transport, name, methodPoll, revision, 2*pollTimeout) // A failed poll has no membership.
 	update := response.Update
 	// Revision 1 is the peer's own members file.
-	if update.Membership == nil || update.MembershipRevision <= 1 || !s.isUnknown(name) || !s.isEndorsed(name, update.Membership.Endorsements) {
+	if update.Membership == nil || update.MembershipRevision <= 1 || !s.isDiscoverySource(name) || !s.isEndorsed(name, update.Membership.Endorsements) {
 		return
 	}
 	if source, isMember := cluster.NewMembers(*update.Membership).FindNode(name); isMember && source.Role != cluster.RoleEdge {

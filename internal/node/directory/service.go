@@ -20,6 +20,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/statefile"
+	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -78,6 +79,7 @@ func New(env *service.Environment, checkRegistry func() error) (*Service, error)
 	transport.Serve(env.Transport, methodPoll, s.handlePoll)
 	transport.Serve(env.Transport, methodPutRecord, s.handlePutRecord)
 	transport.Serve(env.Transport, methodGetRecord, s.handleGetRecord)
+	transport.Serve(env.Transport, methodPutMembership, s.handlePutMembership)
 	env.Ready("directory", s.checkReady)
 	return s, nil
 }
@@ -104,6 +106,9 @@ func (s *Service) Run(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { s.saveChanges(ctx); return nil })
 	group.Go(func() error { s.discoverMembers(ctx); return nil })
+	if isSourceRole(s.env.Self.Role) {
+		group.Go(func() error { periodic.Run(ctx, followerDialInterval, s.dialFollowers); return nil })
+	}
 	s.followSources(ctx)
 	<-ctx.Done()
 	return group.Wait()
@@ -167,21 +172,26 @@ func (s *Service) followSources(ctx context.Context) {
 	}
 }
 
-// listSources returns one regional node of each region, nearest first. Nodes
-// other than edges try every registry member before those.
-func (s *Service) listSources() (sources []cluster.Node) {
+func (s *Service) listSources() []cluster.Node {
 	members, self := s.env.Directory.Members(), s.env.Self
-	if self.Role != cluster.RoleEdge {
-		sources = slices.DeleteFunc(members.ByDistance(cluster.RoleRegistry, self.Region, self.Name), func(node cluster.Node) bool { return node.Name == self.Name })
-	}
-	for _, region := range members.RegionsByDistance(self.Region) {
-		if ranked := cluster.RankNodes(self.Name, members.InRegion(cluster.RoleRegional, region)); len(ranked) > 0 && ranked[0].Name != self.Name {
-			sources = append(sources, ranked[0])
-		}
-	}
+	sources := selectSources(members, self)
 	if self.Role == cluster.RoleEdge && !s.env.Directory.IsCurrent() {
 		// Every regional node that the edge knows may have been replaced.
 		sources = append(sources, members.ByDistance(cluster.RoleRegistry, self.Region, self.Name)...)
+	}
+	return sources
+}
+
+// selectSources returns one regional node of each region, nearest to follower first. Nodes
+// other than edges try every registry member before those.
+func selectSources(members *cluster.Members, follower cluster.Node) (sources []cluster.Node) {
+	if follower.Role != cluster.RoleEdge {
+		sources = slices.DeleteFunc(members.ByDistance(cluster.RoleRegistry, follower.Region, follower.Name), func(node cluster.Node) bool { return node.Name == follower.Name })
+	}
+	for _, region := range members.RegionsByDistance(follower.Region) {
+		if ranked := cluster.RankNodes(follower.Name, members.InRegion(cluster.RoleRegional, region)); len(ranked) > 0 && ranked[0].Name != follower.Name {
+			sources = append(sources, ranked[0])
+		}
 	}
 	return sources
 }

@@ -24,6 +24,7 @@ var Permissions = transport.Permissions{
 		"directory.poll":            allRoles,
 		"directory.get_record":      allRoles,
 		"directory.put_record":      apiRoles,
+		"directory.put_membership":  apiRoles,
 		"registry.read":             apiRoles,
 		"registry.commit":           apiRoles,
 		"registry.check_vote":       raftRoles,
