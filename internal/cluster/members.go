@@ -63,6 +63,12 @@ func (m *Members) FindNode(name string) (Node, bool) {
 	return node, found
 }
 
+// IsRemoved reports whether the node called name is a former member.
+func (m *Members) IsRemoved(name string) bool {
+	_, isMember := m.byName[name]
+	return !isMember && slices.Contains(m.RemovedNodes, name)
+}
+
 // WithRole returns every member with role, ordered by name.
 func (m *Members) WithRole(role Role) []Node { return m.byRegion[roleKey{role, ""}] }
 

@@ -177,6 +177,11 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 	defer p.unlock(now)
 	isFresh := p.connection != nil && p.connection.remote.Incarnation == opened.remote.Incarnation && now-p.connection.establishedAt < redialSilence
 	opened.local.IsDuplicate = t.self.Name < p.name && (p.dialer.hasSentHello || isFresh)
+	// The dialer may be a replaced host with the member's certificate, so this node dials the registered address instead.
+	if opened.remote.Address != node.PeerAddress {
+		opened.local.IsDuplicate = true
+		p.link.Watch(now)
+	}
 	// The socket's buffer is empty, so the write does not block.
 	if err = opened.writeHello(); err == nil && (opened.local.IsDuplicate || p.isClosed) {
 		err = errDuplicate

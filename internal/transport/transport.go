@@ -225,10 +225,12 @@ func (t *Transport) deliver(from string, delivery link.Delivery) {
 
 // Peer returns the status of the link to name, and dials it if necessary. The
 // caller is watching the peer: for 3 s after each call, heartbeats are fast
-// enough to detect silence in about 350 ms.
+// enough to detect silence in about 350 ms. A removed node is silent, since its messages are refused.
 func (t *Transport) Peer(name string) PeerStatus {
 	if name == t.self.Name {
 		return t.loopback.getStatus()
+	} else if t.directory.Members().IsRemoved(name) {
+		return PeerStatus{Name: name, Silent: true}
 	}
 	p, now := t.lockPeer(name)
 	defer p.unlock(now)
