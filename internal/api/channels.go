@@ -130,6 +130,10 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	// The commit compares only the channel's record, and so would accept replicas from an outdated membership.
+	if _, err := s.registry.GetRevision(r.Context()); err != nil {
+		return err
+	}
 	region, replicas, err := s.chooseReplicas(r.Context(), request.ID, request.Region)
 	if err != nil {
 		return err
@@ -366,11 +370,8 @@ func (s *Server) recordDeletion(channel *cluster.Channel) {
 
 // clearDeletedPlacement removes a pin or reservation that a node set before it learned of the deletion of channel id.
 func (s *Server) clearDeletedPlacement(ctx context.Context, id string) error {
-	if s.env.Directory.GetChannelRecord(id).Revision == 0 {
+	if !s.env.Directory.GetChannelRecord(id).Deleted {
 		return nil
-	}
-	if _, err := s.registry.GetRevision(ctx); err != nil || !s.env.Directory.GetChannelRecord(id).Deleted {
-		return err
 	}
 	return controller.ClearChannel(ctx, s.env, s.registry, id)
 }

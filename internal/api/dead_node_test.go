@@ -64,3 +64,30 @@ func TestRemovalReachesAMemberWithoutASource(t *testing.T) {
 	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/edge", "")
 	require.Empty(t, f.Node("stale").Transport.FindRole("edge"))
 }
+
+func TestDeletionCanBeRepeatedAfterTheRemovalOfItsReplicas(t *testing.T) {
+	f := startRemovalFixture(t)
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+	for _, name := range []string{"b", "c"} {
+		f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/"+name, "")
+		f.Stop(name)
+	}
+	f.requireStatus(http.StatusNotFound, "a", "DELETE /v1/channels/ch0", "")
+}
+
+func TestStaleNodeCreatesNoChannelOnARemovedNode(t *testing.T) {
+	f := startRemovalFixture(t, "d")
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/b", "")
+	var channel channelResponse
+	require.NoError(t, json.Unmarshal(f.requireStatus(http.StatusCreated, "stale", "POST /v1/channels", `{"id":"ch1","region":"a"}`), &channel))
+	require.ElementsMatch(t, []string{"a", "c", "d"}, channel.Replicas)
+}
+
+func TestRemovalKeepsAQuorumOfTheRegistry(t *testing.T) {
+	f := startRemovalFixture(t)
+	// Nothing listens on port 0.
+	f.requireStatus(http.StatusOK, "a", "PUT /v1/nodes/lost", `{"role":"registry","region":"b","site":"b","peer_address":"127.0.0.1:0","api_url":"https://127.0.0.1:0"}`)
+	require.Contains(t, string(f.requireStatus(http.StatusConflict, "a", "DELETE /v1/nodes/registry", "")), "lose its quorum")
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/lost", "")
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/directory"
+	"github.com/sobel-market/livedge/internal/node/registry"
 )
 
 // maxConcurrentSearchChecks limits the generations that one removal checks at once.
@@ -29,6 +30,11 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 	for _, node := range s.describeNodes(r.Context(), selected) {
 		if node.State == StateUnreachable && node.Role == cluster.RoleRegional {
 			unreachable = append(unreachable, node.Name)
+		}
+		if node.State != StateUnreachable && node.Role == cluster.RoleRegistry {
+			if err := s.requireRemainingQuorum(r); err != nil {
+				return err
+			}
 		}
 		if node.UnlistedChannelCount > 0 {
 			return httpjson.Errorf(http.StatusConflict, "node %q may have history that the replicas have not copied: wait until it is drained", node.Name)
@@ -71,6 +77,21 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 	}
 	directory.AnnounceMembership(r.Context(), s.env)
 	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// requireRemainingQuorum returns an error if the registry members that r does not select have no working majority.
+func (s *Server) requireRemainingQuorum(r *http.Request) error {
+	remaining := slices.DeleteFunc(slices.Clone(s.env.Directory.Members().WithRole(cluster.RoleRegistry)), func(node cluster.Node) bool { return isInPath(r, node) })
+	var failed []string
+	for _, node := range s.describeNodes(r.Context(), remaining) {
+		if node.State == StateUnreachable || node.Problems[registry.ReadinessCheck] != "" {
+			failed = append(failed, node.Name)
+		}
+	}
+	if len(failed) > (len(remaining)-1)/2 {
+		return httpjson.Errorf(http.StatusConflict, "the registry would lose its quorum, because members %q are not ready: start or remove them first", failed)
+	}
 	return nil
 }
 

@@ -127,10 +127,13 @@ func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
 	if err := s.registry.UpdateMembership(r.Context(), func(membership *cluster.Membership) error {
 		membership.RoundTrips = mergeRoundTrips(membership.RoundTrips, member.RoundTrips)
 		index := slices.IndexFunc(membership.Nodes, func(member cluster.Node) bool { return member.Name == node.Name })
-		if index < 0 {
+		// A node on a new host is installed from the output of init.
+		if index < 0 || membership.Nodes[index].PeerAddress != node.PeerAddress {
 			if err := s.requireCurrentSecrets(member.SecretFingerprints); err != nil {
 				return err
 			}
+		}
+		if index < 0 {
 			if err := s.requireDistinctRegions(membership, node); err != nil {
 				return err
 			}

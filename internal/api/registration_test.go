@@ -78,3 +78,9 @@ func TestChannelGetsNoReplicaOnAnUnstartedNode(t *testing.T) {
 	require.NoError(t, json.Unmarshal(f.requireStatus(http.StatusCreated, "stale", "POST /v1/channels", `{"id":"ch1"}`), &channel))
 	require.ElementsMatch(t, []string{"a", "b", "c"}, channel.Replicas)
 }
+
+func TestMovedNodeWithARevokedSecretIsRefused(t *testing.T) {
+	f := startRegistryFixture(t)
+	member := provisionMember(t, "c", "c", nil, map[string]string{provision.APITokenFile: "revoked-secret-0123456789"})
+	require.Contains(t, string(f.requireStatus(http.StatusConflict, "a", "PUT /v1/nodes/c", member)), "secret_fingerprints")
+}

@@ -71,7 +71,7 @@ func (s *Service) isDiscoverySource(name string) bool {
 		_, revision := s.env.Directory.GetMembership()
 		return isSourceRole(node.Role) && s.env.Transport.GetMembershipRevision(name) > revision
 	}
-	return !slices.Contains(members.RemovedNodes, name)
+	return !members.IsRemoved(name)
 }
 
 // copyMembership applies a newer membership of the node called name, if that is an endorsed member in it and no edge.

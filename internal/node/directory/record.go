@@ -109,7 +109,8 @@ func AnnounceToEdges(ctx context.Context, env *service.Environment, channel *clu
 // channel. That holds when a majority of the replicas have it on disk and cannot
 // reach the others, which then have no quorum. Those call Refresh before they start a show.
 func Enforce(ctx context.Context, env *service.Environment, channel *cluster.Channel) error {
-	replicas := listReplicas(channel)
+	members := env.Directory.Members()
+	replicas := slices.DeleteFunc(listReplicas(channel), members.IsRemoved)
 	request := putRequest{Channel: channel, IsDurable: true}
 	outcomes := putRecord(ctx, env, replicas, request)
 	isStored := func(name string) bool { return outcomes[name] == outcomeStored }
@@ -122,7 +123,9 @@ func Enforce(ctx context.Context, env *service.Environment, channel *cluster.Cha
 	}
 	isInForce := !slices.ContainsFunc(replicas, func(name string) bool { return outcomes[name] == outcomeUnconfirmed })
 	for _, set := range [][]string{channel.Replicas, channel.ProposedReplicas} {
-		isInForce = isInForce && len(listMissing(set)) <= (len(set)-1)/2
+		// A removed replica counts only beside a missing member, which may not know of the removal.
+		missing := listMissing(set)
+		isInForce = isInForce && (len(missing) <= (len(set)-1)/2 || len(slices.DeleteFunc(missing, members.IsRemoved)) == 0)
 	}
 	if !isInForce {
 		return fmt.Errorf("the change is committed but not yet in force, because nodes %q have not confirmed it: repeat the request", listMissing(replicas))

@@ -25,6 +25,9 @@ import (
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
+// ReadinessCheck names the check that fails while a member cannot vote or knows no leader.
+const ReadinessCheck = "registry"
+
 const (
 	methodCommit = "registry.commit"
 	methodRead   = "registry.read"
@@ -115,7 +118,7 @@ func New(env *service.Environment) (*Service, error) {
 	transport.Serve(env.Transport, methodSnapshot, s.handleSnapshot)
 	transport.Serve(env.Transport, methodCommit, s.handleCommit)
 	transport.Serve(env.Transport, methodRead, s.handleRead)
-	env.Ready("registry", s.CheckLeader)
+	env.Ready(ReadinessCheck, s.CheckLeader)
 	env.Ready("restore", s.checkRestore)
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "livedge_registry_leader", Help: "1 if this member leads the registry."},
