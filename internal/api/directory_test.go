@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
@@ -52,6 +53,7 @@ func startRegistryFixture(t *testing.T, spares ...string) *registryFixture {
 		require.NoError(t, err)
 		require.NoError(t, server.listener.Close())
 		f.routes[name] = http.NewServeMux()
+		f.routes[name].Handle("GET "+recordingLinkPath+"{id}/recording.mp4", httpjson.HandlerFunc(server.getLinkedRecording))
 		for _, handlers := range server.listRoutes() {
 			for pattern, handler := range handlers {
 				f.routes[name].Handle(pattern, handler)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/api/httpjson"
 	"github.com/sobel-market/livedge/internal/auth"
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/registry"
 )
 
 const (
@@ -18,8 +20,10 @@ const (
 	recordingLinkLifetime = 10 * time.Minute
 )
 
+var errInvalidRecordingLink = httpjson.Errorf(http.StatusForbidden, "the recording link is invalid or has expired")
+
 // formatRecordingResource names what a link allows.
-func formatRecordingResource(channel *cluster.Channel) string { return "recording/" + channel.ID }
+func formatRecordingResource(channelID string) string { return "recording/" + channelID }
 
 // hasGeneration reports whether the subject of a link, the generation in which it was made,
 // belongs to channel. A channel that is created again has none of its predecessor's.
@@ -34,7 +38,7 @@ func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	expiry := s.env.Transport.Now().Add(recordingLinkLifetime).Truncate(time.Second).UTC()
-	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel), auth.Grant{Subject: fmt.Sprint(channel.Generation), Expiry: expiry})
+	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel.ID), auth.Grant{Subject: fmt.Sprint(channel.Generation), Expiry: expiry})
 	if err != nil {
 		return err
 	}
@@ -44,14 +48,19 @@ func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) err
 
 func (s *Server) getLinkedRecording(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Cache-Control", "no-store")
-	channel := s.env.Directory.GetChannelRecord(r.PathValue("id"))
 	query := r.URL.Query()
-	grant, err := s.apiTokens.VerifyGrant(auth.ScopeRecordings, query.Get(auth.TokenParameter), formatRecordingResource(&channel), s.env.Transport.Now())
-	if err != nil || !hasGeneration(&channel, grant.Subject) {
-		return httpjson.Errorf(http.StatusForbidden, "the recording link is invalid or has expired")
+	grant, err := s.apiTokens.VerifyGrant(auth.ScopeRecordings, query.Get(auth.TokenParameter), formatRecordingResource(r.PathValue("id")), s.env.Transport.Now())
+	if err != nil {
+		return errInvalidRecordingLink
+	}
+	channel, err := s.findConfirmedChannel(r)
+	if errors.Is(err, registry.ErrUnknownChannel) || err == nil && !hasGeneration(channel, grant.Subject) {
+		return errInvalidRecordingLink
+	} else if err != nil {
+		return err
 	}
 	query.Del(auth.TokenParameter)
 	r = r.Clone(r.Context())
 	r.URL.RawQuery = query.Encode()
-	return s.getRecording(w, r)
+	return s.writeRecording(w, r, channel)
 }

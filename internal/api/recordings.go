@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
@@ -57,17 +58,13 @@ func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (s *Server) readRecordingRange(r *http.Request) (recording.Range, error) {
-	channel, err := s.findConfirmedChannel(r)
-	if err != nil {
-		return recording.Range{}, err
-	}
+func readRecordingRange(r *http.Request, channel *cluster.Channel) (selection recording.Range, err error) {
 	for name := range r.URL.Query() {
 		if name != "from" && name != "to" && name != "rendition" {
 			return recording.Range{}, httpjson.Errorf(http.StatusBadRequest, "parameter %.80q must be from, to or rendition", name)
 		}
 	}
-	selection := recording.Range{Channel: channel.ID, Rendition: media.TrackVideo0}
+	selection = recording.Range{Channel: channel.ID, Rendition: media.TrackVideo0}
 	if selection.From, err = httpjson.ReadTime(r, "from"); err != nil {
 		return selection, err
 	}
@@ -84,8 +81,8 @@ func (s *Server) readRecordingRange(r *http.Request) (recording.Range, error) {
 }
 
 // exportRecording calls write with the export that r selects. It reports every error that can be known before the first byte.
-func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, write func(*recording.Export) error) error {
-	selection, err := s.readRecordingRange(r)
+func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel, write func(*recording.Export) error) error {
+	selection, err := readRecordingRange(r, channel)
 	if err != nil {
 		return err
 	}
@@ -120,7 +117,15 @@ func (w deadlineWriter) Write(data []byte) (size int, err error) {
 }
 
 func (s *Server) getRecording(w http.ResponseWriter, r *http.Request) error {
-	return s.exportRecording(w, r, func(export *recording.Export) error {
+	channel, err := s.findConfirmedChannel(r)
+	if err != nil {
+		return err
+	}
+	return s.writeRecording(w, r, channel)
+}
+
+func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel) error {
+	return s.exportRecording(w, r, channel, func(export *recording.Export) error {
 		w.Header().Set("Content-Type", "video/mp4")
 		w.Header().Set("Content-Disposition", `attachment; filename="`+r.PathValue("id")+`.mp4"`)
 		if _, err := export.Write(r.Context(), deadlineWriter{w}); err != nil {
@@ -133,9 +138,13 @@ func (s *Server) getRecording(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) error {
+	channel, err := s.findConfirmedChannel(r)
+	if err != nil {
+		return err
+	}
 	var manifest *recording.Manifest
 	checksum := sha256.New()
-	err := s.exportRecording(w, r, func(export *recording.Export) (err error) {
+	err = s.exportRecording(w, r, channel, func(export *recording.Export) (err error) {
 		manifest, err = export.Write(r.Context(), checksum)
 		return err
 	})
