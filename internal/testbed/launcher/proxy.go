@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"net/url"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -76,9 +78,25 @@ type failoverTransport struct {
 	current atomic.Int64
 }
 
-// RoundTrip repeats a request at another node if it was not sent or was
-// answered with 503, and a GET after any failure. A change that was answered
-// with 503 may have been applied, so that answer stands unless a repetition succeeds.
+// isRepeatable reports whether request leaves the registry unchanged. A repeated
+// change would override what another client has done since the first attempt.
+func isRepeatable(request *http.Request) bool {
+	return request.Method == http.MethodGet ||
+		request.Method == http.MethodPost && slices.Contains([]string{"events", "playback-tokens", "recording-links"}, path.Base(request.URL.Path))
+}
+
+// selectNode makes a node that reaches the registry the current one, with a read under the token of request.
+func (t *failoverTransport) selectNode(request *http.Request) {
+	probe := request.Clone(request.Context())
+	probe.Method, probe.URL, probe.Body, probe.ContentLength = http.MethodGet, &url.URL{Scheme: "http", Path: "/v1/webhook"}, nil, 0
+	if response, err := t.RoundTrip(probe); err == nil {
+		response.Body.Close()
+	}
+}
+
+// RoundTrip repeats any request at another node if it was not sent, a repeatable
+// one after a 503, and a GET after any failure. An event that was answered
+// with 503 may have been saved, so that answer stands unless a repetition succeeds.
 func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	var body []byte
 	if request.Body != nil {
@@ -86,6 +104,9 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 		if body, err = io.ReadAll(request.Body); err != nil {
 			return nil, err
 		}
+	}
+	if !isRepeatable(request) {
+		t.selectNode(request)
 	}
 	// maxUnavailable bounds the attempts when every node answers 503.
 	const maxUnavailable = 3
@@ -119,6 +140,9 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 			break
 		}
 		t.current.Store(int64(index+1) % int64(len(t.nodes)))
+		if !isRepeatable(request) {
+			return response, nil
+		}
 		responseBody, err := bufferBody(response)
 		if err != nil {
 			return nil, err

@@ -25,7 +25,10 @@ type cannedResponse struct {
 	body   string
 }
 
-// proxyFixture is the API proxy in front of nodes that each give one fixed response.
+// cutOffResponse is that of a node that cannot reach the registry.
+var cutOffResponse = cannedResponse{http.StatusServiceUnavailable, `{"error":"the registry is unavailable"}`}
+
+// proxyFixture is the API proxy in front of nodes that each give one fixed response, except to the proxy's probe.
 type proxyFixture struct {
 	cluster      *Cluster
 	handler      http.Handler
@@ -35,7 +38,13 @@ type proxyFixture struct {
 func startProxyFixture(t *testing.T, responses ...cannedResponse) *proxyFixture {
 	f := &proxyFixture{cluster: &Cluster{StateDirectory: t.TempDir(), owner: &owner{nodes: map[string]*runningNode{}}}}
 	for index, response := range responses {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/webhook" {
+				if response == cutOffResponse {
+					writer.WriteHeader(response.status)
+				}
+				return
+			}
 			f.requestCount.Add(1)
 			writer.WriteHeader(response.status)
 			_, _ = io.WriteString(writer, response.body)
@@ -91,7 +100,11 @@ func TestProxyRepeatsARequestOnlyIfItTakesEffectOnce(t *testing.T) {
 		"event with an ID":           {"POST", "/v1/channels/ch0/events", `{"id":"bid-1"}`, unknownOutcome, created, created, 2},
 		"event that was not sent":    {"POST", "/v1/channels/ch0/events", `{"type":"bid"}`, unavailable, created, created, 2},
 		"event before the end":       {"POST", "/v1/channels/ch0/events", `{"id":"bid-1"}`, unknownOutcome, conflict, unknownOutcome, 2},
-		"creation that was applied":  {"POST", "/v1/channels", `{"id":"ch0"}`, unavailable, conflict, unavailable, 2},
+		"creation that was applied":  {"POST", "/v1/channels", `{"id":"ch0"}`, unavailable, conflict, unavailable, 1},
+		"deletion that was applied":  {"DELETE", "/v1/channels/ch0", "", unavailable, created, unavailable, 1},
+		"end that was applied":       {"POST", "/v1/channels/ch0/end", "", unavailable, created, unavailable, 1},
+		"deletion at a cut-off node": {"DELETE", "/v1/channels/ch0", "", cutOffResponse, created, created, 1},
+		"playback token":             {"POST", "/v1/channels/ch0/playback-tokens", "{}", unavailable, created, created, 2},
 		"read of an unknown channel": {"GET", "/v1/channels/ch0", "", unavailable, notFound, notFound, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
