@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -107,18 +108,26 @@ type recovery struct {
 	newest  *replayedLog
 	// term is the highest term in any reply.
 	term uint64
-	// isMembershipConfirmed is set once the regional nodes have supplied their membership, and none has a change of an earlier log.
-	isMembershipConfirmed atomic.Bool
+	// regionalRevision is the highest revision of a majority of the regional nodes, or nil until they have supplied it.
+	regionalRevision atomic.Pointer[int64]
+	// startConfirmation starts confirmMembership at its first call.
+	startConfirmation func()
+}
+
+// isSoleLogInDoubt reports a log that no other member confirms, and that may lack changes which the regional nodes have.
+func (r *recovery) isSoleLogInDoubt() bool {
+	if !r.newest.hasRecoveryQuorum(r.service.env.Self.Name, nil) {
+		return false
+	}
+	r.startConfirmation()
+	revision := r.regionalRevision.Load()
+	return revision == nil || *revision > int64(r.newest.image.GetIndex())
 }
 
 // isFirstStartInDoubt reports a log without entries whose members file may predate a growth of the registry.
-// Any other member in that file would have a later log, so only a sole member must ask the regional nodes.
 func (r *recovery) isFirstStartInDoubt() bool {
 	if r.newest.image.GetIndex() > initialIndex {
 		return false
-	}
-	if len(r.newest.names) == 1 && !r.isMembershipConfirmed.Load() {
-		return true
 	}
 	membership, revision := r.service.env.Directory.GetMembership()
 	return revision > initialIndex && slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool {
@@ -126,15 +135,15 @@ func (r *recovery) isFirstStartInDoubt() bool {
 	})
 }
 
-// confirmMembership sets isMembershipConfirmed, unless ctx ends first.
-func (r *recovery) confirmMembership(ctx context.Context) {
+// confirmMembership sets regionalRevision, unless ctx ends first. logIndex is the last index of this member's log.
+func (r *recovery) confirmMembership(ctx context.Context, logIndex int64) {
 	for ticker := time.NewTicker(recoveryRetryInterval); ctx.Err() == nil; <-ticker.C {
 		revision, err := directory.ConfirmMembership(ctx, r.service.env)
 		if err != nil {
 			continue
 		}
-		if r.isMembershipConfirmed.Store(revision <= initialIndex); revision > initialIndex {
-			r.service.env.Logger.Warn("the registry log is empty in a cluster that is not new: waiting for another member or a restore", "directory_revision", revision)
+		if r.regionalRevision.Store(&revision); revision > logIndex {
+			r.service.env.Logger.Warn("the registry log is older than the regional nodes' directory: waiting for another member or a restore", "log_index", logIndex, "directory_revision", revision)
 		}
 		return
 	}
@@ -149,10 +158,12 @@ func (s *Service) recoverLog(ctx context.Context) error {
 	if err := r.adoptImage(image); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	logIndex := int64(image.GetIndex())
+	r.startConfirmation = sync.OnceFunc(func() { go r.confirmMembership(ctx, logIndex) })
 	if r.isFirstStartInDoubt() {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go r.confirmMembership(ctx)
+		r.startConfirmation()
 	}
 	for voterSets := [][]uint64(nil); !slices.EqualFunc(voterSets, r.newest.voterSets, slices.Equal); {
 		if err := r.collectReplies(ctx, 0); err != nil {
@@ -216,7 +227,7 @@ func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 	defer cancel()
 	self := r.service.env.Self.Name
 	replies, isCalled := make(chan fenceReply), map[string]bool{self: true}
-	for responders := []string(nil); !r.newest.hasRecoveryQuorum(self, responders) || r.isFirstStartInDoubt(); {
+	for responders := []string(nil); !r.newest.hasRecoveryQuorum(self, responders) || r.isSoleLogInDoubt() || r.isFirstStartInDoubt(); {
 		for _, member := range slices.AppendSeq(r.service.listKnownMembers(), maps.Values(r.newest.names)) {
 			if !isCalled[member] && r.service.isRaftPeer(member) {
 				isCalled[member] = true

@@ -151,3 +151,21 @@ func TestBackupOnOneMemberRevertsNoAddress(t *testing.T) {
 	c.waitForRestore()
 	require.ElementsMatch(t, moved, c.members["m0"].state.Members().Nodes)
 }
+
+func TestSoleMemberWithAnOldDiskStartsNoSecondRegistry(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	earlier := c.takeBackup()
+	c.putPriority("later", 1)
+	c.Stop("m0")
+	current, err := os.ReadFile(c.getLogPath("m0"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(c.getLogPath("m0"), earlier, 0o600))
+	c.start("m0")
+	outdated := c.members["m0"]
+	require.Never(t, func() bool { return outdated.CheckLeader() == nil }, 40*tickInterval, tickInterval)
+	c.Stop("m0")
+	require.NoError(t, os.WriteFile(c.getLogPath("m0"), current, 0o600))
+	c.start("m0")
+	c.requirePriority("m0", "later", 1)
+}
