@@ -31,6 +31,12 @@ func LoadIdentity(caFile, certificateFile, keyFile string) (*Identity, error) {
 // Certificate returns the node's current certificate.
 func (i *Identity) Certificate() *x509.Certificate { return i.certificate.Get().Leaf }
 
+// GetKeyPair returns the node's current certificate with its key.
+func (i *Identity) GetKeyPair() *tls.Certificate { return i.certificate.Get() }
+
+// GetAuthorities returns the authorities that the node currently trusts.
+func (i *Identity) GetAuthorities() *x509.CertPool { return i.authorities.Get() }
+
 // ServerConfig returns a mutual TLS configuration for a listener that offers
 // protocols by ALPN.
 func (i *Identity) ServerConfig(protocols ...string) *tls.Config {

@@ -89,6 +89,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	}
 	nativeTLS := env.PublicTLS.Clone()
 	nativeTLS.NextProtos, nativeTLS.MinVersion, nativeTLS.SessionTicketsDisabled = []string{publish.ALPN}, tls.VersionTLS13, true
+	nativeTLS.GetCertificate = s.selectCertificate
 	for _, endpoint := range []struct {
 		url     string
 		tls     *tls.Config
@@ -338,6 +339,6 @@ func (s *Service) authorizeEncoder(ctx context.Context, channel, streamKey strin
 	}
 	return client.PublisherOptions{
 		URLs: []string{s.env.Self.PublishURL}, Channel: channel, StreamKey: streamKey,
-		TLSConfig: &tls.Config{RootCAs: s.authorities.Get()}, Dial: s.env.Transport.DialContext, Connect: connectLocally,
+		TLSConfig: s.newRelayTLSConfig(), Dial: s.env.Transport.DialContext, Connect: connectLocally,
 	}, nil
 }
