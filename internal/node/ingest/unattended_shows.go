@@ -29,6 +29,9 @@ const (
 	// maxReplayAttempts bounds how long an unreadable tail delays the report of the final state.
 	maxReplayAttempts       = 3
 	maxConcurrentRecoveries = 64
+	// maxDeletionAge is how long a deletion can end a show. The replicas keep the deleted channel's last notification
+	// for longer, so that one that has missed the show's own end learns of it.
+	maxDeletionAge = time.Hour
 )
 
 // showMonitor reports the changes that no origin will: the origin was lost as it saved an entry,
@@ -41,6 +44,8 @@ type showMonitor struct {
 	progressMutex sync.Mutex // guards progress and its values
 	// progress has the channels whose outbox is not known to have the end of the last show.
 	progress map[string]*recoveryProgress
+	// deletionReports has the channels for which reportDeletion is exchanging notifications.
+	deletionReports sync.Map
 }
 
 // recoveryProgress is how far a channel's outbox has been compared with its other sources.
@@ -60,17 +65,17 @@ func newShowMonitor(service *Service) *showMonitor {
 
 func (m *showMonitor) run(ctx context.Context) {
 	var watcher sync.WaitGroup
-	watcher.Go(func() { m.env.Directory.Watch(ctx, m.applyUpdate) })
+	watcher.Go(func() { m.env.Directory.Watch(ctx, func(update cluster.Update) { m.applyUpdate(ctx, update) }) })
 	periodic.Run(ctx, unattendedShowInterval, func() { m.checkChannels(ctx) })
 	watcher.Wait()
 	_ = m.recoveries.Wait() // No recovery returns an error.
 }
 
-func (m *showMonitor) applyUpdate(update cluster.Update) {
+func (m *showMonitor) applyUpdate(ctx context.Context, update cluster.Update) {
 	m.progressMutex.Lock()
 	defer m.progressMutex.Unlock()
 	for _, record := range update.Channels {
-		if m.reportDeletion(record); m.isReplica(record) {
+		if m.reportDeletion(ctx, record); m.isReplica(record) {
 			m.getOrAddProgress(record.ID).needsExchange = true
 		}
 	}
@@ -87,11 +92,11 @@ func (m *showMonitor) isReplica(record *cluster.Channel) bool {
 	return !record.Deleted && slices.Contains(listVoters(record), m.env.Self.Name)
 }
 
-// reportDeletion ends the show of the last deleted channel with the ID of record, also if the next one is live.
-func (m *showMonitor) reportDeletion(record *cluster.Channel) {
+// findUnreportedDeletion returns the end of the show of the last deleted channel with the ID of record, if the outbox lacks one.
+func (m *showMonitor) findUnreportedDeletion(record *cluster.Channel) (webhook.Notification, bool) {
 	latest, found := m.outbox.FindLatest(record.ID)
 	if !found {
-		return
+		return webhook.Notification{}, false
 	}
 	causeTime := latest.Time
 	if deletion := record.LastDeletion; deletion != nil && (record.Deleted || !isOfDeletedChannel(latest, record) || media.GenerationOf(latest.PartIndex) <= deletion.Generation) {
@@ -101,15 +106,40 @@ func (m *showMonitor) reportDeletion(record *cluster.Channel) {
 		found = isOfDeletedChannel(latest, record)
 	}
 	if !found || getNotifiedState(latest) == StateEnded {
-		return
+		return webhook.Notification{}, false
 	}
-	notification := m.newInterruption(record.ID, media.GenerationOf(latest.PartIndex), StateEnded, causeTime)
-	// One replica does not wait for a takeover, so that the end normally precedes the next channel's start.
-	if slices.Index(record.Replicas, m.env.Self.Name) == 0 {
-		m.outbox.Send(notification)
-	} else {
-		m.outbox.Hold(notification)
+	return m.newInterruption(record.ID, media.GenerationOf(latest.PartIndex), StateEnded, causeTime), true
+}
+
+func (m *showMonitor) wasDeletedWithin(record *cluster.Channel, maxAge time.Duration) bool {
+	return record.LastDeletion != nil && m.env.Transport.Now().Sub(record.LastDeletion.Time) < maxAge
+}
+
+// reportDeletion ends the show of the last deleted channel with the ID of record, also if the next one is live.
+// It first asks the other replicas, which may know of an earlier end. It reports whether the outbox lacks an end.
+func (m *showMonitor) reportDeletion(ctx context.Context, record *cluster.Channel) (isPending bool) {
+	if _, found := m.findUnreportedDeletion(record); !found {
+		return false
 	}
+	report := func() error {
+		defer m.deletionReports.Delete(record.ID)
+		m.outbox.Synchronize(ctx, record.ID)
+		switch notification, found := m.findUnreportedDeletion(record); {
+		case !found || ctx.Err() != nil:
+		case record.LastDeletion != nil && !m.wasDeletedWithin(record, maxDeletionAge):
+			m.outbox.MarkSettled(notification)
+		// One replica does not wait for a takeover, so that the end normally precedes the next channel's start.
+		case slices.Index(record.Replicas, m.env.Self.Name) == 0:
+			m.outbox.Send(notification)
+		default:
+			m.outbox.Hold(notification)
+		}
+		return nil
+	}
+	if _, isRunning := m.deletionReports.LoadOrStore(record.ID, true); !isRunning && !m.recoveries.TryGo(report) {
+		m.deletionReports.Delete(record.ID)
+	}
+	return true
 }
 
 func (m *showMonitor) checkChannels(ctx context.Context) {
@@ -120,9 +150,11 @@ func (m *showMonitor) checkChannels(ctx context.Context) {
 		if record.Revision == 0 || record.Generation < media.GenerationOf(latest.PartIndex) {
 			continue
 		}
-		if m.reportDeletion(&record); !m.isReplica(&record) {
+		switch isReplica := m.isReplica(&record); {
+		case m.reportDeletion(ctx, &record):
+		case !isReplica && !m.wasDeletedWithin(&record, maxDeletionAge+recoveryTimeout):
 			m.outbox.Forget(record.ID)
-		} else if getNotifiedState(latest) != StateEnded {
+		case isReplica && getNotifiedState(latest) != StateEnded:
 			m.getOrAddProgress(record.ID)
 		}
 	}
@@ -131,6 +163,8 @@ func (m *showMonitor) checkChannels(ctx context.Context) {
 		record := m.env.Directory.GetChannelRecord(channel)
 		if !m.isReplica(&record) {
 			return true
+		} else if m.reportDeletion(ctx, &record) {
+			return false
 		}
 		log := m.replicas.GetLogStatus(channel)
 		state := m.findStateWithoutOrigin(channel, log)

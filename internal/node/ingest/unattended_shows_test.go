@@ -151,3 +151,23 @@ func TestEndIsReportedAfterTheNextGenerationHasStartedAnotherShow(t *testing.T) 
 	f.cluster.PutChannel(f.record)
 	f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
 }
+
+func TestReplicaThatMissedTheEndReportsNoDeletion(t *testing.T) {
+	t.Parallel()
+	for name, age := range map[string]time.Duration{"recent": 0, "forgotten by the others": 2 * maxDeletionAge} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			started := f.startHost(nil)
+			f.expectStates(StateLive)
+			f.waitUntil(func() bool { _, err := os.Stat(getOutboxPath(f.cluster.Node("c"))); return err == nil })
+			f.cluster.Stop("c")
+			started.stop()
+			f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
+			f.record.Deleted, f.record.LastDeletion = true, &cluster.Deletion{Generation: 1, Time: time.Now().Add(-age)}
+			f.cluster.PutChannel(f.record)
+			time.Sleep(2 * unattendedShowInterval)
+			f.startServices(f.cluster.Restart("c"))
+			require.Never(t, func() bool { return len(f.states) > 0 }, 5*time.Second, 10*time.Millisecond)
+		})
+	}
+}

@@ -83,6 +83,11 @@ func (o *Outbox) Hold(notification Notification) {
 	o.merge(notification.Channel, queue{Pending: []Notification{notification}})
 }
 
+// MarkSettled adds notification as delivered.
+func (o *Outbox) MarkSettled(notification Notification) {
+	o.merge(notification.Channel, queue{Settled: &notification})
+}
+
 // Send adds notification, unless it is known, and starts to deliver it. It never blocks.
 func (o *Outbox) Send(notification Notification) {
 	o.Hold(notification)
