@@ -10,16 +10,19 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/time/rate"
-
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 const (
 	// eventIDLifetime is how long a repeated event ID returns the first event.
-	eventIDLifetime  = 5 * time.Minute
+	eventIDLifetime = 5 * time.Minute
+	// maxRequestAge is the age beyond which the caller of a request has timed out.
+	maxRequestAge = originCallTimeout + maxNodeClockError
+	// eventRetention is how long an event is kept, for the requests that arrived within eventIDLifetime.
+	eventRetention   = eventIDLifetime + maxRequestAge + maxNodeClockError
 	maxEventNameSize = 128
 	maxEventDataSize = 2048
 	// A channel accepts these rates, and two seconds' worth at once.
@@ -126,6 +129,9 @@ func validateEvent(event media.Event) error {
 // serveAppendEvent returns no result if the origin moves first. The caller then
 // repeats the event at the new origin, whose tail has it if it was saved.
 func (s *Service) serveAppendEvent(ctx context.Context, _ string, request appendEventRequest) (reply originReply[appendEventResult], err error) {
+	if request.ReceivedAt.IsZero() {
+		request.ReceivedAt = s.env.Transport.Now()
+	}
 	var current *show
 	var needsHistory, precedesGeneration bool
 	if !s.withShow(request.Channel, func(show *show) {
@@ -134,7 +140,7 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 		return s.findEventOfEndedShow(ctx, request)
 	}
 	if needsHistory {
-		if reply.Result, err = s.findEarlierEvent(ctx, historyKey{request.Channel, current.firstIndex}, request.Event.ID); reply.Result != nil || err != nil {
+		if reply.Result, err = s.findEarlierEvent(ctx, historyKey{request.Channel, current.firstIndex}, request); reply.Result != nil || err != nil {
 			return reply, err
 		}
 	}
@@ -185,7 +191,7 @@ func (s *Service) confirmEvent(ctx context.Context, channel string, record *even
 func (s *show) mayLackEvent(request appendEventRequest) bool {
 	lifetime, requestAge := time.Since(s.startedAt), s.service.env.Transport.Now().Sub(request.ReceivedAt)
 	isLaterThanOrigin := request.HasNewID && lifetime > requestAge+maxNodeClockError
-	return lifetime < eventIDLifetime && !isLaterThanOrigin && s.events.byID[request.Event.ID] == nil
+	return lifetime < eventRetention && !isLaterThanOrigin && s.events.findRecord(request) == nil
 }
 
 // precedesGeneration reports whether only the earlier generations can tell if the show was live at receivedAt. The outbox may be from an empty disk.
@@ -204,7 +210,7 @@ func (s *Service) findEventOfEndedShow(ctx context.Context, request appendEventR
 	if log.Last != nil {
 		key.nextIndex = log.Last.Index + 1
 	}
-	if reply.Result, err = s.findEarlierEvent(ctx, key, request.Event.ID); reply.Result == nil && err == nil {
+	if reply.Result, err = s.findEarlierEvent(ctx, key, request); reply.Result == nil && err == nil {
 		err = request.checkChannel(s.env.Directory)
 	}
 	return reply, err
@@ -214,41 +220,36 @@ func (s *Service) findEventOfEndedShow(ctx context.Context, request appendEventR
 // origin or generation, and for a request whose caller has timed out. history may be nil.
 func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRecord, error) {
 	event, receivedAt, now := request.Event, request.ReceivedAt, s.service.env.Transport.Now()
-	if record := s.events.byID[event.ID]; record != nil || !s.isRecordRefreshed() {
+	if record := s.events.findRecord(request); record != nil || !s.isRecordRefreshed() {
 		return record, nil
 	}
 	if err := request.checkChannel(s.service.env.Directory); err != nil {
 		return nil, err
 	}
-	if receivedAt.IsZero() || receivedAt.After(now) {
+	if receivedAt.After(now) {
 		receivedAt = now
 	}
+	channel, _ := s.service.env.Directory.FindChannel(request.Channel)
 	switch s.applyEnd(now); {
-	case now.Sub(receivedAt) > originCallTimeout+maxNodeClockError, !s.cutter.IsLive() && s.findState() == StateReconnecting:
+	case now.Sub(receivedAt) > maxRequestAge, !s.cutter.IsLive() && s.findState() == StateReconnecting:
 		return nil, nil
 	case s.precedesGeneration(receivedAt) && history == nil, s.mayContinueShow && s.lastSaved == nil && s.cutter.IsLive() && s.findState() == StateEnded:
 		return nil, nil
-	case !s.cutter.IsLive(), s.cutter.PrecedesGeneration(receivedAt) && !s.continuesShowOf(history, receivedAt):
+	case !s.cutter.IsLive(), hasEndedSince(channel, receivedAt, now), s.cutter.PrecedesGeneration(receivedAt) && !s.continuesShowOf(history, receivedAt):
 		return nil, ErrNotLive
 	case s.findState() == StateEnded, receivedAt.Before(s.liveSince) && !now.Before(s.liveSince) && (!s.mayContinueShow || !s.continuesShowOf(history, receivedAt)):
 		// Until a show's first entry is saved, the other replicas can tell the caller that there is none.
 		return nil, ErrNotLive
-	case !s.eventLimiter.allow(time.Now(), len(event.ID)+len(event.Type)+len(event.Data)):
+	}
+	arrival := eventArrival{at: time.Now().Add(receivedAt.Sub(now)), size: len(event.ID) + len(event.Type) + len(event.Data)}
+	if !s.eventLimiter.hasRoom(arrival) {
 		return nil, ErrTooManyEvents
 	}
-	if err := s.cutter.AddEvent(event, receivedAt); err != nil {
+	if err := s.cutter.AddEvent(event, receivedAt); errors.Is(err, timeline.ErrTooManyEvents) {
+		return nil, nil // The caller repeats the request until the next entries have emptied the queue.
+	} else if err != nil {
 		return nil, err
 	}
-	return s.events.getRecord(event.ID), nil
-}
-
-// eventLimiter bounds what events add to the audio's share of every link.
-type eventLimiter struct{ count, bytes *rate.Limiter }
-
-func newEventLimiter() eventLimiter {
-	return eventLimiter{rate.NewLimiter(maxEventsPerSecond, 2*maxEventsPerSecond), rate.NewLimiter(maxEventBytesPerSecond, 2*maxEventBytesPerSecond)}
-}
-
-func (l eventLimiter) allow(now time.Time, size int) bool {
-	return l.count.TokensAt(now) >= 1 && l.bytes.AllowN(now, size) && l.count.AllowN(now, 1)
+	s.eventLimiter.addArrival(arrival)
+	return s.events.addRecord(event.ID), nil
 }

@@ -25,11 +25,11 @@ const (
 	methodArchiveEvents      = "ingest.ArchiveEvents"
 	methodListArchivedEvents = "ingest.ListArchivedEvents"
 	archiveExpiryInterval    = 10 * time.Second
-	// archiveSuffix follows the channel, the part index and the expiry in Unix seconds in a file's name.
+	// archiveSuffix follows the channel, the part index and the end of eventIDLifetime in Unix seconds in a file's name.
 	archiveSuffix = "v1.json.gz"
 )
 
-// eventArchive keeps saved events in two regions for eventIDLifetime, where retention removes their entries sooner.
+// eventArchive keeps saved events in two regions for eventRetention, where retention removes their entries sooner.
 type eventArchive struct {
 	env       *service.Environment
 	path      string
@@ -50,7 +50,7 @@ type archiveRequest struct {
 }
 
 func newEventArchive(env *service.Environment) *eventArchive {
-	a := &eventArchive{env: env, path: filepath.Join(env.Config.DataDirectory, "events"), isEnabled: env.Config.Retention < eventIDLifetime}
+	a := &eventArchive{env: env, path: filepath.Join(env.Config.DataDirectory, "events"), isEnabled: env.Config.Retention < eventRetention}
 	transport.Serve(env.Transport, methodArchiveEvents, a.serveArchiveEvents)
 	transport.Serve(env.Transport, methodListArchivedEvents, a.serveListArchivedEvents)
 	return a
@@ -200,10 +200,11 @@ func (a *eventArchive) listFiles(matches func(channel string, isExpired bool) bo
 	} else if err := errors.Join(err, a.env.Transport.CheckClock()); err != nil {
 		return nil, err
 	}
+	cutoff := a.env.Transport.Now().Add(eventIDLifetime - eventRetention).Unix()
 	for _, entry := range entries {
 		if fields := strings.SplitN(entry.Name(), ".", 4); len(fields) == 4 && fields[3] == archiveSuffix {
 			partIndex, indexErr := strconv.ParseUint(fields[1], 10, 64)
-			if expiry, err := strconv.ParseInt(fields[2], 10, 64); err == nil && indexErr == nil && matches(fields[0], a.env.Transport.Now().Unix() > expiry) {
+			if expiry, err := strconv.ParseInt(fields[2], 10, 64); err == nil && indexErr == nil && matches(fields[0], cutoff > expiry) {
 				files = append(files, archiveFile{filepath.Join(a.path, entry.Name()), fields[0], partIndex})
 			}
 		}

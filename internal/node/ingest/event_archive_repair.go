@@ -97,7 +97,7 @@ func (r *archiveRepair) listPeers() (names []string) {
 
 // mayHaveLostEvents reports whether an earlier process may have confirmed events of channel that have not expired.
 func (r *archiveRepair) mayHaveLostEvents(channel string) bool {
-	return r.isEnabled && time.Since(r.startedAt) < eventIDLifetime && r.replicas.MayHaveHeld(channel)
+	return r.isEnabled && time.Since(r.startedAt) < eventRetention && r.replicas.MayHaveHeld(channel)
 }
 
 // listChannels returns the channels whose events this node must have, and forgets the copies of the others.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/timeline"
 )
@@ -34,12 +35,21 @@ type eventRecord struct {
 
 func newEventLog() *eventLog { return &eventLog{byID: map[string]*eventRecord{}} }
 
-func (l *eventLog) getRecord(id string) *eventRecord {
-	if l.byID[id] == nil {
-		l.byID[id] = &eventRecord{done: make(chan struct{})}
-	}
+func (l *eventLog) addRecord(id string) *eventRecord {
+	l.byID[id] = &eventRecord{done: make(chan struct{})}
 	return l.byID[id]
 }
+
+// findRecord returns the queued or saved event that request repeats, or nil.
+func (l *eventLog) findRecord(request appendEventRequest) *eventRecord {
+	record := l.byID[request.Event.ID]
+	if record != nil && record.isSaved() && request.ReceivedAt.Sub(record.saved.ProgramTime) > eventIDLifetime {
+		return nil
+	}
+	return record
+}
+
+func (r *eventRecord) isSaved() bool { return r.batch != nil }
 
 // recordEntry returns nil if entry has no event.
 func (l *eventLog) recordEntry(entry *media.IndexEntry) *eventBatch {
@@ -56,11 +66,12 @@ func (l *eventLog) recordEntry(entry *media.IndexEntry) *eventBatch {
 
 func (l *eventLog) recordBatch(batch *eventBatch) {
 	for _, event := range batch.events {
-		// An earlier generation's copy of a repeated event was never confirmed.
-		if earlier := l.getRecord(event.ID).saved; earlier.ID != "" && media.GenerationOf(earlier.PartIndex) < media.GenerationOf(event.PartIndex) {
-			delete(l.byID, event.ID)
+		// An earlier event with the ID has expired, or is an earlier generation's copy that was never confirmed.
+		record := l.byID[event.ID]
+		if record == nil || record.isSaved() && record.saved.PartIndex < event.PartIndex {
+			record = l.addRecord(event.ID)
 		}
-		if record := l.getRecord(event.ID); record.saved.ID == "" {
+		if !record.isSaved() {
 			record.saved, record.batch = event, batch
 			l.saved = append(l.saved, record)
 			close(record.done)
@@ -68,11 +79,13 @@ func (l *eventLog) recordBatch(batch *eventBatch) {
 	}
 }
 
-func (e SavedEvent) isExpired(now time.Time) bool { return now.Sub(e.ProgramTime) > eventIDLifetime }
+func (e SavedEvent) isExpired(now time.Time) bool { return now.Sub(e.ProgramTime) > eventRetention }
 
 func (l *eventLog) expire(now time.Time) {
 	for len(l.saved) > 0 && l.saved[0].saved.isExpired(now) {
-		delete(l.byID, l.saved[0].saved.ID)
+		if id := l.saved[0].saved.ID; l.byID[id] == l.saved[0] {
+			delete(l.byID, id)
+		}
 		l.saved = l.saved[1:]
 	}
 }
@@ -109,16 +122,16 @@ func (s *Service) loadEventHistory(key historyKey) (*eventLog, error) {
 	return history, err
 }
 
-// findEarlierEvent returns the event called id that was saved before key.nextIndex and is still reserved, or nil.
-func (s *Service) findEarlierEvent(ctx context.Context, key historyKey, id string) (*appendEventResult, error) {
+// findEarlierEvent returns the event from before key.nextIndex that request repeats, or nil.
+func (s *Service) findEarlierEvent(ctx context.Context, key historyKey, request appendEventRequest) (*appendEventResult, error) {
 	history, err := s.loadEventHistory(key)
 	if err != nil {
 		return nil, err
 	}
-	if record := history.byID[id]; record != nil && !record.saved.isExpired(s.env.Transport.Now()) {
+	if record := history.findRecord(request); record != nil {
 		return s.confirmEvent(ctx, key.channel, record)
 	}
-	if s.env.Transport.Now().Sub(history.lostBefore) < min(eventIDLifetime, s.env.Config.Retention) {
+	if request.ReceivedAt.Sub(history.lostBefore) < min(eventIDLifetime, s.env.Config.Retention) {
 		return nil, fmt.Errorf("the id cannot be checked, because every copy of channel %s before %s is lost", key.channel, history.lostBefore.UTC().Format(time.RFC3339))
 	}
 	return nil, nil
@@ -135,15 +148,29 @@ func continuesEarlierGeneration(record *media.IndexRecord) bool {
 	})
 }
 
+// isPredecessorLost reports whether the generation before that of first is neither deleted nor has an entry of first's session at its end.
+func (s *Service) isPredecessorLost(ctx context.Context, channel string, first *media.IndexRecord) bool {
+	record, generation := s.env.Directory.GetChannelRecord(channel), media.GenerationOf(first.Entry.Index)-1
+	if record.LastDeletion != nil && record.LastDeletion.Generation == generation {
+		return false
+	}
+	position := slices.IndexFunc(record.EarlierSets, func(set cluster.ReplicaSet) bool { return set.Generation == generation })
+	if position < 0 {
+		return true
+	}
+	tail, _ := s.reader.ReadTail(ctx, &record, &record.EarlierSets[position], 1)
+	return len(tail) == 0 || timeline.FindSession(tail[0]) != timeline.FindSession(first)
+}
+
 func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), originCallTimeout)
 	defer cancel()
 	history, isFirst := newEventLog(), true
-	for record, err := range s.reader.ScanIndex(ctx, key.channel, s.env.Transport.Now().Add(-eventIDLifetime), time.Time{}) {
+	for record, err := range s.reader.ScanIndex(ctx, key.channel, s.env.Transport.Now().Add(-eventRetention), time.Time{}) {
 		if err != nil {
 			return nil, fmt.Errorf("the event cannot be checked against the recent events and shows of channel %s: %w", key.channel, err)
 		}
-		if isFirst && continuesEarlierGeneration(record) {
+		if isFirst && continuesEarlierGeneration(record) && s.isPredecessorLost(ctx, key.channel, record) {
 			history.lostBefore = record.Entry.CaptureTime.Add(record.Entry.CutDelay)
 		}
 		isFirst = false

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -36,4 +37,35 @@ func TestEventIDWithAnUnpairedSurrogateIsInvalid(t *testing.T) {
 	var event media.Event
 	require.NoError(t, json.Unmarshal([]byte(`{"ID": "bid-\ud83d", "Type": "bid"}`), &event))
 	require.ErrorContains(t, validateEvent(event), "surrogate")
+}
+
+func TestEventIDIsReservedByTheTimeOfArrival(t *testing.T) {
+	history, start := newEventLog(), time.Now()
+	recordAt := func(index uint64, at time.Time) {
+		history.recordEntry(&media.IndexEntry{Index: index, CaptureTime: at, Events: []media.Event{{ID: "bid"}}})
+	}
+	findAt := func(at time.Time) *eventRecord {
+		return history.findRecord(appendEventRequest{Event: media.Event{ID: "bid"}, ReceivedAt: at})
+	}
+	recordAt(1, start)
+	history.expire(start.Add(eventIDLifetime + maxRequestAge))
+	require.NotNil(t, findAt(start.Add(eventIDLifetime)), "the repeat has waited for an origin")
+	reusedAt := start.Add(eventIDLifetime + time.Second)
+	require.Nil(t, findAt(reusedAt))
+
+	recordAt(2, reusedAt)
+	history.expire(reusedAt.Add(time.Minute))
+	require.EqualValues(t, 2, findAt(reusedAt.Add(time.Minute)).saved.PartIndex)
+}
+
+func TestSessionThatContinuesInARecreatedChannelTakesEventIDs(t *testing.T) {
+	f := newFixture(t)
+	f.record.LastDeletion = &cluster.Deletion{Generation: 0}
+	f.cluster.PutChannel(f.record)
+	lane := f.openControlLane()
+	require.NoError(t, lane.startSession(time.Now().Add(-time.Second)))
+	lane.sendAudio(10, 20)
+	f.waitUntil(func() bool { return f.getStatus().PartIndex > 0 })
+	_, err := f.appendEvent("new", 10)
+	require.NotErrorIs(t, err, ErrUnknownOutcome)
 }

@@ -2,24 +2,43 @@ package ingest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 )
 
-func TestEventAfterATimedOutShowIsNotSavedInTheNextGeneration(t *testing.T) {
-	f := newFixture(t)
+func TestEventAfterTheEndOfASealedShowIsNotSavedInTheNextGeneration(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.ReconnectWindow = time.Minute })
+	f.sealRunningShow()
+	beforeEnd := f.getTime()
+	f.record.EndedAt = beforeEnd.Add(time.Millisecond)
+	f.cluster.PutChannel(f.record)
+	f.waitUntil(func() bool { return f.getTime().Sub(f.record.EndedAt) > maxNodeClockError })
+	f.startHost(nil)
+	f.waitUntil(func() bool { return media.GenerationOf(f.getStatus().PartIndex) == 2 })
+	require.Equal(t, eventStatusNoShow, f.appendDelayedEvent("before-end", beforeEnd).Status)
+	require.Equal(t, eventStatusNoShow, f.appendDelayedEvent("after-end", f.record.EndedAt.Add(time.Millisecond)).Status)
+}
+
+// sealRunningShow ends generation 1 without an EndOfShow entry.
+func (f *fixture) sealRunningShow() {
 	started := f.startHost(func(options *host.Options) { skipDrain(options); options.EndShow = false })
 	f.waitForParts(1)
 	started.stop()
-	t.Log("the host stopped with the result", <-started.done)
-	// Generation 1 is sealed without an EndOfShow entry, and its show ends after the reconnect window.
+	f.Log("the host stopped with the result", <-started.done)
 	f.record.EarlierSets = []cluster.ReplicaSet{f.record.ReplicaSet}
 	f.record.Generation, f.record.CreatedAt = 2, f.getTime()
 	f.cluster.PutChannel(f.record)
+}
+
+func TestEventAfterATimedOutShowIsNotSavedInTheNextGeneration(t *testing.T) {
+	f := newFixture(t)
+	f.sealRunningShow()
 	f.waitUntil(func() bool {
 		return f.getTime().Sub(f.record.CreatedAt) > f.cluster.Node("d").Config.ReconnectWindow && f.getStatus().State == StateEnded
 	})

@@ -54,7 +54,7 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	s := &show{
 		service: service, origin: origin, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
 		hostHeardAt: now, neededAt: now, recordRefreshed: recordRefreshed, closed: make(chan struct{}),
-		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(), eventLimiter: newEventLimiter(),
+		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(),
 	}
 	for _, record := range tail {
 		if entry := &record.Entry; s.lastSaved != nil && s.lastSaved.EndOfShow {
