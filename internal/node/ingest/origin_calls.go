@@ -21,6 +21,8 @@ const (
 	// originCallTimeout covers a hold before an event's entry, and a failover.
 	originCallTimeout    = 8 * time.Second
 	originCallRetryDelay = 100 * time.Millisecond
+	// originHedgeDelay is how long a replica has to answer before the next one is called too.
+	originHedgeDelay = 500 * time.Millisecond
 	// minHostSilence is how long the origin must not have heard its host before it hands over on request.
 	minHostSilence      = 600 * time.Millisecond
 	minHandoverInterval = 2 * time.Second
@@ -40,7 +42,7 @@ type originReply[Result any] struct {
 
 // callOrigin tries the channel's replicas until the origin answers, or until a
 // majority expects no origin. It then returns no result and the state of the show.
-// A call to a silent replica stays open, and does not delay the calls to the others.
+// A call to a silent or slow replica stays open while the others are called.
 func callOrigin[Request, Result any](ctx context.Context, env *service.Environment, channel, method string, request Request) (*Result, ShowState, error) {
 	ctx, cancel := context.WithTimeout(ctx, originCallTimeout)
 	defer cancel()
@@ -48,48 +50,59 @@ func callOrigin[Request, Result any](ctx context.Context, env *service.Environme
 		originReply[Result]
 		name string
 		err  error
+		// revision is that of the channel's record at the start of the call.
+		revision int64
 	}
 	responses, isCalling := make(chan response), map[string]bool{}
-	callReplica := func(name string) {
+	callReplica := func(name string, revision int64) {
 		reply, err := transport.Call[Request, originReply[Result]](ctx, env.Transport, name, method, request)
 		select {
-		case responses <- response{reply, name, err}:
+		case responses <- response{reply, name, err, revision}:
 		case <-ctx.Done():
 		}
 	}
 	var lastError error
+	latest := map[string]response{}
 	for {
 		record, found := env.Directory.FindChannel(channel)
 		if !found {
 			return nil, StateEnded, nil
 		}
-		stateCounts := map[ShowState]int{}
-		var unconfirmed *Result
+		findMajority := func(state ShowState) (unconfirmed *Result, found bool) {
+			count := 0
+			for _, name := range listVoters(record) {
+				if reply := latest[name]; reply.revision == record.Revision && reply.State == state {
+					if count++; state == StateEnded {
+						unconfirmed = cmp.Or(reply.Result, unconfirmed)
+					}
+				}
+			}
+			return unconfirmed, count > len(record.Replicas)/2
+		}
 		// The empty name is the delay between two rounds.
 		for _, name := range append(sortSilentLast(env, listVoters(record)), "") {
+			hedgeAt := time.Now().Add(originHedgeDelay)
 			if name != "" && !isCalling[name] {
 				isCalling[name] = true
-				go callReplica(name)
+				go callReplica(name, record.Revision)
 			}
-			for isWaiting := name == "" || !isSilent(env, name); isWaiting; {
+			isAwaited := func() bool { return name != "" && time.Now().Before(hedgeAt) && !isSilent(env, name) }
+			for isWaiting := name == "" || isAwaited(); isWaiting; {
 				select {
 				case reply := <-responses:
+					latest[reply.name] = reply
 					switch isCalling[reply.name], isWaiting = false, reply.name != name; {
 					case reply.err != nil:
 						lastError = reply.err
 					case reply.Result != nil && reply.State == "":
 						return reply.Result, "", nil
-					case reply.State != "" && reply.name == name:
-						stateCounts[reply.State]++
-						if unconfirmed = cmp.Or(reply.Result, unconfirmed); stateCounts[reply.State] > len(record.Replicas)/2 {
-							if reply.State != StateEnded {
-								unconfirmed = nil
-							}
+					case reply.State != "":
+						if unconfirmed, found := findMajority(reply.State); found {
 							return unconfirmed, reply.State, nil
 						}
 					}
 				case <-time.After(originCallRetryDelay):
-					isWaiting = name != "" && !isSilent(env, name)
+					isWaiting = isAwaited()
 				case <-ctx.Done():
 					return nil, "", fmt.Errorf("reach the origin of channel %s: %w", channel, errors.Join(ctx.Err(), lastError))
 				}

@@ -153,7 +153,7 @@ func findFirstUncopied(answers []*indexRange) uint64 {
 	return first
 }
 
-// fetchRanges returns the answers of holders. Once it has a quorum, it waits for no silent node.
+// fetchRanges returns the answers of holders. Once it has a quorum, it waits for no silent node, and hedgeDelay for the others.
 func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rangeRequest) (answers []*indexRange) {
 	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
 	defer cancel()
@@ -169,8 +169,14 @@ func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rang
 		}()
 	}
 	isAwaited := func(name string) bool { return !r.isSilent(name) || !hasQuorum(answers, (*indexRange).knowsHistory) }
+	var hedge <-chan time.Time
 	for slices.ContainsFunc(awaited, isAwaited) {
+		if hedge == nil && hasQuorum(answers, (*indexRange).knowsHistory) {
+			hedge = time.After(hedgeDelay)
+		}
 		select {
+		case <-hedge:
+			return answers
 		case <-time.After(readRetryInterval):
 		case received := <-results:
 			if awaited = slices.DeleteFunc(awaited, func(name string) bool { return name == received.name }); received.answer != nil {

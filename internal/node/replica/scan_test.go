@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // saveEntriesAt saves count entries that were captured and created from start on, and returns their indexes.
@@ -103,4 +105,19 @@ func TestScanSucceedsAfterASiteLossWhileAReplicaCopiesItsHistory(t *testing.T) {
 
 func TestRangeIncludesAnUncopiedEntryAtIndexZero(t *testing.T) {
 	require.Zero(t, findFirstUncopied([]*indexRange{{CaughtUp: true, Repaired: true, First: 90, Next: 100}, {CaughtUp: true, FirstMissing: 0}}))
+}
+
+func TestScanDoesNotWaitForAStalledReplicaOnceItHasAQuorum(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	f.publish(f.acquire("a"), 5)
+	transport.Serve(f.cluster.Node("c").Transport, rangeMethod, func(ctx context.Context, _ string, _ rangeRequest) (indexRange, error) {
+		<-ctx.Done()
+		return indexRange{}, ctx.Err()
+	})
+	f.waitUntil(func() bool {
+		ctx, channel := f.withTimeout(rangeTimeout/2), f.getChannel()
+		_, err := f.reader.findRange(ctx, channel, &channel.ReplicaSet, time.Time{})
+		return err == nil && ctx.Err() == nil
+	})
 }
