@@ -10,8 +10,8 @@
 
 **Cost.** No format changes. An earlier release exports the slate from the end of the hold entries to the next keyframe.
 
-**Open.** A track that the previous session lacked has no slots. A session that declines the slots still overlaps them by up to 1 s, which the recording shows as a gap.
+**Open.** A session that declines the slots still overlaps them by up to 1 s, which the recording shows as a gap.
 
 **Tests.** `TestSessionThatStartsInAnOutageSavesItsBacklogAtItsCaptureTimes`, `TestSessionFromBeforeTheOutageIsSavedFromItsNextKeyframe`, `TestSessionThatConnectsPromptlyDuringAHoldIsLiveFromItsFirstFrame`, `TestSessionWithAConstantDelayThatStartsDuringAHoldIsLive`, `TestBacklogOfAPublisherThatRestartsInAnOutageIsRecorded`.
 
-**Open: the next show starts in the same outage.** A verifying tester, a model, ended a show and started the next while the uplink was down. The first 10 s of the new show got `Saved: false`. `Finish` arrives after the outage and ends the show there, so the new session has no slots to adopt. In the cutter's simulation, a backlog of 6 s loses 263 audio and 180 video frames, and none if the first show stays open. Expected to fail: `TestShowThatStartsInTheOutageInWhichThePreviousOneEndedSavesItsBacklog`.
+**The next show starts in the same outage.** A verifying tester, a model, ended a show and started the next while the uplink was down. The first 10 s of the new show got `Saved: false`. `Finish` arrived after the outage and closed the slots, so the new session had none to adopt. `Finish` now leaves the empty slots open, as a timeout does, and all 8 second hosts of the tester's case have every frame recorded. That backlog is in the entries before the first show's end. Test: `TestShowThatStartsInTheOutageInWhichThePreviousOneEndedSavesItsBacklog`.

@@ -74,6 +74,9 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		}
 		records = append(records, record)
 	}
+	if err := export.declareLateTracks(ctx, records); err != nil {
+		return nil, err
+	}
 	removeRepeatedEvents(records)
 	scanned := records
 	records, err := export.trimAfter(ctx, slices.Clone(scanned))

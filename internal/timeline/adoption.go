@@ -51,6 +51,7 @@ func (c *Cutter) trackHolds(entry *media.IndexEntry, now time.Time) {
 			c.session.adoptSlot(*newSlot(entry, trackEntry, 0, now))
 		}
 	}
+	c.session.addUndeclaredSlots(entry, now)
 }
 
 // declineAdoptedSlots removes them if added is the session's first frame and is recent.
@@ -68,7 +69,7 @@ func (c *Cutter) declineAdoptedSlots(added *frame, now time.Time) {
 	session.hasReceivedFrame = true
 }
 
-// precedesAdoptedSlots reports whether added was captured before the adopted slots of input, or depends on a frame that was.
+// precedesAdoptedSlots reports whether added was captured before the adopted slots of input.
 func (s *session) precedesAdoptedSlots(input *input, added *frame) bool {
 	first := input.findFirstOpenSlot()
 	if first == nil || first.breakIndex != adoptedBreakIndex || input.hasAdoptedFrames() {
@@ -79,8 +80,7 @@ func (s *session) precedesAdoptedSlots(input *input, added *frame) bool {
 		return distance > 0
 	}
 	// A video part can start with a picture from the time of the part before it.
-	input.lacksReference = distance > targetPartDuration || input.lacksReference && !added.Keyframe
-	return input.lacksReference
+	return distance > targetPartDuration
 }
 
 func (i *input) hasAdoptedFrames() bool { return i.refill.breakIndex == adoptedBreakIndex }

@@ -28,7 +28,7 @@ func (s *simulation) publishAfterRestart(restartTime, connectTime time.Duration,
 
 // measureCaptureError returns the largest difference between a saved frame's program time and its capture time.
 func (s *simulation) measureCaptureError() (maxError time.Duration) {
-	for _, record := range s.records {
+	for _, record := range s.declareLateTracks() {
 		entry := &record.Entry
 		for _, track := range entry.Tracks {
 			payload := s.payloads[media.PartKey{Channel: "ch0", Track: track.Track, Index: entry.Index}]
@@ -85,5 +85,21 @@ func TestSessionWithAConstantDelayThatStartsDuringAHoldIsLive(t *testing.T) {
 		summary := s.finish(true)
 		assert.Equal(t, noFrames, summary.discardedCount, "delay %s", delay)
 		assert.LessOrEqual(t, summary.lateCount[media.TrackAudio], len(generateAudio(48000, 0, delay)), "delay %s", delay)
+	}
+}
+
+func TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved(t *testing.T) {
+	const switchTime, keyframeInterval = 6 * time.Second, 120
+	s := newSimulation(t)
+	s.publish(generateAudio(48000, 0, switchTime), generateVideo(30, 30, 0, switchTime))
+	s.finish(false)
+	audio, video := generateAudio(48000, 4*time.Second, showLength), generateVideo(30, keyframeInterval, 4*time.Second, showLength)
+	for _, frame := range slices.Concat(audio, video) {
+		frame.sendAt = max(frame.sendAt, switchTime+testEncoderDelay+frame.sendAt/100)
+	}
+	s.publish(audio, video)
+	s.finish(true)
+	for number, frame := range video {
+		require.Equal(t, number >= keyframeInterval, frame.outcome.Saved, "picture %d", number)
 	}
 }

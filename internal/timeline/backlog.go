@@ -60,8 +60,14 @@ func (c *Cutter) precedesNewTrack(input *input, added *frame) bool {
 
 // precedesAudioEnd is false for audio in another format that is after the last audio slot, which can end before its entry.
 func (c *Cutter) precedesAudioEnd(added *frame) bool {
-	format := c.session.audioFormat
-	return !c.session.hasOtherAudioFormat(added) || format != nil && media.DurationToTicks(added.DecodeTime+c.session.offset, format.description.Timescale) < c.audioStart
+	format, positioned := c.session.audioFormat, *added
+	switch {
+	case !c.session.hasOtherAudioFormat(added):
+		return true
+	case format == nil:
+		return c.session.findOtherFormatSlot(c.session.inputs[media.TrackAudio], &positioned) != nil
+	}
+	return media.DurationToTicks(added.DecodeTime+c.session.offset, format.description.Timescale) < c.audioStart
 }
 
 // hasOtherAudioFormat reports whether added is audio that the slots of the current mapping cannot hold.

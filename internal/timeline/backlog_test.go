@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -156,9 +155,7 @@ func TestAudioThatStartsInABacklogCostsNoVideo(t *testing.T) {
 }
 
 func TestTrackThatStartsInABacklogLosesNoFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
-		assert.Zero(t, publishAudioThatStartsInABacklog(t).discardedCount[media.TrackAudio])
-	})
+	assert.Zero(t, publishAudioThatStartsInABacklog(t).discardedCount[media.TrackAudio])
 }
 
 func TestRenditionThatStartsInABacklogCostsNoOtherFrame(t *testing.T) {

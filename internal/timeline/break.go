@@ -25,10 +25,11 @@ type pendingBreak struct {
 // receiveFrame takes a frame that no entry has yet.
 func (c *Cutter) receiveFrame(input *input, added *frame, now time.Time) error {
 	session := c.session
-	if c.declineAdoptedSlots(added, now); session.precedesAdoptedSlots(input, added) {
-		c.discardFrame(input, added)
+	if c.declineAdoptedSlots(added, now); input.lacksReference && !added.Keyframe || session.precedesAdoptedSlots(input, added) {
+		c.discardNewFrame(input, added)
 		return nil
 	}
+	input.lacksReference = false
 	if c.addFrameBeforeBreak(input, added) {
 		if session.adoptsSlots && now.Sub(session.findCaptureTime(added)) < maxHoldAge+maxLiveLateness {
 			c.pauseHolds(now)
@@ -60,10 +61,9 @@ func (c *Cutter) receiveFrame(input *input, added *frame, now time.Time) error {
 
 // startsBreak reports whether the session needs a new mapping from added on.
 func (c *Cutter) startsBreak(input *input, added *frame, now time.Time) bool {
-	if c.session.hasOtherAudioFormat(added) && c.session.audioFormat == nil && c.precedesTimeline(added, now) {
-		return false // No entry has a slot for it, and a break would also close those of the video.
-	}
-	return c.isBreak(input, added) && !c.deferBreak(input, added)
+	// If no entry has a slot for new audio, a break would also close those of the video.
+	return c.isBreak(input, added) && !c.deferBreak(input, added) &&
+		(!c.session.hasOtherAudioFormat(added) || c.session.audioFormat != nil || !c.precedesTimeline(added, now))
 }
 
 // precedesBreak reports whether added belongs to the mapping that the pending break ends.
@@ -149,8 +149,10 @@ func (c *Cutter) endMapping(source *input, added *frame, now time.Time) {
 	}
 	c.cutPendingFrames(now, false)
 	session.mappingEnd = session.findMappingEnd(added)
-	for input := range session.listInputs() {
-		if input == source || input.isRemoved || len(later[input.track]) > 0 {
+	for _, input := range session.inputs {
+		if input == nil {
+			continue
+		} else if input == source || input.isRemoved || len(later[input.track]) > 0 {
 			input.closeSlotsBefore(c.nextIndex)
 		} else if first := input.findFirstOpenSlot(); first != nil && first.breakIndex == 0 {
 			input.refill = refillState{breakIndex: c.nextIndex, shift: session.backlogShift, aligner: input.aligner, previous: input.latest}

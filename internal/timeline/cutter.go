@@ -145,7 +145,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 			c.cutPendingFrames(now, false)
 		}
 		next := c.newSession(start.Session, now)
-		c.flush(now, false)
+		c.flush(now)
 		c.session = next
 	}
 	if c.last == nil && start.IsResumed() {
@@ -158,13 +158,12 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 	}
 }
 
-// Finish cuts every frame that the session has sent. If endShow is true, the
-// last entry ends the show.
+// Finish cuts every frame that the session has sent. If endShow is true, the last entry
+// ends the show. The empty slots stay open, for the backlog of the next encoder or session.
 func (c *Cutter) Finish(endShow bool, now time.Time) {
-	if c.releaseAllBreaks(now); !endShow {
-		c.cutPendingFrames(now, false)
-		c.closeStartedSlots()
-	} else if c.flush(now, true); c.IsLive() {
+	c.releaseAllBreaks(now)
+	c.cutPendingFrames(now, endShow)
+	if c.closeStartedSlots(); endShow && c.IsLive() {
 		c.endShow(now)
 	}
 }

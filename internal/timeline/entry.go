@@ -171,12 +171,16 @@ func (c *Cutter) countVideoFrames(input *input, end time.Duration) int {
 	return len(input.pending)
 }
 
+// measureEntry returns the time range of entry in timescale, as that of track.
+func measureEntry(entry *media.IndexEntry, track media.Track, timescale uint32) media.TrackEntry {
+	startTicks := media.DurationToTicks(entry.Start, timescale)
+	return media.TrackEntry{Track: track, Timescale: timescale, StartTicks: startTicks, DurationTicks: media.DurationToTicks(entry.End(), timescale) - startTicks}
+}
+
 // measureTrack returns the time range of track in entry.
 func (c *Cutter) measureTrack(track media.Track, format *format, entry *media.IndexEntry) media.TrackEntry {
-	trackEntry := media.TrackEntry{Track: track, Timescale: format.description.Timescale, InitVersion: format.version}
-	if track.IsVideo() {
-		trackEntry.StartTicks = toVideoTicks(entry.Start)
-		trackEntry.DurationTicks = toVideoTicks(entry.End()) - trackEntry.StartTicks
+	trackEntry := measureEntry(entry, track, format.description.Timescale)
+	if trackEntry.InitVersion = format.version; track.IsVideo() {
 		return trackEntry
 	}
 	trackEntry.StartTicks, trackEntry.DurationTicks = c.audioStart, c.countAudioFrames(entry.End())*media.AudioFrameSamples

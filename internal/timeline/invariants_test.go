@@ -70,12 +70,32 @@ func (s *simulation) checkEntries() {
 	}
 }
 
+// declareLateTracks returns the records with every undeclared track that has a part.
+func (s *simulation) declareLateTracks() []*media.IndexRecord {
+	records := slices.Clone(s.records)
+	for position, record := range s.records {
+		for track := range ListUndeclaredTracks(&record.Entry).All() {
+			frames, _ := media.DecodeFrames(nil, s.payloads[media.PartKey{Channel: "ch0", Track: track, Index: record.Entry.Index}])
+			if len(frames) == 0 {
+				continue
+			}
+			config := media.TrackConfig{Track: track, Data: ReadUndeclaredConfig(track, frames)}
+			if id, _ := readStamp(frames[0].Data); track.IsVideo() && config.Data == nil {
+				config = *s.allFrames[id].config
+			}
+			records[position], _ = media.DecodeIndexRecord(records[position].Encode())
+			require.NoError(s.t, DeclareTrack(records[position], config))
+		}
+	}
+	return records
+}
+
 // checkFrames checks that each frame is saved once, in order, in the part that its acknowledgement names.
 func (s *simulation) checkFrames() (summary result) {
 	var lastID [media.TrackCount]int64
 	var minShift, maxShift time.Duration
 	isSaved, sequence := make([]bool, len(s.allFrames)), int64(-1)
-	for _, record := range s.records {
+	for _, record := range s.declareLateTracks() {
 		entry := &record.Entry
 		for _, track := range entry.Tracks {
 			payload := s.payloads[media.PartKey{Channel: "ch0", Track: track.Track, Index: entry.Index}]

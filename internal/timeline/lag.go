@@ -84,7 +84,7 @@ func (s *session) findLag() (lag time.Duration) {
 func (c *Cutter) isStalled(input *input, end time.Duration) bool {
 	lead := c.session.lead
 	// Cuts keep a constant lag during a gap, or the track's next keyframe would miss its part.
-	return !input.hasFrames || lead-input.lastDecodeTime > input.lag.allowance+trackLagMargin && lead+c.session.offset >= end+input.lag.findReported()-maxEdgeMismatch
+	return !c.session.hasFramesForEntries(input) || lead-input.lastDecodeTime > input.lag.allowance+trackLagMargin && lead+c.session.offset >= end+input.lag.findReported()-maxEdgeMismatch
 }
 
 // isInFirstBurst reports whether a show is starting with a backlog that has no capture

@@ -12,17 +12,23 @@ import (
 
 // addOtherFormatFrame puts audio in another format than the session's into its open slot, and reports whether it has one.
 func (c *Cutter) addOtherFormatFrame(input *input, added *frame) bool {
-	if c.session.audioFormat == nil {
-		return false
-	}
 	added.hasOtherFormat = true
-	added.audioTicks = media.DurationToTicks(added.DecodeTime+c.session.offset, c.session.audioFormat.description.Timescale)
-	target := input.findOpenSlot(added, 0)
+	target := c.session.findOtherFormatSlot(input, added)
 	if target != nil {
 		input.nextUnassigned = added.Number + 1
 		c.addLateFrame(input, target, added)
 	}
 	return target != nil
+}
+
+// findOtherFormatSlot sets the position of added, and returns the open slot that takes it, or nil.
+func (s *session) findOtherFormatSlot(input *input, added *frame) *slot {
+	timescale := uint32(media.VideoTimescale)
+	if s.audioFormat != nil {
+		timescale = s.audioFormat.description.Timescale
+	}
+	added.audioTicks = media.DurationToTicks(added.DecodeTime+s.offset, timescale)
+	return input.findOpenSlot(added, 0)
 }
 
 func (s *slot) hasOtherFormat() bool {
@@ -31,6 +37,9 @@ func (s *slot) hasOtherFormat() bool {
 
 // encodeMixedAudio is encodeAudio for a slot with frames in another format. It skips none of them.
 func encodeMixedAudio(target *slot) (payload []byte) {
+	if target.isUndeclared {
+		target.convertToSampleRate()
+	}
 	measureDuration := func(source *frame) int64 {
 		return media.AudioFrameSamples * int64(target.timescale) / int64(source.format.description.Timescale)
 	}

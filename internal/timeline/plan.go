@@ -157,9 +157,14 @@ func (c *Cutter) findForcedCut(input *input) time.Duration {
 	return head + media.MaxPartDuration
 }
 
+// hasFramesForEntries is false until the first frame of input, and for audio that only undeclared slots have taken.
+func (s *session) hasFramesForEntries(input *input) bool {
+	return input.hasFrames && (input.track.IsVideo() || s.audioFormat != nil)
+}
+
 // isComplete reports whether the track has sent, or is predicted to have sent, every frame before end.
 func (c *Cutter) isComplete(input *input, end time.Duration) bool {
-	if !input.hasFrames {
+	if !c.session.hasFramesForEntries(input) {
 		return false
 	}
 	if input.track == media.TrackAudio {
@@ -202,11 +207,11 @@ func (c *Cutter) cutPendingFrames(now time.Time, endShow bool) {
 }
 
 // flush puts every frame of the session into a part, and ends the wait for late frames.
-func (c *Cutter) flush(now time.Time, endShow bool) {
+func (c *Cutter) flush(now time.Time) {
 	if c.session == nil {
 		return
 	}
-	c.cutPendingFrames(now, endShow)
+	c.cutPendingFrames(now, false)
 	for input := range c.session.listInputs() {
 		input.closeSlotsBefore(c.nextIndex)
 		c.saveCompleteSlots(input)

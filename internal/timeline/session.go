@@ -99,7 +99,7 @@ type input struct {
 	isRemoved bool
 	// isNew is true from the track's addition to a running timeline until its first frame is taken.
 	isNew bool
-	// lacksReference is true if the latest frame was discarded for being before the adopted slots.
+	// lacksReference is true if the latest picture is in no part.
 	lacksReference bool
 	// nextHeader is the number after the last header received, and
 	// nextUnassigned the number after the last frame that has a slot.
@@ -239,17 +239,17 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 	}
 	if session.hasFrames && session.lead-added.DecodeTime > slotLifetime {
 		// As a session's earliest frame, it would need entries for all the time up to the other tracks.
-		c.discardFrame(input, added)
+		c.discardNewFrame(input, added)
 		return nil
 	}
 	if c.precedesNewTrack(input, added) {
-		c.discardFrame(input, added)
+		c.discardNewFrame(input, added)
 		return nil
 	}
 	if !session.isAnchored && len(input.pending) == 0 && c.precedesTimeline(added, now) {
 		if !session.followsMapping(added) && (!session.adoptsSlots || !input.hasAdoptedFrames()) {
 			c.pauseHolds(now)
-			c.discardFrame(input, added)
+			c.discardNewFrame(input, added)
 			return nil
 		}
 		session.overlapsTimeline = true
@@ -258,7 +258,7 @@ func (c *Cutter) placeFrame(input *input, added *frame, isBreak bool, now time.T
 		return err
 	}
 	if session.hasOtherAudioFormat(added) && !c.addOtherFormatFrame(input, added) {
-		c.discardFrame(input, added)
+		c.discardNewFrame(input, added)
 		return nil
 	}
 	if session.hasFrames && session.captureOffset-added.CaptureOffset > minBurstStep {
@@ -388,6 +388,11 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 		// An encoder that restarts with another audio format may send its keyframe first. If either track lags, the audio makes the break itself.
 		return true
 	}
+	if audio := session.inputs[media.TrackAudio]; session.isAnchored && session.audioFormat == nil && audio != nil && audio.format != nil &&
+		!session.isDiscontinuous && c.last.Hold && added.DecodeTime+session.offset >= c.findHead()-timestampTolerance {
+		// Only hold entries have a slot for audio that they do not declare.
+		return true
+	}
 	if session.isAnchored && !c.IsLive() && !session.hasPendingFrames() && added.DecodeTime+session.offset > c.findHead()+maxLiveLateness {
 		// A new show does not start with filler for the time since the last one.
 		return true
@@ -406,13 +411,18 @@ func (s *session) isTimestampBreak(input *input, added *frame) bool {
 // precedesTimeline reports whether added was captured during entries that
 // another session or mapping wrote. Those have no slot for it.
 func (c *Cutter) precedesTimeline(added *frame, now time.Time) bool {
-	if earlier := c.abandonedSession; earlier != nil && earlier.id == c.session.id && added.Number < earlier.getInput(added.Track).nextUnassigned {
+	if c.isInAbandonedEntry(added) {
 		return true
 	}
 	if c.last == nil || c.last.CaptureTime.Sub(now) > maxCaptureOverlap/2 {
 		return false // An entry from the future was written under a wrong clock.
 	}
-	return c.session.findCaptureTime(added).Before(c.last.CaptureTime.Add(c.last.Duration - maxCaptureOverlap))
+	return c.session.findCaptureTime(added).Before(c.last.CaptureTime.Add(c.last.Duration - maxCaptureOverlap - timestampTolerance))
+}
+
+func (c *Cutter) isInAbandonedEntry(added *frame) bool {
+	earlier := c.abandonedSession
+	return earlier != nil && earlier.id == c.session.id && added.Number < earlier.getInput(added.Track).nextUnassigned
 }
 
 // followsMapping reports whether the host captured added after the session's frames from before the latest

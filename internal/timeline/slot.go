@@ -48,6 +48,8 @@ type slot struct {
 	changedAt time.Time
 	frameRange
 	isLate, isOpen bool
+	// isUndeclared marks a slot whose entry lacks its track.
+	isUndeclared bool
 	// limit is the first frame of the next slot that is not late.
 	limit  uint64
 	frames []*frame
@@ -213,6 +215,12 @@ func (c *Cutter) refillSlot(input *input, added *frame) {
 func (c *Cutter) discardFrame(input *input, discarded *frame) {
 	c.session.releaseFrames(input, discarded)
 	c.acknowledge(publish.Acknowledgement{Track: input.track, FirstFrame: discarded.Number, FrameCount: 1})
+}
+
+// discardNewFrame is discardFrame for a frame that no part has. The pictures that depend on it could not be decoded, so they are discarded too.
+func (c *Cutter) discardNewFrame(input *input, discarded *frame) {
+	input.lacksReference = input.track.IsVideo() && !c.isInAbandonedEntry(discarded)
+	c.discardFrame(input, discarded)
 }
 
 // saveCompleteSlots appends each slot of the track that has all its frames.

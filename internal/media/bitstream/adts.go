@@ -23,3 +23,13 @@ const ADTSHeaderSize = 7
 func HasADTSHeader(data []byte) bool {
 	return len(data) > ADTSHeaderSize && data[0] == 0xff && data[1]&0xf6 == 0xf0
 }
+
+// ReadADTSConfig returns the AudioSpecificConfig that the ADTS header of data states, or nil.
+func ReadADTSConfig(data []byte) []byte {
+	var packets mpeg4audio.ADTSPackets
+	if !HasADTSHeader(data) || packets.Unmarshal(data) != nil {
+		return nil
+	}
+	config, _ := (&mpeg4audio.AudioSpecificConfig{Type: packets[0].Type, SampleRate: packets[0].SampleRate, ChannelConfig: packets[0].ChannelConfig}).Marshal()
+	return config
+}

@@ -109,3 +109,17 @@ func (p *ParameterSets) ReplaceSets(units [][]byte, active *SequenceSet) (replac
 	}
 	return replaced
 }
+
+// ReadInBandConfig returns an AVCDecoderConfigurationRecord with the parameter sets of accessUnit, or nil.
+func ReadInBandConfig(accessUnit []byte) []byte {
+	var sets ParameterSets
+	for unit := range NALUnits(accessUnit) {
+		if IsParameterSet(unit) {
+			_, _, _ = sets.Add(unit) // A malformed set is missing below.
+		}
+	}
+	if sps, pps := sets.FindFirst(); sps != nil {
+		return EncodeAVCConfig(sps.Unit, pps)
+	}
+	return nil
+}
