@@ -46,7 +46,11 @@ func (c *audioConverter) convertFrames(frames []media.Frame) (changesFormat bool
 		frame, format := &frames[index], c.format
 		var packets mpeg4audio.ADTSPackets
 		if bitstream.HasADTSHeader(frame.Data) && packets.Unmarshal(frame.Data) == nil {
-			format, c.hasChanged = mpeg4audio.AudioSpecificConfig{SampleRate: packets[0].SampleRate, ChannelConfig: packets[0].ChannelConfig}, true
+			if stated := packets[0]; !c.hasChanged && stated.SampleRate == format.SampleRate && stated.ChannelConfig == format.ChannelConfig && format.ExtensionType == 0 {
+				frame.Data = stated.AU // Audio that its entry does not declare has a header in any format.
+			} else {
+				format, c.hasChanged = mpeg4audio.AudioSpecificConfig{SampleRate: stated.SampleRate, ChannelConfig: stated.ChannelConfig}, true
+			}
 		} else if c.hasChanged {
 			packets = mpeg4audio.ADTSPackets{{Type: format.Type, SampleRate: format.SampleRate, ChannelConfig: format.ChannelConfig, AU: frame.Data}}
 			if frame.Data, err = packets.Marshal(); err != nil {
