@@ -17,8 +17,6 @@
 
 **Failed attempt.** A break at the first frame of an added track saved every frame in the simulation. But entries cannot go back in capture time, so frames were misdated by 3.5 s, and the timeline gained 4.6 s of filler. [A later fix](loss-10-track-that-starts-in-an-outage.md) saves that track in the hold entries.
 
-**Open.** After a failover inside a backlog whose timestamps jumped, the two origins can round the jump differently, and a frame at the edge of a part can then be lost or repeated.
-
 **Tests.** `TestTimestampJumpInABacklogLosesNoFrame`, `TestAudioFormatChangeInABacklogLosesNoAudio`, `TestAudioFormatChangeInABacklogIsRecorded`, `TestTimestampJumpWithALateTrackLosesNoFrame`, `TestAudioFormatChangeWithALateTrackLosesNoFrame`, `TestAudioFormatChangeInABacklogWithALateTrackLosesNoFrame`, `TestFailoverInABacklogLosesNoFrame`, `TestRenditionThatStartsInABacklogCostsNoOtherFrame`.
 
 Two more cases on a slow uplink are in [loss-10-breaks-on-a-slow-uplink.md](loss-10-breaks-on-a-slow-uplink.md).

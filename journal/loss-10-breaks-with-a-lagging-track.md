@@ -12,14 +12,10 @@
 | A new origin took late video for a backward jump | Its estimate of the last decode time counts only if the capture offset agrees |
 | A new origin put a keyframe into a late part that was already saved without it, and discarded it | A saved part takes no more than its size |
 
-The sweep drew 30,000 cases and left out those of the first item below. 1,493 failed before, 1,265 of them with lost frames. 21 fail now: 3 lose up to five frames, 1 has a wrong acknowledgement, 4 misdate video by 137 ms, and 13 lack a repeated picture after a failover at 2 fps, as before. Two of the three are new, with a jump that is exactly between two roundings.
+The sweep drew 30,000 cases and left out backward jumps of under 1.5 s. 1,493 failed before, 1,265 of them with lost frames. 21 fail now: 3 lose up to five frames, 1 has a wrong acknowledgement, 4 misdate video by 137 ms, and 13 lack a repeated picture after a failover at 2 fps, as before. Two of the three are new, with a jump that is exactly between two roundings.
 
 **Cost.** If a host falls silent while a break waits, its frames after the break are saved when it returns or the show ends. Viewers of lagging video get the slate up to 1 s earlier before a hold. No format changes.
 
-**Open.**
+Small backward jumps and rounding have [a later fix](loss-10-failover-after-a-jump.md). The tester's loss of 43 audio frames on an uplink of 12 kB/s was not reproduced, before or after this change.
 
-- A backward jump of under 1.5 s inside a backlog, followed by a failover, loses as much media as the jump. The new origin sees only a capture offset that is within the tolerance. Such a jump is also missed on a track whose frames are further apart than it. The gateway repairs these jumps, so only native hosts have them.
-- Two origins can round a jump differently, which loses or repeats a frame.
-- The tester's loss of 43 audio frames on an uplink of 12 kB/s was not reproduced, before or after this change.
-
-**Tests.** `TestBreakWithLagStallAndFailoverLosesNoFrame` (94 of its 400 seeds fail without the fix), `TestFailoverAfterAJumpThatOvertakesVideoKeepsItsParts`, `TestFailoverAtAChangeOfPictureSizeInABacklogLosesNoFrame`, `TestVideoThatIsLateAtAFailoverMakesNoDiscontinuity`. Expected to fail: `TestFailoverAfterASmallBackwardJumpInABacklogLosesNoFrame`.
+**Tests.** `TestBreakWithLagStallAndFailoverLosesNoFrame` (94 of its 400 seeds fail without the fix), `TestFailoverAfterAJumpThatOvertakesVideoKeepsItsParts`, `TestFailoverAtAChangeOfPictureSizeInABacklogLosesNoFrame`, `TestVideoThatIsLateAtAFailoverMakesNoDiscontinuity`.

@@ -17,6 +17,6 @@ An encoder that connected while the burst was still being sent lost its first fr
 
 **Cost.** Viewers hold until the capture times agree again. The recording dates those frames late, as it does the burst.
 
-**Open.** If the uplink stalls for seconds just at the change of encoder, and the origin then fails before that backlog is saved, up to 2 s of video is lost or frames are repeated. The first origin placed them by the host's capture offset, which no entry states. A sweep of 150 stalls with a failover had 4 such cases, and 150 failures before the fix.
+A failover after a stall at the change of encoder has [its own fix](loss-10-failover-after-a-jump.md).
 
-**Tests.** `TestFailoverInASlowlyDeliveredBurstLosesNoFrame`, `TestEncoderThatFollowsASlowlyDeliveredBurstLosesNoFrame`, `TestEncoderThatFollowsABurstIsSavedAcrossAFailover`, `TestBurstWithAStallAndAFailoverLosesNoFrame`. Expected to fail: `TestFailoverAfterAStallAtTheEndOfABurstLosesNoFrame`.
+**Tests.** `TestFailoverInASlowlyDeliveredBurstLosesNoFrame`, `TestEncoderThatFollowsASlowlyDeliveredBurstLosesNoFrame`, `TestEncoderThatFollowsABurstIsSavedAcrossAFailover`, `TestBurstWithAStallAndAFailoverLosesNoFrame`.

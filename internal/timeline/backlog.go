@@ -28,9 +28,16 @@ func (c *Cutter) deferBreak(input *input, added *frame) bool {
 	if !session.isTimestampBreak(input, added) {
 		return c.precedesAudioEnd(added)
 	}
+	if latest := input.latest; latest != nil && (added.CaptureOffset-session.captureOffset).Abs() < maxEdgeMismatch {
+		// A track whose frames are further apart than the jump has passed it unnoticed.
+		session.captureOffset = latest.CaptureOffset
+	}
 	shift := (added.CaptureOffset - session.captureOffset).Round(shiftResolution)
 	if session.backlogShift != 0 && (shift-session.backlogShift).Abs() < maxCaptureJitter {
 		shift = session.backlogShift
+	}
+	if recorded, found := added.findShiftFor(session.offset); found && recorded != 0 {
+		shift = recorded
 	}
 	shifted := *added
 	shifted.applyShift(shift)
@@ -100,7 +107,11 @@ func (c *Cutter) addToMapping(input *input, added *frame, reference *slot) bool 
 		mapped.applyShift(state.previous.shift)
 	}
 	isContinuous := isNext && (mapped.CaptureOffset-state.previous.CaptureOffset).Abs() <= maxClockStep && mapped.DecodeTime >= state.previous.DecodeTime-maxBackwardStep
-	if !isContinuous {
+	shift, isRecorded := added.findShiftFor(reference.offset)
+	if isRecorded {
+		mapped, state.shift, isContinuous = *added, shift, true
+		mapped.applyShift(shift)
+	} else if !isContinuous {
 		if mapped = *added; isNext || !c.session.continuesBurst(input, added, reference) {
 			mapped.applyShift(c.updateRefillShift(&state, added, reference, minShift))
 		}
@@ -177,6 +188,10 @@ func (c *Cutter) updateRefillShift(state *refillState, added *frame, reference *
 // restoreBacklogShift repeats the shift of deferBreak for a resent video frame that the entry of target names.
 // A frame whose decode time fits target had no shift, whatever its capture time is.
 func (c *Cutter) restoreBacklogShift(input *input, added *frame, target *slot) {
+	if shift, found := added.findShiftFor(target.offset); found {
+		added.applyShift(shift)
+		return
+	}
 	distance := target.measureDistance(added.DecodeTime)
 	if distance <= maxCaptureJitter {
 		return

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -99,7 +98,7 @@ func TestVideoThatIsLateAtAFailoverMakesNoDiscontinuity(t *testing.T) {
 }
 
 func TestFailoverAfterASmallBackwardJumpInABacklogLosesNoFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", breakCase{
+	breakCase{
 		frameRate: 30, jump: -800 * time.Millisecond, stallStart: 5600 * time.Millisecond, stallEnd: 9200 * time.Millisecond, speed: 2, failovers: []time.Duration{11 * time.Second},
-	}.checkNoFrameIsLost)
+	}.checkNoFrameIsLost(t)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -46,12 +45,17 @@ func TestEncoderThatFollowsABurstIsSavedAcrossAFailover(t *testing.T) {
 }
 
 func TestBurstWithAStallAndAFailoverLosesNoFrame(t *testing.T) {
+	checkStallsInBurst(t, 3*time.Second, 3500*time.Millisecond)
+}
+
+// checkStallsInBurst draws stalls that start within span after earliest, each with a failover.
+func checkStallsInBurst(t *testing.T, earliest, span time.Duration) {
 	t.Parallel()
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			drawDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
-			stallStart, stallDuration := 3*time.Second+drawDuration(3500*time.Millisecond), drawDuration(6*time.Second)
+			stallStart, stallDuration := earliest+drawDuration(span), drawDuration(6*time.Second)
 			failoverAt := stallStart + stallDuration + drawDuration(2*time.Second) - 200*time.Millisecond
 			checkEncoderAfterBurst(t, stallStart, stallDuration, time.Duration(seed%2)*time.Second, failoverAt)
 		})
@@ -59,7 +63,9 @@ func TestBurstWithAStallAndAFailoverLosesNoFrame(t *testing.T) {
 }
 
 func TestFailoverAfterAStallAtTheEndOfABurstLosesNoFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-11", func(t *testing.T) {
-		checkEncoderAfterBurst(t, 7700*time.Millisecond, 4600*time.Millisecond, time.Second, 13250*time.Millisecond)
-	})
+	checkEncoderAfterBurst(t, 7700*time.Millisecond, 4600*time.Millisecond, time.Second, 13250*time.Millisecond)
+}
+
+func TestFailoverAfterAStallAroundTheEndOfABurstLosesNoFrame(t *testing.T) {
+	checkStallsInBurst(t, 6*time.Second, 3*time.Second)
 }

@@ -254,6 +254,11 @@ func (c *Cutter) HandleSaved(notice media.SaveNotice) {
 		entry := c.unsaved[0]
 		c.unsaved = c.unsaved[1:]
 		c.options.OnEntrySaved(entry)
+		for track := range media.Track(media.TrackCount) {
+			if input := c.findInput(track); input != nil && input.shiftEndIndex > entry.Index {
+				c.saveCompleteSlots(input)
+			}
+		}
 	}
 }
 

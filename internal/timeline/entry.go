@@ -70,6 +70,12 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	if c.options.GetAccessVersion != nil {
 		entry.AccessVersion = c.options.GetAccessVersion()
 	}
+	if isAnchored {
+		if next.isHold && c.session.overlapsTimeline {
+			c.session.recordCaptureOffsets()
+		}
+		state.shiftChanges, c.session.shiftChanges = c.session.shiftChanges, nil
+	}
 	record.OriginState = state.encode(entry)
 
 	c.last, c.layout, c.unsaved = entry, layout, append(c.unsaved, entry)
@@ -220,6 +226,7 @@ func (c *Cutter) cutTrack(input *input, next cut, trackEntry *media.TrackEntry, 
 	input.recentBits, input.recentSeconds = input.recentBits*bitrateDecay, input.recentSeconds*bitrateDecay+trackEntry.Duration().Seconds()
 	for _, source := range target.frames {
 		source.slot = target
+		c.recordShift(input, source)
 		input.recentBits += float64(8 * source.Size)
 	}
 	input.addSlot(target)

@@ -12,6 +12,25 @@ import (
 
 const originStateVersion = 1
 
+// An extension is a value with a tag, in the place of the lag of an element of the optional list.
+// It precedes an ordinary element of the same track, which overwrites it in the decoders of earlier releases.
+const (
+	extensionTagBits = 4
+	// tagShiftChanges marks the values of encodeShiftChanges.
+	tagShiftChanges = 1
+)
+
+func appendExtension(buffer []byte, position int, tag, value int64) []byte {
+	buffer = binary.AppendVarint(append(buffer, byte(position)), value<<extensionTagBits|tag)
+	return wire.AppendBytes(wire.AppendBool(buffer, false), "")
+}
+
+// splitExtension takes the number that appendExtension wrote, read as unsigned.
+func splitExtension(number uint64) (tag, value int64) {
+	signed := int64(number>>1) ^ -int64(number&1)
+	return signed & (1<<extensionTagBits - 1), signed >> extensionTagBits
+}
+
 // originState is the content of media.IndexRecord.OriginState.
 type originState struct {
 	session uint64
@@ -22,6 +41,8 @@ type originState struct {
 	ranges []frameRange
 	// lags has each track's constant lag.
 	lags [media.TrackCount]time.Duration
+	// shiftChanges are those since the previous entry.
+	shiftChanges []shiftChange
 }
 
 func (s originState) encode(entry *media.IndexEntry) []byte {
@@ -36,9 +57,15 @@ func (s originState) encode(entry *media.IndexEntry) []byte {
 	}
 	// Only audio, which is the first track, skips frames.
 	buffer = binary.AppendUvarint(buffer, s.ranges[0].skippedMask)
-	// The optional end lists the tracks that have a lag or a repeat.
+	// The optional end lists the tracks that have a lag, a repeat or an extension.
 	for position, frames := range s.ranges {
-		if lag := s.lags[entry.Tracks[position].Track]; lag > 0 || frames.isRepeat {
+		initialSize := len(buffer)
+		if position == 0 {
+			for _, value := range encodeShiftChanges(s.shiftChanges) {
+				buffer = appendExtension(buffer, position, tagShiftChanges, value)
+			}
+		}
+		if lag := s.lags[entry.Tracks[position].Track]; lag > 0 || frames.isRepeat || len(buffer) > initialSize {
 			buffer = binary.AppendUvarint(append(buffer, byte(position)), uint64(lag.Milliseconds()))
 			buffer = wire.AppendBytes(wire.AppendBool(buffer, frames.isRepeat), frames.repeat)
 		}
@@ -58,19 +85,30 @@ func decodeOriginState(record *media.IndexRecord) (originState, error) {
 			state.ranges = append(state.ranges, frameRange{first: reader.ReadUvarint(), count: int(reader.ReadUvarint())})
 		}
 		state.ranges[0].skippedMask = reader.ReadUvarint()
-		for reader.Len() > 0 && reader.Err() == nil {
-			position := reader.ReadCount(len(state.ranges) - 1)
-			state.lags[record.Entry.Tracks[position].Track] = time.Duration(reader.ReadUvarint()) * time.Millisecond
-			state.ranges[position].isRepeat = reader.ReadBool()
-			if repeat := reader.ReadBytes(); len(repeat) > 0 {
-				state.ranges[position].repeat = repeat
-			}
-		}
+		state.readOptionalList(&reader, &record.Entry)
 	}
 	if err := reader.Err(); err != nil {
 		return state, fmt.Errorf("decode the origin state of entry %d: %w", record.Entry.Index, err)
 	}
 	return state, nil
+}
+
+func (s *originState) readOptionalList(reader *wire.Reader, entry *media.IndexEntry) {
+	var shiftValues []int64
+	var number uint64
+	for previous := -1; reader.Len() > 0 && reader.Err() == nil; {
+		position := reader.ReadCount(len(s.ranges) - 1)
+		if tag, value := splitExtension(number); position == previous && tag == tagShiftChanges {
+			shiftValues = append(shiftValues, value)
+		}
+		number, previous = reader.ReadUvarint(), position
+		s.lags[entry.Tracks[position].Track] = time.Duration(number) * time.Millisecond
+		s.ranges[position].isRepeat = reader.ReadBool()
+		if repeat := reader.ReadBytes(); len(repeat) > 0 {
+			s.ranges[position].repeat = repeat
+		}
+	}
+	s.shiftChanges = decodeShiftChanges(shiftValues)
 }
 
 // FindSession returns the session that was current when record was written, or 0.
@@ -215,6 +253,10 @@ func (c *Cutter) recoverSlots(record *media.IndexRecord, previous *media.IndexEn
 		if input != nil && (!session.isAnchored || session.offset != state.offset || hasFormatChanged) {
 			input.markBreak(entry.Index, entry.CaptureTime)
 		}
+	}
+	for _, change := range state.shiftChanges {
+		input := session.getInput(change.track)
+		input.recoveredShifts, input.lastChange = append(input.recoveredShifts, change), change
 	}
 	session.isAnchored, session.offset = state.isAnchored, state.offset
 	for position, frames := range state.ranges {

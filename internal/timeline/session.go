@@ -50,6 +50,8 @@ type session struct {
 	lead, captureOffset time.Duration
 	// backlogShift is what deferBreak last added to a decode time.
 	backlogShift time.Duration
+	// shiftChanges wait for the next entry.
+	shiftChanges []shiftChange
 	pendingBreak pendingBreak
 	// mappingEnd is the host's latest capture time before the latest break, or zero.
 	mappingEnd time.Time
@@ -88,6 +90,8 @@ type frame struct {
 	hasOtherFormat bool
 	// shift has been added to the host's decode time, to continue a mapping after a jump.
 	shift time.Duration
+	// recordedShift is nil unless an earlier origin has stated a shift for the frame.
+	recordedShift *shiftChange
 }
 
 // input is the state of one track of a session.
@@ -122,6 +126,13 @@ type input struct {
 	prefix    videoEncoder
 	aligner   audioAligner
 	refill    refillState
+	// lastChange is the latest one. shiftEndIndex is the index after the entry that last changed the shift.
+	lastChange    shiftChange
+	shiftEndIndex uint64
+	// lastSlot is that of the latest frame that recordShift took, or nil.
+	lastSlot *slot
+	// recoveredShifts are the changes of earlier origins that the resent frames have not passed.
+	recoveredShifts []shiftChange
 
 	// lastDecodeTime is valid if hasFrames is true.
 	hasFrames      bool
@@ -220,7 +231,7 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	// A capture time in the future is an error of the host's clock estimate.
 	header.CaptureOffset = min(header.CaptureOffset, now.Sub(time.UnixMicro(int64(session.id)))-header.DecodeTime)
 	added := session.registerFrame(input, header, now)
-	c.heardAt = now
+	c.heardAt, added.recordedShift = now, input.findRecordedShift(added)
 	if added.Number < input.nextUnassigned {
 		c.refillSlot(input, added)
 		return nil
@@ -357,10 +368,19 @@ func (s *session) releaseFrames(input *input, frames ...*frame) {
 // ignoreCaptureOutlier gives added the session's capture offset if its capture time has
 // stepped back and its decode time has not moved. The next frame may confirm the step as a break.
 func (s *session) ignoreCaptureOutlier(input *input, added *frame) {
+	if shift, found := added.findShiftFor(s.offset); found && s.isAnchored && (shift != 0 || s.isOffsetRecovered) {
+		s.overlapsTimeline = s.overlapsTimeline || shift == 0 && s.captureOffset-added.CaptureOffset > maxCaptureJitter
+		s.captureOffset, s.backlogShift, s.isOffsetRecovered = added.CaptureOffset-shift, shift, false
+		return
+	}
 	advance := added.DecodeTime - s.findNextDecodeTime(input)
 	if s.isOffsetRecovered && (advance.Abs() < maxClockStep/2 || s.continuesBurst(input, added, input.findFirstOpenSlot())) {
 		// The capture times of entries advance even if those of a burst do not, so the host's offset may be lower.
 		s.captureOffset = min(s.captureOffset, added.CaptureOffset)
+	} else if s.isOffsetRecovered && input.findFirstOpenSlot() != nil && (added.CaptureOffset-s.captureOffset).Abs() > maxClockStep &&
+		s.captureOffset-(added.CaptureOffset+advance) > maxClockStep {
+		// For the same reason, the capture time of a jump after a burst precedes the open slots. It continues at the first.
+		s.captureOffset = added.CaptureOffset + advance
 	}
 	s.isOffsetRecovered = false
 	hasStepped := s.hasFrames && s.captureOffset-added.CaptureOffset > maxClockStep && advance < maxClockStep/2
@@ -401,6 +421,16 @@ func (c *Cutter) isBreak(input *input, added *frame) bool {
 }
 
 func (s *session) isTimestampBreak(input *input, added *frame) bool {
+	if shift, found := added.findShiftFor(s.offset); found && s.isAnchored && shift != 0 {
+		return added.shift != shift
+	}
+	if previous := input.refill.previous; previous != nil && previous.Number+1 == added.Number && s.isAnchored &&
+		previous.slot.offset == s.offset && added.DecodeTime < previous.DecodeTime-maxBackwardStep {
+		return true
+	}
+	if s.backlogShift != 0 && added.shift == 0 && (added.CaptureOffset-s.captureOffset-s.backlogShift).Abs() < maxEdgeMismatch {
+		return true // Another track has shown this jump, which may be shorter than the frame interval.
+	}
 	// A recovered lastDecodeTime is only the end of an entry, which late frames precede without any jump.
 	mayStepBack := input.hasFrames && (input.latest != nil || added.CaptureOffset-s.captureOffset > maxBackwardStep)
 	return s.hasFrames && ((added.CaptureOffset-s.captureOffset).Abs() > maxClockStep ||

@@ -44,6 +44,8 @@ type slot struct {
 	// the break that ended the mapping, and brokenAt is the capture time of that break.
 	breakIndex uint64
 	brokenAt   time.Time
+	// shiftEndIndex is the index after the entry that states the shift of a late slot's frames.
+	shiftEndIndex uint64
 	// changedAt is when the slot was created, or saved.
 	changedAt time.Time
 	frameRange
@@ -181,6 +183,7 @@ func (c *Cutter) addLateFrame(input *input, target *slot, added *frame) {
 		target.first = added.Number
 	}
 	target.frames, added.slot = append(target.frames, added), target
+	c.recordShift(input, added)
 	target.count++
 	target.lateBytes += added.Size
 	input.closeSlotsBefore(target.index)
@@ -231,7 +234,7 @@ func (c *Cutter) saveCompleteSlots(input *input) {
 		}
 	}
 	input.slots = slices.DeleteFunc(input.slots, func(target *slot) bool {
-		if !target.isComplete() {
+		if !target.isComplete() || c.awaitsShiftChange(target) {
 			return false
 		}
 		var payload []byte
