@@ -78,6 +78,8 @@ type chunkConn struct {
 	bufferedBytes  int
 	// idleTime is how long reads have waited with no incomplete message.
 	idleTime time.Duration
+	// transferTime is the result of findTransferTime.
+	transferTime *time.Duration
 	// Byte counts are modulo 2^32, like the sequence number of an acknowledgement.
 	receivedBytes, acknowledgedBytes, windowSize uint32
 
@@ -87,7 +89,7 @@ type chunkConn struct {
 }
 
 func newChunkConn(conn io.ReadWriter) *chunkConn {
-	return &chunkConn{reader: bufio.NewReader(conn), writer: conn, chunkSize: defaultChunkSize, streams: map[uint32]*chunkStream{}}
+	return &chunkConn{reader: bufio.NewReader(conn), writer: conn, chunkSize: defaultChunkSize, streams: map[uint32]*chunkStream{}, transferTime: findTransferTime(conn)}
 }
 
 // readMessage returns the next message that is not a protocol control message.
@@ -136,9 +138,9 @@ func (c *chunkConn) handleControl(received message) error {
 // readChunk returns a message of kind 0 unless the chunk completes its message.
 func (c *chunkConn) readChunk() (message, error) {
 	if c.bufferedBytes == 0 && c.reader.Buffered() == 0 {
-		idleSince := time.Now()
+		idleSince, earlierTransferTime := time.Now(), *c.transferTime
 		_, err := c.reader.Peek(1)
-		if c.idleTime += time.Since(idleSince); err != nil {
+		if c.idleTime += time.Since(idleSince) - (*c.transferTime - earlierTransferTime); err != nil {
 			return message{}, err
 		}
 	}

@@ -38,11 +38,9 @@ type ServerConn struct {
 
 // NewServerConn returns a ServerConn that has not read from conn.
 func NewServerConn(conn io.ReadWriter) *ServerConn {
-	source := &io.LimitedReader{R: conn, N: maxSetupBytes}
-	return &ServerConn{source: source, busyTakenAt: time.Now(), chunks: newChunkConn(struct {
-		io.Reader
-		io.Writer
-	}{source, conn})}
+	source, chunks := &io.LimitedReader{R: conn, N: maxSetupBytes}, newChunkConn(conn)
+	chunks.reader.Reset(source)
+	return &ServerConn{source: source, busyTakenAt: time.Now(), chunks: chunks}
 }
 
 // ReadRequest performs the handshake and answers commands until the client
