@@ -48,7 +48,7 @@ func publishShowsAcrossOutage(t *testing.T, firstTracks []media.Track, endsShow 
 func TestShowOrTrackThatStartsInAnOutageIsRecorded(t *testing.T) {
 	for _, firstTracks := range [][]media.Track{{media.TrackAudio}, {media.TrackVideo0}, {media.TrackAudio, media.TrackVideo0}} {
 		for _, endsShow := range []bool{false, true} {
-			t.Run(fmt.Sprint(firstTracks, " ", endsShow), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%v %t", firstTracks, endsShow), func(t *testing.T) {
 				store := publishShowsAcrossOutage(t, firstTracks, endsShow)
 				for to, expectedCounts := range map[time.Time][2]int{{}: {360, 563}, showStart.Add(restartAfterOutage + 2*time.Second): {60, 93}} {
 					actual, manifest := store.exportHostRange(showStart.Add(restartAfterOutage), to)
