@@ -74,6 +74,8 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 		}
 		if !oldest.Track.IsVideo() {
 			message.Data = oldest.Data
+		} else {
+			message.Checksum = media.HashPayload(oldest.Data)
 		}
 		initialSize := len(buffer)
 		if buffer = publish.Append(buffer, message); oldest == deferred {

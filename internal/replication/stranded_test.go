@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -80,32 +79,31 @@ func TestLatePartSurvivesTwoConcurrentRestarts(t *testing.T) {
 	}
 }
 
-// The host breaks the publish protocol here: appendPart sends other bytes for the same slot to each origin.
+// appendPart sends other bytes for the same slot to each origin. A Cutter allows that only in
+// a slot that is not determined, which in the simulation is one of TrackVideo0.
 func TestTwoOldDisksGiveAStrandedSlotNoSecondContent(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-21", func(t *testing.T) {
-		s := startQuietStream(t)
-		slot := s.appendBacklog(media.VideoTrack(1))
-		s.findNode("a").crash(10 * time.Second)
-		oldDisks := map[string][2][]Write{}
-		for _, name := range []string{"b", "c"} {
-			disk := s.findNode(name).disk
-			oldDisks[name] = [2][]Write{slices.Clone(disk[0]), slices.Clone(disk[1])}
+	s := startQuietStream(t)
+	slot := s.appendBacklog(media.TrackVideo0)
+	s.findNode("a").crash(10 * time.Second)
+	oldDisks := map[string][2][]Write{}
+	for _, name := range []string{"b", "c"} {
+		disk := s.findNode(name).disk
+		oldDisks[name] = [2][]Write{slices.Clone(disk[0]), slices.Clone(disk[1])}
+	}
+	s.advance(time.Second)
+	resent, _ := s.findOrigin().appendPart(slot, 0)
+	s.advance(time.Second)
+	require.True(t, s.confirmed[slot])
+	for name, disk := range oldDisks {
+		s.findNode(name).crash(time.Second)
+		s.findNode(name).disk = disk
+	}
+	s.advance(30 * time.Second)
+	for _, name := range s.config.Replicas {
+		if node := s.findNode(name); node.isServing(slot) {
+			require.Equal(t, resent.Hash, node.read(slot).Hash, "%s serves a second content", name)
 		}
-		s.advance(time.Second)
-		resent, _ := s.findOrigin().appendPart(slot, 0)
-		s.advance(time.Second)
-		require.True(t, s.confirmed[slot])
-		for name, disk := range oldDisks {
-			s.findNode(name).crash(time.Second)
-			s.findNode(name).disk = disk
-		}
-		s.advance(30 * time.Second)
-		for _, name := range s.config.Replicas {
-			if node := s.findNode(name); node.isServing(slot) {
-				require.Equal(t, resent.Hash, node.read(slot).Hash, "%s serves a second content", name)
-			}
-		}
-	})
+	}
 }
 
 func TestTwoEmptyDisksSaveNoStrandedPart(t *testing.T) {

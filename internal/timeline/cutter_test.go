@@ -62,7 +62,14 @@ func TestLadderIsCutWithoutDelay(t *testing.T) {
 		assert.Equal(t, position%5, record.Entry.PartInSegment)
 		assert.LessOrEqual(t, record.Entry.CutDelay, testEncoderDelay)
 		assert.WithinDuration(t, testStart.Add(time.Duration(position)*200*time.Millisecond), record.Entry.CaptureTime, 2*time.Millisecond)
-		assert.LessOrEqual(t, len(record.OriginState), 32)
+		state, err := decodeOriginState(record)
+		require.NoError(t, err)
+		for position := range state.ranges {
+			state.ranges[position].digest = 0
+		}
+		sizeWithoutDigests := len(state.encode(&record.Entry))
+		assert.LessOrEqual(t, sizeWithoutDigests, 32)
+		assert.LessOrEqual(t, len(record.OriginState)-sizeWithoutDigests, 13*(len(state.ranges)-1), "bytes of the renditions' digests")
 		assert.NotEmpty(t, s.prefixes[media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index}])
 	}
 	assert.True(t, s.records[60].Entry.EndOfShow)

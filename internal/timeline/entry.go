@@ -221,7 +221,7 @@ func (c *Cutter) cutTrack(input *input, next cut, trackEntry *media.TrackEntry, 
 	trackEntry.Present = !input.track.IsVideo() || !input.checkStarved(now) && c.isDecodable(input)
 	trackEntry.Keyframe = trackEntry.Present && (!input.track.IsVideo() || input.pending[0].Keyframe)
 	target.frames, target.prefix = input.pending[:count:count], input.prefix
-	target.first, target.count = target.frames[0].Number, count
+	target.first, target.count, target.digest = target.frames[0].Number, count, computePartDigest(target.frames)
 	input.pending, input.prefix, input.nextUnassigned = input.pending[count:], videoEncoder{}, target.end()
 	input.recentBits, input.recentSeconds = input.recentBits*bitrateDecay, input.recentSeconds*bitrateDecay+trackEntry.Duration().Seconds()
 	for _, source := range target.frames {

@@ -18,6 +18,8 @@ const (
 	extensionTagBits = 4
 	// tagShiftChanges marks the values of encodeShiftChanges.
 	tagShiftChanges = 1
+	// tagDigest marks frameRange.digest.
+	tagDigest = 2
 )
 
 func appendExtension(buffer []byte, position int, tag, value int64) []byte {
@@ -65,6 +67,9 @@ func (s originState) encode(entry *media.IndexEntry) []byte {
 				buffer = appendExtension(buffer, position, tagShiftChanges, value)
 			}
 		}
+		if frames.digest != 0 {
+			buffer = appendExtension(buffer, position, tagDigest, int64(frames.digest))
+		}
 		if lag := s.lags[entry.Tracks[position].Track]; lag > 0 || frames.isRepeat || len(buffer) > initialSize {
 			buffer = binary.AppendUvarint(append(buffer, byte(position)), uint64(lag.Milliseconds()))
 			buffer = wire.AppendBytes(wire.AppendBool(buffer, frames.isRepeat), frames.repeat)
@@ -100,6 +105,8 @@ func (s *originState) readOptionalList(reader *wire.Reader, entry *media.IndexEn
 		position := reader.ReadCount(len(s.ranges) - 1)
 		if tag, value := splitExtension(number); position == previous && tag == tagShiftChanges {
 			shiftValues = append(shiftValues, value)
+		} else if position == previous && tag == tagDigest {
+			s.ranges[position].digest = uint32(value)
 		}
 		number, previous = reader.ReadUvarint(), position
 		s.lags[entry.Tracks[position].Track] = time.Duration(number) * time.Millisecond

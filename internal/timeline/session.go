@@ -81,6 +81,8 @@ type frame struct {
 	// format is nil while only the data of a video frame has arrived.
 	format    *format
 	arrivedAt time.Time
+	// digest is of the header as the host sent it.
+	digest uint64
 	// slot is nil until the frame is in an entry.
 	slot *slot
 	// audioTicks is an audio frame's position. isSkipped marks one that has none.
@@ -96,6 +98,9 @@ type frame struct {
 
 // input is the state of one track of a session.
 type input struct {
+	// configHash is of the last configuration as the host sent it.
+	configHash uint64
+
 	track media.Track
 	// format applies to the next frame. It is nil until the host sends a configuration.
 	format *format
@@ -203,7 +208,7 @@ func (c *Cutter) Configure(config media.TrackConfig) error {
 	format, err := build(config)
 	if err == nil {
 		input.isNew = input.isNew || input.format == nil && c.session.isAnchored && !c.session.isDiscontinuous && c.layout[config.Track] == nil
-		input.format = format
+		input.format, input.configHash = format, media.HashPayload(config.Data)
 	}
 	return err
 }
@@ -343,7 +348,7 @@ func (s *session) registerFrame(input *input, header publish.Frame, now time.Tim
 		input.nextData = max(input.nextData, header.Number)
 	}
 	input.nextHeader = header.Number + 1
-	added := &frame{Frame: header, format: input.format, arrivedAt: now}
+	added := &frame{Frame: header, format: input.format, arrivedAt: now, digest: computeFrameDigest(header, input.configHash)}
 	if header.Track.IsVideo() {
 		if early := input.held[header.Number]; early != nil {
 			added.Data = early.Data

@@ -129,6 +129,8 @@ type simulation struct {
 	resumesAtNextFrame, isResumePending bool
 	// configuresBeforeResend makes a host declare every track of its backlog before the first frame, as client.Publisher does.
 	configuresBeforeResend bool
+	// omitsChecksums makes the host one of an earlier release.
+	omitsChecksums bool
 	// declarationWindow is how early in a session a track must start to be declared with it.
 	declarationWindow time.Duration
 }
@@ -266,6 +268,9 @@ func (s *simulation) sendFrame(frame *hostFrame) {
 	s.sendConfig(frame.config)
 	header := frame.Frame
 	header.Size = len(frame.encodeData())
+	if frame.Track.IsVideo() && !s.omitsChecksums {
+		header.Checksum = media.HashPayload(frame.encodeData())
+	}
 	header.CaptureOffset = testStart.Add(frame.capturedAt+frame.captureError).Sub(time.UnixMicro(int64(s.session))) - frame.DecodeTime
 	switch {
 	case !frame.Track.IsVideo():

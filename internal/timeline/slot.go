@@ -24,6 +24,8 @@ type frameRange struct {
 	// isRepeat marks a video slot that shows the frame before first again. repeat is its access unit, or nil until that frame arrives.
 	isRepeat bool
 	repeat   []byte
+	// digest is the result of computePartDigest at the cut.
+	digest uint32
 }
 
 func (r frameRange) end() uint64 { return r.first + uint64(r.count) }
@@ -236,6 +238,11 @@ func (c *Cutter) saveCompleteSlots(input *input) {
 	input.slots = slices.DeleteFunc(input.slots, func(target *slot) bool {
 		if !target.isComplete() || c.awaitsShiftChange(target) {
 			return false
+		}
+		if target.contradictsDigest() {
+			c.session.releaseFrames(input, target.frames...)
+			c.acknowledge(publish.Acknowledgement{Track: target.track, FirstFrame: target.first, FrameCount: target.count})
+			return true
 		}
 		var payload []byte
 		switch {

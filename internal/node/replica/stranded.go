@@ -10,7 +10,7 @@ import (
 // strandedInterval is how often the backlog of sealed streams is checked against its entries.
 const strandedInterval = 500 * time.Millisecond
 
-// resolveStranded saves the backlog of sealed streams as far as its entries name the host's frames.
+// resolveStranded saves the backlog of sealed streams as far as its entries have a digest of the host's frames.
 // Every origin builds the same part from those, whereas each chooses the frames of a late part, which only recordings get.
 func (s *Service) resolveStranded() {
 	s.lock()
@@ -21,12 +21,10 @@ func (s *Service) resolveStranded() {
 		if payload == nil {
 			continue
 		}
-		var frames timeline.PartFrames
-		if record, err := media.DecodeIndexRecord(payload); err == nil {
-			frames = timeline.FindPartFrames(record, key.Track)
-		}
+		record, err := media.DecodeIndexRecord(payload)
+		isDetermined := err == nil && timeline.IsPartDetermined(record, key.Track)
 		s.lock()
-		s.machine.ResolveStranded(key, frames.Count > 0 || frames.IsRepeat)
+		s.machine.ResolveStranded(key, isDetermined)
 		s.unlock()
 	}
 }

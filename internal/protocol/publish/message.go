@@ -250,6 +250,8 @@ type Frame struct {
 	Size int
 	// Data is empty for video.
 	Data []byte
+	// Checksum is the XXH64 of a video frame's data, or 0 if the host sends none.
+	Checksum uint64
 }
 
 func (m Frame) appendBody(buffer []byte) ([]byte, messageType) {
@@ -257,7 +259,10 @@ func (m Frame) appendBody(buffer []byte) ([]byte, messageType) {
 	for _, value := range [...]time.Duration{m.DecodeTime, m.CompositionOffset, m.CaptureOffset} {
 		buffer = binary.AppendVarint(buffer, value.Microseconds())
 	}
-	return append(binary.AppendUvarint(buffer, uint64(m.Size)), m.Data...), typeFrame
+	if buffer = append(binary.AppendUvarint(buffer, uint64(m.Size)), m.Data...); m.Checksum != 0 {
+		buffer = binary.BigEndian.AppendUint64(buffer, m.Checksum)
+	}
+	return buffer, typeFrame
 }
 
 func readFrame(reader *wire.Reader) Frame {
@@ -268,7 +273,9 @@ func readFrame(reader *wire.Reader) Frame {
 		CaptureOffset:     readDuration(reader, "capture offset", 2*MaxTimestamp),
 	}
 	if frame.Track.IsVideo() {
-		frame.Size = readSize(reader, MaxVideoFrameSize)
+		if frame.Size = readSize(reader, MaxVideoFrameSize); reader.Len() >= 8 {
+			frame.Checksum = reader.ReadUint64()
+		}
 	} else {
 		frame.Size = readSize(reader, MaxAudioFrameSize)
 		frame.Data = reader.ReadFixed(uint64(frame.Size))

@@ -24,6 +24,7 @@ var testMessages = []Message{
 	Config{Track: media.TrackAudio, Data: []byte{0x11, 0x90}, Bitrate: 64000},
 	Frame{Track: media.TrackAudio, Keyframe: true, Number: 3, DecodeTime: -time.Second, CaptureOffset: time.Hour, Size: 2, Data: []byte{1, 2}},
 	Frame{Track: media.TrackVideo0, Number: 4, DecodeTime: time.Millisecond, CompositionOffset: -time.Millisecond, Size: 70000},
+	Frame{Track: media.TrackVideo0, Number: 5, Size: 1, Checksum: 1<<63 + 1},
 	Fragment{Track: media.TrackVideo0, Number: 4, Size: MaxFragmentSize, Data: make([]byte, MaxFragmentSize)},
 	Acknowledgement{Track: media.TrackVideo0, FirstFrame: 6, FrameCount: 6, Saved: true, PartIndex: 1 << 40, Hash: 1<<64 - 1},
 	Finish{EndShow: true},
