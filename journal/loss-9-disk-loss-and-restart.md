@@ -25,7 +25,7 @@ A seal discarded every tentative part, and a direct RTMP encoder never resends. 
 
 A replica marks such a part once it has searched every node for a saved copy, and has seen the part on a second replica's disk after the seal. A replica that started on an empty disk takes no part in that. The simulation refuted two earlier versions, which counted a copy from before the seal or on a disk that was lost since.
 
-**Cost.** Two rolled-back disks and a host that resends other bytes under the same frame number can now give a URL a second content ([WRONG-21](wrong-21-stranded-part-second-content.md)). Two flags are new in the replication messages.
+**Cost.** Two rolled-back disks and a host that resends other bytes under the same frame number could then give a URL a second content ([WRONG-21](wrong-21-stranded-part-second-content.md)). Two flags are new in the replication messages.
 
 **Tests.** `stranded_test.go`, and `TestBacklogSurvivesARestartOfEveryReplica` on a cluster.
 
@@ -58,5 +58,11 @@ The API can read an unacknowledged entry or late part from a lone replica. If th
 | Attempt | Result |
 |---|---|
 | Withhold every slot without a second mark, and the live window after a restart | Built and undone. The test passed, but acknowledged parts became unreadable, in one case after the loss of a single site. Four tests failed, among them `TestAcknowledgedPartIsServedAfterTheOriginsLossWhileTheThirdDiskIsFull` |
+| Withhold only while no peer answers, and after a restart only the last 40 entries | Built and undone. The test and the simulations passed. A lone replica then refused acknowledged audio, and `TestReadsDataDirectoriesOfEarlierReleases` could not read its entries |
 | Acknowledge the host only once a follower has flushed that it knows of the second mark | Not built. It adds a round trip and a write to every part, and the other follower still cannot tell |
 | Save the origin's tentative entry after the seal | Not built. The disks are the same if the followers saved another entry there and both lost it, so a URL could get a second content |
+
+**Why no fix keeps the other guarantees.** The lone follower either serves its last entry or does not.
+
+- It must serve it. Parts on any running replica are served while two replicas are down. The origin may have received the follower's last message and acknowledged the host, and the follower's state is the same either way. More round trips only move that last message.
+- The entry then cannot be restored. Once the follower's disk is empty, the origin's tentative copy is all that remains. The three disks are the same if a later epoch saved another entry there and the origin returned on an old disk. Serving the copy would give that URL a second content.
