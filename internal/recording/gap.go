@@ -19,10 +19,14 @@ const (
 func (w *fileWriter) addOffAirGaps(record fileRecord) {
 	// A second publisher's first frames may have been captured before the first one's last.
 	resumedAt := slices.MaxFunc([]time.Time{record.offAirSince, record.Entry.CaptureTime}, time.Time.Compare)
+	cause := CauseOffAir
+	if record.followsLoss {
+		cause = CauseNotSaved
+	}
 	for _, track := range w.tracks {
 		track.openGap = 0
 		w.manifest.Gaps = append(w.manifest.Gaps, Gap{
-			Track: track.config.Track, From: record.offAirSince.UTC(), To: resumedAt.UTC(), Offset: record.getStart().Seconds(), Cause: CauseOffAir,
+			Track: track.config.Track, From: record.offAirSince.UTC(), To: resumedAt.UTC(), Offset: record.getStart().Seconds(), Cause: cause,
 		})
 	}
 }

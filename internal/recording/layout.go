@@ -22,6 +22,8 @@ type fileRecord struct {
 	shift time.Duration
 	// offAirSince is the capture time at which the previous record ends, if the file leaves out the time after it.
 	offAirSince time.Time
+	// followsLoss is true if entries of the time since offAirSince are missing.
+	followsLoss bool
 	// startsShow is true if the record continues neither the show of the previous index nor the frames of an earlier generation.
 	startsShow bool
 	// videoDelay is the longest delay of a picture that another generation may have too, from this record's time or across it.
@@ -95,15 +97,18 @@ func joinRecords(records []fileRecord, exported []*media.IndexRecord) (layout []
 	for index := 1; index < len(records); index++ {
 		previous, next := records[index-1], records[index]
 		hasSuccessor[previous.Entry.Index] = isExported[next.Entry.Index] && next.continuesShow(previous) && next.shift == previous.shift
+		// After a backward step of the capture clock, the range can also leave out indexes.
+		records[index].followsLoss = next.Entry.Index > max(previous.Entry.Index+1, media.FirstIndex(next.getGeneration())) && next.Entry.CaptureTime.After(getEndTime(&previous.Entry))
 	}
 	slices.SortStableFunc(records, func(a, b fileRecord) int { return cmp.Compare(a.getStart(), b.getStart()) })
 	// latest is the record that ends last.
 	var latest fileRecord
 	var removedDuration time.Duration
-	var hasShowEnded bool
+	var hasShowEnded, hasLoss bool
 	// continuingGenerations has those whose last record in layout has a successor.
 	continuingGenerations := map[uint32]bool{}
 	for _, next := range records {
+		hasLoss = hasLoss || next.followsLoss
 		if hasShowEnded = hasShowEnded || next.startsShow; !isExported[next.Entry.Index] {
 			hasShowEnded = hasShowEnded || next.Entry.EndOfShow
 			continue
@@ -115,7 +120,7 @@ func joinRecords(records []fileRecord, exported []*media.IndexRecord) (layout []
 			case outage <= maxOutage && !hasShowEnded:
 				layout = appendOutage(layout, latest, outage)
 			default:
-				removedDuration, next.offAirSince = removedDuration+outage, getEndTime(&latest.Entry)
+				removedDuration, next.offAirSince, next.followsLoss = removedDuration+outage, getEndTime(&latest.Entry), hasLoss
 			}
 		}
 		if next.shift -= removedDuration; len(layout) == 0 || next.getEnd() > latest.getEnd() {
@@ -124,7 +129,7 @@ func joinRecords(records []fileRecord, exported []*media.IndexRecord) (layout []
 		if continuingGenerations[next.getGeneration()] = true; !hasSuccessor[next.Entry.Index] {
 			delete(continuingGenerations, next.getGeneration())
 		}
-		layout, hasShowEnded = append(layout, next), latest.Entry.EndOfShow
+		layout, hasShowEnded, hasLoss = append(layout, next), latest.Entry.EndOfShow, false
 	}
 	return layout
 }

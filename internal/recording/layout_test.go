@@ -170,3 +170,13 @@ func TestResendOfABacklogInTheHoldsOfAnotherSessionHasEachFrameOnce(t *testing.T
 		})
 	}
 }
+
+func TestLostEntriesAreNotReportedAsOffAir(t *testing.T) {
+	store := newMemoryStore(t)
+	store.records = slices.Delete(store.records, 7, 10)
+	_, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
+	require.Len(t, manifest.Gaps, 2)
+	for _, gap := range manifest.Gaps {
+		require.Equal(t, Gap{Track: gap.Track, From: showStart.Add(7 * partDuration), To: showStart.Add(10 * partDuration), Offset: 1.4, Cause: CauseNotSaved}, gap)
+	}
+}
