@@ -4,8 +4,8 @@
 
 **Cause.** Nothing checked the members that remain.
 
-**Fix.** The removal of a reachable member gets 409 unless a majority of the remaining ones is ready. A member that fails after the check can still leave the registry without a quorum.
+**Fix.** The removal of a reachable member gets 409 unless a majority of the remaining ones is ready. The same tester passed the first version with two concurrent removals, so the count is now part of the compare-and-swap. A member that fails after the check can still leave the registry without a quorum.
 
 **Cost.** A new member must be ready before it can make up that majority.
 
-**Test.** `TestRemovalKeepsAQuorumOfTheRegistry`.
+**Test.** `TestRemovalKeepsAQuorumOfTheRegistry` and `TestRemovalChecksTheQuorumOfTheMembershipThatItReplaces`.

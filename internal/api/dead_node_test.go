@@ -3,12 +3,15 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/health"
+	"github.com/sobel-market/livedge/internal/node/registry"
 )
 
 // startRemovalFixture is startRegistryFixture with nodes that answer health checks.
@@ -90,4 +93,18 @@ func TestRemovalKeepsAQuorumOfTheRegistry(t *testing.T) {
 	f.requireStatus(http.StatusOK, "a", "PUT /v1/nodes/lost", `{"role":"registry","region":"b","site":"b","peer_address":"127.0.0.1:0","api_url":"https://127.0.0.1:0"}`)
 	require.Contains(t, string(f.requireStatus(http.StatusConflict, "a", "DELETE /v1/nodes/registry", "")), "lose its quorum")
 	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/lost", "")
+}
+
+func TestRemovalChecksTheQuorumOfTheMembershipThatItReplaces(t *testing.T) {
+	f := startRemovalFixture(t)
+	addMember := sync.OnceValue(func() error {
+		return registry.NewClient(f.Node("a").Environment).UpdateMembership(t.Context(), func(membership *cluster.Membership) error {
+			membership.Nodes = append(membership.Nodes, cluster.Node{Name: "lost", Role: cluster.RoleRegistry, Region: "b", Site: "b"})
+			return nil
+		})
+	})
+	// The membership changes after the removal has read it.
+	health.Serve(f.Node("registry").Transport, func() health.Status { _ = addMember(); return health.Status{} })
+	require.Contains(t, string(f.requireStatus(http.StatusConflict, "stale", "DELETE /v1/nodes/registry", "")), "lose its quorum")
+	require.NoError(t, addMember())
 }

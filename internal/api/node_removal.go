@@ -27,14 +27,14 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 	members := s.env.Directory.Members()
 	selected := slices.DeleteFunc(slices.Clone(members.Nodes), func(node cluster.Node) bool { return !isInPath(r, node) })
 	var unreachable []string
+	// registryStatuses is nil unless a running registry member is selected.
+	var registryStatuses []NodeStatus
 	for _, node := range s.describeNodes(r.Context(), selected) {
 		if node.State == StateUnreachable && node.Role == cluster.RoleRegional {
 			unreachable = append(unreachable, node.Name)
 		}
 		if node.State != StateUnreachable && node.Role == cluster.RoleRegistry {
-			if err := s.requireRemainingQuorum(r); err != nil {
-				return err
-			}
+			registryStatuses = s.describeNodes(r.Context(), members.WithRole(cluster.RoleRegistry))
 		}
 		if node.UnlistedChannelCount > 0 {
 			return httpjson.Errorf(http.StatusConflict, "node %q may have history that the replicas have not copied: wait until it is drained", node.Name)
@@ -70,6 +70,8 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 		membership.DivideSiteLimits(site, limits)
 		if !slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool { return node.Role == cluster.RoleRegistry }) {
 			return httpjson.Errorf(http.StatusConflict, "the last registry node cannot be removed")
+		} else if registryStatuses != nil {
+			return requireQuorum(membership, registryStatuses)
 		}
 		return nil
 	}); err != nil {
@@ -80,12 +82,14 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// requireRemainingQuorum returns an error if the registry members that r does not select have no working majority.
-func (s *Server) requireRemainingQuorum(r *http.Request) error {
-	remaining := slices.DeleteFunc(slices.Clone(s.env.Directory.Members().WithRole(cluster.RoleRegistry)), func(node cluster.Node) bool { return isInPath(r, node) })
+// requireQuorum returns an error unless statuses show a working majority of the registry members of membership.
+func requireQuorum(membership *cluster.Membership, statuses []NodeStatus) error {
+	remaining := cluster.NewMembers(*membership).WithRole(cluster.RoleRegistry)
 	var failed []string
-	for _, node := range s.describeNodes(r.Context(), remaining) {
-		if node.State == StateUnreachable || node.Problems[registry.ReadinessCheck] != "" {
+	for _, node := range remaining {
+		if !slices.ContainsFunc(statuses, func(status NodeStatus) bool {
+			return status.Name == node.Name && status.State != StateUnreachable && status.Problems[registry.ReadinessCheck] == ""
+		}) {
 			failed = append(failed, node.Name)
 		}
 	}
