@@ -12,4 +12,4 @@
 
 **Cost.** One late keyframe lowers the rendition until the next step up. On the links of `mobile-viewers.yaml`, in virtual time with 30% of its viewers and one run each, viewing out of budget went from 0.36% to 0.31%.
 
-**Tests.** `TestHLSViewerLeavesARenditionWhoseKeyframesAreLate`, `TestDelayIsNormalFiveSecondsAfterASlowLinkRecovers`. The browser player has the same rules, and no test of them.
+**Tests.** `TestHLSViewerLeavesARenditionWhoseKeyframesAreLate`, `TestDelayIsNormalFiveSecondsAfterASlowLinkRecovers`. `player/test/player.test.ts` has both for the browser player.

@@ -5,6 +5,8 @@ import type { Edge, EventPage, Session } from "../src/protocol.js";
 import { sleep } from "../src/session.js";
 
 const WINDOW_PARTS = 20;
+const KEYFRAME_INTERVAL = 5;
+const VIDEO_PART_SIZE = 10_000;
 const EDGES: Edge[] = ["west-1", "west-2", "west-3", "west-4", "east-1"].map((site) => ({
   url: `http://${site}`,
   site,
@@ -60,6 +62,12 @@ export class MockEdges {
   isBuffering = false;
   /** The index from which the session declares twice the audio bitrate. */
   discontinuityIndex = Infinity;
+  /** The renditions, highest first. Only LL-HLS carries them. */
+  videoBitrates: number[] = [];
+  /** The rendition whose keyframes do not reach the edge in time, so that all its parts are the slate. */
+  lateRendition = "";
+  /** The time that the last mile takes for the second half of a video part. */
+  videoTransferDuration = 0;
 
   async handleRequest(url: URL, signal: AbortSignal): Promise<Response> {
     this.requests.push(url);
@@ -82,7 +90,24 @@ export class MockEdges {
     }
     await this.#waitForPart(url.host, index + Number(url.searchParams.get("_HLS_part")), signal);
     if (name === "playlist.m3u8") return new Response(this.#buildPlaylist(url.host, Number(url.searchParams.get("events_from"))));
-    return new Response(encodeFiller(index * PART_DURATION, (index + 1) * PART_DURATION));
+    const part = encodeFiller(index * PART_DURATION, (index + 1) * PART_DURATION);
+    const track = url.pathname.split("/").at(-2);
+    if (track === this.lateRendition) return new Response(part, { headers: { "Livedge-Fallback": "slate" } });
+    return new Response(track === "audio" ? part : this.#streamVideoPart(part));
+  }
+
+  /** Returns part, padded with a free box to VIDEO_PART_SIZE, in two halves. */
+  #streamVideoPart(part: Uint8Array): ReadableStream {
+    const padded = new Uint8Array(VIDEO_PART_SIZE);
+    padded.set([...part, 0, 0, 0, 0, ...new TextEncoder().encode("free")]);
+    new DataView(padded.buffer).setUint32(part.length, VIDEO_PART_SIZE - part.length);
+    const start = async (controller: ReadableStreamDefaultController) => {
+      controller.enqueue(padded.slice(0, VIDEO_PART_SIZE / 2));
+      if (this.videoTransferDuration > 0) await sleep(this.videoTransferDuration);
+      controller.enqueue(padded.slice(VIDEO_PART_SIZE / 2));
+      controller.close();
+    };
+    return new ReadableStream({ start });
   }
 
   #findLastIndex(site: string): number {
@@ -96,7 +121,13 @@ export class MockEdges {
 
   #buildSession(site: string): Session {
     const index = this.#findLastIndex(site);
-    const position = { index, segment: index, part: 0, capture_time_us: index * PART_DURATION * 1000, keyframe_index: index };
+    const position = {
+      index,
+      segment: index,
+      part: 0,
+      capture_time_us: index * PART_DURATION * 1000,
+      keyframe_index: this.videoBitrates.length > 0 ? index - (index % KEYFRAME_INTERVAL) : index,
+    };
     return {
       edge: EDGES.find((edge) => edge.site === site) as Edge,
       state: "healthy",
@@ -105,6 +136,12 @@ export class MockEdges {
       position: this.isLive ? position : null,
       tracks: [
         { name: "audio", codec: "mp4a.40.2", bitrate: index < this.discontinuityIndex ? 64_000 : 128_000, available: true },
+        ...this.videoBitrates.map((bitrate, rendition) => ({
+          name: `v${rendition}`,
+          codec: FILLER_INIT.codec,
+          bitrate,
+          available: true,
+        })),
       ],
       alternates: EDGES.filter((edge) => edge.site !== site),
     };
@@ -120,7 +157,8 @@ export class MockEdges {
       if (index === this.discontinuityIndex) lines.push("#EXT-X-DISCONTINUITY");
       lines.push(`#EXT-X-PROGRAM-DATE-TIME:${date}`);
       if (index >= eventsFrom) lines.push(`#EXT-X-DATERANGE:ID="${index}",START-DATE="${date}"`);
-      lines.push(`#EXT-X-PART:DURATION=0.2,URI="${index}.m4s"`, "#EXTINF:0.2,");
+      const independent = index % KEYFRAME_INTERVAL === 0 ? ",INDEPENDENT=YES" : "";
+      lines.push(`#EXT-X-PART:DURATION=0.2,URI="${index}.m4s"${independent}`, "#EXTINF:0.2,");
     }
     return lines.join("\n");
   }

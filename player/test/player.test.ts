@@ -185,3 +185,25 @@ test("a viewer leaves a partitioned region within 2 s", async (context) => {
   await advanceTime(2000);
   assert.equal(player.status.edgeUrl, "http://east-1");
 });
+
+test("LL-HLS leaves a rendition whose keyframes are late", async (context) => {
+  const edges = Object.assign(new MockEdges(), { videoBitrates: [400_000, 200_000] });
+  const { player, advanceTime } = await startPlayer(context, "hls", edges);
+  assert.equal(player.status.rung, "v0");
+  edges.lateRendition = "v0";
+  await advanceTime(3500);
+  assert.equal(player.status.rung, "v1");
+});
+
+test("the target delay has a reserve on a slow link, and is normal 5 s after its recovery", async (context) => {
+  const edges = Object.assign(new MockEdges(), { videoBitrates: [400_000] });
+  const { player, advanceTime } = await startPlayer(context, "hls", edges);
+  const { targetDelay = Infinity } = player.status;
+  assert.ok(targetDelay < 1000, `target delay ${targetDelay}`);
+  edges.videoTransferDuration = 50;
+  await advanceTime(5000);
+  assert.equal(player.status.targetDelay, 1380);
+  edges.videoTransferDuration = 0;
+  await advanceTime(5000);
+  assert.equal(player.status.targetDelay, targetDelay);
+});
