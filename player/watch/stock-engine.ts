@@ -2,17 +2,26 @@
 // show or starts again after one, so the page joins for them.
 import type HlsClass from "hls.js";
 import { ClusterClock } from "../src/clock.js";
-import { EventQueue } from "../src/event-queue.js";
+import { EventQueue, MAX_EVENT_AGE } from "../src/event-queue.js";
 import { addJitter } from "../src/failover.js";
 import { controlHls, HLS_CONFIG } from "../src/hls-controller.js";
 import { HEADER_HOLD, parsePlaylist } from "../src/hls-reader.js";
-import { formatChannelUrl, type TimedEvent } from "../src/protocol.js";
-import { type ChannelSource, explainJoinError, joinChannel, sleep } from "../src/session.js";
+import { formatChannelUrl, type Session } from "../src/protocol.js";
+import {
+  type ChannelSource,
+  explainJoinError,
+  fetchEventPage,
+  fetchSession,
+  joinChannel,
+  type LiveSession,
+  sleep,
+} from "../src/session.js";
 import type { Display, Engine, Status } from "./engines.js";
 
 const HLS_MODULE_URL = new URL("hls.min.js", import.meta.url).href;
 const STATUS_INTERVAL = 250;
 const REJOIN_INTERVAL = 1000;
+const TRACK_CHECK_INTERVAL = 2000;
 /** A playhead that stands still this long has failed. It leaves time for content steering, and for a first keyframe. */
 const STALL_TIMEOUT = 6000;
 const START_TIMEOUT = 20_000;
@@ -25,7 +34,7 @@ interface StockPlayer {
   stop(): void;
 }
 
-type StartPlayer = (video: HTMLVideoElement, playlistUrl: string, onEvent: (event: TimedEvent) => void) => StockPlayer;
+type StartPlayer = (video: HTMLVideoElement, playlistUrl: string, onPlaylist: (text: string) => void) => StockPlayer;
 
 export const startNativePlayer: StartPlayer = (video, playlistUrl) => {
   video.src = playlistUrl;
@@ -41,7 +50,7 @@ export const startNativePlayer: StartPlayer = (video, playlistUrl) => {
 /** Loads hls.js. With isControlled it runs with the controller, and otherwise with its default settings. */
 export async function loadHlsPlayer(isControlled: boolean): Promise<StartPlayer> {
   const { default: Hls }: { default: typeof HlsClass } = await import(HLS_MODULE_URL);
-  return (video, playlistUrl, onEvent) => {
+  return (video, playlistUrl, onPlaylist) => {
     const hls = new Hls(isControlled ? HLS_CONFIG : {});
     let hasFailed = false;
     /** The loaded media that the playhead has not left, with its start in s. */
@@ -50,7 +59,7 @@ export async function loadHlsPlayer(isControlled: boolean): Promise<StartPlayer>
       console.warn(`hls.js ${fatal ? "fatal " : ""}${type}: ${details}`);
       hasFailed ||= fatal;
     });
-    hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => parsePlaylist(details.m3u8).events.forEach(onEvent));
+    hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => onPlaylist(details.m3u8));
     hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part, networkDetails }) => {
       const isHold = (networkDetails as XMLHttpRequest | null)?.getResponseHeader(HEADER_HOLD) === "1";
       if (frag.type === "main") loaded.push({ start: (part ?? frag).start, isHold });
@@ -83,6 +92,21 @@ export async function loadHlsPlayer(isControlled: boolean): Promise<StartPlayer>
   };
 }
 
+/**
+ * Waits until audio or video has started or stopped since joined, or signal aborts. A stock player reads
+ * the tracks once, and then waits for one that has gone, or never plays one that was added.
+ */
+async function waitForTrackChange(source: ChannelSource, joined: LiveSession, signal: AbortSignal): Promise<void> {
+  const listNames = ({ tracks }: Session) =>
+    ["audio", "v0"].filter((name) => tracks?.some((track) => track.name === name)).join();
+  const edges = [joined.edge, ...(joined.alternates ?? [])];
+  for (await sleep(TRACK_CHECK_INTERVAL); !signal.aborted; await sleep(TRACK_CHECK_INTERVAL)) {
+    const session = await fetchSession(source, edges[0]?.url ?? "", `from=${joined.position.index}`).catch(() => undefined);
+    if (!session?.position) edges.push(...edges.splice(0, 1));
+    else if (session.position.index > joined.position.index && listNames(session) !== listNames(joined)) return;
+  }
+}
+
 /** Shows the status of player until its show has ended, it has failed or signal aborts. */
 async function watchPlayer(
   display: Display,
@@ -96,8 +120,9 @@ async function watchPlayer(
   for (await sleep(STATUS_INTERVAL); !signal.aborted; await sleep(STATUS_INTERVAL)) {
     const { isHold, hasFailed, ...status } = player.readStatus();
     const hasStarted = video.played.length > 0;
-    if (video.currentTime !== position || (video.paused && hasStarted))
-      [position, progressTime] = [video.currentTime, performance.now()];
+    // hls.js keeps seeking to the live point while it has nothing to play.
+    const hasPlayed = video.currentTime !== position && !video.seeking;
+    if (hasPlayed || (video.paused && hasStarted)) [position, progressTime] = [video.currentTime, performance.now()];
     for (const event of events.release(video.ended ? Infinity : (status.programTime ?? 0))) display.showEvent(event);
     if (
       hasFailed ||
@@ -117,39 +142,74 @@ async function playChannel(
   source: ChannelSource,
   pageEdgeUrl: string,
   startPlayer: StartPlayer,
+  events: EventQueue,
 ): Promise<never> {
   const { signal } = source;
+  let [edgeUrls, eventEdgeUrl] = [[pageEdgeUrl], pageEdgeUrl];
   const showState = (state: Status["state"]) => signal.aborted || display.showStatus({ state, rung: "hold" });
-  const events = new EventQueue();
-  for (let edgeUrls = [pageEdgeUrl]; ;) {
-    const { edge, alternates } = await joinChannel(source, edgeUrls, "", showState);
+  const handleWaiting = (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => {
+    showState(reason);
+    if (signal.aborted || reason !== "offline") return;
+    eventEdgeUrl = edgeUrl;
+    events.observeOffline(serverTime);
+    for (const event of events.release(Infinity)) display.showEvent(event);
+  };
+  const handlePlaylist = (text: string) => {
+    const { parts, events: listed, ended } = parsePlaylist(text);
+    const [first, last] = [parts[0], parts.at(-1)];
+    if (first && last) events.observeEntries(first, last, ended);
+    for (const event of listed) events.add(event);
+  };
+  const timer = setInterval(() => events.recover((query) => fetchEventPage(source, eventEdgeUrl, query)), STATUS_INTERVAL);
+  signal.addEventListener("abort", () => clearInterval(timer));
+  for (;;) {
+    const session = await joinChannel(source, edgeUrls, "", handleWaiting);
+    const { edge, alternates } = session;
     signal.throwIfAborted();
-    edgeUrls = [...new Set([pageEdgeUrl, ...(alternates ?? []).map(({ url }) => url)])];
+    [edgeUrls, eventEdgeUrl] = [[...new Set([pageEdgeUrl, ...(alternates ?? []).map(({ url }) => url)])], edge.url];
     const playlistUrl = `${formatChannelUrl(edge.url, source.channel, source.token)}index.m3u8`;
-    const player = startPlayer(display.video, playlistUrl, (event) => events.add(event));
+    const player = startPlayer(display.video, playlistUrl, handlePlaylist);
+    const viewing = new AbortController();
     // The next channel takes the element at once.
-    signal.addEventListener("abort", player.stop);
-    await watchPlayer(display, player, edge.url, events, signal);
+    signal.addEventListener("abort", () => viewing.abort(), { signal: viewing.signal });
+    viewing.signal.addEventListener("abort", () => {
+      showState(display.video.ended ? "offline" : "hold");
+      player.stop();
+    });
+    await Promise.race([
+      watchPlayer(display, player, edge.url, events, viewing.signal),
+      waitForTrackChange(source, session, viewing.signal),
+    ]);
+    viewing.abort();
     signal.throwIfAborted();
-    signal.removeEventListener("abort", player.stop);
-    showState(display.video.ended ? "offline" : "hold");
-    player.stop();
     await sleep(addJitter(REJOIN_INTERVAL));
   }
 }
 
 export function createStockEngine(display: Display, edgeUrl: string, startPlayer: StartPlayer): Engine {
   let controller = new AbortController();
+  /** The events of the last channel continue after a stop. */
+  let [events, eventChannel, stopTime] = [new EventQueue(), "", 0];
+  const stop = () => {
+    if (!controller.signal.aborted) stopTime = performance.now();
+    controller.abort();
+  };
   display.video.autoplay = true;
   return {
-    stop: () => controller.abort(),
+    stop,
     load(channel, token) {
-      controller.abort();
+      stop();
+      if (channel !== eventChannel || performance.now() - stopTime > MAX_EVENT_AGE)
+        [events, eventChannel] = [new EventQueue(), channel];
       controller = new AbortController();
       const { signal } = controller;
-      playChannel(display, { channel, token, clock: new ClusterClock(), signal }, edgeUrl, startPlayer).catch((error: Error) => {
-        if (!signal.aborted) display.showError(explainJoinError(error, channel).message);
-      });
+      playChannel(display, { channel, token, clock: new ClusterClock(), signal }, edgeUrl, startPlayer, events).catch(
+        (error: Error) => {
+          if (signal.aborted) return;
+          stop();
+          display.showError(explainJoinError(error, channel).message);
+        },
+      );
     },
   };
 }
