@@ -493,3 +493,14 @@ func testDistantJoins(t *testing.T, lagPartCount uint64) {
 	}
 	assert.InDelta(t, 20, viewerCount, 2)
 }
+
+func TestStoppingNodeWaitsUntilStockPlayersHaveReadItsSteeringManifest(t *testing.T) {
+	f := newThreeSiteFixture(t, [3]int{})
+	last := f.putParts(6)
+	var manifest hls.SteeringManifest
+	require.NoError(t, json.Unmarshal([]byte(f.get(hls.SteeringName).body), &manifest))
+	assertEndsAt(t, f.get(reloadPath, "audio", last.Segment, 0), last)
+	start := time.Now()
+	f.service.Drain(t.Context())
+	assert.Greater(t, time.Since(start), time.Duration(manifest.TTL)*time.Second)
+}

@@ -28,6 +28,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/periodic"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/player"
 )
 
@@ -38,7 +39,7 @@ const (
 	// SafeguardWriteCoalescing names the short wait of audio for its video.
 	SafeguardWriteCoalescing = "write_coalescing"
 
-	// drainTimeout is how long Drain lets push viewers move by themselves.
+	// drainTimeout is how long Drain lets viewers move by themselves.
 	drainTimeout = 3 * time.Second
 )
 
@@ -215,27 +216,41 @@ func (s *Service) serve(ctx context.Context) error {
 	return err
 }
 
-// Drain sends new viewers elsewhere and asks push viewers to move. It returns
+// Drain sends new viewers elsewhere and asks present ones to move. It returns
 // when they have left, after a few seconds at most, or when ctx ends. The feed
 // must keep running until then.
 func (s *Service) Drain(ctx context.Context) {
 	s.isLeaving.Store(true)
 	s.updateHealth(s.now())
 	if s.admission.hasNeighbors() {
-		s.waitForPushResponses(ctx, drainTimeout)
+		// hls.js does not return to an edge that has failed it.
+		waitUntil(ctx, drainTimeout, func() bool { return s.pushResponses.Load() == 0 && !s.hasPlaylistReaders() })
 	}
 	s.isStopping.Store(true)
 	for _, channel := range s.listChannels() {
 		channel.signal.Broadcast(httpserver.AllTopics)
 	}
-	s.waitForPushResponses(ctx, heartbeatInterval)
+	waitUntil(ctx, heartbeatInterval, func() bool { return s.pushResponses.Load() == 0 })
 }
 
-func (s *Service) waitForPushResponses(ctx context.Context, timeout time.Duration) {
+// hasPlaylistReaders reports whether a media playlist was requested within the longest interval between reloads.
+func (s *Service) hasPlaylistReaders() bool {
+	now := s.now()
+	for _, channel := range s.listChannels() {
+		for track := range channel.usage.playlists {
+			if !channel.usage.playlists[track].isIdle(now, 3*hls.TargetDuration/2) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	periodic.Run(ctx, 20*time.Millisecond, func() {
-		if s.pushResponses.Load() == 0 {
+		if condition() {
 			cancel()
 		}
 	})

@@ -13,8 +13,9 @@ const (
 	// LocalPathway is the content steering pathway of the edge that served the
 	// multivariant playlist.
 	LocalPathway = "local"
-	// steeringTTLSeconds bounds the time until a stock player leaves a draining edge.
-	steeringTTLSeconds = 10
+	// steeringTTLSeconds bounds the time until a stock player leaves a draining edge,
+	// and is less than the time for which a stopping one waits.
+	steeringTTLSeconds = 2
 )
 
 // Rendition describes one track in a multivariant playlist.
