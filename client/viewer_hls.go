@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -311,9 +310,8 @@ func (r *hlsReader) handlePart(request hlsRequest, response *httpconn.Response, 
 		r.lacksKeyframe = part.isFallback && listed.Independent
 		viewer.update(stream, func(now time.Duration) {
 			viewer.handleVideo(now, stream, &part)
-			// The smaller keyframes of a lower rendition may reach the edge in time.
-			if isKeyframeLate && viewer.ladder.Rendition() < viewer.ladder.Lowest() {
-				viewer.observeBacklog(now, stream, math.MaxInt64, transfer{})
+			if isKeyframeLate && stream.video == viewer.selectVideo() && viewer.ladder.ObserveLateKeyframe(now) {
+				viewer.streams.close(func(other *viewerStream) bool { return other == stream })
 			}
 		})
 		return nil

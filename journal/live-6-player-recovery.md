@@ -8,8 +8,10 @@
 
 **Fix.** Both players step down when the slate replaces a keyframe of the host. The reserve ends 1.5 s after the link has spare capacity again.
 
+The first version treated a late keyframe as a slow last mile, which doubled the wait for each step up, to 32 s. A model found that in `flapping-link.yaml`. It now changes neither that wait nor the estimate.
+
 **Alternatives and limits.** Withdrawing the rendition at the edge would also take it from push viewers, who can use later parts. A player that was audio-only keeps the reserve until its video returns.
 
 **Cost.** One late keyframe lowers the rendition until the next step up. On the links of `mobile-viewers.yaml`, in virtual time with 30% of its viewers and one run each, viewing out of budget went from 0.36% to 0.31%.
 
-**Tests.** `TestHLSViewerLeavesARenditionWhoseKeyframesAreLate`, `TestDelayIsNormalFiveSecondsAfterASlowLinkRecovers`. `player/test/player.test.ts` has both for the browser player.
+**Tests.** `TestHLSViewerLeavesARenditionWhoseKeyframesAreLate`, `TestTopRenditionReturnsWithinFiveSecondsOfItsLastLateKeyframe`, `TestDelayIsNormalFiveSecondsAfterASlowLinkRecovers`. `player/test/player.test.ts` has both for the browser player.

@@ -336,6 +336,19 @@ func (l *Ladder) stepDown(now time.Duration, bandwidth float64) {
 	l.switchTo(now, selected)
 }
 
+// ObserveLateKeyframe records that a keyframe did not reach the edge in time, and returns true after a step
+// down, because a smaller one may. The last mile is not at fault, so the next step up is not delayed.
+func (l *Ladder) ObserveLateKeyframe(now time.Duration) bool {
+	for index := l.current + 1; l.current != AudioOnly && index < len(l.renditions); index++ {
+		if l.isAvailable(index) {
+			l.lastStepUp, l.lastVideo = never, index
+			l.switchTo(now, index)
+			return true
+		}
+	}
+	return false
+}
+
 func (l *Ladder) switchTo(now time.Duration, rendition int) {
 	if rendition == l.current {
 		return

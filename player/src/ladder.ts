@@ -165,6 +165,15 @@ export class Ladder {
     return true;
   }
 
+  /** Records that a keyframe did not reach the edge in time. Returns true after a step down. */
+  observeLateKeyframe(now: number): boolean {
+    const lower = this.#renditions.findIndex((_, index) => index > this.rendition && this.#isAvailable(index));
+    if (this.rendition === AUDIO_ONLY || lower < 0) return false;
+    [this.#lastStepUp, this.#lastVideo] = [-Infinity, lower];
+    this.#switchTo(now, lower);
+    return true;
+  }
+
   /** Records the transfer of an audio part. No probe starts while the last ones all show a slow link. */
   observeAudio(transfer: Transfer): void {
     this.#audioRates = [computeRate(transfer), ...this.#audioRates.slice(0, FAST_SAMPLE_COUNT - 1)];
