@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -212,4 +213,30 @@ func TestDelayIsNormalFiveSecondsAfterASlowLinkRecovers(t *testing.T) {
 		v.finish(5 * time.Second)
 		assert.Less(t, v.measureDelay(v.audio[len(v.audio)-1]), 800*time.Millisecond)
 	})
+}
+
+func TestViewerJoinsWhenItsHandshakeAndItsRequestEachTakeMostOfASecond(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		profile := newLastMileProfile(20)
+		profile.Delay *= 20
+		v.lastMile.SetProfile(profile)
+		v.play(15 * time.Second)
+		v.stop()
+		assert.NoError(t, <-v.result)
+		assert.Greater(t, len(v.audioIndexes), 50)
+		assert.NotEmpty(t, v.audio)
+	})
+}
+
+func TestTopRenditionReturnsWithinFiveSecondsOfItsLastLateKeyframe(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.play(4 * time.Second)
+		v.show.edges["a"].isTopLate.Store(true)
+		time.Sleep(45 * time.Second)
+		v.show.edges["a"].isTopLate.Store(false)
+		v.finish(5 * time.Second)
+		assert.Equal(t, media.TrackVideo0, v.video[len(v.video)-1].Track)
+		gap, _ := findLongestGap(slices.DeleteFunc(v.video, func(played client.ViewerPlayed) bool { return played.Start.Sub(v.joined) < 10*time.Second }))
+		assert.Less(t, gap, mockPartDuration, "a step up that fails interrupts no video")
+	}, client.ProtocolHLS)
 }

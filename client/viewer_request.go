@@ -21,7 +21,9 @@ import (
 const (
 	// sessionTimeout covers the 800 ms for which an edge waits for a cold channel.
 	sessionTimeout = 1500 * time.Millisecond
-	maxSessionSize = 1 << 20
+	// edgeConnectTimeout precedes it on a new connection, and covers the TCP and TLS handshakes.
+	edgeConnectTimeout = 1500 * time.Millisecond
+	maxSessionSize     = 1 << 20
 	// maxIdleDuration is less than the time for which an edge waits for a request.
 	maxIdleDuration = 8 * time.Second
 )
@@ -89,6 +91,30 @@ func (r *requester) dial(ctx context.Context, report ViewerResponse) (*httpconn.
 		r.report(ctx, report)
 	}
 	return conn, err
+}
+
+// dialWithHandshake is dial, followed by the TLS handshake, within edgeConnectTimeout.
+func (r *requester) dialWithHandshake(ctx context.Context, report ViewerResponse) (*httpconn.Conn, error) {
+	connectContext, cancel := context.WithTimeout(ctx, edgeConnectTimeout)
+	defer cancel()
+	conn, err := r.dial(connectContext, report)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.completeHandshake(connectContext, conn, report); err != nil {
+		return nil, err
+	}
+	conn.Rebind(ctx)
+	return conn, nil
+}
+
+// completeHandshake performs the TLS handshake of conn, if any. After a failure it closes conn, and reports the request.
+func (r *requester) completeHandshake(ctx context.Context, conn *httpconn.Conn, report ViewerResponse) error {
+	if report.Err = conn.CompleteHandshake(); report.Err != nil {
+		conn.Close()
+		r.report(ctx, report)
+	}
+	return report.Err
 }
 
 // dialSpare opens a connection that a later stream can use. Its handshake would
@@ -183,14 +209,15 @@ type timedSession struct {
 // unless that is nil. Even with an error, it returns the connection if that can
 // take another request. The connection closes with ctx.
 func (r *requester) fetchSession(ctx context.Context, conn *httpconn.Conn, report ViewerResponse, target string) (session timedSession, _ *httpconn.Conn, err error) {
+	report.Kind, report.Requested = ViewerRequestSession, time.Now()
+	if conn == nil {
+		if conn, err = r.dialWithHandshake(ctx, report); err != nil {
+			return session, nil, err
+		}
+	}
 	requestContext, cancel := context.WithTimeout(ctx, sessionTimeout)
 	defer cancel()
-	report.Kind, report.Requested = ViewerRequestSession, time.Now()
-	if conn != nil {
-		conn.Rebind(requestContext)
-	} else if conn, err = r.dial(requestContext, report); err != nil {
-		return session, nil, err
-	}
+	conn.Rebind(requestContext)
 	sent := time.Now()
 	conn.QueueGet(target)
 	response, err := r.readResponse(requestContext, conn, &report)

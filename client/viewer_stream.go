@@ -214,6 +214,10 @@ func (v *Viewer) runStream(ctx context.Context, stream *viewerStream, conn *http
 		}
 		// The handshake's reply is the first byte from the edge. After an outage it may have taken most of answerTimeout.
 		stream.meter.readTime.Store(int64(v.readClock()))
+		if err := v.requester.completeHandshake(ctx, conn, report); err != nil {
+			return err
+		}
+		stream.meter.readTime.Store(int64(v.readClock()))
 	}
 	defer conn.Close()
 	conn.OnRead = stream.meter.observeRead

@@ -23,7 +23,8 @@ const (
 	// A connection that could not write for congestionDelay is congested for
 	// congestionPeriod. It then writes congestedBatchBytes each time that the
 	// kernel has sent nearly everything, so urgent output waits behind little.
-	// Each write that leaves within recoveryDelay doubles that amount.
+	// Each write that leaves within recoveryDelay doubles that amount. An HTTP/2
+	// connection with TLS starts congested, and only such writes end its congestion.
 	congestionDelay     = 100 * time.Millisecond
 	congestionPeriod    = 3 * time.Second
 	recoveryDelay       = 25 * time.Millisecond
@@ -305,7 +306,7 @@ func (c *connection) markIdle() { c.idleDeadline = c.loop.now.Add(c.loop.server.
 
 func (c *connection) checkTimeouts() {
 	now := c.loop.now
-	if now.Sub(c.congestionTime) > congestionPeriod {
+	if _, isMultiplexed := c.protocol.(*http2Protocol); !isMultiplexed && now.Sub(c.congestionTime) > congestionPeriod {
 		c.batchBytes = maxBatchBytes
 	}
 	switch {

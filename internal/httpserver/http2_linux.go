@@ -56,6 +56,10 @@ type http2Protocol struct {
 
 func newHTTP2(connection *connection) *http2Protocol {
 	p := &http2Protocol{connection: connection, sendWindow: initialWindowSize, streamWindow: initialWindowSize}
+	// Output that is written cannot be cancelled, and a join's video may be far too much for a browser's link.
+	if connection.tls != nil {
+		connection.batchBytes = congestedBatchBytes
+	}
 	p.streams, p.spareStreams = p.inlineLists[0][:0], p.inlineLists[1][:0]
 	for position := range p.inlineStreams {
 		p.inlineStreams[position].connection = connection

@@ -2,11 +2,13 @@ package httpserver
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"net"
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -224,4 +226,28 @@ func TestOtherClients(t *testing.T) {
 			assert.True(t, bytes.Contains(output, []byte(test.expected)), "output of %v: %.200q", test.arguments, output)
 		})
 	}
+}
+
+func TestCancelledStreamOfASlowReaderLeavesLittleOutput(t *testing.T) {
+	server := startTestServer(t, Options{})
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			assert.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4<<10))
+		})
+	}}
+	config := server.clientTLS.Clone()
+	config.NextProtos = []string{http2.NextProtoTLS}
+	connection, err := (&tls.Dialer{NetDialer: &dialer, Config: config}).DialContext(t.Context(), "tcp", server.tlsAddress)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, http2.ClientPreface)
+	require.NoError(t, err)
+	client := frameClient{http2.NewFramer(connection, connection), t}
+	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}))
+	require.NoError(t, client.WriteWindowUpdate(0, 1<<20))
+	client.writeRequest(1, "/bytes?1000000")
+	server.waitForActiveCount(t, 1)
+	require.NoError(t, client.WriteRSTStream(1, http2.ErrCodeCancel))
+	server.waitForActiveCount(t, 0)
+	assert.Less(t, client.readData()[1], maxBatchBytes)
 }

@@ -1,6 +1,6 @@
 const BUCKET_DURATION = 30_000;
 /** Limits the error from a first sample that waited in a queue. */
-const MAX_ROUND_TRIP = 300;
+export const MAX_ROUND_TRIP = 300;
 
 /**
  * Converts between performance.now() and cluster time, in ms.

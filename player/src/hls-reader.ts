@@ -1,5 +1,7 @@
 // LL-HLS for networks that buffer a long response, such as some proxies.
+import { type ClusterClock, MAX_ROUND_TRIP } from "./clock.js";
 import { decodeBase64, type Init, readTimescale, readTiming } from "./fmp4.js";
+import { PART_DURATION } from "./planner.js";
 import { decodeEventData, formatTlsQuery, type TimedEvent, TRACK_AUDIO, TRACK_ENTRIES, TRACK_NAMES } from "./protocol.js";
 import { fetchOk, type PlaylistPosition, StatusError, type Stream, type StreamSink } from "./stream.js";
 
@@ -7,6 +9,8 @@ import { fetchOk, type PlaylistPosition, StatusError, type Stream, type StreamSi
 const MAX_UNLISTED_PARTS = 8;
 /** Parts that are requested ahead of the one being read. HTTP/1.1 allows a browser six connections. */
 const MAX_PREFETCHED_PARTS = 2;
+/** Replaces it from MAX_ROUND_TRIP on, and keeps up with a round trip of 1 s. */
+const MAX_DISTANT_PREFETCHED_PARTS = 6;
 
 const TRACK_SLATE = TRACK_NAMES.indexOf("slate");
 /** Marks a part that the origin wrote while the host was silent. */
@@ -54,7 +58,7 @@ export function parsePlaylist(text: string): { parts: ListedPart[]; events: Time
 }
 
 /** Follows one media playlist with blocking reloads and preload hints. The end of the show is a StatusError of 410. */
-export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
+export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterClock): Promise<void> {
   const { meter, start, video } = stream;
   // The slate, which never waits for the host's video, is the clock of a channel without audio.
   const track = video || (sink.findCodec(TRACK_AUDIO) ? TRACK_AUDIO : TRACK_SLATE);
@@ -67,6 +71,8 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
   let eventsFrom = video ? Number.MAX_SAFE_INTEGER : start.from;
   const requestPlaylist = ({ segment, part }: PlaylistPosition) =>
     request(`playlist.m3u8?${moveQuery}events_from=${eventsFrom}&_HLS_msn=${segment}&_HLS_part=${part}`);
+  /** Video must first show that the link carries it. Without TLS there is no HTTP/2, and audio needs the connections. */
+  let hasSpareCapacity = !video;
   const responses = new Map<number, Promise<Response>>();
   const fallback = track === TRACK_AUDIO ? "silence" : "slate&substitute=0";
   const requestPart = (index: number) => {
@@ -77,17 +83,27 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
   let init: (Init & { name: string; timescale: number }) | undefined;
 
   let lacksKeyframe = false;
-  const readPart = async (index: number, { initName, captureTime, discontinuity, independent }: ListedPart) => {
+  /** Reads the part at index, and prefetches those after it that precede endIndex. */
+  const readPart = async (index: number, { initName, captureTime, discontinuity, independent }: ListedPart, endIndex: number) => {
+    const prefetchParts = () => {
+      const count = hasSpareCapacity && clock.roundTrip >= MAX_ROUND_TRIP ? MAX_DISTANT_PREFETCHED_PARTS : MAX_PREFETCHED_PARTS;
+      for (let next = index; next < Math.min(index + count, endIndex); next++) requestPart(next);
+    };
     if (init?.name !== initName) {
-      const data = new Uint8Array(await (await request(initName)).arrayBuffer());
+      // A part that precedes it on an HTTP/2 connection would arrive unmeasured.
+      const response = request(initName);
+      prefetchParts();
+      const data = new Uint8Array(await (await response).arrayBuffer());
       init = { name: initName, data, codec: sink.findCodec(track), timescale: readTimescale(data) };
     }
+    prefetchParts();
     const response = await requestPart(index).catch((error) => {
       throw error instanceof StatusError && error.status === 410 ? new Error(`part ${index} has expired`) : error;
     });
     responses.delete(index);
     const { data, transfer } = await meter.readTransfer(response);
     stream.controller.signal.throwIfAborted();
+    hasSpareCapacity = !video || (stream.channelUrl.startsWith("https:") && transfer.duration < PART_DURATION);
     const part = { ...readTiming(data, init.timescale), track, index, data, init };
     const isFallback = response.headers.has("Livedge-Fallback");
     const hold = response.headers.has(HEADER_HOLD);
@@ -130,11 +146,8 @@ export async function readHls(stream: Stream, sink: StreamSink): Promise<void> {
       const keyframe = parts.find(({ index, independent }) => index >= next && independent);
       [next, needsKeyframe] = keyframe ? [keyframe.index, false] : [Math.max(next, last.index + 1), true];
     }
-    for (; next <= last.index; next++) {
-      const prefetchEnd = Math.min(next + MAX_PREFETCHED_PARTS, ended ? last.index + 1 : last.index + 2);
-      for (let index = next; index < prefetchEnd; index++) requestPart(index);
-      await readPart(next, parts[next - first.index] ?? first);
-    }
+    for (; next <= last.index; next++)
+      await readPart(next, parts[next - first.index] ?? first, ended ? last.index + 1 : Infinity);
     if (ended) throw new StatusError(410);
   }
 }

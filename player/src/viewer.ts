@@ -42,6 +42,8 @@ const JOIN_AUDIO_PARTS = 5;
 const OUTAGE_BACKLOG = 500;
 /** With two round trips, this limits the share of a slow link that a probe takes from audio. */
 const PROBE_TIMEOUT = 330;
+/** Over HTTP/2 the rest of a cancelled probe still arrives, before the audio. This lets the audio catch up. */
+const FAILED_PROBE_INTERVAL = 3000;
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
 const SESSION_REFRESH_INTERVAL = 30_000;
 const AVAILABILITY_REFRESH_INTERVAL = 1500;
@@ -104,6 +106,8 @@ export class Viewer implements RouterHost {
   #audioEdgeUrl: string;
   #stateTime = 0;
   #gapTime = -Infinity;
+  /** No probe starts before this time. */
+  #probeTime = 0;
   /** True from a gap in the video until the next keyframe. */
   #hasVideoGap = false;
   #isClosed = false;
@@ -227,7 +231,10 @@ export class Viewer implements RouterHost {
       else this.router.handleFailure(performance.now(), stream);
     };
     const sink = this.#createSink(stream);
-    (this.protocol === "hls" ? readHls(stream, sink) : readPush(stream, sink, formatCmcd())).then(handleEnd, handleEnd);
+    (this.protocol === "hls" ? readHls(stream, sink, source.clock) : readPush(stream, sink, formatCmcd())).then(
+      handleEnd,
+      handleEnd,
+    );
     return stream;
   }
 
@@ -296,8 +303,8 @@ export class Viewer implements RouterHost {
         this.#updateRenditions();
       },
       onLateKeyframe: () => {
-        if (this.ladder.rendition < this.ladder.lowest)
-          this.#observeBacklog(performance.now(), stream, Infinity, { byteCount: 0, duration: 0 });
+        if (stream.video === this.#selectedVideo && this.ladder.observeLateKeyframe(performance.now()))
+          this.router.closeStreams((other) => other === stream);
       },
       onKeyframe: (index) => this.#position.observeKeyframe(index),
       onEntries: (first, last, endsShow, listed) => {
@@ -496,12 +503,16 @@ export class Viewer implements RouterHost {
     const { source } = this.#options;
     const { url } = this.router.edge;
     if (this.#isSessionDue(now)) this.#refreshSession(now);
-    if (now - this.audioTime < SILENCE_TIMEOUT / 2 && this.ladder.startProbe(now)) {
+    if (now - this.audioTime < SILENCE_TIMEOUT / 2 && now >= this.#probeTime && this.ladder.startProbe(now)) {
       // The newest video may still be on its way to the site.
       const partUrl = `${formatChannelUrl(url, source.channel, source.token)}v${this.ladder.lowest}/${this.nextAudio - 2}.m4s`;
       fetchOk(partUrl, limitSignal(source.signal, PROBE_TIMEOUT + 2 * source.clock.roundTrip))
         .then(async (response) => (await new TransferMeter(this).readTransfer(response)).transfer)
-        .catch(() => NO_TRANSFER)
+        .catch((error) => {
+          if (url.startsWith("https:") && !(error instanceof StatusError))
+            this.#probeTime = performance.now() + FAILED_PROBE_INTERVAL;
+          return NO_TRANSFER;
+        })
         .then((transfer) => this.ladder.observeProbe(performance.now(), transfer));
     }
   }

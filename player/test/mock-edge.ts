@@ -54,6 +54,7 @@ export class MockEdges {
   readonly lastIndexes = new Map<string, number>();
   readonly requests: URL[] = [];
   isLive = true;
+  roundTrip = 25;
   /** The show's last index. Requests for later media get 410. */
   endIndex = Infinity;
   /** Fails every request, and withholds the parts of open ones. */
@@ -71,7 +72,7 @@ export class MockEdges {
 
   async handleRequest(url: URL, signal: AbortSignal): Promise<Response> {
     this.requests.push(url);
-    await sleep(25);
+    await sleep(this.roundTrip);
     const [status, name = ""] = [this.rejections.get(url.host), url.pathname.split("/").at(-1)];
     if (this.isPartitioned) throw new TypeError("network error");
     if (status) return new Response(null, { status });

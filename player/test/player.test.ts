@@ -186,13 +186,17 @@ test("a viewer leaves a partitioned region within 2 s", async (context) => {
   assert.equal(player.status.edgeUrl, "http://east-1");
 });
 
-test("LL-HLS leaves a rendition whose keyframes are late", async (context) => {
+test("LL-HLS leaves a rendition whose keyframes are late, and returns to it", async (context) => {
   const edges = Object.assign(new MockEdges(), { videoBitrates: [400_000, 200_000] });
   const { player, advanceTime } = await startPlayer(context, "hls", edges);
   assert.equal(player.status.rung, "v0");
   edges.lateRendition = "v0";
   await advanceTime(3500);
   assert.equal(player.status.rung, "v1");
+  await advanceTime(41_000);
+  edges.lateRendition = "";
+  await advanceTime(6000);
+  assert.equal(player.status.rung, "v0");
 });
 
 test("the target delay has a reserve on a slow link, and is normal 5 s after its recovery", async (context) => {
@@ -206,4 +210,17 @@ test("the target delay has a reserve on a slow link, and is normal 5 s after its
   edges.videoTransferDuration = 0;
   await advanceTime(5000);
   assert.equal(player.status.targetDelay, targetDelay);
+});
+
+test("LL-HLS keeps up with a round trip of three parts", async (context) => {
+  const { states, advanceTime } = await startPlayer(context, "hls", Object.assign(new MockEdges(), { roundTrip: 600 }));
+  await advanceTime(5000);
+  states.clear();
+  await advanceTime(15_000);
+  assert.deepEqual([...states], ["playing"]);
+});
+
+test("LL-HLS requests an initialization section before its parts", async (context) => {
+  const { edges } = await startPlayer(context);
+  assert.match(edges.requests.find(({ pathname }) => /\.(mp4|m4s)$/.test(pathname))?.pathname ?? "", /init/);
 });

@@ -140,6 +140,14 @@ func (d *Dialer) connectWithBackup(ctx context.Context, address string) (net.Con
 	return socket, err
 }
 
+// CompleteHandshake performs the TLS handshake, if any, which the first request does otherwise.
+func (c *Conn) CompleteHandshake() error {
+	if encrypted, isTLS := c.socket.(*tls.Conn); isTLS {
+		return encrypted.HandshakeContext(context.Background()) // The connection's own context closes the socket.
+	}
+	return nil
+}
+
 // Rebind makes the connection close when ctx is done, instead of with its earlier context.
 func (c *Conn) Rebind(ctx context.Context) {
 	c.stop()

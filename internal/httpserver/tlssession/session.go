@@ -14,6 +14,10 @@ import (
 // maxReplyBytes bounds the replies to a peer that does not read them.
 const maxReplyBytes = 128 << 10
 
+// maxRecordBytes of plaintext make a record that fits a TCP segment of any path. A client gets a record only whole,
+// so larger ones hide from a player how fast its bytes arrive, and whether any do.
+const maxRecordBytes = 1170
+
 // errWouldBlock is temporary, so crypto/tls resumes the same record at the next Read.
 var errWouldBlock net.Error = syscall.EAGAIN
 
@@ -88,9 +92,10 @@ func (s *Session) continueHandshake() {
 // output. plaintext must be empty until application data has arrived.
 func (s *Session) Seal(output, plaintext []byte) (sealed []byte, err error) {
 	s.buffers.output = append(output, s.buffers.output...)
-	if len(plaintext) > 0 {
-		s.buffers.isSealing = true
-		_, err = s.tls.Write(plaintext)
+	for s.buffers.isSealing = true; len(plaintext) > 0 && err == nil; {
+		size := min(len(plaintext), maxRecordBytes)
+		_, err = s.tls.Write(plaintext[:size])
+		plaintext = plaintext[size:]
 	}
 	sealed, s.buffers.output, s.buffers.isSealing = s.buffers.output, nil, false
 	return sealed, err

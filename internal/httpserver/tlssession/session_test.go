@@ -114,6 +114,20 @@ func TestDataResumptionAndClosure(t *testing.T) {
 	}
 }
 
+func TestEverySegmentOfAResponseYieldsPlaintext(t *testing.T) {
+	const segmentSize, responseSize = 1200, 40_000
+	server, client := newConfigs()
+	l := newLoopback(t, server, client, segmentSize)
+	l.exchangeData(t, 1)
+	sealed, err := l.session.Seal(nil, make([]byte, responseSize))
+	require.NoError(t, err)
+	for segment := range slices.Chunk(sealed, segmentSize) {
+		l.output = append(l.output, segment...)
+		_, err := l.client.Read(make([]byte, responseSize))
+		require.NoError(t, err)
+	}
+}
+
 func TestCloseEndsAnIncompleteHandshake(t *testing.T) {
 	server, _ := newConfigs()
 	session := New(server)
