@@ -18,6 +18,8 @@
 
 **Fix.** The origin uses the rule by which webhooks report such an end. The earlier show must have been open when the bid arrived, and the generation must continue it: with the same session, or within `reconnect_window` and without an end in between.
 
+The history tester, a model, then showed an end that reached the origin late, so that entries followed it. An end now counts from the start of the session (`TestEndBeforeTheLastEntryOfASealedGenerationEndsItsShow`).
+
 **Cost.** A host that resumes its session after more than `reconnect_window` no longer gets the bids from just before its return. They get 409, as from the other replicas.
 
 **Test.** `TestEventAfterATimedOutShowIsNotSavedInTheNextGeneration`.

@@ -10,6 +10,7 @@ import (
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 func TestEventAfterTheEndOfASealedShowIsNotSavedInTheNextGeneration(t *testing.T) {
@@ -49,4 +50,23 @@ func TestEventAfterATimedOutShowIsNotSavedInTheNextGeneration(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, result)
 	require.Equal(t, eventStatusNoShow, result.Status)
+}
+
+func TestEndBeforeTheLastEntryOfASealedGenerationEndsItsShow(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.ReconnectWindow = time.Minute })
+	f.sealRunningShow()
+	var tail []*media.IndexRecord
+	f.waitUntil(func() bool {
+		tail, _ = f.reader.ReadTail(t.Context(), &f.record, &f.record.EarlierSets[0], 1)
+		return len(tail) > 0 && f.getStatus().State == StateReconnecting
+	})
+	// The end has not reached the origin of generation 1.
+	f.record.PreviousSession = timeline.FindSession(tail[0])
+	f.record.EndedAt = time.UnixMicro(int64(f.record.PreviousSession) + 1)
+	f.cluster.PutChannel(f.record)
+	f.waitUntil(func() bool { return f.getStatus().State == StateEnded })
+	receivedAt := f.getTime()
+	f.startHost(nil)
+	f.waitUntil(func() bool { return media.GenerationOf(f.getStatus().PartIndex) == 2 })
+	require.Equal(t, eventStatusNoShow, f.appendDelayedEvent("after-end", receivedAt).Status)
 }

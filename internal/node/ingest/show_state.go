@@ -118,7 +118,7 @@ func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) 
 	record, found := s.env.Directory.FindChannel(channel)
 	latest, hasLatest := s.outbox.FindLatest(channel)
 	isRunning := log.Last != nil && !log.Last.EndOfShow
-	var interruptedAt time.Time
+	var last showPosition
 	switch {
 	case !found:
 		return StateEnded
@@ -127,14 +127,14 @@ func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) 
 	case !log.IsClosed && (log.HasPending || isRunning):
 		return ""
 	case isRunning:
-		interruptedAt = log.Last.CaptureTime
+		last = showPosition{session: log.LastSession, capturedAt: log.Last.CaptureTime}
 	case log.Last != nil || !hasLatest || getNotifiedState(latest) == StateEnded || isOfDeletedChannel(latest, record):
 	case !log.IsClosed && media.GenerationOf(latest.PartIndex) == log.Generation:
 		return "" // The notification has overtaken its entry.
 	default:
-		interruptedAt = record.CreatedAt
+		last = showPosition{session: record.PreviousSession, capturedAt: record.CreatedAt}
 	}
-	if now := s.env.Transport.Now(); !hasEndedSince(record, interruptedAt, now) && now.Sub(interruptedAt) < s.env.Config.ReconnectWindow {
+	if now := s.env.Transport.Now(); !hasEndedSince(record, last.getStartTime(), now) && now.Sub(last.capturedAt) < s.env.Config.ReconnectWindow {
 		return StateReconnecting
 	}
 	return StateEnded
@@ -151,10 +151,18 @@ func newShowPosition(record *media.IndexRecord) *showPosition {
 	return &showPosition{session: timeline.FindSession(record), capturedAt: record.Entry.CaptureTime, endsShow: record.Entry.EndOfShow}
 }
 
+// getStartTime returns the time after which an end of the channel applies to the show. The origin may have saved entries before it learned of that end.
+func (p *showPosition) getStartTime() time.Time {
+	if p.session == 0 {
+		return p.capturedAt
+	}
+	return time.UnixMicro(min(int64(p.session), p.capturedAt.UnixMicro()))
+}
+
 // isShowOpen reports whether the show that has no entry after last had not ended by the time at.
 func (s *Service) isShowOpen(channel string, last *showPosition, at time.Time) bool {
 	endedAt := s.env.Directory.GetChannelRecord(channel).EndedAt
-	wasEnded := last.endsShow || endedAt.After(last.capturedAt) && endedAt.Before(at)
+	wasEnded := last.endsShow || endedAt.After(last.getStartTime()) && endedAt.Before(at)
 	return !wasEnded && at.Sub(last.capturedAt) < s.env.Config.ReconnectWindow
 }
 

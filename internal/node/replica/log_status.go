@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/sobel-market/livedge/internal/media"
+import (
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/timeline"
+)
 
 // LogStatus is what this replica knows about the end of a channel's current generation.
 type LogStatus struct {
@@ -13,6 +16,8 @@ type LogStatus struct {
 	IsClosed bool
 	// Last is the last entry that is saved here, or nil.
 	Last *media.IndexEntry
+	// LastSession is the host session of Last.
+	LastSession uint64
 }
 
 // GetLogStatus returns the zero LogStatus if the channel does not exist.
@@ -21,7 +26,7 @@ func (s *Service) GetLogStatus(channel string) LogStatus {
 	status := s.getStatus(stream)
 	result := LogStatus{Generation: stream.Generation, IsCaughtUp: status.CaughtUp, HasPending: status.PendingCount > 0, IsClosed: status.Ambiguous}
 	if record, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
-		result.Last = &record.Entry
+		result.Last, result.LastSession = &record.Entry, timeline.FindSession(record)
 	}
 	return result
 }
