@@ -26,8 +26,8 @@ On real processes, after a pause of 8 s, live audio resumed after:
 
 **Failed attempts.** A verifying tester, a model, broke the first version twice. It counted saturated windows, so a backlog on an uplink that fluctuated around the bitrate was served 9 to 10 s old. A track that had stopped also stayed the reference for lags, so the delay seemed to shrink by 4%. Lags now keep their values while the leader is silent.
 
-**Cost.** The later resumption on such a path remains. A delay that falls by 250 ms in 5 s is the same input whether it is jitter or a backlog that drains at 5%. Resuming earlier would serve the backlog as live, so the show holds. Leaving out saturated windows adds up to 10 s in the test if the connection is saturated at the peaks of the jitter. The first version of `TestPauseIsFollowedWhateverTheJitterAndTheFrameRate` required a resumption on an always saturated connection, which is the wrong answer above. It now tests saturation at the peaks, with those 10 s more.
+**Cost.** Such a path resumes later. A delay that falls by 250 ms in 5 s is the same input whether it is jitter or a backlog that drains at 5%. Resuming earlier would serve the backlog as live, so the show holds. Leaving out saturated windows adds up to 10 s in the test if the connection is saturated at the peaks of the jitter. The first version of `TestPauseIsFollowedWhateverTheJitterAndTheFrameRate` required a resumption on an always saturated connection, which is the wrong answer above. It now tests saturation at the peaks, with those 10 s more.
 
-**Open, with no possible fix.** An uplink that matches the bitrate delivers a backlog at the same instants as the frames of an encoder that paused. If that delay is steady, the gateway assumes a pause. If it varies by over 250 ms on a connection that is always saturated, the show holds. A growing delay also looks like a pause if each read ends with a whole message, as it can behind a proxy. The gateway beside the encoder has neither problem.
+[Later changes](wrong-7-packet-pacing.md) shorten that wait, and detect a steady backlog.
 
 **Tests.** `TestEncoderClockKeepsTheCaptureTimesOfASlowBacklog`, `TestGrowingDelayIsABacklogOnlyOnASaturatedConnection`, `TestPauseIsFollowedOnAPathWhoseDelayVaries`, `TestPauseIsFollowedWhateverTheJitterAndTheFrameRate`, `TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes`, `TestPauseIsFollowedAfterTheLeadingTrackHasStopped`, `TestBusyTimeLeavesOutTheWaitBetweenMessages`.

@@ -25,10 +25,14 @@ const (
 	minBlockLength  = 2
 	maxBlockLength  = 60
 	maxDelayTrend   = 32 * time.Millisecond
+	// minUnqueuedCount is the number of consecutive windows that show an uplink without a queue.
+	minUnqueuedCount = 2
 	// minStallDuration is the growth of a delay that starts another backlog.
 	minStallDuration = time.Second
 	// maxSaturatedIdleTime is how long a saturated connection is between two messages in one window.
 	maxSaturatedIdleTime = delayWindow / 8
+	// maxQueuedIdleTime is that time if the queue is never empty, and a segment only happens to end with a message.
+	maxQueuedIdleTime = delayWindow / 50
 )
 
 // delayFilter tells the two causes of a lasting arrival delay apart. A backlog on the
@@ -39,6 +43,9 @@ type delayFilter struct {
 	minDelay, previousMinDelay time.Duration
 	// busyTime is how long the connection has been inside a message in this window.
 	busyTime time.Duration
+	pacing   pacingMeter
+	// unqueuedCount is the number of latest windows with pacingTimestamps, and queuedCount of those without idle time.
+	unqueuedCount, queuedCount int
 	// backlogCount is the number of further windows in which the delay counts as a backlog.
 	backlogCount int
 	// lowestDelay is the smallest delay since the last stall.
@@ -69,6 +76,7 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 		f.steadyDelay, f.steadyCount = f.minDelay, 0
 	}
 	isSaturated := windowLength-f.busyTime < maxSaturatedIdleTime
+	f.countPacing(windowLength - f.busyTime)
 	f.history = append(f.history[max(len(f.history)+1-delayBlockCount*maxBlockLength, 0):], windowDelay{f.minDelay, isSaturated})
 	// A backlog shrinks, or fills the connection. It does not keep one length, unlike the delay after a pause.
 	isShrinking := f.minDelay < f.lowestDelay-maxDelayVariation || !f.hasShrunk && f.minDelay < f.lowestDelay-maxDelayNoise
@@ -81,7 +89,9 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 	switch {
 	case f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay:
 		adjustment = min(f.minDelay, maxSlewPerWindow)
-	case f.backlogCount <= 0 || f.steadyCount >= steadyWindowCount:
+	case f.backlogCount <= 0 || f.steadyCount >= steadyWindowCount,
+		// Only the encoder itself can still have a backlog, which would shrink.
+		f.unqueuedCount >= minUnqueuedCount && f.minDelay > f.previousMinDelay-maxDelayNoise:
 		adjustment = min(f.minDelay, delay)
 	default:
 		adjustment = min(f.findConstantDelay(), delay)
@@ -94,6 +104,20 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 	}
 	f.windowStart, f.previousMinDelay, f.minDelay, f.busyTime = now, f.minDelay-adjustment, max(delay-adjustment, 0), 0
 	return adjustment
+}
+
+// countPacing ends a window in which the connection was between two messages for idleTime.
+func (f *delayFilter) countPacing(idleTime time.Duration) {
+	measured := f.pacing.takePacing()
+	if f.unqueuedCount++; measured != pacingTimestamps || idleTime < maxSaturatedIdleTime {
+		f.unqueuedCount = 0
+	}
+	if f.queuedCount++; idleTime > maxQueuedIdleTime {
+		f.queuedCount = 0
+	}
+	if measured == pacingSizes && f.queuedCount >= steadyWindowCount/2 {
+		f.steadyCount = 0 // The delay is steady because the uplink matches the bitrate.
+	}
 }
 
 // findConstantDelay returns the lower bound of the recent delays if it has no trend, and otherwise 0.

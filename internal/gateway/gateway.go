@@ -156,7 +156,9 @@ func relayPackets(ctx context.Context, conn net.Conn, server *rtmp.ServerConn, s
 		}
 		packet, err := server.ReadPacket()
 		if stream.clock.delays.busyTime += server.TakeBusyTime(); err == nil {
-			err = stream.writePacket(packet, time.Now())
+			now := time.Now()
+			err = stream.writePacket(packet, now)
+			stream.measurePacing(server.TakeReadSize(), now)
 		} else if bad, isBad := errors.AsType[rtmp.MessageError](err); isBad {
 			err = stream.dropMessage(bad, time.Now())
 		}

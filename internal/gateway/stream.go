@@ -131,6 +131,11 @@ func (s *stream) convertPacket(packet rtmp.Packet, now time.Time) (err error) {
 	return cmp.Or(err, s.refusal)
 }
 
+// measurePacing follows each packet. readSize is the number of bytes that have arrived since the previous one.
+func (s *stream) measurePacing(readSize int, now time.Time) {
+	s.clock.delays.pacing.addPacket(readSize, s.clock.lead, now)
+}
+
 // flush writes the frames that wait for a next packet.
 func (s *stream) flush() error {
 	err := s.releasePackets(&s.audio.late)

@@ -28,6 +28,7 @@ import (
 	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/pki"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 	"github.com/sobel-market/livedge/internal/transport"
 )
 
@@ -109,7 +110,9 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 			}
 			return nil, err
 		}
-		if listener = (nonblocking.Listener{Listener: listener}); endpoint.tls != nil {
+		if listener = (nonblocking.Listener{Listener: listener}); endpoint.url == env.Self.RTMPSURL {
+			listener = rtmp.NewTLSListener(listener, endpoint.tls)
+		} else if endpoint.tls != nil {
 			listener = tls.NewListener(listener, endpoint.tls)
 		}
 		s.listeners = append(s.listeners, boundListener{listener, endpoint.handler})

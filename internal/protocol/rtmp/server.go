@@ -34,6 +34,8 @@ type ServerConn struct {
 	source      *io.LimitedReader
 	packets     []Packet
 	busyTakenAt time.Time
+	// takenBytes is the sum of the results of TakeReadSize, modulo 2^32.
+	takenBytes uint32
 }
 
 // NewServerConn returns a ServerConn that has not read from conn.
@@ -194,6 +196,13 @@ func (s *ServerConn) TakeBusyTime() time.Duration {
 	busyTime := now.Sub(s.busyTakenAt) - s.chunks.idleTime
 	s.busyTakenAt, s.chunks.idleTime = now, 0
 	return busyTime
+}
+
+// TakeReadSize returns how many bytes have arrived since the last call, including those of later messages.
+func (s *ServerConn) TakeReadSize() int {
+	size := s.chunks.receivedBytes + uint32(s.chunks.reader.Buffered()) - s.takenBytes
+	s.takenBytes += size
+	return int(size)
 }
 
 // readCommand skips messages until a command arrives.
