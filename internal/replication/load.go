@@ -12,6 +12,11 @@ const (
 	stalledDiskLag = 700 * time.Millisecond
 	// overloadSmoothing is the time over which loadState.overloadShare is averaged.
 	overloadSmoothing = 600 * time.Millisecond
+	// A busy node also delays viewers if consecutive ticks are slowTickInterval apart. Its messages
+	// then wait for the Machine, which NodeState.Lag does not measure.
+	slowTickInterval = 150 * time.Millisecond
+	// saturationMemory outlasts the seconds in which links send less to a node that has had a queue.
+	saturationMemory = 2500 * time.Millisecond
 
 	// At most, a node copies transferRatePerStream parts a second for each of
 	// its streams, which is half of their live rate, or minTransferRate.
@@ -40,6 +45,9 @@ type loadState struct {
 	node NodeState
 	// overloadShare is the share of recent ticks in which the node delayed viewers.
 	overloadShare float64
+	// saturatedUntil is saturationMemory after the node last was busy, if an overload or slow ticks began that period.
+	saturatedUntil   time.Duration
+	lastTickInterval time.Duration
 	// transferShare is the part of the largest transfer rate that is granted, and
 	// transferCredit the number of background writes that may start in this tick.
 	transferShare, transferCredit float64
@@ -60,20 +68,30 @@ func (m *Machine) GetTransferRate() float64 {
 func (m *Machine) updateLoad() {
 	// One late tick alone does not make the node overloaded.
 	elapsed := min(m.now-m.updatedAt, overloadSmoothing/2).Seconds()
-	m.updatedAt = m.now
+	hasSlowTicks := min(m.now-m.updatedAt, m.lastTickInterval) > slowTickInterval
+	m.updatedAt, m.lastTickInterval = m.now, m.now-m.updatedAt
 	sample := 0.0
 	if m.node.Lag > overloadLag || m.node.EntryLag > slowDiskLag || m.node.VideoLag > videoSaveBudget {
 		sample = 1
 	}
 	m.overloadShare += (sample - m.overloadShare) * elapsed / overloadSmoothing.Seconds()
-	if m.transferShare += elapsed / transferRecoveryTime.Seconds(); m.node.Lag > BusyLag || m.node.DiskBehind {
+	if m.isBusy() && (m.isOverloaded() || hasSlowTicks || m.now < m.saturatedUntil) {
+		m.saturatedUntil = m.now + saturationMemory
+	}
+	if m.transferShare += elapsed / transferRecoveryTime.Seconds(); m.isBusy() || m.node.DiskBehind {
 		m.transferShare /= 2
 	}
 	m.transferShare = min(max(m.transferShare, minTransferShare), 1)
 	m.transferCredit = min(m.transferCredit, 0) + m.GetTransferRate()*elapsed
 }
 
+func (m *Machine) isBusy() bool { return m.node.Lag > BusyLag }
+
 func (m *Machine) isOverloaded() bool { return m.overloadShare > 0.5 }
+
+// isSaturated reports whether the node is still busy after it has delayed viewers. Its lag has then fallen only
+// because its peers send less, and their backlog takes any CPU time that a handover frees.
+func (m *Machine) isSaturated() bool { return m.isBusy() && m.now < m.saturatedUntil }
 
 // mustGiveUpOrigins reports whether this node can save nothing in time, now or soon.
 func (m *Machine) mustGiveUpOrigins() bool {

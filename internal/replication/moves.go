@@ -80,9 +80,12 @@ func (s *stream) selectMove() ([]*peer, *rate.Limiter) {
 		return slices.DeleteFunc(s.listSuccessors(), func(other *peer) bool { return other.isBusy() || !matches(other) })
 	}
 	isReachable := func(other *peer) bool { return slices.Contains(origin.reachable, other.name) }
-	switch age := m.now - origin.electedAt; {
-	case m.isOverloaded() && (age > overloadDwell || !origin.hasInheritedShow):
+	age := m.now - origin.electedAt
+	switch hasDwellEnded := age > overloadDwell || !origin.hasInheritedShow; {
+	case m.isOverloaded() && hasDwellEnded:
 		return selectSuccessors(func(*peer) bool { return true }), m.urgentMoves
+	case m.isSaturated() && hasDwellEnded:
+		return selectSuccessors(func(other *peer) bool { return m.now >= other.busyUntil }), m.urgentMoves
 	case age > lateVideoDwell && origin.getVideoLateness(m.now) > lateVideoDelay:
 		return selectSuccessors(isReachable), m.optionalMoves
 	case age > returnDwell && origin.hasInheritedShow && origin.home != nil && m.now > origin.home.impairedAt+returnDwell:

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -122,5 +123,38 @@ func TestOnlyADeepQueueToTheOriginCounts(t *testing.T) {
 	for queueDelay, expected := range map[time.Duration]bool{300 * time.Millisecond: false, time.Second: true} {
 		machine.SetPeer("a", PeerState{RoundTrip: simulatedRoundTrip + queueDelay, MinRoundTrip: simulatedRoundTrip})
 		require.Equal(t, expected, machine.IsOriginQueued(simulatedStream))
+	}
+}
+
+func TestOriginsLeaveANodeThatStaysBusyAfterItHasDelayedViewers(t *testing.T) {
+	const busyLag = 3 * BusyLag / 2
+	for name, test := range map[string]struct {
+		initialLag, initialTickInterval, peerLag time.Duration
+		expectedCount                            int
+	}{
+		"after an overload":    {2 * overloadLag, simulatedTick, 0, 1},
+		"after slow ticks":     {busyLag, 250 * time.Millisecond, 0, 1},
+		"only busy":            {busyLag, simulatedTick, 0, 0},
+		"its peers are busy":   {busyLag, 250 * time.Millisecond, busyLag, 0},
+		"after a single pause": {busyLag, time.Second, 0, 0},
+	} {
+		counter := &handOverCounter{streams: map[StreamID]bool{}}
+		machine := NewMachine("a", 1, counter)
+		machine.Configure(simulatedStream, Config{Replicas: []string{"a", "b", "c"}}, true)
+		now := time.Duration(0)
+		runSecond := func(lag, tickInterval time.Duration) {
+			machine.SetNode(NodeState{Lag: lag})
+			for range time.Second / tickInterval {
+				machine.SetPeer("b", PeerState{Lag: test.peerLag})
+				machine.SetPeer("c", PeerState{Lag: test.peerLag})
+				now += tickInterval
+				machine.Tick(now)
+			}
+		}
+		runSecond(test.initialLag, test.initialTickInterval)
+		runSecond(busyLag, simulatedTick)
+		machine.streams[simulatedStream].origin = &originState{active: true, progressAt: now, connectedAt: now}
+		runSecond(busyLag, simulatedTick)
+		assert.Len(t, counter.streams, test.expectedCount, name)
 	}
 }

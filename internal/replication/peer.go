@@ -38,6 +38,8 @@ type peer struct {
 	staleUntil time.Duration
 	// impairedAt is when isImpaired last held, and keptUpAt when Lag was last at most overloadLag.
 	impairedAt, keptUpAt time.Duration
+	// busyUntil is saturationMemory after Lag last exceeded BusyLag.
+	busyUntil time.Duration
 	// backlog and fetches have the deadline of each background transfer.
 	backlog, fetches map[media.PartKey]time.Duration
 }
@@ -92,6 +94,9 @@ func (m *Machine) SetPeer(name string, state PeerState) {
 	}
 	if target.PeerState = state; target.isImpaired() {
 		target.impairedAt = m.now
+	}
+	if state.Lag > BusyLag {
+		target.busyUntil = m.now + saturationMemory
 	}
 	if state.Lag <= overloadLag || state.Silent {
 		target.keptUpAt = m.now
