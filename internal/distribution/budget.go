@@ -22,6 +22,7 @@ var budgetPolicies = map[trialReason]budgetPolicy{
 	reasonLag:      {8, 7, 500 * time.Millisecond, 500 * time.Millisecond},
 	reasonVideo:    {1, 3, 2 * time.Second, 16 * time.Second},
 	reasonReturn:   {1, 3, time.Second, time.Second},
+	reasonOverload: {64, 3, time.Second, time.Second},
 	reasonHandover: {maxTrialCount, 1, time.Second, time.Second},
 }
 

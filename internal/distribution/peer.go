@@ -27,6 +27,8 @@ const (
 	roundTripDrift = 250 * time.Microsecond
 	// returnDelay is how long a peer must work after a failure before streams return to it.
 	returnDelay = 2500 * time.Millisecond
+	// recurrenceWindow is the time after an overload in which streams return to a peer and show whether it can carry them.
+	recurrenceWindow = 10 * time.Second
 	// confirmationTime is how long a condition must last before a trial reacts to
 	// it. A machine or a path that only pauses has caught up by then.
 	confirmationTime = 500 * time.Millisecond
@@ -60,6 +62,9 @@ type verdict struct {
 	busyAt time.Time
 	// isOverloaded is set for a busy peer that has been late since it became busy. It outlasts the streams that showed the lateness.
 	isOverloaded bool
+	// isOverloadedAgain is set, with isOverloaded, for a peer that has become busy within recurrenceWindow of overloadedAt.
+	isOverloadedAgain bool
+	overloadedAt      time.Time
 	// peakQueue is the highest wait in the queues of the round trip, decaying
 	// over about a second. lastingQueue decays over returnDelay, the period in which links fill and drain a bottleneck.
 	peakQueue, lastingQueue time.Duration
@@ -96,6 +101,11 @@ func (v *verdict) isBehindBottleneck(other *verdict) bool {
 // its round trip has risen by stallTimeout while that of other has stayed as usual.
 func (v *verdict) hasUnsharedDelay(other *verdict, now time.Time) bool {
 	return !other.isBusy && (v.isBusy || v.RTT > v.usualRTT+stallTimeout && now.Sub(other.queuedAt) > returnDelay)
+}
+
+// hasSpareCapacity reports whether the peer and the link from it can take streams from an overloaded node.
+func (v *verdict) hasSpareCapacity() bool {
+	return v.health == healthGood && !v.isBusy && !v.isLate && !v.isInboundFull()
 }
 
 // isOutboundFull reports whether the link to the peer has no capacity beyond live media.
@@ -162,7 +172,10 @@ func (p *peer) judge(now time.Time) {
 		next.busyAt = now
 	}
 	next.isBusy = now.Sub(next.busyAt) < returnDelay
-	next.isOverloaded = next.isBusy && (next.isOverloaded || next.isLate)
+	next.isOverloadedAgain = next.isBusy && (next.isOverloadedAgain || !previous.isBusy && now.Sub(next.overloadedAt) < recurrenceWindow)
+	if next.isOverloaded = next.isBusy && (next.isOverloaded || next.isLate || next.isOverloadedAgain); next.isOverloaded {
+		next.overloadedAt = now
+	}
 	next.lastingQueue = max(next.peakQueue, next.lastingQueue-next.lastingQueue/(returnDelay/TickInterval))
 	// Heartbeats become frequent one round trip after the watch begins.
 	quietFor := min(now.Sub(next.LastHeard), now.Sub(next.watchedAt)-next.RTT)
@@ -190,7 +203,7 @@ func (p *peer) judge(now time.Time) {
 		p.lease.isRenewalDue = true // The answer shows whether the lease has survived.
 	}
 	p.verdict.Store(&next)
-	if hasFailed != hadFailed || next.isDraining != previous.isDraining || next.isLate && !previous.isLate {
+	if hasFailed != hadFailed || next.isDraining != previous.isDraining || next.isLate && !previous.isLate || next.isOverloadedAgain && !previous.isOverloadedAgain {
 		p.hub.shouldWakeAll.Store(true)
 	}
 }

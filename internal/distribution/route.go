@@ -76,7 +76,8 @@ func (r *route) observeRelease(released *row) {
 		r.minTransit = min(r.minTransit+transitDrift, max(r.transit, 0))
 	}
 	hasStaleWatch := len(r.sources) > 1 && r.stream.now.After(r.watchUntil)
-	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || !r.missingSince.IsZero() || hasStaleWatch {
+	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || !r.missingSince.IsZero() || hasStaleWatch ||
+		r.primary.peer.verdict.Load().isOverloadedAgain {
 		r.stream.wake()
 	}
 }
@@ -210,8 +211,7 @@ func (r *route) selectFirstPrimary() {
 	}
 	if first := r.candidates[position]; first.depth == 0 && first.peer.verdict.Load().isOverloaded {
 		position = max(position, slices.IndexFunc(r.candidates, func(c candidate) bool {
-			verdict := c.peer.verdict.Load()
-			return r.isAllowed(&c) && verdict.health == healthGood && !verdict.isBusy && !verdict.isLate && !verdict.isInboundFull()
+			return r.isAllowed(&c) && c.peer.verdict.Load().hasSpareCapacity()
 		}))
 	}
 	r.switchPrimary(r.candidates[position], "")

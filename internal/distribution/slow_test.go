@@ -197,3 +197,25 @@ func TestEdgeWhoseOwnIngressIsFullStartsNothingAndStopsBeingTheOwner(t *testing.
 		}
 	})
 }
+
+func TestStreamsLeaveARelayThatTheirReturnMakesBusyAgain(t *testing.T) {
+	for expected, idleTime := range map[string]time.Duration{"b-1": 5 * time.Second, "b-0": 15 * time.Second} {
+		simulateCase(t, expected, 1, func(s *simulation) {
+			h := s.startHost(testChannel)
+			v := s.startViewer("b-edge-0", testChannel, topDemand)
+			runPhase := func(lag, delay, duration time.Duration) string {
+				s.updateLink("b-edge-0", "b-0", func(link *simulatedLink) { link.peerLag = lag })
+				s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) { link.delay = backhaulDelay + delay })
+				time.Sleep(duration)
+				return s.getPrimary(TierEdge, "b-edge-0")
+			}
+			require.Equal(s.t, "b-0", runPhase(0, 0, 3*time.Second))
+			require.Equal(s.t, "b-1", runPhase(2*busyLag, 400*time.Millisecond, 3*time.Second))
+			require.Equal(s.t, "b-0", runPhase(0, 0, idleTime))
+			first := h.newest.Load()
+			require.Equal(s.t, expected, runPhase(2*busyLag, 0, time.Second))
+			require.Equal(s.t, "b-0", runPhase(0, 0, 5*time.Second))
+			v.requireComplete(topTrack, first, h.newest.Load()-1, time.Second)
+		})
+	}
+}

@@ -31,6 +31,8 @@ const (
 	reasonVideo trialReason = "video"
 	// reasonReturn checks that a preferred source is no worse.
 	reasonReturn trialReason = "return"
+	// reasonOverload leaves a source that the returning streams have made busy again, before its video is late.
+	reasonOverload trialReason = "overload"
 	// reasonHandover leaves a source that works and is no longer allowed. If that is draining or late, it never fails.
 	reasonHandover trialReason = "handover"
 )
@@ -92,6 +94,7 @@ func (r *route) startTrial() {
 			r.suspectsOwnerLinks()
 		switch {
 		case isUseful && isLagging && !verdict.isLate && (!isFull || !c.isDetour && primary.hasUnsharedDelay(verdict, r.stream.now)) && r.tryCandidate(c, reasonLag, 0):
+		case primary.isOverloadedAgain && r.primary.depth == 0 && !isFull && verdict.hasSpareCapacity() && r.tryCandidate(c, reasonOverload, stage.AllRenditions):
 		case mayReturn && !isFull && position < r.primary.position && r.tryCandidate(c, reasonReturn, tracks):
 		case isUseful && !isFull && r.shouldSeekVideo(c) && r.tryCandidate(c, reasonVideo, tracks):
 		case r.primary.depth == 0:
