@@ -27,7 +27,7 @@ type allocator struct {
 	// cutoff is the first bucket that producers must stop. limit is the first that is refused.
 	cutoff, limit int
 	// loweredAt is the last fall of the cutoff, and settledAt the end of settlingTime.
-	// timelyAt is the last time that the first band's backlog was within trimmedBacklog.
+	// timelyAt is the last time that the first band's backlog was within trimmedBacklog, or due to a drain.
 	loweredAt, settledAt, timelyAt time.Duration
 }
 
@@ -49,13 +49,14 @@ func (a *allocator) shedsLiveMedia() bool { return a.cutoff < liveBands*bandBuck
 
 // update moves the cutoff, and reports whether queued messages must be dropped. It falls only when a backlog
 // shows that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
-func (a *allocator) update(now time.Duration, budget float64, outboxes *[laneCount]outbox) bool {
+func (a *allocator) update(now time.Duration, budget float64, isDraining bool, outboxes *[laneCount]outbox) bool {
 	previousLimit, backlog := a.limit, time.Duration(0)
 	// Audio that arrives later is sent first.
 	videoRate := max(budget-a.measureEssentialRate(), budget*(1-utilization))
 	for index := laneVideo; index < laneBulk; index++ {
 		backlog += time.Duration(float64(outboxes[index].pendingBytes) / videoRate * float64(time.Second))
-		if index == laneVideo && backlog <= trimmedBacklog {
+		// A drain sends less than budget, so its backlog does not show that the lowest renditions exceed budget.
+		if index == laneVideo && (backlog <= trimmedBacklog || isDraining && a.findCutoff(utilization*budget) >= bucketCount) {
 			a.timelyAt = now
 		}
 		if backlog <= targetBacklog {
@@ -133,6 +134,10 @@ func (a *allocator) measureUrgency(budget float64) float64 {
 		if bucket = a.findCutoff(rate); bucket < bucketCount {
 			return marginUrgency
 		}
+	}
+	if bucket < bucketCount {
+		// Every key stays well above marginUrgency, or the last channels without video would gain their share slowly.
+		return 1 / (1 + float64(bucket)/bucketCount/10)
 	}
 	// Keys differ less than ranks.
 	return 1 / (1 + float64(bucket/bucketCount) + float64(bucket%bucketCount)/bucketCount/3)
