@@ -5,17 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/knownbug"
 )
 
 // The proportions are those of scenarios/regional-degradation-without-replica.yaml under its first cap.
 func TestLowestRenditionsReturnWithinFiveSecondsOfACapThatTheyFit(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-6", func(t *testing.T) {
-		for seed := range uint64(8) {
-			require.Less(t, measureLowestRenditionShedding(t, seed), recoveryTime, "seed %d", seed)
-		}
-	})
+	for seed := range uint64(8) {
+		require.Less(t, measureLowestRenditionShedding(t, seed), recoveryTime, "seed %d", seed)
+	}
 }
 
 // measureLowestRenditionShedding returns the time from a cap's onset until no link sheds a lowest rendition.
@@ -38,13 +34,26 @@ func measureLowestRenditionShedding(t *testing.T, seed uint64) (duration time.Du
 }
 
 func TestAudioOfSmallLinksIsAtMostTwoSecondsLateBehindADeepQueue(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
-		fault := faultCase{
-			senderCount: 24, channelCount: 24, renditions: ladder[1:2], roundTrip: 200 * ms,
-			conditions: conditions{mbps: 6, queue: 3 * time.Second}, audioDelay: 2 * time.Second,
-		}
-		for seed := range uint64(3) {
-			fault.run(t, seed)
-		}
-	})
+	fault := faultCase{
+		senderCount: 24, channelCount: 24, renditions: ladder[1:2], roundTrip: 200 * ms,
+		conditions: conditions{mbps: 6, queue: 3 * time.Second}, audioDelay: 2 * time.Second,
+	}
+	for seed := range uint64(3) {
+		fault.run(t, seed)
+	}
+}
+
+// Video that has waited for the queue to drain must not fill it again.
+func TestSmallLinksResumeGraduallyBehindADeepQueue(t *testing.T) {
+	faultCase{
+		senderCount: 12, channelCount: 12, renditions: ladder[1:2], roundTrip: 80 * ms,
+		conditions: conditions{mbps: 5, queue: 3 * time.Second}, audioDelay: time.Second,
+	}.run(t, 0)
+}
+
+func TestSmallLinksLoseNoVideoOnALongerPath(t *testing.T) {
+	faultCase{
+		senderCount: 6, channelCount: 6, renditions: topRendition, roundTrip: 80 * ms,
+		conditions: conditions{delay: 150 * ms, jitter: 30 * ms}, shedsNothing: true,
+	}.run(t, 0)
 }
