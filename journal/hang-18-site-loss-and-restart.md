@@ -33,6 +33,6 @@ With three regions, the operator had no way to end the wait, because c kept its 
 
 ## Still open
 
-There is no deposit if b restarts within about 22 s of c's loss, if a and b restart together, or if b restarts again before it has caught up. The two histories then cannot be told apart. A shorter delay would only narrow this, and would give each brief partition the cost above.
+There is no deposit if b restarts within about 22 s of c's loss or 2 s of a channel's creation, if a and b restart together, or if b restarts again before it has caught up. The two histories then cannot be told apart. A shorter delay would only narrow this, and would give each brief partition the cost above.
 
 The show continues in a new generation, and single parts stay readable. An unknown event ID gets 503 for up to five minutes. A recording that needs the old generation gets 503 until c runs again on any disk, or is removed with `DELETE /v1/nodes/NAME`. `TestScanSucceedsAfterASiteLossAndARestart` is an expected failure.

@@ -6,4 +6,6 @@
 
 **Fix.** Those two answers make the slot lost, so a recording has a gap there. The part's URL still answers 503, as it does with two empty disks, since no node can prove that it was never saved.
 
-**Test.** `TestGapOfASealedGenerationHasAnAnswerAfterARepairAndASiteLoss`.
+A first version also called a slot lost that the other replica had expired, which would give filler for expired media. A tester, a model, noticed that, and such a slot counts as removed.
+
+**Tests.** `TestGapOfASealedGenerationHasAnAnswerAfterARepairAndASiteLoss`, `TestSlotThatOneReplicaHasLostAndOneHasExpiredIsRemoved`.

@@ -191,7 +191,7 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 	absentCounts, lostCounts, isLost := map[uint64]int{}, map[uint64]int{}, false
 	expiredCounts, isRemoved := map[uint64]int{}, false
 	var unsaved [][]byte
-	isUnproven := false
+	isUnproven, isLostOrExpired := false, false
 	for answeredCount := 0; answeredCount < len(holders); askUpTo(len(holders)) {
 		select {
 		case <-hedge:
@@ -215,7 +215,8 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 				lostCounts[answer.version]++
 			}
 			// A replica that never accepted the slot rules out more than one that has lost it.
-			isLost = isLost || lostCounts[answer.version]+absentCounts[answer.version]+expiredCounts[answer.version] == 2
+			isLost = isLost || lostCounts[answer.version]+absentCounts[answer.version] == 2
+			isLostOrExpired = isLostOrExpired || lostCounts[answer.version]+expiredCounts[answer.version] == 2
 			if absentCounts[answer.version] == 2 && isUnproven {
 				return nil, ErrLost
 			} else if absentCounts[answer.version] == 2 {
@@ -236,6 +237,8 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 		return unsaved, ErrUnsaved
 	} else if isLost {
 		return nil, ErrLost
+	} else if isLostOrExpired {
+		return nil, ErrRemoved
 	}
 	return nil, ErrUnknown
 }

@@ -121,3 +121,13 @@ func TestScanDoesNotWaitForAStalledReplicaOnceItHasAQuorum(t *testing.T) {
 		return err == nil && ctx.Err() == nil
 	})
 }
+
+func TestSlotThatOneReplicaHasLostAndOneHasExpiredIsRemoved(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	for name, state := range map[string]replication.SlotState{"a": replication.SlotLost, "b": slotExpired, "c": replication.SlotUnknown} {
+		transport.ServeBytes(f.cluster.Node(name).Transport, readMethod, func(context.Context, string, []byte) ([]byte, error) { return []byte{byte(state), 0}, nil })
+	}
+	_, err := f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Index: media.FirstIndex(1)})
+	require.ErrorIs(t, err, ErrRemoved)
+}
