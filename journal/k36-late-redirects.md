@@ -8,4 +8,4 @@
 
 **Failed attempt.** Completing every handshake that has waited 200 ms before serving any viewer left 1, 3, 7 and 11 late redirects in four runs, and was undone. [edge-admission.md](edge-admission.md) has earlier attempts. Not tried: finding which of those connections present viewers open, and avoiding them.
 
-**Test.** Only the scenario, which fails in most runs but not in all.
+**Tests.** The expected failures `TestStarvedEdgeRedirectsWithinOneSecond` and, for K70, `TestStarvedEdgeWithoutAStatedCPULimitRedirectsWithinOneSecond`. They run the scenario, which fails in most runs but not in all.
