@@ -10,7 +10,19 @@
 | Browsers use HTTP/2, where audio waits behind video that is written but cancelled. The edge wrote 128 KiB at once | Such a connection starts with writes of 4 KiB, which grow as fast as they leave |
 | LL-HLS requested parts before their initialization section, and did not measure them while it waited | It requests the section first |
 | The rest of a cancelled probe delayed audio, whose burst started the next probe | The next one waits 3 s |
+| When a fast link collapses, whole parts are already in the kernel, and a page cannot close the connection | The player cancels its requests and asks the edge to reset it |
+
+**Measured.** The longest silence after a cut from 20 Mbit/s, with one edge, over push and LL-HLS, in one run each:
+
+| Cut to | Without the reset | With it |
+|--:|--:|--:|
+| 150 kbit/s | 14.0 s, 9.6 s | 1.4 s, 1.9 s |
+| 300 kbit/s | 4.0 s, 4.3 s | 0.7 s, 1.4 s |
+
+**Alternatives and limits.** A hedge at another edge shares the link with the cancelled video, and left 4.7 and 6.2 s at 150 kbit/s. Forcing HTTP/1.1 would limit a browser to three players. A connection with another request in progress is never reset, because it may be a proxy's. So the reset does not help behind a proxy that terminates TLS, beside another player, or with `standard_http_server`.
+
+**Still open.** If the connection to a player's only edge goes silent, the browser reuses it for 20 s, and no reset reaches the edge. Another `credentials` mode would select another connection. That was not built: a page of another origin would need credentialed CORS, and the watch page would lose the cookies that a proxy may require.
 
 **Cost.** 1.9% more bytes over TLS, and more CPU time at the edge and in the Go viewer for 14 times as many records. Viewers per core were not measured again.
 
-**Tests.** `TestEverySegmentOfAResponseYieldsPlaintext`, `TestCancelledStreamOfASlowReaderLeavesLittleOutput` and `player/test/player.test.ts`.
+**Tests.** `TestEverySegmentOfAResponseYieldsPlaintext`, `TestCancelledStreamOfASlowReaderLeavesLittleOutput`, `TestOnlyAnIdleConnectionIsResetOnRequest` and `player/test/player.test.ts`. `TestPlayerLeavesASilentHTTP2ConnectionToItsOnlyEdge` is an expected failure.

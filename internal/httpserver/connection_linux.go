@@ -63,6 +63,8 @@ type connection struct {
 	handlerValue atomic.Int64
 
 	isQueued, isClosed bool
+	// mustAbort takes effect once the protocol has stopped consuming input.
+	mustAbort bool
 	// Until isAdmitted, input waits in the loop's joining list. isJoining is true while it does.
 	isAdmitted, isJoining bool
 	// hasRequested is true once the protocol has had input.
@@ -219,6 +221,8 @@ func (c *connection) deliver(data []byte) {
 		data = data[count:]
 	}
 	switch {
+	case c.mustAbort:
+		c.abort()
 	case len(data) == 0 || c.isClosing:
 		c.input = nil
 	case len(data) > maxBufferedInput:

@@ -41,6 +41,8 @@ type Request struct {
 
 	// socket is nil if the server does not expose it.
 	socket interface{ measureRoundTrip() time.Duration }
+
+	resetsConnection bool
 }
 
 // MeasureRoundTrip returns the kernel's smoothed round-trip time of the
@@ -60,6 +62,10 @@ func (r *Request) Clone() *Request {
 	}
 	return &clone
 }
+
+// ResetIdleConnection, during Exchange.Start, resets an HTTP/2 connection with TLS if it has had other
+// requests and none is in progress. That discards the output of cancelled ones that has not arrived.
+func (r *Request) ResetIdleConnection() { r.resetsConnection = true }
 
 // Exchange serves one request at a time. The server reuses it for later
 // requests of the same connection, and never calls it concurrently.

@@ -140,6 +140,10 @@ func (p *http2Protocol) startStream(id uint32, request *Request) {
 	started.id, started.sendWindow, started.isReceiving = id, p.streamWindow, !p.header.endsStream
 	p.streams = append(p.streams, started)
 	started.start(request)
+	if request.resetsConnection && p.connection.tls != nil && id > 1 && len(p.streams) == 1 {
+		p.connection.mustAbort, p.connection.isClosing = true, true
+	}
+	request.resetsConnection = false
 	if started.isReceiving {
 		// The response waits for the body, which may make the request malformed (§8.1.1).
 		started.awaitsBody, started.needsPoll, started.progressTime = true, false, p.connection.loop.now

@@ -228,8 +228,8 @@ func TestOtherClients(t *testing.T) {
 	}
 }
 
-func TestCancelledStreamOfASlowReaderLeavesLittleOutput(t *testing.T) {
-	server := startTestServer(t, Options{})
+// dialSlowReader returns a client over TLS whose stream 1 has filled the connection's buffers.
+func dialSlowReader(t *testing.T, server *testServer) frameClient {
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
 			assert.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4<<10))
@@ -239,7 +239,7 @@ func TestCancelledStreamOfASlowReaderLeavesLittleOutput(t *testing.T) {
 	config.NextProtos = []string{http2.NextProtoTLS}
 	connection, err := (&tls.Dialer{NetDialer: &dialer, Config: config}).DialContext(t.Context(), "tcp", server.tlsAddress)
 	require.NoError(t, err)
-	defer connection.Close()
+	t.Cleanup(func() { _ = connection.Close() })
 	_, err = io.WriteString(connection, http2.ClientPreface)
 	require.NoError(t, err)
 	client := frameClient{http2.NewFramer(connection, connection), t}
@@ -247,7 +247,36 @@ func TestCancelledStreamOfASlowReaderLeavesLittleOutput(t *testing.T) {
 	require.NoError(t, client.WriteWindowUpdate(0, 1<<20))
 	client.writeRequest(1, "/bytes?1000000")
 	server.waitForActiveCount(t, 1)
+	return client
+}
+
+func TestCancelledStreamOfASlowReaderLeavesLittleOutput(t *testing.T) {
+	server := startTestServer(t, Options{})
+	client := dialSlowReader(t, server)
 	require.NoError(t, client.WriteRSTStream(1, http2.ErrCodeCancel))
 	server.waitForActiveCount(t, 0)
 	assert.Less(t, client.readData()[1], maxBatchBytes)
+}
+
+func TestOnlyAnIdleConnectionIsResetOnRequest(t *testing.T) {
+	server := startTestServer(t, Options{})
+	client := dialSlowReader(t, server)
+	client.writeRequest(3, "/wait?1")
+	client.writeRequest(5, "/reset")
+	for isAnswered := false; !isAnswered; {
+		received, err := client.ReadFrame()
+		require.NoError(t, err)
+		isAnswered = received.Header().StreamID == 5
+	}
+	require.NoError(t, client.WriteRSTStream(1, http2.ErrCodeCancel))
+	require.NoError(t, client.WriteRSTStream(3, http2.ErrCodeCancel))
+	client.writeRequest(7, "/reset")
+	for {
+		received, err := client.ReadFrame()
+		if err != nil {
+			require.ErrorIs(t, err, syscall.ECONNRESET)
+			return
+		}
+		require.NotEqualValues(t, 7, received.Header().StreamID)
+	}
 }

@@ -38,6 +38,7 @@ var (
 //	/bytes?N, /urgent?N  the first N bytes of testContent
 //	/echo                the request's fields
 //	/identity            the bearer token, and the count of such requests on the connection
+//	/reset               nothing, after Request.ResetIdleConnection
 //	/wait?N              one response once version reaches N
 //	/stream?N            N bytes for each version, until version is negative
 //	/endless             testContent repeatedly, as fast as the client reads
@@ -64,6 +65,9 @@ func (e *testExchange) Start(request *Request) {
 	e.echo = fmt.Appendf(nil, "%s %s %s %s %t %t", request.Method, request.Query, request.Host, request.CMCD, request.AcceptsGzip, request.IsTLS)
 	if e.path == "/identity" {
 		e.path, e.echo = "/echo", fmt.Appendf(nil, "%s %d", request.BearerToken, request.ConnectionValue.Add(1))
+	}
+	if e.path == "/reset" {
+		request.ResetIdleConnection()
 	}
 	if e.path == "/cookie" {
 		e.path, e.echo = "/echo", fmt.Appendf(nil, "%s", request.Cookie)

@@ -11,6 +11,11 @@ const HEDGE_TIMEOUT = 3000;
 const MIN_MOVE_INTERVAL = 500;
 /** The longest time between two checks while the page is running. */
 const MAX_CHECK_INTERVAL = 50;
+/** Audio that is silent this long, this soon after video was cancelled, waits behind that video. */
+const BLOCKED_AUDIO_TIMEOUT = 600;
+const CANCELLED_VIDEO_MEMORY = 2000;
+/** Separates a reset from the requests before and after it, any of which would prevent it. */
+const RESET_MARGIN = 50;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETIRED_DURATION = 5000;
 
@@ -41,6 +46,8 @@ export class Router {
   #failureCount = 0;
   #videoFailureCount = 0;
   #retryTime = 0;
+  /** The edge at which video was last cancelled, and when. */
+  #cancelledVideo: { url: string; time: number } | undefined;
   #checkTime = Infinity;
   readonly #hedger = new Hedger();
   /** The retired streams that must not become active again. */
@@ -56,7 +63,25 @@ export class Router {
   closeStreams(matches: (stream: Stream) => boolean): void {
     const closed = this.streams.filter(matches);
     this.streams = this.streams.filter((stream) => !closed.includes(stream));
-    for (const stream of closed) stream.controller.abort();
+    for (const stream of closed) {
+      stream.controller.abort();
+      if (stream.video && stream.state) this.#cancelledVideo = { url: stream.edge.url, time: performance.now() };
+    }
+  }
+
+  /**
+   * Over HTTP/2, which browsers use with TLS, cancelled video that the edge has written still arrives,
+   * and audio waits for it. Only the edge can close that connection. Reports whether it was asked to.
+   */
+  #resetBlockedConnection(now: number, audioSilence: number): boolean {
+    const { url, time } = this.#cancelledVideo ?? { url: "", time: 0 };
+    if (url !== this.edge.url || !url.startsWith("https:") || now - time > CANCELLED_VIDEO_MEMORY) return false;
+    if (audioSilence < BLOCKED_AUDIO_TIMEOUT || !this.host.ladder.isConstrained(now)) return false;
+    this.closeStreams(({ edge }) => edge.url === url);
+    // The reset may end this request too.
+    setTimeout(() => fetch(`${url}/reset`, { cache: "no-store" }).catch(() => {}), RESET_MARGIN);
+    [this.#cancelledVideo, this.#retryTime] = [undefined, now + 2 * RESET_MARGIN];
+    return true;
   }
 
   /** Replaces every stream by a new request. Each continues until its replacement has caught up. */
@@ -117,6 +142,7 @@ export class Router {
     const active = this.streams.filter(({ role }) => role === "active");
     const audio = active.find(({ hasAudio }) => hasAudio);
     const audioSilence = now - (audio?.meter.readTime ?? now);
+    if (this.#resetBlockedConnection(now, audioSilence)) return;
     if (audio && audioSilence >= (audio.state ? OUTAGE_TIMEOUT : ANSWER_TIMEOUT)) {
       // If nothing at all arrives, the last mile may be at fault, and the hedges try the other edges.
       this.isInOutage = now - this.host.readTime >= ANSWER_TIMEOUT;

@@ -5,10 +5,15 @@ import { installBrowser } from "./mock-browser.js";
 import { findNewestIndex, MockEdges } from "./mock-edge.js";
 
 /** Loads a channel at the site west-1, and lets 4 s pass. states has the states from then on. */
-async function startPlayer(context: TestContext, protocol: PlayerOptions["protocol"] = "hls", edges = new MockEdges()) {
+async function startPlayer(
+  context: TestContext,
+  protocol: PlayerOptions["protocol"] = "hls",
+  edges = new MockEdges(),
+  scheme = "http",
+) {
   const { element, advanceTime } = installBrowser(context);
   context.mock.method(globalThis, "fetch", (url: string, { signal }: Request) => edges.handleRequest(new URL(url), signal));
-  const player = new Player(element, { edgeUrls: ["http://west-1"], protocol });
+  const player = new Player(element, { edgeUrls: [`${scheme}://west-1`], protocol });
   const [eventIds, states] = [[] as number[], new Set<string>()];
   player.on("timedevent", ({ id }) => eventIds.push(Number(id)));
   player.load("show", "first");
@@ -223,4 +228,16 @@ test("LL-HLS keeps up with a round trip of three parts", async (context) => {
 test("LL-HLS requests an initialization section before its parts", async (context) => {
   const { edges } = await startPlayer(context);
   assert.match(edges.requests.find(({ pathname }) => /\.(mp4|m4s)$/.test(pathname))?.pathname ?? "", /init/);
+});
+
+test("a connection with TLS is reset once if audio waits behind cancelled video", async (context) => {
+  const edges = Object.assign(new MockEdges(), { videoBitrates: [400_000] });
+  const { advanceTime } = await startPlayer(context, "hls", edges, "https");
+  const countResets = () => edges.requests.filter(({ pathname }) => pathname === "/reset").length;
+  edges.videoTransferDuration = 10_000;
+  await advanceTime(1500);
+  assert.equal(countResets(), 0);
+  edges.isPartitioned = true;
+  await advanceTime(5000);
+  assert.equal(countResets(), 1);
 });

@@ -22,6 +22,10 @@ func (s *Service) newResponder(request *httpserver.Request) func(*httpserver.Out
 	switch string(request.Path) {
 	case timePath:
 		return s.respondWithTime
+	case "/reset":
+		// A page cannot close a connection on which cancelled video delays its audio.
+		request.ResetIdleConnection()
+		return func(output *httpserver.Output) { respond(output, http.StatusOK, typeText, nil) }
 	case "/healthz":
 		return s.respondWithHealth
 	case "/edges":
