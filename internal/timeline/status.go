@@ -67,3 +67,19 @@ func (i *input) listWarnings() (warnings []string) {
 	}
 	return warnings
 }
+
+// HasBacklog reports whether the session has yet to send frames from before end, or the data of video that is older than HoldDelay.
+func (c *Cutter) HasBacklog(end, now time.Time) bool {
+	session := c.session
+	if session == nil || !session.hasFrames || session.isOffsetRecovered || session.findLeadCaptureTime().Before(end) {
+		return true
+	}
+	for input := range session.listInputs() {
+		for _, held := range input.held {
+			if held.Data == nil && now.Sub(session.findCaptureTime(held)) > HoldDelay {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -211,6 +211,7 @@ func (c *channel) authorizeSession(ctx context.Context, host *connection, start 
 		}
 	}
 	if isNew {
+		c.waitForPredecessor(ctx, start.Session, c.service.env.Directory.GetChannelRecord(c.id).PreviousSession, c.service.env.Transport.Now)
 		if err := c.service.refreshRecord(ctx, c.id); err != nil {
 			return err
 		}
