@@ -12,4 +12,4 @@
 
 **Cost.** One request in 2 s for each such page.
 
-**Tests.** `TestHLSJSPageFollowsAHostThatRemovesAndAddsAudio`, `TestHLSJSPageShowsTheEventsOfAPause`.
+**Tests.** `TestHLSJSPageFollowsAHostThatRemovesAndAddsAudio`, `TestHLSJSPageShowsTheEventsOfAPause`. `TestStockPlayerContinuesAfterItsHostReturnsWithoutAudio` is an expected failure.

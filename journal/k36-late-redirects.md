@@ -2,7 +2,7 @@
 
 **Found by.** `slow-edge.yaml`.
 
-**Symptom.** In the 3 s after a node falls to a third of its CPU time, some redirects take 1.0 to 1.5 s. With `--scale-payload 0.1` on three cores, four runs had 0, 2, 4 and 10 of them. None broke P2 to P4.
+**Symptom.** In the 3 s after a node falls to a third of its CPU time, some redirects take 1.0 to 1.5 s. With `--scale-payload 0.1` on three cores, four runs had 0, 2, 4 and 10 of them. None broke P2 to P4. Five of six later runs did, with or without `cpu_cores` (K70); one had silences of up to 4.5 s. The load generator was itself late in those, so they do not show how much of that the edge caused.
 
 **Cause.** The node then has about 50 ms of CPU time a second. In a trace, 76 connections were accepted late in one second, up to 39 waited for their TLS handshake, and the longest waited 1.5 s. Before its handshake, a join looks like any other connection.
 

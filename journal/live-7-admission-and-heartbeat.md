@@ -23,7 +23,7 @@ A tester, a model, found that the first version took viewers with a 230 ms round
 
 Predicting from the last census alone left 16% and 14%, because joins that wait for a keyframe come in bursts. **Still open:** the rest. LL-HLS has no signal for leaving, so a burst of joins may be new viewers or the same ones. A connection does not identify a viewer behind a proxy, and an identifier in the URLs would defeat caches.
 
-**Still open:** guests, for which no fix is possible. In the test, 2,250 viewers want two nodes for 1,000 each, and the guests come first. The node could serve its own only by exceeding `capacity.viewers`, by disconnecting guests, or by refusing them while it is empty, and each of those breaks another promise.
+**Still open:** guests, for which no fix is possible. In the test, 2,250 viewers want two nodes for 1,000 each, and the guests come first. The node could serve its own only by exceeding `capacity.viewers`, by disconnecting guests, or by refusing them while it is empty, and each of those breaks another promise. P5 would allow the last, but docs/admission.md promises a full region the idle capacity of others. In `TestCrowdLeavesAnotherRegionItsReserve` it would refuse 480 more viewers and serve nobody in their place.
 
 **Cost.** A client that fetches `index.m3u8` and leaves counts for up to 2 s. When LL-HLS viewers stop leaving, a node can exceed its capacity by 1.5 s of their earlier departures.
 

@@ -10,4 +10,4 @@
 
 **Failed attempt.** video.js removes nothing within one target duration of its playhead. With `TARGETDURATION` 9 and the same 1 s segments it showed every frame, with keyframes every 4 and 8.3 s. But it also takes the open segment to last a whole target duration, so every seek to the live point went seconds beyond the media. With 4 and with 9, a pause of 6 s ended playback with a fatal error at the first try. That is worse, so the change was undone. With the present target duration of 1, the second of two pauses ended it too.
 
-**Tests.** `TestVideoJSShowsTheHostWithKeyframesEveryFourSeconds` is an expected failure.
+**Tests.** `TestVideoJSShowsTheHostWithKeyframesEveryFourSeconds` and `TestVideoJSContinuesAfterPausesOfSixSeconds` are expected failures.
