@@ -4,8 +4,12 @@
 
 **Cause.** It judged by its own outbox, and the other replicas had forgotten the channel.
 
-**Fix.** A replica asks the others before it reports a deletion, and they keep a deleted channel's last notification for an hour. An older deletion ends no show. A replica that reaches none of the channel's other replicas of that time still posts the end.
+**Fix.** A replica asks the others before it reports a deletion, and they keep a deleted channel's last notification for an hour. An older deletion ends no show.
 
 **Cost.** That end is posted one round trip later, and not at all if every replica is down for the hour after the deletion.
 
 **Test.** `TestReplicaThatMissedTheEndReportsNoDeletion`.
+
+**A mistake in the first version.** After a recent deletion, a replaced replica also kept the notifications of the next channel with that ID, and could end its show later. It may be the second end that the tester saw once more, in a partition. Test: `TestReplacedReplicaForgetsTheShowOfARecreatedChannel`.
+
+**Open.** A replica that reaches none of the others still posts the end. It cannot tell whether they have posted one, and to wait for them could lose the only end. Expected to fail: `TestLoneReplicaThatMissedTheEndReportsNoDeletion`.

@@ -150,9 +150,10 @@ func (m *showMonitor) checkChannels(ctx context.Context) {
 		if record.Revision == 0 || record.Generation < media.GenerationOf(latest.PartIndex) {
 			continue
 		}
+		isRetained := m.wasDeletedWithin(&record, maxDeletionAge+recoveryTimeout) && media.GenerationOf(latest.PartIndex) <= record.LastDeletion.Generation
 		switch isReplica := m.isReplica(&record); {
 		case m.reportDeletion(ctx, &record):
-		case !isReplica && !m.wasDeletedWithin(&record, maxDeletionAge+recoveryTimeout):
+		case !isReplica && !isRetained:
 			m.outbox.Forget(record.ID)
 		case isReplica && getNotifiedState(latest) != StateEnded:
 			m.getOrAddProgress(record.ID)

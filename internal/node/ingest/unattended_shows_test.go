@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/webhook"
@@ -152,22 +153,41 @@ func TestEndIsReportedAfterTheNextGenerationHasStartedAnotherShow(t *testing.T) 
 	f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
 }
 
+// checkMissedEnd stops "c" during a show. It restarts it after the end, a deletion of deletionAge ago, and the stop of the nodes in stopped.
+func checkMissedEnd(t *testing.T, deletionAge time.Duration, stopped ...string) {
+	f := newFixture(t)
+	started := f.startHost(nil)
+	f.expectStates(StateLive)
+	f.waitUntil(func() bool { _, err := os.Stat(getOutboxPath(f.cluster.Node("c"))); return err == nil })
+	f.cluster.Stop("c")
+	started.stop()
+	f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
+	f.record.Deleted, f.record.LastDeletion = true, &cluster.Deletion{Generation: 1, Time: time.Now().Add(-deletionAge)}
+	f.cluster.PutChannel(f.record)
+	time.Sleep(2 * unattendedShowInterval)
+	for _, name := range stopped {
+		f.cluster.Stop(name)
+	}
+	f.startServices(f.cluster.Restart("c"))
+	require.Never(t, func() bool { return len(f.states) > 0 }, testTimeout, 10*time.Millisecond)
+}
+
 func TestReplicaThatMissedTheEndReportsNoDeletion(t *testing.T) {
 	t.Parallel()
 	for name, age := range map[string]time.Duration{"recent": 0, "forgotten by the others": 2 * maxDeletionAge} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			started := f.startHost(nil)
-			f.expectStates(StateLive)
-			f.waitUntil(func() bool { _, err := os.Stat(getOutboxPath(f.cluster.Node("c"))); return err == nil })
-			f.cluster.Stop("c")
-			started.stop()
-			f.waitUntil(func() bool { return len(f.states) > 0 && <-f.states == StateEnded })
-			f.record.Deleted, f.record.LastDeletion = true, &cluster.Deletion{Generation: 1, Time: time.Now().Add(-age)}
-			f.cluster.PutChannel(f.record)
-			time.Sleep(2 * unattendedShowInterval)
-			f.startServices(f.cluster.Restart("c"))
-			require.Never(t, func() bool { return len(f.states) > 0 }, 5*time.Second, 10*time.Millisecond)
-		})
+		t.Run(name, func(t *testing.T) { checkMissedEnd(t, age) })
 	}
+}
+
+func TestLoneReplicaThatMissedTheEndReportsNoDeletion(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-10", func(t *testing.T) { checkMissedEnd(t, 0, "a", "b") })
+}
+
+func TestReplacedReplicaForgetsTheShowOfARecreatedChannel(t *testing.T) {
+	f := newFixture(t)
+	f.record.LastDeletion = &cluster.Deletion{Time: time.Now()}
+	f.cluster.PutChannel(f.record)
+	outbox := f.startServices(f.cluster.Restart("d")).outbox
+	outbox.MarkSettled(newNotification(testChannel, StateLive, media.FirstIndex(1), time.Now()))
+	f.waitUntil(func() bool { return len(outbox.ListLatest()) == 0 })
 }
