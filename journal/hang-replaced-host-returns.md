@@ -4,6 +4,8 @@
 
 **Cause.** Any hello with a member's certificate replaced the working connection.
 
-**Fix.** A node refuses a hello whose address is not the registered one, and dials the registered address. A member whose own file has another address still connects that way.
+**Fix.** A node refuses a hello whose address is not the registered one, if another process has a connection under that name or the dialer's directory is outdated. It dials the registered address instead.
 
-**Test.** `TestReplacedHostDoesNotDisconnectItsSuccessor` and `TestMemberThatAnnouncesAnotherAddressIsDialed`. `TestBlockedUDPPortIsNamedInTheLog` modelled a blocked port with a wrong address in one directory, and now has it in both.
+**A regression.** The first version refused every such hello. A verifying tester, a model, changed the registered addresses to DNS names of the same hosts, and all nodes refused each other.
+
+**Tests.** `TestReplacedHostDoesNotDisconnectItsSuccessor` and `TestMembersThatBothAnnounceAnotherAddressConnect`.

@@ -85,6 +85,13 @@ func (d *Directory) GetMembership() (Membership, int64) {
 	return d.Members().Membership, d.membershipRevision
 }
 
+// IsMembershipOlder reports whether the membership with revision and restoreID is a successor of the directory's.
+func (d *Directory) IsMembershipOlder(revision int64, restoreID uint64) bool {
+	own, ownRevision := d.GetMembership()
+	// Revision 1 is a members file, which precedes every restore.
+	return ownRevision < revision && (ownRevision <= 1 || own.RestoreID == restoreID)
+}
+
 // FindSetting returns the setting called key, or the zero Setting.
 func (d *Directory) FindSetting(key string) Setting {
 	d.mutex.RLock()

@@ -113,6 +113,8 @@ type Membership struct {
 	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
 	// RemovedNodes tells former members from nodes that were added after this membership.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
+	// RestoreID is random for each restore of the registry, and 0 before the first. Revisions with different IDs are not comparable.
+	RestoreID uint64 `json:"restore_id,omitempty"`
 	// Endorsements has one element for each registration of a node other than an edge, oldest first.
 	Endorsements []Endorsement `json:"endorsements,omitempty"`
 }

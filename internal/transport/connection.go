@@ -30,6 +30,8 @@ type hello struct {
 	Address string `json:"address"`
 	// MembershipRevision is that of the writer's directory if that has Address, and otherwise 0.
 	MembershipRevision int64 `json:"membership_revision,omitempty"`
+	// RestoreID is that of the same membership.
+	RestoreID uint64 `json:"restore_id,omitempty"`
 	// ConnectionID starts each datagram to the writer.
 	ConnectionID uint32 `json:"connection_id"`
 	// IsDuplicate refuses a connection, because the writer's own has won.
@@ -92,10 +94,10 @@ func (t *Transport) secure(tcp net.Conn, secured *tls.Conn, exchange func(contex
 
 func (t *Transport) buildHello() hello {
 	local := hello{Incarnation: t.incarnation, Address: t.self.PeerAddress, ConnectionID: t.allocateConnectionID()}
-	_, revision := t.directory.GetMembership()
+	membership, revision := t.directory.GetMembership()
 	// Revision 1 is a members file.
 	if self, _ := t.directory.Members().FindNode(t.self.Name); self.PeerAddress == local.Address && revision > 1 {
-		local.MembershipRevision = revision
+		local.MembershipRevision, local.RestoreID = revision, membership.RestoreID
 	}
 	return local
 }
@@ -177,8 +179,10 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 	defer p.unlock(now)
 	isFresh := p.connection != nil && p.connection.remote.Incarnation == opened.remote.Incarnation && now-p.connection.establishedAt < redialSilence
 	opened.local.IsDuplicate = t.self.Name < p.name && (p.dialer.hasSentHello || isFresh)
-	// The dialer may be a replaced host with the member's certificate, so this node dials the registered address instead.
-	if opened.remote.Address != node.PeerAddress {
+	// A dialer with another address may be a replaced host, so this node dials the registered one instead. It may also
+	// be a member whose file has an earlier address, which therefore needs an outdated directory or a connected successor to be refused.
+	hasSuccessor := p.connection != nil && p.connection.remote.Incarnation != opened.remote.Incarnation
+	if opened.remote.Address != node.PeerAddress && (opened.remote.MembershipRevision > 0 || hasSuccessor) {
 		opened.local.IsDuplicate = true
 		p.link.Watch(now)
 	}

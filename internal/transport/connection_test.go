@@ -46,9 +46,8 @@ func replaceNode(t *testing.T, nodes *servicetest.Cluster, name string) (*pki.Id
 func restartWithLog(t *testing.T, nodes *servicetest.Cluster, name string, membership cluster.Membership) (*transport.Transport, logLines) {
 	identity, listener := replaceNode(t, nodes, name)
 	lines := make(logLines, 100)
-	self, _ := cluster.NewMembers(membership).FindNode(name)
 	restarted, err := transport.New(transport.Options{
-		Self: self, Directory: cluster.NewDirectory(membership), Identity: identity, Listener: listener,
+		Self: nodes.Node(name).Self, Directory: cluster.NewDirectory(membership), Identity: identity, Listener: listener,
 		Logger: slog.New(slog.NewTextHandler(lines, nil)),
 	})
 	require.NoError(t, err)
@@ -100,7 +99,7 @@ func TestBlockedUDPPortIsNamedInTheLog(t *testing.T) {
 	misled := cluster.Membership{Nodes: []cluster.Node{nodes.Node("a").Self, nodes.Node("b").Self}}
 	misled.Nodes[0].PeerAddress = servicetest.ReserveAddress(t)
 	restartWithLog(t, nodes, "b", misled)
-	dialer, lines := restartWithLog(t, nodes, "a", misled)
+	dialer, lines := restartWithLog(t, nodes, "a", nodes.Membership)
 	_, err := transport.Call[int, int](t.Context(), dialer, "b", "echo", 1)
 	require.ErrorIs(t, err, transport.ErrUnreachable)
 	require.Eventually(t, func() bool { return !dialer.Peer("b").Alive && len(lines) > 0 && strings.Contains(<-lines, expected) }, testTimeout, pollPeriod)

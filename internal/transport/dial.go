@@ -98,11 +98,10 @@ func (p *peer) startDial(startedAt time.Duration) {
 	})
 }
 
-// findNode returns the node called name. It has the address of announced if it is no member, or if announced is from a newer membership.
+// findNode returns the node called name. It has the address of announced if it is no member, or if the directory is stale and announced is from a newer membership.
 func (t *Transport) findNode(name string, announced hello) cluster.Node {
-	_, revision := t.directory.GetMembership()
 	node, isMember := t.directory.Members().FindNode(name)
-	if !isMember || announced.MembershipRevision > revision {
+	if !isMember || !t.directory.IsCurrent() && t.directory.IsMembershipOlder(announced.MembershipRevision, announced.RestoreID) {
 		node.Name, node.PeerAddress = name, announced.Address
 	}
 	return node

@@ -81,3 +81,15 @@ func TestClockResponseThatWaitedThroughAPauseIsIgnored(t *testing.T) {
 		require.Zero(t, time.Until(node.Now()))
 	})
 }
+
+func TestOnlyAStaleNodeTakesAnAddressFromItsOwnRestore(t *testing.T) {
+	directory := cluster.NewDirectory(cluster.Membership{})
+	directory.Apply(cluster.Update{Revision: 2, MembershipRevision: 2, Membership: &cluster.Membership{RestoreID: 7, Nodes: []cluster.Node{{Name: "a", PeerAddress: "registered"}}}})
+	findAddress := func(restoreID uint64) string {
+		return (&Transport{directory: directory}).findNode("a", hello{Address: "announced", MembershipRevision: 3, RestoreID: restoreID}).PeerAddress
+	}
+	require.Equal(t, "registered", findAddress(7))
+	directory.SetCurrentFor(0)
+	require.Equal(t, "announced", findAddress(7))
+	require.Equal(t, "registered", findAddress(0))
+}

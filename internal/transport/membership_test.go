@@ -1,7 +1,6 @@
 package transport_test
 
 import (
-	"context"
 	"log/slog"
 	"net"
 	"sync"
@@ -21,12 +20,12 @@ func startRegionalPair(t *testing.T) *servicetest.Cluster {
 	}})
 }
 
-// startWithOtherAddress runs a transport of "a" on listener, and announces an address that is not the registered one.
-func startWithOtherAddress(t *testing.T, nodes *servicetest.Cluster, listener net.Listener) *transport.Transport {
-	self := nodes.Node("a").Self
+// startWithOtherAddress runs a transport of the node called name on listener, and announces an address that is not the registered one.
+func startWithOtherAddress(t *testing.T, nodes *servicetest.Cluster, name string, listener net.Listener) *transport.Transport {
+	self := nodes.Node(name).Self
 	self.PeerAddress = servicetest.ReserveAddress(t)
 	started, err := transport.New(transport.Options{
-		Self: self, Directory: cluster.NewDirectory(nodes.Membership), Identity: nodes.Node("a").Identity, Listener: listener, Logger: slog.New(slog.DiscardHandler),
+		Self: self, Directory: cluster.NewDirectory(nodes.Membership), Identity: nodes.Node(name).Identity, Listener: listener, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	var group sync.WaitGroup
@@ -42,19 +41,17 @@ func TestReplacedHostDoesNotDisconnectItsSuccessor(t *testing.T) {
 	incarnation := observer.Peer("a").Incarnation
 	listener, err := net.Listen("tcp", servicetest.ReserveAddress(t))
 	require.NoError(t, err)
-	replaced := startWithOtherAddress(t, nodes, listener)
+	replaced := startWithOtherAddress(t, nodes, "a", listener)
 	require.Never(t, func() bool { return replaced.Peer("b").Alive || observer.Peer("a").Incarnation != incarnation }, time.Second, time.Millisecond)
 }
 
-func TestMemberThatAnnouncesAnotherAddressIsDialed(t *testing.T) {
-	nodes := startRegionalPair(t)
-	transport.Serve(nodes.Node("b").Transport, "echo", func(_ context.Context, _ string, value int) (int, error) { return value, nil })
-	_, listener := replaceNode(t, nodes, "a")
-	member := startWithOtherAddress(t, nodes, listener)
-	require.Eventually(t, func() bool {
-		_, err := transport.Call[int, int](t.Context(), member, "b", "echo", 1)
-		return err == nil
-	}, time.Minute, time.Millisecond)
+func TestMembersThatBothAnnounceAnotherAddressConnect(t *testing.T) {
+	nodes, members := startRegionalPair(t), map[string]*transport.Transport{}
+	for _, name := range []string{"a", "b"} {
+		_, listener := replaceNode(t, nodes, name)
+		members[name] = startWithOtherAddress(t, nodes, name, listener)
+	}
+	require.Eventually(t, func() bool { return members["a"].Peer("b").Alive }, testTimeout, time.Millisecond)
 }
 
 func TestRemovedNodeIsSilent(t *testing.T) {

@@ -81,7 +81,8 @@ func (s *Service) copyMembership(ctx context.Context, name string) {
 	response, _ := transport.Download[int64, pollResponse](ctx, s.env.Transport, name, methodPoll, revision, 2*pollTimeout) // A failed poll has no membership.
 	update := response.Update
 	// Revision 1 is the peer's own members file.
-	if update.Membership == nil || update.MembershipRevision <= 1 || !s.isDiscoverySource(name) || !s.isEndorsed(name, update.Membership.Endorsements) {
+	if update.Membership == nil || update.MembershipRevision <= 1 || !s.env.Directory.IsMembershipOlder(update.MembershipRevision, update.Membership.RestoreID) ||
+		!s.isDiscoverySource(name) || !s.isEndorsed(name, update.Membership.Endorsements) {
 		return
 	}
 	if source, isMember := cluster.NewMembers(*update.Membership).FindNode(name); isMember && source.Role != cluster.RoleEdge {

@@ -113,18 +113,21 @@ func (s *Service) finishRestore(ctx context.Context) {
 	}
 }
 
-// commitRestore commits the addresses of the members file, and then a floor above
+// commitRestore commits the addresses of the members file with a new RestoreID, and then a floor above
 // every generation of the backup. It does nothing unless a restore is pending.
 func (s *Service) commitRestore(ctx context.Context) error {
-	for s.isRestorePending(s.state) {
+	for restoreID := rand.Uint64() | 1; s.isRestorePending(s.state); {
 		// The read applies every entry of the restored log.
 		update, err := s.handleRead(ctx, "", 0)
 		state := newState(update)
 		if err != nil || !s.isRestorePending(state) {
 			return err
 		}
-		change := command{Membership: s.replaceAddresses(state), MembershipRevision: update.MembershipRevision}
-		if change.Membership == nil {
+		var change command
+		if membership, revision := state.GetMembership(); revision <= s.openedIndex && membership.RestoreID != restoreID {
+			change = command{Membership: cmp.Or(s.replaceAddresses(state), &membership), MembershipRevision: revision}
+			change.Membership.RestoreID = restoreID
+		} else {
 			floor, revision := readGenerationFloor(state)
 			for _, existing := range update.Channels {
 				floor.Generation = max(floor.Generation, existing.Generation)

@@ -169,3 +169,16 @@ func TestSoleMemberWithAnOldDiskStartsNoSecondRegistry(t *testing.T) {
 	c.start("m0")
 	c.requirePriority("m0", "later", 1)
 }
+
+func TestEachRestoreHasItsOwnID(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	backup, ids := c.takeBackup(), []uint64{0}
+	for range 2 {
+		c.restoreLog(backup)
+		c.waitForRestore()
+		id := c.members["m0"].state.Members().RestoreID
+		require.NotContains(t, ids, id)
+		ids = append(ids, id)
+	}
+}
