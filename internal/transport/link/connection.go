@@ -17,7 +17,7 @@ const (
 	maxOverdue = 170 * time.Millisecond
 	// Audio that joins a queue of maxAudioOverdue would come too late, and only keep that queue full.
 	maxAudioOverdue = 1500 * time.Millisecond
-	// maxPathExtension is how much a path's round trip may exceed Config.RoundTrip. Any more is a queue.
+	// maxPathExtension is how much a path's round trip may exceed getBaseRTT. Any more is a queue.
 	maxPathExtension = 800 * time.Millisecond
 	// A link waits for 1/queueBatchRatio of the queue's delay to fill a packet, up to a tick, because the bottleneck may count packets.
 	queueBatchRatio = 4
@@ -32,6 +32,7 @@ type connection struct {
 	budget   budget
 	size     sizeSearch
 	onset    onsetDetector
+	longPath longPathDetector
 
 	// The times of the last datagram, the last with a message or padding, and the last with each kind of frame.
 	sentAt, dataSentAt, pingedAt, watchSentAt, reportedAt time.Duration
@@ -66,9 +67,14 @@ func (c *connection) getPacketSize() int {
 	return c.size.getSize(c.budget.getUsedRate(), c.getBatchInterval())
 }
 
+// getBaseRTT returns the configured round trip, or a much longer one that the path has shown.
+func (c *connection) getBaseRTT() time.Duration {
+	return c.link.config.RoundTrip + c.longPath.extension
+}
+
 // getMinRTT returns the round trip without queues.
 func (c *connection) getMinRTT() time.Duration {
-	return min(c.minRTTs[0], c.minRTTs[1], c.flight.smoothedRTT, c.link.config.RoundTrip+maxPathExtension)
+	return min(c.minRTTs[0], c.minRTTs[1], c.flight.smoothedRTT, c.getBaseRTT()+maxPathExtension)
 }
 
 // measureOverdue returns by how much the oldest datagram in flight has outlasted the path's round trip.
@@ -77,7 +83,7 @@ func (c *connection) measureOverdue(now time.Duration) time.Duration {
 	if c.isSparse() {
 		roundTrip = max(roundTrip, c.onset.levelRTT)
 	}
-	return c.flight.measureAge(now) - min(roundTrip, c.link.config.RoundTrip+maxPathExtension)
+	return c.flight.measureAge(now) - min(roundTrip, c.getBaseRTT()+maxPathExtension)
 }
 
 // isSparse reports a link that has found no bottleneck, and has too little traffic to measure a new one quickly.
@@ -180,8 +186,9 @@ func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
 		c.minRTTs, c.minRTTAt = [2]time.Duration{c.minRTTs[1], Never}, now
 	}
 	c.minRTTs[1] = min(c.minRTTs[1], c.flight.latestRTT)
+	c.longPath.observe(feedback, c.flight.latestRTT-c.link.config.RoundTrip)
 	c.onset.observe(now, feedback, c.flight.latestRTT, c.getMinRTT(), wasHeld)
-	feedback.ExcessDelay = max(min(c.flight.latestRTT, c.flight.smoothedRTT)-c.link.config.RoundTrip-maxPathExtension, 0)
+	feedback.ExcessDelay = max(min(c.flight.latestRTT, c.flight.smoothedRTT)-c.getBaseRTT()-maxPathExtension, 0)
 	if !c.link.config.IgnoresCongestion {
 		c.budget.observe(now, feedback, &c.link.demand, c.getMinRTT())
 	}
@@ -239,7 +246,7 @@ func (c *connection) findSignalTime(now time.Duration) time.Duration {
 // findGrantTime returns when the budget grants a lane. Only Control and Audio are sent while datagrams are
 // overdue, which shows a partition at once, and a deep queue long before the delayed acknowledgements do.
 func (c *connection) findGrantTime(now time.Duration, index lane) time.Duration {
-	if index > laneAudio && c.isOverdue(now) || index == laneAudio && c.flight.measureAge(now) > c.link.config.RoundTrip+maxAudioOverdue {
+	if index > laneAudio && c.isOverdue(now) || index == laneAudio && c.flight.measureAge(now) > c.getBaseRTT()+maxAudioOverdue {
 		return Never
 	}
 	if index != laneCall {
