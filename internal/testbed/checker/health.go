@@ -15,7 +15,7 @@ import (
 type path struct {
 	// unhealthy is when a fault is on the path, or the path recovers from one.
 	unhealthy intervals
-	// followerUnhealthy is the same for a follower through which the media passes. It explains a gap, and excuses nothing else.
+	// followerUnhealthy is the same for a follower or a slow node through which the media may pass. It explains a gap, and excuses nothing else.
 	followerUnhealthy intervals
 	// noVideo is when the lowest rendition has no path, and noAudio when twice
 	// the audio bitrate has none.
@@ -188,10 +188,16 @@ func (f locatedFault) isLoss() bool {
 	return f.StopsNodes() || f.Kind == scenario.FaultPartition && f.Peer == ""
 }
 
+// isSlowNode reports whether f takes CPU time from a single node, whose work must then move to others.
+func (f locatedFault) isSlowNode() bool {
+	kind, _ := f.Target.Split()
+	return f.Kind == scenario.FaultCPULimit && kind == scenario.TargetNode
+}
+
 // listUnhealthy returns when f makes a path unhealthy. If other nodes can replace
-// lost ones, that is only the failover, and the move back after their return.
+// lost or slow ones, that is only the failover, and the move back after their return.
 func (f locatedFault) listUnhealthy(isReplaceable bool) []interval {
-	if isReplaceable && f.isLoss() {
+	if isReplaceable && (f.isLoss() || f.isSlowNode()) {
 		return []interval{{f.from, f.from + recoveryTime}, {f.to, f.to + recoveryTime}}
 	}
 	return []interval{{f.from, f.to + recoveryTime}}
@@ -267,7 +273,12 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 			continue
 		}
 		limit := h.findFaultLimit(fault, site, channel, singleSite)
-		p.unhealthy = p.unhealthy.with(fault.listUnhealthy(limit != limitNothing)...)
+		isReplaceable := limit != limitNothing
+		if fault.isSlowNode() {
+			isReplaceable = !fault.touches(site.Name) || site.Nodes > 1
+			p.followerUnhealthy = p.followerUnhealthy.with(fault.listUnhealthy(false)...)
+		}
+		p.unhealthy = p.unhealthy.with(fault.listUnhealthy(isReplaceable)...)
 		if isAtOrigin && len(origins) == 1 {
 			origins = append(origins, followers...)
 		}
