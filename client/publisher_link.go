@@ -171,8 +171,15 @@ func (p *Publisher) runLink(ctx context.Context, link *nodeLink) error {
 
 func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.Lane, conn net.Conn) error {
 	var buffer []byte
+	var writeDuration time.Duration
+	if lane == publish.LaneVideo {
+		limitUnsentBytes(conn)
+	}
 	for {
 		p.mutex.Lock()
+		if lane == publish.LaneVideo && len(buffer) > 0 {
+			link.window.observeWrite(len(buffer), writeDuration)
+		}
 		connection := link.connection
 		buffer = append(buffer[:0], connection.queues[lane]...)
 		connection.queues[lane] = connection.queues[lane][:0]
@@ -181,9 +188,11 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 		}
 		p.mutex.Unlock()
 		if len(buffer) > 0 {
+			startedAt := time.Now()
 			if _, err := conn.Write(buffer); err != nil {
 				return err
 			}
+			writeDuration = time.Since(startedAt)
 			continue
 		}
 		select {
@@ -216,7 +225,7 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 		link.window.startDrain(link.awaitingSince.Sub(p.startTime))
 	}
 	window, initialSize, now := &link.window, len(buffer), time.Since(p.startTime)
-	buffer = link.video.appendMessages(buffer, &p.backlog, now, min(maxBatchSize, window.size/4, window.countAvailable(now)))
+	buffer = link.video.appendMessages(buffer, &p.backlog, now, min(window.batchSize, window.size/4, window.countAvailable(now)))
 	if window.addSent(len(buffer) - initialSize) {
 		buffer = publish.Append(buffer, publish.Ping{Value: window.sent})
 	}

@@ -5,6 +5,8 @@ import "time"
 const (
 	minVideoWindow     = 2 << 10
 	initialVideoWindow = 256 << 10
+	// maxVideoBatchSize is half a second of an uplink that has twice the rate of 64 kbit/s audio.
+	minVideoBatchSize, maxVideoBatchSize = minVideoWindow / 2, 8 << 10
 	// targetQueueDelay is the queue that video may keep on a full uplink.
 	targetQueueDelay = 50 * time.Millisecond
 	// maxQueueDelay is the rise in the control lane's round-trip time at which
@@ -40,6 +42,8 @@ type videoWindow struct {
 	sent, probed, delivered  uint64
 	phase                    windowPhase
 	drainedAt, lastRoundTrip time.Duration
+	// batchSize is the size at which a write takes no further fragment.
+	batchSize int
 	// promptAt is when the latest ping that showed no queue was sent.
 	promptAt time.Duration
 	// jitter is the mean delay of such pings above the minimum. Video takes that much longer too.
@@ -55,7 +59,7 @@ type videoWindow struct {
 // newVideoWindow returns the window of a link that starts to send, after sent bytes, at now.
 func newVideoWindow(sent uint64, now time.Duration) videoWindow {
 	return videoWindow{
-		size: initialVideoWindow, sent: sent, probed: sent, delivered: sent,
+		size: initialVideoWindow, batchSize: minVideoBatchSize, sent: sent, probed: sent, delivered: sent,
 		bytesPerSecond: initialVideoWindow / targetQueueDelay.Seconds(), measuredAt: now, measuredBytes: sent,
 	}
 }
@@ -68,6 +72,15 @@ func (w *videoWindow) countAvailable(now time.Duration) int {
 	available := w.size - int(w.sent-w.delivered)
 	w.wasFull = w.wasFull || available <= 0
 	return available
+}
+
+// observeWrite lets batches grow only while the uplink takes them promptly, because a drain cannot withdraw one.
+func (w *videoWindow) observeWrite(byteCount int, duration time.Duration) {
+	if duration > targetQueueDelay {
+		w.batchSize = minVideoBatchSize
+	} else if byteCount >= w.batchSize {
+		w.batchSize = min(2*w.batchSize, maxVideoBatchSize)
+	}
 }
 
 // addSent reports whether a ping on the video lane should follow the bytes.
