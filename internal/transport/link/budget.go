@@ -51,6 +51,11 @@ func newBudget(ceiling float64) budget {
 	}
 }
 
+// restart undoes the reaction to a queue that was the path's own delay.
+func (b *budget) restart(share float64) {
+	b.estimator, b.total, b.averageRate = ratecontrol.Estimator{}, ratecontrol.NewController(share), min(share, b.ceiling)
+}
+
 func (b *budget) getRate() float64 { return min(b.total.Rate(), b.ceiling) }
 
 // getUsedRate returns the part of the rate for which there is demand.

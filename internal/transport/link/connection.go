@@ -186,7 +186,9 @@ func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
 		c.minRTTs, c.minRTTAt = [2]time.Duration{c.minRTTs[1], Never}, now
 	}
 	c.minRTTs[1] = min(c.minRTTs[1], c.flight.latestRTT)
-	c.longPath.observe(feedback, c.flight.latestRTT-c.link.config.RoundTrip)
+	if c.longPath.observe(feedback, c.flight.latestRTT-c.link.config.RoundTrip, c.budget.total.Share(now)) {
+		c.budget.restart(c.longPath.previousShare)
+	}
 	c.onset.observe(now, feedback, c.flight.latestRTT, c.getMinRTT(), wasHeld)
 	feedback.ExcessDelay = max(min(c.flight.latestRTT, c.flight.smoothedRTT)-c.getBaseRTT()-maxPathExtension, 0)
 	if !c.link.config.IgnoresCongestion {

@@ -23,9 +23,15 @@ type longPathDetector struct {
 	// The excess has been between lowest and highest since the datagram of first.
 	lowest, highest time.Duration
 	first           ratecontrol.Feedback
+	// previousShare is the link's share when the excess last was at most minLongPathExtension.
+	previousShare float64
 }
 
-func (d *longPathDetector) observe(feedback ratecontrol.Feedback, excess time.Duration) {
+// observe reports whether feedback has revealed a long path.
+func (d *longPathDetector) observe(feedback ratecontrol.Feedback, excess time.Duration, share float64) (isNew bool) {
+	if excess <= minLongPathExtension || d.previousShare == 0 {
+		d.previousShare = share
+	}
 	if excess < d.extension-maxPathJitter {
 		d.extension = 0
 	}
@@ -34,6 +40,7 @@ func (d *longPathDetector) observe(feedback ratecontrol.Feedback, excess time.Du
 	}
 	isOverflowing := fullQueueLossDivisor*(feedback.LostCount-d.first.LostCount) > int64(feedback.SentCount-d.first.SentCount)
 	if feedback.SentAt-d.first.SentAt >= longPathTime && d.lowest > minLongPathExtension && d.lowest < maxLongPathExtension && !isOverflowing {
-		d.extension = d.lowest
+		isNew, d.extension = d.extension == 0, d.lowest
 	}
+	return isNew
 }

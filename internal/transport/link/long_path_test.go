@@ -19,7 +19,7 @@ func TestMuchLongerPathCarriesAllMedia(t *testing.T) {
 				n.runUntil(runEnd)
 				assert.Zero(t, summarize(loads, Audio, 0, runEnd-time.Second).missingCount)
 				assert.Less(t, summarize(loads, Audio, faultStart+2*recoveryTime, faultEnd).getPercentile(100), delay+100*ms)
-				assert.Less(t, loads[0].withheldAt, faultStart+3*recoveryTime, "last time at which video was withheld")
+				assert.Less(t, loads[0].withheldAt, faultStart+keyframeParts*partDuration+recoveryTime, "last time at which video was withheld")
 			})
 		}
 	}
