@@ -137,7 +137,7 @@ func (a *allocator) measureUrgency(budget float64) float64 {
 	}
 	if bucket < bucketCount {
 		// Every key stays well above marginUrgency, or the last channels without video would gain their share slowly.
-		return 1 / (1 + float64(bucket)/bucketCount/10)
+		return 1 / (1 + float64(bucket)/bucketCount/6)
 	}
 	// Keys differ less than ranks.
 	return 1 / (1 + float64(bucket/bucketCount) + float64(bucket%bucketCount)/bucketCount/3)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/knownbug"
 )
 
 // The proportions are those of scenarios/regional-degradation-without-replica.yaml under its first cap.
@@ -12,6 +14,15 @@ func TestLowestRenditionsReturnWithinFiveSecondsOfACapThatTheyFit(t *testing.T) 
 	for seed := range uint64(8) {
 		require.Less(t, measureLowestRenditionShedding(t, seed), recoveryTime, "seed %d", seed)
 	}
+}
+
+// Of the first 96 seeds, 7 still miss the limit.
+func TestLowestRenditionsReturnWithinFiveSecondsAtEveryOnset(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-6", func(t *testing.T) {
+		for seed := range uint64(96) {
+			require.Less(t, measureLowestRenditionShedding(t, seed), recoveryTime, "seed %d", seed)
+		}
+	})
 }
 
 // measureLowestRenditionShedding returns the time from a cap's onset until no link sheds a lowest rendition.
