@@ -150,9 +150,9 @@ func (b *budget) findGrantTime(class Class, demand *allocator) time.Duration {
 }
 
 // spend accounts for a datagram of byteCount bytes, of which essentialBytes and bulkBytes belong to those classes.
-func (b *budget) spend(now time.Duration, pacingRate float64, byteCount, essentialBytes, bulkBytes int) {
+func (b *budget) spend(now time.Duration, byteCount, essentialBytes, bulkBytes int) {
 	rate := b.getRate()
-	b.totalPacer.Spend(now, byteCount, pacingRate, tickInterval)
+	b.totalPacer.Spend(now, byteCount, rate, tickInterval)
 	b.burstPacer.Spend(now, byteCount, b.burstRate, max(time.Duration(maxBurstBytes/b.burstRate*float64(time.Second)), time.Millisecond))
 	if essentialBytes > 0 {
 		b.essentialPacer.Spend(now, essentialBytes, max(rate, b.essentialFloor), tickInterval)

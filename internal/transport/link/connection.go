@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/transport/ratecontrol"
 	"github.com/sobel-market/livedge/internal/wire"
 )
 
@@ -31,7 +30,6 @@ type connection struct {
 	inboxes  [laneCount]inbox
 	budget   budget
 	size     sizeSearch
-	onset    onsetDetector
 	longPath longPathDetector
 
 	// The times of the last datagram, the last with a message or padding, and the last with each kind of frame.
@@ -80,29 +78,7 @@ func (c *connection) getMinRTT() time.Duration {
 // measureOverdue returns by how much the oldest datagram in flight has outlasted the path's round trip.
 func (c *connection) measureOverdue(now time.Duration) time.Duration {
 	roundTrip := max(c.flight.smoothedRTT-c.budget.estimator.QueueDelay, c.getMinRTT())
-	if c.isSparse() {
-		roundTrip = max(roundTrip, c.onset.levelRTT)
-	}
 	return c.flight.measureAge(now) - min(roundTrip, c.getBaseRTT()+maxPathExtension)
-}
-
-// isSparse reports a link that has found no bottleneck, and has too little traffic to measure a new one quickly.
-func (c *connection) isSparse() bool {
-	return c.budget.demandRate <= maxSparseRate && c.budget.total.Rate() >= c.budget.ceiling && !c.link.config.IgnoresCongestion
-}
-
-// isOverdue reports whether acknowledgements are so late that only Control and Audio may be sent.
-func (c *connection) isOverdue(now time.Duration) bool {
-	overdue := c.measureOverdue(now)
-	return overdue > maxOverdue || overdue > onsetOverdue && c.isSparse()
-}
-
-// getPacingRate keeps the video that has waited for a queue to drain from filling it again at once.
-func (c *connection) getPacingRate(now time.Duration) float64 {
-	if now < c.onset.queuedUntil && c.budget.demandRate <= maxSparseRate {
-		return min(c.budget.getRate(), max(resumeRatio*c.budget.demandRate, ratecontrol.MinRate))
-	}
-	return c.budget.getRate()
 }
 
 func (c *connection) getBatchInterval() time.Duration {
@@ -177,7 +153,6 @@ func (c *connection) receive(now time.Duration, datagram []byte, deliveries []De
 }
 
 func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
-	wasHeld := c.isSparse() && c.isOverdue(now)
 	feedback, isNew := c.flight.readAck(now, frames)
 	if !isNew {
 		return
@@ -189,7 +164,6 @@ func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
 	if c.longPath.observe(feedback, c.flight.latestRTT-c.link.config.RoundTrip, c.budget.total.Share(now)) {
 		c.budget.restart(c.longPath.previousShare)
 	}
-	c.onset.observe(now, feedback, c.flight.latestRTT, c.getMinRTT(), wasHeld)
 	feedback.ExcessDelay = max(min(c.flight.latestRTT, c.flight.smoothedRTT)-c.getBaseRTT()-maxPathExtension, 0)
 	if !c.link.config.IgnoresCongestion {
 		c.budget.observe(now, feedback, &c.link.demand, c.getMinRTT())
@@ -248,7 +222,7 @@ func (c *connection) findSignalTime(now time.Duration) time.Duration {
 // findGrantTime returns when the budget grants a lane. Only Control and Audio are sent while datagrams are
 // overdue, which shows a partition at once, and a deep queue long before the delayed acknowledgements do.
 func (c *connection) findGrantTime(now time.Duration, index lane) time.Duration {
-	if index > laneAudio && c.isOverdue(now) || index == laneAudio && c.flight.measureAge(now) > c.getBaseRTT()+maxAudioOverdue {
+	if index > laneAudio && c.measureOverdue(now) > maxOverdue || index == laneAudio && c.flight.measureAge(now) > c.getBaseRTT()+maxAudioOverdue {
 		return Never
 	}
 	if index != laneCall {
@@ -357,7 +331,7 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	if essentialBytes > 0 {
 		essentialBytes += protocolBytes
 	}
-	c.budget.spend(now, c.getPacingRate(now), byteCount, essentialBytes, classBytes[Bulk])
+	c.budget.spend(now, byteCount, essentialBytes, classBytes[Bulk])
 	if hasData || c.flight.awaitedCount == 0 {
 		c.askedAt = now
 	}
