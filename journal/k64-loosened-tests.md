@@ -12,7 +12,7 @@ Found by a model that read the history of the tests. Another model ran each orig
 | K69 | `popular-first` puts a channel at the edge with 135 Mbit/s, and does not steer | **Open:** it puts none there. Fixed strategies were given the solver's caps and steering on purpose |
 | K70 | `slow-edge.yaml` without `cpu_cores: 2` | **Open:** 15 joins break P5 in one run, with redirects after more than 1 s |
 | K71 | `edge-overload.yaml` ramps over 15 s | Restored, after 2 of 2 runs passed. Its capacity is still an observed figure |
-| K73 | `simulated.yaml` has 1.5 million viewers and a higher ladder | Not restored. One seed with those and 100 of the 2,000 channels printed no violation. The full size was not run |
+| K73 | `simulated.yaml` has 1.5 million viewers and a higher ladder | Not restored. One seed with those and 100 of the 2,000 channels printed no violation. The full size ran out of 40 GB. `TestSimulatedScenarioHasTheWholeAudience` is an expected failure |
 
 No promise requires the limits that stay open, and no fix was tried for them:
 
@@ -20,7 +20,7 @@ No promise requires the limits that stay open, and no fix was tried for them:
 - **K66.** Silence is detected after 325 ms, so no failover can meet 280 ms. Only a permanent second copy of all audio can. P4 allows 2 s.
 - **K69.** Two assertions require the baseline to lack the entry rule and steering, which [made the comparison unfair](placement-baselines.md). The baseline now also keeps the solver's reserve of backhaul.
 
-**K80.** A slow node still excuses its whole site in the checker. It can be the owner that feeds the others, which the schedule does not show.
+**K80.** A slow node now excuses its site's delay and admission only for 5 s, as a lost one does. It still explains gaps, because it can be the owner that feeds the others, which the schedule does not show. `TestSlowNodeExcusesItsSiteOnlyUntilOthersMustHaveReplacedIt`.
 
 **K88.** Shedding strictly by audience, in steps of a factor of 4, halves the number of cutoffs between small channels. One run of `capped-region.yaml` with it missed its bitrate share, as some do without it, and it was not kept.
 

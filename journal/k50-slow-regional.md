@@ -1,0 +1,14 @@
+# K50: viewers lost video throughout a regional node's lack of CPU time
+
+**Found by** `scenarios/slow-regional.yaml` at full size. A model traced each node's lag and origins.
+
+**Symptom.** More than 5 s after the fault began, over 1% of a region's viewers were out of budget, in bursts until it ended.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Handovers needed a lag of 100 ms. A saturated node shows 30 to 90 ms, because its peers' links send less, while its replication ticks are up to 600 ms apart. In two runs, 10 and 20 of 40 origins stayed | A node that is still busy after an overload or slow ticks hands over to replicas that have not been busy for 2.5 s | `TestOriginsLeaveANodeThatStaysBusyAfterItHasDelayedViewers` |
+| Without streams the node looked healthy, so edges returned after 2.5 s. Its video was then late, but not the audio that moves streams | Streams leave, by a trial, a node that becomes busy within 10 s of an overload | `TestStreamsLeaveARelayThatTheirReturnMakesBusyAgain` |
+
+**Failed attempt.** Slow ticks first counted as an overload, which accepts a busy successor. One run on a starved machine then had 512 elections.
+
+**Cost.** More shows leave their region after an overload, for at least a minute. Streams may move to and from a slow relay every few seconds, because only load shows whether it has recovered.
