@@ -37,6 +37,8 @@ type hostSchedule struct {
 	pauseStart, pause time.Duration
 	// jump is added to the timestamps from pauseStart on.
 	jump time.Duration
+	// omittedTrack is neither configured nor sent.
+	omittedTrack media.Track
 	// lags delays the arrival of each track.
 	lags [media.TrackCount]time.Duration
 	// mutedTrack alone captures nothing for mute, from muteStart on.
@@ -69,7 +71,7 @@ func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
 	for source.NextTime() < schedule.end {
 		sourceTime, frame := source.NextTime(), source.Next()
 		decodeTime := schedule.getCaptureTime(frame.Track, sourceTime)
-		if decodeTime >= schedule.end+schedule.pause {
+		if decodeTime >= schedule.end+schedule.pause || frame.Track == schedule.omittedTrack {
 			continue
 		}
 		header := publish.Frame{Track: frame.Track, Keyframe: frame.Keyframe, Number: numbers[frame.Track], DecodeTime: decodeTime, Size: len(frame.Data), Data: frame.Data}
@@ -96,7 +98,9 @@ func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
 			require.NoError(s.t, err)
 			cutter.Start(publish.Start{Session: uint64(showStart.UnixMicro()), FirstUnacknowledged: schedule.firstNumbers}, showStart.Add(elapsed))
 			for _, config := range source.Configs() {
-				require.NoError(s.t, cutter.Configure(config))
+				if config.Track != schedule.omittedTrack {
+					require.NoError(s.t, cutter.Configure(config))
+				}
 			}
 			defer func() {
 				cutter.Finish(true, showStart.Add(max(schedule.end+schedule.pause+slices.Max(schedule.lags[:]), schedule.outageEnd)))

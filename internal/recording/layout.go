@@ -74,6 +74,9 @@ func layOutRecords(records, scanned []*media.IndexRecord, startsInHolds map[uint
 				next.shift += outage
 			case next.hasMappingOf(previous):
 				next.startsShow = true
+			case next.getGeneration() == previous.getGeneration() && latest.getGeneration() != next.getGeneration() && isHoldOfOtherSession(latest.IndexRecord, record):
+				// The earlier origin was still waiting for the previous session when this one started.
+				next.shift, next.startsShow = previous.getEnd()+max(outage, 0)-next.Entry.Start, true
 			default:
 				offAirDuration := max(next.Entry.CaptureTime.Sub(getEndTime(&latest.Entry)), 0)
 				next.shift, next.startsShow = latest.getEnd()+offAirDuration-next.Entry.Start, true

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/timeline"
 )
 
@@ -196,17 +197,33 @@ func (r *frameRun) supersedesFrame(other *frameRun, index int) bool {
 	if otherFirst, otherEnd := other.findUnpaddedRange(); index < otherFirst || index >= otherEnd {
 		return isWithin(r.frames[first:end], duration/2) || isLater && isWithin(r.frames, duration/2)
 	}
+	maxDistance := 2 * duration
+	if bitstream.HasADTSHeader(frame.Data) {
+		// The frame is in a hold entry, and the later generation may be laid out by a mapping from after the hold.
+		maxDistance += maxCaptureCorrection
+	}
 	return isLater && (isWithin(r.frames[first:end], -duration/2) || slices.ContainsFunc(r.frames[first:end], func(candidate media.Frame) bool {
-		return (r.getPresentationTime(candidate)-start).Abs() < 2*duration && bytes.Equal(candidate.Data, frame.Data)
+		return (r.getPresentationTime(candidate)-start).Abs() < maxDistance && isSameAudio(candidate.Data, frame.Data)
 	}))
+}
+
+// isSameAudio ignores the ADTS header of a frame whose entry does not state its format.
+func isSameAudio(a, b []byte) bool {
+	trimHeader := func(data []byte) []byte {
+		if bitstream.HasADTSHeader(data) {
+			return data[bitstream.ADTSHeaderSize:]
+		}
+		return data
+	}
+	return bytes.Equal(trimHeader(a), trimHeader(b))
 }
 
 // findUnpaddedRange returns the range of r.frames without the silence at either end.
 func (r *frameRun) findUnpaddedRange() (first, end int) {
-	for end = len(r.frames); end > 0 && bytes.Equal(r.frames[end-1].Data, r.silentFrame); {
+	for end = len(r.frames); end > 0 && isSameAudio(r.frames[end-1].Data, r.silentFrame); {
 		end--
 	}
-	for first < end && bytes.Equal(r.frames[first].Data, r.silentFrame) {
+	for first < end && isSameAudio(r.frames[first].Data, r.silentFrame) {
 		first++
 	}
 	return first, end

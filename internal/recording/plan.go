@@ -211,8 +211,13 @@ func (e *Export) trimBeforeKeyframe(ctx context.Context) error {
 	for index, record := range slices.Backward(e.records[:count]) {
 		video, hasVideo := record.Entry.FindTrack(e.selection.Rendition)
 		// Where generations overlap, a stated keyframe may be saved only in an earlier part of the other one.
-		isStart := video.Keyframe && len(listOverlapping(e.records, index)) == 0
-		if !hasVideo && len(record.Entry.Tracks) > 0 || isStart || e.selection.Rendition == media.TrackAudio {
+		overlapping := listOverlapping(e.records, index)
+		isStart := video.Keyframe && len(overlapping) == 0
+		isAudioOnly := !hasVideo && len(record.Entry.Tracks) > 0 && !slices.ContainsFunc(overlapping, func(other int) bool {
+			_, found := e.records[other].Entry.FindTrack(e.selection.Rendition)
+			return found && other < index
+		})
+		if isAudioOnly || isStart || e.selection.Rendition == media.TrackAudio {
 			e.start = record.getStart()
 			break
 		} else if hasVideo && (!video.Present || video.Keyframe) && !timeline.FindPartFrames(record.IndexRecord, video.Track).IsRepeat {
