@@ -13,6 +13,8 @@ const (
 	// A writer is emptying a queue while its write offset falls by minCatchUpStep in each catchUpTimeout.
 	minCatchUpStep = 50 * time.Millisecond
 	catchUpTimeout = 100 * time.Millisecond
+	// After maxBurstHold, such frames are sent as if the writer will catch up completely.
+	maxBurstHold = 200 * time.Millisecond
 )
 
 // timingEstimator sets the times of the frames that have no CaptureTime. A frame that is written much later than
@@ -28,14 +30,18 @@ type trackTiming struct {
 	// decodeTime and offset belong to the latest frame, if hasFrames is true.
 	hasFrames          bool
 	decodeTime, offset time.Duration
-	// The last burstCount frames follow a stall. The write offset was baseOffset
-	// before them, and last fell by minCatchUpStep at caughtUpAt, to burstOffset.
+	// A burst follows a stall, and its last burstCount frames are not dated yet. The write offset was
+	// baseOffset before it, and last fell by minCatchUpStep at caughtUpAt, to burstOffset.
+	isInBurst                           bool
+	burstStartedAt                      time.Duration
 	burstCount                          int
 	baseOffset, burstOffset, caughtUpAt time.Duration
 	// The other held frames wait for pauses. usualLag is the lag before them.
 	pauses   tracklag.PauseDetector
 	usualLag time.Duration
-	// minLag is their smallest lag.
+	// wasTimely is false for a track that has always been late, and so has had no pause.
+	wasTimely bool
+	// minLag is the held frames' smallest lag.
 	minLag time.Duration
 	// shift is added to each decode time, and is the sum of the pauses of the track's timestamps.
 	shift time.Duration
@@ -50,25 +56,35 @@ func (t *timingEstimator) addFrame(frames *backlog, frame queuedFrame) (needsFlu
 	if !mayHold {
 		t.releaseTrack(frames, frame.Track)
 	}
-	if timing.burstCount == 0 {
+	if !timing.isInBurst {
+		timing.burstStartedAt = frame.writtenAt
 		if timing.baseOffset = offset; mayHold && offset-timing.offset > minOffsetStep {
 			timing.baseOffset = timing.offset
 		}
 	}
-	if timing.burstCount == 0 || offset <= timing.burstOffset-minCatchUpStep {
+	if !timing.isInBurst || offset <= timing.burstOffset-minCatchUpStep {
 		timing.burstOffset, timing.caughtUpAt = offset, frame.writtenAt
 	}
-	timing.hasFrames, timing.decodeTime, timing.offset = true, frame.DecodeTime, offset
+	timing.hasFrames, timing.isInBurst, timing.decodeTime, timing.offset = true, true, frame.DecodeTime, offset
 	frames.add(frame)
 	queue.heldCount++
 	if timing.burstCount++; offset < timing.baseOffset+minCatchUpStep {
 		t.endBurst(frames, frame.Track)
+	} else if frame.writtenAt-timing.burstStartedAt >= maxBurstHold {
+		t.dateBurstFrames(frames, frame.Track, timing.baseOffset)
 	}
-	return queue.heldCount+initialCount > 0
+	return queue.heldCount+initialCount > 0 || timing.isInBurst
 }
 
 // endBurst dates the frames after a stall as if each had been written with the offset of the last one.
 func (t *timingEstimator) endBurst(frames *backlog, track Track) {
+	timing := &t.tracks[track]
+	timing.isInBurst = false
+	t.dateBurstFrames(frames, track, max(timing.offset, timing.baseOffset))
+}
+
+// dateBurstFrames dates the last burstCount frames of track as if each had been written with offset.
+func (t *timingEstimator) dateBurstFrames(frames *backlog, track Track, offset time.Duration) {
 	timing, queue := &t.tracks[track], &frames.tracks[track]
 	// The limits of the backlog may have removed held frames.
 	timing.burstCount, queue.heldCount = min(timing.burstCount, len(queue.frames)), min(queue.heldCount, len(queue.frames))
@@ -76,7 +92,7 @@ func (t *timingEstimator) endBurst(frames *backlog, track Track) {
 		frame := &queue.frames[len(queue.frames)-timing.burstCount]
 		timing.burstCount--
 		unqueued := *frame
-		unqueued.writtenAt = min(frame.writtenAt, frame.DecodeTime+max(timing.offset, timing.baseOffset))
+		unqueued.writtenAt = min(frame.writtenAt, frame.DecodeTime+offset)
 		if lag := t.lags.measureLag(unqueued); frame.CaptureTime.IsZero() {
 			if frame.capturedAt = unqueued.writtenAt - lag; t.detectPause(queue, frame, lag) == tracklag.Hold {
 				continue
@@ -89,7 +105,8 @@ func (t *timingEstimator) endBurst(frames *backlog, track Track) {
 // detectPause moves the held frames of a track that has resumed from its old timestamp to the time of the other tracks.
 func (t *timingEstimator) detectPause(queue *trackQueue, frame *queuedFrame, lag time.Duration) tracklag.Decision {
 	timing := &t.tracks[frame.Track]
-	isLate, isFirst := lag > tracklag.MaxLag, queue.heldCount == timing.burstCount+1
+	timing.wasTimely = timing.wasTimely || lag <= tracklag.MaxLag
+	isLate, isFirst := lag > tracklag.MaxLag && timing.wasTimely, queue.heldCount == timing.burstCount+1
 	var missingShift time.Duration
 	if isLate {
 		missingShift = slices.MaxFunc(t.tracks[:], func(a, b trackTiming) int { return cmp.Compare(a.shift, b.shift) }).shift - timing.shift
@@ -133,7 +150,7 @@ func (t *timingEstimator) releaseAll(frames *backlog) {
 	}
 }
 
-// releaseExpired ends the waits for frames that have not come, and reports whether any frame is still held.
+// releaseExpired ends the waits for frames that have not come, and reports whether any wait continues.
 func (t *timingEstimator) releaseExpired(frames *backlog, now time.Duration) (hasHeldFrames bool) {
 	for track := range t.tracks {
 		if timing := &t.tracks[track]; now-timing.decodeTime-timing.offset > maxTrackLag {
@@ -141,7 +158,7 @@ func (t *timingEstimator) releaseExpired(frames *backlog, now time.Duration) (ha
 		} else if now-timing.caughtUpAt >= catchUpTimeout {
 			t.endBurst(frames, Track(track))
 		}
-		hasHeldFrames = hasHeldFrames || frames.tracks[track].heldCount > 0
+		hasHeldFrames = hasHeldFrames || frames.tracks[track].heldCount > 0 || t.tracks[track].isInBurst
 	}
 	return hasHeldFrames
 }

@@ -141,3 +141,30 @@ func TestTracksAreAlignedAgainAfterAConstantDelayEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowCatchUpIsSentWhileItLasts(t *testing.T) {
+	for _, stall := range []time.Duration{1200 * time.Millisecond, 10 * time.Second} {
+		getDelay := func(_ Track, decodeTime time.Duration) time.Duration {
+			return min(decodeTime/stallStart, 1) * max(stall-(decodeTime-stallStart)/2, 0)
+		}
+		for track, headers := range runWriteSchedule(t, getDelay) {
+			for _, header := range headers {
+				require.Less(t, header.sentAt-header.DecodeTime-getDelay(track, header.DecodeTime), 300*time.Millisecond, "frame at %s", header.DecodeTime)
+				require.Less(t, header.CaptureOffset.Abs(), 2*minCatchUpStep, "frame at %s", header.DecodeTime)
+			}
+		}
+	}
+}
+
+func TestTrackThatIsLateFromItsFirstFrameKeepsItsDecodeTimes(t *testing.T) {
+	for _, headers := range runWriteSchedule(t, func(track Track, _ time.Duration) time.Duration {
+		if track == TrackAudio {
+			return 3200 * time.Millisecond
+		}
+		return 0
+	}) {
+		for number, header := range headers {
+			require.Equal(t, time.Duration(number)*scheduleInterval, header.DecodeTime)
+		}
+	}
+}
