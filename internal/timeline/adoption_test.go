@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -89,6 +90,14 @@ func TestSessionWithAConstantDelayThatStartsDuringAHoldIsLive(t *testing.T) {
 }
 
 func TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved(t *testing.T) {
+	checkPicturesAfterDiscardedKeyframe(t)
+}
+
+func TestPicturesAfterADiscardedKeyframeAreNotSavedByTheNextOrigin(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) { checkPicturesAfterDiscardedKeyframe(t, 7*time.Second) })
+}
+
+func checkPicturesAfterDiscardedKeyframe(t *testing.T, failovers ...time.Duration) {
 	const switchTime, keyframeInterval = 6 * time.Second, 120
 	s := newSimulation(t)
 	s.publish(generateAudio(48000, 0, switchTime), generateVideo(30, 30, 0, switchTime))
@@ -97,6 +106,7 @@ func TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved(t *testing.T) 
 	for _, frame := range slices.Concat(audio, video) {
 		frame.sendAt = max(frame.sendAt, switchTime+testEncoderDelay+frame.sendAt/100)
 	}
+	s.failovers = failovers
 	s.publish(audio, video)
 	s.finish(true)
 	for number, frame := range video {

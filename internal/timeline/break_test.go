@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -101,4 +102,15 @@ func TestFailoverAfterASmallBackwardJumpInABacklogLosesNoFrame(t *testing.T) {
 	breakCase{
 		frameRate: 30, jump: -800 * time.Millisecond, stallStart: 5600 * time.Millisecond, stallEnd: 9200 * time.Millisecond, speed: 2, failovers: []time.Duration{11 * time.Second},
 	}.checkNoFrameIsLost(t)
+}
+
+func TestTrackThatIsRemovedWhileItsFramesAwaitABreakIsSaved(t *testing.T) {
+	audio, video := generateAudio(48000, 0, 4500*time.Millisecond), generateVideo(30, 30, 0, 6500*time.Millisecond)
+	addTimestampJump(time.Hour, video)
+	s := newSimulation(t)
+	s.publishDeclared(addLag(audio, 2*time.Second), video)
+	require.NoError(t, s.cutter.Configure(media.TrackConfig{Track: media.TrackVideo0}))
+	s.cutter.releaseAllBreaks(s.getTime())
+	require.NotNil(t, s.cutter.findInput(media.TrackVideo0).format, "Finish would write entries without end")
+	assert.Equal(t, noFrames, s.finish(true).discardedCount)
 }

@@ -430,7 +430,7 @@ func (s *session) isTimestampBreak(input *input, added *frame) bool {
 		return added.shift != shift
 	}
 	if previous := input.refill.previous; previous != nil && previous.Number+1 == added.Number && s.isAnchored &&
-		previous.slot.offset == s.offset && added.DecodeTime < previous.DecodeTime-maxBackwardStep {
+		previous.slot != nil && previous.slot.offset == s.offset && added.DecodeTime < previous.DecodeTime-maxBackwardStep {
 		return true
 	}
 	if s.backlogShift != 0 && added.shift == 0 && (added.CaptureOffset-s.captureOffset-s.backlogShift).Abs() < maxEdgeMismatch {
@@ -507,6 +507,10 @@ func (s *session) findAdvance(added *frame) time.Duration {
 func (s *session) measureFrame(input *input, added *frame) {
 	if !s.hasFrames || added.DecodeTime > s.lead {
 		s.lead = added.DecodeTime
+	}
+	if input.format == nil {
+		// The track was removed while added waited for a break. It ends at the next one.
+		input.format = added.format
 	}
 	if input.latest == nil {
 		input.lastDecodeTime = min(input.lastDecodeTime, added.DecodeTime)
