@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	methodDescribeArchive = "ingest.DescribeArchive"
 	archiveRepairInterval = 250 * time.Millisecond
 	archiveScrubInterval  = 5 * time.Second
+	// archiveLossDelay is the silence after which a replica's copies are replaced. It ends well before the others can restart without that replica.
+	archiveLossDelay = 5 * time.Second
 	// archiveScrubPause follows the read of each file.
 	archiveScrubPause = 2 * time.Millisecond
 )
@@ -36,7 +39,7 @@ type archiveStatus struct {
 }
 
 // archiveRepair copies the other nodes' events of this node's channels: at its start, since its
-// disk may be old or empty, after each change of a replica set, and when a file is damaged.
+// disk may be old or empty, after each change of a replica set, and when a file or a replica is lost.
 type archiveRepair struct {
 	*eventArchive
 	replicas  *replica.Service
@@ -53,8 +56,8 @@ type archiveCopy struct {
 	generation uint32
 	version    uint64
 	isProposed bool
-	// isDamaged is true if a file of the channel has been found damaged since.
-	isDamaged bool
+	// isOutdated is true if a file or a replica of the channel has been lost since.
+	isOutdated bool
 }
 
 func newArchiveCopy(record *cluster.Channel) archiveCopy {
@@ -78,12 +81,36 @@ func (r *archiveRepair) run(ctx context.Context) {
 	var scrub sync.WaitGroup
 	defer scrub.Wait()
 	scrub.Go(func() { periodic.Run(ctx, archiveScrubInterval, func() { r.scrubFiles(ctx) }) })
+	var silences map[string]peerSilence
 	periodic.Run(ctx, archiveRepairInterval, func() {
 		records := r.listChannels()
+		silences = r.detectLosses(records, silences)
 		for _, peer := range r.listPeers() {
 			r.copyChannels(ctx, peer, records)
 		}
 	})
+}
+
+type peerSilence struct {
+	since  time.Time
+	isLost bool
+}
+
+// detectLosses has a channel copied again once one of its replicas has been silent for archiveLossDelay. previous is its last result.
+func (r *archiveRepair) detectLosses(records map[string]*cluster.Channel, previous map[string]peerSilence) map[string]peerSilence {
+	current, now := map[string]peerSilence{}, time.Now()
+	for _, record := range records {
+		for _, name := range record.ListHolders() {
+			if !isSilent(r.env, name) {
+				continue
+			}
+			since := cmp.Or(previous[name].since, now)
+			if current[name] = (peerSilence{since, now.Sub(since) >= archiveLossDelay}); current[name].isLost && !previous[name].isLost {
+				r.repeatCopies(record.ID)
+			}
+		}
+	}
+	return current
 }
 
 func (r *archiveRepair) listPeers() (names []string) {
@@ -171,7 +198,7 @@ func (r *archiveRepair) scrubFiles(ctx context.Context) {
 	for _, file := range files {
 		if _, err := file.readEvents(); err != nil {
 			r.env.Logger.Warn("a file of archived events is damaged", "file", file.path, "error", err)
-			r.setDamaged(file.channel)
+			r.repeatCopies(file.channel)
 		}
 		select {
 		case <-time.After(archiveScrubPause):
@@ -181,11 +208,11 @@ func (r *archiveRepair) scrubFiles(ctx context.Context) {
 	}
 }
 
-func (r *archiveRepair) setDamaged(channel string) {
+func (r *archiveRepair) repeatCopies(channel string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for peer := range r.copies[channel] {
-		r.copies[channel][peer] = archiveCopy{isDamaged: true}
+		r.copies[channel][peer] = archiveCopy{isOutdated: true}
 	}
 }
 
@@ -217,7 +244,10 @@ func (r *archiveRepair) checkReady() error {
 
 func (r *archiveRepair) serveDescribeArchive(_ context.Context, _, channel string) (status archiveStatus, err error) {
 	record, found := r.env.Directory.FindChannel(channel)
-	mayHaveCopy := func(peer string) bool { return !found || replica.IsHolder(record, peer) }
+	// A catch-up omits only a node that was lost long before the start, after which the other replicas copied this node's events.
+	mayHaveCopy := func(peer string) bool {
+		return !found || replica.IsHolder(record, peer) && (!isSilent(r.env, peer) || !r.replicas.HasCaughtUpWithout(channel, peer))
+	}
 	status.IsIncomplete = r.mayHaveLostEvents(channel) && slices.ContainsFunc(r.listUncopiedPeers(channel), mayHaveCopy)
 	_, status.DamagedIndexes, err = r.readBatches(channel)
 	return status, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/transport"
@@ -110,4 +111,25 @@ func TestEmptyArchiveDoesNotDenyTheEventsOfASilentNode(t *testing.T) {
 	f.waitForArchiveError(restarted.archive, "node a has not copied")
 	f.startServices(f.cluster.Restart("c"))
 	f.waitUntil(func() bool { _, err := restarted.archive.fetchBatches(t.Context(), testChannel); return err == nil })
+}
+
+func TestArchiveIsCompleteAfterACatchUpWithoutALostNode(t *testing.T) {
+	f := newConfiguredFixture(t, shortenRetention)
+	f.cluster.Stop("b")
+	partner := f.startServices(f.cluster.Restart("b"))
+	// Node "c" is a former replica, so a catch-up does not need it.
+	f.record.ReplicaSet = cluster.ReplicaSet{Generation: 2, Replicas: []string{"a", "b", "d"}, FormerReplicas: map[string]int{"c": 2}, CreatedAt: f.getTime()}
+	f.cluster.PutChannel(f.record)
+	f.waitUntil(func() bool { return partner.repair.isRepaired(testChannel) && f.cluster.Node("b").CheckReady() == nil })
+	f.archiveEvent(0, "a", "c")
+	f.cluster.Stop("c")
+	f.waitUntil(func() bool { batches, _, _ := partner.archive.readBatches(testChannel); return len(batches) == 1 })
+
+	f.cluster.Stop("a")
+	require.NoError(t, os.RemoveAll(f.getArchive("a").path))
+	restarted := f.startServices(f.cluster.Restart("a"))
+	f.waitUntil(func() bool {
+		batches, _ := restarted.archive.fetchBatches(t.Context(), testChannel)
+		return len(batches) > 0
+	})
 }

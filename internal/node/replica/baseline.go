@@ -22,3 +22,11 @@ func (s *Service) MayHaveHeld(id string) bool {
 func IsHolder(channel *cluster.Channel, name string) bool {
 	return slices.ContainsFunc(listReplicaSets(channel), func(set cluster.ReplicaSet) bool { return slices.Contains(set.ListHolders(), name) })
 }
+
+// HasCaughtUpWithout reports whether this process has caught up in the channel's current generation without any message from peer.
+func (s *Service) HasCaughtUpWithout(channel, peer string) bool {
+	stream, _ := s.findCurrentStream(channel)
+	s.lock()
+	defer s.unlock()
+	return !s.senders[peer] && s.machine.GetStatus(stream).CaughtUp
+}

@@ -37,6 +37,7 @@ type pendingEffects struct {
 
 func (s *Service) handleMessages(from string, header, payload []byte) {
 	s.submit(func() {
+		s.senders[from] = true
 		err := replication.Decode(header, payload, func(message replication.Message) {
 			if !s.machine.HasStream(message.Stream) {
 				s.addStream(message.Stream)

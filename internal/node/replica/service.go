@@ -90,6 +90,8 @@ type Service struct {
 	sharedStreamCounts map[string]int
 	silences           map[string]silence
 	origins            map[string]*Origin
+	// senders has the nodes from which this process has had a replication message.
+	senders map[string]bool
 	// voterRevisions has the newest revision of each channel's record that a vote for this node has named.
 	voterRevisions map[string]int64
 	// waiters has a channel to close at the next status change of each channel.
@@ -106,7 +108,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {}, isChannelRepaired: func(string) bool { return true },
 		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
-		origins: map[string]*Origin{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
+		origins: map[string]*Origin{}, senders: map[string]bool{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
 		pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
 	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }
