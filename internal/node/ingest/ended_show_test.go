@@ -80,7 +80,8 @@ func TestOriginWithoutNotificationsSavesTheEventsOfAShowThatItContinues(t *testi
 	f.record.ReplicaSet = cluster.ReplicaSet{Generation: 2, Replicas: []string{"b", "c", "d"}, CreatedAt: f.getTime()}
 	f.cluster.PutChannel(f.record)
 	started := f.startHost(func(options *host.Options) { skipDrain(options); options.EndShow = false })
-	f.waitForParts(3)
+	// The show must have started before the last event below.
+	f.waitForParts(10)
 	started.stop()
 	t.Log("the host stopped with the result", <-started.done)
 	f.record.EarlierSets = []cluster.ReplicaSet{f.record.ReplicaSet}

@@ -70,7 +70,14 @@ type appendEventRequest struct {
 // checkChannel returns errChannelDeleted if the channel that r arrived for is deleted, even if its ID is in use again.
 func (r appendEventRequest) checkChannel(directory *cluster.Directory) error {
 	record, found := directory.FindChannel(r.Channel)
-	if !found || record.Generation > r.Generation && len(record.EarlierSets) == 0 && record.CreatedAt.After(r.ReceivedAt) {
+	if !found {
+		return errChannelDeleted
+	}
+	first := &record.ReplicaSet
+	if len(record.EarlierSets) > 0 {
+		first = &record.EarlierSets[0]
+	}
+	if first.Generation > r.Generation && first.CreatedAt.After(r.ReceivedAt) {
 		return errChannelDeleted
 	}
 	return nil

@@ -176,7 +176,8 @@ func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 		isFirst = false
 		if entry := &record.Entry; media.GenerationOf(entry.Index) < media.GenerationOf(key.nextIndex) {
 			previous, current := history.earlierEnd, newShowPosition(record)
-			if previous != nil && (previous.endsShow || startsGeneration(entry) && !s.isShowContinued(key.channel, previous, current.session, getCutTime(entry))) {
+			if previous == nil && startsGeneration(entry) && history.lostBefore.IsZero() ||
+				previous != nil && (previous.endsShow || startsGeneration(entry) && !s.isShowContinued(key.channel, previous, current.session, getCutTime(entry))) {
 				history.earlierShowStartedAt = entry.CaptureTime
 			}
 			history.earlierEnd = current

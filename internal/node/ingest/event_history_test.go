@@ -69,3 +69,11 @@ func TestSessionThatContinuesInARecreatedChannelTakesEventIDs(t *testing.T) {
 	_, err := f.appendEvent("new", 10)
 	require.NotErrorIs(t, err, ErrUnknownOutcome)
 }
+
+func TestEventOfADeletedChannelIsRefusedInEveryLaterGeneration(t *testing.T) {
+	f := newFixture(t)
+	request := appendEventRequest{Channel: testChannel, ReceivedAt: f.getTime().Add(-time.Second), Generation: 1}
+	f.record.Generation, f.record.EarlierSets = 3, []cluster.ReplicaSet{{Generation: 2, Replicas: replicaNames, CreatedAt: f.getTime()}}
+	f.cluster.PutChannel(f.record)
+	require.ErrorIs(t, request.checkChannel(f.cluster.Node("a").Directory), errChannelDeleted)
+}

@@ -70,3 +70,17 @@ func TestEndBeforeTheLastEntryOfASealedGenerationEndsItsShow(t *testing.T) {
 	f.waitUntil(func() bool { return media.GenerationOf(f.getStatus().PartIndex) == 2 })
 	require.Equal(t, eventStatusNoShow, f.appendDelayedEvent("after-end", receivedAt).Status)
 }
+
+func TestEventBeforeTheFirstShowIsNotSavedInItsNextGeneration(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.ReconnectWindow = time.Minute })
+	beforeShow := f.getTime().Add(-time.Second)
+	f.sealRunningShow()
+	f.cluster.Stop("d")
+	service := f.startServices(f.cluster.Restart("d"))
+	var history *eventLog
+	f.waitUntil(func() bool {
+		history, _ = service.readEventHistory(historyKey{testChannel, media.FirstIndex(2)})
+		return history != nil
+	})
+	require.True(t, history.earlierShowStartedAt.After(beforeShow))
+}
