@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,11 +27,15 @@ func (f *fixture) restartAllReplicas() {
 	}
 }
 
-func TestLatePartOfASealedGenerationIsReadAsUnsaved(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, nil, "a", "b", "c")
+// strandVideo returns a part that only the origin had when its stream was sealed. Its entry has originState.
+func (f *fixture) strandVideo(originState []byte) media.Part {
 	origin := f.acquire("a")
-	f.save(origin, buildEntry(origin, media.FirstIndex(1)))
+	entry := buildEntry(origin, media.FirstIndex(1))
+	record, err := media.DecodeIndexRecord(entry.Payload)
+	require.NoError(f, err)
+	record.OriginState = originState
+	entry.Payload = record.Encode()
+	f.save(origin, entry)
 	f.dropMessages("b", hasVideo)
 	f.dropMessages("c", hasVideo)
 	late := buildVideo(origin, media.FirstIndex(1))
@@ -40,6 +45,36 @@ func TestLatePartOfASealedGenerationIsReadAsUnsaved(t *testing.T) {
 		return isFlushed
 	})
 	f.restartAllReplicas()
+	return late
+}
+
+func TestStrandedPartIsSavedOnlyIfItsEntryHasADigest(t *testing.T) {
+	// The state names frame 0 of session 42. The extension adds the digest 1.
+	namedFrames, digestExtension := []byte{1, 42, 1, 0, 0, 1, 0}, []byte{0, 36, 0, 0, 0, 0, 0, 0}
+	for name, testCase := range map[string]struct {
+		originState []byte
+		expected    error
+	}{"without a digest": {namedFrames, ErrUnsaved}, "with a digest": {slices.Concat(namedFrames, digestExtension), nil}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil, "a", "b", "c")
+			stranded := f.strandVideo(testCase.originState)
+			var payload []byte
+			var err error
+			f.waitUntil(func() bool {
+				payload, err = f.reader.ReadPart(t.Context(), stranded.PartKey)
+				return !errors.Is(err, ErrUnknown)
+			})
+			require.ErrorIs(t, err, testCase.expected)
+			require.Equal(t, stranded.Payload, payload)
+		})
+	}
+}
+
+func TestLatePartOfASealedGenerationIsReadAsUnsaved(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	late := f.strandVideo(nil)
 	payload, err := f.reader.ReadPart(t.Context(), late.PartKey)
 	require.ErrorIs(t, err, ErrUnsaved)
 	require.Equal(t, late.Payload, payload)
