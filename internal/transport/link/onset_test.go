@@ -56,7 +56,19 @@ func TestAudioOfSmallLinksIsAtMostTwoSecondsLateBehindADeepQueue(t *testing.T) {
 	})
 }
 
+// Video that has waited for the queue to drain must not fill it again.
+func TestSmallLinksResumeGraduallyBehindADeepQueue(t *testing.T) {
+	faultCase{
+		senderCount: 12, channelCount: 12, renditions: ladder[1:2], roundTrip: 80 * ms,
+		conditions: conditions{mbps: 5, queue: 3 * time.Second}, audioDelay: time.Second,
+	}.run(t, 0)
+}
+
 func TestSmallLinksLoseNoVideoOnALongerPath(t *testing.T) {
+	faultCase{
+		senderCount: 6, channelCount: 6, renditions: topRendition, roundTrip: 80 * ms,
+		conditions: conditions{delay: 150 * ms, jitter: 30 * ms}, shedsNothing: true,
+	}.run(t, 0)
 	for _, path := range []conditions{{delay: 150 * ms, jitter: 30 * ms}, {delay: 80 * ms, jitter: 80 * ms}} {
 		for seed := range uint64(3) {
 			faultCase{senderCount: 6, channelCount: 6, renditions: topRendition, roundTrip: 20 * ms, conditions: path, shedsNothing: true}.run(t, seed)
