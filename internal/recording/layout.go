@@ -53,8 +53,9 @@ func layOutRecords(records, scanned []*media.IndexRecord, startsInHolds map[uint
 	var previous, latest fileRecord
 	// earlier is the records of the generations before the current one.
 	var earlier []fileRecord
+	followsLoss := findLosses(scanned)
 	for index, record := range records {
-		next := fileRecord{IndexRecord: record, shift: previous.shift}
+		next := fileRecord{IndexRecord: record, shift: previous.shift, followsLoss: followsLoss[record.Entry.Index]}
 		if index > 0 {
 			outage := next.Entry.CaptureTime.Sub(getEndTime(&previous.Entry))
 			isContinuous := next.continuesShow(previous)
@@ -100,8 +101,6 @@ func joinRecords(records []fileRecord, exported []*media.IndexRecord) (layout []
 	for index := 1; index < len(records); index++ {
 		previous, next := records[index-1], records[index]
 		hasSuccessor[previous.Entry.Index] = isExported[next.Entry.Index] && next.continuesShow(previous) && next.shift == previous.shift
-		// After a backward step of the capture clock, the range can also leave out indexes.
-		records[index].followsLoss = next.Entry.Index > max(previous.Entry.Index+1, media.FirstIndex(next.getGeneration())) && next.Entry.CaptureTime.After(getEndTime(&previous.Entry))
 	}
 	slices.SortStableFunc(records, func(a, b fileRecord) int { return cmp.Compare(a.getStart(), b.getStart()) })
 	// latest is the record that ends last.
