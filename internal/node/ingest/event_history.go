@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // eventLog holds a channel's queued events and its recently saved ones.
@@ -131,8 +128,8 @@ func (s *Service) findEarlierEvent(ctx context.Context, key historyKey, request 
 	if record := history.findRecord(request); record != nil {
 		return s.confirmEvent(ctx, key.channel, record)
 	}
-	if request.ReceivedAt.Sub(history.lostBefore) < min(eventIDLifetime, s.env.Config.Retention) {
-		return nil, fmt.Errorf("the id cannot be checked, because every copy of channel %s before %s is lost", key.channel, history.lostBefore.UTC().Format(time.RFC3339))
+	if request.ReceivedAt.Sub(history.lostBefore) < s.getLoggedIDLifetime() {
+		return nil, fmt.Errorf("the id cannot be checked, because every copy of entries of channel %s before %s is lost", key.channel, history.lostBefore.UTC().Format(time.RFC3339))
 	}
 	return nil, nil
 }
@@ -141,39 +138,22 @@ func startsGeneration(entry *media.IndexEntry) bool {
 	return entry.Index == media.FirstIndex(media.GenerationOf(entry.Index))
 }
 
-// continuesEarlierGeneration reports whether record starts a generation after an earlier one acknowledged frames of its session.
-func continuesEarlierGeneration(record *media.IndexRecord) bool {
-	return record.Entry.Index > 0 && startsGeneration(&record.Entry) && slices.ContainsFunc(record.Entry.Tracks, func(track media.TrackEntry) bool {
-		return timeline.FindPartFrames(record, track.Track).First > 0
-	})
-}
-
-// isPredecessorLost reports whether the generation before that of first is neither deleted nor has an entry of first's session at its end.
-func (s *Service) isPredecessorLost(ctx context.Context, channel string, first *media.IndexRecord) bool {
-	record, generation := s.env.Directory.GetChannelRecord(channel), media.GenerationOf(first.Entry.Index)-1
-	if record.LastDeletion != nil && record.LastDeletion.Generation == generation {
-		return false
-	}
-	position := slices.IndexFunc(record.EarlierSets, func(set cluster.ReplicaSet) bool { return set.Generation == generation })
-	if position < 0 {
-		return true
-	}
-	tail, _ := s.reader.ReadTail(ctx, &record, &record.EarlierSets[position], 1)
-	return len(tail) == 0 || timeline.FindSession(tail[0]) != timeline.FindSession(first)
-}
-
 func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), originCallTimeout)
 	defer cancel()
-	history, isFirst := newEventLog(), true
+	history := newEventLog()
+	var last *media.IndexRecord
 	for record, err := range s.reader.ScanIndex(ctx, key.channel, s.env.Transport.Now().Add(-eventRetention), time.Time{}) {
+		var followsLoss bool
+		if err == nil {
+			followsLoss, err = s.followsLostEntries(ctx, key.channel, last, record)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("the event cannot be checked against the recent events and shows of channel %s: %w", key.channel, err)
 		}
-		if isFirst && continuesEarlierGeneration(record) && s.isPredecessorLost(ctx, key.channel, record) {
+		if last = record; followsLoss {
 			history.lostBefore = record.Entry.CaptureTime.Add(record.Entry.CutDelay)
 		}
-		isFirst = false
 		if entry := &record.Entry; media.GenerationOf(entry.Index) < media.GenerationOf(key.nextIndex) {
 			previous, current := history.earlierEnd, newShowPosition(record)
 			if previous == nil && startsGeneration(entry) && history.lostBefore.IsZero() ||

@@ -46,7 +46,7 @@ var errChannelEnded = publish.Refusal{Code: publish.CodeUnauthorized, Reason: "t
 type Service struct {
 	env      *service.Environment
 	replicas *replica.Service
-	reader   *replica.Reader
+	reader   logReader
 	metrics  *metrics
 	// authorities verify other nodes' publish listeners.
 	authorities *pki.Reloader[*x509.CertPool]
