@@ -64,6 +64,9 @@ func (a *eventArchive) saveBatch(ctx context.Context, channel string, batch *eve
 		return nil
 	}
 	err := directory.CallMajority(ctx, listVoters(new(a.env.Directory.GetChannelRecord(channel))), func(ctx context.Context, name string) error {
+		// The call outlives the majority, so that the third replica gets its copy too.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), originCallTimeout)
+		defer cancel()
 		_, err := transport.Call[archiveRequest, struct{}](ctx, a.env.Transport, name, methodArchiveEvents, archiveRequest{channel, batch.events})
 		return transport.IgnoreUnknownMethod(err)
 	})

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +23,6 @@ const (
 	methodDescribeArchive = "ingest.DescribeArchive"
 	archiveRepairInterval = 250 * time.Millisecond
 	archiveScrubInterval  = 5 * time.Second
-	// archiveLossDelay is the silence after which a replica's copies are replaced. It ends well before the others can restart without that replica.
-	archiveLossDelay = 5 * time.Second
 	// archiveScrubPause follows the read of each file.
 	archiveScrubPause = 2 * time.Millisecond
 )
@@ -36,6 +33,8 @@ type archiveStatus struct {
 	IsIncomplete bool
 	// DamagedIndexes has the part index of each file that cannot be read.
 	DamagedIndexes []uint64
+	// CoveredNodes names the lost nodes for which the archive has every event that they confirmed together with the caller.
+	CoveredNodes []string
 }
 
 // archiveRepair copies the other nodes' events of this node's channels: at its start, since its
@@ -45,6 +44,7 @@ type archiveRepair struct {
 	replicas  *replica.Service
 	startedAt time.Time
 	isReady   atomic.Bool
+	coverage  *archiveCoverage
 
 	mutex sync.Mutex // guards copies
 	// copies has the last complete copy of each channel from each node.
@@ -65,7 +65,7 @@ func newArchiveCopy(record *cluster.Channel) archiveCopy {
 }
 
 func newArchiveRepair(archive *eventArchive, replicas *replica.Service) *archiveRepair {
-	r := &archiveRepair{eventArchive: archive, replicas: replicas, startedAt: time.Now(), copies: map[string]map[string]archiveCopy{}}
+	r := &archiveRepair{eventArchive: archive, replicas: replicas, startedAt: time.Now(), coverage: newArchiveCoverage(), copies: map[string]map[string]archiveCopy{}}
 	transport.Serve(r.env.Transport, methodDescribeArchive, r.serveDescribeArchive)
 	if r.isEnabled {
 		r.env.Ready("event archive", r.checkReady)
@@ -81,36 +81,33 @@ func (r *archiveRepair) run(ctx context.Context) {
 	var scrub sync.WaitGroup
 	defer scrub.Wait()
 	scrub.Go(func() { periodic.Run(ctx, archiveScrubInterval, func() { r.scrubFiles(ctx) }) })
-	var silences map[string]peerSilence
 	periodic.Run(ctx, archiveRepairInterval, func() {
 		records := r.listChannels()
-		silences = r.detectLosses(records, silences)
+		r.observePeers(records)
 		for _, peer := range r.listPeers() {
 			r.copyChannels(ctx, peer, records)
 		}
 	})
 }
 
-type peerSilence struct {
-	since  time.Time
-	isLost bool
-}
-
-// detectLosses has a channel copied again once one of its replicas has been silent for archiveLossDelay. previous is its last result.
-func (r *archiveRepair) detectLosses(records map[string]*cluster.Channel, previous map[string]peerSilence) map[string]peerSilence {
-	current, now := map[string]peerSilence{}, time.Now()
+// observePeers has a channel copied again when one of its replicas is lost, and when it returns, since this node may have been the one that was cut off.
+func (r *archiveRepair) observePeers(records map[string]*cluster.Channel) {
+	// A removed node can still have a seat.
+	names := r.listPeers()
 	for _, record := range records {
-		for _, name := range record.ListHolders() {
-			if !isSilent(r.env, name) {
-				continue
-			}
-			since := cmp.Or(previous[name].since, now)
-			if current[name] = (peerSilence{since, now.Sub(since) >= archiveLossDelay}); current[name].isLost && !previous[name].isLost {
+		names = append(names, record.ListHolders()...)
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if !r.coverage.observePeer(name, r.env.Transport.Peer(name), time.Now()) {
+			continue
+		}
+		for _, record := range records {
+			if replica.IsHolder(record, name) {
 				r.repeatCopies(record.ID)
 			}
 		}
 	}
-	return current
 }
 
 func (r *archiveRepair) listPeers() (names []string) {
@@ -135,6 +132,7 @@ func (r *archiveRepair) listChannels() map[string]*cluster.Channel {
 			records[record.ID] = record
 		}
 	}
+	r.coverage.removeChannels(func(channel string) bool { return records[channel] == nil })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(r.copies, func(channel string, _ map[string]archiveCopy) bool { return records[channel] == nil })
@@ -172,6 +170,12 @@ func (r *archiveRepair) copyChannels(ctx context.Context, peer string, records m
 }
 
 func (r *archiveRepair) copyBatches(ctx context.Context, peer string, record *cluster.Channel) error {
+	lostNames := r.coverage.listLost()
+	status, err := r.fetchStatus(ctx, peer, record.ID)
+	if err != nil {
+		return err
+	}
+	incarnation := r.env.Transport.Peer(peer).Incarnation
 	batches, err := r.downloadBatches(ctx, peer, record.ID)
 	err = transport.IgnoreUnknownMethod(err)
 	for _, events := range batches {
@@ -182,6 +186,12 @@ func (r *archiveRepair) copyBatches(ctx context.Context, peer string, record *cl
 	}
 	if err != nil {
 		return err
+	} else if r.env.Transport.Peer(peer).Incarnation != incarnation {
+		return fmt.Errorf("node %s has restarted during the copy of channel %s", peer, record.ID)
+	}
+	r.coverage.addPairs(record.ID, status.CoveredNodes, r.env.Self.Name)
+	if !status.IsIncomplete {
+		r.coverage.addPairs(record.ID, append(lostNames, status.CoveredNodes...), peer)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -242,13 +252,29 @@ func (r *archiveRepair) checkReady() error {
 	return nil
 }
 
-func (r *archiveRepair) serveDescribeArchive(_ context.Context, _, channel string) (status archiveStatus, err error) {
-	record, found := r.env.Directory.FindChannel(channel)
-	// A catch-up omits only a node that was lost long before the start, after which the other replicas copied this node's events.
-	mayHaveCopy := func(peer string) bool {
-		return !found || replica.IsHolder(record, peer) && (!isSilent(r.env, peer) || !r.replicas.HasCaughtUpWithout(channel, peer))
+// wasRecentHolder reports whether a replica set of record that was current within eventRetention lists peer.
+func (r *archiveRepair) wasRecentHolder(record *cluster.Channel, peer string) bool {
+	for _, set := range slices.Backward(append(slices.Clip(record.EarlierSets), record.ReplicaSet)) {
+		if slices.Contains(set.ListHolders(), peer) {
+			return true
+		} else if r.env.Transport.Now().Sub(set.CreatedAt) > eventRetention {
+			break
+		}
 	}
-	status.IsIncomplete = r.mayHaveLostEvents(channel) && slices.ContainsFunc(r.listUncopiedPeers(channel), mayHaveCopy)
+	return false
+}
+
+// canOmitPeer reports whether this node has every event that it has confirmed together with peer, from which it has not copied.
+func (r *archiveRepair) canOmitPeer(record *cluster.Channel, peer string) bool {
+	return !replica.IsHolder(record, peer) || isSilent(r.env, peer) && r.replicas.HasCaughtUpWithout(record.ID, peer) &&
+		(!r.wasRecentHolder(record, peer) || len(r.coverage.selectCovered(record.ID, []string{peer}, r.env.Self.Name)) > 0)
+}
+
+func (r *archiveRepair) serveDescribeArchive(_ context.Context, caller, channel string) (status archiveStatus, err error) {
+	record, found := r.env.Directory.FindChannel(channel)
+	status.IsIncomplete = r.mayHaveLostEvents(channel) &&
+		slices.ContainsFunc(r.listUncopiedPeers(channel), func(peer string) bool { return !found || !r.canOmitPeer(record, peer) })
+	status.CoveredNodes = r.coverage.selectCovered(channel, r.listPeers(), caller)
 	_, status.DamagedIndexes, err = r.readBatches(channel)
 	return status, err
 }

@@ -133,3 +133,18 @@ func TestArchiveIsCompleteAfterACatchUpWithoutALostNode(t *testing.T) {
 		return len(batches) > 0
 	})
 }
+
+func TestArchiveIsIncompleteIfADiskIsLostBeforeItsEventsAreCopied(t *testing.T) {
+	f := newConfiguredFixture(t, shortenRetention)
+	// Node "c" is a former replica, so a catch-up does not need it.
+	f.record.ReplicaSet = cluster.ReplicaSet{Generation: 2, Replicas: []string{"a", "b", "d"}, FormerReplicas: map[string]int{"c": 2}, CreatedAt: f.getTime()}
+	f.cluster.PutChannel(f.record)
+	// The disks of "a" and "c" may have the only copies of an event.
+	f.cluster.Stop("a")
+	f.cluster.Stop("c")
+	restarted := f.startServices(f.cluster.Restart("a"))
+	f.waitUntil(func() bool {
+		return restarted.repair.checkReady() == nil && isSilent(restarted.env, "c") && restarted.replicas.HasCaughtUpWithout(testChannel, "c")
+	})
+	f.waitForArchiveError(restarted.archive, "node a has not copied")
+}
