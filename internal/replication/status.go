@@ -157,6 +157,14 @@ func (m *Machine) MeasureUnsavedTail(id StreamID, tracks media.TrackSet) int {
 // HasStream reports whether the machine has restored or configured the stream.
 func (m *Machine) HasStream(id StreamID) bool { return m.streams[id] != nil }
 
+// ListStreams returns every stream that the machine has restored or configured.
+func (m *Machine) ListStreams() (ids []StreamID) {
+	for _, s := range m.order {
+		ids = append(ids, s.id)
+	}
+	return ids
+}
+
 // Statuses iterates over the status of every stream in which this node has a seat.
 func (m *Machine) Statuses() iter.Seq2[StreamID, Status] {
 	return func(yield func(StreamID, Status) bool) {

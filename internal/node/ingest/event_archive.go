@@ -34,6 +34,7 @@ type eventArchive struct {
 	env       *service.Environment
 	path      string
 	isEnabled bool
+	startedAt time.Time
 }
 
 // eventBatch is the events of one entry.
@@ -50,10 +51,23 @@ type archiveRequest struct {
 }
 
 func newEventArchive(env *service.Environment) *eventArchive {
-	a := &eventArchive{env: env, path: filepath.Join(env.Config.DataDirectory, "events"), isEnabled: env.Config.Retention < eventRetention}
+	a := &eventArchive{env: env, path: filepath.Join(env.Config.DataDirectory, "events"), isEnabled: env.Config.Retention < eventRetention, startedAt: time.Now()}
 	transport.Serve(env.Transport, methodArchiveEvents, a.serveArchiveEvents)
 	transport.Serve(env.Transport, methodListArchivedEvents, a.serveListArchivedEvents)
 	return a
+}
+
+// isInUse reports whether the log may lack recent events, also because retention was shorter before a restart, or is on a peer.
+func (a *eventArchive) isInUse() bool {
+	_, err := os.Stat(a.path)
+	return a.isEnabled || err == nil
+}
+
+// storeEntry archives the events of an entry on this node's disk, since its origin may have had a longer retention.
+func (a *eventArchive) storeEntry(channel string, entry *media.IndexEntry) {
+	if _, err := a.serveArchiveEvents(context.Background(), a.env.Self.Name, archiveRequest{channel, listSavedEvents(entry)}); err != nil {
+		a.env.Logger.Warn("cannot archive the events of an entry", "channel", channel, "index", entry.Index, "error", err)
+	}
 }
 
 // saveBatch returns nil once a majority of the channel's replicas have batch on disk.
@@ -92,7 +106,7 @@ func (a *eventArchive) downloadBatches(ctx context.Context, peer, channel string
 
 // fetchBatches returns the archived events of channel. Any regional node may have been a replica, so those of all regions but one must have a complete archive.
 func (a *eventArchive) fetchBatches(ctx context.Context, channel string) ([][]SavedEvent, error) {
-	if !a.isEnabled {
+	if !a.isInUse() {
 		return nil, nil
 	}
 	nodes := a.env.Directory.Members().WithRole(cluster.RoleRegional)
@@ -175,6 +189,9 @@ func (a *eventArchive) removeExpiredFiles() {
 	files, err := a.listFiles(func(_ string, isExpired bool) bool { return isExpired })
 	for _, file := range files {
 		err = errors.Join(err, os.Remove(file.path))
+	}
+	if !a.isEnabled && time.Since(a.startedAt) > eventRetention {
+		_ = os.Remove(a.path) // It fails while the directory has files.
 	}
 	if err != nil && !errors.Is(err, transport.ErrUnconfirmedClock) {
 		a.env.Logger.Warn("cannot remove expired events", "error", err)

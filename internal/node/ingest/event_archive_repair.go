@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,10 +42,9 @@ type archiveStatus struct {
 // disk may be old or empty, after each change of a replica set, and when a file or a replica is lost.
 type archiveRepair struct {
 	*eventArchive
-	replicas  *replica.Service
-	startedAt time.Time
-	isReady   atomic.Bool
-	coverage  *archiveCoverage
+	replicas *replica.Service
+	isReady  atomic.Bool
+	coverage *archiveCoverage
 
 	mutex sync.Mutex // guards copies
 	// copies has the last complete copy of each channel from each node.
@@ -65,11 +65,13 @@ func newArchiveCopy(record *cluster.Channel) archiveCopy {
 }
 
 func newArchiveRepair(archive *eventArchive, replicas *replica.Service) *archiveRepair {
-	r := &archiveRepair{eventArchive: archive, replicas: replicas, startedAt: time.Now(), coverage: newArchiveCoverage(), copies: map[string]map[string]archiveCopy{}}
+	r := &archiveRepair{eventArchive: archive, replicas: replicas, coverage: newArchiveCoverage(), copies: map[string]map[string]archiveCopy{}}
 	transport.Serve(r.env.Transport, methodDescribeArchive, r.serveDescribeArchive)
 	if r.isEnabled {
 		r.env.Ready("event archive", r.checkReady)
 		replicas.SetRepairCheck(r.isRepaired)
+		replicas.VisitEntriesBeforeExpiry(eventRetention, r.storeEntry)
+		_ = os.Mkdir(r.path, 0o700) // It makes isInUse true in the next process. A write reports the error.
 	}
 	return r
 }

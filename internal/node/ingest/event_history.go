@@ -53,12 +53,16 @@ func (l *eventLog) recordEntry(entry *media.IndexEntry) *eventBatch {
 	if len(entry.Events) == 0 {
 		return nil
 	}
-	batch := &eventBatch{}
-	for _, event := range entry.Events {
-		batch.events = append(batch.events, SavedEvent{Event: event, PartIndex: entry.Index, ProgramTime: entry.CaptureTime.Add(event.Time - entry.Start).UTC()})
-	}
+	batch := &eventBatch{events: listSavedEvents(entry)}
 	l.recordBatch(batch)
 	return batch
+}
+
+func listSavedEvents(entry *media.IndexEntry) (events []SavedEvent) {
+	for _, event := range entry.Events {
+		events = append(events, SavedEvent{Event: event, PartIndex: entry.Index, ProgramTime: entry.CaptureTime.Add(event.Time - entry.Start).UTC()})
+	}
+	return events
 }
 
 func (l *eventLog) recordBatch(batch *eventBatch) {
@@ -128,7 +132,7 @@ func (s *Service) findEarlierEvent(ctx context.Context, key historyKey, request 
 	if record := history.findRecord(request); record != nil {
 		return s.confirmEvent(ctx, key.channel, record)
 	}
-	if request.ReceivedAt.Sub(history.lostBefore) < s.getLoggedIDLifetime() {
+	if request.ReceivedAt.Sub(history.lostBefore) < min(eventIDLifetime, s.env.Config.Retention) {
 		return nil, fmt.Errorf("the id cannot be checked, because every copy of entries of channel %s before %s is lost", key.channel, history.lostBefore.UTC().Format(time.RFC3339))
 	}
 	return nil, nil

@@ -22,11 +22,6 @@ type logReader interface {
 	ReadPart(ctx context.Context, key media.PartKey) ([]byte, error)
 }
 
-// getLoggedIDLifetime returns how long the log, and not the archive, must have an event's ID.
-func (s *Service) getLoggedIDLifetime() time.Duration {
-	return min(eventIDLifetime, s.env.Config.Retention)
-}
-
 // followsLostEntries reports whether entries just before next were saved, and have no copy any more.
 // previous precedes next in a scan, or is nil if next is the first record.
 func (s *Service) followsLostEntries(ctx context.Context, channel string, previous, next *media.IndexRecord) (bool, error) {
@@ -62,8 +57,8 @@ func (s *Service) isEarlierGenerationLost(ctx context.Context, channel string, f
 
 // isPreviousEntryLost is followsLostEntries for a record that starts a scan within a generation.
 func (s *Service) isPreviousEntryLost(ctx context.Context, channel string, first *media.IndexRecord) (bool, error) {
-	// A scan usually starts at the limit of its range or of retention, or with a session.
-	if s.env.Transport.Now().Sub(first.Entry.CaptureTime) > s.getLoggedIDLifetime()-maxNodeClockError || !replica.SkipsFrames(nil, first) {
+	// A scan usually starts at the limit of its range or of a short retention, or with a session.
+	if s.env.Transport.Now().Sub(first.Entry.CaptureTime) > eventIDLifetime || s.archive.isInUse() || !replica.SkipsFrames(nil, first) {
 		return false, nil
 	}
 	_, err := s.reader.ReadPart(ctx, media.PartKey{Channel: channel, Index: first.Entry.Index - 1})

@@ -61,6 +61,7 @@ type Service struct {
 	startedAt time.Time
 	onOrigin  func(*Origin)
 	observers []Observer
+	visitor   entryVisitor
 	// getLag returns the event-loop lag of any node, also of this one.
 	getLag func(name string) time.Duration
 	// getPeer and getDiskHealth return the state of a link and of the store.
@@ -166,7 +167,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
 		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
-		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, s.expire) },
+		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, func() { s.expire(ctx) }) },
 		func(ctx context.Context) {
 			periodic.Run(ctx, max(expiryInterval, s.env.Config.Retention/segmentsPerRetention), s.renewPromises)
 		},
@@ -211,7 +212,10 @@ func (s *Service) handleFlush(writes []replication.Write) {
 	}
 }
 
-func (s *Service) expire() {
+func (s *Service) expire(ctx context.Context) {
+	if s.visitEntries(ctx); ctx.Err() != nil {
+		return
+	}
 	clusterTime, retention := s.env.Transport.Now(), s.env.Config.Retention
 	cutoff := s.store.AdvanceCutoff(clusterTime)
 	s.lock()

@@ -1,0 +1,40 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/config"
+)
+
+func TestEventIsArchivedBeforeAShortenedRetentionExpiresItsEntry(t *testing.T) {
+	retention := time.Hour
+	f := newConfiguredFixture(t, func(node *config.Node) { node.Retention = retention })
+	f.startHost(nil)
+	f.waitForParts(1)
+	first, err := f.appendEvent("bid", 10)
+	require.NoError(t, err)
+	f.waitForParts(10)
+
+	retention = time.Second
+	for _, name := range replicaNames {
+		f.startServices(f.cluster.Restart(name))
+	}
+	archive := f.getArchive("a")
+	f.waitUntil(func() bool {
+		batches, _ := archive.fetchBatches(t.Context(), testChannel)
+		return len(batches) > 0 && batches[0][0].PartIndex == first.PartIndex
+	})
+}
+
+func TestArchiveIsReadAfterTheRetentionIsLengthened(t *testing.T) {
+	f := newFixture(t)
+	f.archiveEvent(0, "a", "b")
+	archive := f.getArchive("a")
+	f.waitUntil(func() bool {
+		batches, _ := archive.fetchBatches(t.Context(), testChannel)
+		return len(batches) == 2
+	})
+}
