@@ -4,7 +4,7 @@
 
 **Cause.** A hello's address won if its membership had a higher revision, and a restore lowers the revisions.
 
-**Fix.** Each restore commits a random ID in the membership, and revisions are compared only under one ID. Only a node whose directory is stale takes an address from a hello. A node that has no directory yet cannot tell the two apart, and an unrecognized restore of an earlier release's backup has no ID.
+**Fix.** Each restore commits a random ID in the membership, and revisions are compared only under one ID. Only a node whose directory is stale takes an address from a hello. [LOSS-20](loss-20-lost-hosts-after-a-restore.md) has the cases that this left.
 
 **Cost.** One field in the membership and in the hello.
 

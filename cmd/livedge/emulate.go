@@ -27,7 +27,7 @@ func init() {
 			if options.Topology, err = topology.Load(topologyFile); err != nil {
 				return err
 			}
-			var membership cluster.Membership
+			var membership cluster.MembersFile
 			if err := config.DecodeFile(membersFile, &membership); err != nil {
 				return err
 			}

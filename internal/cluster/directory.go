@@ -85,6 +85,13 @@ func (d *Directory) GetMembership() (Membership, int64) {
 	return d.Members().Membership, d.membershipRevision
 }
 
+// GetRestore returns the last restore that the directory has, and the higher of Revision and the membership's revision at the same instant.
+func (d *Directory) GetRestore() (Restore, int64) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.Members().Restore, max(d.Revision(), d.membershipRevision)
+}
+
 // IsMembershipOlder reports whether the membership with revision and restoreID is a successor of the directory's.
 func (d *Directory) IsMembershipOlder(revision int64, restoreID uint64) bool {
 	own, ownRevision := d.GetMembership()

@@ -107,16 +107,28 @@ type RoundTrip struct {
 	Milliseconds float64 `json:"ms"`
 }
 
-// Membership is the content of a members file.
+// Membership lists the nodes of a cluster.
 type Membership struct {
 	Nodes      []Node      `json:"nodes"`
 	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
 	// RemovedNodes tells former members from nodes that were added after this membership.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
-	// RestoreID is random for each restore of the registry, and 0 before the first. Revisions with different IDs are not comparable.
-	RestoreID uint64 `json:"restore_id,omitempty"`
+	Restore
 	// Endorsements has one element for each registration of a node other than an edge, oldest first.
 	Endorsements []Endorsement `json:"endorsements,omitempty"`
+}
+
+// Restore describes the last restore of the registry. It is zero before the first.
+type Restore struct {
+	// RestoreID rises with each restore. Revisions with different IDs are not comparable.
+	RestoreID uint64 `json:"restore_id,omitempty"`
+	// BackupRevision is the last revision that the restore has kept.
+	BackupRevision int64 `json:"backup_revision,omitempty"`
+}
+
+// HasUndone reports whether a directory with restoreID and revision has changes that r has undone.
+func (r Restore) HasUndone(restoreID uint64, revision int64) bool {
+	return restoreID < r.RestoreID && revision > r.BackupRevision
 }
 
 // Endorsement is a member's signed statement that it added Node to the membership of Revision.

@@ -14,7 +14,7 @@ import (
 type Node struct {
 	// Name selects this node's role, region, site and addresses in MembersFile.
 	Name string `yaml:"name"`
-	// MembersFile is a cluster.Membership in JSON. The registry's replaces it.
+	// MembersFile is a cluster.MembersFile in JSON. The registry's replaces it.
 	MembersFile   string `yaml:"members_file"`
 	DataDirectory string `yaml:"data_dir"`
 	// ListenHost is the interface on which the ports of the node's addresses are bound.

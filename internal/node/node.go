@@ -91,11 +91,11 @@ func newNode(settings config.Node) (*node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read members_file: %w", err)
 	}
-	var membership cluster.Membership
-	if err := json.Unmarshal(content, &membership); err != nil {
+	var membersFile cluster.MembersFile
+	if err := json.Unmarshal(content, &membersFile); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", settings.MembersFile, err)
 	}
-	directory := cluster.NewDirectory(membership)
+	directory := cluster.NewDirectory(membersFile.Membership)
 	self, found := directory.Members().FindNode(settings.Name)
 	if !found {
 		return nil, fmt.Errorf("name %q is not in %s", settings.Name, settings.MembersFile)
@@ -109,7 +109,7 @@ func newNode(settings config.Node) (*node, error) {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	env := &service.Environment{
-		Config: settings, Self: self, Directory: directory, Metrics: metrics, Admin: http.NewServeMux(),
+		Config: settings, Self: self, Directory: directory, Metrics: metrics, Admin: http.NewServeMux(), ReplacedAddresses: membersFile.ListReplacedAddresses(self.Name),
 		Logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
 	}
 	// Packages without an environment, such as pki, log through the default logger.

@@ -119,7 +119,7 @@ func Write(options Options) (*Deployment, error) {
 		deployment.Nodes = append(deployment.Nodes, node)
 		membership.Nodes = append(membership.Nodes, node.Node)
 	}
-	if err := errors.Join(writeJSON(filepath.Join(options.Directory, MembersFile), membership), writeJSON(portsPath, ports)); err != nil {
+	if err := errors.Join(writeMembersFile(options, membership), writeJSON(portsPath, ports)); err != nil {
 		return nil, err
 	}
 	for index := range deployment.Nodes {
@@ -133,6 +133,18 @@ func Write(options Options) (*Deployment, error) {
 		}
 	}
 	return deployment, copies.save()
+}
+
+func writeMembersFile(options Options, membership cluster.Membership) error {
+	var content cluster.MembersFile
+	path := filepath.Join(options.Directory, MembersFile)
+	if options.SeparateMachines {
+		if err := readOptionalJSON(path, &content); err != nil {
+			return err
+		}
+	}
+	content.ReplaceMembership(membership)
+	return writeJSON(path, content)
 }
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/cluster"
 	"github.com/sobel-market/livedge/internal/pki"
 )
 
@@ -30,11 +31,12 @@ type hello struct {
 	Address string `json:"address"`
 	// MembershipRevision is that of the writer's directory if that has Address, and otherwise 0.
 	MembershipRevision int64 `json:"membership_revision,omitempty"`
-	// RestoreID is that of the same membership.
-	RestoreID uint64 `json:"restore_id,omitempty"`
+	// Restore and DirectoryRevision are the result of the writer's Directory.GetRestore.
+	cluster.Restore
+	DirectoryRevision int64 `json:"directory_revision,omitempty"`
 	// ConnectionID starts each datagram to the writer.
 	ConnectionID uint32 `json:"connection_id"`
-	// IsDuplicate refuses a connection, because the writer's own has won.
+	// IsDuplicate refuses a connection, usually because the writer's own has won.
 	IsDuplicate bool `json:"is_duplicate,omitempty"`
 }
 
@@ -94,10 +96,11 @@ func (t *Transport) secure(tcp net.Conn, secured *tls.Conn, exchange func(contex
 
 func (t *Transport) buildHello() hello {
 	local := hello{Incarnation: t.incarnation, Address: t.self.PeerAddress, ConnectionID: t.allocateConnectionID()}
-	membership, revision := t.directory.GetMembership()
+	local.Restore, local.DirectoryRevision = t.directory.GetRestore()
+	_, revision := t.directory.GetMembership()
 	// Revision 1 is a members file.
 	if self, _ := t.directory.Members().FindNode(t.self.Name); self.PeerAddress == local.Address && revision > 1 {
-		local.MembershipRevision, local.RestoreID = revision, membership.RestoreID
+		local.MembershipRevision = revision
 	}
 	return local
 }
@@ -182,10 +185,11 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 	// A dialer with another address may be a replaced host, so this node dials the registered one instead. It may also
 	// be a member whose file has an earlier address, which therefore needs an outdated directory or a connected successor to be refused.
 	hasSuccessor := p.connection != nil && p.connection.remote.Incarnation != opened.remote.Incarnation
-	if opened.remote.Address != node.PeerAddress && (opened.remote.MembershipRevision > 0 || hasSuccessor) {
+	if opened.remote.Address != node.PeerAddress && (opened.remote.MembershipRevision > 0 || hasSuccessor || t.isAddressReplaced(p.name, opened.remote.Address)) {
 		opened.local.IsDuplicate = true
 		p.link.Watch(now)
 	}
+	opened.local.IsDuplicate = opened.local.IsDuplicate || t.isSeparatedByRestore(&opened.remote)
 	// The socket's buffer is empty, so the write does not block.
 	if err = opened.writeHello(); err == nil && (opened.local.IsDuplicate || p.isClosed) {
 		err = errDuplicate

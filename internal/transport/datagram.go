@@ -119,6 +119,9 @@ func (c *connection) receive(datagrams []byte, segmentSize int, deliveries []lin
 	}
 	p.mutex.Lock()
 	now := t.clock.Monotonic()
+	if p.connection == c && t.isSeparatedByRestore(&c.remote) {
+		p.disconnect()
+	}
 	for index := 0; index < len(c.opened) && p.connection == c; index++ {
 		var err error
 		if deliveries, err = p.link.Receive(now, c.opened[index], deliveries); err != nil {

@@ -101,6 +101,9 @@ func (p *peer) startDial(startedAt time.Duration) {
 // findNode returns the node called name. It has the address of announced if it is no member, or if the directory is stale and announced is from a newer membership.
 func (t *Transport) findNode(name string, announced hello) cluster.Node {
 	node, isMember := t.directory.Members().FindNode(name)
+	if t.isAddressReplaced(name, announced.Address) {
+		return node
+	}
 	if !isMember || !t.directory.IsCurrent() && t.directory.IsMembershipOlder(announced.MembershipRevision, announced.RestoreID) {
 		node.Name, node.PeerAddress = name, announced.Address
 	}
@@ -123,7 +126,7 @@ func (t *Transport) GetMembershipRevision(name string) int64 {
 func (p *peer) dial(node cluster.Node) error {
 	t := p.transport
 	if node.PeerAddress == "" {
-		return fmt.Errorf("node %q is not a member", node.Name)
+		return fmt.Errorf("node %q is not a member", p.name)
 	}
 	address, err := t.resolver.resolveAddress(t.lifetime, node.PeerAddress)
 	if err != nil {
@@ -161,6 +164,9 @@ func (p *peer) sendHello(opened *connection) error {
 	}
 	if err := opened.readHello(); err != nil {
 		return err
+	}
+	if p.transport.detectRestore(opened); p.transport.isSeparatedByRestore(&opened.remote) {
+		return errors.New("a restore has undone the directory of one of the nodes")
 	}
 	p.mutex.Lock()
 	now := clock.Monotonic()

@@ -42,6 +42,8 @@ type Options struct {
 	Directory   *cluster.Directory
 	Identity    *pki.Identity
 	Permissions Permissions
+	// ReplacedAddresses has the addresses, by node name, that only the registry can give a node again.
+	ReplacedAddresses map[string][]string
 	// Listener is a TCP listener on the port of Self.PeerAddress. New binds the same UDP address, and Run closes both.
 	Listener net.Listener
 	// DialProxy is empty, socks5://[user[:password]@]host:port or gateway://host.
@@ -81,7 +83,10 @@ type Transport struct {
 	connections     sync.Map
 	connectionCount atomic.Uint32
 	// warnings limits the log lines about misconfigured peers, which are dialed again and again.
-	warnings rate.Sometimes
+	warnings          rate.Sometimes
+	replacedAddresses map[string][]string
+	// restoredPeer names the member whose restore has undone this node's directory, or is nil.
+	restoredPeer atomic.Pointer[string]
 
 	// lifetime ends when Run is told to stop.
 	lifetime   context.Context
@@ -97,7 +102,7 @@ type Transport struct {
 func New(options Options) (*Transport, error) {
 	t := &Transport{
 		self: options.Self, directory: options.Directory, identity: options.Identity, permissions: options.Permissions, listener: options.Listener,
-		testing: options.Testing, logger: options.Logger, clock: clock.New(), incarnation: rand.Uint64() | 1,
+		testing: options.Testing, logger: options.Logger, clock: clock.New(), incarnation: rand.Uint64() | 1, replacedAddresses: options.ReplacedAddresses,
 		resolver: resolver{lookup: net.DefaultResolver.LookupNetIP}, peers: map[string]*peer{}, warnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	var err error

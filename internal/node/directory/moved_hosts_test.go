@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 )
 
@@ -53,4 +54,19 @@ func TestStaleNodeLearnsOfARemovalFromAPeerThatIsNotItsSource(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return other.Transport.Peer("stale").Alive && stale.Transport.FindRole(removed) == ""
 	}, time.Minute, 20*time.Millisecond)
+}
+
+// No restored node is reachable, so "empty" sees exactly what it sees while the registry is down.
+func TestEmptyNodeRefusesALostHostWhileBothAreCutOffFromTheRestoredCluster(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-20", func(t *testing.T) {
+		nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
+			{Name: "empty", Role: cluster.RoleEdge, Region: "east"}, {Name: "lost", Role: cluster.RoleRegional, Region: "east"},
+			{Name: "restored", Role: cluster.RoleRegistry, Region: "east"},
+		}})
+		nodes.Stop("restored")
+		lost, empty := nodes.Node("lost"), nodes.RestartWithMembers("empty", nodes.Membership)
+		lost.Directory.Apply(cluster.Update{Revision: 2, Channels: []*cluster.Channel{{ID: "undone", Revision: 2}}})
+		runServices(t, lost, empty)
+		require.Never(t, func() bool { _, found := empty.Directory.FindChannel("undone"); return found }, discoveryDelay, 20*time.Millisecond)
+	})
 }

@@ -1,37 +1,21 @@
 package registry
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/node/statefile"
-	"github.com/sobel-market/livedge/internal/wire"
 )
 
 // A restored log does not know the generations that were started after its backup.
 // New ones skip them, so that no part URL gets a second content.
 
 const (
-	// sourceSuffix names the file beside the log that a backup omits. It has the
-	// hash of the backup from which the log was restored, or is empty.
-	sourceSuffix = ".source"
-	// hasSourceFile is the Context of a log's first record. Earlier releases wrote neither it nor that file.
-	hasSourceFile = "has source file"
-
 	generationFloorKey = "generation-floor"
 	// A restore skips minGenerationSkip generations, and fewer than generationSkipRange more at random, so
 	// that two restores of one backup differ. Indexes stay below 2^53 for over 100 consecutive restores.
@@ -51,22 +35,6 @@ func readGenerationFloor(state *cluster.Directory) (floor generationFloor, revis
 	setting := state.FindSetting(generationFloorKey)
 	_ = json.Unmarshal(setting.Value, &floor) // The setting may not exist.
 	return floor, setting.Revision
-}
-
-// identifyBackup returns the hash of the backup from which the log at path was restored, or "". Call it before openLog.
-func identifyBackup(path string) (string, error) {
-	if source, err := os.ReadFile(path + sourceSuffix); !errors.Is(err, fs.ErrNotExist) {
-		return string(source), err
-	}
-	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	reader, image, hash := wire.NewReader(bytes.TrimPrefix(content, []byte(logHeader))), &raftpb.Message{}, ""
-	if proto.Unmarshal(reader.ReadBytes(), image) == nil && string(image.GetContext()) == hasSourceFile {
-		hash = fmt.Sprintf("%016x", xxhash.Sum64(content))
-	}
-	return hash, statefile.WriteBytes(path+sourceSuffix, []byte(hash))
 }
 
 // raiseGeneration applies the floor to channel if it starts a generation, and reports whether that has changed it.
@@ -95,7 +63,7 @@ func (s *Service) checkGeneration(ctx context.Context, channel *cluster.Channel)
 // isRestorePending reports whether this member's log is from a backup that state does not account for.
 func (s *Service) isRestorePending(state *cluster.Directory) bool {
 	floor, _ := readGenerationFloor(state)
-	return s.backupHash != "" && !slices.Contains(floor.Backups, s.backupHash)
+	return s.getBackupHash() != "" && !slices.Contains(floor.Backups, s.getBackupHash())
 }
 
 func (s *Service) checkRestore() error {
@@ -106,7 +74,7 @@ func (s *Service) checkRestore() error {
 }
 
 // finishRestore repeats commitRestore until it succeeds or ctx ends. It does not wait
-// for a change of a channel, because a member that joins later has no backupHash.
+// for a change of a channel, because a member that joins later does not know of the backup.
 func (s *Service) finishRestore(ctx context.Context) {
 	for ticker := time.NewTicker(recoveryRetryInterval); ctx.Err() == nil && s.commitRestore(ctx) != nil; {
 		<-ticker.C
@@ -116,7 +84,7 @@ func (s *Service) finishRestore(ctx context.Context) {
 // commitRestore commits the addresses of the members file with a new RestoreID, and then a floor above
 // every generation of the backup. It does nothing unless a restore is pending.
 func (s *Service) commitRestore(ctx context.Context) error {
-	for restoreID := rand.Uint64() | 1; s.isRestorePending(s.state); {
+	for restoreID := uint64(0); s.isRestorePending(s.state); {
 		// The read applies every entry of the restored log.
 		update, err := s.handleRead(ctx, "", 0)
 		state := newState(update)
@@ -124,7 +92,12 @@ func (s *Service) commitRestore(ctx context.Context) error {
 			return err
 		}
 		var change command
-		if membership, revision := state.GetMembership(); revision <= s.openedIndex && membership.RestoreID != restoreID {
+		if membership, revision := state.GetMembership(); revision <= s.openedIndex && (restoreID == 0 || membership.RestoreID != restoreID) {
+			// Cluster time orders two restores of one backup.
+			if err := s.env.Transport.WaitForClock(ctx); err != nil {
+				return err
+			}
+			restoreID = max(membership.RestoreID+1, uint64(s.env.Transport.Now().UnixMicro()))
 			change = command{Membership: cmp.Or(s.replaceAddresses(state), &membership), MembershipRevision: revision}
 			change.Membership.RestoreID = restoreID
 		} else {
@@ -133,7 +106,7 @@ func (s *Service) commitRestore(ctx context.Context) error {
 				floor.Generation = max(floor.Generation, existing.Generation)
 			}
 			floor.Generation += minGenerationSkip + rand.Uint32N(generationSkipRange)
-			floor.Backups = append(floor.Backups, s.backupHash)
+			floor.Backups = append(floor.Backups, s.getBackupHash())
 			value, _ := json.Marshal(floor) // Numbers and strings always encode.
 			change = command{Setting: &cluster.Setting{Key: generationFloorKey, Revision: revision, Value: value}}
 		}

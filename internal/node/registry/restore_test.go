@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -180,5 +181,53 @@ func TestEachRestoreHasItsOwnID(t *testing.T) {
 		id := c.members["m0"].state.Members().RestoreID
 		require.NotContains(t, ids, id)
 		ids = append(ids, id)
+		require.IsIncreasing(t, ids)
+		require.Equal(t, c.members["m0"].state.GetChannelRecord("earlier").Revision, c.members["m0"].state.Members().BackupRevision)
+	}
+}
+
+// downgradeLog gives the stopped member the files of an earlier release, and returns its log.
+func (c *testCluster) downgradeLog(member string) []byte {
+	content, err := appendRecord([]byte(logHeader), c.members[member].log.getImage())
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(c.getLogPath(member), content, 0o600))
+	require.NoError(c.t, os.Remove(c.getLogPath(member)+sourceSuffix))
+	return content
+}
+
+func TestBackupOfAnEarlierReleaseIsRestoredOnOtherHosts(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, memberCount)
+			c.takeBackup()
+			c.stopAll()
+			c.MoveNodes()
+			c.restoreLog(c.downgradeLog("m0"))
+			c.waitForRestore()
+			require.NotZero(t, c.members["m0"].state.Members().RestoreID)
+			require.GreaterOrEqual(t, c.startGeneration("earlier"), uint32(minGenerationSkip))
+		})
+	}
+}
+
+func TestUpgradeOfMembersWithEqualLogsIsNoRestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.takeBackup()
+	require.Eventually(t, func() bool { return c.Node("regional").Directory.Revision() > initialIndex }, waitTimeout, tickInterval)
+	c.stopAll()
+	content := c.downgradeLog("m0")
+	for _, member := range []string{"m1", "m2"} {
+		c.downgradeLog(member)
+		require.NoError(t, os.WriteFile(c.getLogPath(member), content, 0o600))
+	}
+	for _, node := range slices.Backward(c.Membership.Nodes) {
+		c.startServices(c.RestartWithMembers(node.Name, c.Membership))
+	}
+	c.waitForRestore()
+	for _, member := range c.members {
+		require.Empty(t, member.getBackupHash())
 	}
 }

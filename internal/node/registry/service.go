@@ -56,8 +56,8 @@ type Service struct {
 	snapshotOffers chan receivedMessage
 	wakeup         chan struct{}
 	possibleVoters atomic.Pointer[voterSet]
-	// backupHash is the result of identifyBackup.
-	backupHash string
+	// source is the content of the log's source file.
+	source atomic.Pointer[string]
 	// fileMembers is the content of the members file.
 	fileMembers *cluster.Members
 	// openedIndex is the last index of the log that New opened.
@@ -91,7 +91,7 @@ func New(env *service.Environment) (*Service, error) {
 		return nil, err
 	}
 	path := filepath.Join(env.Config.DataDirectory, "registry.log")
-	backupHash, err := identifyBackup(path)
+	source, err := identifySource(path)
 	if err != nil {
 		return nil, err
 	}
@@ -100,11 +100,12 @@ func New(env *service.Environment) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{
-		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, backupHash: backupHash,
+		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log,
 		fileMembers: env.Directory.Members(), openedIndex: int64(log.getImage().GetIndex()),
 		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
 		snapshotOffers: make(chan receivedMessage), claims: priorityClaims{}, history: requestHistory{revisions: map[uint64]int64{}},
 	}
+	s.source.Store(&source)
 	env.Transport.SetVoterCheck(s.isVoter)
 	for kind, queue := range map[transport.Kind]chan receivedMessage{kindRaft: s.messages, kindSnapshotOffer: s.snapshotOffers} {
 		env.Transport.Handle(kind, func(from string, _, payload []byte) {
@@ -115,6 +116,7 @@ func New(env *service.Environment) (*Service, error) {
 	}
 	transport.Serve(env.Transport, methodFence, s.handleFence)
 	transport.Serve(env.Transport, methodCheckVote, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
+	transport.Serve(env.Transport, methodGetSource, s.handleGetSource)
 	transport.Serve(env.Transport, methodSnapshot, s.handleSnapshot)
 	transport.Serve(env.Transport, methodCommit, s.handleCommit)
 	transport.Serve(env.Transport, methodRead, s.handleRead)
@@ -147,6 +149,9 @@ func (s *Service) Run(ctx context.Context) error {
 		s.failure = context.Canceled
 		s.log.close()
 	}()
+	if err := s.confirmSource(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	go s.state.Watch(ctx, s.env.Directory.Apply)
 	go s.downloadSnapshots(ctx)
 	go s.finishRestore(ctx)

@@ -50,7 +50,10 @@ func (c command) apply(state *cluster.Directory, index int64) bool {
 		if _, revision := state.GetMembership(); revision != c.MembershipRevision {
 			return false
 		}
-		update.Membership, update.MembershipRevision = c.Membership, index
+		update.Membership, update.MembershipRevision = new(*c.Membership), index
+		if c.Membership.RestoreID > state.Members().RestoreID {
+			update.Membership.BackupRevision = state.Revision()
+		}
 		if c.AssignsIDs {
 			update.Settings = []cluster.Setting{buildIncarnations(state, c.Membership, index)}
 		}
