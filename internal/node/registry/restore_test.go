@@ -231,3 +231,19 @@ func TestUpgradeOfMembersWithEqualLogsIsNoRestore(t *testing.T) {
 		require.Empty(t, member.getBackupHash())
 	}
 }
+
+func TestBackupOnOneMemberCommitsNoAddressOfItsMembersFile(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	backup := c.takeBackup()
+	c.Stop("m0")
+	require.NoError(t, os.Remove(c.getLogPath("m0")+sourceSuffix))
+	require.NoError(t, os.WriteFile(c.getLogPath("m0"), backup, 0o600))
+	outdated := slices.Clone(c.Membership.Nodes)
+	outdated[1].PeerAddress = servicetest.ReserveAddress(t)
+	c.startServices(c.RestartWithMembers("m0", cluster.Membership{Nodes: outdated}))
+	c.waitForRestore()
+	c.waitForMembers("earlier")
+	require.ElementsMatch(t, c.Membership.Nodes, c.members["m1"].state.Members().Nodes)
+	require.ElementsMatch(t, c.Membership.Nodes, c.Node("m0").Directory.Members().Nodes)
+}

@@ -30,8 +30,9 @@ const (
 	sourceSuffix = ".source"
 	// hasSourceFile is the Context of a log's first record. Earlier releases wrote neither it nor that file.
 	hasSourceFile = "has source file"
-	// unconfirmedPrefix precedes the hash of an earlier release's log until confirmSource has told a restore from an upgrade.
-	unconfirmedPrefix = "unconfirmed "
+	// Until confirmSource has decided, unconfirmedPrefix precedes the hash, and earlierReleaseSuffix follows that of a log without hasSourceFile.
+	unconfirmedPrefix    = "unconfirmed "
+	earlierReleaseSuffix = " of an earlier release"
 )
 
 // identifySource returns the content of the source file of the log at path, and creates that file if necessary. Call it before openLog.
@@ -45,8 +46,8 @@ func identifySource(path string) (string, error) {
 	}
 	reader, image, source := wire.NewReader(bytes.TrimPrefix(content, []byte(logHeader))), &raftpb.Message{}, ""
 	if proto.Unmarshal(reader.ReadBytes(), image) == nil && image.Snapshot != nil {
-		if source = fmt.Sprintf("%016x", xxhash.Sum64(content)); string(image.GetContext()) != hasSourceFile {
-			source = unconfirmedPrefix + source
+		if source = unconfirmedPrefix + fmt.Sprintf("%016x", xxhash.Sum64(content)); string(image.GetContext()) != hasSourceFile {
+			source += earlierReleaseSuffix
 		}
 	}
 	return source, statefile.WriteBytes(path+sourceSuffix, []byte(source))
@@ -60,38 +61,63 @@ func (s *Service) getBackupHash() string {
 	return ""
 }
 
-func (s *Service) handleGetSource(context.Context, string, struct{}) (string, error) {
-	return *s.source.Load(), nil
+type sourceResponse struct {
+	Source string `json:"source"`
+	// IsEstablished reports a log that has changes and is not being restored.
+	IsEstablished bool `json:"established,omitempty"`
 }
 
-// confirmSource decides whether the log of an earlier release is a backup, unless ctx ends first. In a restore, every
-// member has the same log, and no node has a directory until a member that has decided gives it one.
+func (s *Service) handleGetSource(context.Context, string, struct{}) (sourceResponse, error) {
+	source := *s.source.Load()
+	return sourceResponse{source, s.openedIndex > initialIndex && source == "" || s.CheckLeader() == nil && s.checkRestore() == nil}, nil
+}
+
+// confirmSource decides whether a log without a source file is being restored, unless ctx ends first.
+// It may also be an upgraded log, or a backup on one member of a registry that goes on, which is like an old disk.
 func (s *Service) confirmSource(ctx context.Context) error {
-	hash, isUnconfirmed := strings.CutPrefix(*s.source.Load(), unconfirmedPrefix)
-	for ticker := time.NewTicker(recoveryRetryInterval); isUnconfirmed && ctx.Err() == nil; <-ticker.C {
-		revisions := collectResponses(s.env.Directory.Members().WithRole(cluster.RoleRegional), func(name string) (int64, error) {
-			return directory.FetchRevision(ctx, s.env, name)
-		})
-		hasDirectory := slices.Max(append(revisions, s.env.Directory.Revision())) > 0
-		// The members are asked last, so that one whose decision has caused a directory reports it.
-		sources := collectResponses(s.env.Directory.Members().WithRole(cluster.RoleRegistry), func(name string) (string, error) {
-			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-			defer cancel()
-			return transport.Call[struct{}, string](ctx, s.env.Transport, name, methodGetSource, struct{}{})
-		})
-		switch {
-		case ctx.Err() != nil:
-			return nil
-		case slices.Contains(sources, hash):
-		case hasDirectory || slices.ContainsFunc(sources, func(source string) bool { return source != unconfirmedPrefix+hash }):
-			hash = ""
-		case len(revisions) == 0:
+	source := *s.source.Load()
+	hash, isUnconfirmed := strings.CutPrefix(strings.TrimSuffix(source, earlierReleaseSuffix), unconfirmedPrefix)
+	for isUnconfirmed && ctx.Err() == nil {
+		isRestore, isDecided := s.classifySource(ctx, source, hash)
+		if !isDecided || ctx.Err() != nil {
+			time.Sleep(recoveryRetryInterval)
 			continue
+		}
+		if !isRestore {
+			hash = ""
 		}
 		s.source.Store(&hash)
 		return statefile.WriteBytes(s.log.path+sourceSuffix, []byte(hash))
 	}
 	return nil
+}
+
+// classifySource asks the other nodes once. In a restore, none has a directory until a member that has decided gives it one.
+func (s *Service) classifySource(ctx context.Context, source, hash string) (isRestore, isDecided bool) {
+	revisions := collectResponses(s.env.Directory.Members().WithRole(cluster.RoleRegional), func(name string) (int64, error) {
+		return directory.FetchRevision(ctx, s.env, name)
+	})
+	revision := slices.Max(append(revisions, s.env.Directory.Revision()))
+	hasQuorum := s.env.Directory.Revision() > initialIndex && s.env.Directory.IsCurrent()
+	// The members are asked last, so that one whose decision has caused a directory reports it.
+	members := s.env.Directory.Members().WithRole(cluster.RoleRegistry)
+	responses := collectResponses(members, func(name string) (sourceResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		return transport.Call[struct{}, sourceResponse](ctx, s.env.Transport, name, methodGetSource, struct{}{})
+	})
+	var isConfirmed, isEstablished, hasOtherLog bool
+	for _, response := range responses {
+		isConfirmed, isEstablished, hasOtherLog = isConfirmed || response.Source == hash, isEstablished || response.IsEstablished, hasOtherLog || response.Source != source
+	}
+	mayBeUpgrade := strings.HasSuffix(source, earlierReleaseSuffix)
+	switch {
+	case isConfirmed:
+		return true, true
+	case isEstablished, hasQuorum, mayBeUpgrade && (revision > 0 || hasOtherLog):
+		return false, true
+	}
+	return true, len(revisions) > 0 && revision <= initialIndex || !mayBeUpgrade && len(responses) > len(members)/2
 }
 
 // collectResponses runs call for each of nodes at once, and returns the results of the calls that succeed.
