@@ -26,6 +26,21 @@ type audioAligner struct {
 	smoothedError int64
 }
 
+// resumeAtSlot takes added, whose timestamp is at ticks in the mapping with breakIndex, before alignFrame. An origin acknowledges whole
+// slots, so a frame after acknowledged ones starts a slot. Rounding its timestamp could give another position than that origin did.
+func (a *audioAligner) resumeAtSlot(added *frame, ticks int64, slots []*slot, breakIndex uint64) {
+	if !added.followsAcknowledgedFrame || a.isContinuous && a.nextNumber == added.Number {
+		return
+	}
+	minDistance := int64(maxAudioJitter)
+	for _, candidate := range slots {
+		distance := max(ticks-candidate.startTicks, candidate.startTicks-ticks)
+		if distance < minDistance && candidate.count == 0 && candidate.mayTakeFrame(added, breakIndex) {
+			*a, minDistance = audioAligner{nextTicks: candidate.startTicks, nextNumber: added.Number, isContinuous: true}, distance
+		}
+	}
+}
+
 // alignFrame sets the position of added, whose timestamp is at ticks.
 func (a *audioAligner) alignFrame(added *frame, ticks int64) {
 	difference := ticks - a.nextTicks

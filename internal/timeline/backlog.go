@@ -119,6 +119,7 @@ func (c *Cutter) addToMapping(input *input, added *frame, reference *slot) bool 
 	if input.track == media.TrackAudio {
 		mapped.audioTicks = media.DurationToTicks(mapped.DecodeTime+reference.offset, reference.timescale)
 		if mapped.hasOtherFormat = added.format.version != reference.initVersion; !mapped.hasOtherFormat {
+			state.aligner.resumeAtSlot(&mapped, mapped.audioTicks, input.slots, reference.breakIndex)
 			state.aligner.alignFrame(&mapped, mapped.audioTicks)
 		}
 	}
@@ -127,7 +128,10 @@ func (c *Cutter) addToMapping(input *input, added *frame, reference *slot) bool 
 	case target == nil:
 		return false
 	case reference.breakIndex == 0:
-		input.aligner = state.aligner
+		if input.aligner = state.aligner; c.session.isOffsetRecovered && !isRecorded && added.Number+1 == input.nextUnassigned {
+			// The earlier origin compared the next frame with this one, and not with its entries.
+			c.session.captureOffset = min(c.session.captureOffset, mapped.CaptureOffset)
+		}
 	case isContinuous:
 	case isNext && added.Number >= input.nextUnassigned && !target.brokenAt.IsZero() && !c.session.findCaptureTime(added).Before(target.brokenAt.Add(-maxCaptureJitter)),
 		mapped.shift != 0 && target.measureDistance(mapped.DecodeTime) > maxCaptureJitter:

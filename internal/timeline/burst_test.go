@@ -69,3 +69,7 @@ func TestFailoverAfterAStallAtTheEndOfABurstLosesNoFrame(t *testing.T) {
 func TestFailoverAfterAStallAroundTheEndOfABurstLosesNoFrame(t *testing.T) {
 	checkStallsInBurst(t, 6*time.Second, 3*time.Second)
 }
+
+func TestFailoverInTheLastSlotOfABurstLosesNoFrame(t *testing.T) {
+	checkEncoderAfterBurst(t, 6718*time.Millisecond, 5503*time.Millisecond, 0, 13736*time.Millisecond)
+}

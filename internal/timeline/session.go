@@ -88,6 +88,8 @@ type frame struct {
 	// audioTicks is an audio frame's position. isSkipped marks one that has none.
 	audioTicks int64
 	isSkipped  bool
+	// followsAcknowledgedFrame is true if the host did not send the previous frame to this origin.
+	followsAcknowledgedFrame bool
 	// hasOtherFormat marks late audio whose format is not that of its slot's entry.
 	hasOtherFormat bool
 	// shift has been added to the host's decode time, to continue a mapping after a jump.
@@ -347,8 +349,8 @@ func (s *session) registerFrame(input *input, header publish.Frame, now time.Tim
 		}
 		input.nextData = max(input.nextData, header.Number)
 	}
-	input.nextHeader = header.Number + 1
 	added := &frame{Frame: header, format: input.format, arrivedAt: now, digest: computeFrameDigest(header, input.configHash)}
+	added.followsAcknowledgedFrame, input.nextHeader = header.Number > input.nextHeader, header.Number+1
 	if header.Track.IsVideo() {
 		if early := input.held[header.Number]; early != nil {
 			added.Data = early.Data

@@ -50,7 +50,7 @@ func (c *Cutter) recordShift(input *input, placed *frame) {
 	if placed.recordedShift != nil && placed.recordedShift.shift == placed.shift {
 		input.lastChange = *placed.recordedShift
 	}
-	if placed.shift != input.lastChange.shift && c.session.addShiftChange(input, placed) {
+	if placed.shift != input.lastChange.shift && placed.Number >= input.lastChange.firstNumber && c.session.addShiftChange(input, placed) {
 		// Without the entry, a new origin needs the last frames before the jump, so they stay unacknowledged too.
 		if input.shiftEndIndex = c.nextIndex + 1; input.lastSlot != nil && input.lastSlot.isLate {
 			input.lastSlot.shiftEndIndex = input.shiftEndIndex

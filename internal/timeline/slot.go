@@ -57,7 +57,7 @@ type slot struct {
 	// limit is the first frame of the next slot that is not late.
 	limit  uint64
 	frames []*frame
-	// lateBytes is the size of the frames of a late slot. Its limit maxLateBytes is
+	// lateBytes is the least payload size of a late slot. Its limit maxLateBytes is
 	// the size of the part if an earlier origin has saved one, which cannot hold more.
 	lateBytes, maxLateBytes int
 	prefix                  videoEncoder
@@ -122,18 +122,28 @@ func (i *input) findSlotAfter(added *frame, nextIndex uint64) uint64 {
 	return nextIndex
 }
 
+// mayTakeFrame reports whether s is open for the number of added, in the mapping with breakIndex.
+func (s *slot) mayTakeFrame(added *frame, breakIndex uint64) bool {
+	return s.isOpen && s.breakIndex == breakIndex && added.Number >= s.first && added.Number < s.limit
+}
+
+// measureMinSize returns the fewest bytes that added takes in the payload of s.
+func (s *slot) measureMinSize(added *frame) int {
+	return len(media.Frame{DecodeTime: s.startTicks}.AppendTo(make([]byte, 0, 16))) + added.Size
+}
+
 // findOpenSlot returns the open slot with breakIndex that takes added, or nil.
 func (i *input) findOpenSlot(added *frame, breakIndex uint64) *slot {
 	for _, candidate := range i.slots {
 		switch {
-		case !candidate.isOpen || candidate.breakIndex != breakIndex || added.Number < candidate.first || added.Number >= candidate.limit:
+		case !candidate.mayTakeFrame(added, breakIndex):
 		case candidate.count > 0 && (added.Number != candidate.end() || i.track.IsVideo() && !added.follows(candidate.frames[candidate.count-1])):
 		case i.track == media.TrackAudio:
 			if added.audioTicks >= candidate.startTicks && added.audioTicks < candidate.endTicks && candidate.count < maxAudioFramesPerSlot {
 				return candidate
 			}
 		case toVideoTicks(added.DecodeTime+candidate.offset+timestampTolerance) < candidate.endTicks && candidate.count < maxVideoFramesPerSlot &&
-			candidate.lateBytes+added.Size <= candidate.maxLateBytes:
+			candidate.lateBytes+candidate.measureMinSize(added) <= candidate.maxLateBytes:
 			return candidate
 		}
 	}
@@ -143,7 +153,9 @@ func (i *input) findOpenSlot(added *frame, breakIndex uint64) *slot {
 // assignFrame puts a new frame into an open slot, or after the end of the timeline.
 func (c *Cutter) assignFrame(input *input, added *frame) {
 	if input.track == media.TrackAudio {
-		input.aligner.alignFrame(added, media.DurationToTicks(added.DecodeTime+c.session.offset, added.format.description.Timescale))
+		ticks := media.DurationToTicks(added.DecodeTime+c.session.offset, added.format.description.Timescale)
+		input.aligner.resumeAtSlot(added, ticks, input.slots, 0)
+		input.aligner.alignFrame(added, ticks)
 	}
 	if len(input.pending) == 0 {
 		if target := input.findOpenSlot(added, 0); target != nil && !c.canStartNextPart(target, added) {
@@ -187,7 +199,7 @@ func (c *Cutter) addLateFrame(input *input, target *slot, added *frame) {
 	target.frames, added.slot = append(target.frames, added), target
 	c.recordShift(input, added)
 	target.count++
-	target.lateBytes += added.Size
+	target.lateBytes += target.measureMinSize(added)
 	input.closeSlotsBefore(target.index)
 	target.isOpen = added.Number+1 < target.limit
 	c.saveCompleteSlots(input)
