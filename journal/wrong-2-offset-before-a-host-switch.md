@@ -8,6 +8,6 @@
 
 **Fix.** The offset is in the nearest record, at or before the bid's own, whose capture time is not after the bid.
 
-**Limit.** A bid from within such an overlap has two positions whose media was captured at its time. It gets the one nearest to the entry that delivered it to viewers. The tester's check expects that of the host that was connected at the time, so it still reports those bids, and no earlier one.
+A bid from within the overlap has [its own fix](wrong-25-bids-in-the-overlap-of-two-hosts.md).
 
 **Test.** `TestEventOffsetPrecedesTheOverlapOfTwoHosts`.

@@ -33,8 +33,16 @@ func removeRepeatedEvents(records []*media.IndexRecord) {
 
 // findEventOffset returns the position in the file of the media that was captured at the time of an event
 // of records[index]. The event may precede its record, and any step of the capture times before it.
-func findEventOffset(records []fileRecord, index int, event media.Event) time.Duration {
+func findEventOffset(records []fileRecord, index int, event media.Event, takeovers []takeover) time.Duration {
 	eventTime, maxOffset := getEventTime(&records[index].Entry, event), records[index].getEnd()
+	for _, change := range takeovers {
+		if eventTime.Before(change.overlapStart) || !eventTime.Before(change.overlapEnd) || eventTime.Before(records[0].Entry.CaptureTime) {
+			continue
+		}
+		if last := slices.IndexFunc(records[:index], func(record fileRecord) bool { return record.IndexRecord == change.last }); last >= 0 {
+			index = last
+		}
+	}
 	for ; index > 0 && eventTime.Before(records[index].Entry.CaptureTime); index-- {
 		maxOffset = records[index].getStart()
 	}

@@ -47,6 +47,8 @@ type Export struct {
 	// records are without their audio, which would be most of their size. hasAudio has the indexes of those that had any.
 	records  []fileRecord
 	hasAudio map[uint64]bool
+	// takeovers has the changes of host at which the file has the same time twice.
+	takeovers []takeover
 	// start is the position of the record with the keyframe at or before Range.From.
 	start time.Duration
 	// configs has the first configuration of each exported track, video first.

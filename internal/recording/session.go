@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/timeline"
@@ -22,6 +23,9 @@ func (e *Export) overlaySessions(ctx context.Context, records []*media.IndexReco
 			start--
 		}
 		holds := records[start:end]
+		if err := e.addTakeover(ctx, holds, records[end:]); err != nil {
+			return nil, nil, err
+		}
 		if len(holds) == 0 || slices.ContainsFunc(holds, func(hold *media.IndexRecord) bool { return !isHoldOfOtherSession(hold, next) }) {
 			continue
 		}
@@ -41,6 +45,39 @@ func (e *Export) overlaySessions(ctx context.Context, records []*media.IndexReco
 		}
 	}
 	return startsInHolds, isReplaced, nil
+}
+
+// takeover is a time that two hosts have captured. Its events belong to the replaced one, which was on air until the end of last.
+type takeover struct {
+	overlapStart, overlapEnd time.Time
+	last                     *media.IndexRecord
+}
+
+// addTakeover takes the records before later that end after its start. If later starts
+// with another host, it also moves the events of the time for which only that host has media.
+func (e *Export) addTakeover(ctx context.Context, overlapped, later []*media.IndexRecord) error {
+	if len(overlapped) == 0 {
+		return nil
+	}
+	last, next := overlapped[len(overlapped)-1], later[0]
+	lastSession, _ := timeline.FindHostTime(last)
+	if nextSession, _ := timeline.FindHostTime(next); lastSession == nextSession || last.Entry.Index+1 != next.Entry.Index || last.Entry.EndOfShow {
+		return nil
+	}
+	var holds []*media.IndexRecord
+	for index := len(overlapped) - 1; index >= 0 && isHoldOfOtherSession(overlapped[index], next); index-- {
+		holds = append(holds, overlapped[index])
+	}
+	emptyCount, err := e.countEmptyHolds(ctx, holds)
+	if err != nil || emptyCount == len(overlapped) {
+		return err
+	}
+	for _, hold := range holds[:emptyCount] {
+		moveEvents(&hold.Entry, later)
+	}
+	last = overlapped[len(overlapped)-emptyCount-1]
+	e.takeovers = append(e.takeovers, takeover{next.Entry.CaptureTime, getEndTime(&last.Entry), last})
+	return nil
 }
 
 // isHoldOfOtherSession reports whether record is a hold entry that names no frame and lacks the decode times of next's session.

@@ -155,7 +155,7 @@ func (w *fileWriter) appendEntry(index int) error {
 		w.addOffAirGaps(record)
 	}
 	for _, event := range entry.Events {
-		offset := findEventOffset(w.records, index, event)
+		offset := findEventOffset(w.records, index, event, w.parts.export.takeovers)
 		exported := Event{ID: event.ID, Type: event.Type, Time: getEventTime(entry, event).UTC(), Offset: offset.Seconds(), Data: event.Data}
 		message, err := json.Marshal(exported)
 		if err != nil {
