@@ -91,7 +91,8 @@ type HostFrame struct {
 	Keyframe bool
 	// CaptureTime is when the media at DecodeTime was captured. The default is
 	// now, minus the time by which the track is written later than the earliest one,
-	// or that the frame has evidently waited in a queue of its writer.
+	// or that the frame has evidently waited in a queue of its writer. If the writer
+	// always writes in batches, a batch starts now and is sent in real time.
 	CaptureTime time.Time
 	// Data is retained until it is acknowledged, and must not be modified.
 	Data []byte
@@ -100,7 +101,9 @@ type HostFrame struct {
 // PublisherStats are a Publisher's counters. Frame counts are indexed by Track.
 type PublisherStats struct {
 	// OriginURL is empty while the publisher has no origin.
-	OriginURL                                   string
+	OriginURL string
+	// ConnectionError describes the latest failed connection, or is empty.
+	ConnectionError                             string
 	RoundTrip                                   time.Duration
 	BacklogBytes                                int
 	WrittenFrames, SavedFrames, DiscardedFrames [media.TrackCount]uint64
@@ -125,7 +128,7 @@ type Publisher struct {
 
 	mutex   sync.Mutex // guards the fields below and all links
 	backlog backlog
-	// discards are the outcomes that WriteFrame has caused and that are not yet reported.
+	// discards are the outcomes that the publisher has decided under mutex and that are not yet reported.
 	discards []Acknowledgement
 	batcher  batcher
 	timing   timingEstimator
@@ -155,6 +158,8 @@ type Publisher struct {
 	originHeardAt time.Time
 	replicaURLs   []string
 	seedCount     int
+	// connectionError is PublisherStats.ConnectionError.
+	connectionError string
 	takeoverState
 }
 
@@ -219,6 +224,12 @@ func (p *Publisher) WriteFrame(frame HostFrame) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	discarded, err := p.queueFrame(queued)
+	p.queueDiscards(discarded)
+	return err
+}
+
+// queueDiscards passes discarded to reportDiscards.
+func (p *Publisher) queueDiscards(discarded []Acknowledgement) {
 	if len(discarded) > 0 {
 		p.discards = append(p.discards, discarded...)
 		select {
@@ -226,7 +237,6 @@ func (p *Publisher) WriteFrame(frame HostFrame) error {
 		default:
 		}
 	}
-	return err
 }
 
 // reportDiscards runs the callbacks for WriteFrame, whose caller may be a callback or hold a lock that one needs.
@@ -258,7 +268,7 @@ func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, 
 	if p.batcher.addFrame(frame) || p.hasHeldFrames && p.batcher.scheduleFlush() {
 		p.flushTimer.Reset(flushDelay)
 	}
-	return p.backlog.enforceLimits(frame.writtenAt), nil
+	return append(p.backlog.discardUndecodable(nil), p.backlog.enforceLimits(frame.writtenAt)...), nil
 }
 
 func (p *Publisher) flushFrames() {
@@ -366,7 +376,7 @@ func (p *Publisher) Err() error { return context.Cause(p.ctx) }
 func (p *Publisher) Stats() PublisherStats {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	stats := PublisherStats{BacklogBytes: p.backlog.bytes}
+	stats := PublisherStats{BacklogBytes: p.backlog.bytes, ConnectionError: p.connectionError}
 	for track := range p.backlog.tracks {
 		queue := &p.backlog.tracks[track]
 		stats.WrittenFrames[track], stats.SavedFrames[track], stats.DiscardedFrames[track] = queue.end(), queue.savedCount, queue.discardedCount

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -17,6 +18,10 @@ type queuedFrame struct {
 	config     *TrackConfig
 	writtenAt  time.Duration
 	capturedAt time.Duration
+	// isPaced is true if delayFrame has moved writtenAt. The frame's header is not sent before that time.
+	isPaced bool
+	// isDiscarded is the outcome of an acknowledged frame.
+	isDiscarded bool
 	// order counts frames across all tracks.
 	order uint64
 	// sentInStream is the videoSender.stream that last sent the frame's data.
@@ -34,6 +39,10 @@ type trackQueue struct {
 	savedCount, discardedCount uint64
 	// heldCount is the number of last frames whose times are not final. Their headers are not sent yet.
 	heldCount int
+	// followsDiscard is true if the frame before first was discarded.
+	followsDiscard bool
+	// awaitsKeyframe is true while the publisher discards the pictures that depend on such a frame.
+	awaitsKeyframe bool
 	// savedUntil is the writtenAt of the newest saved frame.
 	savedUntil time.Duration
 	// savedOffset is that frame's capturedAt minus its decode time, and savedGeneration that of its part.
@@ -61,6 +70,8 @@ type backlog struct {
 	tracks          [media.TrackCount]trackQueue
 	bytes, maxBytes int
 	frameCount      uint64
+	// Paced frames are due up to pacedUntil, and the last one at pacingEnd.
+	pacedUntil, pacingEnd time.Duration
 }
 
 func (b *backlog) add(frame queuedFrame) {
@@ -84,7 +95,7 @@ func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowl
 	initialCount := len(reports)
 	for frame, number := queue.findUnacknowledged(acknowledgement.FirstFrame); frame != nil && number < end; frame, number = queue.findUnacknowledged(number) {
 		b.bytes -= len(frame.Data)
-		frame.Data = nil
+		frame.Data, frame.isDiscarded = nil, !acknowledgement.Saved
 		if acknowledgement.Saved {
 			if queue.savedCount++; frame.writtenAt >= queue.savedUntil {
 				queue.savedUntil, queue.savedOffset, queue.savedConfig = frame.writtenAt, frame.capturedAt-frame.DecodeTime, frame.config
@@ -103,8 +114,33 @@ func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowl
 		}
 	}
 	_, first := queue.findUnacknowledged(queue.first)
+	if first > queue.first {
+		queue.followsDiscard = queue.frames[first-queue.first-1].isDiscarded
+	}
 	queue.frames, queue.first = queue.frames[first-queue.first:], first
 	return reports
+}
+
+// requireKeyframes is for a new origin. It cannot know that a picture's predecessor
+// was discarded, and would acknowledge pictures that no recording can decode.
+func (b *backlog) requireKeyframes() {
+	for track := media.TrackVideo0; int(track) < media.TrackCount; track++ {
+		b.tracks[track].awaitsKeyframe = b.tracks[track].followsDiscard
+	}
+}
+
+// discardUndecodable discards the pictures before each keyframe that requireKeyframes awaits, and appends them to discarded.
+func (b *backlog) discardUndecodable(discarded []Acknowledgement) []Acknowledgement {
+	for track := range b.tracks {
+		if queue := &b.tracks[track]; queue.awaitsKeyframe {
+			count := slices.IndexFunc(queue.frames, func(frame queuedFrame) bool { return frame.Keyframe })
+			if queue.awaitsKeyframe = count < 0; queue.awaitsKeyframe {
+				count = len(queue.frames)
+			}
+			discarded = b.acknowledge(discarded, Acknowledgement{Track: Track(track), FirstFrame: queue.first, FrameCount: count})
+		}
+	}
+	return discarded
 }
 
 // enforceLimits discards expired frames, and then the oldest frames of the top

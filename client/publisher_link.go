@@ -116,7 +116,9 @@ func (p *Publisher) startLink(url, address string) {
 			startedAt := time.Now()
 			err := p.runLink(ctx, link)
 			p.mutex.Lock()
-			link.linkState = linkState{}
+			if link.linkState = (linkState{}); ctx.Err() == nil {
+				p.connectionError = fmt.Sprintf("%s: %v", url, err)
+			}
 			p.selectOrigin()
 			p.mutex.Unlock()
 			if ctx.Err() == nil && p.options.OnConnectionError != nil {

@@ -175,6 +175,8 @@ func (p *Publisher) selectOrigin() {
 	isUplinkSlow := p.observeOriginChange(time.Now())
 	p.resetTakeover(time.Now())
 	p.active, origin.startedTerm, p.originHeardAt = origin, origin.route.Term, time.Now()
+	p.backlog.requireKeyframes()
+	p.queueDiscards(p.backlog.discardUndecodable(nil))
 	start := publish.Start{Term: origin.route.Term, Session: p.session}
 	for track := range p.backlog.tracks {
 		start.FirstUnacknowledged[track] = p.backlog.tracks[track].first

@@ -36,3 +36,24 @@ func TestSecondLateOriginStartsWithTheSmallestVideoWindow(t *testing.T) {
 		assert.Equal(t, expected, link.window.size, "origin %d", epoch+1)
 	}
 }
+
+func TestPicturesAfterADiscardedOneAreNotSentToTheNextOrigin(t *testing.T) {
+	for _, isSaved := range []bool{false, true} {
+		link, track := &nodeLink{}, VideoTrack(0)
+		publisher := &Publisher{session: 1, ctx: t.Context(), links: []*nodeLink{link}, backlog: *fillBacklog(2, track), startTime: time.Now(), flushTimer: time.NewTimer(time.Hour)}
+		publisher.backlog.acknowledge(nil, Acknowledgement{Track: track, FrameCount: 1, Saved: isSaved})
+		link.route = publish.Route{IsOrigin: true, Term: publish.Term{Epoch: 2}}
+		publisher.selectOrigin()
+		for _, isKeyframe := range []bool{false, true, false} {
+			assert.NoError(t, publisher.WriteFrame(HostFrame{Track: track, Keyframe: isKeyframe, Data: []byte{1}}))
+		}
+		sent := decodeSentFrames(link.control.appendMessages(nil, &publisher.backlog, 0, nil))
+		if isSaved {
+			assert.Len(t, sent, 4)
+			assert.Empty(t, publisher.discards)
+		} else {
+			assert.Equal(t, []sentFrame{{track, 3}, {track, 4}}, sent)
+			assert.Equal(t, []Acknowledgement{{Track: track, FirstFrame: 1, FrameCount: 1}, {Track: track, FirstFrame: 2, FrameCount: 1}}, publisher.discards)
+		}
+	}
+}

@@ -41,7 +41,7 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 			if frame != nil {
 				config = frame.config
 			}
-			if number+uint64(queue.heldCount) < queue.end() {
+			if number+uint64(queue.heldCount) < queue.end() && frames.isDue(frame) {
 				candidate := &oldest
 				if s.canDefer(frame, frames) {
 					candidate = &deferred
@@ -61,7 +61,7 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 			break
 		}
 		if oldest == nil {
-			if finish != nil && finish != s.sentFinish {
+			if finish != nil && finish != s.sentFinish && frames.pacedUntil >= frames.pacingEnd {
 				s.sentFinish = finish
 				buffer = publish.Append(buffer, *finish)
 			}

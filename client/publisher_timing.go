@@ -22,6 +22,7 @@ const (
 // which, so it stays in the backlog without being sent until then. A write offset is writtenAt minus the decode time.
 type timingEstimator struct {
 	lags   lagEstimator
+	pacing pacingEstimator
 	tracks [media.TrackCount]trackTiming
 }
 
@@ -50,6 +51,7 @@ type trackTiming struct {
 // addFrame appends frame to frames, and reports whether its track has or had held frames.
 func (t *timingEstimator) addFrame(frames *backlog, frame queuedFrame) (needsFlush bool) {
 	timing, queue := &t.tracks[frame.Track], &frames.tracks[frame.Track]
+	t.pacing.addFrame(frame)
 	frame.DecodeTime += timing.shift
 	offset, initialCount := frame.writtenAt-frame.DecodeTime, queue.heldCount
 	mayHold := frame.CaptureTime.IsZero() && timing.hasFrames && frame.DecodeTime >= timing.decodeTime
@@ -73,7 +75,7 @@ func (t *timingEstimator) addFrame(frames *backlog, frame queuedFrame) (needsFlu
 	} else if frame.writtenAt-timing.burstStartedAt >= maxBurstHold {
 		t.dateBurstFrames(frames, frame.Track, timing.baseOffset)
 	}
-	return queue.heldCount+initialCount > 0 || timing.isInBurst
+	return queue.heldCount+initialCount > 0 || timing.isInBurst || frames.pacedUntil < frames.pacingEnd
 }
 
 // endBurst dates the frames after a stall as if each had been written with the offset of the last one.
@@ -94,7 +96,8 @@ func (t *timingEstimator) dateBurstFrames(frames *backlog, track Track, offset t
 		unqueued := *frame
 		unqueued.writtenAt = min(frame.writtenAt, frame.DecodeTime+offset)
 		if lag := t.lags.measureLag(unqueued); frame.CaptureTime.IsZero() {
-			if frame.capturedAt = unqueued.writtenAt - lag; t.detectPause(queue, frame, lag) == tracklag.Hold {
+			frame.capturedAt = unqueued.writtenAt - lag
+			if frames.delayFrame(frame, unqueued.writtenAt, t.pacing.delay); t.detectPause(queue, frame, lag) == tracklag.Hold {
 				continue
 			}
 		}
@@ -160,5 +163,6 @@ func (t *timingEstimator) releaseExpired(frames *backlog, now time.Duration) (ha
 		}
 		hasHeldFrames = hasHeldFrames || frames.tracks[track].heldCount > 0 || t.tracks[track].isInBurst
 	}
-	return hasHeldFrames
+	frames.pacedUntil = now
+	return hasHeldFrames || now < frames.pacingEnd
 }

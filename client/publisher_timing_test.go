@@ -168,3 +168,46 @@ func TestTrackThatIsLateFromItsFirstFrameKeepsItsDecodeTimes(t *testing.T) {
 		}
 	}
 }
+
+// newBatchDelay returns the getDelay of a writer that writes one batch in each period, until end.
+func newBatchDelay(period, end time.Duration) func(Track, time.Duration) time.Duration {
+	return func(_ Track, decodeTime time.Duration) time.Duration {
+		if decodeTime >= end {
+			return 0
+		}
+		return period - decodeTime%period
+	}
+}
+
+func TestBatchesAreSentInRealTimeAndWithoutAge(t *testing.T) {
+	for _, period := range []time.Duration{1200 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
+		for _, headers := range runWriteSchedule(t, newBatchDelay(period, scheduleLength)) {
+			for number := int(period/scheduleInterval) + 1; headers[number].DecodeTime < scheduleLength-3*period; number++ {
+				header, previous := headers[number], headers[number-1]
+				require.InDelta(t, 0, header.sentAt-header.DecodeTime-header.CaptureOffset, float64(catchUpTimeout), "age of frame %d with period %s", number, period)
+				require.InDelta(t, previous.CaptureOffset, header.CaptureOffset, float64(minCatchUpStep), "frame %d with period %s", number, period)
+			}
+		}
+	}
+}
+
+func TestPacingEndsWithoutADiscontinuityAfterTheLastBatch(t *testing.T) {
+	for _, headers := range runWriteSchedule(t, newBatchDelay(1200*time.Millisecond, 6*time.Second)) {
+		for number := int(2 * time.Second / scheduleInterval); number < scheduleFrameCount; number++ {
+			require.InDelta(t, headers[number-1].CaptureOffset, headers[number].CaptureOffset, float64(minCatchUpStep), "frame %d", number)
+		}
+		require.Zero(t, headers[scheduleFrameCount-1].CaptureOffset)
+	}
+}
+
+func TestPacedFramesPrecedeFinishAndAreNotLate(t *testing.T) {
+	frames, sender := fillBacklog(4, TrackAudio), controlSender{}
+	last := &frames.tracks[TrackAudio].frames[3]
+	frames.delayFrame(last, last.writtenAt, time.Second)
+	require.Equal(t, time.Second, frames.measureAudioDelay())
+	require.Len(t, decodeSentFrames(sender.appendMessages(nil, frames, 0, &publish.Finish{})), 3)
+	require.Nil(t, sender.sentFinish)
+	frames.pacedUntil = last.writtenAt
+	require.Len(t, decodeSentFrames(sender.appendMessages(nil, frames, 0, &publish.Finish{})), 1)
+	require.NotNil(t, sender.sentFinish)
+}

@@ -6,6 +6,10 @@
 
 **Fix.** Wherever the origin discards a picture that no part has, it discards the next ones up to a keyframe, and reports them with `Saved: false`. The limit of 1 s now allows for the rounding of timestamps, which could cost a keyframe interval.
 
-**Open.** The state is not in the index. If the origin fails before that keyframe, its successor saves the remaining pictures, and the recording reports them as a `no_keyframe` gap.
+**After a failover.** That state is not in the index, so the next origin saved the remaining pictures. Only the host knows every outcome, also across generations. At each Start, `client.Publisher` now discards the pictures between a discarded one and the next keyframe. This includes those that depend on a picture that its own backlog limit discarded.
 
-**Test.** `TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved`. Expected to fail: `TestPicturesAfterADiscardedKeyframeAreNotSavedByTheNextOrigin`.
+**Rejected.** A new origin cannot infer the discard, because it may not know yet that a late part is saved. A flag in the entry would miss a failover before that entry is saved.
+
+**Limit.** A publisher of an earlier release still sends those pictures, and the recording reports them as a `no_keyframe` gap.
+
+**Tests.** `TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved` and `TestPicturesAfterADiscardedOneAreNotSentToTheNextOrigin`. In `TestPicturesAfterADiscardedKeyframeAreNotSavedByTheNextOrigin`, the simulated host now follows the same rule.

@@ -35,7 +35,7 @@ On real processes, all 8 hosts with these faults of 5 s have every frame saved a
 
 **Failed attempt.** A verifying tester, a model, showed that a writer that caught up at 1.7 times real time sent nothing until then, which could end its show. After 200 ms, such frames are now sent with the earlier offset. A track that was over 3 s late from its first frame was also realigned, and now keeps its decode times (`TestSlowCatchUpIsSentWhileItLasts`, `TestTrackThatIsLateFromItsFirstFrameKeepsItsDecodeTimes`).
 
-**Cost.** Queued frames now have their true age, so viewers hold until the writer has caught up, as with `CaptureTime`: 10 s after a stall of 5 s at that speed. Batches of 2 s give gaps for the same reason. A track that becomes constantly over 3 s late is [taken for a paused one](hang-13-audio-from-old-timestamp.md). After a pause of over 1 s, the first frames are sent about 100 ms later. The first 2 s of a realigned track are only recorded.
+**Cost.** Queued frames now have their true age, so viewers hold until the writer has caught up, as with `CaptureTime`: 10 s after a stall of 5 s at that speed. Regular batches are [paced](live-12-batches.md). A track that becomes constantly over 3 s late is [taken for a paused one](hang-13-audio-from-old-timestamp.md). After a pause of over 1 s, the first frames are sent about 100 ms later. The first 2 s of a realigned track are only recorded.
 
 **Limit.** A track whose timestamps pause for under 3 s writes the same frames at the same instants as one that starts to lag, and a lag must stay aligned. Such a host breaks the rule of one media clock.
 

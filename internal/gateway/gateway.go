@@ -35,6 +35,8 @@ type Gateway struct {
 	// OnDefect, if set, reports each packet that is dropped or repaired.
 	OnDefect func(Defect)
 	Logger   *slog.Logger
+	// RefusesUnsavedMedia disconnects an encoder once its frames are discarded for lack of an origin, so that it can try another node.
+	RefusesUnsavedMedia bool
 
 	publishers publisherTable
 }
@@ -69,7 +71,8 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 				g.OnDefect(defect)
 			}
 		})
-		err = relayPackets(lease.ctx, conn, server, stream)
+		monitor := &saveMonitor{getStats: lease.publisher.Stats, logger: logger, refusesUnsavedMedia: g.RefusesUnsavedMedia}
+		err = relayPackets(lease.ctx, conn, server, stream, monitor)
 		_ = stream.flush() // Its error is that of the publisher, or repeats err.
 		logger = logger.With("defects", defectCounts)
 	}
@@ -128,7 +131,7 @@ func (g *Gateway) startPublisher(lease *publisherLease, options client.Publisher
 }
 
 // relayPackets returns client.ErrReplaced if that is the cause of the end of ctx.
-func relayPackets(ctx context.Context, conn net.Conn, server *rtmp.ServerConn, stream *stream) (err error) {
+func relayPackets(ctx context.Context, conn net.Conn, server *rtmp.ServerConn, stream *stream, monitor *saveMonitor) (err error) {
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		_ = conn.SetDeadline(time.Now()) // It fails only if conn is closed.
@@ -152,6 +155,8 @@ func relayPackets(ctx context.Context, conn net.Conn, server *rtmp.ServerConn, s
 				return err
 			} else if ctx.Err() != nil {
 				return net.ErrClosed // The new deadline may have replaced that of the interruption.
+			} else if err := monitor.checkSaves(extendedAt); err != nil {
+				return err
 			}
 		}
 		packet, err := server.ReadPacket()

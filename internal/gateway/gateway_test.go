@@ -206,6 +206,19 @@ func (c bufferedConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// newBufferedPipe returns a connection that stays open until encoder.writes is closed.
+func newBufferedPipe() (encoder bufferedConn, gateway net.Conn) {
+	encoderSide, gatewaySide := net.Pipe()
+	conn := bufferedConn{encoderSide, make(chan []byte, 100)}
+	go func() {
+		defer encoderSide.Close()
+		for data := range conn.writes {
+			_, _ = encoderSide.Write(data) // A failure shows as missing frames.
+		}
+	}()
+	return conn, gatewaySide
+}
+
 func TestGatewayKeepsItsBacklogUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var discardedCount int
@@ -216,14 +229,7 @@ func TestGatewayKeepsItsBacklogUntilItExpires(t *testing.T) {
 				OnAcknowledgement: func(acknowledgement client.Acknowledgement) { discardedCount += acknowledgement.FrameCount },
 			}, nil
 		}}
-		encoderSide, gatewaySide := net.Pipe()
-		conn := bufferedConn{encoderSide, make(chan []byte, 100)}
-		go func() {
-			defer encoderSide.Close()
-			for data := range conn.writes {
-				_, _ = encoderSide.Write(data) // A failure shows in discardedCount.
-			}
-		}()
+		conn, gatewaySide := newBufferedPipe()
 		go func() {
 			defer close(conn.writes)
 			if encoder, err := rtmp.NewClient(conn, "ch0", "key"); assert.NoError(t, err) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -94,7 +93,7 @@ func TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved(t *testing.T) 
 }
 
 func TestPicturesAfterADiscardedKeyframeAreNotSavedByTheNextOrigin(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) { checkPicturesAfterDiscardedKeyframe(t, 7*time.Second) })
+	checkPicturesAfterDiscardedKeyframe(t, 7*time.Second)
 }
 
 func checkPicturesAfterDiscardedKeyframe(t *testing.T, failovers ...time.Duration) {

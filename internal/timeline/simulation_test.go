@@ -129,6 +129,8 @@ type simulation struct {
 	resumesAtNextFrame, isResumePending bool
 	// configuresBeforeResend makes a host declare every track of its backlog before the first frame, as client.Publisher does.
 	configuresBeforeResend bool
+	// awaitsKeyframe marks the tracks on which the host discards pictures after a Start, as client.Publisher does.
+	awaitsKeyframe [media.TrackCount]bool
 	// omitsChecksums makes the host one of an earlier release.
 	omitsChecksums bool
 	// declarationWindow is how early in a session a track must start to be declared with it.
@@ -241,6 +243,9 @@ func (s *simulation) failOver() {
 
 func (s *simulation) resumeSession() {
 	s.configs = [media.TrackCount]*media.TrackConfig{}
+	for track := range s.awaitsKeyframe {
+		s.awaitsKeyframe[track] = media.Track(track).IsVideo()
+	}
 	start := publish.Start{Session: s.session}
 	if s.hasChangedGeneration {
 		start.FirstUnacknowledged[media.TrackIndex] = 1
@@ -265,6 +270,13 @@ func (s *simulation) sendConfig(config *media.TrackConfig) {
 }
 
 func (s *simulation) sendFrame(frame *hostFrame) {
+	if s.awaitsKeyframe[frame.Track] && !frame.Keyframe && frame.Number-1 < uint64(len(s.sent[frame.Track])) {
+		if previous := s.sent[frame.Track][frame.Number-1].outcome; previous != nil && !previous.Saved {
+			frame.outcome = &publish.Acknowledgement{}
+			return
+		}
+	}
+	s.awaitsKeyframe[frame.Track] = false
 	s.sendConfig(frame.config)
 	header := frame.Frame
 	header.Size = len(frame.encodeData())

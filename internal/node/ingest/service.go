@@ -81,7 +81,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 		outbox: webhook.NewOutbox(env), registry: registry.NewClient(env), archive: newEventArchive(env), channels: map[string]*channel{},
 	}
 	s.relay = gateway.Gateway{
-		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect,
+		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect, RefusesUnsavedMedia: true,
 		OnRefused: func(error) { s.metrics.refusals.WithLabelValues("rtmp").Inc() },
 	}
 	var err error

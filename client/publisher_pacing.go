@@ -1,0 +1,66 @@
+package client
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/tracklag"
+)
+
+// A writer that relays segments always writes in batches. If each batch were dated as a queue, its first frames would be too old for
+// live viewers. The first frame of a batch therefore counts as captured when it is written, and the others are sent in real time.
+
+const (
+	maxPacingDelay = tracklag.MaxLag
+	// The pacing delay falls by 1/pacingDecayDivisor of real time, so it ends without a discontinuity.
+	pacingDecayDivisor = 20
+)
+
+// pacingEstimator detects batches. A run is the writes between two idle periods of over minOffsetStep.
+type pacingEstimator struct {
+	runStartedAt, writtenAt time.Duration
+	// firstOffsets has the write offset of each track's first frame in the run, for the tracks in runTracks.
+	firstOffsets [media.TrackCount]time.Duration
+	runTracks    media.TrackSet
+	// surplus is how far the run's decode times have advanced beyond real time.
+	surplus time.Duration
+	delay   time.Duration
+}
+
+// addFrame takes each frame in the order of writing.
+func (e *pacingEstimator) addFrame(frame queuedFrame) {
+	idleTime := max(frame.writtenAt-e.writtenAt, 0)
+	e.delay = max(e.delay-idleTime/pacingDecayDivisor, 0)
+	if idleTime > minOffsetStep {
+		if period := min(idleTime, maxPacingDelay); e.writtenAt-e.runStartedAt < period && e.surplus > minOffsetStep/2 {
+			e.delay = max(e.delay, min(period, e.surplus))
+		}
+		e.runStartedAt, e.runTracks = frame.writtenAt, 0
+	}
+	offset := frame.writtenAt - frame.DecodeTime
+	if !e.runTracks.Contains(frame.Track) {
+		e.firstOffsets[frame.Track], e.runTracks = offset, e.runTracks.With(frame.Track)
+	}
+	e.writtenAt, e.surplus = frame.writtenAt, e.firstOffsets[frame.Track]-offset
+}
+
+// delayFrame adds delay to the capture time of frame, and makes it wait until writtenAt plus delay.
+func (b *backlog) delayFrame(frame *queuedFrame, writtenAt, delay time.Duration) {
+	if frame.capturedAt += delay; writtenAt+delay > frame.writtenAt {
+		frame.writtenAt, frame.isPaced = writtenAt+delay, true
+		b.pacingEnd = max(b.pacingEnd, frame.writtenAt)
+	}
+}
+
+func (b *backlog) isDue(frame *queuedFrame) bool {
+	return !frame.isPaced || frame.writtenAt <= b.pacedUntil
+}
+
+// listDueFrames returns the frames of track without the last ones that are not due.
+func (b *backlog) listDueFrames(track Track) []queuedFrame {
+	frames := b.tracks[track].frames
+	for len(frames) > 0 && !b.isDue(&frames[len(frames)-1]) {
+		frames = frames[:len(frames)-1]
+	}
+	return frames
+}
