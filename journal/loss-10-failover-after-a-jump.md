@@ -15,6 +15,6 @@ A jump that is shorter than a track's frame interval now applies to that track a
 
 **Cost.** Those late parts are saved up to one entry later. `OriginState` has tagged extensions, which earlier releases read as lags that the next element overwrites.
 
-**Open.** One remaining case loses 4 audio frames, two have a wrong acknowledgement, one lacks a present part at 2 fps, and in 20 an entry understates the age of a frame. In the case that was traced, both origins agreed on the shift, which left the audio about halfway between two positions of its grid. The position then depends on the smoothed error of earlier frames, which a new origin lacks. Rounding each frame alone would insert and skip frames at every jitter there. A show that has timed out gets no entries, so its shifts are still estimated.
+A [later fix](loss-10-late-parts-after-a-failover.md) covers more of these cases. A show that has timed out gets no entries, so its shifts are still estimated.
 
-**Tests.** `TestFailoverAfterASmallBackwardJumpInABacklogLosesNoFrame`, `TestFailoverAfterAJumpOfAnyLengthInABacklogLosesNoFrame`, `TestFailoverAfterAStallAtTheEndOfABurstLosesNoFrame`, `TestFailoverAfterAStallAroundTheEndOfABurstLosesNoFrame`. Expected to fail: `TestFailoverInABacklogOfAudioBetweenTwoGridPositionsLosesNoFrame`.
+**Tests.** `TestFailoverAfterASmallBackwardJumpInABacklogLosesNoFrame`, `TestFailoverAfterAJumpOfAnyLengthInABacklogLosesNoFrame`, `TestFailoverAfterAStallAtTheEndOfABurstLosesNoFrame`, `TestFailoverAfterAStallAroundTheEndOfABurstLosesNoFrame`.

@@ -114,3 +114,23 @@ func TestTrackThatIsRemovedWhileItsFramesAwaitABreakIsSaved(t *testing.T) {
 	require.NotNil(t, s.cutter.findInput(media.TrackVideo0).format, "Finish would write entries without end")
 	assert.Equal(t, noFrames, s.finish(true).discardedCount)
 }
+
+func TestLastLateFramesOfARemovedTrackAreSavedAfterAFailover(t *testing.T) {
+	const restartTime, stallStart, stallEnd = 6 * time.Second, 3 * time.Second, 9 * time.Second
+	for failoverAt := stallEnd; failoverAt < stallEnd+time.Second; failoverAt += 20 * time.Millisecond {
+		audio, video := generateAudio(48000, 0, 14*time.Second), generateVideo(30, 30, 0, restartTime-100*time.Millisecond)
+		addTimestampJump(-restartTime, audio)
+		for _, frame := range slices.Concat(audio, video) {
+			if frame.sendAt > stallStart {
+				frame.sendAt, frame.dataDelay = max(frame.sendAt, stallEnd+frame.sendAt/100), time.Second
+			}
+		}
+		s := newSimulation(t)
+		s.failovers = []time.Duration{failoverAt}
+		s.publish(audio, video)
+		require.NoError(t, s.cutter.Configure(media.TrackConfig{Track: media.TrackVideo0}))
+		s.advance(s.now + time.Second)
+		require.NotNil(t, video[len(video)-1].outcome, "failover at %s", failoverAt)
+		require.Equal(t, noFrames, s.finish(true).discardedCount, "failover at %s", failoverAt)
+	}
+}

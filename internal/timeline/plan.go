@@ -224,9 +224,13 @@ func (c *Cutter) closeStartedSlots() {
 		return
 	}
 	for input := range c.session.listInputs() {
-		if index := slices.IndexFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen && candidate.count > 0 }); index >= 0 {
-			input.closeSlotsBefore(input.slots[index].index + 1)
-			c.saveCompleteSlots(input)
-		}
+		c.closeStartedSlot(input)
+	}
+}
+
+func (c *Cutter) closeStartedSlot(input *input) {
+	if index := slices.IndexFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen && candidate.count > 0 }); index >= 0 {
+		input.closeSlotsBefore(input.slots[index].index + 1)
+		c.saveCompleteSlots(input)
 	}
 }

@@ -88,7 +88,7 @@ type frame struct {
 	// audioTicks is an audio frame's position. isSkipped marks one that has none.
 	audioTicks int64
 	isSkipped  bool
-	// followsAcknowledgedFrame is true if the host did not send the previous frame to this origin.
+	// followsAcknowledgedFrame is true if an earlier origin of this generation has acknowledged the previous frame.
 	followsAcknowledgedFrame bool
 	// hasOtherFormat marks late audio whose format is not that of its slot's entry.
 	hasOtherFormat bool
@@ -198,7 +198,7 @@ func (s *session) dropIncompleteFrames() {
 func (c *Cutter) Configure(config media.TrackConfig) error {
 	input := c.session.getInput(config.Track)
 	if input.isRemoved = len(config.Data) == 0; input.isRemoved {
-		if len(input.pending) == 0 && (!c.session.isAnchored || c.layout[config.Track] == nil && !c.session.isDiscontinuous) {
+		if c.closeStartedSlot(input); len(input.pending) == 0 && (!c.session.isAnchored || c.layout[config.Track] == nil && !c.session.isDiscontinuous) {
 			input.format = nil
 		}
 		return nil
@@ -237,7 +237,9 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	}
 	// A capture time in the future is an error of the host's clock estimate.
 	header.CaptureOffset = min(header.CaptureOffset, now.Sub(time.UnixMicro(int64(session.id)))-header.DecodeTime)
+	followsGap := header.Number > input.nextHeader
 	added := session.registerFrame(input, header, now)
+	added.followsAcknowledgedFrame = followsGap && !session.findCaptureTime(added).Before(c.resumedAt)
 	c.heardAt, added.recordedShift = now, input.findRecordedShift(added)
 	if added.Number < input.nextUnassigned {
 		c.refillSlot(input, added)
@@ -349,8 +351,8 @@ func (s *session) registerFrame(input *input, header publish.Frame, now time.Tim
 		}
 		input.nextData = max(input.nextData, header.Number)
 	}
+	input.nextHeader = header.Number + 1
 	added := &frame{Frame: header, format: input.format, arrivedAt: now, digest: computeFrameDigest(header, input.configHash)}
-	added.followsAcknowledgedFrame, input.nextHeader = header.Number > input.nextHeader, header.Number+1
 	if header.Track.IsVideo() {
 		if early := input.held[header.Number]; early != nil {
 			added.Data = early.Data
