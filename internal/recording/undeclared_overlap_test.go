@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -83,4 +84,27 @@ func TestShowThatStartsInTheHoldsOfAnEarlierGenerationKeepsItsEventOffsets(t *te
 	for _, gap := range manifest.Gaps {
 		require.Less(t, gap.To.Sub(showStart), 5*time.Second+partDuration, "%+v", gap)
 	}
+}
+
+func TestUndeclaredPicturesAreExportedIfOnlyTheNextGenerationHasTheirKeyframe(t *testing.T) {
+	store := publishShowsAcrossOutage(t, []media.Track{media.TrackAudio}, false)
+	// The first generation ends in the hold entries, and has no part with a keyframe.
+	store.records = slices.DeleteFunc(store.records, func(record *media.IndexRecord) bool {
+		return record.Entry.CaptureTime.Sub(showStart) > restartAfterOutage+1500*time.Millisecond
+	})
+	maps.DeleteFunc(store.payloads, func(key media.PartKey, payload []byte) bool {
+		frames, _ := media.DecodeFrames(nil, payload)
+		return key.Track.IsVideo() && slices.ContainsFunc(frames, func(frame media.Frame) bool { return frame.Keyframe })
+	})
+	second, err := timeline.NewCutter(timeline.Options{
+		Channel: "ch0", Log: store, NextIndex: media.FirstIndex(1), ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {},
+	}, showStart.Add(restartAfterOutage+10*time.Second))
+	require.NoError(t, err)
+	publishBacklog(t, second, showStart.Add(restartAfterOutage), time.Second, 10*time.Second, func(frame publish.Frame) bool {
+		return frame.Track == media.TrackAudio || frame.Number < 10
+	})
+	expected := store.listDecodableFrames()[0]
+	require.Len(t, expected, 30)
+	actual, _ := store.exportHostFrames(time.Time{})
+	require.Equal(t, expected, actual[0])
 }
