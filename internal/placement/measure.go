@@ -69,7 +69,8 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 
 func (p *Planner) applyReservations(now time.Time, inputs Inputs) {
 	for _, reservation := range inputs.Policy.Reservations {
-		if !reservation.isInEffect(now) {
+		// Earlier releases stored reservations that Validate rejects.
+		if !reservation.isInEffect(now) || reservation.Validate() != nil {
 			continue
 		}
 		sites := reservation.Sites
@@ -86,7 +87,7 @@ func (p *Planner) applyReservations(now time.Time, inputs Inputs) {
 			}
 			feed := p.ensureFeed(reservation.Channel, site)
 			feed.reservedViewers, feed.reportedAt, feed.isPlaced = float64(reservation.Viewers)/float64(len(sites)), now, true
-			if feed.Channel.Ladder == nil {
+			if !feed.channel.hasMeasuredLadder {
 				feed.Channel.Ladder = buildLadder(reservation.LadderKbps)
 			}
 		}

@@ -47,9 +47,12 @@ func DefaultWorkload() Workload {
 
 var defaultLadderKbps = []float64{2500, 1200, 500}
 
+// maxRenditionKbps keeps every cost of a plan finite.
+const maxRenditionKbps = 1_000_000
+
 func validateLadder(ladderKbps []float64) error {
-	if len(ladderKbps) > media.MaxRenditions || slices.ContainsFunc(ladderKbps, func(kbps float64) bool { return !(kbps > 0) }) {
-		return fmt.Errorf("ladder %v must have at most %d positive bitrates", ladderKbps, media.MaxRenditions)
+	if len(ladderKbps) > media.MaxRenditions || slices.ContainsFunc(ladderKbps, func(kbps float64) bool { return !(kbps > 0 && kbps <= maxRenditionKbps) }) {
+		return fmt.Errorf("ladder %v must have at most %d positive bitrates, of at most %d kbit/s", ladderKbps, media.MaxRenditions, maxRenditionKbps)
 	}
 	return nil
 }

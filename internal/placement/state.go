@@ -20,6 +20,8 @@ type channelState struct {
 	regionalStageTime [plan.StageCount]average
 	feeds             []*feedState
 	steering          plan.Steering
+	// hasMeasuredLadder is false while Ladder is nil or that of a reservation.
+	hasMeasuredLadder bool
 }
 
 // feedState is what the planner knows about one channel at one site.
@@ -93,7 +95,7 @@ func (c *channelState) update(weight float64) {
 		}
 	}
 	if c.AudioBitrate = c.bitrates[media.TrackAudio].value; ladder != nil {
-		c.Ladder = ladder
+		c.Ladder, c.hasMeasuredLadder = ladder, true
 	}
 }
 
