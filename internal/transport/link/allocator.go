@@ -11,11 +11,11 @@ const (
 	trimmedBacklog = (targetBacklog + maxBacklog) / 2
 	// utilization is the part of the budget that a new cutoff fills. The rest drains bursts.
 	utilization = 0.96
-	// urgencyMargin leaves a link room for bursts. It competes with marginUrgency for that room above its lowest renditions.
+	// urgencyMargin leaves Control and Audio room for bursts. A link competes with marginUrgency for the room that utilization leaves above its lowest renditions.
 	urgencyMargin, marginUrgency = 0.8, 0.72
 	// gracePeriod lets a higher rendition outside the cutoff continue until its viewers can change at a keyframe.
 	gracePeriod = 2800 * time.Millisecond
-	// After an overload by severeOverload, only the lowest renditions are admitted for settlingTime, unless all fit.
+	// After an overload by severeOverload, or one that sheds a lowest rendition, only the lowest renditions are admitted for settlingTime, unless all fit.
 	severeOverload, settlingTime = 2, 4 * time.Second
 	// raiseDelay is the time after a fall of the cutoff in which it does not rise.
 	raiseDelay = time.Second
@@ -29,6 +29,8 @@ type allocator struct {
 	// loweredAt is the last fall of the cutoff, and settledAt the end of settlingTime.
 	// timelyAt is the last time that the first band's backlog was within trimmedBacklog, or due to a drain.
 	loweredAt, settledAt, timelyAt time.Duration
+	// lowestBacklogBytes wait in the first band while the cutoff admits no higher rendition.
+	lowestBacklogBytes float64
 }
 
 func newAllocator() allocator {
@@ -49,14 +51,17 @@ func (a *allocator) shedsLiveMedia() bool { return a.cutoff < liveBands*bandBuck
 
 // update moves the cutoff, and reports whether queued messages must be dropped. It falls only when a backlog
 // shows that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
-func (a *allocator) update(now time.Duration, budget float64, isDraining bool, outboxes *[laneCount]outbox) bool {
+func (a *allocator) update(now time.Duration, budget float64, hasDrained bool, outboxes *[laneCount]outbox) bool {
 	previousLimit, backlog := a.limit, time.Duration(0)
 	// Audio that arrives later is sent first.
 	videoRate := max(budget-a.measureEssentialRate(), budget*(1-utilization))
+	if a.lowestBacklogBytes = 0; a.cutoff <= bucketCount {
+		a.lowestBacklogBytes = float64(outboxes[laneVideo].pendingBytes)
+	}
 	for index := laneVideo; index < laneBulk; index++ {
 		backlog += time.Duration(float64(outboxes[index].pendingBytes) / videoRate * float64(time.Second))
 		// A drain sends less than budget, so its backlog does not show that the lowest renditions exceed budget.
-		if index == laneVideo && (backlog <= trimmedBacklog || isDraining && a.findCutoff(utilization*budget) >= bucketCount) {
+		if index == laneVideo && (backlog <= trimmedBacklog || hasDrained && a.measureLowestRate() < budget) {
 			a.timelyAt = now
 		}
 		if backlog <= targetBacklog {
@@ -97,16 +102,13 @@ func (a *allocator) lowerCutoffGradually(now time.Duration, budget float64, exce
 // Demand that has just begun is underrated, so the later steps go by the queue alone.
 func (a *allocator) lowerLimit(now time.Duration, budget float64, video *outbox, videoRate float64) {
 	if a.cutoff > bucketCount && a.findCutoff(severeOverload*budget) < min(a.cutoff, bandBuckets) {
-		// Viewers who lose a rendition ask for a lower one, whose demand is not known yet. Each wrong guess would cost them a keyframe.
-		a.cutoff, a.loweredAt, a.settledAt = bucketCount, now, now+settlingTime
+		a.startSettling(now, bucketCount)
 	} else if a.lowerCutoff(now, budget, 0, bucketCount); min(a.limit, bandBuckets) <= a.cutoff {
 		cutoff := video.findOverflow(int(videoRate * trimmedBacklog.Seconds()))
 		if now-a.timelyAt < maxBacklog && video.findOverflow(int(2*videoRate*maxBacklog.Seconds())) >= bucketCount {
 			cutoff = max(cutoff, bucketCount)
 		}
-		if cutoff < a.cutoff {
-			a.cutoff, a.loweredAt = cutoff, now
-		}
+		a.reduceCutoff(now, cutoff)
 	}
 	a.limit = a.cutoff
 }
@@ -117,21 +119,45 @@ func (a *allocator) lowerCutoff(now time.Duration, budget float64, excessBacklog
 	if cutoff >= a.cutoff {
 		cutoff = max(a.findCutoff(budget*(1-excessBacklog.Seconds()/raiseDelay.Seconds())), lowest)
 	}
-	if cutoff < a.cutoff {
+	a.reduceCutoff(now, cutoff)
+}
+
+// reduceCutoff applies cutoff if it is below the present one.
+func (a *allocator) reduceCutoff(now time.Duration, cutoff int) {
+	if cutoff < min(a.cutoff, bucketCount) {
+		a.startSettling(now, cutoff)
+	} else if cutoff < a.cutoff {
 		a.cutoff, a.loweredAt = cutoff, now
 	}
 }
 
-// measureUrgency is near 1 for a link that sheds lowest renditions. Otherwise it describes what the link would shed if
+// startSettling applies cutoff and starts settlingTime. Viewers who lose a rendition ask for a lower
+// one, whose demand is not known yet. Each wrong guess would cost them a keyframe.
+func (a *allocator) startSettling(now time.Duration, cutoff int) {
+	if a.cutoff >= bucketCount && now > a.settledAt {
+		a.shortenHistory(maxBacklog)
+	}
+	a.cutoff, a.loweredAt, a.settledAt = cutoff, now, now+settlingTime
+}
+
+// measureRequiredRate returns the rate that carries the lowest renditions, and sends their backlog within raiseDelay.
+func (a *allocator) measureRequiredRate() float64 {
+	return a.measureLowestRate() + a.lowestBacklogBytes/raiseDelay.Seconds()
+}
+
+// measureUrgency is near 1 for a link that sheds or delays lowest renditions. Otherwise it describes what the link would shed if
 // it had somewhat less than budget, or than its demand: 1/2 at the start of rank 1, 1/3 at that of rank 2, and so on.
 func (a *allocator) measureUrgency(budget float64) float64 {
 	bucket := a.cutoff
+	if bucket == bucketCount && a.measureRequiredRate() > budget {
+		bucket--
+	}
 	if bucket >= bucketCount {
-		rate := urgencyMargin * min(budget, a.measureTotalRate())
-		if rate <= a.measureEssentialRate() {
+		rate := min(budget, a.measureTotalRate())
+		if urgencyMargin*rate <= a.measureEssentialRate() {
 			return 1
 		}
-		if bucket = a.findCutoff(rate); bucket < bucketCount {
+		if bucket = a.findCutoff(utilization * rate); bucket < bucketCount {
 			return marginUrgency
 		}
 	}

@@ -90,6 +90,7 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 	if b.heldUntil = 0; path.HasLossBurst {
 		b.heldUntil = now + maxBacklog
 	}
+	b.total.SetRequiredRate(demand.measureRequiredRate() / (1 - b.estimator.RandomLoss))
 	b.total.Observe(now, path, urgency, demand.cutoff < bandBuckets, roundTrip)
 	// Bulk that is a small part of the traffic is not to blame for a short queue.
 	isBulkSaturated := path.BulkThroughput > path.Throughput/4

@@ -83,6 +83,16 @@ func (d *demandMeter) advance(elapsed time.Duration) {
 // measureEssentialRate returns the demand of Control and Audio.
 func (d *demandMeter) measureEssentialRate() float64 { return d.essentialSum / d.totalTime }
 
+// measureLowestRate returns the demand of Control, Audio and the lowest live renditions.
+func (d *demandMeter) measureLowestRate() float64 {
+	return (d.essentialSum + d.levelSums[0]) / d.totalTime
+}
+
+// shortenHistory makes all past demand count as that of duration, so that the average follows a change sooner.
+func (d *demandMeter) shortenHistory(duration time.Duration) {
+	d.weight = max(d.weight, d.totalTime/duration.Seconds())
+}
+
 // measureTotalRate returns the demand of all classes but Bulk.
 func (d *demandMeter) measureTotalRate() float64 {
 	sum := d.essentialSum

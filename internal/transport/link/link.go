@@ -198,7 +198,7 @@ func (l *Link) tick(now time.Duration) {
 	c.flight.expire(now)
 	c.budget.advance(now, elapsed, c.flight.smoothedRTT, &l.demand, &backlogBytes)
 	wasCongested := l.demand.shedsLiveMedia()
-	if l.demand.update(now, c.budget.getAllocatableRate(), c.budget.total.IsDraining(), &l.outboxes) {
+	if l.demand.update(now, c.budget.getAllocatableRate(), c.budget.total.HasDrainedRecently(now), &l.outboxes) {
 		for index := laneVideo; index < laneBulk; index++ {
 			l.outboxes[index].dropIf(DropShed, func(message *outgoing) bool { return !l.demand.admits(message.Priority()) })
 		}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,24 +17,47 @@ func TestLowestRenditionsReturnWithinFiveSecondsOfACapThatTheyFit(t *testing.T) 
 	}
 }
 
-// Of the first 96 seeds, 7 still miss the limit.
 func TestLowestRenditionsReturnWithinFiveSecondsAtEveryOnset(t *testing.T) {
+	for seed := range uint64(96) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.Less(t, measureLowestRenditionShedding(t, seed), recoveryTime)
+		})
+	}
+}
+
+// Viewers watch the top rendition until the cap sheds it, and then ask for the lowest from its last keyframe.
+func TestLowestRenditionsThatACapCausesDemandForReturnWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		n, renditions := newNetwork(t, seed), []float64{0, 0, 0.31}
+		n.schedule(faultStart+850*ms, func() { renditions[0] = 3 * 0.055 })
+		n.schedule(faultStart+850*ms+partDuration, func() { renditions[0], renditions[1] = 0.055, 0.03 })
+		require.Less(t, n.measureShedding(4, 40, renditions, conditions{mbps: 4 * 40 * 0.143, queue: 110 * ms}), recoveryTime, "seed %d", seed)
+	}
+}
+
+// These are the two of the first 48 seeds that miss the limit.
+func TestLowestRenditionsOfSmallLinksReturnWithinFiveSeconds(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-6", func(t *testing.T) {
-		for seed := range uint64(96) {
-			require.Less(t, measureLowestRenditionShedding(t, seed), recoveryTime, "seed %d", seed)
+		for _, seed := range []uint64{28, 36} {
+			require.Less(t, newNetwork(t, seed).measureShedding(6, 8, ladder, conditions{mbps: 6 * 8 * 0.72}), recoveryTime, "seed %d", seed)
 		}
 	})
 }
 
-// measureLowestRenditionShedding returns the time from a cap's onset until no link sheds a lowest rendition.
-func measureLowestRenditionShedding(t *testing.T, seed uint64) (duration time.Duration) {
-	const linkCount, channelsPerLink, mbpsPerChannel = 8, 25, 0.16
-	n, loads := newNetwork(t, seed), make([]*workload, linkCount)
+func measureLowestRenditionShedding(t *testing.T, seed uint64) time.Duration {
+	return newNetwork(t, seed).measureShedding(8, 25, []float64{0.055, 0.115, 0.24}, conditions{mbps: 8 * 25 * 0.16})
+}
+
+// measureShedding returns the time from the onset of fault until no link sheds a lowest rendition.
+func (n *network) measureShedding(linkCount, channelsPerLink int, renditions []float64, fault conditions) (duration time.Duration) {
+	loads := make([]*workload, linkCount)
 	for index := range loads {
 		loads[index] = n.startWorkload([]time.Duration{146 * ms, 198 * ms}[index%2])
-		loads[index].addChannels(channelsPerLink, []float64{0.055, 0.115, 0.24})
+		loads[index].addChannels(channelsPerLink, renditions)
 	}
-	n.during(faultStart, Never, conditions{mbps: linkCount * channelsPerLink * mbpsPerChannel})
+	n.during(faultStart, Never, fault)
 	for ; n.now < faultStart+2*recoveryTime; n.runUntil(n.now + 100*ms) {
 		for _, w := range loads {
 			if w.sender.getStatus().Cutoff < NewPriority(Video, 1, 0) {

@@ -33,6 +33,9 @@ const (
 	// A search stops at firstSearchRatio times the throughput that last built a queue, until the path has carried confirmedSearchRatio times that.
 	// An unchanged bottleneck then does not overflow, which would take the share of more urgent links.
 	firstSearchRatio, confirmedSearchRatio = 1.3, 1.2
+	// A rate within a factor of maxDeficitRatio below the required rate gains the difference in about deficitTime. A larger
+	// difference is no uneven share but a path without room for video, where faster growth would only delay audio.
+	maxDeficitRatio, deficitTime = 2, time.Second
 )
 
 // Controller alternates between two phases. The rate increases on a timer until the congestion
@@ -45,17 +48,18 @@ type Controller struct {
 	rate, share float64
 	urgency     float64
 	isDraining  bool
-	// drainedAt is the last time of a drain, and emptyAt the last without a queue.
+	// drainedAt is the last time of a drain, or of a queue that less urgent links drain, and emptyAt the last without a queue.
 	drainedAt, emptyAt time.Duration
 	congestion         time.Duration
 	progress           drainProgress
 	// A drain that ends before confirmedAt is undone. previousRate and previousDrainedAt are from before it.
 	confirmedAt, previousDrainedAt time.Duration
 	previousRate                   float64
-	// queuedThroughput is the throughput at the last queue that built up outside a drain.
+	// queuedThroughput is the throughput at the last queue that built up outside a drain, or the target rate after a drain.
 	// isSearchLimited is set while a saturated link has not clearly exceeded it.
 	queuedThroughput float64
 	isSearchLimited  bool
+	requiredRate     float64
 }
 
 // NewController returns a controller that starts at rate, and grows as fast as it can.
@@ -77,6 +81,22 @@ func (c *Controller) Share(now time.Duration) float64 {
 // IsDraining reports that the rate is below the share.
 func (c *Controller) IsDraining() bool { return c.isDraining }
 
+// HasDrainedRecently reports a drain whose backlog at the sender may not be gone yet.
+func (c *Controller) HasDrainedRecently(now time.Duration) bool {
+	return c.isDraining || now-c.drainedAt < 2*steadyTime
+}
+
+// SetRequiredRate sets the rate that the traffic without a substitute needs.
+func (c *Controller) SetRequiredRate(rate float64) { c.requiredRate = rate }
+
+// findDeficit returns what rate lacks of the required rate, or 0 beyond maxDeficitRatio.
+func (c *Controller) findDeficit(rate float64) float64 {
+	if c.requiredRate >= maxDeficitRatio*rate {
+		return 0
+	}
+	return max(c.requiredRate-rate, 0)
+}
+
 // IsStalled reports a drain that has not lowered the congestion lately.
 func (c *Controller) IsStalled(now time.Duration) bool {
 	return c.isDraining && now-c.progress.improvedAt > drainTime/2
@@ -91,6 +111,10 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	}
 	if c.congestion > queuedDelay && !c.isDraining {
 		c.queuedThroughput = throughput
+	}
+	if isSaturated && c.congestion > (minThreshold+maxThreshold)/2 {
+		// Less urgent links drain this queue, and the room that they leave is no new capacity.
+		c.drainedAt = now
 	}
 	c.isSearchLimited = isSaturated && throughput < confirmedSearchRatio*c.queuedThroughput
 	switch threshold := minThreshold + time.Duration(urgency*float64(maxThreshold-minThreshold)); {
@@ -120,6 +144,8 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 	// Datagrams of other links leave a short queue, which a slow link cannot drain.
 	isDrained := c.congestion <= drainedDelay || c.congestion <= 2*drainedDelay && now-c.progress.improvedAt > drainTime/4
 	c.isDraining, c.drainedAt, c.rate = !isDrained, now, c.share
+	// At the onset of a cap, the throughput that built the queue is that from before the cap.
+	c.queuedThroughput = c.share + c.findDeficit(c.share)
 	if c.isDraining {
 		c.rate = max(c.share*(1-c.findReduction(now)), MinRate)
 	}
@@ -150,6 +176,7 @@ func (c *Controller) Advance(now, elapsed, roundTrip time.Duration, limit, fixed
 	}
 	// Only the other traffic drains an overshoot, so the growth is mostly in proportion to that.
 	growth := maxGrowth*max(c.urgency*c.urgency*max(1-fixedRate/c.rate, 3*minGrowthShare), minGrowthShare) + c.findSearchGrowth(now, roundTrip)
+	growth += c.findDeficit(c.rate) / c.rate / deficitTime.Seconds()
 	if c.rate < limit {
 		c.rate = min(max(c.rate, fixedRate)*math.Exp(growth*elapsed.Seconds()), limit)
 	}
