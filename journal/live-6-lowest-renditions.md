@@ -1,19 +1,30 @@
 # LIVE-6: lowest renditions returned late under a cap that they fit
 
-**Found by** `regional-degradation-without-replica`, and traced by a model in the link's simulation.
+**Found by** `regional-degradation-without-replica`, whose audio and lowest renditions fill about 93% of its first cap. A model traced the links, in the simulation and on a cluster.
+
+**Symptom.** Viewers had no video for 6 to 8.5 s. The cap's onset shed their channel, and it was shed again as it returned.
 
 | Cause | Fix |
 |---|---|
-| A link that shed only its last channels had an urgency near 0.75, and one that shed none 0.72, so their shares hardly moved | Shedding any lowest rendition gives at least 0.86 |
-| A link's own drain built a backlog, which shed lowest renditions again | That time does not count while they fit the budget |
+| A link that shed only its last channels had an urgency near 0.75, and one that shed none 0.72, so their shares hardly moved | Shedding any lowest rendition gives at least 0.86, and so does a backlog of them that would last over a second |
+| A link's own drain built a backlog, which shed lowest renditions again | A drain and the 2 s after it do not count while they fit the budget |
+| The limit of a search for capacity was the throughput from before the cap, so padding overshot after the first drain | A drain sets that limit from the link's share |
+| An urgent link took the room that others left in their drain for new capacity, and tripled its rate | A queue of 80 ms restarts the wait before a search |
+| A link that lacked room for lowest renditions grew by about 12% a second, and one that sent padding by 10% | The first also grows by its deficit. The second competes for 4% of spare room, and not 20% |
+| Demand for lowest renditions begins with the cap, so its average over 3 s was 30% too low when higher renditions returned | The average restarts, and higher renditions wait 4 s after any lowest one is shed |
 
-Of 96 onsets, 26 took 5 s or more, and now 7 do, up to 7.9 s. Those are not traced.
+| Onsets that miss the limit | At first | With the first two fixes in part | Now |
+|---|--:|--:|--:|
+| 96 simulated, 8 links of 25 channels | 26 | 7 | 0 |
+| 48 simulated, 6 links of 8 channels | | at least 11 | **2, up to 5.7 s** |
 
 | Failed attempt | Result |
 |---|---|
 | An urgency of at least 0.91 | 5 of 96, but a longer path with jitter recovers late in 8 of 100 seeds, against 3 |
 | Less urgent links yield faster, or grow more slowly | 32 and 20 of 96 |
+| A drain spares the lowest renditions | No gain, because the queue then stands for longer |
+| Twice the growth by the deficit | Small links still miss 1 or 2 of 48 |
 
-**Cost.** A channel's key counts less between links.
+**Cost.** A channel's key counts less between links. After a lowest rendition is shed, higher ones return up to 4 s later, unless all fit.
 
-**Tests.** `TestLowestRenditionsReturnWithinFiveSecondsOfACapThatTheyFit`, and the expected failure `TestLowestRenditionsReturnWithinFiveSecondsAtEveryOnset`.
+**Tests.** `TestLowestRenditionsReturnWithinFiveSecondsAtEveryOnset`, `TestLowestRenditionsThatACapCausesDemandForReturnWithinFiveSeconds`, and the expected failure `TestLowestRenditionsOfSmallLinksReturnWithinFiveSeconds`.
