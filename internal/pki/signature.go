@@ -29,13 +29,18 @@ func (i *Identity) VerifySignature(message, chain, signature []byte) (string, er
 		return "", errors.Join(errors.New("chain has no certificate of a node"), err)
 	}
 	leaf := certificates[0]
-	options := x509.VerifyOptions{Roots: i.authorities.Get(), Intermediates: x509.NewCertPool(), CurrentTime: leaf.NotBefore}
-	for _, intermediate := range certificates[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	_, err = leaf.Verify(options)
-	if err := errors.Join(err, leaf.CheckSignature(signatureAlgorithms[leaf.PublicKeyAlgorithm], message, signature)); err != nil {
+	if err := errors.Join(i.VerifyChain(certificates), leaf.CheckSignature(signatureAlgorithms[leaf.PublicKeyAlgorithm], message, signature)); err != nil {
 		return "", fmt.Errorf("verify the signature of node %s: %w", leaf.DNSNames[0], err)
 	}
 	return leaf.DNSNames[0], nil
+}
+
+// VerifyChain checks that a currently trusted authority has issued the first of certificates, which may have expired since.
+func (i *Identity) VerifyChain(certificates []*x509.Certificate) error {
+	options := x509.VerifyOptions{Roots: i.authorities.Get(), Intermediates: x509.NewCertPool(), CurrentTime: certificates[0].NotBefore}
+	for _, intermediate := range certificates[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := certificates[0].Verify(options)
+	return err
 }

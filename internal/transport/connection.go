@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -54,6 +55,10 @@ type connection struct {
 	// The fields below are set by peer.connect.
 	peer          *peer
 	establishedAt time.Duration
+	// authorities belongs to monitorAuthorities, which has checked the peer's certificate against it.
+	authorities *x509.CertPool
+	// needsReplacement is guarded by the peer's mutex.
+	needsReplacement bool
 }
 
 func (t *Transport) warn(message string, arguments ...any) {

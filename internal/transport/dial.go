@@ -62,10 +62,12 @@ func (d *dialState) backOff(startedAt time.Duration) {
 // findConnectTime returns from when the peer needs a new connection. It requires p.mutex, as do the next two methods.
 func (p *peer) findConnectTime() time.Duration {
 	switch {
-	case p.isClosed || p.connection != nil && !p.link.IsSilent():
+	case p.isClosed:
 		return link.Never
-	case p.connection == nil:
+	case p.connection == nil || p.connection.needsReplacement:
 		return 0
+	case !p.link.IsSilent():
+		return link.Never
 	}
 	return max(p.link.HeardAt(), p.connection.establishedAt) + redialSilence
 }

@@ -128,6 +128,7 @@ func (t *Transport) Run(ctx context.Context) error {
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.loopback.run)
 	t.goroutines.Go(t.synchronizeClock)
+	t.goroutines.Go(t.monitorAuthorities)
 	t.monitorLoad(ctx)
 	// No peer starts its goroutine after this.
 	t.mutex.Lock()

@@ -1,0 +1,33 @@
+package transport_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/pki"
+)
+
+func TestRemovalOfAnAuthorityEndsTheLinksThatDependOnIt(t *testing.T) {
+	nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
+		{Name: "a", Role: cluster.RoleRegional, Region: "east"},
+		{Name: "renewed", Role: cluster.RoleRegional, Region: "east"}, {Name: "outdated", Role: cluster.RoleRegional, Region: "east"},
+	}})
+	node := nodes.Node("a")
+	require.Eventually(t, func() bool { return node.Transport.Peer("renewed").Alive && node.Transport.Peer("outdated").Alive }, time.Minute, time.Millisecond)
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	for _, name := range []string{"a", "renewed"} {
+		pair, err := authority.Issue(name)
+		settings := nodes.Node(name).Config
+		require.NoError(t, errors.Join(err, os.WriteFile(settings.CertificateFile, pair.CertificatePEM, 0o600), os.WriteFile(settings.KeyFile, pair.KeyPEM, 0o600)))
+	}
+	require.NoError(t, os.WriteFile(node.Config.CAFile, authority.CertificatePEM, 0o600))
+	require.Eventually(t, func() bool { return node.Transport.Peer("renewed").Alive && node.Transport.Peer("outdated").Silent }, time.Minute, time.Millisecond)
+	require.Never(t, func() bool { return node.Transport.Peer("outdated").Alive }, time.Second, time.Millisecond)
+}
