@@ -200,7 +200,7 @@ func (a *routes) getChannelPlacement(writer http.ResponseWriter, request *http.R
 		Moves: mergeMoves(answers, recentMoveCount),
 	}
 	for _, reservation := range policy.Reservations {
-		if reservation.Channel == channel.ID && reservation.End.After(time.Now()) {
+		if reservation.Channel == channel.ID && reservation.End.After(a.env.Transport.Now()) {
 			result.Reservation = &reservation
 		}
 	}

@@ -87,7 +87,7 @@ func (a *routes) setChannelPin(writer http.ResponseWriter, request *http.Request
 
 // updatePolicy stores the result of change and answers with it.
 func (a *routes) updatePolicy(writer http.ResponseWriter, request *http.Request, change func(*placement.Policy)) error {
-	policy, err := updatePolicy(request.Context(), a.settings, change)
+	policy, err := updatePolicy(request.Context(), a.env, a.settings, change)
 	if err != nil {
 		return err
 	}

@@ -53,12 +53,12 @@ func writePin(ctx context.Context, settings SettingsWriter, channel string, pin 
 }
 
 // updatePolicy stores the result of change, without the reservations that have ended.
-func updatePolicy(ctx context.Context, settings SettingsWriter, change func(*placement.Policy)) (policy placement.Policy, err error) {
+func updatePolicy(ctx context.Context, env *service.Environment, settings SettingsWriter, change func(*placement.Policy)) (policy placement.Policy, err error) {
 	err = settings.UpdateSetting(ctx, policyKey, func(previous json.RawMessage) (content json.RawMessage, err error) {
 		if policy, err = decodeSetting[placement.Policy](policyKey, previous); err != nil {
 			return nil, err
 		}
-		policy.Reservations = slices.DeleteFunc(policy.Reservations, func(reservation placement.Reservation) bool { return reservation.End.Before(time.Now()) })
+		policy.Reservations = slices.DeleteFunc(policy.Reservations, func(reservation placement.Reservation) bool { return reservation.End.Before(env.Transport.Now()) })
 		if change(&policy); len(policy.Reservations) > maxReservationCount {
 			return nil, httpjson.Errorf(http.StatusConflict, "at most %d reservations can exist", maxReservationCount)
 		}
@@ -78,16 +78,21 @@ func ClearChannel(ctx context.Context, env *service.Environment, settings Settin
 		err = writePin(ctx, settings, channel, nil)
 	}
 	if reservations := readSetting[placement.Policy](env, policyKey).Reservations; err == nil && len(removeReservation(reservations, channel)) < len(reservations) {
-		_, err = updatePolicy(ctx, settings, func(policy *placement.Policy) { policy.Reservations = removeReservation(policy.Reservations, channel) })
+		_, err = updatePolicy(ctx, env, settings, func(policy *placement.Policy) { policy.Reservations = removeReservation(policy.Reservations, channel) })
 	}
 	return err
 }
 
 // readInputs returns what a round needs from this node's copy of the registry.
 func readInputs(env *service.Environment) placement.Inputs {
+	// A reservation is in cluster time, and the planner runs on this node's clock.
+	policy, offset := readSetting[placement.Policy](env, policyKey), time.Since(env.Transport.Now().Round(0))
+	for index, reservation := range policy.Reservations {
+		policy.Reservations[index].Start, policy.Reservations[index].End = reservation.Start.Add(offset), reservation.End.Add(offset)
+	}
 	return placement.Inputs{
 		Members: env.Directory.Members(),
-		Policy:  readSetting[placement.Policy](env, policyKey),
+		Policy:  policy,
 		FindChannel: func(id string) (*cluster.Channel, *placement.Pin) {
 			channel, _ := env.Directory.FindChannel(id)
 			return channel, readSetting[*placement.Pin](env, formatPinKey(id))
