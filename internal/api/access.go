@@ -152,7 +152,7 @@ func (s *Server) createPlaybackToken(w http.ResponseWriter, r *http.Request) err
 	}
 	// A token's expiry has whole seconds, so round up.
 	expiry := s.env.Transport.Now().Add(time.Duration(request.LifetimeSeconds+1) * time.Second).Truncate(time.Second).UTC()
-	token, err := s.playbackKeys.SignGrant(channel.ID, auth.Grant{Subject: request.Subject, Generation: channel.Generation, Expiry: expiry})
+	token, err := s.playbackKeys.SignGrant(channel.ID, auth.Grant{Subject: request.Subject, Generation: channel.Generation, SignedAt: s.env.Transport.Now(), Expiry: expiry})
 	if err != nil {
 		return err
 	}

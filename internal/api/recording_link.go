@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/api/httpjson"
@@ -25,11 +24,11 @@ var errInvalidRecordingLink = httpjson.Errorf(http.StatusForbidden, "the recordi
 // formatRecordingResource names what a link allows.
 func formatRecordingResource(channelID string) string { return "recording/" + channelID }
 
-// hasGeneration reports whether the subject of a link, the generation in which it was made,
-// belongs to channel. A channel that is created again has none of its predecessor's.
-func hasGeneration(channel *cluster.Channel, subject string) bool {
-	matches := func(set cluster.ReplicaSet) bool { return fmt.Sprint(set.Generation) == subject }
-	return matches(channel.ReplicaSet) || slices.ContainsFunc(channel.EarlierSets, matches)
+// isLinkOf reports whether grant is for channel, and not for a deleted one with its ID. A link's subject is the generation in which it was made.
+func (s *Server) isLinkOf(channel *cluster.Channel, grant auth.Grant) bool {
+	_, err := fmt.Sscan(grant.Subject, &grant.Generation)
+	grant.Subject = ""
+	return err == nil && grant.Generation <= channel.Generation && grant.AllowsChannel(s.env.Transport.Now(), channel)
 }
 
 func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) error {
@@ -38,7 +37,7 @@ func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	expiry := s.env.Transport.Now().Add(recordingLinkLifetime).Truncate(time.Second).UTC()
-	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel.ID), auth.Grant{Subject: fmt.Sprint(channel.Generation), Expiry: expiry})
+	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel.ID), auth.Grant{Subject: fmt.Sprint(channel.Generation), SignedAt: s.env.Transport.Now(), Expiry: expiry})
 	if err != nil {
 		return err
 	}
@@ -54,7 +53,7 @@ func (s *Server) getLinkedRecording(w http.ResponseWriter, r *http.Request) erro
 		return errInvalidRecordingLink
 	}
 	channel, err := s.findConfirmedChannel(r)
-	if errors.Is(err, registry.ErrUnknownChannel) || err == nil && !hasGeneration(channel, grant.Subject) {
+	if errors.Is(err, registry.ErrUnknownChannel) || err == nil && !s.isLinkOf(channel, grant) {
 		return errInvalidRecordingLink
 	} else if err != nil {
 		return err

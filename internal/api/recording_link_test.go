@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 )
 
@@ -36,4 +38,15 @@ func TestStaleNodeChecksALinkAgainstTheConfirmedChannel(t *testing.T) {
 			f.requireStatus(expected, "stale", requests[name], "")
 		})
 	}
+}
+
+func TestLinkOutlastsTheExpiryOfItsGeneration(t *testing.T) {
+	f := startRegistryFixture(t)
+	request := f.createLinkRequest()
+	_, err := registry.NewClient(f.Node("a").Environment).UpdateChannel(t.Context(), "ch0", func(channel *cluster.Channel) error {
+		channel.Generation++
+		return nil
+	})
+	require.NoError(t, err)
+	f.requireStatus(http.StatusBadRequest, "a", request, "")
 }

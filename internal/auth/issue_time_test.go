@@ -21,3 +21,15 @@ func TestFractionalIssueTimeDecidesInTheSecondOfADeletion(t *testing.T) {
 		require.Equal(t, expected, grant.AllowsChannel(now, record), "iat %v", issuedAt)
 	}
 }
+
+func TestTokenOfAnUndoneGenerationDoesNotOutlastADeletion(t *testing.T) {
+	const secret = "playback-key-0123456789"
+	now, record := time.Unix(1001, 0), &cluster.Channel{LastDeletion: &cluster.Deletion{Time: time.UnixMilli(1000_900)}}
+	for age, expected := range map[time.Duration]bool{10 * time.Second: false, 500 * time.Millisecond: true} {
+		token, err := signGrant(secret, "ch0", Grant{Expiry: now.Add(time.Hour), Generation: 1, SignedAt: now.Add(-age)})
+		require.NoError(t, err)
+		grant, err := verifyGrant([]string{secret}, token, "ch0", now)
+		require.NoError(t, err)
+		require.Equal(t, expected, grant.AllowsChannel(now, record), "age %v", age)
+	}
+}

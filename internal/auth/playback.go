@@ -18,6 +18,9 @@ const TokenParameter = "token"
 // playbackAudience is the value that a token's "aud" claim must have, if it has that claim.
 const playbackAudience = "livedge"
 
+// signedAtTolerance covers the whole seconds of Grant.SignedAt and the difference between two nodes' cluster time.
+const signedAtTolerance = 2 * time.Second
+
 // Grant is what a playback token allows.
 type Grant struct {
 	// Subject names the viewer, or is empty. It is the claim "subject", since "sub" is the channel.
@@ -26,12 +29,19 @@ type Grant struct {
 	// Generation is that of the channel when the token was signed, and IssuedAt the claim "iat". Either may be zero.
 	Generation uint32
 	IssuedAt   time.Time
+	// SignedAt is the cluster time at which the channel had Generation, or zero.
+	SignedAt time.Time
 }
 
 // AllowsChannel is Allows for record. Under the ID of a deleted channel, g must also be newer than the deletion.
 func (g Grant) AllowsChannel(now time.Time, record *cluster.Channel) bool {
 	deletion := record.LastDeletion
-	return g.Allows(now, record.RevokedSubjects) && (deletion == nil || g.Generation > deletion.Generation || g.IssuedAt.After(deletion.Time))
+	return g.Allows(now, record.RevokedSubjects) && (deletion == nil || g.hasLaterGeneration(deletion) || g.IssuedAt.After(deletion.Time))
+}
+
+// hasLaterGeneration also needs SignedAt, because a restore can lower the channel's generation before a deletion.
+func (g Grant) hasLaterGeneration(deletion *cluster.Deletion) bool {
+	return g.Generation > deletion.Generation && (g.SignedAt.IsZero() || deletion.Time.Sub(g.SignedAt) < signedAtTolerance)
 }
 
 // Allows reports whether g is valid at now, given the channel's sorted revokedSubjects.
@@ -46,6 +56,7 @@ type playbackClaims struct {
 	Generation uint32 `json:"generation,omitempty"`
 	// IssuedAt replaces that of RegisteredClaims, which drops a fraction of a second.
 	IssuedAt json.Number `json:"iat,omitempty"`
+	SignedAt int64       `json:"signed_at,omitempty"`
 }
 
 // SignGrant returns an HS256 JWT that carries grant for channel.
@@ -54,7 +65,7 @@ func (s *Secrets) SignGrant(channel string, grant Grant) (string, error) {
 }
 
 func signGrant(secret, channel string, grant Grant) (string, error) {
-	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject, grant.Generation, ""}
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject, grant.Generation, "", max(0, grant.SignedAt.Unix())}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret))
 }
 
@@ -87,6 +98,9 @@ func verifyGrant(secrets []string, token, channel string, now time.Time) (Grant,
 	grant := Grant{Subject: claims.Viewer, Expiry: claims.ExpiresAt.Time, Generation: claims.Generation}
 	if seconds, err := claims.IssuedAt.Float64(); err == nil {
 		grant.IssuedAt = time.UnixMilli(int64(seconds * 1000))
+	}
+	if claims.SignedAt > 0 {
+		grant.SignedAt = time.Unix(claims.SignedAt, 0)
 	}
 	return grant, nil
 }
