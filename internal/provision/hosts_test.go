@@ -22,7 +22,7 @@ func TestNodesStayOnTheirHosts(t *testing.T) {
 		{4, []string{"a", "b"}, map[string]string{"0": "a:7000", "1": "a:7001", "2": "b:7000", "3": "b:7001"}},
 		{5, []string{"c", "b", "a"}, map[string]string{"0": "a:7000", "1": "a:7001", "2": "b:7000", "3": "b:7001", "4": "c:7000"}},
 		{3, []string{"c", "a"}, map[string]string{"0": "a:7000", "1": "a:7001", "4": "c:7000"}},
-		{3, []string{"d", "a"}, map[string]string{"0": "a:7000", "1": "a:7001", "2": "d:7000"}},
+		{3, []string{"d", "a"}, map[string]string{"0": "a:7000", "1": "a:7001", "4": "d:7000"}},
 		{2, []string{"d", "a"}, map[string]string{"0": "a:7000", "1": "a:7001"}},
 	} {
 		layout := topology.Default()
@@ -61,4 +61,18 @@ func TestMembersFileListsTheAddressesThatWereReplacedDuringANodesLifetime(t *tes
 	require.Equal(t, map[string][]string{"b": {"b1:7000"}, "c": {"c2:7000", "c1:7000"}}, content.ListReplacedAddresses("a"))
 	require.Equal(t, map[string][]string{"c": {"c2:7000"}}, content.ListReplacedAddresses("b"), "b may move before c, and then needs c1")
 	require.Empty(t, content.ListReplacedAddresses("d"))
+}
+
+func TestRemovalOfARegionDropsNoOtherRegistryMember(t *testing.T) {
+	layout, previous := topology.Topology{Sites: []topology.Site{{Name: "site", Region: "a"}}}, []cluster.Node{}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		layout.Regions = append(layout.Regions, topology.Region{Name: name})
+		previous = append(previous, cluster.Node{Name: name + "-registry-0", Role: cluster.RoleRegistry, Region: name, Site: name})
+	}
+	explicit := layout
+	explicit.RegistryNodes = 3
+	require.NoError(t, layout.Normalize())
+	require.Contains(t, layout.AssignNodes(previous), topology.Node{Node: previous[3]})
+	require.NoError(t, explicit.Normalize())
+	require.NotContains(t, explicit.AssignNodes(previous), topology.Node{Node: previous[3]})
 }

@@ -39,7 +39,8 @@ func (t *Topology) AssignNodes(previous []cluster.Node) []Node {
 	}
 	for index, region := range t.Regions {
 		template := cluster.Node{Region: region.Name, Site: region.Name}
-		if template.Role = cluster.RoleRegistry; index < t.RegistryNodes {
+		hasVoter := slices.ContainsFunc(previous, func(node cluster.Node) bool { return node.Role == cluster.RoleRegistry && node.Region == region.Name })
+		if template.Role = cluster.RoleRegistry; index < t.RegistryNodes || hasVoter && t.hasDefaultRegistryNodes {
 			appendNodes(template, cluster.SiteLimits{}, 1, region.Hosts)
 		}
 		template.Role = cluster.RoleController
@@ -70,7 +71,8 @@ func findHosts(members []cluster.Node, prefix string) map[int]string {
 }
 
 // assignHosts returns the hosts of count nodes by index. It keeps those of previous that are
-// in hosts, and gives each further node the lowest free index and the host with the fewest nodes.
+// in hosts. Each further node gets the host with the fewest nodes, and the lowest
+// remaining index of previous, which may have a backup, or else the lowest free one.
 func assignHosts(previous map[int]string, count int, hosts []string) map[int]string {
 	if len(hosts) == 0 {
 		hosts = []string{""}
@@ -90,6 +92,9 @@ func assignHosts(previous map[int]string, count int, hosts []string) map[int]str
 	}
 	for _, index := range slices.Sorted(maps.Keys(previous)) {
 		assignHost(index, func(host string) bool { return host == previous[index] })
+	}
+	for _, index := range slices.Sorted(maps.Keys(previous)) {
+		assignHost(index, func(string) bool { return true })
 	}
 	for index := range count {
 		assignHost(index, func(string) bool { return true })

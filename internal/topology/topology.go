@@ -32,8 +32,10 @@ type Topology struct {
 	RoundTrips []cluster.RoundTrip `json:"round_trips,omitempty"`
 	Sites      []Site              `json:"sites"`
 	// RegistryNodes is the number of voters, one in each of the first regions.
-	// The default is 5, or 3 with fewer than 5 regions.
+	// The default is 5, or 3 with fewer than 5 regions. It removes no existing voter.
 	RegistryNodes int `json:"registry_nodes,omitempty"`
+
+	hasDefaultRegistryNodes bool
 }
 
 // Region is a regional site. The site has the region's name.
@@ -113,7 +115,7 @@ func (t *Topology) Normalize() error {
 		site.ViewerShare = cmp.Or(site.ViewerShare, 1)
 	}
 	if t.RegistryNodes == 0 {
-		t.RegistryNodes = minRegionCount
+		t.RegistryNodes, t.hasDefaultRegistryNodes = minRegionCount, true
 		if len(t.Regions) >= maxRegistryCount {
 			t.RegistryNodes = maxRegistryCount
 		}
