@@ -135,7 +135,7 @@ func (s *Service) replaceAddresses(state *cluster.Directory) *cluster.Membership
 	for index, node := range membership.Nodes {
 		moved, _ := s.fileMembers.FindNode(node.Name)
 		if moved.Role == node.Role && moved.Region == node.Region && moved.Site == node.Site && moved.PeerAddress != node.PeerAddress {
-			moved.Capacity, moved.Draining = node.Capacity, node.Draining
+			moved.Capacity, moved.Draining, moved.PublicURL = node.Capacity, node.Draining, cmp.Or(moved.PublicURL, node.PublicURL)
 			membership.Nodes[index], hasChanged = moved, true
 		}
 	}

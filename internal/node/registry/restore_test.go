@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 )
 
@@ -246,4 +247,24 @@ func TestBackupOnOneMemberCommitsNoAddressOfItsMembersFile(t *testing.T) {
 	c.waitForMembers("earlier")
 	require.ElementsMatch(t, c.Membership.Nodes, c.members["m1"].state.Members().Nodes)
 	require.ElementsMatch(t, c.Membership.Nodes, c.Node("m0").Directory.Members().Nodes)
+}
+
+func TestRestoreOnAnotherHostKeepsThePublicURL(t *testing.T) {
+	registered := cluster.Node{Name: "edge", PeerAddress: "lost:7000", PublicURL: "https://balancer.example"}
+	s := &Service{openedIndex: 2, fileMembers: cluster.NewMembers(cluster.Membership{Nodes: []cluster.Node{{Name: "edge", PeerAddress: "new:7000"}}})}
+	restored := s.replaceAddresses(newState(cluster.Update{MembershipRevision: 2, Membership: &cluster.Membership{Nodes: []cluster.Node{registered}}}))
+	require.Equal(t, []cluster.Node{{Name: "edge", PeerAddress: "new:7000", PublicURL: registered.PublicURL}}, restored.Nodes)
+}
+
+func TestEachRestoreOfOneBackupRaisesTheGeneration(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-13", func(t *testing.T) {
+		c := startTestCluster(t, 3)
+		backup, generations := c.takeBackup(), []uint32{0}
+		for range 5 {
+			c.restoreLog(backup)
+			c.waitForRestore()
+			generations = append(generations, c.startGeneration("earlier"))
+			require.IsIncreasing(t, generations)
+		}
+	})
 }
