@@ -561,7 +561,7 @@ components:
             state: {type: string, enum: [ready, not_ready, unreachable]}
             problems: {type: object, additionalProperties: {type: string}}
             replica_count: {type: integer}
-            unlisted_channel_count: {type: integer, description: "The channels of replica_count that no longer list the node, and may still fetch history from it."}
+            unlisted_channel_count: {type: integer, description: "The channels of replica_count that no longer list the node, and may still fetch history from it, and deleted channels whose webhooks it has not delivered."}
             drained: {type: boolean, description: "The node is draining and has no replica, host or viewer left."}
             viewer_count: {type: integer}
             hosts:

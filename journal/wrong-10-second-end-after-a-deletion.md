@@ -12,4 +12,4 @@
 
 **A mistake in the first version.** After a recent deletion, a replaced replica also kept the notifications of the next channel with that ID, and could end its show later. It may be the second end that the tester saw once more, in a partition. Test: `TestReplacedReplicaForgetsTheShowOfARecreatedChannel`.
 
-**Open.** A replica that reaches none of the others still posts the end. It cannot tell whether they have posted one, and to wait for them could lose the only end. Expected to fail: `TestLoneReplicaThatMissedTheEndReportsNoDeletion`.
+**A lone replica** still posted the end, because it asked the others only once. It now waits until one answers or all are removed. The deletion's record names them, since the next channel of that ID can have other replicas. While two replicas are down the end is therefore delayed, as is the confirmation of the `DELETE`, and after an hour it is omitted. Tests: `TestLoneReplicaThatMissedTheEndReportsNoDeletion` and `TestLoneReplicaReportsADeletionOnceAnotherReturns`.

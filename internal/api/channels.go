@@ -365,7 +365,7 @@ func (s *Server) endChannel(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) recordDeletion(channel *cluster.Channel) {
-	channel.LastDeletion = &cluster.Deletion{Generation: channel.Generation, Time: s.env.Transport.Now().UTC()}
+	channel.LastDeletion = &cluster.Deletion{Generation: channel.Generation, Time: s.env.Transport.Now().UTC(), Replicas: channel.Replicas}
 }
 
 // clearDeletedPlacement removes a pin or reservation that a node set before it learned of the deletion of channel id.

@@ -37,7 +37,7 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 			registryStatuses = s.describeNodes(r.Context(), members.WithRole(cluster.RoleRegistry))
 		}
 		if node.UnlistedChannelCount > 0 {
-			return httpjson.Errorf(http.StatusConflict, "node %q may have history that the replicas have not copied: wait until it is drained", node.Name)
+			return httpjson.Errorf(http.StatusConflict, "node %q may have history that the replicas have not copied, or undelivered webhooks: wait until it is drained", node.Name)
 		}
 		if len(node.Hosts) > 0 && node.ReplicaCount == 0 {
 			return httpjson.Errorf(http.StatusConflict, "node %q has %d connected hosts, among them that of channel %q: wait until it is drained", node.Name, len(node.Hosts), node.Hosts[0].Channel)

@@ -52,6 +52,8 @@ type Channel struct {
 type Deletion struct {
 	Generation uint32    `json:"generation"`
 	Time       time.Time `json:"time"`
+	// Replicas are those of that generation, which know whether its last show had ended.
+	Replicas []string `json:"replicas,omitempty"`
 }
 
 // ReplicaSet names the regional nodes that store one generation of a channel.

@@ -92,7 +92,7 @@ func (n *node) addRegionalServices() error {
 	plans.AddSource(hosts.FillReport)
 	n.admin.describeWork = func() health.Work {
 		work := hosts.DescribeWork()
-		work.UnlistedChannelCount = replicas.CountUnlistedChannels()
+		work.UnlistedChannelCount = replicas.CountUnlistedChannels() + hosts.CountUnreportedDeletions()
 		return work
 	}
 	n.services = append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run)

@@ -23,7 +23,7 @@ type Status struct {
 type Work struct {
 	Hosts       []Host `json:"hosts,omitempty"`
 	ViewerCount int    `json:"viewer_count,omitempty"`
-	// UnlistedChannelCount is the result of replica.Service.CountUnlistedChannels.
+	// UnlistedChannelCount is the sum of replica.Service.CountUnlistedChannels and ingest.Service.CountUnreportedDeletions.
 	UnlistedChannelCount int `json:"unlisted_channel_count,omitempty"`
 }
 

@@ -115,19 +115,45 @@ func (m *showMonitor) wasDeletedWithin(record *cluster.Channel, maxAge time.Dura
 	return record.LastDeletion != nil && m.env.Transport.Now().Sub(record.LastDeletion.Time) < maxAge
 }
 
+// listReplicasAtDeletion returns the other members that were replicas of the last deleted channel with the ID of record.
+func (m *showMonitor) listReplicasAtDeletion(record *cluster.Channel) []string {
+	names := record.Replicas
+	if record.LastDeletion != nil && len(record.LastDeletion.Replicas) > 0 {
+		names = record.LastDeletion.Replicas
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, isMember := m.env.Directory.Members().FindNode(name)
+		return !isMember || name == m.env.Self.Name
+	})
+}
+
+// CountUnreportedDeletions returns the number of deleted channels with undelivered notifications. No drain moves those to another node.
+func (s *Service) CountUnreportedDeletions() (count int) {
+	for _, latest := range s.outbox.ListLatest() {
+		record := s.env.Directory.GetChannelRecord(latest.Channel)
+		if record.Deleted && isOfDeletedChannel(latest, &record) && (getNotifiedState(latest) != StateEnded || s.outbox.HasPending(record.ID)) {
+			count++
+		}
+	}
+	return count
+}
+
 // reportDeletion ends the show of the last deleted channel with the ID of record, also if the next one is live.
-// It first asks the other replicas, which may know of an earlier end. It reports whether the outbox lacks an end.
+// It first needs the answer of another replica, which may know of an earlier end. It reports whether the outbox lacks an end.
 func (m *showMonitor) reportDeletion(ctx context.Context, record *cluster.Channel) (isPending bool) {
 	if _, found := m.findUnreportedDeletion(record); !found {
 		return false
 	}
 	report := func() error {
 		defer m.deletionReports.Delete(record.ID)
-		m.outbox.Synchronize(ctx, record.ID)
+		replicas := m.listReplicasAtDeletion(record)
+		// No replica keeps the notifications of a channel that an earlier release has deleted.
+		isInformed := len(replicas) == 0 || m.outbox.SynchronizeWith(ctx, record.ID, replicas) || record.LastDeletion == nil
 		switch notification, found := m.findUnreportedDeletion(record); {
 		case !found || ctx.Err() != nil:
 		case record.LastDeletion != nil && !m.wasDeletedWithin(record, maxDeletionAge):
 			m.outbox.MarkSettled(notification)
+		case !isInformed:
 		// One replica does not wait for a takeover, so that the end normally precedes the next channel's start.
 		case slices.Index(record.Replicas, m.env.Self.Name) == 0:
 			m.outbox.Send(notification)

@@ -180,7 +180,24 @@ func TestReplicaThatMissedTheEndReportsNoDeletion(t *testing.T) {
 }
 
 func TestLoneReplicaThatMissedTheEndReportsNoDeletion(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-10", func(t *testing.T) { checkMissedEnd(t, 0, "a", "b") })
+	checkMissedEnd(t, 0, "a", "b")
+}
+
+func TestLoneReplicaReportsADeletionOnceAnotherReturns(t *testing.T) {
+	f := newFixture(t)
+	f.stopAndDeleteOutboxes(replicaNames...)
+	f.record.Deleted, f.record.LastDeletion = true, &cluster.Deletion{Generation: 1, Time: time.Now()}
+	f.cluster.PutChannel(f.record)
+	f.rejectsWebhooks.Store(true)
+	lone := f.startServices(f.cluster.Restart("c"))
+	lone.outbox.MarkSettled(newNotification(testChannel, StateLive, media.FirstIndex(1), time.Now()))
+	require.Equal(t, 1, lone.CountUnreportedDeletions())
+	f.startServices(f.cluster.Restart("a"))
+	f.waitUntil(func() bool { return lone.outbox.HasPending(testChannel) })
+	require.Equal(t, 1, lone.CountUnreportedDeletions())
+	f.rejectsWebhooks.Store(false)
+	f.expectStates(StateEnded)
+	f.waitUntil(func() bool { return lone.CountUnreportedDeletions() == 0 })
 }
 
 func TestReplacedReplicaForgetsTheShowOfARecreatedChannel(t *testing.T) {
@@ -190,4 +207,14 @@ func TestReplacedReplicaForgetsTheShowOfARecreatedChannel(t *testing.T) {
 	outbox := f.startServices(f.cluster.Restart("d")).outbox
 	outbox.MarkSettled(newNotification(testChannel, StateLive, media.FirstIndex(1), time.Now()))
 	f.waitUntil(func() bool { return len(outbox.ListLatest()) == 0 })
+}
+
+func TestShowWithoutAQuorumIsReportedAsReconnecting(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-10", func(t *testing.T) {
+		f := newFixture(t)
+		f.startHost(skipDrain)
+		f.expectStates(StateLive)
+		f.stopAndDeleteOutboxes("b", "c")
+		require.Eventually(t, func() bool { return len(f.states) > 0 && <-f.states == StateReconnecting }, 6*time.Second, 10*time.Millisecond)
+	})
 }

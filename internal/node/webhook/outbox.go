@@ -125,6 +125,14 @@ func (o *Outbox) ListLatest() (latest []Notification) {
 	return latest
 }
 
+// HasPending reports whether channel has undelivered notifications.
+func (o *Outbox) HasPending(channel string) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	_, isWaiting := o.waiting[channel]
+	return isWaiting
+}
+
 // Forget removes channel, unless it has undelivered notifications.
 func (o *Outbox) Forget(channel string) {
 	o.mutex.Lock()
@@ -202,14 +210,24 @@ func (o *Outbox) Synchronize(ctx context.Context, channel string) bool {
 	return len(o.exchange(ctx, channel)) > 0
 }
 
+// SynchronizeWith is Synchronize for the nodes called names.
+func (o *Outbox) SynchronizeWith(ctx context.Context, channel string, names []string) bool {
+	return len(o.exchangeWith(ctx, channel, names)) > 0
+}
+
 // exchange merges the channel's queue with those of its other replicas, and returns their responses.
-func (o *Outbox) exchange(ctx context.Context, channel string) (responses []mergeMessage) {
+func (o *Outbox) exchange(ctx context.Context, channel string) []mergeMessage {
+	record := o.env.Directory.GetChannelRecord(channel)
+	return o.exchangeWith(ctx, channel, slices.Concat(record.Replicas, record.ProposedReplicas))
+}
+
+func (o *Outbox) exchangeWith(ctx context.Context, channel string, names []string) (responses []mergeMessage) {
 	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
 	defer cancel()
-	record, request := o.env.Directory.GetChannelRecord(channel), o.merge(channel, queue{})
+	request := o.merge(channel, queue{})
 	var responsesMutex sync.Mutex
 	var group sync.WaitGroup
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(record.Replicas, record.ProposedReplicas)))) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if name == o.env.Self.Name || o.env.Transport.Peer(name).Silent {
 			continue
 		}
