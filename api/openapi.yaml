@@ -130,7 +130,7 @@ paths:
                 subject: {$ref: "#/components/schemas/Subject"}
       responses:
         "201":
-          description: An HS256 JWT with the claims `sub` (the channel), `exp` and optionally `subject`.
+          description: An HS256 JWT with the claims `sub` (the channel), `exp` and optionally `subject`. Its `generation` and `signed_at` keep it from opening a later channel with the same ID.
           content:
             application/json:
               schema:
@@ -153,7 +153,7 @@ paths:
     post:
       summary: Attach a timed event to the live timeline
       description: >-
-        The response comes once the event is saved in two regions. It is not saved after 409
+        The response comes once the event is saved in two regions. It is not saved after 400, 409
         (no live show) or 429 (over 100 events or 40 KiB of id, type and data a second).
       requestBody:
         required: true
@@ -282,7 +282,7 @@ paths:
                         properties: {from: {type: string}, to: {type: string}, ms: {type: number, minimum: 0, maximum: 60000}}
                     secret_fingerprints:
                       type: array
-                      description: Written by `livedge init`. A new member with an API token or playback key that the cluster does not accept gets 409.
+                      description: Written by `livedge init`. A new or moved member with an API token or playback key that the cluster does not accept gets 409.
                       items: {type: string}
       responses:
         "200":
@@ -291,7 +291,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Remove a member
-      description: A regional node that still stores a channel or has a connected host answers 409. Drain it first. A draining replica that is unreachable and has no spare is removed if the other two replicas answer.
+      description: A regional node that still stores a channel, has a connected host or has a deleted channel's undelivered webhooks answers 409. Drain it first. A draining replica that is unreachable and has no spare is removed if the other two replicas answer. A running registry member answers 409 unless a majority of the others is ready.
       parameters: [{$ref: "#/components/parameters/disk_lost"}]
       responses: &noContent
         "204": {description: Committed.}

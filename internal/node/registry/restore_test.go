@@ -268,3 +268,17 @@ func TestEachRestoreOfOneBackupRaisesTheGeneration(t *testing.T) {
 		}
 	})
 }
+
+func TestUpgradeBesideAnEmptyRegionalNodeIsNoRestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.takeBackup()
+	c.stopAll()
+	c.downgradeLog("m0")
+	require.NoError(t, os.RemoveAll(c.Node("regional").Config.DataDirectory))
+	for _, name := range []string{"regional", "m0"} {
+		c.startServices(c.RestartWithMembers(name, c.Membership))
+	}
+	member := c.members["m0"]
+	require.Never(t, func() bool { return member.getBackupHash() != "" }, 20*tickInterval, tickInterval)
+}

@@ -94,7 +94,8 @@ func (s *Service) confirmSource(ctx context.Context) error {
 
 // classifySource asks the other nodes once. In a restore, none has a directory until a member that has decided gives it one.
 func (s *Service) classifySource(ctx context.Context, source, hash string) (isRestore, isDecided bool) {
-	revisions := collectResponses(s.env.Directory.Members().WithRole(cluster.RoleRegional), func(name string) (int64, error) {
+	regionalNodes := s.env.Directory.Members().WithRole(cluster.RoleRegional)
+	revisions := collectResponses(regionalNodes, func(name string) (int64, error) {
 		return directory.FetchRevision(ctx, s.env, name)
 	})
 	revision := slices.Max(append(revisions, s.env.Directory.Revision()))
@@ -117,7 +118,11 @@ func (s *Service) classifySource(ctx context.Context, source, hash string) (isRe
 	case isEstablished, hasQuorum, mayBeUpgrade && (revision > 0 || hasOtherLog):
 		return false, true
 	}
-	return true, len(revisions) > 0 && revision <= initialIndex || !mayBeUpgrade && len(responses) > len(members)/2
+	hasMajority := len(responses) > len(members)/2
+	if mayBeUpgrade {
+		return true, hasMajority && len(revisions) > len(regionalNodes)/2
+	}
+	return true, hasMajority || len(revisions) > len(regionalNodes)/2 && revision <= initialIndex
 }
 
 // collectResponses runs call for each of nodes at once, and returns the results of the calls that succeed.
