@@ -45,13 +45,14 @@ func (p videoPriority) toTransport() transport.Priority {
 }
 
 // getShedKey orders the channels of one rank. Those with a channelPriority, from
-// 1 to 100, come first. Among the others, a larger audience makes a low key more likely.
+// 1 to 100, come first. Among the others, one with four times the audience has a lower key.
 func getShedKey(channel string, channelPriority, viewerCount int) uint16 {
 	const keysPerPriority, firstOrdinaryKey = 40, 100 * 40
 	hash := xxhash.Sum64String(channel)
 	if channelPriority > 0 {
 		return uint16(max(firstOrdinaryKey-channelPriority*keysPerPriority, 0)) + uint16(hash%keysPerPriority)
 	}
-	// Only the magnitude of the audience counts, so that the order is stable.
-	return firstOrdinaryKey + uint16(hash%(math.MaxUint16-firstOrdinaryKey))>>(bits.Len(uint(viewerCount))/2)
+	// Only the magnitude of the audience counts, so that the order is stable. Each has the upper half of the keys that the smaller ones leave.
+	const halfKeyCount = (math.MaxUint16 - firstOrdinaryKey) / 2
+	return firstOrdinaryKey + uint16(halfKeyCount+hash%halfKeyCount)>>(bits.Len(uint(viewerCount))/2)
 }

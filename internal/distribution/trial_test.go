@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -189,6 +190,15 @@ func requireMoveFromADelayingReplica(t *testing.T, replicaLag time.Duration) {
 		require.Equal(t, relay, s.getPrimary(TierEdge, "d-edge-0"), "the edge needs no copy of its own")
 		require.NotEqual(t, overloaded, s.getPrimary(TierRelay, relay))
 	})
+}
+
+func TestChannelWithFourTimesTheAudienceIsShedLater(t *testing.T) {
+	for viewerCount := 1; viewerCount < 1e6; viewerCount *= 3 {
+		for index := range 100 {
+			larger, smaller := getShedKey(fmt.Sprint("large", index), 0, 4*viewerCount), getShedKey(fmt.Sprint("small", index), 0, viewerCount)
+			require.Less(t, larger, smaller, "%d viewers, pair %d", viewerCount, index)
+		}
+	}
 }
 
 func TestShedKeyFollowsPriorityAndAudience(t *testing.T) {
