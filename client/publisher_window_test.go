@@ -1,11 +1,13 @@
 package client
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -23,4 +25,46 @@ func TestVideoWritesAreSmallAtTheStartAndAfterASlowOne(t *testing.T) {
 	}
 	require.InDelta(t, maxVideoBatchSize, writeBatch(time.Second), 2*minVideoBatchSize)
 	require.Less(t, writeBatch(0), 3*minVideoBatchSize)
+}
+
+// measureWindowDelay returns the longest wait of 1.2 Mbit/s video for its window, on a path with jitter each way and no cap.
+func measureWindowDelay(jitter time.Duration) (maxDelay time.Duration) {
+	const step, bytesPerStep, baseRoundTrip = 10 * time.Millisecond, 1500, 40 * time.Millisecond
+	type pong struct {
+		sentAt, arrivesAt time.Duration
+		delivered         uint64
+	}
+	var pongs [2][]pong
+	random, window, minRoundTrip, queuedBytes := rand.New(rand.NewPCG(1, 0)), newVideoWindow(0, 0), baseRoundTrip, 0
+	for now := step; now < 2*time.Minute; now += step {
+		sendPing := func(lane publish.Lane) {
+			delay := baseRoundTrip + time.Duration((random.Float64()+random.Float64())*float64(jitter))
+			pongs[lane] = append(pongs[lane], pong{now, now + delay, window.sent})
+		}
+		for queue := &pongs[publish.LaneControl]; len(*queue) > 0 && (*queue)[0].arrivesAt <= now; *queue = (*queue)[1:] {
+			sentAt := (*queue)[0].sentAt
+			minRoundTrip = window.adjust(sentAt, now-sentAt, min(minRoundTrip, now-sentAt))
+		}
+		for queue := &pongs[publish.LaneVideo]; len(*queue) > 0 && (*queue)[0].arrivesAt <= now; *queue = (*queue)[1:] {
+			if window.confirmDelivery((*queue)[0].delivered, now, minRoundTrip) {
+				sendPing(publish.LaneControl)
+			}
+		}
+		if now%maintenanceInterval == 0 {
+			sendPing(publish.LaneControl)
+		}
+		byteCount := max(min(queuedBytes+bytesPerStep, window.countAvailable(now)), 0)
+		if queuedBytes += bytesPerStep - byteCount; window.addSent(byteCount) {
+			sendPing(publish.LaneVideo)
+		}
+		maxDelay = max(maxDelay, time.Duration(queuedBytes)*step/bytesPerStep)
+	}
+	return maxDelay
+}
+
+func TestUplinkJitterWithoutACapDelaysVideoByUnderOneSecond(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
+		require.Less(t, measureWindowDelay(30*time.Millisecond), time.Second)
+		require.Less(t, measureWindowDelay(500*time.Millisecond), time.Second)
+	})
 }

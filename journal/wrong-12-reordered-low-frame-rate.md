@@ -6,6 +6,15 @@
 
 **Failed attempt.** The origin inserted its usual repeat after each reordered picture, for x264 at 2 fps with three B-frames. ffmpeg then showed only pictures 1, 5, 9 and 13, and no B-frame.
 
-**Not built.** A repeat could take the order count of the picture on screen, and copy the nearest reference picture. The origin would have to model the decoder's reference list, and keep that state across a failover. A picture that is no reference cannot be copied at all, nor can one from before an IDR picture that is still on screen.
+**Second attempt.** The origin followed the order counts since each IDR picture. It repeated the newest picture without a missing predecessor, by a modified reference list, and presented the repeat directly after that picture. It was tried on real processes with x264's pyramid of three B-frames, with the repeats close together and about 200 ms apart. The table has the share of 15 s in which playback, and so audio, was stalled, at 1, 2 and 4 fps, from one run each.
+
+| Player | Without repeats | Close together | 200 ms apart | Pictures with repeats |
+|---|---|---|---|---|
+| Ours, Chromium | 0, 0, 0% | 0, 0, 0% | 0, 0, 0% | All, in order |
+| Ours, Firefox | 0, 0, 0% | 0, 0, 0% | 1, 0, 0% | About half |
+| hls.js, Chromium | 0, 0, 38% | 0, 13, 0% | 39, 0, 0% | Most |
+| hls.js, Firefox | 0, 27, 30% | 95, 56, 0% | 0, 77, 0% | About half at 4 fps |
+
+It was withdrawn, because it trades hls.js's audio for the picture. A B-frame that is no reference cannot be copied, nor can a picture from before an IDR picture. Their presentation times therefore leave holes in the buffer, which is the likely cause of the stalls. Filling those needs a transcoder.
 
 **Tests.** Expected to fail: `TestReorderedVideoAtALowFrameRateIsLive`.
