@@ -25,6 +25,8 @@ const (
 	maxCaptureError = 1500 * time.Millisecond
 	// maxCaptureCorrection is how far the capture times of entries with one mapping may be from it.
 	maxCaptureCorrection = 100 * time.Millisecond
+	// maxBreakSkew bounds the time that a deferred break adds to the timeline, which is the rest of an entry.
+	maxBreakSkew = media.MaxPartDuration + maxCaptureCorrection
 	// frameTolerance covers the rounding of timestamps.
 	frameTolerance = 3 * time.Millisecond
 )
@@ -178,18 +180,37 @@ func (r *frameRun) subtractRuns(others []*frameRun) (remaining []*frameRun) {
 	return remaining
 }
 
+// measureSkew returns how much later in the file r has a frame than other has the same one. It is 0 unless one is in an entry from before
+// a deferred break: the later generation is laid out by the entries after that break, and the break has moved those relative to capture time.
+func (r *frameRun) measureSkew(other *frameRun) time.Duration {
+	if r.record.getGeneration() < other.record.getGeneration() {
+		return -other.measureSkew(r)
+	}
+	_, hostTime := timeline.FindHostTime(r.record.IndexRecord)
+	_, otherHostTime := timeline.FindHostTime(other.record.IndexRecord)
+	distance := r.record.getStart() - other.record.getStart()
+	skew := distance - r.record.Entry.CaptureTime.Sub(other.record.Entry.CaptureTime)
+	hasSameMapping := (hostTime - otherHostTime - distance).Abs() < frameTolerance
+	if r.session != other.session || hasSameMapping || skew.Abs() < frameTolerance || skew.Abs() > maxBreakSkew {
+		return 0
+	}
+	return skew
+}
+
 // supersedesFrame reports whether the file takes r in place of frame index of other.
 func (r *frameRun) supersedesFrame(other *frameRun, index int) bool {
 	frame, isLater := other.frames[index], r.record.getGeneration() > other.record.getGeneration()
+	// A skew follows from capture times, which are too inexact to identify a frame without its data.
+	skew := r.measureSkew(other)
 	if r.silentFrame == nil {
 		return isLater && slices.ContainsFunc(r.frames, func(candidate media.Frame) bool {
 			// Around a break, the two origins may put a frame at different positions.
-			return (r.getPresentationTime(candidate)-other.getPresentationTime(frame)).Abs() < frameTolerance ||
+			return skew == 0 && (r.getPresentationTime(candidate)-other.getPresentationTime(frame)).Abs() < frameTolerance ||
 				r.getCaptureTime(candidate).Sub(other.getCaptureTime(frame)).Abs() < edgeTolerance && bytes.Equal(candidate.Data, frame.Data)
 		})
 	}
 	// Each origin aligns audio to its own grid, and pads its parts with silence.
-	start, duration := other.getPresentationTime(frame), media.TicksToDuration(frame.Duration, other.timescale)
+	start, duration := other.getPresentationTime(frame)+skew, media.TicksToDuration(frame.Duration, other.timescale)
 	isWithin := func(frames []media.Frame, margin time.Duration) bool {
 		return len(frames) > 0 && start >= r.getPresentationTime(frames[0])-margin && start < r.getPresentationTime(frames[len(frames)-1])+margin
 	}
@@ -198,11 +219,11 @@ func (r *frameRun) supersedesFrame(other *frameRun, index int) bool {
 		return isWithin(r.frames[first:end], duration/2) || isLater && isWithin(r.frames, duration/2)
 	}
 	maxDistance := 2 * duration
-	if bitstream.HasADTSHeader(frame.Data) {
+	if skew != 0 || bitstream.HasADTSHeader(frame.Data) {
 		// The frame is in a hold entry, and the later generation may be laid out by a mapping from after the hold.
 		maxDistance += maxCaptureCorrection
 	}
-	return isLater && (isWithin(r.frames[first:end], -duration/2) || slices.ContainsFunc(r.frames[first:end], func(candidate media.Frame) bool {
+	return isLater && (skew == 0 && isWithin(r.frames[first:end], -duration/2) || slices.ContainsFunc(r.frames[first:end], func(candidate media.Frame) bool {
 		return (r.getPresentationTime(candidate)-start).Abs() < maxDistance && isSameAudio(candidate.Data, frame.Data)
 	}))
 }

@@ -102,7 +102,8 @@ func (w *fileWriter) queueNextPart(track *trackWriter) error {
 	}
 	for _, run := range part.subtractRuns(others) {
 		position := len(track.runs)
-		for position > 0 && track.runs[position-1].record.getGeneration() != run.record.getGeneration() && track.runs[position-1].getLastFrameTime() > run.getLastFrameTime() {
+		for position > 0 && track.runs[position-1].record.getGeneration() != run.record.getGeneration() &&
+			track.runs[position-1].getLastFrameTime() > run.getLastFrameTime()-run.measureSkew(track.runs[position-1]) {
 			position--
 		}
 		track.runs = slices.Insert(track.runs, position, run)

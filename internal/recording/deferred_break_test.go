@@ -1,0 +1,40 @@
+package recording
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+// The timestamps jump at 3 s, in an outage. The first generation defers that break to the end of its hold entries, and the second does not.
+func TestResendAcrossADeferredBreakHasEachFrameOnce(t *testing.T) {
+	for pause := time.Second; pause < 1200*time.Millisecond; pause += 35 * time.Millisecond {
+		for _, firstAcknowledged := range []int{121, 125} {
+			t.Run(fmt.Sprint(pause, firstAcknowledged), func(t *testing.T) {
+				store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+				schedule := hostSchedule{
+					options: synthetic.Options{AudioBitrate: 32_000}, end: 9 * time.Second, outageStart: 2 * time.Second, outageEnd: 8 * time.Second,
+					pauseStart: 3 * time.Second, pause: pause, jump: time.Minute,
+				}
+				schedule.lags[media.TrackVideo0] = 500 * time.Millisecond
+				store.runSchedule(0, schedule)
+				store.records = store.records[:len(store.records)-3]
+				schedule.firstNumbers[media.TrackVideo0], schedule.firstNumbers[media.TrackAudio] = 60, 94
+				for number := firstAcknowledged; number < 150; number++ {
+					schedule.acknowledged[media.TrackVideo0] = append(schedule.acknowledged[media.TrackVideo0], number)
+				}
+				schedule.outageEnd, schedule.end = 11*time.Second, 12*time.Second
+				store.runSchedule(1, schedule)
+				actual, _ := store.exportHostFrames(time.Time{})
+				for position, expected := range store.listDecodableFrames() {
+					require.Equal(t, expected, actual[position], "track %d", position)
+				}
+			})
+		}
+	}
+}
