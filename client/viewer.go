@@ -129,7 +129,8 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 }
 
 // Run joins the channel and plays it until ctx is done or the show ends, and
-// then returns nil. It retries refusals and network errors, and returns an error
+// then returns nil. With OnTimedEvent, it first requests the events that it has
+// missed, for up to five minutes. It retries refusals and network errors, and returns an error
 // only if the edges reject the channel or the token. No callback follows its
 // return. It may be called once.
 func (v *Viewer) Run(parent context.Context) error {
@@ -197,8 +198,10 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	switch {
 	case v.showEnded && v.buffer.IsEmpty() && !v.events.isHolding(now):
 		v.events.release(now, math.MaxInt64)
-		v.stop(errShowEnded)
-		return
+		if len(v.events.holes) == 0 {
+			v.stop(errShowEnded)
+			return
+		}
 	case !v.showEnded:
 		v.checkLiveness(now)
 		v.applyPendingMove(now)

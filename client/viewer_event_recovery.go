@@ -19,6 +19,8 @@ const (
 	eventPageTimeout = 5 * time.Second
 	// The delay after a failure doubles from minRetryDelay to maxEventRetryDelay.
 	maxEventRetryDelay = 5 * time.Second
+	// maxEventTimeError bounds the error of an event's time on the viewer's clock.
+	maxEventTimeError = 2 * time.Second
 )
 
 // observeEntries records that stream has delivered the consecutive entries from first to last.
@@ -48,9 +50,9 @@ func (v *Viewer) startEventRecovery() {
 }
 
 // recoverEvents queues the events of hole, which is the first, and removes it. It
-// gives up if an edge refuses the request, or after push.MaxEventAge of failures.
+// gives up if an edge refuses the request, or once hole is push.MaxEventAge old.
 func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
-	ctx, cancel := context.WithTimeout(v.ctx, push.MaxEventAge)
+	ctx, cancel := context.WithDeadline(v.ctx, v.origin.Add(hole.foundTime+push.MaxEventAge))
 	defer cancel()
 	defer v.update(nil, func(time.Duration) { v.events.holes, v.isRecoveringEvents = v.events.holes[1:], false })
 	from, delay := hole.after.captureTime.UnixMicro(), minRetryDelay
@@ -69,16 +71,25 @@ func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
 			case <-ctx.Done():
 			}
 			delay = min(2*delay, maxEventRetryDelay)
-			v.update(nil, func(time.Duration) { edgeURL = v.route.entryEdgeURL })
+			v.update(nil, func(time.Duration) {
+				if edgeURL = v.route.entryEdgeURL; v.showEnded {
+					// No stream shows any longer which edge works.
+					v.route.moveTo(v.route.takeAlternate(func(push.Edge) bool { return true }))
+					edgeURL = v.route.edge.URL
+				}
+			})
 			continue
 		}
 		v.update(nil, func(now time.Duration) {
 			v.events.holdTime = now + maxEventHold
 			for _, past := range page.Events {
+				programTime := time.UnixMicro(past.ProgramTimeMicroseconds)
+				if hole.before.index == math.MaxUint64 && v.clock.ToLocal(programTime) > hole.foundTime+maxEventTimeError {
+					continue // It is of a later show.
+				}
 				// The hole before a viewer's first entry includes index 0.
 				if (hole.after.index < past.Index || hole.after.index == 0) && past.Index < hole.before.index {
 					event := TimedEvent{ID: past.ID, Type: past.Type, Time: time.Duration(past.PositionNanoseconds), Data: past.Data}
-					programTime := time.UnixMicro(past.ProgramTimeMicroseconds)
 					v.events.insert(now, pendingEvent{event, programTime, v.clock.ToLocal(programTime), hole.after.index})
 				}
 			}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +55,36 @@ func TestViewerGetsTheEventsOfAShowThatEndsDuringAnOutage(t *testing.T) {
 		v.partitionLastMile(20 * time.Second)
 		require.NoError(t, <-v.result)
 		assertEveryEvent(t, v.eventIDs, v.show.lastIndex)
+	})
+}
+
+func TestViewerGetsMissedEventsThatAreUnavailableAtTheEndOfTheShow(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.lastIndex = 100
+		v.show.lacksPastEvents.Store(true)
+		v.play(4 * time.Second)
+		v.partitionLastMile(20 * time.Second)
+		time.Sleep(30 * time.Second)
+		v.show.edges[strings.TrimPrefix(v.viewer.Status().EdgeURL, "http://")].kill()
+		v.show.nextShowIndex.Store(250)
+		v.show.lacksPastEvents.Store(false)
+		require.NoError(t, <-v.result)
+		assertEveryEvent(t, v.eventIDs, v.show.lastIndex)
+		assert.Equal(t, strconv.FormatUint(v.show.lastIndex-v.show.lastIndex%mockEventInterval, 10), v.eventIDs[len(v.eventIDs)-1])
+	})
+}
+
+func TestRunReturnsOnceTheMissedEventsHaveExpired(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.lastIndex = 200
+		v.show.lacksPastEvents.Store(true)
+		v.play(4 * time.Second)
+		v.partitionLastMile(10 * time.Second)
+		time.Sleep(10 * time.Second)
+		v.partitionLastMile(20 * time.Second)
+		start := time.Now()
+		require.NoError(t, <-v.result)
+		assert.Less(t, time.Since(start), push.MaxEventAge+10*time.Second)
 	})
 }
 

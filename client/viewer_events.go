@@ -27,7 +27,11 @@ type entryPosition struct {
 
 // entryHole is the entries between two positions, which the viewer has not
 // received. before.captureTime is zero if any entry until now may be in the hole.
-type entryHole struct{ after, before entryPosition }
+type entryHole struct {
+	after, before entryPosition
+	// foundTime is when the viewer noticed the hole.
+	foundTime time.Duration
+}
 
 // eventQueue holds timed events until playout reaches them.
 type eventQueue struct {
@@ -59,7 +63,7 @@ type pendingEvent struct {
 func (q *eventQueue) observeEntries(now time.Duration, first, last entryPosition) {
 	hasNewest := !q.newest.captureTime.IsZero()
 	if hasNewest && first.index > q.newest.index+1 && q.deliver != nil {
-		hole := entryHole{q.newest, first}
+		hole := entryHole{q.newest, first, now}
 		if !first.captureTime.IsZero() && media.GenerationOf(first.index) != media.GenerationOf(q.newest.index) {
 			hole.after.captureTime = slices.MinFunc([]time.Time{q.newest.captureTime, first.captureTime}, time.Time.Compare).Add(-generationOverlap)
 			hole.before.captureTime = time.Time{}
@@ -67,7 +71,7 @@ func (q *eventQueue) observeEntries(now time.Duration, first, last entryPosition
 		q.holes, q.holdTime = append(q.holes, hole), now+maxEventHold
 	}
 	if !hasNewest && !q.waitTime.IsZero() && first.index > 0 && q.deliver != nil {
-		q.holes, q.holdTime = append(q.holes, entryHole{entryPosition{0, q.waitTime}, first}), now+maxEventHold
+		q.holes, q.holdTime = append(q.holes, entryHole{entryPosition{0, q.waitTime}, first, now}), now+maxEventHold
 	}
 	if !hasNewest || last.index > q.newest.index {
 		q.newest = last

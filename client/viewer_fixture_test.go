@@ -53,6 +53,8 @@ type mockShow struct {
 	handshakeDelay atomic.Int64
 	// lacksPastEvents makes every request for events fail.
 	lacksPastEvents atomic.Bool
+	// nextShowIndex, unless 0, is the index from which a later show has events.
+	nextShowIndex atomic.Uint64
 	// The entries in the range noAudioIndexes have no audio track.
 	noAudioIndexes [2]uint64
 	// The audio of silentIndex is not present, unless that is 0.
@@ -296,7 +298,10 @@ func (e *mockEdge) buildEventPage(query url.Values) (page push.EventPage) {
 	if end := from + 20*mockPartDuration.Microseconds(); end < to {
 		to, page.NextMicroseconds = end, end
 	}
-	for index := uint64(0); index <= cmp.Or(e.show.lastIndex, e.findNewestIndex()); index += mockEventInterval {
+	for index := uint64(0); index <= max(e.show.lastIndex, e.findNewestIndex()); index += mockEventInterval {
+		if next := e.show.nextShowIndex.Load(); index > cmp.Or(e.show.lastIndex, index) && (next == 0 || index < next) {
+			continue
+		}
 		if entry := e.show.buildEntry(index); from <= entry.CaptureTime.UnixMicro() && entry.CaptureTime.UnixMicro() < to {
 			event := entry.Events[0]
 			page.Events = append(page.Events, push.PastEvent{
