@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -51,14 +52,41 @@ func startNAT(t *testing.T, destination string) (address string, dropConnections
 	return listener.Addr().String(), func() { epoch.Add(1) }
 }
 
+// startEdgeBehindNAT returns the HTTPS URL of a cluster's only edge, and a browser that trusts it.
+func startEdgeBehindNAT(t *testing.T) (edgeURL string, tab *browser, dropConnections func()) {
+	running, channel := startSingleSite(t)
+	startHost(t, running, channel, useLowBitrates)
+	address, dropConnections := startNAT(t, strings.TrimPrefix(running.InSite("west-1")[0].HTTPSURL, "https://"))
+	return "https://" + address, startBrowser(t, chromedp.IgnoreCertErrors), dropConnections
+}
+
+// player/test/connection.test.ts checks the limit of 2 s in virtual time.
 func TestPlayerLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
+	edgeURL, tab, dropConnections := startEdgeBehindNAT(t)
+	tab.openWatchPage(edgeURL, *watchQuery)
+	droppedAt := time.Now()
+	dropConnections()
+	time.Sleep(2 * time.Second) // The buffer plays out.
+	tab.waitForVideo(time.Now(), 10)
+	silence := tab.readRecording(droppedAt).findLongestSilence()
+	assert.Less(t, silence, 15_000.0, "Chromium closes the connection after 20 s")
+	checkTarget(t, "longest audio gap", silence, 2000)
+}
+
+func TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
-		running, channel := startSingleSite(t)
-		startHost(t, running, channel, useLowBitrates)
-		address, dropConnections := startNAT(t, strings.TrimPrefix(running.InSite("west-1")[0].HTTPSURL, "https://"))
-		tab := startBrowser(t, chromedp.IgnoreCertErrors)
-		tab.openWatchPage("https://"+address, "")
+		edgeURL, tab, dropConnections := startEdgeBehindNAT(t)
+		pageAddress, _ := startNAT(t, strings.TrimPrefix(edgeURL, "https://"))
+		tab.run(chromedp.Navigate("https://" + pageAddress + "/healthz"))
+		evaluate[bool](tab, fmt.Sprintf(`import("/player/player.js").then(({ Player }) => {
+			document.body.innerHTML = "<video></video><p></p>";
+			const player = new Player(document.querySelector("video"), { edgeUrls: [%q] });
+			player.on("statechange", ({ state }) => { document.querySelector("p").textContent = state; });
+			player.load("show");
+		}) && true`, edgeURL))
+		tab.waitForText("p", "playing")
 		dropConnections()
-		assert.Less(t, tab.observe(5*time.Second).findLongestSilence(), 2000.0)
+		time.Sleep(3 * time.Second)
+		assert.Equal(t, "playing", evaluate[string](tab, `document.querySelector("p").textContent`))
 	})
 }

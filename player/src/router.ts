@@ -1,5 +1,6 @@
 // Decides which streams are open at which edges. client/viewer_{route,hedge,stream}.go
 // follow the same rules and explain each timeout. Times are in ms.
+import { fetchUncached } from "./connection.js";
 import { addJitter, Hedger, type HedgeTarget, replacesServingEdge, SILENCE_TIMEOUT } from "./failover.js";
 import type { Ladder } from "./ladder.js";
 import type { Edge } from "./protocol.js";
@@ -77,11 +78,17 @@ export class Router {
     const { url, time } = this.#cancelledVideo ?? { url: "", time: 0 };
     if (url !== this.edge.url || !url.startsWith("https:") || now - time > CANCELLED_VIDEO_MEMORY) return false;
     if (audioSilence < BLOCKED_AUDIO_TIMEOUT || !this.host.ladder.isConstrained(now)) return false;
-    this.closeStreams(({ edge }) => edge.url === url);
+    this.abandonConnection(url);
     // The reset may end this request too.
-    setTimeout(() => fetch(`${url}/reset`, { cache: "no-store" }).catch(() => {}), RESET_MARGIN);
-    [this.#cancelledVideo, this.#retryTime] = [undefined, now + 2 * RESET_MARGIN];
+    setTimeout(() => fetchUncached(`${url}/reset`).catch(() => {}), RESET_MARGIN);
+    this.#retryTime = now + 2 * RESET_MARGIN;
     return true;
+  }
+
+  /** Closes the streams at url, whose connection the page has left. */
+  abandonConnection(url: string): void {
+    this.closeStreams(({ edge }) => edge.url === url);
+    this.#cancelledVideo = undefined;
   }
 
   /** Replaces every stream by a new request. Each continues until its replacement has caught up. */

@@ -1,3 +1,4 @@
+import { fetchUncached } from "./connection.js";
 import type { EntryPosition } from "./event-queue.js";
 import type { Init } from "./fmp4.js";
 import { MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
@@ -27,8 +28,7 @@ export class StatusError extends Error {
 
 /** Fetches url, and throws StatusError unless the status is 200. */
 export async function fetchOk(url: string, signal: AbortSignal): Promise<Response> {
-  // Without no-store, a request can wait for the cache's lock on an equal URL.
-  const response = await fetch(url, { signal, cache: "no-store" });
+  const response = await fetchUncached(url, { signal });
   const { ok, status, headers } = response;
   if (!ok) throw new StatusError(status, Number(headers.get("Retry-After")) * 1000 || 0, headers.get("Livedge-Refusal"));
   return response;

@@ -1,5 +1,6 @@
 // One viewing of one timeline: takes parts from the router's streams, feeds the
 // ladder and passes decodable media to the playout. Times are in ms.
+import { ConnectionCheck, hasSecondConnection } from "./connection.js";
 import type { EventQueue } from "./event-queue.js";
 import { isRejectionFinal, SILENCE_TIMEOUT } from "./failover.js";
 import { readHls } from "./hls-reader.js";
@@ -110,6 +111,8 @@ export class Viewer implements RouterHost {
   #probeTime = 0;
   /** True from a gap in the video until the next keyframe. */
   #hasVideoGap = false;
+  /** The latest check during the current silence of all responses, which started at readTime. */
+  #silence: { check: ConnectionCheck; readTime: number } | undefined;
   #isClosed = false;
 
   constructor(options: ViewerOptions) {
@@ -192,6 +195,7 @@ export class Viewer implements RouterHost {
   /** Closes all streams. Buffered media plays on. */
   close(): void {
     this.#isClosed = true;
+    this.#silence?.check.finish("cancelled");
     this.router.closeStreams(() => true);
   }
 
@@ -499,9 +503,23 @@ export class Viewer implements RouterHost {
     );
   }
 
+  /** Leaves the connection to the serving edge if nothing arrives over it, and the page's other connection works. */
+  #checkConnection(now: number): void {
+    const [{ url }, { readTime }, { source }] = [this.router.edge, this, this.#options];
+    if (this.#silence?.readTime !== readTime) this.#silence?.check.finish("cancelled");
+    else if (this.#silence.check.result !== "timed_out") return;
+    // On a constrained link, a request would prevent the router's reset, and a handshake would delay audio.
+    const timeout = this.ladder.isConstrained(now) ? ANSWER_TIMEOUT : SILENCE_TIMEOUT;
+    if (readTime === 0 || now - readTime < timeout || !hasSecondConnection(url)) return;
+    const sessionUrl = `${formatChannelUrl(url, source.channel, source.token)}session?from=${this.nextAudio}`;
+    const check = new ConnectionCheck(sessionUrl, source.clock.roundTrip, () => this.router.abandonConnection(url));
+    this.#silence = { check, readTime };
+  }
+
   #startBackgroundRequests(now: number): void {
     const { source } = this.#options;
     const { url } = this.router.edge;
+    this.#checkConnection(now);
     if (this.#isSessionDue(now)) this.#refreshSession(now);
     if (now - this.audioTime < SILENCE_TIMEOUT / 2 && now >= this.#probeTime && this.ladder.startProbe(now)) {
       // The newest video may still be on its way to the site.
