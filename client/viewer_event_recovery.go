@@ -80,11 +80,14 @@ func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
 			})
 			continue
 		}
+		isLastPage := page.NextMicroseconds <= from
 		v.update(nil, func(now time.Duration) {
+			// In a busy auction, the pages of a hole without an end would follow the live edge.
+			isLastPage = isLastPage || v.isBeyondHole(hole, time.UnixMicro(page.NextMicroseconds))
 			v.events.holdTime = now + maxEventHold
 			for _, past := range page.Events {
 				programTime := time.UnixMicro(past.ProgramTimeMicroseconds)
-				if hole.before.index == math.MaxUint64 && v.clock.ToLocal(programTime) > hole.foundTime+maxEventTimeError {
+				if hole.before.index == math.MaxUint64 && v.isBeyondHole(hole, programTime) {
 					continue // It is of a later show.
 				}
 				// The hole before a viewer's first entry includes index 0.
@@ -94,11 +97,16 @@ func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
 				}
 			}
 		})
-		if page.NextMicroseconds <= from {
+		if isLastPage {
 			return
 		}
 		from = page.NextMicroseconds
 	}
+}
+
+// isBeyondHole reports whether hole has no end, and was found before captureTime.
+func (v *Viewer) isBeyondHole(hole entryHole, captureTime time.Time) bool {
+	return hole.before.captureTime.IsZero() && v.clock.ToLocal(captureTime) > hole.foundTime+maxEventTimeError
 }
 
 // fetchEventPage requests the events from fromMicroseconds on, and before to unless that is zero.

@@ -74,6 +74,19 @@ func TestViewerGetsMissedEventsThatAreUnavailableAtTheEndOfTheShow(t *testing.T)
 	})
 }
 
+func TestHoleWithoutAnEndIsRecoveredAlthoughEveryPageIsFull(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.lastIndex = 100
+		v.show.hasFullEventPages.Store(true)
+		v.play(4 * time.Second)
+		v.partitionLastMile(20 * time.Second)
+		start := time.Now()
+		require.NoError(t, <-v.result)
+		assert.Less(t, time.Since(start), 30*time.Second)
+		assertEveryEvent(t, v.eventIDs, v.show.lastIndex)
+	})
+}
+
 func TestRunReturnsOnceTheMissedEventsHaveExpired(t *testing.T) {
 	testProtocols(t, func(t *testing.T, v *viewing) {
 		v.show.lastIndex = 200

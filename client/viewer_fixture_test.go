@@ -53,6 +53,8 @@ type mockShow struct {
 	handshakeDelay atomic.Int64
 	// lacksPastEvents makes every request for events fail.
 	lacksPastEvents atomic.Bool
+	// hasFullEventPages gives next_us to every page without to_us, as a busy auction does.
+	hasFullEventPages atomic.Bool
 	// nextShowIndex, unless 0, is the index from which a later show has events.
 	nextShowIndex atomic.Uint64
 	// The entries in the range noAudioIndexes have no audio track.
@@ -240,7 +242,12 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		body, _ = json.Marshal(e.buildEventPage(query))
+		page := e.buildEventPage(query)
+		if e.show.hasFullEventPages.Load() && !query.Has("to_us") && page.NextMicroseconds == 0 {
+			page.NextMicroseconds = time.Now().UnixMicro()
+			time.Sleep(mockPartDuration)
+		}
+		body, _ = json.Marshal(page)
 	case path[0] == "push":
 		parsed, _ := push.ParseRequest(query)
 		e.servePush(request.Context(), writer, parsed)
