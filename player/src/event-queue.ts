@@ -1,4 +1,5 @@
 // client/viewer_events.go and client/viewer_event_recovery.go follow the same rules. Times are in ms.
+import type { ClusterClock } from "./clock.js";
 import { addJitter } from "./failover.js";
 import { decodeBase64 } from "./fmp4.js";
 import { decodeEventData, type EventPage, GENERATION_SIZE, type TimedEvent } from "./protocol.js";
@@ -14,6 +15,8 @@ const MAX_EVENT_HOLD = 6000;
 const GENERATION_OVERLAP = 5000;
 /** How long after its first capture an edge may still lack a show. */
 const MAX_SHOW_START_DELAY = 5000;
+/** Bounds the error of an event's time on the player's clock. */
+const MAX_EVENT_TIME_ERROR = 2000;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETRY_DELAY = 5000;
 
@@ -31,7 +34,8 @@ interface Hole {
   /** The from_us of the next page. */
   fromMicroseconds: number;
   toTime: number;
-  expiryTime: number;
+  /** When the player noticed the hole. */
+  foundTime: number;
   /** The highest index of an event that has been recovered. */
   lastIndex: number;
 }
@@ -96,7 +100,7 @@ export class EventQueue {
       beforeIndex: before.index,
       fromMicroseconds: Math.floor(fromTime * 1000),
       toTime: spansGenerations ? Infinity : before.captureTime,
-      expiryTime: now + MAX_EVENT_AGE,
+      foundTime: now,
       lastIndex: -1,
     });
     this.#holdTime = now + MAX_EVENT_HOLD;
@@ -116,7 +120,7 @@ export class EventQueue {
   }
 
   /** Requests the next page of the first hole, if that is due. The hole is given up if an edge refuses the request. */
-  async recover(fetchPage: (query: string) => Promise<EventPage>): Promise<void> {
+  async recover(fetchPage: (query: string) => Promise<EventPage>, clock?: ClusterClock): Promise<void> {
     const [hole] = this.#holes;
     if (!hole || performance.now() < this.#requestTime) return;
     this.#requestTime = Infinity;
@@ -132,12 +136,15 @@ export class EventQueue {
         const programTime = program_time_us / 1000;
         this.add({ id, type, programTime, data: decodeEventData(decodeBase64(data ?? "")) }, hole.afterIndex);
       }
-      if (next_us <= hole.fromMicroseconds) this.#previousHole = this.#holes.shift();
+      // In a busy auction, the pages of a hole without an end would follow the live edge.
+      const age = clock?.measureAge(hole.foundTime, next_us / 1000) ?? 0;
+      const isBeyondHole = hole.toTime === Infinity && Number.isFinite(age) && age < -MAX_EVENT_TIME_ERROR;
+      if (next_us <= hole.fromMicroseconds || isBeyondHole) this.#previousHole = this.#holes.shift();
       hole.fromMicroseconds = next_us;
       [this.#holdTime, this.#requestTime, this.#failureCount] = [performance.now() + MAX_EVENT_HOLD, 0, 0];
     } catch (error) {
       const isRefusal = error instanceof StatusError && error.status < 500 && error.status !== 401;
-      if (isRefusal || performance.now() > hole.expiryTime) this.#previousHole = this.#holes.shift();
+      if (isRefusal || performance.now() > hole.foundTime + MAX_EVENT_AGE) this.#previousHole = this.#holes.shift();
       this.#requestTime = performance.now() + addJitter(Math.min(MIN_RETRY_DELAY * 2 ** this.#failureCount++, MAX_RETRY_DELAY));
     }
   }

@@ -11,6 +11,8 @@ const MAX_UNLISTED_PARTS = 8;
 const MAX_PREFETCHED_PARTS = 2;
 /** Replaces it from MAX_ROUND_TRIP on, and keeps up with a round trip of 1 s. */
 const MAX_DISTANT_PREFETCHED_PARTS = 6;
+/** More would leave the reloads waiting for a connection, which looks like a long round trip. */
+const MAX_HTTP1_PREFETCHED_PARTS = 4;
 
 const TRACK_SLATE = TRACK_NAMES.indexOf("slate");
 /** Marks a part that the origin wrote while the host was silent. */
@@ -67,10 +69,18 @@ export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterCl
     response.catch(() => {}); // A prefetched response may never be awaited.
     return response;
   };
+  const usesTls = stream.channelUrl.startsWith("https:");
   const moveQuery = video ? "" : `${formatTlsQuery(stream.channelUrl)}move=1&`;
   let eventsFrom = video ? Number.MAX_SAFE_INTEGER : start.from;
-  const requestPlaylist = ({ segment, part }: PlaylistPosition) =>
-    request(`playlist.m3u8?${moveQuery}events_from=${eventsFrom}&_HLS_msn=${segment}&_HLS_part=${part}`);
+  const requestPlaylist = ({ segment, part }: PlaylistPosition) => {
+    const requestTime = performance.now();
+    const response = request(`playlist.m3u8?${moveQuery}events_from=${eventsFrom}&_HLS_msn=${segment}&_HLS_part=${part}`);
+    const recordDuration = () => {
+      reloadDurations = [...reloadDurations.slice(1), performance.now() - requestTime];
+    };
+    response.then(recordDuration, recordDuration);
+    return response;
+  };
   /** Video must first show that the link carries it. Without TLS there is no HTTP/2, and audio needs the connections. */
   let hasSpareCapacity = !video;
   const responses = new Map<number, Promise<Response>>();
@@ -82,12 +92,20 @@ export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterCl
   };
   let init: (Init & { name: string; timescale: number }) | undefined;
 
+  /** The durations of the last two reloads. Each takes a part or the current round trip, whichever is longer. */
+  let reloadDurations = [0, 0];
+  const countPrefetchedParts = () => {
+    if (!hasSpareCapacity) return MAX_PREFETCHED_PARTS;
+    if (clock.roundTrip >= MAX_ROUND_TRIP) return MAX_DISTANT_PREFETCHED_PARTS;
+    if (Math.min(...reloadDurations) < MAX_ROUND_TRIP) return MAX_PREFETCHED_PARTS;
+    return usesTls ? MAX_DISTANT_PREFETCHED_PARTS : MAX_HTTP1_PREFETCHED_PARTS;
+  };
+
   let lacksKeyframe = false;
   /** Reads the part at index, and prefetches those after it that precede endIndex. */
   const readPart = async (index: number, { initName, captureTime, discontinuity, independent }: ListedPart, endIndex: number) => {
     const prefetchParts = () => {
-      const count = hasSpareCapacity && clock.roundTrip >= MAX_ROUND_TRIP ? MAX_DISTANT_PREFETCHED_PARTS : MAX_PREFETCHED_PARTS;
-      for (let next = index; next < Math.min(index + count, endIndex); next++) requestPart(next);
+      for (let next = index; next < Math.min(index + countPrefetchedParts(), endIndex); next++) requestPart(next);
     };
     if (init?.name !== initName) {
       // A part that precedes it on an HTTP/2 connection would arrive unmeasured.
@@ -103,7 +121,9 @@ export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterCl
     responses.delete(index);
     const { data, transfer } = await meter.readTransfer(response);
     stream.controller.signal.throwIfAborted();
-    hasSpareCapacity = !video || (stream.channelUrl.startsWith("https:") && transfer.duration < PART_DURATION);
+    // On a link that the video nearly fills, slow reloads show a queue rather than a distance.
+    const maxDuration = clock.roundTrip >= MAX_ROUND_TRIP ? PART_DURATION : PART_DURATION / 2;
+    hasSpareCapacity = !video || (usesTls && transfer.duration < maxDuration);
     const part = { ...readTiming(data, init.timescale), track, index, data, init };
     const isFallback = response.headers.has("Livedge-Fallback");
     const hold = response.headers.has(HEADER_HOLD);

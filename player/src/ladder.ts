@@ -6,12 +6,12 @@ export const AUDIO_ONLY = -1;
 /** The shortest incomplete transfer that counts as a measurement. */
 export const MIN_BACKLOG_DURATION = 140;
 
-const UP_HEADROOM = 1.1;
+export const UP_HEADROOM = 1.1;
 const SLOW_RATIO = 0.8;
 const LOWEST_SLOW_RATIO = 0.6;
 const COLLAPSE_RATIO = 0.1;
 const CONFIRMATION_TIME = 40;
-const MAX_VIDEO_LAG = 700;
+export const MAX_VIDEO_LAG = 700;
 const CATCH_UP_RATIO = 1.5;
 const CONSTRAINT_RATIO = 3;
 const CONSTRAINT_MEMORY = 20_000;

@@ -271,8 +271,10 @@ export class Player {
     this.#viewer?.update(now);
     const [status, source] = [this.status, this.#source];
     const edgeUrl = status.state === "offline" ? this.#joinEdgeUrl : this.#viewer?.entryEdgeUrl;
-    if (source && edgeUrl) this.#events.recover((query) => fetchEventPage(source, edgeUrl, query));
-    if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
+    if (now >= (this.#viewer?.router.resetEndTime ?? 0)) {
+      if (source && edgeUrl) this.#events.recover((query) => fetchEventPage(source, edgeUrl, query), source.clock);
+      if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
+    }
     this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;
     const stateKey = [status.state, status.rung, status.degraded, status.edgeUrl].join();
     if (stateKey !== this.#reportedState) {

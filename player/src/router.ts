@@ -38,12 +38,16 @@ export interface RouterHost {
   /** Returns the track that a join plays until a distant keyframe of video, or 0. */
   selectInterimVideo(now: number, video: number): number;
   openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream;
+  /** Cancels the requests that belong to no stream. */
+  cancelBackgroundRequests(): void;
 }
 
 export class Router {
   streams: Stream[] = [];
   /** Set when nothing arrives any more. The viewer withholds video, and clears it when audio plays again. */
   isInOutage = false;
+  /** A request that starts before this time would prevent a reset of the connection. */
+  resetEndTime = 0;
   #failureCount = 0;
   #videoFailureCount = 0;
   #retryTime = 0;
@@ -79,9 +83,10 @@ export class Router {
     if (url !== this.edge.url || !url.startsWith("https:") || now - time > CANCELLED_VIDEO_MEMORY) return false;
     if (audioSilence < BLOCKED_AUDIO_TIMEOUT || !this.host.ladder.isConstrained(now)) return false;
     this.abandonConnection(url);
+    this.host.cancelBackgroundRequests();
     // The reset may end this request too.
     setTimeout(() => fetchUncached(`${url}/reset`).catch(() => {}), RESET_MARGIN);
-    this.#retryTime = now + 2 * RESET_MARGIN;
+    this.#retryTime = this.resetEndTime = now + 2 * RESET_MARGIN;
     return true;
   }
 

@@ -24,10 +24,15 @@ export function sleep(duration: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, duration));
 }
 
+/** Aborts the signals that limitSignal has returned for parent. */
+export function abortLimitedSignals(parent: AbortSignal): void {
+  parent.dispatchEvent(new Event("cancel"));
+}
+
 /** Returns a signal that aborts with parent, or after timeout. */
 export function limitSignal(parent: AbortSignal, timeout: number): AbortSignal {
   const controller = new AbortController();
-  parent.addEventListener("abort", () => controller.abort(), { signal: controller.signal });
+  for (const name of ["abort", "cancel"]) parent.addEventListener(name, () => controller.abort(), { signal: controller.signal });
   setTimeout(() => controller.abort(), parent.aborted ? 0 : timeout);
   return controller.signal;
 }

@@ -4,7 +4,7 @@ import { ConnectionCheck, hasSecondConnection } from "./connection.js";
 import type { EventQueue } from "./event-queue.js";
 import { isRejectionFinal, SILENCE_TIMEOUT } from "./failover.js";
 import { readHls } from "./hls-reader.js";
-import { AUDIO_ONLY, Ladder, MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
+import { AUDIO_ONLY, Ladder, MAX_VIDEO_LAG, MIN_BACKLOG_DURATION, type Transfer, UP_HEADROOM } from "./ladder.js";
 import { MAX_TARGET } from "./pacer.js";
 import { PART_DURATION, type Transition } from "./planner.js";
 import type { AudioPart, Part, Playout } from "./playout.js";
@@ -20,7 +20,7 @@ import {
 } from "./protocol.js";
 import { readPush } from "./push-reader.js";
 import { ANSWER_TIMEOUT, OUTAGE_TIMEOUT, Router, type RouterHost, type StreamTracks } from "./router.js";
-import { type ChannelSource, fetchSession, type LiveSession, limitSignal } from "./session.js";
+import { abortLimitedSignals, type ChannelSource, fetchSession, type LiveSession, limitSignal } from "./session.js";
 import {
   fetchOk,
   NO_TRANSFER,
@@ -184,7 +184,7 @@ export class Viewer implements RouterHost {
       ];
       this.router.checkLiveness(now);
       this.router.reconcile(now, isCombined ? [{ hasAudio: true, video }] : separate);
-      this.#startBackgroundRequests(now);
+      if (now >= this.router.resetEndTime) this.#startBackgroundRequests(now);
     }
     playout.isVideoInterrupted = this.#hasVideoGap || !this.#isFed;
     playout.pacer.keepsReserve = this.ladder.needsReserve(now) || this.lacksAllVideo;
@@ -197,6 +197,11 @@ export class Viewer implements RouterHost {
     this.#isClosed = true;
     this.#silence?.check.finish("cancelled");
     this.router.closeStreams(() => true);
+  }
+
+  cancelBackgroundRequests(): void {
+    abortLimitedSignals(this.#options.source.signal);
+    this.#silence?.check.finish("timed_out");
   }
 
   selectInterimVideo(now: number, video: number): number {
@@ -259,7 +264,9 @@ export class Viewer implements RouterHost {
       ? [planner.position.newest + 1, true]
       : planner.findStart(transition, this.#measureSpeed(video));
     const firstIndex = this.nextAudio - (this.nextAudio % GENERATION_SIZE);
-    const maxBacklog = now - this.audioTime >= OUTAGE_TIMEOUT ? OUTAGE_BACKLOG : 0;
+    // A request after a reset waits for a new connection on a slow link.
+    const isInterrupted = now - this.audioTime >= OUTAGE_TIMEOUT || this.audioTime < this.router.resetEndTime;
+    const maxBacklog = isInterrupted ? OUTAGE_BACKLOG : 0;
     return {
       from: this.nextAudio,
       videoFrom: Math.max(videoFrom, firstIndex),
@@ -356,8 +363,17 @@ export class Viewer implements RouterHost {
     // A video stream that is silent while audio arrives has stalled.
     const video = this.router.streams.find(({ role, hasAudio }) => role === "active" && !hasAudio);
     const lag = now - Math.max(video?.meter.readTime ?? now, this.audioResumeTime);
-    if (video && (video.state || lag >= ANSWER_TIMEOUT)) this.#observeBacklog(now, video, lag, NO_TRANSFER);
+    if (video && this.#isAudioDelayedBy(now, video, part)) this.#observeBacklog(now, video, MAX_VIDEO_LAG, NO_TRANSFER);
+    else if (video && (video.state || lag >= ANSWER_TIMEOUT)) this.#observeBacklog(now, video, lag, NO_TRANSFER);
     this.update(now);
+  }
+
+  /** LL-HLS over HTTP/2 has one queue for both tracks, so video that the link cannot carry does not trail audio but delays it. */
+  #isAudioDelayedBy(now: number, stream: Stream, audio: AudioPart): boolean {
+    const { source, playout } = this.#options;
+    const sharesQueue = this.protocol === "hls" && stream.edge.url.startsWith("https:") && stream.nextVideo > 0;
+    const isLate = playout.hasStarted && source.clock.measureAge(now, audio.captureTime) > MAX_TARGET - PART_DURATION;
+    return sharesQueue && isLate && this.#measureSpeed(stream.video) < UP_HEADROOM;
   }
 
   #handleVideo(now: number, stream: Stream, part: Part, transfer: Transfer): void {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { ClusterClock } from "../src/clock.js";
 import { EventQueue } from "../src/event-queue.js";
 
 test("a repeated event is released once, and a reused ID again", () => {
@@ -29,4 +30,20 @@ test("a hole across generations covers their overlap", async () => {
     return { events: [] };
   });
   assert.deepEqual(queries, ["from_us=94000000"]);
+});
+
+test("a hole across generations ends although every page is full", async () => {
+  const [queue, clock] = [new EventQueue(), new ClusterClock()];
+  clock.observeServerTime(performance.now(), 110_000);
+  const startTime = performance.now();
+  for (const position of [
+    { index: 50, captureTime: 100_000 },
+    { index: 2 ** 32 + 2, captureTime: 109_000 },
+  ])
+    queue.observeEntries(position, position, false);
+  const foundTime = 110_000 + performance.now() - startTime;
+  await queue.recover(async () => ({ events: [], next_us: 110_000_000 }), clock);
+  assert.ok(queue.isHolding);
+  await queue.recover(async () => ({ events: [], next_us: (foundTime + 10_000) * 1000 }), clock);
+  assert.ok(!queue.isHolding);
 });

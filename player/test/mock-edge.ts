@@ -13,8 +13,8 @@ const EDGES: Edge[] = ["west-1", "west-2", "west-3", "west-4", "east-1"].map((si
   region: site.slice(0, 4),
 }));
 
-export function findNewestIndex(): number {
-  return Math.floor(performance.now() / PART_DURATION) - 2;
+export function findNewestIndex(delay = 0): number {
+  return Math.floor((performance.now() - delay) / PART_DURATION) - 2;
 }
 
 function encodeVarint(value: number): number[] {
@@ -53,8 +53,13 @@ export class MockEdges {
   readonly rejections = new Map<string, number>();
   readonly lastIndexes = new Map<string, number>();
   readonly requests: URL[] = [];
+  /** Reports get no response. */
+  readonly reportSignals: AbortSignal[] = [];
+  reportInterval = 0;
   isLive = true;
   roundTrip = 25;
+  /** Delays the arrival of every part and playlist. */
+  queueDelay = 0;
   /** The show's last index. Requests for later media get 410. */
   endIndex = Infinity;
   /** Fails every request, and withholds the parts of open ones. */
@@ -72,6 +77,7 @@ export class MockEdges {
 
   async handleRequest(url: URL, signal: AbortSignal): Promise<Response> {
     this.requests.push(url);
+    if (url.pathname.endsWith("/report")) return new Promise(() => this.reportSignals.push(signal));
     await sleep(this.roundTrip);
     const [status, name = ""] = [this.rejections.get(url.host), url.pathname.split("/").at(-1)];
     if (this.isPartitioned) throw new TypeError("network error");
@@ -112,7 +118,7 @@ export class MockEdges {
   }
 
   #findLastIndex(site: string): number {
-    return this.lastIndexes.get(site) ?? findNewestIndex();
+    return this.lastIndexes.get(site) ?? findNewestIndex(this.queueDelay);
   }
 
   async #waitForPart(site: string, index: number, signal: AbortSignal): Promise<void> {
@@ -134,6 +140,7 @@ export class MockEdges {
       state: "healthy",
       server_time_us: performance.now() * 1000,
       held_us: 0,
+      report_interval_ms: this.reportInterval,
       position: this.isLive ? position : null,
       tracks: [
         { name: "audio", codec: "mp4a.40.2", bitrate: index < this.discontinuityIndex ? 64_000 : 128_000, available: true },

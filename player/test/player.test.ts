@@ -225,9 +225,52 @@ test("LL-HLS keeps up with a round trip of three parts", async (context) => {
   assert.deepEqual([...states], ["playing"]);
 });
 
+for (const scheme of ["http", "https"]) {
+  test(`LL-HLS over ${scheme} keeps up with a round trip that rises to 500 ms`, async (context) => {
+    const { edges, states, advanceTime } = await startPlayer(context, "hls", new MockEdges(), scheme);
+    for (const site of ["west-2", "west-3", "west-4", "east-1"]) edges.rejections.set(site, 503);
+    edges.roundTrip = 500;
+    await advanceTime(5000);
+    states.clear();
+    edges.requests.length = 0;
+    await advanceTime(15_000);
+    const paths = edges.requests.filter(({ host }) => host === "west-1").map(({ pathname }) => pathname);
+    assert.ok(!paths.some((path) => path.endsWith("init.mp4")), "the stream has restarted");
+    assert.ok(
+      paths.some((path) => path.endsWith(`/${findNewestIndex()}.m4s`)),
+      "the stream is behind",
+    );
+    assert.deepEqual([...states], ["playing"]);
+  });
+}
+
+test("LL-HLS with TLS leaves video that fills the link once audio is late", async (context) => {
+  const edges = Object.assign(new MockEdges(), { videoBitrates: [340_000], videoTransferDuration: 100 });
+  const { player, advanceTime } = await startPlayer(context, "hls", edges, "https");
+  const hasProbed = () => edges.requests.some(({ href }) => /v0\/\d+\.m4s$/.test(href));
+  await advanceTime(3000);
+  assert.deepEqual([player.status.rung, hasProbed()], ["v0", false]);
+  // Both tracks fall behind together.
+  for (; edges.queueDelay < 1000; edges.queueDelay += 25) await advanceTime(200);
+  assert.ok(hasProbed());
+});
+
 test("LL-HLS requests an initialization section before its parts", async (context) => {
   const { edges } = await startPlayer(context);
   assert.match(edges.requests.find(({ pathname }) => /\.(mp4|m4s)$/.test(pathname))?.pathname ?? "", /init/);
+});
+
+test("no other request is open when a connection is reset", async (context) => {
+  const edges = Object.assign(new MockEdges(), { videoBitrates: [400_000], reportInterval: 25 });
+  const { advanceTime } = await startPlayer(context, "hls", edges, "https");
+  edges.videoTransferDuration = 10_000;
+  await advanceTime(1500);
+  edges.isPartitioned = true;
+  for (let count = 0; !edges.requests.some(({ pathname }) => pathname === "/reset"); count++) {
+    assert.ok(count < 200, "no reset");
+    await advanceTime(25);
+  }
+  assert.ok(edges.reportSignals.length > 0 && edges.reportSignals.every(({ aborted }) => aborted));
 });
 
 test("a connection with TLS is reset once if audio waits behind cancelled video", async (context) => {

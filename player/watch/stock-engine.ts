@@ -160,7 +160,10 @@ async function playChannel(
     if (first && last) events.observeEntries(first, last, ended);
     for (const event of listed) events.add(event);
   };
-  const timer = setInterval(() => events.recover((query) => fetchEventPage(source, eventEdgeUrl, query)), STATUS_INTERVAL);
+  const timer = setInterval(
+    () => events.recover((query) => fetchEventPage(source, eventEdgeUrl, query), source.clock),
+    STATUS_INTERVAL,
+  );
   signal.addEventListener("abort", () => clearInterval(timer));
   for (;;) {
     const session = await joinChannel(source, edgeUrls, "", handleWaiting);
