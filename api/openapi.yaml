@@ -586,9 +586,9 @@ components:
         channel: {type: string}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
-        viewers: {type: integer}
+        viewers: {type: integer, minimum: 1}
         sites: {$ref: "#/components/schemas/Names"}
-        ladder_kbps: {type: array, items: {type: number}}
+        ladder_kbps: {type: array, maxItems: 5, items: {type: number, minimum: 0, exclusiveMinimum: true, maximum: 1000000}}
     Policy:
       type: object
       required: [frozen]

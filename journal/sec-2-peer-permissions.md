@@ -38,3 +38,5 @@ A stale node took a membership from any certificate that it had never heard of: 
 | Confirm a removal only once every member has it | A lost site or a lost edge prevents no withdrawal of access |
 
 `TestStaleNodeRefusesANodeWhoseRemovalItHasMissed` is the expected failure.
+
+A rotation of the authority does reach a stale node, through its files, and [ends its link](sec-links-outlast-their-authority.md) to the removed one.
