@@ -58,7 +58,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	if entry.CaptureTime.Before(c.resumedAt) || isAnchored && c.session.overlapsTimeline {
 		hideFromViewers(entry)
 	}
-	c.placeInSegment(entry, layout)
+	c.placeInSegment(entry, layout, now)
 	if entry.CaptureTime.Before(now) {
 		c.deferCaptureCorrection(entry)
 	}
@@ -254,8 +254,8 @@ func startsWithKeyframe(entry *media.IndexEntry) bool {
 }
 
 // placeInSegment sets the entry's segment, discontinuity sequence and configurations.
-func (c *Cutter) placeInSegment(entry *media.IndexEntry, layout [media.TrackCount]*format) {
-	entry.Segment, entry.DiscontinuitySequence = hls.SelectFirstNumbers(entry.Index, entry.CaptureTime)
+func (c *Cutter) placeInSegment(entry *media.IndexEntry, layout [media.TrackCount]*format, now time.Time) {
+	entry.Segment, entry.DiscontinuitySequence = hls.SelectFirstNumbers(entry.Index, hls.FindNumberingTime(entry.CaptureTime, now))
 	if last := c.last; last != nil {
 		isDiscontinuity := last.EndOfShow || c.session != nil && c.session.isDiscontinuous || !slices.EqualFunc(layout[:], c.layout[:], (*format).isSame)
 		startsSegment := startsWithKeyframe(entry) && (!c.segmentHasKeyframe || entry.Start-c.segmentStart >= minSegmentDuration)

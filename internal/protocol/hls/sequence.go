@@ -33,6 +33,12 @@ func toClockNumber(captureTime time.Time) uint64 {
 	return minClockNumber + uint64(max(captureTime.Unix()-clockEpoch, 0))*clockNumbersPerSecond%minClockNumber
 }
 
+// FindNumberingTime returns the captureTime for SelectFirstNumbers of an entry that is cut at now. A backlog makes one or two
+// segments a second, so the numbers at its end neither pass the clock's nor precede those that the previous generation gave it.
+func FindNumberingTime(captureTime, now time.Time) time.Time {
+	return captureTime.Add(max(now.Sub(captureTime), 0) / clockNumbersPerSecond)
+}
+
 // SelectFirstNumbers returns the Segment and DiscontinuitySequence of an entry
 // at index and captureTime that follows no known entry of its generation.
 func SelectFirstNumbers(index uint64, captureTime time.Time) (segment, discontinuitySequence uint64) {
