@@ -36,3 +36,11 @@ With three regions, the operator had no way to end the wait, because c kept its 
 There is no deposit if b restarts within about 22 s of c's loss or 2 s of a channel's creation, if a and b restart together, or if b restarts again before it has caught up. The two histories then cannot be told apart. A shorter delay would only narrow this, and would give each brief partition the cost above.
 
 The show continues in a new generation, and single parts stay readable. An unknown event ID gets 503 for up to five minutes. A recording that needs the old generation gets 503 until c runs again on any disk, or is removed with `DELETE /v1/nodes/NAME`. `TestScanSucceedsAfterASiteLossAndARestart` is an expected failure.
+
+**Why 503 is the only right answer.** `TestScanFailsWhileOnlyASilentReplicaHasTheLastEntries` builds the second history, in which c has five acknowledged entries that a and b lack. Their logs and their view of c are those of the first history. Any rule that answers 200 in the first therefore omits acknowledged media in the second. b cannot vote for the same reason, so its `/readyz` must fail. These options were examined and not built:
+
+| Option | Why not |
+|---|---|
+| The registry or a spare records each election | Its silence proves nothing unless elections wait for it, and failover must work without it |
+| The host states its last acknowledgement | b and c may have saved bids, or another host's frames |
+| Serve ranges that end well before a's last entry | After a backward clock step, c's entries can be in such a range. The absence of a part also needs two replicas, so a range with a hold entry would still fail |

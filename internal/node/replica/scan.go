@@ -99,7 +99,7 @@ func (r *Reader) findFirstRetained(ctx context.Context, removed media.PartKey, e
 // the answers of two replicas of one version that know their history, or of all replicas.
 func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) (indexRange, error) {
 	holders := r.listHolders(set)
-	answers := r.fetchRanges(ctx, holders, rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()})
+	answers := r.fetchRangesOfOneVersion(ctx, holders, rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()})
 	union, hasEveryAnswer := indexRange{First: math.MaxUint64}, len(answers) == len(holders)
 	for _, answer := range answers {
 		// A later version shows that holders is outdated, and an earlier one that the replica does not know its seat yet.
@@ -151,6 +151,17 @@ func findFirstUncopied(answers []*indexRange) uint64 {
 		first = min(first, index)
 	}
 	return first
+}
+
+// fetchRangesOfOneVersion repeats fetchRanges for up to rangeTimeout while a change of the set has reached only some of the replicas that a quorum needs.
+func (r *Reader) fetchRangesOfOneVersion(ctx context.Context, holders []string, request rangeRequest) []*indexRange {
+	for deadline := time.Now().Add(rangeTimeout); ; time.Sleep(readRetryInterval) {
+		answers := r.fetchRanges(ctx, holders, request)
+		informed := slices.DeleteFunc(slices.Clone(answers), func(answer *indexRange) bool { return !answer.knowsHistory() })
+		if len(informed) < 2 || hasQuorum(informed, (*indexRange).knowsHistory) || time.Now().After(deadline) {
+			return answers
+		}
+	}
 }
 
 // fetchRanges returns the answers of holders. Once it has a quorum, it waits for no silent node, and hedgeDelay for the others.

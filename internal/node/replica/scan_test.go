@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,4 +132,43 @@ func TestSlotThatOneReplicaHasLostAndOneHasExpiredIsRemoved(t *testing.T) {
 	}
 	_, err := f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Index: media.FirstIndex(1)})
 	require.ErrorIs(t, err, ErrRemoved)
+}
+
+func TestScanWaitsForTwoReplicasToAdoptOneVersion(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	f.waitUntil(func() bool { return f.getScanError() == nil })
+	for name, getAnswer := range map[string]func(callCount uint64) indexRange{
+		"a": func(uint64) indexRange { return indexRange{Repaired: true, Version: 1} },
+		"b": func(callCount uint64) indexRange { return indexRange{Repaired: true, Version: min(callCount-1, 1)} },
+		"c": func(uint64) indexRange { return indexRange{} },
+	} {
+		var callCount atomic.Uint64
+		transport.Serve(f.cluster.Node(name).Transport, rangeMethod, func(context.Context, string, rangeRequest) (indexRange, error) {
+			return getAnswer(callCount.Add(1)), nil
+		})
+	}
+	require.NoError(t, f.getScanError())
+}
+
+// Nodes "a" and "b" end in the state of TestScanSucceedsAfterASiteLossAndARestart, but "c" has later entries.
+func TestScanFailsWhileOnlyASilentReplicaHasTheLastEntries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil, "a", "b", "c")
+	f.publish(f.acquire("a"), 5)
+	f.cluster.Stop("b")
+	snapshot := t.TempDir()
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(f.getPartsDirectory("b"))))
+	f.restart("b")
+	f.waitUntilRepaired("b")
+	origin := f.handOver("c")
+	allowMessages := f.dropMessages("a", func(string, *replication.Message) bool { return true })
+	f.publish(origin, 5)
+	f.cluster.Stop("c")
+	f.cluster.Stop("b")
+	require.NoError(t, os.RemoveAll(f.getPartsDirectory("b")))
+	require.NoError(t, os.CopyFS(f.getPartsDirectory("b"), os.DirFS(snapshot)))
+	f.restart("b")
+	allowMessages()
+	require.ErrorIs(t, f.getScanError(), ErrUnknown)
 }
