@@ -36,6 +36,8 @@ type archiveStatus struct {
 	DamagedIndexes []uint64
 	// CoveredNodes names the lost nodes for which the archive has every event that they confirmed together with the caller.
 	CoveredNodes []string
+	// IsInUse is the result of eventArchive.isInUse.
+	IsInUse bool
 }
 
 // archiveRepair copies the other nodes' events of this node's channels: at its start, since its
@@ -78,6 +80,7 @@ func newArchiveRepair(archive *eventArchive, replicas *replica.Service) *archive
 
 func (r *archiveRepair) run(ctx context.Context) {
 	if !r.isEnabled {
+		r.copyRemainingArchives(ctx)
 		return
 	}
 	var scrub sync.WaitGroup
@@ -88,6 +91,35 @@ func (r *archiveRepair) run(ctx context.Context) {
 		r.observePeers(records)
 		for _, peer := range r.listPeers() {
 			r.copyChannels(ctx, peer, records)
+		}
+	})
+}
+
+// copyRemainingArchives copies once from each peer that has, or recently had, a shorter retention than this node.
+func (r *archiveRepair) copyRemainingArchives(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, eventRetention)
+	defer cancel()
+	isFinished := map[string]bool{}
+	periodic.Run(ctx, archiveRepairInterval, func() {
+		if !r.replicas.HasBaseline() {
+			return
+		}
+		records := r.listChannels()
+		for _, peer := range r.listPeers() {
+			isDue := func(record *cluster.Channel) bool {
+				_, found := r.findCopy(record.ID, peer)
+				return !found && replica.IsHolder(record, peer)
+			}
+			if isFinished[peer] = isFinished[peer] || !slices.ContainsFunc(slices.Collect(maps.Values(records)), isDue); isFinished[peer] || isSilent(r.env, peer) {
+				continue
+			}
+			status, err := r.fetchStatus(ctx, peer, "")
+			if isFinished[peer] = err == nil && !status.IsInUse; status.IsInUse {
+				r.copyChannels(ctx, peer, records)
+			}
+		}
+		if !slices.ContainsFunc(r.listPeers(), func(peer string) bool { return !isFinished[peer] }) {
+			cancel()
 		}
 	})
 }
@@ -276,7 +308,7 @@ func (r *archiveRepair) serveDescribeArchive(_ context.Context, caller, channel 
 	record, found := r.env.Directory.FindChannel(channel)
 	status.IsIncomplete = r.mayHaveLostEvents(channel) &&
 		slices.ContainsFunc(r.listUncopiedPeers(channel), func(peer string) bool { return !found || !r.canOmitPeer(record, peer) })
-	status.CoveredNodes = r.coverage.selectCovered(channel, r.listPeers(), caller)
+	status.CoveredNodes, status.IsInUse = r.coverage.selectCovered(channel, r.listPeers(), caller), r.isInUse()
 	_, status.DamagedIndexes, err = r.readBatches(channel)
 	return status, err
 }

@@ -38,3 +38,11 @@ func TestArchiveIsReadAfterTheRetentionIsLengthened(t *testing.T) {
 		return len(batches) == 2
 	})
 }
+
+func TestNodeWithALengthenedRetentionCopiesTheArchiveToAnEmptyDisk(t *testing.T) {
+	f := newFixture(t)
+	f.cluster.Stop("a")
+	f.archiveEvent(0, "b")
+	restarted := f.startServices(f.cluster.Restart("a"))
+	f.waitUntil(func() bool { batches, _, _ := restarted.archive.readBatches(testChannel); return len(batches) == 1 })
+}
