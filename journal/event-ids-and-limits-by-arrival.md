@@ -13,6 +13,6 @@
 
 A token bucket that is charged at each time of arrival was rejected: the requests come in any order, and each step back in time would refill it.
 
-**Cost.** The event archive is also used with a `retention` of up to 10 s over five minutes. One entry can carry the events of a whole stall. If all three disks return to a state that is over five minutes old and of the same session, the origin takes that for a host's outage, and can save a lost event's ID again.
+**Cost.** The event archive is also used with a `retention` of up to 10 s over five minutes. One entry can carry the events of a whole stall. If all three disks return to a state that is over five minutes old and of the same session, the origin took that for a host's outage ([WRONG-24](wrong-24-repeated-bid-after-a-loss.md)).
 
 **Tests.** `TestEventIDIsReservedByTheTimeOfArrival`, `TestEventLimitsApplyToTimesOfArrivalInAnyOrder`, `TestEventAfterTheEndOfASealedShowIsNotSavedInTheNextGeneration`, `TestEventOfADeletedChannelIsRefusedInEveryLaterGeneration`, `TestEventBeforeTheFirstShowIsNotSavedInItsNextGeneration`, `TestSessionThatContinuesInARecreatedChannelTakesEventIDs`.

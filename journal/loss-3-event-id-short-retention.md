@@ -16,7 +16,7 @@
 
 **A corrupt file stopped the repair.** It failed the node's whole list, and that error cancelled the copy of the other channels. The list now has the intact files, and a second call names the damaged ones. An unknown `id` gets 503 while one of those has no intact copy. A scrub reads at most 500 files a second, and has a damaged one copied again.
 
-**A regression.** The core checking tester, a model, restarted a replica 30 s after a site's loss, and every bid with an ID got 503. The remaining replicas now copy from each other once the third has been silent for 5 s. A node whose log has caught up without the silent one therefore does not need its archive either. Nothing waits for that copy: a second disk loss before it ends can still lose an ID that only those two had.
+**A regression.** The core checking tester, a model, restarted a replica 30 s after a site's loss, and every bid with an ID got 503. The remaining replicas now copy from each other once the third has been silent for 5 s. A node whose log has caught up without the silent one therefore does not need its archive either. [WRONG-24](wrong-24-repeated-bid-after-a-loss.md) covers a second disk loss before that copy ends.
 
 **Cost.** With such a retention, a replica that goes silent before a restarted one has copied from it gives unknown IDs 503 at a new origin, until it returns or for five minutes. A new origin's first check of an ID takes one more round trip.
 

@@ -4,6 +4,6 @@
 
 **Cause.** The export took any hole in the indexes for the time between two shows.
 
-**Fix.** A hole over which capture time advances has the cause `not_saved`. The file is unchanged. Entries that are lost at the very end of a generation leave no hole, and are not recognized.
+**Fix.** A hole over which capture time advances has the cause `not_saved`. The file is unchanged. [WRONG-23](wrong-23-lost-end-of-a-generation.md) covers the end of a generation.
 
 **Test.** `TestLostEntriesAreNotReportedAsOffAir`.

@@ -7,29 +7,36 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
-// The timestamps jump at 3 s, in an outage. The first generation defers that break to the end of its hold entries, and the second does not.
+// publishAcrossDeferredBreak has the timestamps jump at 3 s, in an outage. The first generation defers that break to the end of its
+// hold entries, and the second does not. Only the first has the pictures from firstAcknowledged to 149.
+func publishAcrossDeferredBreak(t *testing.T, pause time.Duration, firstAcknowledged int) *cutStore {
+	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+	schedule := hostSchedule{
+		options: synthetic.Options{AudioBitrate: 32_000}, end: 9 * time.Second, outageStart: 2 * time.Second, outageEnd: 8 * time.Second,
+		pauseStart: 3 * time.Second, pause: pause, jump: time.Minute,
+	}
+	schedule.lags[media.TrackVideo0] = 500 * time.Millisecond
+	store.runSchedule(0, schedule)
+	store.records = store.records[:len(store.records)-3]
+	schedule.firstNumbers[media.TrackVideo0], schedule.firstNumbers[media.TrackAudio] = 60, 94
+	for number := firstAcknowledged; number < 150; number++ {
+		schedule.acknowledged[media.TrackVideo0] = append(schedule.acknowledged[media.TrackVideo0], number)
+	}
+	schedule.outageEnd, schedule.end = 11*time.Second, 12*time.Second
+	store.runSchedule(1, schedule)
+	return store
+}
+
 func TestResendAcrossADeferredBreakHasEachFrameOnce(t *testing.T) {
 	for pause := time.Second; pause < 1200*time.Millisecond; pause += 35 * time.Millisecond {
 		for _, firstAcknowledged := range []int{121, 125} {
 			t.Run(fmt.Sprint(pause, firstAcknowledged), func(t *testing.T) {
-				store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
-				schedule := hostSchedule{
-					options: synthetic.Options{AudioBitrate: 32_000}, end: 9 * time.Second, outageStart: 2 * time.Second, outageEnd: 8 * time.Second,
-					pauseStart: 3 * time.Second, pause: pause, jump: time.Minute,
-				}
-				schedule.lags[media.TrackVideo0] = 500 * time.Millisecond
-				store.runSchedule(0, schedule)
-				store.records = store.records[:len(store.records)-3]
-				schedule.firstNumbers[media.TrackVideo0], schedule.firstNumbers[media.TrackAudio] = 60, 94
-				for number := firstAcknowledged; number < 150; number++ {
-					schedule.acknowledged[media.TrackVideo0] = append(schedule.acknowledged[media.TrackVideo0], number)
-				}
-				schedule.outageEnd, schedule.end = 11*time.Second, 12*time.Second
-				store.runSchedule(1, schedule)
+				store := publishAcrossDeferredBreak(t, pause, firstAcknowledged)
 				actual, _ := store.exportHostFrames(time.Time{})
 				for position, expected := range store.listDecodableFrames() {
 					require.Equal(t, expected, actual[position], "track %d", position)
@@ -37,4 +44,17 @@ func TestResendAcrossADeferredBreakHasEachFrameOnce(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestGenerationsAreAlignedBeforeADeferredBreak(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
+		_, manifest := publishAcrossDeferredBreak(t, 1035*time.Millisecond, 121).exportHostFrames(time.Time{})
+		var shifts [2]float64
+		for _, part := range manifest.Parts {
+			if elapsed := part.Time.Sub(showStart); elapsed < 6*time.Second {
+				shifts[media.GenerationOf(part.Index)] = part.Offset - elapsed.Seconds()
+			}
+		}
+		require.InDelta(t, shifts[0], shifts[1], 0.033, "audio from one generation must align with video from the other")
+	})
 }
