@@ -18,6 +18,8 @@
 | 96 simulated, 8 links of 25 channels | 26 | 7 | 0 |
 | 48 simulated, 6 links of 8 channels | | at least 11 | **2, up to 5.7 s** |
 
+At a tenth of its load, the scenario's longest absence of video fell from 8.5 to 4.8 s, in one run each.
+
 | Failed attempt | Result |
 |---|---|
 | An urgency of at least 0.91 | 5 of 96, but a longer path with jitter recovers late in 8 of 100 seeds, against 3 |
@@ -25,6 +27,6 @@
 | A drain spares the lowest renditions | No gain, because the queue then stands for longer |
 | Twice the growth by the deficit | Small links still miss 1 or 2 of 48 |
 
-**Cost.** A channel's key counts less between links. After a lowest rendition is shed, higher ones return up to 4 s later, unless all fit.
+**Cost.** A channel's key counts less between links. After a lowest rendition is shed, higher ones return up to 4 s later, unless all fit. After a simulated cap of 0.6 to 6 s, the median recovery is up to 0.45 s longer. On links of one channel over a 200 ms round trip, the longest of 32 rose from 5.0 to 5.45 s. In 20 seeds of `TestFaults`, the median stays 2.75 s and the longest falls from 4.8 to 4.5 s.
 
 **Tests.** `TestLowestRenditionsReturnWithinFiveSecondsAtEveryOnset`, `TestLowestRenditionsThatACapCausesDemandForReturnWithinFiveSeconds`, and the expected failure `TestLowestRenditionsOfSmallLinksReturnWithinFiveSeconds`.
