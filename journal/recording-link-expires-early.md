@@ -4,8 +4,10 @@
 
 **Cause.** The link needed its generation in the channel's record, from which expiry removes it.
 
-**Fix.** A link follows the rule of playback tokens: it must be newer than the ID's last deletion.
+**Fix.** The record keeps the number of the channel's first generation when its set expires.
 
-**Cost.** If nodes of an earlier release delete a channel and create it again, its links open the new one for the rest of their 10 minutes.
+**A failed attempt.** The first version required only that a link be newer than the ID's last deletion. A verifying tester, a model, opened a successor with it, after a restore and after a deletion by an earlier release. Neither records a deletion.
 
-**Test.** `TestLinkOutlastsTheExpiryOfItsGeneration`.
+**Cost.** One field in the channel's record.
+
+**Tests.** `TestLinkOutlastsTheExpiryOfItsGeneration` and `TestLinkDoesNotOpenASuccessorWithoutARecordedDeletion`.

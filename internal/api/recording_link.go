@@ -28,7 +28,7 @@ func formatRecordingResource(channelID string) string { return "recording/" + ch
 func (s *Server) isLinkOf(channel *cluster.Channel, grant auth.Grant) bool {
 	_, err := fmt.Sscan(grant.Subject, &grant.Generation)
 	grant.Subject = ""
-	return err == nil && grant.Generation <= channel.Generation && grant.AllowsChannel(s.env.Transport.Now(), channel)
+	return err == nil && channel.GetFirstGeneration() <= grant.Generation && grant.Generation <= channel.Generation && grant.AllowsChannel(s.env.Transport.Now(), channel)
 }
 
 func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) error {

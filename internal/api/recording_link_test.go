@@ -50,3 +50,17 @@ func TestLinkOutlastsTheExpiryOfItsGeneration(t *testing.T) {
 	require.NoError(t, err)
 	f.requireStatus(http.StatusBadRequest, "a", request, "")
 }
+
+// An earlier release records no deletion, and a restore undoes a channel without one.
+func TestLinkDoesNotOpenASuccessorWithoutARecordedDeletion(t *testing.T) {
+	f := startRegistryFixture(t)
+	request := f.createLinkRequest()
+	for generation := range uint32(2) {
+		_, err := registry.NewClient(f.Node("a").Environment).PutChannel(t.Context(), "ch0", func(channel *cluster.Channel) error {
+			channel.Generation, channel.Deleted = generation, generation == 0
+			return nil
+		})
+		require.NoError(t, err)
+	}
+	f.requireStatus(http.StatusForbidden, "a", request, "")
+}

@@ -46,6 +46,19 @@ type Channel struct {
 	ReplicaSet
 	// EarlierSets hold the recordings of earlier generations, oldest first.
 	EarlierSets []ReplicaSet `json:"earlier_sets,omitempty"`
+	// FirstGeneration is set once the record no longer has the set of the channel's first generation.
+	FirstGeneration *uint32 `json:"first_generation,omitempty"`
+}
+
+// GetFirstGeneration returns the generation in which the channel was created. Earlier ones are of other channels with its ID.
+func (c *Channel) GetFirstGeneration() uint32 {
+	switch {
+	case c.FirstGeneration != nil:
+		return *c.FirstGeneration
+	case len(c.EarlierSets) > 0:
+		return c.EarlierSets[0].Generation
+	}
+	return c.Generation
 }
 
 // Deletion has the last generation of a deleted channel and the cluster time of its deletion.

@@ -59,7 +59,11 @@ func (c *Client) PutChannel(ctx context.Context, id string, change func(*cluster
 		channel = c.env.Directory.GetChannelRecord(id)
 		channel.Replicas, channel.ProposedReplicas = slices.Clone(channel.Replicas), slices.Clone(channel.ProposedReplicas)
 		channel.EarlierSets = slices.Clone(channel.EarlierSets)
+		existed, firstGeneration := channel.Revision > 0 && !channel.Deleted, channel.GetFirstGeneration()
 		err := change(&channel)
+		if existed && channel.GetFirstGeneration() != firstGeneration {
+			channel.FirstGeneration = &firstGeneration
+		}
 		raiseGeneration(c.env.Directory, &channel)
 		return command{Channel: &channel}, err
 	})
