@@ -4,7 +4,7 @@
 
 **Cause.** A deleted channel's replicas never move, and `drained` ignored the outbox.
 
-**Fix.** A node counts such channels in `unlisted_channel_count`, which delays `drained` and refuses its removal.
+**Fix.** A node counts such channels in `unlisted_channel_count`, which delays `drained` and refuses its removal. That includes an ID that is in use again, which a verifying tester, a model, found missing.
 
 **Cost.** A drain waits for up to five minutes while the receiver fails.
 

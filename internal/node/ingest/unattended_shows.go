@@ -131,7 +131,8 @@ func (m *showMonitor) listReplicasAtDeletion(record *cluster.Channel) []string {
 func (s *Service) CountUnreportedDeletions() (count int) {
 	for _, latest := range s.outbox.ListLatest() {
 		record := s.env.Directory.GetChannelRecord(latest.Channel)
-		if record.Deleted && isOfDeletedChannel(latest, &record) && (getNotifiedState(latest) != StateEnded || s.outbox.HasPending(record.ID)) {
+		_, lacksEnd := (&showMonitor{Service: s}).findUnreportedDeletion(&record)
+		if lacksEnd || record.LastDeletion != nil && s.outbox.HasPendingUpTo(record.ID, record.LastDeletion.Generation) {
 			count++
 		}
 	}

@@ -193,8 +193,11 @@ func TestLoneReplicaReportsADeletionOnceAnotherReturns(t *testing.T) {
 	lone.outbox.MarkSettled(newNotification(testChannel, StateLive, media.FirstIndex(1), time.Now()))
 	require.Equal(t, 1, lone.CountUnreportedDeletions())
 	f.startServices(f.cluster.Restart("a"))
-	f.waitUntil(func() bool { return lone.outbox.HasPending(testChannel) })
+	f.waitUntil(func() bool { return lone.outbox.HasPendingUpTo(testChannel, 1) })
 	require.Equal(t, 1, lone.CountUnreportedDeletions())
+	f.record.Deleted, f.record.Generation = false, 2
+	f.cluster.PutChannel(f.record)
+	require.Equal(t, 1, lone.CountUnreportedDeletions(), "the ID is in use again")
 	f.rejectsWebhooks.Store(false)
 	f.expectStates(StateEnded)
 	f.waitUntil(func() bool { return lone.CountUnreportedDeletions() == 0 })

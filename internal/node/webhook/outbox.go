@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/statefile"
 	"github.com/sobel-market/livedge/internal/periodic"
@@ -125,12 +126,12 @@ func (o *Outbox) ListLatest() (latest []Notification) {
 	return latest
 }
 
-// HasPending reports whether channel has undelivered notifications.
-func (o *Outbox) HasPending(channel string) bool {
+// HasPendingUpTo reports whether channel has undelivered notifications whose generation is at most maxGeneration.
+func (o *Outbox) HasPendingUpTo(channel string, maxGeneration uint32) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	_, isWaiting := o.waiting[channel]
-	return isWaiting
+	state := o.channels[channel]
+	return state != nil && len(state.Pending) > 0 && media.GenerationOf(state.Pending[0].PartIndex) <= maxGeneration
 }
 
 // Forget removes channel, unless it has undelivered notifications.
