@@ -8,4 +8,4 @@
 
 **Cost.** A restore starts up to 3.5 s later while nodes are unreachable.
 
-**Test.** `TestBackupOnOneMemberCommitsNoAddressOfItsMembersFile`.
+**Test.** `TestBackupOnOneMemberCommitsNoAddressOfItsMembersFile`. A verifying tester, a model, found that the first version overlooked members that had once been restored: `TestBackupOnOneMemberIsNoRestoreInAColdStartAfterARestore`.

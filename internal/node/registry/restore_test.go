@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -281,4 +282,32 @@ func TestUpgradeBesideAnEmptyRegionalNodeIsNoRestore(t *testing.T) {
 	}
 	member := c.members["m0"]
 	require.Never(t, func() bool { return member.getBackupHash() != "" }, 20*tickInterval, tickInterval)
+}
+
+func TestUpgradedMemberWithAnOutdatedMembersFileBecomesReady(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.takeBackup()
+	c.Stop("m0")
+	c.downgradeLog("m0")
+	outdated := slices.Clone(c.Membership.Nodes)
+	outdated[0].PeerAddress = servicetest.ReserveAddress(t)
+	c.startServices(c.RestartWithMembers("m0", cluster.Membership{Nodes: outdated}))
+	c.waitForRestore()
+	require.Empty(t, c.members["m0"].getBackupHash())
+}
+
+func TestBackupOnOneMemberIsNoRestoreInAColdStartAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.restoreLog(c.takeBackup())
+	backup := c.takeBackup()
+	c.stopAll()
+	require.NoError(t, os.Remove(c.getLogPath("m0")+sourceSuffix))
+	require.NoError(t, os.WriteFile(c.getLogPath("m0"), backup, 0o600))
+	c.start("m1")
+	c.start("m0")
+	member := c.members["m0"]
+	require.Eventually(t, func() bool { return !strings.HasPrefix(*member.source.Load(), unconfirmedPrefix) }, waitTimeout, tickInterval)
+	require.Empty(t, member.getBackupHash())
 }

@@ -69,7 +69,8 @@ type sourceResponse struct {
 
 func (s *Service) handleGetSource(context.Context, string, struct{}) (sourceResponse, error) {
 	source := *s.source.Load()
-	return sourceResponse{source, s.openedIndex > initialIndex && source == "" || s.CheckLeader() == nil && s.checkRestore() == nil}, nil
+	hasOwnLog := s.openedIndex > initialIndex && !strings.HasPrefix(source, unconfirmedPrefix) && !s.isRestorePending(s.replayOwnLog())
+	return sourceResponse{source, hasOwnLog || s.CheckLeader() == nil && s.checkRestore() == nil}, nil
 }
 
 // confirmSource decides whether a log without a source file is being restored, unless ctx ends first.
@@ -94,6 +95,10 @@ func (s *Service) confirmSource(ctx context.Context) error {
 
 // classifySource asks the other nodes once. In a restore, none has a directory until a member that has decided gives it one.
 func (s *Service) classifySource(ctx context.Context, source, hash string) (isRestore, isDecided bool) {
+	mayBeUpgrade := strings.HasSuffix(source, earlierReleaseSuffix)
+	if mayBeUpgrade && s.isMembersFileOutdated() {
+		return false, true
+	}
 	regionalNodes := s.env.Directory.Members().WithRole(cluster.RoleRegional)
 	revisions := collectResponses(regionalNodes, func(name string) (int64, error) {
 		return directory.FetchRevision(ctx, s.env, name)
@@ -111,7 +116,6 @@ func (s *Service) classifySource(ctx context.Context, source, hash string) (isRe
 	for _, response := range responses {
 		isConfirmed, isEstablished, hasOtherLog = isConfirmed || response.Source == hash, isEstablished || response.IsEstablished, hasOtherLog || response.Source != source
 	}
-	mayBeUpgrade := strings.HasSuffix(source, earlierReleaseSuffix)
 	switch {
 	case isConfirmed:
 		return true, true
@@ -123,6 +127,28 @@ func (s *Service) classifySource(ctx context.Context, source, hash string) (isRe
 		return true, hasMajority && len(revisions) > len(regionalNodes)/2
 	}
 	return true, hasMajority || len(revisions) > len(regionalNodes)/2 && revision <= initialIndex
+}
+
+// isMembersFileOutdated reports whether the log has a regional or registry node at an address that the
+// members file has never had. No restore uses such a file, and only the log may lead to a running node.
+func (s *Service) isMembersFileOutdated() bool {
+	return slices.ContainsFunc(s.replayOwnLog().Members().Nodes, func(node cluster.Node) bool {
+		listed, _ := s.fileMembers.FindNode(node.Name)
+		return (node.Role == cluster.RoleRegional || node.Role == cluster.RoleRegistry) && listed.PeerAddress != node.PeerAddress &&
+			!slices.ContainsFunc(s.env.MembersFile.AddressChanges, func(change map[string]string) bool { return change[node.Name] == node.PeerAddress })
+	})
+}
+
+// replayOwnLog returns the committed state of the log, also before recovery. It is empty after an error, which recovery reports.
+func (s *Service) replayOwnLog() *cluster.Directory {
+	s.mutex.Lock()
+	image := s.log.getImage()
+	s.mutex.Unlock()
+	log, err := replayLog(image)
+	if err != nil {
+		return newState(cluster.Update{})
+	}
+	return newState(log.committed)
 }
 
 // collectResponses runs call for each of nodes at once, and returns the results of the calls that succeed.

@@ -31,8 +31,8 @@ type Environment struct {
 	Directory *cluster.Directory
 	Transport *transport.Transport
 	Identity  *pki.Identity
-	// ReplacedAddresses is the result of cluster.MembersFile.ListReplacedAddresses.
-	ReplacedAddresses map[string][]string
+	// MembersFile is the content of Config.MembersFile.
+	MembersFile cluster.MembersFile
 	// PublicTLS is for listeners that serve hosts and viewers. Clone it before changing it.
 	PublicTLS *tls.Config
 	// Ready adds a check that must return nil for /readyz to succeed.

@@ -22,7 +22,7 @@ func (e *Environment) OpenTransport() error {
 	}
 	e.Transport, err = transport.New(transport.Options{
 		Self: e.Self, Directory: e.Directory, Identity: identity, Listener: listener, DialProxy: e.Config.DialProxy,
-		Permissions: Permissions, Testing: e.Config.Testing, Logger: e.Logger, Metrics: e.Metrics, ReplacedAddresses: e.ReplacedAddresses,
+		Permissions: Permissions, Testing: e.Config.Testing, Logger: e.Logger, Metrics: e.Metrics, ReplacedAddresses: e.MembersFile.ListReplacedAddresses(e.Self.Name),
 	})
 	if err != nil {
 		listener.Close()
