@@ -9,3 +9,7 @@
 **Test.** `TestResendAcrossADeferredBreakHasEachFrameOnce`.
 
 **Still open.** Between the jump and the break, audio from one generation and video from the other can be one part apart: 0.12 s in 1 of 31 further channels. One shift cannot fit both sides of the break. A second shift was not built, because it opens a hole within consecutive pictures. `TestGenerationsAreAlignedBeforeADeferredBreak` is an expected failure of LOSS-10.
+
+## An encoder that restarts without audio
+
+The core tester, a model, found repeated or missing pictures in this case: 15 of 16 channels in a rerun. The export checks a resend against capture times by counting the frames of the first track. That was the audio, which had none, so the later generation was appended and not overlaid. It now counts the first track that has frames, and all 16 channels pass. `TestResendWithoutAudioFramesStartsInTheBacklogOfTheEarlierGeneration`.

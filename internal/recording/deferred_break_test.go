@@ -10,6 +10,7 @@ import (
 	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // publishAcrossDeferredBreak has the timestamps jump at 3 s, in an outage. The first generation defers that break to the end of its
@@ -57,4 +58,26 @@ func TestGenerationsAreAlignedBeforeADeferredBreak(t *testing.T) {
 		}
 		require.InDelta(t, shifts[0], shifts[1], 0.033, "audio from one generation must align with video from the other")
 	})
+}
+
+func TestResendWithoutAudioFramesStartsInTheBacklogOfTheEarlierGeneration(t *testing.T) {
+	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+	schedule := hostSchedule{
+		options: synthetic.Options{AudioBitrate: 32_000}, end: 6 * time.Second, outageStart: 2 * time.Second, outageEnd: 9 * time.Second,
+		pauseStart: 3 * time.Second, pause: time.Second, jump: time.Minute,
+	}
+	store.runSchedule(0, schedule)
+	store.records = store.records[:len(store.records)-1]
+	// The audio is configured, and all its frames are acknowledged.
+	schedule.firstNumbers[media.TrackVideo0], schedule.firstNumbers[media.TrackAudio] = 150, 1000
+	schedule.outageEnd, schedule.end = 11*time.Second, 12*time.Second
+	store.runSchedule(1, schedule)
+	audio := store.records[0].Entry.Configs[0]
+	for _, record := range store.records {
+		if _, found := record.Entry.FindTrack(media.TrackAudio); !found {
+			require.NoError(t, timeline.DeclareTrack(record, audio))
+		}
+	}
+	actual, _ := store.exportHostFrames(time.Time{})
+	require.Equal(t, store.listDecodableFrames()[0], actual[0])
 }

@@ -85,8 +85,13 @@ func findStartInBacklog(earlier []fileRecord, next *media.IndexRecord, scanned [
 // isCapturedInRealTime reports whether the session's frames from previous to next fit between their capture times.
 // It does not after a burst or a backward step of the clock, where equal capture times are different frames.
 func isCapturedInRealTime(scanned []*media.IndexRecord, previous, next *media.IndexRecord) bool {
-	// The first track is the audio, if the show has any.
-	track := next.Entry.Tracks[0]
+	// The first track with frames from next on is the audio, if the host sends any.
+	position := slices.IndexFunc(next.Entry.Tracks, func(track media.TrackEntry) bool {
+		return slices.ContainsFunc(scanned, func(record *media.IndexRecord) bool {
+			return record.Entry.Index >= next.Entry.Index && timeline.FindSession(record) == timeline.FindSession(next) && timeline.FindFrameEnd(record, track.Track) > 0
+		})
+	})
+	track := next.Entry.Tracks[max(position, 0)]
 	var first *media.IndexRecord
 	for _, record := range scanned {
 		frames := timeline.FindPartFrames(record, track.Track)
