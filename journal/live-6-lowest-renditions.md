@@ -18,7 +18,7 @@
 | 96 simulated, 8 links of 25 channels | 26 | 7 | 0 |
 | 48 simulated, 6 links of 8 channels | | at least 11 | **2, up to 5.7 s** |
 
-At a tenth of its load, the scenario's longest absence of video fell from 8.5 to 4.8 s, in one run each.
+At a tenth of its load, the scenario's longest absence of video fell from 8.5 to 4.8 s, in one run each. **It is not fully fixed:** with a variant of `capped-region.yaml` at a fifth of its payload, the media tester, a model, saw 1 and 2 misses of up to 9.4 s in two seeds, against 22 and 4 before.
 
 | Failed attempt | Result |
 |---|---|
