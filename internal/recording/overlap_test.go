@@ -19,6 +19,9 @@ import (
 
 // cutStore holds what the origins of several generations cut from one session.
 type cutStore struct {
+	// reorderedFrameRate, unless it is 0, gives cutGeneration that rate and the composition offsets of three B-frames.
+	reorderedFrameRate int
+
 	t        *testing.T
 	records  []*media.IndexRecord
 	payloads map[media.PartKey][]byte
@@ -51,7 +54,7 @@ func (s *cutStore) ScanIndex(ctx context.Context, channel string, from, to time.
 
 // cutGeneration sends the frames from start.FirstUnacknowledged up to end, none before resumedAt.
 func (s *cutStore) cutGeneration(generation uint32, start publish.Start, resumedAt, end time.Duration) *timeline.Cutter {
-	source, err := synthetic.NewSource(synthetic.Options{Channel: "ch0", VideoBitrates: []int{50_000}, AudioBitrate: 32_000, StartTime: showStart})
+	source, err := synthetic.NewSource(synthetic.Options{Channel: "ch0", FrameRate: float64(s.reorderedFrameRate), VideoBitrates: []int{50_000}, AudioBitrate: 32_000, StartTime: showStart})
 	require.NoError(s.t, err)
 	cutter, err := timeline.NewCutter(timeline.Options{
 		Channel: "ch0", Log: s, NextIndex: media.FirstIndex(generation), ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {},
@@ -70,6 +73,9 @@ func (s *cutStore) cutGeneration(generation uint32, start publish.Start, resumed
 			continue
 		}
 		if frame.Track.IsVideo() {
+			if s.reorderedFrameRate > 0 {
+				header.CompositionOffset = []time.Duration{5, 2, 0, 1}[header.Number%4] * time.Second / time.Duration(s.reorderedFrameRate)
+			}
 			require.NoError(s.t, cutter.AddVideoData(frame.Track, header.Number, frame.Data))
 		} else {
 			header.Data = frame.Data

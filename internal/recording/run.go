@@ -54,7 +54,9 @@ func (r *frameRun) isLateHold() bool { return r.record.Entry.Hold && !r.isNumber
 func (r *frameRun) getLastFrameTime() time.Duration {
 	if len(r.frames) == 1 && r.startsPart {
 		// The origin has moved the decode time of a part's first frame to the start of the part.
-		return r.getPresentationTime(r.frames[0])
+		// Its presentation time replaces that, unless reordering puts it after the part.
+		frame := r.frames[0]
+		return min(r.getPresentationTime(frame), r.getFileTime(frame.DecodeTime+frame.Duration)-frameTolerance)
 	}
 	return r.getRestoredTime(r.frames[len(r.frames)-1])
 }
