@@ -9,3 +9,5 @@
 **Cost.** One more signature check for each connection. A rotation's last step fails the calls that are in flight.
 
 **Test.** `TestRemovalOfAnAuthorityEndsTheLinksThatDependOnIt`.
+
+**A regression.** A verifying tester, a model, read that the check used the certificate's backdated start, at which an operator's own new authority is not yet valid. It now also accepts the current time (`TestChainIsValidIfTheCertificateIsBackdatedBeforeItsAuthority`).

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // signatureAlgorithms has the algorithm for each type of key.
@@ -41,6 +42,11 @@ func (i *Identity) VerifyChain(certificates []*x509.Certificate) error {
 	for _, intermediate := range certificates[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
+	if _, err := certificates[0].Verify(options); err == nil {
+		return nil
+	}
+	// NotBefore is backdated, and so can precede that of an operator's own authority.
+	options.CurrentTime = time.Now()
 	_, err := certificates[0].Verify(options)
 	return err
 }

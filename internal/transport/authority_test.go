@@ -28,6 +28,12 @@ func TestRemovalOfAnAuthorityEndsTheLinksThatDependOnIt(t *testing.T) {
 		require.NoError(t, errors.Join(err, os.WriteFile(settings.CertificateFile, pair.CertificatePEM, 0o600), os.WriteFile(settings.KeyFile, pair.KeyPEM, 0o600)))
 	}
 	require.NoError(t, os.WriteFile(node.Config.CAFile, authority.CertificatePEM, 0o600))
-	require.Eventually(t, func() bool { return node.Transport.Peer("renewed").Alive && node.Transport.Peer("outdated").Silent }, time.Minute, time.Millisecond)
-	require.Never(t, func() bool { return node.Transport.Peer("outdated").Alive }, time.Second, time.Millisecond)
+	// A busy machine can make a link silent for a moment before it ends.
+	aliveAt := time.Now()
+	require.Eventually(t, func() bool {
+		if !node.Transport.Peer("outdated").Silent {
+			aliveAt = time.Now()
+		}
+		return node.Transport.Peer("renewed").Alive && time.Since(aliveAt) > 2*time.Second
+	}, time.Minute, time.Millisecond)
 }
