@@ -11,8 +11,8 @@
 
 **Failed attempt.** Without TLS, prefetching only listed parts left gaps of 2.8 s.
 
-**Still open.** A reset needs a new handshake, so from a round trip of 300 ms a cut to 150 kbit/s gives 2.8 s of silence. Behind a proxy that terminates TLS there is no reset, and the tester measured over 12 s. Without TLS, LL-HLS plays only audio after a rise to 400 ms.
+**Still open.** A reset needs a new handshake, so from a round trip of 300 ms a cut to 150 kbit/s gives 2.8 s of silence. Behind a proxy that terminates TLS there is no reset, and the tester measured over 12 s. The media tester, a model, found that LL-HLS with TLS has recurring gaps of 2.4 to 9 s on steady links of 0.75 to 1.5 Mbit/s with round trips of 300 to 400 ms, where prefetched video delays audio. Without TLS, LL-HLS plays only audio after a rise to 400 ms.
 
 **Cost.** A reset can lose one playback report.
 
-**Tests.** `player/test/player.test.ts`. The last fix was checked only in Chromium on a running cluster.
+**Tests.** `player/test/player.test.ts`. The last fix was checked only in Chromium on a running cluster. `TestDistantPlayerKeepsAudioOverHTTPSWhenItsLinkSlows` is an expected failure, and showed the bug in one of two runs.

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/host"
 )
 
 // epochWriter discards its input once current has left epoch.
@@ -60,17 +62,11 @@ func startEdgeBehindNAT(t *testing.T) (edgeURL string, tab *browser, dropConnect
 	return "https://" + address, startBrowser(t, chromedp.IgnoreCertErrors), dropConnections
 }
 
-// player/test/connection.test.ts checks the limit of 2 s in virtual time.
 func TestPlayerLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
 	edgeURL, tab, dropConnections := startEdgeBehindNAT(t)
 	tab.openWatchPage(edgeURL, *watchQuery)
-	droppedAt := time.Now()
 	dropConnections()
-	time.Sleep(2 * time.Second) // The buffer plays out.
-	tab.waitForVideo(time.Now(), 10)
-	silence := tab.readRecording(droppedAt).findLongestSilence()
-	assert.Less(t, silence, 15_000.0, "Chromium closes the connection after 20 s")
-	checkTarget(t, "longest audio gap", silence, 2000)
+	assert.Less(t, tab.observe(5*time.Second).findLongestSilence(), 2000.0)
 }
 
 func TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
@@ -88,5 +84,24 @@ func TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testi
 		dropConnections()
 		time.Sleep(3 * time.Second)
 		assert.Equal(t, "playing", evaluate[string](tab, `document.querySelector("p").textContent`))
+	})
+}
+
+func TestDistantPlayerKeepsAudioOverHTTPSWhenItsLinkSlows(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
+		running, channel := startSingleSite(t)
+		startHost(t, running, channel, func(options *host.Options) { options.Source.VideoBitrates = []int{2_500_000} })
+		setRate := func(mbps float64) string {
+			forward, err := emulator.Client{URL: running.EmulatorURL}.SetForward(t.Context(), emulator.Forward{
+				ID: "https", Destination: strings.TrimPrefix(running.InSite("west-1")[0].HTTPSURL, "https://"),
+				Profile: emulator.Profile{Conditions: emulator.Conditions{Delay: emulator.Duration(200 * time.Millisecond), Mbps: mbps}},
+			})
+			require.NoError(t, err)
+			return "https://" + forward.Address
+		}
+		tab := startBrowser(t, chromedp.IgnoreCertErrors)
+		tab.openWatchPage(setRate(20), "")
+		setRate(0.15)
+		assert.Less(t, tab.observe(5*time.Second).findLongestSilence(), 2000.0)
 	})
 }
