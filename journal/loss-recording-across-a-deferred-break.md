@@ -13,3 +13,5 @@
 ## An encoder that restarts without audio
 
 The core tester, a model, found repeated or missing pictures in this case: 15 of 16 channels in a rerun. The export checks a resend against capture times by counting the frames of the first track. That was the audio, which had none, so the later generation was appended and not overlaid. It now counts the first track that has frames, and all 16 channels pass. `TestResendWithoutAudioFramesStartsInTheBacklogOfTheEarlierGeneration`.
+
+**Still open.** In the tester's rerun no picture was missing, but 1 of 36 channels repeated 8 to 13. The cause is unknown, and the case has no test.
