@@ -20,6 +20,8 @@
 
 **Tests.** `TestNodeWithUndoneChangesLosesItsLinks`, `TestNodeWithoutADirectoryTakesNoReplacedAddress`, `TestMembersFileListsTheAddressesThatWereReplacedDuringANodesLifetime`, `TestBackupOfAnEarlierReleaseIsRestoredOnOtherHosts`, `TestUpgradeOfMembersWithEqualLogsIsNoRestore`.
 
-**Open.** Both cases need a lost host whose address the members file does not list as replaced.
+**Open.** Two cases need a lost host whose address the members file does not list as replaced.
 - An empty node copies its directory while neither has reached a restored node. Both then have the same files and messages as during an outage of the registry, in which an edge must start. Each closes its links once it reaches a restored node. Expected to fail: `TestEmptyNodeRefusesALostHostWhileBothAreCutOffFromTheRestoredCluster`.
 - The host runs an earlier release, whose hello has no revision.
+
+A verifying tester, a model, found a third. If an earlier release's `init` moved a host after that release's backup, the members file looks older than the log, and the restore is taken for an upgrade. Expected to fail: `TestBackupOfAnEarlierReleaseIsRestoredAfterAMoveThatInitDidNotRecord`.
