@@ -14,14 +14,12 @@
 **Fix.**
 - Restore IDs rise, and each has the backup's last revision. The transport keeps no link between a restored node and one with undone changes, which covers the directory, Raft and replication in one place. A node that dials a member and learns that it is such a node closes every link. An accepted connection cannot cause that, since it may come from a trial restore.
 - `init` records replaced addresses in `members.json`, and no node takes one from a hello. Only changes since the node got its own address count. Otherwise a topology that moves all hosts at once could not be applied host by host.
-- A member with an earlier release's log asks the regional nodes and the other members before its recovery. Equal logs and no directory anywhere mean a restore. Equal logs alone were rejected, because compaction can produce them. The first version took one empty regional node as proof, and the operator tester, a model, showed an upgrade that it mistook for a restore. It now needs majorities of both (`TestUpgradeBesideAnEmptyRegionalNodeIsNoRestore`). A verifying tester, a model, then upgraded a member whose `members.json` named no running node, and it waited for ever. A file that is older than the log now means an upgrade (`TestUpgradedMemberWithAnOutdatedMembersFileBecomesReady`).
+- A member with an earlier release's log asks the regional nodes and the other members before its recovery. Equal logs and no directory anywhere mean a restore. Equal logs alone were rejected, because compaction can produce them. The first version took one empty regional node as proof, and the operator tester, a model, showed an upgrade that it mistook for a restore. It now needs majorities of both (`TestUpgradeBesideAnEmptyRegionalNodeIsNoRestore`). A verifying tester, a model, then upgraded a member whose `members.json` named no running node, and it waited for ever. A file that lacks the log's addresses now means an upgrade after 5 s without those majorities (`TestUpgradedMemberWithAnOutdatedMembersFileBecomesReady`). It cannot decide at once, because an earlier release's `init` recorded no moves (`TestBackupOfAnEarlierReleaseIsRestoredAfterAMoveThatInitDidNotRecord`).
 
 **Cost.** Two fields in the hello, one in the membership, one in `members.json`, and one method. A member's first start after an upgrade waits for the regional nodes to answer or time out. A restore needs the same release on every node, since an earlier one drops the ID from the directories that it passes on.
 
 **Tests.** `TestNodeWithUndoneChangesLosesItsLinks`, `TestNodeWithoutADirectoryTakesNoReplacedAddress`, `TestMembersFileListsTheAddressesThatWereReplacedDuringANodesLifetime`, `TestBackupOfAnEarlierReleaseIsRestoredOnOtherHosts`, `TestUpgradeOfMembersWithEqualLogsIsNoRestore`.
 
-**Open.** Two cases need a lost host whose address the members file does not list as replaced.
+**Open.** Both cases need a lost host whose address the members file does not list as replaced.
 - An empty node copies its directory while neither has reached a restored node. Both then have the same files and messages as during an outage of the registry, in which an edge must start. Each closes its links once it reaches a restored node. Expected to fail: `TestEmptyNodeRefusesALostHostWhileBothAreCutOffFromTheRestoredCluster`.
 - The host runs an earlier release, whose hello has no revision.
-
-A verifying tester, a model, found a third. If an earlier release's `init` moved a host after that release's backup, the members file looks older than the log, and the restore is taken for an upgrade. Expected to fail: `TestBackupOfAnEarlierReleaseIsRestoredAfterAMoveThatInitDidNotRecord`.

@@ -313,18 +313,17 @@ func TestBackupOnOneMemberIsNoRestoreInAColdStartAfterARestore(t *testing.T) {
 }
 
 func TestBackupOfAnEarlierReleaseIsRestoredAfterAMoveThatInitDidNotRecord(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-20", func(t *testing.T) {
-		c := startTestCluster(t, 1)
-		c.takeBackup()
-		c.stopAll()
-		c.MoveNodes()
-		c.downgradeLog("m0")
-		require.NoError(t, os.RemoveAll(c.Node("regional").Config.DataDirectory))
-		c.start("regional")
-		node := c.Restart("m0")
-		node.MembersFile.AddressChanges = nil
-		c.startServices(node)
-		c.waitForRestore()
-		require.NotEmpty(t, c.members["m0"].getBackupHash())
-	})
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.takeBackup()
+	c.stopAll()
+	c.MoveNodes()
+	c.downgradeLog("m0")
+	require.NoError(t, os.RemoveAll(c.Node("regional").Config.DataDirectory))
+	c.start("regional")
+	node := c.Restart("m0")
+	node.MembersFile.AddressChanges = nil
+	c.startServices(node)
+	c.waitForRestore()
+	require.NotEmpty(t, c.members["m0"].getBackupHash())
 }

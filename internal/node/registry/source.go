@@ -33,6 +33,8 @@ const (
 	// Until confirmSource has decided, unconfirmedPrefix precedes the hash, and earlierReleaseSuffix follows that of a log without hasSourceFile.
 	unconfirmedPrefix    = "unconfirmed "
 	earlierReleaseSuffix = " of an earlier release"
+	// outdatedFileTimeout is how long a member waits for the nodes of a members file that may be older than its log.
+	outdatedFileTimeout = 5 * time.Second
 )
 
 // identifySource returns the content of the source file of the log at path, and creates that file if necessary. Call it before openLog.
@@ -78,8 +80,11 @@ func (s *Service) handleGetSource(context.Context, string, struct{}) (sourceResp
 func (s *Service) confirmSource(ctx context.Context) error {
 	source := *s.source.Load()
 	hash, isUnconfirmed := strings.CutPrefix(strings.TrimSuffix(source, earlierReleaseSuffix), unconfirmedPrefix)
-	for isUnconfirmed && ctx.Err() == nil {
+	for startedAt := time.Now(); isUnconfirmed && ctx.Err() == nil; {
 		isRestore, isDecided := s.classifySource(ctx, source, hash)
+		if !isDecided && strings.HasSuffix(source, earlierReleaseSuffix) && time.Since(startedAt) > outdatedFileTimeout && s.isMembersFileOutdated() {
+			isRestore, isDecided = false, true
+		}
 		if !isDecided || ctx.Err() != nil {
 			time.Sleep(recoveryRetryInterval)
 			continue
@@ -96,9 +101,6 @@ func (s *Service) confirmSource(ctx context.Context) error {
 // classifySource asks the other nodes once. In a restore, none has a directory until a member that has decided gives it one.
 func (s *Service) classifySource(ctx context.Context, source, hash string) (isRestore, isDecided bool) {
 	mayBeUpgrade := strings.HasSuffix(source, earlierReleaseSuffix)
-	if mayBeUpgrade && s.isMembersFileOutdated() {
-		return false, true
-	}
 	regionalNodes := s.env.Directory.Members().WithRole(cluster.RoleRegional)
 	revisions := collectResponses(regionalNodes, func(name string) (int64, error) {
 		return directory.FetchRevision(ctx, s.env, name)
@@ -130,7 +132,7 @@ func (s *Service) classifySource(ctx context.Context, source, hash string) (isRe
 }
 
 // isMembersFileOutdated reports whether the log has a regional or registry node at an address that the
-// members file has never had. No restore uses such a file, and only the log may lead to a running node.
+// members file has never had. Only the log may then lead to a running node.
 func (s *Service) isMembersFileOutdated() bool {
 	return slices.ContainsFunc(s.replayOwnLog().Members().Nodes, func(node cluster.Node) bool {
 		listed, _ := s.fileMembers.FindNode(node.Name)
