@@ -21,3 +21,5 @@ The table has a Go viewer's seconds without audio and without video, in 36 s, fr
 **Unchanged.** After a single stall, viewers hold until the writer has caught up: 10.1 s for a stall of 5 s at 1.7 times real time. That release resumed after 4.5 s, but served the queue as if it were live.
 
 **Tests.** `TestBatchesAreSentInRealTimeAndWithoutAge`, `TestPacingEndsWithoutADiscontinuityAfterTheLastBatch`, `TestPacedFramesPrecedeFinishAndAreNotLate`.
+
+**Open.** If only audio is written in batches of 4 s, beside steady video, the origin discards 47 audio frames on real processes. `TestAudioInLongBatchesBesideSteadyVideoLosesNoFrame` is an expected failure that discards the same number. It has batches of 4.1 s, because exactly 4 s loses no frame in simulated time. `TestAudioInShortBatchesBesideSteadyVideoLosesNoFrame` is its control.

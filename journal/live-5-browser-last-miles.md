@@ -16,3 +16,5 @@
 **Cost.** A reset can lose one playback report.
 
 **Tests.** `player/test/player.test.ts`. The last fix was checked only in Chromium on a running cluster. `TestDistantPlayerKeepsAudioOverHTTPSWhenItsLinkSlows` is an expected failure, and showed the bug in one of two runs.
+
+The LL-HLS gaps on a steady link have no test. The player's mock edge has no bandwidth that audio and video share, so it cannot show them.

@@ -8,3 +8,5 @@
 | This one | 2.6 s | 499 ms | 1.9 to 4.3 s | 3.7 s |
 
 The long gaps begin over 3 s after the cap's onset. They are not traced, and no fix was tried. Only that measurement shows them.
+
+The link simulation does not reproduce them, so the bug has no short test. With one channel under that cap and round trips of 2 to 80 ms, the worst audio delay in 360 runs was 725 ms.

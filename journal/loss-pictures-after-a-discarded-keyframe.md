@@ -12,4 +12,4 @@
 
 **Limit.** A publisher of an earlier release still sends those pictures, and the recording reports them as a `no_keyframe` gap.
 
-**Tests.** `TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved` and `TestPicturesAfterADiscardedOneAreNotSentToTheNextOrigin`. In `TestPicturesAfterADiscardedKeyframeAreNotSavedByTheNextOrigin`, the simulated host now follows the same rule.
+**Tests.** `TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved` and `TestPicturesAfterADiscardedOneAreNotSentToTheNextOrigin`. In `TestPicturesAfterADiscardedKeyframeAreNotSavedByTheNextOrigin`, the simulated host now follows the same rule. `TestPicturesThatAnEarlierReleaseResendsAfterADiscardedKeyframeAreNotSaved` is an expected failure of LOSS-10, and shows the limit.

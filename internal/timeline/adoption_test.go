@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -89,16 +90,23 @@ func TestSessionWithAConstantDelayThatStartsDuringAHoldIsLive(t *testing.T) {
 }
 
 func TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved(t *testing.T) {
-	checkPicturesAfterDiscardedKeyframe(t)
+	checkPicturesAfterDiscardedKeyframe(t, newSimulation(t))
 }
 
 func TestPicturesAfterADiscardedKeyframeAreNotSavedByTheNextOrigin(t *testing.T) {
-	checkPicturesAfterDiscardedKeyframe(t, 7*time.Second)
+	checkPicturesAfterDiscardedKeyframe(t, newSimulation(t), 7*time.Second)
 }
 
-func checkPicturesAfterDiscardedKeyframe(t *testing.T, failovers ...time.Duration) {
+func TestPicturesThatAnEarlierReleaseResendsAfterADiscardedKeyframeAreNotSaved(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
+		s := newSimulation(t)
+		s.resendsAllPictures = true
+		checkPicturesAfterDiscardedKeyframe(t, s, 7*time.Second)
+	})
+}
+
+func checkPicturesAfterDiscardedKeyframe(t *testing.T, s *simulation, failovers ...time.Duration) {
 	const switchTime, keyframeInterval = 6 * time.Second, 120
-	s := newSimulation(t)
 	s.publish(generateAudio(48000, 0, switchTime), generateVideo(30, 30, 0, switchTime))
 	s.finish(false)
 	audio, video := generateAudio(48000, 4*time.Second, showLength), generateVideo(30, keyframeInterval, 4*time.Second, showLength)

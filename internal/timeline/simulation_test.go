@@ -131,6 +131,8 @@ type simulation struct {
 	configuresBeforeResend bool
 	// awaitsKeyframe marks the tracks on which the host discards pictures after a Start, as client.Publisher does.
 	awaitsKeyframe [media.TrackCount]bool
+	// resendsAllPictures disables awaitsKeyframe, as in a host of an earlier release.
+	resendsAllPictures bool
 	// omitsChecksums makes the host one of an earlier release.
 	omitsChecksums bool
 	// declarationWindow is how early in a session a track must start to be declared with it.
@@ -244,7 +246,7 @@ func (s *simulation) failOver() {
 func (s *simulation) resumeSession() {
 	s.configs = [media.TrackCount]*media.TrackConfig{}
 	for track := range s.awaitsKeyframe {
-		s.awaitsKeyframe[track] = media.Track(track).IsVideo()
+		s.awaitsKeyframe[track] = media.Track(track).IsVideo() && !s.resendsAllPictures
 	}
 	start := publish.Start{Session: s.session}
 	if s.hasChangedGeneration {
