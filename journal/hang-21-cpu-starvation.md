@@ -12,3 +12,5 @@
 **Fix.** None was attempted.
 
 **Test.** There is none. The bug has shown only on real processes that saturate their cores, in runs of over a minute.
+
+**At full size.** `regional-degradation-without-replica` needs about 20 cores. On 26, beside builds and other clusters, it collapsed in its first seconds, before any fault, and stayed so for its 100 s: 27,380 origins started, and 9.3 of 19.8 million frames were still unacknowledged at the end. One read-back failed. Alone on 32 cores it passed, with no election.

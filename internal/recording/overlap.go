@@ -44,8 +44,18 @@ func findResentPosition(previous, next *media.IndexRecord) (position time.Durati
 		last := timeline.FindPartFrames(previous, track.Track)
 		return timeline.FindPartFrames(next, track.Track).First > last.First+uint64(last.Count)
 	})
-	return previous.Entry.Start + distance, nextSession != 0 && nextSession == previousSession && !hasGap &&
-		(next.Entry.CaptureTime.Sub(previous.Entry.CaptureTime)-distance).Abs() < maxCaptureError
+	// A later capture time means a pause. An earlier one means a jump of the timestamps, or a host that is faster than real time.
+	captureError := next.Entry.CaptureTime.Sub(previous.Entry.CaptureTime) - distance
+	hasBreak := captureError >= maxCaptureError || captureError <= -maxCaptureError && !startsWithin(previous, next, distance)
+	return previous.Entry.Start + distance, nextSession != 0 && nextSession == previousSession && !hasGap && !hasBreak
+}
+
+// startsWithin reports whether next starts within previous or at its end, both by distance and by the frame numbers of a track.
+func startsWithin(previous, next *media.IndexRecord, distance time.Duration) bool {
+	return distance.Abs() < previous.Entry.Duration+edgeTolerance && slices.ContainsFunc(next.Entry.Tracks, func(track media.TrackEntry) bool {
+		earlier, later := timeline.FindPartFrames(previous, track.Track), timeline.FindPartFrames(next, track.Track)
+		return earlier.Count > 0 && later.Count > 0 && later.First >= earlier.First && later.First <= earlier.First+uint64(earlier.Count)
+	})
 }
 
 // findResentStart returns the start in the file of next, which begins a generation or follows a break, if

@@ -21,6 +21,8 @@ import (
 type cutStore struct {
 	// reorderedFrameRate, unless it is 0, gives cutGeneration that rate and the composition offsets of three B-frames.
 	reorderedFrameRate int
+	// captureOffset is the CaptureOffset of every frame that cutGeneration sends.
+	captureOffset time.Duration
 
 	t        *testing.T
 	records  []*media.IndexRecord
@@ -68,7 +70,7 @@ func (s *cutStore) cutGeneration(generation uint32, start publish.Start, resumed
 	var numbers [media.TrackCount]uint64
 	for source.NextTime() < end {
 		decodeTime, frame := source.NextTime(), source.Next()
-		header := publish.Frame{Track: frame.Track, Keyframe: frame.Keyframe, Number: numbers[frame.Track], DecodeTime: decodeTime, Size: len(frame.Data)}
+		header := publish.Frame{Track: frame.Track, Keyframe: frame.Keyframe, Number: numbers[frame.Track], DecodeTime: decodeTime, CaptureOffset: s.captureOffset, Size: len(frame.Data)}
 		if numbers[frame.Track]++; header.Number < start.FirstUnacknowledged[frame.Track] {
 			continue
 		}
@@ -97,6 +99,34 @@ func (s *cutStore) countFrames(track media.Track, partCount int) (count uint64) 
 		count += uint64(len(frames))
 	}
 	return count
+}
+
+// The gateway moves the capture times back when its encoder sends faster than real time.
+func TestResendWithEarlierCaptureTimesIsExportedOnce(t *testing.T) {
+	for _, acknowledged := range []struct{ audio, video int }{{13, 13}, {11, 11}, {13, 9}, {9, 12}} {
+		for _, hasHoldEntries := range []bool{false, true} {
+			t.Run(fmt.Sprintf("acknowledged=%v,holds=%t", acknowledged, hasHoldEntries), func(t *testing.T) {
+				store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+				first := store.cutGeneration(0, publish.Start{}, 0, 2610*time.Millisecond)
+				var start publish.Start
+				start.FirstUnacknowledged[media.TrackIndex] = 1
+				start.FirstUnacknowledged[media.TrackAudio] = store.countFrames(media.TrackAudio, acknowledged.audio)
+				start.FirstUnacknowledged[media.TrackVideo0] = store.countFrames(media.TrackVideo0, acknowledged.video)
+				if hasHoldEntries {
+					first.Tick(showStart.Add(5 * time.Second))
+				}
+				store.captureOffset = -1700 * time.Millisecond
+				store.cutGeneration(1, start, 6*time.Second, 8*time.Second).Finish(true, showStart.Add(8*time.Second))
+
+				indexes, manifest := exportFrames(t, store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
+				for track, expectedCount := range []int{240, 375} {
+					require.Len(t, indexes[track], expectedCount)
+					require.IsIncreasing(t, indexes[track])
+				}
+				require.Empty(t, manifest.Gaps)
+			})
+		}
+	}
 }
 
 func TestFramesThatTwoGenerationsHaveAreExportedOnce(t *testing.T) {
