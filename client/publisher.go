@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/bbr"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/system/bbr"
 )
 
 const (

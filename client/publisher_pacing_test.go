@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/timeline"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // memoryLog is a timeline.Log that queues a notice for each appended part.

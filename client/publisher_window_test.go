@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestVideoWritesAreSmallAtTheStartAndAfterASlowOne(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestEventIsDeliveredOnceUntilItsIDIsReused(t *testing.T) {

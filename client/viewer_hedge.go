@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/failover"
+	"github.com/sobel-market/livedge/internal/playback/failover"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
-	"github.com/sobel-market/livedge/internal/failover"
+	"github.com/sobel-market/livedge/internal/playback/failover"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

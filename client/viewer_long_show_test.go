@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/ladder"
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/delivery/stage"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/plan"
-	"github.com/sobel-market/livedge/internal/playout"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
+	"github.com/sobel-market/livedge/internal/playback/playout"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/protocol/push"
-	"github.com/sobel-market/livedge/internal/stage"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // longShow connects a synthetic host, the origin's cutter, the stages and a

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/scan"
-	"github.com/sobel-market/livedge/internal/failover"
-	"github.com/sobel-market/livedge/internal/ladder"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/playout"
+	"github.com/sobel-market/livedge/internal/playback/failover"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
+	"github.com/sobel-market/livedge/internal/playback/playout"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

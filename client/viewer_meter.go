@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ladder"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

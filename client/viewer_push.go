@@ -9,7 +9,7 @@ import (
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/playout"
+	"github.com/sobel-market/livedge/internal/playback/playout"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

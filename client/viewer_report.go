@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
-	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

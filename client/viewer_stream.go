@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
-	"github.com/sobel-market/livedge/internal/ladder"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ladder"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

@@ -45,7 +45,7 @@ headers. These runs were not repeated after the changes.
 
 ## What was tried
 
-Figures are from the packet simulation in `internal/transport/link`, over 3 to 60 seeds, unless stated. Where a row names several changes, they were measured together.
+Figures are from the packet simulation in `internal/network/transport/link`, over 3 to 60 seeds, unless stated. Where a row names several changes, they were measured together.
 
 ### The rate
 

@@ -8,7 +8,7 @@ expected each stage at the edge to save delay. This entry measures the hop alone
 
 ## Method
 
-`go test ./internal/distribution -run '^$' -bench Cuts -benchtime 20x` at commit
+`go test ./internal/delivery/distribution -run '^$' -bench Cuts -benchtime 20x` at commit
 0c1bb83: real transport with TLS, the emulator in stream mode, a 30 ms backhaul, 8
 channels at full payload, one run of 20 s for each cell (800 parts), five cells at a
 time on an otherwise idle 8-core AMD EPYC VM. The origin saves 15 ms after a cut, so
@@ -73,7 +73,7 @@ Cost per channel on the healthy link:
   not traced.
 - **The manifest is the expensive stage**, three quarters of a hot channel's stage
   time. At the relay it runs once for all the region's sites and costs 2% more backhaul.
-  Rendering one playlist takes 14 µs in a tight loop (`go test ./internal/stage -bench .`)
+  Rendering one playlist takes 14 µs in a tight loop (`go test ./internal/delivery/stage -bench .`)
   and about 38 µs here, where it runs between other work.
 - Stage time is small beside the cost of a viewer, so backhaul is the resource that
   placement decides.

@@ -43,7 +43,7 @@ In the same rounds the first release carried 3,673, 3,786 and 4,010 viewers over
 
 | Option | Gain | Why not |
 |---|---|---|
-| AES-GCM in 512-bit assembly (`internal/httpserver/aesgcm` in `67dbed6`) | 8.2 to 8.6 GB/s against the library's 2.6 to 3.6. With the two options below, 250 µs against 350 over HTTP/2, in single runs on the shared machine | Our own cryptography and assembly do not ship |
+| AES-GCM in 512-bit assembly (`internal/delivery/httpserver/aesgcm` in `67dbed6`) | 8.2 to 8.6 GB/s against the library's 2.6 to 3.6. With the two options below, 250 µs against 350 over HTTP/2, in single runs on the shared machine | Our own cryptography and assembly do not ship |
 | TLS 1.3 records sealed and opened by us, after a `crypto/tls` handshake (`1c23654`) | 245, 203, 227 µs against 216, 225, 277, so none that we can show. 32 kB a viewer against 43 | The same |
 | `PREFETCHT0` in assembly (`3ba0cff`) | Not compared with plain loads | The same. The instruction still took 5.8% of the profile, so it hid less than we expected |
 | Unrolling the assembly's counter mode four times | None above the noise. GHASH was two thirds of the time | |

@@ -45,4 +45,4 @@ Twenty downloads of 8 s at 100 Mbit/s had taken 8 to 9 GiB. The API's node now p
 
 ## Results
 
-`go test ./internal/gateway` passes x264 and AAC output with each defect through the gateway, the cutter and the export in virtual time. It compares the live parts and the recording with what ffmpeg decodes from the original, picture by picture.
+`go test ./internal/ingest/gateway` passes x264 and AAC output with each defect through the gateway, the cutter and the export in virtual time. It compares the live parts and the recording with what ffmpeg decodes from the original, picture by picture.

@@ -155,7 +155,7 @@ Datagrams for audio. They would remove retransmission timeouts and stale windows
 encryption and repair, and the proxy mode cannot carry them. Copies beside TCP would also double the audio at the one moment
 when the cap is twice the audio. Forward error correction across the pool was not tried either.
 
-In the simulation of `internal/transport/congestion`, with one video connection and no pool, 7 of 300 seeds take one of four
+In the simulation of `internal/network/transport/congestion`, with one video connection and no pool, 7 of 300 seeds take one of four
 periods of delay and 3% loss for congestion.
 
 ## An edge whose own regional site is capped

@@ -16,7 +16,7 @@ With 12 channels, each player had one audio gap under either fault, which ended 
 
 **Cost.** An origin that resigns after a stall is now replaced, even if the cause was on its followers. Two flags are new in a campaign's request.
 
-**Tests.** `internal/replication/stalled_candidate_test.go`.
+**Tests.** `internal/storage/replication/stalled_candidate_test.go`.
 
 ## A regression with slow disks
 

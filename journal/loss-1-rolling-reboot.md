@@ -14,7 +14,7 @@ The pacing of repair is unchanged, because no part's safety depends on it any mo
 
 **Cost.** One more field in the registry and one more message type. If a dead node may have held the only copy of a slot, that slot answers 503, and recordings of the channel may too, until the node returns or is removed or the slot expires.
 
-**Tests.** `TestLongOutages` and the other tests in `internal/replication/outage_test.go`. Both causes are in `plantedOutageBugs`.
+**Tests.** `TestLongOutages` and the other tests in `internal/storage/replication/outage_test.go`. Both causes are in `plantedOutageBugs`.
 
 ## A sealed stream waited for a lost site for good
 

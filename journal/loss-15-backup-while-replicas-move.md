@@ -12,7 +12,7 @@
 
 **A regression.** The core tester, a model, found that an idle channel's promise expires with its segment, so an intact disk looked outdated, and one dead node made recordings 503. Replicas now write that record again ten times in a retention period.
 
-**Tests.** `TestBackupRestoresAfterEveryReplicaHasMoved` and `internal/replication/search_test.go`.
+**Tests.** `TestBackupRestoresAfterEveryReplicaHasMoved` and `internal/storage/replication/search_test.go`.
 
 ## A stopped node could be removed
 

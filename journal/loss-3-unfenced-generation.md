@@ -12,7 +12,7 @@ A lease from the registry was rejected by reasoning. Two replicas cannot tell th
 
 **Cost.** A channel with two silent replicas is off air until one of them runs again, on any disk. It used to continue after 20 s.
 
-**Tests.** `TestGenerationStartsOnlyOnceTwoReplicasHaveSealedTheLast`, `internal/replication/fence_test.go`, and the planted bug "start a generation without a fence".
+**Tests.** `TestGenerationStartsOnlyOnceTwoReplicasHaveSealedTheLast`, `internal/storage/replication/fence_test.go`, and the planted bug "start a generation without a fence".
 
 ## A race in the test
 

@@ -69,7 +69,7 @@ Not built: a reserve for every live channel that a site lacks. It needs no forec
 
 ## Each part by itself
 
-`go test ./internal/placement -run '^$' -bench Scarcity -benchtime 1x` simulates the scenario's audience with reports that are 2 s old. At 2,000 channels, full payload and 800 Mbit/s, with only the first five changes:
+`go test ./internal/control/placement -run '^$' -bench Scarcity -benchtime 1x` simulates the scenario's audience with reports that are 2 s old. At 2,000 channels, full payload and 800 Mbit/s, with only the first five changes:
 
 | Without | Peak load of the backhaul | kbit/s played |
 |---|--:|--:|

@@ -14,7 +14,7 @@ Dantzig-Wolfe decomposition has none of these problems. Each pass over the feeds
 
 CBC 2.10.8, run to a proven gap of 0.1%, so a negative difference is possible. Each feed's cheapest option is subtracted first. Otherwise the delay that no choice changes would make any solution look close.
 
-`go test ./internal/placement -run Generated -v -oracle-sites 7 -timeout 30m`, before the exchanges below were added, which these instances do not reach:
+`go test ./internal/control/placement -run Generated -v -oracle-sites 7 -timeout 30m`, before the exchanges below were added, which these instances do not reach:
 
 | Instance | Difference from CBC | Gap that the solver reports | CBC's time |
 |---|--:|--:|--:|

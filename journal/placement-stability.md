@@ -28,7 +28,7 @@ The stampede costs less than expected. A move switches at a named part with no o
 
 ## Each safeguard in the simulation
 
-`go test ./internal/placement -run '^$' -bench Safeguards -benchtime 1x`: 2,000 channels at two sites, whose viewers switch renditions every 20 s, behind a link that is slow, congested and healthy for 5 s each. With all safeguards there are 288 moves, a peak of 0.9% and no reversal. With none there are 65,631, 100% and 61,551.
+`go test ./internal/control/placement -run '^$' -bench Safeguards -benchtime 1x`: 2,000 channels at two sites, whose viewers switch renditions every 20 s, behind a link that is slow, congested and healthy for 5 s each. With all safeguards there are 288 moves, a peak of 0.9% and no reversal. With none there are 65,631, 100% and 61,551.
 
 | Without | Moves | Peak | Reversals |
 |---|--:|--:|--:|

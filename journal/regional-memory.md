@@ -8,7 +8,7 @@ A heap profile at a fifth of those channels showed 238 MB live in a process of 5
 
 ## Decision
 
-The headroom follows the memory that a collection has to scan (`internal/gcpacing`). Video has no pointers, so a heap of video gets about 15%.
+The headroom follows the memory that a collection has to scan (`internal/system/gcpacing`). Video has no pointers, so a heap of video gets about 15%.
 
 50 channels at full payload and 220 viewers, three regional nodes, data on tmpfs, on a shared 32-core machine. The runs alternated, and each passed with a p99 of 723 to 730 ms:
 

@@ -24,7 +24,7 @@ Audio stays on a grid of 1,024 samples. When the smoothed error against its time
 
 ## Results
 
-`go test ./internal/timeline` checks every entry and every frame of each run:
+`go test ./internal/ingest/timeline` checks every entry and every frame of each run:
 
 - 105 pairs of frame rate (10 to 120) and sample rate (16 to 96 kHz): no frame lost, late or more than 1/60 s from the others.
 - Eight hours at 44.1 kHz with an audio clock 200 ppm fast and two failovers: every frame within 1/30 s of the others, and corrections in one direction only, within two frames of the expected count.

@@ -16,4 +16,4 @@
 
 **Cost.** 8 bytes for each video frame on the uplink, up to 13 for each rendition in an entry, and one more hash of the video on the host and on the origin. Earlier releases ignore both fields. The stranded backlog of an earlier publisher is treated like a late part: recordings have it, and its URL answers 503. The digest has 31 bits, which detects a faulty host but not one that searches for a collision.
 
-**Tests.** `digest_test.go` in `internal/timeline` shows that a determined slot gets no other content, and `TestStrandedPartIsSavedOnlyIfItsEntryHasADigest` that no other slot is saved. `TestTwoOldDisksGiveAStrandedSlotNoSecondContent` appends below the cutter, and now uses a slot that is not determined.
+**Tests.** `digest_test.go` in `internal/ingest/timeline` shows that a determined slot gets no other content, and `TestStrandedPartIsSavedOnlyIfItsEntryHasADigest` that no other slot is saved. `TestTwoOldDisksGiveAStrandedSlotNoSecondContent` appends below the cutter, and now uses a slot that is not determined.

@@ -10,4 +10,4 @@
 
 **Limits.** Gaps lie within the file, so a loss at either end of a range shows only in `from` and `to`. A session that is lost whole, after a recorded end of its predecessor, leaves no evidence.
 
-**Tests.** `internal/recording/loss_test.go`.
+**Tests.** `internal/storage/recording/loss_test.go`.

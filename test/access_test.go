@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/provision"
 	"github.com/sobel-market/livedge/internal/protocol/push"
-	"github.com/sobel-market/livedge/internal/provision"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )

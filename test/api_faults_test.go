@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"

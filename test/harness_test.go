@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/topology"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 // buildDirectory holds the binary for the duration of the test run.

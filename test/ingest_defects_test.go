@@ -92,7 +92,7 @@ func checkDefectiveStream(t *testing.T, running *launcher.Cluster, channel launc
 	assert.InDelta(t, defectiveAudioCount, audioCount, 1, "silence may complete the last part")
 }
 
-// TestDefectiveEncodersOnOneCluster repeats on a cluster a sample of the cases of internal/gateway.
+// TestDefectiveEncodersOnOneCluster repeats on a cluster a sample of the cases of internal/ingest/gateway.
 func TestDefectiveEncodersOnOneCluster(t *testing.T) {
 	running := startIngestCluster(t)
 	origin, edgeURL := findRegionalNode(running, "east"), running.InSite("west-1")[0].HTTPURL

@@ -18,11 +18,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/api"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/pki"
-	"github.com/sobel-market/livedge/internal/recording"
+	"github.com/sobel-market/livedge/internal/control/api"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/network/pki"
+	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ladder"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
 )
 
 func TestPlayerFollowsATightBudget(t *testing.T) {

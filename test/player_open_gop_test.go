@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestPlayerShowsOpenGOPsWithABPyramid(t *testing.T) {

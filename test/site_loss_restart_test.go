@@ -21,7 +21,7 @@ func TestReplicasRestartInTurnWhileTheThirdIsLost(t *testing.T) {
 	endedParts := api.waitForParts("ended", media.TrackVideo0, 5)
 	require.NoError(t, ended.stop())
 	require.NoError(t, api.Kill(t.Context(), "north-regional-0"))
-	// The node counts as lost after 20 s, and the deposits follow within 2 s.
+	// The node counts as lost after 20 s, and the recovery snapshots follow within 2 s.
 	time.Sleep(30 * time.Second)
 
 	for _, name := range []string{"west-regional-0", "east-regional-0"} {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/sobel-market/livedge/internal/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestVideoJSShowsTheHostWithKeyframesEveryFourSeconds(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sobel-market/livedge/internal/provision"
+	"github.com/sobel-market/livedge/internal/control/provision"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 

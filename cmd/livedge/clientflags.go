@@ -5,7 +5,7 @@ import (
 	"crypto/tls"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/pki"
+	"github.com/sobel-market/livedge/internal/network/pki"
 )
 
 // The flags --ca-file and --duration, which publish and watch share.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/control/topology"
+	"github.com/sobel-market/livedge/internal/system/threads"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
-	"github.com/sobel-market/livedge/internal/threads"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 func init() {

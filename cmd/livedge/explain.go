@@ -15,9 +15,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sobel-market/livedge/internal/control/placement"
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/node/controller"
-	"github.com/sobel-market/livedge/internal/placement"
-	"github.com/sobel-market/livedge/internal/plan"
 )
 
 func init() {

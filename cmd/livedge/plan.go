@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sobel-market/livedge/internal/placement"
-	"github.com/sobel-market/livedge/internal/topology"
+	"github.com/sobel-market/livedge/internal/control/placement"
+	"github.com/sobel-market/livedge/internal/control/topology"
 )
 
 func init() {

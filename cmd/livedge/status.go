@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sobel-market/livedge/internal/api"
+	"github.com/sobel-market/livedge/internal/control/api"
 	"github.com/sobel-market/livedge/internal/node/controller"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/topology"
 	"github.com/sobel-market/livedge/internal/testbed/demo"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 func init() {

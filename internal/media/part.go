@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
 // Part indexes and segment numbers start at generation<<generationShift and

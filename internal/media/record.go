@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
 const (

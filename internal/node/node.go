@@ -15,13 +15,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/descriptor"
-	"github.com/sobel-market/livedge/internal/gcpacing"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/node/health"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/threads"
+	"github.com/sobel-market/livedge/internal/system/descriptor"
+	"github.com/sobel-market/livedge/internal/system/gcpacing"
+	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 // drainTimeout bounds each step of a graceful stop.

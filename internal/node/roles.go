@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/sobel-market/livedge/internal/api"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/api"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/edge"

@@ -1,5 +1,5 @@
-// A viewer's decisions about edges. internal/failover has the same rules and
-// explains each; both pass internal/failover/testdata. Times are in ms.
+// A viewer's decisions about edges. internal/playback/failover has the same rules and
+// explains each; both pass internal/playback/failover/testdata. Times are in ms.
 
 export const SILENCE_TIMEOUT = 460;
 const CONGESTED_TIMEOUT = 800;

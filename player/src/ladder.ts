@@ -1,5 +1,5 @@
-// The rendition ladder. internal/ladder/ladder.go is the same state machine and
-// explains each constant; both pass internal/ladder/testdata. Times are in ms.
+// The rendition ladder. internal/playback/ladder/ladder.go is the same state machine and
+// explains each constant; both pass internal/playback/ladder/testdata. Times are in ms.
 
 /** The rendition of a ladder that requests no video. */
 export const AUDIO_ONLY = -1;

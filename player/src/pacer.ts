@@ -1,5 +1,5 @@
-// The playout target and rate. internal/ladder/pacer.go is the same state machine
-// and explains each constant; both pass internal/ladder/testdata. Times are in ms.
+// The playout target and rate. internal/playback/ladder/pacer.go is the same state machine
+// and explains each constant; both pass internal/playback/ladder/testdata. Times are in ms.
 
 const DEFAULT_MIN_DELAY = 720;
 /** The delay above which a player skips to its target, if it has newer audio. */

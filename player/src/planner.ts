@@ -1,5 +1,5 @@
-// Decides where video starts, and when a stream is abandoned. internal/ladder/planner.go has
-// the same rules and explains each; both pass internal/ladder/testdata. Times are in parts.
+// Decides where video starts, and when a stream is abandoned. internal/playback/ladder/planner.go has
+// the same rules and explains each; both pass internal/playback/ladder/testdata. Times are in parts.
 
 /** The nominal duration of a part, in ms. */
 export const PART_DURATION = 200;

@@ -1,8 +1,8 @@
-// The vectors are shared with internal/failover/vectors_test.go, which describes their fields.
+// The vectors are shared with internal/playback/failover/vectors_test.go, which describes their fields.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import hedgerVectors from "../../internal/failover/testdata/hedger.json";
-import joinerVectors from "../../internal/failover/testdata/joiner.json";
+import hedgerVectors from "../../internal/playback/failover/testdata/hedger.json";
+import joinerVectors from "../../internal/playback/failover/testdata/joiner.json";
 import { type Attempt, Hedger, Joiner, type Lead, type Reception, replacesServingEdge } from "../src/failover.js";
 import { Router, type StreamTracks } from "../src/router.js";
 import type { Stream } from "../src/stream.js";

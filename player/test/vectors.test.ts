@@ -1,9 +1,9 @@
-// The vectors are shared with internal/ladder/vectors_test.go, which describes their fields.
+// The vectors are shared with internal/playback/ladder/vectors_test.go, which describes their fields.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import ladderVectors from "../../internal/ladder/testdata/ladder.json";
-import pacerVectors from "../../internal/ladder/testdata/pacer.json";
-import plannerVectors from "../../internal/ladder/testdata/planner.json";
+import ladderVectors from "../../internal/playback/ladder/testdata/ladder.json";
+import pacerVectors from "../../internal/playback/ladder/testdata/pacer.json";
+import plannerVectors from "../../internal/playback/ladder/testdata/planner.json";
 import { Ladder, type Rendition } from "../src/ladder.js";
 import { Pacer } from "../src/pacer.js";
 import { Planner, type Transition } from "../src/planner.js";

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/control/placement"
 )
 
 // regionLabel is the region that is planned, which after a takeover is not the node's own.

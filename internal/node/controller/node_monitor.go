@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/placement"
 	"github.com/sobel-market/livedge/internal/node/planclient"
-	"github.com/sobel-market/livedge/internal/periodic"
-	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/node/planclient"
-	"github.com/sobel-market/livedge/internal/plan"
 )
 
 // listNodeEvents returns the kinds of the losses and returns of the node "edge", oldest first.

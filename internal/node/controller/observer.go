@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/placement"
-	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/control/placement"
+	"github.com/sobel-market/livedge/internal/control/plan"
 )
 
 // maxTakeoverAge covers the time in which an origin's reports reach another controller.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/api/httpjson"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/control/api/httpjson"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/placement"
 )
 
 // recentMoveCount is the number of moves in an Overview or a ChannelPlacement.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/control/placement"
 )
 
 // Only the sender of a link measures its congestion.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/placement"
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/placement"
-	"github.com/sobel-market/livedge/internal/plan"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/sobel-market/livedge/internal/api/httpjson"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/api/httpjson"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/placement"
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/placement"
-	"github.com/sobel-market/livedge/internal/plan"
 )
 
 type routes struct {

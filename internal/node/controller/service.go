@@ -11,10 +11,10 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/sobel-market/livedge/internal/control/placement"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/placement"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // reportQueueLength holds a few rounds of reports from a large region.

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/api/httpjson"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/api/httpjson"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/placement"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/placement"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/api/httpjson"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/placement"
+	"github.com/sobel-market/livedge/internal/control/api/httpjson"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/placement"
 )
 
 // LossPrediction is the answer of GET /v1/placement/what-if.

@@ -3,8 +3,8 @@ package directory
 import (
 	"fmt"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/pki"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/pki"
 )
 
 func formatStatement(endorsement cluster.Endorsement) []byte {

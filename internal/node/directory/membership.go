@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // CallMajority runs call for each of names at once, and returns nil when a majority has succeeded.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // These methods move one channel's record ahead of the polls.

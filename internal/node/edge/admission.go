@@ -13,14 +13,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/admission"
-	"github.com/sobel-market/livedge/internal/auth"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/httpserver"
-	"github.com/sobel-market/livedge/internal/periodic"
+	"github.com/sobel-market/livedge/internal/control/auth"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/protocol/push"
-	"github.com/sobel-market/livedge/internal/threads"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/system/periodic"
+	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 const (

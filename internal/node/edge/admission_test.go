@@ -14,16 +14,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/admission"
-	"github.com/sobel-market/livedge/internal/auth"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/httpserver"
-	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/control/auth"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // newThreeSiteFixture returns the edge of site a. Site b is in its region, and site c is not.
@@ -375,9 +375,9 @@ func FuzzParseRoute(f *testing.F) {
 	})
 }
 
-func TestHLSJoinsCountBeforeTheirFirstCensus(t *testing.T) {
+func TestHLSJoinsCountBeforeTheirFirstViewerSample(t *testing.T) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 2}})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	f.putParts(1)
 	f.addHeader("User-Agent", "Mozilla/5.0")
 	first, second := f.startGet("index.m3u8?"), f.startGet("index.m3u8?")
@@ -386,7 +386,7 @@ func TestHLSJoinsCountBeforeTheirFirstCensus(t *testing.T) {
 	f.putParts(15)
 	assert.Equal(t, []int{http.StatusOK, http.StatusOK}, []int{(<-first).status, (<-second).status})
 	f.waitUntil("joins that fetch no part stop counting", func() bool {
-		f.service.takeCensus(f.service.now())
+		f.service.takeViewerSample(f.service.now())
 		f.service.admission.update(httpserver.Lag{})
 		return f.get("session").status == http.StatusOK
 	})
@@ -403,21 +403,21 @@ func (f *fixture) replaceHLSViewers() {
 				require.Equal(f.t, http.StatusOK, f.get("audio/%d.m4s", last.Index).status)
 			}
 		}
-		f.service.takeCensus(f.service.now())
+		f.service.takeViewerSample(f.service.now())
 	}
 }
 
 func TestHLSViewersWhoChangeChannelsAreNotCountedTwice(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	f.putParts(15)
 	f.replaceHLSViewers()
-	assert.LessOrEqual(t, f.service.countPendingJoins(), 5, "at most the joins of one census are pending")
+	assert.LessOrEqual(t, f.service.countPendingJoins(), 5, "at most the joins of one viewer sample are pending")
 }
 
 func TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond(t *testing.T) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 10}})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	f.putParts(15)
 	f.replaceHLSViewers()
 }
@@ -433,9 +433,9 @@ func TestHLSViewersWhoStartWhereThePlaylistSaysFillANodeToItsCapacity(t *testing
 func testJoinsWithABacklog(t *testing.T, backlogPartCount int) {
 	const capacity, switchingCount = 20, 15
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: capacity}})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	last, viewerCount := f.putParts(15), 0
-	f.service.takeCensus(f.service.now())
+	f.service.takeViewerSample(f.service.now())
 	// A viewer tries to join at every part, and one leaves if there would be more than maxViewerCount.
 	playSeconds := func(seconds, maxViewerCount int) (refusedCount int) {
 		for step := range 5 * seconds {
@@ -453,16 +453,16 @@ func testJoinsWithABacklog(t *testing.T, backlogPartCount int) {
 				require.Equal(t, http.StatusOK, f.get("audio/%d.m4s", last.Index).status)
 			}
 			if step%5 == 4 {
-				f.service.takeCensus(f.service.now())
+				f.service.takeViewerSample(f.service.now())
 			}
 		}
 		return refusedCount
 	}
 	assert.Zero(t, playSeconds(3, switchingCount), "while the audience grows")
-	playSeconds(2, switchingCount) // A census shows the first departures.
+	playSeconds(2, switchingCount) // A viewer sample shows the first departures.
 	assert.Zero(t, playSeconds(4, switchingCount), "while viewers change channels every 3 s")
 	assert.Positive(t, playSeconds(5, 2*capacity), "after they stop leaving")
-	assert.InDelta(t, capacity+3, viewerCount, 3, "the excess is at most the departures of about one census")
+	assert.InDelta(t, capacity+3, viewerCount, 3, "the excess is at most the departures of about one viewer sample")
 }
 
 func TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins(t *testing.T) { testDistantJoins(t, 1) }
@@ -474,9 +474,9 @@ func TestHLSViewersThreePartsBehindAreNotTakenForTheBacklogOfJoins(t *testing.T)
 // testDistantJoins fills a node with viewers who fetch lagPartCount parts behind the newest.
 func testDistantJoins(t *testing.T, lagPartCount uint64) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 20}})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	f.putParts(15)
-	f.service.takeCensus(f.service.now())
+	f.service.takeViewerSample(f.service.now())
 	viewerCount := 0
 	for step := range 50 {
 		f.service.admission.update(httpserver.Lag{})
@@ -488,7 +488,7 @@ func testDistantJoins(t *testing.T, lagPartCount uint64) {
 			require.Equal(t, http.StatusOK, f.get("audio/%d.m4s", last.Index-lagPartCount).status)
 		}
 		if step%5 == 4 {
-			f.service.takeCensus(f.service.now())
+			f.service.takeViewerSample(f.service.now())
 		}
 	}
 	assert.InDelta(t, 20, viewerCount, 2)

@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"sync"
 
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 )
 
 // maxCachedAssets bounds the cache, because /watch/{channel} is an unlimited set of paths.

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 )
 
 // briefCacheLifetime is the longest that a cache serves a response with

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/protocol/push"

@@ -60,7 +60,7 @@ type usage struct {
 	starvedResponses [media.TrackCount]atomic.Int32
 	// waitingJoins counts the requests for a multivariant playlist in progress.
 	waitingJoins atomic.Int64
-	// servedParts counts parts served over LL-HLS since the last census.
+	// servedParts counts parts served over LL-HLS since the last viewer sample.
 	servedParts [media.TrackCount]atomic.Int32
 	// playerBuffer comes from CMCD, and roundTrip from the sockets of joins.
 	playerBuffer, roundTrip meanDuration

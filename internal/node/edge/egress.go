@@ -3,7 +3,7 @@ package edge
 import (
 	"math"
 
-	"github.com/sobel-market/livedge/internal/admission"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -49,10 +49,10 @@ func (a *admitter) reduceRenditions(available media.TrackSet, formats *formats, 
 
 // listAudiences returns the viewers of each channel by the rendition that they request.
 func (s *Service) listAudiences() (audiences []admission.Audience) {
-	census := s.census.Load()
+	viewerSample := s.viewerSample.Load()
 	for _, channel := range s.listChannels() {
 		if current := channel.view.Load(); len(current.window) > 0 && !current.hasShowEnded() {
-			audiences = channel.appendAudiences(audiences, current.newest().formats, census.channels[channel.id].hlsViewers)
+			audiences = channel.appendAudiences(audiences, current.newest().formats, viewerSample.channels[channel.id].hlsViewers)
 		}
 	}
 	return audiences

@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/auth"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/control/auth"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/admission"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/mediatest"
 	"github.com/sobel-market/livedge/internal/node/feed"
@@ -80,8 +80,8 @@ type fixture struct {
 	clock    atomic.Int64
 	timeline *mediatest.Timeline
 	client   *http.Client
-	// isCensusManual stops the periodic census, which would reset the counters between a test's steps.
-	isCensusManual atomic.Bool
+	// isViewerSampleManual stops the periodic viewer sample, which would reset the counters between a test's steps.
+	isViewerSampleManual atomic.Bool
 	// showStatus is the answer of the channel's origin, which is unreachable while it is nil.
 	showStatus atomic.Pointer[ingest.ShowStatus]
 	// partPadding is added to each video part.
@@ -116,9 +116,9 @@ func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fix
 	f.service.admission.readCPUTime = func() time.Duration { return 0 }
 	f.service.admission.readLinkLag = f.service.admission.readCPUTime
 	f.service.admission.readMachine = func() admission.Machine { return admission.Machine{} }
-	f.service.takePeriodicCensus = func(now time.Time) {
-		if !f.isCensusManual.Load() {
-			f.service.takeCensus(now)
+	f.service.takePeriodicViewerSample = func(now time.Time) {
+		if !f.isViewerSampleManual.Load() {
+			f.service.takeViewerSample(now)
 		}
 	}
 	node.Run(f.service.serve)

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/admission"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
 	"github.com/sobel-market/livedge/internal/media"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/sobel-market/livedge/internal/admission"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
 )
 
 // The first columns of a processor's line in /proc/stat, after its name. Later ones repeat time from these.

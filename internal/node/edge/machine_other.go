@@ -2,7 +2,7 @@
 
 package edge
 
-import "github.com/sobel-market/livedge/internal/admission"
+import "github.com/sobel-market/livedge/internal/delivery/admission"
 
 // machineMeter knows the machine's utilization only on Linux.
 type machineMeter struct{}

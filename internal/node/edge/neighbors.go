@@ -3,8 +3,8 @@ package edge
 import (
 	"math/rand/v2"
 
-	"github.com/sobel-market/livedge/internal/admission"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
 )
 
 func (a *admitter) loadNeighborhood() *admission.Neighborhood {

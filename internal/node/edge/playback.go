@@ -3,16 +3,16 @@ package edge
 import (
 	"sync"
 
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/plan"
 )
 
 // playback has what the node knows of what a channel's viewers play, beyond what it sends them.
 type playback struct {
 	mutex sync.Mutex // guards players
-	// players has the reports since the last census.
+	// players has the reports since the last viewer sample.
 	players []plan.PlayerReport
-	// hlsViewerCount is from the last census throughout which media arrived. Only takeCensus uses it.
+	// hlsViewerCount is from the last viewer sample throughout which media arrived. Only takeViewerSample uses it.
 	hlsViewerCount int
 }
 
@@ -24,8 +24,8 @@ func (p *playback) addReport(report plan.PlayerReport) {
 	}
 }
 
-// playbackCensus is the state of a playback at one census.
-type playbackCensus struct {
+// playbackViewerSample is the state of a playback at one viewer sample.
+type playbackViewerSample struct {
 	players []plan.PlayerReport
 	// isStalled is true if the node had no media from the host to send, so that every viewer holds.
 	isStalled bool
@@ -35,7 +35,7 @@ type playbackCensus struct {
 	heldHLSViewers int
 }
 
-func (p *playback) takeCensus(current *view, census *channelCensus) (result playbackCensus) {
+func (p *playback) takeViewerSample(current *view, viewerSample *channelViewerSample) (result playbackViewerSample) {
 	p.mutex.Lock()
 	result.players, p.players = p.players, nil
 	p.mutex.Unlock()
@@ -43,19 +43,19 @@ func (p *playback) takeCensus(current *view, census *channelCensus) (result play
 	switch {
 	case current.isClosed || current.hasShowEnded():
 		p.hlsViewerCount, result.hasEnded = 0, true
-	case census.entryCount == 0 || newest != nil && newest.entry.Hold:
-		result.isStalled, result.heldHLSViewers = true, max(p.hlsViewerCount-census.hlsViewers.sum(), 0)
-	case census.entryCount < nominalPartsPerCensus:
-		// A stall may have begun within this census, which then counts only a fraction of the viewers.
-		p.hlsViewerCount = max(p.hlsViewerCount, census.hlsViewers.sum())
+	case viewerSample.entryCount == 0 || newest != nil && newest.entry.Hold:
+		result.isStalled, result.heldHLSViewers = true, max(p.hlsViewerCount-viewerSample.hlsViewers.sum(), 0)
+	case viewerSample.entryCount < nominalPartsPerViewerSample:
+		// A stall may have begun within this viewer sample, which then counts only a fraction of the viewers.
+		p.hlsViewerCount = max(p.hlsViewerCount, viewerSample.hlsViewers.sum())
 	default:
-		p.hlsViewerCount = census.hlsViewers.sum()
+		p.hlsViewerCount = viewerSample.hlsViewers.sum()
 	}
 	return result
 }
 
 // fillReport completes report, whose viewers are counted by the track that they request.
-func (c playbackCensus) fillReport(report *plan.ChannelReport) {
+func (c playbackViewerSample) fillReport(report *plan.ChannelReport) {
 	if report.Players = c.players; c.isStalled {
 		report.HLSViewers += c.heldHLSViewers
 		report.Viewers = viewerCounts{media.TrackIndex: viewerCounts(report.Viewers).sum() + c.heldHLSViewers}

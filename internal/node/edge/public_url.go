@@ -3,8 +3,8 @@ package edge
 import (
 	"cmp"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/auth"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/auth"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -185,11 +185,11 @@ func TestReloadOfAnotherViewerOnAPooledConnectionWaits(t *testing.T) {
 
 func TestReleasedRenditionResumesAtTheNewestEntry(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	watched := f.putParts(10)
 	assertEndsAt(t, f.get(reloadPath, "v0", watched.Segment, 0), watched)
 	f.putParts(22)
-	f.service.takeCensus(f.service.now())
+	f.service.takeViewerSample(f.service.now())
 	require.Zero(t, f.openChannel().view.Load().demandedTracks)
 	var entries []*media.IndexEntry
 	for range 10 {
@@ -205,7 +205,7 @@ func TestReleasedRenditionResumesAtTheNewestEntry(t *testing.T) {
 
 func TestWaitingJoinKeepsItsChannelSubscribed(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	f.addHeader("Range", "bytes=0-")
 	join, channel := f.startGet("index.m3u8?"), f.openChannel()
 	for range 1 + segmentReaderTiming.timeout/(200*time.Millisecond) {
@@ -213,7 +213,7 @@ func TestWaitingJoinKeepsItsChannelSubscribed(t *testing.T) {
 		entry.Tracks[1].Keyframe = false
 		f.clock.Add(int64(entry.Duration))
 		channel.PutEntry(entry, f.makePart(media.TrackAudio, entry.Index))
-		f.service.takeCensus(f.service.now())
+		f.service.takeViewerSample(f.service.now())
 	}
 	assert.Equal(t, http.StatusOK, (<-join).status)
 }

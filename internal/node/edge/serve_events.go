@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/auth"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/control/auth"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -191,7 +191,7 @@ func TestSlateReplacesLateVideoUntilTheNextKeyframe(t *testing.T) {
 
 func TestUnwatchedRenditionIsBackfilledFromItsKeyframe(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	for range 20 {
 		f.putEntry(f.timeline.Next())
 	}
@@ -209,10 +209,10 @@ func TestUnwatchedRenditionIsBackfilledFromItsKeyframe(t *testing.T) {
 	assert.Equal(t, string(f.makePart(lowTrack, entries[2].Index)), (<-pending).body)
 
 	f.advanceClock(trackIdleTimeout + time.Second)
-	f.service.takeCensus(f.service.now())
+	f.service.takeViewerSample(f.service.now())
 	f.source.withLock(func() { assert.Zero(t, f.source.demand.Tracks) })
 	f.advanceClock(channelIdleTimeout)
-	f.service.takeCensus(f.service.now())
+	f.service.takeViewerSample(f.service.now())
 	f.source.withLock(func() { assert.True(t, f.source.isClosed) })
 }
 
@@ -325,7 +325,7 @@ func TestCappedRenditionChangesToTheLowerOneAndBackAtKeyframes(t *testing.T) {
 
 func TestSubstituteStaysDemandedUntilAKeyframeOfTheReturnedRendition(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	f.source.shedTracks.Store(1 << topTrack)
 	require.Equal(t, http.StatusOK, f.get(reloadPath, "v0", f.putParts(11).Segment, 0).status)
 	f.source.shedTracks.Store(0)
@@ -335,7 +335,7 @@ func TestSubstituteStaysDemandedUntilAKeyframeOfTheReturnedRendition(t *testing.
 		f.putVideo(f.putEntry(entry))
 		require.Equal(t, http.StatusOK, f.get(reloadPath, "v0", entry.Segment, entry.PartInSegment).status)
 		require.Equal(t, "v1", f.get("v0/%d.m4s?fallback=slate", entry.Index).header.Get(push.HeaderFallback))
-		f.service.takeCensus(f.service.now())
+		f.service.takeViewerSample(f.service.now())
 		var demanded media.TrackSet
 		f.source.withLock(func() { demanded = f.source.demand.Tracks })
 		require.True(t, demanded.Contains(lowTrack), "at index %d", entry.Index)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
-	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -193,14 +193,14 @@ func TestRenditionThatTheHostOmitsIsUnavailable(t *testing.T) {
 
 func TestViewersAreCountedByRung(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	f.putParts(5)
 	var clients []pushClient
 	for _, tracks := range []string{"audio,v0", "audio", "v1", "audio"} {
 		clients = append(clients, f.openPush("push?tracks=%s", tracks))
 	}
 	var report plan.Report
-	f.service.takeCensus(f.service.now())
+	f.service.takeViewerSample(f.service.now())
 	f.service.fillReport(&report)
 	assert.Equal(t, [media.TrackCount]int{media.TrackAudio: 1, media.TrackVideo0: 1, media.TrackVideo0 + 1: 1}, report.Channel(testChannel).Viewers)
 	for _, client := range clients {
@@ -211,16 +211,16 @@ func TestViewersAreCountedByRung(t *testing.T) {
 
 func TestViewerWhoseVideoIsOmittedCountsAsAudioOnly(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
-	f.isCensusManual.Store(true)
+	f.isViewerSampleManual.Store(true)
 	waitForRung := func(track media.Track) {
 		var expected [media.TrackCount]int
 		expected[track] = 1
-		// A second census without an entry in between would count the viewer as on hold.
+		// A second viewer sample without an entry in between would count the viewer as on hold.
 		f.waitUntil("the response has reached the newest entry", func() bool {
 			return f.openChannel().usage.starvedResponses[topTrack].Load() > 0 == (track == media.TrackAudio)
 		})
 		var report plan.Report
-		f.service.takeCensus(f.service.now())
+		f.service.takeViewerSample(f.service.now())
 		f.service.fillReport(&report)
 		assert.Equal(t, expected, report.Channel(testChannel).Viewers)
 	}

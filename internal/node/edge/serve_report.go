@@ -4,15 +4,15 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/sobel-market/livedge/internal/httpserver"
-	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
 var failureInvalidReport = newFailure(http.StatusBadRequest, "parameter CMCD must have the key "+plan.RungKey+", and ltc unless the rung is hold")
 
 func (s *Service) getReportSchedule() push.ReportSchedule {
-	viewerCount := int(s.pushViewers.Load()) + s.census.Load().hlsViewers
+	viewerCount := int(s.pushViewers.Load()) + s.viewerSample.Load().hlsViewers
 	return push.ReportSchedule{ReportIntervalMilliseconds: plan.ComputePlayerReportInterval(viewerCount).Milliseconds()}
 }
 

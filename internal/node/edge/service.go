@@ -18,17 +18,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/admission"
-	"github.com/sobel-market/livedge/internal/auth"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/control/auth"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/feed"
 	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/periodic"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 	"github.com/sobel-market/livedge/player"
 )
 
@@ -78,8 +78,8 @@ type Service struct {
 	admission    *admitter
 	assets       assets
 	cookies      *cookieTable
-	// takePeriodicCensus runs every censusInterval.
-	takePeriodicCensus func(now time.Time)
+	// takePeriodicViewerSample runs every viewerSampleInterval.
+	takePeriodicViewerSample func(now time.Time)
 	// getShowStatus asks the origin or the replicas of a channel.
 	getShowStatus      func(ctx context.Context, env *service.Environment, channel string) (ingest.ShowStatus, error)
 	showCheckSemaphore chan struct{}
@@ -96,20 +96,20 @@ type Service struct {
 	// directorySignal is broadcast when the directory changes, and every healthInterval.
 	directorySignal httpserver.Signal
 
-	health atomic.Pointer[health]
-	census atomic.Pointer[nodeCensus]
+	health       atomic.Pointer[health]
+	viewerSample atomic.Pointer[nodeViewerSample]
 	// lastEntryTime is in Unix nanoseconds.
 	lastEntryTime atomic.Int64
 	// pushViewers counts those of pushResponses that carry audio.
 	pushResponses, pushViewers atomic.Int64
 	// waitingJoins counts the requests for a multivariant playlist in progress, and
-	// recentJoins those answered since the last census. Neither have fetched parts that a census has counted.
+	// recentJoins those answered since the last viewer sample. Neither have fetched parts that a viewer sample has counted.
 	waitingJoins, recentJoins atomic.Int64
-	// recentJoinAbsence sums, over recentJoins, the nanoseconds from the last census until the viewer fetches parts.
+	// recentJoinAbsence sums, over recentJoins, the nanoseconds from the last viewer sample until the viewer fetches parts.
 	recentJoinAbsence atomic.Int64
 	// recentJoinBacklog sums the nanoseconds by which they start behind the live edge.
 	recentJoinBacklog atomic.Int64
-	// backlogParts counts the audio parts since the last census that were served over LL-HLS behind the live edge.
+	// backlogParts counts the audio parts since the last viewer sample that were served over LL-HLS behind the live edge.
 	backlogParts atomic.Int64
 	// closeTimes maps the ID of each channel that an operator has ended to the time.Time at which delivery stops.
 	closeTimes sync.Map
@@ -118,9 +118,9 @@ type Service struct {
 	// isStarted caches hasStarted.
 	isStarted atomic.Bool
 
-	censusMutex sync.Mutex // serializes takeCensus
-	healthMutex sync.Mutex // guards impairment, and changes of health
-	impairment  admission.ImpairmentDetector
+	viewerSampleMutex sync.Mutex // serializes takeViewerSample
+	healthMutex       sync.Mutex // guards impairment, and changes of health
+	impairment        admission.ImpairmentDetector
 
 	mutex    sync.RWMutex // guards channels
 	channels map[string]*channel
@@ -169,12 +169,12 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 		getShowStatus:   ingest.GetShowStatus, showCheckSemaphore: make(chan struct{}, maxConcurrentShowChecks),
 		listEventEntries: ingest.ListEventEntries, eventReadSemaphore: make(chan struct{}, maxConcurrentEventReads),
 	}
-	s.takePeriodicCensus = s.takeCensus
+	s.takePeriodicViewerSample = s.takeViewerSample
 	if !env.Config.Testing.IsDisabled(SafeguardWriteCoalescing) {
 		s.coalescingTimeout = coalescingTimeout
 	}
 	s.health.Store(&health{})
-	s.census.Store(&nodeCensus{})
+	s.viewerSample.Store(&nodeViewerSample{})
 	s.lastEntryTime.Store(s.now().UnixNano())
 	s.admission = newAdmitter(s)
 	plans.AddSource(s.fillReport)
@@ -201,7 +201,7 @@ func (s *Service) serve(ctx context.Context) error {
 			s.directorySignal.Broadcast(httpserver.AllTopics)
 		})
 	})
-	tasks.Go(func() { periodic.Run(ctx, censusInterval, func() { s.takePeriodicCensus(s.now()) }) })
+	tasks.Go(func() { periodic.Run(ctx, viewerSampleInterval, func() { s.takePeriodicViewerSample(s.now()) }) })
 	err := httpserver.Serve(ctx, httpserver.Options{
 		NewExchange:         func() httpserver.Exchange { return &exchange{service: s} },
 		Logger:              s.env.Logger,

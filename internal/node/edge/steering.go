@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 )
 
 const (

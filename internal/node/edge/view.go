@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/httpserver"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 )
 

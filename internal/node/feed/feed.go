@@ -3,7 +3,7 @@
 package feed
 
 import (
-	"github.com/sobel-market/livedge/internal/distribution"
+	"github.com/sobel-market/livedge/internal/delivery/distribution"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
 )

@@ -4,7 +4,7 @@ package health
 import (
 	"context"
 
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
 const methodCheck = "health.check"

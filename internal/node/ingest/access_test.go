@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/testbed/host"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // Node b takes over with the old record, and gets the new one only in a late answer.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/node/health"
-	"github.com/sobel-market/livedge/internal/plan"
 )
 
 // FillReport adds to the controller's report the state of each show whose

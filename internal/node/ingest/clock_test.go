@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 func TestNodeWithAnUnconfirmedClockTakesNoHost(t *testing.T) {

@@ -13,12 +13,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/statefile"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (

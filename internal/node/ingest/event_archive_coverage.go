@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
 // archiveLossDelay is the silence after which a replica's copies are replaced. It ends well before the others can restart without that replica.

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/replica"
-	"github.com/sobel-market/livedge/internal/periodic"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 const (
@@ -126,7 +126,7 @@ func (r *archiveRepair) copyRemainingArchives(ctx context.Context) {
 
 // observePeers has a channel copied again when one of its replicas is lost, and when it returns, since this node may have been the one that was cut off.
 func (r *archiveRepair) observePeers(records map[string]*cluster.Channel) {
-	// A removed node can still have a seat.
+	// A removed node can still have a replica index.
 	names := r.listPeers()
 	for _, record := range records {
 		names = append(names, record.ListHolders()...)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
 // appendDelayedEvent appends an event that arrived at the API at receivedAt.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/gateway"
+	"github.com/sobel-market/livedge/internal/ingest/gateway"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"

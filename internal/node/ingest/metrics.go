@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/sobel-market/livedge/internal/gateway"
+	"github.com/sobel-market/livedge/internal/ingest/gateway"
 	"github.com/sobel-market/livedge/internal/media"
 )
 

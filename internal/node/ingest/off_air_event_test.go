@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/host"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 func TestEventAfterTheEndOfASealedShowIsNotSavedInTheNextGeneration(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/timeline"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 const (

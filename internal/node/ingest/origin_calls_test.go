@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
 func TestCallOfTheOriginGetsAMajorityOfSlowReplicasWhileTheFirstStalls(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/timeline"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 )
 
 // An outage can end for two sessions at once. The newer one's Start makes the

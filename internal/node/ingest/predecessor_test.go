@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 type discardingLog struct{ timeline.Log }

@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"slices"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 )
 
 // relayServerName asks a publish listener for the node's own certificate. The public one need not name any node's host.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/pki"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/network/pki"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 )

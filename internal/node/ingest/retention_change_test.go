@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/control/config"
 )
 
 func TestEventIsArchivedBeforeAShortenedRetentionExpiresItsEntry(t *testing.T) {

@@ -17,19 +17,19 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/gateway"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/ingest/gateway"
+	"github.com/sobel-market/livedge/internal/network/pki"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/webhook"
-	"github.com/sobel-market/livedge/internal/nonblocking"
-	"github.com/sobel-market/livedge/internal/periodic"
-	"github.com/sobel-market/livedge/internal/pki"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/system/nonblocking"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 const (

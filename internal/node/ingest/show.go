@@ -3,10 +3,10 @@ package ingest
 import (
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // releaseDelay is how long an origin is kept with no host and no live show.

@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/webhook"
-	"github.com/sobel-market/livedge/internal/periodic"
-	"github.com/sobel-market/livedge/internal/plan"
-	"github.com/sobel-market/livedge/internal/timeline"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 const (

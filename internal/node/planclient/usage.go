@@ -5,7 +5,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/threads"
+	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 // coreCount follows the CPU affinity and the cgroup's quota. It is read before threads.Adapt lowers it.

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 )
 
 func TestFirstMemberOfAGrownRegistryDoesNotLeadAloneOnAnEmptyDisk(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/directory"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // Raft assumes that a member never forgets, but an old disk looks like an

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
 // writeInitialLog gives a stopped member the log of a first start with nodes in its members file, and then entries.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // startGeneration creates the channel called id, or continues it, and returns its new generation.

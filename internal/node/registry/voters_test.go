@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/directory"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 func TestRegistryRefusesOtherRolesAndRemovedMembers(t *testing.T) {

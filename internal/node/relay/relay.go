@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/distribution"
+	"github.com/sobel-market/livedge/internal/delivery/distribution"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"

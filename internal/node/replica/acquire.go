@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/store"
+	"github.com/sobel-market/livedge/internal/storage/store"
 )
 
 // powerLossDelay lets the response leave before the process ends.

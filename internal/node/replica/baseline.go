@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 )
 
 // HasBaseline reports whether the node has read the registry since its start.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/threads"
+	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 // BenchmarkSave publishes in real time through three replicas, over TLS and to

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/replication"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 // baselineWait is how long readiness waits for the registry.
@@ -25,9 +25,9 @@ func getConfig(set *cluster.ReplicaSet) replication.Config {
 		return replication.Config{Version: set.ReplicaVersion, Replicas: set.Replicas, Former: set.FormerReplicas}
 	}
 	config := replication.Config{Version: set.ReplicaVersion + 1, Replicas: set.ProposedReplicas, Former: set.FormerReplicas}
-	for seat, name := range set.Replicas {
-		if name != set.ProposedReplicas[seat] {
-			config.Joining, config.Retiring = set.ProposedReplicas[seat], name
+	for replicaIndex, name := range set.Replicas {
+		if name != set.ProposedReplicas[replicaIndex] {
+			config.Joining, config.Retiring = set.ProposedReplicas[replicaIndex], name
 		}
 	}
 	return config
@@ -36,9 +36,9 @@ func getConfig(set *cluster.ReplicaSet) replication.Config {
 // storeConfig is the inverse of getConfig.
 func storeConfig(set *cluster.ReplicaSet, config replication.Config) {
 	set.ReplicaVersion, set.Replicas, set.ProposedReplicas, set.FormerReplicas = config.Version, config.Replicas, nil, config.Former
-	if seat := slices.Index(config.Replicas, config.Joining); seat >= 0 {
+	if replicaIndex := slices.Index(config.Replicas, config.Joining); replicaIndex >= 0 {
 		set.ReplicaVersion, set.Replicas, set.ProposedReplicas = config.Version-1, slices.Clone(config.Replicas), config.Replicas
-		set.Replicas[seat] = config.Retiring
+		set.Replicas[replicaIndex] = config.Retiring
 	}
 }
 
@@ -99,7 +99,7 @@ func (s *Service) applyChannel(channel *cluster.Channel) {
 	}
 }
 
-// addStream lets the machine hear of a seat in stream from the other replicas, which may be ahead of the directory.
+// addStream lets the machine hear of a replica index in stream from the other replicas, which may be ahead of the directory.
 func (s *Service) addStream(stream replication.StreamID) {
 	for _, set := range listReplicaSets(s.channels[stream.Channel]) {
 		if set.Generation == stream.Generation {
@@ -199,7 +199,7 @@ func (s *Service) getStatus(stream replication.StreamID) replication.Status {
 	return s.machine.GetStatus(stream)
 }
 
-// streamCounts sums the status of the streams in which this node has a seat.
+// streamCounts sums the status of the streams in which this node has a replica index.
 type streamCounts struct {
 	catchingUp, noQuorum, repairing, healthy int
 	// blocked counts those of noQuorum in which this node has not caught up. Earlier generations need no quorum.
@@ -214,7 +214,7 @@ func (s *Service) countStreams() (counts streamCounts) {
 			if counts.noQuorum++; !status.CaughtUp && s.isCurrent(stream) {
 				counts.blocked++
 			}
-		case !status.CaughtUp || status.AwaitsDeposit:
+		case !status.CaughtUp || status.AwaitsRecoverySnapshot:
 			counts.catchingUp++
 		case !status.Repaired || !s.store.IsScrubbed() || !s.isChannelRepaired(stream.Channel):
 			counts.repairing++

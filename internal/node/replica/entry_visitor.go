@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 // entryVisitor has the arguments of VisitEntriesBeforeExpiry.

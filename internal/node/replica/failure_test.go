@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/knownbug"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/replication"
-	"github.com/sobel-market/livedge/internal/store"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+	"github.com/sobel-market/livedge/internal/storage/store"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestOldDiskCatchesUpBeforeItLeads(t *testing.T) {

@@ -3,7 +3,7 @@ package replica
 import (
 	"context"
 
-	"github.com/sobel-market/livedge/internal/periodic"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 // HandOverAll hands over every origin, and returns when none is left or ctx ends.

@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // LogStatus is what this replica knows about the end of a channel's current generation.

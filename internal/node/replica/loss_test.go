@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 func TestShowSurvivesTheLossOfItsOriginWhileAFollowerIsReplaced(t *testing.T) {

@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/timeline"
 )
 
 // minLostDuration exceeds the time by which an audio frame can outlast its entry.

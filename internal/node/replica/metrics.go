@@ -10,7 +10,7 @@ import (
 
 var (
 	streamsMetric = prometheus.NewDesc("livedge_replica_streams",
-		"Streams in which this node has a seat, by state: healthy, repairing, catching_up or no_quorum.", []string{"state"}, nil)
+		"Streams in which this node has a replica index, by state: healthy, repairing, catching_up or no_quorum.", []string{"state"}, nil)
 	originsMetric  = prometheus.NewDesc("livedge_replica_origins", "Channels of which this node is the origin.", nil, nil)
 	unsavedMetric  = prometheus.NewDesc("livedge_replica_unsaved_parts", "Parts held here that are not known to be saved.", nil, nil)
 	usedMetric     = prometheus.NewDesc("livedge_store_used_bytes", "Size of the part log.", nil, nil)

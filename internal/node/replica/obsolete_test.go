@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
-// A peer with an old directory could otherwise give the node a seat in a stream that nobody else keeps.
+// A peer with an old directory could otherwise give the node a replica index in a stream that nobody else keeps.
 func TestRestartForgetsTheStreamOfADeletedChannel(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil, "a", "b", "c")

@@ -3,9 +3,9 @@ package replica
 import (
 	"sync/atomic"
 
+	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/replication"
-	"github.com/sobel-market/livedge/internal/stage"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 // Origin is the right to append to a channel during one epoch. Its methods are

@@ -13,7 +13,7 @@ func TestRejoinFinishesIfTheRegistryCommitsAWriteThatTimedOut(t *testing.T) {
 	f.publish(origin, 5)
 	f.cluster.Stop("c")
 	f.lengthenSilence("a", "c")
-	f.waitUntil(func() bool { return f.services["a"].getStatus(origin.stream).HasDeposit })
+	f.waitUntil(func() bool { return f.services["a"].getStatus(origin.stream).HasRecoverySnapshot })
 	f.losesResponses.Store(true)
 	f.restart("b")
 	f.waitUntilRepaired("b")

@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/periodic"
-	"github.com/sobel-market/livedge/internal/replication"
-	"github.com/sobel-market/livedge/internal/timeline"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 const (
@@ -44,7 +44,7 @@ type setChange struct {
 	replication.Change
 	channel string
 	set     cluster.ReplicaSet
-	// spare takes the seat of Replaced.
+	// spare takes the replica index of Replaced.
 	spare string
 }
 
@@ -115,8 +115,8 @@ func (s *Service) selectChange(channel string, set *cluster.ReplicaSet) (setChan
 	s.machine.ConfirmVersion(stream, config.Version)
 	for _, planned := range s.machine.PlanChanges(stream, config.Version) {
 		change, isPossible := setChange{Change: planned, channel: channel, set: *set}, true
-		if seat := slices.Index(config.Replicas, planned.Replaced); seat >= 0 {
-			change.spare, isPossible = s.selectSpare(channel, config, seat)
+		if replicaIndex := slices.Index(config.Replicas, planned.Replaced); replicaIndex >= 0 {
+			change.spare, isPossible = s.selectSpare(channel, config, replicaIndex)
 		}
 		if isPossible {
 			return change, true
@@ -165,13 +165,13 @@ func (s *Service) confirmSilence(ctx context.Context, witness, name string) bool
 	return err == nil && isSilent
 }
 
-// selectSpare returns a live node for seat, in a region of its own and as near
-// to the seat's present node as possible.
-func (s *Service) selectSpare(channel string, config replication.Config, seat int) (string, bool) {
+// selectSpare returns a live node for replica index, in a region of its own and as near
+// to the replica index's present node as possible.
+func (s *Service) selectSpare(channel string, config replication.Config, replicaIndex int) (string, bool) {
 	members, nearRegion := s.env.Directory.Members(), s.env.Self.Region
 	var usedRegions []string
 	for position, name := range config.Replicas {
-		if node, found := members.FindNode(name); found && position == seat {
+		if node, found := members.FindNode(name); found && position == replicaIndex {
 			nearRegion = node.Region
 		} else if found {
 			usedRegions = append(usedRegions, node.Region)
@@ -182,7 +182,7 @@ func (s *Service) selectSpare(channel string, config replication.Config, seat in
 			continue
 		}
 		for _, node := range cluster.RankNodes(channel, members.InRegion(cluster.RoleRegional, region)) {
-			if node.Draining || !config.CanTakeSeat(node.Name, seat) {
+			if node.Draining || !config.CanTakeReplicaIndex(node.Name, replicaIndex) {
 				continue
 			}
 			if status := s.getPeer(node.Name); node.Name == s.env.Self.Name || status.Alive {
@@ -213,18 +213,18 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 		}
 		replicas := slices.Clone(getConfig(&channel.ReplicaSet).Replicas)
 		if !slices.Contains(replicas, s.env.Self.Name) {
-			seat := slices.IndexFunc(replicas, func(name string) bool {
+			replicaIndex := slices.IndexFunc(replicas, func(name string) bool {
 				node, _ := s.env.Directory.Members().FindNode(name)
 				return node.Region == s.env.Self.Region
 			})
-			replicas[max(seat, 0)] = s.env.Self.Name
+			replicas[max(replicaIndex, 0)] = s.env.Self.Name
 		}
 		liveCount := 0
-		for seat, name := range replicas {
+		for replicaIndex, name := range replicas {
 			if name == s.env.Self.Name || !s.getPeer(name).Silent {
 				liveCount++
-			} else if spare, found := s.selectSpare(channel.ID, replication.Config{Replicas: replicas}, seat); found {
-				replicas[seat] = spare
+			} else if spare, found := s.selectSpare(channel.ID, replication.Config{Replicas: replicas}, replicaIndex); found {
+				replicas[replicaIndex] = spare
 				liveCount++
 			}
 		}

@@ -10,9 +10,9 @@ import (
 	"sort"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
 // ScanIndex iterates over the saved records that overlap the capture times
@@ -102,7 +102,7 @@ func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *c
 	answers := r.fetchRangesOfOneVersion(ctx, holders, rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()})
 	union, hasEveryAnswer := indexRange{First: math.MaxUint64}, len(answers) == len(holders)
 	for _, answer := range answers {
-		// A later version shows that holders is outdated, and an earlier one that the replica does not know its seat yet.
+		// A later version shows that holders is outdated, and an earlier one that the replica does not know its replica index yet.
 		hasEveryAnswer = hasEveryAnswer && answer.Version == getConfig(set).Version && !answer.Searching
 		if answer.First < answer.Next {
 			union.First, union.Next = min(union.First, answer.First), max(union.Next, answer.Next)

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 func hasVideo(_ string, message *replication.Message) bool {
@@ -48,7 +48,7 @@ func (f *fixture) strandVideo(originState []byte) media.Part {
 	return late
 }
 
-func TestStrandedPartIsSavedOnlyIfItsEntryHasADigest(t *testing.T) {
+func TestUncommittedPartIsSavedOnlyIfItsEntryHasADigest(t *testing.T) {
 	// The state names frame 0 of session 42. The extension adds the digest 1.
 	namedFrames, digestExtension := []byte{1, 42, 1, 0, 0, 1, 0}, []byte{0, 36, 0, 0, 0, 0, 0, 0}
 	for name, testCase := range map[string]struct {
@@ -58,15 +58,15 @@ func TestStrandedPartIsSavedOnlyIfItsEntryHasADigest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, nil, "a", "b", "c")
-			stranded := f.strandVideo(testCase.originState)
+			uncommitted := f.strandVideo(testCase.originState)
 			var payload []byte
 			var err error
 			f.waitUntil(func() bool {
-				payload, err = f.reader.ReadPart(t.Context(), stranded.PartKey)
+				payload, err = f.reader.ReadPart(t.Context(), uncommitted.PartKey)
 				return !errors.Is(err, ErrUnknown)
 			})
 			require.ErrorIs(t, err, testCase.expected)
-			require.Equal(t, stranded.Payload, payload)
+			require.Equal(t, uncommitted.Payload, payload)
 		})
 	}
 }

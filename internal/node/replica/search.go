@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 )
 
 // IsSearching reports whether the history of set may be only on nodes that it does not list.

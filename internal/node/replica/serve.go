@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/replication"
-	"github.com/sobel-market/livedge/internal/transport"
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 const (
@@ -45,7 +45,7 @@ type indexRange struct {
 	Repaired  bool   `json:"repaired"`
 	Searching bool   `json:"searching"`
 	Version   uint64 `json:"version"`
-	// CaughtUp reports a voter of a stream that is not sealed. It knows every slot of its seat, also before its repair.
+	// CaughtUp reports a voter of a stream that is not sealed. It knows every slot of its replica index, also before its repair.
 	CaughtUp bool `json:"caught_up"`
 	// FirstMissing and OlderEnd are the results of Machine.FindUncopiedRange.
 	FirstMissing uint64 `json:"first_missing"`

@@ -15,13 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/periodic"
-	"github.com/sobel-market/livedge/internal/replication"
-	"github.com/sobel-market/livedge/internal/store"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+	"github.com/sobel-market/livedge/internal/storage/store"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 const (
@@ -85,7 +85,7 @@ type Service struct {
 	hasBaseline bool
 	// unlistedStreams has those results of findUnlistedStreams that may still need this node.
 	unlistedStreams map[replication.StreamID]bool
-	// streamCount is the number of streams in which this node has a seat, and
+	// streamCount is the number of streams in which this node has a replica index, and
 	// sharedStreamCounts the number that it shares with each of its peers.
 	streamCount        int
 	sharedStreamCounts map[string]int
@@ -171,7 +171,7 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) {
 			periodic.Run(ctx, max(expiryInterval, s.env.Config.Retention/segmentsPerRetention), s.renewPromises)
 		},
-		func(ctx context.Context) { periodic.Run(ctx, strandedInterval, s.resolveStranded) },
+		func(ctx context.Context) { periodic.Run(ctx, uncommittedInterval, s.resolveUncommitted) },
 		func(ctx context.Context) {
 			periodic.Run(ctx, generationExpiryInterval, func() { s.dropExpiredGenerations(ctx) })
 		},

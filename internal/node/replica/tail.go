@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/replication"
-	"github.com/sobel-market/livedge/internal/stage"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 const (

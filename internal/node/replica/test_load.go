@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/sobel-market/livedge/internal/store"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/storage/store"
 )
 
 // IgnoreTestLoad is for tests whose nodes share a busy machine. It hides CPU lag, disk lag and the

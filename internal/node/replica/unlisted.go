@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 // findUnlistedStreams returns the streams that the disk has and whose record does not list this node.

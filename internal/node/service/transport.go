@@ -1,8 +1,8 @@
 package service
 
 import (
-	"github.com/sobel-market/livedge/internal/pki"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/network/pki"
+	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
 // OpenTransport loads the node's certificates, binds its peer port, and sets

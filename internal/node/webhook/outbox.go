@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/statefile"
-	"github.com/sobel-market/livedge/internal/periodic"
-	"github.com/sobel-market/livedge/internal/transport"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
 const (

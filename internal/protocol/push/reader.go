@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
 // Reader decodes the body of a push response.

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
 // AMF0 type markers (Action Message Format 0, section 2.1).

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
 // Message types (RTMP 1.0, sections 5.4 and 7.1).

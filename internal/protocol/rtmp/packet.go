@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
 // Packet types of Enhanced RTMP v2. The first two also apply to legacy H.264 and AAC tags.

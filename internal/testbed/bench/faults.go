@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/store"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/storage/store"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/transport"
 )
 
 // resolveLeaderSites replaces the target leader/site before the run, because the

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/sobel-market/livedge/internal/control/topology"
 	"github.com/sobel-market/livedge/internal/testbed/checker"
 	"github.com/sobel-market/livedge/internal/testbed/history"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 // replayHistory returns the result at the end of a history file, without Checked.

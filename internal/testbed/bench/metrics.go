@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/system/threads"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/load"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/threads"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/plan"
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/plan"
 	"github.com/sobel-market/livedge/internal/testbed/checker"
 	"github.com/sobel-market/livedge/internal/testbed/history"
 	"github.com/sobel-market/livedge/internal/testbed/load"

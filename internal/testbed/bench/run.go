@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/descriptor"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/system/descriptor"
 	"github.com/sobel-market/livedge/internal/testbed/checker"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/history"

@@ -19,11 +19,11 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/sobel-market/livedge/internal/system/threads"
 	"github.com/sobel-market/livedge/internal/testbed/checker"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/load"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/threads"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/topology"
 	"github.com/sobel-market/livedge/internal/testbed/checker"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 // ThresholdResult is the outcome of a threshold for one filter.

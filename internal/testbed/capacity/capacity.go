@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/descriptor"
+	"github.com/sobel-market/livedge/internal/system/descriptor"
 )
 
 // Server names a program under test.

@@ -24,8 +24,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sobel-market/livedge/internal/descriptor"
 	"github.com/sobel-market/livedge/internal/protocol/push"
+	"github.com/sobel-market/livedge/internal/system/descriptor"
 )
 
 // FloorOptions configure ServeFloor.

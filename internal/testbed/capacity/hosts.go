@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"

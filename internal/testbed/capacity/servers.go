@@ -17,7 +17,7 @@ import (
 	"text/template"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/config"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/topology"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 const (

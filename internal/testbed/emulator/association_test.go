@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/udpoffload"
+	"github.com/sobel-market/livedge/internal/system/udpoffload"
 )
 
 const (

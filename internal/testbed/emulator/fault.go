@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 )
 
 // defaultQueue is the size of a bottleneck's queue, as time at its rate.

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/topology"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/topology"
 )
 
 // Model is the emulator's network without sockets or a clock, for a simulation. It is not safe for concurrent use.

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/topology"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/topology"
 )
 
 // Options are the arguments of Start.

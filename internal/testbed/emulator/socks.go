@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/socks"
+	"github.com/sobel-market/livedge/internal/network/socks"
 )
 
 // Values of RFC 1928 and RFC 1929.

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/nonblocking"
+	"github.com/sobel-market/livedge/internal/system/nonblocking"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/pki"
+	"github.com/sobel-market/livedge/internal/network/pki"
 )
 
 // httpClient ignores proxy variables and keeps enough connections for concurrent callers.

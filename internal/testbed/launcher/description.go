@@ -9,9 +9,9 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/provision"
-	"github.com/sobel-market/livedge/internal/topology"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/provision"
+	"github.com/sobel-market/livedge/internal/control/topology"
 )
 
 // DescriptionFile is the name of the Description in a state directory.

@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/sobel-market/livedge/internal/provision"
+	"github.com/sobel-market/livedge/internal/control/provision"
+	"github.com/sobel-market/livedge/internal/control/topology"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 func (c *Cluster) assignDialProxies(nodes []topology.Node) map[string]string {

@@ -3,8 +3,8 @@ package launcher
 import (
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/threads"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 const (

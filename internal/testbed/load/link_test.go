@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/topology"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 func TestEgressIsChargedToTheSiteThatSends(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/topology"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/topology"
 )
 
 // EdgeCapacity is the number of viewers that an edge node can serve. Only the

@@ -13,8 +13,8 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/parser"
 
-	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/topology"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/control/topology"
 )
 
 // Load reads the scenario file at path, lets override change it, and returns it

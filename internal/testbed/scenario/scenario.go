@@ -9,7 +9,7 @@ package scenario
 import (
 	"time"
 
-	"github.com/sobel-market/livedge/internal/topology"
+	"github.com/sobel-market/livedge/internal/control/topology"
 )
 
 // Scenario is the content of a scenario file.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/topology"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/topology"
 )
 
 // Traffic is the expected number of channels that cross each link between

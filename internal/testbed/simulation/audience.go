@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/sobel-market/livedge/internal/distribution"
+	"github.com/sobel-market/livedge/internal/delivery/distribution"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 )

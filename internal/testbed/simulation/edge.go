@@ -3,10 +3,10 @@ package simulation
 import (
 	"time"
 
-	"github.com/sobel-market/livedge/internal/admission"
-	"github.com/sobel-market/livedge/internal/distribution"
-	"github.com/sobel-market/livedge/internal/failover"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
+	"github.com/sobel-market/livedge/internal/delivery/distribution"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playback/failover"
 )
 
 // writeBatchCount is the number of groups in which a node writes a part to each of its viewers.

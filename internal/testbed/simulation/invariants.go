@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/network/transport/link"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/transport/link"
 )
 
 const (

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/sobel-market/livedge/internal/transport/link"
+	"github.com/sobel-market/livedge/internal/network/transport/link"
 )
 
 // getSecond returns the record of the present second, or of the first during the warm-up.

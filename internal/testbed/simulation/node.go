@@ -6,12 +6,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/config"
-	"github.com/sobel-market/livedge/internal/distribution"
-	"github.com/sobel-market/livedge/internal/plan"
-	"github.com/sobel-market/livedge/internal/transport"
-	"github.com/sobel-market/livedge/internal/transport/link"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/delivery/distribution"
+	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/network/transport/link"
 )
 
 const lagAveragingTime = 400 * time.Millisecond

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/network/transport/link"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
-	"github.com/sobel-market/livedge/internal/transport/link"
 )
 
 const (

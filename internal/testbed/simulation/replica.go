@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/distribution"
+	"github.com/sobel-market/livedge/internal/delivery/distribution"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/replication"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/network/transport/link"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
-	"github.com/sobel-market/livedge/internal/transport/link"
 )
 
 // Result is the outcome of a run.

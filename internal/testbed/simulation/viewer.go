@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/cluster"
-	"github.com/sobel-market/livedge/internal/failover"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/playback/failover"
 )
 
 // failoverDelay runs from the loss of an edge until its viewers have reached another.

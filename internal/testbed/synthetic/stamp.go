@@ -10,7 +10,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
-	"github.com/sobel-market/livedge/internal/wire"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
 // Stamp identifies a synthetic frame from its bytes alone.

@@ -1,0 +1,156 @@
+package api
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/control/api/httpjson"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/storage/recording"
+)
+
+// recordingWriteTimeout frees the export of a client that has stopped reading.
+const recordingWriteTimeout = time.Minute
+
+// parseSavedTrack accepts the names of the tracks that are saved.
+func parseSavedTrack(parameter, name string) (media.Track, error) {
+	track, err := media.ParseTrack(name)
+	if err != nil || track != media.TrackAudio && !track.IsVideo() {
+		return 0, httpjson.Errorf(http.StatusBadRequest, "%s %.80q must be audio or v0 to v%d", parameter, name, media.MaxRenditions-1)
+	}
+	return track, nil
+}
+
+func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
+	channel, err := s.findConfirmedChannel(r)
+	if err != nil {
+		return err
+	}
+	key := media.PartKey{Channel: channel.ID}
+	if key.Track, err = parseSavedTrack("track", r.PathValue("track")); err != nil {
+		return err
+	}
+	if key.Index, err = strconv.ParseUint(r.PathValue("index"), 10, 64); err != nil {
+		return httpjson.Errorf(http.StatusBadRequest, "index %.80q must be a non-negative integer", r.PathValue("index"))
+	}
+	payload, err := s.parts.ReadPart(r.Context(), key)
+	if errors.Is(err, replica.ErrLost) {
+		return httpjson.Errorf(http.StatusServiceUnavailable, "part %s may have been saved, and no replica has a copy", key)
+	} else if err != nil {
+		return addStatus(fmt.Errorf("read part %s: %w", key, err))
+	}
+	part, err := fmp4.EncodePart(key.Index, payload)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "video/iso.segment")
+	w.Header().Set("Content-Length", strconv.Itoa(len(part)))
+	_, _ = w.Write(part)
+	return nil
+}
+
+func readRecordingRange(r *http.Request, channel *cluster.Channel) (selection recording.Range, err error) {
+	for name := range r.URL.Query() {
+		if name != "from" && name != "to" && name != "rendition" {
+			return recording.Range{}, httpjson.Errorf(http.StatusBadRequest, "parameter %.80q must be from, to or rendition", name)
+		}
+	}
+	selection = recording.Range{Channel: channel.ID, Rendition: media.TrackVideo0}
+	if selection.From, err = httpjson.ReadTime(r, "from"); err != nil {
+		return selection, err
+	}
+	if selection.To, err = httpjson.ReadTime(r, "to"); err != nil {
+		return selection, err
+	}
+	if !selection.To.IsZero() && !selection.From.Before(selection.To) {
+		return selection, httpjson.Errorf(http.StatusBadRequest, "from %s must be before to %s", r.FormValue("from"), r.FormValue("to"))
+	}
+	if name := r.URL.Query().Get("rendition"); name != "" {
+		selection.Rendition, err = parseSavedTrack("rendition", name)
+	}
+	return selection, err
+}
+
+// exportRecording calls write with the export that r selects. It reports every error that can be known before the first byte.
+func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel, write func(*recording.Export) error) error {
+	selection, err := readRecordingRange(r, channel)
+	if err != nil {
+		return err
+	}
+	err = s.recordings.Run(func(store recording.Store) error {
+		export, err := recording.Plan(r.Context(), store, selection)
+		if err != nil {
+			return err
+		}
+		return write(export)
+	})
+	if errors.Is(err, recording.ErrBusy) {
+		w.Header().Set("Retry-After", "5")
+	}
+	return addStatus(err)
+}
+
+// deadlineWriter fails a write that the client does not take within recordingWriteTimeout.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (size int, err error) {
+	for chunk := range slices.Chunk(data, 64<<10) {
+		if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(recordingWriteTimeout)); err != nil {
+			return size, err
+		}
+		written, err := w.ResponseWriter.Write(chunk)
+		if size += written; err != nil {
+			return size, err
+		}
+	}
+	// An HTTP/2 stream is reset at its deadline, even between writes.
+	return size, http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Time{})
+}
+
+func (s *Server) getRecording(w http.ResponseWriter, r *http.Request) error {
+	channel, err := s.findConfirmedChannel(r)
+	if err != nil {
+		return err
+	}
+	return s.writeRecording(w, r, channel)
+}
+
+func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel) error {
+	return s.exportRecording(w, r, channel, func(export *recording.Export) error {
+		w.Header().Set("Content-Type", "video/mp4")
+		w.Header().Set("Content-Disposition", `attachment; filename="`+r.PathValue("id")+`.mp4"`)
+		if _, err := export.Write(r.Context(), deadlineWriter{w}); err != nil {
+			s.env.Logger.Warn("recording export failed", "channel", r.PathValue("id"), "error", err)
+			// Break the connection, so that the client cannot mistake the file for a complete one.
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	})
+}
+
+func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) error {
+	channel, err := s.findConfirmedChannel(r)
+	if err != nil {
+		return err
+	}
+	var manifest *recording.Manifest
+	checksum := sha256.New()
+	err = s.exportRecording(w, r, channel, func(export *recording.Export) (err error) {
+		manifest, err = export.Write(r.Context(), checksum)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	manifest.SHA256 = hex.EncodeToString(checksum.Sum(nil))
+	return httpjson.Write(w, http.StatusOK, manifest)
+}

@@ -1,0 +1,116 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// DefaultBudget is the p99 capture-to-playout delay that a channel is allowed.
+const DefaultBudget = 1500 * time.Millisecond
+
+// Channel is the registry's record of a channel. Treat a Channel from a
+// Directory as immutable.
+type Channel struct {
+	ID string `json:"id"`
+	// Revision is the registry revision of the last change, for compare-and-swap.
+	Revision int64 `json:"revision"`
+	// Region is the preferred origin region.
+	Region string `json:"region"`
+	// StreamKeyHash is HashStreamKey of the stream key, or empty if it is revoked.
+	StreamKeyHash string `json:"stream_key_hash"`
+	// Private channels need a playback token.
+	Private bool `json:"private,omitempty"`
+	// RevokedSubjects, which is sorted, has the subjects whose playback tokens are refused.
+	RevokedSubjects []string `json:"revoked_subjects,omitempty"`
+	// AccessVersion counts the changes that withdrew viewers' access. The origin
+	// writes it into each entry, and an edge with an older record withholds the entry.
+	AccessVersion uint64 `json:"access_version,omitempty"`
+	// Ended channels accept no host and serve no live media.
+	Ended bool `json:"ended,omitempty"`
+	// EndedAt is the cluster time of the latest end, also after a reopening. No show or host session from before it continues.
+	EndedAt time.Time `json:"ended_at,omitzero"`
+	// Deleted marks a tombstone. A channel that is created again under the same
+	// ID starts at the next generation.
+	Deleted  bool          `json:"deleted,omitempty"`
+	Budget   time.Duration `json:"budget"`
+	Priority int           `json:"priority,omitempty"`
+	// LastDeletion is set once a channel with this ID has been deleted.
+	LastDeletion *Deletion `json:"last_deletion,omitempty"`
+	// ReplicaSet holds the current generation.
+	ReplicaSet
+	// EarlierSets hold the recordings of earlier generations, oldest first.
+	EarlierSets []ReplicaSet `json:"earlier_sets,omitempty"`
+	// FirstGeneration is set once the record no longer has the set of the channel's first generation.
+	FirstGeneration *uint32 `json:"first_generation,omitempty"`
+}
+
+// GetFirstGeneration returns the generation in which the channel was created. Earlier ones are of other channels with its ID.
+func (c *Channel) GetFirstGeneration() uint32 {
+	switch {
+	case c.FirstGeneration != nil:
+		return *c.FirstGeneration
+	case len(c.EarlierSets) > 0:
+		return c.EarlierSets[0].Generation
+	}
+	return c.Generation
+}
+
+// Deletion has the last generation of a deleted channel and the cluster time of its deletion.
+type Deletion struct {
+	Generation uint32    `json:"generation"`
+	Time       time.Time `json:"time"`
+	// Replicas are those of that generation, which know whether its last show had ended.
+	Replicas []string `json:"replicas,omitempty"`
+}
+
+// ReplicaSet names the regional nodes that store one generation of a channel.
+type ReplicaSet struct {
+	Generation uint32 `json:"generation"`
+	// ReplicaVersion is 0 for the initial set and increases with each change.
+	ReplicaVersion uint64 `json:"replica_version"`
+	// Replicas are three nodes in three regions, the preferred origin first.
+	Replicas []string `json:"replicas"`
+	// ProposedReplicas is the next set while a change is in progress.
+	ProposedReplicas []string `json:"proposed_replicas,omitempty"`
+	// FormerReplicas has the replica index of each replaced node whose history is not yet copied. Treat the map as immutable.
+	FormerReplicas map[string]int `json:"former_replicas,omitempty"`
+	// PreviousSession is the last host session of the earlier generations, or 0. It has replaced every older one.
+	PreviousSession uint64 `json:"previous_session,omitempty"`
+	// CreatedAt is the cluster time at which the generation was created.
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// ListHolders returns the sorted names of the current, proposed and former replicas.
+func (s *ReplicaSet) ListHolders() []string {
+	names := slices.AppendSeq(slices.Concat(s.Replicas, s.ProposedReplicas), maps.Keys(s.FormerReplicas))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+
+// ValidateName checks a channel ID or the name of a node, site or region.
+// Valid names need no escaping in URLs, playlists, headers or file names.
+func ValidateName(parameter, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s %.80q must be 1 to 63 letters, digits, '-' or '_' and start with a letter or digit", parameter, name)
+	}
+	return nil
+}
+
+// HashStreamKey returns the form in which a stream key is stored.
+func HashStreamKey(streamKey string) string {
+	sum := sha256.Sum256([]byte(streamKey))
+	return hex.EncodeToString(sum[:])
+}
+
+// AcceptsStreamKey reports whether a host with streamKey may publish.
+func (c *Channel) AcceptsStreamKey(streamKey string) bool {
+	return !c.Ended && !c.Deleted && subtle.ConstantTimeCompare([]byte(c.StreamKeyHash), []byte(HashStreamKey(streamKey))) == 1
+}

@@ -1,0 +1,152 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/control/placement/solver"
+	"github.com/sobel-market/livedge/internal/control/plan"
+)
+
+const (
+	// linkHoldTime is how long a link counts as congested after it was.
+	linkHoldTime = 60 * time.Second
+	// burstDelayDecay is the weight with which burstDelay returns to its default.
+	burstDelayDecay = 0.02
+	// A congested link that carries saturatedShare of the declared backhaul is
+	// full, not faulty. The site then plans for saturationStep more traffic each round.
+	saturatedShare = 0.7
+	saturationStep = 1.01
+)
+
+// siteState is what the planner knows about one edge site.
+type siteState struct {
+	Site
+	// feeds parallels Site.Feeds.
+	feeds  []*feedState
+	sample siteSample
+
+	roundTrip      average
+	congestedUntil time.Time
+	used           [siteDimensionCount]average
+	// extraTransit is the transit time beyond half a round trip, over all feeds.
+	extraTransit average
+	// burstDelay is the transit time that sending parts whole adds.
+	burstDelay float64
+	// feedCount follows len(feeds), and startRate the feeds that start in a round.
+	feedCount, startRate average
+	// entryRule is nil if new feeds start without a cap.
+	entryRule *plan.EntryRule
+	// isScarce is true if new feeds cannot all start without a cap.
+	isScarce bool
+}
+
+// siteSample merges the round's reports about one site.
+type siteSample struct {
+	nodeCount, reportCount, drainingCount int
+	degraded, congested                   bool
+	roundTrip                             ratio
+	limits, used                          [siteDimensionCount]float64
+	// startedFeeds counts the feeds that were not live in the previous round.
+	startedFeeds    int
+	viewers, egress Resource
+}
+
+func (s *siteState) isReporting() bool { return s.sample.reportCount > 0 }
+
+func (s *siteState) isFullyReporting() bool { return s.sample.reportCount == s.sample.nodeCount }
+
+func (s *siteState) isHealthy() bool {
+	return s.isReporting() && !s.sample.degraded && !s.Congested
+}
+
+// updateLink applies the round's sample of the link and the resources.
+func (s *siteState) updateLink(now time.Time, weight float64, damped bool) {
+	if s.sample.roundTrip.denominator > 0 {
+		s.roundTrip.update(s.sample.roundTrip.get(), weight)
+	}
+	if s.sample.congested && damped {
+		s.congestedUntil = now.Add(linkHoldTime)
+	}
+	s.RoundTrip, s.Congested = s.roundTrip.value, s.sample.congested || now.Before(s.congestedUntil)
+	s.Viewers, s.Egress = s.sample.viewers, s.sample.egress
+	for dimension := range s.Resources {
+		s.used[dimension].update(s.sample.used[dimension], weight)
+		s.Resources[dimension].Limit, s.Resources[dimension].Used = s.sample.limits[dimension], s.used[dimension].value
+	}
+}
+
+// updateTransit fits Transit to the feeds that were measured at both ends of the
+// link. Cuts differ in transit only by whether parts are sent whole, so the
+// feeds in use also predict the cuts that are not.
+func (s *siteState) updateTransit(weight float64) {
+	var streamed, whole ratio
+	for _, feed := range s.feeds {
+		if feed.sample.ReadyAge.Count == 0 || feed.channel.sample.RelayAge.Count == 0 || feed.sample.Upstream == "" || feed.sample.Moving {
+			continue
+		}
+		extra := feed.readyAge.estimateP99() - feed.channel.relayAge.estimateP99() - s.RoundTrip/2
+		if feed.sample.Active.Cut.IsRegional(plan.StagePackage) {
+			whole.add(extra-s.burstDelay, 1)
+		} else {
+			streamed.add(extra, 1)
+		}
+	}
+	if count := streamed.denominator + whole.denominator; count > 0 {
+		s.extraTransit.update(max((streamed.numerator+whole.numerator)/count, 0), min(2*weight, 1))
+	}
+	// A difference between few feeds, or behind a congested link that sheds some
+	// of them, says more about those feeds than about their cuts.
+	const halfConfidenceCount = 30
+	if smaller := min(streamed.denominator, whole.denominator); !s.Congested {
+		s.burstDelay += weight * smaller / (smaller + halfConfidenceCount) * (whole.get() - streamed.get())
+	}
+	s.burstDelay += burstDelayDecay * (defaultBurstDelay - s.burstDelay)
+	s.setTransit(s.extraTransit.value, s.burstDelay)
+}
+
+// updateSwitchRate leaves out the switches that a congested link forces.
+func (s *siteState) updateSwitchRate(weight float64) {
+	var switches ratio
+	for _, feed := range s.feeds {
+		feed.countSwitches(&switches)
+	}
+	if switches.denominator > 0 && !s.Congested {
+		s.SwitchRate += weight * weight * (switches.get()/RoundInterval.Seconds() - s.SwitchRate)
+	}
+}
+
+// calibrate reconciles the model with the site's measured use, and returns the
+// regional CPU that the site's feeds need.
+func (s *siteState) calibrate(snapshot *Snapshot, weight float64) float64 {
+	uncalibrated := Site{BackhaulFactor: 1}
+	var modelled solver.Vector
+	for _, feed := range s.feeds {
+		// A show that is only reserved causes no traffic yet.
+		if feed.reservedViewers == 0 || feed.audience.value > 0 {
+			for dimension, use := range snapshot.predictUse(&uncalibrated, &feed.Feed, feed.computeDemand(feed.Current.RenditionCap), feed.Current.Cut) {
+				modelled[dimension] += use
+			}
+		}
+	}
+	for _, dimension := range []int{dimensionCPU, dimensionMemory} {
+		s.Resources[dimension].Base = max(s.Resources[dimension].Used-modelled[dimension], 0)
+	}
+	s.updateBackhaulFactor(modelled[dimensionBackhaul], weight)
+	return modelled[dimensionRegionalCPU]
+}
+
+// updateBackhaulFactor follows the measured traffic over the modelled traffic.
+// A congested link carries less than is asked of it, so there the factor can only
+// rise, until the feeds that the plan allows fit.
+func (s *siteState) updateBackhaulFactor(modelled, weight float64) {
+	const minFactor, maxFactor = 0.8, 2
+	used, limit := s.sample.used[dimensionBackhaul], s.sample.limits[dimensionBackhaul]
+	switch {
+	case modelled == 0 || used == 0:
+	case !s.sample.congested:
+		s.BackhaulFactor += weight / 2 * (used/modelled - s.BackhaulFactor)
+	case limit > 0 && used > saturatedShare*limit && modelled*s.BackhaulFactor < limit:
+		s.BackhaulFactor *= saturationStep
+	}
+	s.BackhaulFactor = min(max(s.BackhaulFactor, minFactor), maxFactor)
+}

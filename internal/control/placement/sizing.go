@@ -1,0 +1,189 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/control/topology"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// The assumed cost of serving one viewer over TLS, in cores and bytes.
+const (
+	pushViewerCPU, hlsViewerCPU       = 0.00025, 0.0006
+	pushViewerMemory, hlsViewerMemory = 40e3, 64e3
+)
+
+// defaultSwitchRate is one rendition switch a minute for each viewer.
+const defaultSwitchRate = 1.0 / 60
+
+// Workload is the load for which a topology is sized.
+type Workload struct {
+	ChannelCount int
+	ViewerCount  int
+	// ZipfExponent is 0 for equally popular channels.
+	ZipfExponent float64
+	// LadderKbps, from the top rendition down, defaults to 2500, 1200 and 500.
+	LadderKbps []float64
+	AudioKbps  float64
+	HLSShare   float64
+	// Budget, Uplink (the encoder and the host's link) and LastMileRoundTrip are in milliseconds.
+	Budget, Uplink, LastMileRoundTrip float64
+	Seed                              uint64
+}
+
+// DefaultWorkload returns 2,000 channels and 1.5 million viewers.
+func DefaultWorkload() Workload {
+	return Workload{
+		ChannelCount: 2000, ViewerCount: 1500000, ZipfExponent: 1, LadderKbps: defaultLadderKbps, AudioKbps: 64, HLSShare: 0.1,
+		Budget: toMilliseconds(cluster.DefaultBudget), Uplink: 150, LastMileRoundTrip: 40,
+	}
+}
+
+var defaultLadderKbps = []float64{2500, 1200, 500}
+
+// maxRenditionKbps keeps every cost of a plan finite.
+const maxRenditionKbps = 1_000_000
+
+func validateLadder(ladderKbps []float64) error {
+	if len(ladderKbps) > media.MaxRenditions || slices.ContainsFunc(ladderKbps, func(kbps float64) bool { return !(kbps > 0 && kbps <= maxRenditionKbps) }) {
+		return fmt.Errorf("ladder %v must have at most %d positive bitrates, of at most %d kbit/s", ladderKbps, media.MaxRenditions, maxRenditionKbps)
+	}
+	return nil
+}
+
+// buildLadder converts to bit/s and applies the default.
+func buildLadder(ladderKbps []float64) (ladder []float64) {
+	if len(ladderKbps) == 0 {
+		ladderKbps = defaultLadderKbps
+	}
+	for _, kbps := range ladderKbps {
+		ladder = append(ladder, kbps*1000)
+	}
+	return ladder
+}
+
+func (w Workload) validate() error {
+	switch {
+	case w.ChannelCount <= 0 || w.ViewerCount <= 0:
+		return fmt.Errorf("channels %d and viewers %d must be positive", w.ChannelCount, w.ViewerCount)
+	case w.HLSShare < 0 || w.HLSShare > 1:
+		return fmt.Errorf("LL-HLS share %v must be from 0 to 1", w.HLSShare)
+	case w.ZipfExponent < 0 || w.AudioKbps < 0 || w.Budget <= 0:
+		return errors.New("the Zipf exponent and the audio bitrate must not be negative, and the budget must be positive")
+	}
+	return validateLadder(w.LadderKbps)
+}
+
+// RegionSizing is the predicted load of one region.
+type RegionSizing struct {
+	Region string        `json:"region"`
+	Sites  []SiteOutcome `json:"sites"`
+	// RelayCPU is the cores that regional nodes need to feed the sites.
+	RelayCPU  float64 `json:"relay_cpu_cores"`
+	SolverGap float64 `json:"solver_gap"`
+}
+
+// SizeTopology places workload on a normalized topology, with the default costs.
+func SizeTopology(layout topology.Topology, workload Workload) ([]RegionSizing, error) {
+	if err := workload.validate(); err != nil {
+		return nil, err
+	}
+	var sizings []RegionSizing
+	for _, region := range layout.Regions {
+		outcomes, decision := predictOutcomes(BuildSnapshot(layout, region.Name, workload))
+		solution := decision.Solution
+		sizings = append(sizings, RegionSizing{Region: region.Name, Sites: outcomes, RelayCPU: solution.Use[len(solution.Use)-1], SolverGap: solution.Gap()})
+	}
+	return sizings, nil
+}
+
+// BuildSnapshot draws the feeds of one region for workload. Channels originate
+// in each region in turn, and viewers are spread evenly over the renditions.
+func BuildSnapshot(layout topology.Topology, region string, workload Workload) *Snapshot {
+	random := rand.New(rand.NewPCG(workload.Seed, 0))
+	channels, popularity := make([]Channel, workload.ChannelCount), make([]float64, workload.ChannelCount)
+	var totalPopularity, totalShare float64
+	for index := range channels {
+		channels[index] = Channel{ID: fmt.Sprint("channel-", index), Budget: workload.Budget, AudioBitrate: workload.AudioKbps * 1000, Ladder: buildLadder(workload.LadderKbps)}
+		popularity[index] = math.Pow(float64(index+1), -workload.ZipfExponent)
+		totalPopularity += popularity[index]
+	}
+	for _, site := range layout.Sites {
+		totalShare += site.ViewerShare
+	}
+	snapshot := &Snapshot{StageCosts: defaultStageCosts, EntryBand: entryBand, MoveCost: moveCost, NewFeed: newSingleViewerFeed(&channels[0])}
+	var upstreamDelays []float64
+	for _, origin := range layout.Regions {
+		upstreamDelays = append(upstreamDelays, workload.Uplink+estimateBackboneDelay(layout, origin.Name, region))
+		if origin.Name == region {
+			snapshot.RegionalCPU.Limit = origin.CPUCores * float64(origin.Nodes)
+		}
+	}
+	for _, description := range layout.Sites {
+		if description.Region != region {
+			continue
+		}
+		siteViewers := float64(workload.ViewerCount) * description.ViewerShare / totalShare
+		site := describeSite(description, siteViewers, workload.HLSShare)
+		for index := range channels {
+			feed := Feed{
+				Channel: &channels[index], HLSShare: workload.HLSShare, LastMileRoundTrip: workload.LastMileRoundTrip,
+				Upstream: upstreamDelays[index%len(upstreamDelays)], Current: plan.Assignment{Cut: plan.DefaultCut},
+			}
+			for rendition := range feed.Channel.Ladder {
+				feed.Viewers[rendition] = drawPoisson(random, siteViewers*popularity[index]/totalPopularity/float64(len(feed.Channel.Ladder)))
+			}
+			if feed.countViewers() > 0 {
+				site.Feeds = append(site.Feeds, feed)
+				feed.Channel.SiteCount++
+			}
+		}
+		snapshot.setReserve(&site, 0)
+		snapshot.Sites = append(snapshot.Sites, site)
+	}
+	return snapshot
+}
+
+// describeSite returns a site without feeds that serves viewers.
+func describeSite(description topology.Site, viewers, hlsShare float64) Site {
+	nodes := float64(description.Nodes)
+	site := Site{Name: description.Name, BackhaulFactor: 1, SwitchRate: defaultSwitchRate, RoundTrip: description.RoundTripMilliseconds}
+	site.Resources = [...]Resource{
+		{Limit: description.CPUCores * nodes, Base: viewers * (hlsShare*hlsViewerCPU + (1-hlsShare)*pushViewerCPU)},
+		{Limit: float64(description.MemoryMB<<20) * nodes, Base: viewers * (hlsShare*hlsViewerMemory + (1-hlsShare)*pushViewerMemory)},
+		{Limit: description.BackhaulMbps * 1e6},
+	}
+	site.Viewers.Limit, site.Egress.Limit = float64(description.MaxViewers)*nodes, description.EgressMbps*1e6
+	site.setTransit(0, defaultBurstDelay)
+	return site
+}
+
+// estimateBackboneDelay returns the time from origin until region knows that a
+// part is saved, through the follower for which that is shortest.
+func estimateBackboneDelay(layout topology.Topology, origin, region string) float64 {
+	delay := math.Inf(1)
+	for _, follower := range layout.Regions {
+		if follower.Name != origin {
+			delay = min(delay, toMilliseconds(layout.RoundTrip(origin, follower.Name)+layout.RoundTrip(follower.Name, region))/2)
+		}
+	}
+	return delay
+}
+
+// drawPoisson returns a Poisson variate, or the rounded mean where the two hardly differ.
+func drawPoisson(random *rand.Rand, mean float64) (count float64) {
+	const largeMean = 30
+	if mean > largeMean {
+		return math.Round(mean)
+	}
+	for elapsed := random.ExpFloat64(); elapsed < mean; elapsed += random.ExpFloat64() {
+		count++
+	}
+	return count
+}

@@ -1,0 +1,305 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
+)
+
+// RegionStatus summarizes the last round.
+type RegionStatus struct {
+	PlanVersion uint64 `json:"plan_version"`
+	// Braking is true while optional moves are stopped.
+	Braking bool `json:"braking"`
+	// SolverGap bounds the distance of the solver's targets from the optimum, as a fraction.
+	SolverGap float64 `json:"solver_gap"`
+	// PredictionError and ForecastError are mean absolute errors of the p99 age at
+	// which sites can serve a part: for cuts in use, and for cuts when they were chosen.
+	PredictionError float64      `json:"prediction_error_ms"`
+	ForecastError   float64      `json:"forecast_error_ms"`
+	RegionalCPU     Resource     `json:"regional_cpu"`
+	Sites           []SiteStatus `json:"sites"`
+}
+
+// The states of a site.
+const (
+	StateHealthy  = "healthy"
+	StateDegraded = "degraded"
+	// StateDraining means that an operator drains every node.
+	StateDraining = "draining"
+	// StateUnreachable means that no node reports, and StateUnknown that no controller answers.
+	StateUnreachable = "unreachable"
+	StateUnknown     = "unknown"
+)
+
+// SiteStatus summarizes one edge site.
+type SiteStatus struct {
+	Name string `json:"name"`
+	// State is one of the State constants, and Problems has the causes of StateDegraded.
+	State          string   `json:"state"`
+	Problems       []string `json:"problems,omitempty"`
+	NodeCount      int      `json:"node_count"`
+	ReportingNodes int      `json:"reporting_nodes"`
+	RoundTrip      float64  `json:"round_trip_ms"`
+	Congested      bool     `json:"congested"`
+	// Resources has cpu in cores, memory in bytes, viewers, and backhaul and egress in bit/s.
+	Resources map[string]ResourceStatus `json:"resources"`
+	EntryRule *plan.EntryRule           `json:"entry_rule,omitempty"`
+	// FeedsByCut counts the site's channels by cut, and CappedFeeds those with a rendition cap.
+	FeedsByCut  [plan.CutCount]int `json:"feeds_by_cut"`
+	CappedFeeds int                `json:"capped_feeds"`
+	Playback
+}
+
+// ResourceStatus is a resource and its price in the last solution.
+type ResourceStatus struct {
+	Resource
+	Price float64 `json:"price"`
+}
+
+// ChannelStatus is the placement of one channel in one region.
+type ChannelStatus struct {
+	JoinSites []string     `json:"join_sites,omitempty"`
+	Sites     []FeedStatus `json:"sites"`
+	// UnreachableSites do not report, and may have viewers.
+	UnreachableSites []string `json:"unreachable_sites,omitempty"`
+}
+
+// FeedStatus is the placement of one channel at one site.
+type FeedStatus struct {
+	Site string `json:"site"`
+	plan.Assignment
+	// Active is the assignment that the site last reported. It differs during a move.
+	Active   plan.Assignment `json:"active"`
+	Upstream string          `json:"upstream"`
+	// Reason is that of the last move, or "default" if there was none.
+	Reason Reason `json:"reason"`
+	Playback
+	Stages []StageStatus `json:"stages"`
+	// Waterfall adds up to Delay, or without one ends at the last mile. It is
+	// empty if no watched part has reached the site in the last round.
+	Waterfall []Hop `json:"waterfall"`
+	// HLSDelay estimates the p99 in a stock LL-HLS player. It is nil if Waterfall is empty.
+	HLSDelay *float64 `json:"hls_delay_ms"`
+	// Options has the prediction for each cut under the current rendition cap.
+	Options         []OptionStatus `json:"options"`
+	PredictionError float64        `json:"prediction_error_ms"`
+	Gain            Gain           `json:"gain"`
+}
+
+// Gain is what a feed's assignment is predicted to save, against every stage on the
+// regional node with no rendition cap. A negative value is a cost.
+type Gain struct {
+	// Age is that of a part at the site, and Delay the p99 in our players.
+	Age         float64 `json:"age_ms"`
+	Delay       float64 `json:"delay_ms"`
+	EdgeCPU     float64 `json:"edge_cpu_cores"`
+	RegionalCPU float64 `json:"regional_cpu_cores"`
+	Backhaul    int64   `json:"backhaul_bits_per_second"`
+}
+
+// StageStatus is the tier of a stage and its measured processing time for one part.
+type StageStatus struct {
+	Name  string  `json:"name"`
+	Tier  string  `json:"tier"`
+	Delay float64 `json:"delay_ms"`
+}
+
+// Hop is one step of a waterfall.
+type Hop struct {
+	Name  string  `json:"name"`
+	Delay float64 `json:"delay_ms"`
+}
+
+// OptionStatus is the prediction for one cut.
+type OptionStatus struct {
+	Cut          plan.Cut `json:"cut"`
+	Delay        float64  `json:"predicted_delay_ms"`
+	WithinBudget bool     `json:"within_budget"`
+	EdgeCPU      float64  `json:"edge_cpu_cores"`
+	MemoryBytes  int64    `json:"memory_bytes"`
+	Backhaul     int64    `json:"backhaul_bits_per_second"`
+}
+
+// maxPlayerDelay is in milliseconds. Our players drop video that is later, and play on.
+var maxPlayerDelay = toMilliseconds(ladder.MaxDelay)
+
+func roundTenth(value float64) float64 { return math.Round(value*10) / 10 }
+
+// DescribeRegion returns the status after the last round.
+func (p *Planner) DescribeRegion() RegionStatus {
+	status := RegionStatus{
+		PlanVersion: p.plan.Version, Braking: p.isBraking, SolverGap: p.decision.Solution.Gap(), RegionalCPU: p.snapshot.RegionalCPU,
+		PredictionError: roundTenth(p.predictionError.value), ForecastError: roundTenth(p.forecastError.value), Sites: []SiteStatus{},
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.sites)) {
+		status.Sites = append(status.Sites, p.describeSite(p.sites[name]))
+	}
+	return status
+}
+
+func (p *Planner) describeSite(site *siteState) SiteStatus {
+	status := SiteStatus{
+		Name: site.Name, State: StateHealthy, NodeCount: site.sample.nodeCount, ReportingNodes: site.sample.reportCount,
+		RoundTrip: roundTenth(site.RoundTrip), Congested: site.sample.congested, EntryRule: site.entryRule,
+		Resources: map[string]ResourceStatus{}, Playback: describePlayback(),
+	}
+	index := slices.Index(p.plannedSites, site)
+	if index < 0 {
+		status.State = StateUnreachable
+		return status
+	}
+	for name, resource := range site.listResources() {
+		described := ResourceStatus{Resource: resource}
+		if dimension := slices.Index(dimensionNames[:], name); dimension >= 0 {
+			described.Price = p.decision.getPrices(index)[dimension]
+		}
+		status.Resources[name] = described
+	}
+	for _, feed := range site.feeds {
+		if status.FeedsByCut[feed.Current.Cut]++; feed.Current.RenditionCap > 0 {
+			status.CappedFeeds++
+		}
+	}
+	status.Playback = describePlayback(site.feeds...)
+	switch status.Problems = listProblems(site, status.Playback); {
+	case site.sample.drainingCount == site.sample.nodeCount:
+		status.State = StateDraining
+	case len(status.Problems) > 0:
+		status.State = StateDegraded
+	}
+	return status
+}
+
+func listProblems(site *siteState, playback Playback) (problems []string) {
+	if playback.MissesBudget() {
+		problems = append(problems, fmt.Sprintf("%d of %d viewers are late or without video", playback.LateViewers, playback.CountViewers()))
+	}
+	if !site.isFullyReporting() {
+		problems = append(problems, fmt.Sprintf("%d of %d nodes do not report", site.sample.nodeCount-site.sample.reportCount, site.sample.nodeCount))
+	}
+	if site.sample.degraded {
+		problems = append(problems, "a node signals the degraded state")
+	}
+	if site.sample.congested {
+		problems = append(problems, "the backhaul is congested")
+	}
+	return problems
+}
+
+// estimatePlayout returns the delays that follow from the ages that the site measured. An
+// LL-HLS viewer needs the playlist as well as the part.
+func (f *feedState) estimatePlayout() playout {
+	readyAge := f.readyAge.estimateP99()
+	measured := f.computePlayout(readyAge)
+	if f.sample.PlaylistAge.Count > 0 {
+		measured.hls += max(f.playlistAge.estimateP99()-readyAge, 0)
+	}
+	return measured
+}
+
+// DescribeChannel returns the status of the sites that receive the channel called id.
+func (p *Planner) DescribeChannel(id string) ChannelStatus {
+	status := ChannelStatus{Sites: []FeedStatus{}}
+	for _, name := range slices.Sorted(maps.Keys(p.sites)) {
+		if !p.sites[name].isReporting() {
+			status.UnreachableSites = append(status.UnreachableSites, name)
+		}
+	}
+	if channel := p.channels[id]; channel != nil {
+		status.JoinSites = channel.steering.JoinSites
+		for _, site := range p.plannedSites {
+			if feed := channel.findFeed(site.Name); slices.Contains(site.feeds, feed) && (feed.sample.Upstream != "" || p.HasViewers(id, site.Name)) {
+				status.Sites = append(status.Sites, p.describeFeed(&site.Site, feed))
+			}
+		}
+	}
+	return status
+}
+
+func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
+	readyAge := feed.readyAge.estimateP99()
+	status := FeedStatus{
+		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
+		Playback: describePlayback(feed), Waterfall: []Hop{}, Gain: p.snapshot.predictGain(site, &feed.Feed),
+		PredictionError: roundTenth(feed.Upstream + site.Transit[feed.Current.Cut] - readyAge),
+	}
+	if status.Reason == "" && feed.Current != (plan.Assignment{Cut: plan.DefaultCut}) {
+		status.Reason = ReasonInherited
+	} else if status.Reason == "" {
+		status.Reason = "default"
+	} else if status.Reason == ReasonPin && !feed.channel.pin.appliesTo(site.Name) || status.Reason == ReasonStrategy && p.strategy == "" {
+		status.Reason = ReasonReleased
+	}
+	for stage := range plan.Stage(plan.StageCount) {
+		tier, millisecondsPerSecond := "edge", feed.stageTime[stage].value
+		if feed.Current.Cut.IsRegional(stage) {
+			tier, millisecondsPerSecond = "regional", feed.channel.regionalStageTime[stage].value
+		}
+		status.Stages = append(status.Stages, StageStatus{stage.String(), tier, math.Round(millisecondsPerSecond*partDuration) / 1000})
+	}
+	if feed.sample.ReadyAge.Count > 0 {
+		status.Waterfall, status.HLSDelay = feed.buildWaterfall(status.Stages, status.Delay), new(roundTenth(feed.estimatePlayout().hls))
+	}
+	served := feed.computeDemand(feed.Current.RenditionCap)
+	for cut := range plan.Cut(plan.CutCount) {
+		use, predicted := p.snapshot.predictUse(site, &feed.Feed, served, cut), feed.predictPlayout(site, cut)
+		status.Options = append(status.Options, OptionStatus{
+			Cut: cut, Delay: roundTenth(predicted.push), WithinBudget: predicted.computeLateShare(feed.Channel.Budget) == 0,
+			EdgeCPU: use[dimensionCPU], MemoryBytes: int64(use[dimensionMemory]), Backhaul: int64(use[dimensionBackhaul]),
+		})
+	}
+	return status
+}
+
+func (s *Snapshot) predictGain(site *Site, feed *Feed) Gain {
+	cut := feed.Current.Cut
+	reference := s.predictUse(site, feed, feed.computeDemand(0), plan.CutAllRegional)
+	use := s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), cut)
+	return Gain{
+		Age:     roundTenth(site.Transit[plan.CutAllRegional] - site.Transit[cut]),
+		Delay:   roundTenth(feed.predictPlayout(site, plan.CutAllRegional).push - feed.predictPlayout(site, cut).push),
+		EdgeCPU: reference[dimensionCPU] - use[dimensionCPU], RegionalCPU: reference[dimensionRegionalCPU] - use[dimensionRegionalCPU],
+		Backhaul: int64(reference[dimensionBackhaul] - use[dimensionBackhaul]),
+	}
+}
+
+// buildWaterfall divides the played delay into hops. Each hop is the increase of the p99
+// age, which is not the p99 of the hop by itself.
+func (f *feedState) buildWaterfall(stages []StageStatus, played *float64) []Hop {
+	hops := []Hop{{"part", partDuration}}
+	lastMile, delay := f.LastMileRoundTrip/2, *cmp.Or(played, &maxPlayerDelay)
+	ready, reached := min(f.readyAge.estimateP99(), max(delay-partDuration-lastMile, 0)), 0.0
+	appendUntil := func(name string, age float64) {
+		age = min(max(age, reached), ready)
+		hops, reached = append(hops, Hop{name, math.Round((age-reached)*1000) / 1000}), age
+	}
+	appendStages := func(tier string) {
+		for _, stage := range stages {
+			if stage.Tier == tier {
+				appendUntil(stage.Name, reached+stage.Delay)
+			}
+		}
+	}
+	edgeStageDelay := 0.0
+	for _, stage := range stages {
+		if stage.Tier == "edge" {
+			edgeStageDelay += stage.Delay
+		}
+	}
+	appendUntil("host_uplink", f.channel.uplink.estimateP99())
+	appendUntil("save", f.channel.savedAge.estimateP99())
+	appendUntil("link_to_region", f.Upstream)
+	appendStages("regional")
+	appendUntil("link_to_site", ready-edgeStageDelay)
+	appendStages("edge")
+	if hops = append(hops, Hop{"last_mile", roundTenth(lastMile)}); played != nil {
+		hops = append(hops, Hop{"player", roundTenth(delay - partDuration - ready - lastMile)})
+	}
+	return hops
+}

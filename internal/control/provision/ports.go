@@ -1,0 +1,77 @@
+package provision
+
+import (
+	"net"
+	"strconv"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/topology"
+)
+
+// Listener is a kind of listening socket. Its value is its first port on a real machine.
+type Listener int
+
+// The listeners of a node.
+const (
+	ListenerRTMP    Listener = 1935
+	ListenerRTMPS   Listener = 4935
+	ListenerPublish Listener = 5935
+	ListenerPeer    Listener = 7000
+	ListenerAPI     Listener = 7500
+	ListenerHTTP    Listener = 8080
+	ListenerHTTPS   Listener = 8443
+	ListenerAdmin   Listener = 9090
+)
+
+// PortAssigner returns the port of a node's listener.
+type PortAssigner func(node topology.Node, listener Listener) int
+
+// portTable has the ports of real machines by host and then by port. Its values
+// name a node's listener. It is saved, so that a larger topology moves no port.
+type portTable map[string]map[int]string
+
+// assignPort gives the first listener of a kind on a host the kind's own port,
+// and each further one the next free port.
+func (t portTable) assignPort(node topology.Node, listener Listener) int {
+	if t[node.Host] == nil {
+		t[node.Host] = map[int]string{}
+	}
+	owner := node.Name + "/" + strconv.Itoa(int(listener))
+	for port := int(listener); ; port++ {
+		if current := t[node.Host][port]; current == "" || current == owner {
+			t[node.Host][port] = owner
+			return port
+		}
+	}
+}
+
+// CountPorts returns the number of ports that Write assigns to nodes.
+func CountPorts(nodes []topology.Node) int {
+	count := 0
+	for _, node := range nodes {
+		assignAddresses(node, func(topology.Node, Listener) int { count++; return count })
+	}
+	return count
+}
+
+func assignAddresses(topologyNode topology.Node, assignPort PortAssigner) Node {
+	assignAddress := func(listener Listener) string {
+		return net.JoinHostPort(topologyNode.Host, strconv.Itoa(assignPort(topologyNode, listener)))
+	}
+	node := Node{Node: topologyNode.Node}
+	node.PeerAddress = assignAddress(ListenerPeer)
+	node.AdminAddress = "127.0.0.1:" + strconv.Itoa(assignPort(topologyNode, ListenerAdmin))
+	if node.Role != cluster.RoleEdge {
+		node.APIURL = "http://" + assignAddress(ListenerAPI)
+	}
+	switch node.Role {
+	case cluster.RoleRegional:
+		node.RTMPURL = "rtmp://" + assignAddress(ListenerRTMP)
+		node.RTMPSURL = "rtmps://" + assignAddress(ListenerRTMPS)
+		node.PublishURL = "livedge://" + assignAddress(ListenerPublish)
+	case cluster.RoleEdge:
+		node.HTTPURL = "http://" + assignAddress(ListenerHTTP)
+		node.HTTPSURL = "https://" + assignAddress(ListenerHTTPS)
+	}
+	return node
+}

@@ -1,0 +1,251 @@
+// Package provision turns a topology into the files that its nodes start from:
+// the members file, configurations, certificates and secrets.
+package provision
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/goccy/go-yaml"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/control/topology"
+	"github.com/sobel-market/livedge/internal/network/pki"
+)
+
+// The names of the files in the output directory.
+const (
+	MembersFile     = "members.json"
+	CAFile          = "ca.pem"
+	CAKeyFile       = "ca-key.pem"
+	APITokenFile    = "api-token"
+	PlaybackKeyFile = "playback-key"
+	configFile      = "node.yaml"
+	portsFile       = "ports.json"
+	digestsFile     = "digests.json"
+	nodesDirectory  = "nodes"
+)
+
+// Options configures Write.
+type Options struct {
+	Directory string
+	// Nodes must each have a Host.
+	Nodes      []topology.Node
+	RoundTrips []cluster.RoundTrip
+	// AssignPort defaults to the ports of real machines.
+	AssignPort PortAssigner
+	// SeparateMachines copies the shared files into each node's directory, so that
+	// it can be moved to another machine, and serves the API over TLS.
+	SeparateMachines bool
+	// ExposeAdmin binds the admin address on every interface instead of loopback.
+	ExposeAdmin bool
+	// ConfigureNode, if set, may change a node's configuration before it is written.
+	ConfigureNode func(cluster.Node, *config.Node)
+}
+
+// Deployment describes what Write wrote.
+type Deployment struct {
+	APIToken string
+	Nodes    []Node
+}
+
+// Node is a member and its files.
+type Node struct {
+	cluster.Node
+	ConfigFile    string
+	DataDirectory string
+	AdminAddress  string
+}
+
+// Write creates or updates options.Directory. It keeps the certificate
+// authority, the secrets and the data that an earlier call left there.
+func Write(options Options) (*Deployment, error) {
+	for _, node := range options.Nodes {
+		if err := validateHost(node); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	retentions, err := selectRetentions(options)
+	if err != nil {
+		return nil, err
+	}
+	copies, err := loadSharedCopies(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if options.SeparateMachines {
+		if err := copies.adoptEdits(); err != nil {
+			return nil, err
+		}
+	}
+	authority, err := loadOrCreateAuthority(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	deployment := &Deployment{}
+	fingerprints, err := loadOrCreateSecrets(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if deployment.APIToken, err = ReadAPIToken(filepath.Join(options.Directory, APITokenFile)); err != nil {
+		return nil, err
+	}
+	ports, portsPath := portTable{}, filepath.Join(options.Directory, portsFile)
+	if err := readOptionalJSON(portsPath, &ports); err != nil {
+		return nil, err
+	}
+	if options.AssignPort == nil {
+		options.AssignPort = ports.assignPort
+	}
+	membership := cluster.Membership{RoundTrips: options.RoundTrips}
+	for _, topologyNode := range options.Nodes {
+		node := assignAddresses(topologyNode, options.AssignPort)
+		if options.SeparateMachines {
+			node.APIURL = strings.Replace(node.APIURL, "http:", "https:", 1)
+		}
+		deployment.Nodes = append(deployment.Nodes, node)
+		membership.Nodes = append(membership.Nodes, node.Node)
+	}
+	if err := errors.Join(writeMembersFile(options, membership), writeJSON(portsPath, ports)); err != nil {
+		return nil, err
+	}
+	for index := range deployment.Nodes {
+		node := &deployment.Nodes[index]
+		err := writeNode(options, authority, copies, node, options.Nodes[index], retentions[node.Name])
+		if err == nil {
+			err = writeMember(node, options.Nodes[index].SiteLimits, options.RoundTrips, fingerprints)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("write the files of node %q: %w", node.Name, err)
+		}
+	}
+	return deployment, copies.save()
+}
+
+func writeMembersFile(options Options, membership cluster.Membership) error {
+	var content cluster.MembersFile
+	path := filepath.Join(options.Directory, MembersFile)
+	if options.SeparateMachines {
+		if err := readOptionalJSON(path, &content); err != nil {
+			return err
+		}
+	}
+	content.ReplaceMembership(membership)
+	return writeJSON(path, content)
+}
+
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
+
+func validateHost(node topology.Node) error {
+	switch {
+	case node.Host == "":
+		return fmt.Errorf("site %q has no hosts: list the DNS names or IP addresses of its machines", node.Site)
+	case net.ParseIP(node.Host) == nil && !hostNamePattern.MatchString(node.Host):
+		return fmt.Errorf("host %q of site %q must be a DNS name or an IP address, without a scheme or a port", node.Host, node.Site)
+	}
+	return nil
+}
+
+// writeNode writes the directory of node and sets its paths.
+func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, node *Node, declared topology.Node, retention time.Duration) error {
+	host := declared.Host
+	directory := filepath.Join(options.Directory, nodesDirectory, node.Name)
+	settings := config.Default()
+	settings.Name, settings.AdminAddress, settings.DataDirectory = node.Name, node.AdminAddress, "data"
+	settings.CertificateFile, settings.KeyFile, settings.Retention = "certificate.pem", "key.pem", retention
+	node.ConfigFile, node.DataDirectory = filepath.Join(directory, configFile), filepath.Join(directory, settings.DataDirectory)
+	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	shared := map[string]*string{MembersFile: &settings.MembersFile, CAFile: &settings.CAFile, PlaybackKeyFile: &settings.PlaybackKeyFile}
+	if node.APIURL != "" {
+		shared[APITokenFile] = &settings.APITokenFile
+	}
+	for name, path := range shared {
+		*path = filepath.Join("..", "..", name)
+		if options.SeparateMachines {
+			*path = name
+			if err := copies.copyToNode(name, node.Name); err != nil {
+				return err
+			}
+		}
+	}
+	pair, err := authority.Issue(node.Name, host)
+	if err != nil {
+		return err
+	}
+	if options.ExposeAdmin {
+		_, port, _ := net.SplitHostPort(node.AdminAddress)
+		settings.AdminAddress, node.AdminAddress = ":"+port, net.JoinHostPort(host, port)
+	}
+	if options.ConfigureNode != nil {
+		options.ConfigureNode(node.Node, &settings)
+	}
+	content, err := yaml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	// An operator edits the configuration of a real machine.
+	if edited, err := os.ReadFile(node.ConfigFile); err == nil && options.SeparateMachines {
+		content = edited
+	}
+	return errors.Join(
+		os.WriteFile(filepath.Join(directory, "certificate.pem"), pair.CertificatePEM, 0o644),
+		os.WriteFile(filepath.Join(directory, "key.pem"), pair.KeyPEM, 0o600),
+		os.WriteFile(node.ConfigFile, content, 0o644))
+}
+
+// writeMember writes the body of the request that registers node. fingerprints are by file name.
+func writeMember(node *Node, limits cluster.SiteLimits, roundTrips []cluster.RoundTrip, fingerprints map[string][]string) error {
+	member := cluster.Member{Node: node.Node, SiteLimits: limits, SecretFingerprints: fingerprints[PlaybackKeyFile]}
+	if node.APIURL != "" {
+		member.SecretFingerprints = slices.Concat(member.SecretFingerprints, fingerprints[APITokenFile])
+	}
+	for _, roundTrip := range roundTrips {
+		if roundTrip.From == node.Region || roundTrip.To == node.Region {
+			member.RoundTrips = append(member.RoundTrips, roundTrip)
+		}
+	}
+	return writeJSON(filepath.Join(filepath.Dir(node.ConfigFile), "member.json"), member)
+}
+
+// ListNodes returns the nodes of layout. Those that an earlier Write to directory put on a host stay there.
+func ListNodes(directory string, layout topology.Topology) ([]topology.Node, error) {
+	var previous cluster.Membership
+	if err := readOptionalJSON(filepath.Join(directory, MembersFile), &previous); err != nil {
+		return nil, err
+	}
+	return layout.AssignNodes(previous.Nodes), nil
+}
+
+// readOptionalJSON leaves target unchanged if path does not exist.
+func readOptionalJSON(path string, target any) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err := errors.Join(err, json.Unmarshal(content, target)); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
+}

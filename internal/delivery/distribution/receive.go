@@ -1,0 +1,181 @@
+package distribution
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/delivery/stage"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
+)
+
+// receiveItem processes an item. Items are accepted from any node, because a
+// fetch or a closed subscription may still be answered.
+func (s *stream) receiveItem(from *peer, received *item) {
+	src := s.route.findSource(from)
+	isPrimary := src != nil && src == s.route.primary
+	s.meter.measureArrival(received, isPrimary)
+	switch {
+	case received.itemType == itemRedirect:
+		s.route.setParent(string(received.payload))
+		return
+	case received.itemType == itemPlaylist:
+		if r := s.window.ensureRow(received.index, s.now); r != nil && r.entry == nil {
+			r.ensurePlaylists()[received.track] = hls.Playlist{FirstIndex: received.oldest, Gzip: received.payload}
+		}
+		return
+	case received.track == media.TrackIndex:
+		s.receivePosition(src, received)
+	case !received.track.IsVideo():
+		return
+	}
+	r := s.window.ensureRow(received.index, s.now)
+	if r == nil {
+		return
+	}
+	if received.track == media.TrackIndex && r.entry == nil {
+		r.shed = s.getShed()
+		r.abandoned = r.shed & s.need.demanded
+	}
+	current := r.ensureSlot(received.track)
+	if src != nil && s.hub.Tier == TierRelay {
+		s.route.observeSaving(src, r, received)
+	}
+	if received.has(flagSaved) && !current.hasNotice {
+		current.putNotice(received.hash, from)
+		if s.hub.Tier == TierRelay && received.track == media.TrackIndex {
+			r.noticeDelay = received.delay
+		}
+	}
+	switch {
+	case received.itemType == itemNotice:
+		s.settleSlot(r, received.track, false)
+	case received.itemType == itemPart && received.offset == 0:
+		s.putPart(r, received)
+	case received.offset == 0 && received.track.IsVideo() && from.isSelf():
+		s.putPrefix(r, received.track, received.epoch, received.payload)
+	case received.track.IsVideo():
+		s.putChunk(r, received)
+	}
+	current.isFromPrimary = current.isFromPrimary || isPrimary && received.itemType == itemPart
+	if current.isFromPrimary && current.isSaved && r.index+2*livePartCount >= s.window.next {
+		s.repair.starved = s.repair.starved.Without(received.track)
+	}
+	if src != nil {
+		src.observeItem(r, received)
+	}
+}
+
+// receivePosition applies what an item on media.TrackIndex says about the window of src, which may be nil.
+func (s *stream) receivePosition(src *source, received *item) {
+	w := &s.window
+	w.newestSaved = max(w.newestSaved, received.newest)
+	if received.has(flagSaved) {
+		w.newestSaved = max(w.newestSaved, received.index)
+	}
+	if src == nil {
+		return
+	}
+	src.observePosition(received)
+	if w.next == 0 && received.oldest == received.index && src != s.route.primary {
+		// Any source can show the start of a show, which the primary may have missed.
+		s.jumpTo(received.oldest)
+	}
+	if !received.has(flagSubscribed) {
+		return
+	}
+	if src == s.route.primary {
+		s.placement.observeCut(received)
+	}
+	s.need.observeNewest(received)
+	// A stream that is still receiving its backfill has old entries too, and must not skip any.
+	if received.oldest > w.next && (w.next == 0 || w.isInOutage(s.now) && s.now.Sub(w.releasedAt) > stallTimeout) {
+		s.jumpTo(received.oldest)
+	}
+}
+
+// putPrefix stores the whole start of an open part, without a copy.
+func (s *stream) putPrefix(r *row, track media.Track, epoch uint64, prefix []byte) {
+	if partial := r.ensureSlot(track).ensureAssembly(epoch); partial != nil && len(prefix) > len(partial.bytes) {
+		partial.bytes = slices.Clip(prefix)
+		s.publishPrefix(r, track)
+	}
+}
+
+func (s *stream) putChunk(r *row, received *item) {
+	current := r.slots[received.track]
+	partial := current.ensureAssembly(received.epoch)
+	if partial == nil {
+		s.settleSlot(r, received.track, false)
+		return
+	}
+	if previous := s.window.rows.findRow(r.index - 1); partial.bytes == nil && previous != nil && previous.slots[received.track] != nil {
+		partial.bytes = make([]byte, 0, previous.slots[received.track].size*9/8)
+	}
+	partial.addChunk(int(received.offset), received.payload)
+	if received.itemType == itemPart {
+		partial.last, partial.size = new(*received), int(received.offset)+len(received.payload)
+	}
+	switch {
+	case partial.last == nil || len(partial.bytes) < partial.size:
+		s.publishPrefix(r, received.track)
+	case media.HashPayload(partial.bytes) == partial.last.hash:
+		partial.last.payload = partial.bytes
+		s.putPart(r, partial.last)
+	default:
+		current.prefix = nil
+		s.hub.reportInvalid(s.channel, fmt.Errorf("chunks of part %d of %s do not match its hash", toMediaIndex(r.index), received.track))
+	}
+}
+
+// putPart stores a whole payload.
+func (s *stream) putPart(r *row, received *item) {
+	current := r.ensureSlot(received.track)
+	isNew := current.accepts(received.hash, received.epoch)
+	if isNew {
+		part, err := stage.NewPart(received.track, toMediaIndex(r.index), stage.GetForm(received.cut, received.track), received.payload)
+		if err != nil {
+			s.hub.reportInvalid(s.channel, err)
+			return
+		}
+		current.part, current.hash, current.epoch = part, received.hash, received.epoch
+		current.size, current.isBackfill = len(received.payload), received.has(flagBackfill)
+		s.window.addHeldBytes(r, current.size)
+		s.meter.bitrates.addPart(received.track, toMediaIndex(r.index), current.size)
+	} else {
+		s.meter.measureDuplicate(len(received.payload))
+	}
+	s.settleSlot(r, received.track, isNew)
+}
+
+// settleSlot forwards and releases whatever a new part or a new notice allows.
+func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
+	current, w := r.slots[track], &s.window
+	isNewlySaved := !current.isSaved && current.part != nil && current.hasNotice && current.savedHash == current.hash
+	if !isNewPart && !isNewlySaved {
+		return
+	}
+	current.isSaved = isNewlySaved
+	if track != media.TrackIndex {
+		s.publishSlot(r, track, isNewPart)
+		if s.isForwarded(r, track) {
+			current.prefix = nil
+		}
+		if current.isSaved && r.entry != nil {
+			s.meter.measureReady(r, track)
+		}
+		s.delivery.deliverVideo(r, track)
+		return
+	}
+	if isNewlySaved {
+		w.newestSaved = max(w.newestSaved, r.index)
+		isNewTimeline := media.GenerationOf(r.index) > media.GenerationOf(w.next) && w.next != 0 || w.next == 0 && s.hub.Tier == TierReplica
+		if isNewTimeline && current.part.Entry().PartInSegment == 0 {
+			s.jumpTo(r.index)
+		}
+		// Playlists precede the notice, so a subscriber has them when it releases the row.
+		s.releaseRows()
+	}
+	s.publishSlot(r, track, isNewPart)
+	s.delivery.deliverRows()
+}

@@ -1,0 +1,422 @@
+package distribution
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
+)
+
+const (
+	partDuration    = 200 * time.Millisecond
+	partsPerSegment = 5
+	testChannel     = "ch0"
+
+	topTrack, middleTrack, lowTrack = media.TrackVideo0, media.TrackVideo0 + 1, media.TrackVideo0 + 2
+)
+
+var (
+	// replicaNames are the replicas of every channel. Region d has none.
+	replicaNames = []string{"a-0", "b-0", "c-0"}
+	partSizes    = map[media.Track]int{topTrack: 18_000, middleTrack: 2_000, lowTrack: 500}
+	allTracks    = newTrackSet(topTrack, middleTrack, lowTrack)
+)
+
+func newTrackSet(tracks ...media.Track) (set media.TrackSet) {
+	for _, track := range tracks {
+		set = set.With(track)
+	}
+	return set
+}
+
+// simulation is a cluster of four regions, each with two regional nodes and one edge site.
+type simulation struct {
+	*simulatedNetwork
+	t         *testing.T
+	directory *cluster.Directory
+	plan      atomic.Pointer[plan.Plan]
+	hubs      map[Tier]map[string]*Hub
+}
+
+// simulate runs test in virtual time, with edgeCount nodes in the site of region b,
+// up to 3 of them in that of region d, and one in the others.
+func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var membership cluster.Membership
+		for _, region := range []string{"a", "b", "c", "d"} {
+			for number := range 2 {
+				membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint(region, "-", number), Role: cluster.RoleRegional, Region: region, Site: region})
+			}
+			for number := range cmp.Or(map[string]int{"b": edgeCount, "d": min(edgeCount, 3)}[region], 1) {
+				membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint(region, "-edge-", number), Role: cluster.RoleEdge, Region: region, Site: region + "-edge"})
+			}
+		}
+		s := &simulation{t: t, directory: cluster.NewDirectory(membership), hubs: map[Tier]map[string]*Hub{TierReplica: {}, TierRelay: {}, TierEdge: {}}}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute) // Lets sleeping goroutines see the cancellation.
+		defer cancel()
+		s.simulatedNetwork = &simulatedNetwork{
+			ctx: ctx, members: s.directory.Members(), random: rand.New(rand.NewPCG(1, 2)),
+			links: map[[2]string]*simulatedLink{}, handlers: map[string]map[transport.Kind]transport.Handler{},
+		}
+		s.plan.Store(&plan.Plan{})
+		for _, node := range membership.Nodes {
+			if node.Role == cluster.RoleEdge {
+				s.startHub(TierEdge, node)
+			} else {
+				s.startHub(TierReplica, node)
+				s.startHub(TierRelay, node)
+			}
+		}
+		test(s)
+	})
+}
+
+// simulateCase is simulate in a subtest.
+func simulateCase(t *testing.T, name string, edgeCount int, test func(*simulation)) {
+	t.Run(name, func(t *testing.T) { simulate(t, edgeCount, test) })
+}
+
+// restartWithout replaces a hub that has no streams yet by one with safeguard disabled.
+func (s *simulation) restartWithout(safeguard string, tier Tier, name string) {
+	node, _ := s.members.FindNode(name)
+	s.startHub(tier, node, safeguard)
+}
+
+func (s *simulation) startHub(tier Tier, node cluster.Node, disabledSafeguards ...string) {
+	settings := config.Default()
+	settings.Testing.DisabledSafeguards = disabledSafeguards
+	hub, err := NewHub(Options{
+		Tier: tier, Self: node, Config: settings, Network: endpoint{s.simulatedNetwork, node.Name}, Directory: s.directory,
+		Logger: slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})), Metrics: prometheus.NewRegistry(), GetPlan: s.plan.Load,
+	})
+	require.NoError(s.t, err)
+	s.hubs[tier][node.Name] = hub
+	// This is Hub.Run without a timer channel, which can crash the race detector inside a bubble.
+	go func() {
+		for sleep(s.ctx, TickInterval) {
+			hub.Tick()
+		}
+	}()
+	go func() {
+		for {
+			select {
+			case <-hub.changedSubscriptions.signal:
+				hub.Flush()
+			case <-hub.unflushedPeers.signal:
+				hub.Flush()
+			case <-s.ctx.Done():
+				return
+			}
+		}
+	}()
+}
+
+func (s *simulation) setAssignment(assignment plan.Assignment, isPinned bool) {
+	channels := map[string]plan.ChannelPlan{}
+	for _, channel := range s.directory.ChangesSince(0).Channels {
+		channels[channel.ID] = plan.ChannelPlan{Assignment: assignment, Pinned: isPinned}
+	}
+	s.plan.Store(&plan.Plan{Channels: channels})
+}
+
+// setIsolated silently cuts each of names off from all other nodes, or restores it.
+func (s *simulation) setIsolated(isIsolated bool, names ...string) {
+	for _, node := range s.members.Nodes {
+		if !slices.Contains(names, node.Name) {
+			s.setCut(isIsolated, node.Name, names...)
+		}
+	}
+}
+
+// getPrimary returns the node that feeds testChannel to the hub of tier on node, or "".
+func (s *simulation) getPrimary(tier Tier, node string) string {
+	found := s.hubs[tier][node].lockStream([]byte(testChannel), time.Now())
+	if found == nil {
+		return ""
+	}
+	defer found.mutex.Unlock()
+	if found.route.primary == nil {
+		return ""
+	}
+	return found.route.primary.name
+}
+
+func (s *simulation) getReport(tier Tier, node string) *plan.Report {
+	report := &plan.Report{}
+	s.hubs[tier][node].AddToReport(report)
+	return report
+}
+
+// host publishes a channel to the replica hubs as replication would.
+type host struct {
+	simulation *simulation
+	channel    string
+	// origin is the position of the origin in replicaNames.
+	origin     atomic.Int32
+	generation atomic.Uint32
+	// missedCount is the number of further parts that replica b-0 misses, and
+	// missesVideo makes it miss all video.
+	missedCount atomic.Int32
+	missesVideo atomic.Bool
+	// stalledReplica is the name of a follower that saves no part, or nil. Each
+	// entry tells it that the one before is saved.
+	stalledReplica atomic.Pointer[string]
+	// isStalled keeps the parts from every replica.
+	isStalled atomic.Bool
+	// burstInterval, if set, delays parts to its next multiple. Their video is then saved after all their entries.
+	burstInterval atomic.Int64
+	// editEntry, if set, changes each entry before it is published.
+	editEntry atomic.Pointer[func(*media.IndexEntry)]
+	// newest is the newest index that is cut.
+	newest atomic.Uint64
+}
+
+func (s *simulation) startHost(channel string) *host {
+	revision := s.directory.Revision() + 1
+	s.directory.Apply(cluster.Update{Revision: revision, Channels: []*cluster.Channel{
+		{ID: channel, Revision: revision, ReplicaSet: cluster.ReplicaSet{Replicas: replicaNames}},
+	}})
+	h := &host{simulation: s, channel: channel}
+	go func() {
+		for index := media.FirstIndex(0); ; index++ {
+			if generation := h.generation.Load(); generation != media.GenerationOf(index) {
+				index = media.FirstIndex(generation)
+			}
+			if !h.publishPart(s.ctx, index) {
+				return
+			}
+		}
+	}()
+	return h
+}
+
+// sleep waits in virtual time and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	time.Sleep(duration)
+	return ctx.Err() == nil
+}
+
+func (h *host) publishPart(ctx context.Context, index uint64) bool {
+	record := &media.IndexRecord{Entry: *newEntry(index), OriginState: []byte("state"), Audio: newPayload(media.TrackAudio, index, 1600)}
+	record.Entry.CaptureTime = time.Now()
+	if editEntry := h.editEntry.Load(); editEntry != nil {
+		(*editEntry)(&record.Entry)
+	}
+	if h.channel != testChannel {
+		record.Entry.Tracks = record.Entry.Tracks[:1] // The other channels only add to the count, and need no video.
+		record.Entry.Configs = record.Entry.Configs[:min(len(record.Entry.Configs), 1)]
+	}
+	parts := []media.Part{{PartKey: media.PartKey{Channel: h.channel, Index: index}, Payload: record.Encode()}}
+	for track := range allTracks.All() {
+		if h.channel != testChannel {
+			break
+		}
+		parts = append(parts, media.Part{PartKey: media.PartKey{Channel: h.channel, Track: track, Index: index}, Payload: newPayload(track, index, partSizes[track])})
+	}
+	if !sleep(ctx, partDuration/2) {
+		return false
+	}
+	origin := int(h.origin.Load())
+	hubs, epoch := h.simulation.hubs[TierReplica], uint64(origin+1)
+	if h.channel == testChannel {
+		hubs[replicaNames[origin]].OnPrefix(parts[1].PartKey, epoch, parts[1].Payload[:media.MinChunkBytes])
+	}
+	if !sleep(ctx, partDuration/2) {
+		return false
+	}
+	if h.newest.Store(index); h.isStalled.Load() {
+		return true
+	}
+	for position, name := range replicaNames {
+		partDelay, saveDelay := regionDelay, time.Millisecond
+		if position == origin {
+			partDelay, saveDelay = 0, 2*regionDelay
+		} else if !h.simulation.getLinkSnapshot(replicaNames[origin], name).cutAt.IsZero() {
+			continue
+		}
+		parts := parts
+		if name == "b-0" && h.missedCount.Add(-1) >= 0 {
+			continue
+		} else if name == "b-0" && h.missesVideo.Load() {
+			parts = parts[:1]
+		}
+		go func() {
+			burstInterval := time.Duration(h.burstInterval.Load())
+			if burstInterval > 0 {
+				partDelay += time.Until(time.Now().Truncate(burstInterval).Add(burstInterval)) + time.Duration(index)*time.Microsecond
+			}
+			sleep(ctx, partDelay)
+			for _, part := range parts {
+				hubs[name].OnPart(part, epoch)
+			}
+			if stalled := h.stalledReplica.Load(); stalled != nil && *stalled == name {
+				parts, saveDelay = parts[:1], partDuration
+			}
+			sleep(ctx, saveDelay)
+			for position, part := range parts {
+				if position == 1 && burstInterval > 0 {
+					sleep(ctx, regionDelay)
+				}
+				hubs[name].OnSaved(media.SaveNotice{PartKey: part.PartKey, Size: len(part.Payload), Hash: media.HashPayload(part.Payload)})
+			}
+		}()
+	}
+	return true
+}
+
+func newEntry(index uint64) *media.IndexEntry {
+	first := media.FirstIndex(media.GenerationOf(index))
+	count := index - first
+	entry := &media.IndexEntry{
+		Index: index, Segment: first + count/partsPerSegment, PartInSegment: int(count % partsPerSegment),
+		Start: time.Duration(count) * partDuration, Duration: partDuration,
+	}
+	for track := range allTracks.With(media.TrackAudio).All() {
+		entry.Tracks = append(entry.Tracks, media.TrackEntry{
+			Track: track, Timescale: 1000, StartTicks: int64(count) * 200, DurationTicks: 200, Present: true, Keyframe: entry.PartInSegment == 0,
+		})
+		if entry.PartInSegment == 0 {
+			entry.Configs = append(entry.Configs, media.TrackConfig{Track: track, Data: []byte{0x11, 0x90}, Bitrate: partSizes[track] * 40})
+		}
+	}
+	return entry
+}
+
+func newPayload(track media.Track, index uint64, size int) []byte {
+	data := make([]byte, size)
+	copy(data, fmt.Sprint(track, index))
+	copy(data[size-32:], fmt.Sprint(track, index))
+	return media.Frame{DecodeTime: int64(uint32(index)) * 200, Duration: 200, Keyframe: true, Data: data}.AppendTo(nil)
+}
+
+// viewer is a Sink that checks every byte and the order of all calls.
+type viewer struct {
+	*Subscription
+	t *testing.T
+
+	mutex   sync.Mutex // guards the fields below
+	entries []*media.IndexEntry
+	// videoAges has the time from each part's cut to its delivery.
+	videoAges map[media.Track]map[uint64]time.Duration
+	playlists map[uint64]hls.Playlist
+	// maxPause is the longest time between two entries, and gapCount the number of jumps.
+	maxPause    time.Duration
+	gapCount    int
+	lastEntryAt time.Time
+}
+
+func (s *simulation) startViewer(node, channel string, demand Demand) *viewer {
+	v := &viewer{t: s.t, videoAges: map[media.Track]map[uint64]time.Duration{}, playlists: map[uint64]hls.Playlist{}}
+	for track := range allTracks.All() {
+		v.videoAges[track] = map[uint64]time.Duration{}
+	}
+	v.Subscription = s.hubs[TierEdge][node].Subscribe(channel, v)
+	v.SetDemand(demand)
+	return v
+}
+
+func (v *viewer) assertPart(track media.Track, index uint64, size int, actual []byte) {
+	expected, err := fmp4.EncodePart(index, newPayload(track, index, size))
+	assert.NoError(v.t, err)
+	assert.True(v.t, bytes.Equal(expected, actual), "bytes of %s/%d", track, index)
+}
+
+func (v *viewer) PutEntry(entry *media.IndexEntry, audio []byte) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.assertPart(media.TrackAudio, entry.Index, 1600, audio)
+	isStart := len(v.entries) == 0
+	if !isStart {
+		previous := v.entries[len(v.entries)-1].Index
+		assert.Greater(v.t, entry.Index, previous)
+		if isStart = entry.Index != previous+1; isStart {
+			v.gapCount++
+		}
+		v.maxPause = max(v.maxPause, time.Since(v.lastEntryAt))
+	}
+	assert.True(v.t, !isStart || entry.PartInSegment == 0, "entry %d starts a run inside a segment", entry.Index)
+	v.entries, v.lastEntryAt = append(v.entries, entry), time.Now()
+}
+
+func (v *viewer) PutVideo(track media.Track, index uint64, part []byte) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.assertPart(track, index, partSizes[track], part)
+	_, isDuplicate := v.videoAges[track][index]
+	assert.False(v.t, isDuplicate, "%s/%d is delivered twice", track, index)
+	position := slices.IndexFunc(v.entries, func(entry *media.IndexEntry) bool { return entry.Index == index })
+	if assert.GreaterOrEqual(v.t, position, 0, "%s/%d precedes its entry", track, index) {
+		v.videoAges[track][index] = time.Since(v.entries[position].CaptureTime) - partDuration
+	}
+}
+
+func (v *viewer) PutPlaylist(track media.Track, index uint64, playlist hls.Playlist) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	maxAge := config.Default().MaxContentAge
+	window := hls.SelectWindow(v.entries, maxAge)
+	for len(window) > 0 && window[0].Index < playlist.FirstIndex && time.Since(window[0].CaptureTime) > maxAge {
+		window = window[min(partsPerSegment, len(window)):] // The segment has expired during an outage.
+	}
+	expected, _ := hls.Render(track, window)
+	assert.Equal(v.t, v.entries[len(v.entries)-1].Index, index)
+	assert.Equal(v.t, expected, playlist)
+	v.playlists[index] = playlist
+}
+
+// listMissing returns the indexes from first to last whose part of track was not delivered.
+func (v *viewer) listMissing(track media.Track, first, last uint64) (missing []uint64) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for index := first; index <= last; index++ {
+		if _, found := v.videoAges[track][index]; !found {
+			missing = append(missing, index-media.FirstIndex(media.GenerationOf(index)))
+		}
+	}
+	return missing
+}
+
+// getMaxAge returns the longest delay of track's parts from first on.
+func (v *viewer) getMaxAge(track media.Track, first uint64) (maxAge time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for index, age := range v.videoAges[track] {
+		if index >= first {
+			maxAge = max(maxAge, age)
+		}
+	}
+	return maxAge
+}
+
+// requireComplete checks that the viewer has every entry, without a pause
+// longer than maxPause, and every part of track from first to last.
+func (v *viewer) requireComplete(track media.Track, first, last uint64, maxPause time.Duration) {
+	v.t.Helper()
+	require.Empty(v.t, v.listMissing(track, first, last), "missing parts of %s", track)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	require.Zero(v.t, v.gapCount, "gaps between entries")
+	require.LessOrEqual(v.t, v.maxPause, maxPause, "pause between entries")
+}

@@ -1,0 +1,147 @@
+package stage
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/filler"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+)
+
+// Form is how far along the chain a payload is.
+type Form uint8
+
+const (
+	// FormSaved is the payload as the replicas store it.
+	FormSaved Form = iota
+	// FormExtracted is an index record with only its entry and its audio frames.
+	FormExtracted
+	// FormPackaged is an fMP4 video part, or an index record whose audio is one.
+	FormPackaged
+
+	formCount = 3
+)
+
+// GetForm returns the form in which track crosses the link at cut.
+func GetForm(cut plan.Cut, track media.Track) Form {
+	switch {
+	case cut.IsRegional(plan.StagePackage):
+		return FormPackaged
+	case cut.IsRegional(plan.StageAudio) && track == media.TrackIndex:
+		return FormExtracted
+	}
+	return FormSaved
+}
+
+// Part is an index record or a video part on its way through the chain. It
+// runs each stage at most once. It is not safe for concurrent use.
+type Part struct {
+	index    uint64
+	payloads [formCount][]byte
+	// record is set for an index record, and is in recordForm.
+	record     *media.IndexRecord
+	recordForm Form
+}
+
+// NewPart returns the part of track at index whose payload is in form.
+func NewPart(track media.Track, index uint64, form Form, payload []byte) (*Part, error) {
+	part := &Part{index: index, recordForm: form}
+	part.payloads[form] = payload
+	if track != media.TrackIndex {
+		return part, nil
+	}
+	var err error
+	if part.record, err = media.DecodeIndexRecord(payload); err != nil {
+		return nil, err
+	}
+	if part.record.Entry.Index != index {
+		return nil, fmt.Errorf("index record %d holds entry %d", index, part.record.Entry.Index)
+	}
+	return part, nil
+}
+
+// Entry returns the entry of an index record.
+func (p *Part) Entry() *media.IndexEntry { return &p.record.Entry }
+
+// Size returns the number of payload bytes that p holds.
+func (p *Part) Size() (size int) {
+	for _, payload := range p.payloads {
+		size += len(payload)
+	}
+	return size
+}
+
+// Encode returns the payload in form. It fails for a form that precedes the
+// one in which the part arrived, and for malformed frames.
+func (p *Part) Encode(form Form, times *Times) ([]byte, error) {
+	switch {
+	case p.payloads[form] != nil:
+	case p.record != nil && p.recordForm <= form:
+		if err := p.convertRecord(form, times); err != nil {
+			return nil, err
+		}
+		p.payloads[form] = p.record.Encode()
+	case p.record != nil && p.payloads[FormSaved] != nil:
+		// Packaging has replaced the record, so extraction starts again from the saved form.
+		saved, err := NewPart(media.TrackIndex, p.index, FormSaved, p.payloads[FormSaved])
+		if err != nil {
+			return nil, err
+		}
+		if p.payloads[form], err = saved.Encode(form, times); err != nil {
+			return nil, err
+		}
+	case p.record == nil && form == FormPackaged:
+		packaged, err := packageFrames(p.index, p.payloads[FormSaved], times)
+		if err != nil {
+			return nil, err
+		}
+		p.payloads[form] = packaged
+	default:
+		return nil, fmt.Errorf("part %d is not available in form %d", p.index, form)
+	}
+	return p.payloads[form], nil
+}
+
+// DropSavedForm frees the saved form of a video part that is packaged.
+func (p *Part) DropSavedForm() { p.payloads[FormSaved] = nil }
+
+// PackageAudio returns the audio of an index record as fMP4: silence in config
+// if the track is not present, and nil if the entry has no audio track.
+func (p *Part) PackageAudio(config *media.TrackConfig, times *Times) ([]byte, error) {
+	trackEntry, found := p.record.Entry.FindTrack(media.TrackAudio)
+	if !found || config == nil {
+		return nil, nil
+	}
+	if !trackEntry.Present {
+		return packageFrames(p.index, filler.SilencePayload(trackEntry, *config), times)
+	}
+	err := p.convertRecord(FormPackaged, times)
+	return p.record.Audio, err
+}
+
+// convertRecord runs audio extraction and packaging until the record is in form.
+func (p *Part) convertRecord(form Form, times *Times) error {
+	if p.recordForm < FormExtracted && form >= FormExtracted {
+		start := time.Now()
+		p.record.OriginState, p.recordForm = nil, FormExtracted
+		times.addSince(plan.StageAudio, start)
+	}
+	if p.recordForm < FormPackaged && form == FormPackaged {
+		if len(p.record.Audio) > 0 {
+			packaged, err := packageFrames(p.index, p.record.Audio, times)
+			if err != nil {
+				return err
+			}
+			p.record.Audio = packaged
+		}
+		p.recordForm = FormPackaged
+	}
+	return nil
+}
+
+func packageFrames(index uint64, frames []byte, times *Times) ([]byte, error) {
+	defer times.addSince(plan.StagePackage, time.Now())
+	return fmp4.EncodePart(index, frames)
+}

@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/media/bitstream"
+	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
+)
+
+const (
+	silenceStart    = 4 * time.Second
+	silenceDuration = 8 * time.Second
+)
+
+// uplinkCase is a show of 40 s whose packets from silenceStart on arrive at least silenceDuration late.
+type uplinkCase struct {
+	frameRate int
+	// isPause is true if the encoder pauses, and false if the uplink stalls.
+	isPause bool
+	// capacity is that of the uplink after the silence, as a multiple of the bitrate.
+	capacity             float64
+	jitter, jitterPeriod time.Duration
+	// hasEqualSizes gives all pictures one size, and isAudioOnly omits them.
+	hasEqualSizes, isAudioOnly bool
+}
+
+func (c uplinkCase) generatePackets() (packets []rtmp.Packet, bytesPerSecond float64) {
+	const length = 40 * time.Second
+	random := rand.New(rand.NewPCG(1, 2))
+	for number := 0; !c.isAudioOnly && number < c.frameRate*int(length.Seconds()); number++ {
+		size := 2000
+		if !c.hasEqualSizes {
+			if size = 1000 + random.IntN(2000); number%(2*c.frameRate) == 0 {
+				size *= 8
+			}
+		}
+		packets = append(packets, rtmp.Packet{
+			IsVideo: true, Timestamp: uint32(number * 1000 / c.frameRate), Data: bitstream.AppendNALUnit(nil, slices.Concat(keyframeUnit[4:], bytes.Repeat([]byte{0xff}, size))),
+		})
+	}
+	for timestamp := time.Duration(0); timestamp < length; timestamp += audioFrameDuration {
+		packets = append(packets, rtmp.Packet{Timestamp: uint32(timestamp.Milliseconds()), Data: bytes.Repeat([]byte{1}, 170)})
+	}
+	slices.SortStableFunc(packets, func(a, b rtmp.Packet) int { return int(a.Timestamp) - int(b.Timestamp) })
+	for _, packet := range packets {
+		bytesPerSecond += float64(len(packet.Data)) / length.Seconds()
+	}
+	return packets, bytesPerSecond
+}
+
+type discardingWriter struct{}
+
+func (discardingWriter) Configure(client.TrackConfig) error { return nil }
+func (discardingWriter) WriteFrame(client.HostFrame) error  { return nil }
+
+// measureResumeDelay returns how long after the silence the capture times have moved by half of it. found is false if they never do.
+func (c uplinkCase) measureResumeDelay(t *testing.T) (delay time.Duration, found bool) {
+	converter := newStream(discardingWriter{}, func(Defect, error) {})
+	require.NoError(t, converter.writePacket(newConfigPacket(0, 320), testStart))
+	require.NoError(t, converter.writePacket(rtmp.Packet{IsConfig: true, Data: []byte{0x11, 0x90}}, testStart))
+	packets, bytesPerSecond := c.generatePackets()
+	var sentAt, arrivedAt time.Duration
+	for _, packet := range packets {
+		timestamp := time.Duration(packet.Timestamp) * time.Millisecond
+		if sentAt, arrivedAt = max(sentAt, timestamp), max(arrivedAt, timestamp); timestamp >= silenceStart {
+			if sentAt = max(sentAt, silenceStart+silenceDuration); c.isPause {
+				sentAt = max(sentAt, timestamp+silenceDuration)
+			}
+			transferTime := time.Duration(float64(len(packet.Data)) / bytesPerSecond / c.capacity * float64(time.Second))
+			sentAt += transferTime
+			converter.clock.delays.busyTime += transferTime
+			arrivedAt = max(arrivedAt, sentAt+computeJitter(c.jitter, max(c.jitterPeriod, time.Second), timestamp-silenceStart))
+		}
+		require.NoError(t, converter.writePacket(packet, testStart.Add(arrivedAt)))
+		converter.measurePacing(len(packet.Data), testStart.Add(arrivedAt))
+		if converter.clock.zeroAt.Sub(testStart) > silenceDuration/2 {
+			return arrivedAt - silenceStart - silenceDuration - c.jitter, true
+		}
+	}
+	return 0, false
+}
+
+// The delay starts at its peak, so it falls for half a period as that of a backlog would.
+func TestPauseOnAPathWithJitterIsFollowedOnceTheDelayStopsFalling(t *testing.T) {
+	t.Parallel()
+	for _, frameRate := range []int{2, 30, 60} {
+		for _, jitter := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 1500 * time.Millisecond} {
+			for _, period := range []time.Duration{4 * time.Second, 5900 * time.Millisecond, 11 * time.Second} {
+				test := uplinkCase{frameRate: frameRate, isPause: true, capacity: 20, jitter: jitter, jitterPeriod: period}
+				delay, found := test.measureResumeDelay(t)
+				require.True(t, found, "%+v", test)
+				assert.Less(t, delay, period/2+2500*time.Millisecond, "%+v", test)
+			}
+		}
+	}
+}
+
+func TestBacklogOnAnUplinkThatMatchesTheBitrateKeepsItsCaptureTimes(t *testing.T) {
+	t.Parallel()
+	for _, frameRate := range []int{15, 30, 60} {
+		for _, capacity := range []float64{0.98, 1, 1.02} {
+			for _, hasEqualSizes := range []bool{false, true} {
+				test := uplinkCase{frameRate: frameRate, capacity: capacity, hasEqualSizes: hasEqualSizes}
+				_, found := test.measureResumeDelay(t)
+				assert.False(t, found, "%+v", test)
+			}
+		}
+	}
+}
+
+func TestPauseIsFollowedOnAnUplinkWithLittleSpareCapacity(t *testing.T) {
+	t.Parallel()
+	for _, capacity := range []float64{1.03, 1.1, 1.5} {
+		delay, found := uplinkCase{frameRate: 30, isPause: true, capacity: capacity}.measureResumeDelay(t)
+		require.True(t, found, "capacity %v", capacity)
+		assert.Less(t, delay, 13*time.Second, "capacity %v", capacity)
+	}
+}
+
+// Each case has the arrival times of the other value of isPause, so no rule passes with both values.
+func TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-7", func(t *testing.T) {
+		for _, test := range []uplinkCase{{isAudioOnly: true, capacity: 0.999}, {frameRate: 30, capacity: 0.95}} {
+			for _, test.isPause = range []bool{false, true} {
+				_, found := test.measureResumeDelay(t)
+				assert.Equal(t, test.isPause, found, "%+v", test)
+			}
+		}
+	})
+}

@@ -1,0 +1,388 @@
+// Package playout is a viewer's playout buffer and clock, without I/O or a decoder.
+//
+// Audio is the master clock, and video is shown where its timestamps meet that
+// clock. The buffer needs no timer: each call first works out what has played
+// since the previous call. All times are durations since the viewer asked to join.
+package playout
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
+)
+
+// Hold is the rung while no audio from the host is playing.
+const Hold = -2
+
+const (
+	// The first audio waits for video until joinDeadline, but for at least minJoinWait.
+	joinDeadline = 1900 * time.Millisecond
+	minJoinWait  = 300 * time.Millisecond
+	// minJoinVideo ahead of the start position covers the transfer of the next part.
+	minJoinVideo = 180 * time.Millisecond
+	// Audio older than ladder.MaxDelay is the head of a backlog, and is skipped, unless
+	// it keeps arriving that late for steadyDuration with no pause of maxSteadyPause.
+	// By then the silence is too long anyway, and late audio is better than none.
+	steadyDuration = 2 * time.Second
+	maxSteadyPause = 1200 * time.Millisecond
+	// burstPause without another part shows that a burst has ended.
+	burstPause = 130 * time.Millisecond
+	// maxAge is the age at which audio is dropped without having played.
+	maxAge = 6 * time.Second
+	// Audio is overdue overdueTimeout after the last part. While less than lowBuffer
+	// is left, it then plays at drainingRate, as in the browser player. That
+	// adds no delay for a part that arrives in time, and at most lowBuffer for any other.
+	overdueTimeout = 270 * time.Millisecond
+	lowBuffer      = 150 * time.Millisecond
+	drainingRate   = 0.5
+	// maxSlowdown is what the pacer's lowest rate adds to the delay in one part.
+	maxSlowdown = 40 * time.Millisecond
+	// minSkip is the smallest gain in delay that justifies a skip which ends above ladder.MaxDelay.
+	minSkip = 300 * time.Millisecond
+	// maxBufferedParts bounds each queue.
+	maxBufferedParts = 128
+)
+
+// Part is the timing of one received part.
+type Part struct {
+	Track media.Track
+	// Hold marks audio that the origin wrote while the host was silent.
+	Hold  bool
+	Index uint64
+	// Start and End are positions on the timeline.
+	Start, End time.Duration
+	// Captured is when the host captured Start. Video does not need it.
+	Captured time.Duration
+	arrived  time.Duration
+}
+
+// Span is a range of one part that played without interruption.
+type Span struct {
+	Track                media.Track
+	Index                uint64
+	Start, End           time.Duration
+	MediaStart, MediaEnd time.Duration
+	Delay                time.Duration
+}
+
+// Output receives what a Buffer plays.
+type Output interface {
+	Play(Span)
+	// Skip reports that the parts from first to last were dropped to catch up.
+	Skip(first, last uint64)
+	// SetRung reports a rendition, ladder.AudioOnly or Hold, when it changes.
+	SetRung(rung int, at time.Duration)
+}
+
+// Buffer holds the parts that have not played yet.
+type Buffer struct {
+	Pacer ladder.Pacer
+	// IsLive is set by the caller once the join's backlog has arrived and Pacer has
+	// a sample. The first audio waits for that, at most until joinDeadline.
+	IsLive bool
+
+	output       Output
+	audio, video []Part
+	// While playing, audio[0] plays from position at the time clock, at rate.
+	playing, started bool
+	clock, position  time.Duration
+	rate             float64
+	// waitingSince and waitingAge track the progress of a backlog during a stall.
+	waitingSince, waitingAge time.Duration
+	// isLate is true while such steadily late audio plays. Otherwise the delay stays
+	// within maxDelay, which is ladder.MaxDelay unless the caller asks for a higher target.
+	isLate   bool
+	maxDelay time.Duration
+	// playedUntil is the capture time of the end of the last played span.
+	delay, playedUntil time.Duration
+	rung               int
+	// videoSpan is the video that has played but is not reported yet.
+	videoSpan Span
+}
+
+// New returns an empty buffer whose playout target is at least minDelay: see ladder.NewPacer.
+func New(output Output, minDelay time.Duration) Buffer {
+	return Buffer{
+		Pacer: ladder.NewPacer(minDelay), output: output, rung: Hold, playedUntil: math.MinInt64,
+		maxDelay: max(ladder.MaxDelay, minDelay+ladder.PartDuration+maxSlowdown),
+	}
+}
+
+// Rung returns the rung of the most recently played part.
+func (b *Buffer) Rung() int { return b.rung }
+
+// Delay returns the time from capture to playout of the current part.
+func (b *Buffer) Delay() time.Duration { return b.delay }
+
+// HasStarted reports whether any part has started to play.
+func (b *Buffer) HasStarted() bool { return b.started }
+
+// IsEmpty reports whether all audio had played at the last call.
+func (b *Buffer) IsEmpty() bool { return len(b.audio) == 0 }
+
+// IsWaiting reports whether the clock is stopped although audio is buffered. The
+// caller then calls Advance until it starts.
+func (b *Buffer) IsWaiting() bool { return !b.playing && len(b.audio) > 0 }
+
+// FindCaptureTime returns when the host captured what is playing at now, or
+// what played last if the clock is stopped.
+func (b *Buffer) FindCaptureTime(now time.Duration) time.Duration {
+	if !b.playing {
+		return b.playedUntil
+	}
+	return b.clock - b.delay + time.Duration(float64(now-b.clock)*b.rate)
+}
+
+// FindPlayhead returns the index of the audio part that is playing, and the share of it that has played by now.
+func (b *Buffer) FindPlayhead(now time.Duration) (index uint64, progress float64, isPlaying bool) {
+	if !b.playing {
+		return 0, 0, false
+	}
+	return b.audio[0].Index, float64(b.FindCaptureTime(now)-b.audio[0].Captured) / float64(ladder.PartDuration), true
+}
+
+// RestartJoin drops the video of a join that has not started to play, and waits for other video.
+func (b *Buffer) RestartJoin() { b.video, b.IsLive = b.video[:0], false }
+
+// AddAudio appends the next part of the master clock.
+func (b *Buffer) AddAudio(now time.Duration, part Part) {
+	b.Advance(now)
+	if b.playing && b.rate == drainingRate {
+		b.changeRate(now, 1)
+	}
+	if age := now - part.Captured; len(b.audio) == 0 || b.started && (age < b.waitingAge-minSkip/3 || now-b.audio[len(b.audio)-1].arrived > maxSteadyPause) {
+		b.waitingSince, b.waitingAge = now, age
+	}
+	if len(b.audio) < maxBufferedParts {
+		part.arrived = now
+		b.audio = append(b.audio, part)
+	}
+	b.Advance(now)
+}
+
+// AddVideo adds a decodable video part. It replaces buffered parts of a lower
+// rendition from its index on, and yields to those of a higher one.
+func (b *Buffer) AddVideo(now time.Duration, part Part) {
+	b.Advance(now)
+	part.arrived = now
+	if position := slices.IndexFunc(b.video, func(other Part) bool { return other.Index >= part.Index }); position >= 0 {
+		if b.video[position].Track < part.Track && b.started {
+			return
+		}
+		if b.playing && b.audio[0].Index >= part.Index {
+			// The part is already on screen in another rendition.
+			b.video = b.video[:position+1]
+			if b.video[position].Index == part.Index {
+				return
+			}
+		}
+		b.video = b.video[:position]
+	}
+	if len(b.video) == maxBufferedParts {
+		b.video = slices.Delete(b.video, 0, 1)
+	}
+	b.video = append(b.video, part)
+	b.Advance(now)
+}
+
+// Advance reports the parts that have finished by now, and starts the clock if it can.
+func (b *Buffer) Advance(now time.Duration) {
+	for b.playing {
+		b.slowDownIfOverdue(now)
+		if b.toWallTime(b.audio[0].End) > now {
+			break
+		}
+		b.playUntil(b.audio[0].End)
+		b.audio = slices.Delete(b.audio, 0, 1)
+		if b.playing = len(b.audio) > 0; b.playing {
+			b.beginPart(b.audio[0].Start)
+		} else {
+			b.flushVideo()
+			b.setRung(Hold, b.clock)
+		}
+	}
+	if !b.playing && len(b.audio) > 0 {
+		b.tryStart(now)
+	}
+}
+
+// slowDownIfOverdue plays at drainingRate from the time at which the next audio was
+// overdue and the buffer low, which postpones a stall. AddAudio ends that.
+func (b *Buffer) slowDownIfOverdue(now time.Duration) {
+	newest := b.audio[len(b.audio)-1]
+	overdue := max(newest.arrived+overdueTimeout, b.clock, b.toWallTime(newest.End-lowBuffer))
+	position := b.position + time.Duration(float64(overdue-b.clock)*b.rate)
+	if b.rate == drainingRate || overdue >= now || position >= b.audio[0].End {
+		return
+	}
+	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > b.maxDelay {
+		return
+	}
+	b.changeRate(overdue, drainingRate)
+}
+
+// changeRate plays the current part at rate from the time at, which is before its end.
+func (b *Buffer) changeRate(at time.Duration, rate float64) {
+	if position := b.position + time.Duration(float64(at-b.clock)*b.rate); position > b.position {
+		b.playUntil(position)
+		b.position, b.delay = position, b.clock-b.playedUntil
+	}
+	b.flushVideo() // A span has one rate.
+	b.rate = rate
+}
+
+// Close reports everything that has played by now.
+func (b *Buffer) Close(now time.Duration) {
+	b.Advance(now)
+	if b.playing && now > b.clock {
+		b.playUntil(b.position + time.Duration(float64(now-b.clock)*b.rate))
+	}
+	b.flushVideo()
+	b.playing, b.audio = false, nil
+}
+
+func (b *Buffer) tryStart(now time.Duration) {
+	newest := b.audio[len(b.audio)-1]
+	if now-newest.Captured > maxAge {
+		b.output.Skip(b.audio[0].Index, newest.Index)
+		b.audio = b.audio[:0]
+		return
+	}
+	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.isLate
+	isStale := now-newest.Captured > b.maxDelay
+	if isStale && (!isSteady || now-newest.arrived < burstPause) {
+		return
+	}
+	b.isLate = isStale
+	if b.started {
+		if now-b.audio[0].Captured > b.maxDelay && now-newest.arrived < burstPause/10 {
+			return // The skip lands nearer to the target after the rest of this burst.
+		}
+		b.playing, b.clock = true, now
+		b.beginPart(b.audio[0].Start)
+		return
+	}
+	first, position := b.findPosition(now)
+	if now < max(joinDeadline, b.waitingSince+minJoinWait) {
+		for ; len(b.video) > 0 && b.audio[first].Index < b.video[0].Index && first+1 < len(b.audio); first++ {
+			position = b.audio[first+1].Start
+		}
+		// With a reserve the target is known, and a slow link would take long to deliver its backlog.
+		hasVideo := len(b.video) > 0 && b.video[len(b.video)-1].End-position >= minJoinVideo && b.audio[first].Index >= b.video[0].Index
+		if !b.IsLive && (!b.Pacer.KeepsReserve || !hasVideo) || now-b.audio[first].Captured < b.Pacer.MinTarget() {
+			return
+		}
+	}
+	b.audio = slices.Delete(b.audio, 0, first)
+	b.playing, b.started, b.clock = true, true, now
+	b.beginPart(position)
+}
+
+// findPosition returns the point that was captured the target before now, but
+// not later than the start of the newest part.
+func (b *Buffer) findPosition(now time.Duration) (audioIndex int, position time.Duration) {
+	limit := len(b.audio) - 1
+	captured := now - b.Pacer.Target()
+	if !b.isLate {
+		captured = max(captured, now-b.maxDelay+ladder.PartDuration+maxSlowdown) // A skip lands on the start of a part.
+	}
+	for index, part := range b.audio[:limit] {
+		if offset := captured - part.Captured; offset < part.End-part.Start {
+			return index, part.Start + max(offset, 0)
+		}
+	}
+	return limit, b.audio[limit].Start
+}
+
+// beginPart starts audio[0] at position, or skips forward if that is too late.
+func (b *Buffer) beginPart(position time.Duration) {
+	b.position = position
+	b.delay = b.clock - b.audio[0].Captured - (position - b.audio[0].Start)
+	if b.delay > b.maxDelay {
+		first, _ := b.findPosition(b.clock)
+		gain := b.audio[first].Captured - b.audio[0].Captured
+		if gain >= minSkip || b.delay-gain <= b.maxDelay && first > 0 {
+			b.output.Skip(b.audio[0].Index, b.audio[first-1].Index)
+			b.audio = slices.Delete(b.audio, 0, first)
+			b.position, b.delay = b.audio[0].Start, b.clock-b.audio[0].Captured
+		}
+	}
+	if b.rate == drainingRate {
+		b.flushVideo() // A span has one rate.
+	}
+	b.isLate = b.isLate && b.delay > b.maxDelay
+	if b.rate = b.Pacer.UpdateRate(b.delay); !b.isLate && b.delay > b.maxDelay-maxSlowdown {
+		b.rate = max(b.rate, 1)
+	}
+}
+
+func (b *Buffer) toWallTime(position time.Duration) time.Duration {
+	return b.clock + time.Duration(float64(position-b.position)/b.rate)
+}
+
+// playUntil plays audio[0] up to end, with the video that had arrived for it.
+func (b *Buffer) playUntil(end time.Duration) {
+	audio := b.audio[0]
+	wallEnd := b.toWallTime(end)
+	b.output.Play(Span{audio.Track, audio.Index, b.clock, wallEnd, b.position, end, b.delay})
+	rung := ladder.AudioOnly
+	finishedCount := 0
+	for _, video := range b.video {
+		// Each generation has its own timeline.
+		order := cmp.Compare(media.GenerationOf(video.Index), media.GenerationOf(audio.Index))
+		if order > 0 || order == 0 && video.Start >= end {
+			break
+		}
+		if order < 0 || video.End <= end {
+			finishedCount++
+		}
+		mediaStart, mediaEnd := max(video.Start, b.position), min(video.End, end)
+		if video.arrived > b.toWallTime(mediaStart) {
+			mediaStart = b.position + time.Duration(float64(video.arrived-b.clock)*b.rate)
+		}
+		if order < 0 || mediaStart >= mediaEnd {
+			continue
+		}
+		if video.Index == audio.Index || 2*(mediaEnd-mediaStart) > audio.End-audio.Start {
+			rung = video.Track.Rendition()
+		}
+		b.playVideo(video, mediaStart, mediaEnd)
+	}
+	b.video = slices.Delete(b.video, 0, finishedCount)
+	if audio.Hold {
+		rung = Hold
+	}
+	b.setRung(rung, b.clock)
+	b.clock, b.playedUntil = wallEnd, audio.Captured+end-audio.Start
+}
+
+// playVideo extends the pending span, since a video part can overlap two audio parts.
+func (b *Buffer) playVideo(video Part, mediaStart, mediaEnd time.Duration) {
+	span := &b.videoSpan
+	if span.End == 0 || span.Index != video.Index || span.Track != video.Track || span.MediaEnd != mediaStart {
+		b.flushVideo()
+		*span = Span{Track: video.Track, Index: video.Index, Start: b.toWallTime(mediaStart), MediaStart: mediaStart, Delay: b.delay}
+	}
+	span.End, span.MediaEnd = b.toWallTime(mediaEnd), mediaEnd
+	if mediaEnd == video.End {
+		b.flushVideo()
+	}
+}
+
+func (b *Buffer) flushVideo() {
+	if b.videoSpan.End != 0 {
+		b.output.Play(b.videoSpan)
+		b.videoSpan.End = 0
+	}
+}
+
+func (b *Buffer) setRung(rung int, at time.Duration) {
+	if rung != b.rung {
+		b.rung = rung
+		b.output.SetRung(rung, at)
+	}
+}

@@ -1,0 +1,269 @@
+package playout
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
+)
+
+const (
+	partDuration = 200 * time.Millisecond
+	// arrivalAge is the usual time from a part's capture to its arrival.
+	arrivalAge = 500 * time.Millisecond
+)
+
+// fixture is a buffer whose part with index N was captured at N times partDuration.
+type fixture struct {
+	Buffer
+	audio, video []Span
+	skips        [][2]uint64
+	rungs        []int
+}
+
+func newFixture() *fixture {
+	f := new(fixture)
+	f.Buffer = New(f, 700*time.Millisecond)
+	f.IsLive = true
+	return f
+}
+
+func (f *fixture) Skip(first, last uint64)           { f.skips = append(f.skips, [2]uint64{first, last}) }
+func (f *fixture) SetRung(rung int, _ time.Duration) { f.rungs = append(f.rungs, rung) }
+
+func (f *fixture) Play(span Span) {
+	if span.Track == media.TrackAudio {
+		f.audio = append(f.audio, span)
+	} else {
+		f.video = append(f.video, span)
+	}
+}
+
+func buildPart(track media.Track, index uint64) Part {
+	start := time.Duration(index) * partDuration
+	return Part{Track: track, Index: index, Start: start, End: start + partDuration, Captured: start}
+}
+
+// receive delivers the parts [from, until) of tracks, each age after its capture.
+func (f *fixture) receive(from, until uint64, age time.Duration, tracks ...media.Track) {
+	for index := from; index < until; index++ {
+		for _, track := range tracks {
+			if part := buildPart(track, index); track == media.TrackAudio {
+				f.AddAudio(part.Captured+age, part)
+			} else {
+				f.AddVideo(part.Captured+age, part)
+			}
+		}
+		f.Advance(time.Duration(index)*partDuration + age + 3*partDuration/4)
+	}
+}
+
+func TestLateVideoIsShownFromItsArrival(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+	f.receive(5, 7, arrivalAge, media.TrackAudio)
+	f.AddVideo(1850*time.Millisecond, buildPart(media.VideoTrack(0), 5))
+	f.receive(7, 9, arrivalAge, media.TrackAudio)
+	f.Close(2300 * time.Millisecond)
+
+	expected := Span{media.VideoTrack(0), 5, 1850 * time.Millisecond, 1900 * time.Millisecond, 1150 * time.Millisecond, 1200 * time.Millisecond, 700 * time.Millisecond}
+	assert.Equal(t, expected, f.video[len(f.video)-1])
+	for index, span := range f.audio {
+		assert.Equal(t, time.Duration(index)*partDuration+700*time.Millisecond, span.Start, "audio does not wait for video")
+	}
+	assert.Equal(t, []int{0, ladder.AudioOnly}, f.rungs)
+}
+
+func TestLowerRenditionYieldsToBufferedVideo(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 3, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+	f.receive(3, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0), media.VideoTrack(1))
+	f.receive(5, 8, arrivalAge, media.TrackAudio, media.VideoTrack(1))
+	f.receive(8, 10, arrivalAge, media.TrackAudio, media.VideoTrack(1), media.VideoTrack(0))
+	f.Close(time.Minute)
+	assert.Equal(t, []int{0, 1, 0, Hold}, f.rungs)
+	assert.Equal(t, uint64(9), f.video[9].Index, "each part is shown once")
+}
+
+func TestShortStallIsCaughtUpWithoutASkip(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 5, arrivalAge, media.TrackAudio)
+	for index := uint64(5); index < 9; index++ {
+		f.AddAudio(2200*time.Millisecond, buildPart(media.TrackAudio, index))
+	}
+	f.receive(9, 50, arrivalAge, media.TrackAudio)
+	assert.Equal(t, 1200*time.Millisecond, f.audio[6].Delay)
+	assert.InDelta(t, 700, f.Delay().Milliseconds(), 20)
+	assert.Empty(t, f.skips)
+}
+
+func TestOverdueAudioPostponesTheStall(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+	f.AddAudio(1760*time.Millisecond, buildPart(media.TrackAudio, 5))
+	f.AddVideo(1760*time.Millisecond, buildPart(media.VideoTrack(0), 5))
+	f.receive(6, 20, 650*time.Millisecond, media.TrackAudio, media.VideoTrack(0))
+	assert.Equal(t, []int{0}, f.rungs)
+	for _, spans := range [][]Span{f.audio, f.video} {
+		for position := 1; position < len(spans); position++ {
+			require.Equal(t, spans[position-1].MediaEnd, spans[position].MediaStart)
+			require.Equal(t, spans[position-1].End, spans[position].Start)
+		}
+	}
+}
+
+func TestStaleBacklogIsSkipped(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 5, arrivalAge, media.TrackAudio)
+	for index := uint64(5); index < 25; index++ {
+		f.AddAudio(5*time.Second+time.Duration(index)*10*time.Millisecond, buildPart(media.TrackAudio, index))
+	}
+	f.receive(25, 60, arrivalAge, media.TrackAudio)
+	require.NotEmpty(t, f.skips)
+	assert.Equal(t, uint64(5), f.skips[0][0])
+	for _, span := range f.audio {
+		assert.LessOrEqual(t, span.Delay, ladder.MaxDelay)
+	}
+}
+
+func TestStallsNeverRaiseTheDelayAboveItsLimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		f := newFixture()
+		f.receive(0, 5, arrivalAge, media.TrackAudio)
+		// After a stall, five parts arrive at an uneven rate, and then the path recovers.
+		now := 2200*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))
+		for index := uint64(5); index < 30; index++ {
+			part := buildPart(media.TrackAudio, index)
+			f.AddAudio(now, part)
+			next := max(now, part.End+arrivalAge)
+			if index < 10 {
+				next += time.Duration(random.Int64N(int64(300 * time.Millisecond)))
+			}
+			for ; now+25*time.Millisecond < next; now += 25 * time.Millisecond {
+				f.Advance(now)
+			}
+			now = next
+		}
+		for _, span := range f.audio {
+			require.LessOrEqual(t, span.End-span.MediaEnd, ladder.MaxDelay+time.Microsecond)
+			require.LessOrEqual(t, span.Delay, ladder.MaxDelay+time.Microsecond)
+		}
+	}
+}
+
+func TestOldAudioPlaysOnlyAfterALongSilence(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 500 {
+		f := newFixture()
+		f.receive(0, 5, arrivalAge, media.TrackAudio)
+		// The age of the parts takes a random walk around the limit, and the pacer follows it.
+		now, age := 1500*time.Millisecond, 1700*time.Millisecond
+		for index := uint64(5); index < 80; index++ {
+			part := buildPart(media.TrackAudio, index)
+			age = min(max(age+time.Duration(random.NormFloat64()*float64(100*time.Millisecond)), 1600*time.Millisecond), 2800*time.Millisecond)
+			for ; now+25*time.Millisecond < part.Captured+age; now += 25 * time.Millisecond {
+				f.Advance(now)
+			}
+			f.Pacer.ObserveArrival(now, now-part.Captured)
+			f.AddAudio(now, part)
+		}
+		if first := slices.IndexFunc(f.audio, func(span Span) bool { return span.Delay > 1850*time.Millisecond }); first > 0 {
+			require.GreaterOrEqual(t, f.audio[first].Start-f.audio[first-1].End, 2*time.Second)
+		}
+	}
+}
+
+func TestMinDelayMayExceedTheUsualLimit(t *testing.T) {
+	f := newFixture()
+	f.Buffer = New(f, 3*time.Second)
+	f.receive(0, 150, arrivalAge, media.TrackAudio)
+	assert.InDelta(t, 3000, f.Delay().Milliseconds(), 50)
+	assert.Empty(t, f.skips)
+}
+
+func TestSteadilyLatePathPlaysUntilMaxAge(t *testing.T) {
+	f := newFixture()
+	f.Pacer.ObserveArrival(0, 3*time.Second)
+	f.receive(0, 30, 3*time.Second, media.TrackAudio)
+	assert.InDelta(t, 3100, f.Delay().Milliseconds(), 100)
+	f.receive(30, 60, maxAge+time.Second, media.TrackAudio)
+	assert.Equal(t, uint64(29), f.audio[len(f.audio)-1].Index)
+	assert.Equal(t, Hold, f.Rung())
+}
+
+func TestClockIgnoresQueueingAndFollowsDrift(t *testing.T) {
+	var clock Clock
+	clock.ObserveRoundTrip(300 * time.Millisecond)
+	clock.ObserveRoundTrip(40 * time.Millisecond)
+	// The server's clock loses 100 ppm, and four of five messages wait in a queue.
+	readServerTime := func(now time.Duration) time.Time { return time.Unix(1_800_000_000, 0).Add(now - now/10_000) }
+	for now := time.Duration(0); now < 8*time.Hour; now += time.Second {
+		clock.ObserveServerTime(now+20*time.Millisecond+now%(5*time.Second)/10, readServerTime(now))
+		require.Less(t, (clock.ToLocal(readServerTime(now)) - now).Abs(), 7*time.Millisecond)
+	}
+}
+
+// receivePaced delivers audio parts in order, each findAge after its capture, and passes their ages to the pacer.
+func (f *fixture) receivePaced(count uint64, findAge func(index uint64) time.Duration) {
+	var now time.Duration
+	for index := range count {
+		part := buildPart(media.TrackAudio, index)
+		for arrival := max(now, part.Captured+findAge(index)); now < arrival; now = min(now+10*time.Millisecond, arrival) {
+			f.Advance(now)
+		}
+		f.Pacer.ObserveArrival(now, now-part.Captured)
+		f.AddAudio(now, part)
+	}
+}
+
+func TestLatePartsThatArriveInTimeAddNoDelay(t *testing.T) {
+	f := newFixture()
+	f.receivePaced(300, func(index uint64) time.Duration {
+		if index%15 == 14 {
+			return arrivalAge + 120*time.Millisecond
+		}
+		return arrivalAge
+	})
+	for _, span := range f.audio {
+		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+	}
+}
+
+func TestHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
+	f := newFixture()
+	f.receivePaced(100, func(index uint64) time.Duration {
+		if index == 50 {
+			return arrivalAge + 400*time.Millisecond
+		}
+		return arrivalAge
+	})
+	assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
+	for _, span := range f.audio[60:] {
+		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+	}
+}
+
+func TestDelayIsNormalFiveSecondsAfterAFault(t *testing.T) {
+	const firstFaultIndex, faultEndIndex = 50, 150
+	for seed := range uint64(200) {
+		f, random := newFixture(), rand.New(rand.NewPCG(seed, 5))
+		f.receivePaced(250, func(index uint64) time.Duration {
+			if index >= firstFaultIndex && index < faultEndIndex {
+				return arrivalAge + time.Duration(random.Int64N(int64(400*time.Millisecond)))
+			}
+			return arrivalAge
+		})
+		for _, span := range f.audio {
+			if span.Start >= faultEndIndex*partDuration+arrivalAge+5*time.Second {
+				require.InDelta(t, 780, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+			}
+		}
+	}
+}

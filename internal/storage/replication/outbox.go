@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/network/transport/link"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+)
+
+// LinkKind is the kind of link message whose header has wireVersion and then any number of Messages.
+const LinkKind link.Kind = 16
+
+const (
+	wireVersion = 2
+	// maxControlBatchBytes keeps one batch from delaying audio.
+	maxControlBatchBytes = 32 << 10
+)
+
+// priorityClasses has the link class and the lifetime of each Priority.
+var priorityClasses = [...]struct {
+	class    link.Class
+	lifetime time.Duration
+}{
+	PriorityControl:        {link.Control, progressTimeout},
+	PriorityEntry:          {link.Audio, progressTimeout},
+	PriorityVideo:          {link.Video, videoSaveBudget},
+	PriorityRedundantEntry: {link.RedundantAudio, videoSaveBudget},
+	PriorityBackground:     {link.Bulk, backgroundLifetime},
+}
+
+// GetDeadline returns the time after which m, created at now, must be dropped.
+func (m *Message) GetDeadline(now time.Time) time.Time {
+	return now.Add(priorityClasses[m.Priority].lifetime)
+}
+
+// NeedsPayload reports whether m must be completed from the store. See Effects.Send.
+func (m *Message) NeedsPayload() bool { return len(m.Records) == 1 && m.Records[0].Payload == nil }
+
+// Complete adds the store's record to a message that needs its payload. It returns false if that is other content.
+func (m *Message) Complete(stored Record) bool {
+	record := m.Records[0]
+	if record.Saved {
+		stored.Saved, stored.Rank = true, record.Rank
+		record = stored
+	}
+	record.Payload = stored.Payload
+	m.Records = []Record{record}
+	return record.Hash == stored.Hash
+}
+
+// Encode returns m as a link message of its own.
+func (m *Message) Encode(deadline time.Time) link.Message {
+	encoded := link.Message{Kind: LinkKind, Class: priorityClasses[m.Priority].class, Deadline: deadline}
+	encoded.Header, encoded.Payload = m.AppendTo(append(make([]byte, 0, 128), wireVersion))
+	if m.Priority == PriorityVideo || m.Priority == PriorityRedundantEntry {
+		encoded.ShedRank, encoded.ShedKey = m.Records[0].Rank, uint16(xxhash.Sum64String(m.Stream.Channel))
+	}
+	return encoded
+}
+
+// Links is the part of a transport that an Outbox uses.
+type Links interface {
+	Send(peer string, message link.Message)
+	Now() time.Time
+}
+
+// Outbox passes messages to the links, and joins the control messages to each peer.
+type Outbox struct {
+	links   Links
+	batches map[string]link.Message
+}
+
+// NewOutbox returns an empty Outbox.
+func NewOutbox(links Links) *Outbox { return &Outbox{links: links, batches: map[string]link.Message{}} }
+
+// Add sends a message that needs no payload, at the latest in the next Flush.
+func (o *Outbox) Add(to string, message *Message) {
+	isBatched := message.Priority == PriorityControl && len(message.Records) != 1
+	batch, found := o.batches[to]
+	if isBatched && found {
+		batch.Header, _ = message.AppendTo(batch.Header)
+	} else {
+		batch = message.Encode(message.GetDeadline(o.links.Now()))
+	}
+	if isBatched && len(batch.Header) < maxControlBatchBytes {
+		o.batches[to] = batch
+		return
+	} else if isBatched {
+		delete(o.batches, to)
+	}
+	o.links.Send(to, batch)
+}
+
+// Flush sends the batches, in a deterministic order.
+func (o *Outbox) Flush() {
+	if len(o.batches) == 0 {
+		return
+	}
+	for _, to := range slices.Sorted(maps.Keys(o.batches)) {
+		o.links.Send(to, o.batches[to])
+	}
+	clear(o.batches)
+}
+
+// Decode passes each Message in a link message of LinkKind to receive.
+func Decode(header, payload []byte, receive func(Message)) error {
+	reader := wire.NewReader(header)
+	if version := reader.ReadUint8(); version != wireVersion {
+		return fmt.Errorf("replication message has version %d, expected %d", version, wireVersion)
+	}
+	for reader.Len() > 0 {
+		message := ReadMessage(&reader, payload)
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		receive(message)
+	}
+	return nil
+}
+
+// DescribeLink returns the fields of a PeerState that follow from the status of the link to the peer.
+func DescribeLink(status *link.Status) PeerState {
+	return PeerState{
+		Silent: status.Silent, Congested: status.Congested, AudioOnly: status.Cutoff < link.NewPriority(link.Video, 1, 0),
+		RoundTrip: status.RTT, MinRoundTrip: status.MinRTT, Lag: status.PeerLag,
+	}
+}

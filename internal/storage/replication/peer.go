@@ -1,0 +1,104 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// transferWindow limits the background parts in flight per peer: about 14 MB.
+	transferWindow = 512
+	// staleMessagePeriod is how long after a peer's return its messages may be from before its silence.
+	staleMessagePeriod = 100 * time.Millisecond
+)
+
+// PeerState is what this node observes of a peer and of the link to it. No slot's content depends on it.
+type PeerState struct {
+	// Silent reports that the peer does not answer, and Lost that it is due for replacement. It may still return.
+	Silent, Lost bool
+	// Removed reports that the peer is Lost and that an operator has removed it from the cluster.
+	Removed bool
+	// Draining reports that the peer must give up its replica indexes.
+	Draining bool
+	// Congested reports that the link sheds live video, and AudioOnly that this includes lowest renditions.
+	Congested, AudioOnly bool
+	// RoundTrip includes queues and MinRoundTrip does not. NominalRoundTrip is the configured one.
+	RoundTrip, MinRoundTrip, NominalRoundTrip time.Duration
+	// Lag is how late the peer's event loop runs.
+	Lag time.Duration
+}
+
+type peer struct {
+	name string
+	PeerState
+	// staleUntil is when the messages that waited for the peer's return have arrived.
+	staleUntil time.Duration
+	// impairedAt is when isImpaired last held, and keptUpAt when Lag was last at most overloadLag.
+	impairedAt, keptUpAt time.Duration
+	// busyUntil is saturationMemory after Lag last exceeded BusyLag.
+	busyUntil time.Duration
+	// backlog and fetches have the deadline of each background transfer.
+	backlog, fetches map[media.PartKey]time.Duration
+}
+
+// isImpaired reports whether saves through the peer take longer than usual.
+func (p *peer) isImpaired() bool {
+	return p.Silent || p.Congested || p.Lag > overloadLag || p.MinRoundTrip > p.NominalRoundTrip+maxExcessRoundTrip
+}
+
+// isBusy reports whether the peer would be overloaded soon after it took over origins.
+func (p *peer) isBusy() bool { return p.Lag > overloadLag/2 }
+
+// getTransferWindow returns the number of background parts that may be in flight in each direction.
+func (p *peer) getTransferWindow() int {
+	if p.Congested || p.Lag > BusyLag || p.RoundTrip > p.MinRoundTrip+maxExcessRoundTrip {
+		return fetchBatchSize
+	}
+	return transferWindow
+}
+
+// comparePeers puts the peer first that should take a copy: the nearest one that keeps up.
+func comparePeers(a, b *peer) int {
+	getCost := func(other *peer) time.Duration {
+		cost := other.MinRoundTrip
+		for _, isSlow := range [...]bool{other.Congested, other.Lag > overloadLag} {
+			if isSlow {
+				cost += time.Hour
+			}
+		}
+		return cost
+	}
+	return cmp.Compare(getCost(a), getCost(b))
+}
+
+func (m *Machine) getOrAddPeer(name string) *peer {
+	if m.peers[name] == nil {
+		m.peers[name] = &peer{name: name, backlog: map[media.PartKey]time.Duration{}, fetches: map[media.PartKey]time.Duration{}}
+	}
+	return m.peers[name]
+}
+
+// SetPeer updates the state of a peer. It takes effect at the next Tick.
+func (m *Machine) SetPeer(name string, state PeerState) {
+	target := m.getOrAddPeer(name)
+	if target.Silent != state.Silent {
+		m.timersDueAt, target.staleUntil = 0, m.now+staleMessagePeriod
+		for _, s := range m.order {
+			if slices.Contains(s.peers, target) {
+				s.scheduleRepair(time.Second + m.drawDelay(2*time.Second))
+			}
+		}
+	}
+	if target.PeerState = state; target.isImpaired() {
+		target.impairedAt = m.now
+	}
+	if state.Lag > BusyLag {
+		target.busyUntil = m.now + saturationMemory
+	}
+	if state.Lag <= overloadLag || state.Silent {
+		target.keptUpAt = m.now
+	}
+}

@@ -1,0 +1,87 @@
+// Package threads keeps GOMAXPROCS near what a process needs, and its threads asleep.
+//
+// While Go has an idle processor, nearly every goroutine that becomes runnable
+// wakes another thread, which searches for work and sleeps again. That doubles
+// the CPU time of a process that needs half a core. journal/wake-ups.md has the figures.
+package threads
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/system/periodic"
+)
+
+// TimerSlack is how late the kernel may end a node's timeouts. After each disk
+// write, Go's monitor thread polls at 20 µs plus the slack, which is 50 µs by default.
+const TimerSlack = 300 * time.Microsecond
+
+const (
+	sampleInterval = 50 * time.Millisecond
+	// A sample that is maxLateness late shows a burst. It multiplies the thread
+	// count by burstFactor, and the count does not fall for burstMemory.
+	maxLateness = 15 * time.Millisecond
+	burstFactor = 4
+	burstMemory = 3 * time.Second
+	// The CPU time of each usageWindow should be at most targetUtilization of the threads'.
+	usageWindow       = time.Second
+	targetUtilization = 0.7
+	// maxSingleThreadUsage is the usage in cores, measured on two threads, that one can carry.
+	maxSingleThreadUsage = 0.9
+)
+
+// Adapt varies GOMAXPROCS between 1 and its present value until ctx ends, and then restores it.
+func Adapt(ctx context.Context) {
+	limit := runtime.GOMAXPROCS(0)
+	if limit == 1 {
+		return
+	}
+	defer runtime.GOMAXPROCS(limit)
+	startedAt := time.Now()
+	c := controller{limit: limit, count: limit, windowCPUTime: ReadCPUTime()}
+	periodic.Run(ctx, sampleInterval, func() {
+		if previous := c.count; c.update(time.Since(startedAt), ReadCPUTime) != previous {
+			runtime.GOMAXPROCS(c.count)
+		}
+	})
+}
+
+// controller chooses the thread count. It does no I/O.
+type controller struct {
+	limit, count       int
+	sampledAt, burstAt time.Duration
+	// windowCPUTime is the process's CPU time at windowStart.
+	windowStart, windowCPUTime time.Duration
+}
+
+// update takes a sample that was due sampleInterval after the last, and returns the count.
+func (c *controller) update(now time.Duration, readCPUTime func() time.Duration) int {
+	if now-c.sampledAt > sampleInterval+maxLateness {
+		c.count, c.burstAt = min(burstFactor*c.count, c.limit), now
+	}
+	if c.sampledAt = now; now-c.windowStart < usageWindow {
+		return c.count
+	}
+	cpuTime := readCPUTime()
+	cores := float64(cpuTime-c.windowCPUTime) / float64(now-c.windowStart)
+	c.windowStart, c.windowCPUTime = now, cpuTime
+	required := min(max(int(math.Ceil(cores/targetUtilization)), 1), c.limit)
+	// Much of the usage of two threads is the cost of waking each other.
+	if c.count == 2 && cores < maxSingleThreadUsage {
+		required = 1
+	}
+	if required > c.count || now-c.burstAt >= burstMemory {
+		c.count = required
+	}
+	return c.count
+}
+
+// ReadCPUTime returns the user and system time that this process has used.
+func ReadCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
