@@ -102,7 +102,11 @@ func (s *originState) readOptionalList(reader *wire.Reader, entry *media.IndexEn
 	var shiftValues []int64
 	var number uint64
 	for previous := -1; reader.Len() > 0 && reader.Err() == nil; {
-		position := reader.ReadCount(len(s.ranges) - 1)
+		position := int(reader.ReadUint8())
+		if position >= len(s.ranges) {
+			reader.Fail(fmt.Errorf("track position %d must be less than %d", position, len(s.ranges)))
+			return
+		}
 		if tag, value := splitExtension(number); position == previous && tag == tagShiftChanges {
 			shiftValues = append(shiftValues, value)
 		} else if position == previous && tag == tagDigest {
