@@ -29,4 +29,4 @@ Making a live channel private has no new generation to hang on. Starting one wou
 
 ## Rotation and `init`
 
-`init` copied the top-level secret over each node's copy. Never overwriting would break rotation by editing the top-level file, and modification times do not survive copying. It now keeps the digest of each copy as written, so it knows which were edited. A directory from an earlier version has no digests: equal copies pass, and different ones stop `init`. A rotation made only on the hosts is [caught at registration](sec-3-init-and-fault-routes.md).
+`init` copied the top-level secret over each node's copy. Never overwriting would break rotation by editing the top-level file, and modification times do not survive copying. It now keeps the digest of each copy as written, so it knows which were edited. A directory from an earlier version has no digests: equal copies pass, and different ones stop `init`. A rotation made only on the hosts is [caught at registration](bugs/sec-3-init-and-fault-routes.md).

@@ -22,7 +22,7 @@ A model that did not write these changes read every removed or changed line of t
 | K64, K65, K66 | The originals were not wrong: they measured behaviour that later changes gave up. The replacements are weaker, and the originals are expected failures again |
 | K69 | The original's last two assertions contradict a deliberate change. The higher backhaul is a weaker input. The original is an expected failure again |
 | K75 | Restored for every slot that was announced or acknowledged |
-| K76, a repeated event | Weaker. It applies only after a fault that destroys every copy, where a [repeat can still be saved](loss-3-repeated-event.md). But it excuses every earlier event, also for hosts whose session survives, for which that is fixed |
+| K76, a repeated event | Weaker. It applies only after a fault that destroys every copy, where a [repeat can still be saved](bugs/loss-3-repeated-event.md). But it excuses every earlier event, also for hosts whose session survives, for which that is fixed |
 | K76, an outage of 28 s | The original was wrong, since such a show may end. The exemption is wider than needed: it lasts for the rest of the run |
 | K76, recovery time | Sound: renditions have a limit of their own, and faults beyond the model got a stricter one |
 | K76, event offsets | Sound: it compares with the nearer of two adjacent frames, and skips an event if either is unidentified |

@@ -2,7 +2,7 @@
 
 **Found by** the replication simulation, and shown on a cluster by the storage tester, a model. A part answered 200, the follower lost its disk while the origin restarted, and the part answered 404.
 
-**Cause.** The follower announced a part of which the origin had only a tentative copy. A sealed stream decides nothing tentative ([replica-history.md](replica-history.md)).
+**Cause.** The follower announced a part of which the origin had only a tentative copy. A sealed stream decides nothing tentative ([replica-history.md](../replica-history.md)).
 
 **Fix.** Relays, hosts and readers get a part only once two disks mark it as saved. Replicas tell each other of their marks. The simulation again requires that one loss at a time and any number of crashes lose no part that a relay or host was told of.
 

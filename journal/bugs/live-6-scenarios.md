@@ -19,6 +19,6 @@
 | `regional-degradation-without-replica`, a tenth of its load | `P4.video_return` | Links take over 5 s to share a cap that the lowest renditions barely fit, in 6 of 48 simulated onsets. [Partly fixed](live-6-lowest-renditions.md) |
 | `slow-regional` | At full size, p99 is infinite 5 s after the fault, in the one run. At 0.6 of its load, in 1 of 4 runs, the slow node's own shows lacked video until 7 s after the fault | [Two causes are fixed](k50-slow-regional.md) |
 | `capped-region` | A bitrate share of 0.797 in 1 of 5 runs | Viewers get under half of their bitrate for 5 s after the cap, which ends 6 s before the run |
-| `slow-edge` | 2 redirects take up to 1.33 s | [Threads wait for the CPU](edge-admission.md) |
+| `slow-edge` | 2 redirects take up to 1.33 s | [Threads wait for the CPU](../edge-admission.md) |
 | The same | In one later run, 31 viewers were also out of budget 8 s after the fault | Not traced |
 | `slow-disks` | One viewer stalled for 42 ms, in 1 of 2 runs | Not traced. Another scenario ran on the same cores |

@@ -18,7 +18,7 @@ No promise requires the limits that stay open, and no fix was tried for them:
 
 - **K64.** At the onset of a cap on a whole region, links shed even lowest renditions that fit: for at least 2.0 s in each of 48 simulated onsets. An edge cannot tell that from a cap on the regional site alone, except by a queue that its idle link samples once a second. A detour within 2 s would therefore often send a second copy through the region's cap. P4 allows a keyframe interval plus 5 s.
 - **K66.** Silence is detected after 325 ms, so no failover can meet 280 ms. Only a permanent second copy of all audio can. P4 allows 2 s.
-- **K69.** Two assertions require the baseline to lack the entry rule and steering, which [made the comparison unfair](placement-baselines.md). The baseline now also keeps the solver's reserve of backhaul.
+- **K69.** Two assertions require the baseline to lack the entry rule and steering, which [made the comparison unfair](../placement-baselines.md). The baseline now also keeps the solver's reserve of backhaul.
 
 **K80.** A slow node now excuses its site's delay and admission only for 5 s, as a lost one does. It still explains gaps, because it can be the owner that feeds the others, which the schedule does not show. `TestSlowNodeExcusesItsSiteOnlyUntilOthersMustHaveReplacedIt`, and the expected failure `TestSlowNodeExplainsNoGapAfterOthersMustHaveReplacedIt`.
 

@@ -1,6 +1,6 @@
 # LIVE-9: stock players drop frames with keyframes every 4 s
 
-**Found by.** The runs in [stock-players.md](stock-players.md), and again by the player tester, a model.
+**Found by.** The runs in [stock-players.md](../stock-players.md), and again by the player tester, a model.
 
 **Symptom.** video.js shows 40 to 45% of the frames on a healthy link.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The node then has about 50 ms of CPU time a second. In a trace, 76 connections were accepted late in one second, up to 39 waited for their TLS handshake, and the longest waited 1.5 s. Before its handshake, a join looks like any other connection.
 
-**Failed attempt.** Completing every handshake that has waited 200 ms before serving any viewer left 1, 3, 7 and 11 late redirects in four runs, and was undone. [edge-admission.md](edge-admission.md) has earlier attempts. Not tried: finding which of those connections present viewers open, and avoiding them.
+**Failed attempt.** Completing every handshake that has waited 200 ms before serving any viewer left 1, 3, 7 and 11 late redirects in four runs, and was undone. [edge-admission.md](../edge-admission.md) has earlier attempts. Not tried: finding which of those connections present viewers open, and avoiding them.
 
 **Tests.** The expected failures `TestStarvedEdgeRedirectsWithinOneSecond` and, for K70, `TestStarvedEdgeWithoutAStatedCPULimitRedirectsWithinOneSecond`. They run the scenario, which fails in most runs but not in all.
