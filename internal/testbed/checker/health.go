@@ -21,6 +21,9 @@ type path struct {
 	// the audio bitrate has none.
 	noVideo, noAudio intervals
 	limits           []renditionLimit
+	// hostAbsent is when the host sends nothing or is cut off from the other regions. A fault
+	// of the regional nodes is not part of it: a cluster that cannot listen must not end a show.
+	hostAbsent intervals
 }
 
 // renditionLimit is the best rendition that a capped link has room for.
@@ -261,6 +264,9 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 	origins, followers := []string{channel.Region}, h.scenario.ListFollowerRegions(channel.Region)
 	feedingFollower := h.findFeedingFollower(site.Region, channel.Region, followers)
 	for _, fault := range h.faults {
+		if fault.Kind == scenario.FaultPartition && fault.Peer == "" && fault.Target == scenario.NewTarget(scenario.TargetRegion, channel.Region) {
+			p.hostAbsent = p.hostAbsent.with(interval{fault.from, fault.to + recoveryTime})
+		}
 		isAtViewer, isAtOrigin := fault.touches(site.Name, site.Region), fault.touches(origins...)
 		ends := slices.Concat([]string{site.Name, site.Region, channel.Region}, followers)
 		if fault.Peer != "" && (!containsAny(fault.sites, ends) || !containsAny(fault.peerSites, ends)) {
@@ -351,7 +357,9 @@ func addHostEvents(p *path, group *scenario.ChannelGroup) {
 				}
 			}
 		}
-		p.addLimit(during, limit)
+		if p.addLimit(during, limit); limit == limitNothing {
+			p.hostAbsent = p.hostAbsent.with(interval{during.from, during.to + recoveryTime})
+		}
 		p.unhealthy = p.unhealthy.with(interval{during.from, during.to + recoveryTime})
 	}
 }

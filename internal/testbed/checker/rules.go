@@ -19,6 +19,8 @@ const (
 	maxFailoverFetch = 2 * time.Second
 	maxAudioGap      = 2 * time.Second
 	maxAudioAge      = 2 * time.Second
+	// minHangTime is the silence at the end of a session from which the viewer counts as hung.
+	minHangTime = 10 * time.Second
 	// maxVideoReturn is in addition to one keyframe interval.
 	maxVideoReturn  = 5 * time.Second
 	maxContentAge   = 6 * time.Second
@@ -48,6 +50,8 @@ const (
 	RuleAudioAge    Rule = "P4.audio_age"
 	RuleAlignment   Rule = "P4.alignment"
 	RuleVideoReturn Rule = "P4.video_return"
+	RuleFalseEnd    Rule = "P4.false_end"
+	RuleHang        Rule = "P4.hang"
 
 	RuleDelay          Rule = "P5.delay"
 	RuleAdmission      Rule = "P5.admission"

@@ -59,6 +59,8 @@ type session struct {
 	isDegraded bool
 	// staleAt is when the newest listed media becomes too old to serve, or 0.
 	staleAt time.Duration
+	// lastActivity is the time of the latest event other than playout.
+	lastActivity time.Duration
 
 	sequence sequence
 	playout  playout
@@ -77,6 +79,9 @@ func (s *session) record(event *history.Event) {
 	if event.Kind != history.KindJoin && event.Kind != history.KindPlayed {
 		s.checkDegradedSignal(event)
 	}
+	if event.Kind != history.KindPlayed && event.Kind != history.KindLeave {
+		s.lastActivity = event.Time
+	}
 	switch event.Kind {
 	case history.KindJoin:
 		s.join(event)
@@ -92,6 +97,8 @@ func (s *session) record(event *history.Event) {
 		s.checkGap(event)
 	case history.KindPlayed:
 		s.addPlayed(event)
+	case history.KindShowEnd:
+		s.checkShowEnd(event)
 	case history.KindLeave:
 		s.leave(event)
 	}
@@ -148,6 +155,7 @@ func (s *session) leave(event *history.Event) {
 	s.admission.endRefusal(event.Time)
 	s.resolveHoles(event, event.Time)
 	s.finishPlayout(event)
+	s.checkHang(event)
 	for promise, count := range s.checkCount {
 		s.checker.checkCount[promise].Add(count)
 	}

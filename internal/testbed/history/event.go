@@ -34,6 +34,9 @@ const (
 	KindState
 	// KindPlayed is a span of playout from Time to End: Track, Index, MediaStart and MediaEnd.
 	KindPlayed
+	// KindShowEnd is the viewer's stop after Node told it that the show has ended.
+	// The session continues with a new join, as in the browser player.
+	KindShowEnd
 )
 
 // The events that belong to no session.

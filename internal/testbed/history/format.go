@@ -37,6 +37,8 @@ func (e *Event) Format(node string) string {
 		text = fmt.Sprintf("gap       %s/%d to %d: %s", e.Track, e.Index, e.LastIndex, e.Text)
 	case KindState:
 		text = "state     of " + node
+	case KindShowEnd:
+		text = "show end  from " + node
 	case KindPlayed:
 		text = fmt.Sprintf("played    %s/%d until %.3f, timeline %.3f to %.3f", e.Track, e.Index, e.End.Seconds(), e.MediaStart.Seconds(), e.MediaEnd.Seconds())
 	}

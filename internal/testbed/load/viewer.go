@@ -15,6 +15,9 @@ import (
 // audio clock, to show video that rejoins out of sync.
 const AudioClockSafeguard = "audio_clock"
 
+// minRejoinInterval separates the joins of one session, which continues after the end of a show.
+const minRejoinInterval = time.Second
+
 var protocols = map[scenario.Protocol]client.Protocol{
 	scenario.ProtocolPush: client.ProtocolPush, scenario.ProtocolPushSingle: client.ProtocolPushSingle, scenario.ProtocolHLS: client.ProtocolHLS,
 }
@@ -103,32 +106,51 @@ func (g *Generator) runSession(ctx context.Context, v *viewer, session scenario.
 	defer stopLastMile()
 	edgeURLs := g.listEdgeURLs(v, g.findFirstNode(ctx, v, g.channels[session.Channel].ID))
 	trace := g.newSessionTrace(v, session.Channel)
-	player, err := client.NewViewer(client.ViewerOptions{
+	options := client.ViewerOptions{
 		EdgeURLs: edgeURLs, Channel: trace.channel.ID, Protocol: protocols[v.cohort.Protocol], Dial: dial,
-		TLSConfig: g.tlsConfig, InitialBandwidth: v.bandwidth, AcceptSteering: v.cohort.AcceptSteering, Trace: trace.getCallbacks(),
+		TLSConfig: g.tlsConfig, AcceptSteering: v.cohort.AcceptSteering, Trace: trace.getCallbacks(),
 		MaxBitrate: int(1000 * v.cohort.MaxKbps), MinDelay: v.cohort.MinDelay, DisableAudioClock: slices.Contains(g.Scenario.DisabledSafeguards, AudioClockSafeguard),
-	})
-	if err != nil {
-		g.invalidate("create a viewer: %v", err)
-		return
-	}
-	for _, at := range described.Reconnects {
-		defer time.AfterFunc(at-g.readClock(), player.Reconnect).Stop()
 	}
 	viewing, cancel := context.WithDeadline(ctx, g.start.Add(session.End))
 	defer cancel()
 	trace.emit(history.Event{Kind: history.KindJoin, Time: trace.joined, Session: described})
 	g.sessions.add(trace)
 	leave := history.Event{Kind: history.KindLeave, Time: max(session.End, trace.joined)}
-	if err := player.Run(viewing); err != nil {
-		leave.Text = err.Error()
+	for {
+		joinTime := g.readClock()
+		if err := g.watchShow(viewing, v, options, described.Reconnects); err != nil {
+			leave.Text = err.Error()
+			break
+		}
+		if viewing.Err() != nil {
+			break
+		}
+		trace.emit(history.Event{Kind: history.KindShowEnd, Time: g.readClock(), Node: int(trace.node.Load())})
+		if !g.sleepUntil(viewing, joinTime+minRejoinInterval) {
+			break
+		}
 	}
 	g.sessions.remove(trace)
 	if ctx.Err() != nil {
 		leave.Time = g.readClock()
 	}
 	trace.emit(leave)
+}
+
+// watchShow plays until ctx is done or the show ends. It closes the viewer's connections at the times in reconnects.
+func (g *Generator) watchShow(ctx context.Context, v *viewer, options client.ViewerOptions, reconnects []time.Duration) error {
+	options.InitialBandwidth = v.bandwidth
+	player, err := client.NewViewer(options)
+	if err != nil {
+		g.invalidate("create a viewer: %v", err)
+		return err
+	}
+	for _, at := range reconnects {
+		defer time.AfterFunc(at-g.readClock(), player.Reconnect).Stop()
+	}
+	err = player.Run(ctx)
 	v.bandwidth = player.Status().Bandwidth
+	return err
 }
 
 // activeSessions is the set from which probes draw.

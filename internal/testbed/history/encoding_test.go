@@ -1,0 +1,59 @@
+package history
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+	"github.com/sobel-market/livedge/internal/testbed/scenario"
+)
+
+var allKinds = []Kind{
+	KindJoin, KindLeave, KindResponse, KindListing, KindPart, KindGap, KindState, KindPlayed, KindShowEnd,
+	KindEntry, KindProbe, KindReadBack, KindHost, KindLag, KindInvalid,
+}
+
+// drawEvent draws every field by reflection, so a field that the codec omits fails the test.
+func drawEvent(t *rapid.T) Event {
+	event := rapid.Make[Event]().Draw(t, "event")
+	event.Kind, event.Session, event.Counts = rapid.SampledFrom(allKinds).Draw(t, "kind"), nil, nil
+	frames, sent := event.Frames, event.Sent
+	event.Frames, event.Sent = Frames{}, Frames{}
+	switch event.Kind {
+	case KindPart, KindProbe:
+		event.Frames = frames
+	case KindReadBack:
+		event.Frames, event.Sent = frames, sent
+	case KindHost:
+		event.Counts = new(rapid.Make[HostCounts]().Draw(t, "counts"))
+	case KindJoin:
+		session := rapid.Make[Session]().Draw(t, "session")
+		// An empty list is read as nil.
+		session.Reconnects = append([]time.Duration(nil), session.Reconnects...)
+		session.Bandwidth = append(session.Bandwidth, scenario.BandwidthStep{Kbps: math.Inf(1)})
+		event.Session = &session
+	}
+	return event
+}
+
+func TestEventRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		events := rapid.SliceOfN(rapid.Custom(drawEvent), 1, 8).Draw(t, "events")
+		var encoder codec
+		for _, event := range events {
+			encoder.codeEvent(&event)
+		}
+		reader := wire.NewReader(encoder.buffer)
+		for _, expected := range events {
+			var decoded Event
+			(&codec{reader: &reader}).codeEvent(&decoded)
+			require.Equal(t, expected, decoded)
+		}
+		require.NoError(t, reader.Err())
+		require.Zero(t, reader.Len())
+	})
+}
