@@ -30,7 +30,11 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// buildBinary builds livedge, unless LIVEDGE_TEST_BINARY names a build of this checkout.
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("LIVEDGE_TEST_BINARY"); path != "" {
+		return path, nil
+	}
 	path := filepath.Join(buildDirectory, "livedge")
 	if output, err := exec.Command("go", "build", "-o", path, "../cmd/livedge").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)

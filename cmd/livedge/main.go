@@ -8,12 +8,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/sobel-market/livedge/internal/system/version"
 )
 
 // rootCommand is extended by the init function of each subcommand's file.
 var rootCommand = &cobra.Command{
 	Use:          "livedge",
 	Short:        "Low-latency live streaming across regions and edge sites",
+	Version:      version.Get(),
 	SilenceUsage: true,
 }
 

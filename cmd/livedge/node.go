@@ -31,5 +31,4 @@ func init() {
 	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `file`")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	rootCommand.AddCommand(command)
-	rootCommand.Version = node.GetVersion()
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +15,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/node/health"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/system/version"
 )
 
 // adminServer serves metrics, health and profiles.
@@ -29,14 +29,6 @@ type adminServer struct {
 	describeWork     func() health.Work
 }
 
-// GetVersion returns the module version that the go command recorded in the binary.
-func GetVersion() string {
-	if info, found := debug.ReadBuildInfo(); found {
-		return info.Main.Version
-	}
-	return "unknown"
-}
-
 // newAdminServer binds the admin address and sets env.Ready.
 func newAdminServer(env *service.Environment, metrics *prometheus.Registry) (*adminServer, error) {
 	listener, err := net.Listen("tcp", env.Config.AdminAddress)
@@ -47,7 +39,7 @@ func newAdminServer(env *service.Environment, metrics *prometheus.Registry) (*ad
 	env.Ready = func(name string, check func() error) { a.checks.Store(name, check) }
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "livedge_node_ready", Help: "1 if every readiness check passes.",
-		ConstLabels: prometheus.Labels{"role": string(env.Self.Role), "region": env.Self.Region, "site": env.Self.Site, "version": GetVersion()},
+		ConstLabels: prometheus.Labels{"role": string(env.Self.Role), "region": env.Self.Region, "site": env.Self.Site, "version": version.Get()},
 	}, func() float64 { return float64(1 - min(1, len(a.getStatus().Problems))) }))
 	env.Admin.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	env.Admin.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
@@ -86,7 +78,7 @@ func (a *adminServer) getPeerStatus() health.Status {
 }
 
 func (a *adminServer) getStatus() health.Status {
-	status := health.Status{Problems: map[string]string{}, RegistryLeader: a.isRegistryLeader(), Version: GetVersion()}
+	status := health.Status{Problems: map[string]string{}, RegistryLeader: a.isRegistryLeader(), Version: version.Get()}
 	if a.stopping.Load() {
 		status.Problems["node"] = "node is stopping"
 	}

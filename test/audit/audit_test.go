@@ -33,7 +33,7 @@ var (
 	nodesFlag         = flag.Int("nodes", 1, "nodes in each regional and edge site")
 	viewersFlag       = flag.Int("viewers", 1, "viewers of each protocol and channel")
 	bitrateFlag       = flag.Int("bitrate", 200_000, "bit/s of a native host's top rendition")
-	binaryFlag        = flag.String("binary", "", "livedge binary (default: build one)")
+	binaryFlag        = flag.String("binary", os.Getenv("LIVEDGE_TEST_BINARY"), "livedge binary (default: build one)")
 	releaseFlag       = flag.String("release", "", "binary of an earlier release that starts the cluster, which the fault upgrade replaces")
 	logsFlag          = flag.String("logs", "", "directory that receives the nodes' logs after a failure")
 	clusterFlag       = flag.String("cluster", "", `cluster.json of a running cluster, such as one from "livedge init", into which the caller injects the faults`)

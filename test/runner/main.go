@@ -1,0 +1,66 @@
+// Command runner runs the module's tests on all cores, without letting them compete for CPU time.
+//
+// Tests that run nodes in real time fail when they wait for a core. The runner therefore divides
+// its cores into groups, splits each package into shards, and runs one job at a time
+// on each group. It needs taskset, and starts in the module's root directory:
+//
+//	go run ./test/runner [-race] [-run PATTERN] [PACKAGE...]
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"regexp"
+	"syscall"
+)
+
+func main() {
+	var settings options
+	flag.BoolVar(&settings.hasRaceDetector, "race", false, "enable the race detector")
+	flag.BoolVar(&settings.isVerbose, "v", false, "print the output of tests that pass")
+	flag.IntVar(&settings.coresPerGroup, "cores", 4, "cores for each job")
+	pattern := flag.String("run", "", "run only the top-level tests that match this regular expression")
+	flag.Parse()
+	if settings.packagePatterns = flag.Args(); flag.NArg() == 0 {
+		settings.packagePatterns = []string{"./..."}
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var err error
+	if settings.testPattern, err = regexp.Compile(*pattern); err == nil {
+		err = runTests(ctx, settings)
+	}
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+type options struct {
+	hasRaceDetector, isVerbose bool
+	coresPerGroup              int
+	testPattern                *regexp.Regexp
+	packagePatterns            []string
+}
+
+func runTests(ctx context.Context, settings options) error {
+	if settings.coresPerGroup < 1 {
+		return fmt.Errorf("-cores %d must be positive", settings.coresPerGroup)
+	}
+	cores, err := listCores()
+	if err != nil {
+		return err
+	}
+	buildDirectory, err := os.MkdirTemp("", "livedge-tests-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(buildDirectory)
+	jobs, err := buildJobs(ctx, settings, buildDirectory)
+	if err != nil {
+		return err
+	}
+	return runJobs(ctx, jobs, splitEvenly(cores, max(len(cores)/settings.coresPerGroup, 1)), settings.isVerbose)
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const jobTimeout = 15 * time.Minute
+
+// listCores returns the numbers of the cores on which this process may run.
+func listCores() ([]string, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, fmt.Errorf("read the CPU affinity: %w", err)
+	}
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	return cores, nil
+}
+
+// runJobs starts jobs in order, each on the next free element of coreGroups. It returns an error for each job that failed.
+func runJobs(ctx context.Context, jobs []job, coreGroups [][]string, isVerbose bool) error {
+	if len(jobs) == 0 {
+		return errors.New("no test matches")
+	}
+	queue := make(chan job, len(jobs))
+	for _, queued := range jobs {
+		queue <- queued
+	}
+	close(queue)
+	var workers sync.WaitGroup
+	var mutex sync.Mutex // Guards failures and the standard output.
+	var failures []error
+	for _, cores := range coreGroups {
+		workers.Go(func() {
+			for next := range queue {
+				startedAt := time.Now()
+				output, err := next.run(ctx, cores, isVerbose)
+				mutex.Lock()
+				result := "ok  "
+				if err != nil {
+					result, failures = "FAIL", append(failures, fmt.Errorf("FAIL %s: %w", next, err))
+				}
+				if err != nil || isVerbose {
+					fmt.Printf("%s", output)
+				}
+				fmt.Printf("%s %6.1fs %s\n", result, time.Since(startedAt).Seconds(), next)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return errors.Join(failures...)
+}
+
+func (j job) run(ctx context.Context, cores []string, isVerbose bool) ([]byte, error) {
+	command := exec.CommandContext(ctx, "taskset", "--cpu-list", strings.Join(cores, ","), j.binary, "-test.paniconexit0",
+		"-test.timeout="+jobTimeout.String(), "-test.v="+strconv.FormatBool(isVerbose), "-test.run=^("+strings.Join(j.testNames, "|")+")$")
+	command.Dir, command.Env = j.directory, append(os.Environ(), j.environment...)
+	// A process that a failed test leaves behind must not keep the output open.
+	command.WaitDelay = 10 * time.Second
+	return command.CombinedOutput()
+}
+
+func (j job) String() string {
+	return fmt.Sprintf("%s %s and %d more", j.importPath, j.testNames[0], len(j.testNames)-1)
+}

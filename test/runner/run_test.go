@@ -1,0 +1,35 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestShardsHaveEveryTestOnce(t *testing.T) {
+	names := []string{"A", "B", "C", "D", "E", "F", "G"}
+	for groupCount := 1; groupCount <= len(names); groupCount++ {
+		groups := splitEvenly(names, groupCount)
+		require.Equal(t, names, slices.Concat(groups...))
+		require.False(t, slices.ContainsFunc(groups, func(group []string) bool { return len(group) == 0 }))
+	}
+}
+
+func TestOneFailedJobFailsTheRunAndTheOthersStillRun(t *testing.T) {
+	directory := t.TempDir()
+	script := filepath.Join(directory, "example.test")
+	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\necho >>calls\nexit $STATUS\n"), 0o700))
+	cores, err := listCores()
+	require.NoError(t, err)
+	err = runJobs(t.Context(), []job{
+		{importPath: "failing", directory: directory, binary: script, testNames: []string{"TestA"}, environment: []string{"STATUS=1"}},
+		{importPath: "passing", directory: directory, binary: script, testNames: []string{"TestB"}, environment: []string{"STATUS=0"}},
+	}, [][]string{cores}, false)
+	require.EqualError(t, err, "FAIL failing TestA and 0 more: exit status 1")
+	calls, err := os.ReadFile(filepath.Join(directory, "calls"))
+	require.NoError(t, err)
+	require.Equal(t, "\n\n", string(calls))
+}
