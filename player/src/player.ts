@@ -46,6 +46,10 @@ export interface PlayerStatus {
   rung: string;
   /** True while the serving site reports that it cannot keep its delay budget. */
   degraded: boolean;
+  /** True if the show has a video track. The rung "audio-only" then means that its video is missing. */
+  hasVideo: boolean;
+  /** True in the state "hold" if the cause is the host: the origin receives nothing from it. */
+  isHostSilent: boolean;
   /** The time from capture to playout in ms, and the value to which the player steers it. */
   delay: number | undefined;
   targetDelay: number | undefined;
@@ -59,7 +63,7 @@ export interface PlayerStatus {
 }
 
 export interface PlayerEvents {
-  /** The state, the rung, the degraded flag or the edge changed. */
+  /** The state, the rung, a flag or the edge changed. */
   statechange: PlayerStatus;
   /** Four times a second, for the delay and the program time. */
   progress: PlayerStatus;
@@ -161,6 +165,8 @@ export class Player {
       state,
       rung: state === "playing" ? (trackName ?? "audio-only") : "hold",
       degraded: viewer?.degraded ?? false,
+      hasVideo: (viewer?.declaredVideo ?? 0) !== 0,
+      isHostSilent: playout?.isHostSilent ?? false,
       delay: programTime && this.#clock.measureAge(performance.now(), programTime),
       targetDelay: playout?.pacer.target,
       programTime,
@@ -276,7 +282,7 @@ export class Player {
       if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
     }
     this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;
-    const stateKey = [status.state, status.rung, status.degraded, status.edgeUrl].join();
+    const stateKey = [status.state, status.rung, status.degraded, status.hasVideo, status.isHostSilent, status.edgeUrl].join();
     if (stateKey !== this.#reportedState) {
       this.#reportedState = stateKey;
       this.#emit("statechange", status);

@@ -180,6 +180,11 @@ export class Playout {
     return this.hasStarted ? this.#audio.findLast(({ start }) => start <= position + TOLERANCE) : undefined;
   }
 
+  /** True while the playhead is in audio that the origin wrote for a silent host, or has stalled before such audio. */
+  get isHostSilent(): boolean {
+    return this.hasStarted && (this.currentAudio?.hold === true || (!this.isPlaying && this.#audio.at(-1)?.hold === true));
+  }
+
   /** The capture time of the playhead, on the cluster's clock. */
   get programTime(): number | undefined {
     const audio = this.currentAudio;

@@ -95,7 +95,8 @@ export async function joinChannel(
         if (error.status === 401 || (error.status === 404 && attemptCount >= 3)) rejection = error;
         attempt.outcome = error.refusal ? "refused" : (STATUS_OUTCOMES[error.status] ?? "failed");
         attempt.retryAfter = error.retryAfter;
-        if (error.status !== 401) onWaiting(error.status === 503 ? "refused" : "offline", joiner.edgeUrl);
+        // Any other status says nothing about the show.
+        if (error.status === 503 || error.status === 410) onWaiting(error.status === 503 ? "refused" : "offline", joiner.edgeUrl);
       }
     }
     const delay = joiner.observe({ ...attempt, duration: performance.now() - requested });

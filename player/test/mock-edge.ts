@@ -22,11 +22,11 @@ function encodeVarint(value: number): number[] {
 }
 
 /** Returns the push message of an entry without tracks. */
-function encodeEntry(index: number): Uint8Array {
+function encodeEntry(index: number, isHold: boolean): Uint8Array {
   const [start, duration, captureTime] = [index * 1e6, 1e6, index * 1e3].map((value) => 2 * PART_DURATION * value);
   const id = new TextEncoder().encode(String(index));
   const event = [id.length, ...id, 0, start, 0];
-  const body = [1, 0, index, index, 0, 0, start, duration, captureTime, 0, 0, 0, 1, ...event].flatMap((value = 0) =>
+  const body = [1, Number(isHold), index, index, 0, 0, start, duration, captureTime, 0, 0, 0, 1, ...event].flatMap((value = 0) =>
     encodeVarint(value),
   );
   return Uint8Array.of(2, body.length, ...body);
@@ -57,6 +57,8 @@ export class MockEdges {
   readonly reportSignals: AbortSignal[] = [];
   reportInterval = 0;
   isLive = true;
+  /** Makes the entries of push responses hold entries. */
+  isHostSilent = false;
   roundTrip = 25;
   /** Delays the arrival of every part and playlist. */
   queueDelay = 0;
@@ -91,7 +93,7 @@ export class MockEdges {
       index = Math.max(index, findNewestIndex() - WINDOW_PARTS);
       const pull = async (controller: ReadableStreamDefaultController) => {
         await this.#waitForPart(url.host, this.isBuffering ? Infinity : index, signal);
-        controller.enqueue(encodeEntry(index++));
+        controller.enqueue(encodeEntry(index++, this.isHostSilent));
       };
       return new Response(new ReadableStream({ pull }));
     }

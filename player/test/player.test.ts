@@ -284,3 +284,45 @@ test("a connection with TLS is reset once if audio waits behind cancelled video"
   await advanceTime(5000);
   assert.equal(countResets(), 1);
 });
+
+test("an unknown channel is joining until it fails, and never offline", async (context) => {
+  const { element, advanceTime } = installBrowser(context);
+  context.mock.method(globalThis, "fetch", async () => new Response(null, { status: 404 }));
+  const player = new Player(element, { edgeUrls: ["http://west-1"] });
+  const states = new Set<string>();
+  player.on("statechange", ({ state }) => states.add(state));
+  player.load("unknown");
+  await advanceTime(5000);
+  assert.deepEqual([...states], ["joining", "failed"]);
+});
+
+test("the status names a silent host as the cause of a hold", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context, "push");
+  const readStatus = () => [player.status.state, player.status.isHostSilent];
+  edges.isHostSilent = true;
+  await advanceTime(2000);
+  assert.deepEqual(readStatus(), ["hold", true]);
+  edges.isHostSilent = false;
+  await advanceTime(2000);
+  assert.deepEqual(readStatus(), ["playing", false]);
+});
+
+for (const videoBitrates of [[], [400_000]]) {
+  test(`hasVideo describes a show with ${videoBitrates.length} renditions, also on audio-only`, async (context) => {
+    const { player } = await startPlayer(context, "hls", Object.assign(new MockEdges(), { videoBitrates, lateRendition: "v0" }));
+    assert.deepEqual([player.status.rung, player.status.hasVideo], ["audio-only", videoBitrates.length > 0]);
+  });
+}
+
+for (const pauseDuration of [3000, 45_000]) {
+  test(`play() after a pause() of ${pauseDuration} ms resumes at the live point`, async (context) => {
+    const { player, element, advanceTime } = await startPlayer(context);
+    element.paused = true;
+    await advanceTime(pauseDuration);
+    assert.equal(player.status.state, "hold");
+    await element.play();
+    await advanceTime(1000);
+    assert.equal(player.status.state, "playing");
+    assert.ok((player.status.delay ?? Infinity) < 1500, `delay ${player.status.delay}`);
+  });
+}
