@@ -53,6 +53,10 @@ func (w *world) scheduleFaults() error {
 			for _, n := range nodes {
 				n.scheduleCPULimit(start, end, fault)
 			}
+		case fault.Kind == scenario.FaultPause:
+			for _, n := range nodes {
+				w.scheduler.schedule(start, func() { n.pause(end) })
+			}
 		case fault.Kind == scenario.FaultKill && fault.For == 0:
 			for _, n := range nodes {
 				w.scheduler.schedule(start, func() { n.isStopped = true })
@@ -61,7 +65,7 @@ func (w *world) scheduleFaults() error {
 				}
 			}
 		default:
-			return fmt.Errorf("fault %s: the simulation has only degrade, partition, cpu_limit, and kill without for", fault)
+			return fmt.Errorf("fault %s: the simulation has only degrade, partition, cpu_limit, pause, and kill without for", fault)
 		}
 	}
 	return nil

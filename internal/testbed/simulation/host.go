@@ -32,11 +32,19 @@ type host struct {
 	origin int
 	// bitrates has each rendition with the audio, in bit/s, highest first.
 	bitrates []int
+	// unsaved has the video parts, of the first capturedCount indexes, that no origin has acknowledged.
+	unsaved       map[replication.Slot]bool
+	capturedCount int
+	connection    *hostConnection
+	// latestEpoch is that of the last origin that started, and originStartCount counts them after the warm-up.
+	latestEpoch      uint64
+	originStartCount int
 }
 
 // startHost places the channel's replicas as the API does, and returns its record.
 func (w *world) startHost(channel scenario.Channel) *cluster.Channel {
 	h := &host{Channel: channel, world: w, stream: replication.StreamID{Channel: channel.ID}, start: w.drawPhase(partsPerSegment * partDuration)}
+	h.unsaved = map[replication.Slot]bool{}
 	var names []string
 	for _, region := range append([]string{channel.Region}, w.scenario.ListFollowerRegions(channel.Region)...) {
 		member := cluster.RankNodes(channel.ID, w.directory.Members().InRegion(cluster.RoleRegional, region))[0]
@@ -61,24 +69,41 @@ func (h *host) findIndex(at time.Duration) int {
 	return int((at-h.start+time.Hour)/partDuration - time.Hour/partDuration)
 }
 
-// publish sends the origin every part that it lacks, and schedules the next call.
+// publish passes the new parts to the origin, and schedules the next call.
 func (h *host) publish() {
 	s := h.world.scheduler
-	delay, found := h.findOrigin()
-	if !found {
+	delay, epoch := h.findOrigin()
+	for ; h.capturedCount < h.findIndex(s.now-delay-encoderDelay); h.capturedCount++ {
+		for track := range h.listVideoTracks().All() {
+			h.unsaved[replication.Slot{Index: uint64(h.capturedCount), Track: track}] = true
+		}
+	}
+	if epoch == 0 {
+		h.connection.suspend()
 		s.schedule(s.now+originPollInterval, h.publish)
 		return
 	}
-	partCount, origin := h.findIndex(s.now-delay-encoderDelay), h.replicas[h.origin]
-	origin.submit(appendCost, func() { h.appendParts(origin, partCount) })
-	s.schedule(h.start+time.Duration(partCount+1)*partDuration+encoderDelay+delay, h.publish)
+	if h.connection == nil || h.connection.epoch != epoch {
+		h.connection = h.connect(h.replicas[h.origin], epoch)
+	}
+	h.connection.resume()
+	s.schedule(h.start+time.Duration(h.capturedCount+1)*partDuration+encoderDelay+delay, h.publish)
 }
 
-// findOrigin sets h.origin to the reachable replica that leads in the highest epoch, and
-// returns the delay to it. If there is none, it asks the first reachable one to lead.
-func (h *host) findOrigin() (delay time.Duration, found bool) {
+func (h *host) countOriginStart(epoch uint64) {
+	w := h.world
+	if epoch > h.latestEpoch && w.scheduler.now >= w.scenario.Warmup {
+		h.originStartCount++
+		w.getSecond().OriginStartCount++
+		w.result.MaxOriginStartCount = max(w.result.MaxOriginStartCount, h.originStartCount)
+	}
+	h.latestEpoch = max(h.latestEpoch, epoch)
+}
+
+// findOrigin sets h.origin to the reachable replica that leads in the highest epoch, and returns
+// the delay to it and that epoch. If there is none, it returns 0 and asks the first reachable one to lead.
+func (h *host) findOrigin() (delay time.Duration, epoch uint64) {
 	var first *node
-	var epoch uint64
 	for index, n := range h.replicas {
 		uplinkDelay, isOpen := h.uplinks[index].GetDelay()
 		if !isOpen || n.isStopped {
@@ -87,27 +112,13 @@ func (h *host) findOrigin() (delay time.Duration, found bool) {
 			first = n
 		}
 		if status := n.replica.machine.GetStatus(h.stream); status.Leading && status.Epoch > epoch {
-			h.origin, delay, epoch, found = index, uplinkDelay, status.Epoch, true
+			h.origin, delay, epoch = index, uplinkDelay, status.Epoch
 		}
 	}
-	if !found && first != nil {
+	if epoch == 0 && first != nil {
 		first.replica.machine.RequestOrigin(h.stream)
 	}
-	return delay, found
-}
-
-func (h *host) appendParts(origin *node, partCount int) {
-	machine := origin.replica.machine
-	status := machine.GetStatus(h.stream)
-	for index := status.NextIndex; status.Leading && int(index) < partCount; index++ {
-		for track := range h.listVideoTracks().With(media.TrackIndex).All() {
-			slot := replication.Slot{Index: index, Track: track}
-			record := replication.NewRecord(slot, h.generatePayload(slot), origin.Now().UnixMilli())
-			record.Rank = replication.RankTrack(track, h.listVideoTracks())
-			machine.Append(h.stream, status.Epoch, record)
-		}
-	}
-	origin.requestFlush()
+	return delay, epoch
 }
 
 func (h *host) listVideoTracks() (tracks media.TrackSet) {

@@ -39,6 +39,9 @@ func (w *world) scheduleMeasurements() {
 			}
 			previousUse[index] = n.used
 		}
+		for _, h := range w.hosts {
+			second.UnsavedPartCount += len(h.unsaved)
+		}
 		for class := range second.SentBytes {
 			second.SentBytes[class] = totals.SentBytes[class] - previous.SentBytes[class]
 		}

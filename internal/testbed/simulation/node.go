@@ -33,6 +33,8 @@ type node struct {
 	// lag is the recent delay of the node's timers.
 	lag            time.Duration
 	isFlushPending bool
+	// socketBytes is the buffer space of the datagrams that wait for the CPU.
+	socketBytes int
 }
 
 func (w *world) newNode(member cluster.Node) *node {

@@ -16,8 +16,8 @@ const (
 	// handshakeRoundTrips are those of TCP, TLS and the first message.
 	handshakeRoundTrips = 3
 	redialInterval      = 200 * time.Millisecond
-	// socketBufferTime is the wait for the CPU beyond which a node's socket overflows.
-	socketBufferTime = time.Second
+	// socketBufferBytes is the size of the datagrams that can wait for a node's CPU.
+	socketBufferBytes = 16 << 20
 )
 
 // peer drives one end of a link.
@@ -117,10 +117,12 @@ func (p *peer) sendDatagrams() {
 }
 
 func (p *peer) receiveDatagram(datagram []byte) {
-	if p.node.getWait() > socketBufferTime {
+	if p.node.socketBytes > socketBufferBytes {
 		return
 	}
+	p.node.socketBytes += packetBytes
 	p.node.submit(datagramCost, func() {
+		p.node.socketBytes -= packetBytes
 		deliveries, err := p.link.Receive(p.node.scheduler.now, datagram, nil)
 		if err != nil {
 			p.node.world.addViolation("%s received an invalid datagram from %s: %v", p.node.Name, p.remote.node.Name, err)

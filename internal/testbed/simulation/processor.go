@@ -5,9 +5,13 @@ import "time"
 // The CPU time of each kind of work. Together they approximate the measured
 // costs of an edge and of a regional node at reduced payload.
 const (
-	datagramCost   = 5 * time.Microsecond
-	messageCost    = 8 * time.Microsecond
-	appendCost     = 40 * time.Microsecond
+	datagramCost = 5 * time.Microsecond
+	messageCost  = 8 * time.Microsecond
+	// appendCost is that of receiving and cutting one part, and ingestCost that of each KiB in it.
+	appendCost = 40 * time.Microsecond
+	ingestCost = 3 * time.Microsecond
+	// diskCost is that of hashing and writing, or of reading, one KiB.
+	diskCost       = 2 * time.Microsecond
 	viewerPartCost = 30 * time.Microsecond
 	joinCost       = 130 * time.Microsecond
 )
@@ -16,10 +20,22 @@ const (
 type processor struct {
 	scheduler *scheduler
 	cores     float64
+	// busyUntil is when the work in progress ends.
 	busyUntil time.Duration
+	queue     []queuedTask
 	// used is the total CPU time.
 	used      time.Duration
 	isStopped bool
+}
+
+type queuedTask struct {
+	cost time.Duration
+	run  func()
+}
+
+// scaleCost returns the CPU time for byteCount bytes at costPerKiB.
+func scaleCost(costPerKiB time.Duration, byteCount int) time.Duration {
+	return costPerKiB * time.Duration(byteCount) / 1024
 }
 
 // charge adds cost to the work in progress.
@@ -28,22 +44,34 @@ func (p *processor) charge(cost time.Duration) {
 	p.busyUntil = max(p.busyUntil, p.scheduler.now) + time.Duration(float64(cost)/p.cores)
 }
 
-// getWait returns how long new work waits.
-func (p *processor) getWait() time.Duration { return max(p.busyUntil-p.scheduler.now, 0) }
+// pause delays all work until end.
+func (p *processor) pause(end time.Duration) { p.busyUntil = max(p.busyUntil, end) }
+
+func (p *processor) isReady() bool { return p.busyUntil < p.scheduler.now+resolution }
 
 // submit runs task after the queued work, unless the node has stopped by then.
 func (p *processor) submit(cost time.Duration, task func()) {
-	if p.isStopped {
-		return
-	}
-	wait := p.getWait()
-	if p.charge(cost); wait < resolution {
+	switch {
+	case p.isStopped:
+	case len(p.queue) == 0 && p.isReady():
+		p.charge(cost)
 		task()
-		return
+	default:
+		if p.queue = append(p.queue, queuedTask{cost, task}); len(p.queue) == 1 {
+			p.scheduleQueue()
+		}
 	}
-	p.scheduler.schedule(p.scheduler.now+wait, func() {
-		if !p.isStopped {
-			task()
+}
+
+func (p *processor) scheduleQueue() {
+	p.scheduler.schedule(p.busyUntil.Truncate(resolution), func() {
+		// A task stays in the queue while it runs, so that its own submissions schedule nothing.
+		for ; len(p.queue) > 0 && p.isReady() && !p.isStopped; p.queue = p.queue[1:] {
+			p.charge(p.queue[0].cost)
+			p.queue[0].run()
+		}
+		if len(p.queue) > 0 && !p.isStopped {
+			p.scheduleQueue()
 		}
 	})
 }

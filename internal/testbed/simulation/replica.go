@@ -27,6 +27,15 @@ type replica struct {
 	// outbox and announcements wait for flush.
 	outbox        *replication.Outbox
 	announcements []func()
+	// reads has the messages that wait for their payload, and readCredit the number that may be read in this tick.
+	reads      []queuedRead
+	readCredit float64
+}
+
+type queuedRead struct {
+	to       string
+	message  replication.Message
+	deadline time.Time
 }
 
 func (n *node) startReplica() (err error) {
@@ -59,7 +68,25 @@ func (r *replica) tick() {
 	}
 	r.machine.SetNode(replication.NodeState{Lag: r.node.GetLag()})
 	r.machine.Tick(r.node.scheduler.now)
+	r.readPayloads()
 	r.node.requestFlush()
+}
+
+// readPayloads sends backlog and repair at the machine's transfer rate.
+func (r *replica) readPayloads() {
+	r.readCredit = min(r.readCredit, 0) + r.machine.GetTransferRate()*replicationTickInterval.Seconds()
+	for ; len(r.reads) > 0 && r.readCredit > 0; r.reads = r.reads[1:] {
+		read := &r.reads[0]
+		stored, found := r.stored[read.message.Stream.Key(read.message.Records[0].Slot)]
+		if !found || r.node.Now().After(read.deadline) {
+			continue
+		}
+		r.readCredit--
+		r.node.charge(scaleCost(diskCost, stored.Size))
+		stored.Payload = r.node.world.hostByChannel[read.message.Stream.Channel].generatePayload(stored.Slot)
+		read.message.Complete(stored)
+		r.outbox.Add(read.to, &read.message)
+	}
 }
 
 func (r *replica) receiveMessages(from string, header, payload []byte) {
@@ -78,19 +105,16 @@ func (r *replica) flush() {
 
 func (r *replica) Send(to string, message replication.Message) {
 	if message.NeedsPayload() {
-		stored, found := r.stored[message.Stream.Key(message.Records[0].Slot)]
-		if !found {
-			return
-		}
-		stored.Payload = r.node.world.hostByChannel[message.Stream.Channel].generatePayload(stored.Slot)
-		message.Complete(stored)
+		r.reads = append(r.reads, queuedRead{to, message, message.GetDeadline(r.node.Now())})
+	} else {
+		r.outbox.Add(to, &message)
 	}
-	r.outbox.Add(to, &message)
 }
 
 func (r *replica) Write(write replication.Write) bool {
 	n := r.node
 	if write.Kind == replication.WritePart {
+		n.charge(scaleCost(diskCost, write.Size))
 		record := write.Record
 		record.Payload = nil
 		r.stored[write.Stream.Key(write.Slot)] = record
@@ -116,6 +140,14 @@ func (r *replica) OnSaved(stream replication.StreamID, record replication.Record
 	})
 }
 
-func (r *replica) OnDurable(replication.StreamID, replication.Record) {}
+func (r *replica) OnDurable(stream replication.StreamID, record replication.Record) {
+	delete(r.node.world.hostByChannel[stream.Channel].unsaved, record.Slot)
+}
 
-func (r *replica) OnStatusChange(replication.StreamID) {}
+func (r *replica) OnStatusChange(stream replication.StreamID) {
+	r.announcements = append(r.announcements, func() {
+		if status := r.machine.GetStatus(stream); status.Leading {
+			r.node.world.hostByChannel[stream.Channel].countOriginStart(status.Epoch)
+		}
+	})
+}

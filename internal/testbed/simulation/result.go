@@ -15,6 +15,8 @@ type Result struct {
 	// Seconds counts from the end of the warm-up.
 	Seconds    []Second
 	Violations []string
+	// MaxOriginStartCount is the largest number of origins that one channel has started after the warm-up.
+	MaxOriginStartCount int
 }
 
 // Second is the whole cluster during one second.
@@ -24,11 +26,14 @@ type Second struct {
 	OutOfBudgetByRegion                         map[string]int
 	MaxAudioGap                                 time.Duration
 	RedirectCount, RefusalCount, MoveCount      int
+	OriginStartCount                            int
 	// SentBytes has what all links sent of each class, and OtherBytes their headers, acknowledgements and padding.
 	SentBytes  [link.ClassCount]uint64
 	OtherBytes uint64
 	// The fields below are those at the end of the second. Only links between running nodes shed or are silent.
 	LinkCount, SheddingLinkCount, SilentLinkCount int
+	// UnsavedPartCount is the number of video parts that hosts have not had acknowledged.
+	UnsavedPartCount int
 	// MaxLag is that of the slowest node, and MaxUtilization the share of its cores that the busiest has used.
 	MaxLag         time.Duration
 	MaxUtilization float64
@@ -54,11 +59,11 @@ func (s *Second) GetOutOfBudgetShare() float64 {
 // WriteTable writes one row for each second.
 func (r *Result) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "s\tviewers\tout %\treduced %\taudio gap\tredirects\trefusals\tmoves\t"+
+	fmt.Fprintln(table, "s\tviewers\tout %\treduced %\taudio gap\tredirects\trefusals\tmoves\torigin starts\tunsaved\t"+
 		"Mbit/s: control\taudio\tvideo\tredundant\tbulk\tother\tlinks\tshedding\tsilent\tlag\tCPU %\t  out of budget by region")
 	for index, s := range r.Seconds {
-		fmt.Fprintf(table, "%d\t%d\t%.2f\t%.2f\t%s\t%d\t%d\t%d\t", index, s.SampleCount/int(time.Second/partDuration), 100*s.GetOutOfBudgetShare(),
-			100*float64(s.ReducedCount)/float64(max(s.SampleCount, 1)), s.MaxAudioGap, s.RedirectCount, s.RefusalCount, s.MoveCount)
+		fmt.Fprintf(table, "%d\t%d\t%.2f\t%.2f\t%s\t%d\t%d\t%d\t%d\t%d\t", index, s.SampleCount/int(time.Second/partDuration), 100*s.GetOutOfBudgetShare(),
+			100*float64(s.ReducedCount)/float64(max(s.SampleCount, 1)), s.MaxAudioGap, s.RedirectCount, s.RefusalCount, s.MoveCount, s.OriginStartCount, s.UnsavedPartCount)
 		for _, byteCount := range append(s.SentBytes[:], s.OtherBytes) {
 			fmt.Fprintf(table, "%.1f\t", float64(byteCount)*8/1e6)
 		}
