@@ -39,3 +39,17 @@ func (s *Service) handleOrigins(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(channels) // It fails only if the client has left.
 }
+
+// handleOriginStarts maps, in a JSON object, each channel to the times that this process has become its origin.
+func (s *Service) handleOriginStarts(w http.ResponseWriter, _ *http.Request) {
+	counts := map[string]int{}
+	s.lock()
+	for stream, status := range s.machine.Statuses() {
+		if status.OriginStartCount > 0 {
+			counts[stream.Channel] += status.OriginStartCount
+		}
+	}
+	s.unlock()
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(counts) // It fails only if the client has left.
+}

@@ -139,6 +139,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		env.Admin.HandleFunc("POST /debug/faults/disk", s.handleDiskFault)
 	}
 	env.Admin.HandleFunc("GET /debug/origins", s.handleOrigins)
+	env.Admin.HandleFunc("GET /debug/origin-starts", s.handleOriginStarts)
 	s.serveReads()
 	s.serveSilenceChecks()
 	s.serveRetentionChecks()

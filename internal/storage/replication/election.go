@@ -61,8 +61,8 @@ type electionState struct {
 	promisedNonce   uint64
 	repeatPromiseAt time.Duration
 	// peerRecoversUntil is when a peer's last report that it has not caught up expires.
-	peerRecoversUntil time.Duration
-	refusalCount      int
+	peerRecoversUntil              time.Duration
+	refusalCount, originStartCount int
 }
 
 // getLiveOrigin returns the node that is the origin as far as this replica knows, or "".

@@ -203,6 +203,7 @@ func (s *stream) advanceOrigin() {
 	}
 	if origin.recovered && !origin.active && len(origin.unsaved) == 0 && s.log.getNextIndex() == origin.nextIndex {
 		origin.active, origin.hasInheritedShow = true, origin.last.Size > 0 && !origin.last.EndsShow
+		s.originStartCount++
 		s.machine.effects.OnStatusChange(s.id)
 	}
 }

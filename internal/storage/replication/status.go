@@ -45,6 +45,8 @@ type Status struct {
 	Idle bool
 	// RefusalCount counts the times that a live origin told this node that it keeps its role.
 	RefusalCount int
+	// OriginStartCount counts the times that this process has become the origin.
+	OriginStartCount int
 
 	// Top is the last entry saved here, or the zero Record. Every entry below
 	// NextIndex is saved or, on the origin, proposed.
@@ -67,7 +69,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 	status := Status{
 		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(), Searching: s.isSearching(),
 		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(), AwaitsRecoverySnapshot: s.awaitsRecoverySnapshot(), HasRecoverySnapshot: s.recoverySnapshot != nil,
-		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount,
+		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount, OriginStartCount: s.originStartCount,
 		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, AgedIndex: s.log.agedIndex, PendingCount: len(s.log.pending),
 	}
 	if s.ambiguous {

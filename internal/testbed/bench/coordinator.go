@@ -22,8 +22,9 @@ const (
 // Observations is what the coordinator learned from the nodes. No promise is checked on it.
 type Observations struct {
 	// Metrics has the nodes' metrics by region, role and name.
-	Metrics   map[string]map[string]map[string]*MetricSeries `json:"metrics"`
-	Placement *PlacementRecord                               `json:"placement,omitempty"`
+	Metrics      map[string]map[string]map[string]*MetricSeries `json:"metrics"`
+	Placement    *PlacementRecord                               `json:"placement,omitempty"`
+	OriginStarts *OriginStarts                                  `json:"origin_starts,omitempty"`
 	// StoppedNodes were stopped by a fault, and EndedNodes ended without one.
 	StoppedNodes []string `json:"stopped_nodes,omitempty"`
 	EndedNodes   []string `json:"ended_nodes,omitempty"`
@@ -58,6 +59,7 @@ func (c *coordinator) run(ctx context.Context, injectsFaults bool) *Observations
 	}
 	workers.Go(func() { c.observations.Metrics = c.collectMetrics(ctx) })
 	workers.Go(func() { c.observations.Placement = c.collectPlacement(ctx) })
+	workers.Go(func() { c.observations.OriginStarts = c.collectOriginStarts(ctx) })
 	workers.Wait()
 	return &c.observations
 }

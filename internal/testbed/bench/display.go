@@ -96,6 +96,9 @@ func (r *Report) Print(output io.Writer) {
 	fmt.Fprintf(output, "\nViewing:     %.0f s, of which %.1f s on hold, %.1f s audio-only and %.1f s without a path; %d skips\n",
 		r.ViewerSeconds, r.HoldSeconds, r.AudioOnlySeconds, r.ExcludedSeconds, r.Skips)
 	fmt.Fprintf(output, "Gaps:        %s\nFrames:      %d sent, %d lost\n", formatCounts(r.GapCauses), r.Frames.Sent, r.Frames.Lost)
+	if r.OriginStarts != nil {
+		fmt.Fprintf(output, "Origins:     %d starts, at most %d for a channel\n", r.OriginStarts.Total, r.OriginStarts.MaxPerChannel)
+	}
 	if r.Placement != nil {
 		fmt.Fprintf(output, "Placement:   %d moves, %d reversals, at most %.1f%% of a region's channels in a second\n",
 			r.Placement.Moves, r.Placement.Reversals, 100*r.Placement.MaxMovedShare)

@@ -41,9 +41,10 @@ type Report struct {
 	ViolationsByRule map[checker.Rule]int64 `json:"violations_by_rule"`
 	Checks           map[string]int64       `json:"checks"`
 	Section
-	Load      Load             `json:"load"`
-	Frames    Frames           `json:"frames"`
-	GapCauses map[string]int64 `json:"gap_causes"`
+	Load         Load             `json:"load"`
+	Frames       Frames           `json:"frames"`
+	OriginStarts *OriginStarts    `json:"origin_starts,omitempty"`
+	GapCauses    map[string]int64 `json:"gap_causes"`
 
 	Regions    map[string]Breakdown       `json:"regions"`
 	Popularity map[string]checker.Figures `json:"popularity"`
@@ -195,6 +196,7 @@ func (r *run) addFigures(report *Report) {
 	}
 	report.Load.TimerLag, report.Load.JoinLag = checked.TimerLag.Summarize(), checked.JoinLag.Summarize()
 	report.Frames = Frames{checked.Frames.Sent, checked.Frames.Saved, checked.Frames.Sent - checked.Frames.Saved, checked.Frames.Late}
+	report.OriginStarts = r.observations.OriginStarts
 	for _, fault := range s.Faults {
 		report.Faults = append(report.Faults, fault.String())
 	}

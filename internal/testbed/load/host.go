@@ -102,7 +102,7 @@ func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
 		source.VideoBitrates = append(source.VideoBitrates, int(kbps*1000))
 	}
 	err := host.Run(ctx, host.Options{
-		Source: source, EndShow: true, IsSuspended: s.isSuspended, SendInterval: group.SendInterval,
+		Source: source, EndShow: true, IsSuspended: s.isSuspended, SendInterval: group.SendInterval, DrainTimeout: group.DrainTimeout,
 		Publisher: client.PublisherOptions{
 			URLs: s.listPublishURLs(), Channel: s.channel.ID, StreamKey: deriveStreamKey(s.Cluster, s.channel.ID), TLSConfig: s.tlsConfig, Dial: dial,
 			Now:               func() time.Time { return time.Now().Add(group.ClockError) },

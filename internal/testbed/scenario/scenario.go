@@ -82,6 +82,8 @@ type ChannelGroup struct {
 	Network          Network `json:"network"`
 	// SendInterval batches each host's frames, which saves CPU and adds up to that much delay.
 	SendInterval time.Duration `json:"send_interval"`
+	// DrainTimeout is how long a host waits for its last acknowledgements after its show. Zero means 10 s.
+	DrainTimeout time.Duration `json:"drain_timeout"`
 	// ClockError is the offset of the hosts' clocks from true time.
 	ClockError time.Duration `json:"clock_error"`
 	// Start and End bound the shows. Zero means the whole run.

@@ -167,6 +167,7 @@ func (s *Scenario) validateGroup(v validator, group ChannelGroup) {
 	requireRange(v, "keyframe_size", group.KeyframeSize, 1, 30)
 	requireRange(v, "bitrate_variation", group.BitrateVariation, 0, 0.9)
 	requireRange(v, "send_interval", group.SendInterval, 0, 200*time.Millisecond)
+	requireRange(v, "drain_timeout", group.DrainTimeout, 0, 5*time.Minute)
 	requireRange(v, "start", group.Start, 0, s.Duration)
 	v.require(group.End == 0 || group.End > group.Start, "end", "%s must be after start %s", group.End, group.Start)
 	validateNetwork(v, group.Network)

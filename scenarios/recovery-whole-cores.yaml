@@ -1,0 +1,23 @@
+# recovery-partition on nodes with one core each. The channels take 70% of it on the machine of docs/replication.md.
+seed: 1
+duration: 110s
+read_back_share: 0.01
+topology:
+  regions: [{name: washington, cpu_cores: 1}, {name: dallas, cpu_cores: 1}, {name: frankfurt, cpu_cores: 1}]
+  round_trips:
+    - {from: washington, to: dallas, ms: 31}
+    - {from: washington, to: frankfurt, ms: 91}
+    - {from: dallas, to: frankfurt, ms: 123}
+  sites:
+    - {name: new-york, region: washington, round_trip_ms: 8}
+    - {name: london, region: frankfurt, round_trip_ms: 14}
+channels:
+  - {name: shows, count: 150, ladder_kbps: [600, 300, 120], drain_timeout: 2m, network: {round_trip: 30ms}}
+viewers:
+  - {name: push, count: 100, ramp: 3s, popularity: {distribution: uniform}}
+faults:
+  - {at: 10s, for: 60s, kind: partition, target: region/washington}
+thresholds:
+  - {figure: out_of_budget_share, max: 0.01, from: 80s, every_second: true}
+  - {figure: origin_starts.max_per_channel, max: 3}
+  - {figure: frames.lost, max: 0}

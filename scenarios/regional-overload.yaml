@@ -1,0 +1,22 @@
+# The regional nodes lack the CPU time for all renditions. Every channel keeps its audio, and the rest is saved after the show.
+# cpu_cores makes the steady load 120% on the machine of docs/replication.md. Elsewhere, scale it by tiers.regional.cpu_cores.
+seed: 1
+duration: 60s
+read_back_share: 0.01
+topology:
+  regions: [{name: washington, cpu_cores: 0.22}, {name: dallas, cpu_cores: 0.22}, {name: frankfurt, cpu_cores: 0.22}]
+  round_trips:
+    - {from: washington, to: dallas, ms: 31}
+    - {from: washington, to: frankfurt, ms: 91}
+    - {from: dallas, to: frankfurt, ms: 123}
+  sites:
+    - {name: new-york, region: washington, round_trip_ms: 8}
+    - {name: london, region: frankfurt, round_trip_ms: 14}
+channels:
+  - {name: shows, count: 40, drain_timeout: 2m, network: {round_trip: 30ms}}
+viewers:
+  - {name: push, count: 100, ramp: 3s, popularity: {distribution: uniform}}
+thresholds:
+  - {figure: audio_gap_ms.max, max: 1999}
+  - {figure: origin_starts.max_per_channel, max: 3}
+  - {figure: frames.lost, max: 0}
