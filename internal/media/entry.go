@@ -40,12 +40,15 @@ type IndexEntry struct {
 	// so a reader can start at any segment. Otherwise it is empty.
 	Configs []TrackConfig
 	Events  []Event
+	// NextEventSequence is the Sequence of the channel's first event after this entry, or 0 if it is unknown.
+	NextEventSequence uint64
 }
 
 // TrackEntry describes one track of an IndexEntry. The time range is always
 // set, so filler can replace the media without a gap or an overlap.
 type TrackEntry struct {
 	Track         Track
+	Codec         Codec
 	Timescale     uint32
 	StartTicks    int64
 	DurationTicks int64
@@ -53,10 +56,12 @@ type TrackEntry struct {
 	InitVersion uint32
 	// Present is true if the media was at the origin in time and is decodable
 	// after the preceding present parts. Otherwise live viewers get filler, and
-	// the slot may still be saved later, for the recording.
+	// the media may still be saved, for the recording.
 	Present bool
 	// Keyframe is true if the part starts with a keyframe.
 	Keyframe bool
+	// IsPushOnly marks a present video part that stock HLS players cannot play, and get the slate for.
+	IsPushOnly bool
 }
 
 // Event is a timed event, such as a bid or a question.
@@ -68,7 +73,20 @@ type Event struct {
 	Time time.Duration
 	// Data is JSON.
 	Data []byte
+	// Sequence numbers the events of a channel from 1, in the order of the log. It is 0 if it is unknown.
+	Sequence uint64
+	Priority EventPriority
 }
+
+// EventPriority selects the quota of an event. The values are stored and transmitted.
+type EventPriority uint8
+
+const (
+	// EventPriorityNormal is for the events of viewers, such as bids.
+	EventPriorityNormal EventPriority = iota
+	// EventPriorityControl is for the events that run a show, such as the close of an auction.
+	EventPriorityControl
+)
 
 // End returns the position on the timeline at which the next entry starts.
 func (e *IndexEntry) End() time.Duration { return e.Start + e.Duration }

@@ -43,8 +43,8 @@ func ReadPartKey(reader *wire.Reader) PartKey {
 // Part is the unit that is saved and relayed.
 type Part struct {
 	PartKey
-	// Payload is an encoded IndexRecord on TrackIndex, and otherwise a
-	// concatenation of encoded frames.
+	// Payload is an encoded IndexRecord on TrackIndex, an encoded BacklogRecord
+	// on a backlog track, and otherwise a concatenation of encoded frames.
 	Payload []byte
 }
 

@@ -14,13 +14,16 @@ const (
 	entryFormatVersion = 1
 	// flagAccessVersion marks an entry whose flags are followed by its AccessVersion.
 	flagAccessVersion = 4
+
+	// The fields of the envelope.
+	fieldEntryExtension = 1
+	fieldOriginState    = 2
 )
 
 // IndexRecord is the payload of a part on TrackIndex.
 type IndexRecord struct {
 	Entry IndexEntry
-	// OriginState is what a new origin needs to continue the timeline after
-	// this entry. Only the origin interprets it.
+	// OriginState is an encoded OriginState, for a new origin and for the recording. Viewers do not need it.
 	OriginState []byte
 	// Audio is the entry's encoded audio frames, or empty if audio is not present.
 	Audio []byte
@@ -29,20 +32,53 @@ type IndexRecord struct {
 // Encode returns the payload of r.
 func (r *IndexRecord) Encode() []byte {
 	payload := r.Entry.AppendTo(make([]byte, 0, 256+len(r.OriginState)+len(r.Audio)))
-	return append(wire.AppendBytes(payload, r.OriginState), r.Audio...)
+	return append(wire.AppendBytes(payload, r.encodeEnvelope()), r.Audio...)
+}
+
+// encodeEnvelope returns the entry's extension and the origin state. They follow a version 1
+// state without a mapping, after which release 65ef63e ignores the rest of the field.
+func (r *IndexRecord) encodeEnvelope() []byte {
+	extension := r.Entry.AppendExtension(nil)
+	if len(extension) == 0 && (len(r.OriginState) == 0 || r.OriginState[0] != originStateVersion) {
+		return r.OriginState
+	}
+	envelope := append(make([]byte, 0, 24+len(extension)+len(r.OriginState)), legacyStateVersion)
+	envelope = wire.AppendBool(binary.AppendUvarint(envelope, r.FindSession()), false)
+	if len(extension) > 0 {
+		envelope = wire.AppendBytesField(envelope, fieldEntryExtension, extension)
+	}
+	return wire.AppendBytesField(envelope, fieldOriginState, r.OriginState)
+}
+
+// decodeEnvelope is the inverse of encodeEnvelope, whose result is in r.OriginState.
+func (r *IndexRecord) decodeEnvelope(parent *wire.Reader) {
+	reader := wire.NewReader(r.OriginState)
+	if version, _, isMapped := reader.ReadUint8(), reader.ReadUvarint(), reader.ReadBool(); version != legacyStateVersion || isMapped {
+		return
+	}
+	for field := range parent.ReadFields(reader.ReadRemaining()) {
+		if field.Number == fieldOriginState {
+			r.OriginState = field.Bytes
+		} else if field.Number == fieldEntryExtension {
+			if err := r.Entry.DecodeExtension(field.Bytes); err != nil {
+				parent.Fail(err)
+			}
+		}
+	}
 }
 
 // DecodeIndexRecord is the inverse of IndexRecord.Encode. The result aliases payload.
 func DecodeIndexRecord(payload []byte) (*IndexRecord, error) {
 	reader := wire.NewReader(payload)
 	record := &IndexRecord{Entry: ReadIndexEntry(&reader), OriginState: reader.ReadBytes(), Audio: reader.ReadRemaining()}
+	record.decodeEnvelope(&reader)
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode a %d-byte index record: %w", len(payload), err)
 	}
 	return record, nil
 }
 
-// AppendTo appends the encoding of e. CaptureTime and CutDelay keep microseconds.
+// AppendTo appends the encoding of e without the fields of AppendExtension. CaptureTime and CutDelay keep microseconds.
 func (e *IndexEntry) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, entryFormatVersion, packFlags(e.Hold, e.EndOfShow))
 	if e.AccessVersion > 0 {

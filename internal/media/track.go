@@ -22,10 +22,9 @@ type Track uint8
 const (
 	// TrackIndex holds index records: an entry with the audio that was on time.
 	TrackIndex Track = 0
-	// TrackAudio is the audio. Its own slots hold only audio that reached the
-	// origin after its entry was written.
+	// TrackAudio is the audio. It is saved in index records, and its own slots are TrackAudioBacklog.
 	TrackAudio Track = 1
-	// TrackSlate is the filler video. It is derived from entries, never saved.
+	// TrackSlate is the filler video. It is derived from entries, and its slots are TrackVideoBacklog.
 	TrackSlate Track = 2
 	// TrackVideo0 is the top rendition. Larger values are lower renditions.
 	TrackVideo0 Track = 3
@@ -79,9 +78,10 @@ func (t *Track) UnmarshalText(text []byte) (err error) {
 }
 
 // ReadTrack reads a one-byte Track and fails reader if it is out of range.
-func ReadTrack(reader *wire.Reader) Track {
-	value := reader.ReadUint8()
-	if int(value) >= TrackCount {
+func ReadTrack(reader *wire.Reader) Track { return checkTrack(reader, uint64(reader.ReadUint8())) }
+
+func checkTrack(reader *wire.Reader, value uint64) Track {
+	if value >= uint64(TrackCount) {
 		reader.Fail(fmt.Errorf("track %d must be less than %d", value, TrackCount))
 		return 0
 	}
@@ -111,9 +111,16 @@ func (s TrackSet) All() iter.Seq[Track] {
 	}
 }
 
-// TrackConfig is the decoder configuration of an H.264 or AAC track.
+// Codec identifies the encoding of a track. The values are stored and transmitted.
+type Codec uint8
+
+// CodecDefault is H.264 on a video track and AAC on the audio track. An origin refuses a codec that it does not know.
+const CodecDefault Codec = 0
+
+// TrackConfig is the decoder configuration of a track.
 type TrackConfig struct {
 	Track Track
+	Codec Codec
 	// Data is an AVCDecoderConfigurationRecord with 4-byte NAL unit lengths, or
 	// an AudioSpecificConfig.
 	Data []byte
@@ -121,11 +128,11 @@ type TrackConfig struct {
 	Bitrate int
 }
 
-// Version identifies Data. It is a content hash, so every origin derives the
+// Version identifies Codec and Data. It is a content hash, so every origin derives the
 // same initialization URL for the same configuration.
-func (c TrackConfig) Version() uint32 { return uint32(xxhash.Sum64(c.Data)) }
+func (c TrackConfig) Version() uint32 { return uint32(xxhash.Sum64(c.Data)) ^ uint32(c.Codec) }
 
-// AppendTo appends the encoding of c.
+// AppendTo appends the encoding of c without Codec, which the enclosing structure carries.
 func (c TrackConfig) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(append(buffer, byte(c.Track)), c.Data)
 	return binary.AppendUvarint(buffer, uint64(c.Bitrate))

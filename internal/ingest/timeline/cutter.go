@@ -86,8 +86,9 @@ type Cutter struct {
 	// audioStart is the position of the next audio part, in samples.
 	audioStart int64
 	// unsaved is the entries that are not yet saved, in order.
-	unsaved []*media.IndexEntry
-	events  []queuedEvent
+	unsaved           []*media.IndexEntry
+	events            []queuedEvent
+	nextEventSequence uint64 //nolint:unused // event.go numbers events with it.
 	// showStartedAt is zero if the latest show started before the tail.
 	showStartedAt time.Time
 	// continuedAt is the capture time of the generation's first entry, if that may continue a show.

@@ -5,6 +5,7 @@ package publish
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -14,8 +15,10 @@ import (
 const (
 	// Scheme is the scheme of a regional node's publish URL.
 	Scheme = "livedge"
-	// ALPN is the TLS application protocol. It carries the protocol version.
+	// ALPN is the TLS application protocol. All versions of the protocol share it.
 	ALPN = "livedge-publish/1"
+	// Version is the protocol version of this package. A peer that states none has version 1, and decodes as 0.
+	Version = 2
 
 	// MaxVideoFrameSize is the size limit of one access unit.
 	MaxVideoFrameSize = 4 << 20
@@ -29,6 +32,8 @@ const (
 	MaxTimestamp = 20 * 365 * 24 * time.Hour
 	// MaxCompositionOffset bounds the magnitude of a composition offset.
 	MaxCompositionOffset = 10 * time.Second
+	// MaxContinuousStep is the largest change of the capture offset between frames with one discontinuity number.
+	MaxContinuousStep = 1500 * time.Millisecond
 
 	maxRouteURLs = 16
 )
@@ -49,6 +54,8 @@ const (
 	typeAcknowledgement
 	typeFinish
 	typeStandbys
+	typeResume
+	typeTargetBitrate
 )
 
 // Message is one of the message types of this package, by value.
@@ -62,7 +69,7 @@ type Lane uint8
 const (
 	// LaneControl carries audio, the headers of video frames and all control messages.
 	LaneControl Lane = iota
-	// LaneVideo carries the data of video frames.
+	// LaneVideo carries the data of video frames, and the frames with Frame.IsBacklog.
 	LaneVideo
 )
 
@@ -105,11 +112,13 @@ type Route struct {
 	SelfURL string
 	// URLs are the publish URLs of the channel's replicas, the likeliest origin first.
 	URLs []string
+	// Version is the sender's. Only an origin of version 2 or later sends Resume and accepts Frame.IsBacklog.
+	Version int
 }
 
 func (m Route) appendBody(buffer []byte) ([]byte, messageType) {
 	buffer = wire.AppendBytes(m.Term.appendTo(wire.AppendBool(buffer, m.IsOrigin)), m.SelfURL)
-	return appendURLs(buffer, m.URLs), typeRoute
+	return binary.AppendUvarint(appendURLs(buffer, m.URLs), uint64(m.Version)), typeRoute
 }
 
 // Standbys tells the origin which other replicas the host reaches without delay.
@@ -215,6 +224,16 @@ type Start struct {
 	// FirstUnacknowledged is each track's lowest unacknowledged frame number. That of
 	// media.TrackIndex, which has no frames, is 1 once the session has changed its generation.
 	FirstUnacknowledged [media.TrackCount]uint64
+	// Version is the host's. From version 2 on, the host promises for the whole session:
+	//   - The numbers of a track's frames are consecutive, and their decode times rise strictly.
+	//   - Discontinuity is shared by all tracks, and never falls as a track's numbers rise. It rises
+	//     wherever CaptureOffset changes by more than MaxContinuousStep.
+	//   - Audio frames with one Discontinuity and one configuration are a whole number
+	//     of frame durations apart, to the microsecond. The origin fills a gap with silence.
+	//   - A resent frame is identical in every field and in its data, and has the same configuration.
+	//
+	// The origin establishes the first three for an earlier host, on each connection.
+	Version int
 }
 
 // IsResumed reports whether the session has sent frames to an earlier origin.
@@ -225,22 +244,25 @@ func (m Start) appendBody(buffer []byte) ([]byte, messageType) {
 	for _, number := range m.FirstUnacknowledged {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
-	return buffer, typeStart
+	return binary.AppendUvarint(buffer, uint64(m.Version)), typeStart
 }
 
 // Config declares a track and applies to its following frames.
 type Config media.TrackConfig
 
 func (m Config) appendBody(buffer []byte) ([]byte, messageType) {
-	return media.TrackConfig(m).AppendTo(buffer), typeConfig
+	return binary.AppendUvarint(media.TrackConfig(m).AppendTo(buffer), uint64(m.Codec)), typeConfig
 }
 
-// Frame is an audio frame, or a video frame without its data.
+// Frame is an audio frame, or a video frame without its data. The numbers of a track's
+// frames without IsBacklog rise after each Start, and may skip frames at any time.
 type Frame struct {
 	Track    media.Track
 	Keyframe bool
 	// Number counts the frames of Track in the session from 0.
 	Number uint64
+	// Discontinuity is as in media.SourceFrame.
+	Discontinuity uint32
 	// DecodeTime is on the host's media clock, which all tracks share.
 	DecodeTime        time.Duration
 	CompositionOffset time.Duration
@@ -252,6 +274,9 @@ type Frame struct {
 	Data []byte
 	// Checksum is the XXH64 of a video frame's data, or 0 if the host sends none.
 	Checksum uint64
+	// IsBacklog marks a frame that is only for the recording, and is no part of the frame's identity.
+	// It travels on the video lane in any order, and the latest Config on that lane applies to it.
+	IsBacklog bool
 }
 
 func (m Frame) appendBody(buffer []byte) ([]byte, messageType) {
@@ -259,10 +284,10 @@ func (m Frame) appendBody(buffer []byte) ([]byte, messageType) {
 	for _, value := range [...]time.Duration{m.DecodeTime, m.CompositionOffset, m.CaptureOffset} {
 		buffer = binary.AppendVarint(buffer, value.Microseconds())
 	}
-	if buffer = append(binary.AppendUvarint(buffer, uint64(m.Size)), m.Data...); m.Checksum != 0 {
+	if buffer = append(binary.AppendUvarint(buffer, uint64(m.Size)), m.Data...); m.Track.IsVideo() {
 		buffer = binary.BigEndian.AppendUint64(buffer, m.Checksum)
 	}
-	return buffer, typeFrame
+	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(m.Discontinuity)), m.IsBacklog), typeFrame
 }
 
 func readFrame(reader *wire.Reader) Frame {
@@ -280,6 +305,7 @@ func readFrame(reader *wire.Reader) Frame {
 		frame.Size = readSize(reader, MaxAudioFrameSize)
 		frame.Data = reader.ReadFixed(uint64(frame.Size))
 	}
+	frame.Discontinuity, frame.IsBacklog = uint32(readOptional(reader, math.MaxUint32)), readOptional(reader, 1) != 0
 	return frame
 }
 
@@ -313,12 +339,36 @@ type Acknowledgement struct {
 	PartIndex uint64
 	// Hash is the XXH64 of the saved part's payload.
 	Hash uint64
+	// IsBacklog is true if the frames were late. PartIndex and Hash are then those
+	// of a media.BacklogRecord, in a slot of media.GetBacklogTrack(Track).
+	IsBacklog bool
 }
 
 func (m Acknowledgement) appendBody(buffer []byte) ([]byte, messageType) {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(m.Track)), m.FirstFrame), uint64(m.FrameCount))
 	buffer = binary.AppendUvarint(wire.AppendBool(buffer, m.Saved), m.PartIndex)
-	return binary.BigEndian.AppendUint64(buffer, m.Hash), typeAcknowledgement
+	return wire.AppendBool(binary.BigEndian.AppendUint64(buffer, m.Hash), m.IsBacklog), typeAcknowledgement
+}
+
+// Resume answers a Start on the control lane. It follows the acknowledgements of
+// all frames from Start.FirstUnacknowledged on that the origin knows to be saved.
+type Resume struct {
+	// Term is that of the Start.
+	Term Term
+}
+
+func (m Resume) appendBody(buffer []byte) ([]byte, messageType) {
+	return m.Term.appendTo(buffer), typeResume
+}
+
+// TargetBitrate advises the host's encoder.
+type TargetBitrate struct {
+	// Bitrate is for all tracks together, in bit/s. 0 withdraws the advice.
+	Bitrate int
+}
+
+func (m TargetBitrate) appendBody(buffer []byte) ([]byte, messageType) {
+	return binary.AppendUvarint(buffer, uint64(m.Bitrate)), typeTargetBitrate
 }
 
 // Finish follows the session's last frame, and makes the origin cut what it
@@ -356,4 +406,17 @@ func readSize(reader *wire.Reader, limit int) int {
 		return 0
 	}
 	return int(size)
+}
+
+// readOptional reads a trailing field, which is 0 if the peer's version lacks it.
+func readOptional(reader *wire.Reader, limit uint64) uint64 {
+	if reader.Len() == 0 {
+		return 0
+	}
+	value := reader.ReadUvarint()
+	if value > limit {
+		reader.Fail(fmt.Errorf("trailing field %d exceeds the limit %d", value, limit))
+		return 0
+	}
+	return value
 }

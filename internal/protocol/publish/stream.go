@@ -105,7 +105,10 @@ func (r *Reader) readBody() (messageType, []byte, error) {
 func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 	switch kind {
 	case typeRoute:
-		return Route{IsOrigin: reader.ReadBool(), Term: readTerm(reader), SelfURL: reader.ReadString(), URLs: readURLs(reader)}
+		return Route{
+			IsOrigin: reader.ReadBool(), Term: readTerm(reader), SelfURL: reader.ReadString(), URLs: readURLs(reader),
+			Version: int(readOptional(reader, math.MaxInt32)),
+		}
 	case typeStandbys:
 		return Standbys{URLs: readURLs(reader)}
 	case typeRefusal:
@@ -121,11 +124,12 @@ func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 		for track := range start.FirstUnacknowledged {
 			start.FirstUnacknowledged[track] = reader.ReadUvarint()
 		}
+		start.Version = int(readOptional(reader, math.MaxInt32))
 		return start
 	case typeConfig:
 		return Config{
 			Track: readMediaTrack(reader), Data: bytes.Clone(reader.ReadFixed(uint64(readSize(reader, MaxConfigSize)))),
-			Bitrate: readSize(reader, math.MaxInt32),
+			Bitrate: readSize(reader, math.MaxInt32), Codec: media.Codec(readOptional(reader, math.MaxUint8)),
 		}
 	case typeFrame:
 		frame := readFrame(reader)
@@ -136,8 +140,12 @@ func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 	case typeAcknowledgement:
 		return Acknowledgement{
 			Track: readMediaTrack(reader), FirstFrame: reader.ReadUvarint(), FrameCount: readSize(reader, math.MaxInt32),
-			Saved: reader.ReadBool(), PartIndex: reader.ReadUvarint(), Hash: reader.ReadUint64(),
+			Saved: reader.ReadBool(), PartIndex: reader.ReadUvarint(), Hash: reader.ReadUint64(), IsBacklog: readOptional(reader, 1) != 0,
 		}
+	case typeResume:
+		return Resume{Term: readTerm(reader)}
+	case typeTargetBitrate:
+		return TargetBitrate{Bitrate: readSize(reader, math.MaxInt32)}
 	case typeFinish:
 		return Finish{EndShow: reader.ReadBool()}
 	}

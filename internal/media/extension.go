@@ -1,0 +1,105 @@
+package media
+
+import (
+	"fmt"
+
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+)
+
+// The extension of an entry has the fields that IndexEntry.AppendTo leaves out,
+// in the protobuf wire format. New fields of an entry belong here.
+const (
+	fieldNextEventSequence = 1
+	// fieldEvent occurs once for each of Events, in order, or not at all.
+	fieldEvent = 2
+	// fieldTrack occurs for each track that has a field other than its default.
+	fieldTrack = 3
+
+	fieldEventSequence = 1
+	fieldEventPriority = 2
+
+	fieldTrackNumber     = 1
+	fieldTrackCodec      = 2
+	fieldTrackIsPushOnly = 3
+)
+
+// AppendExtension appends the fields of e that AppendTo leaves out. It appends nothing if all are zero.
+func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
+	buffer = wire.AppendUintField(buffer, fieldNextEventSequence, e.NextEventSequence)
+	var scratch [24]byte
+	eventsStart, hasEventFields := len(buffer), false
+	for _, event := range e.Events {
+		fields := wire.AppendUintField(scratch[:0], fieldEventSequence, event.Sequence)
+		fields = wire.AppendUintField(fields, fieldEventPriority, uint64(event.Priority))
+		buffer, hasEventFields = wire.AppendBytesField(buffer, fieldEvent, fields), hasEventFields || len(fields) > 0
+	}
+	if !hasEventFields {
+		buffer = buffer[:eventsStart]
+	}
+	for _, track := range e.Tracks {
+		if track.Codec != CodecDefault || track.IsPushOnly {
+			fields := wire.AppendUintField(scratch[:0], fieldTrackNumber, uint64(track.Track))
+			fields = wire.AppendUintField(fields, fieldTrackCodec, uint64(track.Codec))
+			buffer = wire.AppendBytesField(buffer, fieldTrack, wire.AppendBoolField(fields, fieldTrackIsPushOnly, track.IsPushOnly))
+		}
+	}
+	return buffer
+}
+
+// DecodeExtension is the inverse of AppendExtension, for an entry from ReadIndexEntry.
+func (e *IndexEntry) DecodeExtension(extension []byte) error {
+	var reader wire.Reader
+	events := e.Events
+	for field := range reader.ReadFields(extension) {
+		switch {
+		case field.Number == fieldNextEventSequence:
+			e.NextEventSequence = field.Uint
+		case field.Number == fieldEvent && len(events) > 0:
+			events[0].readExtension(&reader, field.Bytes)
+			events = events[1:]
+		case field.Number == fieldTrack:
+			e.readTrackExtension(&reader, field.Bytes)
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("decode the extension of entry %d: %w", e.Index, err)
+	}
+	return nil
+}
+
+func (e *Event) readExtension(reader *wire.Reader, message []byte) {
+	for field := range reader.ReadFields(message) {
+		switch field.Number {
+		case fieldEventSequence:
+			e.Sequence = field.Uint
+		case fieldEventPriority:
+			e.Priority = EventPriority(field.Uint)
+		}
+	}
+}
+
+func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
+	var track Track
+	var codec Codec
+	var isPushOnly bool
+	for field := range reader.ReadFields(message) {
+		switch field.Number {
+		case fieldTrackNumber:
+			track = Track(field.Uint)
+		case fieldTrackCodec:
+			codec = Codec(field.Uint)
+		case fieldTrackIsPushOnly:
+			isPushOnly = field.Uint != 0
+		}
+	}
+	for position := range e.Tracks {
+		if e.Tracks[position].Track == track {
+			e.Tracks[position].Codec, e.Tracks[position].IsPushOnly = codec, isPushOnly
+		}
+	}
+	for position := range e.Configs {
+		if e.Configs[position].Track == track {
+			e.Configs[position].Codec = codec
+		}
+	}
+}
