@@ -1,0 +1,117 @@
+package whip
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+var testStart = time.Unix(1_800_000_000, 0)
+
+func encodeTestPicture(index, keyframeInterval, size int) []byte {
+	slice := bytes.Repeat([]byte{byte(index + 2)}, size)
+	if index%keyframeInterval == 0 {
+		return append([]byte{0, 0, 0, 1, 0x67, 9, 0, 0, 0, 1, 0x68, 9, 0, 0, 0, 1, 0x65}, slice...)
+	}
+	return append([]byte{0, 0, 0, 1, 0x41}, slice...)
+}
+
+func TestOnlyWholeDecodablePicturesPassLossReorderingAndRepeats(t *testing.T) {
+	const pictureCount, keyframeInterval = 40, 8
+	rapid.Check(t, func(t *rapid.T) {
+		type delivery struct {
+			packet *rtp.Packet
+			at     time.Time
+		}
+		var deliveries []delivery
+		var expected [][]byte
+		var payloader codecs.H264Payloader
+		sequence, isDecodable := rapid.Uint16().Draw(t, "first sequence number"), true
+		for index := range pictureCount {
+			data := encodeTestPicture(index, keyframeInterval, rapid.IntRange(1, 4000).Draw(t, "size"))
+			payloads := payloader.Payload(1200, data)
+			isDecodable = isDecodable || index%keyframeInterval == 0
+			for position, payload := range payloads {
+				packet := &rtp.Packet{Header: rtp.Header{SequenceNumber: sequence, Timestamp: uint32(index) * 3000, Marker: position == len(payloads)-1}, Payload: payload}
+				sequence++
+				copyCount, maxDelay := 1, 0
+				if index > 0 {
+					copyCount, maxDelay = (rapid.IntRange(0, 40).Draw(t, "copies")+29)/30, 300
+				}
+				isDecodable = isDecodable && copyCount > 0
+				for range copyCount {
+					delay := 33*index + rapid.IntRange(0, maxDelay).Draw(t, "delay")
+					deliveries = append(deliveries, delivery{packet, testStart.Add(time.Duration(delay) * time.Millisecond)})
+				}
+			}
+			if isDecodable {
+				expected = append(expected, data)
+			}
+		}
+		slices.SortStableFunc(deliveries, func(a, b delivery) int { return a.at.Compare(b.at) })
+
+		buffer, assembler := reorderBuffer{timeout: retransmissionTimeout}, pictureAssembler{}
+		var received [][]byte
+		releasePackets := func(now time.Time) {
+			for next, isAvailable := buffer.takePacket(now); isAvailable; next, isAvailable = buffer.takePacket(now) {
+				_ = assembler.addPacket(next, func(completed picture) { received = append(received, completed.data) })
+			}
+		}
+		for _, delivered := range deliveries {
+			buffer.addPacket(delivered.packet, delivered.at)
+			releasePackets(delivered.at)
+		}
+		releasePackets(testStart.Add(time.Minute))
+		require.True(t, slices.EqualFunc(expected, received, bytes.Equal), "expected %d pictures, received %d", len(expected), len(received))
+	})
+}
+
+func TestKeyframeIsRequestedOnlyFromAHostThatSendsTooFew(t *testing.T) {
+	for keyframeInterval, expectedCount := range map[int]int{30: 0, 60: 0, 250: 6} {
+		var assembler pictureAssembler
+		var payloader codecs.H264Payloader
+		requestCount := 0
+		for index := range 240 {
+			now := testStart.Add(time.Duration(index) * time.Second / 30)
+			payloads := payloader.Payload(1200, encodeTestPicture(index, keyframeInterval, 10))
+			for position, payload := range payloads {
+				packet := &rtp.Packet{Header: rtp.Header{Timestamp: uint32(index), Marker: position == len(payloads)-1}, Payload: payload}
+				require.NoError(t, assembler.addPacket(arrival{Packet: packet, arrivedAt: now}, func(picture) {}))
+			}
+			if assembler.takeKeyframeRequest(now) {
+				requestCount++
+			}
+		}
+		require.Equal(t, expectedCount, requestCount, "keyframe interval %d", keyframeInterval)
+	}
+}
+
+func TestSenderReportsAlignVideoWithDriftingAudio(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var clock sessionClock
+		video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
+		videoBase, audioBase := rapid.Uint32().Draw(t, "video base"), rapid.Uint32().Draw(t, "audio base")
+		videoDelay := time.Duration(rapid.IntRange(-100, 250).Draw(t, "video delay")) * time.Millisecond
+		audioRate := 48000 * (1 + rapid.Float64Range(-200e-6, 200e-6).Draw(t, "drift"))
+		var previousTime time.Duration
+		for elapsed := time.Duration(0); elapsed < 10*time.Minute; elapsed += 100 * time.Millisecond {
+			videoTimestamp, audioTimestamp := videoBase+uint32(elapsed.Seconds()*90000), audioBase+uint32(elapsed.Seconds()*audioRate)
+			if elapsed%(5*time.Second) == 2*time.Second {
+				ntpTime := uint64(4_000_000_000+elapsed/time.Second) << 32
+				video.addSenderReport(ntpTime, videoTimestamp)
+				audio.addSenderReport(ntpTime, audioTimestamp)
+			}
+			audioTime, videoTime := audio.convert(audioTimestamp, testStart.Add(elapsed)), video.convert(videoTimestamp, testStart.Add(elapsed+videoDelay))
+			if videoTime <= previousTime || elapsed > 5*time.Second && (videoTime-audioTime).Abs() > 2*time.Millisecond {
+				t.Fatalf("after %s, video has the time %s after %s, and audio %s", elapsed, videoTime, previousTime, audioTime)
+			}
+			previousTime = videoTime
+		}
+	})
+}
