@@ -3,6 +3,7 @@ package opus
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -61,7 +62,7 @@ func TestSoundKeepsItsTimeThroughLossAndPauses(t *testing.T) {
 	var frameTimes []time.Duration
 	for {
 		packet, err := queue.ReadPacket()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			break
 		}
 		require.NoError(t, err)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 const videoPID, audioPID = 256, 257
@@ -67,7 +68,7 @@ func demultiplex(stream []byte) (packets []source.Packet, malformedCount int, er
 }
 
 func TestEveryFrameKeepsItsDataAndTimesAcrossTheWrap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		ticks := rapid.SampledFrom([]int64{0, 126000, 1<<timestampBits - 9000}).Draw(t, "first timestamp")
 		var frames []testFrame
 		for index := range rapid.IntRange(1, 30).Draw(t, "frame count") {

@@ -10,6 +10,8 @@ import (
 	"github.com/pion/rtp/codecs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 var testStart = time.Unix(1_800_000_000, 0)
@@ -24,7 +26,7 @@ func encodeTestPicture(index, keyframeInterval, size int) []byte {
 
 func TestOnlyWholeDecodablePicturesPassLossReorderingAndRepeats(t *testing.T) {
 	const pictureCount, keyframeInterval = 40, 8
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		type delivery struct {
 			packet *rtp.Packet
 			at     time.Time
@@ -93,7 +95,7 @@ func TestKeyframeIsRequestedOnlyFromAHostThatSendsTooFew(t *testing.T) {
 }
 
 func TestSenderReportsAlignVideoWithDriftingAudio(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var clock sessionClock
 		video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
 		videoBase, audioBase := rapid.Uint32().Draw(t, "video base"), rapid.Uint32().Draw(t, "audio base")
