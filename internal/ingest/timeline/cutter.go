@@ -105,6 +105,8 @@ type Cutter struct {
 	progressPosition time.Duration
 	// heardAt is when the host last sent any frame.
 	heardAt time.Time
+	// postponedSilenceStart is an earlier heardAt plus the time since then in which no origin ran.
+	postponedSilenceStart time.Time
 	// tickedAt is the time of the latest Tick, Start or frame.
 	tickedAt time.Time
 }
@@ -191,7 +193,7 @@ func (c *Cutter) Tick(now time.Time) {
 	if !c.IsLive() {
 		return
 	}
-	if now.Sub(c.heardAt) > c.options.ReconnectWindow {
+	if now.Sub(c.findSilenceStart()) > c.options.ReconnectWindow {
 		c.releaseAllDiscontinuities(now)
 		c.cutPendingFrames(now, false)
 		// The slots stay open: a host that returns fills them, and then starts a new show.
@@ -224,9 +226,10 @@ func (c *Cutter) writeHold(now time.Time) {
 func (c *Cutter) observeTime(now time.Time) {
 	step := now.Sub(c.tickedAt)
 	if c.tickedAt = now; step > -maxCaptureError {
+		c.excludeDowntime(step)
 		return
 	}
-	instants := []*time.Time{&c.progressAt, &c.heardAt}
+	instants := []*time.Time{&c.progressAt, &c.heardAt, &c.postponedSilenceStart}
 	if !c.resumedAt.IsZero() {
 		instants = append(instants, &c.resumedAt)
 	}

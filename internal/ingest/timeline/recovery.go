@@ -184,6 +184,9 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		}
 		c.updateShowStart(&record.Entry)
 		previous := c.last
+		if previous != nil {
+			c.excludeDowntime(findWriteTime(&record.Entry).Sub(findWriteTime(previous)))
+		}
 		if c.last = &record.Entry; !c.last.Hold || position > 0 && hasLateFramesBetween(tail[position-1], record) {
 			c.heardAt = findWriteTime(c.last)
 		}
@@ -195,6 +198,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) error {
 		c.trackHolds(&record.Entry, now)
 		c.session.minDelay = min(c.session.minDelay, max(c.last.CutDelay-slices.Max(lags[:]), 0))
 	}
+	c.excludeDowntime(now.Sub(findWriteTime(c.last)))
 	if segmentStart == nil {
 		// Retention or an incomplete repair has left no segment start, so the track
 		// formats are unknown. The next host starts a new show after the last record,

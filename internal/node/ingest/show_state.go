@@ -134,7 +134,13 @@ func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) 
 	default:
 		last = showPosition{session: record.PreviousSession, capturedAt: record.CreatedAt}
 	}
-	if now := s.env.Transport.Now(); !hasEndedSince(record, last.getStartTime(), now) && now.Sub(last.capturedAt) < s.env.Config.ReconnectWindow {
+	now := s.env.Transport.Now()
+	silence := now.Sub(last.capturedAt)
+	// No host could return during the outage that closed the generation. Each restart closes it again, which does not undo a reported end.
+	if isEndReported := hasLatest && getNotifiedState(latest) == StateEnded && (log.Last == nil || latest.PartIndex >= log.Last.Index); log.IsClosed && !last.capturedAt.IsZero() && !isEndReported {
+		silence = min(silence, log.SealAge)
+	}
+	if !hasEndedSince(record, last.getStartTime(), now) && silence < s.env.Config.ReconnectWindow {
 		return StateReconnecting
 	}
 	return StateEnded

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -14,6 +16,8 @@ type LogStatus struct {
 	HasPending bool
 	// IsClosed reports that the generation will get no further entry.
 	IsClosed bool
+	// SealAge is the time since this process closed the generation.
+	SealAge time.Duration
 	// Last is the last entry that is saved here, or nil.
 	Last *media.IndexEntry
 	// LastSession is the host session of Last.
@@ -24,7 +28,7 @@ type LogStatus struct {
 func (s *Service) GetLogStatus(channel string) LogStatus {
 	stream, _ := s.findCurrentStream(channel)
 	status := s.getStatus(stream)
-	result := LogStatus{Generation: stream.Generation, IsCaughtUp: status.CaughtUp, HasPending: status.PendingCount > 0, IsClosed: status.Ambiguous}
+	result := LogStatus{Generation: stream.Generation, IsCaughtUp: status.CaughtUp, HasPending: status.PendingCount > 0, IsClosed: status.Ambiguous, SealAge: status.SealAge}
 	if record, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
 		result.Last, result.LastSession = &record.Entry, timeline.FindSession(record)
 	}
