@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/system/bbr"
@@ -35,7 +36,8 @@ type TrackConfig = media.TrackConfig
 // Acknowledgement is the outcome of consecutive frames of one track.
 // Frames are numbered on each track from 0, in the order of WriteFrame. Saved
 // is true if they are on disk in two regions as the part at PartIndex, whose
-// payload has the XXH64 Hash, and false if they were discarded.
+// payload has the XXH64 Hash, and false if they were discarded. An audio frame that
+// is surplus, because its device's clock is fast, is discarded and splits its part's range.
 type Acknowledgement = publish.Acknowledgement
 
 // The errors that stop a Publisher. Test for them with errors.Is.
@@ -131,11 +133,11 @@ type Publisher struct {
 	// discards are the outcomes that the publisher has decided under mutex and that are not yet reported.
 	discards []Acknowledgement
 	batcher  batcher
-	timing   timingEstimator
-	// flushTimer runs flushFrames, repeatedly while hasHeldFrames is true.
-	hasHeldFrames bool
-	flushTimer    *time.Timer
-	clock         clockEstimator
+	intake   frameIntake
+	// flushTimer runs flushFrames, and advanceTimer runs advanceIntake.
+	flushTimer, advanceTimer *time.Timer
+	isAdvanceScheduled       bool
+	clock                    clockEstimator
 	// session is zero until the first clock sample.
 	session        uint64
 	finish         *publish.Finish
@@ -188,8 +190,10 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{}), hasDiscards: make(chan struct{}, 1)}
 	p.originHeardAt = p.startTime.Add(firstOriginDelay)
 	p.backlog.maxBytes = cmp.Or(options.MaxBacklogBytes, defaultMaxBacklogBytes)
-	p.flushTimer = time.AfterFunc(flushDelay, p.flushFrames)
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.flushTimer, p.advanceTimer = time.AfterFunc(flushDelay, p.flushFrames), time.AfterFunc(timing.AdvanceInterval, p.advanceIntake)
 	p.workers.Go(p.maintainLinks)
 	p.workers.Go(p.reportDiscards)
 	return p, nil
@@ -206,7 +210,8 @@ func (p *Publisher) Configure(config TrackConfig) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.backlog.tracks[config.Track].config = &config
+	p.intake.configs[config.Track] = &config
+	p.releaseFrames(time.Since(p.startTime))
 	return p.Err()
 }
 
@@ -215,23 +220,38 @@ func (p *Publisher) WriteFrame(frame HostFrame) error {
 	if err := validateFrame(frame); err != nil {
 		return err
 	}
-	now := time.Now()
-	queued := queuedFrame{HostFrame: frame, writtenAt: now.Sub(p.startTime)}
-	queued.capturedAt = queued.writtenAt
-	if !frame.CaptureTime.IsZero() {
-		queued.capturedAt -= p.options.Now().Sub(frame.CaptureTime)
+	times := timing.Times{Track: frame.Track, DecodeTime: frame.DecodeTime, ArrivedAt: time.Since(p.startTime), HasCaptureTime: !frame.CaptureTime.IsZero()}
+	if times.HasCaptureTime {
+		times.CapturedAt = times.ArrivedAt - p.options.Now().Sub(frame.CaptureTime)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	discarded, err := p.queueFrame(queued)
-	p.queueDiscards(discarded)
-	return err
+	config := p.intake.configs[frame.Track]
+	switch {
+	case p.ctx.Err() != nil:
+		return p.Err()
+	case p.finish != nil:
+		return ErrPublisherClosed
+	case config == nil || len(config.Data) == 0:
+		return fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
+	}
+	p.intake.numbers[frame.Track].writtenCount++
+	p.intake.estimator.AddFrame(timing.Frame[queuedFrame]{Times: times, Payload: queuedFrame{HostFrame: frame, config: config}})
+	p.backlog.heldBytes += len(frame.Data)
+	if p.releaseFrames(time.Since(p.startTime)); p.backlog.heldBytes > p.backlog.maxBytes/maxHeldFraction {
+		p.releaseAllFrames()
+	}
+	return nil
 }
 
-// queueDiscards passes discarded to reportDiscards.
+// queueDiscards passes discarded, which has the wire's frame numbers, to reportDiscards.
 func (p *Publisher) queueDiscards(discarded []Acknowledgement) {
-	if len(discarded) > 0 {
-		p.discards = append(p.discards, discarded...)
+	p.queueReports(p.convertNumbers(discarded)...)
+}
+
+func (p *Publisher) queueReports(reports ...Acknowledgement) {
+	if len(reports) > 0 {
+		p.discards = append(p.discards, reports...)
 		select {
 		case p.hasDiscards <- struct{}{}:
 		default:
@@ -255,30 +275,9 @@ func (p *Publisher) reportDiscards() {
 	}
 }
 
-func (p *Publisher) queueFrame(frame queuedFrame) (discarded []Acknowledgement, err error) {
-	switch {
-	case p.ctx.Err() != nil:
-		return nil, p.Err()
-	case p.finish != nil:
-		return nil, ErrPublisherClosed
-	case p.backlog.tracks[frame.Track].config == nil || len(p.backlog.tracks[frame.Track].config.Data) == 0:
-		return nil, fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
-	}
-	p.hasHeldFrames = p.timing.addFrame(&p.backlog, frame) || p.hasHeldFrames
-	if p.batcher.addFrame(frame) || p.hasHeldFrames && p.batcher.scheduleFlush() {
-		p.flushTimer.Reset(flushDelay)
-	}
-	return append(p.backlog.discardUndecodable(nil), p.backlog.enforceLimits(frame.writtenAt)...), nil
-}
-
 func (p *Publisher) flushFrames() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.hasHeldFrames && p.ctx.Err() == nil {
-		if p.hasHeldFrames = p.timing.releaseExpired(&p.backlog, time.Since(p.startTime)); p.hasHeldFrames {
-			p.flushTimer.Reset(catchUpTimeout / 4)
-		}
-	}
 	if hasVideo := p.batcher.takeBatch(); p.active != nil {
 		if p.active.wake(publish.LaneControl); hasVideo {
 			p.active.wake(publish.LaneVideo)
@@ -310,14 +309,15 @@ func (p *Publisher) Finish(ctx context.Context, endShow bool) error {
 	defer p.Close()
 	p.mutex.Lock()
 	p.finish = &publish.Finish{EndShow: endShow}
-	p.isFinishEchoed = p.isFinishEchoed || !endShow && p.backlog.bytes == 0
+	p.isFinishEchoed = p.isFinishEchoed || !endShow && p.backlog.isEmpty()
 	p.startDrain()
 	p.mutex.Unlock()
 	return p.waitForDrain(ctx, p.drained)
 }
 
 func (p *Publisher) startDrain() {
-	p.timing.releaseAll(&p.backlog)
+	p.intake.estimator.Flush()
+	p.releaseFrames(time.Since(p.startTime))
 	p.signalIfDrained()
 	if p.active != nil {
 		p.active.wake(publish.LaneControl)
@@ -336,11 +336,11 @@ func (p *Publisher) waitForDrain(ctx context.Context, drained <-chan struct{}) e
 }
 
 func (p *Publisher) signalIfDrained() {
-	if p.emptied != nil && p.backlog.bytes == 0 {
+	if p.emptied != nil && p.backlog.isEmpty() {
 		close(p.emptied)
 		p.emptied = nil
 	}
-	if p.isFinishEchoed && p.backlog.bytes == 0 {
+	if p.isFinishEchoed && p.backlog.isEmpty() {
 		select {
 		case <-p.drained:
 		default:
@@ -354,6 +354,7 @@ func (p *Publisher) Close() {
 	p.cancel(ErrPublisherClosed)
 	p.workers.Wait()
 	p.flushTimer.Stop()
+	p.advanceTimer.Stop()
 }
 
 // Reconnect closes every connection, as an application does after a change of
@@ -376,10 +377,10 @@ func (p *Publisher) Err() error { return context.Cause(p.ctx) }
 func (p *Publisher) Stats() PublisherStats {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	stats := PublisherStats{BacklogBytes: p.backlog.bytes, ConnectionError: p.connectionError}
+	stats := PublisherStats{BacklogBytes: p.backlog.bytes + p.backlog.heldBytes, ConnectionError: p.connectionError}
 	for track := range p.backlog.tracks {
-		queue := &p.backlog.tracks[track]
-		stats.WrittenFrames[track], stats.SavedFrames[track], stats.DiscardedFrames[track] = queue.end(), queue.savedCount, queue.discardedCount
+		queue, numbers := &p.backlog.tracks[track], &p.intake.numbers[track]
+		stats.WrittenFrames[track], stats.SavedFrames[track], stats.DiscardedFrames[track] = numbers.writtenCount, queue.savedCount, queue.discardedCount+numbers.skippedCount
 	}
 	if p.active != nil {
 		stats.OriginURL, stats.RoundTrip = p.active.url, p.active.roundTrip

@@ -15,11 +15,11 @@ const maxBacklogAge = 5 * time.Minute
 type queuedFrame struct {
 	// HostFrame.Data is nil once the frame is acknowledged.
 	HostFrame
-	config     *TrackConfig
-	writtenAt  time.Duration
-	capturedAt time.Duration
-	// isPaced is true if delayFrame has moved writtenAt. The frame's header is not sent before that time.
-	isPaced bool
+	config    *TrackConfig
+	writtenAt time.Duration
+	// captureOffset and discontinuity are those of publish.Frame.
+	captureOffset time.Duration
+	discontinuity uint32
 	// isDiscarded is the outcome of an acknowledged frame.
 	isDiscarded bool
 	// order counts frames across all tracks.
@@ -37,18 +37,14 @@ type trackQueue struct {
 	frames                     []queuedFrame
 	lastKeyframe               uint64
 	savedCount, discardedCount uint64
-	// heldCount is the number of last frames whose times are not final. Their headers are not sent yet.
-	heldCount int
 	// followsDiscard is true if the frame before first was discarded.
 	followsDiscard bool
 	// awaitsKeyframe is true while the publisher discards the pictures that depend on such a frame.
 	awaitsKeyframe bool
 	// savedUntil is the writtenAt of the newest saved frame.
 	savedUntil time.Duration
-	// savedOffset is that frame's capturedAt minus its decode time, and savedGeneration that of its part.
-	savedOffset     time.Duration
-	savedGeneration uint32
-	savedConfig     *TrackConfig
+	// savedDiscontinuity is that frame's number, and savedGeneration that of its part.
+	savedDiscontinuity, savedGeneration uint32
 }
 
 // end returns the number of the next frame to be written.
@@ -70,9 +66,11 @@ type backlog struct {
 	tracks          [media.TrackCount]trackQueue
 	bytes, maxBytes int
 	frameCount      uint64
-	// Paced frames are due up to pacedUntil, and the last one at pacingEnd.
-	pacedUntil, pacingEnd time.Duration
+	// heldBytes is the size of the written frames that the frameIntake still has.
+	heldBytes int
 }
+
+func (b *backlog) isEmpty() bool { return b.bytes+b.heldBytes == 0 }
 
 func (b *backlog) add(frame queuedFrame) {
 	queue := &b.tracks[frame.Track]
@@ -98,7 +96,7 @@ func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowl
 		frame.Data, frame.isDiscarded = nil, !acknowledgement.Saved
 		if acknowledgement.Saved {
 			if queue.savedCount++; frame.writtenAt >= queue.savedUntil {
-				queue.savedUntil, queue.savedOffset, queue.savedConfig = frame.writtenAt, frame.capturedAt-frame.DecodeTime, frame.config
+				queue.savedUntil, queue.savedDiscontinuity = frame.writtenAt, frame.discontinuity
 				queue.savedGeneration = media.GenerationOf(acknowledgement.PartIndex)
 			}
 		} else {

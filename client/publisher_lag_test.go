@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func (f queuedFrame) findCaptureTime() time.Duration { return f.DecodeTime + f.captureOffset }
+
 func TestDefaultCaptureTimeOfFramesBufferedAcrossAMute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The camera is muted from 4 to 9 s, and the video encoder buffers bufferedCount frames.
@@ -30,7 +32,7 @@ func TestDefaultCaptureTimeOfFramesBufferedAcrossAMute(t *testing.T) {
 		frames := publisher.backlog.tracks[VideoTrack(0)].frames
 		require.NotEmpty(t, frames)
 		for _, frame := range frames {
-			require.LessOrEqual(t, (frame.capturedAt - frame.DecodeTime).Abs(), interval, "capture time error of the video frame at %s", frame.DecodeTime)
+			require.LessOrEqual(t, frame.captureOffset.Abs(), interval, "capture time error of the video frame at %s", frame.DecodeTime)
 		}
 	})
 }
@@ -53,7 +55,7 @@ func checkDefaultCaptureTimes(t *testing.T, schedule func(track Track, number in
 		}
 		publisher.Close()
 		for _, frame := range publisher.backlog.tracks[VideoTrack(0)].frames {
-			require.Equal(t, publisher.backlog.tracks[TrackAudio].frames[frame.Data[0]].capturedAt, frame.capturedAt, "frame %d", frame.Data[0])
+			require.Equal(t, publisher.backlog.tracks[TrackAudio].frames[frame.Data[0]].findCaptureTime(), frame.findCaptureTime(), "frame %d", frame.Data[0])
 		}
 	})
 }

@@ -207,7 +207,7 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 
 func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane) []byte {
 	if lane == publish.LaneControl {
-		buffer = link.control.appendMessages(buffer, &p.backlog, p.clock.start.Sub(time.UnixMicro(int64(p.session))), cmp.Or(p.finish, p.flushRequest))
+		buffer = link.control.appendMessages(buffer, &p.backlog, cmp.Or(p.finish, p.flushRequest))
 		if pacer := &link.control.pacer; pacer.isFull() && pacer.sentAt.IsZero() {
 			pacer.sentAt = time.Now()
 			p.sendPing(link, pacer.sentAt)
@@ -244,8 +244,9 @@ func (p *Publisher) readLane(link *nodeLink, lane publish.Lane, conn net.Conn) e
 		}
 		p.mutex.Lock()
 		reports, err = p.handleMessage(reports[:0], link, lane, message)
+		converted := p.convertNumbers(reports)
 		p.mutex.Unlock()
-		p.reportAcknowledgements(reports)
+		p.reportAcknowledgements(converted)
 		if err != nil {
 			return err
 		}

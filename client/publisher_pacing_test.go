@@ -12,7 +12,6 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // memoryLog is a timeline.Log that queues a notice for each appended part.
@@ -62,7 +61,7 @@ func checkAudioBatchesAreSaved(t *testing.T, period time.Duration) {
 		}
 		advanceOneInterval := func() {
 			publisher.mutex.Lock()
-			reader := publish.NewReader(bytes.NewReader(sender.appendMessages(nil, &publisher.backlog, 0, nil)))
+			reader := publish.NewReader(bytes.NewReader(sender.appendMessages(nil, &publisher.backlog, nil)))
 			publisher.mutex.Unlock()
 			for message, err := reader.Read(); err == nil; message, err = reader.Read() {
 				if frame, isFrame := message.(publish.Frame); isFrame {
@@ -106,5 +105,7 @@ func TestAudioInShortBatchesBesideSteadyVideoLosesNoFrame(t *testing.T) {
 }
 
 func TestAudioInLongBatchesBesideSteadyVideoLosesNoFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-12", func(t *testing.T) { checkAudioBatchesAreSaved(t, 4100*time.Millisecond) })
+	for _, period := range []time.Duration{4100 * time.Millisecond, 7 * time.Second, 13 * time.Second} {
+		checkAudioBatchesAreSaved(t, period)
+	}
 }

@@ -16,6 +16,8 @@ const (
 	minResendBatch   = 4 << 10
 	// maxResendQueueDelay is how long one batch may delay audio.
 	maxResendQueueDelay = 250 * time.Millisecond
+	// maxTrackLag is the longest lag that an origin absorbs, with jitter.
+	maxTrackLag = maxVideoLag + time.Second
 )
 
 // resendPacer limits the deferred headers in flight. The zero value allows a first batch.
@@ -51,6 +53,5 @@ func (s *controlSender) canDefer(frame *queuedFrame, frames *backlog) bool {
 // mayOvertake reports whether frame may be sent before deferred headers. A break may not,
 // because the origin takes the frames of other tracks that arrive after it for later ones.
 func (s *controlSender) mayOvertake(frame *queuedFrame, frames *backlog) bool {
-	audio := &frames.tracks[media.TrackAudio]
-	return (frame.capturedAt-frame.DecodeTime-audio.savedOffset).Abs() < minOffsetStep && (frame.Track.IsVideo() || frame.config == audio.savedConfig)
+	return frame.discontinuity == frames.tracks[media.TrackAudio].savedDiscontinuity
 }

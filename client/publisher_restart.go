@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -34,13 +35,14 @@ func (p *Publisher) Flush(ctx context.Context) error {
 func (p *Publisher) RemoveTracks() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.timing.releaseAll(&p.backlog)
-	p.timing = timingEstimator{}
-	for track := range p.backlog.tracks {
-		if queue := &p.backlog.tracks[track]; queue.config != nil {
-			queue.config = &TrackConfig{Track: Track(track)}
+	p.releaseAllFrames()
+	p.intake.estimator = timing.Estimator[queuedFrame]{}
+	for track, config := range p.intake.configs {
+		if config != nil {
+			p.intake.configs[track] = &TrackConfig{Track: Track(track)}
 		}
 	}
+	p.releaseAllFrames()
 }
 
 // ListReplicaURLs returns the URLs of the channel's replicas, or nil until a node has named them.

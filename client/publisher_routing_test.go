@@ -41,13 +41,14 @@ func TestPicturesAfterADiscardedOneAreNotSentToTheNextOrigin(t *testing.T) {
 	for _, isSaved := range []bool{false, true} {
 		link, track := &nodeLink{}, VideoTrack(0)
 		publisher := &Publisher{session: 1, ctx: t.Context(), links: []*nodeLink{link}, backlog: *fillBacklog(2, track), startTime: time.Now(), flushTimer: time.NewTimer(time.Hour)}
+		publisher.clock.start, publisher.intake.configs[track] = time.UnixMicro(1), publisher.backlog.tracks[track].config
 		publisher.backlog.acknowledge(nil, Acknowledgement{Track: track, FrameCount: 1, Saved: isSaved})
 		link.route = publish.Route{IsOrigin: true, Term: publish.Term{Epoch: 2}}
 		publisher.selectOrigin()
 		for _, isKeyframe := range []bool{false, true, false} {
 			assert.NoError(t, publisher.WriteFrame(HostFrame{Track: track, Keyframe: isKeyframe, Data: []byte{1}}))
 		}
-		sent := decodeSentFrames(link.control.appendMessages(nil, &publisher.backlog, 0, nil))
+		sent := decodeSentFrames(link.control.appendMessages(nil, &publisher.backlog, nil))
 		if isSaved {
 			assert.Len(t, sent, 4)
 			assert.Empty(t, publisher.discards)

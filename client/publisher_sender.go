@@ -28,9 +28,8 @@ type controlSender struct {
 	sentFinish  *publish.Finish
 }
 
-// appendMessages appends unsent frames to buffer. captureBase is the
-// publisher's start minus the session's start, in cluster time.
-func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBase time.Duration, finish *publish.Finish) []byte {
+// appendMessages appends unsent frames to buffer.
+func (s *controlSender) appendMessages(buffer []byte, frames *backlog, finish *publish.Finish) []byte {
 	for len(buffer) < maxBatchSize {
 		var oldest, deferred *queuedFrame
 		for track := range frames.tracks {
@@ -41,7 +40,7 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 			if frame != nil {
 				config = frame.config
 			}
-			if number+uint64(queue.heldCount) < queue.end() && frames.isDue(frame) {
+			if frame != nil {
 				candidate := &oldest
 				if s.canDefer(frame, frames) {
 					candidate = &deferred
@@ -61,24 +60,14 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, captureBa
 			break
 		}
 		if oldest == nil {
-			if finish != nil && finish != s.sentFinish && frames.pacedUntil >= frames.pacingEnd {
+			if finish != nil && finish != s.sentFinish && frames.heldBytes == 0 {
 				s.sentFinish = finish
 				buffer = publish.Append(buffer, *finish)
 			}
 			break
 		}
-		message := publish.Frame{
-			Track: oldest.Track, Keyframe: oldest.Keyframe, Number: s.next[oldest.Track],
-			DecodeTime: oldest.DecodeTime, CompositionOffset: oldest.CompositionOffset,
-			CaptureOffset: captureBase + oldest.capturedAt - oldest.DecodeTime, Size: len(oldest.Data),
-		}
-		if !oldest.Track.IsVideo() {
-			message.Data = oldest.Data
-		} else {
-			message.Checksum = media.HashPayload(oldest.Data)
-		}
 		initialSize := len(buffer)
-		if buffer = publish.Append(buffer, message); oldest == deferred {
+		if buffer = publish.Append(buffer, oldest.buildHeader(s.next[oldest.Track])); oldest == deferred {
 			s.pacer.usedBytes += len(buffer) - initialSize
 		}
 		s.next[oldest.Track]++

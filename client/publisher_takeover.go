@@ -78,14 +78,14 @@ func (s *takeoverState) observeDelay(delay time.Duration, now time.Time) bool {
 // measureAudioDelay returns the span of the unacknowledged audio, without the end
 // of it that an origin cannot cut because the video for it is not written yet.
 func (b *backlog) measureAudioDelay() time.Duration {
-	audio := b.listDueFrames(TrackAudio)
+	audio := b.tracks[TrackAudio].frames
 	if len(audio) == 0 {
 		return 0
 	}
 	last := &audio[len(audio)-1]
 	var videoLag time.Duration
 	for track := range b.tracks {
-		if frames := b.listDueFrames(Track(track)); len(frames) > 0 {
+		if frames := b.tracks[track].frames; len(frames) > 0 {
 			videoLag = max(videoLag, last.DecodeTime-frames[len(frames)-1].DecodeTime)
 		}
 	}
@@ -95,7 +95,7 @@ func (b *backlog) measureAudioDelay() time.Duration {
 // measureVideoDelay returns the span of the frames after the newest saved one, on the rendition where it is shortest.
 func (b *backlog) measureVideoDelay() (delay time.Duration) {
 	for track := media.TrackVideo0; int(track) < media.TrackCount; track++ {
-		if frames := b.listDueFrames(track); len(frames) > 0 {
+		if frames := b.tracks[track].frames; len(frames) > 0 {
 			span := frames[len(frames)-1].writtenAt - max(b.tracks[track].savedUntil, frames[0].writtenAt)
 			delay = min(cmp.Or(delay, span), span)
 		}

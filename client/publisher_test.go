@@ -72,10 +72,10 @@ func TestControlLaneResendsUnacknowledgedFramesInOrder(t *testing.T) {
 	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: 1, Saved: true})
 	frames.acknowledge(nil, Acknowledgement{Track: VideoTrack(0), FirstFrame: 1, FrameCount: 1, Saved: true})
 	var sender controlSender
-	buffer := sender.appendMessages(nil, frames, 0, nil)
+	buffer := sender.appendMessages(nil, frames, nil)
 	assert.Equal(t, []sentFrame{{VideoTrack(0), 0}, {TrackAudio, 1}, {VideoTrack(0), 2}, {TrackAudio, 2}}, decodeSentFrames(buffer))
 	assert.Less(t, len(buffer), 2200, "video data must not be on the control lane")
-	assert.Empty(t, sender.appendMessages(nil, frames, 0, nil))
+	assert.Empty(t, sender.appendMessages(nil, frames, nil))
 }
 
 func TestVideoLaneSendsLiveFramesOfLowRenditionsFirst(t *testing.T) {

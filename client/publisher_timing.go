@@ -1,168 +1,106 @@
 package client
 
 import (
-	"cmp"
-	"slices"
+	"math"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/media/tracklag"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
-const (
-	// A writer is emptying a queue while its write offset falls by minCatchUpStep in each catchUpTimeout.
-	minCatchUpStep = 50 * time.Millisecond
-	catchUpTimeout = 100 * time.Millisecond
-	// After maxBurstHold, such frames are sent as if the writer will catch up completely.
-	maxBurstHold = 200 * time.Millisecond
-)
+// maxHeldFraction is the share of the backlog's limit, as a divisor, that frames without final times may take.
+const maxHeldFraction = 2
 
-// timingEstimator sets the times of the frames that have no CaptureTime. A frame that is written much later than
-// its decode time implies was queued, or follows a pause of the timestamps. Only the track's next frames show
-// which, so it stays in the backlog without being sent until then. A write offset is writtenAt minus the decode time.
-type timingEstimator struct {
-	lags   lagEstimator
-	pacing pacingEstimator
-	tracks [media.TrackCount]trackTiming
+// frameIntake holds written frames until their times are final. Only then do they enter the backlog, where they never change.
+type frameIntake struct {
+	// configs are the latest arguments of Configure. The backlog gets each after the frames that precede it.
+	configs   [media.TrackCount]*TrackConfig
+	estimator timing.Estimator[queuedFrame]
+	sequencer timing.Sequencer
+	numbers   [media.TrackCount]frameNumbering
 }
 
-// trackTiming describes the held frames at the end of a trackQueue.
-type trackTiming struct {
-	// decodeTime and offset belong to the latest frame, if hasFrames is true.
-	hasFrames          bool
-	decodeTime, offset time.Duration
-	// A burst follows a stall, and its last burstCount frames are not dated yet. The write offset was
-	// baseOffset before it, and last fell by minCatchUpStep at caughtUpAt, to burstOffset.
-	isInBurst                           bool
-	burstStartedAt                      time.Duration
-	burstCount                          int
-	baseOffset, burstOffset, caughtUpAt time.Duration
-	// The other held frames wait for pauses. usualLag is the lag before them.
-	pauses   tracklag.PauseDetector
-	usualLag time.Duration
-	// wasTimely is false for a track that has always been late, and so has had no pause.
-	wasTimely bool
-	// minLag is the held frames' smallest lag.
-	minLag time.Duration
-	// shift is added to each decode time, and is the sum of the pauses of the track's timestamps.
-	shift time.Duration
-}
-
-// addFrame appends frame to frames, and reports whether its track has or had held frames.
-func (t *timingEstimator) addFrame(frames *backlog, frame queuedFrame) (needsFlush bool) {
-	timing, queue := &t.tracks[frame.Track], &frames.tracks[frame.Track]
-	t.pacing.addFrame(frame)
-	frame.DecodeTime += timing.shift
-	offset, initialCount := frame.writtenAt-frame.DecodeTime, queue.heldCount
-	mayHold := frame.CaptureTime.IsZero() && timing.hasFrames && frame.DecodeTime >= timing.decodeTime
-	if !mayHold {
-		t.releaseTrack(frames, frame.Track)
-	}
-	if !timing.isInBurst {
-		timing.burstStartedAt = frame.writtenAt
-		if timing.baseOffset = offset; mayHold && offset-timing.offset > minOffsetStep {
-			timing.baseOffset = timing.offset
+// releaseFrames moves the frames that are due at dueTime into the backlog.
+func (p *Publisher) releaseFrames(dueTime time.Duration) {
+	intake, needsFlush := &p.intake, false
+	for frame, found := intake.estimator.TakeFrame(dueTime); found; frame, found = intake.estimator.TakeFrame(dueTime) {
+		p.backlog.heldBytes -= len(frame.Payload.Data)
+		p.applyConfig(frame.Track, frame.Payload.config)
+		if queued, isSurplus := p.stampFrame(frame); isSurplus {
+			p.queueReports(intake.numbers[frame.Track].skipFrame(frame.Track, p.backlog.tracks[frame.Track].end()))
+		} else {
+			p.backlog.add(queued)
+			needsFlush = p.batcher.addFrame(queued) || needsFlush
 		}
 	}
-	if !timing.isInBurst || offset <= timing.burstOffset-minCatchUpStep {
-		timing.burstOffset, timing.caughtUpAt = offset, frame.writtenAt
-	}
-	timing.hasFrames, timing.isInBurst, timing.decodeTime, timing.offset = true, true, frame.DecodeTime, offset
-	frames.add(frame)
-	queue.heldCount++
-	if timing.burstCount++; offset < timing.baseOffset+minCatchUpStep {
-		t.endBurst(frames, frame.Track)
-	} else if frame.writtenAt-timing.burstStartedAt >= maxBurstHold {
-		t.dateBurstFrames(frames, frame.Track, timing.baseOffset)
-	}
-	return queue.heldCount+initialCount > 0 || timing.isInBurst || frames.pacedUntil < frames.pacingEnd
-}
-
-// endBurst dates the frames after a stall as if each had been written with the offset of the last one.
-func (t *timingEstimator) endBurst(frames *backlog, track Track) {
-	timing := &t.tracks[track]
-	timing.isInBurst = false
-	t.dateBurstFrames(frames, track, max(timing.offset, timing.baseOffset))
-}
-
-// dateBurstFrames dates the last burstCount frames of track as if each had been written with offset.
-func (t *timingEstimator) dateBurstFrames(frames *backlog, track Track, offset time.Duration) {
-	timing, queue := &t.tracks[track], &frames.tracks[track]
-	// The limits of the backlog may have removed held frames.
-	timing.burstCount, queue.heldCount = min(timing.burstCount, len(queue.frames)), min(queue.heldCount, len(queue.frames))
-	for timing.burstCount > 0 {
-		frame := &queue.frames[len(queue.frames)-timing.burstCount]
-		timing.burstCount--
-		unqueued := *frame
-		unqueued.writtenAt = min(frame.writtenAt, frame.DecodeTime+offset)
-		if lag := t.lags.measureLag(unqueued); frame.CaptureTime.IsZero() {
-			frame.capturedAt = unqueued.writtenAt - lag
-			if frames.delayFrame(frame, unqueued.writtenAt, t.pacing.delay); t.detectPause(queue, frame, lag) == tracklag.Hold {
-				continue
-			}
+	for track, config := range intake.configs {
+		if !intake.estimator.HasFrames(Track(track)) {
+			p.applyConfig(Track(track), config)
 		}
-		queue.heldCount = timing.burstCount
+	}
+	if needsFlush {
+		p.flushTimer.Reset(flushDelay)
+	}
+	if !p.isAdvanceScheduled && intake.estimator.IsWaiting() {
+		p.isAdvanceScheduled = true
+		p.advanceTimer.Reset(timing.AdvanceInterval)
+	}
+	p.queueDiscards(append(p.backlog.discardUndecodable(nil), p.backlog.enforceLimits(time.Since(p.startTime))...))
+}
+
+// releaseAllFrames ends every wait, also that of paced frames.
+func (p *Publisher) releaseAllFrames() {
+	p.intake.estimator.Flush()
+	p.releaseFrames(math.MaxInt64)
+}
+
+func (p *Publisher) applyConfig(track Track, config *TrackConfig) {
+	if queue := &p.backlog.tracks[track]; queue.config != config {
+		queue.config = config
+		p.intake.sequencer.Configure(*config)
 	}
 }
 
-// detectPause moves the held frames of a track that has resumed from its old timestamp to the time of the other tracks.
-func (t *timingEstimator) detectPause(queue *trackQueue, frame *queuedFrame, lag time.Duration) tracklag.Decision {
-	timing := &t.tracks[frame.Track]
-	timing.wasTimely = timing.wasTimely || lag <= tracklag.MaxLag
-	isLate, isFirst := lag > tracklag.MaxLag && timing.wasTimely, queue.heldCount == timing.burstCount+1
-	var missingShift time.Duration
-	if isLate {
-		missingShift = slices.MaxFunc(t.tracks[:], func(a, b trackTiming) int { return cmp.Compare(a.shift, b.shift) }).shift - timing.shift
+// stampFrame fixes the times of frame. The session starts at the first estimate of the publisher's
+// start in cluster time, so frames that are written before that estimate need no correction.
+func (p *Publisher) stampFrame(frame timing.Frame[queuedFrame]) (queued queuedFrame, isSurplus bool) {
+	captureTime := min(frame.CapturedAt, time.Since(p.startTime))
+	if p.session != 0 {
+		captureTime += p.clock.start.Sub(time.UnixMicro(int64(p.session)))
 	}
-	if timing.minLag = min(timing.minLag, lag); isLate && isFirst {
-		timing.minLag, timing.usualLag = lag, timing.pauses.FindUsualLag()
-	}
-	decision := timing.pauses.AddFrame(tracklag.Frame{
-		MediaTime: frame.DecodeTime, Lag: lag, Delay: timing.offset,
-		IsLate: isLate, IsVideo: frame.Track.IsVideo(), FollowsRealignedTrack: missingShift > 0,
+	header, isSurplus := p.intake.sequencer.Stamp(publish.Frame{
+		Track: frame.Track, Keyframe: frame.Payload.Keyframe, DecodeTime: frame.DecodeTime, CaptureOffset: captureTime - frame.DecodeTime,
 	})
-	shift := missingShift
-	if decision == tracklag.Realign {
-		shift = timing.minLag - timing.usualLag
-	} else if decision != tracklag.Rejoin {
-		return decision
-	}
-	// No frame is captured after it is written.
-	captureShift := min(shift, timing.minLag)
-	for index := len(queue.frames) - queue.heldCount; index < len(queue.frames); index++ {
-		queue.frames[index].DecodeTime += shift
-		queue.frames[index].capturedAt += captureShift
-	}
-	timing.shift, timing.decodeTime = timing.shift+shift, timing.decodeTime+shift
-	timing.offset, timing.baseOffset = timing.offset-shift, timing.baseOffset-shift
-	t.lags.shiftTrack(frame.Track, shift, timing.minLag-captureShift)
-	return decision
+	queued = frame.Payload
+	queued.writtenAt, queued.DecodeTime, queued.captureOffset, queued.discontinuity = frame.ArrivedAt, header.DecodeTime, header.CaptureOffset, header.Discontinuity
+	return queued, isSurplus
 }
 
-// releaseTrack ends every wait of the frames of track.
-func (t *timingEstimator) releaseTrack(frames *backlog, track Track) {
-	t.endBurst(frames, track)
-	t.tracks[track].pauses.ReleaseFrames()
-	frames.tracks[track].heldCount = 0
-}
-
-// releaseAll is for a host that has stopped writing.
-func (t *timingEstimator) releaseAll(frames *backlog) {
-	for track := range t.tracks {
-		t.releaseTrack(frames, Track(track))
-	}
-}
-
-// releaseExpired ends the waits for frames that have not come, and reports whether any wait continues.
-func (t *timingEstimator) releaseExpired(frames *backlog, now time.Duration) (hasHeldFrames bool) {
-	for track := range t.tracks {
-		if timing := &t.tracks[track]; now-timing.decodeTime-timing.offset > maxTrackLag {
-			t.releaseTrack(frames, Track(track))
-		} else if now-timing.caughtUpAt >= catchUpTimeout {
-			t.endBurst(frames, Track(track))
+// advanceIntake runs on advanceTimer.
+func (p *Publisher) advanceIntake() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isAdvanceScheduled = false; p.ctx.Err() == nil {
+		now := time.Since(p.startTime)
+		p.intake.estimator.Advance(now)
+		p.releaseFrames(now)
+		if p.signalIfDrained(); p.active != nil {
+			p.active.wake(publish.LaneControl)
 		}
-		hasHeldFrames = hasHeldFrames || frames.tracks[track].heldCount > 0 || t.tracks[track].isInBurst
 	}
-	frames.pacedUntil = now
-	return hasHeldFrames || now < frames.pacingEnd
+}
+
+// buildHeader returns the message of f, which has number. It is the same for every send.
+func (f *queuedFrame) buildHeader(number uint64) publish.Frame {
+	header := publish.Frame{
+		Track: f.Track, Keyframe: f.Keyframe, Number: number, Discontinuity: f.discontinuity,
+		DecodeTime: f.DecodeTime, CompositionOffset: f.CompositionOffset, CaptureOffset: f.captureOffset, Size: len(f.Data),
+	}
+	if f.Track.IsVideo() {
+		header.Checksum = media.HashPayload(f.Data)
+	} else {
+		header.Data = f.Data
+	}
+	return header
 }

@@ -17,6 +17,9 @@ const (
 	scheduleLength     = 40 * time.Second
 	scheduleFrameCount = int(scheduleLength / scheduleInterval)
 	stallStart         = 4 * time.Second
+	// minCatchUpStep and catchUpTimeout are the documented tolerances of a default capture time.
+	minCatchUpStep = 50 * time.Millisecond
+	catchUpTimeout = 100 * time.Millisecond
 )
 
 var scheduledTracks = []Track{TrackAudio, VideoTrack(0)}
@@ -36,7 +39,7 @@ func runWriteSchedule(t *testing.T, getDelay func(track Track, decodeTime time.D
 		collectHeaders := func() {
 			publisher.mutex.Lock()
 			defer publisher.mutex.Unlock()
-			reader := publish.NewReader(bytes.NewReader(sender.appendMessages(nil, &publisher.backlog, 0, nil)))
+			reader := publish.NewReader(bytes.NewReader(sender.appendMessages(nil, &publisher.backlog, nil)))
 			for message, err := reader.Read(); err == nil; message, err = reader.Read() {
 				if frame, isFrame := message.(publish.Frame); isFrame {
 					sent[frame.Track] = append(sent[frame.Track], sentHeader{frame, time.Since(publisher.startTime)})
@@ -117,8 +120,9 @@ func TestHostWhoseTimestampsAllPauseIsLiveAtOnce(t *testing.T) {
 	const pause = 5 * time.Second
 	getDelay := func(_ Track, decodeTime time.Duration) time.Duration { return min(decodeTime/stallStart, 1) * pause }
 	for track, headers := range runWriteSchedule(t, getDelay) {
-		for _, header := range headers {
-			require.Equal(t, getDelay(track, header.DecodeTime), header.CaptureOffset)
+		for number, header := range headers {
+			timestamp := time.Duration(number) * scheduleInterval
+			require.Equal(t, timestamp+getDelay(track, timestamp), header.DecodeTime+header.CaptureOffset)
 			require.Less(t, header.sentAt-header.DecodeTime-header.CaptureOffset, 2*catchUpTimeout)
 		}
 	}
@@ -201,13 +205,26 @@ func TestPacingEndsWithoutADiscontinuityAfterTheLastBatch(t *testing.T) {
 }
 
 func TestPacedFramesPrecedeFinishAndAreNotLate(t *testing.T) {
-	frames, sender := fillBacklog(4, TrackAudio), controlSender{}
-	last := &frames.tracks[TrackAudio].frames[3]
-	frames.delayFrame(last, last.writtenAt, time.Second)
-	require.Equal(t, time.Second, frames.measureAudioDelay())
-	require.Len(t, decodeSentFrames(sender.appendMessages(nil, frames, 0, &publish.Finish{})), 3)
-	require.Nil(t, sender.sentFinish)
-	frames.pacedUntil = last.writtenAt
-	require.Len(t, decodeSentFrames(sender.appendMessages(nil, frames, 0, &publish.Finish{})), 1)
-	require.NotNil(t, sender.sentFinish)
+	synctest.Test(t, func(t *testing.T) {
+		const period, frameCount = 2 * time.Second, int(4 * time.Second / scheduleInterval)
+		publisher, sender := newOfflinePublisher(t, PublisherOptions{}), controlSender{}
+		for number := range frameCount {
+			if number == frameCount/2 {
+				time.Sleep(period)
+			}
+			require.NoError(t, publisher.WriteFrame(HostFrame{Track: TrackAudio, DecodeTime: time.Duration(number) * scheduleInterval, Data: []byte{1}}))
+		}
+		sentCount := 0
+		for elapsed := time.Duration(0); sentCount < frameCount; elapsed += scheduleInterval {
+			require.Less(t, elapsed, period+catchUpTimeout)
+			require.Nil(t, sender.sentFinish)
+			time.Sleep(scheduleInterval)
+			publisher.mutex.Lock()
+			sentCount += len(decodeSentFrames(sender.appendMessages(nil, &publisher.backlog, &publish.Finish{})))
+			audioDelay := publisher.backlog.measureAudioDelay()
+			publisher.mutex.Unlock()
+			require.LessOrEqual(t, audioDelay, period+elapsed+scheduleInterval)
+		}
+		require.NotNil(t, sender.sentFinish)
+	})
 }

@@ -67,7 +67,7 @@ func TestDefaultCaptureTimeLeavesOutTheLagOfATrack(t *testing.T) {
 		publisher.Close()
 		for _, queue := range publisher.backlog.tracks {
 			for number, frame := range queue.frames {
-				require.Equal(t, time.Duration(number)*interval, frame.capturedAt, "frame %d of track %s", number, frame.Track)
+				require.Equal(t, time.Duration(number)*interval, frame.findCaptureTime(), "frame %d of track %s", number, frame.Track)
 			}
 		}
 	})
@@ -86,7 +86,7 @@ func TestAudioDoesNotWaitForTheHeadersOfAVideoBacklog(t *testing.T) {
 	const frameCount = 500
 	frames := fillBacklog(frameCount, VideoTrack(0), TrackAudio)
 	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: frameCount - 1, Saved: true})
-	sent := decodeSentFrames(new(controlSender).appendMessages(nil, frames, 0, nil))
+	sent := decodeSentFrames(new(controlSender).appendMessages(nil, frames, nil))
 	require.Contains(t, sent[:min(len(sent), frameCount/10)], sentFrame{TrackAudio, frameCount - 1})
 }
 
@@ -119,11 +119,11 @@ func TestDeferredHeadersArePacedAndSentInOrder(t *testing.T) {
 	frames := fillBacklog(frameCount, VideoTrack(0), TrackAudio)
 	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: frameCount - 1, Saved: true, PartIndex: media.FirstIndex(1)})
 	newGeneration := controlSender{generation: 2}
-	require.Equal(t, sentFrame{VideoTrack(0), 0}, decodeSentFrames(newGeneration.appendMessages(nil, frames, 0, nil))[0], "a new generation has no entry for them")
+	require.Equal(t, sentFrame{VideoTrack(0), 0}, decodeSentFrames(newGeneration.appendMessages(nil, frames, nil))[0], "a new generation has no entry for them")
 
 	sender, nextNumber := controlSender{generation: 1}, uint64(0)
 	for nextNumber < frameCount {
-		buffer := sender.appendMessages(nil, frames, 0, nil)
+		buffer := sender.appendMessages(nil, frames, nil)
 		require.NotEmpty(t, buffer)
 		require.Less(t, len(buffer), 2*minResendBatch)
 		for _, sent := range decodeSentFrames(buffer) {
@@ -132,7 +132,7 @@ func TestDeferredHeadersArePacedAndSentInOrder(t *testing.T) {
 				nextNumber++
 			}
 		}
-		require.Empty(t, sender.appendMessages(nil, frames, 0, nil), "the next batch waits for a pong")
+		require.Empty(t, sender.appendMessages(nil, frames, nil), "the next batch waits for a pong")
 		sender.pacer.sentAt = time.Unix(1, 0)
 		require.True(t, sender.pacer.handlePong(sender.pacer.sentAt, time.Second))
 	}

@@ -1,4 +1,4 @@
-package client
+package timing
 
 import (
 	"time"
@@ -28,39 +28,18 @@ type pacingEstimator struct {
 }
 
 // addFrame takes each frame in the order of writing.
-func (e *pacingEstimator) addFrame(frame queuedFrame) {
-	idleTime := max(frame.writtenAt-e.writtenAt, 0)
+func (e *pacingEstimator) addFrame(frame Times) {
+	idleTime := max(frame.ArrivedAt-e.writtenAt, 0)
 	e.delay = max(e.delay-idleTime/pacingDecayDivisor, 0)
 	if idleTime > minOffsetStep {
 		if period := min(idleTime, maxPacingDelay); e.writtenAt-e.runStartedAt < period && e.surplus > minOffsetStep/2 {
 			e.delay = max(e.delay, min(period, e.surplus))
 		}
-		e.runStartedAt, e.runTracks = frame.writtenAt, 0
+		e.runStartedAt, e.runTracks = frame.ArrivedAt, 0
 	}
-	offset := frame.writtenAt - frame.DecodeTime
+	offset := frame.ArrivedAt - frame.DecodeTime
 	if !e.runTracks.Contains(frame.Track) {
 		e.firstOffsets[frame.Track], e.runTracks = offset, e.runTracks.With(frame.Track)
 	}
-	e.writtenAt, e.surplus = frame.writtenAt, e.firstOffsets[frame.Track]-offset
-}
-
-// delayFrame adds delay to the capture time of frame, and makes it wait until writtenAt plus delay.
-func (b *backlog) delayFrame(frame *queuedFrame, writtenAt, delay time.Duration) {
-	if frame.capturedAt += delay; writtenAt+delay > frame.writtenAt {
-		frame.writtenAt, frame.isPaced = writtenAt+delay, true
-		b.pacingEnd = max(b.pacingEnd, frame.writtenAt)
-	}
-}
-
-func (b *backlog) isDue(frame *queuedFrame) bool {
-	return !frame.isPaced || frame.writtenAt <= b.pacedUntil
-}
-
-// listDueFrames returns the frames of track without the last ones that are not due.
-func (b *backlog) listDueFrames(track Track) []queuedFrame {
-	frames := b.tracks[track].frames
-	for len(frames) > 0 && !b.isDue(&frames[len(frames)-1]) {
-		frames = frames[:len(frames)-1]
-	}
-	return frames
+	e.writtenAt, e.surplus = frame.ArrivedAt, e.firstOffsets[frame.Track]-offset
 }

@@ -1,17 +1,20 @@
-package client
+package timing
 
 import (
 	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/tracklag"
 )
 
 const (
 	// minOffsetStep is the change of a track's write offset that is a pause or a jump of its timestamps, and not jitter.
 	minOffsetStep = time.Second
-	// maxTrackLag is the longest lag that an origin absorbs, with jitter.
-	maxTrackLag = maxVideoLag + minOffsetStep
+	// MaxTrackLag is the longest constant lag of one track behind another that an origin absorbs as delay.
+	MaxTrackLag = tracklag.MaxLag
+	// maxTrackLag adds jitter to it.
+	maxTrackLag = MaxTrackLag + minOffsetStep
 )
 
 // lagEstimator measures how much later than the earliest track each track is written. The default
@@ -34,19 +37,27 @@ type lagEstimator struct {
 }
 
 // shiftTrack records that shift is added to the decode times of track, which leaves it with lag.
-func (e *lagEstimator) shiftTrack(track Track, shift, lag time.Duration) {
+func (e *lagEstimator) shiftTrack(track media.Track, shift, lag time.Duration) {
 	e.tracks[track].offset -= shift
 	e.tracks[track].lag, e.hasShift = lag, true
 }
 
 // measureLag takes each frame in the order of writing, and returns its lag.
-func (e *lagEstimator) measureLag(frame queuedFrame) time.Duration {
+func (e *lagEstimator) measureLag(frame Times) time.Duration {
 	track := &e.tracks[frame.Track]
 	isInOrder := track.hasFrames && frame.DecodeTime >= track.writtenAt-track.offset
 	if track.hasFrames && !isInOrder {
 		// After a backward jump, a decode time up to an earlier lead can be that of a new frame.
 		for index, other := range e.tracks {
 			e.tracks[index].lead = other.writtenAt - other.offset
+		}
+	}
+	if !track.hasFrames {
+		// All tracks share one media clock, so a first frame at or before another track's lead was buffered.
+		for _, other := range e.tracks {
+			if other.hasFrames && frame.DecodeTime <= other.lead {
+				isInOrder, track.lead, track.leadOffset = true, other.lead, other.leadOffset
+			}
 		}
 	}
 	lag, isMeasured := e.measureTrackLag(frame)
@@ -68,21 +79,21 @@ func (e *lagEstimator) measureLag(frame queuedFrame) time.Duration {
 }
 
 // measureTrackLag returns the lag of the track of frame. isMeasured is false if that is the lag of an earlier frame.
-func (e *lagEstimator) measureTrackLag(frame queuedFrame) (lag time.Duration, isMeasured bool) {
-	track, offset := &e.tracks[frame.Track], frame.writtenAt-frame.DecodeTime
+func (e *lagEstimator) measureTrackLag(frame Times) (lag time.Duration, isMeasured bool) {
+	track, offset := &e.tracks[frame.Track], frame.ArrivedAt-frame.DecodeTime
 	if track.hasFrames && (offset-track.offset).Abs() > minOffsetStep {
-		e.steppedAt, e.settledAt = frame.writtenAt, frame.writtenAt+maxTrackLag
+		e.steppedAt, e.settledAt = frame.ArrivedAt, frame.ArrivedAt+maxTrackLag
 	}
-	track.hasFrames, track.writtenAt, track.offset = true, frame.writtenAt, offset
-	if frame.writtenAt < e.settledAt {
+	track.hasFrames, track.writtenAt, track.offset = true, frame.ArrivedAt, offset
+	if frame.ArrivedAt < e.settledAt {
 		return track.lag, false
 	}
 	// A track keeps its lag when the others stop, so that its capture times do not jump.
 	var lags []time.Duration
 	for index, other := range e.tracks {
 		isCurrent := other.hasFrames && other.writtenAt >= e.steppedAt
-		isUnlimited := e.hasShift && frame.writtenAt-other.writtenAt < maxTrackLag
-		if lag := offset - other.offset; Track(index) != frame.Track && isCurrent && (lag <= maxTrackLag || isUnlimited) {
+		isUnlimited := e.hasShift && frame.ArrivedAt-other.writtenAt < maxTrackLag
+		if lag := offset - other.offset; media.Track(index) != frame.Track && isCurrent && (lag <= maxTrackLag || isUnlimited) {
 			lags = append(lags, max(lag, 0))
 		}
 	}
