@@ -15,6 +15,7 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/ingest/gateway"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 )
@@ -91,9 +92,9 @@ func runGateway(ctx context.Context, command *cobra.Command, address string, opt
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Publish to rtmp://%s/live/CHANNEL?key=STREAM_KEY\n", listener.Addr())
-	relay := gateway.Gateway{Logger: logger, Authorize: func(_ context.Context, channel, streamKey string) (client.PublisherOptions, error) {
+	relay := gateway.Gateway{Logger: logger, Authorize: func(_ context.Context, request source.Request) (client.PublisherOptions, error) {
 		streamOptions := options
-		streamOptions.Channel, streamOptions.StreamKey = channel, streamKey
+		streamOptions.Channel, streamOptions.StreamKey = request.Channel, request.StreamKey
 		return streamOptions, nil
 	}}
 	gateway.Serve(ctx, listener, relay.ServeConn)

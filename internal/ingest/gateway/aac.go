@@ -7,9 +7,9 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
 const (
@@ -31,7 +31,7 @@ type aacReader struct {
 }
 
 // readPacket returns the frames of packet, which are in r.config.
-func (r *aacReader) readPacket(packet rtmp.Packet) ([][]byte, error) {
+func (r *aacReader) readPacket(packet source.Packet) ([][]byte, error) {
 	data := packet.Data
 	if bitstream.HasADTSHeader(data) {
 		return r.readADTS(data), nil

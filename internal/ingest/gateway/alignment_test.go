@@ -44,13 +44,13 @@ func measureMisalignmentFrom(t *testing.T, audioConfig []byte, start time.Durati
 	frames = slices.DeleteFunc(frames, func(frame sourceFrame) bool { return frame.isDropped })
 	slices.SortStableFunc(frames, func(a, b sourceFrame) int { return cmp.Compare(a.arrivalTime, b.arrivalTime) })
 	writer := &recordingWriter{}
-	converter := newStream(writer, func(Defect, error) {})
-	require.NoError(t, converter.writePacket(newConfigPacket(0, 320), testStart))
-	require.NoError(t, converter.writePacket(rtmp.Packet{IsConfig: true, Data: audioConfig}, testStart))
+	converter := newRTMPStream(writer, func(Defect, error) {})
+	require.NoError(t, converter.writeRTMPPacket(newConfigPacket(0, 320), testStart))
+	require.NoError(t, converter.writeRTMPPacket(rtmp.Packet{IsConfig: true, Data: audioConfig}, testStart))
 	captureTimes := map[bool][]time.Duration{}
 	for _, frame := range frames {
 		packet := rtmp.Packet{IsVideo: frame.isVideo, Timestamp: uint32(frame.timestamp.Milliseconds()), Data: keyframeUnit}
-		require.NoError(t, converter.writePacket(packet, testStart.Add(frame.arrivalTime)))
+		require.NoError(t, converter.writeRTMPPacket(packet, testStart.Add(frame.arrivalTime)))
 		captureTimes[frame.isVideo] = append(captureTimes[frame.isVideo], frame.capturedAt)
 	}
 	require.NoError(t, converter.flush())

@@ -27,7 +27,7 @@ const (
 	delayGrowthDivisor = 25
 )
 
-// encoderClock converts the 32-bit millisecond timestamps of an RTMP encoder
+// encoderClock converts the timestamps of an encoder
 // into continuous media times, and estimates capture times from arrival times.
 // The zero value is ready to use.
 type encoderClock struct {
@@ -50,13 +50,12 @@ type clockStep struct{ mediaTime, size time.Duration }
 
 // timestampSequence is a recent timestamp with its media time. Tracks that share one stay aligned.
 type timestampSequence struct {
-	timestamp uint32
+	timestamp time.Duration
 	mediaTime time.Duration
 }
 
-// convert takes the difference modulo 2^31, which covers encoders that wrap at 2^31 and at 2^32.
-func (s *timestampSequence) convert(timestamp uint32) time.Duration {
-	return s.mediaTime + time.Duration(int32((timestamp-s.timestamp)<<1)>>1)*time.Millisecond
+func (s *timestampSequence) convert(timestamp time.Duration) time.Duration {
+	return s.mediaTime + timestamp - s.timestamp
 }
 
 // trackClock is one track's state in an encoderClock.
@@ -81,7 +80,7 @@ type trackClock struct {
 
 // convert returns the media time of a frame of track, and whether its timestamp has jumped.
 // mayPrecede is true if the frame may be presented before earlier ones.
-func (c *encoderClock) convert(track *trackClock, timestamp uint32, arrivedAt time.Time, mayPrecede bool) (mediaTime time.Duration, hasJumped bool) {
+func (c *encoderClock) convert(track *trackClock, timestamp time.Duration, arrivedAt time.Time, mayPrecede bool) (mediaTime time.Duration, hasJumped bool) {
 	if c.zeroAt.IsZero() {
 		c.zeroAt, c.startedAt, c.delays.windowStart = arrivedAt, arrivedAt, arrivedAt
 	}
@@ -128,7 +127,7 @@ func (c *encoderClock) findCaptureTime(mediaTime time.Duration) time.Time {
 
 // addTrack takes a difference from another track for a lag, if a cutter can
 // absorb it. Otherwise the track has its own clock, and is aligned by arrival.
-func (c *encoderClock) addTrack(track *trackClock, timestamp uint32, realTime time.Duration) {
+func (c *encoderClock) addTrack(track *trackClock, timestamp time.Duration, realTime time.Duration) {
 	track.sequence = &timestampSequence{timestamp, realTime}
 	for _, other := range c.tracks {
 		if mediaTime := other.sequence.convert(timestamp); mediaTime >= c.lead-timeline.MaxTrackLag && mediaTime <= realTime+timeline.MaxTrackLag {
@@ -141,7 +140,7 @@ func (c *encoderClock) addTrack(track *trackClock, timestamp uint32, realTime ti
 }
 
 // selectSequence returns the sequence in which timestamp continues track best.
-func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, arrivedAt time.Time, mayPrecede bool) *timestampSequence {
+func (c *encoderClock) selectSequence(track *trackClock, timestamp time.Duration, arrivedAt time.Time, mayPrecede bool) *timestampSequence {
 	// A frame is plausible from earliest, the next after the last, until latest, which was captured as it arrived.
 	earliest, backwardLimit := track.latest+time.Millisecond, maxTimestampJitter
 	isRegular := track.regularCount >= minRegularCount
@@ -195,12 +194,12 @@ func (c *encoderClock) selectSequence(track *trackClock, timestamp uint32, arriv
 func (c *encoderClock) measurePause(track *trackClock, reference latePacket) time.Duration {
 	lag := min(track.delay-c.findLeader().delay, timeline.MaxTrackLag-maxArrivalJitter)
 	// The frame is at most one interval after the lead.
-	mediaTime := min(c.findPresentTime(track, reference.arrivedAt), reference.lead-lag+c.findLeader().interval)
-	return max(mediaTime, reference.lead-lag) - track.sequence.convert(reference.Timestamp)
+	mediaTime := min(c.findPresentTime(track, reference.ArrivedAt), reference.lead-lag+c.findLeader().interval)
+	return max(mediaTime, reference.lead-lag) - track.sequence.convert(reference.DecodeTime)
 }
 
 // shiftTrack adds shift to the media times of track from firstTimestamp on.
-func (c *encoderClock) shiftTrack(track *trackClock, firstTimestamp uint32, shift time.Duration) {
+func (c *encoderClock) shiftTrack(track *trackClock, firstTimestamp time.Duration, shift time.Duration) {
 	track.sequence, track.previous = &timestampSequence{firstTimestamp, track.sequence.convert(firstTimestamp) + shift}, track.sequence
 	track.shift += shift
 	c.maxShift = max(c.maxShift, track.shift)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
 const (
@@ -27,9 +28,10 @@ func convertStream(
 ) {
 	var clock encoderClock
 	var tracks [media.TrackCount]trackClock
+	var converter rtmpConverter
 	for elapsed := time.Duration(0); elapsed < showLength; elapsed += clockTestInterval {
 		for _, track := range []media.Track{media.TrackAudio, media.TrackVideo0} {
-			decodeTime, _ := clock.convert(&tracks[track], getTimestamp(track, elapsed), testStart.Add(getArrival(elapsed)), false)
+			decodeTime, _ := clock.convert(&tracks[track], converter.convertPacket(rtmp.Packet{Timestamp: getTimestamp(track, elapsed)}, testStart).DecodeTime, testStart.Add(getArrival(elapsed)), false)
 			check(track, elapsed, decodeTime, clock.findCaptureTime(decodeTime).Sub(testStart)+assumedEncoderDelay)
 		}
 	}
@@ -179,7 +181,7 @@ func measureCaptureErrors(frameRate int, isSaturated func(elapsed time.Duration)
 		for index, interval := range []time.Duration{audioFrameDuration, time.Second / time.Duration(frameRate)} {
 			if elapsed >= nextTimes[index] {
 				nextTimes[index] += interval
-				clock.convert(&tracks[index], uint32(elapsed.Milliseconds()), testStart.Add(arrivedAt), false)
+				clock.convert(&tracks[index], elapsed.Truncate(time.Millisecond), testStart.Add(arrivedAt), false)
 			}
 		}
 		if elapsed >= delayStart && elapsed%time.Second == 0 {
@@ -239,9 +241,9 @@ func TestClockStepReachesALaggingTrackAtTheSameMediaTime(t *testing.T) {
 	captureTimes := map[time.Duration]time.Time{}
 	for elapsed := time.Duration(0); elapsed < showLength; elapsed += clockTestInterval {
 		arrivedAt := testStart.Add(elapsed + min(elapsed/pauseStart, 1)*pause)
-		mediaTime, _ := clock.convert(&audio, uint32(elapsed.Milliseconds()), arrivedAt, false)
+		mediaTime, _ := clock.convert(&audio, elapsed.Truncate(time.Millisecond), arrivedAt, false)
 		if captureTimes[mediaTime] = clock.findCaptureTime(mediaTime); elapsed >= lag {
-			mediaTime, _ = clock.convert(&video, uint32((elapsed - lag).Milliseconds()), arrivedAt, false)
+			mediaTime, _ = clock.convert(&video, elapsed-lag, arrivedAt, false)
 			require.WithinDuration(t, captureTimes[mediaTime], clock.findCaptureTime(mediaTime), maxJumpError, "media time %s", mediaTime)
 		}
 	}
@@ -254,9 +256,9 @@ func TestPauseIsFollowedAfterTheLeadingTrackHasStopped(t *testing.T) {
 	for elapsed := time.Duration(0); elapsed < pauseStart+3*time.Second; elapsed += interval {
 		arrivedAt := testStart.Add(elapsed + min(elapsed/pauseStart, 1)*pause)
 		if elapsed < audioEnd {
-			clock.convert(&audio, uint32(elapsed.Milliseconds()), arrivedAt, false)
+			clock.convert(&audio, elapsed.Truncate(time.Millisecond), arrivedAt, false)
 		}
-		clock.convert(&video, uint32(elapsed.Milliseconds()), arrivedAt, false)
+		clock.convert(&video, elapsed.Truncate(time.Millisecond), arrivedAt, false)
 	}
 	assert.WithinDuration(t, testStart.Add(clock.lead+pause-assumedEncoderDelay), clock.findCaptureTime(clock.lead), maxJumpError)
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
-	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
 // measureAllocatedBytes stands for the work of a parser. It requires a test that is not parallel.
@@ -36,12 +36,12 @@ func TestParameterSetsBeforeTheFirstPictureAreReadInLinearTime(t *testing.T) {
 		sets = bitstream.AppendNALUnit(sets, []byte{0x68, byte(id >> 7), byte(id<<1) | 1, 0x80})
 	}
 	data, assembler := bytes.Repeat(sets, 200), newPictureAssembler(func(Defect, error) {})
-	assert.Less(t, measureAllocatedBytes(func() { require.NoError(t, assembler.addPacket(rtmp.Packet{Data: data}, testStart)) }), 100*len(data))
+	assert.Less(t, measureAllocatedBytes(func() { require.NoError(t, assembler.addPacket(source.Packet{Data: data})) }), 100*len(data))
 }
 
 func TestEachSliceScansABoundedNumberOfLeadingUnits(t *testing.T) {
 	assembler := newPictureAssembler(func(Defect, error) {})
-	require.NoError(t, assembler.addPacket(newConfigPacket(0, 320), testStart))
-	require.NoError(t, assembler.addPacket(rtmp.Packet{Data: slices.Repeat(bitstream.AppendNALUnit(nil, []byte{0x68}), 50_000)}, testStart))
+	require.NoError(t, assembler.addPacket(source.Packet{IsConfig: true, Data: newConfigPacket(0, 320).Data}))
+	require.NoError(t, assembler.addPacket(source.Packet{Data: slices.Repeat(bitstream.AppendNALUnit(nil, []byte{0x68}), 50_000)}))
 	assert.LessOrEqual(t, len(assembler.leading), 512)
 }

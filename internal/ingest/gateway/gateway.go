@@ -1,6 +1,6 @@
-// Package gateway converts an RTMP encoder's stream to the native publish
-// protocol. It runs in every regional node, and beside the encoder in
-// `livedge publish`, where it makes failover lossless.
+// Package gateway converts an encoder's stream, from any source protocol, to the
+// native publish protocol. It runs in every regional node, and beside the
+// encoder in `livedge publish`, where it makes failover lossless.
 package gateway
 
 import (
@@ -14,24 +14,18 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 )
 
-const (
-	// idleTimeout is how long a publishing encoder may send no packet.
-	idleTimeout = 30 * time.Second
-	// originTimeout is how long the answer to a publish command waits for a refusal by the cluster.
-	originTimeout = 2 * time.Second
-	// refusalTimeout is how long a refused encoder has to read the reason.
-	refusalTimeout = 2 * time.Second
-)
+// originTimeout is how long the answer to an encoder waits for a refusal by the cluster.
+const originTimeout = 2 * time.Second
 
-// Gateway serves RTMP connections.
+// Gateway serves encoders.
 type Gateway struct {
 	// Authorize returns the options of the publisher for a stream, or the reason to refuse it.
-	Authorize func(ctx context.Context, channel, streamKey string) (client.PublisherOptions, error)
+	Authorize func(ctx context.Context, request source.Request) (client.PublisherOptions, error)
 	// OnRefused, if set, reports each stream that is refused or ends with an error.
-	OnRefused func(error)
+	OnRefused func(source.Request, error)
 	// OnDefect, if set, reports each packet that is dropped or repaired.
 	OnDefect func(Defect)
 	Logger   *slog.Logger
@@ -41,27 +35,25 @@ type Gateway struct {
 	publishers publisherTable
 }
 
-// ServeConn relays one encoder until it leaves, is refused, or ctx ends, and
-// then waits until its frames are saved or have expired. It is a Handler.
-func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticated func()) {
-	server := rtmp.NewServerConn(conn)
-	logger := g.Logger.With("remote_address", conn.RemoteAddr().String())
-	channel, streamKey, err := server.ReadRequest()
-	if err != nil {
-		logger.Debug("RTMP connection ended before publishing", "error", err)
-		return
-	}
+// ServeSource relays one encoder until it leaves, is refused, or ctx ends. It then
+// closes connection, and waits until the frames are saved or have expired.
+func (g *Gateway) ServeSource(ctx context.Context, request source.Request, connection source.Connection) {
+	g.serveSource(ctx, request, connection, func() {})
+}
+
+func (g *Gateway) serveSource(ctx context.Context, request source.Request, connection source.Connection, markAuthenticated func()) {
+	logger := g.Logger.With("protocol", request.Protocol, "remote_address", request.RemoteAddress)
 	var lease *publisherLease
-	options, err := g.Authorize(ctx, channel, streamKey)
+	options, err := g.Authorize(ctx, request)
 	if err == nil {
-		if lease = g.publishers.acquireLease(ctx, streamID{channel, streamKey}); lease.publisher == nil {
+		if lease = g.publishers.acquireLease(ctx, streamID{request.Channel, request.StreamKey}); lease.publisher == nil {
 			err = g.startPublisher(lease, options)
 		}
 	}
 	if err == nil {
 		markAuthenticated()
-		logger = logger.With("channel", channel)
-		logger.Info("RTMP encoder connected")
+		logger = logger.With("channel", request.Channel)
+		logger.Info("encoder connected")
 		defectCounts := map[Defect]int{}
 		stream := newStream(lease.publisher, func(defect Defect, cause error) {
 			if defectCounts[defect]++; defectCounts[defect] == 1 {
@@ -71,8 +63,9 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 				g.OnDefect(defect)
 			}
 		})
+		stream.isByteStream = request.IsByteStream
 		monitor := &saveMonitor{getStats: lease.publisher.Stats, logger: logger, refusesUnsavedMedia: g.RefusesUnsavedMedia}
-		err = relayPackets(lease.ctx, conn, server, stream, monitor)
+		err = relayPackets(lease.ctx, connection, stream, monitor)
 		_ = stream.flush() // Its error is that of the publisher, or repeats err.
 		logger = logger.With("defects", defectCounts)
 	}
@@ -81,31 +74,16 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 	if lease != nil {
 		drain.Go(func() { g.publishers.releaseLease(lease, logger) })
 	}
-	var networkError net.Error
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &networkError) {
-		logger.Info("RTMP encoder disconnected", "cause", err)
-		conn.Close()
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(net.Error)) {
+		logger.Info("encoder disconnected", "cause", err)
+		connection.Close(nil)
 		return
 	}
-	logger.Warn("RTMP stream refused", "error", err)
+	logger.Warn("stream refused", "error", err)
 	if g.OnRefused != nil {
-		g.OnRefused(err)
+		g.OnRefused(request, err)
 	}
-	_ = conn.SetDeadline(time.Now().Add(refusalTimeout)) // A failure shows in the next write.
-	server.Refuse(selectRefusalCode(err), err)
-	// Closing with unread input resets the connection, and the encoder would not see the reason.
-	_, _ = io.Copy(io.Discard, conn)
-	conn.Close()
-}
-
-func selectRefusalCode(reason error) rtmp.RefusalCode {
-	switch {
-	case errors.Is(reason, client.ErrUnauthorized):
-		return rtmp.CodeDenied
-	case errors.Is(reason, client.ErrUnknownChannel):
-		return rtmp.CodeBadName
-	}
-	return rtmp.CodeRejected
+	connection.Close(err)
 }
 
 func (g *Gateway) startPublisher(lease *publisherLease, options client.PublisherOptions) error {
@@ -131,10 +109,10 @@ func (g *Gateway) startPublisher(lease *publisherLease, options client.Publisher
 }
 
 // relayPackets returns client.ErrReplaced if that is the cause of the end of ctx.
-func relayPackets(ctx context.Context, conn net.Conn, server *rtmp.ServerConn, stream *stream, monitor *saveMonitor) (err error) {
+func relayPackets(ctx context.Context, connection source.Connection, stream *stream, monitor *saveMonitor) (err error) {
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
-		_ = conn.SetDeadline(time.Now()) // It fails only if conn is closed.
+		connection.Interrupt()
 		close(interrupted)
 	})
 	defer func() {
@@ -143,32 +121,21 @@ func relayPackets(ctx context.Context, conn net.Conn, server *rtmp.ServerConn, s
 		}
 		if <-interrupted; errors.Is(context.Cause(ctx), client.ErrReplaced) {
 			err = client.ErrReplaced
+		} else {
+			err = net.ErrClosed
 		}
 	}()
-	if err := server.Accept(); err != nil {
-		return err
-	}
-	for extendedAt := (time.Time{}); ; {
-		if time.Since(extendedAt) > time.Second {
-			extendedAt = time.Now()
-			if err := conn.SetDeadline(extendedAt.Add(idleTimeout)); err != nil {
-				return err
-			} else if ctx.Err() != nil {
-				return net.ErrClosed // The new deadline may have replaced that of the interruption.
-			} else if err := monitor.checkSaves(extendedAt); err != nil {
-				return err
-			}
+	err = connection.Accept()
+	for checkedAt := (time.Time{}); err == nil; {
+		var packet source.Packet
+		if packet, err = connection.ReadPacket(); err == nil && len(packet.Data) > 0 {
+			err = stream.writePacket(packet)
+		} else if malformed, isMalformed := errors.AsType[source.MalformedError](err); isMalformed {
+			err = stream.dropMessage(malformed, time.Now())
 		}
-		packet, err := server.ReadPacket()
-		if stream.clock.delays.busyTime += server.TakeBusyTime(); err == nil {
-			now := time.Now()
-			err = stream.writePacket(packet, now)
-			stream.measurePacing(server.TakeReadSize(), now)
-		} else if bad, isBad := errors.AsType[rtmp.MessageError](err); isBad {
-			err = stream.dropMessage(bad, time.Now())
-		}
-		if err != nil {
-			return err
+		if now := time.Now(); err == nil && now.Sub(checkedAt) > time.Second {
+			checkedAt, err = now, monitor.checkSaves(now)
 		}
 	}
+	return err
 }

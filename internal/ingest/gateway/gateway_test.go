@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
@@ -43,11 +44,28 @@ func (w *recordingWriter) WriteFrame(frame client.HostFrame) error {
 	return nil
 }
 
+// rtmpStream is a stream behind an rtmpConverter. uplink applies to the next packet.
+type rtmpStream struct {
+	*stream
+	converter rtmpConverter
+	uplink    source.Uplink
+}
+
+func newRTMPStream(writer frameWriter, onDefect func(Defect, error)) *rtmpStream {
+	return &rtmpStream{stream: newStream(writer, onDefect)}
+}
+
+func (s *rtmpStream) writeRTMPPacket(packet rtmp.Packet, arrivedAt time.Time) error {
+	converted := s.converter.convertPacket(packet, arrivedAt)
+	converted.Uplink = s.uplink
+	return s.writePacket(converted)
+}
+
 func writePackets(packets ...rtmp.Packet) (*recordingWriter, error) {
 	writer := &recordingWriter{}
-	converter := newStream(writer, func(Defect, error) {})
+	converter := newRTMPStream(writer, func(Defect, error) {})
 	for _, packet := range packets {
-		if err := converter.writePacket(packet, time.UnixMilli(int64(packet.Timestamp))); err != nil {
+		if err := converter.writeRTMPPacket(packet, time.UnixMilli(int64(packet.Timestamp))); err != nil {
 			return writer, err
 		}
 	}
@@ -115,7 +133,7 @@ func TestRefusalsHaveCodesThatOBSShows(t *testing.T) {
 	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		relay := Gateway{Logger: slog.New(slog.DiscardHandler), Authorize: func(context.Context, string, string) (client.PublisherOptions, error) {
+		relay := Gateway{Logger: slog.New(slog.DiscardHandler), Authorize: func(context.Context, source.Request) (client.PublisherOptions, error) {
 			return client.PublisherOptions{}, reason
 		}}
 		go Serve(t.Context(), listener, relay.ServeConn)
@@ -133,10 +151,10 @@ func TestRefusalsHaveCodesThatOBSShows(t *testing.T) {
 }
 
 func TestAnotherCodecIsRefusedUnlessItsTrackIsRunning(t *testing.T) {
-	converter := newStream(&recordingWriter{}, func(Defect, error) {})
-	other := rtmp.MessageError{Cause: rtmp.UnsupportedCodecError{Codec: "MP3"}}
+	converter := newRTMPStream(&recordingWriter{}, func(Defect, error) {})
+	other := source.MalformedError{Err: source.UnsupportedCodecError{Codec: "MP3"}}
 	assert.ErrorContains(t, converter.dropMessage(other, testStart), "MP3")
-	require.NoError(t, converter.writePacket(rtmp.Packet{IsConfig: true, Data: []byte{0x11, 0x90}}, testStart))
+	require.NoError(t, converter.writeRTMPPacket(rtmp.Packet{IsConfig: true, Data: []byte{0x11, 0x90}}, testStart))
 	assert.NoError(t, converter.dropMessage(other, testStart))
 	assert.ErrorContains(t, converter.dropMessage(other, testStart.Add(maxUnusableDuration+time.Second)), "MP3")
 }
@@ -222,9 +240,9 @@ func newBufferedPipe() (encoder bufferedConn, gateway net.Conn) {
 func TestGatewayKeepsItsBacklogUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var discardedCount int
-		relay := Gateway{Logger: slog.New(slog.DiscardHandler), Authorize: func(_ context.Context, channel, streamKey string) (client.PublisherOptions, error) {
+		relay := Gateway{Logger: slog.New(slog.DiscardHandler), Authorize: func(_ context.Context, request source.Request) (client.PublisherOptions, error) {
 			return client.PublisherOptions{
-				URLs: []string{"livedge://node.test:1"}, Channel: channel, StreamKey: streamKey,
+				URLs: []string{"livedge://node.test:1"}, Channel: request.Channel, StreamKey: request.StreamKey,
 				Dial:              func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed },
 				OnAcknowledgement: func(acknowledgement client.Acknowledgement) { discardedCount += acknowledgement.FrameCount },
 			}, nil

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media/tracklag"
-	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
 const (
@@ -26,50 +26,48 @@ type lateTrack struct {
 }
 
 type latePacket struct {
-	rtmp.Packet
-	arrivedAt time.Time
-	// lead is that of the encoderClock at arrivedAt.
+	source.Packet
+	// lead is that of the encoderClock at ArrivedAt.
 	lead time.Duration
 }
 
 // findTrackClock returns the state of the running track of packet, or nil.
-func (s *stream) findTrackClock(packet rtmp.Packet) (*trackClock, *lateTrack) {
+func (s *stream) findTrackClock(packet source.Packet) (*trackClock, *lateTrack) {
 	if !packet.IsVideo && packet.TrackID == 0 && s.audio.clock.sequence != nil {
 		return &s.audio.clock, &s.audio.late
 	}
-	for _, source := range s.renditions {
-		if packet.IsVideo && source.trackID == packet.TrackID && source.retimer.clock.sequence != nil {
-			return &source.retimer.clock, &source.late
+	for _, video := range s.renditions {
+		if packet.IsVideo && video.trackID == packet.TrackID && video.retimer.clock.sequence != nil {
+			return &video.retimer.clock, &video.late
 		}
 	}
 	return nil, nil
 }
 
-// writePacket returns an error if the encoder must be refused.
-func (s *stream) writePacket(packet rtmp.Packet, now time.Time) error {
+func (s *stream) holdOrConvertPacket(packet source.Packet) error {
 	clock, late := s.findTrackClock(packet)
 	if clock == nil || packet.IsConfig {
-		return cmp.Or(s.releasePackets(late), s.convertPacket(packet, now))
+		return cmp.Or(s.releasePackets(late), s.convertPacket(packet))
 	}
-	mediaTime := clock.sequence.convert(packet.Timestamp)
+	mediaTime := clock.sequence.convert(packet.DecodeTime)
 	lag := s.clock.lead - mediaTime
 	isLate := lag > timeline.MaxTrackLag && mediaTime >= clock.latest-maxTimestampJump && clock.latest <= s.clock.lead-timeline.MaxTrackLag+maxTimestampJump
 	missingShift := s.clock.maxShift - clock.shift
 	decision := late.detector.AddFrame(tracklag.Frame{
-		MediaTime: mediaTime, Lag: lag, Delay: now.Sub(s.clock.startedAt) - mediaTime,
+		MediaTime: mediaTime, Lag: lag, Delay: packet.ArrivedAt.Sub(s.clock.startedAt) - mediaTime,
 		IsLate: isLate && late.size <= maxLateBytes, IsVideo: packet.IsVideo, FollowsRealignedTrack: missingShift > 0,
 	})
 	if decision == tracklag.Release {
-		return cmp.Or(s.releasePackets(late), s.convertPacket(packet, now))
+		return cmp.Or(s.releasePackets(late), s.convertPacket(packet))
 	}
-	late.packets, late.size = append(late.packets, latePacket{packet, now, s.clock.lead}), late.size+len(packet.Data)+latePacketOverhead
+	late.packets, late.size = append(late.packets, latePacket{packet, s.clock.lead}), late.size+len(packet.Data)+latePacketOverhead
 	switch decision {
 	case tracklag.Hold:
 		return nil
 	case tracklag.Rejoin:
-		s.clock.shiftTrack(clock, late.packets[0].Timestamp, missingShift)
+		s.clock.shiftTrack(clock, late.packets[0].DecodeTime, missingShift)
 	default:
-		s.clock.shiftTrack(clock, late.packets[0].Timestamp, s.clock.measurePause(clock, late.findLeastDelayed()))
+		s.clock.shiftTrack(clock, late.packets[0].DecodeTime, s.clock.measurePause(clock, late.findLeastDelayed()))
 	}
 	s.onDefect(DefectTimestamp, nil)
 	return s.releasePackets(late)
@@ -78,8 +76,7 @@ func (s *stream) writePacket(packet rtmp.Packet, now time.Time) error {
 // findLeastDelayed returns the packet that arrived soonest after its media time, such as the last of a burst.
 func (l *lateTrack) findLeastDelayed() latePacket {
 	return slices.MinFunc(l.packets, func(a, b latePacket) int {
-		sequence := timestampSequence{timestamp: b.Timestamp}
-		return cmp.Compare(a.arrivedAt.Sub(b.arrivedAt), sequence.convert(a.Timestamp))
+		return cmp.Compare(a.ArrivedAt.Sub(b.ArrivedAt), a.DecodeTime-b.DecodeTime)
 	})
 }
 
@@ -90,7 +87,7 @@ func (s *stream) releasePackets(late *lateTrack) (err error) {
 	}
 	for _, held := range late.packets {
 		if err == nil {
-			err = s.convertPacket(held.Packet, held.arrivedAt)
+			err = s.convertPacket(held.Packet)
 		}
 	}
 	late.detector.ReleaseFrames()

@@ -64,24 +64,24 @@ func (discardingWriter) WriteFrame(client.HostFrame) error  { return nil }
 
 // measureResumeDelay returns how long after the silence the capture times have moved by half of it. found is false if they never do.
 func (c uplinkCase) measureResumeDelay(t *testing.T) (delay time.Duration, found bool) {
-	converter := newStream(discardingWriter{}, func(Defect, error) {})
-	require.NoError(t, converter.writePacket(newConfigPacket(0, 320), testStart))
-	require.NoError(t, converter.writePacket(rtmp.Packet{IsConfig: true, Data: []byte{0x11, 0x90}}, testStart))
+	converter := newRTMPStream(discardingWriter{}, func(Defect, error) {})
+	require.NoError(t, converter.writeRTMPPacket(newConfigPacket(0, 320), testStart))
+	require.NoError(t, converter.writeRTMPPacket(rtmp.Packet{IsConfig: true, Data: []byte{0x11, 0x90}}, testStart))
 	packets, bytesPerSecond := c.generatePackets()
 	var sentAt, arrivedAt time.Duration
 	for _, packet := range packets {
 		timestamp := time.Duration(packet.Timestamp) * time.Millisecond
+		converter.uplink.ReadSize = len(packet.Data)
 		if sentAt, arrivedAt = max(sentAt, timestamp), max(arrivedAt, timestamp); timestamp >= silenceStart {
 			if sentAt = max(sentAt, silenceStart+silenceDuration); c.isPause {
 				sentAt = max(sentAt, timestamp+silenceDuration)
 			}
 			transferTime := time.Duration(float64(len(packet.Data)) / bytesPerSecond / c.capacity * float64(time.Second))
 			sentAt += transferTime
-			converter.clock.delays.busyTime += transferTime
+			converter.uplink.BusyTime = transferTime
 			arrivedAt = max(arrivedAt, sentAt+computeJitter(c.jitter, max(c.jitterPeriod, time.Second), timestamp-silenceStart))
 		}
-		require.NoError(t, converter.writePacket(packet, testStart.Add(arrivedAt)))
-		converter.measurePacing(len(packet.Data), testStart.Add(arrivedAt))
+		require.NoError(t, converter.writeRTMPPacket(packet, testStart.Add(arrivedAt)))
 		if converter.clock.zeroAt.Sub(testStart) > silenceDuration/2 {
 			return arrivedAt - silenceStart - silenceDuration - c.jitter, true
 		}

@@ -9,17 +9,17 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
 const (
 	// maxLeadingBytes and maxLeadingUnits limit the NAL units that wait for the next picture.
 	maxLeadingBytes = 64 << 10
 	maxLeadingUnits = 512
-	// maxSliceTimestampSpread is how many milliseconds the messages of one picture may be apart.
-	maxSliceTimestampSpread = 15
+	// maxSliceTimestampSpread is how far the messages of one picture may be apart.
+	maxSliceTimestampSpread = 15 * time.Millisecond
 	// recoveryPointType is the SEI payload type of a recovery point (H.264, D.1.8).
 	recoveryPointType = 6
 )
@@ -30,10 +30,9 @@ var recoveryPointUnit = []byte{byte(h264.NALUTypeSEI), recoveryPointType, 1, 0x8
 // picture is one access unit.
 type picture struct {
 	// packet is the message with the first slice. Its Data is nil unless that is exactly units.
-	packet    rtmp.Packet
-	arrivedAt time.Time
-	units     [][]byte
-	size      int
+	packet source.Packet
+	units  [][]byte
+	size   int
 	// header is that of the first slice.
 	header  bitstream.SliceHeader
 	isIntra bool
@@ -76,10 +75,10 @@ func newPictureAssembler(report func(Defect, error)) *pictureAssembler {
 }
 
 // addPacket appends the pictures that packet completes to a.completed.
-func (a *pictureAssembler) addPacket(packet rtmp.Packet, now time.Time) error {
+func (a *pictureAssembler) addPacket(packet source.Packet) error {
 	units, err := a.splitPacket(&packet)
 	first := slices.IndexFunc(units, bitstream.HasSliceHeader)
-	added := &picture{packet: packet, arrivedAt: now, units: units, isIntra: true}
+	added := &picture{packet: packet, units: units, isIntra: true}
 	for index := len(units) - 1; index >= 0 && err == nil; index-- {
 		if added.size += len(units[index]); bitstream.HasSliceHeader(units[index]) {
 			added.header, err = bitstream.ParseSliceHeader(units[index])
@@ -111,7 +110,7 @@ func (a *pictureAssembler) addPacket(packet rtmp.Packet, now time.Time) error {
 }
 
 // splitPacket sets packet.Data to nil unless it is the units with 4-byte lengths.
-func (a *pictureAssembler) splitPacket(packet *rtmp.Packet) ([][]byte, error) {
+func (a *pictureAssembler) splitPacket(packet *source.Packet) ([][]byte, error) {
 	data := packet.Data
 	if packet.Data = nil; packet.IsConfig {
 		return a.splitter.splitHeader(data)
@@ -153,7 +152,7 @@ func (a *pictureAssembler) addLeadingUnits(units [][]byte) {
 func (a *pictureAssembler) continuePicture(added *picture, sliceUnits [][]byte) error {
 	a.sendsWhole, a.hasSentSplit = false, true
 	open := a.open
-	if open == nil || added.packet.Timestamp-open.packet.Timestamp > maxSliceTimestampSpread {
+	if open == nil || (added.packet.DecodeTime-open.packet.DecodeTime).Abs() > maxSliceTimestampSpread {
 		a.report(DefectUndecodable, errors.New("a slice does not follow the start of its picture"))
 		return nil
 	}

@@ -216,7 +216,7 @@ func (p *pipeline) publishSession(arrivals []arrival) {
 	t := p.t
 	p.numbers = [media.TrackCount]uint64{}
 	p.cutter.Start(publish.Start{Session: max(uint64(testStart.UnixMicro()), p.cutter.Session()+1)}, p.now)
-	converter := newStream(p, func(defect Defect, _ error) { p.defects[defect]++ })
+	converter := newRTMPStream(p, func(defect Defect, _ error) { p.defects[defect]++ })
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 	tickAt := p.now
 	for _, next := range arrivals {
@@ -224,7 +224,7 @@ func (p *pipeline) publishSession(arrivals []arrival) {
 			p.cutter.Tick(tickAt)
 		}
 		p.now = testStart.Add(next.at + next.uplinkDelay)
-		require.NoError(t, converter.writePacket(next.Packet, testStart.Add(next.at)))
+		require.NoError(t, converter.writeRTMPPacket(next.Packet, testStart.Add(next.at)))
 		if next.at < 6*time.Second {
 			p.status = p.cutter.DescribeTracks()
 		}

@@ -18,10 +18,10 @@ const (
 	maxLearnedURLs = 8
 )
 
-// streamID identifies the RTMP connections that may continue each other's publisher.
+// streamID identifies the connections that may continue each other's publisher.
 type streamID struct{ channel, streamKey string }
 
-// publisherLease is one RTMP connection's exclusive use of its stream's publisher. A new
+// publisherLease is one connection's exclusive use of its stream's publisher. A new
 // session would make the origin refuse the backlog of the old one, so the next connection continues it.
 type publisherLease struct {
 	id streamID
@@ -67,7 +67,7 @@ func (t *publisherTable) setPublisher(lease *publisherLease, publisher *client.P
 }
 
 // releaseLease waits until the backlog is saved or has expired, unless the next connection takes it.
-// It leaves the show open, because RTMP does not tell the end of a show from a reconnect.
+// It leaves the show open, because an encoder does not tell the end of a show from a reconnect.
 func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger) {
 	defer lease.replace(nil)
 	publisher := lease.publisher
@@ -88,7 +88,7 @@ func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger
 	}
 	t.mutex.Unlock()
 	if hasSuccessor && errors.Is(err, context.Canceled) {
-		logger.Info("the next RTMP connection continues the backlog", "backlog_bytes", publisher.Stats().BacklogBytes)
+		logger.Info("the next connection continues the backlog", "backlog_bytes", publisher.Stats().BacklogBytes)
 		publisher.RemoveTracks()
 		lease.handover <- publisher
 		return

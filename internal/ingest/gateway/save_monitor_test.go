@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
@@ -21,9 +22,9 @@ func publishWithoutAnOrigin(t *testing.T, refusesUnsavedMedia bool, duration tim
 	var output strings.Builder
 	synctest.Test(t, func(t *testing.T) {
 		relay := Gateway{Logger: slog.New(slog.NewTextHandler(&output, nil)), RefusesUnsavedMedia: refusesUnsavedMedia}
-		relay.Authorize = func(_ context.Context, channel, streamKey string) (client.PublisherOptions, error) {
+		relay.Authorize = func(_ context.Context, request source.Request) (client.PublisherOptions, error) {
 			return client.PublisherOptions{
-				URLs: []string{"livedge://node.test:1"}, Channel: channel, StreamKey: streamKey,
+				URLs: []string{"livedge://node.test:1"}, Channel: request.Channel, StreamKey: request.StreamKey,
 				Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no route") },
 			}, nil
 		}

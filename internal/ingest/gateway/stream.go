@@ -11,9 +11,9 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
 const (
@@ -29,11 +29,13 @@ type frameWriter interface {
 	WriteFrame(client.HostFrame) error
 }
 
-// stream converts one RTMP connection's packets to well-formed frames with continuous times.
+// stream converts one encoder's packets to well-formed frames with continuous times.
 type stream struct {
 	writer frameWriter
 	// onDefect takes each defect, with its cause or nil.
 	onDefect func(Defect, error)
+	// isByteStream is that of source.Request.
+	isByteStream bool
 	// now is when the current packet arrived.
 	now   time.Time
 	clock encoderClock
@@ -64,7 +66,7 @@ type audioTrack struct {
 	losses   lossStreak
 }
 
-// rendition is one RTMP video track.
+// rendition is one video track.
 type rendition struct {
 	trackID   uint8
 	assembler *pictureAssembler
@@ -84,7 +86,9 @@ func newStream(writer frameWriter, onDefect func(Defect, error)) *stream {
 }
 
 func (s *stream) report(streak *lossStreak, defect Defect, cause error) {
-	s.onDefect(defect, cause)
+	if defect != DefectFraming || !s.isByteStream {
+		s.onDefect(defect, cause)
+	}
 	switch {
 	case cause == nil:
 	case streak.cause == nil:
@@ -95,22 +99,22 @@ func (s *stream) report(streak *lossStreak, defect Defect, cause error) {
 }
 
 // dropMessage takes a message that has no packet. It returns an error if the encoder must be refused.
-func (s *stream) dropMessage(bad rtmp.MessageError, now time.Time) error {
+func (s *stream) dropMessage(bad source.MalformedError, now time.Time) error {
 	s.now = now
 	streak, isDeclared := &s.audio.losses, s.audio.declared.SampleRate != 0
 	if bad.IsVideo {
 		streak, isDeclared = &s.videoLosses, len(s.clock.tracks) > 0 && len(s.renditions) > 0
 	}
 	// Another codec in a running track is more likely one damaged byte.
-	if !isDeclared && errors.As(bad, new(rtmp.UnsupportedCodecError)) {
+	if !isDeclared && errors.As(bad, new(source.UnsupportedCodecError)) {
 		return bad
 	}
 	s.report(streak, DefectMalformed, bad)
 	return s.refusal
 }
 
-func (s *stream) convertPacket(packet rtmp.Packet, now time.Time) (err error) {
-	if s.now = now; !packet.IsConfig && !s.isRanked {
+func (s *stream) convertPacket(packet source.Packet) (err error) {
+	if s.now = packet.ArrivedAt; !packet.IsConfig && !s.isRanked {
 		err = s.rankRenditions()
 	}
 	switch {
@@ -122,18 +126,21 @@ func (s *stream) convertPacket(packet rtmp.Packet, now time.Time) (err error) {
 		// A further audio track is an alternative mix, such as the one OBS sends for recordings.
 		err = s.writeAudio(packet)
 	}
-	for rank, source := range s.renditions {
-		if err == nil && source.assembler.open != nil && s.clock.lead-source.leadAtSlice > maxSliceDistance {
-			source.assembler.flush()
+	for rank, video := range s.renditions {
+		if err == nil && video.assembler.open != nil && s.clock.lead-video.leadAtSlice > maxSliceDistance {
+			video.assembler.flush()
 			err = s.writePictures(rank)
 		}
 	}
 	return cmp.Or(err, s.refusal)
 }
 
-// measurePacing follows each packet. readSize is the number of bytes that have arrived since the previous one.
-func (s *stream) measurePacing(readSize int, now time.Time) {
-	s.clock.delays.pacing.addPacket(readSize, s.clock.lead, now)
+// writePacket returns an error if the encoder must be refused.
+func (s *stream) writePacket(packet source.Packet) error {
+	s.clock.delays.busyTime += packet.Uplink.BusyTime
+	err := s.holdOrConvertPacket(packet)
+	s.clock.delays.pacing.addPacket(packet.Uplink.ReadSize, s.clock.lead, packet.ArrivedAt)
+	return err
 }
 
 // flush writes the frames that wait for a next packet.
@@ -141,9 +148,9 @@ func (s *stream) flush() error {
 	err := s.releasePackets(&s.audio.late)
 	s.audio.retimer.flush()
 	err = cmp.Or(err, s.writeAudioFrames())
-	for rank, source := range s.renditions {
-		err = cmp.Or(err, s.releasePackets(&source.late))
-		source.assembler.flush()
+	for rank, video := range s.renditions {
+		err = cmp.Or(err, s.releasePackets(&video.late))
+		video.assembler.flush()
 		err = cmp.Or(err, s.writePictures(rank))
 	}
 	return err
@@ -162,7 +169,7 @@ func (s *stream) writeFrame(frame client.HostFrame) error {
 	return s.writer.WriteFrame(frame)
 }
 
-func (s *stream) writeAudio(packet rtmp.Packet) error {
+func (s *stream) writeAudio(packet source.Packet) error {
 	audio := &s.audio
 	frames, err := audio.reader.readPacket(packet)
 	if config := audio.reader.config; err == nil && config != audio.declared {
@@ -172,7 +179,7 @@ func (s *stream) writeAudio(packet rtmp.Packet) error {
 	if err != nil || len(frames) == 0 {
 		return err
 	}
-	timestamp, hasJumped := s.clock.convert(&audio.clock, packet.Timestamp, s.now, false)
+	timestamp, hasJumped := s.clock.convert(&audio.clock, packet.DecodeTime, s.now, false)
 	videoTime := timestamp
 	if len(s.renditions) > 0 && s.renditions[0].retimer.pictureCount > 0 {
 		videoTime = s.clock.findPresentTime(&s.renditions[0].retimer.clock, s.now)
@@ -212,8 +219,8 @@ func (s *stream) writeAudioFrames() (err error) {
 // frame by picture size. Later ones follow in order of arrival.
 func (s *stream) rankRenditions() (err error) {
 	s.isRanked = true
-	countPixels := func(source *rendition) int {
-		if sps := source.assembler.configured; sps != nil {
+	countPixels := func(video *rendition) int {
+		if sps := video.assembler.configured; sps != nil {
 			return sps.Parsed.Width() * sps.Parsed.Height()
 		}
 		return 0
@@ -227,18 +234,19 @@ func (s *stream) rankRenditions() (err error) {
 	return err
 }
 
-func (s *stream) writeVideo(packet rtmp.Packet) error {
-	rank := slices.IndexFunc(s.renditions, func(source *rendition) bool { return source.trackID == packet.TrackID })
+func (s *stream) writeVideo(packet source.Packet) error {
+	rank := slices.IndexFunc(s.renditions, func(video *rendition) bool { return video.trackID == packet.TrackID })
 	if rank < 0 {
 		if rank = len(s.renditions); rank == media.MaxRenditions {
 			return fmt.Errorf("video track %d exceeds the limit of %d renditions", packet.TrackID, media.MaxRenditions)
 		}
 		added := &rendition{trackID: packet.TrackID}
 		added.assembler = newPictureAssembler(func(defect Defect, cause error) { s.report(&added.losses, defect, cause) })
+		added.assembler.splitter.isByteStream = s.isByteStream
 		s.renditions = append(s.renditions, added)
 	}
 	s.renditions[rank].leadAtSlice = s.clock.lead
-	if err := s.renditions[rank].assembler.addPacket(packet, s.now); err != nil || !s.isRanked {
+	if err := s.renditions[rank].assembler.addPacket(packet); err != nil || !s.isRanked {
 		return err
 	}
 	return s.writePictures(rank)
@@ -246,22 +254,22 @@ func (s *stream) writeVideo(packet rtmp.Packet) error {
 
 // writePictures writes a rendition's completed pictures, and declares it as soon as it has a configuration.
 func (s *stream) writePictures(rank int) (err error) {
-	source, track := s.renditions[rank], media.VideoTrack(rank)
+	video, track := s.renditions[rank], media.VideoTrack(rank)
 	declare := func(config []byte) {
-		if err == nil && !bytes.Equal(config, source.declared) {
-			source.declared, err = config, s.configureTrack(track, config)
+		if err == nil && !bytes.Equal(config, video.declared) {
+			video.declared, err = config, s.configureTrack(track, config)
 		}
 	}
-	for _, completed := range source.assembler.completed {
+	for _, completed := range video.assembler.completed {
 		declare(completed.config)
 		frame := client.HostFrame{Track: track, Keyframe: completed.isJoinPoint, Data: completed.encode()}
 		var isRepaired bool
-		if frame.DecodeTime, frame.CompositionOffset, isRepaired = source.retimer.retime(&s.clock, completed); isRepaired {
+		if frame.DecodeTime, frame.CompositionOffset, isRepaired = video.retimer.retime(&s.clock, completed); isRepaired {
 			s.onDefect(DefectTimestamp, nil)
 		}
-		source.losses, err = lossStreak{}, cmp.Or(err, s.writeFrame(frame))
+		video.losses, err = lossStreak{}, cmp.Or(err, s.writeFrame(frame))
 	}
-	source.assembler.completed = source.assembler.completed[:0]
-	declare(source.assembler.config)
+	video.assembler.completed = video.assembler.completed[:0]
+	declare(video.assembler.config)
 	return err
 }

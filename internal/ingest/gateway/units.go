@@ -18,10 +18,15 @@ type unitSplitter struct {
 	// A message that starts with 00 00 01 has a start code or a length from 256 to
 	// 511. usesLengths and usesStartCodes tell which of them other messages had.
 	usesLengths, usesStartCodes bool
+	// isByteStream is true if every message has start codes.
+	isByteStream bool
 }
 
 // splitFrame returns the NAL units of data, and whether data is exactly those, each after its length.
 func (s *unitSplitter) splitFrame(data []byte) (units [][]byte, isRegular bool, err error) {
+	if s.isByteStream {
+		return appendDelimitedUnits(nil, data), false, nil
+	}
 	hasLongStartCode, isAmbiguous := data[0] == 0 && bytes.HasPrefix(data[1:], startCode), bytes.HasPrefix(data, startCode)
 	if !isAmbiguous || s.usesLengths || !s.usesStartCodes {
 		if units, err = s.splitAtLengths(data); err == nil {
@@ -90,6 +95,6 @@ func (s *unitSplitter) splitHeader(data []byte) (units [][]byte, err error) {
 	for _, set := range append(sequenceSets, pictureSets...) {
 		units = appendDelimitedUnits(units, set)
 	}
-	*s = unitSplitter{lengthSize: int(data[4]&3) + 1}
+	*s = unitSplitter{lengthSize: int(data[4]&3) + 1, isByteStream: s.isByteStream}
 	return units, nil
 }

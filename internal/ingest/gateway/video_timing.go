@@ -27,14 +27,14 @@ type videoRetimer struct {
 
 // retime returns the times of p, and whether its timestamp was wrong.
 func (r *videoRetimer) retime(clock *encoderClock, p *picture) (decodeTime, compositionOffset time.Duration, isRepaired bool) {
-	compositionOffset = time.Duration(p.packet.CompositionOffset) * time.Millisecond
+	compositionOffset = p.packet.CompositionOffset
 	if compositionOffset.Abs() > publish.MaxCompositionOffset {
 		compositionOffset = 0
 	}
 	r.hasOffsets = r.hasOffsets || compositionOffset != 0
 	mayPrecede := !r.hasOffsets && p.header.Type == bitstream.SliceB
 	r.clock.mayBeReordered = !r.hasOffsets && (r.isReordered || mayPrecede || r.pictureCount < reorderProbeCount)
-	timestamp, hasJumped := clock.convert(&r.clock, p.packet.Timestamp, p.arrivedAt, mayPrecede)
+	timestamp, hasJumped := clock.convert(&r.clock, p.packet.DecodeTime, p.packet.ArrivedAt, mayPrecede)
 	r.isReordered = r.isReordered || mayPrecede && timestamp < r.clock.latest
 	if decodeTime = timestamp; !r.hasOffsets {
 		// The extractor mistakes some irregular order counts for reordering, which would add delay.

@@ -14,6 +14,8 @@ type Request struct {
 	RemoteAddress string
 	Channel       string
 	StreamKey     string
+	// IsByteStream is true if the protocol always carries video with start codes and audio as ADTS, so neither is a defect.
+	IsByteStream bool
 }
 
 // Connection is one encoder that has sent its Request. One goroutine calls its methods, apart from Interrupt.
@@ -45,6 +47,15 @@ type Packet struct {
 	ArrivedAt time.Time
 	// Data is NAL units with lengths or start codes, one raw AAC frame, or ADTS frames.
 	Data []byte
+	// Uplink is zero if the protocol has no queue on the uplink that can hold seconds of media.
+	Uplink Uplink
+}
+
+// Uplink is evidence of a queue between the encoder and the gateway. It covers the time since the previous packet.
+type Uplink struct {
+	// BusyTime is how long the connection has been inside a message, and ReadSize how many bytes have arrived.
+	BusyTime time.Duration
+	ReadSize int
 }
 
 // MalformedError reports media that was lost or could not be parsed.

@@ -426,6 +426,13 @@ func (c *Cutter) isDiscontinuity(input *input, added *frame) bool {
 		// A new show does not start with filler for the time since the last one.
 		return true
 	}
+	if input.latest != nil && added.Discontinuity != input.latest.Discontinuity {
+		for other := range session.listInputs() {
+			if other.isRemoved {
+				return true
+			}
+		}
+	}
 	return session.isTimestampDiscontinuity(input, added)
 }
 

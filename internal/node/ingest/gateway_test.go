@@ -15,6 +15,7 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/ingest/gateway"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
@@ -51,7 +52,7 @@ func (f *fixture) newGateway() *testGateway {
 		},
 	}
 	g.relay.Logger = slog.New(slog.DiscardHandler)
-	g.relay.Authorize = func(context.Context, string, string) (client.PublisherOptions, error) { return options, nil }
+	g.relay.Authorize = func(context.Context, source.Request) (client.PublisherOptions, error) { return options, nil }
 	return g
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/network/pki"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/testbed/host"
@@ -32,7 +33,7 @@ func TestEncoderIsRelayedToReplicasWithAPublicCertificate(t *testing.T) {
 func TestRelayFollowsARotationOfTheAuthority(t *testing.T) {
 	f := newFixture(t)
 	node := f.cluster.Restart("d")
-	options, err := f.startServices(node).authorizeEncoder(t.Context(), testChannel, testStreamKey)
+	options, err := f.startServices(node).authorizeEncoder(t.Context(), source.Request{Channel: testChannel, StreamKey: testStreamKey})
 	require.NoError(t, err)
 	canConnect := func() bool {
 		conn, err := tls.Dial("tcp", strings.TrimPrefix(node.Self.PublishURL, publish.Scheme+"://"), options.TLSConfig)

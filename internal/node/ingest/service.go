@@ -19,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/ingest/gateway"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/network/pki"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/directory"
@@ -82,7 +83,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	}
 	s.relay = gateway.Gateway{
 		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect, RefusesUnsavedMedia: true,
-		OnRefused: func(error) { s.metrics.refusals.WithLabelValues("rtmp").Inc() },
+		OnRefused: func(request source.Request, _ error) { s.metrics.refusals.WithLabelValues(request.Protocol).Inc() },
 	}
 	var err error
 	if s.authorities, err = pki.NewReloader(parseAuthorities, env.Config.CAFile); err != nil {
@@ -324,7 +325,8 @@ func (s *Service) serveRTMP(ctx context.Context, conn net.Conn, markAuthenticate
 }
 
 // authorizeEncoder returns the options of a publisher that reaches this node in memory and other nodes over TLS.
-func (s *Service) authorizeEncoder(ctx context.Context, channel, streamKey string) (client.PublisherOptions, error) {
+func (s *Service) authorizeEncoder(ctx context.Context, request source.Request) (client.PublisherOptions, error) {
+	channel, streamKey := request.Channel, request.StreamKey
 	if err := s.authenticate(ctx, channel, streamKey); err != nil {
 		return client.PublisherOptions{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
@@ -58,30 +59,6 @@ type Packet struct {
 	Data              []byte
 }
 
-// UnsupportedCodecError reports media that is neither H.264 nor AAC.
-type UnsupportedCodecError struct {
-	IsVideo bool
-	Codec   string
-}
-
-func (e UnsupportedCodecError) Error() string {
-	if e.IsVideo {
-		return "video codec " + e.Codec + " is not supported, expected H.264"
-	}
-	return "audio codec " + e.Codec + " is not supported, expected AAC"
-}
-
-// MessageError reports a media message that is malformed or has another codec.
-type MessageError struct {
-	IsVideo bool
-	// Cause may be an UnsupportedCodecError.
-	Cause error
-}
-
-func (e MessageError) Error() string { return e.Cause.Error() }
-
-func (e MessageError) Unwrap() error { return e.Cause }
-
 // appendPackets appends the packets of a media or aggregate message.
 func appendPackets(packets []Packet, received message) ([]Packet, error) {
 	if len(received.body) == 0 {
@@ -96,9 +73,9 @@ func appendPackets(packets []Packet, received message) ([]Packet, error) {
 		packets = appendEnhanced(packets, packet, &reader)
 	case received.kind == typeVideo && header>>4 == videoFrameCommand:
 	case received.kind == typeVideo && header&0x0f != videoCodecAVC:
-		return nil, UnsupportedCodecError{IsVideo: true, Codec: cmp.Or(videoCodecNames[header&0x0f], fmt.Sprint("ID ", header&0x0f))}
+		return nil, source.UnsupportedCodecError{IsVideo: true, Codec: cmp.Or(videoCodecNames[header&0x0f], fmt.Sprint("ID ", header&0x0f))}
 	case received.kind == typeAudio && header>>4 != soundFormatAAC:
-		return nil, UnsupportedCodecError{Codec: cmp.Or(soundFormatNames[header>>4], fmt.Sprint("ID ", header>>4))}
+		return nil, source.UnsupportedCodecError{Codec: cmp.Or(soundFormatNames[header>>4], fmt.Sprint("ID ", header>>4))}
 	case (received.kind == typeVideo || received.kind == typeAudio) && len(received.body) > 2:
 		packet.Keyframe = reader.ReadUint8()>>4 == videoFrameKey
 		packetType := reader.ReadUint8()
@@ -150,7 +127,7 @@ func appendEnhanced(packets []Packet, packet Packet, reader *wire.Reader) []Pack
 	for isFirst := true; reader.Len() > 0; isFirst = false {
 		if isFirst || multitrackType == multitrackManyCodecs {
 			if fourCC := string(reader.ReadFixed(4)); fourCC != expectedFourCC {
-				reader.Fail(UnsupportedCodecError{IsVideo: packet.IsVideo, Codec: cmp.Or(fourCCNames[fourCC], fmt.Sprintf("%q", fourCC))})
+				reader.Fail(source.UnsupportedCodecError{IsVideo: packet.IsVideo, Codec: cmp.Or(fourCCNames[fourCC], fmt.Sprintf("%q", fourCC))})
 			}
 		}
 		if isMultitrack {

@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/ingest/source"
 )
 
 const (
@@ -30,8 +32,8 @@ var errBadStreamName = errors.New("the URL must have the form rtmp://host/" + ap
 // deadlines on the underlying connection.
 type ServerConn struct {
 	chunks *chunkConn
-	// source limits the bytes that are read before Accept.
-	source      *io.LimitedReader
+	// limiter limits the bytes that are read before Accept.
+	limiter     *io.LimitedReader
 	packets     []Packet
 	busyTakenAt time.Time
 	// takenBytes is the sum of the results of TakeReadSize, modulo 2^32.
@@ -40,16 +42,16 @@ type ServerConn struct {
 
 // NewServerConn returns a ServerConn that has not read from conn.
 func NewServerConn(conn io.ReadWriter) *ServerConn {
-	source, chunks := &io.LimitedReader{R: conn, N: maxSetupBytes}, newChunkConn(conn)
-	chunks.reader.Reset(source)
-	return &ServerConn{source: source, busyTakenAt: time.Now(), chunks: chunks}
+	limiter, chunks := &io.LimitedReader{R: conn, N: maxSetupBytes}, newChunkConn(conn)
+	chunks.reader.Reset(limiter)
+	return &ServerConn{limiter: limiter, busyTakenAt: time.Now(), chunks: chunks}
 }
 
 // ReadRequest performs the handshake and answers commands until the client
 // asks to publish. The caller then calls Accept or Refuse.
 func (s *ServerConn) ReadRequest() (channel, streamKey string, err error) {
 	channel, streamKey, err = s.readRequest()
-	if err != nil && s.source.N <= 0 {
+	if err != nil && s.limiter.N <= 0 {
 		err = fmt.Errorf("the client sent %d bytes without a publish command", maxSetupBytes)
 	}
 	return channel, streamKey, err
@@ -137,7 +139,7 @@ func (s *ServerConn) answerConnect(transaction float64) error {
 
 // Accept lets the client send media.
 func (s *ServerConn) Accept() error {
-	s.source.N, s.chunks.isMediaAllowed = 1<<63-1, true
+	s.limiter.N, s.chunks.isMediaAllowed = 1<<63-1, true
 	s.chunks.reader = bufio.NewReaderSize(s.chunks.reader, mediaBufferSize)
 	return s.writeStatus("status", "NetStream.Publish.Start", "Publishing.")
 }
@@ -166,7 +168,7 @@ func (s *ServerConn) writeStatus(level, code, description string) error {
 }
 
 // ReadPacket returns the next packet, whose Data the caller may retain, or
-// io.EOF once the client stops publishing. It can be called again after a MessageError.
+// io.EOF once the client stops publishing. It can be called again after a source.MalformedError.
 func (s *ServerConn) ReadPacket() (Packet, error) {
 	for len(s.packets) == 0 {
 		received, err := s.chunks.readMessage()
@@ -181,7 +183,7 @@ func (s *ServerConn) ReadPacket() (Packet, error) {
 			return Packet{}, io.EOF
 		}
 		if s.packets, err = appendPackets(s.packets, received); err != nil {
-			return Packet{}, MessageError{IsVideo: received.kind != typeAudio, Cause: err}
+			return Packet{}, source.MalformedError{IsVideo: received.kind != typeAudio, Err: err}
 		}
 	}
 	packet := s.packets[0]
