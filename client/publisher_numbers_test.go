@@ -11,10 +11,11 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 func TestEachWrittenFrameGetsOneOutcomeUnderItsOwnNumber(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var numbering frameNumbering
 		var reports []Acknowledgement
 		var sentCount uint64

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 const (
@@ -117,7 +118,7 @@ func TestWellFormedFramesKeepTheirTimes(t *testing.T) {
 }
 
 func TestEachJumpOrPauseIsOneDiscontinuityOnAllTracks(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		type jump struct{ position, timestampStep, pause time.Duration }
 		var jumps []jump
 		for index := range rapid.IntRange(1, 3).Draw(t, "jump count") {
@@ -192,7 +193,7 @@ func TestOneWrongCaptureTimeIsNoDiscontinuity(t *testing.T) {
 }
 
 func TestAudioFollowsADriftingClockOnItsGrid(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		const length = 30 * time.Second
 		drift, jitter := rapid.Float64Range(-0.01, 0.01).Draw(t, "drift"), drawDuration(t, 0, 8*time.Millisecond, "jitter")
 		frames := stampShow(length, func(frame *hostFrame) {
@@ -231,7 +232,7 @@ func TestNewAudioFormatAndRestartAreDiscontinuities(t *testing.T) {
 
 func TestInvariantsHoldForAnyTimestamps(t *testing.T) {
 	steps := rapid.SampledFrom([]time.Duration{0, 0, 0, 20 * time.Millisecond, 20 * time.Millisecond, -60 * time.Millisecond, -time.Second, time.Second, 2 * time.Second, -time.Hour, time.Hour})
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var sequencer Sequencer
 		var timestamps [media.TrackCount]time.Duration
 		var capturedAt time.Duration
