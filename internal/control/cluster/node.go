@@ -39,6 +39,10 @@ type Node struct {
 	RTMPURL    string `json:"rtmp_url,omitempty"`
 	RTMPSURL   string `json:"rtmps_url,omitempty"`
 	PublishURL string `json:"publish_url,omitempty"`
+	// SRTURL and IngestURL are optional on regional nodes, and have no path. IngestURL
+	// is the HTTP server for WHIP, whose media uses the UDP port of the same number.
+	SRTURL    string `json:"srt_url,omitempty"`
+	IngestURL string `json:"ingest_url,omitempty"`
 	// HTTPURL and HTTPSURL are set on edge nodes and have no path.
 	HTTPURL  string `json:"http_url,omitempty"`
 	HTTPSURL string `json:"https_url,omitempty"`
@@ -72,6 +76,12 @@ func (n Node) Validate() error {
 		checkURL("rtmp_url", n.RTMPURL, "rtmp")
 		checkURL("rtmps_url", n.RTMPSURL, "rtmps")
 		checkURL("publish_url", n.PublishURL, "livedge")
+		if n.SRTURL != "" {
+			checkURL("srt_url", n.SRTURL, "srt")
+		}
+		if n.IngestURL != "" {
+			checkURL("ingest_url", n.IngestURL, "https", "http")
+		}
 		fallthrough
 	case RoleController, RoleRegistry:
 		checkURL("api_url", n.APIURL, "https", "http")

@@ -16,6 +16,8 @@ const (
 	ListenerRTMP    Listener = 1935
 	ListenerRTMPS   Listener = 4935
 	ListenerPublish Listener = 5935
+	ListenerIngest  Listener = 6443
+	ListenerSRT     Listener = 6935
 	ListenerPeer    Listener = 7000
 	ListenerAPI     Listener = 7500
 	ListenerHTTP    Listener = 8080
@@ -48,16 +50,31 @@ func (t portTable) assignPort(node topology.Node, listener Listener) int {
 // CountPorts returns the number of ports that Write assigns to nodes.
 func CountPorts(nodes []topology.Node) int {
 	count := 0
-	for _, node := range nodes {
-		assignAddresses(node, func(topology.Node, Listener) int { count++; return count })
-	}
+	assignAddresses(nodes, func(topology.Node, Listener) int { count++; return count })
 	return count
 }
 
-func assignAddresses(topologyNode topology.Node, assignPort PortAssigner) Node {
-	assignAddress := func(listener Listener) string {
-		return net.JoinHostPort(topologyNode.Host, strconv.Itoa(assignPort(topologyNode, listener)))
+// assignAddresses assigns the optional listeners last, so that an assigner
+// that counts gives the others the ports that they have without them.
+func assignAddresses(topologyNodes []topology.Node, assignPort PortAssigner) (nodes []Node) {
+	for _, topologyNode := range topologyNodes {
+		nodes = append(nodes, assignRequiredAddresses(topologyNode, assignPort))
 	}
+	for index, topologyNode := range topologyNodes {
+		if topologyNode.Role == cluster.RoleRegional {
+			nodes[index].SRTURL = "srt://" + assignPort.formatAddress(topologyNode, ListenerSRT)
+			nodes[index].IngestURL = "http://" + assignPort.formatAddress(topologyNode, ListenerIngest)
+		}
+	}
+	return nodes
+}
+
+func (assignPort PortAssigner) formatAddress(node topology.Node, listener Listener) string {
+	return net.JoinHostPort(node.Host, strconv.Itoa(assignPort(node, listener)))
+}
+
+func assignRequiredAddresses(topologyNode topology.Node, assignPort PortAssigner) Node {
+	assignAddress := func(listener Listener) string { return assignPort.formatAddress(topologyNode, listener) }
 	node := Node{Node: topologyNode.Node}
 	node.PeerAddress = assignAddress(ListenerPeer)
 	node.AdminAddress = "127.0.0.1:" + strconv.Itoa(assignPort(topologyNode, ListenerAdmin))

@@ -111,10 +111,10 @@ func Write(options Options) (*Deployment, error) {
 		options.AssignPort = ports.assignPort
 	}
 	membership := cluster.Membership{RoundTrips: options.RoundTrips}
-	for _, topologyNode := range options.Nodes {
-		node := assignAddresses(topologyNode, options.AssignPort)
+	for _, node := range assignAddresses(options.Nodes, options.AssignPort) {
 		if options.SeparateMachines {
 			node.APIURL = strings.Replace(node.APIURL, "http:", "https:", 1)
+			node.IngestURL = strings.Replace(node.IngestURL, "http:", "https:", 1)
 		}
 		deployment.Nodes = append(deployment.Nodes, node)
 		membership.Nodes = append(membership.Nodes, node.Node)

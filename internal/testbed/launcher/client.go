@@ -54,6 +54,8 @@ type Channel struct {
 	ID        string   `json:"id"`
 	StreamKey string   `json:"stream_key"`
 	RTMPURLs  []string `json:"rtmp_urls"`
+	SRTURLs   []string `json:"srt_urls"`
+	WHIPURLs  []string `json:"whip_urls"`
 }
 
 // CreateChannel creates a channel through the management API.
