@@ -89,13 +89,17 @@ func (n *node) addRegionalServices() error {
 	if err != nil {
 		return err
 	}
+	sources, err := hosts.ListenForSources()
+	if err != nil {
+		return err
+	}
 	plans.AddSource(hosts.FillReport)
 	n.admin.describeWork = func() health.Work {
 		work := hosts.DescribeWork()
 		work.UnlistedChannelCount = replicas.CountUnlistedChannels() + hosts.CountUnreportedDeletions()
 		return work
 	}
-	n.services = append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run)
+	n.services = append(append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run), sources...)
 	n.drainSteps = append(n.drainSteps, replicas.HandOverAll, relays.Drain)
 	return n.addAPI()
 }

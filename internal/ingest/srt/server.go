@@ -80,7 +80,7 @@ func (s *Server) Serve(ctx context.Context, handler func(context.Context, source
 
 // parseHandshake returns a rejection of 0 for a request that may be authorized.
 func parseHandshake(handshake gosrt.ConnRequest) (source.Request, gosrt.RejectionReason) {
-	request := source.Request{Protocol: "srt", RemoteAddress: handshake.RemoteAddr().String()}
+	request := source.Request{Protocol: "srt", IsByteStream: true, RemoteAddress: handshake.RemoteAddr().String()}
 	fields := parseStreamID(handshake.StreamId())
 	switch request.Channel, request.StreamKey = fields["r"], fields["s"]; {
 	case handshake.IsEncrypted():

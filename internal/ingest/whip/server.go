@@ -96,7 +96,7 @@ func (s *Server) serveOffer(w http.ResponseWriter, r *http.Request, serveSession
 		http.Error(w, fmt.Sprintf("read the offer, of at most %d bytes: %v", maxOfferSize, err), http.StatusBadRequest)
 		return
 	}
-	request := source.Request{Protocol: "whip", RemoteAddress: r.RemoteAddr, Channel: r.PathValue("channel")}
+	request := source.Request{Protocol: "whip", IsByteStream: true, RemoteAddress: r.RemoteAddr, Channel: r.PathValue("channel")}
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		request.StreamKey = strings.TrimSpace(token)
 	}

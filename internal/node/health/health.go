@@ -30,7 +30,7 @@ type Work struct {
 // Host is a publisher that is connected to the node.
 type Host struct {
 	Channel string `json:"channel"`
-	// Protocol is "rtmp" for a direct encoder, which cannot be moved, or "native".
+	// Protocol is "rtmp", "srt" or "whip" for a direct encoder, which cannot be moved, or "native".
 	Protocol string `json:"protocol"`
 }
 

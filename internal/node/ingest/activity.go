@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/node/health"
 )
 
@@ -27,12 +28,16 @@ func (s *Service) FillReport(report *plan.Report) {
 	}
 }
 
-// DescribeWork lists the RTMP encoders that are connected to this node, and the other hosts of its shows.
+// DescribeWork lists the encoders that are connected to this node, and the other hosts of its shows.
 func (s *Service) DescribeWork() (work health.Work) {
 	hasEncoder := map[string]bool{}
-	for _, channel := range s.encoders.Range {
+	for key, channel := range s.encoders.Range {
+		protocol := "rtmp"
+		if request, isSource := key.(*source.Request); isSource {
+			protocol = request.Protocol
+		}
 		hasEncoder[channel.(string)] = true
-		work.Hosts = append(work.Hosts, health.Host{Channel: channel.(string), Protocol: "rtmp"})
+		work.Hosts = append(work.Hosts, health.Host{Channel: channel.(string), Protocol: protocol})
 	}
 	for _, channel := range s.listChannels() {
 		s.withShow(channel.id, func(show *show) {
