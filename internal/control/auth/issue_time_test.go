@@ -33,3 +33,16 @@ func TestTokenOfAnUndoneGenerationDoesNotOutlastADeletion(t *testing.T) {
 		require.Equal(t, expected, grant.AllowsChannel(now, record), "age %v", age)
 	}
 }
+
+func TestNotBeforeHasALeewayAndExpiryHasNone(t *testing.T) {
+	const secret = "playback-key-0123456789"
+	for _, test := range []struct {
+		notBefore, expiry int
+		isValid           bool
+	}{{1002, 2000, true}, {1030, 2000, true}, {1031, 2000, false}, {900, 1001, true}, {900, 1000, false}} {
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "ch0", "exp": test.expiry, "nbf": test.notBefore}).SignedString([]byte(secret))
+		require.NoError(t, err)
+		_, err = verifyGrant([]string{secret}, token, "ch0", time.Unix(1000, 0))
+		require.Equal(t, test.isValid, err == nil, "%+v: %v", test, err)
+	}
+}

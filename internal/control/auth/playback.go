@@ -21,6 +21,9 @@ const playbackAudience = "livedge"
 // signedAtTolerance covers the whole seconds of Grant.SignedAt and the difference between two nodes' cluster time.
 const signedAtTolerance = 2 * time.Second
 
+// notBeforeLeeway is how far the clock of a token's signer may be ahead of cluster time (RFC 7519, section 4.1.5).
+const notBeforeLeeway = 30 * time.Second
+
 // Grant is what a playback token allows.
 type Grant struct {
 	// Subject names the viewer, or is empty. It is the claim "subject", since "sub" is the channel.
@@ -57,6 +60,14 @@ type playbackClaims struct {
 	// IssuedAt replaces that of RegisteredClaims, which drops a fraction of a second.
 	IssuedAt json.Number `json:"iat,omitempty"`
 	SignedAt int64       `json:"signed_at,omitempty"`
+}
+
+// GetNotBefore applies notBeforeLeeway. jwt.WithLeeway would also delay the expiry.
+func (c playbackClaims) GetNotBefore() (*jwt.NumericDate, error) {
+	if c.NotBefore == nil {
+		return nil, nil
+	}
+	return jwt.NewNumericDate(c.NotBefore.Add(-notBeforeLeeway)), nil
 }
 
 // SignGrant returns an HS256 JWT that carries grant for channel.

@@ -51,6 +51,9 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 		{"max_disk_bytes: 0", "max_disk_bytes: 10EB", `: max_disk_bytes: "10EB" must be a size`},
 		{"max_disk_bytes: 0", "testing: {fault_injection: maybe}", `: testing.fault_injection: "maybe" must be true or false`},
 		{"max_content_age: 6s", "max_content_age: 2s", "max_content_age 2s must be at least 6s"},
+		{"retention: 1h", "retention:\u00a01h", "column 11 has a non-breaking or other special space (U+00A0)"},
+		{"retention: 1h", "retention: 1h\u202f", "column 14 has a non-breaking or other special space (U+202F)"},
+		{"retention: 1h", "\u200bretention: 1h", "column 1 has a non-breaking or other special space (U+200B)"},
 		{"ca_file: ca.pem", "", "ca_file is required"},
 		{"name: us-east-regional-0", "name: a/b", `name "a/b" must be`},
 	} {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/goccy/go-yaml"
@@ -28,7 +29,29 @@ func DecodeFile(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	file, err := parser.ParseBytes(bytes.TrimPrefix(content, []byte("\ufeff")), 0)
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	if err := decodeContent(path, content, target); err != nil {
+		return errors.Join(checkSpaces(path, string(content)), err)
+	}
+	return nil
+}
+
+// checkSpaces names the first character outside a comment that looks like a space or is
+// invisible, and that YAML reads as text. Such characters come with text from a web page.
+func checkSpaces(path, content string) error {
+	for index, line := range strings.Split(content, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		for column, character := range []rune(line) {
+			if character > unicode.MaxASCII && unicode.In(character, unicode.Zs, unicode.Cf) {
+				return fmt.Errorf("%s:%d: column %d has a non-breaking or other special space (%U), which YAML reads as text: replace it with an ordinary space", path, index+1, column+1, character)
+			}
+		}
+	}
+	return nil
+}
+
+func decodeContent(path string, content []byte, target any) error {
+	file, err := parser.ParseBytes(content, 0)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
