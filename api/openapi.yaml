@@ -18,6 +18,7 @@ paths:
       summary: List channels with the state of their shows and viewers
       parameters:
         - {name: live, in: query, description: A channel in the state unknown matches both values., schema: {type: boolean}}
+        - {name: known, in: query, description: "True excludes the channels in the state unknown, and false all others.", schema: {type: boolean}}
         - {name: search, in: query, description: Text that the ID contains in any case., schema: {type: string}}
         - {name: region, in: query, schema: {type: string}}
         - {name: sort, in: query, schema: {type: string, enum: [id, viewers, worst], default: id}}
@@ -44,6 +45,7 @@ paths:
                             state: {type: string, enum: [live, degraded, reconnecting, ended, unknown]}
                             origin: {type: string}
                   total: {type: integer, description: The matches on all pages.}
+                  unknown_count: {type: integer, description: The channels in the state unknown that match search and region.}
                   unknown_regions: {type: array, items: {type: string}, description: Regions whose viewers are not counted because no controller answers.}
         default: {$ref: "#/components/responses/Error"}
     post:
@@ -621,7 +623,7 @@ components:
       properties:
         id: {type: string}
         time: {$ref: "#/components/schemas/Time"}
-        kind: {type: string, enum: [nodes_lost, nodes_returned, controller_changed, origin_changed, audio_only, hold, recovered, move]}
+        kind: {type: string, enum: [nodes_lost, nodes_returned, controller_changed, origin_changed, audio_only, hold, recovered, move, site_degraded, site_healthy, viewers_left]}
         region: {type: string}
         site: {type: string}
         nodes: {$ref: "#/components/schemas/Names"}
@@ -629,12 +631,18 @@ components:
         channel_count: {type: integer, description: Includes the channels that are not listed.}
         to: {$ref: "#/components/schemas/Assignment"}
         reason: {type: string}
+        problems: {type: array, items: {type: string}, description: Those of a site that has become degraded.}
+        viewer_count: {type: integer, description: The viewers that have left a degraded site.}
     Playback:
       type: object
       required: [viewers, late_viewers, delay_ms]
       properties:
         viewers: {type: object, additionalProperties: {type: integer}, description: "By rung. The keys are v0 to v4, audio_only and hold."}
         late_viewers: {type: integer, description: Viewers over their budget or without video.}
+        late_by_cause:
+          type: object
+          description: late_viewers by where their media was lost or delayed. Only delivery degrades a site.
+          properties: {host: {type: integer}, delivery: {type: integer}, last_mile: {type: integer}}
         delay_ms: {type: number, nullable: true, description: The p99 from capture to playout that players report. Null is unknown.}
     SiteState: {type: string, enum: [healthy, degraded, draining, unreachable, unknown]}
     Resources:
@@ -674,6 +682,7 @@ components:
             active: {$ref: "#/components/schemas/Assignment"}
             upstream: {type: string}
             reason: {type: string}
+            dwell_ms: {type: integer, description: The time for which the controller will not change the cut.}
             hls_delay_ms: {type: number, nullable: true, description: An estimate for stock LL-HLS players.}
             prediction_error_ms: {type: number}
             gain:
@@ -693,7 +702,13 @@ components:
                 properties: {name: {type: string}, tier: {type: string, enum: [regional, edge]}, delay_ms: {type: number}}
             waterfall:
               type: array
-              items: {type: object, required: [name, delay_ms], properties: {name: {type: string}, delay_ms: {type: number}}}
+              items:
+                type: object
+                required: [name, delay_ms]
+                properties:
+                  name: {type: string}
+                  delay_ms: {type: number}
+                  includes: {type: array, items: {type: string}, description: Earlier hops that were not measured and are part of delay_ms.}
             options:
               type: array
               items:

@@ -21,7 +21,13 @@ groups:
         expr: max by (planned_region) (livedge_placement_late_viewers) > 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} viewers in {{ $labels.planned_region }} exceed their channel's delay budget."}
+        annotations: {summary: "{{ $value }} viewers in {{ $labels.planned_region }} exceed their channel's delay budget because media reaches their site late."}
+      # One slow last mile is no fault, but a site's viewers share its link to the internet.
+      - alert: LivedgeMostLastMilesSlow
+        expr: max by (edge_site) (livedge_placement_site_viewers{cause="last_mile"}) > 20 + max by (edge_site) (livedge_placement_site_viewers{cause="none"})
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.edge_site }} has its media in time, but most of its viewers are late. Check its link to the internet."}
       - alert: LivedgeJoinsRefused
         expr: sum(rate(livedge_edge_joins_total{result="refused"}[1m])) > 0
         for: 1m

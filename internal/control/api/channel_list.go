@@ -22,17 +22,18 @@ var statesByUrgency = append(slices.Clone(runningStates), controller.ShowUnknown
 
 // channelQuery has the parameters of GET /v1/channels.
 type channelQuery struct {
-	search, region, live, sort string
-	offset, limit              int
+	search, region, live, known, sort string
+	offset, limit                     int
 }
 
 func readChannelQuery(r *http.Request) (channelQuery, error) {
 	query := channelQuery{search: strings.ToLower(r.URL.Query().Get("search")), region: r.URL.Query().Get("region")}
-	var failures [4]error
+	var failures [5]error
 	query.live, failures[0] = httpjson.ReadChoice(r, "live", "true", "false")
 	query.sort, failures[1] = httpjson.ReadChoice(r, "sort", "id", "viewers", "worst")
 	query.offset, failures[2] = httpjson.ReadInteger(r, "offset", 0, 0, math.MaxInt32)
 	query.limit, failures[3] = httpjson.ReadInteger(r, "limit", math.MaxInt32, 1, math.MaxInt32)
+	query.known, failures[4] = httpjson.ReadChoice(r, "known", "true", "false")
 	return query, cmp.Or(failures[:]...)
 }
 
@@ -67,19 +68,27 @@ func (q channelQuery) compareChannels(a, b activeChannel) (order int) {
 }
 
 // selectChannels returns the matches on all pages, in order. A channel in the
-// state unknown may be live, so it matches both values of live.
-func (q channelQuery) selectChannels(channels []*cluster.Channel, describe func(*cluster.Channel) controller.ChannelActivity) (matches []activeChannel) {
+// state unknown may be live, so it matches both values of live. unknownCount
+// counts those of them that match search and region.
+func (q channelQuery) selectChannels(channels []*cluster.Channel, describe func(*cluster.Channel) controller.ChannelActivity) (matches []activeChannel, unknownCount int) {
 	for _, channel := range channels {
 		if channel.Deleted || !strings.Contains(strings.ToLower(channel.ID), q.search) || channel.Region != cmp.Or(q.region, channel.Region) {
 			continue
 		}
 		activity := describe(channel)
-		if q.live == "" || activity.State == controller.ShowUnknown || slices.Contains(runningStates, activity.State) == (q.live == "true") {
+		isKnown := activity.State != controller.ShowUnknown
+		if !isKnown {
+			unknownCount++
+		}
+		if q.known != "" && isKnown != (q.known == "true") {
+			continue
+		}
+		if q.live == "" || !isKnown || slices.Contains(runningStates, activity.State) == (q.live == "true") {
 			matches = append(matches, newActiveChannel(channel, activity))
 		}
 	}
 	slices.SortFunc(matches, q.compareChannels)
-	return matches
+	return matches, unknownCount
 }
 
 func (s *Server) listChannels(w http.ResponseWriter, r *http.Request) error {
@@ -93,7 +102,7 @@ func (s *Server) listChannels(w http.ResponseWriter, r *http.Request) error {
 	if err := refresh.Wait(); err != nil {
 		return err
 	}
-	matches := query.selectChannels(s.env.Directory.ChangesSince(0).Channels, activity.DescribeChannel)
+	matches, unknownCount := query.selectChannels(s.env.Directory.ChangesSince(0).Channels, activity.DescribeChannel)
 	type element struct {
 		channelResponse
 		controller.ChannelActivity
@@ -102,5 +111,5 @@ func (s *Server) listChannels(w http.ResponseWriter, r *http.Request) error {
 	for _, match := range page[:min(query.limit, len(page))] {
 		elements = append(elements, element{s.describeChannel(match.Channel, ""), match.activity})
 	}
-	return httpjson.Write(w, http.StatusOK, map[string]any{"channels": elements, "total": len(matches), "unknown_regions": activity.UnknownRegions})
+	return httpjson.Write(w, http.StatusOK, map[string]any{"channels": elements, "total": len(matches), "unknown_count": unknownCount, "unknown_regions": activity.UnknownRegions})
 }

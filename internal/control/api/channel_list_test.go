@@ -26,16 +26,19 @@ func TestChannelQuery(t *testing.T) {
 	}
 	for parameters, expected := range map[string]string{
 		"": "abcdef", "sort=worst": "fecbda", "sort=viewers": "bfcade", "live=true": "bcdef", "live=false": "ad", "search=lATE": "f", "region=east": "ab",
+		"live=true&known=true": "bcef", "live=false&known=true": "a", "known=false": "d",
 	} {
 		query, err := readChannelQuery(httptest.NewRequest("GET", "/?"+parameters, nil))
 		require.NoError(t, err)
 		initials := ""
-		for _, match := range query.selectChannels(channels, func(channel *cluster.Channel) controller.ChannelActivity { return activities[channel.ID] }) {
+		matches, unknownCount := query.selectChannels(channels, func(channel *cluster.Channel) controller.ChannelActivity { return activities[channel.ID] })
+		require.Equal(t, query.search == "" && query.region == "", unknownCount == 1, parameters)
+		for _, match := range matches {
 			initials += match.ID[:1]
 		}
 		require.Equal(t, expected, initials, parameters)
 	}
-	for name, value := range map[string]string{"live": "yes", "sort": "delay", "limit": "0", "offset": "-1"} {
+	for name, value := range map[string]string{"live": "yes", "known": "1", "sort": "delay", "limit": "0", "offset": "-1"} {
 		_, err := readChannelQuery(httptest.NewRequest("GET", fmt.Sprintf("/?%s=%s", name, value), nil))
 		require.ErrorContains(t, err, name)
 	}

@@ -48,6 +48,7 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 		if !site.isReporting() {
 			continue
 		}
+		site.updateFault(now)
 		site.updateTransit(weight)
 		site.updateSwitchRate(weight)
 		site.Feeds = site.Feeds[:0]
@@ -64,7 +65,7 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 	}
 	p.predictionError.update(predictionError.get(), weight)
 	snapshot.RegionalCPU = regionalCPU
-	p.snapshot = snapshot
+	p.snapshot, p.measuredAt = snapshot, now
 }
 
 func (p *Planner) applyReservations(now time.Time, inputs Inputs) {
@@ -110,11 +111,14 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 			}
 			moved, reversed := feed.observeActive(now)
 			feed.update(weight, site.sample.congested)
-			feed.playback.update(now, feed.sample.Viewers)
+			feed.playback.update(now, feed.sample.Viewers, feed.findShortfall(site))
 			site.feeds = append(site.feeds, feed)
 			channel.SiteCount++
 			hasMoved = hasMoved || moved
-			if reversed && !channel.pin.appliesTo(site.Name) {
+			if channel.pin.appliesTo(site.Name) {
+				// Neither the move to a pin nor the return from it is a reversal.
+				clear(feed.leftAt)
+			} else if reversed {
 				result.ObservedReversals++
 			}
 		} else {

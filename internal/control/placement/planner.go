@@ -19,6 +19,8 @@ type Planner struct {
 	strategy string
 	// startedAt is when the planner took over, and holdUntil when it may first move.
 	startedAt, holdUntil time.Time
+	// measuredAt is the time of the last round.
+	measuredAt time.Time
 
 	reports  map[string]receivedReport
 	sites    map[string]*siteState

@@ -24,6 +24,8 @@ type Playback struct {
 	Viewers map[string]int `json:"viewers"`
 	// LateViewers counts those that exceed their budget or get no video.
 	LateViewers int `json:"late_viewers"`
+	// LateByCause divides LateViewers.
+	LateByCause LateCauses `json:"late_by_cause"`
 	// Delay is the p99 from capture to playout in the players' reports, or nil without one.
 	Delay *float64 `json:"delay_ms"`
 }
@@ -36,8 +38,8 @@ func (p Playback) CountViewers() (total int) {
 	return total
 }
 
-// MissesBudget reports whether more viewers are late than a p99 allows.
-func (p Playback) MissesBudget() bool { return 100*p.LateViewers > p.CountViewers() }
+// ExceedsP99 reports whether lateCount of the viewers are more than a p99 allows.
+func (p Playback) ExceedsP99(lateCount int) bool { return 100*lateCount > p.CountViewers() }
 
 // Merge adds the viewers of other, and keeps the greater delay.
 func (p *Playback) Merge(other Playback) {
@@ -47,6 +49,7 @@ func (p *Playback) Merge(other Playback) {
 	for rung, count := range other.Viewers {
 		p.Viewers[rung] += count
 	}
+	p.LateByCause.add(other.LateByCause)
 	if p.LateViewers += other.LateViewers; other.Delay != nil && (p.Delay == nil || *other.Delay > *p.Delay) {
 		p.Delay = other.Delay
 	}
@@ -74,6 +77,9 @@ type feedPlayback struct {
 	// delivered is what the site sent them in this round, and previous in the one before.
 	delivered, previous rungCounts
 	players             []timedPlayerReport
+	// shortfall is the site's latest, from shortfallTime. It lasts as long as the players' reports of that time.
+	shortfall     plan.Shortfall
+	shortfallTime time.Time
 }
 
 func (f *feedPlayback) addReports(now time.Time, reports []plan.PlayerReport) {
@@ -82,7 +88,10 @@ func (f *feedPlayback) addReports(now time.Time, reports []plan.PlayerReport) {
 	}
 }
 
-func (f *feedPlayback) update(now time.Time, delivered rungCounts) {
+func (f *feedPlayback) update(now time.Time, delivered rungCounts, shortfall plan.Shortfall) {
+	if shortfall != plan.ShortfallNone || now.Sub(f.shortfallTime) >= playerReportLifetime {
+		f.shortfall, f.shortfallTime = shortfall, now
+	}
 	f.previous, f.delivered = f.delivered, delivered
 	f.players = slices.DeleteFunc(f.players, func(report timedPlayerReport) bool { return now.Sub(report.time) >= playerReportLifetime })
 }
@@ -133,7 +142,9 @@ func describePlayback(feeds ...*feedState) Playback {
 			}
 		}
 		deprived := feed.countDeprived(&rungs)
-		playback.LateViewers += deprived + int(math.Round(float64(total-deprived)*feed.measureLateShare()))
+		delayed := int(math.Round(float64(total-deprived) * feed.measureLateShare()))
+		playback.LateViewers += deprived + delayed
+		playback.LateByCause.add(feed.attributeLateViewers(deprived, delayed, total))
 	}
 	for track, count := range counts {
 		if count > 0 {

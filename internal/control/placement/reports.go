@@ -130,6 +130,7 @@ func mergeReport(total, report *plan.ChannelReport) {
 		total.Bitrates[track] = max(total.Bitrates[track], report.Bitrates[track])
 	}
 	total.HLSViewers += report.HLSViewers
+	total.Shortfall = max(total.Shortfall, report.Shortfall)
 	total.LastMileRoundTrip = max(total.LastMileRoundTrip, report.LastMileRoundTrip)
 	total.PlayerBuffer = max(total.PlayerBuffer, report.PlayerBuffer)
 	if report.Upstream != "" {
@@ -139,6 +140,7 @@ func mergeReport(total, report *plan.ChannelReport) {
 	total.SavedAge.Merge(report.SavedAge)
 	total.RelayAge.Merge(report.RelayAge)
 	total.ReadyAge.Merge(report.ReadyAge)
+	total.EntryAge.Merge(report.EntryAge)
 	total.PlaylistAge.Merge(report.PlaylistAge)
 }
 

@@ -38,6 +38,15 @@ type siteState struct {
 	entryRule *plan.EntryRule
 	// isScarce is true if new feeds cannot all start without a cap.
 	isScarce bool
+	// fault is the last congestion of the backhaul, or nil once that is known to have ended.
+	fault *backhaulFault
+}
+
+// backhaulFault is the last round in which a backhaul was congested.
+type backhaulFault struct {
+	time time.Time
+	// bitrate is the smoothed traffic of that round, in bit/s.
+	bitrate float64
 }
 
 // siteSample merges the round's reports about one site.
@@ -72,6 +81,16 @@ func (s *siteState) updateLink(now time.Time, weight float64, damped bool) {
 	for dimension := range s.Resources {
 		s.used[dimension].update(s.sample.used[dimension], weight)
 		s.Resources[dimension].Limit, s.Resources[dimension].Used = s.sample.limits[dimension], s.used[dimension].value
+	}
+}
+
+// updateFault keeps a congestion in s.fault until the backhaul carries as much again, for at most
+// linkHoldTime. Congestion also ends when viewers leave or step down, which does not repair the link.
+func (s *siteState) updateFault(now time.Time) {
+	if s.sample.congested {
+		s.fault = &backhaulFault{now, s.used[dimensionBackhaul].value}
+	} else if s.fault != nil && (s.sample.used[dimensionBackhaul] >= s.fault.bitrate || now.Sub(s.fault.time) >= linkHoldTime) {
+		s.fault = nil
 	}
 }
 

@@ -118,7 +118,7 @@ func (p *Planner) restrictOptions(now time.Time) {
 			isPinned, isDwelling := state.channel.pin.appliesTo(site.Name), hasDwell && now.Sub(state.movedAt) < dwellTime
 			feed.Current = state.Current
 			feed.KeepCut = isPinned || isDwelling || !state.isPlaced || len(feed.Channel.Ladder) == 0
-			feed.KeepCap = feed.KeepCut && (isPinned || !state.hasSurged())
+			feed.KeepCap = feed.KeepCut && (isPinned || !state.hasSurged() && !state.isReleased())
 		}
 		if p.strategy != "" {
 			p.snapshot.fixCuts(p.strategy, &site.Site)

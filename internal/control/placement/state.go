@@ -45,7 +45,7 @@ type feedState struct {
 	audience                         average
 	renditionShares                  [media.MaxRenditions]average
 	hlsShare, lastMile, playerBuffer average
-	readyAge, playlistAge            delayEstimate
+	entryAge, readyAge, playlistAge  delayEstimate
 	playback                         feedPlayback
 	// stageTime is in milliseconds per second.
 	stageTime [plan.StageCount]average
@@ -62,6 +62,11 @@ type feedState struct {
 	// time at which the site left each earlier one.
 	active *plan.Assignment
 	leftAt map[plan.Assignment]time.Time
+}
+
+// isReleased reports whether the feed has not moved since its pin was removed.
+func (f *feedState) isReleased() bool {
+	return f.reason == ReasonPin && !f.channel.pin.appliesTo(f.siteName)
 }
 
 // findFeed returns the channel's feed at site, or nil.
@@ -119,6 +124,7 @@ func (f *feedState) update(weight float64, congested bool) {
 			}
 		}
 	}
+	f.entryAge.update(f.sample.EntryAge, weight)
 	f.readyAge.update(f.sample.ReadyAge, weight)
 	f.playlistAge.update(f.sample.PlaylistAge, weight)
 	for stage, duration := range f.sample.StageTime {

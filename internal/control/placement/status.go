@@ -1,14 +1,12 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
-	"github.com/sobel-market/livedge/internal/playback/ladder"
 )
 
 // RegionStatus summarizes the last round.
@@ -32,7 +30,7 @@ const (
 	StateDegraded = "degraded"
 	// StateDraining means that an operator drains every node.
 	StateDraining = "draining"
-	// StateUnreachable means that no node reports, and StateUnknown that no controller answers.
+	// StateUnreachable means that no node reports, and StateUnknown that no controller answers or that it has just started.
 	StateUnreachable = "unreachable"
 	StateUnknown     = "unknown"
 )
@@ -79,12 +77,14 @@ type FeedStatus struct {
 	Upstream string          `json:"upstream"`
 	// Reason is that of the last move, or "default" if there was none.
 	Reason Reason `json:"reason"`
+	// Dwell is the time for which the controller will not change the cut.
+	Dwell int64 `json:"dwell_ms"`
 	Playback
 	Stages []StageStatus `json:"stages"`
-	// Waterfall adds up to Delay, or without one ends at the last mile. It is
-	// empty if no watched part has reached the site in the last round.
+	// Waterfall adds up to Delay. It ends at the last mile if that is nil, or lower because
+	// players drop late video. It is empty if no media has reached the site in the last round.
 	Waterfall []Hop `json:"waterfall"`
-	// HLSDelay estimates the p99 in a stock LL-HLS player. It is nil if Waterfall is empty.
+	// HLSDelay estimates the p99 in a stock LL-HLS player. It is nil if no watched part has reached the site.
 	HLSDelay *float64 `json:"hls_delay_ms"`
 	// Options has the prediction for each cut under the current rendition cap.
 	Options         []OptionStatus `json:"options"`
@@ -110,12 +110,6 @@ type StageStatus struct {
 	Delay float64 `json:"delay_ms"`
 }
 
-// Hop is one step of a waterfall.
-type Hop struct {
-	Name  string  `json:"name"`
-	Delay float64 `json:"delay_ms"`
-}
-
 // OptionStatus is the prediction for one cut.
 type OptionStatus struct {
 	Cut          plan.Cut `json:"cut"`
@@ -125,9 +119,6 @@ type OptionStatus struct {
 	MemoryBytes  int64    `json:"memory_bytes"`
 	Backhaul     int64    `json:"backhaul_bits_per_second"`
 }
-
-// maxPlayerDelay is in milliseconds. Our players drop video that is later, and play on.
-var maxPlayerDelay = toMilliseconds(ladder.MaxDelay)
 
 func roundTenth(value float64) float64 { return math.Round(value*10) / 10 }
 
@@ -151,7 +142,10 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 	}
 	index := slices.Index(p.plannedSites, site)
 	if index < 0 {
-		status.State = StateUnreachable
+		// Nodes take a few reports to turn to a controller that has just taken over.
+		if status.State = StateUnreachable; p.isStarting() {
+			status.State = StateUnknown
+		}
 		return status
 	}
 	for name, resource := range site.listResources() {
@@ -177,8 +171,8 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 }
 
 func listProblems(site *siteState, playback Playback) (problems []string) {
-	if playback.MissesBudget() {
-		problems = append(problems, fmt.Sprintf("%d of %d viewers are late or without video", playback.LateViewers, playback.CountViewers()))
+	if count := playback.LateByCause.Delivery; playback.ExceedsP99(count) {
+		problems = append(problems, fmt.Sprintf("%d of %d viewers are late or without video", count, playback.CountViewers()))
 	}
 	if !site.isFullyReporting() {
 		problems = append(problems, fmt.Sprintf("%d of %d nodes do not report", site.sample.nodeCount-site.sample.reportCount, site.sample.nodeCount))
@@ -188,15 +182,23 @@ func listProblems(site *siteState, playback Playback) (problems []string) {
 	}
 	if site.sample.congested {
 		problems = append(problems, "the backhaul is congested")
+	} else if site.fault != nil {
+		problems = append(problems, "the backhaul was congested, and has carried less since")
 	}
 	return problems
 }
 
+// isStarting reports whether a running node may not have reported to this planner yet.
+func (p *Planner) isStarting() bool { return p.measuredAt.Sub(p.startedAt) < reportLifetime }
+
 // estimatePlayout returns the delays that follow from the ages that the site measured. An
 // LL-HLS viewer needs the playlist as well as the part.
-func (f *feedState) estimatePlayout() playout {
+func (f *feedState) estimatePlayout() playout { return f.estimatePlayoutOf(&f.Feed) }
+
+// estimatePlayoutOf is estimatePlayout for the viewers that audience describes.
+func (f *feedState) estimatePlayoutOf(audience *Feed) playout {
 	readyAge := f.readyAge.estimateP99()
-	measured := f.computePlayout(readyAge)
+	measured := audience.computePlayout(readyAge)
 	if f.sample.PlaylistAge.Count > 0 {
 		measured.hls += max(f.playlistAge.estimateP99()-readyAge, 0)
 	}
@@ -226,14 +228,14 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	readyAge := feed.readyAge.estimateP99()
 	status := FeedStatus{
 		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
-		Playback: describePlayback(feed), Waterfall: []Hop{}, Gain: p.snapshot.predictGain(site, &feed.Feed),
+		Playback: describePlayback(feed), Gain: p.snapshot.predictGain(site, &feed.Feed),
 		PredictionError: roundTenth(feed.Upstream + site.Transit[feed.Current.Cut] - readyAge),
 	}
 	if status.Reason == "" && feed.Current != (plan.Assignment{Cut: plan.DefaultCut}) {
 		status.Reason = ReasonInherited
 	} else if status.Reason == "" {
 		status.Reason = "default"
-	} else if status.Reason == ReasonPin && !feed.channel.pin.appliesTo(site.Name) || status.Reason == ReasonStrategy && p.strategy == "" {
+	} else if feed.isReleased() || status.Reason == ReasonStrategy && p.strategy == "" {
 		status.Reason = ReasonReleased
 	}
 	for stage := range plan.Stage(plan.StageCount) {
@@ -243,8 +245,11 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 		}
 		status.Stages = append(status.Stages, StageStatus{stage.String(), tier, math.Round(millisecondsPerSecond*partDuration) / 1000})
 	}
-	if feed.sample.ReadyAge.Count > 0 {
-		status.Waterfall, status.HLSDelay = feed.buildWaterfall(status.Stages, status.Delay), new(roundTenth(feed.estimatePlayout().hls))
+	if status.Waterfall = feed.buildWaterfall(status.Stages, status.Delay); feed.sample.ReadyAge.Count > 0 {
+		status.HLSDelay = new(roundTenth(feed.estimatePlayout().hls))
+	}
+	if !feed.channel.pin.appliesTo(site.Name) {
+		status.Dwell = max(feed.movedAt.Add(dwellTime).Sub(p.measuredAt), p.holdUntil.Sub(p.measuredAt), 0).Milliseconds()
 	}
 	served := feed.computeDemand(feed.Current.RenditionCap)
 	for cut := range plan.Cut(plan.CutCount) {
@@ -267,39 +272,4 @@ func (s *Snapshot) predictGain(site *Site, feed *Feed) Gain {
 		EdgeCPU: reference[dimensionCPU] - use[dimensionCPU], RegionalCPU: reference[dimensionRegionalCPU] - use[dimensionRegionalCPU],
 		Backhaul: int64(reference[dimensionBackhaul] - use[dimensionBackhaul]),
 	}
-}
-
-// buildWaterfall divides the played delay into hops. Each hop is the increase of the p99
-// age, which is not the p99 of the hop by itself.
-func (f *feedState) buildWaterfall(stages []StageStatus, played *float64) []Hop {
-	hops := []Hop{{"part", partDuration}}
-	lastMile, delay := f.LastMileRoundTrip/2, *cmp.Or(played, &maxPlayerDelay)
-	ready, reached := min(f.readyAge.estimateP99(), max(delay-partDuration-lastMile, 0)), 0.0
-	appendUntil := func(name string, age float64) {
-		age = min(max(age, reached), ready)
-		hops, reached = append(hops, Hop{name, math.Round((age-reached)*1000) / 1000}), age
-	}
-	appendStages := func(tier string) {
-		for _, stage := range stages {
-			if stage.Tier == tier {
-				appendUntil(stage.Name, reached+stage.Delay)
-			}
-		}
-	}
-	edgeStageDelay := 0.0
-	for _, stage := range stages {
-		if stage.Tier == "edge" {
-			edgeStageDelay += stage.Delay
-		}
-	}
-	appendUntil("host_uplink", f.channel.uplink.estimateP99())
-	appendUntil("save", f.channel.savedAge.estimateP99())
-	appendUntil("link_to_region", f.Upstream)
-	appendStages("regional")
-	appendUntil("link_to_site", ready-edgeStageDelay)
-	appendStages("edge")
-	if hops = append(hops, Hop{"last_mile", roundTenth(lastMile)}); played != nil {
-		hops = append(hops, Hop{"player", roundTenth(delay - partDuration - ready - lastMile)})
-	}
-	return hops
 }

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,25 +68,120 @@ func TestStatusFollowsWhatPlayersPlay(t *testing.T) {
 	}
 	onTime := newReport(media.TrackVideo0, 900)
 	for name, test := range map[string]struct {
-		delivered media.Track
-		players   []plan.PlayerReport
-		expected  Playback
+		delivered     media.Track
+		players       []plan.PlayerReport
+		viewers       map[string]int
+		lateCount     int
+		expectedDelay *float64
 	}{
-		"on time":              {media.TrackVideo0, []plan.PlayerReport{onTime}, Playback{map[string]int{"v0": 10}, 0, new(900.0)}},
-		"without reports":      {media.TrackVideo0, nil, Playback{map[string]int{"v0": 10}, 0, nil}},
-		"half over the budget": {media.TrackVideo0, []plan.PlayerReport{onTime, newReport(media.TrackVideo0, 1700)}, Playback{map[string]int{"v0": 10}, 5, new(1700.0)}},
-		"video is not played":  {media.TrackVideo0, []plan.PlayerReport{onTime, newReport(media.TrackAudio, 900)}, Playback{map[string]int{"v0": 5, RungAudioOnly: 5}, 5, new(900.0)}},
-		"players hold":         {media.TrackVideo0, []plan.PlayerReport{newReport(media.TrackIndex, 720)}, Playback{map[string]int{RungHold: 10}, 10, nil}},
-		"the site has stalled": {media.TrackIndex, []plan.PlayerReport{onTime}, Playback{map[string]int{RungHold: 10}, 10, nil}},
+		"on time":              {media.TrackVideo0, []plan.PlayerReport{onTime}, map[string]int{"v0": 10}, 0, new(900.0)},
+		"without reports":      {media.TrackVideo0, nil, map[string]int{"v0": 10}, 0, nil},
+		"half over the budget": {media.TrackVideo0, []plan.PlayerReport{onTime, newReport(media.TrackVideo0, 1700)}, map[string]int{"v0": 10}, 5, new(1700.0)},
+		"video is not played":  {media.TrackVideo0, []plan.PlayerReport{onTime, newReport(media.TrackAudio, 900)}, map[string]int{"v0": 5, RungAudioOnly: 5}, 5, new(900.0)},
+		"players hold":         {media.TrackVideo0, []plan.PlayerReport{newReport(media.TrackIndex, 720)}, map[string]int{RungHold: 10}, 10, nil},
+		"the site has stalled": {media.TrackIndex, []plan.PlayerReport{onTime}, map[string]int{RungHold: 10}, 10, nil},
 	} {
-		site, feed := describeReportedChannel(t, func(channel *plan.ChannelReport) {
-			channel.Viewers, channel.HLSViewers, channel.Players = [media.TrackCount]int{}, 0, test.players
-			channel.Viewers[test.delivered] = 10
-		})
-		require.Equal(t, test.expected, site.Playback, name)
-		require.Equal(t, test.expected, feed.Playback, name)
-		require.Equal(t, test.expected.LateViewers == 0, site.State == StateHealthy, name)
+		// The same viewers are late whatever the cause, and only a fault of the delivery degrades the site.
+		for shortfall, causes := range map[plan.Shortfall]LateCauses{
+			plan.ShortfallNone: {LastMile: test.lateCount}, plan.ShortfallHost: {Host: test.lateCount}, plan.ShortfallDelivery: {Delivery: test.lateCount},
+		} {
+			site, feed := describeReportedChannel(t, func(channel *plan.ChannelReport) {
+				channel.Viewers, channel.HLSViewers, channel.Players, channel.Shortfall = [media.TrackCount]int{}, 0, test.players, shortfall
+				channel.Viewers[test.delivered] = 10
+			})
+			expected := Playback{Viewers: test.viewers, LateViewers: test.lateCount, LateByCause: causes, Delay: test.expectedDelay}
+			require.Equal(t, expected, site.Playback, name)
+			require.Equal(t, expected, feed.Playback, name)
+			require.Equal(t, causes.Delivery == 0, site.State == StateHealthy, name)
+		}
 	}
+}
+
+func TestDelayIsAttributedToThePathThatAddsIt(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		uplink, readyAge, roundTrip, playerBuffer time.Duration
+		expected                                  LateCauses
+	}{
+		"slow uplink":       {1400, 1600, 40, 0, LateCauses{Host: 10}},
+		"slow backhaul":     {100, 1600, 40, 0, LateCauses{Delivery: 10}},
+		"distant viewers":   {100, 300, 2400, 0, LateCauses{LastMile: 10}},
+		"buffering players": {100, 300, 40, 1800, LateCauses{LastMile: 10}},
+	} {
+		site, _ := describeReportedChannel(t, func(channel *plan.ChannelReport) {
+			channel.Viewers, channel.HLSViewers = [media.TrackCount]int{media.TrackVideo0: 10}, 0
+			channel.Uplink, channel.ReadyAge = newDelay(test.uplink), newDelay(test.readyAge)
+			channel.LastMileRoundTrip, channel.PlayerBuffer = test.roundTrip*time.Millisecond, test.playerBuffer*time.Millisecond
+		})
+		require.Equal(t, test.expected, site.LateByCause, name)
+	}
+}
+
+func newDelay(milliseconds time.Duration) plan.Delay {
+	return plan.Delay{Count: 5, Max: milliseconds * time.Millisecond}
+}
+
+func TestWaterfallJoinsTheHopsThatWereNotMeasured(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		savedAge, relayAge, readyAge plan.Delay
+		expected                     []Hop
+	}{
+		"every age is known":          {newDelay(180), newDelay(200), newDelay(300), []Hop{{"save", 80, nil}, {"link_to_region", 20, nil}, {"link_to_site", 100, nil}}},
+		"the region has no relay":     {readyAge: newDelay(300), expected: []Hop{{"link_to_site", 200, []string{"save", "link_to_region"}}}},
+		"only audio reaches the site": {savedAge: newDelay(180), relayAge: newDelay(200), expected: []Hop{{"save", 80, nil}, {"link_to_region", 20, nil}, {"link_to_site", 700, nil}}},
+		"the ages contradict":         {newDelay(90), newDelay(200), newDelay(300), []Hop{{"link_to_region", 100, []string{"save"}}, {"link_to_site", 100, nil}}},
+	} {
+		_, feed := describeReportedChannel(t, func(channel *plan.ChannelReport) {
+			channel.Uplink, channel.EntryAge = newDelay(100), newDelay(900)
+			channel.SavedAge, channel.RelayAge, channel.ReadyAge = test.savedAge, test.relayAge, test.readyAge
+		})
+		links := slices.DeleteFunc(feed.Waterfall, func(hop Hop) bool { return hop.Name != "save" && !strings.HasPrefix(hop.Name, "link_") })
+		require.Equal(t, test.expected, links, name)
+	}
+}
+
+func TestSiteThatViewersLeftInACongestionStaysDegraded(t *testing.T) {
+	t.Parallel()
+	for _, viewersReturn := range []bool{false, true} {
+		s := newSimulation(t, 3, cluster.Capacity{}, config.Testing{})
+		s.run(20)
+		s.congested = true
+		s.run(2)
+		s.congested, s.channelCount = false, 0
+		s.run(30)
+		require.Equal(t, []string{"the backhaul was congested, and has carried less since"}, s.planner.DescribeRegion().Sites[0].Problems)
+		if viewersReturn {
+			s.channelCount = 4
+			s.run(1)
+		} else {
+			s.run(30)
+		}
+		require.Equal(t, StateHealthy, s.planner.DescribeRegion().Sites[0].State)
+	}
+}
+
+func TestSilentSiteIsUnknownToANewPlanner(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, cluster.Capacity{}, config.Testing{})
+	s.silentSite = "a"
+	s.run(1)
+	require.Equal(t, StateUnknown, s.planner.DescribeRegion().Sites[0].State)
+	s.run(2)
+	require.Equal(t, StateUnreachable, s.planner.DescribeRegion().Sites[0].State)
+}
+
+func TestVideoReturnsRightAfterAPinToAudioIsRemoved(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 3, cluster.Capacity{}, config.Testing{})
+	s.run(60)
+	s.pins["ch0"] = &Pin{Assignment: plan.Assignment{Cut: s.plan.Lookup("ch0", "a").Cut, RenditionCap: plan.AudioOnly}}
+	s.run(3)
+	delete(s.pins, "ch0")
+	s.run(3)
+	require.Zero(t, s.plan.Lookup("ch0", "a").RenditionCap)
+	require.Zero(t, s.reversals)
+	require.Greater(t, s.planner.DescribeChannel("ch0").Sites[0].Dwell, int64(30_000))
 }
 
 func TestFeedIsListedWhileNoVideoArrives(t *testing.T) {

@@ -43,11 +43,13 @@ func (r *Report) Encode() []byte {
 		encoder.visitLink(&r.Links[index])
 	}
 	encoder.buffer = binary.AppendUvarint(encoder.buffer, uint64(len(r.Channels)))
+	var trailer fieldCodec
 	for id, channel := range r.Channels {
 		encoder.visitString(&id)
 		encoder.visitChannel(channel)
+		trailer.visitChannelTrailer(channel)
 	}
-	return compressMessage(encoder.buffer)
+	return compressMessage(append(encoder.buffer, trailer.buffer...))
 }
 
 // Decode is the inverse of Encode. It reuses the memory of the report that r
@@ -75,6 +77,15 @@ func (r *Report) Decode(message []byte) error {
 		decoder.visitChannel(channel)
 		if err := channel.Active.Validate(); err != nil {
 			reader.Fail(err)
+		}
+	}
+	hasTrailer := reader.Len() > 0
+	for index := range r.storage {
+		if channel := &r.storage[index]; hasTrailer {
+			decoder.visitChannelTrailer(channel)
+		} else {
+			// A node that does not measure the shortfall cannot rule out a fault.
+			channel.Shortfall, channel.EntryAge = ShortfallDelivery, Delay{}
 		}
 	}
 	if err := reader.Err(); err != nil {
@@ -125,6 +136,14 @@ func (c *fieldCodec) visitChannel(channel *ChannelReport) {
 		visitIntegers(c, &delay.Count)
 		c.visitDurations(&delay.Max)
 	}
+}
+
+// visitChannelTrailer visits the fields that follow the last channel, in the order of the
+// channels. A node of release 65ef63e neither writes nor reads them.
+func (c *fieldCodec) visitChannelTrailer(channel *ChannelReport) {
+	visitIntegers(c, &channel.Shortfall)
+	visitIntegers(c, &channel.EntryAge.Count)
+	c.visitDurations(&channel.EntryAge.Max)
 }
 
 func (c *fieldCodec) visitPlayers(players *[]PlayerReport) {

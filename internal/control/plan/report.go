@@ -62,6 +62,8 @@ type ChannelReport struct {
 	PlayerBuffer time.Duration
 	// Players has the reports that players sent to this edge node.
 	Players []PlayerReport
+	// Shortfall is why this edge node lacked media for its viewers.
+	Shortfall Shortfall
 
 	// ShowState is set by the channel's origin, to an ingest.ShowState.
 	ShowState string
@@ -95,9 +97,24 @@ type ChannelReport struct {
 	// ReadyAge ends when the edge node can serve a watched video part, or audio
 	// if no video is watched.
 	ReadyAge Delay
+	// EntryAge ends when the edge node has an entry and its audio.
+	EntryAge Delay
 	// PlaylistAge ends when the edge node has the playlist that lists the part.
 	PlaylistAge Delay
 }
+
+// Shortfall says where media was lost before it reached an edge node. It does not
+// depend on any viewer's last mile. Of two values, the greater one counts.
+type Shortfall uint8
+
+const (
+	// ShortfallNone means that the node had the show's audio and video to offer.
+	ShortfallNone Shortfall = iota
+	// ShortfallHost means that the origin did not get the media from the host in time.
+	ShortfallHost
+	// ShortfallDelivery means that the node had no entries, or could not offer video that the origin has.
+	ShortfallDelivery
+)
 
 // Delay summarizes the delays of one interval.
 type Delay struct {

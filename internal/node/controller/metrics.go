@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -17,6 +15,7 @@ type metrics struct {
 
 	active, channels, movedShare, pendingMoves, braking               *prometheus.GaugeVec
 	roundTime, solverGap, predictionError, forecastError, lateViewers *prometheus.GaugeVec
+	siteViewers                                                       *prometheus.GaugeVec
 	gauges                                                            []*prometheus.GaugeVec
 }
 
@@ -25,8 +24,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newCounter := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: "livedge_placement_" + name, Help: help}, append([]string{regionLabel}, labels...))
 	}
-	newGauge := func(name, help string) *prometheus.GaugeVec {
-		gauge := factory.NewGaugeVec(prometheus.GaugeOpts{Name: "livedge_placement_" + name, Help: help}, []string{regionLabel})
+	newGauge := func(name, help string, labels ...string) *prometheus.GaugeVec {
+		gauge := factory.NewGaugeVec(prometheus.GaugeOpts{Name: "livedge_placement_" + name, Help: help}, append([]string{regionLabel}, labels...))
 		m.gauges = append(m.gauges, gauge)
 		return gauge
 	}
@@ -44,7 +43,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.solverGap = newGauge("solver_gap_ratio", "Upper bound on the last solution's distance from the optimum.")
 	m.predictionError = newGauge("prediction_error_seconds", "Mean absolute error of the predicted p99 delay for the cuts in use.")
 	m.forecastError = newGauge("forecast_error_seconds", "Mean absolute error of the p99 delay that was predicted for a cut before a move to it.")
-	m.lateViewers = newGauge("late_viewers", "Viewers whose channel exceeds its budget at their site.")
+	m.lateViewers = newGauge("late_viewers", "Viewers who are late or lack video because of the delivery from the origin to their site.")
+	m.siteViewers = newGauge("site_viewers", "A site's viewers, by the cause for which they are late or lack video: none, host, delivery or last_mile.", "edge_site", "cause")
 	return m
 }
 
@@ -74,14 +74,20 @@ func (m *metrics) recordRound(planned *region, status placement.RegionStatus) {
 		m.solverGap:       status.SolverGap,
 		m.predictionError: status.PredictionError / millisecondsPerSecond,
 		m.forecastError:   status.ForecastError / millisecondsPerSecond,
-		m.lateViewers:     float64(summarizeDelay(time.Time{}, status).LateViewers),
+		m.lateViewers:     float64(sumPlayback(status).LateByCause.Delivery),
 	} {
 		gauge.WithLabelValues(planned.name).Set(value)
+	}
+	for _, site := range status.Sites {
+		late := site.LateByCause
+		for cause, count := range map[string]int{"none": site.CountViewers() - site.LateViewers, "host": late.Host, "delivery": late.Delivery, "last_mile": late.LastMile} {
+			m.siteViewers.WithLabelValues(planned.name, site.Name, cause).Set(float64(count))
+		}
 	}
 }
 
 func (m *metrics) forgetRegion(region string) {
 	for _, gauge := range m.gauges {
-		gauge.DeleteLabelValues(region)
+		gauge.DeletePartialMatch(prometheus.Labels{regionLabel: region})
 	}
 }

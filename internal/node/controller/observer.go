@@ -12,14 +12,25 @@ import (
 // maxTakeoverAge covers the time in which an origin's reports reach another controller.
 const maxTakeoverAge = 8 * time.Second
 
+// departureRoundCount covers the time in which viewers leave a site after a fault.
+const departureRoundCount = 10
+
 // observer turns the changes between the rounds of one region into events.
 type observer struct {
 	roundCount int
 	shows      map[string]map[string]show
 	// steppedDown has the rung of each channel that has lost its video, by site.
 	steppedDown map[string]map[string]string
+	sites       map[string]*siteHistory
 	// events are those of the current round.
 	events map[eventKey]*Event
+}
+
+// siteHistory is what the timeline has said about a site.
+type siteHistory struct {
+	isDegraded bool
+	// viewerCounts are those of the last rounds, newest last.
+	viewerCounts []int
 }
 
 // eventKey has what the subjects of one Event have in common.
@@ -29,7 +40,7 @@ type eventKey struct {
 }
 
 func newObserver() *observer {
-	return &observer{steppedDown: map[string]map[string]string{}, events: map[eventKey]*Event{}}
+	return &observer{steppedDown: map[string]map[string]string{}, sites: map[string]*siteHistory{}, events: map[eventKey]*Event{}}
 }
 
 func (o *observer) ensureEvent(key eventKey) *Event {
@@ -57,6 +68,7 @@ func (o *observer) observeRound(r *region, status placement.RegionStatus) (event
 	}
 	o.observeShows(r.listShows())
 	for _, site := range status.Sites {
+		o.observeSite(site)
 		o.observeRungs(site, r.planner)
 	}
 	for _, move := range r.lastRound.Moves {
@@ -82,15 +94,42 @@ func (o *observer) observeShows(shows map[string]map[string]show) {
 	o.shows = shows
 }
 
+// observeSite records when site becomes degraded or healthy, and when a degraded site loses
+// over half of its viewers. A site that was never healthy is starting, or has its event from another controller.
+func (o *observer) observeSite(site placement.SiteStatus) {
+	history := o.sites[site.Name]
+	if history == nil {
+		if site.State != placement.StateHealthy {
+			return
+		}
+		history = &siteHistory{}
+		o.sites[site.Name] = history
+	}
+	switch isDegraded := site.State == placement.StateDegraded; {
+	case isDegraded && !history.isDegraded:
+		history.isDegraded = true
+		o.ensureEvent(eventKey{kind: eventSiteDegraded, site: site.Name}).Problems = site.Problems
+	case site.State == placement.StateHealthy && history.isDegraded:
+		history.isDegraded = false
+		o.ensureEvent(eventKey{kind: eventSiteHealthy, site: site.Name})
+	}
+	count := site.CountViewers()
+	history.viewerCounts = appendBounded(history.viewerCounts, departureRoundCount, count)
+	if peak := slices.Max(history.viewerCounts); site.State == placement.StateDegraded && 2*count < peak {
+		o.ensureEvent(eventKey{kind: eventViewersLeft, site: site.Name}).ViewerCount = peak - count
+		history.viewerCounts = []int{count}
+	}
+}
+
 // observeRungs records steps down only while the site misses its budget. Those of
 // single viewers on their own networks would otherwise fill the timeline.
 func (o *observer) observeRungs(site placement.SiteStatus, planner *placement.Planner) {
-	previous := o.steppedDown[site.Name]
-	if len(previous) == 0 && !site.MissesBudget() {
+	previous, missesBudget := o.steppedDown[site.Name], site.ExceedsP99(site.LateViewers-site.LateByCause.LastMile)
+	if len(previous) == 0 && !missesBudget {
 		return
 	}
 	current := planner.ListSteppedDownChannels(site.Name)
-	if !site.MissesBudget() {
+	if !missesBudget {
 		maps.DeleteFunc(current, func(channel, _ string) bool { return previous[channel] == "" })
 	}
 	for channel, rung := range current {

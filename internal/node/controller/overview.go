@@ -84,11 +84,15 @@ type RegionPlacement struct {
 	placement.ChannelStatus
 }
 
-func summarizeDelay(now time.Time, status placement.RegionStatus) DelaySample {
-	var total placement.Playback
+func sumPlayback(status placement.RegionStatus) (total placement.Playback) {
 	for _, site := range status.Sites {
 		total.Merge(site.Playback)
 	}
+	return total
+}
+
+func summarizeDelay(now time.Time, status placement.RegionStatus) DelaySample {
+	total := sumPlayback(status)
 	return DelaySample{Time: now.Truncate(time.Millisecond), Delay: total.Delay, Viewers: total.CountViewers(), LateViewers: total.LateViewers}
 }
 
@@ -99,10 +103,28 @@ func (r *region) buildOverview(links []LinkOverview) RegionOverview {
 		BackhaulBytes: r.traffic.backhaulBytes, MoveBytes: r.traffic.moveBytes,
 		RoundTime: float64(r.roundTime.Microseconds()) / 1000, RegionStatus: r.planner.DescribeRegion(), History: slices.Clone(r.history),
 	}
-	nodes := r.env.Directory.Members().InRegion(cluster.RoleRegional, r.name)
+	overview.updateState(r.env.Directory.Members(), r.listRegionalFollowers(), links)
+	return overview
+}
+
+// listRegionalFollowers returns the regional nodes that report. It requires mutex.
+func (r *region) listRegionalFollowers() []string {
+	names := []string{}
+	for _, node := range r.env.Directory.Members().InRegion(cluster.RoleRegional, r.name) {
+		if r.followers[node.Name] != nil {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// updateState sets State and Problems from the sites, the regional nodes that report and their links.
+func (o *RegionOverview) updateState(members *cluster.Members, reportingNodes []string, links []LinkOverview) {
+	o.Problems = nil
+	nodes := members.InRegion(cluster.RoleRegional, o.Name)
 	silentCount, drainingCount := 0, 0
 	for _, node := range nodes {
-		if r.followers[node.Name] == nil {
+		if !slices.Contains(reportingNodes, node.Name) {
 			silentCount++
 		}
 		if node.Draining {
@@ -110,32 +132,31 @@ func (r *region) buildOverview(links []LinkOverview) RegionOverview {
 		}
 	}
 	addProblem := func(format string, arguments ...any) {
-		overview.Problems = append(overview.Problems, fmt.Sprintf(format, arguments...))
+		o.Problems = append(o.Problems, fmt.Sprintf(format, arguments...))
 	}
 	if silentCount > 0 {
 		addProblem("%d of %d regional nodes do not report", silentCount, len(nodes))
 	}
-	for _, site := range overview.Sites {
+	for _, site := range o.Sites {
 		if site.State != placement.StateHealthy {
 			addProblem("%s is %s", site.Name, site.State)
 		}
 	}
 	for _, link := range links {
-		if link.Congested && slices.Contains(r.env.Directory.Members().Regions(), link.To) {
+		if link.Congested && slices.Contains(members.Regions(), link.To) {
 			addProblem("the link to %s is congested", link.To)
 		}
 	}
 	switch {
 	case silentCount == len(nodes):
-		overview.State = placement.StateUnreachable
+		o.State = placement.StateUnreachable
 	case drainingCount == len(nodes):
-		overview.State = placement.StateDraining
-	case len(overview.Problems) > 0:
-		overview.State = placement.StateDegraded
+		o.State = placement.StateDraining
+	case len(o.Problems) > 0:
+		o.State = placement.StateDegraded
 	default:
-		overview.State = placement.StateHealthy
+		o.State = placement.StateHealthy
 	}
-	return overview
 }
 
 // describeUnknownRegion lists the sites of a region for which no controller answers.

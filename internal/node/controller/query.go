@@ -36,15 +36,17 @@ type query struct {
 
 // regionAnswer is a controller's answer for one region.
 type regionAnswer struct {
-	Controller string                  `json:"controller"`
-	NodeCount  int                     `json:"node_count"`
-	Overview   RegionOverview          `json:"overview,omitzero"`
-	Activity   regionActivity          `json:"activity,omitzero"`
-	Links      []LinkOverview          `json:"links,omitempty"`
-	Channel    placement.ChannelStatus `json:"channel,omitzero"`
-	Moves      []placement.Move        `json:"moves,omitempty"`
-	WhatIf     placement.WhatIf        `json:"what_if,omitzero"`
-	Error      string                  `json:"error,omitempty"`
+	Controller string `json:"controller"`
+	NodeCount  int    `json:"node_count"`
+	// RegionalNodes are those that report. It is nil in the answer of release 65ef63e.
+	RegionalNodes []string                `json:"regional_nodes"`
+	Overview      RegionOverview          `json:"overview,omitzero"`
+	Activity      regionActivity          `json:"activity,omitzero"`
+	Links         []LinkOverview          `json:"links,omitempty"`
+	Channel       placement.ChannelStatus `json:"channel,omitzero"`
+	Moves         []placement.Move        `json:"moves,omitempty"`
+	WhatIf        placement.WhatIf        `json:"what_if,omitzero"`
+	Error         string                  `json:"error,omitempty"`
 }
 
 // callControllers returns each controller's response, which is zero if it does not answer.
@@ -64,17 +66,59 @@ func callControllers[Response, Request any](ctx context.Context, env *service.En
 }
 
 // queryControllers asks every controller, and returns for each region the answer
-// of the one that most of its nodes report to.
+// of the one that most of its nodes report to, completed by those of the others.
 func queryControllers(ctx context.Context, env *service.Environment, request query) map[string]regionAnswer {
 	answers := map[string]regionAnswer{}
 	for _, response := range callControllers[map[string]regionAnswer](ctx, env, methodQuery, request) {
 		for name, answer := range response {
-			if answer.NodeCount > answers[name].NodeCount {
-				answers[name] = answer
+			if answer.NodeCount == 0 {
+				continue
 			}
+			if other, found := answers[name]; found {
+				if other.NodeCount >= answer.NodeCount {
+					answer, other = other, answer
+				}
+				answer.complete(other, env.Directory.Members())
+			}
+			answers[name] = answer
 		}
 	}
 	return answers
+}
+
+// complete adds the sites and regional nodes that report to the controller of other instead.
+// Each node changes its controller by itself, so in a handover neither has all of them.
+func (a *regionAnswer) complete(other regionAnswer, members *cluster.Members) {
+	for index, site := range a.Overview.Sites {
+		for _, candidate := range other.Overview.Sites {
+			if candidate.Name == site.Name && candidate.ReportingNodes > site.ReportingNodes {
+				a.Overview.Sites[index] = candidate
+			}
+		}
+	}
+	if len(a.Links) == 0 {
+		a.Links = other.Links
+	}
+	if a.Overview.Name != "" && a.RegionalNodes != nil {
+		a.RegionalNodes = append(a.RegionalNodes, other.RegionalNodes...)
+		a.Overview.updateState(members, a.RegionalNodes, a.Links)
+	}
+	for node, shows := range other.Activity.Shows {
+		if a.Activity.Shows[node] == nil {
+			a.Activity.Shows[node] = shows
+		}
+	}
+	for id, playback := range other.Activity.Playbacks {
+		if playback.CountViewers() > a.Activity.Playbacks[id].CountViewers() {
+			a.Activity.Playbacks[id] = playback
+		}
+	}
+	for _, feed := range other.Channel.Sites {
+		if slices.Contains(a.Channel.UnreachableSites, feed.Site) {
+			a.Channel.Sites = append(a.Channel.Sites, feed)
+		}
+	}
+	a.Channel.UnreachableSites = slices.DeleteFunc(a.Channel.UnreachableSites, func(site string) bool { return !slices.Contains(other.Channel.UnreachableSites, site) })
 }
 
 // mergeMoves returns the newest limit moves of all answers, newest first.
@@ -98,10 +142,11 @@ func (s *Service) answerQuery(_ context.Context, _ string, request query) (map[s
 func (r *region) answerQuery(request query) regionAnswer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.planner == nil {
+	// After a pause of this process, the last round is out of date.
+	if r.planner == nil || time.Since(r.roundStart) > nodeTimeout {
 		return regionAnswer{}
 	}
-	answer := regionAnswer{Controller: r.env.Self.Name, NodeCount: len(r.followers)}
+	answer := regionAnswer{Controller: r.env.Self.Name, NodeCount: len(r.followers), RegionalNodes: r.listRegionalFollowers()}
 	if request.Overview {
 		answer.Links = r.listLinks()
 		answer.Overview = r.buildOverview(answer.Links)

@@ -66,9 +66,10 @@ type region struct {
 	mutex     sync.Mutex // guards the fields below, which only run writes
 	followers map[string]*follower
 	// planner is nil until the region's plan is inherited and a round has run.
-	planner   *placement.Planner
-	lastRound placement.RoundResult
-	roundTime time.Duration
+	planner    *placement.Planner
+	lastRound  placement.RoundResult
+	roundStart time.Time
+	roundTime  time.Duration
 	// traffic is cumulative, and recordedTraffic its value in the metrics.
 	traffic, recordedTraffic traffic
 	moves                    []placement.Move
@@ -146,7 +147,7 @@ func (r *region) runRound(ctx context.Context) bool {
 	}
 	now := time.Now()
 	r.planner, r.lastRound = planner, planner.RunRound(now, readInputs(r.env))
-	r.roundTime = time.Since(now)
+	r.roundStart, r.roundTime = now, time.Since(now)
 	r.publish(r.lastRound.Plan)
 
 	status := planner.DescribeRegion()

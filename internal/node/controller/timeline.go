@@ -41,6 +41,9 @@ const (
 	eventOrigin        = "origin_changed"
 	eventRecovered     = "recovered"
 	eventMove          = "move"
+	eventSiteDegraded  = "site_degraded"
+	eventSiteHealthy   = "site_healthy"
+	eventViewersLeft   = "viewers_left"
 )
 
 // Event is one thing that happened in a round, to all of Nodes or Channels.
@@ -57,6 +60,9 @@ type Event struct {
 	// To and Reason describe a move.
 	To     *plan.Assignment `json:"to,omitempty"`
 	Reason string           `json:"reason,omitempty"`
+	// Problems are those of a site that has become degraded, and ViewerCount is how many viewers have left one.
+	Problems    []string `json:"problems,omitempty"`
+	ViewerCount int      `json:"viewer_count,omitempty"`
 }
 
 func compareEvents(a, b Event) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
@@ -33,6 +34,8 @@ type playbackViewerSample struct {
 	hasEnded bool
 	// heldHLSViewers fetch no parts, by which LL-HLS viewers are otherwise counted.
 	heldHLSViewers int
+	shortfall      plan.Shortfall
+	entryAge       plan.Delay
 }
 
 func (p *playback) takeViewerSample(current *view, viewerSample *channelViewerSample) (result playbackViewerSample) {
@@ -40,6 +43,7 @@ func (p *playback) takeViewerSample(current *view, viewerSample *channelViewerSa
 	result.players, p.players = p.players, nil
 	p.mutex.Unlock()
 	newest := current.newest()
+	result.shortfall, result.entryAge = current.findShortfall(viewerSample.entryCount), current.measureEntryAge(viewerSample.entryCount)
 	switch {
 	case current.isClosed || current.hasShowEnded():
 		p.hlsViewerCount, result.hasEnded = 0, true
@@ -54,8 +58,69 @@ func (p *playback) takeViewerSample(current *view, viewerSample *channelViewerSa
 	return result
 }
 
+// selectLast returns the newest count slots, or all if there are fewer.
+func (w window) selectLast(count int) window { return w[max(len(w)-count, 0):] }
+
+// findShortfall returns why the node lacked media for its viewers while its last entryCount entries
+// arrived. It reads only what has reached the node, so no viewer's connection affects the result.
+func (v *view) findShortfall(entryCount int) plan.Shortfall {
+	recent := v.selectLast(entryCount)
+	if len(recent) == 0 {
+		return plan.ShortfallDelivery
+	}
+	var declared, present media.TrackSet
+	for _, slot := range recent {
+		for _, trackEntry := range slot.entry.Tracks {
+			if trackEntry.Track.IsVideo() {
+				if declared = declared.With(trackEntry.Track); trackEntry.Present {
+					present = present.With(trackEntry.Track)
+				}
+			}
+		}
+	}
+	switch {
+	case recent.newest().entry.Hold || declared != 0 && present == 0:
+		return plan.ShortfallHost
+	case declared != 0 && declared&v.available == 0 || v.hasOverdueVideo():
+		return plan.ShortfallDelivery
+	}
+	return plan.ShortfallNone
+}
+
+// hasOverdueVideo reports whether, of a track that viewers request, the last part that was due has not arrived.
+func (v *view) hasOverdueVideo() bool {
+	now := v.newest().arrivalTime.UnixNano()
+	for track := range v.demandedTracks.All() {
+		for _, slot := range slices.Backward(v.window) {
+			trackEntry, _ := slot.entry.FindTrack(track)
+			if deadline := slot.tracks[track].deadline.Load(); trackEntry.Present && slot.entry.Index >= v.requestedFrom[track] && deadline != 0 && deadline < now {
+				if slot.loadPart(track) == nil {
+					return true
+				}
+				break
+			}
+		}
+	}
+	return false
+}
+
+// measureEntryAge returns the age at which each of the last entryCount entries arrived, from the capture of its end.
+func (w window) measureEntryAge(entryCount int) (age plan.Delay) {
+	// A new channel starts with a backlog, which is old by design.
+	if entryCount >= len(w) {
+		return age
+	}
+	for _, slot := range w.selectLast(entryCount) {
+		if !slot.entry.Hold {
+			age.Observe(slot.age(slot.arrivalTime) - slot.entry.Duration)
+		}
+	}
+	return age
+}
+
 // fillReport completes report, whose viewers are counted by the track that they request.
 func (c playbackViewerSample) fillReport(report *plan.ChannelReport) {
+	report.Shortfall, report.EntryAge = c.shortfall, c.entryAge
 	if report.Players = c.players; c.isStalled {
 		report.HLSViewers += c.heldHLSViewers
 		report.Viewers = viewerCounts{media.TrackIndex: viewerCounts(report.Viewers).sum() + c.heldHLSViewers}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -38,4 +39,46 @@ func TestViewersWhoWaitForTheNextShowAreNotReported(t *testing.T) {
 	f.putLastEntry()
 	f.openPush("push?tracks=audio,v0")
 	assert.Zero(t, countChannels())
+}
+
+func TestShortfallFollowsWhatReachesTheNode(t *testing.T) {
+	const entryCount = 5
+	video := media.TrackSet(0).With(media.TrackVideo0)
+	changeSlots := func(change func(*slot)) func(*view) {
+		return func(current *view) {
+			for _, slot := range current.window {
+				change(slot)
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		change   func(*view)
+		expected plan.Shortfall
+	}{
+		"everything arrives": {func(*view) {}, plan.ShortfallNone},
+		"viewers request no video": {func(current *view) {
+			current.demandedTracks = 0
+			changeSlots(func(s *slot) { s.tracks[media.TrackVideo0].part.Store(nil) })(current)
+		}, plan.ShortfallNone},
+		"the show has no video": {func(current *view) {
+			current.available = 0
+			changeSlots(func(s *slot) { s.entry.Tracks = nil })(current)
+		}, plan.ShortfallNone},
+		"the host is silent":      {changeSlots(func(s *slot) { s.entry.Hold = true }), plan.ShortfallHost},
+		"the host sends no video": {changeSlots(func(s *slot) { s.entry.Tracks[0].Present = false }), plan.ShortfallHost},
+		"video is withheld":       {func(current *view) { current.available = 0 }, plan.ShortfallDelivery},
+		"video does not arrive":   {changeSlots(func(s *slot) { s.tracks[media.TrackVideo0].part.Store(nil) }), plan.ShortfallDelivery},
+		"no entry arrives":        {func(current *view) { current.window = nil }, plan.ShortfallDelivery},
+	} {
+		current := &view{demandedTracks: video, available: video}
+		for index := range 2 * entryCount {
+			arrivalTime := time.Unix(int64(1000+index), 0)
+			added := &slot{arrivalTime: arrivalTime, entry: &media.IndexEntry{Index: uint64(index), Tracks: []media.TrackEntry{{Track: media.TrackVideo0, Present: true}}}}
+			added.tracks[media.TrackVideo0].deadline.Store(arrivalTime.Add(videoTimeout).UnixNano())
+			added.tracks[media.TrackVideo0].part.Store(&part{})
+			current.window = append(current.window, added)
+		}
+		test.change(current)
+		assert.Equal(t, test.expected, current.findShortfall(entryCount), name)
+	}
 }
