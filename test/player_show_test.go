@@ -50,7 +50,7 @@ func TestPlayerShowsEachStateOfAPrivateChannel(t *testing.T) {
 
 	links := emulator.Client{URL: running.EmulatorURL}
 	require.NoError(t, links.SetFault(t.Context(), emulator.Fault{ID: "cut", Target: "site/west-1", Conditions: emulator.Conditions{Partition: true}}))
-	tab.waitForText("#degraded-badge:not([hidden])", "Site degraded")
+	tab.waitForText("#degraded-badge:not([hidden])", "Stream degraded")
 	require.NoError(t, links.RemoveFault(t.Context(), "cut"))
 	tab.waitForVideo(time.Now(), 10)
 

@@ -16,6 +16,11 @@ export interface Engine {
   stop(): void;
 }
 
+/** Reports whether engine returns to the live point by itself when its paused element plays again. */
+export function resumesAtLivePoint(engine: Engine): boolean {
+  return engine instanceof Player;
+}
+
 function createPlayer(display: Display, options: PlayerOptions): Engine {
   const player = new Player(display.video, options);
   player.on("statechange", display.showStatus);

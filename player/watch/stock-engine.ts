@@ -61,7 +61,9 @@ export async function loadHlsPlayer(isControlled: boolean): Promise<StartPlayer>
     });
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => onPlaylist(details.m3u8));
     hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part, networkDetails }) => {
-      const isHold = (networkDetails as XMLHttpRequest | null)?.getResponseHeader(HEADER_HOLD) === "1";
+      // For another origin, getResponseHeader logs an error whenever the field is absent.
+      const fields = (networkDetails as XMLHttpRequest | null)?.getAllResponseHeaders().split("\r\n");
+      const isHold = fields?.includes(`${HEADER_HOLD.toLowerCase()}: 1`) ?? false;
       if (frag.type === "main") loaded.push({ start: (part ?? frag).start, isHold });
     });
     hls.loadSource(isControlled ? `${playlistUrl}?slate=1` : playlistUrl);
@@ -111,11 +113,12 @@ async function waitForTrackChange(source: ChannelSource, joined: LiveSession, si
 async function watchPlayer(
   display: Display,
   player: StockPlayer,
-  edgeUrl: string,
+  session: LiveSession,
   events: EventQueue,
   signal: AbortSignal,
 ): Promise<void> {
   const { video } = display;
+  const [edgeUrl, hasVideo] = [session.edge.url, session.tracks?.some(({ name }) => name === "v0")];
   let [position, progressTime] = [video.currentTime, performance.now()];
   for (await sleep(STATUS_INTERVAL); !signal.aborted; await sleep(STATUS_INTERVAL)) {
     const { isHold, hasFailed, ...status } = player.readStatus();
@@ -133,19 +136,26 @@ async function watchPlayer(
       return;
     let state: Status["state"] = "joining";
     if (hasStarted) state = video.readyState >= video.HAVE_FUTURE_DATA && !isHold ? "playing" : "hold";
-    display.showStatus({ edgeUrl, ...status, state, rung: video.videoHeight > SLATE_HEIGHT ? status.rung : "audio-only" });
+    const rung = video.videoHeight > SLATE_HEIGHT ? status.rung : "audio-only";
+    display.showStatus({ edgeUrl, ...status, state, rung, hasVideo: hasVideo ?? false, isHostSilent: isHold ?? false });
   }
+}
+
+/** The page's edge, and the others that the last session named. They outlast a pause and a change of channel. */
+interface KnownEdges {
+  readonly pageUrl: string;
+  otherUrls: string[];
 }
 
 async function playChannel(
   display: Display,
   source: ChannelSource,
-  pageEdgeUrl: string,
+  edges: KnownEdges,
   startPlayer: StartPlayer,
   events: EventQueue,
 ): Promise<never> {
   const { signal } = source;
-  let [edgeUrls, eventEdgeUrl] = [[pageEdgeUrl], pageEdgeUrl];
+  let eventEdgeUrl = edges.pageUrl;
   const showState = (state: Status["state"]) => signal.aborted || display.showStatus({ state, rung: "hold" });
   const handleWaiting = (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => {
     showState(reason);
@@ -166,10 +176,10 @@ async function playChannel(
   );
   signal.addEventListener("abort", () => clearInterval(timer));
   for (;;) {
-    const session = await joinChannel(source, edgeUrls, "", handleWaiting);
+    const session = await joinChannel(source, [...new Set([edges.pageUrl, ...edges.otherUrls])], "", handleWaiting);
     const { edge, alternates } = session;
     signal.throwIfAborted();
-    [edgeUrls, eventEdgeUrl] = [[...new Set([pageEdgeUrl, ...(alternates ?? []).map(({ url }) => url)])], edge.url];
+    [edges.otherUrls, eventEdgeUrl] = [[edge, ...(alternates ?? [])].map(({ url }) => url), edge.url];
     const playlistUrl = `${formatChannelUrl(edge.url, source.channel, source.token)}index.m3u8`;
     const player = startPlayer(display.video, playlistUrl, handlePlaylist);
     const viewing = new AbortController();
@@ -180,7 +190,7 @@ async function playChannel(
       player.stop();
     });
     await Promise.race([
-      watchPlayer(display, player, edge.url, events, viewing.signal),
+      watchPlayer(display, player, session, events, viewing.signal),
       waitForTrackChange(source, session, viewing.signal),
     ]);
     viewing.abort();
@@ -190,6 +200,7 @@ async function playChannel(
 }
 
 export function createStockEngine(display: Display, edgeUrl: string, startPlayer: StartPlayer): Engine {
+  const edges: KnownEdges = { pageUrl: edgeUrl, otherUrls: [] };
   let controller = new AbortController();
   /** The events of the last channel continue after a stop. */
   let [events, eventChannel, stopTime] = [new EventQueue(), "", 0];
@@ -206,7 +217,7 @@ export function createStockEngine(display: Display, edgeUrl: string, startPlayer
         [events, eventChannel] = [new EventQueue(), channel];
       controller = new AbortController();
       const { signal } = controller;
-      playChannel(display, { channel, token, clock: new ClusterClock(), signal }, edgeUrl, startPlayer, events).catch(
+      playChannel(display, { channel, token, clock: new ClusterClock(), signal }, edges, startPlayer, events).catch(
         (error: Error) => {
           if (signal.aborted) return;
           stop();
