@@ -39,7 +39,7 @@ func startConsoleAPI(t *testing.T) *consoleAPI {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		body, found := api.responses.Load(r.URL.Path)
 		switch {
-		case r.Header.Get("Authorization") != "Bearer "+consoleToken:
+		case r.Header.Get("Authorization") != "Bearer "+consoleToken && r.URL.Query().Get("token") != "link":
 			w.WriteHeader(http.StatusUnauthorized)
 		case r.Method == http.MethodPut || r.Method == http.MethodDelete:
 			select {
@@ -88,7 +88,8 @@ func (a *consoleAPI) setSiteState(state string) {
 // setNodeState sets the state of the edge and of the channel's first replica.
 func (a *consoleAPI) setNodeState(state string) {
 	a.responses.Store("/v1/nodes", fmt.Sprintf(`{"nodes":[{"name":"edge","role":"edge","site":"san-francisco-airport-2","state":%q,"http_url":%q},
-		{"name":"east","role":"regional","state":%[1]q,"rtmp_url":"rtmp://east"},{"name":"west","role":"regional","state":"ready","rtmp_url":"rtmp://west"}]}`, state, a.url))
+		{"name":"east","role":"regional","state":%[1]q,"rtmp_url":"rtmp://east"},{"name":"west","role":"regional","state":"ready","rtmp_url":"rtmp://west"},
+		{"name":"other","role":"edge","site":"london","state":"ready","http_url":"http://london.test"}]}`, state, a.url))
 }
 
 func (a *consoleAPI) setKeyID(id string) {
@@ -134,12 +135,49 @@ func TestConsoleStates(t *testing.T) {
 			api.waitForPublishURL("west", "page-key")
 			api.setKeyID("third")
 			api.waitForPublishURL("west", "")
+			api.waitForCondition("!$('[name=copy]')")
 		},
 		"the recording of an ended show has no start": func(_ *testing.T, api *consoleAPI) {
 			api.responses.Store(consolePath+"/show", `{"state":"ended"}`)
+			api.responses.Store("/recording.mp4", "media")
 			api.openConsole()
 			api.press("[name=recording]")
 			api.waitForCondition("$('dialog a[download]')?.href.endsWith('token=link')")
+		},
+		"an empty recording has no download": func(_ *testing.T, api *consoleAPI) {
+			api.press("[name=recording]")
+			api.waitForText("dialog[open] .warning", "No recording")
+			api.waitForCondition("!$('dialog a[download], dialog video')")
+		},
+		"a filter counts the unknown channels apart": func(_ *testing.T, api *consoleAPI) {
+			api.responses.Store("/v1/channels", `{"total":1,"unknown_count":502,"unknown_regions":[],"channels":[{"id":"new","state":"ended","viewers":{},"late_viewers":0,"delay_ms":null,"budget_ms":1500}]}`)
+			api.waitForText("[data-channel=new] .state", "off air")
+			api.run(chromedp.SendKeys("[aria-label=Filter]", kb.ArrowDown))
+			api.waitForText("#channels footer", "1 channel · 502 more in an unknown state")
+			api.waitForCondition("performance.getEntriesByType('resource').some(({name}) => name.includes('live=true&known=true'))")
+		},
+		"another page of the list starts at its top": func(_ *testing.T, api *consoleAPI) {
+			var rows []string
+			for index := range 50 {
+				rows = append(rows, fmt.Sprintf(`{"id":"c%d","state":"live","viewers":{"v0":1},"late_viewers":1,"late_by_cause":{"last_mile":1},"delay_ms":null,"budget_ms":1500}`, index))
+			}
+			api.responses.Store("/v1/channels", `{"total":100,"unknown_regions":[],"channels":[`+strings.Join(rows, ",")+`]}`)
+			api.waitForElement("[data-channel=c49] .state.live")
+			api.waitForCondition("($('#channels .scroller').scrollTop = 500) && $('#channels .scroller').scrollTop > 0")
+			api.press("[name=next]")
+			api.waitForCondition("$('#channels .scroller').scrollTop === 0")
+		},
+		"a link leads from the list to the selected channel": func(_ *testing.T, api *consoleAPI) {
+			api.press("[data-channel] button")
+			api.run(chromedp.KeyEvent(kb.Tab), chromedp.KeyEvent(kb.Enter))
+			api.waitForCondition("document.activeElement.id === 'channel'")
+		},
+		"a region has its sites' delay and viewers": func(_ *testing.T, api *consoleAPI) {
+			api.waitForText("[data-site=east]", "1,378 ms19")
+		},
+		"the player names the site that it has moved to": func(_ *testing.T, api *consoleAPI) {
+			api.waitForCondition(`$('#channel iframe')?.contentWindow.eval("parent.postMessage({type: 'livedge-edge', host: 'london.test'}, '*')") || $('#preview-site')`)
+			api.waitForText("#preview-site", "has left san-francisco-airport-2 and plays from london")
 		},
 		"the viewer count is marked during a fault": func(_ *testing.T, api *consoleAPI) {
 			for _, step := range [][2]string{{"degraded", "about 19 viewers"}, {"unreachable", "viewers unknown"}, {"healthy", "19 viewers"}} {
@@ -151,6 +189,7 @@ func TestConsoleStates(t *testing.T) {
 			api.waitForText("#placement", "Pinned to")
 			api.press("[name=pin]")
 			api.run(chromedp.SendKeys("dialog[open] [name=cap]", kb.End))
+			api.waitForText("dialog[open] [role=alert]", "loses the video")
 			api.setSiteState("degraded")
 			api.waitForElement("#regions .state.degraded")
 			require.Equal(t, "3,5", evaluate[string](api.browser, "[...new FormData(document.querySelector('dialog form')).values()].join()"))

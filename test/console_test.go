@@ -95,8 +95,8 @@ func TestConsoleShowsTheClusterAndReactsToFaults(t *testing.T) {
 	tab.press("[name=pin]")
 	tab.run(chromedp.SendKeys("dialog[open] [name=cut]", kb.End))
 	tab.press("dialog[open] [type=submit]")
-	tab.waitForText("#timeline", "demo-1 moved to all regional: pinned by an operator")
-	for _, text := range []string{"Pinned to all regional", "all regional · pinned by an operator", "eu-west", "us-west"} {
+	tab.waitForText("#timeline", "New placement of demo-1: all stages in the region (pinned by an operator)")
+	for _, text := range []string{"Pinned to all stages in the region", "all stages in the region · pinned by an operator", "eu-west", "us-west"} {
 		tab.waitForText("#placement", text)
 	}
 	tab.saveScreenshot("console")
@@ -107,6 +107,8 @@ func TestConsoleShowsTheClusterAndReactsToFaults(t *testing.T) {
 
 	tab.press("[name=recording]")
 	tab.waitForCondition("$('dialog video')?.currentTime > 0")
+	// Unless the page has the whole clip, the duration is that of the first fragments and no range is seekable.
+	tab.waitForCondition("$('dialog video').seekable.end(0) > 1 && $('dialog video').seekable.end(0) === $('dialog video').duration")
 	status, file := fetchURL(t, evaluate[string](tab, "document.querySelector('dialog a[download]').href"))
 	require.Equal(t, http.StatusOK, status)
 	require.Contains(t, file[:16], "ftyp")
@@ -115,6 +117,7 @@ func TestConsoleShowsTheClusterAndReactsToFaults(t *testing.T) {
 	tab.confirm("[data-site=madrid] [name=link]", "Degrade madrid?")
 	// The fault adds 80 ms to a round trip of 35 ms. Congestion ends when the viewers have moved.
 	tab.waitForCondition(`/\d{3} ms/.test($("[data-site=madrid] .number").textContent)`)
+	tab.waitForText("#timeline", "The site is degraded")
 	tab.press("[data-site=madrid] [name=link][aria-pressed=true]")
 	const listPositions = `[...document.querySelectorAll("#regions button")].map((button) => button.getBoundingClientRect()).map(({x, y}) => [x, y + scrollY]).join()`
 	positions := evaluate[string](tab, listPositions)
@@ -197,8 +200,15 @@ func TestWatchPageControls(t *testing.T) {
 		tab.waitForText("#state-badge", "Paused")
 		tab.press("#pause-button")
 		tab.waitForCondition(isLive)
+		// A media key reaches only an element that still has its media.
+		evaluate[bool](tab, "document.querySelector('video').pause(), true")
+		tab.waitForCondition("$('#state-badge').textContent === 'Paused' && $('video').readyState > 0")
+		evaluate[bool](tab, "document.querySelector('video').play().catch(() => {}), true")
+		tab.waitForCondition(isLive)
 	}
 	tab.waitForCondition("((box) => box.top === 0 && box.width >= 390 && box.height === 800)($('video').getBoundingClientRect())")
+	require.NoError(t, running.CallAPI(t.Context(), http.MethodPost, "/v1/channels/show/events", map[string]any{"type": "bid", "data": 45}, nil))
+	tab.waitForCondition("((box) => box?.top > 0 && box.bottom < $('#pause-button').getBoundingClientRect().top)($('#events li')?.getBoundingClientRect())")
 	tab.saveScreenshot("watch-phone")
 	// The page's reports are the only source of the site's delay.
 	newAPIClient(t, running).waitForRows(map[string]string{"show": "live map[v0:1] known"})

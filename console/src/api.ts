@@ -6,6 +6,8 @@ export type ViewersByRung = Record<string, number>;
 export interface Playback {
   viewers: ViewersByRung;
   late_viewers: number;
+  /** A controller of an earlier release omits it. */
+  late_by_cause?: { host: number; delivery: number; last_mile: number };
   delay_ms: number | null;
 }
 
@@ -46,8 +48,9 @@ export interface Overview {
 export interface Feed extends Assignment, Playback {
   site: string;
   reason: string;
+  dwell_ms?: number;
   stages: { name: string; tier: string }[];
-  waterfall: { name: string; delay_ms: number }[];
+  waterfall: { name: string; delay_ms: number; includes?: string[] }[];
 }
 
 export interface Placement {
@@ -77,6 +80,7 @@ export interface Show {
 export interface ChannelPage {
   channels: (Channel & Playback & { state: string })[];
   total: number;
+  unknown_count?: number;
   unknown_regions: string[];
 }
 
@@ -108,6 +112,8 @@ export interface TimelineEvent {
   channel_count?: number;
   to?: Assignment;
   reason?: string;
+  problems?: string[];
+  viewer_count?: number;
 }
 
 export const tokenStorageKey = "livedge-api-token";

@@ -1,8 +1,8 @@
 import type { JSX } from "preact";
-import { useEffect, useState } from "preact/hooks";
-import { type Channel, type ClusterNode, callApi, type Polled } from "./api";
-import { Selector } from "./common";
-import { ActionButton, Dialog, DialogButton } from "./dialog";
+import { useState } from "preact/hooks";
+import { type Channel, type ClusterNode, callApi } from "./api";
+import { ActionButton, DialogButton } from "./dialog";
+import { RecordingDialog } from "./recording";
 
 /** The responses in which this page has set a stream key, by channel. The cluster stores only a key's hash. */
 const keyResponses = new Map<string, Channel>();
@@ -33,7 +33,7 @@ function PublishUrl({ channel, nodes }: { channel: Channel; nodes: ClusterNode[]
   return (
     <div class="publish">
       <input aria-label="Publish URL" name="publish-url" readOnly value={shownUrl} />
-      <ActionButton name="copy" label={copiedUrl === shownUrl ? "Copied" : "Copy"} run={copyUrl} />
+      {key && <ActionButton name="copy" label={copiedUrl === shownUrl ? "Copied" : "Copy"} run={copyUrl} />}
       <ActionButton
         name="key"
         label={`New key for ${channel.id}`}
@@ -43,7 +43,7 @@ function PublishUrl({ channel, nodes }: { channel: Channel; nodes: ClusterNode[]
       <small class="muted">
         {key
           ? "Copy the publish URL now: a reload forgets its key."
-          : "Append the stream key to the publish URL, or set a new one."}
+          : "The cluster does not store the key. Append yours to this URL, or set a new one to copy it whole."}
       </small>
     </div>
   );
@@ -56,46 +56,6 @@ interface ActionsProps {
   isOnAir: boolean;
   serverTime: string;
   onDelete(): void;
-}
-
-function RecordingDialog({ channel, isOnAir, serverTime, onClose }: ActionsProps & { onClose(): void }): JSX.Element {
-  // The last minutes have nothing of a show that ended before them.
-  const [minutes, setMinutes] = useState(isOnAir ? "5" : "");
-  const [link, setLink] = useState<Polled<string>>({});
-  useEffect(() => {
-    const from = minutes && `&from=${new Date(Date.parse(serverTime) - Number(minutes) * 60_000).toISOString()}`;
-    callApi<{ path: string }>(`/v1/channels/${channel.id}/recording-links`, "POST").then(
-      ({ path }) => setLink({ value: path + from }),
-      (error: Error) => setLink({ error }),
-    );
-  }, [channel.id, minutes]);
-  const showError = (): void =>
-    setLink({ ...link, error: new Error("Nothing is saved in this range, or the browser cannot play it.") });
-  return (
-    <Dialog title={`Recording of ${channel.id}`} onClose={onClose}>
-      <div class="tools">
-        <Selector
-          label="Range"
-          value={minutes}
-          options={[
-            ["1", "Last minute"],
-            ["5", "Last 5 minutes"],
-            ["30", "Last 30 minutes"],
-            ["", "Everything retained"],
-          ]}
-          onSelect={setMinutes}
-        />
-        <a href={link.value} download={`${channel.id}.mp4`}>
-          Download
-        </a>
-      </div>
-      {link.error ? (
-        <p class="warning">{link.error.message}</p>
-      ) : (
-        <video src={link.value} controls autoplay muted onError={showError} />
-      )}
-    </Dialog>
-  );
 }
 
 export function ChannelActions(props: ActionsProps): JSX.Element {

@@ -2,7 +2,7 @@ import type { JSX } from "preact";
 import { useEffect } from "preact/hooks";
 import { type Channel, type ChannelPage, callApi, usePolling } from "./api";
 import { rememberStreamKey } from "./channel-actions";
-import { countViewers, Delay, Panel, RungBar, Selector, StateBadge } from "./common";
+import { countLateAtSite, countViewers, Delay, Panel, RungBar, Selector, SkipLink, StateBadge } from "./common";
 import { Dialog, DialogButton } from "./dialog";
 import { formatCount, formatMilliseconds } from "./labels";
 import type { Selection } from "./selection";
@@ -35,6 +35,7 @@ function CreateButton({ regions, selection }: { regions: string[]; selection: Se
 
 function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][number]; selection: Selection }): JSX.Element {
   const isSelected = channel.id === selection.get("channel");
+  const [lateCount, causes] = [countLateAtSite(channel), channel.late_by_cause];
   return (
     <tr data-channel={channel.id} class={isSelected ? "selected" : ""}>
       <th class="name">
@@ -46,17 +47,22 @@ function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][n
         >
           {channel.id}
         </button>
+        {isSelected && <SkipLink />}
       </th>
       <td>
         <StateBadge
-          state={channel.state === "live" && 100 * channel.late_viewers > countViewers(channel.viewers) ? "late" : channel.state}
+          state={channel.state === "live" && 100 * lateCount > countViewers(channel.viewers) ? "late" : channel.state}
+          label={channel.state === "ended" && !channel.ended ? "off air" : undefined}
         />
       </td>
       <td class="muted wide name">{channel.region}</td>
       <td class="number">
         <ViewerCount count={countViewers(channel.viewers)} />
       </td>
-      <td class={channel.late_viewers > 0 ? "number warning" : "number muted"}>
+      <td
+        class={lateCount > 0 ? "number warning" : "number muted"}
+        title={causes && `Host: ${causes.host}, delivery: ${causes.delivery}, own last mile: ${causes.last_mile}`}
+      >
         <ViewerCount count={channel.late_viewers} />
       </td>
       <td class="number">
@@ -73,7 +79,8 @@ function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][n
 export function ChannelList({ regions, selection }: { regions: string[]; selection: Selection }): JSX.Element {
   const page = Math.max(Number.parseInt(selection.get("page"), 10) || 0, 0);
   const [search, live, sort] = [selection.get("search"), selection.get("live"), selection.get("sort") || "worst"];
-  const query = new URLSearchParams({ search, live, sort, offset: String(page * pageSize), limit: String(pageSize) });
+  const filter: Record<string, string> = live === "unknown" ? { known: "false" } : { live, known: live && "true" };
+  const query = new URLSearchParams({ search, ...filter, sort, offset: String(page * pageSize), limit: String(pageSize) });
   const { value, error } = usePolling<ChannelPage>(`/v1/channels?${query}`, 2000);
   const firstId = value?.channels[0]?.id;
   // Only the first response selects a channel, so that the player does not follow the order of the list.
@@ -97,6 +104,7 @@ export function ChannelList({ regions, selection }: { regions: string[]; selecti
           ["", "All"],
           ["true", "On air"],
           ["false", "Off air"],
+          ["unknown", "Unknown"],
         ]}
         onSelect={(live) => selection.set({ live, page: "" })}
       />
@@ -115,7 +123,8 @@ export function ChannelList({ regions, selection }: { regions: string[]; selecti
   );
   return (
     <Panel id="channels" title="Channels" tools={tools} error={error}>
-      <div class="scroller">
+      {/* Another key resets the scroll position. */}
+      <div class="scroller" key={String(query)}>
         <table class="fixed">
           <thead>
             <tr>
@@ -142,6 +151,9 @@ export function ChannelList({ regions, selection }: { regions: string[]; selecti
         <span class="muted page-status">
           {formatCount(total, "channel")}
           {total > pageSize && `, page ${page + 1} of ${Math.ceil(total / pageSize)}`}
+          {filter.known === "true" && !!value?.unknown_count && (
+            <span class="warning"> · {value.unknown_count.toLocaleString("en")} more in an unknown state</span>
+          )}
           {!!value?.unknown_regions.length && (
             <span class="warning"> · viewers unknown in {value.unknown_regions.join(", ")}</span>
           )}

@@ -1,10 +1,11 @@
 import type { JSX } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import {
   ApiError,
   type Channel,
   type ClusterNode,
   callApi,
+  type Feed,
   type Overview,
   type Placement,
   type Polled,
@@ -14,10 +15,29 @@ import {
 import { ChannelActions } from "./channel-actions";
 import { Panel, Selector } from "./common";
 import { PlacementPanel } from "./placement";
+import { listSites } from "./regions";
 import type { Selection } from "./selection";
 import { Waterfall } from "./waterfall";
 
-function Player({ channel, edge }: { channel: Channel; edge: ClusterNode }): JSX.Element {
+/** Returns the site of the edge node at host, or host itself if no node has it, or undefined if preferred has it. */
+function findOtherSite(host: string | undefined, preferred: ClusterNode, nodes: ClusterNode[]): string | undefined {
+  const hasHost = (node: ClusterNode): boolean =>
+    [node.public_url, node.https_url, node.http_url].some((url) => url && new URL(url).host === host);
+  const sites = nodes.filter(hasHost).map(({ site }) => site);
+  return sites.includes(preferred.site) ? undefined : (sites[0] ?? host);
+}
+
+function Player({ channel, edge, nodes }: { channel: Channel; edge: ClusterNode; nodes: ClusterNode[] }): JSX.Element {
+  const frame = useRef<HTMLIFrameElement>(null);
+  const [servingHost, setServingHost] = useState<string>();
+  const [joinCount, setJoinCount] = useState(0);
+  useEffect(() => {
+    const handleMessage = ({ source, data }: MessageEvent): void => {
+      if (source === frame.current?.contentWindow && data?.type === "livedge-edge") setServingHost(data.host);
+    };
+    addEventListener("message", handleMessage);
+    return () => removeEventListener("message", handleMessage);
+  }, []);
   const [query, setQuery] = useState<Polled<string>>({});
   // A channel that is created again refuses the earlier tokens, and has another stream_key_id.
   useEffect(() => {
@@ -30,7 +50,27 @@ function Player({ channel, edge }: { channel: Channel; edge: ClusterNode }): JSX
   if (query.error) return <p class="warning">No player: {query.error.message}</p>;
   const origin = edge.public_url ?? (location.protocol === "https:" ? edge.https_url : edge.http_url);
   const source = query.value === undefined ? undefined : `${origin}/watch/${channel.id}?embed=1${query.value}`;
-  return <iframe title={`Player of ${channel.id}`} allow="autoplay; fullscreen" src={source} />;
+  const otherSite = findOtherSite(servingHost, edge, nodes);
+  return (
+    <>
+      <iframe key={joinCount} ref={frame} title={`Player of ${channel.id}`} allow="autoplay; fullscreen" src={source} />
+      {otherSite && (
+        <p id="preview-site" class="warning">
+          This player has left {edge.site} and plays from {otherSite}.{" "}
+          <button type="button" name="rejoin" onClick={() => setJoinCount(joinCount + 1)}>
+            Join at {edge.site}
+          </button>
+        </p>
+      )}
+    </>
+  );
+}
+
+function explainMissingDelay(showState: string | undefined, feed: Feed | undefined, siteState?: string): string {
+  if (siteState === "unknown" || siteState === "unreachable") return "the site does not report";
+  if (showState === "ended") return "the show is off air";
+  if (showState === "reconnecting") return "the host is not connected";
+  return feed ? "no media of the host has reached the site in the last second" : "the site reports no viewer of this channel";
 }
 
 interface ChannelProps {
@@ -55,7 +95,7 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
       </Panel>
     );
   }
-  const sites = overview.regions.flatMap((region) => region.sites.map(({ name }) => name));
+  const sites = listSites(overview).map(({ name }) => name);
   const site = selection.get("site") || overview.regions.find(({ name }) => name === channel.region)?.sites[0]?.name || sites[0];
   const edges = nodes.filter((node) => node.role === "edge" && node.site === site);
   const edge = edges.find((node) => node.state === "ready") ?? edges.find((node) => node.state !== "unreachable");
@@ -71,7 +111,7 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
     <>
       <Panel id="channel" title={id} tools={tools} error={placement.error}>
         {/* A frame that failed to load stays an error page, so a change of the edge's state replaces it. */}
-        {edge && <Player key={`${edge.name} ${edge.state}`} channel={channel} edge={edge} />}
+        {edge && <Player key={`${edge.name} ${edge.state}`} channel={channel} edge={edge} nodes={nodes} />}
         {!edge && edges.length > 0 && <p class="warning">No player: no edge node of {site} answers.</p>}
         <ChannelActions
           channel={channel}
@@ -90,7 +130,7 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
         ) : (
           <p class="muted">
             No delay is known at {site}:{" "}
-            {showState === "ended" ? "the show is off air" : "the site reports no media that is watched"}.
+            {explainMissingDelay(showState, feed, listSites(overview).find(({ name }) => name === site)?.state)}.
           </p>
         )}
       </Panel>

@@ -21,6 +21,20 @@ export function countViewers(viewers: ViewersByRung): number {
   return Object.values(viewers).reduce((sum, count) => sum + count, 0);
 }
 
+/** Returns the late viewers whose cause is not their own last mile. */
+export function countLateAtSite(playback: Playback): number {
+  return playback.late_viewers - (playback.late_by_cause?.last_mile ?? 0);
+}
+
+/** It is visible while it has the focus. */
+export function SkipLink(): JSX.Element {
+  return (
+    <a class="skip" href="#channel">
+      Go to the selected channel
+    </a>
+  );
+}
+
 interface PanelProps {
   id: string;
   title: ComponentChildren;
@@ -32,7 +46,7 @@ interface PanelProps {
 
 export function Panel({ id, title, tools, error, children }: PanelProps): JSX.Element {
   return (
-    <section id={id} class={error ? "panel stale" : "panel"} aria-labelledby={`${id}-title`}>
+    <section id={id} tabIndex={-1} class={error ? "panel stale" : "panel"} aria-labelledby={`${id}-title`}>
       <StaleContext.Provider value={error !== undefined}>
         <header>
           <h2 id={`${id}-title`}>
@@ -51,16 +65,16 @@ export function Panel({ id, title, tools, error, children }: PanelProps): JSX.El
   );
 }
 
-export function StateBadge(props: { state: string; problems?: string[] }): JSX.Element {
-  const state = useContext(StaleContext) ? "unknown" : props.state;
+export function StateBadge(props: { state: string; label?: string; problems?: string[] }): JSX.Element {
+  const [state, label] = useContext(StaleContext) ? ["unknown"] : [props.state, props.label];
   return (
     <span class={`state ${state}`} title={props.problems?.join("; ")}>
-      {state}
+      {label ?? state}
     </span>
   );
 }
 
-export function Delay({ playback, budget }: { playback: Playback; budget: number }): JSX.Element {
+export function Delay({ playback, budget }: { playback: Pick<Playback, "viewers" | "delay_ms">; budget: number }): JSX.Element {
   const isStale = useContext(StaleContext);
   if (isStale || playback.delay_ms === null) {
     return <span class="muted">{isStale || countViewers(playback.viewers) > 0 ? "unknown" : "–"}</span>;

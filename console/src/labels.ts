@@ -1,13 +1,14 @@
 import type { Assignment } from "./api";
 
 export const cutLabels = [
-  "all at the edge",
-  "filtering regional",
-  "up to audio regional",
-  "up to packaging regional",
-  "all regional",
+  "all stages at the edge",
+  "filtering in the region",
+  "filtering and audio in the region",
+  "all stages but the manifest in the region",
+  "all stages in the region",
 ];
-export const capLabels = ["all renditions", "up to v1", "up to v2", "up to v3", "lowest rendition", "audio only"];
+export const capLabels = ["all renditions", "v1 and lower", "v2 and lower", "v3 and lower", "lowest rendition", "audio only"];
+export const audioOnlyCap = capLabels.length - 1;
 
 const reasonLabels: Record<string, string> = {
   default: "the default",

@@ -2,12 +2,12 @@ import { type JSX, render } from "preact";
 import { ApiError, type ClusterNode, type Overview, tokenStorageKey, usePolling } from "./api";
 import { ChannelPanels } from "./channel";
 import { ChannelList } from "./channel-list";
-import { countViewers } from "./common";
+import { countViewers, SkipLink } from "./common";
 import { DelayChart } from "./delay-chart";
 import { formatCount } from "./labels";
 import { PolicyControl } from "./placement";
 import { Problems } from "./problems";
-import { Regions, sumViewers } from "./regions";
+import { listSites, Regions, sumViewers } from "./regions";
 import { useSelection } from "./selection";
 import { useTestbed } from "./testbed";
 import { Timeline } from "./timeline";
@@ -34,7 +34,7 @@ function TokenForm({ message }: { message?: string }): JSX.Element {
 }
 
 function describeViewers(overview: Overview, accuracy: CountAccuracy): string {
-  const count = countViewers(sumViewers(overview));
+  const count = countViewers(sumViewers(listSites(overview)));
   if (accuracy === "unknown") return `viewers unknown (${count.toLocaleString("en")} reported)`;
   return `${accuracy === "exact" ? "" : "about "}${formatCount(count, "viewer")}`;
 }
@@ -52,6 +52,7 @@ function Dashboard({ overview, error }: { overview: Overview; error?: Error }): 
     <CountAccuracyContext.Provider value={accuracy}>
       <header id="summary">
         <h1>livedge</h1>
+        {channelId && <SkipLink />}
         <span>{error ? "viewers unknown" : describeViewers(overview, accuracy)}</span>
         <a href="#problems" class={nodeError || readyCount < nodes.length ? "warning" : ""}>
           {nodeError || nodes.length === 0 ? "nodes unknown" : `${readyCount} of ${nodes.length} nodes ready`}

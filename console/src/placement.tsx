@@ -1,9 +1,9 @@
 import type { JSX } from "preact";
 import { useState } from "preact/hooks";
-import { callApi, type Overview, type Pin, type Placement, type Polled } from "./api";
-import { countViewers, Delay, Panel, Selector } from "./common";
+import { callApi, type Feed, type Overview, type Pin, type Placement, type Polled } from "./api";
+import { countLateAtSite, countViewers, Delay, Panel, Selector } from "./common";
 import { ActionButton, Dialog, DialogButton } from "./dialog";
-import { capLabels, cutLabels, formatAssignment, formatReason } from "./labels";
+import { audioOnlyCap, capLabels, cutLabels, formatAssignment, formatReason } from "./labels";
 import { ViewerCount } from "./viewer-count";
 
 function formatPin(pin: Pin): string {
@@ -42,6 +42,11 @@ function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(
     >
       <Selector label="Stages" name="cut" value={cut} options={Object.entries(cutLabels)} onSelect={setCut} />
       <Selector label="Renditions" name="cap" value={cap} options={Object.entries(capLabels)} onSelect={setCap} />
+      {Number(cap) === audioOnlyCap && (
+        <p role="alert" class="warning">
+          Every viewer at {sites?.join(", ") ?? "every site"} loses the video until the pin is removed.
+        </p>
+      )}
     </Dialog>
   );
 }
@@ -58,6 +63,11 @@ function PinControl({ channelId, pin, hasOwnPin }: { channelId: string; pin?: Pi
       {hasOwnPin && <ActionButton name="unpin" label="Unpin" run={() => callApi(path, "DELETE")} />}
     </>
   );
+}
+
+function explainPlacement({ reason, dwell_ms: dwell }: Feed): string {
+  const wait = reason === "released" && dwell ? `, and stages can move in ${Math.ceil(dwell / 1000)} s` : "";
+  return formatReason(reason) + wait;
 }
 
 interface PlacementProps {
@@ -89,9 +99,9 @@ export function PlacementPanel({ channelId, placement: { value, error }, onSelec
                   </button>
                 </td>
                 <td class="text">
-                  {formatAssignment(feed)} <span class="muted">· {formatReason(feed.reason)}</span>
+                  {formatAssignment(feed)} <span class="muted">· {explainPlacement(feed)}</span>
                 </td>
-                <td class={feed.late_viewers > 0 ? "number wide warning" : "number wide muted"}>
+                <td class={countLateAtSite(feed) > 0 ? "number wide warning" : "number wide muted"}>
                   <ViewerCount count={countViewers(feed.viewers)} /> {countViewers(feed.viewers) === 1 ? "viewer" : "viewers"}
                 </td>
                 <td class="number">

@@ -10,8 +10,29 @@ interface Context {
   testbed?: Testbed;
 }
 
+function isReporting(site: Site): boolean {
+  return !["unreachable", "unknown"].includes(site.state);
+}
+
+/** The cells with the greatest delay and the viewers of sites. */
+function PlaybackCells({ sites, budget }: { sites: Site[]; budget: number }): JSX.Element {
+  const [viewers, delays] = [sumViewers(sites), sites.flatMap(({ delay_ms }) => delay_ms ?? [])];
+  return (
+    <>
+      <td class="number">
+        <Delay playback={{ viewers, delay_ms: delays.length > 0 ? Math.max(...delays) : null }} budget={budget} />
+      </td>
+      <td class="number">
+        {sites.length === 0 || sites.some(isReporting) ? <ViewerCount count={countViewers(viewers)} /> : "?"}
+      </td>
+      <td class="wide">
+        <RungBar viewers={viewers} />
+      </td>
+    </>
+  );
+}
+
 function SiteRow({ site, overview, testbed }: Context & { site: Site }): JSX.Element {
-  const isReachable = !["unreachable", "unknown"].includes(site.state);
   return (
     <tr data-site={site.name}>
       <td class="site-name name">{site.name}</td>
@@ -19,15 +40,9 @@ function SiteRow({ site, overview, testbed }: Context & { site: Site }): JSX.Ele
         <StateBadge state={site.state} problems={site.problems} />
       </td>
       <td class={`number wide ${site.congested ? "warning" : ""}`} title={site.congested ? "Congested" : undefined}>
-        {isReachable ? `${site.congested ? "! " : ""}${formatMilliseconds(site.round_trip_ms)}` : "–"}
+        {isReporting(site) ? `${site.congested ? "! " : ""}${formatMilliseconds(site.round_trip_ms)}` : "–"}
       </td>
-      <td class="number">
-        <Delay playback={site} budget={overview.budget_ms} />
-      </td>
-      <td class="number">{isReachable ? <ViewerCount count={countViewers(site.viewers)} /> : "?"}</td>
-      <td class="wide">
-        <RungBar viewers={site.viewers} />
-      </td>
+      <PlaybackCells sites={[site]} budget={overview.budget_ms} />
       <FaultButtons site={site.name} testbed={testbed} />
     </tr>
   );
@@ -45,7 +60,12 @@ function RegionRows({ region, overview, testbed }: Context & { region: Region })
         <td>
           <StateBadge state={region.state} problems={region.problems} />
         </td>
-        <td colSpan={4} class="links wide">
+        <td class="wide" />
+        <PlaybackCells sites={region.sites} budget={overview.budget_ms} />
+        <FaultButtons site={region.name} testbed={testbed} />
+      </tr>
+      <tr>
+        <td colSpan={6} class="links site-name wide">
           {links.map((link) => (
             <span key={link.to} class={link.congested ? "link warning" : "link"}>
               → {link.to} {formatMilliseconds(link.round_trip_ms)}
@@ -53,7 +73,6 @@ function RegionRows({ region, overview, testbed }: Context & { region: Region })
             </span>
           ))}
         </td>
-        <FaultButtons site={region.name} testbed={testbed} />
       </tr>
       {region.sites.map((site) => (
         <SiteRow key={site.name} site={site} overview={overview} testbed={testbed} />
@@ -62,9 +81,13 @@ function RegionRows({ region, overview, testbed }: Context & { region: Region })
   );
 }
 
-export function sumViewers(overview: Overview): ViewersByRung {
+export function listSites(overview: Overview): Site[] {
+  return overview.regions.flatMap((region) => region.sites);
+}
+
+export function sumViewers(sites: Site[]): ViewersByRung {
   const total: ViewersByRung = {};
-  for (const site of overview.regions.flatMap((region) => region.sites)) {
+  for (const site of sites) {
     for (const [rung, count] of Object.entries(site.viewers)) total[rung] = (total[rung] ?? 0) + count;
   }
   return total;
@@ -90,7 +113,7 @@ export function Regions({ overview, testbed, error }: Context & { error?: Error 
           <RegionRows key={region.name} region={region} overview={overview} testbed={testbed} />
         ))}
       </table>
-      <RungLegend viewers={sumViewers(overview)} />
+      <RungLegend viewers={sumViewers(listSites(overview))} />
     </Panel>
   );
 }

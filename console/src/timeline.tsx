@@ -1,11 +1,11 @@
 import type { JSX } from "preact";
 import { type TimelineEvent, usePolling } from "./api";
 import { Panel, Selector } from "./common";
-import { formatAssignment, formatReason } from "./labels";
+import { formatAssignment, formatCount, formatReason } from "./labels";
 import type { Selection } from "./selection";
 
 const shownChannelCount = 3;
-const warningKinds = ["nodes_lost", "audio_only", "hold"];
+const warningKinds = ["nodes_lost", "audio_only", "hold", "site_degraded", "viewers_left"];
 
 function describeEvent(event: TimelineEvent): string {
   const names = event.channels?.slice(0, shownChannelCount) ?? [];
@@ -20,7 +20,10 @@ function describeEvent(event: TimelineEvent): string {
     audio_only: `Viewers of ${channels} stepped down to audio`,
     hold: `Viewers of ${channels} are on hold`,
     recovered: `Viewers of ${channels} recovered`,
-    move: event.to && `${channels} moved to ${formatAssignment(event.to)}: ${formatReason(event.reason ?? "")}`,
+    move: event.to && `New placement of ${channels}: ${formatAssignment(event.to)} (${formatReason(event.reason ?? "")})`,
+    site_degraded: `The site is degraded: ${event.problems?.join("; ")}`,
+    site_healthy: "The site has no problem any more",
+    viewers_left: `${formatCount(event.viewer_count ?? 0, "viewer")} left the degraded site`,
   };
   return descriptions[event.kind] ?? event.kind;
 }

@@ -4,10 +4,14 @@ import { Delay } from "./common";
 import { formatMilliseconds } from "./labels";
 
 const hopLabels: Record<string, string> = {
-  part: "Filling a part",
-  host_uplink: "Encoder and uplink",
-  save: "Save in two regions",
+  part: "filling a part",
+  host_uplink: "encoder and uplink",
+  save: "save in two regions",
 };
+
+function formatHop({ name, includes = [] }: Feed["waterfall"][number]): string {
+  return [...includes, name].map((hop) => hopLabels[hop] ?? hop.replaceAll("_", " ")).join(" + ");
+}
 
 /** The axis extends this far past the budget, or past a greater delay. */
 const axisMargin = 1.05;
@@ -25,8 +29,8 @@ export function Waterfall({ feed, budget }: { feed: Feed; budget: number }): JSX
           elapsed += hop.delay_ms;
           return (
             <tr key={hop.name}>
-              <td class="hop">
-                {hopLabels[hop.name] ?? hop.name.replaceAll("_", " ")} {tier && <span class={`tier ${tier}`}>{tier}</span>}
+              <td class={hop.includes ? "hop joined" : "hop"} title={hop.includes && "These hops were not measured apart"}>
+                {formatHop(hop)} {tier && <span class={`tier ${tier}`}>{tier}</span>}
               </td>
               <td class="track">
                 <span class={tier} style={{ marginLeft: toPercent(start), width: toPercent(Math.max(hop.delay_ms, 0)) }} />
