@@ -6,8 +6,16 @@ The player tester, a model, found 228 of 1,800 frames with open GOPs, and no vid
 
 **Fix.** Consecutive parts get no filler, and a start at a keyframe omits its leading frames: 1,796 frames in one run. The request distinguishes 0 from the default.
 
-**Still open.** The clients tester, a model, later found that with x264's `open-gop=1:keyint=30:b-adapt=0` every join has a decode error and plays only audio. `b-pyramid=none` and closed GOPs play. The likely cause is a picture after the recovery point that unmarks a reference from before it, which Chromium rejects. A fix would rewrite slice headers, and was not attempted.
+**A B-pyramid.** The clients tester, a model, later found that with x264's `open-gop=1:keyint=30:b-adapt=0` every join had a decode error and played only audio. ffmpeg's `trace_headers` confirmed the cause: the first P picture after each keyframe unmarks three reference pictures from before it, which a decoder that started there lacks.
 
-**Cost.** None known. Leading frames beyond the first part are not removed.
+| Option | Result |
+|---|---|
+| Make the keyframe an IDR picture | Not built. Every later slice of the show needs a new `frame_num` |
+| Remove the commands that name pictures before the keyframe | 4 of 6 x264 settings decode. The other two fail with "number of reference frames exceeds max": ffmpeg makes up pictures for the gap in `frame_num` before the keyframe, and nothing removed them. One of the two had no pyramid |
+| The same, and use the sliding window where no command is left | Chosen. All 6 give the pictures of an uninterrupted decoder, from every keyframe. So do 45 of 54 further settings. With 16 B-frames, the two of nine that were examined lack only the file's last picture |
 
-**Tests.** `player/test/playout.test.ts` and `TestViewerJoinsAtKeyframeZero`. `TestPlayerShowsOpenGOPsWithABPyramid` is an expected failure.
+Leading frames are now removed from every part, not only the first. A seek restarts the decoder too, so the player first appends that GOP again in the converted form.
+
+**Cost.** A switch of rendition shows filler in place of the leading frames. Hardware decoders were not tested.
+
+**Tests.** `player/test/{playout,random-access}.test.ts`, `TestViewerJoinsAtKeyframeZero` and `TestPlayerShowsOpenGOPsWithABPyramid`.

@@ -40,6 +40,19 @@ export function readTimescale(init: Bytes): number {
   return read();
 }
 
+/** The size at which a picture is displayed, in pixels. */
+export interface DisplaySize {
+  width: number;
+  height: number;
+}
+
+/** Returns the display size in the track header of an initialization section. Throws RangeError if it is malformed. */
+export function readDisplaySize(init: Bytes): DisplaySize {
+  const read = openBox(init, "moov", "trak", "tkhd");
+  for (let skipped = read() >>> 24 === 1 ? 21 : 18; skipped > 0; skipped--) read();
+  return { width: read() >>> 16, height: read() >>> 16 };
+}
+
 /** One frame. Times are in ticks. */
 interface Sample {
   duration: number;
@@ -134,19 +147,6 @@ export function encodeFragment(start: number, samples: Sample[]): Bytes {
   return fragment;
 }
 
-/** Returns part without the frames that are shown before its keyframe. In an open GOP they depend on the previous part. */
-export function removeLeadingFrames(part: Bytes): Bytes {
-  const { start, samples } = readSamples(part);
-  const [keyframe] = samples;
-  const leadingCount = listPresentationTimes(samples).findLastIndex((time) => time < (keyframe?.offset ?? 0));
-  const lastLeading = samples[leadingCount];
-  if (!keyframe || !lastLeading) return part;
-  // The keyframe takes the decode time of the last removed frame, and keeps its presentation time.
-  const shift = samples.slice(0, leadingCount).reduce((sum, { duration }) => sum + duration, 0);
-  const moved = { ...keyframe, duration: lastLeading.duration, offset: keyframe.offset - shift };
-  return encodeFragment(start + shift, [moved, ...samples.slice(leadingCount + 1)]);
-}
-
 /** Chromium decodes but never shows a frame within 1 ms of another. This is less, in ticks. */
 const PREROLL_SPAN = 80;
 
@@ -176,6 +176,18 @@ export const FILLER_INIT: Init = {
     "AAAAIGZ0eXBtcDQyAAAAAW1wNDFtcDQyaXNvbWhsc2YAAAJ/bW9vdgAAAGxtdmhkAAAAAAAAAAAAAAAAAAAD6AAAAAAAAQAAAQAAAAAAAAAAAAAAAAEAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA/////wAAAeN0cmFrAAAAXHRraGQAAAADAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAEAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAABAAAAAAEAAAAAkAAAAAAF/bWRpYQAAACBtZGhkAAAAAAAAAAAAAAAAAAFfkAAAAABVxAAAAAAALWhkbHIAAAAAAAAAAHZpZGUAAAAAAAAAAAAAAABWaWRlb0hhbmRsZXIAAAABKm1pbmYAAAAUdm1oZAAAAAEAAAAAAAAAAAAAACRkaW5mAAAAHGRyZWYAAAAAAAAAAQAAAAx1cmwgAAAAAQAAAOpzdGJsAAAAnnN0c2QAAAAAAAAAAQAAAI5hdmMxAAAAAAAAAAEAAAAAAAAAAAAAAAAAAAAAAEAAJABIAAAASAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAGP//AAAAJGF2Y0MBQsAf/+EADWdCwB+NaEf54B4kTUABAARozjyAAAAAFGJ0cnQAAAAAAA9CQAAPQkAAAAAQc3R0cwAAAAAAAAAAAAAAEHN0c2MAAAAAAAAAAAAAABRzdHN6AAAAAAAAAAAAAAAAAAAAEHN0Y28AAAAAAAAAAAAAAChtdmV4AAAAIHRyZXgAAAAAAAAAAQAAAAEAAAAAAAAAAAAAAAA=",
   ),
 };
+/** The position of the width and the height in the track header of FILLER_INIT. */
+const FILLER_SIZE_OFFSET = 240;
+
+/** Returns FILLER_INIT with a display size, so that an element keeps the show's aspect ratio on audio-only. */
+export function createFillerInit({ width, height }: DisplaySize): Init {
+  const data = FILLER_INIT.data.slice();
+  const view = new DataView(data.buffer);
+  view.setUint16(FILLER_SIZE_OFFSET, width);
+  view.setUint16(FILLER_SIZE_OFFSET + 4, height);
+  return { codec: FILLER_INIT.codec, data };
+}
+
 const FILLER_FRAMES = [
   "AAAADWdCwB+NaEf54B4kTUAAAAAEaM48gAAAABJliIAASidra2tPa2trT2tra4A=",
   "AAAABkGaAAIobA==",

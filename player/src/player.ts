@@ -218,6 +218,7 @@ export class Player {
         viewer.close();
         resolve(reason);
       };
+      const { width, height } = session.tracks?.find(({ name }) => name.startsWith("v")) ?? {};
       const playout = new Playout({
         element: this.#element,
         clock: this.#clock,
@@ -225,6 +226,7 @@ export class Player {
         joinTime,
         audioCodec: session.tracks?.find(({ name }) => name === "audio")?.codec,
         hasVideo: session.tracks?.some(({ name }) => name.startsWith("v")) ?? false,
+        videoSize: width && height ? { width, height } : undefined,
         onError: onEnd,
       });
       const viewer = new Viewer({

@@ -1,6 +1,6 @@
 // Plays parts on a media element. Audio is the master clock and is never re-timed.
 import type { ClusterClock } from "./clock.js";
-import { FILLER_INIT, type Init, type Timing } from "./fmp4.js";
+import { type DisplaySize, FILLER_INIT, type Init, type Timing } from "./fmp4.js";
 import { MAX_DELAY, Pacer } from "./pacer.js";
 import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
 import { TrackBuffer } from "./track-buffer.js";
@@ -58,6 +58,7 @@ export interface PlayoutOptions {
   joinTime: number;
   audioCodec: string | undefined;
   hasVideo: boolean;
+  videoSize?: DisplaySize | undefined;
   onError: (error: unknown) => void;
 }
 
@@ -97,6 +98,8 @@ export class Playout {
   #earlyVideo: Part[] = [];
   #isPositioned = false;
   #isPausedByUser = false;
+  /** The position of a seek that waits for the video's SourceBuffer. */
+  #seekTarget: number | undefined;
   /** When the element could last play. */
   #readyTime = 0;
   /** When the element last played, and whether it has skipped since then. */
@@ -122,7 +125,7 @@ export class Playout {
     if (!Source) throw new Error("this browser has neither MediaSource nor ManagedMediaSource");
     const source = new Source();
     this.#source = source;
-    const { element, audioCodec, hasVideo } = this.#options;
+    const { element, audioCodec, hasVideo, videoSize } = this.#options;
     this.#listeners = new AbortController();
     const { signal } = this.#listeners;
     // The error may come from an append that is still on the stack.
@@ -131,7 +134,7 @@ export class Playout {
       // The element seeks to its start before anything is buffered, and otherwise ignores that seek.
       if (startPosition > 0) source.setLiveSeekableRange(0, startPosition / 1000);
       if (audioCodec) this.#audioBuffer = new TrackBuffer(source, "audio", audioCodec, onError);
-      if (hasVideo) this.#video = new VideoQueue(new TrackBuffer(source, "video", FILLER_INIT.codec, onError));
+      if (hasVideo) this.#video = new VideoQueue(new TrackBuffer(source, "video", FILLER_INIT.codec, onError), videoSize);
       for (const part of this.#earlyVideo.splice(0)) this.#video?.add(part, false);
       this.#isOpen = true;
     };
@@ -171,7 +174,7 @@ export class Playout {
 
   /** The playhead on the timeline. */
   get position(): number {
-    return this.#options.element.currentTime * 1000;
+    return this.#seekTarget ?? this.#options.element.currentTime * 1000;
   }
 
   /** The audio part at the playhead. */
@@ -248,6 +251,7 @@ export class Playout {
     if (!this.#isOpen && newest) this.#discardStaleParts(newest);
     if (!this.#isOpen || !newest || this.#options.element.error) return;
     this.#isPausedByUser = this.#options.element.paused && this.hasStarted;
+    this.#replaceEvictedMedia();
     for (const part of this.#pendingAudio.splice(0)) this.#audioBuffer?.append(part.init, part.data);
     this.#video?.appendParts(this.position, this.isPlaying);
     if (this.isPlaying) this.#steer(now, newest);
@@ -261,7 +265,7 @@ export class Playout {
     this.#listeners.abort();
     this.#audioBuffer?.close();
     this.#video?.buffer.close();
-    this.#isOpen = false;
+    [this.#isOpen, this.#seekTarget] = [false, undefined];
     URL.revokeObjectURL(this.#sourceUrl);
   }
 
@@ -274,10 +278,25 @@ export class Playout {
     this.#earlyVideo = this.#earlyVideo.filter(({ end }, index) => index >= first && end > newest.end - BACK_BUFFER);
   }
 
-  /** An element clamps a seek to the range in which all tracks are buffered, but filler is appended only at the playhead. */
+  /** A ManagedMediaSource may evict any media at any time. */
+  #replaceEvictedMedia(): void {
+    const [position, buffer] = [this.position, this.#audioBuffer];
+    if (buffer && buffer.takeRemovedEnd() > position)
+      this.#pendingAudio = this.#audio.filter((part) => part.end > position && !buffer.hasRange(part));
+    if (this.#video && this.#video.buffer.takeRemovedEnd() > position) this.#video.handleEviction(position);
+  }
+
   #seekTo(position: number): void {
-    if (this.#source?.readyState === "open") this.#source.setLiveSeekableRange(0, (Math.max(position, 0) + TOLERANCE) / 1000);
-    this.#options.element.currentTime = position / 1000;
+    const startSeek = () => {
+      if (this.#seekTarget === position) this.#seekTarget = undefined;
+      // An element clamps a seek to the range in which all tracks are buffered, but filler is appended only at the playhead.
+      if (this.#source?.readyState === "open") this.#source.setLiveSeekableRange(0, (Math.max(position, 0) + TOLERANCE) / 1000);
+      this.#options.element.currentTime = position / 1000;
+    };
+    const mustWait = this.#video?.prepareSeek(position) || this.#seekTarget !== undefined;
+    this.#seekTarget = position;
+    if (mustWait) this.#video?.buffer.runAfterOperations(startSeek);
+    else startSeek();
   }
 
   /** After filler, the video since the keyframe must be decoded again, so a part that is merely late is awaited first. */

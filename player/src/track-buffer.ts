@@ -7,6 +7,8 @@ export class TrackBuffer {
   readonly #operations: (() => void)[] = [];
   #codec: string;
   #init: Bytes | undefined;
+  /** The end of the media that has left a ManagedSourceBuffer since the last takeRemovedEnd, in ms. */
+  #removedEnd = -Infinity;
 
   constructor(
     source: MediaSource,
@@ -17,6 +19,33 @@ export class TrackBuffer {
     this.#codec = codec;
     this.#buffer = source.addSourceBuffer(this.#formatType());
     this.#buffer.addEventListener("updateend", () => this.#runOperations());
+    this.#buffer.addEventListener("bufferedchange", (event) => {
+      const { removedRanges } = event as Event & { removedRanges: TimeRanges };
+      if (removedRanges.length > 0)
+        this.#removedEnd = Math.max(this.#removedEnd, 1000 * removedRanges.end(removedRanges.length - 1));
+    });
+  }
+
+  /** Returns the end of what the browser or the caller has removed since the last call. It waits until no operation is left. */
+  takeRemovedEnd(): number {
+    if (this.#buffer.updating || this.#operations.length > 0) return -Infinity;
+    const end = this.#removedEnd;
+    this.#removedEnd = -Infinity;
+    return end;
+  }
+
+  /** Reports whether the middle of a range, in ms on the timeline, is buffered. Its ends depend on the order of the frames. */
+  hasRange({ start, end }: { start: number; end: number }): boolean {
+    const [{ buffered }, middle] = [this.#buffer, (start + end) / 2000];
+    return Array.from({ length: buffered.length }).some(
+      (_, index) => buffered.start(index) <= middle && middle < buffered.end(index),
+    );
+  }
+
+  /** Calls callback after the queued operations. */
+  runAfterOperations(callback: () => void): void {
+    this.#operations.push(callback);
+    this.#runOperations();
   }
 
   /** Appends a fragment, after init if that differs from the previous fragment's. */
@@ -56,7 +85,7 @@ export class TrackBuffer {
 
   #runOperations(): void {
     try {
-      if (!this.#buffer.updating) this.#operations.shift()?.();
+      while (!this.#buffer.updating && this.#operations.length > 0) this.#operations.shift()?.();
     } catch (error) {
       this.close();
       this.onError(error);

@@ -1,8 +1,20 @@
 // Appends video to its SourceBuffer in order. Missing video is replaced by filler on the
 // same timeline, so it cannot stop the audio. Times are in ms.
-import { encodeFiller, encodePreroll, FILLER_INIT, type Init, MAX_FILLER_DURATION, removeLeadingFrames } from "./fmp4.js";
+import {
+  createFillerInit,
+  type DisplaySize,
+  encodeFiller,
+  encodePreroll,
+  FILLER_INIT,
+  type Init,
+  MAX_FILLER_DURATION,
+  readDisplaySize,
+  readSamples,
+} from "./fmp4.js";
+import { isNonIdrPicture } from "./h264.js";
 import type { Part } from "./playout.js";
-import { type Bytes, TRACK_ENTRIES } from "./protocol.js";
+import { type Bytes, TRACK_ENTRIES, VIDEO_TIMESCALE } from "./protocol.js";
+import { RandomAccess } from "./random-access.js";
 import type { TrackBuffer } from "./track-buffer.js";
 
 /** Rounding error between timelines in different timescales. */
@@ -17,7 +29,17 @@ export const BACK_BUFFER = 20_000;
 const MAX_SEQUENCE_LENGTH = 50;
 
 /** An appended range. The track of filler is TRACK_ENTRIES. */
-type VideoRange = Pick<Part, "start" | "end" | "track" | "index" | "keyframe">;
+interface VideoRange extends Pick<Part, "start" | "end" | "track" | "index" | "keyframe"> {
+  /** The presentation time of the keyframe, if it starts an open GOP that was appended as the continuation of another. */
+  dependentKeyframeTime?: number | undefined;
+}
+
+/** Returns the presentation time of the keyframe of part, if that starts an open GOP. */
+function findOpenGopStart(part: Part): number | undefined {
+  if (!part.keyframe) return undefined;
+  const { start, samples } = readSamples(part.data);
+  return samples[0] && isNonIdrPicture(samples[0].data) ? ((start + samples[0].offset) * 1000) / VIDEO_TIMESCALE : undefined;
+}
 
 export class VideoQueue {
   ranges: VideoRange[] = [];
@@ -25,9 +47,20 @@ export class VideoQueue {
   #pending: { part: Part; isProvisional: boolean }[] = [];
   /** The parts from the last keyframe on, whether they were appended or came too late. */
   #sequence: Part[] = [];
+  /** The latest parts of any GOP. */
+  #history: Part[] = [];
+  /** Converts the parts of the current GOP, if that is open and the decoder starts with it. */
+  #randomAccess: RandomAccess | undefined;
   #lastFragment: Bytes | undefined;
+  #fillerInit: Init;
 
-  constructor(readonly buffer: TrackBuffer) {}
+  /** size is that of the show, until a part gives it. */
+  constructor(
+    readonly buffer: TrackBuffer,
+    size?: DisplaySize,
+  ) {
+    this.#fillerInit = size ? createFillerInit(size) : FILLER_INIT;
+  }
 
   get hasPending(): boolean {
     return this.#pending.length > 0;
@@ -58,7 +91,7 @@ export class VideoQueue {
     this.ranges.push({ start, end, track: TRACK_ENTRIES, index: 0, keyframe: true });
     for (let count = Math.ceil((end - start) / MAX_FILLER_DURATION); count > 0; count--) {
       const fragmentEnd = start + (end - start) / count;
-      this.#append(FILLER_INIT, encodeFiller(start, fragmentEnd));
+      this.#append(this.#fillerInit, encodeFiller(start, fragmentEnd));
       start = fragmentEnd;
     }
   }
@@ -72,8 +105,34 @@ export class VideoQueue {
 
   /** Removes all video. */
   clear(): void {
+    this.#removeRanges();
+    [this.#pending, this.#sequence, this.#history] = [[], [], []];
+  }
+
+  /** Removes the appended video if the browser has evicted some after position. The next part decodes forward from its keyframe. */
+  handleEviction(position: number): void {
+    if (this.ranges.some((range) => range.end > position && !this.buffer.hasRange(range))) this.#removeRanges();
+  }
+
+  /**
+   * A seek restarts the decoder at the keyframe before position. If that depends on
+   * the GOP before it, this appends the video again from there, and returns true.
+   */
+  prepareSeek(position: number): boolean {
+    const first = this.ranges.findLast(
+      ({ keyframe, start, dependentKeyframeTime = start }) => keyframe && dependentKeyframeTime <= position,
+    );
+    if (first?.dependentKeyframeTime === undefined) return false;
+    const [parts, pending] = [this.#history.filter(({ index }) => index >= first.index), this.#pending];
+    this.clear();
+    for (const part of parts) this.#appendPart(part, position);
+    this.#pending = pending;
+    return true;
+  }
+
+  #removeRanges(): void {
     if (this.ranges.length > 0) this.buffer.removeBefore(Infinity);
-    [this.ranges, this.#pending, this.#sequence] = [[], [], []];
+    this.ranges = [];
   }
 
   #append(init: Init, fragment: Bytes): void {
@@ -81,26 +140,37 @@ export class VideoQueue {
     this.#lastFragment = fragment;
   }
 
-  #appendPart(received: Part, position: number): void {
-    const [last, earlier] = [this.ranges.at(-1), received.keyframe ? [] : this.#sequence];
-    // Filler between consecutive parts would reset the decoder, whose state an open GOP needs.
-    const isConsecutive = last?.track === received.track && last.index === received.index - 1;
-    const part = received.keyframe && !isConsecutive ? { ...received, data: removeLeadingFrames(received.data) } : received;
+  #convertPart({ data }: Part): Bytes | undefined {
+    return this.#randomAccess ? this.#randomAccess.convertPart(data) : data;
+  }
+
+  #appendPart(part: Part, position: number): void {
+    const [last, earlier] = [this.ranges.at(-1), part.keyframe ? [] : this.#sequence];
     const isDecodable = part.keyframe || earlier.at(-1)?.index === part.index - 1;
     this.#sequence = isDecodable && earlier.length < MAX_SEQUENCE_LENGTH ? [...earlier, part] : [];
-    if (!isConsecutive) {
-      const followsLast =
-        !last || part.start >= last.end - TOLERANCE || (part.index > last.index && last.track !== TRACK_ENTRIES);
-      if (!isDecodable || !followsLast) return;
-      if (last) this.appendFiller(part.start, position);
-      // An element decodes forward only in a seek, which interrupts the audio. So the frames
-      // since the keyframe are moved to just before part, where they are never shown.
-      if (earlier[0] && this.#lastFragment) {
-        const fragments = earlier.map(({ data }) => data);
-        this.#append(earlier[0].init, encodePreroll(this.#lastFragment, fragments, part.data));
-      }
+    this.#history = [...this.#history.slice(1 - MAX_SEQUENCE_LENGTH), part];
+    if (part.keyframe) this.#fillerInit = createFillerInit(readDisplaySize(part.init.data));
+    const range: VideoRange = { start: part.start, end: part.end, track: part.track, index: part.index, keyframe: part.keyframe };
+    // Filler between consecutive parts would reset the decoder, whose state an open GOP needs.
+    if (last?.track === part.track && last.index === part.index - 1) {
+      if (part.keyframe) [this.#randomAccess, range.dependentKeyframeTime] = [undefined, findOpenGopStart(part)];
+      const fragment = this.#convertPart(part);
+      if (fragment) this.#append(part.init, fragment);
+      this.ranges.push(range);
+      return;
     }
-    this.#append(part.init, part.data);
-    this.ranges.push({ start: part.start, end: part.end, track: part.track, index: part.index, keyframe: part.keyframe });
+    const followsLast = !last || part.start >= last.end - TOLERANCE || (part.index > last.index && last.track !== TRACK_ENTRIES);
+    if (!isDecodable || !followsLast) return;
+    const openGopStart = findOpenGopStart(earlier[0] ?? part);
+    this.#randomAccess = openGopStart === undefined ? undefined : new RandomAccess();
+    const [preroll, fragment] = [earlier.flatMap((other) => this.#convertPart(other) ?? []), this.#convertPart(part)];
+    if (!fragment) return;
+    range.start = Math.max(range.start, openGopStart ?? 0);
+    if (last) this.appendFiller(range.start, position);
+    // An element decodes forward only in a seek, which interrupts the audio. So the frames
+    // since the keyframe are moved to just before part, where they are never shown.
+    if (earlier[0] && this.#lastFragment) this.#append(earlier[0].init, encodePreroll(this.#lastFragment, preroll, fragment));
+    this.#append(part.init, fragment);
+    this.ranges.push(range);
   }
 }

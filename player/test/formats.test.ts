@@ -1,7 +1,16 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ClusterClock } from "../src/clock.js";
-import { encodeFiller, encodePreroll, FILLER_INIT, readSamples, readTimescale, readTiming } from "../src/fmp4.js";
+import {
+  createFillerInit,
+  encodeFiller,
+  encodePreroll,
+  FILLER_INIT,
+  readDisplaySize,
+  readSamples,
+  readTimescale,
+  readTiming,
+} from "../src/fmp4.js";
 import { parsePlaylist } from "../src/hls-reader.js";
 import { type Bytes, PushDecoder, VIDEO_TIMESCALE } from "../src/protocol.js";
 
@@ -122,4 +131,9 @@ test("the clock ignores queueing and follows drift", () => {
     clock.observeServerTime(now + 20 + (now % 5000) / 10, readServerTime(now));
     assert.ok(Math.abs(clock.measureAge(now, readServerTime(now))) < 7);
   }
+});
+
+test("filler declares the display size of the show", () => {
+  assert.deepEqual(readDisplaySize(FILLER_INIT.data), { width: 64, height: 36 });
+  assert.deepEqual(readDisplaySize(createFillerInit({ width: 720, height: 1280 }).data), { width: 720, height: 1280 });
 });

@@ -4,9 +4,20 @@ import { setImmediate } from "node:timers/promises";
 
 const STEP_DURATION = 25;
 
+function createRanges(start: number, end: number): TimeRanges {
+  return { length: 1, start: () => start, end: () => end };
+}
+
 class MockSourceBuffer extends EventTarget {
   readonly appended: Uint8Array[] = [];
   removedEnd = 0;
+  buffered = createRanges(0, Infinity);
+
+  /** Removes the media from start on, as a ManagedMediaSource may. */
+  evictFrom(start: number): void {
+    this.buffered = createRanges(0, start);
+    this.dispatchEvent(Object.assign(new Event("bufferedchange"), { removedRanges: createRanges(start, Infinity) }));
+  }
 
   appendBuffer(data: Uint8Array): void {
     this.appended.push(data);

@@ -6,6 +6,9 @@ import { type Part, Playout } from "../src/playout.js";
 import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES, TRACK_VIDEO_0 } from "../src/protocol.js";
 import { installBrowser } from "./mock-browser.js";
 
+/** A sample with one NAL unit, of type 1. */
+const NON_IDR_SLICE = Uint8Array.of(0, 0, 0, 1, 1);
+
 function createPart(track: number, index: number, keyframe: boolean): Part {
   const [start, end] = [200 * index, 200 * (index + 1)];
   return { track, index, start, end, keyframe, offset: 0, init: FILLER_INIT, data: encodeFiller(start, end) };
@@ -77,7 +80,7 @@ test("a source that opens late gets only recent parts", async (context) => {
 test("an open GOP loses its leading frames only if the previous part is missing, and follows no filler", async (context) => {
   const { element, playout, deliverParts } = startPlayout(context);
   for (const index of [0, 1]) {
-    const samples = [18_000, 0, 0].map((offset) => ({ duration: 6000, flags: 0, offset, data: new Uint8Array(1) }));
+    const samples = [18_000, 0, 0].map((offset) => ({ duration: 6000, flags: 0, offset, data: NON_IDR_SLICE }));
     const part = { ...createPart(TRACK_VIDEO_0, index, true), data: encodeFragment(18_000 * index, samples) };
     playout.addVideo({ ...part, start: part.start + 67 * index }, false);
   }
@@ -90,4 +93,30 @@ test("an open GOP loses its leading frames only if the previous part is missing,
       { start: 18_000, offsets: [18_000, 0, 0] },
     ],
   );
+});
+
+test("audio that the browser evicts before it has played is appended again", async (context) => {
+  const { element, playout, deliverParts } = startPlayout(context);
+  await deliverParts(10, TRACK_AUDIO, TRACK_VIDEO_0);
+  const { audio, video } = element.source;
+  const [audioCount, videoCount] = [audio.appended.length, video.appended.length];
+  assert.ok(playout.position < 1800, `position ${playout.position}`);
+  audio.evictFrom(1.8);
+  for (let count = 0; count < 2; count++) playout.update(performance.now());
+  assert.deepEqual(audio.appended.slice(audioCount), [createPart(TRACK_AUDIO, 9, true).data]);
+  assert.equal(video.appended.length, videoCount);
+});
+
+test("video that the browser evicts continues by decoding forward from its keyframe", async (context) => {
+  const { element, playout, deliverParts } = startPlayout(context);
+  await deliverParts(10, TRACK_AUDIO, TRACK_VIDEO_0);
+  const { video } = element.source;
+  video.evictFrom(1);
+  playout.update(performance.now());
+  assert.equal(playout.videoTrack, TRACK_ENTRIES);
+  await deliverParts(1, TRACK_AUDIO, TRACK_VIDEO_0);
+  const countSamples = (data?: Uint8Array) => readSamples(data as Bytes).samples.length;
+  assert.equal(countSamples(video.appended.at(-2)), 10 * countSamples(video.appended.at(-1)));
+  await deliverParts(5, TRACK_AUDIO, TRACK_VIDEO_0);
+  assert.equal(playout.videoTrack, TRACK_VIDEO_0);
 });

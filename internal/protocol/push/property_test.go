@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 // maxIndex is the largest part index, which a JavaScript number holds exactly.
@@ -56,7 +57,7 @@ func drawMessage(t *rapid.T) Message {
 }
 
 func TestEveryMessageSequenceRoundTrips(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		messages := rapid.SliceOf(rapid.Custom(drawMessage)).Draw(t, "messages")
 		var stream []byte
 		for _, message := range messages {
@@ -86,7 +87,7 @@ func TestPartOfTheLargestSizeRoundTrips(t *testing.T) {
 }
 
 func TestEveryRequestRoundTrips(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		expected := Request{
 			Resume: rapid.Bool().Draw(t, "resume"), AllowsSubstitute: rapid.Bool().Draw(t, "substitute"), AllowsSilence: rapid.Bool().Draw(t, "silence"),
 		}
@@ -120,7 +121,7 @@ func checkJSONRoundTrip[Document any](t *rapid.T, expected Document) {
 }
 
 func TestEveryDocumentRoundTrips(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		session := rapid.Make[Session]().Draw(t, "session")
 		for index := range session.Tracks {
 			session.Tracks[index].Name = tracks.Draw(t, "track")

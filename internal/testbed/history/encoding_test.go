@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/sobel-market/livedge/internal/protocol/wire"
+	"github.com/sobel-market/livedge/internal/testbed/property"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
@@ -41,7 +42,7 @@ func drawEvent(t *rapid.T) Event {
 }
 
 func TestEventRoundTrip(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		events := rapid.SliceOfN(rapid.Custom(drawEvent), 1, 8).Draw(t, "events")
 		var encoder codec
 		for _, event := range events {
