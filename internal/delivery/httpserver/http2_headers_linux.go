@@ -87,7 +87,7 @@ func (p *http2Protocol) decodeBlock(block []byte) error {
 	loop := p.connection.loop
 	shape, path, hasShape := splitBlock(block)
 	if hasShape && p.template.isValid && p.template.shape == shape {
-		if text, isValid := loop.paths.decode(path); isValid {
+		if text, isValid := loop.paths.decode(path); isValid && isValidFieldValue(text) {
 			p.template.fillRequest(text, &loop.request, &p.header)
 			return nil
 		}
@@ -118,7 +118,7 @@ func (p *http2Protocol) handleTrailers() http2.ErrCode {
 // addField validates a decoded field (§8.2, §8.3) and adds it to the loop's request.
 func (p *http2Protocol) addField(field hpack.HeaderField) {
 	header, request := &p.header, &p.connection.loop.request
-	if header.listSize += int(field.Size()); header.isMalformed || header.listSize > maxHeaderBytes {
+	if header.listSize += int(field.Size()); header.isMalformed || header.listSize > maxHeaderBytes || !isValidFieldValue(field.Value) {
 		header.isMalformed = true
 		return
 	}
@@ -156,4 +156,16 @@ func (p *http2Protocol) addField(field hpack.HeaderField) {
 
 func isForbiddenInName(character rune) bool {
 	return character <= ' ' || character >= 0x7f || character == ':' || 'A' <= character && character <= 'Z'
+}
+
+// isValidFieldValue reports whether value has no NUL, CR or LF, and no whitespace at either end (§8.2.1).
+func isValidFieldValue[Text string | []byte](value Text) bool {
+	for index := range len(value) {
+		character := value[index]
+		if character <= ' ' && (character == 0 || character == '\r' || character == '\n' ||
+			(character == ' ' || character == '\t') && (index == 0 || index == len(value)-1)) {
+			return false
+		}
+	}
+	return true
 }

@@ -163,6 +163,11 @@ func TestHTTP2Errors(t *testing.T) {
 			_ = c.WriteData(1, true, []byte("a"))
 		}},
 		{"uppercase name", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "Name", "a") }},
+		{"NUL in a value", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "name", "a\x00b") }},
+		{"CR in a value", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "cookie", "a\rb") }},
+		{"LF in the authority", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", ":authority", "a\nb") }},
+		{"space before a value", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "name", " a") }},
+		{"tab after a value", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "name", "a\t") }},
 		{"connection field", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", "connection", "close") }},
 		{"repeated path", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/", ":path", "/") }},
 		{"line break in the path", reset, http2.ErrCodeProtocol, func(c frameClient) { c.writeRequest(1, "/\r\n") }},

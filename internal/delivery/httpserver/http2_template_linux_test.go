@@ -67,7 +67,7 @@ func (e *requestEncoder) encodeRequest(method, host, path string, other hpack.He
 }
 
 func TestTemplatesMatchTheDecoder(t *testing.T) {
-	paths := rapid.OneOf(rapid.StringMatching(`/[a-c]{0,3}`), rapid.SampledFrom([]string{"", "/^^^^", strings.Repeat("/a", 200), strings.Repeat("/a", 9000)}))
+	paths := rapid.OneOf(rapid.StringMatching(`/[a-c]{0,3}`), rapid.SampledFrom([]string{"", "/^^^^", "/a\n", "/a ", strings.Repeat("/a", 200), strings.Repeat("/a", 9000)}))
 	others := rapid.SampledFrom([]hpack.HeaderField{
 		{Name: "accept-encoding", Value: "gzip"}, {Name: "accept-encoding", Value: "br"}, {Name: "cmcd-request", Value: "bl=1"},
 		{Name: "range", Value: "bytes=0-"}, {Name: "user-agent", Value: "Mozilla/5.0"}, {Name: "authorization", Value: "Bearer a"},

@@ -43,8 +43,10 @@ type channel struct {
 	signal httpserver.Signal
 	view   atomic.Pointer[view]
 	usage  usage
-	// renderMutex lets one exchange at a time render a playlist.
+	// renderMutex lets one exchange at a time render a playlist. It guards unlistedUntil,
+	// the capture time up to which each track's playlist has dropped its slots for their age.
 	renderMutex      sync.Mutex
+	unlistedUntil    [media.TrackCount]time.Time
 	subscriptionTime time.Time
 	showChecker      showChecker
 	events           eventCache
@@ -335,33 +337,4 @@ func (v *view) encodeStatus(state *status, available media.TrackSet, now time.Ti
 	return push.Status{
 		ServerTime: now, Degraded: state.isDegraded, Isolated: state.isIsolated, ContentAge: v.contentAge(now), Available: available,
 	}.AppendTo(nil)
-}
-
-// loadPlaylist returns the playlist of track that ends at last, a slot of
-// current. It renders one if the manifest stage has not, or if the oldest
-// segment must be unlisted. It returns nil if nothing can be listed.
-func (c *channel) loadPlaylist(current *view, track media.Track, last *slot, now time.Time) *playlistVersion {
-	earliest := now.Add(-c.service.limits.unlist)
-	cached := &last.tracks[track].playlist
-	if version := cached.Load(); version != nil && (version.oldestCaptureTime.After(earliest) || c.service.cachesPlaylists) {
-		return version
-	}
-	c.renderMutex.Lock()
-	defer c.renderMutex.Unlock()
-	if version := cached.Load(); version != nil && version.oldestCaptureTime.After(earliest) {
-		return version
-	}
-	var entries []*media.IndexEntry
-	for _, slot := range current.window {
-		if slot.entry.Index <= last.entry.Index && slot.entry.CaptureTime.After(earliest) {
-			entries = append(entries, slot.entry)
-		}
-	}
-	playlist, isListable := hls.Render(track, hls.SelectWindow(entries, c.service.limits.maxContentAge))
-	if !isListable || entries[len(entries)-1] != last.entry {
-		return nil
-	}
-	version := current.newPlaylistVersion(playlist, last, c.service.limits)
-	cached.Store(version)
-	return version
 }

@@ -68,6 +68,8 @@ type requestState struct {
 	eventRange    eventRange
 	// eventsFrom is hls.EventsFromParameter.
 	eventsFrom uint64
+	// needsStart is hls.StartParameter.
+	needsStart bool
 	// join is set on entry points, the steering manifest and playlists that accept a move.
 	join *joinRequest
 	push *pushStream
@@ -159,6 +161,8 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 				return newFailure(http.StatusBadRequest, hls.EventsFromParameter+" must be an integer from 0 to 2^53-1")
 			}
 		}
+		start, _ := findParameter(request.Query, hls.StartParameter)
+		e.needsStart = string(start) == "1"
 		failure := e.reload.parse(request.Query)
 		if !e.reload.hasSegment {
 			e.continuity.checkReload(request, e.startTime)

@@ -73,6 +73,8 @@ func (c *channel) decideOwnOutcome(track media.Track, slot *slot, previous uint3
 	}
 	hasPart := slot.loadPart(track) != nil
 	switch {
+	case trackEntry.IsPushOnly:
+		return outcomeSlate
 	case hasPart && previous == outcomeVideo:
 		return outcomeVideo
 	case previous >= outcomeSlate || !trackEntry.Present, !hasPart && (!c.next.reachable.Contains(track) || isOverdue()):

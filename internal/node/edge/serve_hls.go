@@ -49,7 +49,8 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 		}
 		return e.waitOrFail(output, now, failureBehind)
 	}
-	body, err := version.loadBody(e.acceptsGzip, current.countEvents(version.FirstIndex, min(e.eventsFrom, last.entry.Index+1)))
+	edits := playlistEdits{omittedEventCount: current.countEvents(version.FirstIndex, min(e.eventsFrom, last.entry.Index+1)), addsStart: e.needsStart}
+	body, err := version.loadBody(e.acceptsGzip, edits, current.slice(version.FirstIndex, last.entry.Index))
 	if err != nil {
 		return newFailure(http.StatusBadGateway, err.Error())
 	}
@@ -60,14 +61,19 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 		e.sendBody(output, body, typePlaylist, fieldNoStore)
 		e.continuity.recordPlaylist(output, e.service.cookies, now)
 	}
-	output.AddFields(fieldVary)
-	if e.acceptsGzip {
-		output.AddFields(fieldGzip)
-	}
+	e.addEncodingFields(output)
 	if (current.reachable &^ current.available).Contains(e.track) {
 		output.AddFields(fieldWithdrawn)
 	}
 	return nil
+}
+
+// addEncodingFields describes a body that is compressed if the request accepts that.
+func (e *exchange) addEncodingFields(output *httpserver.Output) {
+	output.AddFields(fieldVary)
+	if e.acceptsGzip {
+		output.AddFields(fieldGzip)
+	}
 }
 
 // explainNoShow returns the failure for a channel of which the node has no live media.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
@@ -34,7 +35,7 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 		description := formats[track].description
 		renditions = append(renditions, hls.Rendition{
 			Track: track, Codec: description.Codec, Bitrate: formats[track].bitrate,
-			Width: description.Width, Height: description.Height, Channels: description.Channels,
+			Width: description.Width, Height: description.Height, Channels: description.Channels, FrameRate: findFrameRate(description),
 		})
 	}
 	if len(renditions) == 0 {
@@ -55,15 +56,37 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 	if e.isInPage() {
 		pathways = append(pathways, e.listAlternatePathways(current)...)
 	}
-	playlist := hls.Multivariant{Renditions: renditions, Pathways: pathways, IsSteered: e.service.admission.hasNeighbors()}
+	entries := hls.SelectWindow(current.listEntries(), e.service.limits.maxContentAge)
+	playlist := hls.Multivariant{
+		Renditions: renditions, Pathways: pathways, IsSteered: e.service.admission.hasNeighbors(),
+		HasVideoStart: e.isInPage(), IsIndependent: hls.HasIndependentSegments(entries),
+	}
 	if !e.readsSegments {
-		playlist.StartDistance = hls.FindStartDistance(hls.SelectWindow(current.listEntries(), e.service.limits.maxContentAge))
+		playlist.StartDistance = hls.FindStartDistance(entries)
 	}
 	e.continuity.recordResponse(now)
 	e.service.recordJoin(cmp.Or(playlist.StartDistance, segmentReaderBacklog))
 	e.setWaitingJoin(false)
-	e.sendBody(output, playlist.Render(), typePlaylist, fieldNoStore)
+	body := playlist.Render()
+	if e.acceptsGzip {
+		body = hls.Compress(body)
+	}
+	e.sendBody(output, body, typePlaylist, fieldNoStore)
+	e.addEncodingFields(output)
 	return nil
+}
+
+// findFrameRate returns the frame rate in the SPS of a video track, or 0. An encoder
+// with a variable frame rate states its time base there, such as 1,000 a second.
+func findFrameRate(description fmp4.Description) float64 {
+	const maxFrameRate = 120
+	if description.SequenceSet == nil {
+		return 0
+	}
+	if rate := description.SequenceSet.FPS(); rate <= maxFrameRate {
+		return rate
+	}
+	return 0
 }
 
 func (e *exchange) setWaitingJoin(isWaiting bool) {

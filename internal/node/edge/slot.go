@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/filler"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
@@ -143,56 +142,4 @@ func newFormats(configs []media.TrackConfig, previous *formats) (result *formats
 		}
 	}
 	return result, err
-}
-
-// playlistVersion is a media playlist that ends at one slot.
-type playlistVersion struct {
-	hls.Playlist
-	// oldestCaptureTime is the earliest capture time of a listed sample.
-	oldestCaptureTime time.Time
-	proxyExpiryField  *httpserver.Field
-	loadText          func() ([]byte, error)
-	// reduced maps a number of omitted events to the *playlistVersion without them.
-	reduced sync.Map
-}
-
-// loadBody returns the playlist without its first omittedCount events, compressed if isGzip.
-func (v *playlistVersion) loadBody(isGzip bool, omittedCount int) ([]byte, error) {
-	switch {
-	case omittedCount == 0 && isGzip:
-		return v.Gzip, nil
-	case omittedCount == 0:
-		return v.loadText()
-	}
-	reduced, found := v.reduced.Load(omittedCount)
-	if !found {
-		text, err := v.loadText()
-		if err != nil {
-			return nil, err
-		}
-		playlist := hls.Playlist{Gzip: hls.Compress(hls.OmitEvents(text, omittedCount))}
-		reduced, _ = v.reduced.LoadOrStore(omittedCount, &playlistVersion{Playlist: playlist, loadText: sync.OnceValues(playlist.Text)})
-	}
-	return reduced.(*playlistVersion).loadBody(isGzip, 0)
-}
-
-// countEvents returns the number of events in the entries of w with the indexes [from, to).
-func (w window) countEvents(from, to uint64) (count int) {
-	for position, _ := w.search(from); position < len(w) && w[position].entry.Index < to; position++ {
-		count += len(w[position].entry.Events)
-	}
-	return count
-}
-
-// newPlaylistVersion returns playlist, which lists the slots of w from its first index to last.
-func (w window) newPlaylistVersion(playlist hls.Playlist, last *slot, limits ageLimits) *playlistVersion {
-	version := &playlistVersion{Playlist: playlist, oldestCaptureTime: last.entry.CaptureTime, loadText: sync.OnceValues(playlist.Text)}
-	// Capture times can step back at a discontinuity.
-	for position, _ := w.search(playlist.FirstIndex); w[position] != last; position++ {
-		if captureTime := w[position].entry.CaptureTime; captureTime.Before(version.oldestCaptureTime) {
-			version.oldestCaptureTime = captureTime
-		}
-	}
-	version.proxyExpiryField = limits.newProxyExpiryField(version.oldestCaptureTime)
-	return version
 }

@@ -81,6 +81,13 @@ func (w window) searchYounger(index uint64, maxAge time.Duration, now time.Time)
 	return position
 }
 
+// slice returns the slots with the indexes from first to last.
+func (w window) slice(first, last uint64) window {
+	start, _ := w.search(first)
+	end, _ := w.search(last + 1)
+	return w[start:end]
+}
+
 // find returns the slot of index, or nil.
 func (w window) find(index uint64) *slot {
 	if position, found := w.search(index); found {

@@ -18,12 +18,16 @@ import (
 const (
 	// TargetDuration is EXT-X-TARGETDURATION. No segment reaches 1.5 times it.
 	TargetDuration = time.Second
+	// MinPlaylistDuration is what a live playlist must keep when it drops a segment (§6.2.2).
+	MinPlaylistDuration = 3 * TargetDuration
 	// partWindow is how far from the end of a playlist parts stay listed (§6.2.2).
 	partWindow = 3 * TargetDuration
 
 	mediaPlaylistHeader = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n" +
 		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.65\n#EXT-X-PART-INF:PART-TARGET=0.214\n"
-	dateLayout = "2006-01-02T15:04:05.000Z"
+	// tagIndependentSegments cannot change in a media playlist, so a video's own would promise the host's future keyframes.
+	tagIndependentSegments = "#EXT-X-INDEPENDENT-SEGMENTS\n"
+	dateLayout             = "2006-01-02T15:04:05.000Z"
 )
 
 // Playlist is one version of a media playlist.
@@ -143,8 +147,8 @@ func (r *mediaRenderer) compressText() []byte {
 func appendMediaPlaylist(text []byte, track media.Track, window []*media.IndexEntry) []byte {
 	last := window[len(window)-1]
 	text = append(text, mediaPlaylistHeader...)
-	if offset, found := findStartOffset(window); found {
-		text = append(appendSeconds(append(text, "#EXT-X-START:TIME-OFFSET="...), offset), ",PRECISE=YES\n"...)
+	if !track.IsVideo() {
+		text = append(text, tagIndependentSegments...)
 	}
 	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", ToSequenceNumber(window[0].Segment), toDiscontinuitySequence(window[0]))
 	for start := 0; start < len(window); {

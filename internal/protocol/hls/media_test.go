@@ -97,16 +97,16 @@ func TestRenderMultivariant(t *testing.T) {
 #EXT-X-VERSION:6
 #EXT-X-START:TIME-OFFSET=-0.65000,PRECISE=YES
 #EXT-X-CONTENT-STEERING:SERVER-URI="p/steering.json",PATHWAY-ID="local"
-#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",AUTOSELECT=YES,INSTREAM-ID="CC1"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="local",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="p/audio/playlist.m3u8"
+#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",LANGUAGE="und",AUTOSELECT=YES,INSTREAM-ID="CC1"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="local",NAME="audio",LANGUAGE="und",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="p/audio/playlist.m3u8"
 `+variant+`PATHWAY-ID="local",AUDIO="local"
 p/v0/playlist.m3u8
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="b",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="http://b/audio/playlist.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="b",NAME="audio",LANGUAGE="und",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",STABLE-RENDITION-ID="audio",URI="http://b/audio/playlist.m3u8"
 `+variant+`PATHWAY-ID="b",AUDIO="b"
 http://b/v0/playlist.m3u8
 `+variant+`AUDIO="b"
 http://b/v0/playlist.m3u8
-`, string(Multivariant{[]Rendition{audio, video}, pathways, true, partHoldBack}.Render()))
+`, string(Multivariant{Renditions: []Rendition{audio, video}, Pathways: pathways, IsSteered: true, StartDistance: partHoldBack}.Render()))
 	assert.NotContains(t, string(Multivariant{Renditions: []Rendition{video}, Pathways: pathways[:1]}.Render()), "AUDIO")
 	assert.True(t, strings.HasSuffix(string(Multivariant{Renditions: []Rendition{audio}, Pathways: pathways}.Render()), "CODECS=\"mp4a.40.2\"\np/audio/playlist.m3u8\n"))
 }
@@ -129,7 +129,11 @@ func TestPlayersStartAtAKeyframe(t *testing.T) {
 		assert.Equal(t, 1500*time.Millisecond, (window[0].Start+offset)%(2*time.Second), "just before a keyframe")
 		assert.InDelta(t, 2000, (entries[end-1].End() - window[0].Start - offset).Milliseconds(), 900)
 	}
-	assert.Contains(t, renderText(t, media.TrackVideo0, entries), "#EXT-X-START:TIME-OFFSET=1.50000,PRECISE=YES\n")
+	text := renderText(t, media.TrackVideo0, entries)
+	assert.NotContains(t, text, "#EXT-X-START")
+	withStart := AddStartOffset([]byte(text), SelectWindow(entries, maxContentAge))
+	assert.Contains(t, string(withStart), "#EXT-X-START:TIME-OFFSET=1.50000,PRECISE=YES\n")
+	assert.Equal(t, withStart, AddStartOffset(withStart, SelectWindow(entries, maxContentAge)))
 	assert.Equal(t, partHoldBack, FindStartDistance(entries[5:10]))
 	offset, _ := findStartOffset(entries[9:15])
 	assert.Positive(t, offset)

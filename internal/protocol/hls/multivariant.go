@@ -26,6 +26,8 @@ type Rendition struct {
 	// Bitrate is the mean rate in bit/s.
 	Bitrate                 int
 	Width, Height, Channels int
+	// FrameRate is in frames per second, or 0 if it is unknown.
+	FrameRate float64
 }
 
 // Pathway is one edge's copy of a channel's playlists.
@@ -45,6 +47,10 @@ type Multivariant struct {
 	IsSteered bool
 	// StartDistance is a result of FindStartDistance, or 0 for the player's default.
 	StartDistance time.Duration
+	// HasVideoStart adds StartParameter to the URIs of the video playlists.
+	HasVideoStart bool
+	// IsIndependent declares that every segment starts with a keyframe.
+	IsIndependent bool
 }
 
 // Render returns a playlist with one variant for each video rendition and
@@ -52,6 +58,9 @@ type Multivariant struct {
 func (m Multivariant) Render() []byte {
 	renditions, pathways := m.Renditions, m.Pathways
 	text := []byte("#EXTM3U\n#EXT-X-VERSION:6\n")
+	if m.IsIndependent {
+		text = append(text, tagIndependentSegments...)
+	}
 	if len(renditions) == 1 && renditions[0].Track == media.TrackAudio {
 		return appendVariant(text, renditions[0].Bitrate, fmt.Sprintf("CODECS=%q", renditions[0].Codec), pathways[0].Prefix+MediaPlaylistURI(media.TrackAudio))
 	}
@@ -62,25 +71,30 @@ func (m Multivariant) Render() []byte {
 		text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", pathways[0].Prefix+SteeringName, LocalPathway)
 	}
 	// Any video may carry captions. Without a declaration Shaka probes for them, and fails on an open segment.
-	text = append(text, `#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",AUTOSELECT=YES,INSTREAM-ID="CC1"`+"\n"...)
+	// No host declares a language, so each is "und", undetermined.
+	text = append(text, `#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="Captions",LANGUAGE="und",AUTOSELECT=YES,INSTREAM-ID="CC1"`+"\n"...)
 	for _, pathway := range pathways {
 		if audio := renditions[0]; audio.Track == media.TrackAudio {
-			text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,NAME="audio",DEFAULT=YES,AUTOSELECT=YES,`+
+			text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,NAME="audio",LANGUAGE="und",DEFAULT=YES,AUTOSELECT=YES,`+
 				`CHANNELS="%d",STABLE-RENDITION-ID="audio",URI=%q`+"\n", pathway.ID, audio.Channels, pathway.Prefix+MediaPlaylistURI(audio.Track))
 		}
-		text = appendVideoVariants(text, renditions, pathway, m.IsSteered)
+		text = m.appendVideoVariants(text, pathway, m.IsSteered)
 	}
 	if len(pathways) > 1 {
 		// video.js changes pathway only when it loads a steering manifest, which a failed
 		// edge does not serve. It does fall back to variants that name no pathway.
-		text = appendVideoVariants(text, renditions, pathways[1], false)
+		text = m.appendVideoVariants(text, pathways[1], false)
 	}
 	return text
 }
 
-func appendVideoVariants(text []byte, renditions []Rendition, pathway Pathway, namesPathway bool) []byte {
-	var sharedAttributes, audioCodec string
+func (m Multivariant) appendVideoVariants(text []byte, pathway Pathway, namesPathway bool) []byte {
+	var sharedAttributes, audioCodec, query string
 	var audioBitrate int
+	renditions := m.Renditions
+	if m.HasVideoStart {
+		query = "?" + StartParameter + "=1"
+	}
 	if namesPathway {
 		sharedAttributes = fmt.Sprintf(",PATHWAY-ID=%q", pathway.ID)
 	}
@@ -89,9 +103,12 @@ func appendVideoVariants(text []byte, renditions []Rendition, pathway Pathway, n
 		audioCodec, audioBitrate, renditions = ","+audio.Codec, audio.Bitrate, renditions[1:]
 	}
 	for _, video := range renditions {
-		attributes := fmt.Sprintf(`CODECS=%q,RESOLUTION=%dx%d,CLOSED-CAPTIONS="cc",STABLE-VARIANT-ID=%q%s`,
-			video.Codec+audioCodec, video.Width, video.Height, video.Track, sharedAttributes)
-		text = appendVariant(text, video.Bitrate+audioBitrate, attributes, pathway.Prefix+MediaPlaylistURI(video.Track))
+		attributes := fmt.Sprintf("CODECS=%q,RESOLUTION=%dx%d", video.Codec+audioCodec, video.Width, video.Height)
+		if video.FrameRate > 0 {
+			attributes += fmt.Sprintf(",FRAME-RATE=%.3f", video.FrameRate)
+		}
+		attributes += fmt.Sprintf(`,CLOSED-CAPTIONS="cc",STABLE-VARIANT-ID=%q%s`, video.Track, sharedAttributes)
+		text = appendVariant(text, video.Bitrate+audioBitrate, attributes, pathway.Prefix+MediaPlaylistURI(video.Track)+query)
 	}
 	return text
 }

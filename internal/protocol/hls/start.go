@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -65,4 +66,26 @@ func findStartOffset(window []*media.IndexEntry) (offset time.Duration, found bo
 	}
 	// gohlslib rejects an offset of 0.
 	return max(startMargin, window[position].Start-window[0].Start-keyframeLead), true
+}
+
+// AddStartOffset returns text, the media playlist of window, with an EXT-X-START for video.js.
+// The offset changes between versions, which §6.2.1 does not permit, so it needs StartParameter.
+func AddStartOffset(text []byte, window []*media.IndexEntry) []byte {
+	const tag = "#EXT-X-START:TIME-OFFSET="
+	offset, found := findStartOffset(window)
+	body, hasHeader := bytes.CutPrefix(text, []byte(mediaPlaylistHeader))
+	// A regional node of an earlier release renders the tag itself.
+	if !found || !hasHeader || bytes.HasPrefix(body, []byte(tag)) {
+		return text
+	}
+	return append(append(appendSeconds([]byte(mediaPlaylistHeader+tag), offset), ",PRECISE=YES\n"...), body...)
+}
+
+// HasIndependentSegments reports whether window lasts MinPlaylistDuration, and each of its segments starts with a keyframe in every rendition.
+func HasIndependentSegments(window []*media.IndexEntry) bool {
+	isDependent := func(track media.TrackEntry) bool { return track.Track.IsVideo() && (!track.Present || !track.Keyframe) }
+	return len(window) > 0 && window[len(window)-1].End()-window[0].Start >= MinPlaylistDuration &&
+		!slices.ContainsFunc(window, func(entry *media.IndexEntry) bool {
+			return entry.PartInSegment == 0 && slices.ContainsFunc(entry.Tracks, isDependent)
+		})
 }

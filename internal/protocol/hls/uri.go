@@ -34,6 +34,8 @@ const (
 	EventsFromParameter = "events_from"
 	// NoEventsIndex follows every entry.
 	NoEventsIndex = 1<<53 - 1
+	// StartParameter, on a media playlist, adds the EXT-X-START of AddStartOffset.
+	StartParameter = "start"
 	// SlateParameter, on MultivariantName, adds the slate as the lowest variant.
 	SlateParameter = "slate"
 )
