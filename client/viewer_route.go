@@ -15,6 +15,9 @@ type viewerRoute struct {
 	// edge is the serving edge, and alternates are the others in the order in which to try them.
 	edge       push.Edge
 	alternates []push.Edge
+	// joinEdge admitted the viewer, which returns to its site after a fault.
+	joinEdge    push.Edge
+	returnTimer failover.ReturnTimer
 	// failureCount counts the failed edges since the last audio part, and
 	// videoFailureCount the failed video streams since the last video part.
 	failureCount, videoFailureCount int

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -55,6 +56,7 @@ func (v *Viewer) start(ctx context.Context) error {
 	}
 	v.mutex.Lock()
 	v.ctx, v.route.edge, v.events.waitTime = ctx, session.Edge, session.waitTime
+	v.route.joinEdge, v.route.returnTimer = session.Edge, failover.NewReturnTimer(rand.Float64())
 	v.observeClockSample(session)
 	if v.clock.RoundTrip() >= slowRoundTrip {
 		v.goroutines.Go(func() { v.requester.dialSpare(ctx, session.Edge.URL) })
@@ -123,6 +125,7 @@ func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	}
 	edgeURL := v.route.edge.URL
 	v.startReport(now, edgeURL)
+	v.startReturn(now)
 	// LL-HLS has no heartbeat, so a viewer without audio asks for the edge's state, once.
 	stateTime := v.audioTime + availabilityRefreshInterval
 	if now-v.sessionTime >= interval || v.options.Protocol == ProtocolHLS && now >= stateTime && v.sessionTime < stateTime {

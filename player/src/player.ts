@@ -6,6 +6,7 @@ import { isSupported, Playout } from "./playout.js";
 import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
 import { Reporter } from "./reporter.js";
 import { type ChannelSource, explainJoinError, fetchEventPage, joinChannel, type LiveSession, sleep } from "./session.js";
+import { SiteReturn } from "./site-return.js";
 import { StatusError } from "./stream.js";
 import { type Protocol, Viewer } from "./viewer.js";
 
@@ -92,6 +93,7 @@ export class Player {
   /** What the next channel inherits from the last one. */
   #bandwidth = 0;
   #edgeUrls: string[];
+  #siteReturn: SiteReturn | undefined;
   /** The edge that answered the last attempt to join. */
   #joinEdgeUrl = "";
   #events = new EventQueue();
@@ -190,6 +192,9 @@ export class Player {
       const admission = isReconnect ? "from=0&" : this.#options.acceptSteering ? "steer=1&" : "";
       const session = await joinChannel(source, this.#edgeUrls, admission + this.#formatCmcd(source.channel), onWaiting);
       source.signal.throwIfAborted();
+      // A join that continues at the last edge keeps the site of the first one.
+      if (!this.#siteReturn || (!isReconnect && session.edge.url !== this.#edgeUrls[0]))
+        this.#siteReturn = new SiteReturn(session.edge);
       const reason = await this.#playSession(source, session, joinTime);
       if (reason instanceof StatusError && reason.status === 401) throw reason;
       isReconnect = !(reason instanceof StatusError);
@@ -282,6 +287,9 @@ export class Player {
     if (now >= (this.#viewer?.router.resetEndTime ?? 0)) {
       if (source && edgeUrl) this.#events.recover((query) => fetchEventPage(source, edgeUrl, query), source.clock);
       if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
+      const router = this.#viewer?.router;
+      if (source && router && status.state === "playing")
+        this.#siteReturn?.update(now, source, router.edge, (edge) => router.moveTo(edge));
     }
     this.#hasStarved ||= this.#playout?.hasStarted === true && !this.#playout.isPlaying;
     const stateKey = [status.state, status.rung, status.degraded, status.hasVideo, status.isHostSilent, status.edgeUrl].join();

@@ -206,7 +206,7 @@ export class Router {
     }
     stream.role = "active";
     this.closeStreams((other) => other.role === "hedge" || (other !== stream && now - other.meter.readTime >= SILENCE_TIMEOUT));
-    this.#moveTo(stream.edge);
+    this.moveTo(stream.edge);
   }
 
   /** Records the state that the edge of stream has sent. */
@@ -216,7 +216,7 @@ export class Router {
       stream.role = "active";
       this.#hedger.observeReconnect(now);
       this.closeStreams((other) => other !== stream);
-      this.#moveTo(stream.edge);
+      this.moveTo(stream.edge);
     }
     stream.state = state;
   }
@@ -230,7 +230,7 @@ export class Router {
     if (stream.role === "hedge") this.closeStreams((other) => other === stream);
     if (stream.role !== "active") return;
     if (target.url !== this.edge.url) {
-      this.#moveTo(target.url ? (this.alternates.find(({ url }) => url === target.url) ?? target) : this.#takeAlternate());
+      this.moveTo(target.url ? (this.alternates.find(({ url }) => url === target.url) ?? target) : this.#takeAlternate());
     } else {
       // The URL is a load balancer's, so new requests reach another node.
       stream.hasPendingMove = true;
@@ -245,7 +245,7 @@ export class Router {
       this.#retryTime = now + addJitter(MIN_RETRY_DELAY << Math.min(this.#videoFailureCount++, 3));
       return;
     }
-    this.#moveTo(this.#takeAlternate());
+    this.moveTo(this.#takeAlternate());
     const excess = ++this.#failureCount - this.alternates.length - 2;
     if (excess >= 0) this.#retryTime = now + addJitter(MIN_RETRY_DELAY << Math.min(excess, 2));
   }
@@ -268,7 +268,8 @@ export class Router {
     return edge ?? this.edge;
   }
 
-  #moveTo(edge: Edge): void {
+  /** Makes edge the serving edge. The streams at the previous one continue until they are replaced. */
+  moveTo(edge: Edge): void {
     if (edge.url !== this.edge.url) {
       this.alternates = [...this.alternates.filter(({ url }) => url !== edge.url), this.edge];
       this.edge = edge;

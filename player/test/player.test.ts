@@ -326,3 +326,22 @@ for (const pauseDuration of [3000, 45_000]) {
     assert.ok((player.status.delay ?? Infinity) < 1500, `delay ${player.status.delay}`);
   });
 }
+
+test("a viewer returns to its site without an interruption, also after a change of channel", async (context) => {
+  context.mock.method(Math, "random", () => 0);
+  const { player, edges, states, advanceTime } = await startPlayer(context, "push");
+  edges.lastIndexes.set("west-1", findNewestIndex());
+  edges.rejections.set("west-1", 503);
+  await advanceTime(4000);
+  player.load("other");
+  await advanceTime(4000);
+  states.clear();
+  await advanceTime(60_000);
+  edges.lastIndexes.clear();
+  edges.rejections.clear();
+  await advanceTime(100_000);
+  assert.notEqual(player.status.edgeUrl, "http://west-1");
+  await advanceTime(20_000);
+  assert.equal(player.status.edgeUrl, "http://west-1");
+  assert.deepEqual([...states], ["playing"]);
+});
