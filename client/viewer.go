@@ -16,6 +16,7 @@ import (
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playback/eventqueue"
 	"github.com/sobel-market/livedge/internal/playback/failover"
 	"github.com/sobel-market/livedge/internal/playback/ladder"
 	"github.com/sobel-market/livedge/internal/playback/playout"
@@ -69,7 +70,7 @@ type Viewer struct {
 	hedger  failover.Hedger
 	route   viewerRoute
 	streams streamSet
-	events  eventQueue
+	events  eventqueue.Queue[TimedEvent]
 	viewerPosition
 	viewerTracks
 	sessionState
@@ -80,9 +81,9 @@ type Viewer struct {
 	isInOutage bool
 	// audioDrift is the error that DisableAudioClock has accumulated.
 	audioDrift time.Duration
-	// showEnded is true once no further part will arrive, and hasLastEntry if the viewer has the show's last entry.
-	showEnded, hasLastEntry bool
-	isRecoveringEvents      bool
+	// showEnded is true once no further part will arrive.
+	showEnded          bool
+	isRecoveringEvents bool
 }
 
 // NewViewer validates options and returns a Viewer that has not joined yet.
@@ -114,7 +115,6 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		},
 		ladder: ladder.New(options.InitialBandwidth),
 		hedger: failover.NewHedger(rand.Float64()),
-		events: eventQueue{deliver: options.Trace.OnTimedEvent},
 	}
 	viewer.ladder.MaxBitrate, viewer.ladder.FollowsEdge = options.MaxBitrate, options.Protocol != ProtocolHLS
 	if options.Trace.OnResponse != nil {
@@ -190,15 +190,15 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	if v.buffer.HasStarted() {
 		v.ladder.StartPlayout()
 	}
-	if len(v.events.pending) > 0 {
-		v.events.release(now, v.buffer.FindCaptureTime(now))
+	if v.events.HasPending() {
+		v.deliverEvents(now, v.buffer.FindCaptureTime(now))
 	}
 	v.startEventRecovery()
 	next := now + idleTickInterval
 	switch {
-	case v.showEnded && v.buffer.IsEmpty() && !v.events.isHolding(now):
-		v.events.release(now, math.MaxInt64)
-		if len(v.events.holes) == 0 {
+	case v.showEnded && v.buffer.IsEmpty() && !v.events.IsHolding(now):
+		v.deliverEvents(now, math.MaxInt64)
+		if _, hasHole := v.events.FindHole(); !hasHole {
 			v.stop(errShowEnded)
 			return
 		}
@@ -209,7 +209,7 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 		v.startBackgroundRequests(now)
 		next = min(next, v.findNextCheck(now))
 	}
-	if v.buffer.IsWaiting() || len(v.events.pending) > 0 {
+	if v.buffer.IsWaiting() || v.events.HasPending() {
 		next = min(next, now+busyTickInterval)
 	}
 	// The messages of one read would each move the timer by microseconds.

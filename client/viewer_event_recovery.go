@@ -3,16 +3,17 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
+	"github.com/sobel-market/livedge/internal/playback/eventqueue"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
-// This file requests the events of the entries that the viewer has missed.
+// This file requests the events that the viewer has missed.
 
 const (
 	// eventPageTimeout exceeds the 3 s for which an edge waits for the replicas.
@@ -23,95 +24,74 @@ const (
 	maxEventTimeError = 2 * time.Second
 )
 
-// observeEntries records that stream has delivered the consecutive entries from first to last.
-func (v *Viewer) observeEntries(now time.Duration, stream *viewerStream, first, last entryPosition, endsShow bool) {
-	if last.index > v.events.newest.index {
-		v.route.entryEdgeURL, v.hasLastEntry = stream.edge.URL, endsShow
-	}
-	v.events.observeEntries(now, first, last)
-}
-
-// observeShowEnd records that the edge of stream has no further part. The viewer may have missed the last entries.
-func (v *Viewer) observeShowEnd(now time.Duration, stream *viewerStream) {
-	if !v.showEnded && !v.hasLastEntry {
-		end := entryPosition{index: math.MaxUint64}
-		v.observeEntries(now, stream, end, end, true)
-	}
-	v.showEnded = true
-}
-
 // startEventRecovery runs recoverEvents if there is a hole and it is not running.
 func (v *Viewer) startEventRecovery() {
-	if len(v.events.holes) > 0 && !v.isRecoveringEvents {
+	if hole, found := v.events.FindHole(); found && !v.isRecoveringEvents {
 		v.isRecoveringEvents = true
-		hole, edgeURL := v.events.holes[0], v.route.entryEdgeURL
+		edgeURL := v.route.entryEdgeURL
 		v.goroutines.Go(func() { v.recoverEvents(hole, edgeURL) })
 	}
 }
 
-// recoverEvents queues the events of hole, which is the first, and removes it. It
-// gives up if an edge refuses the request, or once hole is push.MaxEventAge old.
-func (v *Viewer) recoverEvents(hole entryHole, edgeURL string) {
-	ctx, cancel := context.WithDeadline(v.ctx, v.origin.Add(hole.foundTime+push.MaxEventAge))
+// recoverEvents requests pages, starting with that of hole, until no hole is left.
+func (v *Viewer) recoverEvents(hole eventqueue.Hole, edgeURL string) {
+	ctx, cancel := context.WithCancel(v.ctx)
 	defer cancel()
-	defer v.update(nil, func(time.Duration) { v.events.holes, v.isRecoveringEvents = v.events.holes[1:], false })
-	from, delay := hole.after.captureTime.UnixMicro(), minRetryDelay
 	// conn carries every page until a failure, and closes with ctx.
 	var conn *httpconn.Conn
-	for ctx.Err() == nil {
+	for delay, hasHole := minRetryDelay, true; hasHole && ctx.Err() == nil; {
 		var page push.EventPage
 		var err error
-		page, conn, err = v.requester.fetchEventPage(ctx, conn, edgeURL, from, hole.before.captureTime)
-		if status, isStatus := errors.AsType[*statusError](err); isStatus && status.Status < http.StatusInternalServerError && status.Status != http.StatusUnauthorized {
-			return
-		}
-		if err != nil {
+		page, conn, err = v.requester.fetchEventPage(ctx, conn, edgeURL, hole)
+		status, isStatus := errors.AsType[*statusError](err)
+		isRefusal := isStatus && status.Status < http.StatusInternalServerError && status.Status != http.StatusUnauthorized
+		if err != nil && !isRefusal {
 			select {
 			case <-time.After(addJitter(delay)):
 			case <-ctx.Done():
 			}
 			delay = min(2*delay, maxEventRetryDelay)
-			v.update(nil, func(time.Duration) {
-				if edgeURL = v.route.entryEdgeURL; v.showEnded {
-					// No stream shows any longer which edge works.
-					v.route.moveTo(v.route.takeAlternate(func(push.Edge) bool { return true }))
-					edgeURL = v.route.edge.URL
-				}
-			})
-			continue
 		}
-		isLastPage := page.NextMicroseconds <= from
 		v.update(nil, func(now time.Duration) {
-			// In a busy auction, the pages of a hole without an end would follow the live edge.
-			isLastPage = isLastPage || v.isBeyondHole(hole, time.UnixMicro(page.NextMicroseconds))
-			v.events.holdTime = now + maxEventHold
-			for _, past := range page.Events {
-				programTime := time.UnixMicro(past.ProgramTimeMicroseconds)
-				if hole.before.index == math.MaxUint64 && v.isBeyondHole(hole, programTime) {
-					continue // It is of a later show.
-				}
-				// The hole before a viewer's first entry includes index 0.
-				if (hole.after.index < past.Index || hole.after.index == 0) && past.Index < hole.before.index {
-					event := TimedEvent{ID: past.ID, Type: past.Type, Time: time.Duration(past.PositionNanoseconds), Data: past.Data}
-					v.events.insert(now, pendingEvent{event, programTime, v.clock.ToLocal(programTime), hole.after.index})
-				}
+			if err == nil {
+				v.observeEventPage(now, hole, page)
+			} else {
+				v.events.ObserveFailure(now, hole, isRefusal)
+				edgeURL = v.selectEventEdge()
 			}
+			hole, hasHole = v.events.FindHole()
+			v.isRecoveringEvents = hasHole
 		})
-		if isLastPage {
-			return
-		}
-		from = page.NextMicroseconds
 	}
 }
 
-// isBeyondHole reports whether hole has no end, and was found before captureTime.
-func (v *Viewer) isBeyondHole(hole entryHole, captureTime time.Time) bool {
-	return hole.before.captureTime.IsZero() && v.clock.ToLocal(captureTime) > hole.foundTime+maxEventTimeError
+// selectEventEdge returns the URL of the edge to ask after a failure.
+func (v *Viewer) selectEventEdge() string {
+	if !v.showEnded {
+		return v.route.entryEdgeURL
+	}
+	// No stream shows any longer which edge works.
+	v.route.moveTo(v.route.takeAlternate(func(push.Edge) bool { return true }))
+	return v.route.edge.URL
 }
 
-// fetchEventPage requests the events from fromMicroseconds on, and before to unless that is zero.
-// It uses conn unless that is nil. It returns the connection, which closes with ctx, or nil after a failure.
-func (r *requester) fetchEventPage(ctx context.Context, conn *httpconn.Conn, edgeURL string, fromMicroseconds int64, to time.Time) (page push.EventPage, _ *httpconn.Conn, err error) {
+func (v *Viewer) observeEventPage(now time.Duration, hole eventqueue.Hole, page push.EventPage) {
+	var events []queuedEvent
+	for _, past := range page.Events {
+		event := TimedEvent{Sequence: past.Sequence, ID: past.ID, Type: past.Type, Time: time.Duration(past.PositionNanoseconds), Data: past.Data}
+		events = append(events, newQueuedEvent(event, v.clock.ToLocal(time.UnixMicro(past.ProgramTimeMicroseconds))))
+	}
+	// A hole without an end continues into the channel's next show, which is not this viewer's.
+	isOfNextShow := func(event queuedEvent) bool { return hole.To == 0 && event.DueTime > hole.FoundTime+maxEventTimeError }
+	if position := slices.IndexFunc(events, isOfNextShow); position >= 0 {
+		events, page.NextSequence = events[:position], 0
+	}
+	v.events.ObservePage(now, hole, events, page.NextSequence)
+}
+
+// fetchEventPage requests the first events of hole. It uses conn unless that is
+// nil. It returns the connection, which closes with ctx, or nil after a failure.
+func (r *requester) fetchEventPage(ctx context.Context, conn *httpconn.Conn, edgeURL string, hole eventqueue.Hole) (page push.EventPage, _ *httpconn.Conn, err error) {
 	requestContext, cancel := context.WithTimeout(ctx, eventPageTimeout)
 	defer cancel()
 	if conn != nil {
@@ -119,9 +99,12 @@ func (r *requester) fetchEventPage(ctx context.Context, conn *httpconn.Conn, edg
 	} else if conn, err = r.dialer.Dial(requestContext, edgeURL); err != nil {
 		return page, nil, err
 	}
-	target := "events?from_us=" + strconv.FormatInt(fromMicroseconds, 10)
-	if !to.IsZero() {
-		target += "&to_us=" + strconv.FormatInt(to.UnixMicro(), 10)
+	target := "events?from_sequence=" + strconv.FormatUint(hole.From, 10)
+	if hole.To > 0 {
+		target += "&to_sequence=" + strconv.FormatUint(hole.To, 10)
+	}
+	if !hole.Since.IsZero() {
+		target += "&from_us=" + strconv.FormatInt(hole.Since.UnixMicro(), 10)
 	}
 	if err := r.fetchJSON(conn, target, push.MaxMessageSize, &page); err != nil {
 		conn.Close()

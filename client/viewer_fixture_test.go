@@ -53,7 +53,7 @@ type mockShow struct {
 	handshakeDelay atomic.Int64
 	// lacksPastEvents makes every request for events fail.
 	lacksPastEvents atomic.Bool
-	// hasFullEventPages gives next_us to every page without to_us, as a busy auction does.
+	// hasFullEventPages gives next_sequence to every page without to_sequence, as a busy auction does.
 	hasFullEventPages atomic.Bool
 	// nextShowIndex, unless 0, is the index from which a later show has events.
 	nextShowIndex atomic.Uint64
@@ -152,8 +152,9 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 	if s.noAudioIndexes[0] <= index && index < s.noAudioIndexes[1] {
 		entry.Tracks = entry.Tracks[1:]
 	}
+	entry.NextEventSequence = index/mockEventInterval + 2
 	if index%mockEventInterval == 0 {
-		entry.Events = []media.Event{{ID: strconv.FormatUint(index, 10), Type: "bid", Time: start + mockPartDuration/2, Data: []byte("{}")}}
+		entry.Events = []media.Event{{Sequence: index/mockEventInterval + 1, ID: strconv.FormatUint(index, 10), Type: "bid", Time: start + mockPartDuration/2, Data: []byte("{}")}}
 	}
 	return entry
 }
@@ -243,8 +244,10 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 			return
 		}
 		page := e.buildEventPage(query)
-		if e.show.hasFullEventPages.Load() && !query.Has("to_us") && page.NextMicroseconds == 0 {
-			page.NextMicroseconds = time.Now().UnixMicro()
+		if e.show.hasFullEventPages.Load() && !query.Has("to_sequence") && page.NextSequence == 0 {
+			// The viewer delivers no repeated ID.
+			id, sequence := strconv.FormatUint(e.show.lastIndex-e.show.lastIndex%mockEventInterval, 10), e.findNewestIndex()
+			page.Events, page.NextSequence = append(page.Events, push.PastEvent{Sequence: sequence, ID: id, ProgramTimeMicroseconds: time.Now().UnixMicro()}), sequence+1
 			time.Sleep(mockPartDuration)
 		}
 		body, _ = json.Marshal(page)
@@ -295,24 +298,23 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	_, _ = writer.Write(body)
 }
 
-// buildEventPage covers at most 20 entries.
+// buildEventPage returns at most 3 events.
 func (e *mockEdge) buildEventPage(query url.Values) (page push.EventPage) {
-	from, _ := strconv.ParseInt(query.Get("from_us"), 10, 64)
-	to, err := strconv.ParseInt(query.Get("to_us"), 10, 64)
-	if err != nil {
-		to = time.Now().UnixMicro()
-	}
-	if end := from + 20*mockPartDuration.Microseconds(); end < to {
-		to, page.NextMicroseconds = end, end
-	}
+	since, _ := strconv.ParseInt(query.Get("from_us"), 10, 64)
+	from, _ := strconv.ParseUint(query.Get("from_sequence"), 10, 64)
+	to, _ := strconv.ParseUint(query.Get("to_sequence"), 10, 64)
 	for index := uint64(0); index <= max(e.show.lastIndex, e.findNewestIndex()); index += mockEventInterval {
 		if next := e.show.nextShowIndex.Load(); index > cmp.Or(e.show.lastIndex, index) && (next == 0 || index < next) {
 			continue
 		}
-		if entry := e.show.buildEntry(index); from <= entry.CaptureTime.UnixMicro() && entry.CaptureTime.UnixMicro() < to {
-			event := entry.Events[0]
+		entry := e.show.buildEntry(index)
+		if event := entry.Events[0]; since <= entry.CaptureTime.UnixMicro() && from <= event.Sequence && (to == 0 || event.Sequence < to) {
+			if len(page.Events) == 3 {
+				page.NextSequence = event.Sequence
+				break
+			}
 			page.Events = append(page.Events, push.PastEvent{
-				Index: index, ID: event.ID, Type: event.Type, Data: event.Data,
+				Sequence: event.Sequence, Index: index, ID: event.ID, Type: event.Type, Data: event.Data,
 				ProgramTimeMicroseconds: e.show.start.Add(event.Time).UnixMicro(), PositionNanoseconds: int64(event.Time),
 			})
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/client/internal/scan"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playback/eventqueue"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
@@ -280,20 +281,19 @@ func (r *hlsReader) handlePlaylist(now time.Duration, text []byte) {
 
 // addEvents queues the events of the last playlist. Their positions on the timeline need a part first.
 func (r *hlsReader) addEvents(now time.Duration) {
-	viewer, first, last := r.viewer, r.playlist.Parts[0], r.playlist.Parts[len(r.playlist.Parts)-1]
+	viewer, last := r.viewer, r.playlist.Parts[len(r.playlist.Parts)-1]
 	if viewer.lastAudio.End == 0 {
 		return
 	}
-	if requested, isListed := r.playlist.Find(r.stream.request.From); isListed {
-		first = requested // The playlist omits earlier events.
-	}
 	r.hasAddedEvents = true
-	viewer.observeEntries(now, r.stream, entryPosition{first.Index, first.CaptureTime}, entryPosition{last.Index, last.CaptureTime}, r.playlist.Ended)
+	var events []queuedEvent
 	for _, event := range r.playlist.Events {
 		captured := viewer.clock.ToLocal(event.CaptureTime)
 		eventTime := viewer.lastAudio.Start + captured - viewer.lastAudio.Captured
-		viewer.events.add(now, TimedEvent{ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, event.CaptureTime, captured)
+		events = append(events, newQueuedEvent(TimedEvent{Sequence: event.Sequence, ID: event.ID, Type: event.Type, Time: eventTime, Data: event.Data}, captured))
 	}
+	position := eventqueue.Position{Index: last.Index, CaptureTime: last.CaptureTime, EndsShow: r.playlist.Ended, NextSequence: r.playlist.NextEventSequence}
+	viewer.observeEntries(now, r.stream, position, events)
 }
 
 func (r *hlsReader) handlePart(request hlsRequest, response *httpconn.Response, body []byte) error {

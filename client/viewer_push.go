@@ -117,8 +117,7 @@ func (r *pushReader) handleEntry(now time.Duration) {
 	captured := viewer.clock.ToLocal(entry.CaptureTime)
 	if entry.Index >= viewer.nextEntry {
 		viewer.nextEntry = entry.Index + 1
-		position := entryPosition{entry.Index, entry.CaptureTime}
-		viewer.observeEntries(now, stream, position, position, entry.EndOfShow)
+		viewer.observeEntryEvents(now, stream, entry)
 		if len(entry.Configs) > 0 {
 			viewer.bitrates = [media.TrackCount]int{}
 			for _, config := range entry.Configs {
@@ -128,9 +127,6 @@ func (r *pushReader) handleEntry(now time.Duration) {
 		}
 		if video, ok := entry.FindTrack(media.VideoTrack(max(viewer.ladder.Lowest(), 0))); ok && video.Keyframe {
 			viewer.observeKeyframe(entry.Index)
-		}
-		for _, event := range entry.Events {
-			viewer.events.add(now, event, entry.CaptureTime.Add(event.Time-entry.Start), captured+event.Time-entry.Start)
 		}
 	}
 	if _, hasAudio := entry.FindTrack(media.TrackAudio); !hasAudio {

@@ -55,8 +55,9 @@ func (v *Viewer) start(ctx context.Context) error {
 		return err
 	}
 	v.mutex.Lock()
-	v.ctx, v.route.edge, v.events.waitTime = ctx, session.Edge, session.waitTime
+	v.ctx, v.route.edge = ctx, session.Edge
 	v.route.joinEdge, v.route.returnTimer = session.Edge, failover.NewReturnTimer(rand.Float64())
+	v.events.ObserveWait(session.waitTime)
 	v.observeClockSample(session)
 	if v.clock.RoundTrip() >= slowRoundTrip {
 		v.goroutines.Go(func() { v.requester.dialSpare(ctx, session.Edge.URL) })

@@ -58,7 +58,7 @@ func TestMethodsRefuseEdgesAndRemovedNodes(t *testing.T) {
 			edgeMethods = append(edgeMethods, method)
 		}
 	}
-	require.ElementsMatch(t, []string{"directory.poll", "directory.get_record", "ingest.GetShowStatus", "ingest.ListEventEntries", "edge.get_offer"}, edgeMethods)
+	require.ElementsMatch(t, []string{"directory.poll", "directory.get_record", "ingest.GetShowStatus", "ingest.ListEventEntries", "ingest.ListEventEntries.v2", "edge.get_offer"}, edgeMethods)
 }
 
 func TestMessagesNeedTheSendersRole(t *testing.T) {

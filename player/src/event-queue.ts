@@ -1,158 +1,157 @@
-// client/viewer_events.go and client/viewer_event_recovery.go follow the same rules. Times are in ms.
-import type { ClusterClock } from "./clock.js";
-import { addJitter } from "./failover.js";
-import { decodeBase64 } from "./fmp4.js";
-import { decodeEventData, type EventPage, GENERATION_SIZE, type TimedEvent } from "./protocol.js";
-import { StatusError } from "./stream.js";
+// internal/playback/eventqueue follows the same rules, and both pass the vectors in its testdata. Times are in ms.
+import type { TimedEvent } from "./protocol.js";
 
-/** Longer than any playlist lists an event or any reconnect repeats one, and shorter than an ID is reserved. */
-const EVENT_MEMORY = 60_000;
 /** How far back an edge returns events. */
 export const MAX_EVENT_AGE = 300_000;
+/** Longer than any playlist lists an event, and shorter than an ID is reserved. */
+const ID_MEMORY = 60_000;
 /** How long the events after a hole wait for the next page of its events. */
-const MAX_EVENT_HOLD = 6000;
-/** Covers the frames that a host sends again in a new generation. */
-const GENERATION_OVERLAP = 5000;
+const MAX_HOLD = 6000;
+/** An event that precedes its predecessor by more shows that program time has stepped back. */
+const MAX_TIME_INVERSION = 10_000;
 /** How long after its first capture an edge may still lack a show. */
 const MAX_SHOW_START_DELAY = 5000;
-/** Bounds the error of an event's time on the player's clock. */
-const MAX_EVENT_TIME_ERROR = 2000;
-const MIN_RETRY_DELAY = 100;
-const MAX_RETRY_DELAY = 5000;
 
-const getGeneration = (index: number) => Math.floor(index / GENERATION_SIZE);
-
+/** Describes the last of the entries that the player has just received. */
 export interface EntryPosition {
   index: number;
   captureTime: number;
+  endsShow: boolean;
+  /** The sequence of the first event after the entry, or 0 from a node of an earlier release. */
+  nextSequence: number;
 }
 
-/** The entries between two indexes, which the player has not received. toTime is Infinity if any entry until now may be among them. */
-interface Hole {
-  afterIndex: number;
-  beforeIndex: number;
-  /** The from_us of the next page. */
-  fromMicroseconds: number;
-  toTime: number;
+/** The sequence numbers [from, to) that the player has missed. */
+export interface Hole {
+  readonly from: number;
+  /** 0 if no entry has told the end. */
+  readonly to: number;
+  /** Unless 0, it excludes the entries that were captured before it. */
+  readonly since: number;
   /** When the player noticed the hole. */
-  foundTime: number;
-  /** The highest index of an event that has been recovered. */
-  lastIndex: number;
+  readonly foundTime: number;
 }
 
-/** Holds the timed events of a channel until playout reaches them, and requests those of the entries that were missed. */
+/** Holds the timed events of a channel until playout reaches them, and releases each once, in order of sequence. */
 export class EventQueue {
-  /** index orders an event relative to the holes. */
-  readonly #pending: { event: TimedEvent; index: number }[] = [];
-  /** The program time of each recent event, by ID, in order of arrival. */
-  readonly #seen = new Map<string, number>();
-  /** The last entry of the show whose events have arrived. */
+  readonly #pending: { event: TimedEvent; dueTime: number }[] = [];
+  /** Each sequence below it has arrived, is in a hole, or precedes the viewing. It is 0 while unknown. */
+  #nextSequence = 0;
+  /** While nextSequence is 0, the viewing includes the entries from this capture time on, unless it is 0. */
+  #since = 0;
   #newest: EntryPosition | undefined;
-  #hasLastEntry = false;
-  /** The time from which a join may have missed the start of the show. */
-  #waitTime: number | undefined;
-  /** The holes await their events, oldest first. The events after them are held until holdTime. */
-  readonly #holes: Hole[] = [];
+  /** True from observeEnd until the next entry. */
+  #isInterrupted = false;
+  /** In ascending order. The events after the first one are held until holdTime. */
+  #holes: Hole[] = [];
   #holdTime = 0;
-  #previousHole: Hole | undefined;
-  /** No page is requested before requestTime. */
-  #requestTime = 0;
-  #failureCount = 0;
-  /** The newest entry at the last observeOffline. */
-  #offlinePosition: EntryPosition | undefined;
+  /** The program time of each recent event, by ID, in order of arrival. */
+  readonly #programTimes = new Map<string, number>();
 
-  get isHolding(): boolean {
-    return this.#holes.length > 0 && performance.now() < this.#holdTime;
+  /** Records that a join has found no live media at serverTime. The player must get the first events of the next show. */
+  observeOffline(serverTime: number): void {
+    this.#since = Math.max(this.#since || serverTime, serverTime - MAX_SHOW_START_DELAY);
   }
 
-  /** Precedes the add of the events of the consecutive entries from first to last. Reports whether last is new. */
-  observeEntries(first: EntryPosition, last: EntryPosition, endsShow: boolean): boolean {
-    if (this.#waitTime && !this.#newest) this.#newest = { index: -1, captureTime: this.#waitTime };
-    this.#waitTime = undefined;
-    this.#addHole(first);
-    const isNew = last.index > (this.#newest?.index ?? -1);
-    if (isNew) [this.#newest, this.#hasLastEntry] = [last, endsShow];
-    return isNew;
-  }
-
-  /** Records that no further entry of the show will arrive. The player may have missed the last ones. */
-  observeShowEnd(): void {
-    if (!this.#hasLastEntry) this.#addHole({ index: Infinity, captureTime: Infinity });
-    this.#newest = undefined;
-  }
-
-  /** Records that a join finds no live media. The show may have ended since the newest entry, or may yet continue. */
-  observeOffline(serverTime?: number): void {
-    if (serverTime) this.#waitTime = Math.max(this.#waitTime ?? serverTime, serverTime - MAX_SHOW_START_DELAY);
-    if (!this.#hasLastEntry && this.#offlinePosition !== this.#newest) this.#addHole({ index: Infinity, captureTime: Infinity });
-    this.#offlinePosition = this.#newest;
-  }
-
-  #addHole(before: EntryPosition): void {
-    if (!this.#newest || before.index <= this.#newest.index + 1) return;
-    const now = performance.now();
-    const spansGenerations =
-      getGeneration(before.index) !== getGeneration(this.#newest.index) && before.index !== Infinity && this.#newest.index >= 0;
-    const { captureTime } = this.#newest;
-    const fromTime = spansGenerations ? Math.min(captureTime, before.captureTime) - GENERATION_OVERLAP : captureTime;
-    this.#holes.push({
-      afterIndex: this.#newest.index,
-      beforeIndex: before.index,
-      fromMicroseconds: Math.floor(fromTime * 1000),
-      toTime: spansGenerations ? Infinity : before.captureTime,
-      foundTime: now,
-      lastIndex: -1,
-    });
-    this.#holdTime = now + MAX_EVENT_HOLD;
-  }
-
-  /** Adds event, unless it is a repetition. By default it is of the newest entries. */
-  add(event: TimedEvent, index = this.#newest?.index ?? 0): void {
-    for (const [id, programTime] of this.#seen) {
-      if (event.programTime - programTime <= EVENT_MEMORY) break;
-      this.#seen.delete(id);
+  /** Takes the events of one or more consecutive entries that end at last. Reports whether last is new. */
+  observeEntries(now: number, last: EntryPosition, events: TimedEvent[]): boolean {
+    if (this.#newest && last.index <= this.#newest.index) {
+      if (!this.#isInterrupted || last.captureTime <= this.#newest.captureTime) return false;
+      [this.#nextSequence, this.#since, this.#holes] = [0, 0, []]; // Another cluster has the channel's name.
     }
-    if (this.#seen.has(event.id)) return;
-    this.#seen.set(event.id, event.programTime);
-    // An event from a distant API node can be in a later entry than events with a later time.
-    const position = this.#pending.findLastIndex((other) => other.event.programTime <= event.programTime) + 1;
-    this.#pending.splice(position, 0, { event, index });
-  }
-
-  /** Requests the next page of the first hole, if that is due. The hole is given up if an edge refuses the request. */
-  async recover(fetchPage: (query: string) => Promise<EventPage>, clock?: ClusterClock): Promise<void> {
-    const [hole] = this.#holes;
-    if (!hole || performance.now() < this.#requestTime) return;
-    this.#requestTime = Infinity;
-    try {
-      const end = Number.isFinite(hole.toTime) ? `&to_us=${Math.ceil(hole.toTime * 1000)}` : "";
-      const { events, next_us = 0 } = await fetchPage(`from_us=${hole.fromMicroseconds}${end}`);
-      // The hole of observeOffline starts where the next one does.
-      const previous = this.#previousHole?.afterIndex === hole.afterIndex ? this.#previousHole : undefined;
-      const recoveredIndex = Math.max(hole.afterIndex, previous?.lastIndex ?? -1);
-      for (const { index, id, type, program_time_us, data } of events) {
-        if (index <= recoveredIndex || index >= hole.beforeIndex) continue;
-        hole.lastIndex = Math.max(hole.lastIndex, index);
-        const programTime = program_time_us / 1000;
-        this.add({ id, type, programTime, data: decodeEventData(decodeBase64(data ?? "")) }, hole.afterIndex);
+    [this.#newest, this.#isInterrupted] = [last, false];
+    this.#holes = this.#holes.filter(({ to }) => to > 0);
+    for (const event of events) {
+      if (event.sequence === 0) this.#insert(event);
+      else if (event.sequence >= this.#nextSequence) {
+        this.#advance(now, event.sequence);
+        this.#insert(event);
+        this.#nextSequence++;
       }
-      // In a busy auction, the pages of a hole without an end would follow the live edge.
-      const age = clock?.measureAge(hole.foundTime, next_us / 1000) ?? 0;
-      const isBeyondHole = hole.toTime === Infinity && Number.isFinite(age) && age < -MAX_EVENT_TIME_ERROR;
-      if (next_us <= hole.fromMicroseconds || isBeyondHole) this.#previousHole = this.#holes.shift();
-      hole.fromMicroseconds = next_us;
-      [this.#holdTime, this.#requestTime, this.#failureCount] = [performance.now() + MAX_EVENT_HOLD, 0, 0];
-    } catch (error) {
-      const isRefusal = error instanceof StatusError && error.status < 500 && error.status !== 401;
-      if (isRefusal || performance.now() > hole.foundTime + MAX_EVENT_AGE) this.#previousHole = this.#holes.shift();
-      this.#requestTime = performance.now() + addJitter(Math.min(MIN_RETRY_DELAY * 2 ** this.#failureCount++, MAX_RETRY_DELAY));
+    }
+    if (last.nextSequence === 0) [this.#nextSequence, this.#since] = [0, last.captureTime];
+    else this.#advance(now, last.nextSequence);
+    return true;
+  }
+
+  /** Raises nextSequence to sequence, and records the numbers in between as a hole. */
+  #advance(now: number, sequence: number): void {
+    const since = this.#nextSequence === 0 ? this.#since : 0;
+    const from = since ? 1 : this.#nextSequence;
+    if (from > 0 && from < sequence) this.#addHole({ from, to: sequence, since, foundTime: now });
+    this.#nextSequence = Math.max(this.#nextSequence, sequence);
+  }
+
+  #addHole(hole: Hole): void {
+    this.#holes.push(hole);
+    this.#holdTime = hole.foundTime + MAX_HOLD;
+  }
+
+  /** Records that an edge has no further entry. The player may have missed the last ones of the show. */
+  observeEnd(now: number): void {
+    if (!this.#isInterrupted && !this.#newest?.endsShow && this.#nextSequence > 0)
+      this.#addHole({ from: this.#nextSequence, to: 0, since: 0, foundTime: now });
+    this.#isInterrupted = true;
+  }
+
+  /** Returns the hole whose events the player must request next. */
+  findHole(): Hole | undefined {
+    return this.#holes[0];
+  }
+
+  /** Takes the response for requested, a result of findHole. nextSequence is 0 on the last page. */
+  observePage(now: number, requested: Hole, events: TimedEvent[], nextSequence: number): void {
+    if (this.#holes[0] !== requested) return; // An entry has replaced the hole.
+    const to = requested.to || Infinity;
+    let { from } = requested;
+    for (const event of events) {
+      if (event.sequence < from || event.sequence >= to) continue;
+      this.#insert(event);
+      from = event.sequence + 1;
+    }
+    from = Math.max(from, nextSequence);
+    if (requested.to === 0) this.#nextSequence = from;
+    this.#holdTime = now + MAX_HOLD;
+    if (nextSequence <= requested.from || from >= to) this.#holes.shift();
+    else this.#holes[0] = { ...requested, from };
+  }
+
+  /** Takes a failed request for requested. Gives the hole up if an edge has refused it, or has its events no longer. */
+  observeFailure(now: number, requested: Hole, isRefusal: boolean): void {
+    if (this.#holes[0] === requested && (isRefusal || now - requested.foundTime >= MAX_EVENT_AGE)) this.#holes.shift();
+  }
+
+  /**
+   * Ignores an event whose ID is recent. An event without a sequence can arrive twice, and a
+   * new generation repeats one whose request was retried after every copy of it had been lost.
+   */
+  #insert(event: TimedEvent): void {
+    const { sequence, id, programTime } = event;
+    const isRecent = (otherTime = Infinity) => Math.abs(programTime - otherTime) <= ID_MEMORY;
+    if (isRecent(this.#programTimes.get(id))) return;
+    for (const [otherId, otherTime] of this.#programTimes) {
+      if (this.#holes.length > 0 || isRecent(otherTime)) break;
+      this.#programTimes.delete(otherId);
+    }
+    this.#programTimes.set(id, programTime);
+    const position = this.#pending.findLastIndex((other) => sequence === 0 || other.event.sequence <= sequence) + 1;
+    this.#pending.splice(position, 0, { event, dueTime: programTime });
+    for (let offset = 1; ; offset++) {
+      const earlier = this.#pending[position - offset];
+      if (!earlier || earlier.dueTime <= programTime + MAX_TIME_INVERSION) break;
+      earlier.dueTime = programTime;
     }
   }
 
-  /** Removes and yields the events up to programTime, in order. */
-  *release(programTime: number): Generator<TimedEvent> {
-    for (let next = this.#pending[0]; next && next.event.programTime <= programTime; next = this.#pending[0]) {
-      if (this.isHolding && next.index > (this.#holes[0]?.afterIndex ?? Infinity)) return;
+  /** Reports whether the events after the first hole still wait for it. */
+  isHolding(now: number): boolean {
+    return this.#holes.length > 0 && now < this.#holdTime;
+  }
+
+  /** Removes and yields the events that playout has reached at programTime. */
+  *release(now: number, programTime: number): Generator<TimedEvent> {
+    for (let next = this.#pending[0]; next && next.dueTime <= programTime; next = this.#pending[0]) {
+      if (this.isHolding(now) && next.event.sequence >= (this.#holes[0]?.from ?? Infinity)) return;
       this.#pending.shift();
       yield next.event;
     }

@@ -27,7 +27,7 @@ export interface ListedPart extends PlaylistPosition {
 }
 
 /** Parses a livedge media playlist. Its parts have consecutive indexes. */
-export function parsePlaylist(text: string): { parts: ListedPart[]; events: TimedEvent[]; ended: boolean } {
+export function parsePlaylist(text: string): { parts: ListedPart[]; events: TimedEvent[]; nextSequence: number; ended: boolean } {
   const parts: ListedPart[] = [];
   const events: TimedEvent[] = [];
   const next = { segment: 0, part: 0, initName: "", captureTime: 0, discontinuity: 0 };
@@ -49,6 +49,7 @@ export function parsePlaylist(text: string): { parts: ListedPart[]; events: Time
       next.captureTime += Number(getAttribute("DURATION")) * 1000;
     } else if (tag === "EXT-X-DATERANGE") {
       events.push({
+        sequence: Number(getAttribute("X-SEQUENCE")),
         id: decodeURIComponent(getAttribute("ID")),
         type: decodeURIComponent(getAttribute("X-TYPE")),
         programTime: Date.parse(getAttribute("START-DATE")),
@@ -56,7 +57,8 @@ export function parsePlaylist(text: string): { parts: ListedPart[]; events: Time
       });
     }
   }
-  return { parts, events, ended: text.includes("#EXT-X-ENDLIST") };
+  const nextSequence = Number(text.match(/^#LIVEDGE-NEXT-EVENT-SEQUENCE:(\d+)/m)?.[1] ?? 0);
+  return { parts, events, nextSequence, ended: text.includes("#EXT-X-ENDLIST") };
 }
 
 /** Follows one media playlist with blocking reloads and preload hints. The end of the show is a StatusError of 410. */
@@ -140,10 +142,9 @@ export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterCl
   let needsKeyframe = video > 0 && start.alignToKeyframe;
   for (let reload = requestPlaylist(start.listed); ;) {
     const response = await reload;
-    const { parts, events, ended } = parsePlaylist(await response.text());
+    const { parts, events, nextSequence, ended } = parsePlaylist(await response.text());
     const [first, last] = [parts[0], parts.at(-1)];
     if (!first || !last) throw new Error(`playlist of track ${TRACK_NAMES[track]} lists no part`);
-    const firstWithEvents = parts.find(({ index }) => index >= eventsFrom) ?? last;
     eventsFrom = Math.max(eventsFrom, last.index + 1);
     if (!ended) reload = requestPlaylist({ segment: last.segment, part: last.part + 1 });
     meter.readTime = performance.now();
@@ -152,7 +153,7 @@ export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterCl
     if (video && response.headers.has("Livedge-Withdrawn")) sink.onWithdrawn();
     const moveUrl = response.headers.get("Livedge-Move");
     if (moveUrl) sink.onMove(moveUrl);
-    if (!video) sink.onEntries(firstWithEvents, last, ended, events);
+    if (!video) sink.onEntries({ ...last, endsShow: ended, nextSequence }, events);
     // Filler is independent too, so a run of independent parts says nothing.
     for (const [position, { index, independent }] of parts.entries()) {
       if (video && independent && parts[position - 1]?.independent === false) sink.onKeyframe(index);

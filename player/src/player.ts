@@ -1,6 +1,7 @@
 // The public API of the livedge browser player. docs/players.md describes it.
 import { ClusterClock } from "./clock.js";
 import { EventQueue, MAX_EVENT_AGE } from "./event-queue.js";
+import { EventRecovery } from "./event-recovery.js";
 import { addJitter } from "./failover.js";
 import { isSupported, Playout } from "./playout.js";
 import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
@@ -68,7 +69,7 @@ export interface PlayerEvents {
   statechange: PlayerStatus;
   /** Four times a second, for the delay and the program time. */
   progress: PlayerStatus;
-  /** Playout reached a timed event. Each is emitted once, in order. */
+  /** Playout reached a timed event. Each is emitted once, in order of sequence. */
   timedevent: TimedEvent;
   /** The player has stopped in the state "failed". */
   error: Error;
@@ -97,6 +98,7 @@ export class Player {
   /** The edge that answered the last attempt to join. */
   #joinEdgeUrl = "";
   #events = new EventQueue();
+  #recovery = new EventRecovery();
   #reportedState = "";
   #progressTime = 0;
   #hasStarved = false;
@@ -130,7 +132,7 @@ export class Player {
     const isReconnect = previous !== undefined && this.#viewer !== undefined;
     this.#closeChannel();
     if (!previous || performance.now() - this.#closeTime > MAX_EVENT_AGE) {
-      this.#events = new EventQueue();
+      [this.#events, this.#recovery] = [new EventQueue(), new EventRecovery()];
       this.#resumeIndex = Infinity;
     }
     this.#state = "joining";
@@ -185,7 +187,9 @@ export class Player {
     const onWaiting = (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => {
       if (source.signal.aborted) return;
       [this.#state, this.#joinEdgeUrl] = [reason, edgeUrl];
-      if (reason === "offline") this.#events.observeOffline(serverTime);
+      if (reason !== "offline") return;
+      this.#events.observeEnd(performance.now());
+      if (serverTime) this.#events.observeOffline(serverTime);
     };
     for (;;) {
       const joinTime = performance.now();
@@ -210,9 +214,9 @@ export class Player {
   /** Lets the end of a show play out, and emits its last events, short of which the playhead stops. */
   async #finishShow(signal: AbortSignal): Promise<void> {
     signal.throwIfAborted();
-    this.#events.observeShowEnd();
+    this.#events.observeEnd(performance.now());
     await sleep(this.#playout?.bufferLength ?? 0);
-    while (this.#events.isHolding && !signal.aborted) await sleep(TICK_INTERVAL);
+    while (this.#events.isHolding(performance.now()) && !signal.aborted) await sleep(TICK_INTERVAL);
     if (!signal.aborted) this.#emitEvents(Infinity);
   }
 
@@ -273,7 +277,7 @@ export class Player {
 
   #emitEvents(programTime: number): void {
     const events = this.#events;
-    for (const event of events.release(programTime)) {
+    for (const event of events.release(performance.now(), programTime)) {
       this.#emit("timedevent", event);
       if (events !== this.#events) return; // A listener has loaded another channel.
     }
@@ -285,7 +289,7 @@ export class Player {
     const [status, source] = [this.status, this.#source];
     const edgeUrl = status.state === "offline" ? this.#joinEdgeUrl : this.#viewer?.entryEdgeUrl;
     if (now >= (this.#viewer?.router.resetEndTime ?? 0)) {
-      if (source && edgeUrl) this.#events.recover((query) => fetchEventPage(source, edgeUrl, query), source.clock);
+      if (source && edgeUrl) this.#recovery.update(this.#events, (query) => fetchEventPage(source, edgeUrl, query));
       if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
       const router = this.#viewer?.router;
       if (source && router && status.state === "playing")

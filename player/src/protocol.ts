@@ -50,6 +50,8 @@ export interface Session {
 
 /** An event on the channel's timeline, such as a bid. */
 export interface TimedEvent {
+  /** Orders the channel's events. It is 0 if a node of an earlier release has cut or served the event. */
+  sequence: number;
   id: string;
   type: string;
   /** The capture time of the event's position, in ms since 1970 on the cluster's clock. */
@@ -62,8 +64,8 @@ export const GENERATION_SIZE = 2 ** 32;
 
 /** The body of GET events. */
 export interface EventPage {
-  events: { index: number; id: string; type: string; program_time_us: number; data: string | null }[];
-  next_us?: number;
+  events: { sequence: number; id: string; type: string; program_time_us: number; data: string | null }[];
+  next_sequence?: number;
 }
 
 export interface Entry {
@@ -77,6 +79,8 @@ export interface Entry {
   /** In bit/s by track. Empty unless the entry starts a segment. */
   bitrates: Map<number, number>;
   events: TimedEvent[];
+  /** The sequence of the first event after the entry, or 0. */
+  nextSequence: number;
 }
 
 export type Bytes = Uint8Array<ArrayBuffer>;
@@ -180,12 +184,15 @@ function readEntry(reader: FieldReader): Entry {
     return [track, bitrate];
   });
   const events = reader.readList(() => ({
+    sequence: 0,
     id: reader.readString(),
     type: reader.readString(),
     programTime: captureTime + reader.readSignedVarint() / 1e6 - start,
     data: decodeEventData(reader.readBytes()),
   }));
-  return { index, hold, endsShow, start, duration, captureTime, tracks, bitrates: new Map(configs), events };
+  const nextSequence = reader.offset < reader.data.length ? reader.readVarint() : 0;
+  for (const [position, event] of events.entries()) event.sequence = nextSequence && nextSequence - events.length + position;
+  return { index, hold, endsShow, start, duration, captureTime, tracks, bitrates: new Map(configs), events, nextSequence };
 }
 
 function decodeMessage(type: number, body: Bytes): Message | undefined {

@@ -28,9 +28,10 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   const inits = { audio: EMPTY_INIT, video: EMPTY_INIT };
   let entry: Entry | undefined;
 
-  const handleEntry = ({ index, hold, endsShow, start, duration, captureTime, tracks, bitrates, events }: Entry) => {
+  const handleEntry = (received: Entry) => {
+    const { index, hold, start, duration, captureTime, tracks, bitrates } = received;
     if (bitrates.size > 0) sink.onBitrates(index, bitrates);
-    sink.onEntries({ index, captureTime }, { index, captureTime }, endsShow, events);
+    sink.onEntries(received, received.events);
     if (tracks.findLast(({ track }) => track >= TRACK_VIDEO_0)?.keyframe) sink.onKeyframe(index);
     if (!tracks.some(({ track }) => track === TRACK_AUDIO)) {
       const timing = { start, end: start + duration, keyframe: true, offset: 0 };

@@ -173,8 +173,8 @@ export interface StreamSink {
   onLateKeyframe(): void;
   onKeyframe(index: number): void;
   onListed(position: PlaylistPosition): void;
-  /** events are those of the consecutive entries from first to last. */
-  onEntries(first: EntryPosition, last: EntryPosition, endsShow: boolean, events: TimedEvent[]): void;
+  /** events are those of one or more consecutive entries that end at last. */
+  onEntries(last: EntryPosition, events: TimedEvent[]): void;
   /** transfer is absent for the entry of a channel without audio. */
   onAudio(part: AudioPart, transfer?: Transfer): void;
   onVideo(part: Part, transfer: Transfer): void;

@@ -318,9 +318,8 @@ export class Viewer implements RouterHost {
           this.router.closeStreams((other) => other === stream);
       },
       onKeyframe: (index) => this.#position.observeKeyframe(index),
-      onEntries: (first, last, endsShow, listed) => {
-        if (events.observeEntries(first, last, endsShow)) this.entryEdgeUrl = stream.edge.url;
-        for (const event of listed) events.add(event);
+      onEntries: (last, listed) => {
+        if (events.observeEntries(performance.now(), last, listed)) this.entryEdgeUrl = stream.edge.url;
       },
       onAudio: (part, transfer = { byteCount: Infinity, duration: 0 }) => {
         this.ladder.observeAudio(transfer);

@@ -1,49 +1,60 @@
+// The vectors are shared with internal/playback/eventqueue/queue_test.go, which describes their fields.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ClusterClock } from "../src/clock.js";
-import { EventQueue } from "../src/event-queue.js";
+import vectors from "../../internal/playback/eventqueue/testdata/queue.json";
+import { EventQueue, type Hole } from "../src/event-queue.js";
 
-test("a repeated event is released once, and a reused ID again", () => {
-  const queue = new EventQueue();
-  for (const programTime of [1000, 1000, 302_000, 302_000]) queue.add({ id: "lot-1", type: "bid", programTime, data: null });
-  const releaseTimes = (until: number): number[] => [...queue.release(until)].map(({ programTime }) => programTime);
-  assert.deepEqual([releaseTimes(999), releaseTimes(1000), releaseTimes(Infinity)], [[], [1000], [302_000]]);
-});
+interface Step {
+  do: string;
+  at?: number;
+  playout?: number;
+  index?: number;
+  next?: number;
+  capture?: number;
+  ends?: boolean;
+  stale?: boolean;
+  refusal?: boolean;
+  events?: { sequence: number; id: string; due: number }[];
+  hole?: Omit<Hole, "foundTime"> | null;
+  ids?: string[];
+}
 
-test("events are released in order of program time", () => {
-  const queue = new EventQueue();
-  for (const [id, programTime] of Object.entries({ a: 300, b: 100, c: 300, d: 200 }))
-    queue.add({ id, type: "", programTime, data: null });
-  const releaseIds = (until: number): string => [...queue.release(until)].map(({ id }) => id).join("");
-  assert.deepEqual([releaseIds(200), releaseIds(Infinity)], ["bd", "ac"]);
-});
-
-test("a hole across generations covers their overlap", async () => {
-  const [queue, queries] = [new EventQueue(), [] as string[]];
-  for (const position of [
-    { index: 50, captureTime: 100_000 },
-    { index: 2 ** 32 + 2, captureTime: 99_000 },
-  ])
-    queue.observeEntries(position, position, false);
-  await queue.recover(async (query) => {
-    queries.push(query);
-    return { events: [] };
+for (const vector of vectors) {
+  test(`event queue: ${vector.name}`, () => {
+    const queue = new EventQueue();
+    let requested: Hole = { from: 0, to: 0, since: 0, foundTime: 0 };
+    for (const [position, step] of (vector.steps as Step[]).entries()) {
+      const { at = 0, index = 0, next = 0, capture = 0, ends = false, playout = 0 } = step;
+      const events = (step.events ?? []).map(({ sequence, id, due }) => ({
+        sequence,
+        id,
+        type: "",
+        programTime: due,
+        data: null,
+      }));
+      const check = (actual: unknown, expected: unknown) => assert.deepEqual(actual, expected, `step ${position}`);
+      const methods: Record<string, () => void> = {
+        wait: () => queue.observeOffline(capture),
+        entries: () =>
+          check(
+            queue.observeEntries(at, { index, captureTime: capture, endsShow: ends, nextSequence: next }, events),
+            !step.stale,
+          ),
+        end: () => queue.observeEnd(at),
+        hole: () => {
+          const hole = queue.findHole();
+          requested = hole ?? requested;
+          check(hole ? { from: hole.from, to: hole.to, since: hole.since } : null, step.hole);
+        },
+        page: () => queue.observePage(at, requested, events, next),
+        failure: () => queue.observeFailure(at, requested, step.refusal ?? false),
+        release: () =>
+          check(
+            Array.from(queue.release(at, playout), ({ id }) => id),
+            step.ids,
+          ),
+      };
+      (methods[step.do] ?? assert.fail(`unknown step ${step.do}`))();
+    }
   });
-  assert.deepEqual(queries, ["from_us=94000000"]);
-});
-
-test("a hole across generations ends although every page is full", async () => {
-  const [queue, clock] = [new EventQueue(), new ClusterClock()];
-  clock.observeServerTime(performance.now(), 110_000);
-  const startTime = performance.now();
-  for (const position of [
-    { index: 50, captureTime: 100_000 },
-    { index: 2 ** 32 + 2, captureTime: 109_000 },
-  ])
-    queue.observeEntries(position, position, false);
-  const foundTime = 110_000 + performance.now() - startTime;
-  await queue.recover(async () => ({ events: [], next_us: 110_000_000 }), clock);
-  assert.ok(queue.isHolding);
-  await queue.recover(async () => ({ events: [], next_us: (foundTime + 10_000) * 1000 }), clock);
-  assert.ok(!queue.isHolding);
-});
+}

@@ -87,7 +87,7 @@ test("a preroll keeps its frames, and ends where the next part starts", () => {
 });
 
 test("a playlist gives each part's position and capture time, and its events", () => {
-  const { parts, events, ended } = parsePlaylist(`#EXTM3U
+  const { parts, events, nextSequence, ended } = parsePlaylist(`#EXTM3U
 #EXT-X-MEDIA-SEQUENCE:20
 #EXT-X-MAP:URI="init-000000a0.mp4"
 #EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:01.000Z
@@ -95,7 +95,8 @@ test("a playlist gives each part's position and capture time, and its events", (
 #EXTINF:0.20000,
 s20.m4s
 #EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:01.200Z
-#EXT-X-DATERANGE:ID="a%22b",CLASS="com.livedge.event",START-DATE="1970-01-01T00:00:01.250Z",DURATION=0,X-TYPE="bid",X-DATA="eyJhIjo1fQ=="
+#EXT-X-DATERANGE:ID="a%22b",CLASS="com.livedge.event",START-DATE="1970-01-01T00:00:01.250Z",DURATION=0,X-TYPE="bid",X-DATA="eyJhIjo1fQ==",X-SEQUENCE="4294967297"
+#LIVEDGE-NEXT-EVENT-SEQUENCE:4294967298
 #EXT-X-PART:DURATION=0.10000,URI="101.m4s"
 #EXT-X-PART:DURATION=0.20000,URI="102.m4s"
 #EXT-X-ENDLIST
@@ -119,7 +120,8 @@ s20.m4s
     captureTime: 1300,
     discontinuity: 0,
   });
-  assert.deepEqual(events, [{ id: 'a"b', type: "bid", programTime: 1250, data: { a: 5 } }]);
+  assert.deepEqual(events, [{ sequence: 2 ** 32 + 1, id: 'a"b', type: "bid", programTime: 1250, data: { a: 5 } }]);
+  assert.equal(nextSequence, 2 ** 32 + 2);
   assert.ok(ended);
 });
 

@@ -1,4 +1,4 @@
-// Edges that serve a show whose parts are a function of performance.now(). Each part has one event.
+// Edges that serve a show whose parts are a function of performance.now(). Each part has one event, whose sequence is its index + 1.
 import { encodeFiller, FILLER_INIT } from "../src/fmp4.js";
 import { PART_DURATION } from "../src/planner.js";
 import type { Edge, EventPage, Session } from "../src/protocol.js";
@@ -26,8 +26,8 @@ function encodeEntry(index: number, isHold: boolean): Uint8Array {
   const [start, duration, captureTime] = [index * 1e6, 1e6, index * 1e3].map((value) => 2 * PART_DURATION * value);
   const id = new TextEncoder().encode(String(index));
   const event = [id.length, ...id, 0, start, 0];
-  const body = [1, Number(isHold), index, index, 0, 0, start, duration, captureTime, 0, 0, 0, 1, ...event].flatMap((value = 0) =>
-    encodeVarint(value),
+  const body = [1, Number(isHold), index, index, 0, 0, start, duration, captureTime, 0, 0, 0, 1, ...event, index + 2].flatMap(
+    (value = 0) => encodeVarint(value),
   );
   return Uint8Array.of(2, body.length, ...body);
 }
@@ -35,17 +35,17 @@ function encodeEntry(index: number, isHold: boolean): Uint8Array {
 /** Covers at most WINDOW_PARTS entries, up to lastIndex. */
 function buildEventPage(query: URLSearchParams, lastIndex: number): EventPage {
   const partMicroseconds = PART_DURATION * 1000;
-  const first = Math.ceil(Number(query.get("from_us")) / partMicroseconds);
-  const end = Math.min(Math.ceil(Number(query.get("to_us") ?? Infinity) / partMicroseconds), lastIndex + 1);
+  const first = Math.max(Number(query.get("from_sequence")) - 1, Math.ceil(Number(query.get("from_us")) / partMicroseconds));
+  const end = Math.min(Number(query.get("to_sequence") ?? Infinity) - 1, lastIndex + 1, findNewestIndex() + 1);
   const indexes = Array.from({ length: Math.min(end - first, WINDOW_PARTS) }, (_, offset) => first + offset);
   const events = indexes.map((index) => ({
-    index,
+    sequence: index + 1,
     id: String(index),
     type: "",
     program_time_us: index * partMicroseconds,
     data: null,
   }));
-  return end - first > WINDOW_PARTS ? { events, next_us: (first + WINDOW_PARTS) * partMicroseconds } : { events };
+  return end - first > WINDOW_PARTS ? { events, next_sequence: first + WINDOW_PARTS + 1 } : { events };
 }
 
 export class MockEdges {
@@ -161,12 +161,13 @@ export class MockEdges {
   #buildPlaylist(site: string, eventsFrom: number): string {
     const first = this.#findLastIndex(site) - WINDOW_PARTS;
     const lines = [`#EXT-X-MEDIA-SEQUENCE:${first}`, '#EXT-X-MAP:URI="init.mp4"'];
+    lines.push(`#LIVEDGE-NEXT-EVENT-SEQUENCE:${first + WINDOW_PARTS + 2}`);
     lines.push(`#EXT-X-DISCONTINUITY-SEQUENCE:${Number(first > this.discontinuityIndex)}`);
     for (let index = first; index <= first + WINDOW_PARTS; index++) {
       const date = new Date(index * PART_DURATION).toISOString();
       if (index === this.discontinuityIndex) lines.push("#EXT-X-DISCONTINUITY");
       lines.push(`#EXT-X-PROGRAM-DATE-TIME:${date}`);
-      if (index >= eventsFrom) lines.push(`#EXT-X-DATERANGE:ID="${index}",START-DATE="${date}"`);
+      if (index >= eventsFrom) lines.push(`#EXT-X-DATERANGE:ID="${index}",START-DATE="${date}",X-SEQUENCE="${index + 1}"`);
       const independent = index % KEYFRAME_INTERVAL === 0 ? ",INDEPENDENT=YES" : "";
       lines.push(`#EXT-X-PART:DURATION=0.2,URI="${index}.m4s"${independent}`, "#EXTINF:0.2,");
     }

@@ -3,6 +3,7 @@
 import type HlsClass from "hls.js";
 import { ClusterClock } from "../src/clock.js";
 import { EventQueue, MAX_EVENT_AGE } from "../src/event-queue.js";
+import { EventRecovery } from "../src/event-recovery.js";
 import { addJitter } from "../src/failover.js";
 import { controlHls, HLS_CONFIG } from "../src/hls-controller.js";
 import { HEADER_HOLD, parsePlaylist } from "../src/hls-reader.js";
@@ -126,7 +127,8 @@ async function watchPlayer(
     // hls.js keeps seeking to the live point while it has nothing to play.
     const hasPlayed = video.currentTime !== position && !video.seeking;
     if (hasPlayed || (video.paused && hasStarted)) [position, progressTime] = [video.currentTime, performance.now()];
-    for (const event of events.release(video.ended ? Infinity : (status.programTime ?? 0))) display.showEvent(event);
+    for (const event of events.release(performance.now(), video.ended ? Infinity : (status.programTime ?? 0)))
+      display.showEvent(event);
     if (
       hasFailed ||
       video.error ||
@@ -161,17 +163,18 @@ async function playChannel(
     showState(reason);
     if (signal.aborted || reason !== "offline") return;
     eventEdgeUrl = edgeUrl;
-    events.observeOffline(serverTime);
-    for (const event of events.release(Infinity)) display.showEvent(event);
+    events.observeEnd(performance.now());
+    if (serverTime) events.observeOffline(serverTime);
+    for (const event of events.release(performance.now(), Infinity)) display.showEvent(event);
   };
   const handlePlaylist = (text: string) => {
-    const { parts, events: listed, ended } = parsePlaylist(text);
-    const [first, last] = [parts[0], parts.at(-1)];
-    if (first && last) events.observeEntries(first, last, ended);
-    for (const event of listed) events.add(event);
+    const { parts, events: listed, nextSequence, ended } = parsePlaylist(text);
+    const last = parts.at(-1);
+    if (last) events.observeEntries(performance.now(), { ...last, endsShow: ended, nextSequence }, listed);
   };
+  const recovery = new EventRecovery();
   const timer = setInterval(
-    () => events.recover((query) => fetchEventPage(source, eventEdgeUrl, query), source.clock),
+    () => recovery.update(events, (query) => fetchEventPage(source, eventEdgeUrl, query)),
     STATUS_INTERVAL,
   );
   signal.addEventListener("abort", () => clearInterval(timer));

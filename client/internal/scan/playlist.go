@@ -17,6 +17,8 @@ type Playlist struct {
 	// Parts have consecutive indexes. There is at least one.
 	Parts  []Part
 	Events []Event
+	// NextEventSequence is that of the last entry, or 0.
+	NextEventSequence uint64
 	// Ended is true if the playlist has EXT-X-ENDLIST.
 	Ended bool
 }
@@ -33,6 +35,7 @@ type Part struct {
 
 // Event is one timed event.
 type Event struct {
+	Sequence    uint64
 	ID, Type    string
 	Data        []byte
 	CaptureTime time.Time
@@ -64,6 +67,8 @@ func (p *Playlist) Parse(text []byte) error {
 			next.Segment, next.PartInSegment = next.Segment+1, 0
 		case "#EXT-X-DATERANGE":
 			err = p.addEvent(value)
+		case hls.NextEventSequenceComment:
+			p.NextEventSequence, err = strconv.ParseUint(string(value), 10, 64)
 		case "#EXT-X-ENDLIST":
 			p.Ended = true
 		}
@@ -105,11 +110,14 @@ func (p *Playlist) addPart(next *Part, attributes []byte) error {
 
 func (p *Playlist) addEvent(attributes []byte) error {
 	var event Event
-	var errs [4]error
+	var errs [5]error
 	event.ID, errs[0] = url.PathUnescape(string(findBetween(attributes, `ID="`, `"`)))
 	event.Type, errs[1] = url.PathUnescape(string(findBetween(attributes, `,X-TYPE="`, `"`)))
 	event.Data, errs[2] = base64.StdEncoding.AppendDecode(nil, findBetween(attributes, `,X-DATA="`, `"`))
 	errs[3] = event.CaptureTime.UnmarshalText(findBetween(attributes, `,START-DATE="`, `"`))
+	if digits := findBetween(attributes, `,X-SEQUENCE="`, `"`); len(digits) > 0 {
+		event.Sequence, errs[4] = strconv.ParseUint(string(digits), 10, 64)
+	}
 	p.Events = append(p.Events, event)
 	return errors.Join(errs[:]...)
 }

@@ -58,7 +58,8 @@ func renderPlaylist(t testing.TB) []byte {
 			}},
 		})
 	}
-	entries[2].Events = []media.Event{{ID: `a "b",c`, Type: "bid", Time: 450 * time.Millisecond, Data: []byte(`{"amount":5}`)}}
+	entries[2].Events = []media.Event{{Sequence: 1<<53 - 2, ID: `a "b",c`, Type: "bid", Time: 450 * time.Millisecond, Data: []byte(`{"amount":5}`)}}
+	entries[len(entries)-1].NextEventSequence = 1<<53 - 1
 	playlist, _ := hls.Render(media.TrackVideo0, entries)
 	text, err := playlist.Text()
 	require.NoError(t, err)
@@ -71,7 +72,8 @@ func TestParsePlaylist(t *testing.T) {
 	require.Len(t, playlist.Parts, 7)
 	assert.Equal(t, Part{100, 20, 0, 0xa0, true, captureStart, 0}, playlist.Parts[0])
 	assert.Equal(t, Part{106, 21, 1, 0xa1, false, captureStart.Add(1200 * time.Millisecond), 1}, playlist.Parts[6])
-	assert.Equal(t, []Event{{`a "b",c`, "bid", []byte(`{"amount":5}`), captureStart.Add(450 * time.Millisecond)}}, playlist.Events)
+	assert.Equal(t, []Event{{1<<53 - 2, `a "b",c`, "bid", []byte(`{"amount":5}`), captureStart.Add(450 * time.Millisecond)}}, playlist.Events)
+	assert.Equal(t, uint64(1<<53-1), playlist.NextEventSequence)
 	_, isListed := playlist.Find(99)
 	assert.False(t, isListed)
 	assert.ErrorContains(t, playlist.Parse([]byte("#EXTM3U\n")), "no part")

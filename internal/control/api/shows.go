@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
 	"github.com/sobel-market/livedge/internal/media"
@@ -22,14 +24,37 @@ func (s *Server) getShow(w http.ResponseWriter, r *http.Request) error {
 	return httpjson.Write(w, http.StatusOK, status)
 }
 
+// eventPriorityNames is indexed by media.EventPriority.
+var eventPriorityNames = []string{media.EventPriorityNormal: "normal", media.EventPriorityControl: "control"}
+
+// eventRequest is the body of POST /v1/channels/{id}/events.
+type eventRequest struct {
+	ID       string          `json:"id"`
+	Type     string          `json:"type"`
+	Priority string          `json:"priority"`
+	Data     json.RawMessage `json:"data"`
+}
+
+type eventResponse struct {
+	eventRequest
+	// Sequence is 0 if an origin of an earlier release has saved the event.
+	Sequence  uint64    `json:"sequence,omitempty"`
+	Time      time.Time `json:"time"`
+	PartIndex uint64    `json:"part_index"`
+}
+
+func newEventResponse(saved ingest.SavedEvent) eventResponse {
+	return eventResponse{eventRequest{saved.ID, saved.Type, eventPriorityNames[saved.Priority], saved.Data}, saved.Sequence, saved.ProgramTime.UTC(), saved.PartIndex}
+}
+
 func (s *Server) createEvent(w http.ResponseWriter, r *http.Request) error {
-	var request struct {
-		ID   string          `json:"id"`
-		Type string          `json:"type"`
-		Data json.RawMessage `json:"data"`
-	}
+	request := eventRequest{Priority: eventPriorityNames[media.EventPriorityNormal]}
 	if err := httpjson.Read(w, r, &request); err != nil {
 		return err
+	}
+	priority := slices.Index(eventPriorityNames, request.Priority)
+	if priority < 0 {
+		return httpjson.Errorf(http.StatusBadRequest, "priority %q must be one of %q", request.Priority, eventPriorityNames)
 	}
 	channel, err := s.findChannel(r)
 	if err != nil {
@@ -38,7 +63,7 @@ func (s *Server) createEvent(w http.ResponseWriter, r *http.Request) error {
 	if request.Data == nil {
 		request.Data = []byte("null")
 	}
-	event := media.Event{ID: request.ID, Type: request.Type, Data: request.Data}
+	event := media.Event{ID: request.ID, Type: request.Type, Priority: media.EventPriority(priority), Data: request.Data}
 	saved, err := ingest.AppendEvent(r.Context(), s.env, channel.ID, event)
 	switch {
 	case errors.Is(err, ingest.ErrUnknownOutcome):
@@ -50,7 +75,5 @@ func (s *Server) createEvent(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return addStatus(err)
 	}
-	return httpjson.Write(w, http.StatusCreated, map[string]any{
-		"id": saved.ID, "type": saved.Type, "data": json.RawMessage(saved.Data), "time": saved.ProgramTime.UTC(), "part_index": saved.PartIndex,
-	})
+	return httpjson.Write(w, http.StatusCreated, newEventResponse(saved))
 }

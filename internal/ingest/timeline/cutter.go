@@ -88,7 +88,7 @@ type Cutter struct {
 	// unsaved is the entries that are not yet saved, in order.
 	unsaved           []*media.IndexEntry
 	events            []queuedEvent
-	nextEventSequence uint64 //nolint:unused // event.go numbers events with it.
+	nextEventSequence uint64
 	// showStartedAt is zero if the latest show started before the tail.
 	showStartedAt time.Time
 	// continuedAt is the capture time of the generation's first entry, if that may continue a show.

@@ -1,12 +1,11 @@
 package edge
 
 import (
-	"context"
+	"cmp"
 	"encoding/base64"
-	"maps"
+	"math"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
@@ -16,143 +15,74 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
-// A viewer that has missed entries asks for their events. No window has them any
-// longer, so the node reads them from the replicas, in blocks that its viewers share.
-
 const (
-	// minEventReadInterval separates two reads of a block. With
-	// maxConcurrentEventReads it bounds the load on regional nodes.
-	minEventReadInterval    = 200 * time.Millisecond
-	maxConcurrentEventReads = 16
-	// eventReadTimeout exceeds requestTimeout, so a read that waits for a lost replica serves the viewer's retry.
-	eventReadTimeout = 8 * time.Second
 	// A page ends with the entry that brings its JSON to eventPageBytes, so that it delays audio
 	// only briefly on a slow link. eventOverheadBytes is the names and numbers of one event.
 	eventPageBytes     = 16 << 10
-	eventOverheadBytes = 110
+	eventOverheadBytes = 130
 )
 
 var (
-	failureInvalidEventRange = newFailure(http.StatusBadRequest, "from_us is required, and from_us and to_us must be microseconds since 1970")
+	failureInvalidEventRange = newFailure(http.StatusBadRequest, "from_sequence or from_us is required, to_sequence needs from_sequence, and they and to_us must be integers from 0 to 2^53-1")
 	failureUnknownEvents     = newFailure(http.StatusServiceUnavailable, "this edge cannot read the requested events from the replicas", fieldRetryAfter)
 )
 
-// eventRange has the capture times [from, to) of a request for events.
-type eventRange struct{ from, to time.Time }
+// eventRange selects the events of the entries that were captured in [from, to).
+type eventRange struct {
+	from, to time.Time
+	// Unless fromSequence is 0, the request is for the events [fromSequence, toSequence), and its pages follow those numbers.
+	fromSequence, toSequence uint64
+}
 
 func (r *eventRange) parse(query []byte, now time.Time) *failure {
-	fromText, _ := findParameter(query, "from_us")
-	toText, hasTo := findParameter(query, "to_us")
-	from, isFromValid := parseNumber(fromText, 10)
-	to, isToValid := parseNumber(toText, 10)
-	if !isFromValid || hasTo && !isToValid {
+	isValid := true
+	parse := func(name string, defaultValue uint64) (uint64, bool) {
+		text, found := findParameter(query, name)
+		if !found {
+			return defaultValue, false
+		}
+		value, isNumber := parseNumber(text, 10)
+		isValid = isValid && isNumber
+		return value, true
+	}
+	from, hasFrom := parse("from_us", 0)
+	to, _ := parse("to_us", uint64(now.UnixMicro()))
+	fromSequence, hasFromSequence := parse("from_sequence", 0)
+	toSequence, hasToSequence := parse("to_sequence", math.MaxUint64)
+	if !isValid || !hasFromSequence && (!hasFrom || hasToSequence) {
 		return failureInvalidEventRange
 	}
-	r.from, r.to = time.UnixMicro(max(int64(from), now.Add(-push.MaxEventAge).UnixMicro())), now
-	if hasTo {
-		r.to = time.UnixMicro(int64(to))
+	*r = eventRange{from: time.UnixMicro(max(int64(from), now.Add(-push.MaxEventAge).UnixMicro())), to: time.UnixMicro(int64(to)), toSequence: toSequence}
+	if hasFromSequence {
+		r.fromSequence = max(fromSequence, 1)
 	}
 	return nil
 }
 
-// eventBlock is the result of one ingest.ListEventEntries.
-type eventBlock struct {
-	entries []media.IndexEntry
-	// Every entry that was captured before savedUntil had been saved when the read began.
-	savedUntil time.Time
-	// isReading is true while a read is in progress, and for minEventReadInterval after it.
-	isReading bool
-}
-
-// eventCache has the blocks that a channel's viewers have asked for.
-type eventCache struct {
-	mutex sync.Mutex // guards blocks
-	// blocks are keyed by their start in Unix seconds.
-	blocks map[int64]eventBlock
-}
-
-// update applies change to the block at start.
-func (c *eventCache) update(start time.Time, change func(*eventBlock)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	block, found := c.blocks[start.Unix()]
-	if c.blocks == nil {
-		c.blocks = map[int64]eventBlock{}
-	} else if !found {
-		oldestStart := start.Add(-push.MaxEventAge - 2*ingest.EventBlockDuration).Unix()
-		maps.DeleteFunc(c.blocks, func(blockStart int64, _ eventBlock) bool { return blockStart < oldestStart })
-	}
-	change(&block)
-	c.blocks[start.Unix()] = block
-}
-
-func (c *eventCache) getBlock(start time.Time) eventBlock {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.blocks[start.Unix()]
-}
-
-// requireEventBlock reads the block at start, unless a read of it is in progress. The end of either wakes the exchanges.
-func (c *channel) requireEventBlock(start, savedUntil time.Time) {
-	c.events.update(start, func(block *eventBlock) {
-		if !block.isReading {
-			block.isReading = true
-			go c.readEventBlock(start, savedUntil)
-		}
-	})
-}
-
-func (c *channel) readEventBlock(start, savedUntil time.Time) {
-	s := c.service
-	s.eventReadSemaphore <- struct{}{}
-	ctx, cancel := context.WithTimeout(context.Background(), eventReadTimeout)
-	entries, err := s.listEventEntries(ctx, s.env, c.id, start)
-	cancel()
-	<-s.eventReadSemaphore
-	if err == nil {
-		c.events.update(start, func(block *eventBlock) { block.entries, block.savedUntil = entries, savedUntil })
-		c.signal.Broadcast(1 << media.TrackIndex)
-	}
-	time.Sleep(minEventReadInterval)
-	c.events.update(start, func(block *eventBlock) { block.isReading = false })
-	c.signal.Broadcast(1 << media.TrackIndex)
-}
-
-// pollEvents responds with the part of e.eventRange that is in the block of its start.
+// pollEvents responds with the first page of e.eventRange.
 func (e *exchange) pollEvents(output *httpserver.Output, current *view, now time.Time) *failure {
-	from, to := e.eventRange.from, e.eventRange.to
-	start, page := from.Truncate(ingest.EventBlockDuration), push.EventPage{Events: []push.PastEvent{}}
-	if end := start.Add(ingest.EventBlockDuration); end.Before(to) {
-		to, page.NextMicroseconds = end, end.UnixMicro()
+	selectEntries := e.selectEntriesByTime
+	if e.eventRange.fromSequence > 0 {
+		selectEntries = e.selectEntriesBySequence
 	}
-	block := e.channel.events.getBlock(start)
-	if from.Before(to) && block.savedUntil.Before(to) {
-		if newest := current.newest(); newest != nil && !newest.entry.CaptureTime.Before(to) {
-			e.channel.requireEventBlock(start, newest.entry.CaptureTime)
-		} else if e.confirmShowEnd(current, now) {
-			e.channel.requireEventBlock(start, current.showCheck.time)
-		}
+	entries, page, isKnown := selectEntries(current, now)
+	if !isKnown {
 		return e.waitOrFail(output, now, failureUnknownEvents)
 	}
 	record := e.channel.record.Load()
-	// The replicas' records of the channel may be newer or older than this node's.
-	if slices.ContainsFunc(block.entries, func(entry media.IndexEntry) bool {
-		return entry.AccessVersion > record.AccessVersion || media.GenerationOf(entry.Index) > record.Generation
-	}) {
-		return e.waitOrFail(output, now, failureStaleDirectory)
-	}
-	if end, isFull := block.findPageEnd(from); isFull && end.Before(to) {
-		to, page.NextMicroseconds = end, end.UnixMicro()
-	}
-	for _, entry := range block.entries {
-		if entry.CaptureTime.Before(from) || !entry.CaptureTime.Before(to) || media.GenerationOf(entry.Index) < getOldestGeneration(record) {
-			continue
+	page.Events = []push.PastEvent{}
+	for _, entry := range entries {
+		// The replicas' records of the channel may be newer or older than this node's.
+		if entry.AccessVersion > record.AccessVersion || media.GenerationOf(entry.Index) > record.Generation {
+			return e.waitOrFail(output, now, failureStaleDirectory)
 		}
 		for _, event := range entry.Events {
-			page.Events = append(page.Events, push.PastEvent{
-				Index: entry.Index, ID: event.ID, Type: event.Type, Data: event.Data,
-				ProgramTimeMicroseconds: entry.CaptureTime.Add(event.Time - entry.Start).UnixMicro(), PositionNanoseconds: int64(event.Time),
-			})
+			if media.GenerationOf(entry.Index) >= getOldestGeneration(record) && e.eventRange.fromSequence <= event.Sequence && event.Sequence < e.eventRange.toSequence {
+				page.Events = append(page.Events, push.PastEvent{
+					Sequence: event.Sequence, Index: entry.Index, ID: event.ID, Type: event.Type, Data: event.Data,
+					ProgramTimeMicroseconds: entry.CaptureTime.Add(event.Time - entry.Start).UnixMicro(), PositionNanoseconds: int64(event.Time),
+				})
+			}
 		}
 	}
 	if e.acceptsGzip {
@@ -164,19 +94,109 @@ func (e *exchange) pollEvents(output *httpserver.Output, current *view, now time
 	return nil
 }
 
-// findPageEnd returns the capture time before which the events from from on reach eventPageBytes.
-func (b eventBlock) findPageEnd(from time.Time) (end time.Time, isFull bool) {
-	size := 0
-	for _, entry := range b.entries {
-		if entry.CaptureTime.Before(from) {
+// loadEventBlock returns the block at start, and whether that has every event of e.eventRange that belongs there. If not, it starts a read.
+func (e *exchange) loadEventBlock(start time.Time, current *view, now time.Time) (block eventBlock, isComplete bool) {
+	generation, end := e.channel.record.Load().Generation, slices.MinFunc([]time.Time{start.Add(ingest.EventBlockDuration), e.eventRange.to}, time.Time.Compare)
+	// A later generation repeats the capture times of the frames that its host sends again.
+	coversRange := func(saved savedPosition) bool {
+		return saved.nextSequence >= e.eventRange.toSequence || saved.generation >= generation && !saved.captureTime.Before(end)
+	}
+	if block = e.channel.events.getBlock(start); coversRange(block.saved) {
+		return block, true
+	}
+	var saved savedPosition
+	if newest := current.newest(); newest != nil {
+		saved = savedPosition{media.GenerationOf(newest.entry.Index), newest.entry.CaptureTime, newest.entry.NextEventSequence}
+	}
+	if coversRange(saved) {
+		e.channel.requireEventBlock(start, saved)
+	} else if e.confirmShowEnd(current, now) {
+		e.channel.requireEventBlock(start, savedPosition{generation: generation, captureTime: current.showCheck.time})
+	}
+	return block, false
+}
+
+// selectEntriesByTime returns the entries of the first page, which are in the block of the range's start.
+func (e *exchange) selectEntriesByTime(current *view, now time.Time) (entries []media.IndexEntry, page push.EventPage, isKnown bool) {
+	from, to := e.eventRange.from, e.eventRange.to
+	if !from.Before(to) {
+		return nil, page, true
+	}
+	start := from.Truncate(ingest.EventBlockDuration)
+	block, isKnown := e.loadEventBlock(start, current, now)
+	if end := start.Add(ingest.EventBlockDuration); end.Before(to) {
+		to, page.NextMicroseconds = end, end.UnixMicro()
+	}
+	entries = slices.DeleteFunc(slices.Clone(block.entries), func(entry media.IndexEntry) bool { return entry.CaptureTime.Before(from) })
+	if count := countPageEntries(entries); count < len(entries) && entries[count-1].CaptureTime.Add(time.Microsecond).Before(to) {
+		to = entries[count-1].CaptureTime.Add(time.Microsecond)
+		page.NextMicroseconds = to.UnixMicro()
+	}
+	return slices.DeleteFunc(entries, func(entry media.IndexEntry) bool { return !entry.CaptureTime.Before(to) }), page, isKnown
+}
+
+// selectEntriesBySequence returns the entries of the first page.
+func (e *exchange) selectEntriesBySequence(current *view, now time.Time) (entries []media.IndexEntry, page push.EventPage, isKnown bool) {
+	requested := e.eventRange
+	if requested.fromSequence >= requested.toSequence {
+		return nil, page, true
+	}
+	block, hasFirstEvent := e.channel.events.findBlock(requested.fromSequence)
+	if entries = slices.Clone(block.entries); !hasFirstEvent {
+		if entries, isKnown = e.searchEventBlocks(current, now); !isKnown {
+			return nil, page, false
+		}
+	}
+	entries = slices.DeleteFunc(entries, func(entry media.IndexEntry) bool {
+		return len(entry.Events) == 0 || entry.NextEventSequence <= requested.fromSequence || entry.Events[0].Sequence >= requested.toSequence
+	})
+	slices.SortFunc(entries, func(a, b media.IndexEntry) int { return cmp.Compare(a.Index, b.Index) })
+	// A page ends before a jump in the numbers, since other blocks may have events there.
+	count := countPageEntries(entries)
+	for position := count - 1; position > 0; position-- {
+		if entries[position].Events[0].Sequence != entries[position-1].NextEventSequence {
+			count = position
+		}
+	}
+	if (hasFirstEvent || count < len(entries)) && entries[count-1].NextEventSequence < requested.toSequence {
+		page.NextSequence = entries[count-1].NextEventSequence
+	}
+	return slices.DeleteFunc(entries[:count], func(entry media.IndexEntry) bool { return entry.CaptureTime.Before(requested.from) }), page, true
+}
+
+// searchEventBlocks returns the entries of the blocks from the newest back to the start of the requested events.
+func (e *exchange) searchEventBlocks(current *view, now time.Time) (entries []media.IndexEntry, isKnown bool) {
+	start, oldestStart := e.eventRange.to, e.eventRange.from.Truncate(ingest.EventBlockDuration)
+	if newest := current.newest(); newest != nil && newest.entry.CaptureTime.After(start) {
+		start = newest.entry.CaptureTime
+	}
+	// With each incomplete block it reads as many older ones as it has searched, so five minutes take five rounds.
+	searchedCount, missingCount := 0, 0
+	for start = start.Truncate(ingest.EventBlockDuration); !start.Before(oldestStart) && missingCount <= searchedCount+1; start = start.Add(-ingest.EventBlockDuration) {
+		block, isComplete := e.loadEventBlock(start, current, now)
+		if !isComplete || missingCount > 0 {
+			missingCount++
 			continue
 		}
+		searchedCount, entries = searchedCount+1, append(entries, block.entries...)
+		// An event waits for its origin for less than one block, so no later entry with events has an earlier capture time than that.
+		if previousStart := start.Add(-ingest.EventBlockDuration); block.precedesEvent(e.eventRange.fromSequence) && previousStart.After(oldestStart) {
+			oldestStart = previousStart
+		}
+	}
+	return entries, missingCount == 0
+}
+
+// countPageEntries returns the number of first entries whose events reach eventPageBytes, or len(entries).
+func countPageEntries(entries []media.IndexEntry) int {
+	size := 0
+	for position, entry := range entries {
 		for _, event := range entry.Events {
 			size += eventOverheadBytes + len(event.ID) + len(event.Type) + base64.StdEncoding.EncodedLen(len(event.Data))
 		}
 		if size >= eventPageBytes {
-			return time.UnixMicro(entry.CaptureTime.UnixMicro() + 1), true
+			return position + 1
 		}
 	}
-	return end, false
+	return len(entries)
 }

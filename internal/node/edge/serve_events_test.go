@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -71,7 +72,7 @@ func TestEventsBeforeTheWindowAreReadOnceForAllViewers(t *testing.T) {
 
 	f.advanceClock(push.MaxEventAge + time.Minute)
 	assert.Empty(t, f.listEvents(entries[3], entries[140]))
-	for _, query := range []string{"", "from_us=-1", "from_us=1&to_us=x"} {
+	for _, query := range []string{"", "from_us=-1", "from_us=1&to_us=x", "from_sequence=x", "from_us=1&to_sequence=2"} {
 		assert.Equal(t, http.StatusBadRequest, f.get("events?%s", query).status, query)
 	}
 	f.makePrivate()
@@ -114,4 +115,107 @@ func TestEventPagesAreSmallEnoughForASlowLink(t *testing.T) {
 	for _, entry := range entries[:50] {
 		require.Less(t, len(f.get("events?from_us=%d&to_us=%d", entry.CaptureTime.UnixMicro(), entries[99].CaptureTime.UnixMicro()).body), 20<<10)
 	}
+}
+
+// saveNumberedEvents delivers count entries. The replicas return each with up to two events, which are numbered after modify.
+func (f *fixture) saveNumberedEvents(count int, modify func(position int, entry *media.IndexEntry, nextSequence *uint64)) (sequences []uint64, readCount *atomic.Int64) {
+	f.putParts(count)
+	var saved []media.IndexEntry
+	nextSequence, readCount := uint64(1), new(atomic.Int64)
+	for position, delivered := range f.timeline.Entries {
+		entry := *delivered
+		entry.Events = make([]media.Event, position%3)
+		modify(position, &entry, &nextSequence)
+		for index := range entry.Events {
+			entry.Events[index].Sequence, sequences = nextSequence, append(sequences, nextSequence)
+			nextSequence++
+		}
+		entry.NextEventSequence = nextSequence
+		saved = append(saved, entry)
+	}
+	channel := f.openChannel()
+	channel.events.mutex.Lock() // It orders the assignment before a read.
+	defer channel.events.mutex.Unlock()
+	f.service.listEventEntries = func(_ context.Context, _ *service.Environment, _ string, start time.Time) (entries []media.IndexEntry, _ error) {
+		readCount.Add(1)
+		for _, entry := range saved {
+			if entry.CaptureTime.Truncate(ingest.EventBlockDuration).Equal(start) && (len(entries) == 0 || len(entry.Events) > 0) {
+				entries = append(entries, entry)
+			}
+		}
+		return entries, nil
+	}
+	return sequences, readCount
+}
+
+// listSequences returns the sequences of the events in all pages of a request from the sequence from, with further parameters.
+func (f *fixture) listSequences(from uint64, parameters string) (sequences []uint64) {
+	for from != 0 {
+		response := f.get("events?from_sequence=%d%s", from, parameters)
+		require.Equal(f.t, http.StatusOK, response.status, response.body)
+		require.Less(f.t, len(response.body), 24<<10)
+		var page push.EventPage
+		require.NoError(f.t, json.Unmarshal([]byte(response.body), &page))
+		for _, event := range page.Events {
+			sequences = append(sequences, event.Sequence)
+		}
+		from = page.NextSequence
+	}
+	return sequences
+}
+
+func TestEventsAreServedBySequence(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.showStatus.Store(&ingest.ShowStatus{State: ingest.StateEnded})
+	sequences, readCount := f.saveNumberedEvents(400, func(_ int, entry *media.IndexEntry, _ *uint64) {
+		for index := range entry.Events {
+			entry.Events[index].Data = make([]byte, 2048)
+		}
+	})
+	f.advanceClock(f.service.limits.unlist)
+	assert.Equal(t, sequences[389:], f.listSequences(390, ""))
+	assert.LessOrEqual(t, readCount.Load(), int64(6), "recent events need no old block")
+	assert.Equal(t, sequences[2:350], f.listSequences(3, "&to_sequence=351"))
+	firstReadCount := readCount.Load()
+	assert.Equal(t, sequences[99:200], f.listSequences(100, "&to_sequence=201"))
+	assert.Equal(t, firstReadCount, readCount.Load())
+	assert.Empty(t, f.listSequences(7, "&to_sequence=7"))
+	assert.Equal(t, sequences[300:], f.listSequences(1, "&from_us="+strconv.FormatInt(f.timeline.Entries[300].CaptureTime.UnixMicro(), 10)))
+	f.advanceClock(push.MaxEventAge + time.Minute)
+	assert.Empty(t, f.listSequences(1, ""))
+}
+
+func TestEventsAfterAJumpAreServedAlthoughTheirCaptureTimesOverlap(t *testing.T) {
+	for _, jumpPosition := range []int{100, 110, 120, 130, 140} {
+		f := newFixture(t, servicetest.Options{})
+		f.showStatus.Store(&ingest.ShowStatus{State: ingest.StateEnded})
+		sequences, _ := f.saveNumberedEvents(200, func(position int, entry *media.IndexEntry, nextSequence *uint64) {
+			if position == jumpPosition {
+				*nextSequence = 1<<32 + 1
+			}
+			if position >= jumpPosition {
+				entry.CaptureTime = entry.CaptureTime.Add(-8 * time.Second)
+			}
+		})
+		f.advanceClock(f.service.limits.unlist)
+		lastPosition := slices.Index(sequences, 1<<32+1) - 1
+		assert.Equal(t, sequences[lastPosition+1:], f.listSequences(sequences[lastPosition]+1, ""))
+		assert.Equal(t, sequences[20:], f.listSequences(sequences[20], ""))
+	}
+}
+
+func TestEventsThatTheReplicasCannotReadAreUnavailable(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(10)
+	var isRead atomic.Bool
+	f.showStatus.Store(&ingest.ShowStatus{State: ingest.StateEnded})
+	f.service.listEventEntries = func(context.Context, *service.Environment, string, time.Time) ([]media.IndexEntry, error) {
+		isRead.Store(true)
+		return nil, context.DeadlineExceeded
+	}
+	f.advanceClock(f.service.limits.unlist)
+	response := f.startGet("events?from_sequence=1&to_sequence=2")
+	f.waitUntil("the replicas are read", isRead.Load)
+	f.advanceClock(requestTimeout)
+	assert.Equal(t, http.StatusServiceUnavailable, (<-response).status)
 }

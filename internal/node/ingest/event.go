@@ -25,9 +25,6 @@ const (
 	eventRetention   = eventIDLifetime + maxRequestAge + maxNodeClockError
 	maxEventNameSize = 128
 	maxEventDataSize = 2048
-	// A channel accepts these rates, and two seconds' worth at once.
-	maxEventsPerSecond     = 100
-	maxEventBytesPerSecond = 40 << 10
 
 	// maxNodeClockError bounds the difference in cluster time between two nodes.
 	maxNodeClockError = time.Second
@@ -40,7 +37,7 @@ const (
 // The errors of AppendEvent, besides ErrNotLive.
 var (
 	ErrInvalidEvent  = errors.New("invalid event")
-	ErrTooManyEvents = fmt.Errorf("the event is not saved: a channel accepts %d events and %d bytes of id, type and data a second", maxEventsPerSecond, maxEventBytesPerSecond)
+	ErrTooManyEvents = errors.New("the event is not saved")
 	// ErrUnknownOutcome is the only one after which the event may be saved.
 	ErrUnknownOutcome = errors.New("the event may or may not be saved: repeat the request with the same id")
 )
@@ -89,7 +86,7 @@ type appendEventResult struct {
 }
 
 // AppendEvent attaches event to the media that the host is capturing now, from
-// any node, and returns once it is saved. It ignores event.Time. Repeating an
+// any node, and returns once it is saved. It ignores event.Sequence and event.Time. Repeating an
 // ID within five minutes returns the first event, so a caller can retry after any error.
 // An empty ID is generated, and the result has it also with ErrUnknownOutcome.
 func AppendEvent(ctx context.Context, env *service.Environment, channel string, event media.Event) (SavedEvent, error) {
@@ -112,7 +109,8 @@ func AppendEvent(ctx context.Context, env *service.Environment, channel string, 
 	case result == nil || result.Status == eventStatusNoShow:
 		return SavedEvent{}, ErrNotLive
 	case result.Status == eventStatusFull:
-		return SavedEvent{}, ErrTooManyEvents
+		quota := getEventQuota(event)
+		return SavedEvent{}, fmt.Errorf("%w: a channel accepts %d events and %d bytes of id, type and data a second with this priority", ErrTooManyEvents, quota.eventsPerSecond, quota.bytesPerSecond)
 	}
 	return result.Saved, nil
 }
@@ -248,7 +246,7 @@ func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRe
 		// Until a show's first entry is saved, the other replicas can tell the caller that there is none.
 		return nil, ErrNotLive
 	}
-	arrival := eventArrival{at: time.Now().Add(receivedAt.Sub(now)), size: len(event.ID) + len(event.Type) + len(event.Data)}
+	arrival := newEventArrival(event, time.Now().Add(receivedAt.Sub(now)))
 	if !s.eventLimiter.hasRoom(arrival) {
 		return nil, ErrTooManyEvents
 	}

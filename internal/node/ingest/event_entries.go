@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	methodListEventEntries = "ingest.ListEventEntries"
+	// Earlier releases omit the sequences, so an edge must not take their answer. Their edges call methodListEventEntriesV1.
+	methodListEventEntries   = "ingest.ListEventEntries.v2"
+	methodListEventEntriesV1 = "ingest.ListEventEntries"
 	// EventBlockDuration is the span of capture times of one ListEventEntries.
 	EventBlockDuration = 10 * time.Second
 )
@@ -21,8 +23,8 @@ type listEventEntriesRequest struct {
 	Start   time.Time
 }
 
-// ListEventEntries returns the saved entries that have events and were captured in the
-// EventBlockDuration from start, without their tracks. It works from any node.
+// ListEventEntries returns the first saved entry that was captured in the EventBlockDuration
+// from start, and the later ones that have events, without their tracks. It works from any node.
 func ListEventEntries(ctx context.Context, env *service.Environment, channel string, start time.Time) ([]media.IndexEntry, error) {
 	entries, _, err := callOrigin[listEventEntriesRequest, []media.IndexEntry](ctx, env, channel, methodListEventEntries, listEventEntriesRequest{channel, start})
 	if entries == nil {
@@ -45,7 +47,7 @@ func (s *Service) serveListEventEntries(ctx context.Context, _ string, request l
 		if err != nil {
 			return reply, fmt.Errorf("read the events of channel %s: %w", request.Channel, err)
 		}
-		if entry := record.Entry; len(entry.Events) > 0 && !entry.CaptureTime.Before(request.Start) {
+		if entry := record.Entry; (len(entries) == 0 || len(entry.Events) > 0) && !entry.CaptureTime.Before(request.Start) {
 			entry.Tracks, entry.Configs = nil, nil
 			entries = append(entries, entry)
 		}

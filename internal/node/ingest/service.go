@@ -122,6 +122,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	replicas.OnOrigin(s.adoptOrigin)
 	transport.Serve(env.Transport, methodGetShowStatus, s.serveGetShowStatus)
 	transport.Serve(env.Transport, methodListEventEntries, s.serveListEventEntries)
+	transport.Serve(env.Transport, methodListEventEntriesV1, s.serveListEventEntries)
 	transport.Serve(env.Transport, methodAppendEvent, s.serveAppendEvent)
 	transport.Serve(env.Transport, methodRequestHandover, s.serveRequestHandover)
 	return s, nil

@@ -20,6 +20,8 @@ const (
 	TargetDuration = time.Second
 	// MinPlaylistDuration is what a live playlist must keep when it drops a segment (§6.2.2).
 	MinPlaylistDuration = 3 * TargetDuration
+	// NextEventSequenceComment starts the line with the NextEventSequence of a playlist's last entry. Stock players ignore it (§4.1).
+	NextEventSequenceComment = "#LIVEDGE-NEXT-EVENT-SEQUENCE"
 	// partWindow is how far from the end of a playlist parts stay listed (§6.2.2).
 	partWindow = 3 * TargetDuration
 
@@ -151,6 +153,9 @@ func appendMediaPlaylist(text []byte, track media.Track, window []*media.IndexEn
 		text = append(text, tagIndependentSegments...)
 	}
 	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", ToSequenceNumber(window[0].Segment), toDiscontinuitySequence(window[0]))
+	if last.NextEventSequence > 0 {
+		text = append(strconv.AppendUint(append(text, NextEventSequenceComment+":"...), last.NextEventSequence, 10), '\n')
+	}
 	for start := 0; start < len(window); {
 		end := start + 1
 		for end < len(window) && window[end].PartInSegment != 0 {
@@ -225,8 +230,12 @@ func appendSegment(text []byte, track media.Track, entries []*media.IndexEntry, 
 // appendDateRange escapes the event's fields, because a quoted-string cannot
 // hold a double quote or a line break (§4.2).
 func appendDateRange(text []byte, event media.Event, startDate time.Time) []byte {
-	return fmt.Appendf(text, "#EXT-X-DATERANGE:ID=%q,CLASS=\"com.livedge.event\",START-DATE=%q,DURATION=0,X-TYPE=%q,X-DATA=%q\n",
+	text = fmt.Appendf(text, "#EXT-X-DATERANGE:ID=%q,CLASS=\"com.livedge.event\",START-DATE=%q,DURATION=0,X-TYPE=%q,X-DATA=%q",
 		url.PathEscape(event.ID), startDate.UTC().Format(dateLayout), url.PathEscape(event.Type), base64.StdEncoding.EncodeToString(event.Data))
+	if event.Sequence > 0 {
+		text = fmt.Appendf(text, `,X-SEQUENCE="%d"`, event.Sequence)
+	}
+	return append(text, '\n')
 }
 
 // appendSeconds appends duration with five decimals.

@@ -1,26 +1,48 @@
 package push
 
-import "time"
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+)
 
 // MaxEventAge is how far back GET /live/{channel}/events reaches.
 const MaxEventAge = 5 * time.Minute
 
-// EventPage is the body of GET /live/{channel}/events. It has the events of
-// the entries that were captured from from_us on, and before to_us.
+// EventPage is the body of GET /live/{channel}/events. Its events are in the order of the log.
 type EventPage struct {
 	Events []PastEvent `json:"events"`
-	// NextMicroseconds is the from_us of the next page, or 0 if this page reaches to_us.
+	// NextSequence is the from_sequence of the next page, or 0 on the last one.
+	NextSequence uint64 `json:"next_sequence,omitempty"`
+	// NextMicroseconds replaces it in a request without from_sequence, and is the from_us of the next page.
 	NextMicroseconds int64 `json:"next_us,omitempty"`
 }
 
 // PastEvent is a timed event of the entry at Index.
 type PastEvent struct {
-	Index uint64 `json:"index"`
-	ID    string `json:"id"`
-	Type  string `json:"type"`
+	// Sequence is 0 if an origin of an earlier release has saved the event.
+	Sequence uint64 `json:"sequence,omitempty"`
+	Index    uint64 `json:"index"`
+	ID       string `json:"id"`
+	Type     string `json:"type"`
 	// ProgramTimeMicroseconds is cluster time, and PositionNanoseconds is on the timeline.
 	ProgramTimeMicroseconds int64 `json:"program_time_us"`
 	PositionNanoseconds     int64 `json:"position_ns"`
 	// Data is JSON, which travels as base64.
 	Data []byte `json:"data"`
+}
+
+// readEntry numbers the entry's events, which are consecutive and precede its NextEventSequence. Earlier releases omit that field.
+func readEntry(reader *wire.Reader) Entry {
+	entry := media.ReadIndexEntry(reader)
+	if reader.Len() > 0 {
+		entry.NextEventSequence = reader.ReadUvarint()
+	}
+	if eventCount := uint64(len(entry.Events)); entry.NextEventSequence > eventCount {
+		for position := range eventCount {
+			entry.Events[position].Sequence = entry.NextEventSequence - eventCount + position
+		}
+	}
+	return Entry{&entry}
 }

@@ -162,7 +162,7 @@ func (s Status) AppendTo(buffer []byte) []byte {
 
 // AppendTo implements Message.
 func (e Entry) AppendTo(buffer []byte) []byte {
-	return appendFrame(buffer, TypeEntry, e.IndexEntry.AppendTo(make([]byte, 0, 512)))
+	return appendFrame(buffer, TypeEntry, binary.AppendUvarint(e.IndexEntry.AppendTo(make([]byte, 0, 512)), e.NextEventSequence))
 }
 
 // AppendTo implements Message.

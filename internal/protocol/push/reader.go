@@ -81,8 +81,7 @@ func DecodeMessage(messageType Type, body []byte) (Message, error) {
 			Isolated:   reader.Len() > 0 && reader.ReadBool(),
 		}
 	case TypeEntry:
-		entry := media.ReadIndexEntry(&reader)
-		message = Entry{&entry}
+		message = readEntry(&reader)
 	case TypeInit:
 		message = Init{
 			Track: media.ReadTrack(&reader), Version: uint32(reader.ReadUvarint()), Codec: reader.ReadString(), Data: reader.ReadRemaining(),
