@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"archive/zip"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,15 +39,21 @@ func TestOpensStateDirectoriesOfEarlierReleases(t *testing.T) {
 	}
 }
 
-func checkStateDirectory(t *testing.T, directory string) {
+// startOnCopy starts a cluster on a copy of the state directory state, with a retention that keeps all of it.
+func startOnCopy(t *testing.T, state fs.FS) *launcher.Cluster {
 	stateDirectory := t.TempDir()
-	require.NoError(t, os.CopyFS(stateDirectory, os.DirFS(directory)))
+	require.NoError(t, os.CopyFS(stateDirectory, state))
 	running, err := launcher.Start(t.Context(), launcher.Options{
 		Binary: getBinary(t), StateDirectory: stateDirectory,
 		ConfigureNode: func(_ cluster.Node, settings *config.Node) { settings.Retention = 100 * 365 * 24 * time.Hour },
 	})
 	require.NoError(t, err)
 	t.Cleanup(running.Stop)
+	return running
+}
+
+func checkStateDirectory(t *testing.T, directory string) {
+	running := startOnCopy(t, os.DirFS(directory))
 	api := newAPIClient(t, running)
 
 	require.Subset(t, api.callObject(200, "GET /v1/channels/show", ""),
@@ -70,4 +79,61 @@ func checkStateDirectory(t *testing.T, directory string) {
 		content := api.call(200, fmt.Sprintf("GET /v1/channels/show/parts/%s/%d", part.Track, part.Index), "")
 		require.Equal(t, part.SHA256, fmt.Sprintf("%x", sha256.Sum256(content)))
 	}
+}
+
+// TestOpensDataOfEarlierReleases must pass on every archive testdata/release-COMMIT.zip. Never rewrite one.
+//
+// Each is the state directory of that release after two shows, and its recordings/CHANNEL-RENDITION.json. Both shows have
+// bids and the late parts of a host's outage. "four" has four renditions, and "auction" spans a failover and a new generation.
+func TestOpensDataOfEarlierReleases(t *testing.T) {
+	for _, release := range []string{"4edeb2b", "5468474", "65ef63e"} {
+		t.Run(release, func(t *testing.T) {
+			archive, err := zip.OpenReader("testdata/release-" + release + ".zip")
+			require.NoError(t, err)
+			defer archive.Close()
+			running := startOnCopy(t, archive)
+			api := newAPIClient(t, running)
+			checkRecordings := func(query string, checksFile bool) {
+				for _, name := range []string{"auction-v0", "auction-v1", "four-v3", "four-audio"} {
+					var expected, actual recording.Manifest
+					content, err := fs.ReadFile(archive, "recordings/"+name+".json")
+					require.NoError(t, err)
+					require.NoError(t, json.Unmarshal(content, &expected))
+					channel, rendition, _ := strings.Cut(name, "-")
+					require.NoError(t, json.Unmarshal(api.call(200, "GET /v1/channels/"+channel+"/recording.json?rendition="+rendition+query, ""), &actual))
+					require.Subset(t, listPartChecksums(actual), listPartChecksums(expected), name)
+					require.Len(t, actual.Events, len(expected.Events), name)
+					for index, event := range expected.Events {
+						require.Equal(t, event.Time, actual.Events[index].Time, name)
+					}
+					if actual.IsProvisional = false; checksFile {
+						require.Equal(t, expected, actual, name)
+					}
+				}
+			}
+			// Later releases have corrected the gaps and the overlap of generations in the files of the first two.
+			checkRecordings("", release == "65ef63e")
+
+			// A new show shares a file with the old one.
+			streamKey, err := fs.ReadFile(archive, "stream-key.txt")
+			require.NoError(t, err)
+			startedAt := time.Now()
+			publisher := startHost(t, running, launcher.Channel{ID: "auction", StreamKey: string(streamKey)}, endShowOnStop)
+			api.waitForShowState("auction", "live")
+			require.NoError(t, publisher.stop())
+			checkRecordings("", false)
+			checkRecordings("&to="+startedAt.Add(-time.Second).UTC().Format(time.RFC3339), release == "65ef63e")
+			var both recording.Manifest
+			require.NoError(t, json.Unmarshal(api.call(200, "GET /v1/channels/auction/recording.json", ""), &both))
+			require.True(t, both.To.After(startedAt))
+			require.Equal(t, recording.CauseOffAir, both.Gaps[len(both.Gaps)-1].Cause)
+		})
+	}
+}
+
+func listPartChecksums(manifest recording.Manifest) (checksums []string) {
+	for _, part := range manifest.Parts {
+		checksums = append(checksums, fmt.Sprint(part.Track, part.Index, part.SHA256))
+	}
+	return checksums
 }

@@ -4,59 +4,19 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
-	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 )
 
 // recordingWriteTimeout frees the export of a client that has stopped reading.
 const recordingWriteTimeout = time.Minute
-
-// parseSavedTrack accepts the names of the tracks that are saved.
-func parseSavedTrack(parameter, name string) (media.Track, error) {
-	track, err := media.ParseTrack(name)
-	if err != nil || track != media.TrackAudio && !track.IsVideo() {
-		return 0, httpjson.Errorf(http.StatusBadRequest, "%s %.80q must be audio or v0 to v%d", parameter, name, media.MaxRenditions-1)
-	}
-	return track, nil
-}
-
-func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
-	channel, err := s.findConfirmedChannel(r)
-	if err != nil {
-		return err
-	}
-	key := media.PartKey{Channel: channel.ID}
-	if key.Track, err = parseSavedTrack("track", r.PathValue("track")); err != nil {
-		return err
-	}
-	if key.Index, err = strconv.ParseUint(r.PathValue("index"), 10, 64); err != nil {
-		return httpjson.Errorf(http.StatusBadRequest, "index %.80q must be a non-negative integer", r.PathValue("index"))
-	}
-	payload, err := s.parts.ReadPart(r.Context(), key)
-	if errors.Is(err, replica.ErrLost) {
-		return httpjson.Errorf(http.StatusServiceUnavailable, "part %s may have been saved, and no replica has a copy", key)
-	} else if err != nil {
-		return addStatus(fmt.Errorf("read part %s: %w", key, err))
-	}
-	part, err := fmp4.EncodePart(key.Index, payload)
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "video/iso.segment")
-	w.Header().Set("Content-Length", strconv.Itoa(len(part)))
-	_, _ = w.Write(part)
-	return nil
-}
 
 func readRecordingRange(r *http.Request, channel *cluster.Channel) (selection recording.Range, err error) {
 	for name := range r.URL.Query() {
@@ -125,10 +85,13 @@ func (s *Server) getRecording(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel) error {
+	ctx, isProvisional := replica.WatchProvisional(r.Context())
+	r = r.WithContext(ctx)
 	return s.exportRecording(w, r, channel, func(export *recording.Export) error {
+		markProvisional(w, isProvisional())
 		w.Header().Set("Content-Type", "video/mp4")
 		w.Header().Set("Content-Disposition", `attachment; filename="`+r.PathValue("id")+`.mp4"`)
-		if _, err := export.Write(r.Context(), deadlineWriter{w}); err != nil {
+		if err := export.WriteFile(r.Context(), deadlineWriter{w}); err != nil {
 			s.env.Logger.Warn("recording export failed", "channel", r.PathValue("id"), "error", err)
 			// Break the connection, so that the client cannot mistake the file for a complete one.
 			panic(http.ErrAbortHandler)
@@ -144,6 +107,8 @@ func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) er
 	}
 	var manifest *recording.Manifest
 	checksum := sha256.New()
+	ctx, isProvisional := replica.WatchProvisional(r.Context())
+	r = r.WithContext(ctx)
 	err = s.exportRecording(w, r, channel, func(export *recording.Export) (err error) {
 		manifest, err = export.Write(r.Context(), checksum)
 		return err
@@ -152,5 +117,6 @@ func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) er
 		return err
 	}
 	manifest.SHA256 = hex.EncodeToString(checksum.Sum(nil))
+	markProvisional(w, isProvisional())
 	return httpjson.Write(w, http.StatusOK, manifest)
 }

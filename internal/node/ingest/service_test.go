@@ -199,7 +199,11 @@ func (f *fixture) finishHost(started *testHost) {
 	stats := started.publisher.Load().Stats()
 	require.Equal(f, stats.WrittenFrames, stats.SavedFrames)
 	for _, acknowledgement := range started.acknowledgements {
-		payload, err := f.reader.ReadPart(f.Context(), media.PartKey{Channel: testChannel, Track: acknowledgement.Track, Index: acknowledgement.PartIndex})
+		readPart := f.reader.ReadPart
+		if acknowledgement.Track == media.TrackAudio {
+			readPart = f.reader.ReadAudio
+		}
+		payload, err := readPart(f.Context(), media.PartKey{Channel: testChannel, Track: acknowledgement.Track, Index: acknowledgement.PartIndex})
 		require.NoError(f, err)
 		require.Equal(f, acknowledgement.Hash, media.HashPayload(payload))
 		frames, err := media.DecodeFrames(nil, payload)

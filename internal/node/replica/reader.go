@@ -29,6 +29,8 @@ const (
 	refreshTimeout = time.Second
 	// hedgeDelay is how long the nearest replica has before the others are asked.
 	hedgeDelay = 400 * time.Millisecond
+	// confirmationDelay is how long the other replicas have to confirm a provisional answer.
+	confirmationDelay = hedgeDelay
 	// captureTimeSlack covers entries that were created before their stated capture time.
 	captureTimeSlack = 10 * time.Second
 	// maxCaptureReordering is how far capture times can move back outside indexRange.ClockSteps.
@@ -91,21 +93,27 @@ func (r *Reader) findReplicaSet(ctx context.Context, key media.PartKey) (*cluste
 	return nil, ErrAbsent
 }
 
-// ReadPart returns the payload of a saved slot, ErrAbsent or ErrUnknown. For
-// TrackAudio, it returns the audio of the index record if that has any.
+// ReadAudio returns the audio part of the entry at key.Index, ErrAbsent or ErrUnknown.
+func (r *Reader) ReadAudio(ctx context.Context, key media.PartKey) ([]byte, error) {
+	payload, err := r.ReadPart(ctx, media.PartKey{Channel: key.Channel, Index: key.Index})
+	if err != nil {
+		return nil, err
+	}
+	if record, err := media.DecodeIndexRecord(payload); err != nil {
+		return nil, err
+	} else if len(record.Audio) > 0 {
+		return record.Audio, nil
+	}
+	// Releases up to 65ef63e saved late audio as a part of its own.
+	if payload, err = r.ReadPart(ctx, key); media.IsBacklogRecord(payload) {
+		return nil, fmt.Errorf("read %s: %w", key, ErrAbsent)
+	}
+	return payload, err
+}
+
+// ReadPart returns the payload of a saved slot, ErrAbsent or ErrUnknown.
 // With ErrUnsaved, it also returns the payload, which must not be served under key.
 func (r *Reader) ReadPart(ctx context.Context, key media.PartKey) ([]byte, error) {
-	if key.Track == media.TrackAudio {
-		payload, err := r.ReadPart(ctx, media.PartKey{Channel: key.Channel, Index: key.Index})
-		if err != nil {
-			return nil, err
-		}
-		if record, err := media.DecodeIndexRecord(payload); err != nil {
-			return nil, err
-		} else if len(record.Audio) > 0 {
-			return record.Audio, nil
-		}
-	}
 	payloads, err := r.readSlots(ctx, key, 1)
 	if len(payloads) == 0 {
 		return nil, err
@@ -190,20 +198,30 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 	hedge := time.After(hedgeDelay)
 	absentCounts, lostCounts, isLost := map[uint64]int{}, map[uint64]int{}, false
 	expiredCounts, isRemoved := map[uint64]int{}, false
-	var unsaved [][]byte
+	var unsaved, provisional [][]byte
 	isUnproven, isLostOrExpired := false, false
 	for answeredCount := 0; answeredCount < len(holders); askUpTo(len(holders)) {
 		select {
 		case <-hedge:
-			if isRemoved {
+			if provisional != nil {
+				return reportProvisional(ctx, provisional), nil
+			} else if isRemoved {
 				return nil, ErrRemoved
 			}
 		case answer := <-answers:
 			answeredCount++
 			if answer.state == slotUnsaved {
 				unsaved, answer.state = answer.payloads, replication.SlotLost
+			} else if answer.state == slotProvisional && provisional == nil {
+				// The mark of any other replica confirms the slots.
+				provisional, hedge = answer.payloads, time.After(confirmationDelay)
+			} else if answer.state == slotProvisional {
+				return answer.payloads[:min(len(answer.payloads), len(provisional))], nil
 			} else if len(answer.payloads) > 0 {
 				return answer.payloads, nil
+			}
+			if provisional != nil {
+				continue
 			}
 			switch answer.state {
 			case replication.SlotAbsent, slotUnproven:
@@ -229,7 +247,9 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 			}
 		}
 	}
-	if isRemoved {
+	if provisional != nil {
+		return reportProvisional(ctx, provisional), nil
+	} else if isRemoved {
 		return nil, ErrRemoved
 	}
 	// A replica that has lost the slot does not know whether another has got it back since.

@@ -27,6 +27,8 @@ const (
 	slotUnproven replication.SlotState = 129
 	// slotUnsaved replaces SlotLost if the payload of a part that is not saved follows.
 	slotUnsaved replication.SlotState = 130
+	// slotProvisional replaces SlotSaved if Machine.IsProvisional is true for one of the payloads.
+	slotProvisional replication.SlotState = 131
 	// expiryStepsPerRetention is at most the number of steps in which the store's cutoff passes one retention.
 	expiryStepsPerRetention = 128
 )
@@ -104,10 +106,12 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 	}
 	for end := key.Index + count; state == replication.SlotSaved && key.Index < end; key.Index++ {
 		payload := s.readSaved(key).Payload
-		if payload == nil || s.isWithheld(key) {
+		isWithheld, isProvisional := s.getConfirmation(key)
+		if payload == nil || isWithheld {
 			break
+		} else if response = wire.AppendBytes(response, payload); isProvisional {
+			response[0] = byte(slotProvisional)
 		}
-		response = wire.AppendBytes(response, payload)
 	}
 	return response, nil
 }
@@ -138,10 +142,10 @@ func (s *Service) getSlotState(key media.PartKey) replication.SlotState {
 	return s.machine.GetSlotState(replication.SplitKey(key))
 }
 
-func (s *Service) isWithheld(key media.PartKey) bool {
+func (s *Service) getConfirmation(key media.PartKey) (isWithheld, isProvisional bool) {
 	s.lock()
 	defer s.unlock()
-	return s.machine.IsWithheld(replication.SplitKey(key))
+	return s.machine.IsWithheld(replication.SplitKey(key)), s.machine.IsProvisional(replication.SplitKey(key))
 }
 
 // readSaved returns the slot's record, or the zero Record unless it is saved and readable here.

@@ -40,7 +40,7 @@ func TestSavedPartsReadBack(t *testing.T) {
 	require.Empty(t, f.scanIndexes(time.Time{}, time.Now().Add(-time.Minute)))
 	require.Len(t, origin.Tail(), tailLength)
 
-	audio, err := f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Track: media.TrackAudio, Index: first})
+	audio, err := f.reader.ReadAudio(t.Context(), media.PartKey{Channel: testChannel, Track: media.TrackAudio, Index: first})
 	require.NoError(t, err)
 	require.Contains(t, string(audio), "audio")
 	_, err = f.reader.ReadPart(t.Context(), media.PartKey{Channel: testChannel, Track: media.VideoTrack(1), Index: first})

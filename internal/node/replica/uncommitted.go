@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
@@ -10,8 +11,7 @@ import (
 // uncommittedInterval is how often the backlog of sealed streams is checked against its entries.
 const uncommittedInterval = 500 * time.Millisecond
 
-// resolveUncommitted saves the backlog of sealed streams as far as its entries have a digest of the host's frames.
-// Every origin builds the same part from those, whereas each chooses the frames of a late part, which only recordings get.
+// resolveUncommitted saves the tentative parts and backlog records of sealed streams as far as their entries determine them.
 func (s *Service) resolveUncommitted() {
 	s.lock()
 	keys := s.machine.ListUncommitted()
@@ -22,9 +22,16 @@ func (s *Service) resolveUncommitted() {
 			continue
 		}
 		record, err := media.DecodeIndexRecord(payload)
-		isDetermined := err == nil && timeline.IsPartDetermined(record, key.Track)
+		isDetermined := err == nil && isSlotDetermined(record, key.Track)
 		s.lock()
 		s.machine.ResolveUncommitted(key, isDetermined)
 		s.unlock()
 	}
+}
+
+// isSlotDetermined reports whether the slot of track can have only one content under record.
+func isSlotDetermined(record *media.IndexRecord, track media.Track) bool {
+	state, err := record.DecodeOriginState()
+	isNamedBacklog := err == nil && slices.ContainsFunc(state.Backlog, func(frames media.BacklogRange) bool { return media.GetBacklogTrack(frames.Track) == track })
+	return isNamedBacklog || timeline.IsPartDetermined(record, track)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/storage/recording/mp4file"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
@@ -292,7 +293,7 @@ func (s *expiringStore) ReadPart(_ context.Context, key media.PartKey) ([]byte, 
 	if s.hasExpired.Load() && key.Index < s.expiredCount {
 		return nil, replica.ErrRemoved
 	}
-	return media.Frame{DecodeTime: int64(key.Index) * 18000, Duration: 18000, Keyframe: true, Data: make([]byte, writeBufferSize/4)}.AppendTo(nil), nil
+	return media.Frame{DecodeTime: int64(key.Index) * 18000, Duration: 18000, Keyframe: true, Data: make([]byte, mp4file.BufferSize/4)}.AppendTo(nil), nil
 }
 
 func (s *expiringStore) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {

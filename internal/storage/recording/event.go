@@ -1,50 +1,103 @@
 package recording
 
 import (
-	"slices"
+	"context"
+	"iter"
+	"maps"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
 
-// eventIDLifetime is how long an ID names one event.
-const eventIDLifetime = 5 * time.Minute
+const (
+	// eventIDLifetime is how long an ID names one event.
+	eventIDLifetime = 5 * time.Minute
+	// minClockStep is the smallest backward step of cluster time that tells two moments with one capture time apart.
+	minClockStep = 2 * time.Second
+)
 
-// removeRepeatedEvents removes each event that a later generation has saved again,
-// because it could not read the first copy. A repeated request returns the later one.
-func removeRepeatedEvents(records []*media.IndexRecord) {
-	type occurrence struct {
-		generation uint32
-		time       time.Time
-	}
-	later := map[string]occurrence{}
-	for _, record := range slices.Backward(records) {
-		entry := &record.Entry
-		entry.Events = slices.DeleteFunc(entry.Events, func(event media.Event) bool {
-			current := occurrence{media.GenerationOf(entry.Index), getEventTime(entry, event)}
-			if next := later[event.ID]; next.generation > current.generation && next.time.Sub(current.time) <= eventIDLifetime {
-				return true
-			}
-			later[event.ID] = current
-			return false
-		})
+// eventKey is one copy of an event.
+type eventKey struct {
+	index uint64
+	id    string
+}
+
+type timedEvent struct {
+	media.Event
+	entry *media.IndexEntry
+	time  time.Time
+}
+
+// eventSummary finds each event that a later generation has saved again, because
+// it could not read the first copy. A repeated request returns the later one.
+type eventSummary struct {
+	count int
+	// recent has the events of one to two eventIDLifetime by their ID. prunedAt is when the older ones were last removed.
+	recent     map[string]eventCopy
+	prunedAt   time.Time
+	isReplaced map[eventKey]bool
+}
+
+type eventCopy struct {
+	index uint64
+	time  time.Time
+}
+
+func getEventTime(entry *media.IndexEntry, event media.Event) time.Time {
+	return entry.CaptureTime.Add(event.Time - entry.Start)
+}
+
+func (s *indexSummary) addEvents(entry *media.IndexEntry) {
+	events := &s.events
+	for _, event := range entry.Events {
+		if events.recent == nil {
+			events.recent, events.isReplaced = map[string]eventCopy{}, map[eventKey]bool{}
+		}
+		eventTime := getEventTime(entry, event)
+		if eventTime.Sub(events.prunedAt).Abs() > eventIDLifetime {
+			maps.DeleteFunc(events.recent, func(_ string, earlier eventCopy) bool { return eventTime.Sub(earlier.time) > eventIDLifetime })
+			events.prunedAt = eventTime
+		}
+		if earlier, found := events.recent[event.ID]; found && media.GenerationOf(earlier.index) < media.GenerationOf(entry.Index) && eventTime.Sub(earlier.time) <= eventIDLifetime {
+			events.isReplaced[eventKey{earlier.index, event.ID}] = true
+		}
+		if events.recent[event.ID] = (eventCopy{entry.Index, eventTime}); s.isBeforeEnd(eventTime) {
+			events.count, s.lastIndex, s.hasMedia = events.count+1, entry.Index, s.hasMedia || !eventTime.Before(s.selection.From)
+		}
 	}
 }
 
-// findEventOffset returns the position in the file of the media that was captured at the time of an event
-// of records[index]. The event may precede its record, and any step of the capture times before it.
-func findEventOffset(records []fileRecord, index int, event media.Event, takeovers []takeover) time.Duration {
-	eventTime, maxOffset := getEventTime(&records[index].Entry, event), records[index].getEnd()
-	for _, change := range takeovers {
-		if eventTime.Before(change.overlapStart) || !eventTime.Before(change.overlapEnd) || eventTime.Before(records[0].Entry.CaptureTime) {
-			continue
+// scanEvents iterates over the events of the export in the order of the log.
+func (s *indexSummary) scanEvents(ctx context.Context) iter.Seq2[*timedEvent, error] {
+	return func(yield func(*timedEvent, error) bool) {
+		if s.events.count == 0 {
+			return
 		}
-		if last := slices.IndexFunc(records[:index], func(record fileRecord) bool { return record.IndexRecord == change.last }); last >= 0 {
-			index = last
+		for record, err := range s.scanAgain(ctx) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, event := range record.Entry.Events {
+				eventTime := getEventTime(&record.Entry, event)
+				isExported := !eventTime.Before(s.startTime) && s.isBeforeEnd(eventTime) && !s.events.isReplaced[eventKey{record.Entry.Index, event.ID}]
+				if isExported && !yield(&timedEvent{event, &record.Entry, eventTime}, nil) {
+					return
+				}
+			}
 		}
 	}
-	for ; index > 0 && eventTime.Before(records[index].Entry.CaptureTime); index-- {
-		maxOffset = records[index].getStart()
-	}
-	return max(min(records[index].getStart()+eventTime.Sub(records[index].Entry.CaptureTime), maxOffset), 0)
+}
+
+// isBefore reports whether e happened before limit, which is a capture time near that of frame.
+// Across a backward step of cluster time, the order of their entries decides.
+func (e *timedEvent) isBefore(limit time.Time, frame *source.Frame) bool {
+	followsClockStep := frame != nil && e.entry.Index > frame.Entry.Index && frame.CaptureTime.Sub(getEndTime(e.entry)) > minClockStep
+	return e.time.Before(limit) && !followsClockStep
+}
+
+// precedesClockStep reports whether cluster time has stepped back between e and frame.
+func (e *timedEvent) precedesClockStep(frame *source.Frame) bool {
+	return !frame.IsBacklog && e.entry.Index < frame.Entry.Index && e.time.Sub(frame.CaptureTime) > minClockStep
 }

@@ -36,10 +36,10 @@ func exportTakeover(t *testing.T, firstEnd time.Duration) (offsets []float64, se
 
 func TestEventsInTheOverlapOfTwoHostsPointAtTheHostThatWasOnAir(t *testing.T) {
 	offsets, _ := exportTakeover(t, 5750*time.Millisecond)
-	require.InDeltaSlice(t, []float64{5.5, 5.5}, offsets, edgeTolerance.Seconds())
+	require.InDeltaSlice(t, []float64{5.5, 5.5}, offsets, (25 * time.Millisecond).Seconds())
 }
 
 func TestEventsInTheOverlapPointAtTheNewHostIfTheReplacedOneHasNoMedia(t *testing.T) {
 	offsets, secondStart := exportTakeover(t, 5300*time.Millisecond)
-	require.InDeltaSlice(t, []float64{secondStart + 0.4, secondStart + 0.4}, offsets, edgeTolerance.Seconds())
+	require.InDeltaSlice(t, []float64{secondStart + 0.4, secondStart + 0.4}, offsets, (25 * time.Millisecond).Seconds())
 }

@@ -54,7 +54,7 @@ func checkResendAcrossShowEnd(t *testing.T, seed uint64) {
 		isShowEnd := gap.Cause == CauseOffAir && gap.From.Before(store.records[firstCount].Entry.CaptureTime)
 		require.True(t, isShowEnd || manifest.To.Sub(gap.From) < time.Second, "%+v has %+v", schedule, gap)
 	}
-	require.InDelta(t, bidEntry.CaptureTime.Sub(manifest.From).Seconds(), manifest.Events[0].Offset, edgeTolerance.Seconds())
+	require.InDelta(t, bidEntry.CaptureTime.Sub(manifest.From).Seconds(), manifest.Events[0].Offset, (25 * time.Millisecond).Seconds())
 	for range 10 {
 		from := pickDuration(schedule.end)
 		store.checkRange(schedule, decodable, from, from+time.Millisecond+pickDuration(20*time.Second))
@@ -120,13 +120,13 @@ func TestBacklogOfANewSessionReplacesEmptyHolds(t *testing.T) {
 		_, manifest := store.exportHostFrames(time.Time{})
 		require.Len(t, manifest.Events, 1)
 		require.WithinDuration(t, showStart.Add(bidTime), manifest.Events[0].Time, time.Millisecond)
-		require.InDelta(t, bidTime.Seconds(), manifest.Events[0].Offset, edgeTolerance.Seconds())
+		require.InDelta(t, bidTime.Seconds(), manifest.Events[0].Offset, (25 * time.Millisecond).Seconds())
 		for _, part := range manifest.Parts {
-			require.InDelta(t, part.Time.Sub(showStart).Seconds(), part.Offset, edgeTolerance.Seconds())
+			require.InDelta(t, part.Time.Sub(showStart).Seconds(), part.Offset, (25 * time.Millisecond).Seconds())
 		}
 		require.Len(t, manifest.Gaps, 2)
 		for _, gap := range manifest.Gaps {
-			require.WithinDuration(t, showStart.Add(restartTime), gap.To, edgeTolerance)
+			require.WithinDuration(t, showStart.Add(restartTime), gap.To, (25 * time.Millisecond))
 		}
 	}
 }
@@ -165,7 +165,7 @@ func TestResendOfABacklogInTheHoldsOfAnotherSessionHasEachFrameOnce(t *testing.T
 			require.Empty(t, rangeManifest.Gaps)
 			for _, manifest := range []*Manifest{manifest, rangeManifest} {
 				require.Len(t, manifest.Events, 1)
-				require.InDelta(t, showStart.Add(bidTime).Sub(manifest.From).Seconds(), manifest.Events[0].Offset, edgeTolerance.Seconds())
+				require.InDelta(t, showStart.Add(bidTime).Sub(manifest.From).Seconds(), manifest.Events[0].Offset, (25 * time.Millisecond).Seconds())
 			}
 		})
 	}

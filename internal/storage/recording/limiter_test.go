@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
 
 // largePartSize is 200 ms at 100 Mbit/s.
@@ -46,7 +47,7 @@ func TestExportsAreBoundedInMemoryBandwidthAndNumber(t *testing.T) {
 			_, err = export.Write(t.Context(), store)
 			return err
 		}))
-		assert.LessOrEqual(t, store.maxHeldBytes.Load(), int64(maxReadAheadBytes+largePartSize))
+		assert.LessOrEqual(t, store.maxHeldBytes.Load(), int64(source.MaxReadAheadBytes+largePartSize))
 		assert.InDelta(t, float64(len(store.records)*largePartSize-maxBurstBytes)/maxBytesPerSecond, time.Since(startedAt).Seconds(), 0.05)
 
 		var running sync.WaitGroup

@@ -21,8 +21,8 @@ func requireOneGap(t *testing.T, store Store, cause string, from, to time.Durati
 	require.Len(t, manifest.Gaps, 2)
 	for _, gap := range manifest.Gaps {
 		require.Equal(t, cause, gap.Cause)
-		require.WithinDuration(t, showStart.Add(from), gap.From, edgeTolerance)
-		require.WithinDuration(t, showStart.Add(to), gap.To, edgeTolerance)
+		require.WithinDuration(t, showStart.Add(from), gap.From, (25 * time.Millisecond))
+		require.WithinDuration(t, showStart.Add(to), gap.To, (25 * time.Millisecond))
 	}
 }
 

@@ -20,7 +20,7 @@ func (s *cutStore) checkRange(schedule hostSchedule, decodable [2][]int, from, t
 	var expected [2][]int
 	var isOutside [2]func(int) bool
 	// The origin aligns audio to its own grid.
-	margins := [2]time.Duration{frameTolerance, edgeTolerance}
+	margins := [2]time.Duration{(3 * time.Millisecond), (25 * time.Millisecond)}
 	for position, frameRate := range []float64{schedule.options.FrameRate, 48000.0 / media.AudioFrameSamples} {
 		isOutside[position] = func(index int) bool {
 			captureTime := schedule.getCaptureTime(exportedTracks[position], time.Duration(float64(index)/frameRate*float64(time.Second)))

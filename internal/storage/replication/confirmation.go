@@ -21,6 +21,8 @@ type confirmationState struct {
 	// markedElsewhere has the live slots that a peer has marked before this replica. The value is the
 	// hash of the content if two peers have, and otherwise 0.
 	markedElsewhere map[Slot]uint64
+	// hasConfirmedTop is true once this process has confirmed an entry at the end of the log. A restart forgets which slots were unconfirmed.
+	hasConfirmedTop bool
 }
 
 type unconfirmedRecord struct {
@@ -57,6 +59,7 @@ func (s *stream) onMarked(record Record) {
 }
 
 func (s *stream) announceConfirmed(record Record) {
+	s.hasConfirmedTop = s.hasConfirmedTop || record.IsEntry() && record.Index+LiveWindow >= s.log.getNextIndex() && !record.IsCopy
 	if s.log.isLive(record.Index) {
 		s.machine.effects.OnSaved(s.id, record)
 	}
@@ -132,6 +135,13 @@ func (s *stream) requestConfirmations() {
 func (m *Machine) IsUnconfirmed(id StreamID, slot Slot) bool {
 	s := m.streams[id]
 	return s != nil && s.unconfirmed[slot] != nil
+}
+
+// IsProvisional reports whether a saved slot may be marked on this disk alone, and so be lost with it.
+// After a restart that is any slot until the repair, and the end of the log until the log advances.
+func (m *Machine) IsProvisional(id StreamID, slot Slot) bool {
+	s := m.streams[id]
+	return m.IsUnconfirmed(id, slot) || s != nil && !s.hasConfirmedTop && (s.log.isLive(slot.Index) || !s.isRepaired())
 }
 
 // IsWithheld reports whether a reader must wait for the confirmation of a saved slot. A silent origin may have

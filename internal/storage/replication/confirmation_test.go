@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // saveOnOneDisk returns a slot that b has marked as saved, that a holds as tentative, and that c lacks.
@@ -39,13 +38,15 @@ func TestSlotOnOneDiskIsConfirmedOnlyOnceASecondDiskMarksIt(t *testing.T) {
 }
 
 // requireSurvivalOfServedSlot restarts b alone with the only mark of slot, and then with an empty disk.
-func (s *simulation) requireSurvivalOfServedSlot(t *testing.T, slot Slot) {
+// A slot that b has served as provisional need survive only if isDetermined.
+func (s *simulation) requireSurvivalOfServedSlot(t *testing.T, slot Slot, isDetermined bool) {
 	follower := s.findNode("b")
 	s.findNode("a").crash(time.Second)
 	s.partitionNodes(s.now+time.Second, "c")
 	follower.crash(time.Millisecond)
 	s.advance(100 * time.Millisecond)
-	wasServed := follower.isServing(slot)
+	require.True(t, follower.isServing(slot))
+	wasServed := isDetermined || !follower.machine.IsProvisional(simulatedStream, slot)
 	follower.crash(time.Second)
 	follower.disk = [2][]Write{}
 	s.advance(20 * time.Second)
@@ -54,19 +55,18 @@ func (s *simulation) requireSurvivalOfServedSlot(t *testing.T, slot Slot) {
 
 func TestPartThatARestartedReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
 	s := startQuietStream(t)
-	s.requireSurvivalOfServedSlot(t, s.saveOnOneDisk())
+	s.requireSurvivalOfServedSlot(t, s.saveOnOneDisk(), true)
 }
 
-func TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-9", func(t *testing.T) {
-		s := startQuietStream(t)
-		s.advance(150 * time.Millisecond)
-		slot, until := Slot{Index: s.getStatus("a").NextIndex}, s.now+200*time.Millisecond
-		s.findNode("b").links["a"].cutUntil = until
-		s.partitionNodes(until, "c")
-		s.advance(150 * time.Millisecond)
-		s.requireSurvivalOfServedSlot(t, slot)
-	})
+func TestEntryThatALoneReplicaServedIsProvisionalOrSurvivesTheLossOfItsDisk(t *testing.T) {
+	s := startQuietStream(t)
+	s.advance(150 * time.Millisecond)
+	require.False(t, s.findNode("b").machine.IsProvisional(simulatedStream, s.getStatus("b").Top.Slot))
+	slot, until := Slot{Index: s.getStatus("a").NextIndex}, s.now+200*time.Millisecond
+	s.findNode("b").links["a"].cutUntil = until
+	s.partitionNodes(until, "c")
+	s.advance(150 * time.Millisecond)
+	s.requireSurvivalOfServedSlot(t, slot, false)
 }
 
 func TestMarksOfAPredecessorAndItsSuccessorConfirmNothing(t *testing.T) {

@@ -1,4 +1,4 @@
-package recording
+package mp4file
 
 import (
 	"fmt"
@@ -9,41 +9,41 @@ import (
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 )
 
-// audioConverter fits audio of any format into a track that has the first one's
+// AudioConverter fits audio of any format into a track that has the first one's
 // configuration. From the first change on, each frame states its format in an
 // ADTS header, as a video keyframe does in its parameter sets. Decoders ignore
 // further sample entries in a fragmented file.
-type audioConverter struct {
-	// config and format are those of the next frames.
-	config      media.TrackConfig
-	format      mpeg4audio.AudioSpecificConfig
+type AudioConverter struct {
+	// Config and Format are those of the next frames.
+	Config      media.TrackConfig
+	Format      mpeg4audio.AudioSpecificConfig
 	trackFormat mpeg4audio.AudioSpecificConfig
 	// lastFormat is that of the latest frame.
 	lastFormat mpeg4audio.AudioSpecificConfig
 	hasChanged bool
 }
 
-// setConfig selects the format of the next frames. The first call sets the track's.
-func (c *audioConverter) setConfig(config media.TrackConfig) error {
-	c.format = mpeg4audio.AudioSpecificConfig{}
-	if err := c.format.Unmarshal(config.Data); err != nil {
+// SetConfig selects the format of the next frames. The first call sets the track's.
+func (c *AudioConverter) SetConfig(config media.TrackConfig) error {
+	c.Format = mpeg4audio.AudioSpecificConfig{}
+	if err := c.Format.Unmarshal(config.Data); err != nil {
 		return fmt.Errorf("parse AAC configuration: %w", err)
 	}
-	if c.config.Data == nil {
-		c.trackFormat, c.lastFormat = c.format, c.format
+	if c.Config.Data == nil {
+		c.trackFormat, c.lastFormat = c.Format, c.Format
 	}
-	c.config, c.hasChanged = config, c.hasChanged || c.format != c.trackFormat
+	c.Config, c.hasChanged = config, c.hasChanged || c.Format != c.trackFormat
 	return nil
 }
 
 // convertFrames changes frames in place, and reports whether they change the format. Late
 // frames whose format is not that of their entry already have a header, and are in the entry's timescale.
-func (c *audioConverter) convertFrames(frames []media.Frame) (changesFormat bool, err error) {
+func (c *AudioConverter) convertFrames(frames []media.Frame) (changesFormat bool, err error) {
 	rescale := func(ticks int64) int64 {
-		return media.DurationToTicks(media.TicksToDuration(ticks, uint32(c.format.SampleRate)), uint32(c.trackFormat.SampleRate))
+		return media.DurationToTicks(media.TicksToDuration(ticks, uint32(c.Format.SampleRate)), uint32(c.trackFormat.SampleRate))
 	}
 	for index := range frames {
-		frame, format := &frames[index], c.format
+		frame, format := &frames[index], c.Format
 		var packets mpeg4audio.ADTSPackets
 		if bitstream.HasADTSHeader(frame.Data) && packets.Unmarshal(frame.Data) == nil {
 			if stated := packets[0]; !c.hasChanged && stated.SampleRate == format.SampleRate && stated.ChannelConfig == format.ChannelConfig && format.ExtensionType == 0 {

@@ -1,4 +1,4 @@
-package recording
+package legacy
 
 import (
 	"slices"

@@ -1,6 +1,8 @@
-// Package recording exports a range of saved parts as one fragmented MP4 file
-// with a manifest of its events, gaps and checksums.
-package recording
+// Package legacy exports what the releases up to 65ef63e have stored. Their late parts have no frame
+// numbers, so it infers the identity and the order of frames from their times and their data.
+//
+// It is frozen: no release writes this format any more, and a change must keep the files in testdata the same.
+package legacy
 
 import (
 	"bytes"
@@ -9,41 +11,19 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
-
-// keyframeSearchWindow is how far before Range.From an export looks for a keyframe.
-const keyframeSearchWindow = 12 * time.Second
 
 // maxVideoDelay is how far after Range.To an export looks for pictures from before it.
 const maxVideoDelay = 12 * time.Second
 
-// ErrEmpty reports a range without saved media.
-var ErrEmpty = errors.New("no saved media")
-
-// Store reads saved parts. ReadPart returns replica.ErrAbsent for a slot that is not saved,
-// and replica.ErrRemoved for one that may have been.
-type Store interface {
-	ReadPart(ctx context.Context, key media.PartKey) ([]byte, error)
-	ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error]
-}
-
-// Range selects media by capture time. A zero From or To is no limit.
-type Range struct {
-	Channel  string
-	From, To time.Time
-	// Rendition is a video track, or media.TrackAudio for audio alone.
-	Rendition media.Track
-}
-
 // Export is a range whose index has been read.
 type Export struct {
-	store     Store
-	selection Range
+	store     source.Store
+	selection source.Range
 	// records are without their audio, which would be most of their size. hasAudio has the indexes of those that had any.
 	records  []fileRecord
 	hasAudio map[uint64]bool
@@ -54,12 +34,10 @@ type Export struct {
 	// configs has the first configuration of each exported track, video first.
 	configs          []media.TrackConfig
 	configsByVersion map[uint32]media.TrackConfig
-	// unsavedParts has the media.PartKey of each part that was read with replica.ErrUnsaved.
-	unsavedParts sync.Map
 }
 
 // Plan reads the index of selection. The export starts at the last keyframe at or before From.
-func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
+func Plan(ctx context.Context, store source.Store, selection source.Range) (*Export, error) {
 	export := &Export{store: store, selection: selection, hasAudio: map[uint64]bool{}, configsByVersion: map[uint32]media.TrackConfig{}}
 	var records []*media.IndexRecord
 	for record, err := range export.scanIndex(ctx) {
@@ -104,19 +82,21 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 	}
 	export.selectTracks(listIndexRecords(export.records))
 	if count := len(export.records); count == 0 || !getEndTime(&export.records[count-1].Entry).After(selection.From) {
-		return nil, fmt.Errorf("%w of channel %s in the range", ErrEmpty, selection.Channel)
-	}
-	// The default rendition also selects a show that has only audio.
-	if len(export.configs) == 0 || selection.Rendition != media.TrackVideo0 && export.configs[0].Track != selection.Rendition {
-		return nil, fmt.Errorf("%w of rendition %s of channel %s in the range", ErrEmpty, selection.Rendition, selection.Channel)
+		return nil, fmt.Errorf("%w of channel %s in the range", source.ErrEmpty, selection.Channel)
 	}
 	return export, nil
 }
 
+// Configs returns the first configuration of each track that the range has, video first.
+func (e *Export) Configs() []media.TrackConfig { return e.configs }
+
+// StartTime returns the capture time at which the export starts.
+func (e *Export) StartTime() time.Time { return e.records[0].Entry.CaptureTime }
+
 func (e *Export) scanIndex(ctx context.Context) iter.Seq2[*media.IndexRecord, error] {
 	from := e.selection.From
 	if !from.IsZero() {
-		from = from.Add(-keyframeSearchWindow)
+		from = from.Add(-source.KeyframeSearchWindow)
 	}
 	to := e.selection.To
 	if !to.IsZero() {
@@ -174,15 +154,15 @@ func splitGenerations(records []*media.IndexRecord, to time.Time) (earlier []*me
 // The origin puts a picture into a later part if its own is closed or is a repeat, and the index does not state that.
 func (e *Export) findDelayedVideoEnd(ctx context.Context, records []*media.IndexRecord) (end time.Time, _ error) {
 	records = slices.DeleteFunc(records, func(record *media.IndexRecord) bool {
-		return record.Entry.CaptureTime.Sub(e.selection.To) > maxVideoDelay || timeline.FindPartFrames(record, e.selection.Rendition).IsRepeat
+		return record.Entry.CaptureTime.Sub(e.selection.To) > maxVideoDelay || findPartFrames(record, e.selection.Rendition).isRepeat
 	})
 	for parts, err := range e.readVideoParts(ctx, records) {
-		if errors.Is(err, errRemoved) {
+		if errors.Is(err, source.ErrRemoved) {
 			break
 		} else if err != nil {
 			return end, err
 		}
-		frames, err := media.DecodeFrames(nil, parts[0])
+		frames, err := media.DecodeFrames(nil, parts[0].Payload)
 		if err != nil {
 			return end, err
 		}
@@ -222,17 +202,17 @@ func (e *Export) trimBeforeKeyframe(ctx context.Context) error {
 		if isAudioOnly || isStart || e.selection.Rendition == media.TrackAudio {
 			e.start = record.getStart()
 			break
-		} else if hasVideo && (!video.Present || video.Keyframe) && !timeline.FindPartFrames(record.IndexRecord, video.Track).IsRepeat {
+		} else if hasVideo && (!video.Present || video.Keyframe) && !findPartFrames(record.IndexRecord, video.Track).isRepeat {
 			lateRecords = append(lateRecords, record)
 		}
 	}
 	for parts, err := range e.readParts(ctx, listIndexRecords(lateRecords)) {
-		if errors.Is(err, errRemoved) {
+		if errors.Is(err, source.ErrRemoved) {
 			break
 		} else if err != nil {
 			return err
 		}
-		frames, err := media.DecodeFrames(nil, parts[0])
+		frames, err := media.DecodeFrames(nil, parts[0].Payload)
 		if err != nil {
 			return err
 		}
@@ -282,9 +262,9 @@ func (e *Export) trimHolds(ctx context.Context, records []*media.IndexRecord) ([
 // countEmptyHolds returns the number of holds before the first that has a part.
 func (e *Export) countEmptyHolds(ctx context.Context, holds []*media.IndexRecord) (count int, _ error) {
 	for parts, err := range e.readParts(ctx, holds) {
-		if err != nil && !errors.Is(err, errRemoved) {
+		if err != nil && !errors.Is(err, source.ErrRemoved) {
 			return 0, err
-		} else if err != nil || parts[0] != nil || parts[1] != nil {
+		} else if err != nil || parts[0].Payload != nil || parts[1].Payload != nil {
 			break
 		}
 		count++

@@ -1,4 +1,4 @@
-package recording
+package legacy
 
 import (
 	"context"
@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
 
 // A session that starts in an outage has a backlog from the time of the previous session's
@@ -60,8 +60,8 @@ func (e *Export) addTakeover(ctx context.Context, overlapped, later []*media.Ind
 		return nil
 	}
 	last, next := overlapped[len(overlapped)-1], later[0]
-	lastSession, _ := timeline.FindHostTime(last)
-	if nextSession, _ := timeline.FindHostTime(next); lastSession == nextSession || last.Entry.Index+1 != next.Entry.Index || last.Entry.EndOfShow {
+	lastSession, _ := findHostTime(last)
+	if nextSession, _ := findHostTime(next); lastSession == nextSession || last.Entry.Index+1 != next.Entry.Index || last.Entry.EndOfShow {
 		return nil
 	}
 	var holds []*media.IndexRecord
@@ -82,10 +82,10 @@ func (e *Export) addTakeover(ctx context.Context, overlapped, later []*media.Ind
 
 // isHoldOfOtherSession reports whether record is a hold entry that names no frame and lacks the decode times of next's session.
 func isHoldOfOtherSession(record, next *media.IndexRecord) bool {
-	session, _ := timeline.FindHostTime(record)
-	nextSession, _ := timeline.FindHostTime(next)
+	session, _ := findHostTime(record)
+	nextSession, _ := findHostTime(next)
 	return record.Entry.Hold && session != nextSession &&
-		!slices.ContainsFunc(record.Entry.Tracks, func(track media.TrackEntry) bool { return timeline.FindFrameEnd(record, track.Track) > 0 })
+		!slices.ContainsFunc(record.Entry.Tracks, func(track media.TrackEntry) bool { return findFrameEnd(record, track.Track) > 0 })
 }
 
 // isFilledByOwnSession reports whether the hold entries at the end of records have
@@ -96,9 +96,9 @@ func (e *Export) isFilledByOwnSession(ctx context.Context, records []*media.Inde
 		start--
 	}
 	for parts, err := range e.readParts(ctx, records[start:]) {
-		if errors.Is(err, errRemoved) {
+		if errors.Is(err, source.ErrRemoved) {
 			return false, nil
-		} else if err != nil || parts[0] == nil && parts[1] == nil {
+		} else if err != nil || parts[0].Payload == nil && parts[1].Payload == nil {
 			return false, err
 		}
 	}

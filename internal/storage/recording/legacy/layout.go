@@ -1,11 +1,10 @@
-package recording
+package legacy
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -40,8 +39,8 @@ func (r fileRecord) continuesShow(previous fileRecord) bool {
 
 // hasMappingOf reports whether r and other map the decode times of one session to the same positions of one generation.
 func (r fileRecord) hasMappingOf(other fileRecord) bool {
-	session, decodeTime := timeline.FindHostTime(r.IndexRecord)
-	otherSession, otherTime := timeline.FindHostTime(other.IndexRecord)
+	session, decodeTime := findHostTime(r.IndexRecord)
+	otherSession, otherTime := findHostTime(other.IndexRecord)
 	return r.getGeneration() == other.getGeneration() && session != 0 && session == otherSession && decodeTime-otherTime == r.Entry.Start-other.Entry.Start
 }
 

@@ -1,4 +1,4 @@
-package recording
+package legacy
 
 import (
 	"bytes"
@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
 
 // A host resends to a new generation every frame that is not acknowledged, and
@@ -27,6 +27,8 @@ const (
 	maxCaptureCorrection = 100 * time.Millisecond
 	// maxDiscontinuitySkew bounds the time that a deferred discontinuity adds to the timeline, which is the rest of an entry.
 	maxDiscontinuitySkew = media.MaxPartDuration + maxCaptureCorrection
+	// maxTrackLag is the longest constant lag of a track for which the origin waited.
+	maxTrackLag = 3 * time.Second
 	// frameTolerance covers the rounding of timestamps.
 	frameTolerance = 3 * time.Millisecond
 )
@@ -37,12 +39,12 @@ func findResentPosition(previous, next *media.IndexRecord) (position time.Durati
 	if media.GenerationOf(previous.Entry.Index) == media.GenerationOf(next.Entry.Index) {
 		return 0, false
 	}
-	previousSession, previousTime := timeline.FindHostTime(previous)
-	nextSession, nextTime := timeline.FindHostTime(next)
+	previousSession, previousTime := findHostTime(previous)
+	nextSession, nextTime := findHostTime(next)
 	distance := nextTime - previousTime
 	hasGap := distance >= previous.Entry.Duration+edgeTolerance && slices.ContainsFunc(next.Entry.Tracks, func(track media.TrackEntry) bool {
-		last := timeline.FindPartFrames(previous, track.Track)
-		return timeline.FindPartFrames(next, track.Track).First > last.First+uint64(last.Count)
+		last := findPartFrames(previous, track.Track)
+		return findPartFrames(next, track.Track).first > last.first+uint64(last.count)
 	})
 	// A later capture time means a pause. An earlier one means a jump of the timestamps, or a host that is faster than real time.
 	captureError := next.Entry.CaptureTime.Sub(previous.Entry.CaptureTime) - distance
@@ -53,8 +55,8 @@ func findResentPosition(previous, next *media.IndexRecord) (position time.Durati
 // startsWithin reports whether next starts within previous or at its end, both by distance and by the frame numbers of a track.
 func startsWithin(previous, next *media.IndexRecord, distance time.Duration) bool {
 	return distance.Abs() < previous.Entry.Duration+edgeTolerance && slices.ContainsFunc(next.Entry.Tracks, func(track media.TrackEntry) bool {
-		earlier, later := timeline.FindPartFrames(previous, track.Track), timeline.FindPartFrames(next, track.Track)
-		return earlier.Count > 0 && later.Count > 0 && later.First >= earlier.First && later.First <= earlier.First+uint64(earlier.Count)
+		earlier, later := findPartFrames(previous, track.Track), findPartFrames(next, track.Track)
+		return earlier.count > 0 && later.count > 0 && later.first >= earlier.first && later.first <= earlier.first+uint64(earlier.count)
 	})
 }
 
@@ -82,11 +84,11 @@ func findResentStart(earlier []fileRecord, next *media.IndexRecord, scanned []*m
 // findStartInBacklog returns the start in the file of next, if it was captured during a hold entry of its
 // session in earlier. That origin has saved the frames after a jump of the timestamps at their capture times.
 func findStartInBacklog(earlier []fileRecord, next *media.IndexRecord, scanned []*media.IndexRecord) (start time.Duration, found bool) {
-	session, _ := timeline.FindHostTime(next)
+	session, _ := findHostTime(next)
 	for _, hold := range slices.Backward(earlier) {
 		if distance := next.Entry.CaptureTime.Sub(hold.Entry.CaptureTime); distance >= 0 {
 			return hold.getStart() + distance, hold.Entry.Hold && distance < hold.Entry.Duration+edgeTolerance && session != 0 && len(next.Entry.Tracks) > 0 &&
-				timeline.FindSession(hold.IndexRecord) == session && isCapturedInRealTime(scanned, hold.IndexRecord, next)
+				findSession(hold.IndexRecord) == session && isCapturedInRealTime(scanned, hold.IndexRecord, next)
 		}
 	}
 	return 0, false
@@ -98,23 +100,23 @@ func isCapturedInRealTime(scanned []*media.IndexRecord, previous, next *media.In
 	// The first track with frames from next on is the audio, if the host sends any.
 	position := slices.IndexFunc(next.Entry.Tracks, func(track media.TrackEntry) bool {
 		return slices.ContainsFunc(scanned, func(record *media.IndexRecord) bool {
-			return record.Entry.Index >= next.Entry.Index && timeline.FindSession(record) == timeline.FindSession(next) && timeline.FindFrameEnd(record, track.Track) > 0
+			return record.Entry.Index >= next.Entry.Index && findSession(record) == findSession(next) && findFrameEnd(record, track.Track) > 0
 		})
 	})
 	track := next.Entry.Tracks[max(position, 0)]
 	var first *media.IndexRecord
 	for _, record := range scanned {
-		frames := timeline.FindPartFrames(record, track.Track)
+		frames := findPartFrames(record, track.Track)
 		switch {
-		case timeline.FindSession(record) != timeline.FindSession(next):
-		case record.Entry.Index <= previous.Entry.Index && (first == nil || frames.Count > 0):
+		case findSession(record) != findSession(next):
+		case record.Entry.Index <= previous.Entry.Index && (first == nil || frames.count > 0):
 			first = record
-		case record.Entry.Index >= next.Entry.Index && first != nil && frames.Count > 0:
-			minInterval := record.Entry.Duration / time.Duration(frames.Count+1)
+		case record.Entry.Index >= next.Entry.Index && first != nil && frames.count > 0:
+			minInterval := record.Entry.Duration / time.Duration(frames.count+1)
 			if track.Track == media.TrackAudio {
 				minInterval = media.TicksToDuration(media.AudioFrameSamples, track.Timescale)
 			}
-			frameCount := int64(frames.First) - int64(timeline.FindPartFrames(first, track.Track).First)
+			frameCount := int64(frames.first) - int64(findPartFrames(first, track.Track).first)
 			return frameCount >= 0 && time.Duration(frameCount)*minInterval < record.Entry.CaptureTime.Sub(first.Entry.CaptureTime)+maxCaptureError
 		}
 	}
@@ -124,7 +126,7 @@ func isCapturedInRealTime(scanned []*media.IndexRecord, previous, next *media.In
 // getOverlapWindow returns the greatest distance between the starts of r and of a record with the same
 // frame, which can be in the part before or after that of its decode time, or later by its track's lag or its delay.
 func (r fileRecord) getOverlapWindow() time.Duration {
-	return max(timeline.MaxTrackLag, r.videoDelay) + 3*media.MaxPartDuration
+	return max(maxTrackLag, r.videoDelay) + 3*media.MaxPartDuration
 }
 
 // measureVideoDelays sets videoDelay, which the index does not state. It reads the video
@@ -135,16 +137,16 @@ func (e *Export) measureVideoDelays(ctx context.Context) error {
 			continue
 		}
 		for parts, err := range e.readVideoParts(ctx, listIndexRecords(e.records[index:])) {
-			if errors.Is(err, errRemoved) {
+			if errors.Is(err, source.ErrRemoved) {
 				break
 			} else if err != nil {
 				return err
 			}
 			run := frameRun{record: e.records[index], timescale: media.VideoTimescale}
-			if run.frames, err = media.DecodeFrames(nil, parts[0]); err != nil {
+			if run.frames, err = media.DecodeFrames(nil, parts[0].Payload); err != nil {
 				return err
 			}
-			if len(run.frames) > 0 && !timeline.FindPartFrames(run.record.IndexRecord, e.selection.Rendition).IsRepeat {
+			if len(run.frames) > 0 && !findPartFrames(run.record.IndexRecord, e.selection.Rendition).isRepeat {
 				if raiseVideoDelay(e.records[:index+1], run.record.getStart()-run.getStart()); len(listOverlapping(e.records, index)) == 0 {
 					break
 				}
@@ -201,8 +203,8 @@ func (r *frameRun) measureSkew(other *frameRun) time.Duration {
 	if r.record.getGeneration() < other.record.getGeneration() {
 		return -other.measureSkew(r)
 	}
-	_, hostTime := timeline.FindHostTime(r.record.IndexRecord)
-	_, otherHostTime := timeline.FindHostTime(other.record.IndexRecord)
+	_, hostTime := findHostTime(r.record.IndexRecord)
+	_, otherHostTime := findHostTime(other.record.IndexRecord)
 	distance := r.record.getStart() - other.record.getStart()
 	skew := distance - r.record.Entry.CaptureTime.Sub(other.record.Entry.CaptureTime)
 	hasSameMapping := (hostTime - otherHostTime - distance).Abs() < frameTolerance

@@ -1,4 +1,4 @@
-package recording
+package mp4file
 
 import (
 	"encoding/json"
@@ -20,6 +20,8 @@ type Manifest struct {
 	Parts  []Part  `json:"parts"`
 	// AudioFormatChanges are the capture times from which the audio has another sample rate or other channels.
 	AudioFormatChanges []time.Time `json:"audio_format_changes,omitempty"`
+	// IsProvisional is true if some of the file can be lost with one disk. The caller of Export.Write sets it.
+	IsProvisional bool `json:"provisional,omitempty"`
 }
 
 // Event is a timed event at its program time.
@@ -29,6 +31,9 @@ type Event struct {
 	Time   time.Time       `json:"time"`
 	Offset float64         `json:"offset"`
 	Data   json.RawMessage `json:"data,omitempty"`
+	// Sequence is 0 for an event that an earlier release has saved. Priority is "control" or empty.
+	Sequence uint64 `json:"sequence,omitempty"`
+	Priority string `json:"priority,omitempty"`
 }
 
 // The causes of a Gap.

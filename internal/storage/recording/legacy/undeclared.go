@@ -1,24 +1,30 @@
-package recording
+package legacy
 
 import (
 	"context"
 	"errors"
 	"slices"
 
-	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/bitstream"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
+
+// A backlog can have a track that its host lacked when it fell silent. A hold entry therefore has a slot for every
+// track. The part of a track that it does not declare states its own format: in ADTS headers, or in its keyframes.
 
 // declareLateTracks adds each exported track that started in a backlog to the hold entries that have a part of it.
 func (e *Export) declareLateTracks(ctx context.Context, records []*media.IndexRecord) error {
 	for _, track := range slices.Compact([]media.Track{e.selection.Rendition, media.TrackAudio}) {
 		holds := slices.DeleteFunc(slices.Clone(records), func(record *media.IndexRecord) bool {
 			isAfterRange := !e.selection.To.IsZero() && record.Entry.CaptureTime.After(e.selection.To)
-			return isAfterRange || !timeline.ListUndeclaredTracks(&record.Entry).Contains(track)
+			_, isDeclared := record.Entry.FindTrack(track)
+			return isAfterRange || !record.Entry.Hold || isDeclared
 		})
 		for len(holds) > 0 {
 			count, err := e.declareTrack(ctx, records, holds, track)
-			if err != nil && !errors.Is(err, errRemoved) {
+			if err != nil && !errors.Is(err, source.ErrRemoved) {
 				return err
 			}
 			holds = holds[count:]
@@ -39,20 +45,23 @@ func (e *Export) declareTrack(ctx context.Context, records, holds []*media.Index
 		if count++; err != nil {
 			return count, err
 		}
-		frames, err := media.DecodeFrames(nil, parts[0])
+		frames, err := media.DecodeFrames(nil, parts[0].Payload)
 		if err != nil {
 			return count, err
 		}
-		if stated := (media.TrackConfig{Track: track, Data: timeline.ReadUndeclaredConfig(track, frames)}); stated.Data != nil && timeline.ValidateConfig(stated) == nil {
+		stated := media.TrackConfig{Track: track, Data: readUndeclaredConfig(track, frames)}
+		if _, err := fmp4.EncodeInit(stated); stated.Data != nil && err == nil {
 			config, e.configsByVersion[stated.Version()] = stated, stated
 		}
 		if len(frames) > 0 && config.Data == nil && track.IsVideo() {
 			config.Data = e.findResentConfig(records, &holds[count-1].Entry, track)
 		}
 		if len(frames) > 0 && config.Data != nil {
-			if err := timeline.DeclareTrack(holds[count-1], config); err != nil {
+			description, err := fmp4.Describe(config)
+			if err != nil {
 				return count, err
 			}
+			insertTrack(holds[count-1], config, description.Timescale)
 		}
 	}
 	return count, nil
@@ -61,7 +70,7 @@ func (e *Export) declareTrack(ctx context.Context, records, holds []*media.Index
 // findResentConfig returns the configuration of track in the entry of another generation that is nearest to hold, or nil.
 // The keyframe for the pictures of hold can be in that generation alone, because a backlog is not saved in order.
 func (e *Export) findResentConfig(records []*media.IndexRecord, hold *media.IndexEntry, track media.Track) (data []byte) {
-	minDistance := keyframeSearchWindow
+	minDistance := source.KeyframeSearchWindow
 	for _, record := range records {
 		distance := record.Entry.CaptureTime.Sub(hold.CaptureTime).Abs()
 		if distance >= minDistance || media.GenerationOf(record.Entry.Index) == media.GenerationOf(hold.Index) {
@@ -72,4 +81,16 @@ func (e *Export) findResentConfig(records []*media.IndexRecord, hold *media.Inde
 		}
 	}
 	return data
+}
+
+// readUndeclaredConfig returns the configuration that the frames of an undeclared track state, or nil.
+func readUndeclaredConfig(track media.Track, frames []media.Frame) []byte {
+	for _, frame := range frames {
+		if !track.IsVideo() {
+			return bitstream.ReadADTSConfig(frame.Data)
+		} else if frame.Keyframe {
+			return bitstream.ReadInBandConfig(frame.Data)
+		}
+	}
+	return nil
 }

@@ -1,19 +1,17 @@
-package recording
+package legacy
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/filler"
-	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
 
 // frameRun is one or more consecutive frames of a saved part.
 type frameRun struct {
+	stored source.Part
 	record fileRecord
 	// recordIndex is the index of record in Export.records.
 	recordIndex int
@@ -64,18 +62,18 @@ func (r *frameRun) getLastFrameTime() time.Duration {
 // readRun returns the part of track in w.records[index], or nil if it has none of the host's frames.
 func (w *fileWriter) readRun(index int, track *trackWriter) (*frameRun, error) {
 	record := w.records[index]
-	payload, err := w.parts.readPayload(index, int(track.id-1))
-	described := timeline.FindPartFrames(record.IndexRecord, track.config.Track)
-	if err != nil || len(payload) == 0 || described.IsRepeat {
+	part, err := w.parts.readPart(index, slices.Index(w.tracks, track))
+	described := findPartFrames(record.IndexRecord, track.Config.Track)
+	if err != nil || len(part.Payload) == 0 || described.isRepeat {
 		return nil, err
 	}
-	trackEntry, _ := record.Entry.FindTrack(track.config.Track)
-	run := &frameRun{record: record, recordIndex: index, timescale: trackEntry.Timescale, firstNumber: described.First, isNumbered: described.Count > 0}
-	run.session, _ = timeline.FindHostTime(record.IndexRecord)
-	if track.audio != nil {
+	trackEntry, _ := record.Entry.FindTrack(track.Config.Track)
+	run := &frameRun{stored: part, record: record, recordIndex: index, timescale: trackEntry.Timescale, firstNumber: described.first, isNumbered: described.count > 0}
+	run.session, _ = findHostTime(record.IndexRecord)
+	if track.Audio != nil {
 		run.silentFrame = filler.SilentFrame(w.configsByVersion[trackEntry.InitVersion])
 	}
-	run.frames, err = media.DecodeFrames(nil, payload)
+	run.frames, err = media.DecodeFrames(nil, part.Payload)
 	return run, err
 }
 
@@ -87,12 +85,10 @@ func (w *fileWriter) queueNextPart(track *trackWriter) error {
 	if err != nil || part == nil {
 		return err
 	}
-	entry, export := &part.record.Entry, w.parts.export
-	if _, isUnsaved := export.unsavedParts.Load(media.PartKey{Channel: export.selection.Channel, Track: track.config.Track, Index: entry.Index}); !isUnsaved {
-		checksum := sha256.Sum256(fmp4.AppendPart(nil, entry.Index, part.frames))
-		w.manifest.Parts = append(w.manifest.Parts, Part{
-			Track: track.config.Track, Index: entry.Index, Time: entry.CaptureTime.UTC(), Offset: part.record.getStart().Seconds(), SHA256: hex.EncodeToString(checksum[:]),
-		})
+	if part.stored.IsSaved {
+		if err := w.file.ListPart(track.Config.Track, &part.record.Entry, part.record.getStart(), part.stored.Payload); err != nil {
+			return err
+		}
 	}
 	var others []*frameRun
 	for _, otherIndex := range listOverlapping(w.records, index) {

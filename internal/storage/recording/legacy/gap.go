@@ -1,11 +1,11 @@
-package recording
+package legacy
 
 import (
 	"slices"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording/mp4file"
 )
 
 // The time between two consecutive pictures of the host is a gap from maxStillDuration on. Before
@@ -19,45 +19,36 @@ const (
 func (w *fileWriter) addOffAirGaps(record fileRecord) {
 	// A second publisher's first frames may have been captured before the first one's last.
 	resumedAt := slices.MaxFunc([]time.Time{record.offAirSince, record.Entry.CaptureTime}, time.Time.Compare)
-	cause := CauseOffAir
+	cause := mp4file.CauseOffAir
 	if record.followsLoss {
-		cause = CauseNotSaved
+		cause = mp4file.CauseNotSaved
 	}
-	for _, track := range w.tracks {
-		track.openGap = 0
-		w.manifest.Gaps = append(w.manifest.Gaps, Gap{
-			Track: track.config.Track, From: record.offAirSince.UTC(), To: resumedAt.UTC(), Offset: record.getStart().Seconds(), Cause: cause,
-		})
-	}
+	w.file.OmitTime(record.offAirSince, resumedAt, record.getStart(), cause)
 }
 
 // extendGap reports that track lacks the host's media during record.
 func (w *fileWriter) extendGap(record fileRecord, track *trackWriter, cause string) {
-	if track.openGap == 0 || w.manifest.Gaps[track.openGap-1].Cause != cause {
-		w.manifest.Gaps = append(w.manifest.Gaps, Gap{Track: track.config.Track, From: record.Entry.CaptureTime.UTC(), Offset: record.getStart().Seconds(), Cause: cause})
-		track.openGap = len(w.manifest.Gaps)
-	}
-	w.manifest.Gaps[track.openGap-1].To = getEndTime(&record.Entry).UTC()
+	w.file.ExtendGap(track.Track, record.Entry.CaptureTime, getEndTime(&record.Entry), record.getStart(), cause)
 }
 
 // fillEmptyPart covers w.records[index], from which track takes no frame. The previous picture
 // stays on screen if the next one depends on it, since a slate would make that one undecodable.
 func (w *fileWriter) fillEmptyPart(index int, track *trackWriter) error {
 	record, isUncovered := w.findUncoveredRange(index, track)
-	described := timeline.FindPartFrames(w.records[index].IndexRecord, track.config.Track)
-	if !isUncovered || described.IsRepeat {
+	described := findPartFrames(w.records[index].IndexRecord, track.Config.Track)
+	if !isUncovered || described.isRepeat {
 		return nil
 	}
-	cause := CauseNotSaved
+	cause := mp4file.CauseNotSaved
 	if record.Entry.Hold {
-		cause = CauseHostOutage
+		cause = mp4file.CauseHostOutage
 	}
-	if track.audio != nil || !track.isDecodable {
+	if track.Audio != nil || !track.isDecodable {
 		return w.appendFiller(record, track, cause)
 	}
 	// The host's tracks never end at the same instant, so one empty part before it stops is no gap.
 	isFinal := index+1 == len(w.records) || w.records[index+1].Entry.Hold || !w.records[index+1].offAirSince.IsZero()
-	if track.emptyCount++; isFinal && track.emptyCount == 1 && !record.Entry.Hold && described.Count == 0 && described.First > 0 && described.First <= track.lastRun.getEndNumber() {
+	if track.emptyCount++; isFinal && track.emptyCount == 1 && !record.Entry.Hold && described.count == 0 && described.first > 0 && described.first <= track.lastRun.getEndNumber() {
 		return nil
 	}
 	for len(track.runs) == 0 && track.queuedCount < len(w.records) && !w.hasExclusiveFrames(track.queuedCount-1, track) {
@@ -68,7 +59,7 @@ func (w *fileWriter) fillEmptyPart(index int, track *trackWriter) error {
 	if len(track.runs) == 0 || !track.isContinuedBy(track.runs[0]) {
 		return w.appendFiller(record, track, cause)
 	}
-	switch distance := track.runs[0].getStart() - track.getEnd(); {
+	switch distance := track.runs[0].getStart() - track.End(); {
 	case distance < maxKeyframeDistance:
 	case track.runs[0].frames[0].Keyframe:
 		return w.appendFiller(record, track, cause)
@@ -80,7 +71,7 @@ func (w *fileWriter) fillEmptyPart(index int, track *trackWriter) error {
 
 // hasExclusiveFrames reports whether w.records[index] names frames of track that no other record can have.
 func (w *fileWriter) hasExclusiveFrames(index int, track *trackWriter) bool {
-	return timeline.FindFrameEnd(w.records[index].IndexRecord, track.config.Track) != 0 && len(listOverlapping(w.records, index)) == 0
+	return findFrameEnd(w.records[index].IndexRecord, track.Config.Track) != 0 && len(listOverlapping(w.records, index)) == 0
 }
 
 // findUncoveredRange returns w.records[index] without the time in which track has another generation's media.
@@ -89,7 +80,7 @@ func (w *fileWriter) findUncoveredRange(index int, track *trackWriter) (uncovere
 	if len(listOverlapping(w.records, index)) == 0 {
 		return record, true
 	}
-	start, end := max(record.getStart(), track.getEnd(), w.start), record.getEnd()
+	start, end := max(record.getStart(), track.End(), w.start), record.getEnd()
 	if len(track.runs) > 0 {
 		end = min(end, track.runs[0].getStart())
 	}
@@ -101,7 +92,7 @@ func (w *fileWriter) findUncoveredRange(index int, track *trackWriter) (uncovere
 
 // getTolerance returns the longest time between the media of two generations that needs no filler.
 func (t *trackWriter) getTolerance() time.Duration {
-	return max(edgeTolerance, media.TicksToDuration(media.AudioFrameSamples*3/2, t.timescale))
+	return max(edgeTolerance, media.TicksToDuration(media.AudioFrameSamples*3/2, t.Timescale))
 }
 
 // isContinuedBy reports whether the host has sent no video frame between t.lastRun and next.
@@ -122,8 +113,8 @@ func (t *trackWriter) isContinuedBy(next *frameRun) bool {
 		return isNextPicture(t.lastKeyframe, last.frames[len(last.frames)-1].Data, next.frames[0].Data)
 	}
 	// Nothing depends on the frames before a keyframe, so the frame rate decides.
-	frameInterval := (t.getEnd() - min(last.record.getStart(), last.getStart())) / time.Duration(len(last.frames))
-	return next.getPresentationTime(next.frames[0])-t.getEnd() < frameInterval || len(last.frames) == 1 && !next.isNumbered
+	frameInterval := (t.End() - min(last.record.getStart(), last.getStart())) / time.Duration(len(last.frames))
+	return next.getPresentationTime(next.frames[0])-t.End() < frameInterval || len(last.frames) == 1 && !next.isNumbered
 }
 
 // restoreDecodeTimes moves frames that missed their own part back to their

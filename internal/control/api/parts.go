@@ -1,0 +1,99 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/sobel-market/livedge/internal/control/api/httpjson"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+)
+
+// parseSavedTrack accepts the names of the tracks that are saved.
+func parseSavedTrack(parameter, name string) (media.Track, error) {
+	track, err := media.ParseTrack(name)
+	if err != nil || track != media.TrackAudio && !track.IsVideo() {
+		return 0, httpjson.Errorf(http.StatusBadRequest, "%s %.80q must be audio or v0 to v%d", parameter, name, media.MaxRenditions-1)
+	}
+	return track, nil
+}
+
+func (s *Server) readPartKey(r *http.Request) (key media.PartKey, _ error) {
+	channel, err := s.findConfirmedChannel(r)
+	if err != nil {
+		return key, err
+	}
+	if key.Track, err = parseSavedTrack("track", r.PathValue("track")); err != nil {
+		return key, err
+	}
+	if key.Index, err = strconv.ParseUint(r.PathValue("index"), 10, 64); err != nil {
+		return key, httpjson.Errorf(http.StatusBadRequest, "index %.80q must be a non-negative integer", r.PathValue("index"))
+	}
+	key.Channel = channel.ID
+	return key, nil
+}
+
+func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
+	key, err := s.readPartKey(r)
+	if err != nil {
+		return err
+	}
+	readPart := s.parts.ReadPart
+	if key.Track == media.TrackAudio {
+		readPart = s.parts.ReadAudio
+	}
+	ctx, isProvisional := replica.WatchProvisional(r.Context())
+	payload, err := readPart(ctx, key)
+	if err != nil {
+		return describeReadError("part", key, err)
+	}
+	part, err := fmp4.EncodePart(key.Index, payload)
+	if err == nil {
+		writeFragments(w, part, isProvisional())
+	}
+	return err
+}
+
+func (s *Server) getBacklogRecord(w http.ResponseWriter, r *http.Request) error {
+	key, err := s.readPartKey(r)
+	if err != nil {
+		return err
+	}
+	ctx, isProvisional := replica.WatchProvisional(r.Context())
+	payload, err := s.parts.ReadPart(ctx, media.PartKey{Channel: key.Channel, Track: media.GetBacklogTrack(key.Track), Index: key.Index})
+	var fragments []byte
+	if err == nil && media.IsBacklogRecord(payload) {
+		fragments, err = fmp4.EncodeBacklog(payload, key.Track)
+	}
+	if err == nil && len(fragments) == 0 {
+		err = replica.ErrAbsent
+	}
+	if err != nil {
+		return describeReadError("backlog record", key, err)
+	}
+	writeFragments(w, fragments, isProvisional())
+	return nil
+}
+
+func describeReadError(kind string, key media.PartKey, err error) error {
+	if errors.Is(err, replica.ErrLost) {
+		return httpjson.Errorf(http.StatusServiceUnavailable, "%s %s may have been saved, and no replica has a copy", kind, key)
+	}
+	return addStatus(fmt.Errorf("read %s %s: %w", kind, key, err))
+}
+
+func markProvisional(w http.ResponseWriter, isProvisional bool) {
+	if isProvisional {
+		w.Header().Set("Livedge-Provisional", "true")
+	}
+}
+
+func writeFragments(w http.ResponseWriter, fragments []byte, isProvisional bool) {
+	markProvisional(w, isProvisional)
+	w.Header().Set("Content-Type", "video/iso.segment")
+	w.Header().Set("Content-Length", strconv.Itoa(len(fragments)))
+	_, _ = w.Write(fragments)
+}

@@ -1,0 +1,96 @@
+package legacy_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/storage/recording"
+)
+
+// storedLog is one line of testdata/logs.jsonl.zst: the parts that a test of release 65ef63e
+// has written with that release's origin, and the checksums of that release's exports of them.
+type storedLog struct {
+	Name, Channel string
+	Parts         []struct {
+		Track     media.Track
+		Index     uint64
+		Payload   string
+		IsUnsaved bool `json:"is_unsaved"`
+	}
+	Exports []struct {
+		From, To  time.Time
+		Rendition media.Track
+		// ManifestSHA256 is that of the manifest's JSON, which has the checksum of the file.
+		ManifestSHA256 string `json:"manifest_sha256"`
+	}
+}
+
+func (l *storedLog) ReadPart(_ context.Context, key media.PartKey) ([]byte, error) {
+	for _, part := range l.Parts {
+		if part.Track == key.Track && part.Index == key.Index {
+			payload, err := hex.DecodeString(part.Payload)
+			if part.IsUnsaved {
+				err = replica.ErrUnsaved
+			}
+			return payload, err
+		}
+	}
+	return nil, replica.ErrAbsent
+}
+
+func (l *storedLog) ScanIndex(_ context.Context, _ string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
+	return func(yield func(*media.IndexRecord, error) bool) {
+		for _, part := range l.Parts {
+			if part.Track != media.TrackIndex {
+				continue
+			}
+			payload, _ := hex.DecodeString(part.Payload)
+			record, err := media.DecodeIndexRecord(payload)
+			isInRange := err != nil || !record.Entry.CaptureTime.Before(from) && (to.IsZero() || record.Entry.CaptureTime.Before(to))
+			if isInRange && !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestExportsAreThoseOfTheLastReleaseThatWroteTheFormat(t *testing.T) {
+	file, err := os.Open("testdata/logs.jsonl.zst")
+	require.NoError(t, err)
+	defer file.Close()
+	lines, err := zstd.NewReader(file)
+	require.NoError(t, err)
+	defer lines.Close()
+	exportCount := 0
+	for decoder := json.NewDecoder(lines); decoder.More(); {
+		var log storedLog
+		require.NoError(t, decoder.Decode(&log))
+		exportCount += len(log.Exports)
+		t.Run(log.Name, func(t *testing.T) {
+			for _, expected := range log.Exports {
+				export, err := recording.Plan(t.Context(), &log, recording.Range{Channel: log.Channel, From: expected.From, To: expected.To, Rendition: expected.Rendition})
+				require.NoError(t, err)
+				checksum := sha256.New()
+				manifest, err := export.Write(t.Context(), checksum)
+				require.NoError(t, err)
+				manifest.SHA256 = hex.EncodeToString(checksum.Sum(nil))
+				encoded, err := json.Marshal(manifest)
+				require.NoError(t, err)
+				require.Equal(t, expected.ManifestSHA256, fmt.Sprintf("%x", sha256.Sum256(encoded)), "from %s to %s", expected.From, expected.To)
+			}
+		})
+	}
+	require.Equal(t, 251, exportCount)
+}

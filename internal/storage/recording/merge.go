@@ -1,0 +1,205 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording/legacy"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
+)
+
+const (
+	// blockSize is the number of entries for each element of trackSummary.minKeys.
+	blockSize = 64
+	// maxAudioFrameDuration is how long before the start of an export a frame can begin and still last beyond it.
+	maxAudioFrameDuration = 64 * time.Millisecond
+)
+
+// maxKey is after every frame.
+var maxKey = frameKey{era: math.MaxInt}
+
+// trackSummary is the part of an indexSummary that concerns one track.
+type trackSummary struct {
+	index *indexSummary
+	// config has Data once prepare has found the track's first configuration.
+	config media.TrackConfig
+	// minKeys has the first frame that each block of entries names. After prepare, it also covers the later blocks.
+	minKeys    []frameKey
+	entryCount int
+	// firstRange is the range with the first frame, and declaredVersion the InitVersion of the track's first entry in the selection.
+	firstRange      *frameRange
+	declaredVersion uint32
+	// leadingRanges has the video that starts at or before Range.From, and startKey its last keyframe.
+	leadingRanges []*frameRange
+	startKey      *frameKey
+}
+
+func (t *trackSummary) addRecord(record *media.IndexRecord) error {
+	summary, entry := t.index, &record.Entry
+	if t.entryCount++; t.entryCount%blockSize == 1 {
+		t.minKeys = append(t.minKeys, maxKey)
+	}
+	if trackEntry, _ := entry.FindTrack(t.config.Track); t.declaredVersion == 0 && summary.overlapsRange(entry.CaptureTime, getEndTime(entry)) {
+		t.declaredVersion = trackEntry.InitVersion
+	}
+	ranges, err := summary.listRanges(record, t.config.Track)
+	for _, named := range ranges {
+		minKey := &t.minKeys[len(t.minKeys)-1]
+		*minKey, summary.lastIndex = slices.MinFunc([]frameKey{*minKey, named.key}, compareKeys), entry.Index
+		if !named.getCaptureTime(named.LastDecodeTime).Before(summary.selection.From) {
+			if summary.hasMedia = true; t.firstRange == nil || compareKeys(named.key, t.firstRange.key) < 0 {
+				t.firstRange = named
+			}
+		}
+		if named.Track.IsVideo() && !named.getCaptureTime(named.FirstDecodeTime).After(summary.selection.From) {
+			t.leadingRanges = append(t.leadingRanges, named)
+		}
+	}
+	return err
+}
+
+func (t *trackSummary) prepare(ctx context.Context) error {
+	for block := len(t.minKeys) - 2; block >= 0; block-- {
+		t.minKeys[block] = slices.MinFunc(t.minKeys[block:block+2], compareKeys)
+	}
+	if err := t.findStartKeyframe(ctx); err != nil {
+		return err
+	}
+	config, err := t.findFirstConfig(ctx)
+	config.Track = t.config.Track
+	t.config = config
+	return err
+}
+
+// findStartKeyframe moves the start of the export back to the last saved keyframe at or before Range.From.
+func (t *trackSummary) findStartKeyframe(ctx context.Context) error {
+	ranges := t.leadingRanges
+	t.leadingRanges = nil
+	slices.SortStableFunc(ranges, func(a, b *frameRange) int { return compareKeys(b.key, a.key) })
+	for loaded, err := range source.ReadAhead(ctx, source.ListRequests(ranges), t.index.readRange) {
+		if errors.Is(err, source.ErrRemoved) {
+			break
+		} else if err != nil {
+			return err
+		}
+		for _, frame := range slices.Backward(loaded.frames) {
+			if frame.Keyframe && !frame.CaptureTime.Add(frame.CompositionOffset).After(t.index.selection.From) {
+				t.startKey, t.index.startTime = &frameKey{loaded.key.era, loaded.Session, frame.Number}, frame.CaptureTime
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// findFirstConfig reads frames only if no entry states the configuration, as for a track that is all backlog.
+func (t *trackSummary) findFirstConfig(ctx context.Context) (media.TrackConfig, error) {
+	if t.firstRange != nil {
+		if config, isKnown := t.index.configsByVersion[t.firstRange.InitVersion]; isKnown {
+			return config, nil
+		}
+		for frame, err := range t.mergeFrames(ctx) {
+			if err != nil {
+				return media.TrackConfig{}, err
+			} else if frame.Config.Data != nil {
+				return frame.Config, nil
+			}
+		}
+	}
+	return t.index.configsByVersion[t.declaredVersion], nil
+}
+
+// sortRanges iterates over the track's ranges in the order of their first frames. It keeps a range
+// only until no later entry names an earlier frame, so its memory follows the depth of the backlog.
+func (t *trackSummary) sortRanges(ctx context.Context) iter.Seq2[*frameRange, error] {
+	return func(yield func(*frameRange, error) bool) {
+		var waiting []*frameRange
+		release := func(limit frameKey) bool {
+			for ; len(waiting) > 0 && compareKeys(waiting[0].key, limit) <= 0; waiting[0], waiting = nil, waiting[1:] {
+				if !yield(waiting[0], nil) {
+					return false
+				}
+			}
+			return true
+		}
+		entryCount := 0
+		for record, err := range t.index.scanAgain(ctx) {
+			var ranges []*frameRange
+			if err == nil {
+				ranges, err = t.index.listRanges(record, t.config.Track)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, named := range ranges {
+				if t.startKey == nil || compareKeys(frameKey{named.key.era, named.Session, named.First + uint64(named.Count)}, *t.startKey) > 0 {
+					waiting = slices.Insert(waiting, sort.Search(len(waiting), func(position int) bool { return compareKeys(waiting[position].key, named.key) > 0 }), named)
+				}
+			}
+			if entryCount++; entryCount < t.entryCount && !release(t.minKeys[entryCount/blockSize]) {
+				return
+			}
+		}
+		release(maxKey)
+	}
+}
+
+// mergeFrames iterates over the track's saved frames from the start of the export on, once each and in order.
+func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame, error] {
+	frames := func(yield func(*source.Frame, error) bool) {
+		// next is the frame after the last saved one, and missing the last frame of its session if that is named and not saved.
+		var next frameKey
+		var missing *source.Frame
+		hasStarted := t.startKey != nil
+		if hasStarted {
+			next = *t.startKey
+		}
+		for loaded, err := range source.ReadAhead(ctx, t.sortRanges(ctx), t.index.readRange) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if loaded.Session != next.session {
+				if missing != nil && !yield(missing, nil) {
+					return
+				}
+				isFirst := next.session == 0
+				if missing, next = nil, loaded.key; !isFirst {
+					next.number = 0
+				}
+			}
+			if last := loaded.First + uint64(loaded.Count) - 1; len(loaded.frames) == 0 && last >= next.number && (missing == nil || last > missing.Number) {
+				missing = &source.Frame{Run: loaded.run, FollowsLoss: true, IsMissing: true, SourceFrame: media.SourceFrame{
+					Number: last, Discontinuity: loaded.Discontinuity, DecodeTime: loaded.LastDecodeTime, CaptureTime: loaded.getCaptureTime(loaded.LastDecodeTime),
+				}}
+			}
+			for _, saved := range loaded.frames {
+				if saved.Number < next.number || loaded.isBacklog && !t.index.isBeforeEnd(saved.CaptureTime) {
+					continue
+				}
+				frame := &source.Frame{SourceFrame: saved, Run: loaded.run, FollowsLoss: saved.Number > next.number}
+				if next.number = saved.Number + 1; missing != nil && missing.Number < next.number {
+					missing = nil
+				}
+				if hasStarted = hasStarted || saved.CaptureTime.Add(maxAudioFrameDuration).After(t.index.startTime); hasStarted && !yield(frame, nil) {
+					return
+				}
+			}
+		}
+		if missing != nil && !missing.CaptureTime.Before(t.index.startTime) {
+			yield(missing, nil)
+		}
+	}
+	if !t.index.hasLegacy {
+		return frames
+	}
+	selection := Range{Channel: t.index.selection.Channel, From: t.index.startTime, To: t.index.selection.To, Rendition: t.config.Track}
+	return legacy.InsertLateFrames(ctx, t.index.store, selection, t.index.configsByVersion, frames)
+}

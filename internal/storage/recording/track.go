@@ -1,0 +1,247 @@
+package recording
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/filler"
+	"github.com/sobel-market/livedge/internal/storage/recording/mp4file"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
+)
+
+const (
+	// fragmentDuration is the length at which a fragment ends.
+	fragmentDuration = 200 * time.Millisecond
+	// A picture lasts until the next one for up to three times the previous frame interval, within these limits. A longer wait is a gap.
+	minStillDuration = time.Second
+	maxStillDuration = 10 * time.Second
+	// defaultFrameInterval is the duration of a picture that has no neighbour.
+	defaultFrameInterval = time.Second / 30
+)
+
+// trackWriter turns one track's frames into fragments, and covers the time between them.
+type trackWriter struct {
+	*mp4file.Track
+	timeline *timelineWriter
+	frames   cursor[*source.Frame]
+	// last is the latest frame, and lastPosition its position. interval is its distance from the previous one, or 0.
+	last                   *source.Frame
+	lastPosition, interval time.Duration
+	// isDecodable reports that the track ends with last, and isInGap that it ends with reported filler.
+	isDecodable, isInGap bool
+	// fragment has the samples that are not written yet, in ticks of timescale. They end at endTicks.
+	fragment   []media.Frame
+	isFiller   bool
+	timescale  uint32
+	endTicks   int64
+	slateCount uint64
+}
+
+func (t *trackWriter) toTicks(position time.Duration) int64 {
+	return media.DurationToTicks(position, t.timescale)
+}
+
+func (t *trackWriter) toDuration(ticks int64) time.Duration {
+	return media.TicksToDuration(ticks, t.timescale)
+}
+
+func (t *trackWriter) getEnd() time.Duration { return t.toDuration(t.endTicks) }
+
+// getMinPosition returns the earliest position of a frame that continues the track.
+func (t *trackWriter) getMinPosition() time.Duration {
+	if t.Audio != nil {
+		return t.toDuration(t.endTicks - 2*media.AudioFrameSamples)
+	} else if t.last == nil {
+		return 0
+	}
+	return t.lastPosition + 1
+}
+
+// getRestartPosition returns the earliest position of the next frame if it is on another clock. Presentation times must also rise.
+func (t *trackWriter) getRestartPosition() time.Duration {
+	if t.flush(); t.Audio == nil && t.endTicks > 0 && t.frames.next.Keyframe {
+		return max(t.getEnd(), t.toDuration(t.MaxPresentationTicks+1)+cmp.Or(min(t.interval, minOutage), defaultFrameInterval)/2-t.frames.next.CompositionOffset)
+	}
+	return t.getEnd()
+}
+
+// restart continues the track after another writer has appended to it.
+func (t *trackWriter) restart() {
+	*t = trackWriter{Track: t.Track, timeline: t.timeline, timescale: t.Timescale}
+	if t.Audio != nil {
+		t.timescale = uint32(t.Audio.Format.SampleRate)
+	}
+	t.endTicks = t.toTicks(t.End())
+}
+
+// appendFrame appends frame at position, or filler if it is missing or undecodable. t.frames has advanced past it.
+func (t *trackWriter) appendFrame(frame *source.Frame, position time.Duration) {
+	if (t.last == nil || t.last.Run != frame.Run) && !frame.IsBacklog && frame.Part.IsSaved {
+		t.timeline.keepError(t.timeline.file.ListPart(t.Config.Track, frame.Entry, max(position+frame.Entry.CaptureTime.Sub(frame.CaptureTime), 0), frame.Part.Payload))
+	}
+	isContinuous := t.last != nil && t.last.Session == frame.Session && !frame.FollowsLoss
+	if isContinuous {
+		t.interval = position - t.lastPosition
+	}
+	t.last, t.lastPosition = frame, position
+	if t.Audio != nil {
+		t.appendAudio(frame, position)
+		return
+	}
+	startTicks := t.toTicks(position)
+	endTicks := max(t.toTicks(position+t.measurePicture(frame)), startTicks+1)
+	switch {
+	case frame.IsMissing:
+		t.appendSlate(endTicks, CauseNotSaved)
+	case !frame.Keyframe && (!t.isDecodable || !isContinuous):
+		t.appendSlate(endTicks, CauseNoKeyframe)
+	default:
+		t.isDecodable = true
+		t.appendSample(media.Frame{DecodeTime: startTicks, Duration: endTicks - startTicks, CompositionOffset: t.toTicks(frame.CompositionOffset), Keyframe: frame.Keyframe, Data: frame.Data}, false)
+	}
+}
+
+// measurePicture returns the duration of frame, which is the time until the next one unless a gap follows.
+func (t *trackWriter) measurePicture(frame *source.Frame) time.Duration {
+	duration := min(cmp.Or(t.interval, defaultFrameInterval), fragmentDuration)
+	next := t.frames.next
+	if !hasSameClock(frame, next) || next.DecodeTime <= frame.DecodeTime {
+		return duration
+	}
+	distance, limit := next.DecodeTime-frame.DecodeTime, min(max(3*cmp.Or(t.interval, maxStillDuration), minStillDuration), maxStillDuration)
+	if next.FollowsLoss {
+		return min(duration, distance/2)
+	} else if next.Discontinuity != frame.Discontinuity && next.Keyframe {
+		limit = duration + minOutage
+	}
+	if distance < limit {
+		return distance
+	}
+	return duration
+}
+
+// appendAudio puts frame on the track's grid, at most half a frame from position.
+func (t *trackWriter) appendAudio(frame *source.Frame, position time.Duration) {
+	if frame.IsMissing {
+		t.appendSilence(1, CauseNotSaved)
+		return
+	}
+	// After time that the file leaves out, the track may still end before position.
+	t.appendSilence(t.countSilentFrames(position), "")
+	if t.endTicks == 0 {
+		t.endTicks = t.toTicks(position)
+	}
+	if frame.Config.Data != nil && frame.Config.Version() != t.Audio.Config.Version() {
+		end := t.getEnd()
+		t.flush()
+		t.timeline.keepError(t.Audio.SetConfig(frame.Config))
+		t.timescale = cmp.Or(uint32(t.Audio.Format.SampleRate), t.timescale)
+		t.endTicks = t.toTicks(end)
+	}
+	t.appendSample(media.Frame{DecodeTime: t.endTicks, Duration: media.AudioFrameSamples, Keyframe: true, Data: frame.Data}, false)
+}
+
+// countSilentFrames returns the number of audio frames between the end of the track and position. A file's first audio needs none for a short offset.
+func (t *trackWriter) countSilentFrames(position time.Duration) int64 {
+	if t.endTicks == 0 && position < minOutage {
+		return 0
+	}
+	return media.FindAudioFrameIndex(position, t.endTicks, t.timescale)
+}
+
+// fill covers the time until limit, but not that of the track's next frame. isOutage is true if no track has frames in it.
+func (t *trackWriter) fill(limit time.Duration, isOutage bool) {
+	timeline, next := t.timeline, t.frames.next
+	// Tracks start and stop at different instants, so a short wait is a gap only between two frames.
+	end, minDuration, cause := limit, minStillDuration, CauseHostOutage
+	hasNext := next != nil && timeline.reference != nil && next.Session == timeline.reference.Session
+	if hasNext {
+		if end = next.DecodeTime + timeline.shift; !timeline.isMapped(t) {
+			end = timeline.getPosition(next.CaptureTime)
+		}
+		if limit = min(limit, end); next.FollowsLoss {
+			minDuration, cause = 0, CauseNotSaved
+		} else if t.Audio != nil {
+			minDuration = minOutage
+		}
+	}
+	if !isOutage && !t.isInGap && end-t.getEnd() < minDuration || t.toTicks(limit) <= t.endTicks {
+		return
+	}
+	switch {
+	case t.Audio != nil:
+		t.appendSilence(media.FindAudioFrameIndex(limit, t.endTicks, t.timescale), cause)
+	case hasNext && t.isDecodable && !next.FollowsLoss && next.Session == t.last.Session && (!next.Keyframe || next.Discontinuity == t.last.Discontinuity):
+		// The last picture stays, since a slate would make the frames that depend on it undecodable.
+		t.flush()
+		t.reportGap(t.toTicks(limit), cause)
+		t.endTicks = t.toTicks(limit)
+	case limit == end || limit-t.getEnd() >= fragmentDuration:
+		t.appendSlate(t.toTicks(limit), cause)
+	}
+}
+
+// reportGap adds the time from the end of the track until endTicks to the manifest's gaps.
+func (t *trackWriter) reportGap(endTicks int64, cause string) {
+	if !t.isInGap {
+		// Writing the host's frames ends the previous gap.
+		t.flush()
+	}
+	t.isInGap = true
+	t.timeline.file.ExtendGap(t.Track, t.timeline.getCaptureTime(t.getEnd()), t.timeline.getCaptureTime(t.toDuration(endTicks)), t.getEnd(), cause)
+}
+
+// appendSilence reports a gap unless cause is empty.
+func (t *trackWriter) appendSilence(frameCount int64, cause string) {
+	if frameCount > 0 && cause != "" {
+		t.reportGap(t.endTicks+frameCount*media.AudioFrameSamples, cause)
+	}
+	for range frameCount {
+		t.appendSample(media.Frame{DecodeTime: t.endTicks, Duration: media.AudioFrameSamples, Keyframe: true, Data: filler.SilentFrame(t.Audio.Config)}, cause != "")
+	}
+}
+
+func (t *trackWriter) appendSlate(endTicks int64, cause string) {
+	if t.isDecodable = false; endTicks <= t.endTicks {
+		return
+	}
+	t.reportGap(endTicks, cause)
+	t.slateCount++
+	entry := &media.IndexEntry{Index: t.slateCount, Tracks: []media.TrackEntry{{Track: t.Config.Track, StartTicks: t.endTicks, DurationTicks: endTicks - t.endTicks}}}
+	frames, err := media.DecodeFrames(nil, filler.SlatePayload(entry, t.Config.Track))
+	t.timeline.keepError(err)
+	for _, frame := range frames {
+		frame.CompositionOffset = t.ReorderTicks
+		t.appendSample(frame, true)
+	}
+}
+
+func (t *trackWriter) appendSample(sample media.Frame, isFiller bool) {
+	startsFragment := sample.DecodeTime != t.endTicks || isFiller != t.isFiller || t.Audio == nil && sample.Keyframe && !isFiller
+	if startsFragment {
+		t.flush()
+	}
+	t.fragment, t.isFiller, t.endTicks = append(t.fragment, sample), isFiller, sample.DecodeTime+sample.Duration
+	if t.isInGap = t.isInGap && isFiller; t.toDuration(t.endTicks-t.fragment[0].DecodeTime) >= fragmentDuration {
+		t.flush()
+	}
+}
+
+// flush writes the samples of t.fragment.
+func (t *trackWriter) flush() {
+	if len(t.fragment) == 0 {
+		return
+	}
+	file := t.timeline.file
+	if t.Audio != nil {
+		t.timeline.keepError(file.ConvertAudio(t.Track, t.fragment, t.timeline.getCaptureTime(t.toDuration(t.fragment[0].DecodeTime))))
+	}
+	if t.isFiller {
+		file.AppendFiller(t.Track, t.fragment, 0)
+	} else {
+		file.AppendFrames(t.Track, t.fragment, 0)
+	}
+	clear(t.fragment)
+	t.fragment = t.fragment[:0]
+}
