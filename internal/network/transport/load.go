@@ -47,7 +47,8 @@ func (t *Transport) monitorLoad(ctx context.Context) {
 		// A goroutine that a timer wakes runs before those that already wait.
 		runtime.Gosched()
 		now := t.clock.Monotonic()
-		averageLag += (now - dueAt - averageLag) / lagSamples
+		// A single pause, however long, is over when it is measured.
+		averageLag += (min(now-dueAt, max(previousLag, lagSamples*tickInterval)) - averageLag) / lagSamples
 		// A slow node takes few measurements, so two late ones in a row count at once. One pause does not.
 		lag := max(averageLag, min(now-dueAt, previousLag))
 		previousLag = now - dueAt

@@ -16,7 +16,7 @@ const (
 	// maxQueuedBulkBytes keeps a link's queue short for reads and calls, which share it.
 	maxQueuedBulkBytes = 1 << 20
 	// backgroundBurst is the number of parts that may be read without a pause.
-	backgroundBurst = 64
+	backgroundBurst = 32
 )
 
 type backgroundMessage struct {
@@ -78,7 +78,7 @@ func (b *backgroundSender) run(ctx context.Context) {
 				b.service.env.Transport.Send(to, message.Encode(message.deadline))
 				b.service.metrics.backgroundBytes.Add(float64(stored.Size))
 			}
-			_ = b.limiter.Wait(ctx) // It fails only when ctx ends.
+			_ = b.limiter.WaitN(ctx, min(int(message.GetWeight()), backgroundBurst)) // It fails only when ctx ends.
 		}
 		if len(taken) == 0 {
 			select {

@@ -145,12 +145,18 @@ func (e *effects) Write(write replication.Write) bool {
 }
 
 func (e *effects) OnHeld(stream replication.StreamID, record replication.Record) {
+	if record.IsBacklog() {
+		return
+	}
 	e.events = append(e.events, event{
 		kind: eventPart, notice: buildNotice(stream, &record), epoch: qualifyEpoch(stream, record.Epoch), payload: record.Payload,
 	})
 }
 
 func (e *effects) OnSaved(stream replication.StreamID, record replication.Record) {
+	if record.IsBacklog() {
+		return
+	}
 	e.events = append(e.events, event{kind: eventSaved, notice: buildNotice(stream, &record)})
 }
 

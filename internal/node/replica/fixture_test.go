@@ -116,6 +116,7 @@ func (f *fixture) startService(node *servicetest.Node) {
 	service, err := New(node.Environment, f)
 	require.NoError(f, err)
 	// An origin leaves a node that is short of CPU, as every node is on a busy test machine.
+	service.readCPUTime = func() time.Duration { return 0 }
 	service.getLag = func(name string) time.Duration {
 		if _, isSlow := f.slowNodes.Load(name); isSlow {
 			return time.Second

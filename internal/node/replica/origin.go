@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/sobel-market/livedge/internal/delivery/stage"
@@ -166,6 +167,17 @@ func (o *Origin) SetReachable(nodes []string) {
 		}
 		s.machine.SetReachable(o.stream, nodes, home)
 	})
+}
+
+// CountLiveRenditions returns how many renditions, from the lowest up, this node has the CPU time to take live from the host.
+func (o *Origin) CountLiveRenditions() int {
+	return replication.Cutoff(math.Float64frombits(o.service.videoCutoff.Load())).CountRenditions(o.Channel())
+}
+
+// TakeBacklogCredit returns how many of the requestedBytes of its backlog the host may send now.
+func (o *Origin) TakeBacklogCredit(requestedBytes int) (grantedBytes int) {
+	o.withLock(func(s *Service) { grantedBytes = s.machine.TakeBacklogCredit(o.stream, requestedBytes) })
+	return grantedBytes
 }
 
 // HandOver asks the replica called node to become the origin. If it does, Done is closed.

@@ -3,11 +3,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +25,7 @@ import (
 	"github.com/sobel-market/livedge/internal/storage/replication"
 	"github.com/sobel-market/livedge/internal/storage/store"
 	"github.com/sobel-market/livedge/internal/system/periodic"
+	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 const (
@@ -67,9 +71,12 @@ type Service struct {
 	// getPeer and getDiskHealth return the state of a link and of the store.
 	getPeer       func(name string) transport.PeerStatus
 	getDiskHealth func() store.Health
-	background    *backgroundSender
-	eventsQueued  chan struct{}
-	queue         actionQueue
+	readCPUTime   func() time.Duration
+	// videoCutoff has the bits of the machine's Cutoff, which every host's connection reads.
+	videoCutoff  atomic.Uint64
+	background   *backgroundSender
+	eventsQueued chan struct{}
+	queue        actionQueue
 	// baselineChannels is true for the channels that listed this node when hasBaseline was set.
 	baselineChannels atomic.Pointer[map[string]bool]
 
@@ -113,6 +120,8 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
 	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }
+	s.readCPUTime = threads.ReadCPUTime
+	s.videoCutoff.Store(math.Float64bits(float64(replication.NoCutoff)))
 	s.background = newBackgroundSender(s)
 	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
 	var err error
@@ -193,16 +202,19 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) tick() {
-	health := s.getDiskHealth()
+	health, cpuTime := s.getDiskHealth(), s.readCPUTime()
+	self, _ := s.env.Directory.Members().FindNode(s.env.Self.Name)
 	s.lock()
 	defer s.unlock()
 	s.updatePeers()
 	s.machine.SetNode(replication.NodeState{
 		Leaving: s.isLeaving(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
 		EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
+		CPUTime: cpuTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(runtime.GOMAXPROCS(0))),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
 	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))
+	s.videoCutoff.Store(math.Float64bits(float64(s.machine.GetCutoff())))
 }
 
 func (s *Service) handleFlush(writes []replication.Write) {

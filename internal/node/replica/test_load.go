@@ -7,10 +7,11 @@ import (
 	"github.com/sobel-market/livedge/internal/storage/store"
 )
 
-// IgnoreTestLoad is for tests whose nodes share a busy machine. It hides CPU lag, disk lag and the
+// IgnoreTestLoad is for tests whose nodes share a busy machine. It hides CPU use and lag, disk lag and the
 // silence of each node for which isRunning holds, all of which move an origin. Call it before Run.
 func (s *Service) IgnoreTestLoad(isRunning func(name string) bool) {
 	s.getLag = func(string) time.Duration { return 0 }
+	s.readCPUTime = func() time.Duration { return 0 }
 	s.getPeer = func(name string) transport.PeerStatus {
 		status := s.env.Transport.Peer(name)
 		status.Silent = status.Silent && !isRunning(name)

@@ -16,7 +16,7 @@ func (s *stream) appendMedia(record Record) bool {
 	if record.Index >= origin.nextIndex || record.Index < s.log.floor {
 		return false
 	}
-	if record.Index+liveMediaWindow < origin.nextIndex {
+	if record.Index+liveMediaWindow < origin.nextIndex || record.IsBacklog() {
 		record.Rank = RankBackground
 	}
 	hasRoom := !record.Track.IsVideo() || len(s.log.pending) < backlogLimit+record.Track.Rendition()*backlogLimit/2
@@ -68,7 +68,7 @@ func (s *stream) retryDeferred() {
 		if m.transferCredit <= 0 || !s.proposeMedia(record) {
 			return false
 		}
-		m.transferCredit--
+		m.transferCredit -= weighPart(record.Size)
 		m.deferredBytes -= record.Size
 		return true
 	})

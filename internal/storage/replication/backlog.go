@@ -61,10 +61,11 @@ func (s *stream) sendBacklog() {
 			continue
 		}
 		target := s.selectBacklogPeer(pending)
-		if target == nil || len(target.backlog) >= target.getTransferWindow() {
+		if target == nil || len(target.backlog) >= target.getTransferWindow() || s.origin != nil && !target.hasTransferCredit() {
 			return
 		}
 		pending.attemptCount++
+		target.transferCredit -= weighPart(pending.Size)
 		pending.transferPeer, pending.retryAt = target, now+transferTimeout+target.RoundTrip
 		target.backlog[s.id.Key(pending.Slot)] = pending.retryAt
 		switch {
@@ -89,6 +90,9 @@ func (s *stream) selectBacklogPeer(pending *pendingRecord) *peer {
 		return nil
 	}
 	slices.SortStableFunc(candidates, comparePeers)
+	if pending.attemptCount == 0 && !candidates[0].hasTransferCredit() {
+		return candidates[len(candidates)-1]
+	}
 	return candidates[pending.attemptCount%len(candidates)]
 }
 

@@ -120,9 +120,9 @@ func (s *stream) shouldCampaign() (bool, messageFlags) {
 	case now < s.hostWaitsUntil:
 		return true, flagHostWaiting
 	case s.originLostAt != 0:
-		return !s.machine.declinesLeadership() || now >= s.originLostAt+declinedLeadershipDelay, 0
+		return !s.machine.declinesLeadership() || now >= s.originLostAt+declinedLeadershipDelay+s.machine.getSlack(), 0
 	}
-	return needsOrigin && now >= s.follower.probeAt, 0
+	return needsOrigin && now >= s.follower.probeAt+s.machine.getSlack(), 0
 }
 
 func (s *stream) tickElection() {
@@ -166,6 +166,20 @@ func (s *stream) getQuorumRoundTrip() time.Duration {
 		}
 	}
 	return nearest
+}
+
+// getQuorumLag returns the least lag of the peers that are not silent, or 0.
+func (s *stream) getQuorumLag() time.Duration {
+	var least *peer
+	for _, other := range s.peers {
+		if !other.Silent && (least == nil || other.Lag < least.Lag) {
+			least = other
+		}
+	}
+	if least == nil {
+		return 0
+	}
+	return least.Lag
 }
 
 func (s *stream) handlePrepare(from *peer, message *Message) {
@@ -326,16 +340,16 @@ func (s *stream) finishHandOver(hasJustSaved bool) {
 
 // handOver asks target to succeed this origin, which continues until target asks for its vote.
 // A forced handover succeeds without this node's disk, but may drop unsaved entries.
-func (s *stream) handOver(target *peer, forced bool) {
-	if s.unansweredPrepare == nil || forced {
+func (s *stream) handOver(target *peer, flags messageFlags) {
+	if s.unansweredPrepare == nil || flags&flagForced != 0 {
 		s.origin.successor, s.origin.successorUntil = target, s.machine.now+progressTimeout
-		s.send(target, Message{kind: typeHandOver, epoch: s.promised, flags: selectFlag(forced, flagForced)})
+		s.send(target, Message{kind: typeHandOver, epoch: s.promised, flags: flags})
 	}
 }
 
 func (s *stream) handleHandOver(message *Message) {
 	s.raisePromise(message.epoch)
-	if message.epoch == s.promised {
+	if message.epoch == s.promised && (!message.hasFlag(flagOptional) || s.reserveRoom()) {
 		s.takeOver(message.flags & flagForced)
 	}
 }

@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
 
 const (
 	// BusyLag is the event-loop lag at which a node has no CPU left for background work.
@@ -15,6 +19,8 @@ const (
 	// A busy node also delays viewers if consecutive ticks are slowTickInterval apart. Its messages
 	// then wait for the Machine, which NodeState.Lag does not measure.
 	slowTickInterval = 150 * time.Millisecond
+	// slackFactor is the number of times that a save or a vote waits for a node's event loop.
+	slackFactor = 8
 	// saturationMemory outlasts the seconds in which links send less to a node that has had a queue.
 	saturationMemory = 2500 * time.Millisecond
 
@@ -22,8 +28,9 @@ const (
 	// its streams, which is half of their live rate, or minTransferRate.
 	transferRatePerStream = 10
 	minTransferRate       = 1000
-	// minTransferShare of that rate remains on a busy node, so that every repair ends.
-	minTransferShare = 1.0 / 8
+	// minTransferShare of that rate remains on a node whose event loop or disk is late. One that live media
+	// fills keeps minSpareShare of its live rate, and at least minSpareRate. So every repair ends.
+	minTransferShare, minSpareShare, minSpareRate = 1.0 / 8, 1.0 / 64, 4
 	// transferRecoveryTime is the time in which the share grows from 0 to 1.
 	transferRecoveryTime = 5 * time.Second
 )
@@ -38,6 +45,9 @@ type NodeState struct {
 	EntryLag, VideoLag time.Duration
 	// Lag is how late the event loop runs.
 	Lag time.Duration
+	// CPUTime is the total that the process has used, and Cores what it may use. With 0 Cores, only Lag shows a shortage.
+	CPUTime time.Duration
+	Cores   float64
 }
 
 // loadState decides what the node's CPU and disk can take beside live media.
@@ -45,53 +55,119 @@ type loadState struct {
 	node NodeState
 	// overloadShare is the share of recent ticks in which the node delayed viewers.
 	overloadShare float64
-	// saturatedUntil is saturationMemory after the node last was busy, if an overload or slow ticks began that period.
-	saturatedUntil   time.Duration
-	lastTickInterval time.Duration
-	// transferShare is the part of the largest transfer rate that is granted, and
-	// transferCredit the number of background writes that may start in this tick.
-	transferShare, transferCredit float64
+	// saturatedUntil is saturationMemory after the node last was short of CPU time for live media, and saturatedAt when that period began.
+	saturatedAt, saturatedUntil time.Duration
+	lastTickInterval            time.Duration
+	// pause is the length of the last gap between ticks that is not yet made up for, at resumedAt.
+	pause, resumedAt time.Duration
+	// unsettledUntil is when the measured utilization will be that of all the node's live media, after a pause or isolation.
+	unsettledUntil time.Duration
+	cpu            cpuMeter
+	shedder
+	// transferShare is the part of the largest transfer rate that lag permits, and spareRate the rate that the CPU does.
+	transferShare, spareRate float64
+	// transferCredit is the number of background writes that may start in this tick, and backlogCredit that of parts from hosts.
+	transferCredit, backlogCredit float64
 	updatedAt                     time.Duration
 }
+
+func newLoadState() loadState { return loadState{transferShare: 1, shedder: shedder{cutoff: NoCutoff}} }
 
 // SetNode updates the state of this node. It takes effect at the next Tick.
 func (m *Machine) SetNode(state NodeState) { m.node = state }
 
 // GetTransferShare returns the part of its largest rate, above 0 and at most 1, at which background work may run.
-func (m *Machine) GetTransferShare() float64 { return m.transferShare }
+func (m *Machine) GetTransferShare() float64 { return m.GetTransferRate() / m.getMaxTransferRate() }
 
-// GetTransferRate returns the number of parts a second that backlog and repair may read, and may write.
+// GetTransferRate returns the number of parts a second that the node may read for backlog and repair. It may fetch as many, and take as many from hosts.
 func (m *Machine) GetTransferRate() float64 {
-	return m.transferShare * float64(max(minTransferRate, transferRatePerStream*len(m.order)))
+	return min(m.transferShare*m.getMaxTransferRate(), max(m.spareRate, minSpareShare*m.cpu.liveRate, minSpareRate))
+}
+
+func (m *Machine) getMaxTransferRate() float64 {
+	return float64(max(minTransferRate, transferRatePerStream*len(m.order)))
 }
 
 func (m *Machine) updateLoad() {
+	interval := m.now - m.updatedAt
 	// One late tick alone does not make the node overloaded.
-	elapsed := min(m.now-m.updatedAt, overloadSmoothing/2).Seconds()
-	hasSlowTicks := min(m.now-m.updatedAt, m.lastTickInterval) > slowTickInterval
-	m.updatedAt, m.lastTickInterval = m.now, m.now-m.updatedAt
+	elapsed := min(interval, max(m.lastTickInterval, overloadSmoothing/2), overloadSmoothing)
+	hasSlowTicks := m.isBusy() && min(interval, m.lastTickInterval) > slowTickInterval
+	m.updatedAt, m.lastTickInterval = m.now, interval
+	m.cpu.update(&m.node, interval)
+	m.observeInterruption(interval)
 	sample := 0.0
-	if m.node.Lag > overloadLag || m.node.EntryLag > slowDiskLag || m.node.VideoLag > videoSaveBudget {
+	if m.node.Lag > overloadLag || hasSlowTicks || m.node.EntryLag > slowDiskLag || m.node.VideoLag > videoSaveBudget {
 		sample = 1
 	}
-	m.overloadShare += (sample - m.overloadShare) * elapsed / overloadSmoothing.Seconds()
-	if m.isBusy() && (m.isOverloaded() || hasSlowTicks || m.now < m.saturatedUntil) {
+	m.overloadShare += (sample - m.overloadShare) * elapsed.Seconds() / overloadSmoothing.Seconds()
+	// The lag of a saturated node falls as its peers send less, and their backlog takes any CPU time that becomes free.
+	if m.isBusy() && (m.isOverloaded() || m.isSaturated() || m.cpu.getLiveUtilization() > (1+maxUtilization)/2) {
+		if !m.isSaturated() {
+			m.saturatedAt = m.now
+		}
 		m.saturatedUntil = m.now + saturationMemory
+		m.shed(m.node.Lag, elapsed)
+	} else {
+		m.restore(m.cpu.utilization, elapsed)
 	}
-	if m.transferShare += elapsed / transferRecoveryTime.Seconds(); m.isBusy() || m.node.DiskBehind {
+	m.updateTransferRate(elapsed)
+}
+
+// observeInterruption takes the time since the last update.
+func (m *Machine) observeInterruption(interval time.Duration) {
+	if m.now >= m.resumedAt+min(m.pause, saturationMemory) {
+		m.pause = 0
+	}
+	if interval > max(stallTimeout, m.pause) && interval < m.now {
+		m.pause, m.resumedAt = interval, m.now
+	}
+	isHeard := len(m.peers) == 0
+	for _, other := range m.peers {
+		isHeard = isHeard || !other.Silent && other.name != m.self
+	}
+	if !isHeard || m.pause > 0 {
+		m.unsettledUntil = m.now + saturationMemory
+	}
+}
+
+// getSlack returns the time that is added to the timeouts after which this node gives up on an origin, itself included.
+// A delay that its own lack of CPU time explains is no evidence against the origin, and an election would only add work.
+func (m *Machine) getSlack() time.Duration { return max(slackFactor*m.node.Lag, m.pause) }
+
+func (m *Machine) updateTransferRate(elapsed time.Duration) {
+	if m.transferShare += elapsed.Seconds() / transferRecoveryTime.Seconds(); m.isBusy() || m.node.DiskBehind {
 		m.transferShare /= 2
 	}
 	m.transferShare = min(max(m.transferShare, minTransferShare), 1)
-	m.transferCredit = min(m.transferCredit, 0) + m.GetTransferRate()*elapsed
+	// Reads, fetches and hosts each get spareRate, so one that has been idle starts with only half of what is left.
+	spareRate := m.cpu.getSpareRate()
+	m.spareRate = min(m.spareRate+spareRate*elapsed.Seconds()/cpuSmoothing.Seconds(), m.cpu.backgroundRate+spareRate/2, m.getMaxTransferRate())
+	if m.spareRate < 0 || m.isShedding() {
+		m.spareRate = 0
+	}
+	partCount := m.GetTransferRate() * elapsed.Seconds()
+	m.transferCredit, m.backlogCredit = min(m.transferCredit, 0)+partCount, min(m.backlogCredit, 0)+partCount
+	for _, other := range m.peers {
+		if other.transferRate == 0 {
+			other.transferCredit = 0
+		}
+		other.transferCredit = min(other.transferCredit, 0) + other.transferRate*elapsed.Seconds()
+	}
+}
+
+func (m *Machine) countWrite(record *Record) {
+	if m.cpu.countPart(record.Size, record.Rank == RankBackground); record.Rank < media.MaxRenditions && record.Track.IsVideo() {
+		m.rankCount = max(m.rankCount, int(record.Rank)+1)
+	}
 }
 
 func (m *Machine) isBusy() bool { return m.node.Lag > BusyLag }
 
 func (m *Machine) isOverloaded() bool { return m.overloadShare > 0.5 }
 
-// isSaturated reports whether the node is still busy after it has delayed viewers. Its lag has then fallen only
-// because its peers send less, and their backlog takes any CPU time that a handover frees.
-func (m *Machine) isSaturated() bool { return m.isBusy() && m.now < m.saturatedUntil }
+// isSaturated reports whether the node has recently shed video for lack of CPU time.
+func (m *Machine) isSaturated() bool { return m.now < m.saturatedUntil }
 
 // mustGiveUpOrigins reports whether this node can save nothing in time, now or soon.
 func (m *Machine) mustGiveUpOrigins() bool {

@@ -61,7 +61,7 @@ type Machine struct {
 // between starts of a node.
 func NewMachine(self string, seed uint64, effects Effects) *Machine {
 	return &Machine{
-		self: self, effects: effects, process: seed, loadState: loadState{transferShare: 1}, moveLimits: newMoveLimits(), random: rand.New(rand.NewPCG(seed, 0)),
+		self: self, effects: effects, process: seed, loadState: newLoadState(), moveLimits: newMoveLimits(), random: rand.New(rand.NewPCG(seed, 0)),
 		peers: map[string]*peer{}, streams: map[StreamID]*stream{},
 	}
 }

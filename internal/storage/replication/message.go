@@ -15,7 +15,7 @@ type MessageType uint8
 const (
 	// typeAccept proposes Records[0] in Epoch. Entries below Index are saved, and so are Slots.
 	typeAccept MessageType = iota + 1
-	// typeAcknowledge says that Slot, proposed in Epoch, is flushed.
+	// typeAcknowledge says that Slot, proposed in Epoch, is flushed. Index is the sender's transfer rate.
 	typeAcknowledge
 	// typePrepare asks for a promise of Epoch, and for the saved entries in Slots or from Index on.
 	typePrepare
@@ -44,7 +44,7 @@ const (
 	typeInventory
 	// typeFetch asks for the receiver's copies of Slots.
 	typeFetch
-	// typeCopy has the sender's copy of Slot, if any, in Records.
+	// typeCopy has the sender's copy of Slot, if any, in Records. Index is the sender's transfer rate.
 	typeCopy
 	// typeBacklogOffer says that the sender, which has no replica index any more, holds tentative records.
 	typeBacklogOffer
@@ -95,6 +95,8 @@ const (
 	flagUnanswered
 	// flagRecoverySnapshot says that a typeState includes the recovery snapshot of the receiver's previous process.
 	flagRecoverySnapshot
+	// flagOptional says that the origin can continue, so the receiver of a typeHandOver succeeds it only if it has room.
+	flagOptional
 )
 
 func selectFlag(condition bool, flag messageFlags) messageFlags {
@@ -228,6 +230,8 @@ func appendSlot(buffer []byte, slot Slot) []byte {
 }
 
 func readSlot(reader *wire.Reader) Slot { return Slot{reader.ReadUvarint(), media.ReadTrack(reader)} }
+
+func (m *Message) hasTransferRate() bool { return m.kind == typeAcknowledge || m.kind == typeCopy }
 
 // IsPromise reports whether the message is a vote for its receiver.
 func (m *Message) IsPromise() bool { return m.kind == typePromise }

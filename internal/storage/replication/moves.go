@@ -13,6 +13,8 @@ const (
 	urgentMoveRate = 100
 	// optionalMoveRate limits the elections for late video, for a resend and to return home.
 	optionalMoveRate = 2
+	// originWeight bounds the CPU time of an origin, in multiples of a follower's. It is about 2.2 with three renditions.
+	originWeight = 3
 	// overloadDwell keeps a show that has just moved from moving on while others can.
 	overloadDwell = 3 * time.Second
 	// overloadTakeOverDelay is how long an overloaded origin has to hand over by itself.
@@ -81,11 +83,9 @@ func (s *stream) selectMove() ([]*peer, *rate.Limiter) {
 	}
 	isReachable := func(other *peer) bool { return slices.Contains(origin.reachable, other.name) }
 	age := m.now - origin.electedAt
-	switch hasDwellEnded := age > overloadDwell || !origin.hasInheritedShow; {
-	case m.isOverloaded() && hasDwellEnded:
+	switch {
+	case (m.isOverloaded() || m.isSaturated() && m.isBusy() && m.now > m.saturatedAt+overloadTakeOverDelay) && (age > overloadDwell || !origin.hasInheritedShow):
 		return selectSuccessors(func(*peer) bool { return true }), m.urgentMoves
-	case m.isSaturated() && hasDwellEnded:
-		return selectSuccessors(func(other *peer) bool { return m.now >= other.busyUntil }), m.urgentMoves
 	case age > lateVideoDwell && origin.getVideoLateness(m.now) > lateVideoDelay:
 		return selectSuccessors(isReachable), m.optionalMoves
 	case age > returnDwell && origin.hasInheritedShow && origin.home != nil && m.now > origin.home.impairedAt+returnDwell:
@@ -102,7 +102,8 @@ func (s *stream) tickMove() {
 	}
 	if successors, limiter := s.selectMove(); len(successors) > 0 && (limiter == nil || m.allowMove(limiter)) {
 		// The previous successor may have refused. A slow node would be slow to vote, too.
-		s.handOver(successors[origin.moveCount%len(successors)], m.isOverloaded() || m.node.EntryLag > stalledDiskLag)
+		isSlow := m.isOverloaded() || m.node.EntryLag > stalledDiskLag
+		s.handOver(successors[origin.moveCount%len(successors)], selectFlag(isSlow, flagForced)|selectFlag(!m.mustGiveUpOrigins(), flagOptional))
 		origin.moveAt = m.now + handOverRetryInterval
 		origin.moveCount++
 	} else if origin.needsResend && s.hasRoomForResend() && m.allowMove(m.optionalMoves) {
@@ -112,6 +113,32 @@ func (s *stream) tickMove() {
 	}
 }
 
+// reserveRoom reports whether this node would still carry all its live media as the stream's origin, and if so reserves
+// the CPU time. The host's backlog adds nothing, since it gets only what is left.
+func (s *stream) reserveRoom() bool {
+	m := s.machine
+	if m.declinesLeadership() || m.isBusy() || m.isSaturated() || m.isShedding() || m.now < m.unsettledUntil {
+		return false
+	} else if m.now < s.handOverUntil {
+		return true
+	}
+	shareCount := 1
+	for _, other := range m.order {
+		if other.origin != nil && other.needsOrigin() {
+			shareCount += originWeight
+		} else if other != s && other.member && other.needsOrigin() {
+			shareCount++
+		}
+	}
+	utilization := m.cpu.getLiveUtilization()
+	cost := (originWeight - 1) * utilization / float64(shareCount)
+	if utilization+m.cpu.reservedUtilization+cost > maxUtilization {
+		return false
+	}
+	m.cpu.reservedUtilization += cost
+	return true
+}
+
 // relieveOrigin takes over from an origin that is too slow even to hand over. The first follower that is not busy does.
 func (s *stream) relieveOrigin() {
 	m, origin := s.machine, s.findLiveOriginPeer()
@@ -119,7 +146,7 @@ func (s *stream) relieveOrigin() {
 		return
 	}
 	earlierReplicaIndexes := s.peers[:slices.Index(s.config.Replicas, m.self)]
-	if m.node.Lag <= overloadLag/2 && !slices.ContainsFunc(earlierReplicaIndexes, func(other *peer) bool { return !other.isBusy() && !other.Silent && !other.Draining }) {
+	if !slices.ContainsFunc(earlierReplicaIndexes, func(other *peer) bool { return !other.isBusy() && !other.Silent && !other.Draining }) {
 		m.TakeOver(s.id)
 	}
 }
@@ -139,15 +166,16 @@ func (m *Machine) SetReachable(id StreamID, names []string, home string) {
 	}
 }
 
-// HandOver asks target to succeed this origin, which continues until target asks for its vote.
+// HandOver asks target to succeed this origin, which does not hear its host, and continues until target asks
+// for its vote. If this node's lack of CPU time may be the cause, target accepts only if it has room.
 func (m *Machine) HandOver(id StreamID, target string) {
 	if s := m.streams[id]; s != nil && s.origin != nil && s.findPeer(target) != nil {
-		s.handOver(s.findPeer(target), false)
+		s.handOver(s.findPeer(target), selectFlag(m.isSaturated() || m.pause > 0, flagOptional))
 	}
 }
 
 // TakeOver replaces a live origin with this node, if this node and the third replica
-// would save sooner. When a whole cluster is overloaded, moving shows only adds work.
+// would save sooner. An origin that is short of CPU time keeps audio by itself, so it is relieved only by a node with room.
 // It needs no message to or from the origin, and may drop that origin's unsaved entries.
 func (m *Machine) TakeOver(id StreamID) bool {
 	s := m.streams[id]
@@ -157,7 +185,7 @@ func (m *Machine) TakeOver(id StreamID) bool {
 	hasVoter := slices.ContainsFunc(s.peers, func(other *peer) bool {
 		return other != s.findLiveOriginPeer() && !other.Silent && other.RoundTrip+other.Lag < other.MinRoundTrip+overloadLag
 	})
-	if !hasVoter || !m.allowMove(m.urgentMoves) {
+	if !hasVoter || !m.allowMove(m.urgentMoves) || s.findLiveOriginPeer().isBusy() && !s.reserveRoom() {
 		return false
 	}
 	s.takeOver(flagForced)

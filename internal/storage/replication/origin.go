@@ -135,7 +135,7 @@ func (s *stream) sendProposal(pending *pendingRecord) {
 		s.sendEntry(pending)
 		return
 	}
-	if pending.Rank == RankBackground || pending.Index+liveMediaWindow < origin.nextIndex || !pending.Track.IsVideo() {
+	if pending.Rank == RankBackground || pending.Index+liveMediaWindow < origin.nextIndex || pending.IsBacklog() {
 		pending.retryAt = now
 		s.overdue = append(s.overdue, pending.Slot)
 		return
@@ -218,7 +218,7 @@ func (s *stream) tickOrigin() {
 	}
 	if !s.isIsolated() || !s.needsOrigin() {
 		origin.connectedAt = now
-	} else if now >= origin.connectedAt+isolationTimeout {
+	} else if now >= origin.connectedAt+isolationTimeout+s.machine.getSlack() {
 		s.resign()
 		return
 	}
@@ -229,10 +229,12 @@ func (s *stream) tickOrigin() {
 	if s.origin == nil || origin.active && len(origin.unsaved) == 0 {
 		return
 	}
-	if now >= origin.progressAt+stallTimeout+s.getQuorumRoundTrip() {
+	// A follower's lag delays saves too, and no other origin would save without it.
+	slack := max(s.machine.getSlack(), slackFactor*s.getQuorumLag())
+	if now >= origin.progressAt+stallTimeout+s.getQuorumRoundTrip()+slack {
 		s.stalledUntil = now + stallMemory
 	}
-	if now >= origin.progressAt+progressTimeout+2*s.getQuorumRoundTrip() {
+	if now >= origin.progressAt+progressTimeout+2*s.getQuorumRoundTrip()+slack {
 		s.resign()
 		return
 	}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/sobel-market/livedge/internal/network/transport/link"
 	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
@@ -41,6 +39,9 @@ func (m *Message) GetDeadline(now time.Time) time.Time {
 // NeedsPayload reports whether m must be completed from the store. See Effects.Send.
 func (m *Message) NeedsPayload() bool { return len(m.Records) == 1 && m.Records[0].Payload == nil }
 
+// GetWeight returns the number of parts of Machine.GetTransferRate that the payload of m takes.
+func (m *Message) GetWeight() float64 { return weighPart(m.Records[0].Size) }
+
 // Complete adds the store's record to a message that needs its payload. It returns false if that is other content.
 func (m *Message) Complete(stored Record) bool {
 	record := m.Records[0]
@@ -58,7 +59,7 @@ func (m *Message) Encode(deadline time.Time) link.Message {
 	encoded := link.Message{Kind: LinkKind, Class: priorityClasses[m.Priority].class, Deadline: deadline}
 	encoded.Header, encoded.Payload = m.AppendTo(append(make([]byte, 0, 128), wireVersion))
 	if m.Priority == PriorityVideo || m.Priority == PriorityRedundantEntry {
-		encoded.ShedRank, encoded.ShedKey = m.Records[0].Rank, uint16(xxhash.Sum64String(m.Stream.Channel))
+		encoded.ShedRank, encoded.ShedKey = m.Records[0].Rank, getShedKey(m.Stream.Channel)
 	}
 	return encoded
 }

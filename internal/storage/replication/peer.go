@@ -38,8 +38,9 @@ type peer struct {
 	staleUntil time.Duration
 	// impairedAt is when isImpaired last held, and keptUpAt when Lag was last at most overloadLag.
 	impairedAt, keptUpAt time.Duration
-	// busyUntil is saturationMemory after Lag last exceeded BusyLag.
-	busyUntil time.Duration
+	// transferRate is the peer's last reported Machine.GetTransferRate, or 0 if it reports none.
+	// transferCredit is the number of background parts that it may be sent or asked for in this tick.
+	transferRate, transferCredit float64
 	// backlog and fetches have the deadline of each background transfer.
 	backlog, fetches map[media.PartKey]time.Duration
 }
@@ -49,16 +50,19 @@ func (p *peer) isImpaired() bool {
 	return p.Silent || p.Congested || p.Lag > overloadLag || p.MinRoundTrip > p.NominalRoundTrip+maxExcessRoundTrip
 }
 
-// isBusy reports whether the peer would be overloaded soon after it took over origins.
-func (p *peer) isBusy() bool { return p.Lag > overloadLag/2 }
+// isBusy reports whether the peer has no CPU time to spare.
+func (p *peer) isBusy() bool { return p.Lag > BusyLag }
 
 // getTransferWindow returns the number of background parts that may be in flight in each direction.
 func (p *peer) getTransferWindow() int {
-	if p.Congested || p.Lag > BusyLag || p.RoundTrip > p.MinRoundTrip+maxExcessRoundTrip {
+	if p.Congested || p.isBusy() || p.RoundTrip > p.MinRoundTrip+maxExcessRoundTrip {
 		return fetchBatchSize
 	}
 	return transferWindow
 }
+
+// hasTransferCredit reports whether the peer has the CPU and disk time for a further background part.
+func (p *peer) hasTransferCredit() bool { return p.transferRate == 0 || p.transferCredit > 0 }
 
 // comparePeers puts the peer first that should take a copy: the nearest one that keeps up.
 func comparePeers(a, b *peer) int {
@@ -94,9 +98,6 @@ func (m *Machine) SetPeer(name string, state PeerState) {
 	}
 	if target.PeerState = state; target.isImpaired() {
 		target.impairedAt = m.now
-	}
-	if state.Lag > BusyLag {
-		target.busyUntil = m.now + saturationMemory
 	}
 	if state.Lag <= overloadLag || state.Silent {
 		target.keptUpAt = m.now

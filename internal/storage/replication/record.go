@@ -36,6 +36,9 @@ type Slot struct {
 // IsEntry reports whether s is on the index track.
 func (s Slot) IsEntry() bool { return s.Track == media.TrackIndex }
 
+// IsBacklog reports whether s holds frames that are only for the recording.
+func (s Slot) IsBacklog() bool { return !s.IsEntry() && !s.Track.IsVideo() }
+
 func compareSlots(a, b Slot) int {
 	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Track, b.Track))
 }

@@ -255,12 +255,13 @@ func (s *stream) fetchMissing() {
 	if len(round.fetching) == 0 {
 		round.deadline = now + transferTimeout + round.source.RoundTrip
 	}
-	for len(round.source.fetches)+fetchBatchSize <= round.source.getTransferWindow() && s.machine.transferCredit > 0 {
+	for len(round.source.fetches)+fetchBatchSize <= round.source.getTransferWindow() && s.machine.transferCredit > 0 && round.source.hasTransferCredit() {
 		slots := s.takeMissing(round)
 		if len(slots) == 0 {
 			break
 		}
 		s.machine.transferCredit -= float64(len(slots))
+		round.source.transferCredit -= float64(len(slots))
 		for _, slot := range slots {
 			round.fetching[slot], round.source.fetches[s.id.Key(slot)] = true, now+transferTimeout
 		}
@@ -348,6 +349,9 @@ func (s *stream) handleCopy(from *peer, message *Message) {
 		return
 	}
 	if !message.hasFlag(flagForward) && len(message.Records) > 0 {
+		// The fetch has paid for one part.
+		excess := weighPart(message.Records[0].Size) - 1
+		s.machine.transferCredit, from.transferCredit = s.machine.transferCredit-excess, from.transferCredit-excess
 		message.Records[0].Rank = RankBackground
 	} else if message.hasFlag(flagForward) && message.epoch == s.promised {
 		s.noteOriginHeard()

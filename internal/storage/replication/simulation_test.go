@@ -453,7 +453,7 @@ func (s *simulation) handOver() {
 	for _, node := range s.nodes {
 		if node.isRunning() && node.machine.streams[simulatedStream].origin != nil {
 			replica := node.machine.streams[simulatedStream]
-			replica.handOver(choose(s, replica.peers), s.random.IntN(2) == 0)
+			replica.handOver(choose(s, replica.peers), selectFlag(s.random.IntN(2) == 0, flagForced))
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (m *Machine) IsOriginStalled(id StreamID) bool {
 
 func (s *stream) isOriginStalled() bool {
 	origin := s.findLiveOriginPeer()
-	return origin != nil && s.machine.now >= max(s.advancedAt, s.follower.promisedAt)+stallTimeout+origin.MinRoundTrip
+	return origin != nil && s.machine.now >= max(s.advancedAt, s.follower.promisedAt)+stallTimeout+origin.MinRoundTrip+s.machine.getSlack()
 }
 
 func (s *stream) hasStalled() bool { return s.machine.now < s.stalledUntil }
@@ -37,7 +37,7 @@ func (s *stream) hasStalled() bool { return s.machine.now < s.stalledUntil }
 // describeStall returns what the voters of the current campaign must know of a stall.
 func (s *stream) describeStall() messageFlags {
 	// A working origin ends a campaign by its refusal. A pause of this node counts as one attempt.
-	isUnanswered := s.campaign.attemptCount >= eagerAttemptCount && s.machine.now >= s.campaign.startedAt+stallTimeout+s.getQuorumRoundTrip()
+	isUnanswered := s.campaign.attemptCount >= eagerAttemptCount && s.machine.now >= s.campaign.startedAt+stallTimeout+s.getQuorumRoundTrip()+s.machine.getSlack()
 	return selectFlag(s.hasStalled(), flagStalled) | selectFlag(isUnanswered, flagUnanswered)
 }
 

@@ -61,6 +61,12 @@ func (s *stream) send(to *peer, message Message) {
 	}
 	message.Stream, message.config.Version = s.id, s.config.Version
 	message.flags |= selectFlag(slices.ContainsFunc(message.Records, func(record Record) bool { return !s.log.isSaved(record.Slot) }), flagUnmarked)
+	if message.hasTransferRate() {
+		message.index = uint64(s.machine.GetTransferRate())
+	}
+	if message.NeedsPayload() {
+		s.machine.cpu.countPart(message.Records[0].Size, true)
+	}
 	s.machine.effects.Send(to.name, message)
 }
 
@@ -106,6 +112,9 @@ func (s *stream) tick() {
 func (s *stream) receive(from *peer, message *Message) {
 	for index := range message.Records {
 		message.Records[index].isMarkedElsewhere = !message.hasFlag(flagUnmarked) && s.hasOtherReplicaIndex(from)
+	}
+	if message.hasTransferRate() {
+		from.transferRate = float64(message.index)
 	}
 	switch message.kind {
 	case typeMarked:
@@ -252,6 +261,7 @@ func (s *stream) write(record Record) bool {
 	}
 	if kind == WritePart {
 		pending.isFlushedElsewhere, pending.isDetermined = false, false
+		s.machine.countWrite(&record)
 	}
 	now := s.machine.now
 	pending.isUndetermined = false

@@ -39,6 +39,8 @@ type audience struct {
 		index  int
 		tracks media.TrackSet
 	}
+	// indexes has the index of each entry that has arrived, by the number of its parts modulo historyLength.
+	indexes [historyLength]struct{ number, index int }
 	entryAt time.Duration
 	// silence is the length of the present gap in the audio.
 	silence time.Duration
@@ -54,6 +56,8 @@ func (a *audience) addPart(track media.Track, index uint64) {
 
 func (a *audience) PutEntry(entry *media.IndexEntry, _ []byte) {
 	a.addPart(media.TrackAudio, entry.Index)
+	number := int(entry.Start / partDuration)
+	a.indexes[number%historyLength].number, a.indexes[number%historyLength].index = number, int(entry.Index)
 	a.entryAt = a.edge.node.scheduler.now
 }
 
@@ -63,8 +67,12 @@ func (a *audience) PutPlaylist(media.Track, uint64, hls.Playlist) {}
 
 // findTracks returns the tracks that a viewer has of the part that is age old.
 func (a *audience) findTracks(age time.Duration) media.TrackSet {
-	index := a.host.findIndex(a.edge.node.scheduler.now - age + a.edge.lag + lastMileDelay)
-	if index < 0 || a.parts[index%historyLength].index != index {
+	number := a.host.findNumber(a.edge.node.scheduler.now - age + a.edge.lag + lastMileDelay)
+	if number < 0 || a.indexes[number%historyLength].number != number {
+		return 0
+	}
+	index := a.indexes[number%historyLength].index
+	if a.parts[index%historyLength].index != index {
 		return 0
 	}
 	return a.parts[index%historyLength].tracks

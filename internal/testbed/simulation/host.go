@@ -20,7 +20,7 @@ const (
 	timescale          = 1000
 )
 
-// host publishes one channel. Part i is captured from start + i x partDuration, whoever the origin is.
+// host publishes one channel. Part number i is captured from start + i x partDuration.
 type host struct {
 	scenario.Channel
 	world    *world
@@ -32,8 +32,10 @@ type host struct {
 	origin int
 	// bitrates has each rendition with the audio, in bit/s, highest first.
 	bitrates []int
-	// unsaved has the video parts, of the first capturedCount indexes, that no origin has acknowledged.
-	unsaved       map[replication.Slot]bool
+	// unsaved has the parts, of the first capturedCount numbers, that no origin has acknowledged.
+	unsaved map[hostPart]bool
+	// appended has the latest record in each slot until it is acknowledged.
+	appended      map[replication.Slot]appendedRecord
 	capturedCount int
 	connection    *hostConnection
 	// latestEpoch is that of the last origin that started, and originStartCount counts them after the warm-up.
@@ -44,7 +46,7 @@ type host struct {
 // startHost places the channel's replicas as the API does, and returns its record.
 func (w *world) startHost(channel scenario.Channel) *cluster.Channel {
 	h := &host{Channel: channel, world: w, stream: replication.StreamID{Channel: channel.ID}, start: w.drawPhase(partsPerSegment * partDuration)}
-	h.unsaved = map[replication.Slot]bool{}
+	h.unsaved, h.appended = map[hostPart]bool{}, map[replication.Slot]appendedRecord{}
 	var names []string
 	for _, region := range append([]string{channel.Region}, w.scenario.ListFollowerRegions(channel.Region)...) {
 		member := cluster.RankNodes(channel.ID, w.directory.Members().InRegion(cluster.RoleRegional, region))[0]
@@ -64,8 +66,8 @@ func (w *world) startHost(channel scenario.Channel) *cluster.Channel {
 	}
 }
 
-// findIndex returns the index of the part that is captured at the time at, which is negative before the show.
-func (h *host) findIndex(at time.Duration) int {
+// findNumber returns the number of the part that is captured at the time at, which is negative before the show.
+func (h *host) findNumber(at time.Duration) int {
 	return int((at-h.start+time.Hour)/partDuration - time.Hour/partDuration)
 }
 
@@ -73,9 +75,9 @@ func (h *host) findIndex(at time.Duration) int {
 func (h *host) publish() {
 	s := h.world.scheduler
 	delay, epoch := h.findOrigin()
-	for ; h.capturedCount < h.findIndex(s.now-delay-encoderDelay); h.capturedCount++ {
-		for track := range h.listVideoTracks().All() {
-			h.unsaved[replication.Slot{Index: uint64(h.capturedCount), Track: track}] = true
+	for ; h.capturedCount < h.findNumber(s.now-delay-encoderDelay); h.capturedCount++ {
+		for track := range h.listVideoTracks().With(media.TrackAudio).All() {
+			h.unsaved[hostPart{h.capturedCount, track}] = true
 		}
 	}
 	if epoch == 0 {
@@ -135,24 +137,25 @@ func (h *host) getKbps(track media.Track) float64 {
 	return h.Group.AudioKbps
 }
 
-func (h *host) isKeyframe(index uint64) bool {
-	return index%uint64(max(h.Group.KeyframeInterval/partDuration, 1)) == 0
+func (h *host) getPartSize(track media.Track) int {
+	return max(int(h.getKbps(track)*1000/8*partDuration.Seconds()), 8)
 }
 
-// generatePayload returns the same content for a slot every time.
-func (h *host) generatePayload(slot replication.Slot) []byte {
-	if !slot.IsEntry() {
-		return h.generateFrame(slot.Track, slot.Index)
-	}
-	start := time.Duration(slot.Index) * partDuration
-	record := media.IndexRecord{Audio: h.generateFrame(media.TrackAudio, slot.Index), Entry: media.IndexEntry{
-		Index: slot.Index, Segment: slot.Index / partsPerSegment, PartInSegment: int(slot.Index % partsPerSegment),
+func (h *host) isKeyframe(part hostPart) bool {
+	return !part.track.IsVideo() || part.number%int(max(h.Group.KeyframeInterval/partDuration, 1)) == 0
+}
+
+// generateEntry returns the index record at index for the parts with number.
+func (h *host) generateEntry(index uint64, number int) []byte {
+	start := time.Duration(number) * partDuration
+	record := media.IndexRecord{Audio: h.generateFrame(hostPart{number, media.TrackAudio}), Entry: media.IndexEntry{
+		Index: index, Segment: index / partsPerSegment, PartInSegment: int(index % partsPerSegment),
 		Start: start, Duration: partDuration, CaptureTime: h.world.toClusterTime(h.start + start), CutDelay: encoderDelay,
 	}}
 	for track := range h.listVideoTracks().With(media.TrackAudio).All() {
 		record.Entry.Tracks = append(record.Entry.Tracks, media.TrackEntry{
 			Track: track, Timescale: timescale, StartTicks: start.Milliseconds(), DurationTicks: partDuration.Milliseconds(),
-			Present: true, Keyframe: !track.IsVideo() || h.isKeyframe(slot.Index),
+			Present: true, Keyframe: h.isKeyframe(hostPart{number, track}),
 		})
 		if record.Entry.PartInSegment == 0 {
 			const aacLowComplexityStereo = "\x11\x90"
@@ -163,11 +166,16 @@ func (h *host) generatePayload(slot replication.Slot) []byte {
 }
 
 // generateFrame returns a part of one frame.
-func (h *host) generateFrame(track media.Track, index uint64) []byte {
-	data := make([]byte, max(int(h.getKbps(track)*1000/8*partDuration.Seconds()), 8))
-	binary.BigEndian.PutUint64(data, index<<8|uint64(track))
+func (h *host) generateFrame(part hostPart) []byte {
 	return media.Frame{
-		DecodeTime: int64(index) * partDuration.Milliseconds(), Duration: partDuration.Milliseconds(),
-		Keyframe: !track.IsVideo() || h.isKeyframe(index), Data: data,
+		DecodeTime: int64(part.number) * partDuration.Milliseconds(), Duration: partDuration.Milliseconds(),
+		Keyframe: h.isKeyframe(part), Data: generateData(part, h.getPartSize(part.track)),
 	}.AppendTo(nil)
+}
+
+// generateData returns size bytes that identify part, and are zero from the ninth on.
+func generateData(part hostPart, size int) []byte {
+	data := make([]byte, size)
+	binary.BigEndian.PutUint64(data, uint64(part.number)<<8|uint64(part.track))
+	return data
 }

@@ -4,42 +4,71 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
-// maxReadBytes is what an origin reads from one host before other work runs.
-const maxReadBytes = 256 << 10
+const (
+	// maxCreditBytes is the credit that a host requests at once.
+	maxCreditBytes = 1 << 20
+	// livePartCount is the number of a track's newest parts that a host sends live. Older ones are its backlog.
+	livePartCount = 10
+)
 
-// hostConnection is a host's session with the origin of one epoch.
+// hostPart names the audio or one rendition of a host for one partDuration.
+type hostPart struct {
+	number int
+	track  media.Track
+}
+
+func compareHostParts(a, b hostPart) int {
+	return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(b.track, a.track))
+}
+
+// appendedRecord is a record that an origin has made of parts.
+type appendedRecord struct {
+	hash  uint64
+	parts []hostPart
+}
+
+// hostConnection is a host's session with the origin of one epoch, and that origin's cutter.
 type hostConnection struct {
 	host   *host
 	origin *node
 	epoch  uint64
-	// liveCount is the number of indexes whose parts have been sent or added to backlog.
-	liveCount int
-	// backlog has the unsaved parts that this origin has not received, oldest first.
-	backlog                []replication.Slot
+	// nextNumber is that of the first part that is neither sent nor in backlog.
+	nextNumber int
+	// backlog has the parts that wait for credit, oldest first.
+	backlog                []hostPart
+	creditBytes            int
 	isReading, isSuspended bool
 }
 
+// connect starts a session, in which origin first acknowledges what it knows to be saved.
 func (h *host) connect(origin *node, epoch uint64) *hostConnection {
-	c := &hostConnection{host: h, origin: origin, epoch: epoch, liveCount: max(h.capturedCount-liveIndexCount, 0)}
-	for _, slot := range slices.SortedFunc(maps.Keys(h.unsaved), compareSlots) {
-		if origin.replica.machine.GetSlotState(h.stream, slot) == replication.SlotSaved {
-			delete(h.unsaved, slot)
-		} else if int(slot.Index) < c.liveCount {
-			c.backlog = append(c.backlog, slot)
+	machine := origin.replica.machine
+	for slot := range h.appended {
+		if machine.GetSlotState(h.stream, slot) == replication.SlotSaved {
+			h.acknowledge(origin.replica.stored[h.stream.Key(slot)].Record)
 		}
 	}
+	c := &hostConnection{host: h, origin: origin, epoch: epoch}
+	if top, err := media.DecodeIndexRecord(machine.GetStatus(h.stream).Top.Payload); err == nil {
+		c.nextNumber = int(top.Entry.Start/partDuration) + 1
+	}
+	c.backlog = slices.DeleteFunc(slices.SortedFunc(maps.Keys(h.unsaved), compareHostParts), func(part hostPart) bool { return part.number >= c.nextNumber })
 	return c
 }
 
-// liveIndexCount is the number of newest indexes whose video a host sends before its backlog.
-const liveIndexCount = 5
-
-func compareSlots(a, b replication.Slot) int {
-	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(b.Track, a.Track))
+func (h *host) acknowledge(record replication.Record) {
+	if appended, found := h.appended[record.Slot]; found && appended.hash == record.Hash {
+		for _, part := range appended.parts {
+			delete(h.unsaved, part)
+		}
+		delete(h.appended, record.Slot)
+	}
 }
 
 func (c *hostConnection) suspend() {
@@ -57,46 +86,64 @@ func (c *hostConnection) resume() {
 }
 
 func (c *hostConnection) read() {
-	h, status := c.host, c.origin.replica.machine.GetStatus(c.host.stream)
-	if c.isReading = false; c.isSuspended || !status.Leading || status.Epoch != c.epoch {
+	h, machine := c.host, c.origin.replica.machine
+	status := machine.GetStatus(h.stream)
+	if c.isReading = false; c.isSuspended || !status.Leading || status.Epoch != c.epoch || c.nextNumber >= h.capturedCount {
 		return
 	}
-	for index := status.NextIndex; int(index) < h.capturedCount; index++ {
-		c.appendPart(replication.Slot{Index: index})
-	}
-	for ; c.liveCount < h.capturedCount; c.liveCount++ {
-		for track := range h.listVideoTracks().All() {
-			if slot := (replication.Slot{Index: uint64(c.liveCount), Track: track}); c.liveCount < h.capturedCount-liveIndexCount {
-				c.backlog = append(c.backlog, slot)
-			} else {
-				c.appendPart(slot)
+	if c.nextNumber < h.capturedCount-livePartCount {
+		for ; c.nextNumber < h.capturedCount-1; c.nextNumber++ {
+			for track := range h.listVideoTracks().With(media.TrackAudio).All() {
+				c.backlog = append(c.backlog, hostPart{c.nextNumber, track})
 			}
 		}
 	}
-	for byteCount := 0; len(c.backlog) > 0 && byteCount < maxReadBytes; c.backlog = c.backlog[1:] {
-		byteCount += c.appendPart(c.backlog[0])
+	index := status.NextIndex
+	for ; c.nextNumber < h.capturedCount; c.nextNumber, index = c.nextNumber+1, index+1 {
+		c.appendLiveParts(index)
 	}
-	if c.origin.requestFlush(); len(c.backlog) > 0 {
-		c.origin.scheduler.schedule(c.origin.scheduler.now+resolution, func() {
-			if !c.isSuspended {
-				c.resume()
-			}
-		})
+	c.appendBacklog(index - 1)
+	c.origin.requestFlush()
+}
+
+// appendLiveParts appends the entry of c.nextNumber at index, and the renditions that the origin admits.
+func (c *hostConnection) appendLiveParts(index uint64) {
+	h := c.host
+	c.appendRecord(replication.Slot{Index: index}, h.generateEntry(index, c.nextNumber), hostPart{c.nextNumber, media.TrackAudio})
+	renditionCount := c.origin.replica.machine.GetCutoff().CountRenditions(h.ID)
+	for track := range h.listVideoTracks().All() {
+		if part := (hostPart{c.nextNumber, track}); int(replication.RankTrack(track, h.listVideoTracks())) < renditionCount {
+			c.appendRecord(replication.Slot{Index: index, Track: track}, h.generateFrame(part), part)
+		} else {
+			c.backlog = append(c.backlog, part)
+		}
 	}
 }
 
-// appendPart passes one part to the origin unless it is acknowledged, and returns its size.
-func (c *hostConnection) appendPart(slot replication.Slot) int {
+// appendBacklog appends one record at index, with as much of the backlog as the origin has granted.
+func (c *hostConnection) appendBacklog(index uint64) {
 	h := c.host
-	if !slot.IsEntry() && !h.unsaved[slot] {
-		return 0
+	if len(c.backlog) == 0 {
+		return
 	}
-	record := replication.NewRecord(slot, h.generatePayload(slot), c.origin.Now().UnixMilli())
+	var parts []hostPart
+	size := 0
+	c.creditBytes += c.origin.replica.machine.TakeBacklogCredit(h.stream, maxCreditBytes)
+	for ; len(c.backlog) > 0 && size < c.creditBytes; c.backlog = c.backlog[1:] {
+		if part := c.backlog[0]; h.unsaved[part] {
+			parts, size = append(parts, part), size+h.getPartSize(part.track)
+		}
+	}
+	if c.creditBytes = min(c.creditBytes-size, 0); size > 0 {
+		c.appendRecord(replication.Slot{Index: index, Track: media.TrackVideoBacklog}, generateData(parts[0], size), parts...)
+	}
+}
+
+func (c *hostConnection) appendRecord(slot replication.Slot, payload []byte, parts ...hostPart) {
+	h := c.host
+	record := replication.NewRecord(slot, payload, c.origin.Now().UnixMilli())
 	record.Rank = replication.RankTrack(slot.Track, h.listVideoTracks())
-	c.origin.charge(appendCost + scaleCost(ingestCost, record.Size))
-	machine := c.origin.replica.machine
-	if machine.Append(h.stream, c.epoch, record); machine.GetSlotState(h.stream, slot) == replication.SlotSaved {
-		delete(h.unsaved, slot)
-	}
-	return record.Size
+	h.appended[slot] = appendedRecord{record.Hash, parts}
+	c.origin.charge(appendCost*time.Duration(len(parts)) + scaleCost(ingestCost, record.Size))
+	c.origin.replica.machine.Append(h.stream, c.epoch, record)
 }

@@ -44,7 +44,7 @@ func (w *world) newNode(member cluster.Node) *node {
 	}
 	var averageLag, previousLag time.Duration
 	n.repeat(w.drawPhase(distribution.TickInterval), distribution.TickInterval, func(lag time.Duration) {
-		averageLag += (lag - averageLag) / (lagAveragingTime / distribution.TickInterval)
+		averageLag += (min(lag, max(previousLag, lagAveragingTime)) - averageLag) / (lagAveragingTime / distribution.TickInterval)
 		n.lag, previousLag = max(averageLag, min(lag, previousLag)), lag
 		for _, p := range n.peers {
 			p.link.SetLag(n.lag)

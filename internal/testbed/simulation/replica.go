@@ -11,7 +11,9 @@ import (
 
 const (
 	replicationTickInterval = 25 * time.Millisecond
-	flushDuration           = 2 * time.Millisecond
+	// maxPrefixBytes covers the header of a frame and what generateData puts into it.
+	maxPrefixBytes = 48
+	flushDuration  = 2 * time.Millisecond
 )
 
 // replica connects the replication state machine of a regional node to its links,
@@ -22,14 +24,19 @@ type replica struct {
 	hub     *distribution.Hub
 	// peerNames are the nodes that share a stream with this one, in order.
 	peerNames []string
-	// stored has the records without payloads, which their hosts can generate again.
-	stored map[media.PartKey]replication.Record
+	stored    map[media.PartKey]storedRecord
 	// outbox and announcements wait for flush.
 	outbox        *replication.Outbox
 	announcements []func()
 	// reads has the messages that wait for their payload, and readCredit the number that may be read in this tick.
 	reads      []queuedRead
 	readCredit float64
+}
+
+// storedRecord has the first bytes of the payload in prefix. The others are zero.
+type storedRecord struct {
+	replication.Record
+	prefix []byte
 }
 
 type queuedRead struct {
@@ -39,7 +46,7 @@ type queuedRead struct {
 }
 
 func (n *node) startReplica() (err error) {
-	r := &replica{node: n, stored: map[media.PartKey]replication.Record{}, outbox: replication.NewOutbox(n)}
+	r := &replica{node: n, stored: map[media.PartKey]storedRecord{}, outbox: replication.NewOutbox(n)}
 	n.replica, r.machine = r, replication.NewMachine(n.Name, n.world.random.Uint64(), r)
 	r.machine.FinishRestore(nil)
 	n.Handle(replication.LinkKind, r.receiveMessages)
@@ -66,7 +73,7 @@ func (r *replica) tick() {
 		state.NominalRoundTrip = r.node.world.directory.Members().RoundTrip(r.node.Region, r.node.world.nodeByName[name].Region)
 		r.machine.SetPeer(name, state)
 	}
-	r.machine.SetNode(replication.NodeState{Lag: r.node.GetLag()})
+	r.machine.SetNode(replication.NodeState{Lag: r.node.GetLag(), CPUTime: r.node.used, Cores: getNominalCores(r.node.Node)})
 	r.machine.Tick(r.node.scheduler.now)
 	r.readPayloads()
 	r.node.requestFlush()
@@ -81,11 +88,12 @@ func (r *replica) readPayloads() {
 		if !found || r.node.Now().After(read.deadline) {
 			continue
 		}
-		r.readCredit--
+		r.readCredit -= read.message.GetWeight()
 		r.node.charge(scaleCost(diskCost, stored.Size))
-		stored.Payload = r.node.world.hostByChannel[read.message.Stream.Channel].generatePayload(stored.Slot)
-		read.message.Complete(stored)
-		r.outbox.Add(read.to, &read.message)
+		stored.Payload = make([]byte, stored.Size)
+		if copy(stored.Payload, stored.prefix); read.message.Complete(stored.Record) {
+			r.outbox.Add(read.to, &read.message)
+		}
 	}
 }
 
@@ -115,9 +123,11 @@ func (r *replica) Write(write replication.Write) bool {
 	n := r.node
 	if write.Kind == replication.WritePart {
 		n.charge(scaleCost(diskCost, write.Size))
-		record := write.Record
-		record.Payload = nil
-		r.stored[write.Stream.Key(write.Slot)] = record
+		stored := storedRecord{Record: write.Record, prefix: write.Payload}
+		if stored.Payload = nil; !write.IsEntry() {
+			stored.prefix = slices.Clone(write.Payload[:min(write.Size, maxPrefixBytes)])
+		}
+		r.stored[write.Stream.Key(write.Slot)] = stored
 	}
 	n.scheduler.schedule(n.scheduler.now+flushDuration, func() {
 		n.submit(messageCost, func() {
@@ -129,19 +139,25 @@ func (r *replica) Write(write replication.Write) bool {
 }
 
 func (r *replica) OnHeld(stream replication.StreamID, record replication.Record) {
+	if record.IsBacklog() {
+		return
+	}
 	r.announcements = append(r.announcements, func() {
 		r.hub.OnPart(media.Part{PartKey: stream.Key(record.Slot), Payload: record.Payload}, record.Epoch)
 	})
 }
 
 func (r *replica) OnSaved(stream replication.StreamID, record replication.Record) {
+	if record.IsBacklog() {
+		return
+	}
 	r.announcements = append(r.announcements, func() {
 		r.hub.OnSaved(media.SaveNotice{PartKey: stream.Key(record.Slot), Size: record.Size, Hash: record.Hash})
 	})
 }
 
 func (r *replica) OnDurable(stream replication.StreamID, record replication.Record) {
-	delete(r.node.world.hostByChannel[stream.Channel].unsaved, record.Slot)
+	r.node.world.hostByChannel[stream.Channel].acknowledge(record)
 }
 
 func (r *replica) OnStatusChange(stream replication.StreamID) {

@@ -32,7 +32,7 @@ type Second struct {
 	OtherBytes uint64
 	// The fields below are those at the end of the second. Only links between running nodes shed or are silent.
 	LinkCount, SheddingLinkCount, SilentLinkCount int
-	// UnsavedPartCount is the number of video parts that hosts have not had acknowledged.
+	// UnsavedPartCount is the number of parts that hosts have not had acknowledged.
 	UnsavedPartCount int
 	// MaxLag is that of the slowest node, and MaxUtilization the share of its cores that the busiest has used.
 	MaxLag         time.Duration

@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// maxUtilization is the share of its cores up to which a node takes background work and origins.
+	maxUtilization = 0.9
+	// cpuSmoothing is the time constant of the averages in cpuMeter.
+	cpuSmoothing = 500 * time.Millisecond
+	// partBytes is the size up to which the cost of a part hardly depends on it. A larger one counts as several.
+	partBytes = 64 << 10
+	// moveSettlingTime is the time constant with which the cost of a new origin shows in the measurement.
+	moveSettlingTime = 2 * time.Second
+)
+
+// cpuMeter relates a node's CPU time to the parts that it handles, so that no cost depends on the kind of machine.
+type cpuMeter struct {
+	// utilization is the share of NodeState.Cores in use, and reservedUtilization the cost of origins that it lacks so far.
+	utilization, reservedUtilization float64
+	// liveRate and backgroundRate are parts a second. The counts are those since the last update.
+	liveRate, backgroundRate, liveCount, backgroundCount float64
+	cpuTime                                              time.Duration
+}
+
+// weighPart returns the number of parts that a payload of size bytes counts as.
+func weighPart(size int) float64 { return max(float64(size)/partBytes, 1) }
+
+// countPart notes a part that is written, or that is read for a peer.
+func (c *cpuMeter) countPart(size int, isBackground bool) {
+	if isBackground {
+		c.backgroundCount += weighPart(size)
+	} else {
+		c.liveCount += weighPart(size)
+	}
+}
+
+func (c *cpuMeter) update(node *NodeState, elapsed time.Duration) {
+	if elapsed <= 0 {
+		return
+	}
+	weight := 1 - math.Exp(-elapsed.Seconds()/cpuSmoothing.Seconds())
+	addSample := func(average *float64, amount float64) { *average += weight * (amount/elapsed.Seconds() - *average) }
+	if node.Cores > 0 {
+		addSample(&c.utilization, (node.CPUTime-c.cpuTime).Seconds()/node.Cores)
+	}
+	addSample(&c.liveRate, c.liveCount)
+	addSample(&c.backgroundRate, c.backgroundCount)
+	c.reservedUtilization *= math.Exp(-elapsed.Seconds() / moveSettlingTime.Seconds())
+	c.cpuTime, c.liveCount, c.backgroundCount = node.CPUTime, 0, 0
+}
+
+// getLiveUtilization returns the utilization without background work, which yields to live media.
+func (c *cpuMeter) getLiveUtilization() float64 {
+	return c.utilization * (c.liveRate + 1) / (c.liveRate + c.backgroundRate + 1)
+}
+
+// getSpareRate returns the further parts a second at which the node would reach maxUtilization. It is negative above that.
+func (c *cpuMeter) getSpareRate() float64 {
+	return (c.liveRate + c.backgroundRate + 1) * (maxUtilization/max(c.utilization, 1e-6) - 1)
+}

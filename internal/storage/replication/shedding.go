@@ -1,0 +1,60 @@
+package replication
+
+import (
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// A Cutoff falls by up to maxShedRate ranks a second, and by a quarter of that among the lowest renditions, which have no substitute.
+	maxShedRate = 2.0
+	// It rises by maxRestoreRate ranks a second, and more slowly as the utilization passes from maxUtilization to 1.
+	maxRestoreRate = 1.0
+)
+
+// Cutoff limits the live video that an origin takes from its hosts, in the order of the links' priorities.
+// Its integer part is a Record.Rank, and its fraction the share of the channels that keep that rank.
+type Cutoff float64
+
+// NoCutoff admits every rendition.
+const NoCutoff Cutoff = media.MaxRenditions
+
+// CountRenditions returns how many of the channel's renditions, from the lowest up, are inside c.
+func (c Cutoff) CountRenditions(channel string) int {
+	return int(math.Ceil(float64(c) - float64(getShedKey(channel))/(math.MaxUint16+1)))
+}
+
+func getShedKey(channel string) uint16 { return uint16(xxhash.Sum64String(channel)) }
+
+// shedder sets the Cutoff of a node.
+type shedder struct {
+	cutoff Cutoff
+	// rankCount is the largest number of renditions in a channel that the node has saved live.
+	rankCount int
+}
+
+func (s *shedder) isShedding() bool { return s.cutoff < NoCutoff }
+
+// shed lowers the cutoff of a node whose event loop is lag late.
+func (s *shedder) shed(lag, elapsed time.Duration) {
+	step := min(lag.Seconds()/overloadLag.Seconds(), maxShedRate) * elapsed.Seconds()
+	if s.cutoff = min(s.cutoff, Cutoff(s.rankCount)); s.cutoff <= 1 {
+		s.cutoff = max(s.cutoff-Cutoff(step/4), 0)
+	} else {
+		s.cutoff = max(s.cutoff-Cutoff(step), 1)
+	}
+}
+
+func (s *shedder) restore(utilization float64, elapsed time.Duration) {
+	spareShare := min(max((1-utilization)/(1-maxUtilization), 0), 1)
+	if s.cutoff += Cutoff(spareShare * maxRestoreRate * elapsed.Seconds()); s.cutoff >= Cutoff(s.rankCount) {
+		s.cutoff = NoCutoff
+	}
+}
+
+// GetCutoff returns the live video that this node has the CPU time to take from hosts.
+func (m *Machine) GetCutoff() Cutoff { return m.cutoff }
