@@ -13,17 +13,17 @@ import (
 const (
 	// queueLength covers a pause of the reader of about 2 s. Writers block beyond it.
 	queueLength = 256
-	// declarationTimeout is how long the first packet waits for the parameter sets of every video track.
+	// declarationTimeout is how long the first packet waits for the configuration of every track.
 	declarationTimeout = time.Second
 )
 
-// Queue passes packets from a protocol's goroutines to ReadPacket. Video must have start codes.
+// Queue passes packets from a protocol's goroutines to ReadPacket. Video must have start codes, and audio ADTS headers.
 //
-// The gateway orders renditions by the configurations that precede the first frame. With several
-// video tracks, a Queue therefore holds the first packets, and puts each track's parameter sets before them.
+// The configurations that precede the first frame order the renditions, and a later track is a discontinuity.
+// With several tracks, a Queue therefore holds the first packets, and puts each track's configuration before them.
 type Queue struct {
 	results         chan result
-	videoTrackCount atomic.Int32
+	trackCount atomic.Int32
 	finishOnce      sync.Once
 	// finished is closed after finalError is set.
 	finished   chan struct{}
@@ -44,8 +44,8 @@ func NewQueue() *Queue {
 	return &Queue{results: make(chan result, queueLength), finished: make(chan struct{})}
 }
 
-// ExpectVideoTracks sets the number of video tracks. It has no effect after the first packet.
-func (q *Queue) ExpectVideoTracks(count int) { q.videoTrackCount.Store(int32(count)) }
+// ExpectTracks sets the number of audio and video tracks. It has no effect after the first packet.
+func (q *Queue) ExpectTracks(count int) { q.trackCount.Store(int32(count)) }
 
 // WritePacket appends packet, unless the queue has finished.
 func (q *Queue) WritePacket(packet Packet) { q.write(result{packet: packet}) }
@@ -76,11 +76,11 @@ func (q *Queue) ReadPacket() (Packet, error) {
 		first, isAvailable := q.receive(nil)
 		if !isAvailable {
 			return Packet{}, q.finalError
-		} else if q.hasStarted || q.videoTrackCount.Load() < 2 {
+		} else if q.hasStarted || q.trackCount.Load() < 2 {
 			q.hasStarted = true
 			return first.packet, first.err
 		}
-		q.hasStarted, q.held = true, q.declareVideoTracks(first)
+		q.hasStarted, q.held = true, q.declareTracks(first)
 	}
 	next := q.held[0]
 	q.held = q.held[1:]
@@ -100,28 +100,37 @@ func (q *Queue) receive(timeout <-chan time.Time) (next result, isAvailable bool
 	return next, false
 }
 
-func (q *Queue) declareVideoTracks(first result) []result {
+func (q *Queue) declareTracks(first result) []result {
 	var configs, held []result
 	timeout := time.After(declarationTimeout)
 	for next, isAvailable := first, true; isAvailable; next, isAvailable = q.receive(timeout) {
 		held = append(held, next)
 		config := next.packet
-		if !config.IsVideo || slices.ContainsFunc(configs, func(other result) bool { return other.packet.TrackID == config.TrackID }) {
+		if slices.ContainsFunc(configs, func(other result) bool {
+			return other.packet.IsVideo == config.IsVideo && other.packet.TrackID == config.TrackID
+		}) {
 			continue
 		}
 		config.IsConfig, config.ArrivedAt = true, first.packet.ArrivedAt
-		if config.Data = extractParameterSets(config.Data); len(config.Data) > 0 {
+		if config.Data = extractConfig(config); len(config.Data) > 0 {
 			configs = append(configs, result{packet: config})
 		}
-		if len(configs) == int(q.videoTrackCount.Load()) {
+		if len(configs) == int(q.trackCount.Load()) {
 			break
 		}
 	}
 	return append(configs, held...)
 }
 
-func extractParameterSets(accessUnit []byte) (sets []byte) {
-	for unit := range bytes.SplitSeq(accessUnit, []byte{0, 0, 1}) {
+// extractConfig returns nil if packet states no configuration.
+func extractConfig(packet Packet) (sets []byte) {
+	if !packet.IsVideo {
+		if !bitstream.HasADTSHeader(packet.Data) {
+			return nil
+		}
+		return bitstream.ReadADTSConfig(packet.Data)
+	}
+	for unit := range bytes.SplitSeq(packet.Data, []byte{0, 0, 1}) {
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 && bitstream.IsParameterSet(unit) {
 			sets = append(append(sets, 0, 0, 0, 1), unit...)
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media/bitstream"
 )
 
 var (
@@ -23,16 +25,17 @@ func readPackets(t *testing.T, queue *Queue, count int) (packets []Packet) {
 	return packets
 }
 
-func TestEveryVideoTrackIsDeclaredBeforeTheFirstFrame(t *testing.T) {
+func TestEveryTrackIsDeclaredBeforeTheFirstFrame(t *testing.T) {
 	queue := NewQueue()
-	queue.ExpectVideoTracks(2)
-	written := []Packet{{Data: []byte{9}}, {IsVideo: true, TrackID: 1, Data: keyframe}, {IsVideo: true, Data: keyframe}}
+	queue.ExpectTracks(3)
+	audioConfig := []byte{0x11, 0x90}
+	written := []Packet{{IsVideo: true, TrackID: 1, Data: keyframe}, {IsVideo: true, Data: keyframe}, {Data: bitstream.AddADTSHeader(audioConfig, []byte{9})}}
 	for _, packet := range written {
 		queue.WritePacket(packet)
 	}
 	queue.Finish(io.EOF)
-	configs := []Packet{{IsVideo: true, TrackID: 1, IsConfig: true, Data: parameterSets}, {IsVideo: true, IsConfig: true, Data: parameterSets}}
-	require.Equal(t, append(configs, written...), readPackets(t, queue, 5))
+	configs := []Packet{{IsVideo: true, TrackID: 1, IsConfig: true, Data: parameterSets}, {IsVideo: true, IsConfig: true, Data: parameterSets}, {IsConfig: true, Data: audioConfig}}
+	require.Equal(t, append(configs, written...), readPackets(t, queue, 6))
 	_, err := queue.ReadPacket()
 	require.Equal(t, io.EOF, err)
 }
@@ -40,7 +43,7 @@ func TestEveryVideoTrackIsDeclaredBeforeTheFirstFrame(t *testing.T) {
 func TestVideoTrackThatNeverStartsDelaysTheOthersOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, startedAt := NewQueue(), time.Now()
-		queue.ExpectVideoTracks(3)
+		queue.ExpectTracks(3)
 		queue.WritePacket(Packet{IsVideo: true, Data: keyframe})
 		readPackets(t, queue, 2)
 		queue.WritePacket(Packet{IsVideo: true, Data: keyframe})

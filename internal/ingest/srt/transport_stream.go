@@ -99,7 +99,7 @@ func (s *transportStream) applyTable(table *astits.DemuxerData) error {
 			return source.UnsupportedCodecError{IsVideo: isVideo, Codec: codec}
 		}
 	}
-	s.queue.ExpectVideoTracks(s.videoCount)
+	s.queue.ExpectTracks(len(s.streams))
 	return nil
 }
 

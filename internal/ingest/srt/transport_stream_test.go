@@ -57,7 +57,9 @@ func demultiplex(stream []byte) (packets []source.Packet, malformedCount int, er
 	queue := source.NewQueue()
 	go func() { queue.Finish(readTransportStream(storedStream{bytes.NewReader(stream)}, 0, queue)) }()
 	for {
-		if packet, err := queue.ReadPacket(); err == nil {
+		if packet, err := queue.ReadPacket(); err == nil && packet.IsConfig {
+			continue
+		} else if err == nil {
 			packets = append(packets, packet)
 		} else if errors.As(err, new(source.MalformedError)) {
 			malformedCount++

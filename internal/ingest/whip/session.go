@@ -52,11 +52,12 @@ func (s *session) Accept() error {
 	if err != nil {
 		return offerError{err}
 	}
-	s.ExpectVideoTracks(offered.videoTrackCount)
+	s.ExpectTracks(offered.videoTrackCount)
 	if s.peer, err = s.server.newPeerConnection(); err != nil {
 		return err
 	}
 	if offered.hasAudio {
+		s.ExpectTracks(offered.videoTrackCount + 1)
 		s.converter, err = opus.Start(s.Queue)
 	}
 	s.hasAudioTrack.Store(!offered.hasAudio)
