@@ -458,6 +458,7 @@ components:
         id: {type: string}
         stream_key: {type: string, description: "Only in the response that sets it, where the RTMP URLs include it too."}
         has_stream_key: {type: boolean}
+        stream_key_suspended: {type: boolean, description: "True from a restore until the key is replaced or revoked. Hosts are refused meanwhile."}
         stream_key_id: {type: string, description: "Changes with the stream key, and with the first line of the playback-key file. Absent without a key."}
         region: {type: string}
         private: {type: boolean}
@@ -470,6 +471,8 @@ components:
         rtmp_urls: {type: array, items: {type: string}, description: The preferred URL comes first.}
         rtmps_urls: {$ref: "#/components/schemas/Names"}
         publish_urls: {type: array, items: {type: string}, description: For the native protocol.}
+        srt_urls: {type: array, items: {type: string}, description: "For an MPEG transport stream. Each ends with the stream key, or where the key belongs. Absent if no replica has an srt_url."}
+        whip_urls: {type: array, items: {type: string}, description: "WHIP endpoints, whose bearer token is the stream key. Absent if no replica has an ingest_url."}
         watch_url: {type: string}
     Show:
       type: object
@@ -542,6 +545,8 @@ components:
         rtmp_url: {type: string, description: Required on regional nodes.}
         rtmps_url: {type: string, description: Required on regional nodes.}
         publish_url: {type: string, description: Required on regional nodes.}
+        srt_url: {type: string, description: Optional on regional nodes.}
+        ingest_url: {type: string, description: "Optional on regional nodes. It serves WHIP, with the media on the UDP port of the same number."}
         http_url: {type: string, description: Required on edges.}
         https_url: {type: string, description: Required on edges.}
         public_url: {type: string, description: The proxy or load balancer in front of an edge.}

@@ -15,6 +15,8 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/ingest/srt"
+	"github.com/sobel-market/livedge/internal/ingest/whip"
 	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
@@ -79,6 +81,8 @@ type channelResponse struct {
 	RTMPURLs           []string `json:"rtmp_urls"`
 	RTMPSURLs          []string `json:"rtmps_urls"`
 	PublishURLs        []string `json:"publish_urls"`
+	SRTURLs            []string `json:"srt_urls,omitempty"`
+	WHIPURLs           []string `json:"whip_urls,omitempty"`
 	WatchURL           string   `json:"watch_url,omitempty"`
 }
 
@@ -102,6 +106,12 @@ func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) cha
 		if node, found := members.FindNode(name); found {
 			response.RTMPURLs, response.RTMPSURLs = append(response.RTMPURLs, node.RTMPURL+path), append(response.RTMPSURLs, node.RTMPSURL+path)
 			response.PublishURLs = append(response.PublishURLs, node.PublishURL)
+			if node.SRTURL != "" {
+				response.SRTURLs = append(response.SRTURLs, srt.FormatURL(node.SRTURL, channel.ID, streamKey))
+			}
+			if node.IngestURL != "" {
+				response.WHIPURLs = append(response.WHIPURLs, whip.FormatURL(node.IngestURL, channel.ID))
+			}
 		}
 	}
 	for _, region := range members.RegionsByDistance(channel.Region) {

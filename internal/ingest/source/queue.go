@@ -22,9 +22,9 @@ const (
 // The configurations that precede the first frame order the renditions, and a later track is a discontinuity.
 // With several tracks, a Queue therefore holds the first packets, and puts each track's configuration before them.
 type Queue struct {
-	results         chan result
+	results    chan result
 	trackCount atomic.Int32
-	finishOnce      sync.Once
+	finishOnce sync.Once
 	// finished is closed after finalError is set.
 	finished   chan struct{}
 	finalError error
