@@ -177,7 +177,7 @@ paths:
           content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}, id: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/parts/{track}/{index}:
-    parameters:
+    parameters: &partParameters
       - $ref: "#/components/parameters/id"
       - {name: track, in: path, required: true, schema: {$ref: "#/components/schemas/Track"}}
       - {name: index, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
@@ -187,6 +187,21 @@ paths:
       responses:
         "200":
           description: The part's canonical bytes, the same as at an edge.
+          headers: &provisionalHeader
+            Livedge-Provisional:
+              description: Present if only one disk is known to hold some of the content as saved, so that it can be lost with that disk.
+              schema: {type: string, enum: ["true"]}
+          content: {video/iso.segment: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/backlog/{track}/{index}:
+    parameters: *partParameters
+    get:
+      summary: Read the late frames of one track that were saved with an entry
+      description: A publisher's acknowledgement of late frames names this index. The errors are those of a part.
+      responses:
+        "200":
+          description: One fragment for each run of consecutive frames, with the publisher's timestamps.
+          headers: *provisionalHeader
           content: {video/iso.segment: {}}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/recording.mp4:
@@ -201,6 +216,7 @@ paths:
       responses:
         "200":
           description: The file starts at the last keyframe at or before `from`. A failure during the transfer breaks the connection.
+          headers: *provisionalHeader
           content: {video/mp4: {}}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/recording.json:
@@ -509,6 +525,7 @@ components:
         size: {type: integer}
         sha256: {type: string}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        provisional: {type: boolean, description: "Present if only one disk is known to hold some of the content as saved, so that it can be lost with that disk."}
         audio_format_changes: {type: array, items: {$ref: "#/components/schemas/Time"}}
         gaps:
           type: array

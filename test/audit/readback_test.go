@@ -36,6 +36,9 @@ type manifest struct {
 }
 
 func formatPartPath(s *show, saved savedPart) string {
+	if saved.IsBacklog {
+		return fmt.Sprintf("/v1/channels/%s/backlog/%s/%d", s.ID, formatTrack(int(saved.Track)), saved.PartIndex)
+	}
 	return s.formatPath(partKey{int(saved.Track), saved.PartIndex})
 }
 
@@ -62,7 +65,19 @@ func (s *show) checkSavedPart(saved savedPart, received response) {
 	if s.isLost(saved.time, received) || !s.record.check("P1 a saved part reads back", received.status == http.StatusOK, "%s: %s", path, received) {
 		return
 	}
-	_, numbers := s.checkPart(int(saved.Track), saved.PartIndex, received.body)
+	var numbers []int
+	if saved.IsBacklog {
+		// A backlog record can also have the frames of other acknowledgements.
+		samples, err := parseSamples(received.body)
+		s.record.check("a part is well-formed CMAF", err == nil, "%s: %v", path, err)
+		s.record.checkConstant("a backlog record has one content", path, hashContent(received.body))
+		numbers = slices.Compact(slices.Sorted(slices.Values(s.listFrameNumbers(int(saved.Track), samples))))
+		numbers = slices.DeleteFunc(numbers, func(number int) bool {
+			return number < int(saved.FirstFrame) || number >= int(saved.FirstFrame)+saved.FrameCount
+		})
+	} else {
+		_, numbers = s.checkPart(int(saved.Track), saved.PartIndex, received.body)
+	}
 	isComplete := len(numbers) == saved.FrameCount && numbers[0] == int(saved.FirstFrame) && numbers[len(numbers)-1] == int(saved.FirstFrame)+saved.FrameCount-1
 	s.record.check("P1 a saved part has the acknowledged frames", isComplete, "%s has %v, expected %+v", path, numbers, saved)
 }
@@ -124,7 +139,10 @@ func (s *show) checkManifest(received response, parts []savedPart, tracks ...int
 		hashes[fmt.Sprint(part.Track, "/", part.Index)] = part.SHA256
 	}
 	for _, saved := range parts {
-		if key := fmt.Sprint(formatTrack(int(saved.Track)), "/", saved.PartIndex); hashes[key] != "" {
+		if key := fmt.Sprint(formatTrack(int(saved.Track)), "/", saved.PartIndex); saved.IsBacklog {
+			// Late frames are in no part. checkRecordedFrames requires them in the file.
+			continue
+		} else if hashes[key] != "" {
 			s.record.checkPartHash(s.ID, int(saved.Track), saved.PartIndex, hashes[key])
 		} else if slices.Contains(tracks, int(saved.Track)) && !s.record.mayBeLost(saved.time) {
 			missingParts = append(missingParts, key)

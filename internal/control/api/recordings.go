@@ -116,7 +116,6 @@ func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) er
 	if err != nil {
 		return err
 	}
-	manifest.SHA256 = hex.EncodeToString(checksum.Sum(nil))
-	markProvisional(w, isProvisional())
+	manifest.SHA256, manifest.IsProvisional = hex.EncodeToString(checksum.Sum(nil)), isProvisional()
 	return httpjson.Write(w, http.StatusOK, manifest)
 }

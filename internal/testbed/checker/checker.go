@@ -196,8 +196,8 @@ func (c *Checker) checkReadBack(event *history.Event) {
 	case read.Defect != "" || read.First != sent.First || read.Count != sent.Count || read.Digest != sent.Digest:
 		c.report(RuleSavedContent, event, "part %s/%d was acknowledged as %d frames from %d with digest %x, and reads back as %d frames from %d with digest %x %s",
 			event.Track, event.Index, sent.Count, sent.First, sent.Digest, read.Count, read.First, read.Digest, read.Defect)
-	case event.Track != media.TrackAudio:
-		// Late audio is saved for the recording, while its live URL stays silence.
+	case !event.Flags.Has(history.FlagBacklog) && event.Track != media.TrackAudio:
+		// Late frames are in no part, and an earlier release saves late audio while its live URL stays silence.
 		c.checkDigest(event)
 	}
 }

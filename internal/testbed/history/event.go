@@ -84,6 +84,8 @@ const (
 	FlagFailover
 	// FlagSteered marks a redirect that the viewer allowed in its request.
 	FlagSteered
+	// FlagBacklog marks a read-back of late frames, whose Index is that of their backlog record.
+	FlagBacklog
 )
 
 // Has reports whether f has flag.

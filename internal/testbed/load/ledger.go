@@ -31,11 +31,18 @@ func newFrameLedger(channel int, onPart func(acknowledgedPart)) *frameLedger {
 
 func (l *frameLedger) addSavedRange(saved client.Acknowledgement, now time.Duration) {
 	part := &l.open[saved.Track]
+	if saved.IsBacklog {
+		part = &acknowledgedPart{}
+		defer l.closePart(part)
+	}
 	if part.frameCount == 0 || part.index != saved.PartIndex {
 		l.closePart(part)
 		*part = acknowledgedPart{
 			channel: l.channel, track: saved.Track, index: saved.PartIndex, savedAt: now, firstFrame: l.pending[frameKey{saved.Track, saved.FirstFrame}].index,
 		}
+	}
+	if part.isBacklog = saved.IsBacklog; saved.IsBacklog {
+		part.lastFrame = l.pending[frameKey{saved.Track, saved.FirstFrame + uint64(saved.FrameCount) - 1}].index
 	}
 	part.frameCount += int32(saved.FrameCount)
 	for offset := range uint64(saved.FrameCount) {

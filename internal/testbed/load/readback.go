@@ -2,7 +2,9 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/history"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
 const (
@@ -28,12 +31,15 @@ const (
 	faultWindow = 3 * time.Second
 )
 
-// acknowledgedPart is what a host sent as one saved part.
+// acknowledgedPart is what a host sent as one saved part, or as one acknowledged range of a backlog record.
 type acknowledgedPart struct {
 	index, firstFrame, digest uint64
 	channel, frameCount       int32
 	track                     media.Track
 	savedAt                   time.Duration
+	// lastFrame is set if isBacklog is true.
+	isBacklog bool
+	lastFrame uint64
 }
 
 type acknowledgedParts struct {
@@ -109,7 +115,11 @@ func (g *Generator) readBack(ctx context.Context, part acknowledgedPart) bool {
 	if event.Node == history.UnknownNode {
 		return true
 	}
-	url := fmt.Sprintf("%s/v1/channels/%s/parts/%s/%d", g.nodes[event.Node].APIURL, channel.ID, part.track, part.index)
+	collection := "parts"
+	if part.isBacklog {
+		collection, event.Flags = "backlog", history.FlagBacklog
+	}
+	url := fmt.Sprintf("%s/v1/channels/%s/%s/%s/%d", g.nodes[event.Node].APIURL, channel.ID, collection, part.track, part.index)
 	body, _, err := g.get(ctx, &event, url, g.Cluster.APIToken, readBackTimeout)
 	switch event.Time = g.readClock(); {
 	case ctx.Err() != nil:
@@ -118,6 +128,8 @@ func (g *Generator) readBack(ctx context.Context, part acknowledgedPart) bool {
 		event.Text = err.Error()
 	case event.Status != http.StatusOK:
 		event.Text = fmt.Sprintf("%.200s", body)
+	case part.isBacklog:
+		event.Frames = describeBacklog(body, channel.ID, part)
 	default:
 		event.Hash, event.Frames = xxhash.Sum64(body), describeFrames(body, channel, part.track, g.start, true)
 	}
@@ -149,4 +161,35 @@ func (g *Generator) selectAPINode(channel *scenario.Channel, draw uint64) int {
 		}
 	}
 	return history.UnknownNode
+}
+
+// describeBacklog returns the frames of part in a backlog record, which may also have others, in any order.
+func describeBacklog(fragments []byte, channelID string, part acknowledgedPart) (frames history.Frames) {
+	readStamp, hashes := synthetic.ReadVideoStamp, map[uint64]uint64{}
+	if part.track == media.TrackAudio {
+		readStamp = synthetic.ReadAudioStamp
+	}
+	for len(fragments) > 0 {
+		// A fragment is a moof box and an mdat box.
+		header, headerErr := findBox(fragments, "moof")
+		samples, samplesErr := findBox(fragments, "mdat")
+		size := min(len(header)+len(samples)+16, len(fragments))
+		err := errors.Join(headerErr, samplesErr, walkSamples(fragments[:size], func(_, _, _ int64, sample []byte) {
+			if stamp, _ := readStamp(sample); string(stamp.Channel) != channelID || stamp.Track != part.track {
+				frames.Defect = fmt.Sprintf("holds frame %d of %s/%s", stamp.Index, stamp.Channel, stamp.Track)
+			} else if stamp.Index >= part.firstFrame && stamp.Index <= part.lastFrame {
+				hashes[stamp.Index] = xxhash.Sum64(sample)
+			}
+		}))
+		if fragments = fragments[size:]; err != nil {
+			return history.Frames{Defect: fmt.Sprintf("is not a sequence of fragments: %v", err)}
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(hashes)) {
+		if frames.Count++; frames.Count == 1 {
+			frames.First = index
+		}
+		frames.Last, frames.Digest = index, chainDigest(frames.Digest, hashes[index])
+	}
+	return frames
 }
