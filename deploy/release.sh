@@ -15,7 +15,7 @@ mkdir -p "$output_directory"
 for platform in "${platforms[@]}"; do
   name=livedge-$version-${platform/\//-}
   mkdir "$staging_directory/$name"
-  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -o "$staging_directory/$name/livedge" ./cmd/livedge
+  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -buildvcs=true -o "$staging_directory/$name/livedge" ./cmd/livedge
   cp -r LICENSE README.md CHANGELOG.md api deploy docs scenarios "$staging_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
 done
