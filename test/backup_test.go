@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
@@ -47,23 +48,37 @@ func TestBackupOfARunningClusterRestores(t *testing.T) {
 	}
 	copyFiles(filepath.Join(leader.DataDirectory, "registry.log"), backupDirectory)
 	createChannel(t, original, "later", "east")
+	runRestore := func() (string, error) {
+		output, err := exec.Command(getBinary(t), "restore", filepath.Join(backupDirectory, "registry.log"), "--state-dir", stateDirectory).CombinedOutput()
+		return string(output), err
+	}
+	output, err := runRestore()
+	require.Error(t, err)
+	require.Contains(t, output, "stop every node first")
 	require.NoError(t, publisher.stop())
 	original.Stop()
 
 	for _, node := range original.Nodes {
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
 		require.NoError(t, os.Mkdir(node.DataDirectory, 0o700))
-		switch node.Role {
-		case cluster.RoleRegional:
+		if node.Role == cluster.RoleRegional {
 			copyFiles(filepath.Join(backupDirectory, node.Name), filepath.Join(node.DataDirectory, "parts"))
-		case cluster.RoleRegistry:
-			copyFiles(filepath.Join(backupDirectory, "registry.log"), node.DataDirectory)
 		}
 	}
+	output, err = runRestore()
+	require.NoError(t, err, output)
+	require.Contains(t, output, "Suspended stream keys (1): show")
 	restored := startCluster(t, launcher.Options{StateDirectory: stateDirectory})
 	api = newAPIClient(t, restored)
 	api.call(404, "GET /v1/channels/later", "")
 	createChannel(t, restored, "new", "west")
+	require.Contains(t, string(api.call(200, "GET /v1/channels/show", "")), `"stream_key_suspended":true`)
+	refusal := startHost(t, restored, channel, useLowBitrates).waitForRefusal(t)
+	require.ErrorIs(t, refusal, client.ErrUnauthorized)
+	require.ErrorContains(t, refusal, "suspended, because the cluster was restored")
+	replaced := api.call(200, "POST /v1/channels/show/stream-key", "{}")
+	require.Contains(t, string(replaced), `"stream_key_suspended":false`)
+	require.NoError(t, json.Unmarshal(replaced, &channel))
 	startHost(t, restored, channel, useLowBitrates)
 	api.waitForShowState("show", "live")
 	for _, part := range saved.Parts {

@@ -109,7 +109,7 @@ func newNode(settings config.Node) (*node, error) {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	env := &service.Environment{
-		Config: settings, Self: self, Directory: directory, Metrics: metrics, Admin: http.NewServeMux(), MembersFile: membersFile,
+		Config: settings, Self: self, Directory: directory, Metrics: metrics, Admin: http.NewServeMux(),
 		Logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
 	}
 	// Packages without an environment, such as pki, log through the default logger.

@@ -95,7 +95,7 @@ func (s *Server) setSubjectRevoked(w http.ResponseWriter, r *http.Request) error
 			channel.RevokedSubjects = slices.Delete(slices.Clone(channel.RevokedSubjects), position, position+1)
 		case !channel.Private:
 			return httpjson.Errorf(http.StatusConflict, "channel %q is public, so its viewers need no token", channel.ID)
-		case len(channel.RevokedSubjects) == maxRevokedSubjects:
+		case len(channel.RevokedSubjects) >= maxRevokedSubjects:
 			return httpjson.Errorf(http.StatusConflict, "channel %q has the maximum of %d revoked subjects", channel.ID, maxRevokedSubjects)
 		default:
 			channel.RevokedSubjects = slices.Insert(slices.Clone(channel.RevokedSubjects), position, subject)
@@ -117,14 +117,14 @@ func (s *Server) rotateStreamKey(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.changeChannel(w, r, streamKey, s.enforceForHosts, func(channel *cluster.Channel) error {
-		channel.StreamKeyHash = cluster.HashStreamKey(streamKey)
+		channel.SetStreamKeyHash(cluster.HashStreamKey(streamKey))
 		return nil
 	})
 }
 
 func (s *Server) revokeStreamKey(w http.ResponseWriter, r *http.Request) error {
 	return s.changeChannel(w, r, "", s.enforceForHosts, func(channel *cluster.Channel) error {
-		channel.StreamKeyHash = ""
+		channel.SetStreamKeyHash("")
 		return nil
 	})
 }

@@ -68,6 +68,8 @@ type channelResponse struct {
 	// StreamKey is only in the response that sets it.
 	StreamKey    string `json:"stream_key,omitempty"`
 	HasStreamKey bool   `json:"has_stream_key"`
+	// StreamKeySuspended is true from a restore until the key is replaced or revoked.
+	StreamKeySuspended bool `json:"stream_key_suspended"`
 	// StreamKeyID tells a client that holds a key whether it has been replaced.
 	StreamKeyID        string   `json:"stream_key_id,omitempty"`
 	Region             string   `json:"region"`
@@ -88,7 +90,7 @@ type channelResponse struct {
 
 func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) channelResponse {
 	response := channelResponse{
-		ID: channel.ID, StreamKey: streamKey, HasStreamKey: channel.StreamKeyHash != "", Region: channel.Region,
+		ID: channel.ID, StreamKey: streamKey, HasStreamKey: channel.StreamKeyHash != "", StreamKeySuspended: channel.StreamKeySuspended, Region: channel.Region,
 		Private: channel.Private, RevokedSubjects: channel.RevokedSubjects, Ended: channel.Ended, BudgetMilliseconds: channel.Budget.Milliseconds(),
 		Priority: channel.Priority, Generation: channel.Generation, Replicas: channel.Replicas,
 	}

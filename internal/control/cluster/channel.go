@@ -24,6 +24,8 @@ type Channel struct {
 	Region string `json:"region"`
 	// StreamKeyHash is HashStreamKey of the stream key, or empty if it is revoked.
 	StreamKeyHash string `json:"stream_key_hash"`
+	// StreamKeySuspended marks the key of a restored backup, which may have been revoked since.
+	StreamKeySuspended bool `json:"stream_key_suspended,omitempty"`
 	// Private channels need a playback token.
 	Private bool `json:"private,omitempty"`
 	// RevokedSubjects, which is sorted, has the subjects whose playback tokens are refused.
@@ -110,7 +112,15 @@ func HashStreamKey(streamKey string) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// SetStreamKeyHash replaces the stream key, or revokes it if hash is empty. Either ends a suspension.
+func (c *Channel) SetStreamKeyHash(hash string) { c.StreamKeyHash, c.StreamKeySuspended = hash, false }
+
+// HasStreamKey reports whether streamKey is the channel's key, which may be suspended.
+func (c *Channel) HasStreamKey(streamKey string) bool {
+	return subtle.ConstantTimeCompare([]byte(c.StreamKeyHash), []byte(HashStreamKey(streamKey))) == 1
+}
+
 // AcceptsStreamKey reports whether a host with streamKey may publish.
 func (c *Channel) AcceptsStreamKey(streamKey string) bool {
-	return !c.Ended && !c.Deleted && subtle.ConstantTimeCompare([]byte(c.StreamKeyHash), []byte(HashStreamKey(streamKey))) == 1
+	return !c.Ended && !c.Deleted && !c.StreamKeySuspended && c.HasStreamKey(streamKey)
 }

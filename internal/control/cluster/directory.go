@@ -20,6 +20,14 @@ type Update struct {
 	Settings           []Setting   `json:"settings,omitempty"`
 }
 
+// GetClusterID returns the ID in u, which must be a whole directory or a membership.
+func (u Update) GetClusterID() uint64 {
+	if u.Membership == nil {
+		return 0
+	}
+	return u.Membership.ClusterID
+}
+
 // Setting is an operator's JSON value that every node can read, such as the
 // placement policy.
 type Setting struct {
@@ -85,18 +93,17 @@ func (d *Directory) GetMembership() (Membership, int64) {
 	return d.Members().Membership, d.membershipRevision
 }
 
-// GetRestore returns the last restore that the directory has, and the higher of Revision and the membership's revision at the same instant.
+// GetRestore returns the membership's Restore, and the higher of Revision and the membership's revision at the same instant.
 func (d *Directory) GetRestore() (Restore, int64) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.Members().Restore, max(d.Revision(), d.membershipRevision)
 }
 
-// IsMembershipOlder reports whether the membership with revision and restoreID is a successor of the directory's.
-func (d *Directory) IsMembershipOlder(revision int64, restoreID uint64) bool {
-	own, ownRevision := d.GetMembership()
-	// Revision 1 is a members file, which precedes every restore.
-	return ownRevision < revision && (ownRevision <= 1 || own.RestoreID == restoreID)
+// IsMembershipOlder reports whether the directory's membership precedes that of revision.
+func (d *Directory) IsMembershipOlder(revision int64) bool {
+	_, ownRevision := d.GetMembership()
+	return ownRevision < revision
 }
 
 // FindSetting returns the setting called key, or the zero Setting.

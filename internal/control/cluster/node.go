@@ -119,6 +119,9 @@ type RoundTrip struct {
 
 // Membership lists the nodes of a cluster.
 type Membership struct {
+	// ClusterID is 0 in the original cluster. "livedge restore" sets it to the time in Unix
+	// microseconds, and above every earlier ID. Nodes with different IDs have no link.
+	ClusterID  uint64      `json:"cluster_id,omitempty"`
 	Nodes      []Node      `json:"nodes"`
 	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
 	// RemovedNodes tells former members from nodes that were added after this membership.
@@ -128,7 +131,7 @@ type Membership struct {
 	Endorsements []Endorsement `json:"endorsements,omitempty"`
 }
 
-// Restore describes the last restore of the registry. It is zero before the first.
+// Restore describes the last restore by a release without "livedge restore", which kept the ClusterID of 0.
 type Restore struct {
 	// RestoreID rises with each restore. Revisions with different IDs are not comparable.
 	RestoreID uint64 `json:"restore_id,omitempty"`

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,24 +42,6 @@ func TestNodesStayOnTheirHosts(t *testing.T) {
 		}
 		require.Equal(t, step.expected, addresses, "%d nodes on %q", step.nodeCount, step.hosts)
 	}
-}
-
-func TestMembersFileListsTheAddressesThatWereReplacedDuringANodesLifetime(t *testing.T) {
-	directory := t.TempDir()
-	for _, hosts := range [][]string{{"a1", "b1", "c1"}, {"a1", "b2", "c2"}, {"a1", "b2", "c2"}, {"a1", "b2", "d1"}} {
-		options := Options{Directory: directory, SeparateMachines: true}
-		for _, host := range hosts {
-			options.Nodes = append(options.Nodes, topology.Node{Node: cluster.Node{Name: host[:1], Role: cluster.RoleRegistry}, Host: host})
-		}
-		_, err := Write(options)
-		require.NoError(t, err)
-	}
-	var content cluster.MembersFile
-	require.NoError(t, readOptionalJSON(filepath.Join(directory, MembersFile), &content))
-	require.Len(t, content.AddressChanges, 2)
-	require.Equal(t, map[string][]string{"b": {"b1:7000"}, "c": {"c2:7000", "c1:7000"}}, content.ListReplacedAddresses("a"))
-	require.Equal(t, map[string][]string{"c": {"c2:7000"}}, content.ListReplacedAddresses("b"), "b may move before c, and then needs c1")
-	require.Empty(t, content.ListReplacedAddresses("d"))
 }
 
 func TestRemovalOfARegionDropsNoOtherRegistryMember(t *testing.T) {

@@ -34,6 +34,7 @@ const (
 	portsFile       = "ports.json"
 	digestsFile     = "digests.json"
 	nodesDirectory  = "nodes"
+	dataDirectory   = "data"
 )
 
 // Options configures Write.
@@ -135,15 +136,15 @@ func Write(options Options) (*Deployment, error) {
 	return deployment, copies.save()
 }
 
+// writeMembersFile keeps what a restore has written.
 func writeMembersFile(options Options, membership cluster.Membership) error {
 	var content cluster.MembersFile
 	path := filepath.Join(options.Directory, MembersFile)
-	if options.SeparateMachines {
-		if err := readOptionalJSON(path, &content); err != nil {
-			return err
-		}
+	if err := readOptionalJSON(path, &content); err != nil {
+		return err
 	}
-	content.ReplaceMembership(membership)
+	membership.ClusterID = content.ClusterID
+	content.Membership = membership
 	return writeJSON(path, content)
 }
 
@@ -164,7 +165,7 @@ func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, 
 	host := declared.Host
 	directory := filepath.Join(options.Directory, nodesDirectory, node.Name)
 	settings := config.Default()
-	settings.Name, settings.AdminAddress, settings.DataDirectory = node.Name, node.AdminAddress, "data"
+	settings.Name, settings.AdminAddress, settings.DataDirectory = node.Name, node.AdminAddress, dataDirectory
 	settings.CertificateFile, settings.KeyFile, settings.Retention = "certificate.pem", "key.pem", retention
 	node.ConfigFile, node.DataDirectory = filepath.Join(directory, configFile), filepath.Join(directory, settings.DataDirectory)
 	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {

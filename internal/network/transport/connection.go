@@ -28,6 +28,8 @@ const (
 // hello is all that a node writes to a TLS connection. The dialer writes first.
 type hello struct {
 	Incarnation uint64 `json:"incarnation"`
+	// ClusterID is that of the writer's members file. Earlier releases send none, which means the original cluster.
+	ClusterID uint64 `json:"cluster_id,omitempty"`
 	// Address is the writer's peer address, for a reader that has missed its registration or its move.
 	Address string `json:"address"`
 	// MembershipRevision is that of the writer's directory if that has Address, and otherwise 0.
@@ -100,8 +102,10 @@ func (t *Transport) secure(tcp net.Conn, secured *tls.Conn, exchange func(contex
 }
 
 func (t *Transport) buildHello() hello {
-	local := hello{Incarnation: t.incarnation, Address: t.self.PeerAddress, ConnectionID: t.allocateConnectionID()}
+	local := hello{Incarnation: t.incarnation, ClusterID: t.clusterID, Address: t.self.PeerAddress, ConnectionID: t.allocateConnectionID()}
 	local.Restore, local.DirectoryRevision = t.directory.GetRestore()
+	// A lost host of the previous release closes all its links when it reads a later RestoreID.
+	local.RestoreID = max(local.RestoreID, t.clusterID)
 	_, revision := t.directory.GetMembership()
 	// Revision 1 is a members file.
 	if self, _ := t.directory.Members().FindNode(t.self.Name); self.PeerAddress == local.Address && revision > 1 {
@@ -120,10 +124,14 @@ func (t *Transport) allocateConnectionID() uint32 {
 	}
 }
 
-func (c *connection) writeHello() error { return json.NewEncoder(c.tls).Encode(c.local) }
+func (c *connection) writeHello() error { return c.local.encode(c.tls) }
 
-func (c *connection) readHello() error {
-	if err := json.NewDecoder(io.LimitReader(c.tls, maxHelloBytes)).Decode(&c.remote); err != nil {
+func (c *connection) readHello() error { return c.remote.decode(c.tls) }
+
+func (h *hello) encode(writer io.Writer) error { return json.NewEncoder(writer).Encode(h) }
+
+func (h *hello) decode(reader io.Reader) error {
+	if err := json.NewDecoder(io.LimitReader(reader, maxHelloBytes)).Decode(h); err != nil {
 		return fmt.Errorf("read the hello: %w", err)
 	}
 	return nil
@@ -175,6 +183,10 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 	if err := opened.readHello(); err != nil {
 		return err
 	}
+	if err := t.checkSameCluster(opened); err != nil {
+		opened.local.IsDuplicate = true
+		return errors.Join(err, opened.writeHello())
+	}
 	node := t.findNode(opened.peerName, opened.remote)
 	address, err := t.resolver.resolveAddress(ctx, node.PeerAddress)
 	if err != nil {
@@ -190,11 +202,10 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 	// A dialer with another address may be a replaced host, so this node dials the registered one instead. It may also
 	// be a member whose file has an earlier address, which therefore needs an outdated directory or a connected successor to be refused.
 	hasSuccessor := p.connection != nil && p.connection.remote.Incarnation != opened.remote.Incarnation
-	if opened.remote.Address != node.PeerAddress && (opened.remote.MembershipRevision > 0 || hasSuccessor || t.isAddressReplaced(p.name, opened.remote.Address)) {
+	if opened.remote.Address != node.PeerAddress && (opened.remote.MembershipRevision > 0 || hasSuccessor) {
 		opened.local.IsDuplicate = true
 		p.link.Watch(now)
 	}
-	opened.local.IsDuplicate = opened.local.IsDuplicate || t.isSeparatedByRestore(&opened.remote)
 	// The socket's buffer is empty, so the write does not block.
 	if err = opened.writeHello(); err == nil && (opened.local.IsDuplicate || p.isClosed) {
 		err = errDuplicate

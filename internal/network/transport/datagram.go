@@ -119,7 +119,7 @@ func (c *connection) receive(datagrams []byte, segmentSize int, deliveries []lin
 	}
 	p.mutex.Lock()
 	now := t.clock.Monotonic()
-	if p.connection == c && t.isSeparatedByRestore(&c.remote) {
+	if p.connection == c && t.isUndoneByRestore(&c.remote) {
 		p.disconnect()
 	}
 	for index := 0; index < len(c.opened) && p.connection == c; index++ {

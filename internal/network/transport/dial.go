@@ -103,10 +103,7 @@ func (p *peer) startDial(startedAt time.Duration) {
 // findNode returns the node called name. It has the address of announced if it is no member, or if the directory is stale and announced is from a newer membership.
 func (t *Transport) findNode(name string, announced hello) cluster.Node {
 	node, isMember := t.directory.Members().FindNode(name)
-	if t.isAddressReplaced(name, announced.Address) {
-		return node
-	}
-	if !isMember || !t.directory.IsCurrent() && t.directory.IsMembershipOlder(announced.MembershipRevision, announced.RestoreID) {
+	if !isMember || !t.directory.IsCurrent() && t.directory.IsMembershipOlder(announced.MembershipRevision) {
 		node.Name, node.PeerAddress = name, announced.Address
 	}
 	return node
@@ -167,8 +164,8 @@ func (p *peer) sendHello(opened *connection) error {
 	if err := opened.readHello(); err != nil {
 		return err
 	}
-	if p.transport.detectRestore(opened); p.transport.isSeparatedByRestore(&opened.remote) {
-		return errors.New("a restore has undone the directory of one of the nodes")
+	if err := p.transport.checkDialedCluster(opened); err != nil {
+		return err
 	}
 	p.mutex.Lock()
 	now := clock.Monotonic()

@@ -82,24 +82,14 @@ func TestClockResponseThatWaitedThroughAPauseIsIgnored(t *testing.T) {
 	})
 }
 
-func TestOnlyAStaleNodeTakesAnAddressFromItsOwnRestore(t *testing.T) {
+func TestOnlyAStaleNodeTakesAnAddressFromAHello(t *testing.T) {
 	directory := cluster.NewDirectory(cluster.Membership{})
-	directory.Apply(cluster.Update{Revision: 2, MembershipRevision: 2, Membership: &cluster.Membership{Restore: cluster.Restore{RestoreID: 7}, Nodes: []cluster.Node{{Name: "a", PeerAddress: "registered"}}}})
-	findAddress := func(restoreID uint64) string {
-		return (&Transport{directory: directory}).findNode("a", hello{Address: "announced", MembershipRevision: 3, Restore: cluster.Restore{RestoreID: restoreID}}).PeerAddress
+	directory.Apply(cluster.Update{Revision: 2, MembershipRevision: 2, Membership: &cluster.Membership{Nodes: []cluster.Node{{Name: "a", PeerAddress: "registered"}}}})
+	findAddress := func(revision int64) string {
+		return (&Transport{directory: directory}).findNode("a", hello{Address: "announced", MembershipRevision: revision}).PeerAddress
 	}
-	require.Equal(t, "registered", findAddress(7))
+	require.Equal(t, "registered", findAddress(3))
 	directory.SetCurrentFor(0)
-	require.Equal(t, "announced", findAddress(7))
-	require.Equal(t, "registered", findAddress(0))
-}
-
-func TestNodeWithoutADirectoryTakesNoReplacedAddress(t *testing.T) {
-	node := &Transport{
-		directory:         cluster.NewDirectory(cluster.Membership{Nodes: []cluster.Node{{Name: "a", PeerAddress: "listed"}}}),
-		replacedAddresses: map[string][]string{"a": {"lost"}, "removed": {"lost"}},
-	}
-	require.Equal(t, "listed", node.findNode("a", hello{Address: "lost", MembershipRevision: 3}).PeerAddress)
-	require.Empty(t, node.findNode("removed", hello{Address: "lost", MembershipRevision: 3}).PeerAddress)
-	require.Equal(t, "later", node.findNode("a", hello{Address: "later", MembershipRevision: 3}).PeerAddress)
+	require.Equal(t, "announced", findAddress(3))
+	require.Equal(t, "registered", findAddress(2))
 }

@@ -42,8 +42,6 @@ type Options struct {
 	Directory   *cluster.Directory
 	Identity    *pki.Identity
 	Permissions Permissions
-	// ReplacedAddresses has the addresses, by node name, that only the registry can give a node again.
-	ReplacedAddresses map[string][]string
 	// Listener is a TCP listener on the port of Self.PeerAddress. New binds the same UDP address, and Run closes both.
 	Listener net.Listener
 	// DialProxy is empty, socks5://[user[:password]@]host:port or gateway://host.
@@ -83,10 +81,11 @@ type Transport struct {
 	connections     sync.Map
 	connectionCount atomic.Uint32
 	// warnings limits the log lines about misconfigured peers, which are dialed again and again.
-	warnings          rate.Sometimes
-	replacedAddresses map[string][]string
-	// restoredPeer names the member whose restore has undone this node's directory, or is nil.
-	restoredPeer atomic.Pointer[string]
+	warnings rate.Sometimes
+	// clusterID is that of Options.Directory at New, when it has only the members file.
+	clusterID uint64
+	// foreignMembers maps the name of each member whose last dial has reached another cluster to that error.
+	foreignMembers sync.Map
 
 	// lifetime ends when Run is told to stop.
 	lifetime   context.Context
@@ -102,7 +101,7 @@ type Transport struct {
 func New(options Options) (*Transport, error) {
 	t := &Transport{
 		self: options.Self, directory: options.Directory, identity: options.Identity, permissions: options.Permissions, listener: options.Listener,
-		testing: options.Testing, logger: options.Logger, clock: clock.New(), incarnation: rand.Uint64() | 1, replacedAddresses: options.ReplacedAddresses,
+		testing: options.Testing, logger: options.Logger, clock: clock.New(), incarnation: rand.Uint64() | 1, clusterID: options.Directory.Members().ClusterID,
 		resolver: resolver{lookup: net.DefaultResolver.LookupNetIP}, peers: map[string]*peer{}, warnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	var err error

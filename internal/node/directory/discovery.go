@@ -81,7 +81,7 @@ func (s *Service) copyMembership(ctx context.Context, name string) {
 	response, _ := transport.Download[int64, pollResponse](ctx, s.env.Transport, name, methodPoll, revision, 2*pollTimeout) // A failed poll has no membership.
 	update := response.Update
 	// Revision 1 is the peer's own members file.
-	if update.Membership == nil || update.MembershipRevision <= 1 || !s.env.Directory.IsMembershipOlder(update.MembershipRevision, update.Membership.RestoreID) ||
+	if update.Membership == nil || update.MembershipRevision <= 1 || !s.env.Directory.IsMembershipOlder(update.MembershipRevision) ||
 		!s.isDiscoverySource(name) || !s.isEndorsed(name, update.Membership.Endorsements) {
 		return
 	}

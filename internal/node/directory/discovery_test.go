@@ -1,14 +1,15 @@
 package directory
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 type discoveryCase struct {
@@ -82,9 +83,34 @@ func TestStaleNodeLearnsTheMembersOnlyFromANodeThatWasNeverRemoved(t *testing.T)
 	}
 }
 
-// The removed node presents its last membership, so the stale node sees exactly what it sees in the case "added".
-func TestStaleNodeRefusesANodeWhoseRemovalItHasMissed(t *testing.T) {
-	knownbug.ExpectFailure(t, "SEC-2", func(t *testing.T) {
-		checkDiscovery(t, discoveryCase{role: cluster.RoleRegional, chain: []string{"known", "other"}})
-	})
+// A node that has missed a removal cannot tell it from an outage of the registry. This is the bound of docs/guarantees.md.
+func TestStaleNodeRefusesARemovedNodeOnceItReachesAnInformedMember(t *testing.T) {
+	t.Parallel()
+	nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
+		{Name: "stale", Role: cluster.RoleRegional, Region: "east"}, {Name: "removed", Role: cluster.RoleRegional, Region: "east"},
+		{Name: "informed", Role: cluster.RoleRegional, Region: "west"},
+	}})
+	stale, removed := nodes.Node("stale"), nodes.Node("removed")
+	nodes.Stop("informed")
+	runServices(t, stale, removed)
+	isRefused := func(node *servicetest.Node, target string) bool {
+		_, err := transport.Call[string, cluster.Channel](t.Context(), node.Transport, target, methodGetRecord, "show")
+		refusal, isRemote := errors.AsType[*transport.RemoteError](err)
+		return isRemote && refusal.IsRefusal
+	}
+	require.Eventually(t, func() bool { return removed.Transport.Peer("stale").Alive }, time.Minute, 20*time.Millisecond)
+	require.False(t, isRefused(removed, "stale"))
+	require.False(t, stale.Directory.IsCurrent(), "a removed node confirms no directory")
+
+	informed := nodes.Restart("informed")
+	current := cluster.Membership{Nodes: []cluster.Node{stale.Self, informed.Self}, RemovedNodes: []string{"removed"}}
+	informed.Directory.Apply(cluster.Update{Revision: 2, MembershipRevision: 2, Membership: &current})
+	runServices(t, informed)
+	require.Eventually(t, func() bool { return isRefused(removed, "stale") }, time.Minute, 20*time.Millisecond)
+	require.True(t, isRefused(removed, "informed"))
+
+	// The refusal outlasts a restart without any informed member.
+	nodes.Stop("informed")
+	runServices(t, nodes.RestartWithMembers("stale", nodes.Membership))
+	require.Eventually(t, func() bool { return isRefused(removed, "stale") }, time.Minute, 20*time.Millisecond)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // The members file of "empty" has only the previous address of "moved".
@@ -56,17 +55,17 @@ func TestStaleNodeLearnsOfARemovalFromAPeerThatIsNotItsSource(t *testing.T) {
 	}, time.Minute, 20*time.Millisecond)
 }
 
-// No restored node is reachable, so "empty" sees exactly what it sees while the registry is down.
+// No restored node is reachable, so only the members file tells "empty" of the restore.
 func TestEmptyNodeRefusesALostHostWhileBothAreCutOffFromTheRestoredCluster(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-20", func(t *testing.T) {
-		nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
-			{Name: "empty", Role: cluster.RoleEdge, Region: "east"}, {Name: "lost", Role: cluster.RoleRegional, Region: "east"},
-			{Name: "restored", Role: cluster.RoleRegistry, Region: "east"},
-		}})
-		nodes.Stop("restored")
-		lost, empty := nodes.Node("lost"), nodes.RestartWithMembers("empty", nodes.Membership)
-		lost.Directory.Apply(cluster.Update{Revision: 2, Channels: []*cluster.Channel{{ID: "undone", Revision: 2}}})
-		runServices(t, lost, empty)
-		require.Never(t, func() bool { _, found := empty.Directory.FindChannel("undone"); return found }, discoveryDelay, 20*time.Millisecond)
-	})
+	t.Parallel()
+	nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
+		{Name: "empty", Role: cluster.RoleEdge, Region: "east"}, {Name: "lost", Role: cluster.RoleRegional, Region: "east"},
+		{Name: "restored", Role: cluster.RoleRegistry, Region: "east"},
+	}})
+	nodes.Stop("restored")
+	nodes.SetClusterID(7)
+	lost, empty := nodes.Node("lost"), nodes.RestartWithMembers("empty", nodes.Membership)
+	lost.Directory.Apply(cluster.Update{Revision: 2, Channels: []*cluster.Channel{{ID: "undone", Revision: 2}}})
+	runServices(t, lost, empty)
+	require.Never(t, func() bool { _, found := empty.Directory.FindChannel("undone"); return found }, discoveryDelay, 20*time.Millisecond)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/network/transport"
@@ -56,7 +55,8 @@ func ConfirmMembership(ctx context.Context, env *service.Environment) (revision 
 	}
 	revisions := make(chan int64, len(names))
 	err = CallMajority(ctx, names, func(ctx context.Context, name string) error {
-		response, err := fetchDirectory(ctx, env, name, transferTimeout)
+		// Every directory is newer than revision -1, so the node does not hold the poll.
+		response, err := transport.Download[int64, pollResponse](ctx, env.Transport, name, methodPoll, -1, transferTimeout)
 		if err == nil {
 			env.Directory.Apply(cluster.Update{Membership: response.Update.Membership, MembershipRevision: response.Update.MembershipRevision})
 			revisions <- response.Update.Revision
@@ -67,15 +67,4 @@ func ConfirmMembership(ctx context.Context, env *service.Environment) (revision 
 		revision = max(revision, <-revisions)
 	}
 	return revision, err
-}
-
-func fetchDirectory(ctx context.Context, env *service.Environment, name string, startTimeout time.Duration) (pollResponse, error) {
-	// Every directory is newer than revision -1, so the node does not hold the poll.
-	return transport.Download[int64, pollResponse](ctx, env.Transport, name, methodPoll, -1, startTimeout)
-}
-
-// FetchRevision returns the revision of the directory of the node called name.
-func FetchRevision(ctx context.Context, env *service.Environment, name string) (int64, error) {
-	response, err := fetchDirectory(ctx, env, name, pollTimeout)
-	return response.Update.Revision, err
 }

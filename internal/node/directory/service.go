@@ -4,6 +4,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,8 @@ const (
 	saveInterval    = time.Second
 	// preferredSourceInterval is how often a node tries its nearest source again.
 	preferredSourceInterval = 30 * time.Second
-	fileName                = "directory.v1.json.gz"
+	// FileName is the saved copy in the node's data directory.
+	FileName = "directory.v1.json.gz"
 )
 
 type pollResponse struct {
@@ -70,9 +72,9 @@ type Service struct {
 func New(env *service.Environment, checkRegistry func() error) (*Service, error) {
 	s := &Service{env: env, checkRegistry: checkRegistry}
 	env.Directory.SetCurrentFor(0)
-	saved, err := statefile.Read[cluster.Update](s.getPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath(), "error", err)
+	saved, err := s.load()
+	if err != nil {
+		return nil, err
 	}
 	env.Directory.Apply(saved)
 	s.loadedRevision = max(saved.Revision, saved.MembershipRevision)
@@ -82,6 +84,21 @@ func New(env *service.Environment, checkRegistry func() error) (*Service, error)
 	transport.Serve(env.Transport, methodPutMembership, s.handlePutMembership)
 	env.Ready("directory", s.checkReady)
 	return s, nil
+}
+
+// load returns the saved copy, or an empty update if it is missing, damaged or from before a restore.
+func (s *Service) load() (cluster.Update, error) {
+	saved, err := statefile.Read[cluster.Update](s.getPath())
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			s.env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath(), "error", err)
+		}
+		return cluster.Update{}, nil
+	}
+	if savedID := saved.GetClusterID(); savedID != s.env.Directory.Members().ClusterID {
+		return cluster.Update{}, s.env.ArchiveStateFile(s.getPath(), savedID)
+	}
+	return saved, nil
 }
 
 func (s *Service) checkReady() error {
@@ -241,9 +258,11 @@ func (s *Service) save() error {
 	content := cluster.Update{Membership: &membership, MembershipRevision: revision}
 	if s.env.Self.Role == cluster.RoleRegional {
 		content = s.env.Directory.ChangesSince(0)
+		// The membership has the cluster ID. That of the members file has revision 0, and so is never applied.
+		content.Membership = cmp.Or(content.Membership, &membership)
 	}
 	s.saveError = statefile.Write(s.getPath(), content)
 	return s.saveError
 }
 
-func (s *Service) getPath() string { return filepath.Join(s.env.Config.DataDirectory, fileName) }
+func (s *Service) getPath() string { return filepath.Join(s.env.Config.DataDirectory, FileName) }

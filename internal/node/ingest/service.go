@@ -43,6 +43,8 @@ const (
 
 var errChannelEnded = publish.Refusal{Code: publish.CodeUnauthorized, Reason: "the channel has ended"}
 
+var errStreamKeySuspended = publish.Refusal{Code: publish.CodeUnauthorized, Reason: "the stream key is suspended, because the cluster was restored from a backup: set a new key"}
+
 // Service is the ingest of one regional node.
 type Service struct {
 	env      *service.Environment
@@ -274,6 +276,8 @@ func checkStreamKey(record *cluster.Channel, streamKey string) error {
 		return client.ErrUnknownChannel
 	case record.Ended:
 		return errChannelEnded
+	case record.StreamKeySuspended && record.HasStreamKey(streamKey):
+		return errStreamKeySuspended
 	case !record.AcceptsStreamKey(streamKey):
 		return client.ErrUnauthorized
 	}

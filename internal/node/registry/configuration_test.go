@@ -86,7 +86,7 @@ func TestDamagedHeaderLosesNoRecord(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "registry.log")
 	initial, err := newInitialImage(cluster.NewMembers(cluster.Membership{}))
 	require.NoError(t, err)
-	log, err := openLog(path, initial)
+	log, err := openLog(path, "m0", initial)
 	require.NoError(t, err)
 	require.NoError(t, log.save(&raftpb.Message{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}}}))
 	log.close()
@@ -94,7 +94,7 @@ func TestDamagedHeaderLosesNoRecord(t *testing.T) {
 	require.NoError(t, err)
 	reopen := func(content []byte) (lastIndex uint64, err error) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		log, err := openLog(path, initial)
+		log, err := openLog(path, "m0", initial)
 		if err != nil {
 			return 0, err
 		}

@@ -31,15 +31,20 @@ const (
 
 // newInitialImage returns the log of a new cluster.
 func newInitialImage(members *cluster.Members) (*raftpb.Message, error) {
+	return newImage(cluster.Update{Revision: initialIndex, Membership: &members.Membership, MembershipRevision: initialIndex})
+}
+
+// newImage returns a log that has only a snapshot of state. Its voters are the registry nodes, under the IDs of their names.
+func newImage(state cluster.Update) (*raftpb.Message, error) {
 	voters := &raftpb.ConfState{}
-	for _, node := range members.WithRole(cluster.RoleRegistry) {
+	for _, node := range cluster.NewMembers(*state.Membership).WithRole(cluster.RoleRegistry) {
 		voters.Voters = append(voters.Voters, getRaftID(node.Name, nil))
 	}
-	state, err := json.Marshal(cluster.Update{Revision: 1, Membership: &members.Membership, MembershipRevision: 1})
-	one := new(uint64(initialIndex))
+	data, err := json.Marshal(state)
+	term, index := new(uint64(1)), new(uint64(state.Revision))
 	return &raftpb.Message{
-		Term: one, Commit: one,
-		Snapshot: &raftpb.Snapshot{Data: state, Metadata: &raftpb.SnapshotMetadata{ConfState: voters, Index: one, Term: one}},
+		Term: term, Commit: index,
+		Snapshot: &raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{ConfState: voters, Index: index, Term: term}},
 	}, err
 }
 

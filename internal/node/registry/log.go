@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,28 +34,63 @@ var anyLogHeader = regexp.MustCompile("^" + logMagic + "[0-9]+\n")
 type raftLog struct {
 	*raft.MemoryStorage
 	path string
-	file *os.File
+	// owner is the name of the member that writes the file.
+	owner string
+	file  *os.File
+}
+
+// decodedLog is the content of a log file up to its first damaged record.
+type decodedLog struct {
+	*raftLog
+	// mark is the Context of the first record.
+	mark string
+	// validLength is the length in bytes of the header and the undamaged records.
+	validLength int
+}
+
+func decodeLog(content []byte) (decodedLog, error) {
+	decoded := decodedLog{raftLog: &raftLog{MemoryStorage: raft.NewMemoryStorage()}, validLength: min(len(logHeader), len(content))}
+	for reader := wire.NewReader(content[decoded.validLength:]); reader.Len() > 0; decoded.validLength = len(content) - reader.Len() {
+		record, isValid := readRecord(&reader)
+		if !isValid {
+			break
+		}
+		// MemoryStorage panics on a gap between entries.
+		if lastIndex, _ := decoded.LastIndex(); record.Snapshot == nil && len(record.Entries) > 0 && record.Entries[0].GetIndex() > lastIndex+1 {
+			break
+		}
+		if err := decoded.load(record); err != nil {
+			return decoded, err
+		}
+		decoded.mark = cmp.Or(decoded.mark, string(record.GetContext()))
+	}
+	return decoded, nil
+}
+
+// readLog decodes the file at path. A missing file is an empty log.
+func readLog(path string) (decodedLog, []byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return decodedLog{}, nil, err
+	}
+	decoded, err := decodeLog(content)
+	if err != nil {
+		return decodedLog{}, nil, fmt.Errorf("replay %s: %w", path, err)
+	}
+	return decoded, content, nil
 }
 
 // openLog reads the file at path up to its first damaged record. A shortened
 // log is no different from an old disk, which recovery handles. Without a
 // readable image, the log starts from initial. The header has no checksum, so a valid
 // image overrules it: the records of a later version must fail this version's CRC.
-func openLog(path string, initial *raftpb.Message) (*raftLog, error) {
-	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func openLog(path, owner string, initial *raftpb.Message) (*raftLog, error) {
+	decoded, content, err := readLog(path)
+	if err != nil {
 		return nil, err
 	}
-	log := &raftLog{MemoryStorage: raft.NewMemoryStorage(), path: path}
-	for reader := wire.NewReader(content[min(len(logHeader), len(content)):]); reader.Len() > 0; {
-		encoded, record := reader.ReadBytes(), &raftpb.Message{}
-		if reader.ReadUvarint() != uint64(crc32.ChecksumIEEE(encoded)) || len(encoded) == 0 || proto.Unmarshal(encoded, record) != nil {
-			break
-		}
-		if err := log.load(record); err != nil {
-			return nil, fmt.Errorf("replay %s: %w", path, err)
-		}
-	}
+	log := decoded.raftLog
+	log.path, log.owner = path, owner
 	if lastIndex, _ := log.LastIndex(); lastIndex == 0 {
 		if header := anyLogHeader.Find(content); header != nil && string(header) != logHeader {
 			return nil, fmt.Errorf("%s has an unsupported format version %q, expected %q", path, header, logHeader)
@@ -118,6 +154,7 @@ func (l *raftLog) compact(index uint64, voters *raftpb.ConfState, state []byte) 
 func (l *raftLog) getImage() *raftpb.Message {
 	// MemoryStorage fails only for indexes outside the range that it reports.
 	hardState, _, _ := l.InitialState()
+	hardState = cmp.Or(hardState, &raftpb.HardState{})
 	snapshot, _ := l.Snapshot()
 	firstIndex, _ := l.FirstIndex()
 	lastIndex, _ := l.LastIndex()
@@ -147,7 +184,7 @@ func (l *raftLog) getImageAfter(position logPosition) *raftpb.Message {
 
 func (l *raftLog) rewrite() error {
 	image := l.getImage()
-	image.Context = []byte(hasSourceFile)
+	image.Context = []byte(ownerMarkPrefix + l.owner)
 	content, err := appendRecord([]byte(logHeader), image)
 	if err != nil {
 		return err
@@ -164,6 +201,11 @@ func (l *raftLog) close() {
 	if l.file != nil {
 		l.file.Close()
 	}
+}
+
+func readRecord(reader *wire.Reader) (record *raftpb.Message, isValid bool) {
+	encoded, record := reader.ReadBytes(), &raftpb.Message{}
+	return record, reader.ReadUvarint() == uint64(crc32.ChecksumIEEE(encoded)) && len(encoded) > 0 && proto.Unmarshal(encoded, record) == nil
 }
 
 func appendRecord(buffer []byte, record *raftpb.Message) ([]byte, error) {

@@ -125,12 +125,13 @@ func (r *recovery) isSoleLogInDoubt() bool {
 }
 
 // isFirstStartInDoubt reports a log without entries whose members file may predate a growth of the registry.
+// A restored cluster has no first start: its log begins with the snapshot of the restore.
 func (r *recovery) isFirstStartInDoubt() bool {
 	if r.newest.image.GetIndex() > initialIndex {
 		return false
 	}
 	membership, revision := r.service.env.Directory.GetMembership()
-	return revision > initialIndex && slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool {
+	return membership.ClusterID != 0 || revision > initialIndex && slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool {
 		return node.Role == cluster.RoleRegistry && r.newest.names[getRaftID(node.Name, nil)] == ""
 	})
 }
@@ -191,7 +192,7 @@ func (s *Service) recoverLog(ctx context.Context) error {
 func (r *recovery) adoptImage(image *raftpb.Message) (err error) {
 	if r.newest, err = replayLog(image); err == nil {
 		r.service.possibleVoters.Store(&voterSet{slices.Concat(r.newest.voterSets...), r.newest.incarnations})
-		r.service.applyRecoveredState(r.newest.committed)
+		r.service.env.Directory.Apply(r.newest.committed)
 	}
 	return err
 }

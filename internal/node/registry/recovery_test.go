@@ -24,7 +24,8 @@ func (c *testCluster) writeInitialLog(name string, nodes []cluster.Node, entries
 	image, err := newInitialImage(cluster.NewMembers(cluster.Membership{Nodes: nodes}))
 	require.NoError(c.t, err)
 	image.Entries = entries
-	log, err := openLog(c.getLogPath(name), image)
+	require.NoError(c.t, os.WriteFile(c.getLogPath(name)+sourceSuffix, nil, 0o600))
+	log, err := openLog(c.getLogPath(name), name, image)
 	require.NoError(c.t, err)
 	log.close()
 }

@@ -1,19 +1,21 @@
 package registry
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
+
+const testGenerationFloor = 20_000
 
 // startGeneration creates the channel called id, or continues it, and returns its new generation.
 func (c *testCluster) startGeneration(id string) uint32 {
@@ -33,69 +35,9 @@ func (c *testCluster) stopAll() {
 	}
 }
 
-// restoreLog empties every data directory, and starts each member on backup.
-func (c *testCluster) restoreLog(backup []byte) {
-	c.stopAll()
-	for _, node := range c.Membership.Nodes {
-		dataDirectory := filepath.Dir(c.getLogPath(node.Name))
-		require.NoError(c.t, os.RemoveAll(dataDirectory))
-		require.NoError(c.t, os.Mkdir(dataDirectory, 0o700))
-		if node.Role == cluster.RoleRegistry {
-			require.NoError(c.t, os.WriteFile(c.getLogPath(node.Name), backup, 0o600))
-		}
-	}
-	c.startAll()
-}
-
 func (c *testCluster) waitForMembers(id string) {
 	for member := range c.members {
 		c.requirePriority(member, id, 0)
-	}
-}
-
-func TestRestoreReusesNoGeneration(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	c.waitForMembers("earlier")
-	require.Zero(t, c.startGeneration("earlier"))
-	c.waitForMembers("earlier")
-	backup, err := os.ReadFile(c.getLogPath("m0"))
-	require.NoError(t, err)
-
-	c.stopAll()
-	c.startAll()
-	c.waitForMembers("earlier")
-	require.EqualValues(t, 1, c.startGeneration("earlier"), "a restart is no restore")
-	require.Zero(t, c.startGeneration("later"))
-
-	c.restoreLog(backup)
-	// The restore must outlast a restart before the first change.
-	c.stopAll()
-	c.startAll()
-	c.waitForMembers("earlier")
-	c.putPriority("earlier", 0)
-	require.Zero(t, c.Node("regional").Directory.GetChannelRecord("earlier").Generation, "the backup's generation has its recordings")
-	first := c.startGeneration("earlier")
-	require.Greater(t, first, uint32(1))
-	require.Equal(t, first, c.startGeneration("later"))
-
-	c.Stop("m0")
-	for _, member := range []string{"m1", "m2"} {
-		c.requirePriority(member, "earlier", 0)
-	}
-	require.Equal(t, first+1, c.startGeneration("earlier"), "the other members know that the restore is handled")
-}
-
-func TestRestoreOnOtherHostsTakesTheirAddresses(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	backup := c.takeBackup()
-	c.stopAll()
-	c.MoveNodes()
-	c.restoreLog(backup)
-	c.waitForRestore()
-	for _, member := range c.members {
-		require.ElementsMatch(t, c.Membership.Nodes, member.state.Members().Nodes)
 	}
 }
 
@@ -115,16 +57,137 @@ func (c *testCluster) waitForRestore() {
 	}
 }
 
+func (c *testCluster) eraseData() {
+	for _, node := range c.Membership.Nodes {
+		require.NoError(c.t, os.RemoveAll(c.Node(node.Name).Config.DataDirectory))
+		require.NoError(c.t, os.Mkdir(c.Node(node.Name).Config.DataDirectory, 0o700))
+	}
+}
+
+// writeRestoredLogs stops all nodes, and gives them the next cluster ID and members the restored log of backup. It returns that log.
+func (c *testCluster) writeRestoredLogs(backup []byte, members ...string) []byte {
+	c.stopAll()
+	c.SetClusterID(c.Membership.ClusterID + 1)
+	state, err := DecodeBackup(backup)
+	require.NoError(c.t, err)
+	state.Revision++
+	state.Membership, state.MembershipRevision = new(c.Membership), state.Revision
+	state.Settings = append(state.Settings, NewGenerationFloor(testGenerationFloor, state.Revision))
+	content, err := EncodeRestoredLog(state)
+	require.NoError(c.t, err)
+	for _, member := range members {
+		require.NoError(c.t, os.WriteFile(c.getLogPath(member)+".restored", content, 0o600))
+	}
+	return content
+}
+
+// requireRefusal starts member, and requires an error with expected that leaves its log unchanged.
+func (c *testCluster) requireRefusal(member, expected string) {
+	c.Stop(member)
+	before, err := os.ReadFile(c.getLogPath(member))
+	require.NoError(c.t, err)
+	for range 2 {
+		_, err = New(c.Restart(member).Environment)
+		require.ErrorContains(c.t, err, expected)
+		require.ErrorContains(c.t, err, "livedge restore")
+	}
+	after, err := os.ReadFile(c.getLogPath(member))
+	require.NoError(c.t, err)
+	require.Equal(c.t, before, after)
+}
+
+func TestRestoreReusesNoGeneration(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitForMembers("earlier")
+	require.Zero(t, c.startGeneration("earlier"))
+	c.waitForMembers("earlier")
+	backup, err := os.ReadFile(c.getLogPath("m0"))
+	require.NoError(t, err)
+
+	c.stopAll()
+	c.startAll()
+	c.waitForMembers("earlier")
+	require.EqualValues(t, 1, c.startGeneration("earlier"), "a restart is no restore")
+	require.Zero(t, c.startGeneration("later"))
+
+	restoredLog := c.writeRestoredLogs(backup, "m0", "m1", "m2")
+	c.startAll()
+	// The restore must outlast a restart before the first change.
+	c.stopAll()
+	c.startAll()
+	c.waitForMembers("earlier")
+	c.putPriority("earlier", 0)
+	require.Zero(t, c.Node("regional").Directory.GetChannelRecord("earlier").Generation, "the backup's generation has its recordings")
+	require.EqualValues(t, testGenerationFloor, c.startGeneration("earlier"))
+	require.EqualValues(t, testGenerationFloor, c.startGeneration("later"))
+	archived, err := filepath.Glob(c.getLogPath("m0") + ".replaced-*")
+	require.NoError(t, err)
+	require.Len(t, archived, 1, "the log from before the restore is kept")
+
+	c.stopAll()
+	for member := range c.members {
+		require.NoError(t, os.WriteFile(c.getLogPath(member)+".restored", restoredLog, 0o600))
+	}
+	c.startAll()
+	c.waitForMembers("earlier")
+	require.EqualValues(t, testGenerationFloor+1, c.startGeneration("earlier"), "a second copy of the restored log undoes nothing")
+}
+
+func TestRestoreOnOtherHostsTakesTheirAddresses(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	backup := c.takeBackup()
+	c.stopAll()
+	c.eraseData()
+	c.MoveNodes()
+	c.writeRestoredLogs(backup, "m1")
+	c.startAll()
+	c.waitForRestore()
+	c.waitForMembers("earlier")
+	for _, member := range c.members {
+		require.ElementsMatch(t, c.Membership.Nodes, member.state.Members().Nodes)
+	}
+}
+
 func TestMemberWithAnEmptyDiskReusesNoGenerationAfterARestore(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
-	c.restoreLog(c.takeBackup())
+	c.writeRestoredLogs(c.takeBackup(), "m0", "m1", "m2")
+	c.startAll()
 	c.waitForRestore()
 	c.Stop("m0")
 	require.NoError(t, os.RemoveAll(c.Node("m0").Config.DataDirectory))
 	c.start("m0")
 	c.waitForMembers("earlier")
-	require.GreaterOrEqual(t, c.startGeneration("later"), uint32(minGenerationSkip))
+	require.EqualValues(t, testGenerationFloor, c.startGeneration("later"))
+}
+
+func TestMembersWithoutTheRestoredLogStartNoRegistry(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.writeRestoredLogs(c.takeBackup())
+	c.requireRefusal("m0", "is from before the restore")
+	c.eraseData()
+	for _, node := range c.Membership.Nodes {
+		c.startServices(c.RestartWithMembers(node.Name, c.Membership))
+	}
+	member := c.members["m0"]
+	require.Never(t, func() bool { return member.CheckLeader() == nil }, 40*tickInterval, tickInterval)
+	require.ErrorContains(t, member.CheckLeader(), RestoredLogName)
+}
+
+func TestMemberRefusesAMembersFileFromBeforeItsRestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.writeRestoredLogs(c.takeBackup(), "m0")
+	c.SetClusterID(0)
+	c.requireRefusal("m0", "run that again if it was interrupted")
+	c.SetClusterID(1)
+	c.startAll()
+	c.waitForRestore()
+	c.SetClusterID(0)
+	c.requireRefusal("m0", "has cluster_id 1, but members_file")
 }
 
 func TestSoleMemberWithAnEmptyDiskStartsNoSecondRegistry(t *testing.T) {
@@ -136,23 +199,9 @@ func TestSoleMemberWithAnEmptyDiskStartsNoSecondRegistry(t *testing.T) {
 	c.start("m0")
 	emptied := c.members["m0"]
 	require.Never(t, func() bool { return emptied.CheckLeader() == nil }, 40*tickInterval, tickInterval)
-	c.restoreLog(backup)
+	c.writeRestoredLogs(backup, "m0")
+	c.startAll()
 	c.waitForRestore()
-}
-
-func TestBackupOnOneMemberRevertsNoAddress(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	backup := c.takeBackup()
-	moved := slices.Clone(c.Membership.Nodes)
-	moved[1].PeerAddress = servicetest.ReserveAddress(t)
-	c.setMembers(moved)
-	c.Stop("m0")
-	require.NoError(t, os.Remove(c.getLogPath("m0")+sourceSuffix))
-	require.NoError(t, os.WriteFile(c.getLogPath("m0"), backup, 0o600))
-	c.start("m0")
-	c.waitForRestore()
-	require.ElementsMatch(t, moved, c.members["m0"].state.Members().Nodes)
 }
 
 func TestSoleMemberWithAnOldDiskStartsNoSecondRegistry(t *testing.T) {
@@ -173,22 +222,38 @@ func TestSoleMemberWithAnOldDiskStartsNoSecondRegistry(t *testing.T) {
 	c.requirePriority("m0", "later", 1)
 }
 
-func TestEachRestoreHasItsOwnID(t *testing.T) {
+func TestCopiedBackupRefusesToStart(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
-	backup, ids := c.takeBackup(), []uint64{0}
-	for range 2 {
-		c.restoreLog(backup)
-		c.waitForRestore()
-		id := c.members["m0"].state.Members().RestoreID
-		require.NotContains(t, ids, id)
-		ids = append(ids, id)
-		require.IsIncreasing(t, ids)
-		require.Equal(t, c.members["m0"].state.GetChannelRecord("earlier").Revision, c.members["m0"].state.Members().BackupRevision)
-	}
+	backup := c.takeBackup()
+	c.Stop("m1")
+	require.NoError(t, os.WriteFile(c.getLogPath("m1"), backup, 0o600))
+	c.requireRefusal("m1", "is a copied backup")
+	require.NoError(t, os.Remove(c.getLogPath("m1")))
+	c.start("m1")
+	c.waitForMembers("earlier")
+
+	c.Stop("m0")
+	require.NoError(t, os.Remove(c.getLogPath("m0")+sourceSuffix))
+	c.requireRefusal("m0", "is a copied backup")
 }
 
-// downgradeLog gives the stopped member the files of an earlier release, and returns its log.
+func TestOldDiskOnOneMemberRevertsNoAddress(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	backup := c.takeBackup()
+	moved := slices.Clone(c.Membership.Nodes)
+	moved[1].PeerAddress = servicetest.ReserveAddress(t)
+	c.setMembers(moved)
+	c.Stop("m0")
+	require.NoError(t, os.WriteFile(c.getLogPath("m0"), backup, 0o600))
+	c.start("m0")
+	c.waitForRestore()
+	c.waitForMembers("earlier")
+	require.ElementsMatch(t, moved, c.members["m0"].state.Members().Nodes)
+}
+
+// downgradeLog gives the stopped member the files of a release without source files, and returns its log.
 func (c *testCluster) downgradeLog(member string) []byte {
 	content, err := appendRecord([]byte(logHeader), c.members[member].log.getImage())
 	require.NoError(c.t, err)
@@ -197,7 +262,25 @@ func (c *testCluster) downgradeLog(member string) []byte {
 	return content
 }
 
-func TestBackupOfAnEarlierReleaseIsRestoredOnOtherHosts(t *testing.T) {
+func TestCopiedBackupOfAnEarlierReleaseRefusesToStart(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.takeBackup()
+	c.stopAll()
+	backup := c.downgradeLog("m0")
+	c.eraseData()
+	require.NoError(t, os.WriteFile(c.getLogPath("m0"), backup, 0o600))
+	c.startServices(c.RestartWithMembers("regional", c.Membership))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	for range 2 {
+		member, err := New(c.RestartWithMembers("m0", c.Membership).Environment)
+		require.NoError(t, err)
+		require.ErrorContains(t, member.Run(ctx), "is a copied backup: restore the cluster from it with \"livedge restore\"")
+	}
+}
+
+func TestUpgradeOfUnmarkedLogsIsNoRestore(t *testing.T) {
 	t.Parallel()
 	for _, memberCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
@@ -205,83 +288,18 @@ func TestBackupOfAnEarlierReleaseIsRestoredOnOtherHosts(t *testing.T) {
 			c := startTestCluster(t, memberCount)
 			c.takeBackup()
 			c.stopAll()
-			c.MoveNodes()
-			c.restoreLog(c.downgradeLog("m0"))
+			require.FileExists(t, filepath.Join(c.Node("regional").Config.DataDirectory, directory.FileName))
+			for member := range c.members {
+				c.downgradeLog(member)
+			}
+			for _, node := range slices.Backward(c.Membership.Nodes) {
+				c.startServices(c.RestartWithMembers(node.Name, c.Membership))
+			}
 			c.waitForRestore()
-			require.NotZero(t, c.members["m0"].state.Members().RestoreID)
-			require.GreaterOrEqual(t, c.startGeneration("earlier"), uint32(minGenerationSkip))
+			c.client = NewClient(c.Node("regional").Environment)
+			require.EqualValues(t, 2, c.startGeneration("earlier"))
 		})
 	}
-}
-
-func TestUpgradeOfMembersWithEqualLogsIsNoRestore(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	c.takeBackup()
-	require.Eventually(t, func() bool { return c.Node("regional").Directory.Revision() > initialIndex }, waitTimeout, tickInterval)
-	c.stopAll()
-	content := c.downgradeLog("m0")
-	for _, member := range []string{"m1", "m2"} {
-		c.downgradeLog(member)
-		require.NoError(t, os.WriteFile(c.getLogPath(member), content, 0o600))
-	}
-	for _, node := range slices.Backward(c.Membership.Nodes) {
-		c.startServices(c.RestartWithMembers(node.Name, c.Membership))
-	}
-	c.waitForRestore()
-	for _, member := range c.members {
-		require.Empty(t, member.getBackupHash())
-	}
-}
-
-func TestBackupOnOneMemberCommitsNoAddressOfItsMembersFile(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	backup := c.takeBackup()
-	c.Stop("m0")
-	require.NoError(t, os.Remove(c.getLogPath("m0")+sourceSuffix))
-	require.NoError(t, os.WriteFile(c.getLogPath("m0"), backup, 0o600))
-	outdated := slices.Clone(c.Membership.Nodes)
-	outdated[1].PeerAddress = servicetest.ReserveAddress(t)
-	c.startServices(c.RestartWithMembers("m0", cluster.Membership{Nodes: outdated}))
-	c.waitForRestore()
-	c.waitForMembers("earlier")
-	require.ElementsMatch(t, c.Membership.Nodes, c.members["m1"].state.Members().Nodes)
-	require.ElementsMatch(t, c.Membership.Nodes, c.Node("m0").Directory.Members().Nodes)
-}
-
-func TestRestoreOnAnotherHostKeepsThePublicURL(t *testing.T) {
-	registered := cluster.Node{Name: "edge", PeerAddress: "lost:7000", PublicURL: "https://balancer.example"}
-	s := &Service{openedIndex: 2, fileMembers: cluster.NewMembers(cluster.Membership{Nodes: []cluster.Node{{Name: "edge", PeerAddress: "new:7000"}}})}
-	restored := s.replaceAddresses(newState(cluster.Update{MembershipRevision: 2, Membership: &cluster.Membership{Nodes: []cluster.Node{registered}}}))
-	require.Equal(t, []cluster.Node{{Name: "edge", PeerAddress: "new:7000", PublicURL: registered.PublicURL}}, restored.Nodes)
-}
-
-func TestEachRestoreOfOneBackupRaisesTheGeneration(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-13", func(t *testing.T) {
-		c := startTestCluster(t, 3)
-		backup, generations := c.takeBackup(), []uint32{0}
-		for range 5 {
-			c.restoreLog(backup)
-			c.waitForRestore()
-			generations = append(generations, c.startGeneration("earlier"))
-			require.IsIncreasing(t, generations)
-		}
-	})
-}
-
-func TestUpgradeBesideAnEmptyRegionalNodeIsNoRestore(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	c.takeBackup()
-	c.stopAll()
-	c.downgradeLog("m0")
-	require.NoError(t, os.RemoveAll(c.Node("regional").Config.DataDirectory))
-	for _, name := range []string{"regional", "m0"} {
-		c.startServices(c.RestartWithMembers(name, c.Membership))
-	}
-	member := c.members["m0"]
-	require.Never(t, func() bool { return member.getBackupHash() != "" }, 20*tickInterval, tickInterval)
 }
 
 func TestUpgradedMemberWithAnOutdatedMembersFileBecomesReady(t *testing.T) {
@@ -294,36 +312,4 @@ func TestUpgradedMemberWithAnOutdatedMembersFileBecomesReady(t *testing.T) {
 	outdated[0].PeerAddress = servicetest.ReserveAddress(t)
 	c.startServices(c.RestartWithMembers("m0", cluster.Membership{Nodes: outdated}))
 	c.waitForRestore()
-	require.Empty(t, c.members["m0"].getBackupHash())
-}
-
-func TestBackupOnOneMemberIsNoRestoreInAColdStartAfterARestore(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	c.restoreLog(c.takeBackup())
-	backup := c.takeBackup()
-	c.stopAll()
-	require.NoError(t, os.Remove(c.getLogPath("m0")+sourceSuffix))
-	require.NoError(t, os.WriteFile(c.getLogPath("m0"), backup, 0o600))
-	c.start("m1")
-	c.start("m0")
-	member := c.members["m0"]
-	require.Eventually(t, func() bool { return !strings.HasPrefix(*member.source.Load(), unconfirmedPrefix) }, waitTimeout, tickInterval)
-	require.Empty(t, member.getBackupHash())
-}
-
-func TestBackupOfAnEarlierReleaseIsRestoredAfterAMoveThatInitDidNotRecord(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 1)
-	c.takeBackup()
-	c.stopAll()
-	c.MoveNodes()
-	c.downgradeLog("m0")
-	require.NoError(t, os.RemoveAll(c.Node("regional").Config.DataDirectory))
-	c.start("regional")
-	node := c.Restart("m0")
-	node.MembersFile.AddressChanges = nil
-	c.startServices(node)
-	c.waitForRestore()
-	require.NotEmpty(t, c.members["m0"].getBackupHash())
 }

@@ -8,8 +8,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,12 +56,8 @@ type Service struct {
 	snapshotOffers chan receivedMessage
 	wakeup         chan struct{}
 	possibleVoters atomic.Pointer[voterSet]
-	// source is the content of the log's source file.
-	source atomic.Pointer[string]
-	// fileMembers is the content of the members file.
-	fileMembers *cluster.Members
-	// openedIndex is the last index of the log that New opened.
-	openedIndex int64
+	// isLogUnmarked reports a log of a release that did not mark its logs, at the first start on it.
+	isLogUnmarked bool
 
 	mutex sync.Mutex // guards the fields below
 	log   *raftLog
@@ -90,22 +86,19 @@ func New(env *service.Environment) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(env.Config.DataDirectory, "registry.log")
-	source, err := identifySource(path)
+	isLogUnmarked, err := prepareLogFile(env)
 	if err != nil {
 		return nil, err
 	}
-	log, err := openLog(path, initial)
+	log, err := openLog(getLogPath(env), env.Self.Name, initial)
 	if err != nil {
 		return nil, err
 	}
 	s := &Service{
-		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log,
-		fileMembers: env.Directory.Members(), openedIndex: int64(log.getImage().GetIndex()),
+		env: env, senders: map[uint64]string{}, state: cluster.NewDirectory(cluster.Membership{}), log: log, isLogUnmarked: isLogUnmarked,
 		messages: make(chan receivedMessage, 4096), wakeup: make(chan struct{}, 1), waiters: map[uint64]chan struct{}{},
 		snapshotOffers: make(chan receivedMessage), claims: priorityClaims{}, history: requestHistory{revisions: map[uint64]int64{}},
 	}
-	s.source.Store(&source)
 	env.Transport.SetVoterCheck(s.isVoter)
 	for kind, queue := range map[transport.Kind]chan receivedMessage{kindRaft: s.messages, kindSnapshotOffer: s.snapshotOffers} {
 		env.Transport.Handle(kind, func(from string, _, payload []byte) {
@@ -116,12 +109,10 @@ func New(env *service.Environment) (*Service, error) {
 	}
 	transport.Serve(env.Transport, methodFence, s.handleFence)
 	transport.Serve(env.Transport, methodCheckVote, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
-	transport.Serve(env.Transport, methodGetSource, s.handleGetSource)
 	transport.Serve(env.Transport, methodSnapshot, s.handleSnapshot)
 	transport.Serve(env.Transport, methodCommit, s.handleCommit)
 	transport.Serve(env.Transport, methodRead, s.handleRead)
 	env.Ready(ReadinessCheck, s.CheckLeader)
-	env.Ready("restore", s.checkRestore)
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "livedge_registry_leader", Help: "1 if this member leads the registry."},
 		func() float64 {
@@ -149,12 +140,11 @@ func (s *Service) Run(ctx context.Context) error {
 		s.failure = context.Canceled
 		s.log.close()
 	}()
-	if err := s.confirmSource(ctx); err != nil || ctx.Err() != nil {
+	if err := s.checkUnmarkedLog(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
 	go s.state.Watch(ctx, s.env.Directory.Apply)
 	go s.downloadSnapshots(ctx)
-	go s.finishRestore(ctx)
 	for {
 		if err := s.recoverLog(ctx); err != nil && ctx.Err() == nil {
 			return err
@@ -234,6 +224,8 @@ func (s *Service) CheckLeader() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
+	case s.raft == nil && s.env.Directory.Members().ClusterID != 0 && s.env.Directory.Revision() == 0:
+		return fmt.Errorf("%w: if no member has started on the %s of \"livedge restore\", copy that into data_dir", errRecovering, RestoredLogName)
 	case s.raft == nil:
 		return errRecovering
 	// A removed voter has no election timeout, and so never forgets its last leader.
@@ -267,8 +259,8 @@ type commitResponse struct {
 }
 
 func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequest) (commitResponse, error) {
-	if isValid, err := s.checkGeneration(ctx, request.Command.Channel); !isValid {
-		return commitResponse{IsConflict: true, Update: s.state.ChangesSince(request.Revision)}, err
+	if channel := request.Command.Channel; channel != nil && raiseGeneration(s.state, new(*channel)) {
+		return commitResponse{IsConflict: true, Update: s.state.ChangesSince(request.Revision)}, nil
 	}
 	s.waitForPriorityClaim(&request.Command)
 	err := s.submit(ctx, func(id uint64) error {

@@ -51,6 +51,7 @@ func (c command) apply(state *cluster.Directory, index int64) bool {
 			return false
 		}
 		update.Membership, update.MembershipRevision = new(*c.Membership), index
+		// Only the entries of an earlier release raise RestoreID.
 		if c.Membership.RestoreID > state.Members().RestoreID {
 			update.Membership.BackupRevision = state.Revision()
 		}

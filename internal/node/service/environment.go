@@ -31,8 +31,6 @@ type Environment struct {
 	Directory *cluster.Directory
 	Transport *transport.Transport
 	Identity  *pki.Identity
-	// MembersFile is the content of Config.MembersFile.
-	MembersFile cluster.MembersFile
 	// PublicTLS is for listeners that serve hosts and viewers. Clone it before changing it.
 	PublicTLS *tls.Config
 	// Ready adds a check that must return nil for /readyz to succeed.

@@ -29,7 +29,6 @@ var Permissions = transport.Permissions{
 		"registry.commit":            apiRoles,
 		"registry.check_vote":        raftRoles,
 		"registry.fence":             raftRoles,
-		"registry.get_source":        raftRoles,
 		"registry.snapshot":          raftRoles,
 		"replica.read.v1":            apiRoles,
 		"replica.range.v1":           apiRoles,

@@ -22,7 +22,7 @@ func (e *Environment) OpenTransport() error {
 	}
 	e.Transport, err = transport.New(transport.Options{
 		Self: e.Self, Directory: e.Directory, Identity: identity, Listener: listener, DialProxy: e.Config.DialProxy,
-		Permissions: Permissions, Testing: e.Config.Testing, Logger: e.Logger, Metrics: e.Metrics, ReplacedAddresses: e.MembersFile.ListReplacedAddresses(e.Self.Name),
+		Permissions: Permissions, Testing: e.Config.Testing, Logger: e.Logger, Metrics: e.Metrics,
 	})
 	if err != nil {
 		listener.Close()
@@ -30,6 +30,6 @@ func (e *Environment) OpenTransport() error {
 	}
 	e.Transport.RegisterAdmin(e.Admin)
 	e.Ready("clock", e.Transport.CheckClock)
-	e.Ready("data_dir", e.Transport.CheckRestore)
+	e.Ready("cluster_id", e.Transport.CheckClusterID)
 	return nil
 }

@@ -47,8 +47,6 @@ type Cluster struct {
 	test      testing.TB
 	options   Options
 	directory string
-	// membersFile is set by MoveNodes.
-	membersFile cluster.MembersFile
 
 	mutex sync.Mutex // guards the fields below
 	nodes map[string]*Node
@@ -137,7 +135,7 @@ func (c *Cluster) restart(name string, membership cluster.Membership, source *cl
 	node := &Node{Registry: prometheus.NewRegistry(), test: c.test}
 	node.ctx, node.cancel = context.WithCancel(context.Background())
 	node.Environment = &service.Environment{
-		Config: c.configureNode(name), Self: self, MembersFile: c.membersFile, Metrics: node.Registry, Admin: http.NewServeMux(),
+		Config: c.configureNode(name), Self: self, Metrics: node.Registry, Admin: http.NewServeMux(),
 		Logger:    slog.New(slog.NewTextHandler(c.test.Output(), nil)).With("node", name),
 		Directory: cluster.NewDirectory(membership),
 		Ready:     func(name string, check func() error) { node.checks.Store(name, check) },
@@ -182,12 +180,16 @@ func (c *Cluster) IssueIdentity(name string) *pki.Identity {
 
 // MoveNodes gives every node new addresses from its next start on, in its members file.
 func (c *Cluster) MoveNodes() {
-	c.membersFile.Membership = c.Membership
 	c.Membership.Nodes = slices.Clone(c.Membership.Nodes)
 	for index, node := range c.Membership.Nodes {
 		c.Membership.Nodes[index] = assignAddresses(c.test, node)
 	}
-	c.membersFile.ReplaceMembership(c.Membership)
+	c.registry = cluster.NewDirectory(c.Membership)
+}
+
+// SetClusterID gives every node's members file id from its next start on.
+func (c *Cluster) SetClusterID(id uint64) {
+	c.Membership.ClusterID = id
 	c.registry = cluster.NewDirectory(c.Membership)
 }
 

@@ -1,0 +1,221 @@
+package restore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/node/registry"
+)
+
+const (
+	// minGenerationSkip exceeds the 17,407 generations that a restore by an earlier release could skip.
+	minGenerationSkip = 18 << 10
+	// skipPerLogAge scales the part of the skip that grows with the backup's age.
+	skipPerLogAge = 8 << 10
+	// maxGenerationFloor leaves 65,536 generations with part indexes below 2^53, which JavaScript needs.
+	maxGenerationFloor = 1<<21 - 1<<16
+)
+
+// earliestBackupTime stands for the time of a backup without channels.
+var earliestBackupTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// inputs are the arguments of buildPlan.
+type inputs struct {
+	backup  cluster.Update
+	members cluster.MembersFile
+	// survivors are the saved directories of regional nodes.
+	survivors      []cluster.Update
+	keepStreamKeys bool
+	now            time.Time
+}
+
+// Result describes a restored registry. Its lists are sorted.
+type Result struct {
+	ClusterID       uint64
+	GenerationFloor uint32
+	// LastChannelChange is the latest cluster time in the backup, or zero. The backup was taken after it.
+	LastChannelChange time.Time
+	// Channels has the IDs of all restored channels, and SuspendedChannels those whose stream key is suspended.
+	Channels, SuspendedChannels []string
+	// MovedNodes have another address than in the backup. AddedNodes and RemovedNodes are in
+	// only the members file or only the backup. FormerNodes are in the file, but the backup has their removal.
+	MovedNodes, AddedNodes, RemovedNodes, FormerNodes []string
+	// StrandedChannels have fewer than two current replicas among the members.
+	StrandedChannels []string
+	// HasNewerDirectory reports that a regional node's directory was newer than the backup.
+	// DroppedChannels are only in that directory, and UndeletedChannels are deleted in it.
+	HasNewerDirectory                  bool
+	DroppedChannels, UndeletedChannels []string
+	// RestoredLogs has the path of each member's restored log.
+	RestoredLogs []string
+}
+
+func newDirectory(update cluster.Update) *cluster.Directory {
+	state := cluster.NewDirectory(cluster.Membership{})
+	state.Apply(update)
+	return state
+}
+
+// compareStates orders two copies of the registry by age. Revisions are comparable only between restores.
+func compareStates(a, b cluster.Update) int {
+	return cmp.Or(cmp.Compare(a.GetClusterID(), b.GetClusterID()), cmp.Compare(a.Membership.RestoreID, b.Membership.RestoreID), cmp.Compare(a.Revision, b.Revision))
+}
+
+// buildPlan returns the whole registry of the restored cluster.
+func buildPlan(in inputs) (cluster.Update, *Result, error) {
+	result := &Result{LastChannelChange: findLastChange(in.backup)}
+	membership, err := buildMembership(in.backup.Membership, in.members.Membership, result)
+	if err != nil {
+		return cluster.Update{}, nil, err
+	}
+	newest := slices.MaxFunc(append([]cluster.Update{in.backup}, in.survivors...), compareStates)
+	result.HasNewerDirectory = compareStates(newest, in.backup) > 0
+	result.ClusterID = max(uint64(max(in.now.UnixMicro(), 0)), max(in.members.ClusterID, newest.GetClusterID(), newest.Membership.RestoreID)+1)
+	membership.ClusterID = result.ClusterID
+	if result.GenerationFloor, err = selectGenerationFloor(in); err != nil {
+		return cluster.Update{}, nil, err
+	}
+
+	// Revision 1 is a members file. A record can be ahead of its directory's revision.
+	revision := max(in.backup.Revision, in.backup.MembershipRevision, 1) + 1
+	state := newDirectory(cluster.Update{Settings: in.backup.Settings})
+	members, newer := cluster.NewMembers(membership), newDirectory(newest)
+	var channels []*cluster.Channel
+	for _, original := range in.backup.Channels {
+		channel := *original
+		revision = max(revision, channel.Revision+1)
+		if channels = append(channels, &channel); channel.Deleted {
+			continue
+		}
+		if result.HasNewerDirectory {
+			mergeNewerRecord(&channel, newer.GetChannelRecord(channel.ID), result)
+		}
+		channel.StreamKeySuspended = channel.StreamKeySuspended || !in.keepStreamKeys && channel.StreamKeyHash != ""
+		result.addChannel(&channel, members)
+	}
+	state.Apply(cluster.Update{
+		Revision: revision, Membership: &membership, MembershipRevision: revision, Channels: channels,
+		Settings: []cluster.Setting{registry.NewGenerationFloor(result.GenerationFloor, revision)},
+	})
+	for _, channel := range newest.Channels {
+		if _, isRestored := state.FindChannel(channel.ID); !isRestored && !channel.Deleted {
+			result.DroppedChannels = append(result.DroppedChannels, channel.ID)
+		}
+	}
+	for _, ids := range [][]string{result.Channels, result.SuspendedChannels, result.StrandedChannels, result.DroppedChannels, result.UndeletedChannels} {
+		slices.Sort(ids)
+	}
+	return state.ChangesSince(0), result, nil
+}
+
+func (r *Result) addChannel(channel *cluster.Channel, members *cluster.Members) {
+	r.Channels = append(r.Channels, channel.ID)
+	if channel.StreamKeySuspended {
+		r.SuspendedChannels = append(r.SuspendedChannels, channel.ID)
+	}
+	isMissing := func(name string) bool { _, isMember := members.FindNode(name); return !isMember }
+	if len(slices.DeleteFunc(slices.Clone(channel.Replicas), isMissing)) < 2 {
+		r.StrandedChannels = append(r.StrandedChannels, channel.ID)
+	}
+}
+
+// mergeNewerRecord gives channel the replica sets of newer, which describe the surviving disks, and its withdrawals of viewers' access.
+func mergeNewerRecord(channel *cluster.Channel, newer cluster.Channel, result *Result) {
+	if newer.Revision == 0 {
+		return
+	}
+	isSameChannel := newer.GetFirstGeneration() == channel.GetFirstGeneration()
+	if newer.Deleted || !isSameChannel {
+		result.UndeletedChannels = append(result.UndeletedChannels, channel.ID)
+	} else {
+		channel.ReplicaSet, channel.EarlierSets, channel.FirstGeneration = newer.ReplicaSet, newer.EarlierSets, newer.FirstGeneration
+	}
+	channel.Private, channel.AccessVersion = channel.Private || newer.Private, max(channel.AccessVersion, newer.AccessVersion)
+	channel.RevokedSubjects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.RevokedSubjects, newer.RevokedSubjects))))
+}
+
+// buildMembership returns the nodes of listed, the members file, apart from those that backup has
+// removed. A node keeps its capacity, drain and public URL from backup.
+func buildMembership(backup *cluster.Membership, listed cluster.Membership, result *Result) (cluster.Membership, error) {
+	before, after := cluster.NewMembers(*backup), cluster.NewMembers(listed)
+	membership := cluster.Membership{RoundTrips: slices.Clone(backup.RoundTrips), RemovedNodes: slices.Clone(backup.RemovedNodes)}
+	for _, node := range after.Nodes {
+		registered, isRegistered := before.FindNode(node.Name)
+		switch {
+		case before.IsRemoved(node.Name):
+			result.FormerNodes = append(result.FormerNodes, node.Name)
+			continue
+		case !isRegistered:
+			result.AddedNodes = append(result.AddedNodes, node.Name)
+		case registered.Role != node.Role || registered.Region != node.Region || registered.Site != node.Site:
+			return membership, fmt.Errorf("node %s is %s in site %s of region %s in the backup, but %s in site %s of region %s in the members file",
+				node.Name, registered.Role, registered.Site, registered.Region, node.Role, node.Site, node.Region)
+		case registered.PeerAddress == node.PeerAddress:
+			node = registered
+		default:
+			node.Capacity, node.Draining, node.PublicURL = registered.Capacity, registered.Draining, cmp.Or(node.PublicURL, registered.PublicURL)
+			result.MovedNodes = append(result.MovedNodes, node.Name)
+		}
+		membership.Nodes = append(membership.Nodes, node)
+	}
+	for _, node := range before.Nodes {
+		if _, isListed := after.FindNode(node.Name); !isListed {
+			result.RemovedNodes = append(result.RemovedNodes, node.Name)
+		}
+	}
+	membership.RemovedNodes = append(membership.RemovedNodes, result.RemovedNodes...)
+	// Members.RoundTrip takes the last element for a pair, so those of the backup come last.
+	membership.RoundTrips = slices.Concat(slices.DeleteFunc(slices.Clone(listed.RoundTrips), func(roundTrip cluster.RoundTrip) bool {
+		return slices.Contains(before.Regions(), roundTrip.From) && slices.Contains(before.Regions(), roundTrip.To)
+	}), membership.RoundTrips)
+	switch {
+	case len(result.AddedNodes) == len(membership.Nodes):
+		return membership, errors.New("the backup is of another cluster: the members file has none of its nodes")
+	case len(cluster.NewMembers(membership).WithRole(cluster.RoleRegistry)) == 0:
+		return membership, errors.New("the members file has no registry node that the backup has not removed: add one to the topology")
+	}
+	return membership, nil
+}
+
+// findLastChange returns the latest cluster time in state, or zero.
+func findLastChange(state cluster.Update) time.Time {
+	times := []time.Time{{}}
+	for _, channel := range state.Channels {
+		if times = append(times, channel.CreatedAt, channel.EndedAt); channel.LastDeletion != nil {
+			times = append(times, channel.LastDeletion.Time)
+		}
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
+// selectGenerationFloor returns a generation above all that may have been started: after the backup, after
+// each surviving directory and after the previous restore.
+func selectGenerationFloor(in inputs) (uint32, error) {
+	var floor uint64
+	if in.members.ClusterID != 0 {
+		floor = skipGenerations(in.members.LastRestore.GenerationFloor, in.now.Sub(time.UnixMicro(int64(in.members.ClusterID))))
+	}
+	for _, state := range append([]cluster.Update{in.backup}, in.survivors...) {
+		highest := registry.GetGenerationFloor(newDirectory(state))
+		for _, channel := range state.Channels {
+			highest = max(highest, channel.Generation)
+		}
+		changedAt := slices.MaxFunc([]time.Time{findLastChange(state), time.UnixMicro(int64(state.GetClusterID())), earliestBackupTime}, time.Time.Compare)
+		floor = max(floor, skipGenerations(highest, in.now.Sub(changedAt)))
+	}
+	if floor > maxGenerationFloor {
+		return 0, fmt.Errorf("the generation floor %d would exceed %d, the limit for the part indexes of players: create a new cluster", floor, maxGenerationFloor)
+	}
+	return uint32(floor), nil
+}
+
+// skipGenerations returns a generation above those that can have followed generation within age. It rises with age, so that
+// the clock orders two restores that know nothing of each other. A linear rise would exhaust the generations.
+func skipGenerations(generation uint32, age time.Duration) uint64 {
+	return uint64(generation) + minGenerationSkip + uint64(skipPerLogAge*math.Log1p(max(age, 0).Hours()))
+}

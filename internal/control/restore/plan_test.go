@@ -1,0 +1,73 @@
+package restore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+)
+
+var backupTime = time.Date(2028, time.March, 1, 0, 0, 0, 0, time.UTC)
+
+func newInputs(registered, listed cluster.Membership) inputs {
+	channel := &cluster.Channel{ID: "show", Revision: 2, ReplicaSet: cluster.ReplicaSet{Generation: 5, CreatedAt: backupTime, Replicas: []string{"moved", "unlisted", "removed"}}}
+	return inputs{
+		backup:  cluster.Update{Revision: 2, MembershipRevision: 1, Membership: &registered, Channels: []*cluster.Channel{channel}},
+		members: cluster.MembersFile{Membership: listed}, now: backupTime,
+	}
+}
+
+func TestMembersAreThoseOfTheMembersFile(t *testing.T) {
+	member := cluster.Node{Name: "member", Role: cluster.RoleRegistry, PeerAddress: "member:7000", Capacity: cluster.Capacity{CPUCores: 8}}
+	moved := cluster.Node{Name: "moved", PeerAddress: "lost:7000", PublicURL: "https://balancer.example", Draining: true, Capacity: cluster.Capacity{Viewers: 5}}
+	in := newInputs(cluster.Membership{Nodes: []cluster.Node{member, moved, {Name: "unlisted"}}, RemovedNodes: []string{"removed"}}, cluster.Membership{Nodes: []cluster.Node{
+		{Name: "added"}, {Name: "member", Role: cluster.RoleRegistry, PeerAddress: "member:7000"}, {Name: "moved", PeerAddress: "new:7000"}, {Name: "removed"},
+	}})
+	state, result, err := buildPlan(in)
+	require.NoError(t, err)
+	moved.PeerAddress = "new:7000"
+	require.Equal(t, []cluster.Node{{Name: "added"}, member, moved}, state.Membership.Nodes)
+	require.Equal(t, []string{"removed", "unlisted"}, state.Membership.RemovedNodes)
+	require.Equal(t, [][]string{{"added"}, {"moved"}, {"unlisted"}, {"removed"}, {"show"}},
+		[][]string{result.AddedNodes, result.MovedNodes, result.RemovedNodes, result.FormerNodes, result.StrandedChannels})
+
+	in.members.Nodes[2].Region = "elsewhere"
+	_, _, err = buildPlan(in)
+	require.ErrorContains(t, err, "node moved is")
+}
+
+func newSoleMemberInputs() inputs {
+	membership := cluster.Membership{Nodes: []cluster.Node{{Name: "member", Role: cluster.RoleRegistry}}}
+	return newInputs(membership, membership)
+}
+
+// The members file is from the backup too, so only the clock tells the second restore of the first.
+func TestLaterRestoreHasAHigherFloorWithoutARecordOfTheEarlierOne(t *testing.T) {
+	const day = 24 * time.Hour
+	for age, interval := range map[time.Duration]time.Duration{0: time.Second, day: 12 * time.Second, 30 * day: 6 * time.Minute, 365 * day: 65 * time.Minute} {
+		in := newSoleMemberInputs()
+		in.now = backupTime.Add(age)
+		_, first, err := buildPlan(in)
+		require.NoError(t, err)
+		in.now = in.now.Add(interval)
+		_, second, err := buildPlan(in)
+		require.NoError(t, err)
+		require.Greater(t, second.GenerationFloor, first.GenerationFloor, "age %s", age)
+		require.Greater(t, second.ClusterID, first.ClusterID)
+	}
+}
+
+func TestRestoreRaisesTheIDAndTheFloorWithAnEarlierClock(t *testing.T) {
+	in := newSoleMemberInputs()
+	in.members.ClusterID, in.members.LastRestore.GenerationFloor = uint64(backupTime.Add(time.Hour).UnixMicro()), 100_000
+	_, result, err := buildPlan(in)
+	require.NoError(t, err)
+	require.Greater(t, result.ClusterID, in.members.ClusterID)
+	require.EqualValues(t, 100_000+minGenerationSkip, result.GenerationFloor)
+
+	in.members.LastRestore.GenerationFloor = maxGenerationFloor
+	_, _, err = buildPlan(in)
+	require.ErrorContains(t, err, "generation floor")
+}
