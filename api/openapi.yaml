@@ -156,7 +156,7 @@ paths:
       summary: Attach a timed event to the live timeline
       description: >-
         The response comes once the event is saved in two regions. It is not saved after 400, 409
-        (no live show) or 429 (over 100 events or 40 KiB of id, type and data a second).
+        (no live show) or 429 (over the quota of its priority).
       requestBody:
         required: true
         content:
@@ -167,6 +167,7 @@ paths:
               properties:
                 id: {type: string, maxLength: 128, description: Makes a repeated request safe for five minutes. The default is random.}
                 type: {type: string, minLength: 1, maxLength: 128, example: bid}
+                priority: {$ref: "#/components/schemas/EventPriority"}
                 data: {$ref: "#/components/schemas/EventData"}
       responses:
         "201":
@@ -495,6 +496,7 @@ components:
       required: [state]
       properties:
         state: {type: string, enum: [live, degraded, reconnecting, ended]}
+        warnings: {type: array, items: {type: string}, description: The cause of the state degraded.}
         origin: {type: string}
         host_connected: {type: boolean}
         part_index: {type: integer, format: int64, description: Of the latest saved entry.}
@@ -504,10 +506,23 @@ components:
     EventData:
       description: Any JSON value of at most 2048 bytes.
       anyOf: [{type: object, nullable: true}, {type: array, items: {}}, {type: string}, {type: number}, {type: boolean}]
+    EventPriority:
+      type: string
+      enum: [normal, control]
+      default: normal
+      description: Each has its own quota a second. It is 100 events and 40 KiB of id, type and data for normal, and 10 events and 8 KiB for control.
     Event:
       type: object
       required: [id, type, time]
       properties:
+        sequence:
+          type: integer
+          format: int64
+          minimum: 1
+          description: >-
+            The order for every viewer and the recording. It is consecutive, except that a new generation
+            continues at generation * 2^32 + 1. It is absent if an earlier release has saved the event.
+        priority: {$ref: "#/components/schemas/EventPriority"}
         id: {type: string}
         type: {type: string}
         time: {$ref: "#/components/schemas/Time"}

@@ -56,7 +56,7 @@ func (n *node) addRegistryServices() error {
 	if err != nil {
 		return err
 	}
-	n.services, n.admin.isRegistryLeader = append(n.services, member.Run), member.IsLeader
+	n.services, n.admin.isRegistryLeader = append(n.services, member.Run, ingest.NewAvailabilityMonitor(n.env, member.IsLeader).Run), member.IsLeader
 	if err := n.addDirectory(member.CheckLeader); err != nil {
 		return err
 	}

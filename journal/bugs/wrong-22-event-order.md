@@ -35,4 +35,6 @@ With refusals, no bid was out of order. But about every bid through the slow nod
 
 **Cost.** None.
 
-**Tests.** `TestEventsAreDeliveredInOrderOfProgramTime` and `player/test/event-queue.test.ts`. `TestEventThatArrivesAfterItsTimeIsDeliveredInOrder` is an expected failure.
+**Resolution.** The promise changed from the order of `time` to one order for everybody, that of the [sequence](../event-sequence.md).
+
+**Tests.** The vectors of `internal/playback/eventqueue`, and `TestConcurrentBidsHaveOneOrderThroughAReplacementAndAKilledOrigin`.

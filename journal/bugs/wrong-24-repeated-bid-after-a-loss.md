@@ -13,11 +13,11 @@
 
 **Tests.** `lost_entries_test.go`, `retention_change_test.go` and `TestArchiveIsIncompleteIfADiskIsLostBeforeItsEventsAreCopied`.
 
-## Still open
+## What remains
 
 An ID is saved again if every copy of it is lost, which is beyond the fault model, and the log has no evidence of that:
 
 - The host starts a new session, or had no frame acknowledged in the lost entries. Three old disks are then identical to three intact ones of a cluster that stopped earlier. A 503 in both would refuse every ID for five minutes after each cold start.
 - `retention` is under five minutes, and the evidence has expired.
 
-`TestUnknownEventIDIsRefusedAfterARollbackOfEveryDiskAndANewSession` is an expected failure.
+This is now part of the [fault model](../../docs/guarantees.md#event-ids). The second event has a [sequence](../event-sequence.md) that no lost one had: `TestRollbackOfEveryDiskBeforeANewSessionReusesNoEventSequence`.

@@ -142,7 +142,7 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 	if !s.withShow(request.Channel, func(show *show) {
 		current, needsHistory, precedesGeneration = show, show.mayLackEvent(request), show.precedesGeneration(request.ReceivedAt)
 	}) {
-		return s.findEventOfEndedShow(ctx, request)
+		return s.findEventWithoutOrigin(ctx, request)
 	}
 	if needsHistory {
 		if reply.Result, err = s.findEarlierEvent(ctx, historyKey{request.Channel, current.firstIndex}, request); reply.Result != nil || err != nil {
@@ -204,12 +204,14 @@ func (s *show) precedesGeneration(receivedAt time.Time) bool {
 	return s.cutter.PrecedesGeneration(receivedAt) || s.mayContinueShow && receivedAt.Before(s.liveSince)
 }
 
-// findEventOfEndedShow answers on a replica that is not the origin. A repeated
-// request must not be told that there is no show for an event that was saved.
-func (s *Service) findEventOfEndedShow(ctx context.Context, request appendEventRequest) (reply originReply[appendEventResult], err error) {
+// findEventWithoutOrigin answers on a replica that expects no origin. A repeated request must get an event that was
+// saved, and must not be told that there is no show. A new event of an interrupted show waits for the host's return.
+func (s *Service) findEventWithoutOrigin(ctx context.Context, request appendEventRequest) (reply originReply[appendEventResult], err error) {
 	log := s.replicas.GetLogStatus(request.Channel)
-	if reply.State = s.findStateWithoutOrigin(request.Channel, log); reply.State != StateEnded {
-		return originReply[appendEventResult]{}, nil
+	if state := s.findStateWithoutOrigin(request.Channel, log); state == "" {
+		return reply, nil
+	} else if state == StateEnded {
+		reply.State = state
 	}
 	key := historyKey{request.Channel, media.FirstIndex(log.Generation)}
 	if log.Last != nil {

@@ -144,6 +144,8 @@ func (s *Service) withShow(id string, use func(*show)) bool {
 // ShowStatus describes a channel's show.
 type ShowStatus struct {
 	State ShowState `json:"state"`
+	// Warnings name the cause of StateDegraded.
+	Warnings []string `json:"warnings,omitempty"`
 	// Origin is the node that cuts the timeline.
 	Origin        string `json:"origin,omitempty"`
 	HostConnected bool   `json:"host_connected"`
@@ -181,7 +183,7 @@ func (s *Service) serveGetShowStatus(_ context.Context, _, channel string) (repl
 		}
 		if entry := show.lastSaved; entry != nil {
 			reply.Result.PartIndex, reply.Result.CaptureTime = entry.Index, entry.CaptureTime.UTC()
-			reply.Result.CutDelayMilliseconds = entry.CutDelay.Milliseconds()
+			reply.Result.CutDelayMilliseconds, reply.Result.Warnings = entry.CutDelay.Milliseconds(), show.listWarnings(entry)
 		}
 	})
 	return reply, nil

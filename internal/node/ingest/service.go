@@ -125,6 +125,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	transport.Serve(env.Transport, methodGetShowStatus, s.serveGetShowStatus)
 	transport.Serve(env.Transport, methodListEventEntries, s.serveListEventEntries)
 	transport.Serve(env.Transport, methodListEventEntriesV1, s.serveListEventEntries)
+	transport.Serve(env.Transport, methodReportShows, s.serveReportShows)
 	transport.Serve(env.Transport, methodAppendEvent, s.serveAppendEvent)
 	transport.Serve(env.Transport, methodRequestHandover, s.serveRequestHandover)
 	return s, nil

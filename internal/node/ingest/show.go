@@ -198,5 +198,5 @@ func (s *show) handleEntrySaved(entry *media.IndexEntry) {
 	s.service.metrics.shows.WithLabelValues(string(previous)).Dec()
 	s.service.metrics.shows.WithLabelValues(string(s.state)).Inc()
 	s.service.env.Logger.Info("show changed state", "channel", s.origin.Channel(), "state", s.state, "part_index", entry.Index)
-	s.service.outbox.Send(newNotification(s.origin.Channel(), s.state, entry.Index, entry.CaptureTime))
+	s.service.outbox.Send(s.describeChange(s.origin.Channel(), entry))
 }

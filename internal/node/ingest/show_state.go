@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,14 @@ const (
 	// stateChangeEntries is the number of consecutive entries that move a show
 	// between live and degraded.
 	stateChangeEntries = 5
+	// stateHistoryEntries is the number of entries that establish a state.
+	stateHistoryEntries = stateChangeEntries + delayWindowEntries
+)
+
+// The causes of StateDegraded.
+const (
+	causeLateMedia    = "late_media"
+	causeMissingTrack = "missing_track"
 )
 
 // ShowState is the state of a channel's show, as its saved entries give it.
@@ -24,7 +33,7 @@ type ShowState string
 const (
 	// StateLive: the host's media arrives in time on every track.
 	StateLive ShowState = "live"
-	// StateDegraded: viewers have had filler on some track for a second.
+	// StateDegraded: for a second, viewers have had filler on some track, or the media has been too late to play.
 	StateDegraded ShowState = "degraded"
 	// StateReconnecting: the host has been silent for 2 s, and viewers hold.
 	StateReconnecting ShowState = "reconnecting"
@@ -47,28 +56,58 @@ type stateTracker struct {
 	state ShowState
 	// contraryCount is the number of latest entries that disagree with a live or degraded state.
 	contraryCount int
+	// cause is that of the latest entry that indicated StateDegraded.
+	cause  string
+	delays delayWindow
 }
 
 // observeEntry reports whether entry changes the state.
 func (t *stateTracker) observeEntry(entry *media.IndexEntry) (hasChanged bool) {
-	previous, indicated := t.state, StateLive
-	if hasFiller(entry) {
-		indicated = StateDegraded
+	t.delays.addEntry(entry)
+	previous, indicated, isLate := t.state, StateDegraded, t.delays.isLate(t.state == StateDegraded)
+	switch {
+	case isLate:
+		t.cause = causeLateMedia
+	case hasFiller(entry):
+		t.cause = causeMissingTrack
+	default:
+		indicated = StateLive
 	}
 	switch t.contraryCount++; {
 	case entry.EndOfShow:
 		t.state = StateEnded
 	case entry.Hold:
 		t.state = StateReconnecting
-	case t.state == StateEnded || t.state == StateReconnecting:
+	case (t.state == StateEnded || t.state == StateReconnecting) && !isLate:
 		t.state = StateLive
-	case t.state == indicated || t.contraryCount >= stateChangeEntries:
+	case t.state == StateEnded || t.state == StateReconnecting || t.state == indicated || t.contraryCount >= stateChangeEntries:
 		t.state = indicated
 	default:
 		return false
 	}
 	t.contraryCount = 0
 	return t.state != previous
+}
+
+// describeChange returns the notification of the state that entry has just changed.
+func (t *stateTracker) describeChange(channel string, entry *media.IndexEntry) webhook.Notification {
+	notification := newNotification(channel, t.state, entry.Index, entry.CaptureTime)
+	if t.state == StateDegraded {
+		notification.Cause = t.cause
+	}
+	return notification
+}
+
+// listWarnings explains StateDegraded at last, the latest entry.
+func (t *stateTracker) listWarnings(last *media.IndexEntry) []string {
+	switch {
+	case t.state != StateDegraded:
+		return nil
+	case t.cause == causeLateMedia:
+		return []string{fmt.Sprintf("the host's media arrives %.1f s after its capture, and viewers hold: the uplink or the encoder "+
+			"is slower than the stream, so lower the bitrate or use a faster connection", last.CutDelay.Seconds())}
+	}
+	return []string{"a track's media does not arrive in time, and viewers get a slate or silence: see present in tracks"}
 }
 
 func hasFiller(entry *media.IndexEntry) bool {
@@ -93,19 +132,21 @@ func listTailChanges(outbox *webhook.Outbox, channel string, tail []*media.Index
 	}
 	// Unless the state before tail is known, its first entries only establish one.
 	first := tail[0].Entry.Index
-	firstReported := first + stateChangeEntries + 1
+	firstReported := first + stateHistoryEntries + 1
 	latest, found := outbox.FindLatestUpTo(channel, media.GenerationOf(first))
 	switch found = found && media.GenerationOf(latest.PartIndex) == media.GenerationOf(first); {
 	case found && latest.PartIndex >= first:
-		tracker.state, first, firstReported = getNotifiedState(latest), latest.PartIndex+1, 0
+		tracker.state, tracker.cause, first, firstReported = getNotifiedState(latest), latest.Cause, latest.PartIndex+1, 0
 	case found:
 		tracker.state = getNotifiedState(latest)
 	case first == media.FirstIndex(media.GenerationOf(first)):
 		firstReported = 0
 	}
 	for _, record := range tail {
-		if entry := &record.Entry; entry.Index >= first && tracker.observeEntry(entry) && entry.Index >= firstReported {
-			changes = append(changes, newNotification(channel, tracker.state, entry.Index, entry.CaptureTime))
+		if entry := &record.Entry; entry.Index < first {
+			tracker.delays.addEntry(entry)
+		} else if tracker.observeEntry(entry) && entry.Index >= firstReported {
+			changes = append(changes, tracker.describeChange(channel, entry))
 		}
 	}
 	return tracker, changes

@@ -22,8 +22,8 @@ import (
 const (
 	// unattendedShowInterval is how often a replica looks for shows that ended without an origin to report it.
 	unattendedShowInterval = time.Second
-	// replayLength is the number of entries, about 10 s, that cover the changes which a crash can take from every outbox.
-	replayLength = 50
+	// replayLength is the number of entries that cover the changes which a crash can take from every outbox: about 9 s, and their history.
+	replayLength = 45 + stateHistoryEntries
 	// recoveryTimeout bounds one attempt to recover a channel's notifications.
 	recoveryTimeout = 5 * time.Second
 	// maxReplayAttempts bounds how long an unreadable tail delays the report of the final state.

@@ -17,7 +17,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/testbed/host"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func getOutboxPath(node *servicetest.Node) string {
@@ -210,14 +209,4 @@ func TestReplacedReplicaForgetsTheShowOfARecreatedChannel(t *testing.T) {
 	outbox := f.startServices(f.cluster.Restart("d")).outbox
 	outbox.MarkSettled(newNotification(testChannel, StateLive, media.FirstIndex(1), time.Now()))
 	f.waitUntil(func() bool { return len(outbox.ListLatest()) == 0 })
-}
-
-func TestShowWithoutAQuorumIsReportedAsReconnecting(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-10", func(t *testing.T) {
-		f := newFixture(t)
-		f.startHost(skipDrain)
-		f.expectStates(StateLive)
-		f.stopAndDeleteOutboxes("b", "c")
-		require.Eventually(t, func() bool { return len(f.states) > 0 && <-f.states == StateReconnecting }, 6*time.Second, 10*time.Millisecond)
-	})
 }

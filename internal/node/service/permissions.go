@@ -38,6 +38,7 @@ var Permissions = transport.Permissions{
 		"ingest.GetShowStatus":       allRoles,
 		"ingest.ListEventEntries":    edgeRoles,
 		"ingest.ListEventEntries.v2": edgeRoles,
+		"ingest.ReportShows":         apiRoles,
 		"ingest.AppendEvent":         apiRoles,
 		"ingest.RequestHandover":     regionalRoles,
 		"ingest.ArchiveEvents":       regionalRoles,

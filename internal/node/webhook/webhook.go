@@ -44,12 +44,14 @@ type Target struct {
 
 // Notification is the body of a request.
 type Notification struct {
-	// Type is channel.live, channel.reconnecting, channel.degraded or channel.ended.
+	// Type is channel.live, channel.reconnecting, channel.degraded, channel.ended or channel.unavailable.
 	Type    string    `json:"type"`
 	Channel string    `json:"channel"`
 	Time    time.Time `json:"time"`
 	// PartIndex orders the notifications of a channel, across origins.
 	PartIndex uint64 `json:"part_index"`
+	// Cause is set for channel.degraded.
+	Cause string `json:"cause,omitempty"`
 	// CauseTime, in Unix microseconds, distinguishes the changes that a restore gives one
 	// PartIndex. It is the same on every node, is not in the body, and is 0 from earlier releases.
 	CauseTime int64 `json:"cause_time,omitempty"`
