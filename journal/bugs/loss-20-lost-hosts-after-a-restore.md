@@ -23,3 +23,5 @@
 **Open.** Both cases need a lost host whose address the members file does not list as replaced.
 - An empty node copies its directory while neither has reached a restored node. Both then have the same files and messages as during an outage of the registry, in which an edge must start. Each closes its links once it reaches a restored node. Expected to fail: `TestEmptyNodeRefusesALostHostWhileBothAreCutOffFromTheRestoredCluster`.
 - The host runs an earlier release, whose hello has no revision.
+
+**Fixed later** by [the restore command](../restore-command.md). The expected failure is an ordinary test.

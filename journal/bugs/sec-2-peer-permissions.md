@@ -40,3 +40,5 @@ A stale node took a membership from any certificate that it had never heard of: 
 `TestStaleNodeRefusesANodeWhoseRemovalItHasMissed` is the expected failure.
 
 A rotation of the authority does reach a stale node, through its files, and [ends its link](sec-links-outlast-their-authority.md) to the removed one.
+
+The expected failure was later [replaced](../restore-command.md#sec-2) by a test of the bound that holds.
