@@ -14,6 +14,8 @@ A site was `degraded` if over 1% of its viewers were late, and `LivedgeViewersOv
 
 A late viewer is attributed to the site's shortfall of the last 5 s, the lifetime of a player's report, and to its last mile if there was none. Parts that are too old for the budget with an ideal last mile go to the uplink or the delivery, whichever adds more of the age.
 
+The first version blamed the delivery for any second without entries. A host's stop then degraded the site for 0.8 s, before the origin wrote hold entries, and a slow viewer who opened a cold channel did for 2.5 s. A silence now counts once it exceeds the origin's hold delay.
+
 The new fields follow the last channel of a report, where 65ef63e ignores them. A report without them counts as a shortfall of the delivery, which is the old behaviour.
 
 ## What it cannot see

@@ -35,7 +35,11 @@ func TestWatchPageOfAnUnknownChannel(t *testing.T) {
 	running, _ := startSingleSite(t)
 	tab, name := startBrowser(t), strings.Repeat("w", 63)
 	tab.run(chromedp.EmulateViewport(360, 740), chromedp.Navigate(running.InSite("west-1")[0].HTTPURL+"/watch/"+name+"/?protocol=push"))
-	tab.run(chromedp.WaitVisible("#stage"))
+	// An expression fails while the page replaces its location.
+	waitUntil(t, 10*time.Second, func() error {
+		_, err := chromedp.Run(tab.ctx, chromedp.Evaluate[string]("document.querySelector('#stage').id"))
+		return err
+	})
 	tab.waitForText("#notice-detail", "unknown channel")
 	require.Equal(t, "?protocol=push", evaluate[string](tab, "location.search"))
 	require.NotContains(t, strings.Join(tab.readRecording(time.Time{}).States, " "), "offline")

@@ -19,7 +19,7 @@ func TestUnknownSafeguardIsRefused(t *testing.T) {
 
 func TestSafeguardListMatchesTheSource(t *testing.T) {
 	pattern := regexp.MustCompile(`(?:IsDisabled\(|Safeguard\w* += )"(\w+)"`)
-	tree, used := os.DirFS(".."), map[string]bool{}
+	tree, used := os.DirFS("../.."), map[string]bool{}
 	require.NoError(t, fs.WalkDir(tree, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") {
 			return err

@@ -3,8 +3,10 @@ package edge
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -15,6 +17,8 @@ type playback struct {
 	players []plan.PlayerReport
 	// hlsViewerCount is from the last viewer sample throughout which media arrived. Only takeViewerSample uses it.
 	hlsViewerCount int
+	// silence is the length of the last consecutive viewer samples without an entry. Only takeViewerSample uses it.
+	silence time.Duration
 }
 
 func (p *playback) addReport(report plan.PlayerReport) {
@@ -43,7 +47,14 @@ func (p *playback) takeViewerSample(current *view, viewerSample *channelViewerSa
 	result.players, p.players = p.players, nil
 	p.mutex.Unlock()
 	newest := current.newest()
-	result.shortfall, result.entryAge = current.findShortfall(viewerSample.entryCount), current.measureEntryAge(viewerSample.entryCount)
+	if p.silence += viewerSampleInterval; viewerSample.entryCount > 0 {
+		p.silence = 0
+	}
+	// A shorter silence has no cause yet: the origin may be waiting for its host, or the channel may have just been opened.
+	if p.silence == 0 || p.silence > timeline.HoldDelay {
+		result.shortfall = current.findShortfall(viewerSample.entryCount)
+	}
+	result.entryAge = current.measureEntryAge(viewerSample.entryCount)
 	switch {
 	case current.isClosed || current.hasShowEnded():
 		p.hlsViewerCount, result.hasEnded = 0, true

@@ -82,3 +82,10 @@ func TestShortfallFollowsWhatReachesTheNode(t *testing.T) {
 		assert.Equal(t, test.expected, current.findShortfall(entryCount), name)
 	}
 }
+
+func TestMissingEntriesAreAShortfallAfterTheHoldDelay(t *testing.T) {
+	var state playback
+	for _, expected := range []plan.Shortfall{plan.ShortfallNone, plan.ShortfallNone, plan.ShortfallDelivery, plan.ShortfallDelivery} {
+		assert.Equal(t, expected, state.takeViewerSample(&view{}, &channelViewerSample{}).shortfall)
+	}
+}
