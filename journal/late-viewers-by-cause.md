@@ -24,7 +24,7 @@ A fault between a site and the internet looks like many slow last miles. `Livedg
 
 ## Related wrong answers
 
-- **A capped site read healthy.** Congestion is demand above the rate, so it ended when the viewers had left. On `livedge up` with madrid capped at 600 kbit/s, they left after 7 s. A congestion now counts until the backhaul carries as much again. It is limited to 60 s, since an idle link never proves its repair, so an idle capped site still reads healthy after that. Only probing traffic would tell, and none was built.
+- **A capped site read healthy.** Congestion is demand above the rate, so it ended when the viewers had left. On `livedge up` with madrid capped at 600 kbit/s, they left after 7 s. A congestion now counts until the backhaul carries as much again, or has served viewers for 60 s. The first version expired after 60 s of any kind, and the empty site then read healthy under its cap. Viewers now return to the site of their join, which supplies the evidence without probing traffic.
 - **A save of 0.00 ms.** Only a region's relay measures the save. Without one, the estimate was clamped. An unmeasured hop now joins the next one: with us-east stopped, miami shows 247 ms for the save and both links. The hops use smoothed maxima instead of extrapolated p99s, whose variance terms can put them out of order.
 - **No hops at a degraded site.** The site measured only watched video. It now also reports the age of entries.
 - **`unreachable` after a controller's restart.** Each node changes its controller by itself, and the API used one controller's answer. It now takes each site from the controller that hears it. Delaying the new controller's first round was rejected: it would delay every takeover after a site's loss by 3 s. In 3 restarts, polled every 100 ms, no site was `unreachable`. The fault had shown in 1 of 4.

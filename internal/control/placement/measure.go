@@ -48,7 +48,7 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 		if !site.isReporting() {
 			continue
 		}
-		site.updateFault(now)
+		site.updateFault()
 		site.updateTransit(weight)
 		site.updateSwitchRate(weight)
 		site.Feeds = site.Feeds[:0]

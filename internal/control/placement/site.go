@@ -44,7 +44,8 @@ type siteState struct {
 
 // backhaulFault is the last round in which a backhaul was congested.
 type backhaulFault struct {
-	time time.Time
+	// watchedTime is how long the site has had viewers since then.
+	watchedTime time.Duration
 	// bitrate is the smoothed traffic of that round, in bit/s.
 	bitrate float64
 }
@@ -84,13 +85,15 @@ func (s *siteState) updateLink(now time.Time, weight float64, damped bool) {
 	}
 }
 
-// updateFault keeps a congestion in s.fault until the backhaul carries as much again, for at most
-// linkHoldTime. Congestion also ends when viewers leave or step down, which does not repair the link.
-func (s *siteState) updateFault(now time.Time) {
+// updateFault keeps a congestion in s.fault until the backhaul carries as much again, or has served
+// viewers for linkHoldTime. Congestion also ends when viewers leave, which does not repair the link.
+func (s *siteState) updateFault() {
 	if s.sample.congested {
-		s.fault = &backhaulFault{now, s.used[dimensionBackhaul].value}
-	} else if s.fault != nil && (s.sample.used[dimensionBackhaul] >= s.fault.bitrate || now.Sub(s.fault.time) >= linkHoldTime) {
-		s.fault = nil
+		s.fault = &backhaulFault{bitrate: s.used[dimensionBackhaul].value}
+	} else if s.fault != nil && s.sample.viewers.Used > 0 {
+		if s.fault.watchedTime += RoundInterval; s.sample.used[dimensionBackhaul] >= s.fault.bitrate || s.fault.watchedTime >= linkHoldTime {
+			s.fault = nil
+		}
 	}
 }
 

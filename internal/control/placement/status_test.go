@@ -143,19 +143,22 @@ func TestWaterfallJoinsTheHopsThatWereNotMeasured(t *testing.T) {
 
 func TestSiteThatViewersLeftInACongestionStaysDegraded(t *testing.T) {
 	t.Parallel()
-	for _, viewersReturn := range []bool{false, true} {
+	for _, allViewersReturn := range []bool{false, true} {
 		s := newSimulation(t, 3, cluster.Capacity{}, config.Testing{})
 		s.run(20)
 		s.congested = true
 		s.run(2)
 		s.congested, s.channelCount = false, 0
-		s.run(30)
+		s.run(600)
 		require.Equal(t, []string{"the backhaul was congested, and has carried less since"}, s.planner.DescribeRegion().Sites[0].Problems)
-		if viewersReturn {
+		if allViewersReturn {
 			s.channelCount = 4
 			s.run(1)
 		} else {
-			s.run(30)
+			s.channelCount = 1
+			s.run(59)
+			require.Equal(t, StateDegraded, s.planner.DescribeRegion().Sites[0].State)
+			s.run(1)
 		}
 		require.Equal(t, StateHealthy, s.planner.DescribeRegion().Sites[0].State)
 	}

@@ -95,7 +95,7 @@ func (o *observer) observeShows(shows map[string]map[string]show) {
 }
 
 // observeSite records when site becomes degraded or healthy, and when a degraded site loses
-// over half of its viewers. A site that was never healthy is starting, or has its event from another controller.
+// at least half of its viewers. A site that was never healthy is starting, or has its event from another controller.
 func (o *observer) observeSite(site placement.SiteStatus) {
 	history := o.sites[site.Name]
 	if history == nil {
@@ -115,7 +115,7 @@ func (o *observer) observeSite(site placement.SiteStatus) {
 	}
 	count := site.CountViewers()
 	history.viewerCounts = appendBounded(history.viewerCounts, departureRoundCount, count)
-	if peak := slices.Max(history.viewerCounts); site.State == placement.StateDegraded && 2*count < peak {
+	if peak := slices.Max(history.viewerCounts); site.State == placement.StateDegraded && peak > 0 && 2*count <= peak {
 		o.ensureEvent(eventKey{kind: eventViewersLeft, site: site.Name}).ViewerCount = peak - count
 		history.viewerCounts = []int{count}
 	}
