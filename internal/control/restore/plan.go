@@ -47,10 +47,10 @@ type Result struct {
 	MovedNodes, AddedNodes, RemovedNodes, FormerNodes []string
 	// StrandedChannels have fewer than two current replicas among the members.
 	StrandedChannels []string
-	// HasNewerDirectory reports that a regional node's directory was newer than the backup.
+	// HasRegionalDirectory reports that a regional node's directory was read, and HasNewerDirectory that one was newer than the backup.
 	// DroppedChannels are only in that directory, and UndeletedChannels are deleted in it.
-	HasNewerDirectory                  bool
-	DroppedChannels, UndeletedChannels []string
+	HasRegionalDirectory, HasNewerDirectory bool
+	DroppedChannels, UndeletedChannels      []string
 	// RestoredLogs has the path of each member's restored log.
 	RestoredLogs []string
 }
@@ -68,7 +68,7 @@ func compareStates(a, b cluster.Update) int {
 
 // buildPlan returns the whole registry of the restored cluster.
 func buildPlan(in inputs) (cluster.Update, *Result, error) {
-	result := &Result{LastChannelChange: findLastChange(in.backup)}
+	result := &Result{LastChannelChange: findLastChange(in.backup), HasRegionalDirectory: len(in.survivors) > 0}
 	membership, err := buildMembership(in.backup.Membership, in.members.Membership, result)
 	if err != nil {
 		return cluster.Update{}, nil, err
@@ -94,6 +94,9 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		}
 		if result.HasNewerDirectory {
 			mergeNewerRecord(&channel, newer.GetChannelRecord(channel.ID), result)
+		}
+		if !result.HasRegionalDirectory {
+			raiseReplicaVersions(&channel, result.GenerationFloor)
 		}
 		channel.StreamKeySuspended = channel.StreamKeySuspended || !in.keepStreamKeys && channel.StreamKeyHash != ""
 		result.addChannel(&channel, members)
@@ -121,6 +124,16 @@ func (r *Result) addChannel(channel *cluster.Channel, members *cluster.Members) 
 	isMissing := func(name string) bool { _, isMember := members.FindNode(name); return !isMember }
 	if len(slices.DeleteFunc(slices.Clone(channel.Replicas), isMissing)) < 2 {
 		r.StrandedChannels = append(r.StrandedChannels, channel.ID)
+	}
+}
+
+// raiseReplicaVersions puts each set of channel above the versions that a surviving disk may have seen since the backup, because
+// such a disk refuses an earlier set. The replicas of a set that is newer than their disks search every regional node for its history.
+func raiseReplicaVersions(channel *cluster.Channel, floor uint32) {
+	channel.ReplicaVersion += uint64(floor)
+	channel.EarlierSets = slices.Clone(channel.EarlierSets)
+	for index := range channel.EarlierSets {
+		channel.EarlierSets[index].ReplicaVersion += uint64(floor)
 	}
 }
 

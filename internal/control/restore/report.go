@@ -56,6 +56,10 @@ func (r *Result) FormatReport() string {
 	report.WriteString("- Ends and deletions of channels.\n" +
 		"- Drains and removals of nodes: a node that members.json lists is a member again.\n" +
 		"- Changes to the webhook, its secret and placement.\n")
+	if !r.HasRegionalDirectory {
+		report.WriteString("\nIf a regional node's disk has survived, run this again with --again and --regional-directory before you\n" +
+			"start the nodes. That keeps later withdrawals of access, and the recordings of later generations.\n")
+	}
 
 	fmt.Fprintf(&report, "\nNext, start the nodes. On real machines, first copy members.json to every node,\nand each of these to the data_dir of its member, as %s:\n", registry.RestoredLogName)
 	for _, path := range r.RestoredLogs {

@@ -105,6 +105,9 @@ func TestBackupOfEachReleaseRestoresWhole(t *testing.T) {
 			backup := decodeLogFile(t, options.BackupFile)
 			for _, expected := range backup.Channels {
 				expected.StreamKeySuspended = slices.Contains(result.SuspendedChannels, expected.ID)
+				if !expected.Deleted {
+					expected.ReplicaVersion += uint64(result.GenerationFloor)
+				}
 				require.Equal(t, *expected, state.GetChannelRecord(expected.ID))
 			}
 			require.NotEmpty(t, state.FindSetting(cluster.WebhookSettingKey).Value)
