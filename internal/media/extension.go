@@ -21,6 +21,7 @@ const (
 	fieldTrackNumber     = 1
 	fieldTrackCodec      = 2
 	fieldTrackIsPushOnly = 3
+	fieldTrackIsFrozen   = 4
 )
 
 // AppendExtension appends the fields of e that AppendTo leaves out. It appends nothing if all are zero.
@@ -37,10 +38,11 @@ func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
 		buffer = buffer[:eventsStart]
 	}
 	for _, track := range e.Tracks {
-		if track.Codec != CodecDefault || track.IsPushOnly {
+		if track.Codec != CodecDefault || track.IsPushOnly || track.IsFrozen {
 			fields := wire.AppendUintField(scratch[:0], fieldTrackNumber, uint64(track.Track))
 			fields = wire.AppendUintField(fields, fieldTrackCodec, uint64(track.Codec))
-			buffer = wire.AppendBytesField(buffer, fieldTrack, wire.AppendBoolField(fields, fieldTrackIsPushOnly, track.IsPushOnly))
+			fields = wire.AppendBoolField(fields, fieldTrackIsPushOnly, track.IsPushOnly)
+			buffer = wire.AppendBytesField(buffer, fieldTrack, wire.AppendBoolField(fields, fieldTrackIsFrozen, track.IsFrozen))
 		}
 	}
 	return buffer
@@ -81,7 +83,7 @@ func (e *Event) readExtension(reader *wire.Reader, message []byte) {
 func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 	var track Track
 	var codec Codec
-	var isPushOnly bool
+	var isPushOnly, isFrozen bool
 	for field := range reader.ReadFields(message) {
 		switch field.Number {
 		case fieldTrackNumber:
@@ -90,11 +92,13 @@ func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 			codec = Codec(field.Uint)
 		case fieldTrackIsPushOnly:
 			isPushOnly = field.Uint != 0
+		case fieldTrackIsFrozen:
+			isFrozen = field.Uint != 0
 		}
 	}
 	for position := range e.Tracks {
-		if e.Tracks[position].Track == track {
-			e.Tracks[position].Codec, e.Tracks[position].IsPushOnly = codec, isPushOnly
+		if target := &e.Tracks[position]; target.Track == track {
+			target.Codec, target.IsPushOnly, target.IsFrozen = codec, isPushOnly, isFrozen
 		}
 	}
 	for position := range e.Configs {

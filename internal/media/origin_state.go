@@ -23,14 +23,16 @@ const (
 	fieldPart          = 5
 	fieldBacklog       = 6
 
-	fieldPartTrack         = 1
-	fieldPartFirst         = 2
-	fieldPartDecodeTimes   = 3
-	fieldPartCaptureOffset = 4
-	fieldPartDigest        = 5
-	fieldPartIsRepeat      = 6
-	fieldPartRepeat        = 7
-	fieldPartLag           = 8
+	fieldPartTrack               = 1
+	fieldPartFirst               = 2
+	fieldPartDecodeTimes         = 3
+	fieldPartCaptureOffset       = 4
+	fieldPartDigest              = 5
+	fieldPartIsRepeat            = 6
+	fieldPartRepeat              = 7
+	fieldPartLag                 = 8
+	fieldPartDiscontinuity       = 9
+	fieldPartFirstUnacknowledged = 10
 
 	fieldRangeSession       = 1
 	fieldRangeTrack         = 2
@@ -53,14 +55,13 @@ var ErrLegacyOriginState = errors.New("the origin state has version 1")
 type OriginState struct {
 	// Session was current when the entry was written, or is 0.
 	Session uint64
-	// IsMapped is false for a hold entry before the session's first frame in a part.
-	// Discontinuity, Offset, CaptureOffset and Parts are then zero.
+	// IsMapped is false for a hold entry at which the session has no offset.
+	// Discontinuity, Offset and CaptureOffset are then zero.
 	IsMapped bool
-	// Discontinuity is that of every frame in Parts.
+	// Discontinuity is the highest number that has started an entry.
 	Discontinuity uint32
-	// Offset plus a decode time with that Discontinuity is a position on the timeline. It
-	// changes only at an entry that starts a new DiscontinuitySequence, and may then do so
-	// for the same Session and Discontinuity, as at the start of a show or a generation.
+	// Offset plus a decode time is a position on the timeline. It changes only with a new
+	// DiscontinuitySequence: for a new session, show or generation, and where the timeline leaves out time.
 	Offset time.Duration
 	// CaptureOffset is that of the newest frame at the cut. See GetSessionStart.
 	CaptureOffset time.Duration
@@ -73,8 +74,10 @@ type OriginState struct {
 // PartFrames names the frames in one track's part of an entry. Each frame is named at most once in a generation.
 type PartFrames struct {
 	Track Track
-	// First is the number of the first frame. Without frames, it is the number after the track's last named frame.
+	// First is the number of the first frame. Without frames, it is the first that could still be on time.
 	First uint64
+	// Discontinuity is that of every frame in the part.
+	Discontinuity uint32
 	// DecodeTimes has the publisher's decode time of each frame. If it is empty and IsRepeat is
 	// false, the part never exists. A part can have frames although its track is not Present.
 	DecodeTimes []time.Duration
@@ -88,6 +91,8 @@ type PartFrames struct {
 	Repeat   []byte
 	// Lag is how long the track constantly arrives after the others, in whole milliseconds.
 	Lag time.Duration
+	// FirstUnacknowledged is set only in the first entry of a generation: the host's lowest unacknowledged frame when it arrived there.
+	FirstUnacknowledged uint64
 }
 
 // End returns the number after the part's last frame.
@@ -160,6 +165,8 @@ func (p *PartFrames) appendFields(buffer []byte, baseCaptureOffset time.Duration
 	if p.Repeat != nil {
 		buffer = wire.AppendBytesField(buffer, fieldPartRepeat, p.Repeat)
 	}
+	buffer = wire.AppendUintField(buffer, fieldPartDiscontinuity, uint64(p.Discontinuity))
+	buffer = wire.AppendUintField(buffer, fieldPartFirstUnacknowledged, p.FirstUnacknowledged)
 	return wire.AppendUintField(buffer, fieldPartLag, uint64(p.Lag.Milliseconds()))
 }
 
@@ -219,6 +226,10 @@ func readPartFrames(reader *wire.Reader, message []byte, baseCaptureOffset time.
 			part.IsRepeat = field.Uint != 0
 		case fieldPartRepeat:
 			part.Repeat = field.Bytes
+		case fieldPartDiscontinuity:
+			part.Discontinuity = uint32(field.Uint)
+		case fieldPartFirstUnacknowledged:
+			part.FirstUnacknowledged = field.Uint
 		case fieldPartLag:
 			part.Lag = time.Duration(field.Uint) * time.Millisecond
 		}
@@ -312,7 +323,7 @@ func (s *OriginState) RestoreFrames(trackEntry TrackEntry, payload []byte) ([]So
 		}
 		frame := stored[storedIndex]
 		frames[index] = SourceFrame{
-			Number: part.First + uint64(index), Discontinuity: s.Discontinuity, DecodeTime: decodeTime,
+			Number: part.First + uint64(index), Discontinuity: part.Discontinuity, DecodeTime: decodeTime,
 			CaptureTime: GetSessionStart(s.Session).Add(decodeTime + part.CaptureOffset), Keyframe: frame.Keyframe, Data: frame.Data,
 		}
 		if part.Track.IsVideo() {

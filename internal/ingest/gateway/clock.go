@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
 const (
@@ -225,7 +226,7 @@ func (c *encoderClock) findOthersLatest(track *trackClock) (latest time.Duration
 func (c *encoderClock) trackDelay(delay time.Duration, now time.Time) {
 	adjustment := min(delay, 0) + c.delays.addDelay(max(delay, 0), now)
 	c.steps = slices.DeleteFunc(c.steps, func(step clockStep) bool { return c.lead-step.mediaTime > timeline.MaxTrackLag+maxArrivalJitter })
-	if c.zeroAt = c.zeroAt.Add(adjustment); adjustment > timeline.MaxContinuousStep {
+	if c.zeroAt = c.zeroAt.Add(adjustment); adjustment > publish.MaxContinuousStep {
 		c.steps = append(c.steps, clockStep{c.lead, adjustment})
 	}
 }

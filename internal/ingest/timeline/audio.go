@@ -1,105 +1,56 @@
 package timeline
 
-import "github.com/sobel-market/livedge/internal/media"
+import (
+	"time"
 
-const (
-	// maxAudioError is the smoothed difference between an audio frame's
-	// timestamp and its position at which a frame is inserted or skipped, in
-	// samples. It exceeds half a frame, so that corrections cannot alternate.
-	maxAudioError = media.AudioFrameSamples * 6 / 10
-	// maxAudioJitter is the difference that is corrected without smoothing.
-	maxAudioJitter = media.AudioFrameSamples * 5 / 2
-	// maxAudioFramesPerSlot is the width of slot.skippedMask.
-	maxAudioFramesPerSlot = 64
+	"github.com/sobel-market/livedge/internal/media"
 )
 
-// audioAligner puts audio frames exactly AudioFrameSamples apart, and keeps
-// them near their timestamps. It leaves a position empty when the audio
-// device's clock is slow, and skips a frame when it is fast. The error
-// therefore stays under one frame, however long the show is.
-type audioAligner struct {
-	// nextTicks is the position after the last frame.
-	nextTicks int64
-	// nextNumber is the frame that continues at nextTicks, if isContinuous is true.
-	nextNumber    uint64
-	isContinuous  bool
-	smoothedError int64
+// Audio parts are contiguous, so their frames lie on one grid. The host keeps its frames
+// a whole number of frame durations apart, and each takes the nearest position on that grid.
+
+func countMaxAudioFrames(sampleRate uint32) int64 {
+	return int64(media.MaxPartDuration) * int64(sampleRate) / int64(time.Second) / media.AudioFrameSamples
 }
 
-// resumeAtSlot takes added, whose timestamp is at ticks in the mapping with discontinuityIndex, before alignFrame. An origin acknowledges whole
-// slots, so a frame after acknowledged ones starts a slot. Rounding its timestamp could give another position than that origin did.
-func (a *audioAligner) resumeAtSlot(added *frame, ticks int64, slots []*slot, discontinuityIndex uint64) {
-	if !added.followsAcknowledgedFrame || a.isContinuous && a.nextNumber == added.Number {
-		return
-	}
-	minDistance := int64(maxAudioJitter)
-	for _, candidate := range slots {
-		distance := max(ticks-candidate.startTicks, candidate.startTicks-ticks)
-		if distance < minDistance && candidate.count == 0 && candidate.mayTakeFrame(added, discontinuityIndex) {
-			*a, minDistance = audioAligner{nextTicks: candidate.startTicks, nextNumber: added.Number, isContinuous: true}, distance
-		}
-	}
+// findAudioIndex returns the index in the entry's audio part of a frame at position.
+func (n *cut) findAudioIndex(position time.Duration) int64 {
+	return media.FindAudioFrameIndex(position, n.audioStart, n.layout[media.TrackAudio].description.Timescale)
 }
 
-// alignFrame sets the position of added, whose timestamp is at ticks.
-func (a *audioAligner) alignFrame(added *frame, ticks int64) {
-	difference := ticks - a.nextTicks
-	switch {
-	case !a.isContinuous || added.Number != a.nextNumber || difference > maxAudioJitter:
-		a.nextTicks += roundToAudioFrames(difference) * media.AudioFrameSamples
-		a.smoothedError = ticks - a.nextTicks
-	case difference < -maxAudioJitter:
-		added.isSkipped = true
-	default:
-		a.smoothedError += (difference - a.smoothedError) / 8
-		if a.smoothedError > maxAudioError {
-			a.nextTicks += media.AudioFrameSamples
-			a.smoothedError -= media.AudioFrameSamples
-		} else if a.smoothedError < -maxAudioError {
-			added.isSkipped = true
-			a.smoothedError += media.AudioFrameSamples
-		}
-	}
-	a.isContinuous, a.nextNumber = true, added.Number+1
-	if !added.isSkipped {
-		a.nextTicks += media.AudioFrameSamples
-	}
-	added.audioTicks = a.nextTicks - media.AudioFrameSamples
+// countAudioFrames returns the length of the entry's audio part if the entry ends at end.
+func (n *cut) countAudioFrames(end time.Duration) int64 {
+	return min(max(n.findAudioIndex(end), 1), countMaxAudioFrames(n.layout[media.TrackAudio].description.Timescale))
 }
 
-// roundToAudioFrames returns the nearest whole number of frames in ticks.
-func roundToAudioFrames(ticks int64) int64 {
-	if ticks < 0 {
-		return -roundToAudioFrames(-ticks)
+// measureAudio returns the length of the entry's audio part in frames, and how many pending frames of audio it takes.
+// The part ends with the last pending frame, so that the next one is on time. audio may be nil.
+func (n *cut) measureAudio(audio *input) (length int64, frameCount int) {
+	if length = n.countAudioFrames(n.end); audio == nil {
+		return length, 0
 	}
-	return (ticks + media.AudioFrameSamples/2) / media.AudioFrameSamples
+	for frameCount < len(audio.pending) && n.mayAppend(audio, frameCount) && n.findAudioIndex(audio.pending[frameCount].findPosition()) < length {
+		frameCount++
+	}
+	if frameCount > 0 && frameCount == len(audio.pending) {
+		length = n.findAudioIndex(audio.pending[frameCount-1].findPosition()) + 1
+	}
+	return length, frameCount
 }
 
-// encodeAudio returns the payload of an audio slot, with silence at each
-// position that has no frame, and records the skipped frames in the slot.
-func encodeAudio(target *slot) []byte {
+// encodeAudio returns the payload of the entry's audio part, with silence at each position that has no frame.
+func (n *cut) encodeAudio(frames []*frame, trackEntry media.TrackEntry) []byte {
 	size := 0
-	for _, source := range target.frames {
+	for _, source := range frames {
 		size += len(source.Data) + 16
 	}
-	payload, ticks := make([]byte, 0, size), target.startTicks
-	appendFrame := func(data []byte) {
-		payload = media.Frame{DecodeTime: ticks, Duration: media.AudioFrameSamples, Keyframe: true, Data: data}.AppendTo(payload)
-		ticks += media.AudioFrameSamples
-	}
-	silentFrame := target.frames[0].format.silentFrame
-	for index, source := range target.frames {
-		if source.isSkipped || source.audioTicks < ticks {
-			target.skippedMask |= 1 << index
-			continue
+	payload := make([]byte, 0, size)
+	for index := range trackEntry.DurationTicks / media.AudioFrameSamples {
+		data := n.layout[media.TrackAudio].silentFrame
+		if len(frames) > 0 && n.findAudioIndex(frames[0].findPosition()) == index {
+			data, frames = frames[0].Data, frames[1:]
 		}
-		for ticks < source.audioTicks {
-			appendFrame(silentFrame)
-		}
-		appendFrame(source.Data)
-	}
-	for ticks < target.endTicks {
-		appendFrame(silentFrame)
+		payload = media.Frame{DecodeTime: n.audioStart + index*media.AudioFrameSamples, Duration: media.AudioFrameSamples, Keyframe: true, Data: data}.AppendTo(payload)
 	}
 	return payload
 }

@@ -1,212 +1,127 @@
 package timeline
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// maxCaptureJitter is how far the capture offsets of frames with continuous timestamps may differ.
-const maxCaptureJitter = 250 * time.Millisecond
+const (
+	// A backlog record is full once it has fullRecordBytes and spans fullRecordDuration of one track.
+	// Each entry can have one, so a backlog drains at five times real time or more.
+	fullRecordBytes    = 1 << 20
+	fullRecordDuration = 5 * targetPartDuration
+	// maxRecordRuns limits what a backlog record adds to its entry.
+	maxRecordRuns = 16
+	// maxQueuedBytes is the size of the queued late frames from which a host should wait.
+	maxQueuedBytes = maxHeldBytes / 3
+	// maxLateFrameAge leaves the queue time to drain within media.BacklogReach.
+	maxLateFrameAge = (resendWindow + media.BacklogReach) / 2
+)
 
-// shiftResolution exceeds the rounding of timestamps, so that a new origin usually finds the same shift and builds the same parts.
-const shiftResolution = 10 * time.Millisecond
-
-// deferDiscontinuity reports whether added, which is a discontinuity, continues the session's mapping instead.
-// A discontinuity closes the open slots, which are the only ones for the rest of a backlog. It therefore waits
-// for a frame from after them, and until then deferDiscontinuity moves decode times to their capture times.
-func (c *Cutter) deferDiscontinuity(input *input, added *frame) bool {
-	session := c.session
-	hasOpenSlot := input.findFirstOpenSlot() != nil
-	for other := range session.listInputs() {
-		hasOpenSlot = hasOpenSlot || input.isNew && other.findFirstOpenSlot() != nil
-	}
-	if !session.isAnchored || !hasOpenSlot || !session.findCaptureTime(added).Before(c.last.CaptureTime.Add(c.last.Duration)) {
-		return false
-	}
-	if !session.isTimestampDiscontinuity(input, added) {
-		return c.precedesAudioEnd(added)
-	}
-	if latest := input.latest; latest != nil && (added.CaptureOffset-session.captureOffset).Abs() < maxEdgeMismatch {
-		// A track whose frames are further apart than the jump has passed it unnoticed.
-		session.captureOffset = latest.CaptureOffset
-	}
-	shift := (added.CaptureOffset - session.captureOffset).Round(shiftResolution)
-	if session.backlogShift != 0 && (shift-session.backlogShift).Abs() < maxCaptureJitter {
-		shift = session.backlogShift
-	}
-	if recorded, found := added.findShiftFor(session.offset); found && recorded != 0 {
-		shift = recorded
-	}
-	shifted := *added
-	shifted.applyShift(shift)
-	if session.isTimestampDiscontinuity(input, &shifted) || !c.precedesAudioEnd(&shifted) {
-		return false
-	}
-	*added, session.backlogShift = shifted, shift
-	return true
+// backlog has the late frames, of any session, that have their data and wait for the next entry.
+type backlog struct {
+	// queues has the frames for each backlog track, in the order of their arrival.
+	queues      [max(media.TrackAudioBacklog, media.TrackVideoBacklog) + 1][]*frame
+	queuedBytes int
+	// carrierDueAt is the earliest time for an entry that only carries backlog records.
+	carrierDueAt time.Time
 }
 
-// findFirstOpenSlot returns the first slot that may take a frame that no entry names or follows, or nil.
-func (i *input) findFirstOpenSlot() *slot {
-	if index := slices.IndexFunc(i.slots, func(candidate *slot) bool { return candidate.isOpen && candidate.limit > i.nextUnassigned }); index >= 0 {
-		return i.slots[index]
+func (b *backlog) hasFrames() bool { return b.queuedBytes > 0 }
+
+// IsBacklogFull reports whether late frames arrive faster than entries take them. The caller should then stop reading video data.
+func (c *Cutter) IsBacklogFull() bool { return c.backlog.queuedBytes > maxQueuedBytes }
+
+// CountBacklogBytes returns the size of the current session's late frames that have arrived and are not saved.
+func (c *Cutter) CountBacklogBytes() int {
+	if c.session == nil {
+		return 0
 	}
+	return c.session.backlogBytes
+}
+
+// addLateFrame is markLate for a frame that has just arrived.
+func (c *Cutter) addLateFrame(added *frame) error {
+	if err := added.input.lateLimiter.addLateFrame(added); err != nil {
+		return err
+	}
+	c.markLate(added)
 	return nil
 }
 
-// precedesNewTrack reports whether added is video of a backlog, from before the first entry that has or can have its track.
-func (c *Cutter) precedesNewTrack(input *input, added *frame) bool {
-	start := c.findHead()
-	if first := input.findFirstOpenSlot(); first != nil {
-		start = media.TicksToDuration(first.startTicks, first.timescale)
+// markLate makes late a frame of the backlog, unless no reader could find or decode it there.
+func (c *Cutter) markLate(late *frame) {
+	previous := late.input.held[late.Number-1]
+	if c.tickedAt.Sub(late.findCaptureTime()) > maxLateFrameAge || late.Track.IsVideo() && !late.Keyframe && previous != nil && previous.isDiscarded {
+		c.discardFrame(late)
+	} else if late.isLate = true; late.Data != nil {
+		c.queueLateFrame(late)
 	}
-	return input.isNew && input.track.IsVideo() && c.session.isAnchored && c.last.Hold && added.DecodeTime+c.session.offset < start-maxEdgeMismatch
 }
 
-// precedesAudioEnd is false for audio in another format that is after the last audio slot, which can end before its entry.
-func (c *Cutter) precedesAudioEnd(added *frame) bool {
-	format, positioned := c.session.audioFormat, *added
-	switch {
-	case !c.session.hasOtherAudioFormat(added):
-		return true
-	case format == nil:
-		return c.session.findOtherFormatSlot(c.session.inputs[media.TrackAudio], &positioned) != nil
-	}
-	return media.DurationToTicks(added.DecodeTime+c.session.offset, format.description.Timescale) < c.audioStart
-}
-
-// hasOtherAudioFormat reports whether added is audio that the slots of the current mapping cannot hold.
-func (s *session) hasOtherAudioFormat(added *frame) bool {
-	return added.Track == media.TrackAudio && s.isAnchored && !added.format.isSame(s.audioFormat)
-}
-
-// refillState continues a mapping for late frames: one from before a discontinuity, or that of an earlier origin.
-type refillState struct {
-	// discontinuityIndex is that of the mapping's slots.
-	discontinuityIndex uint64
-	shift              time.Duration
-	aligner            audioAligner
-	// previous is the track's latest frame in the mapping, or nil.
-	previous *frame
-}
-
-// addToMapping puts added into an open slot of the mapping of reference, which is
-// the first one that may take it. It reports false, and changes nothing, if none does.
-func (c *Cutter) addToMapping(input *input, added *frame, reference *slot) bool {
-	state, mapped, minShift := input.refill, *added, maxCaptureJitter
-	if state.discontinuityIndex != reference.discontinuityIndex {
-		state = refillState{discontinuityIndex: reference.discontinuityIndex, shift: state.shift, aligner: audioAligner{nextTicks: reference.startTicks}}
-	}
-	if reference.discontinuityIndex == 0 {
-		state.aligner, minShift = input.aligner, maxClockStep
-	}
-	isNext := state.previous != nil && added.Number == state.previous.Number+1
-	if isNext {
-		mapped.applyShift(state.previous.shift)
-	}
-	isContinuous := isNext && (mapped.CaptureOffset-state.previous.CaptureOffset).Abs() <= maxClockStep && mapped.DecodeTime >= state.previous.DecodeTime-maxBackwardStep
-	shift, isRecorded := added.findShiftFor(reference.offset)
-	if isRecorded {
-		mapped, state.shift, isContinuous = *added, shift, true
-		mapped.applyShift(shift)
-	} else if !isContinuous {
-		if mapped = *added; isNext || !c.session.continuesBurst(input, added, reference) {
-			mapped.applyShift(c.updateRefillShift(&state, added, reference, minShift))
-		}
-	}
-	if input.track == media.TrackAudio {
-		mapped.audioTicks = media.DurationToTicks(mapped.DecodeTime+reference.offset, reference.timescale)
-		if mapped.hasOtherFormat = added.format.version != reference.initVersion; !mapped.hasOtherFormat {
-			state.aligner.resumeAtSlot(&mapped, mapped.audioTicks, input.slots, reference.discontinuityIndex)
-			state.aligner.alignFrame(&mapped, mapped.audioTicks)
-		}
-	}
-	target := input.findOpenSlot(&mapped, reference.discontinuityIndex)
-	switch {
-	case target == nil:
-		return false
-	case reference.discontinuityIndex == 0:
-		if input.aligner = state.aligner; c.session.isOffsetRecovered && !isRecorded && added.Number+1 == input.nextUnassigned {
-			// The earlier origin compared the next frame with this one, and not with its entries.
-			c.session.captureOffset = min(c.session.captureOffset, mapped.CaptureOffset)
-		}
-	case isContinuous:
-	case isNext && added.Number >= input.nextUnassigned && !target.brokenAt.IsZero() && !c.session.findCaptureTime(added).Before(target.brokenAt.Add(-maxCaptureJitter)),
-		mapped.shift != 0 && target.measureDistance(mapped.DecodeTime) > maxCaptureJitter:
-		return false // The track has reached the discontinuity.
-	}
-	if !isContinuous && reference.discontinuityIndex == adoptedDiscontinuityIndex {
-		c.session.shareAdoptedShift(state.shift)
-	}
-	*added, state.previous = mapped, added
-	input.refill, input.nextUnassigned = state, max(input.nextUnassigned, added.Number+1)
-	c.addLateFrame(input, target, added)
-	return true
-}
-
-// continuesBurst reports whether only the decode time of added fits the slots from first on, which may be nil.
-// The capture times of a burst are earlier than those of its entries, whereas a jump leaves them right.
-func (s *session) continuesBurst(input *input, added *frame, first *slot) bool {
-	return first != nil && first.capturedAt.Add(first.findDecodeTime()).Sub(s.findCaptureTime(added)) > maxCaptureError &&
-		slices.ContainsFunc(input.slots, func(candidate *slot) bool {
-			return candidate.discontinuityIndex == first.discontinuityIndex && candidate.measureDistance(added.DecodeTime) <= maxCaptureJitter
-		})
-}
-
-// findDecodeTime returns the decode time at which s starts.
-func (s *slot) findDecodeTime() time.Duration {
-	return media.TicksToDuration(s.startTicks, s.timescale) - s.offset
-}
-
-// addResentFrame tries addToMapping for each mapping that has an open slot for the number of added.
-func (c *Cutter) addResentFrame(input *input, added *frame) bool {
-	var reference *slot
-	for _, candidate := range input.slots {
-		if candidate.isOpen && added.Number < candidate.limit && (reference == nil || candidate.discontinuityIndex != reference.discontinuityIndex) {
-			if reference = candidate; c.addToMapping(input, added, reference) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// applyShift adds shift to the decode time of f, and keeps its capture time.
-func (f *frame) applyShift(shift time.Duration) {
-	f.DecodeTime, f.CaptureOffset, f.shift = f.DecodeTime+shift, f.CaptureOffset-shift, f.shift+shift
-}
-
-// updateRefillShift returns what an earlier origin added to the decode time of added if it deferred a discontinuity.
-// It is 0 if the capture offsets of added and reference differ by less than minShift.
-func (c *Cutter) updateRefillShift(state *refillState, added *frame, reference *slot, minShift time.Duration) time.Duration {
-	if shift := c.session.findCaptureTime(added).Sub(reference.capturedAt) - added.DecodeTime; shift.Abs() < minShift {
-		state.shift = 0
-	} else if (shift - state.shift).Abs() >= maxCaptureJitter {
-		state.shift = shift.Round(shiftResolution)
-	}
-	return state.shift
-}
-
-// restoreBacklogShift repeats the shift of deferDiscontinuity for a resent video frame that the entry of target names.
-// A frame whose decode time fits target had no shift, whatever its capture time is.
-func (c *Cutter) restoreBacklogShift(input *input, added *frame, target *slot) {
-	if shift, found := added.findShiftFor(target.offset); found {
-		added.applyShift(shift)
+func (c *Cutter) queueLateFrame(late *frame) {
+	if late.isCorrupt() {
+		c.discardFrame(late)
 		return
 	}
-	distance := target.measureDistance(added.DecodeTime)
-	if distance <= maxCaptureJitter {
-		return
-	}
-	if shifted := added.DecodeTime + c.updateRefillShift(&input.refill, added, target, maxCaptureJitter); target.measureDistance(shifted) < distance {
-		added.DecodeTime = shifted
-	}
+	queue := &c.backlog.queues[media.GetBacklogTrack(late.Track)]
+	*queue = append(*queue, late)
+	c.backlog.queuedBytes += late.Size
+	late.input.session.backlogBytes += late.Size
 }
 
-// measureDistance returns how far decodeTime is outside the time range of s.
-func (s *slot) measureDistance(decodeTime time.Duration) time.Duration {
-	position := decodeTime + s.offset
-	return max(media.TicksToDuration(s.startTicks, s.timescale)-position, position-media.TicksToDuration(s.endTicks, s.timescale), 0)
+// takeBacklog names the next record of track in state, and returns its payload, or nil if no frame waits.
+func (c *Cutter) takeBacklog(track media.Track, state *media.OriginState, now time.Time) []byte {
+	runs := c.backlog.takeRuns(track)
+	if len(runs) == 0 {
+		return nil
+	}
+	var record media.BacklogRecord
+	for _, frames := range runs {
+		run := newBacklogRun(frames)
+		record.Runs, state.Backlog = append(record.Runs, run), append(state.Backlog, run.Describe())
+	}
+	payload := record.Encode()
+	for _, frames := range runs {
+		named := &frameRange{slot: slot{track, c.nextIndex}, first: frames[0].Number, count: len(frames), changedAt: now}
+		for _, late := range frames {
+			named.backlogBytes += late.Size
+			late.input.releaseFrame(late.Number)
+		}
+		frames[0].input.addRange(named)
+	}
+	return payload
+}
+
+// takeRuns removes the frames for one record from the queue of track.
+func (b *backlog) takeRuns(track media.Track) (runs [][]*frame) {
+	queue, size := &b.queues[track], 0
+	var duration time.Duration
+	for len(*queue) > 0 && (size < fullRecordBytes || duration < fullRecordDuration) && size+(*queue)[0].Size <= maxSlotBytes {
+		late, index := (*queue)[0], 0
+		for index < len(runs) && !late.follows(runs[index][len(runs[index])-1]) {
+			index++
+		}
+		if index == maxRecordRuns {
+			break
+		} else if index == len(runs) {
+			runs = append(runs, nil)
+		}
+		runs[index], (*queue)[0], *queue = append(runs[index], late), nil, (*queue)[1:]
+		size, duration = size+late.Size, max(duration, late.DecodeTime-runs[index][0].DecodeTime)
+	}
+	b.queuedBytes -= size
+	return runs
+}
+
+func newBacklogRun(frames []*frame) media.BacklogRun {
+	run := media.BacklogRun{Session: frames[0].input.session.id, Config: frames[0].format.config, Frames: make([]media.SourceFrame, len(frames))}
+	for index, late := range frames {
+		run.Frames[index] = media.SourceFrame{
+			Number: late.Number, Discontinuity: late.Discontinuity, DecodeTime: late.DecodeTime, CompositionOffset: late.CompositionOffset,
+			CaptureTime: late.findCaptureTime(), Keyframe: late.Keyframe, Data: late.getStoredData(),
+		}
+	}
+	return run
 }

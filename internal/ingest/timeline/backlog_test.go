@@ -29,7 +29,8 @@ func TestTimestampJumpInABacklogLosesNoFrame(t *testing.T) {
 			addTimestampJump(jump, audio, video)
 			summary := newSimulation(t).publishWithOutage(audio, video)
 			assert.Equal(t, noFrames, summary.discardedCount)
-			assert.InDelta(t, jump.Abs(), summary.maxMisalignment, float64(timestampTolerance), "frames must move by exactly the jump")
+			assert.Less(t, summary.maxMisalignment, oneFrame)
+			assert.Less(t, summary.maxCaptureError, media.TimestampTolerance)
 		})
 	}
 }

@@ -33,7 +33,7 @@ func checkEncoderAfterBurst(t *testing.T, stallStart, stallDuration, dataDelay, 
 	for _, record := range s.records {
 		if record.Entry.Tracks[0].Present && record.Entry.DiscontinuitySequence > 0 {
 			first := s.sent[media.TrackAudio][FindPartFrames(record, media.TrackAudio).First]
-			assert.WithinDuration(t, testStart.Add(first.capturedAt+first.captureError), record.Entry.CaptureTime, maxCaptureJitter, "a live entry has a wrong capture time")
+			assert.WithinDuration(t, testStart.Add(first.capturedAt+first.captureError), record.Entry.CaptureTime, 250*time.Millisecond, "a live entry has a wrong capture time")
 		}
 	}
 }

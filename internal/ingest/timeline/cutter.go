@@ -1,37 +1,23 @@
-// Package timeline turns a host's frames into a channel's index entries and
-// parts. It performs no I/O: the caller passes in messages and the time.
+// Package timeline turns a host's frames into a channel's index entries, parts and
+// backlog records. It performs no I/O: the caller passes in messages and the time.
 //
-// A Cutter decides each cut from audio frames and the headers of video frames,
-// which arrive in order. Video data arrives separately and fills slots that
-// are already decided, so audio never waits for it.
+// The host fixes each frame's number and times, and a Cutter only adds an offset to them. A frame
+// that arrives before the entry for its time is on time: that entry names it, and it goes
+// into a part. Every other frame is late, and goes into a backlog record of a later entry.
+//
+// Cuts are decided from audio frames and the headers of video frames. Video data
+// arrives separately and fills parts that are already named, so audio never waits for it.
 package timeline
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
-const (
-	// HoldDelay is how long a host is silent before hold entries start.
-	HoldDelay = 2 * time.Second
-	// holdMargin keeps hold entries behind the position at which a host would resume.
-	holdMargin = 200 * time.Millisecond
-	// maxHoldAge is the age of a host's media beyond which hold entries with that age would soon be too old to list.
-	maxHoldAge = 3500 * time.Millisecond
-	// maxLiveLateness is how far behind the timeline a host may be for hold entries to stop.
-	maxLiveLateness = time.Second
-	// slotLifetime is how long a slot waits for its media and its save notice.
-	slotLifetime = 5 * time.Minute
-	// acknowledgementLifetime is how long a saved slot's acknowledgement can be repeated.
-	acknowledgementLifetime = time.Minute
-	// closingHoldDuration is the length of an entry that only ends a show.
-	closingHoldDuration = 40 * time.Millisecond
-	// initialPosition leaves room for negative composition offsets and audio priming.
-	initialPosition = time.Second
-)
+// initialPosition leaves room for negative composition offsets and audio priming.
+const initialPosition = time.Second
 
 // Log is where a Cutter saves parts. *replica.Origin implements it.
 type Log interface {
@@ -67,22 +53,17 @@ type Options struct {
 
 // Cutter owns a channel's timeline during one epoch. It is not safe for concurrent use.
 type Cutter struct {
-	// abandonedSession is the session of a tail that could not be continued, or nil.
-	abandonedSession *session
-
 	options   Options
 	nextIndex uint64
 	// last is the latest entry, or nil if the generation has none.
 	last         *media.IndexEntry
 	segmentStart time.Duration
-	// holdIndex is the index after the latest entry that is not a hold entry.
-	holdIndex uint64
 	// segmentHasKeyframe is true if the current segment starts with a keyframe of its top present rendition.
 	segmentHasKeyframe bool
 	// lag is the constant lag of the latest entry's host, which its next session probably has too.
 	lag time.Duration
-	// layout has the format of each track of the current segment.
-	layout [media.TrackCount]*format
+	// layout is that of the current segment.
+	layout layout
 	// audioStart is the position of the next audio part, in samples.
 	audioStart int64
 	// unsaved is the entries that are not yet saved, in order.
@@ -98,6 +79,7 @@ type Cutter struct {
 	// resumedAt is when a session of an earlier generation arrived in this one, or
 	// zero. Viewers may have seen any frame that was captured before it.
 	resumedAt time.Time
+	backlog   backlog
 
 	// progressAt is when the host last sent a frame near the end of the
 	// timeline, and progressPosition is how far its frames reached then, with its backlog.
@@ -111,16 +93,15 @@ type Cutter struct {
 	tickedAt time.Time
 }
 
-// NewCutter returns a Cutter that continues after options.Tail.
-func NewCutter(options Options, now time.Time) (*Cutter, error) {
-	cutter := &Cutter{options: options, nextIndex: options.NextIndex, progressAt: now, heardAt: now, tickedAt: now}
+// NewCutter returns a Cutter that continues after options.Tail. If it cannot read all of the tail, it
+// also returns an error. The Cutter still works then, and saves the frames of the unread entries again.
+func NewCutter(options Options, now time.Time) (cutter *Cutter, err error) {
+	cutter = &Cutter{options: options, nextIndex: options.NextIndex, progressAt: now, heardAt: now, tickedAt: now}
 	if len(options.Tail) > 0 {
-		if err := cutter.recoverTail(options.Tail, now); err != nil {
-			return nil, fmt.Errorf("continue channel %s at index %d: %w", options.Channel, options.NextIndex, err)
-		}
+		err = cutter.recoverTail(options.Tail, now)
 	}
 	cutter.options.Tail = nil
-	return cutter, nil
+	return cutter, err
 }
 
 // Session returns the current session's identifier, or 0.
@@ -142,84 +123,57 @@ func (c *Cutter) IsSettled() bool { return len(c.unsaved) == 0 }
 func (c *Cutter) Start(start publish.Start, now time.Time) {
 	if c.observeTime(now); start.Session != c.Session() {
 		if c.session != nil {
-			c.session.isReplaced = true
-			c.releaseAllDiscontinuities(now)
 			c.session.dropIncompleteFrames()
 			c.cutPendingFrames(now, false)
 		}
-		next := c.newSession(start.Session, now)
-		c.flush(now)
-		c.session = next
+		c.session = newSession(start.Session, now)
+	}
+	if start.Version < publish.Version && c.session.legacyHost == nil {
+		c.session.legacyHost = &legacyHost{}
 	}
 	if c.last == nil && start.IsResumed() {
-		c.resumedAt = now
+		c.resumedAt, c.session.firstUnacknowledged = now, start.FirstUnacknowledged
 	}
-	for _, saved := range c.session.savedSlots {
-		if saved.end() > start.FirstUnacknowledged[saved.track] {
-			c.acknowledgeSlot(saved)
-		}
-	}
+	c.repeatAcknowledgements(start)
 }
 
-// Finish cuts every frame that the session has sent. If endShow is true, the last entry
-// ends the show. The empty slots stay open, for the backlog of the next encoder or session.
+// Finish cuts every frame that the session has sent. If endShow is true, the last entry ends the show.
 func (c *Cutter) Finish(endShow bool, now time.Time) {
-	c.releaseAllDiscontinuities(now)
+	if c.session != nil {
+		c.session.finish = &publish.Finish{EndShow: endShow}
+	}
 	c.cutPendingFrames(now, endShow)
-	if c.closeStartedSlots(); endShow && c.IsLive() {
+	if c.last == nil && !c.resumedAt.IsZero() {
+		// The show that the previous generation left open needs an entry to end it.
+		c.openShow(now)
+	}
+	if endShow && c.IsLive() {
 		c.endShow(now)
 	}
 }
 
-// endShow writes the last entry, after hold entries up to the time of the last waiting event.
-func (c *Cutter) endShow(now time.Time) {
-	// The limit applies after a forward step of cluster time.
-	for limit := c.findHead() + slotLifetime; c.hasEventFrom(c.last.CaptureTime.Add(c.last.Duration+closingHoldDuration)) && c.findHead() < limit; {
-		c.writeHold(now)
-	}
-	c.writeEntry(cut{end: c.findHead() + closingHoldDuration, isHold: true, endsShow: true}, now)
-}
-
-// Tick writes the hold entries that are due, ends the show after the reconnect
-// window and expires slots. Call it at least every 100 ms.
+// Tick writes the entries that are due without a frame, ends the show after the
+// reconnect window and expires what has waited too long. Call it at least every 100 ms.
 func (c *Cutter) Tick(now time.Time) {
-	if c.observeTime(now); c.session != nil {
-		c.expireSlots(now)
-	}
-	if c.cutIdleTracks(now) || now.Sub(c.progressAt) < HoldDelay {
+	if c.observeTime(now); c.session == nil {
 		return
 	}
-	c.cutPendingFrames(now, false)
-	if !c.IsLive() {
+	if c.session.expire(now, c.heardAt); c.cutIdleTracks(now) {
 		return
 	}
-	if now.Sub(c.findSilenceStart()) > c.options.ReconnectWindow {
-		c.releaseAllDiscontinuities(now)
+	isSilent := now.Sub(c.progressAt) >= HoldDelay
+	if isSilent {
 		c.cutPendingFrames(now, false)
-		// The slots stay open: a host that returns fills them, and then starts a new show.
+	}
+	switch {
+	case c.session.hasPendingFrames():
+	case !c.IsLive():
+		c.carryBacklog(now)
+	case isSilent && now.Sub(c.findSilenceStart()) > c.options.ReconnectWindow:
 		c.endShow(now)
-		return
+	case isSilent, c.backlog.hasFrames() && (c.last.Hold || c.session.finish != nil):
+		c.writeDueHolds(now)
 	}
-	target := c.progressPosition + now.Sub(c.progressAt) - holdMargin - c.lag
-	for c.findHead()+targetPartDuration <= target {
-		c.writeHold(now)
-	}
-}
-
-// measureBacklog takes the delay of the session's lead, and returns how much media hold
-// entries must cover before they are current. A delay that the host has always had is no backlog.
-func (c *Cutter) measureBacklog(delay time.Duration) time.Duration {
-	if c.session.minDelay = min(c.session.minDelay, delay); delay+c.lag <= maxHoldAge {
-		return 0
-	}
-	return min(delay-c.session.minDelay, slotLifetime)
-}
-
-// pauseHolds lets a host with a constant delay reach the end of the timeline.
-func (c *Cutter) pauseHolds(now time.Time) { c.progressAt, c.progressPosition = now, c.findHead() }
-
-func (c *Cutter) writeHold(now time.Time) {
-	c.writeEntry(cut{end: min(c.findHead()+targetPartDuration, c.findLatestEnd()), isHold: true}, now)
 }
 
 // observeTime moves the starts of running timeouts, and the waiting events, back with cluster time.
@@ -229,15 +183,12 @@ func (c *Cutter) observeTime(now time.Time) {
 		c.excludeDowntime(step)
 		return
 	}
-	instants := []*time.Time{&c.progressAt, &c.heardAt, &c.postponedSilenceStart}
-	if !c.resumedAt.IsZero() {
-		instants = append(instants, &c.resumedAt)
-	}
+	instants := []*time.Time{&c.progressAt, &c.heardAt, &c.postponedSilenceStart, &c.resumedAt, &c.backlog.carrierDueAt}
 	for index := range c.events {
 		instants = append(instants, &c.events[index].addedAt)
 	}
 	if c.session != nil {
-		instants = append(instants, &c.session.startedAt, &c.session.burstAt)
+		instants = append(instants, &c.session.startedAt, &c.session.burstAt, &c.session.expiredAt)
 		for input := range c.session.listInputs() {
 			instants = append(instants, &input.starvedAt)
 		}
@@ -258,11 +209,6 @@ func (c *Cutter) HandleSaved(notice media.SaveNotice) {
 		entry := c.unsaved[0]
 		c.unsaved = c.unsaved[1:]
 		c.options.OnEntrySaved(entry)
-		for track := range media.Track(media.TrackCount) {
-			if input := c.findInput(track); input != nil && input.shiftEndIndex > entry.Index {
-				c.saveCompleteSlots(input)
-			}
-		}
 	}
 }
 
@@ -279,4 +225,8 @@ func (c *Cutter) findInput(track media.Track) *input {
 		return nil
 	}
 	return c.session.inputs[track]
+}
+
+func (c *Cutter) appendSlot(track media.Track, index uint64, payload []byte) {
+	c.options.Log.Append(media.Part{PartKey: media.PartKey{Channel: c.options.Channel, Track: track, Index: index}, Payload: payload})
 }

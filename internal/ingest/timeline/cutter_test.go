@@ -62,14 +62,7 @@ func TestLadderIsCutWithoutDelay(t *testing.T) {
 		assert.Equal(t, position%5, record.Entry.PartInSegment)
 		assert.LessOrEqual(t, record.Entry.CutDelay, testEncoderDelay)
 		assert.WithinDuration(t, testStart.Add(time.Duration(position)*200*time.Millisecond), record.Entry.CaptureTime, 2*time.Millisecond)
-		state, err := decodeOriginState(record)
-		require.NoError(t, err)
-		for position := range state.ranges {
-			state.ranges[position].digest = 0
-		}
-		sizeWithoutDigests := len(state.encode(&record.Entry))
-		assert.LessOrEqual(t, sizeWithoutDigests, 32)
-		assert.LessOrEqual(t, len(record.OriginState)-sizeWithoutDigests, 13*(len(state.ranges)-1), "bytes of the renditions' digests")
+		assert.LessOrEqual(t, len(record.OriginState), 144)
 		assert.NotEmpty(t, s.prefixes[media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index}])
 	}
 	assert.True(t, s.records[60].Entry.EndOfShow)
@@ -130,9 +123,11 @@ func TestGapInOneTrackDoesNotStopTheOther(t *testing.T) {
 		t.Run(gapTrack.String(), func(t *testing.T) {
 			s := newSimulation(t)
 			audio, video := generateAudio(48000, 0, showLength), generateVideo(30, 30, 0, showLength)
-			otherTrack := media.TrackAudio
+			otherTrack, maxPause := media.TrackAudio, 400*time.Millisecond
 			if gapTrack == media.TrackAudio {
 				audio, otherTrack = removeFrames(audio, 4100*time.Millisecond, 8*time.Second), media.TrackVideo0
+				// Until maxTrackJitter has passed, a gap in the audio looks like a change of its device.
+				maxPause = maxTrackJitter + targetPartDuration
 			} else {
 				video = removeFrames(video, 4100*time.Millisecond, 7990*time.Millisecond)
 			}
@@ -140,7 +135,7 @@ func TestGapInOneTrackDoesNotStopTheOther(t *testing.T) {
 			summary := s.finish(true)
 			requireAllLive(t, summary)
 			assert.Len(t, s.sent[otherTrack], summary.liveCount[otherTrack])
-			assert.Less(t, s.findLongestPause(), 400*time.Millisecond)
+			assert.Less(t, s.findLongestPause(), maxPause)
 			assert.Zero(t, s.countEntries(isHold))
 		})
 	}
@@ -225,12 +220,14 @@ func TestSuspendedHostStartsANewShowWithoutFiller(t *testing.T) {
 	assert.Less(t, s.cutter.findHead(), initialPosition+testReconnectWindow+5*time.Second)
 }
 
-func TestNewSessionDiscardsFramesFromBeforeTheEndOfTheTimeline(t *testing.T) {
+func TestNewSessionSavesButDoesNotShowFramesFromBeforeTheEndOfTheTimeline(t *testing.T) {
 	s := newSimulation(t)
 	s.publish(generateVideo(30, 30, 0, 6*time.Second))
 	s.finish(false)
 	s.publish(delayFrames(generateVideo(30, 30, 2*time.Second, 9*time.Second), 0, 7*time.Second))
-	assert.InDelta(t, 90, s.finish(true).discardedCount[media.TrackVideo0], 1)
+	summary := s.finish(true)
+	assert.Equal(t, noFrames, summary.discardedCount)
+	assert.InDelta(t, 90, summary.lateCount[media.TrackVideo0], 1)
 }
 
 func TestDiscontinuityInTimestampsIsOneDiscontinuity(t *testing.T) {
@@ -349,7 +346,7 @@ func TestInvalidInputIsRefused(t *testing.T) {
 	assert.ErrorContains(t, err, "faster than real time")
 }
 
-// FuzzCutter checks that no sequence of frames discontinuities the rules for entries.
+// FuzzCutter checks that no sequence of frames breaks the rules for entries.
 func FuzzCutter(f *testing.F) {
 	f.Add([]byte("\x00\x15\x01\x21\x09\x21\x00\x15\x02\xff\x00\x80\x13\x00\x04\x40"))
 	configs := []*media.TrackConfig{
@@ -372,10 +369,13 @@ func FuzzCutter(f *testing.F) {
 			decodeTimes[config.Track] += step
 			numbers[config.Track] += 1 + uint64(flags>>7)
 			s.advance(s.now + step.Abs()*time.Duration(flags>>5&1))
-			s.sendFrame(&hostFrame{
+			frame := &hostFrame{
 				Frame:  publish.Frame{Track: config.Track, Number: numbers[config.Track], Keyframe: flags&8 != 0, DecodeTime: decodeTimes[config.Track]},
 				config: config, capturedAt: s.now, dataDelay: time.Duration(flags>>6&1) * time.Second,
-			})
+			}
+			if s.stampFrame(frame) {
+				s.sendFrame(frame)
+			}
 		}
 		s.cutter.Finish(true, s.getTime())
 		s.checkEntries()

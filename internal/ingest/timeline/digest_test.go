@@ -14,8 +14,8 @@ func TestNextOriginBuildsNoOtherContentForADeterminedSlot(t *testing.T) {
 	for name, edit := range map[string]func(*hostFrame){
 		unchanged:            func(*hostFrame) {},
 		"data":               func(frame *hostFrame) { frame.id += 1000 },
-		"decode time":        func(frame *hostFrame) { frame.DecodeTime += 5 * time.Millisecond },
-		"composition offset": func(frame *hostFrame) { frame.CompositionOffset += time.Millisecond },
+		"decode time":        func(frame *hostFrame) { frame.header.DecodeTime += 5 * time.Millisecond },
+		"composition offset": func(frame *hostFrame) { frame.header.CompositionOffset += time.Millisecond },
 		"configuration":      func(frame *hostFrame) { frame.config = newVideoConfig(frame.Track, 640, 360) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -35,10 +35,13 @@ func TestNextOriginBuildsNoOtherContentForADeterminedSlot(t *testing.T) {
 			}
 			s.sentInOrder = append(resent[:len(resent):len(resent)], s.sentInOrder...)
 			s.failOver()
-			s.advance(s.now + testSaveDelay)
-			if require.Equal(t, name == unchanged, resent[0].outcome.Saved); name == unchanged {
+			s.advance(s.now + 2*HoldDelay)
+			require.True(t, resent[0].outcome.Saved)
+			// The entry has the decode times. Frames that differ otherwise go into the backlog.
+			if isSame := name == unchanged || name == "decode time"; isSame {
 				require.Equal(t, uncommitted, s.payloads[key])
 			} else {
+				require.True(t, resent[0].outcome.IsBacklog)
 				require.Nil(t, s.payloads[key])
 			}
 		})

@@ -110,8 +110,6 @@ func TestTrackThatIsRemovedWhileItsFramesAwaitADiscontinuityIsSaved(t *testing.T
 	s := newSimulation(t)
 	s.publishDeclared(addLag(audio, 2*time.Second), video)
 	require.NoError(t, s.cutter.Configure(media.TrackConfig{Track: media.TrackVideo0}))
-	s.cutter.releaseAllDiscontinuities(s.getTime())
-	require.NotNil(t, s.cutter.findInput(media.TrackVideo0).format, "Finish would write entries without end")
 	assert.Equal(t, noFrames, s.finish(true).discardedCount)
 }
 

@@ -19,99 +19,91 @@ const (
 	// maxDataDelay is how long a video frame's data may follow its header
 	// before the track is no longer present for live viewers.
 	maxDataDelay = time.Second
-	// bitrateDecay gives measured bitrates a time constant of 50 parts.
-	bitrateDecay = 0.98
 )
 
-// writeEntry appends the entry that next describes, and every slot that is complete.
+// writeEntry appends the entry that next describes, its backlog records, and each of its parts that is complete.
 func (c *Cutter) writeEntry(next cut, now time.Time) {
-	record := &media.IndexRecord{Entry: media.IndexEntry{Index: c.nextIndex, Start: c.findHead(), Hold: next.isHold}}
+	session := c.session
+	record := &media.IndexRecord{Entry: media.IndexEntry{Index: c.nextIndex, Start: next.start, Duration: next.end - next.start, Hold: next.isHold}}
 	entry := &record.Entry
-	entry.Duration = next.end - entry.Start
-	entry.CaptureTime = c.findCaptureTime(entry, now).Truncate(time.Microsecond)
-
-	isAnchored := c.session != nil && c.session.isAnchored
-	layout, state := c.layout, originState{session: c.Session(), isAnchored: isAnchored}
-	if isAnchored {
-		layout, state.offset = c.selectLayout(next.end), c.session.offset
-		c.session.cutDuration += entry.Duration
-		c.lag = c.session.findLag()
+	entry.CaptureTime = c.findCaptureTime(&next, now).Truncate(time.Microsecond)
+	if !next.isHold {
+		session.state, session.discontinuity, c.lag = stateMapped, next.discontinuity, session.findLag()
+		session.cutDuration += entry.Duration
 	}
-	for track, format := range layout {
+	state := media.OriginState{Session: session.id}
+	if session.state == stateMapped {
+		state.IsMapped, state.Discontinuity, state.Offset, state.CaptureOffset = true, session.discontinuity, session.offset, session.captureOffset
+	}
+	var parts []*videoPart
+	for track, format := range next.layout {
 		if format == nil {
 			continue
 		}
-		trackEntry := c.measureTrack(media.Track(track), format, entry)
-		if isAnchored {
-			input := c.session.getInput(trackEntry.Track)
-			state.ranges = append(state.ranges, c.cutTrack(input, next, &trackEntry, record, now))
-			state.lags[track] = input.lag.findReported()
+		input := session.getInput(media.Track(track))
+		trackEntry := media.TrackEntry{Track: input.track, Codec: format.config.Codec, Timescale: format.description.Timescale, InitVersion: format.version}
+		named := media.PartFrames{Track: input.track, First: input.findNextUnnamed(), Lag: input.lag.findReported()}
+		if c.last == nil {
+			named.FirstUnacknowledged = session.firstUnacknowledged[track]
 		}
-		if trackEntry.Track == media.TrackAudio {
-			c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks
+		if !input.track.IsVideo() {
+			record.Audio = c.cutAudio(input, &next, &trackEntry, &named, now)
+		} else if part := c.cutVideo(input, &next, &trackEntry, &named, now); part != nil {
+			parts = append(parts, part)
 		}
-		entry.Tracks = append(entry.Tracks, trackEntry)
+		entry.Tracks, state.Parts = append(entry.Tracks, trackEntry), append(state.Parts, named)
 	}
-	if isAnchored && !next.isHold && entry.CaptureTime.Sub(c.findHostCaptureTime(entry)) < maxCaptureError {
-		c.session.overlapsTimeline = false
+	c.completeEntry(entry, &next, now)
+	audioBacklog, videoBacklog := c.takeBacklog(media.TrackAudioBacklog, &state, now), c.takeBacklog(media.TrackVideoBacklog, &state, now)
+	record.OriginState = state.Encode()
+
+	c.last, c.layout, c.unsaved = entry, next.layout, append(c.unsaved, entry)
+	c.nextIndex++
+	c.appendSlot(media.TrackIndex, entry.Index, record.Encode())
+	// The lowest rendition goes first: it is the one that every viewer can use.
+	for _, part := range slices.Backward(parts) {
+		c.saveIfComplete(part)
 	}
-	if entry.CaptureTime.Before(c.resumedAt) || isAnchored && c.session.overlapsTimeline {
-		hideFromViewers(entry)
+	if audioBacklog != nil {
+		c.appendSlot(media.TrackAudioBacklog, entry.Index, audioBacklog)
 	}
-	c.placeInSegment(entry, layout, now)
-	if entry.CaptureTime.Before(now) {
+	if videoBacklog != nil {
+		c.appendSlot(media.TrackVideoBacklog, entry.Index, videoBacklog)
+	}
+}
+
+// completeEntry sets the fields of entry that depend on its tracks or on the previous entry.
+func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time) {
+	if c.placeInSegment(entry, next, now); entry.CaptureTime.Before(now) {
 		c.deferCaptureCorrection(entry)
 	}
-	entry.EndOfShow = next.endsShow && (c.session == nil || !c.session.hasPendingFrames()) && (next.isHold || !c.hasEventFrom(entry.CaptureTime.Add(entry.Duration)))
-	entry.CutDelay = now.Sub(entry.CaptureTime.Add(entry.Duration)).Truncate(time.Microsecond)
+	entry.EndOfShow = next.endsShow && !c.session.hasPendingFrames() && (next.isHold || !c.hasEventFrom(findCaptureEnd(entry)))
+	if entry.CutDelay = now.Sub(findCaptureEnd(entry)).Truncate(time.Microsecond); entry.EndOfShow {
+		c.scheduleCarrier(now)
+	}
 	c.updateShowStart(entry)
-	c.trackHolds(entry, now)
 	c.attachEvents(entry)
 	if c.options.GetAccessVersion != nil {
 		entry.AccessVersion = c.options.GetAccessVersion()
 	}
-	if isAnchored {
-		if next.isHold && c.session.overlapsTimeline {
-			c.session.recordCaptureOffsets()
-		}
-		state.shiftChanges, c.session.shiftChanges = c.session.shiftChanges, nil
-	}
-	record.OriginState = state.encode(entry)
-
-	c.last, c.layout, c.unsaved = entry, layout, append(c.unsaved, entry)
-	c.nextIndex++
-	c.options.Log.Append(media.Part{
-		PartKey: media.PartKey{Channel: c.options.Channel, Track: media.TrackIndex, Index: entry.Index}, Payload: record.Encode(),
-	})
-	if isAnchored {
-		c.session.isDiscontinuous = false
-		// The lowest rendition goes first: it is the one that every viewer can use.
-		for _, input := range slices.Backward(c.session.inputs[:]) {
-			if input != nil {
-				c.saveCompleteSlots(input)
-			}
-		}
-	}
 }
 
-// hideFromViewers makes entry a hold entry. Its media is still saved, for the recording.
-func hideFromViewers(entry *media.IndexEntry) {
-	entry.Hold = true
-	for position := range entry.Tracks {
-		entry.Tracks[position].Present, entry.Tracks[position].Keyframe = false, false
+// findCaptureTime follows the host's capture clock, and moves backward only with a new offset or discontinuity number.
+func (c *Cutter) findCaptureTime(next *cut, now time.Time) time.Time {
+	session := c.session
+	switch {
+	case next.isHold && c.last == nil:
+		return now.Add(next.start - next.end - holdMargin)
+	case next.isHold:
+		return findCaptureEnd(c.last).Add(next.skippedDuration)
 	}
-}
-
-// findCaptureTime follows the host's capture clock, and moves backward only at a discontinuity.
-func (c *Cutter) findCaptureTime(entry *media.IndexEntry, now time.Time) time.Time {
-	if entry.Hold {
-		return c.last.CaptureTime.Add(c.last.Duration)
+	for input := range session.listInputs() {
+		if len(input.pending) > 0 && input.pending[0].Discontinuity == next.discontinuity && next.discontinuity > session.discontinuity {
+			session.captureOffset = input.pending[0].CaptureOffset
+		}
 	}
-	captureTime := c.findHostCaptureTime(entry)
-	if c.session.isDiscontinuous && c.session.overlapsTimeline {
-		return captureTime.Add(max(c.last.CaptureTime.Add(c.last.Duration-maxCaptureOverlap).Sub(captureTime), 0))
-	}
-	if c.last != nil && !c.session.isDiscontinuous {
+	captureTime := media.GetSessionStart(session.id).Add(next.start - session.offset + session.captureOffset)
+	if session.state == stateMapped && next.discontinuity == session.discontinuity {
 		// Media that arrives faster than real time must not move capture times into the future.
 		minAdvance := max(min(c.last.Duration/4, now.Sub(c.last.CaptureTime)), time.Microsecond)
 		if earliest := c.last.CaptureTime.Add(minAdvance); captureTime.Before(earliest) {
@@ -119,10 +111,6 @@ func (c *Cutter) findCaptureTime(entry *media.IndexEntry, now time.Time) time.Ti
 		}
 	}
 	return captureTime
-}
-
-func (c *Cutter) findHostCaptureTime(entry *media.IndexEntry) time.Time {
-	return time.UnixMicro(int64(c.session.id)).Add(entry.Start - c.session.offset + c.session.captureOffset)
 }
 
 // deferCaptureCorrection keeps the difference between capture time and position
@@ -137,110 +125,95 @@ func (c *Cutter) deferCaptureCorrection(entry *media.IndexEntry) {
 	if entry.PartInSegment == 0 && !slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return track.Present && !track.Keyframe }) {
 		tolerance = minCaptureCorrection
 	}
-	if continued := c.last.CaptureTime.Add(c.last.Duration).Round(time.Microsecond); continued.Sub(entry.CaptureTime).Abs() <= tolerance {
+	if continued := findCaptureEnd(c.last).Round(time.Microsecond); continued.Sub(entry.CaptureTime).Abs() <= tolerance {
 		entry.CaptureTime = continued
 	}
 }
 
-// selectLayout returns the format of each track in the entry that ends at end.
-func (c *Cutter) selectLayout(end time.Duration) (layout [media.TrackCount]*format) {
-	if !c.session.isDiscontinuous {
-		layout = c.layout
+// findNextUnnamed returns the number of the track's first frame that can still be on time.
+func (i *input) findNextUnnamed() uint64 {
+	if len(i.pending) > 0 {
+		return i.pending[0].Number
 	}
-	for input := range c.session.listInputs() {
-		switch {
-		case !input.track.IsVideo():
-		case c.countVideoFrames(input, end) > 0:
-			layout[input.track] = input.pending[0].format
-		case layout[input.track] == nil:
-			layout[input.track] = input.format
-		}
-	}
-	layout[media.TrackAudio] = c.session.audioFormat
-	return layout
+	return max(i.nextHeader, i.nextRecovered)
 }
 
-// countVideoFrames returns how many pending frames the part that ends at end takes.
-func (c *Cutter) countVideoFrames(input *input, end time.Duration) int {
-	size := 0
-	for index, pending := range input.pending {
-		size += pending.Size
-		position := pending.DecodeTime + c.session.offset
-		if index == 0 && c.wasPresent(input.track) && position < end+targetPartDuration && !c.canRepeat(input) {
-			// An empty part would put viewers on the slate until the next keyframe.
-			continue
+// takePending removes the first count pending frames, and describes them in named.
+func (i *input) takePending(count int, duration time.Duration, named *media.PartFrames) []*frame {
+	frames := i.pending[:count:count]
+	named.Discontinuity, named.CaptureOffset, named.DecodeTimes = frames[0].Discontinuity, frames[0].CaptureOffset, make([]time.Duration, count)
+	for index, source := range frames {
+		named.DecodeTimes[index] = source.DecodeTime
+	}
+	i.pending, i.nextInPart = i.pending[count:], named.End()
+	i.addPart(frames, duration)
+	return frames
+}
+
+// cutAudio completes trackEntry and named, and returns the payload of the audio part, or nil.
+func (c *Cutter) cutAudio(audio *input, next *cut, trackEntry *media.TrackEntry, named *media.PartFrames, now time.Time) []byte {
+	length, count := next.measureAudio(audio)
+	trackEntry.StartTicks, trackEntry.DurationTicks = next.audioStart, length*media.AudioFrameSamples
+	if c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks; count == 0 {
+		return nil
+	}
+	trackEntry.Present, trackEntry.Keyframe = true, true
+	frames := audio.takePending(count, trackEntry.Duration(), named)
+	payload := next.encodeAudio(frames, *trackEntry)
+	for _, source := range frames {
+		audio.releaseFrame(source.Number)
+	}
+	audio.addRange(&frameRange{slot: slot{media.TrackIndex, c.nextIndex}, first: named.First, count: count, hash: media.HashPayload(payload), changedAt: now})
+	return payload
+}
+
+// cutVideo completes trackEntry and named, and returns the track's part, or nil.
+func (c *Cutter) cutVideo(video *input, next *cut, trackEntry *media.TrackEntry, named *media.PartFrames, now time.Time) *videoPart {
+	trackEntry.StartTicks = toVideoTicks(next.start)
+	trackEntry.DurationTicks = toVideoTicks(next.end) - trackEntry.StartTicks
+	// A prefix starts at this entry's position, so no later part can continue it.
+	prefix := video.prefix
+	video.prefix = videoEncoder{}
+	count := c.countVideoFrames(video, next)
+	if count == 0 {
+		if next.isHold || !c.canRepeat(video) || !video.format.isSame(next.layout[video.track]) || video.checkStarved(now) {
+			return nil
 		}
-		if position >= end-timestampTolerance || index == maxVideoFramesPerSlot || size > maxVideoBytesPerSlot || index > 0 && !pending.follows(input.pending[index-1]) {
+		trackEntry.Present, trackEntry.IsFrozen = true, c.isFrozen(video)
+		named.First, named.IsRepeat, named.Repeat = video.nextInPart, true, video.findRepeat()
+		return video.addVideoPart(c.nextIndex, *trackEntry, *named, 0, now)
+	}
+	trackEntry.Present = !video.checkStarved(now) && c.isDecodable(video.pending[0])
+	trackEntry.Keyframe = trackEntry.Present && video.pending[0].Keyframe
+	frames := video.takePending(count, trackEntry.Duration(), named)
+	named.Digest = computeDigest(frames)
+	part := video.addVideoPart(c.nextIndex, *trackEntry, *named, count, now)
+	for _, source := range frames {
+		source.part = part
+	}
+	part.frames, part.prefix = frames, prefix
+	return part
+}
+
+// countVideoFrames returns how many pending frames the entry takes.
+func (c *Cutter) countVideoFrames(video *input, next *cut) int {
+	size := 0
+	for index, pending := range video.pending {
+		end := next.end - media.TimestampTolerance
+		if index == 0 && c.wasPresent(video.track) && !c.canRepeat(video) {
+			// An empty part would put viewers on the slate until the next keyframe.
+			end += targetPartDuration
+		}
+		if size += pending.Size; pending.findPosition() >= end || index == maxFramesPerPart || size > maxSlotBytes || !next.mayAppend(video, index) {
 			return index
 		}
 	}
-	return len(input.pending)
-}
-
-// measureEntry returns the time range of entry in timescale, as that of track.
-func measureEntry(entry *media.IndexEntry, track media.Track, timescale uint32) media.TrackEntry {
-	startTicks := media.DurationToTicks(entry.Start, timescale)
-	return media.TrackEntry{Track: track, Timescale: timescale, StartTicks: startTicks, DurationTicks: media.DurationToTicks(entry.End(), timescale) - startTicks}
-}
-
-// measureTrack returns the time range of track in entry.
-func (c *Cutter) measureTrack(track media.Track, format *format, entry *media.IndexEntry) media.TrackEntry {
-	trackEntry := measureEntry(entry, track, format.description.Timescale)
-	if trackEntry.InitVersion = format.version; track.IsVideo() {
-		return trackEntry
-	}
-	trackEntry.StartTicks, trackEntry.DurationTicks = c.audioStart, c.countAudioFrames(entry.End())*media.AudioFrameSamples
-	if audio := c.findInput(track); audio != nil && c.session.isAnchored && len(audio.pending) > 0 {
-		trackEntry.DurationTicks = max(min(trackEntry.DurationTicks, audio.aligner.nextTicks-c.audioStart), media.AudioFrameSamples)
-	}
-	return trackEntry
-}
-
-// cutTrack creates the track's slot in record and moves pending frames into it.
-func (c *Cutter) cutTrack(input *input, next cut, trackEntry *media.TrackEntry, record *media.IndexRecord, now time.Time) frameRange {
-	target := newSlot(&record.Entry, *trackEntry, c.session.offset, now)
-	count := 0
-	if input.track.IsVideo() {
-		count = c.countVideoFrames(input, record.Entry.End())
-	} else {
-		for count < min(len(input.pending), maxAudioFramesPerSlot) && input.pending[count].audioTicks < target.endTicks &&
-			(count == 0 || input.pending[count].follows(input.pending[count-1])) {
-			count++
-		}
-	}
-	if count == 0 {
-		if target.first = input.nextUnassigned; !next.isHold && c.canRepeat(input) && !c.expectsLateFrame(input, next) && !input.checkStarved(now) {
-			trackEntry.Present = true
-			c.repeatPicture(input, target)
-		}
-		// A prefix starts at this entry's position, so the next part cannot continue it.
-		input.prefix = videoEncoder{}
-		input.addSlot(target)
-		return target.frameRange
-	}
-	trackEntry.Present = !input.track.IsVideo() || !input.checkStarved(now) && c.isDecodable(input)
-	trackEntry.Keyframe = trackEntry.Present && (!input.track.IsVideo() || input.pending[0].Keyframe)
-	target.frames, target.prefix = input.pending[:count:count], input.prefix
-	target.first, target.count, target.digest = target.frames[0].Number, count, computePartDigest(target.frames)
-	input.pending, input.prefix, input.nextUnassigned = input.pending[count:], videoEncoder{}, target.end()
-	input.recentBits, input.recentSeconds = input.recentBits*bitrateDecay, input.recentSeconds*bitrateDecay+trackEntry.Duration().Seconds()
-	for _, source := range target.frames {
-		source.slot = target
-		c.recordShift(input, source)
-		input.recentBits += float64(8 * source.Size)
-	}
-	input.addSlot(target)
-	if !input.track.IsVideo() {
-		record.Audio = encodeAudio(target)
-		target.frames, target.hash = nil, media.HashPayload(record.Audio)
-		c.session.unsavedSlots = append(c.session.unsavedSlots, target)
-	}
-	return target.frameRange
+	return len(video.pending)
 }
 
 // checkStarved reports whether the host has recently announced frames whose data it could not deliver.
 func (i *input) checkStarved(now time.Time) bool {
-	if awaited := i.held[i.nextData]; awaited != nil && now.Sub(awaited.arrivedAt) > maxDataDelay {
+	if awaited := i.held[i.nextData]; awaited != nil && awaited.Data == nil && !awaited.isDiscarded && now.Sub(awaited.arrivedAt) > maxDataDelay {
 		i.starvedAt = now
 	}
 	// Without this delay a track would be present for a moment whenever its host skips to a keyframe.
@@ -254,10 +227,10 @@ func startsWithKeyframe(entry *media.IndexEntry) bool {
 }
 
 // placeInSegment sets the entry's segment, discontinuity sequence and configurations.
-func (c *Cutter) placeInSegment(entry *media.IndexEntry, layout [media.TrackCount]*format, now time.Time) {
+func (c *Cutter) placeInSegment(entry *media.IndexEntry, next *cut, now time.Time) {
 	entry.Segment, entry.DiscontinuitySequence = hls.SelectFirstNumbers(entry.Index, hls.FindNumberingTime(entry.CaptureTime, now))
 	if last := c.last; last != nil {
-		isDiscontinuity := last.EndOfShow || c.session != nil && c.session.isDiscontinuous || !slices.EqualFunc(layout[:], c.layout[:], (*format).isSame)
+		isDiscontinuity := last.EndOfShow || next.isDiscontinuous
 		startsSegment := startsWithKeyframe(entry) && (!c.segmentHasKeyframe || entry.Start-c.segmentStart >= minSegmentDuration)
 		entry.Segment, entry.DiscontinuitySequence = last.Segment, last.DiscontinuitySequence
 		if !isDiscontinuity && !last.EndsSegment(c.segmentStart) && !startsSegment {
@@ -271,7 +244,7 @@ func (c *Cutter) placeInSegment(entry *media.IndexEntry, layout [media.TrackCoun
 	}
 	c.segmentStart, c.segmentHasKeyframe = entry.Start, startsWithKeyframe(entry)
 	for _, trackEntry := range entry.Tracks {
-		config := layout[trackEntry.Track].config
+		config := next.layout[trackEntry.Track].config
 		if input := c.findInput(trackEntry.Track); input != nil {
 			config.Bitrate = cmp.Or(config.Bitrate, input.measureBitrate())
 		}

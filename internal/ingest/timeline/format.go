@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -20,8 +21,10 @@ const (
 
 // format is a validated track configuration.
 type format struct {
-	config      media.TrackConfig
-	version     uint32
+	config  media.TrackConfig
+	version uint32
+	// dataHash is the XXH64 of config.Data.
+	dataHash    uint64
 	description fmp4.Description
 	// parameterSets is the SPS and PPS as length-prefixed NAL units.
 	parameterSets []byte
@@ -42,14 +45,29 @@ func newFormat(config media.TrackConfig) (*format, error) {
 	return result, err
 }
 
+// reuseFormat is newFormat, but validates nothing again if known, which may be nil, has the same configuration.
+func reuseFormat(config media.TrackConfig, known *format) (*format, error) {
+	if known == nil || known.config.Codec != config.Codec || !bytes.Equal(known.config.Data, config.Data) {
+		return newFormat(config)
+	} else if known.config.Bitrate == config.Bitrate {
+		return known, nil
+	}
+	reused := *known
+	reused.config = config
+	return &reused, nil
+}
+
 // parseFormat is newFormat for a configuration that a saved entry has. It leaves
 // out the trial encoding, which would be half of the cost of a failover.
 func parseFormat(config media.TrackConfig) (*format, error) {
+	if config.Codec != media.CodecDefault {
+		return nil, fmt.Errorf("codec %d of track %s is not supported, expected %d: H.264 or AAC", config.Codec, config.Track, media.CodecDefault)
+	}
 	description, err := fmp4.Describe(config)
 	if err != nil {
 		return nil, err
 	}
-	result := &format{config: config, version: config.Version(), description: description}
+	result := &format{config: config, version: config.Version(), dataHash: media.HashPayload(config.Data), description: description}
 	if config.Track == media.TrackAudio {
 		if err := validateAudioConfig(config.Data); err != nil {
 			return nil, err
@@ -88,6 +106,11 @@ func validateAudioConfig(data []byte) error {
 // isSame reports whether f and other, either of which may be nil, decode alike.
 func (f *format) isSame(other *format) bool {
 	return f == other || f != nil && other != nil && f.version == other.version
+}
+
+// hasSameTimescale accepts nil for other.
+func (f *format) hasSameTimescale(other *format) bool {
+	return other != nil && f.description.Timescale == other.description.Timescale
 }
 
 // addParameterSets returns a keyframe that has the SPS and PPS in-band, so that

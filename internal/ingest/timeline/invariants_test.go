@@ -1,10 +1,10 @@
 package timeline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -21,6 +21,10 @@ type result struct {
 	// discontinuity sequence in their shift from host time to presentation time.
 	maxMisalignment    time.Duration
 	discontinuityCount int
+	// duplicateCount is the number of further copies of saved frames.
+	duplicateCount int
+	// maxCaptureError is the largest difference between a frame's saved and true capture times.
+	maxCaptureError time.Duration
 }
 
 func (s *simulation) failUnless(condition bool, entry *media.IndexEntry, violation string) {
@@ -70,101 +74,139 @@ func (s *simulation) checkEntries() {
 	}
 }
 
-// declareLateTracks returns the records with every undeclared track that has a part.
-func (s *simulation) declareLateTracks() []*media.IndexRecord {
-	records := slices.Clone(s.records)
-	for position, record := range s.records {
-		for track := range ListUndeclaredTracks(&record.Entry).All() {
-			frames, _ := media.DecodeFrames(nil, s.payloads[media.PartKey{Channel: "ch0", Track: track, Index: record.Entry.Index}])
-			if len(frames) == 0 {
-				continue
-			}
-			config := media.TrackConfig{Track: track, Data: ReadUndeclaredConfig(track, frames)}
-			if id, _ := readStamp(frames[0].Data); track.IsVideo() && config.Data == nil {
-				config = *s.allFrames[id].config
-			}
-			records[position], _ = media.DecodeIndexRecord(records[position].Encode())
-			require.NoError(s.t, DeclareTrack(records[position], config))
-		}
-	}
-	return records
+// frameChecker collects the frames of a simulation's parts and backlog records.
+type frameChecker struct {
+	*simulation
+	summary result
+	// copies has the slots that hold each frame, by its id.
+	copies map[uint64][]media.PartKey
+	// lastID is one more than that of the track's last frame in a part.
+	lastID [media.TrackCount]uint64
+	isLive map[uint64]bool
+	// shifts has the least and the largest shift for each discontinuity sequence and discontinuity number.
+	shifts map[[2]uint64][2]time.Duration
 }
 
-// checkFrames checks that each frame is saved once, in order, in the part that its acknowledgement names.
-func (s *simulation) checkFrames() (summary result) {
-	var lastID [media.TrackCount]int64
-	var minShift, maxShift time.Duration
-	isSaved, sequence := make([]bool, len(s.allFrames)), int64(-1)
-	for _, record := range s.declareLateTracks() {
-		entry := &record.Entry
-		for _, track := range entry.Tracks {
-			payload := s.payloads[media.PartKey{Channel: "ch0", Track: track.Track, Index: entry.Index}]
-			if track.Track == media.TrackAudio && (track.Present || len(record.Audio) > 0) {
-				s.failUnless(payload == nil, entry, "audio is in both the record and the slot")
-				payload = record.Audio
-			}
-			s.failUnless(payload != nil || !track.Present, entry, "present part is not saved")
-			frames, err := media.DecodeFrames(nil, payload)
-			require.NoError(s.t, err)
-			ticks, hash := track.StartTicks, media.HashPayload(payload)
-			// Late frames in another format have their own duration, so they fill the part to within one of them.
-			var maxEdgeError int64
-			if slices.ContainsFunc(frames, func(frame media.Frame) bool { return bitstream.HasADTSHeader(frame.Data) }) {
-				maxEdgeError = max(frames[0].Duration, frames[len(frames)-1].Duration, media.AudioFrameSamples) * 3 / 2
-				ticks = frames[0].DecodeTime
-				s.failUnless(!track.Present && ticks >= track.StartTicks && ticks-track.StartTicks <= maxEdgeError, entry, "audio in another format is live or misplaced")
-			}
-			for position, frame := range frames {
-				s.failUnless(frame.DecodeTime == ticks && frame.Duration > 0, entry, "frames are not contiguous")
-				sampleRate := int(track.Timescale)
-				if packets := (mpeg4audio.ADTSPackets{}); bitstream.HasADTSHeader(frame.Data) {
-					require.NoError(s.t, packets.Unmarshal(frame.Data))
-					sampleRate = packets[0].SampleRate
-				}
-				s.failUnless(track.Track.IsVideo() || frame.Duration == media.AudioFrameSamples*int64(track.Timescale)/int64(sampleRate), entry, "audio frame has the wrong duration")
-				s.failUnless(position > 0 || !track.Present || track.Keyframe == frame.Keyframe, entry, "keyframe flag is wrong")
-				ticks += frame.Duration
-				id, found := readStamp(frame.Data)
-				if !found {
-					summary.silentCount++
-					continue
-				}
-				source := s.allFrames[id]
-				s.failUnless(int64(id) >= lastID[track.Track], entry, "frame is repeated or out of order")
-				s.failUnless(source.outcome != nil && source.outcome.Saved && source.outcome.PartIndex == entry.Index && source.outcome.Hash == hash,
-					entry, "acknowledgement does not name the part")
-				s.failUnless(!track.Present || source.config.Version() == track.InitVersion, entry, "frame has another configuration")
-				s.failUnless(track.Track.IsVideo() || source.config.Version() == newAudioConfig(sampleRate).Version(), entry, "audio frame does not state its format")
-				if track.Track.IsVideo() && frame.Keyframe {
-					s.failUnless(len(slices.Collect(bitstream.NALUnits(frame.Data))) == 3, entry, "keyframe lacks in-band parameter sets")
-				}
-				s.failUnless(entry.CaptureTime.Sub(testStart.Add(source.capturedAt)) < media.MaxPartDuration, entry, "entry understates the age of its media")
-				lastID[track.Track], isSaved[id] = int64(id)+1, true
-				if track.Present {
-					summary.liveCount[track.Track]++
-				} else {
-					summary.lateCount[track.Track]++
-				}
-				shift := media.TicksToDuration(frame.DecodeTime+frame.CompositionOffset, track.Timescale) - source.DecodeTime - source.CompositionOffset
-				if sequence != int64(entry.DiscontinuitySequence) {
-					sequence, minShift, maxShift = int64(entry.DiscontinuitySequence), shift, shift
-				}
-				minShift, maxShift = min(minShift, shift), max(maxShift, shift)
-				summary.maxMisalignment = max(summary.maxMisalignment, maxShift-minShift)
-			}
-			excess := ticks - track.StartTicks - track.DurationTicks
-			s.failUnless(payload == nil || max(excess, -excess) <= maxEdgeError, entry, "frames do not fill the part")
+// checkFrames checks that each frame is saved as the host sent it, in the slot that its acknowledgement names, and in at most one part.
+func (s *simulation) checkFrames() result {
+	checker := frameChecker{simulation: s, copies: map[uint64][]media.PartKey{}, isLive: map[uint64]bool{}, shifts: map[[2]uint64][2]time.Duration{}}
+	audioHashes := map[media.PartKey]uint64{}
+	for _, record := range s.records {
+		state, err := record.DecodeOriginState()
+		require.NoError(s.t, err)
+		for _, track := range record.Entry.Tracks {
+			checker.checkPart(record, state, track)
+		}
+		checker.checkBacklog(&record.Entry, state)
+		audioHashes[media.PartKey{Channel: "ch0", Index: record.Entry.Index}] = media.HashPayload(record.Audio)
+		if !record.Entry.Hold {
+			checker.summary.discontinuityCount = int(record.Entry.DiscontinuitySequence)
 		}
 	}
 	for id, source := range s.allFrames {
-		if !isSaved[id] {
-			require.NotNil(s.t, source.outcome, "frame %d of track %s has no outcome", source.Number, source.Track)
-			require.False(s.t, source.outcome.Saved, "frame %d of track %s is acknowledged but not saved", source.Number, source.Track)
-			summary.discardedCount[source.Track]++
+		outcome, copies := source.outcome, checker.copies[uint64(id)]
+		if outcome == nil {
+			s.t.Fatalf("frame %d of track %s has no outcome", source.Number, source.Track)
+		} else if !outcome.Saved {
+			checker.summary.discardedCount[source.Track]++
+			continue
+		}
+		key := media.PartKey{Channel: "ch0", Track: source.Track, Index: outcome.PartIndex}
+		if outcome.IsBacklog {
+			key.Track = media.GetBacklogTrack(source.Track)
+		} else if !source.Track.IsVideo() {
+			key.Track = media.TrackIndex
+		}
+		if !slices.Contains(copies, key) || outcome.Hash != cmp.Or(audioHashes[key], s.saved[key].Hash) {
+			s.t.Fatalf("acknowledgement %+v does not name one of the slots %v", *outcome, copies)
+		}
+		if checker.summary.duplicateCount += len(copies) - 1; checker.isLive[uint64(id)] {
+			checker.summary.liveCount[source.Track]++
+		} else {
+			checker.summary.lateCount[source.Track]++
 		}
 	}
-	summary.discontinuityCount = int(s.records[len(s.records)-1].Entry.DiscontinuitySequence)
-	return summary
+	return checker.summary
+}
+
+// checkIdentity returns the host's frame that saved is a copy of.
+func (c *frameChecker) checkIdentity(entry *media.IndexEntry, key media.PartKey, session uint64, saved media.SourceFrame, version uint32) *hostFrame {
+	id, found := readStamp(saved.Data)
+	c.failUnless(found, entry, "named frame is not the host's")
+	source := c.allFrames[id]
+	c.copies[id] = append(c.copies[id], key)
+	c.failUnless(session == source.session && saved.Number == source.Number && saved.Keyframe == source.Keyframe, entry, "frame has another identity")
+	c.failUnless(source.config.Version() == version, entry, "frame has another configuration")
+	c.failUnless((saved.CompositionOffset-source.CompositionOffset).Abs() < 12*time.Microsecond, entry, "frame has another composition offset")
+	c.failUnless(c.isLegacyHost || saved.DecodeTime == source.header.DecodeTime && saved.Discontinuity == source.header.Discontinuity, entry, "frame has other times")
+	if source.Track.IsVideo() && saved.Keyframe {
+		c.failUnless(len(slices.Collect(bitstream.NALUnits(saved.Data))) == 3, entry, "keyframe lacks in-band parameter sets")
+	}
+	c.summary.maxCaptureError = max(c.summary.maxCaptureError, (saved.CaptureTime.Sub(testStart) - source.capturedAt).Abs())
+	return source
+}
+
+func (c *frameChecker) checkBacklog(entry *media.IndexEntry, state *media.OriginState) {
+	for _, track := range []media.Track{media.TrackAudioBacklog, media.TrackVideoBacklog} {
+		key := media.PartKey{Channel: "ch0", Track: track, Index: entry.Index}
+		if c.payloads[key] == nil {
+			continue
+		}
+		record, err := media.DecodeBacklogRecord(c.payloads[key])
+		require.NoError(c.t, err)
+		for _, run := range record.Runs {
+			c.failUnless(slices.Contains(state.Backlog, run.Describe()), entry, "entry does not name a backlog run")
+			for _, saved := range run.Frames {
+				c.checkIdentity(entry, key, run.Session, saved, run.Config.Version())
+				c.failUnless(findWriteTime(entry).Sub(saved.CaptureTime) < media.BacklogReach, entry, "backlog frame is out of reach")
+			}
+		}
+	}
+}
+
+func (c *frameChecker) checkPart(record *media.IndexRecord, state *media.OriginState, track media.TrackEntry) {
+	entry := &record.Entry
+	key := media.PartKey{Channel: "ch0", Track: track.Track, Index: entry.Index}
+	payload := c.payloads[key]
+	if track.Track == media.TrackAudio {
+		key.Track, payload = media.TrackIndex, record.Audio
+	}
+	if c.failUnless(len(payload) > 0 || !track.Present, entry, "present part is not saved"); len(payload) == 0 {
+		return
+	}
+	c.failUnless(!entry.Hold, entry, "hold entry has a part")
+	frames, err := media.DecodeFrames(nil, payload)
+	require.NoError(c.t, err)
+	restored, err := state.RestoreFrames(track, payload)
+	require.NoError(c.t, err)
+	ticks := track.StartTicks
+	for position, frame := range frames {
+		c.failUnless(frame.DecodeTime == ticks && frame.Duration > 0, entry, "frames are not contiguous")
+		c.failUnless(track.Track.IsVideo() || frame.Duration == media.AudioFrameSamples, entry, "audio frame has the wrong duration")
+		c.failUnless(position > 0 || !track.Present || track.Keyframe == frame.Keyframe, entry, "keyframe flag is wrong")
+		ticks += frame.Duration
+		if _, found := readStamp(frame.Data); !found {
+			c.summary.silentCount++
+			continue
+		}
+		source := c.checkIdentity(entry, key, state.Session, restored[0], track.InitVersion)
+		c.failUnless(source.id >= c.lastID[track.Track], entry, "frame is repeated or out of order")
+		statedCaptureTime := media.GetSessionStart(source.session).Add(source.header.DecodeTime + source.header.CaptureOffset)
+		c.failUnless(min(entry.CaptureTime.Sub(testStart.Add(source.capturedAt)), entry.CaptureTime.Sub(statedCaptureTime)) < media.MaxPartDuration, entry, "entry understates the age of its media")
+		shift := media.TicksToDuration(frame.DecodeTime+frame.CompositionOffset, track.Timescale) - source.DecodeTime - source.CompositionOffset
+		c.addShift([2]uint64{entry.DiscontinuitySequence, uint64(restored[0].Discontinuity)}, shift)
+		c.lastID[track.Track], c.isLive[source.id], restored = source.id+1, track.Present, restored[1:]
+	}
+	c.failUnless(ticks == track.StartTicks+track.DurationTicks && len(restored) == 0, entry, "frames do not fill the part")
+}
+
+func (c *frameChecker) addShift(key [2]uint64, shift time.Duration) {
+	limits, found := c.shifts[key]
+	if !found {
+		limits = [2]time.Duration{shift, shift}
+	}
+	c.shifts[key] = [2]time.Duration{min(limits[0], shift), max(limits[1], shift)}
+	c.summary.maxMisalignment = max(c.summary.maxMisalignment, c.shifts[key][1]-c.shifts[key][0])
 }
 
 // countEntries returns the number of entries that satisfy matches.

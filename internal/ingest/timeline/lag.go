@@ -3,6 +3,7 @@ package timeline
 import (
 	"time"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/tracklag"
 )
 
@@ -82,28 +83,21 @@ func (s *session) findLag() (lag time.Duration) {
 
 // isStalled reports whether the entry that ends at end should not wait for input any longer.
 func (c *Cutter) isStalled(input *input, end time.Duration) bool {
-	lead := c.session.lead
+	lead, timeout := c.session.lead, input.lag.allowance+trackLagMargin
+	if input.track == media.TrackAudio && c.wasPresent(input.track) {
+		// A change of the audio device delays all later audio, which must not be replaced by silence.
+		timeout = max(timeout, input.lag.latest+maxTrackJitter)
+	}
 	// Cuts keep a constant lag during a gap, or the track's next keyframe would miss its part.
-	return !c.session.hasFramesForEntries(input) || lead-input.lastDecodeTime > input.lag.allowance+trackLagMargin && lead+c.session.offset >= end+input.lag.findReported()-maxEdgeMismatch
+	return !input.hasFrames || input.format == nil || lead-input.lastDecodeTime > timeout && lead+c.session.offset >= end+input.lag.findReported()-maxEdgeMismatch
 }
 
 // isInFirstBurst reports whether a show is starting with a backlog that has no capture
 // times, as from an RTMP relay. Each frame then shows that the earlier ones are older than estimated.
 func (c *Cutter) isInFirstBurst(now time.Time) bool {
-	return !c.IsLive() && now.Sub(c.session.burstAt) < maxBurstPause && c.session.lead-c.session.findFirstDecodeTime() < maxFirstBurst
-}
-
-// canAnchor reports whether every declared track has a frame or has had time to send one.
-func (c *Cutter) canAnchor() bool {
-	timeout := maxTrackJitter + c.lag
-	if !c.IsLive() && c.resumedAt.IsZero() || c.session.findLeadCaptureTime().Before(c.resumedAt) {
-		// No viewer waits for this audio: the show has not started, or its entries are hidden.
-		timeout = MaxTrackLag
+	if c.IsLive() || now.Sub(c.session.burstAt) >= maxBurstPause {
+		return false
 	}
-	for input := range c.session.listInputs() {
-		if len(input.pending) == 0 {
-			return c.session.lead-c.session.findFirstDecodeTime() > timeout
-		}
-	}
-	return true
+	first := c.session.findFirstPending()
+	return first != nil && c.session.lead-first.DecodeTime < maxFirstBurst
 }

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -11,8 +10,6 @@ const (
 	targetPartDuration = 200 * time.Millisecond
 	// minCutDuration is the length of the shortest part of any kind.
 	minCutDuration = 10 * time.Millisecond
-	// timestampTolerance covers RTMP's rounding to milliseconds.
-	timestampTolerance = 2 * time.Millisecond
 	// maxEdgeMismatch is how far a track may start or end from a part's edge
 	// before the part is cut there instead.
 	maxEdgeMismatch = 50 * time.Millisecond
@@ -22,90 +19,96 @@ const (
 
 // cut is the decision to write one entry.
 type cut struct {
-	end time.Duration
-	// isHold marks an entry without frames for a silent host.
-	isHold bool
-	// isFinal marks a cut that does not wait for a track that lags.
-	isFinal bool
+	start, end time.Duration
+	layout     layout
+	// audioStart is the position of the audio part, in samples.
+	audioStart int64
+	// discontinuity is the highest number that a frame in the entry may have.
+	discontinuity   uint32
+	isDiscontinuous bool
+	// isHold marks an entry without parts. skippedDuration is the capture time that the timeline leaves out before it.
+	isHold          bool
+	skippedDuration time.Duration
 	// endsShow applies if no frame is pending after the cut.
 	endsShow bool
+}
+
+// cutReadyEntries writes the entries whose frames have arrived.
+func (c *Cutter) cutReadyEntries(now time.Time) {
+	for c.updateMapping(false) && (c.IsLive() || c.session.hasPendingFrames()) {
+		next, isReady := c.planCut(false, 0)
+		if !isReady {
+			return
+		}
+		c.writeEntry(next, now)
+	}
+}
+
+// cutPendingFrames writes entries until no frame is pending.
+func (c *Cutter) cutPendingFrames(now time.Time, endShow bool) {
+	for c.session != nil && c.updateMapping(true) && c.session.hasPendingFrames() {
+		next, _ := c.planCut(true, 0)
+		next.endsShow = endShow
+		c.writeEntry(next, now)
+	}
 }
 
 // planCut chooses the end of the next entry, and reports whether the frames
 // for it have arrived. If isFinal is true, it expects no further frames.
 // idleTime is how long the session has sent nothing.
 func (c *Cutter) planCut(isFinal bool, idleTime time.Duration) (next cut, isReady bool) {
-	session, head, latestEnd := c.session, c.findHead(), c.findLatestEnd()
+	next = c.startCut()
+	latestEnd := next.findLatestEnd()
 	end := c.findFrameBoundary(latestEnd)
 	if isFinal {
 		if mediaEnd := c.findMediaEnd(); mediaEnd <= latestEnd {
 			end = mediaEnd
 		} else if mediaEnd < end+maxEdgeMismatch {
 			// Two halves have media on every track, which a short remainder would not.
-			end = (head + mediaEnd) / 2
+			end = (next.start + mediaEnd) / 2
 		}
 	}
-	for input := range session.listInputs() {
-		if input.track.IsVideo() {
-			end = min(end, c.findForcedCut(input))
-		}
+	for input := range c.session.listInputs() {
+		end = min(end, c.findForcedCut(input, &next))
 	}
 	isReady = isFinal
-	for input := range session.listInputs() {
+	for input := range c.session.listInputs() {
 		switch {
-		case c.isComplete(input, end), c.isIdle(input, end, idleTime):
+		case c.isComplete(input, &next, end), c.isIdle(input, end, idleTime):
 			isReady = true
 		case !isFinal && !c.isStalled(input, end):
-			return cut{}, false
+			return next, false
 		case input.track == media.TrackAudio && len(input.pending) > 0:
-			// The rest of this audio may come later and needs a slot of its own.
-			if audioEnd := c.findAudioEnd(input); audioEnd < end-maxEdgeMismatch {
+			// The rest of this audio can still be on time for the next entry.
+			if audioEnd := input.findPendingEnd(); audioEnd < end-maxEdgeMismatch {
 				end = audioEnd
 			}
 		}
 	}
-	end = max(end, head+minCutDuration)
-	if format := session.audioFormat; format != nil {
-		// Every audio part has a frame, so a run of short parts would move audio ahead of the timeline.
-		end = max(end, media.TicksToDuration(c.audioStart-media.AudioFrameSamples, format.description.Timescale))
-	}
-	return cut{end: end, isFinal: isFinal}, isReady
+	next.setEnd(end)
+	return next, isReady
 }
 
-// findLatestEnd returns the latest end of the next entry at which no track's
+// setEnd sets the earliest legal end from end on.
+func (n *cut) setEnd(end time.Duration) {
+	n.end = max(end, n.start+minCutDuration)
+	if format := n.layout[media.TrackAudio]; format != nil {
+		// Every audio part has a frame, so a run of short parts would move audio ahead of the timeline.
+		n.end = max(n.end, media.TicksToDuration(n.audioStart-media.AudioFrameSamples, format.description.Timescale))
+	}
+}
+
+// findLatestEnd returns the latest end of the entry at which no track's
 // part exceeds the part target and the audio stays within half a frame of it.
-func (c *Cutter) findLatestEnd() time.Duration {
-	head := c.findHead()
+func (n *cut) findLatestEnd() time.Duration {
 	// One tick is reserved for rounding both edges.
-	latestEnd := head + media.MaxPartDuration - time.Second/media.VideoTimescale
-	if format := c.findAudioFormat(); format != nil {
+	latestEnd := n.start + media.MaxPartDuration - time.Second/media.VideoTimescale
+	if format := n.layout[media.TrackAudio]; format != nil {
 		sampleRate := format.description.Timescale
-		ticks := c.audioStart + countMaxAudioFrames(sampleRate)*media.AudioFrameSamples + media.AudioFrameSamples/2
-		latestEnd = min(latestEnd, max(media.TicksToDuration(ticks, sampleRate), head+targetPartDuration/2))
+		ticks := n.audioStart + countMaxAudioFrames(sampleRate)*media.AudioFrameSamples + media.AudioFrameSamples/2
+		latestEnd = min(latestEnd, max(media.TicksToDuration(ticks, sampleRate), n.start+targetPartDuration/2))
 	}
 	return latestEnd
-}
-
-func countMaxAudioFrames(sampleRate uint32) int64 {
-	return int64(media.MaxPartDuration) * int64(sampleRate) / int64(time.Second) / media.AudioFrameSamples
-}
-
-// countAudioFrames returns the length of the next audio part if its entry ends at end.
-func (c *Cutter) countAudioFrames(end time.Duration) int64 {
-	sampleRate := c.findAudioFormat().description.Timescale
-	return min(max(roundToAudioFrames(media.DurationToTicks(end, sampleRate)-c.audioStart), 1), countMaxAudioFrames(sampleRate))
-}
-
-// findAudioFormat returns the audio format of the next entry, or nil.
-func (c *Cutter) findAudioFormat() *format {
-	if c.session != nil && c.session.isAnchored {
-		return c.session.audioFormat
-	}
-	return c.layout[media.TrackAudio]
-}
-
-func (c *Cutter) findAudioEnd(audio *input) time.Duration {
-	return media.TicksToDuration(audio.aligner.nextTicks, c.session.audioFormat.description.Timescale)
 }
 
 // findFrameBoundary returns the start of the actual or predicted frame of the
@@ -124,8 +127,8 @@ func (c *Cutter) findFrameBoundary(latestEnd time.Duration) time.Duration {
 		if !input.track.IsVideo() || len(input.pending) == 0 {
 			continue
 		}
-		for _, pending := range input.pending[:min(len(input.pending), maxVideoFramesPerSlot)] {
-			considerPosition(pending.DecodeTime + c.session.offset)
+		for _, pending := range input.pending[:min(len(input.pending), maxFramesPerPart)] {
+			considerPosition(pending.findPosition())
 		}
 		if last := input.lastDecodeTime + c.session.offset; input.regularCount >= minRegularCount && last < target {
 			count := (target - last) / input.frameInterval
@@ -137,100 +140,67 @@ func (c *Cutter) findFrameBoundary(latestEnd time.Duration) time.Duration {
 	return boundary
 }
 
-// findForcedCut returns the position of the track's first pending frame that
-// must start a part: a keyframe, or one with a new configuration.
-func (c *Cutter) findForcedCut(input *input) time.Duration {
-	head := c.findHead()
-	for index, pending := range input.pending[:min(len(input.pending), maxVideoFramesPerSlot)] {
-		position := pending.DecodeTime + c.session.offset
+// findForcedCut returns the position of the track's first pending frame that must start
+// a part: a video keyframe, or a frame that cannot be in a part with the one before it.
+func (c *Cutter) findForcedCut(input *input, next *cut) time.Duration {
+	for index, pending := range input.pending[:min(len(input.pending), maxFramesPerPart)] {
+		position := pending.findPosition()
 		switch {
-		case position < head+minCutDuration:
+		case position > next.start+media.MaxPartDuration, !next.mayAppend(input, index):
+			return position
+		case !input.track.IsVideo() || !pending.Keyframe || position < next.start+minCutDuration:
 		case index == 0:
-			if pending.Keyframe && !c.wasPresent(input.track) && position > head+maxEdgeMismatch {
+			if !c.wasPresent(input.track) && position > next.start+maxEdgeMismatch {
 				return position
 			}
-		case !pending.format.isSame(input.pending[0].format),
-			pending.Keyframe && (!input.pending[0].Keyframe || position >= head+media.MinPartDuration):
+		case !input.pending[0].Keyframe || position >= next.start+media.MinPartDuration:
 			return position
 		}
 	}
-	return head + media.MaxPartDuration
+	return next.start + media.MaxPartDuration
 }
 
-// hasFramesForEntries is false until the first frame of input, and for audio that only undeclared slots have taken.
-func (s *session) hasFramesForEntries(input *input) bool {
-	return input.hasFrames && (input.track.IsVideo() || s.audioFormat != nil)
+// mayAppend reports whether the part of input can have its pending frame at index, after those before it.
+func (n *cut) mayAppend(input *input, index int) bool {
+	candidate := input.pending[index]
+	if index == 0 {
+		return n.accepts(candidate)
+	}
+	previous := input.pending[index-1]
+	return candidate.follows(previous) && (input.track.IsVideo() || n.findAudioIndex(candidate.findPosition()) > n.findAudioIndex(previous.findPosition()))
 }
 
 // isComplete reports whether the track has sent, or is predicted to have sent, every frame before end.
-func (c *Cutter) isComplete(input *input, end time.Duration) bool {
-	if !c.session.hasFramesForEntries(input) {
+func (c *Cutter) isComplete(input *input, next *cut, end time.Duration) bool {
+	position := input.lastDecodeTime + c.session.offset
+	switch {
+	case !input.hasFrames:
 		return false
+	case input.track == media.TrackAudio && next.layout[input.track] != nil:
+		return next.findAudioIndex(position)+1 >= next.countAudioFrames(end)
+	case input.regularCount >= minRegularCount && len(input.pending) > 0:
+		// A track that has no frame in the part waits for one, so that it can stay present.
+		position += input.frameInterval
 	}
-	if input.track == media.TrackAudio {
-		return input.aligner.nextTicks >= c.audioStart+c.countAudioFrames(end)*media.AudioFrameSamples
-	}
-	next := input.lastDecodeTime + c.session.offset
-	// A track that has no frame in the part waits for one, so that it can stay present.
-	if input.regularCount >= minRegularCount && len(input.pending) > 0 {
-		next += input.frameInterval
-	}
-	return next >= end-timestampTolerance
+	return position >= end-media.TimestampTolerance
 }
 
 // findMediaEnd returns the end of the latest pending frame.
 func (c *Cutter) findMediaEnd() time.Duration {
 	end := c.findHead()
 	for input := range c.session.listInputs() {
-		switch {
-		case len(input.pending) == 0:
-		case input.track == media.TrackAudio:
-			end = max(end, c.findAudioEnd(input))
-		default:
-			last := input.pending[len(input.pending)-1]
-			end = max(end, last.DecodeTime+c.session.offset+min(max(input.frameInterval, minCutDuration), maxEdgeMismatch))
+		if len(input.pending) > 0 {
+			end = max(end, input.findPendingEnd())
 		}
 	}
 	return end
 }
 
-// cutPendingFrames writes entries until no frame is pending.
-func (c *Cutter) cutPendingFrames(now time.Time, endShow bool) {
-	for c.session != nil && c.session.hasPendingFrames() {
-		if !c.session.isAnchored {
-			c.anchorSession()
-		}
-		next, _ := c.planCut(true, 0)
-		next.endsShow = endShow
-		c.writeEntry(next, now)
+// findPendingEnd returns the position at which the last pending frame ends.
+func (i *input) findPendingEnd() time.Duration {
+	last := i.pending[len(i.pending)-1]
+	if i.track.IsVideo() {
+		return last.findPosition() + min(max(i.frameInterval, minCutDuration), maxEdgeMismatch)
 	}
-}
-
-// flush puts every frame of the session into a part, and ends the wait for late frames.
-func (c *Cutter) flush(now time.Time) {
-	if c.session == nil {
-		return
-	}
-	c.cutPendingFrames(now, false)
-	for input := range c.session.listInputs() {
-		input.closeSlotsBefore(c.nextIndex)
-		c.saveCompleteSlots(input)
-	}
-}
-
-// closeStartedSlots saves the late slots that have frames. The empty ones stay open, because the session may continue.
-func (c *Cutter) closeStartedSlots() {
-	if c.session == nil {
-		return
-	}
-	for input := range c.session.listInputs() {
-		c.closeStartedSlot(input)
-	}
-}
-
-func (c *Cutter) closeStartedSlot(input *input) {
-	if index := slices.IndexFunc(input.slots, func(candidate *slot) bool { return candidate.isOpen && candidate.count > 0 }); index >= 0 {
-		input.closeSlotsBefore(input.slots[index].index + 1)
-		c.saveCompleteSlots(input)
-	}
+	return last.findPosition() + media.TicksToDuration(media.AudioFrameSamples, last.format.description.Timescale)
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/media"
 )
 
 func TestShowContinuesFromTheLastRecordAlone(t *testing.T) {
@@ -70,21 +68,6 @@ func TestLaggingAudioThatIsResentToANewGenerationIsSaved(t *testing.T) {
 		s.hasChangedGeneration = true
 		s.publish(delayFrames(audio, 0, 10*time.Second), delayFrames(video, 0, 10*time.Second))
 		require.Zero(t, s.finish(true).discardedCount, "jump %s", jump)
-		require.Less(t, s.measureCaptureError(), oneFrame, "jump %s", jump)
-	}
-}
-
-func TestOriginStateWithADigestOnEveryRenditionDecodes(t *testing.T) {
-	for renditionCount := range media.MaxRenditions + 1 {
-		record := &media.IndexRecord{Entry: media.IndexEntry{Tracks: []media.TrackEntry{{Track: media.TrackAudio}}}}
-		expected := originState{session: 7, isAnchored: true, ranges: []frameRange{{first: 3, count: 9}}}
-		for rendition := range renditionCount {
-			record.Entry.Tracks = append(record.Entry.Tracks, media.TrackEntry{Track: media.VideoTrack(rendition)})
-			expected.ranges = append(expected.ranges, frameRange{first: 6, count: 6, digest: uint32(100 + rendition)})
-		}
-		record.OriginState = expected.encode(&record.Entry)
-		decoded, err := decodeOriginState(record)
-		require.NoError(t, err, "%d renditions", renditionCount)
-		require.Equal(t, expected.ranges, decoded.ranges)
+		require.Less(t, s.checkFrames().maxCaptureError, oneFrame, "jump %s", jump)
 	}
 }

@@ -14,7 +14,7 @@ func TestGenerationThatStartsWithABacklogContinuesTheMediaSequence(t *testing.T)
 	start := time.Date(2028, 1, 1, 0, 0, 0, 0, time.UTC)
 	findFirstNumber := func(generation uint32, captureOffset, cutOffset time.Duration) uint64 {
 		entry := &media.IndexEntry{Index: media.FirstIndex(generation), CaptureTime: start.Add(captureOffset)}
-		new(Cutter).placeInSegment(entry, [media.TrackCount]*format{}, start.Add(cutOffset))
+		new(Cutter).placeInSegment(entry, &cut{}, start.Add(cutOffset))
 		return hls.ToSequenceNumber(entry.Segment)
 	}
 	// Generation 16 makes two segments a second for 30 s. The host resends all of it 6 s later.

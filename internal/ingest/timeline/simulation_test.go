@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
@@ -22,6 +24,8 @@ const (
 	testReconnectWindow = 10 * time.Second
 	stampSize           = 9
 )
+
+var usesLegacyHosts = flag.Bool("legacy-hosts", false, "simulate hosts of protocol version 1")
 
 var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
@@ -47,6 +51,9 @@ type hostFrame struct {
 	// id is unique in a simulation, and is the stamp in the frame's data.
 	id      uint64
 	outcome *publish.Acknowledgement
+	// header is the frame as the host sends it, and session that of its host.
+	header  publish.Frame
+	session uint64
 }
 
 func (f *hostFrame) encodeData() []byte {
@@ -133,6 +140,13 @@ type simulation struct {
 	awaitsKeyframe [media.TrackCount]bool
 	// resendsAllPictures disables awaitsKeyframe, as in a host of an earlier release.
 	resendsAllPictures bool
+	// isLegacyHost makes the host use protocol version 1, and so leaves its timestamps to the origin.
+	isLegacyHost bool
+	sequencer    timing.Sequencer
+	// stampedConfigs are the latest that sequencer has got.
+	stampedConfigs [media.TrackCount]*media.TrackConfig
+	// maxLiveAge makes the host send each older frame with IsBacklog, if it is not 0.
+	maxLiveAge time.Duration
 	// omitsChecksums makes the host one of an earlier release.
 	omitsChecksums bool
 	// declarationWindow is how early in a session a track must start to be declared with it.
@@ -142,7 +156,7 @@ type simulation struct {
 func newSimulation(t *testing.T) *simulation {
 	s := &simulation{
 		t: t, payloads: map[media.PartKey][]byte{}, saved: map[media.PartKey]media.SaveNotice{}, prefixes: map[media.PartKey][]byte{},
-		random: rand.New(rand.NewPCG(1, 2)), declarationWindow: time.Second,
+		random: rand.New(rand.NewPCG(1, 2)), declarationWindow: time.Second, isLegacyHost: *usesLegacyHosts,
 	}
 	s.startCutter()
 	return s
@@ -248,7 +262,10 @@ func (s *simulation) resumeSession() {
 	for track := range s.awaitsKeyframe {
 		s.awaitsKeyframe[track] = media.Track(track).IsVideo() && !s.resendsAllPictures
 	}
-	start := publish.Start{Session: s.session}
+	start := publish.Start{Session: s.session, Version: publish.Version}
+	if s.isLegacyHost {
+		start.Version = 0
+	}
 	if s.hasChangedGeneration {
 		start.FirstUnacknowledged[media.TrackIndex] = 1
 	}
@@ -279,13 +296,11 @@ func (s *simulation) sendFrame(frame *hostFrame) {
 		}
 	}
 	s.awaitsKeyframe[frame.Track] = false
-	s.sendConfig(frame.config)
-	header := frame.Frame
+	header := frame.header
 	header.Size = len(frame.encodeData())
 	if frame.Track.IsVideo() && !s.omitsChecksums {
 		header.Checksum = media.HashPayload(frame.encodeData())
 	}
-	header.CaptureOffset = testStart.Add(frame.capturedAt+frame.captureError).Sub(time.UnixMicro(int64(s.session))) - frame.DecodeTime
 	switch {
 	case !frame.Track.IsVideo():
 		header.Data = frame.encodeData()
@@ -294,9 +309,37 @@ func (s *simulation) sendFrame(frame *hostFrame) {
 	default:
 		s.deliveries = append(s.deliveries, timedItem[*hostFrame]{s.now + frame.dataDelay, frame})
 	}
+	if s.maxLiveAge > 0 && s.now-frame.capturedAt > s.maxLiveAge {
+		require.NoError(s.t, s.cutter.AddBacklogFrame(header, *frame.config, s.getTime()))
+		return
+	}
+	s.sendConfig(frame.config)
 	if err := s.cutter.AddFrame(header, s.getTime()); err != nil {
 		s.t.Fatal(err)
 	}
+}
+
+// declareTrack is client.Publisher.Configure.
+func (s *simulation) declareTrack(config *media.TrackConfig) {
+	if s.stampedConfigs[config.Track] != config {
+		s.stampedConfigs[config.Track] = config
+		s.sequencer.Configure(*config)
+	}
+}
+
+// stampFrame sets the header of frame, and reports whether the host sends it.
+func (s *simulation) stampFrame(frame *hostFrame) (isSent bool) {
+	frame.header, frame.session = frame.Frame, s.session
+	frame.header.CaptureOffset = (testStart.Add(frame.capturedAt+frame.captureError).Sub(time.UnixMicro(int64(s.session))) - frame.DecodeTime).Truncate(time.Microsecond)
+	if s.isLegacyHost {
+		return true
+	}
+	s.declareTrack(frame.config)
+	header, isSurplus := s.sequencer.Stamp(frame.header)
+	if frame.header = header; isSurplus {
+		frame.outcome = &publish.Acknowledgement{}
+	}
+	return !isSurplus
 }
 
 func (s *simulation) deliverData(frame *hostFrame) {
@@ -311,9 +354,11 @@ func (s *simulation) publish(tracks ...[]*hostFrame) {
 	slices.SortStableFunc(frames, func(a, b *hostFrame) int { return cmp.Compare(a.sendAt, b.sendAt) })
 	s.advance(frames[0].sendAt)
 	s.session, s.sent, s.sentInOrder, s.deliveries = uint64(s.getTime().UnixMicro()), [media.TrackCount][]*hostFrame{}, nil, nil
+	s.sequencer, s.stampedConfigs = timing.Sequencer{}, [media.TrackCount]*media.TrackConfig{}
 	s.resumeSession()
 	for _, track := range tracks {
 		if track[0].sendAt < s.now+s.declarationWindow {
+			s.declareTrack(track[0].config)
 			s.sendConfig(track[0].config)
 		}
 	}
@@ -328,8 +373,10 @@ func (s *simulation) sendFrames(frames []*hostFrame) {
 			s.resumeSession()
 		}
 		frame.Number, frame.id = uint64(len(s.sent[frame.Track])), uint64(len(s.allFrames))
-		s.sent[frame.Track], s.allFrames, s.sentInOrder = append(s.sent[frame.Track], frame), append(s.allFrames, frame), append(s.sentInOrder, frame)
-		s.sendFrame(frame)
+		if s.allFrames = append(s.allFrames, frame); s.stampFrame(frame) {
+			s.sent[frame.Track], s.sentInOrder = append(s.sent[frame.Track], frame), append(s.sentInOrder, frame)
+			s.sendFrame(frame)
+		}
 	}
 }
 
@@ -337,7 +384,7 @@ func (s *simulation) sendFrames(frames []*hostFrame) {
 func (s *simulation) finish(endShow bool) result {
 	s.failovers = nil
 	s.cutter.Finish(endShow, s.getTime())
-	for len(s.deliveries)+len(s.saves) > 0 {
+	for len(s.deliveries)+len(s.saves) > 0 || s.cutter.backlog.hasFrames() {
 		s.advance(s.now + testSaveDelay)
 	}
 	s.checkEntries()

@@ -58,7 +58,7 @@ func (i *input) listWarnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the keyframe interval is %.1f s or more, and viewers who join wait for a keyframe: "+
 			"set it to 1 or 2 s (OBS: Settings > Output > Output Mode: Advanced > Keyframe Interval)", i.keyframeInterval.Seconds()))
 	}
-	if i.frameInterval > targetPartDuration && i.regularCount >= minRegularCount && i.repeater.isReordered {
+	if i.frameInterval > targetPartDuration && i.regularCount >= minRegularCount && i.isReordered {
 		warnings = append(warnings, "below 5 frames a second, live viewers get a slate between pictures that are reordered: turn off B-frames")
 	}
 	if lag := i.lag.findReported(); lag > 0 {
@@ -70,13 +70,12 @@ func (i *input) listWarnings() (warnings []string) {
 
 // HasBacklog reports whether the session has yet to send frames from before end, or the data of video that is older than HoldDelay.
 func (c *Cutter) HasBacklog(end, now time.Time) bool {
-	session := c.session
-	if session == nil || !session.hasFrames || session.isOffsetRecovered || session.findLeadCaptureTime().Before(end) {
+	if c.session == nil || c.session.receivedUntil.Before(end) {
 		return true
 	}
-	for input := range session.listInputs() {
+	for input := range c.session.listInputs() {
 		for _, held := range input.held {
-			if held.Data == nil && now.Sub(session.findCaptureTime(held)) > HoldDelay {
+			if held.Data == nil && !held.isDiscarded && now.Sub(held.findCaptureTime()) > HoldDelay {
 				return true
 			}
 		}

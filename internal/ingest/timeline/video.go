@@ -24,24 +24,18 @@ func toVideoTicks(position time.Duration) int64 {
 
 // appendFrame appends source, lasting until endTicks. offset maps its decode time to the timeline.
 func (e *videoEncoder) appendFrame(source *frame, offset time.Duration, endTicks int64) {
-	shift := toVideoTicks(source.DecodeTime+offset) - e.nextTicks
-	if max(shift, -shift) <= toVideoTicks(timestampTolerance) {
-		shift = 0
-	}
+	shift := media.ComputeCompositionShift(source.DecodeTime+offset, e.nextTicks)
 	encoded := media.Frame{
 		DecodeTime: e.nextTicks, Duration: endTicks - e.nextTicks, CompositionOffset: toVideoTicks(source.CompositionOffset) + shift,
-		Keyframe: source.Keyframe, Data: source.Data,
-	}
-	if source.Keyframe {
-		encoded.Data = source.format.addParameterSets(source.Data)
+		Keyframe: source.Keyframe, Data: source.getStoredData(),
 	}
 	e.payload, e.nextTicks = encoded.AppendTo(e.payload), endTicks
 	e.frameCount++
 }
 
-// encodeVideo returns the payload of a video slot. It continues the slot's
+// encodeVideo returns the payload of a complete part. It continues the part's
 // prefix if that gives the same bytes as starting again.
-func encodeVideo(target *slot) []byte {
+func encodeVideo(target *videoPart) []byte {
 	encoder, frames := target.prefix, target.frames
 	remainingCount := len(frames) - encoder.frameCount
 	if encoder.frameCount == 0 || remainingCount <= 0 || encoder.nextTicks+int64(remainingCount) > target.endTicks {
@@ -65,21 +59,21 @@ func (e *videoEncoder) findNextStart(next *frame, offset time.Duration) int64 {
 	return max(toVideoTicks(next.DecodeTime+offset), e.nextTicks+1)
 }
 
-// extendPrefix offers the pending frames whose place in the next part is settled.
+// extendPrefix offers the pending frames whose times in the next part are settled.
 func (c *Cutter) extendPrefix(input *input) {
-	if !input.track.IsVideo() || !c.session.isAnchored || len(input.pending) < 2 || !c.isDecodable(input) {
+	if !input.track.IsVideo() || c.session.state == stateUnmapped || len(input.pending) < 2 || !c.isDecodable(input.pending[0]) {
 		return
 	}
 	head, prefix := c.findHead(), &input.prefix
 	initialCount := prefix.frameCount
 	for prefix.frameCount+1 < len(input.pending) {
 		source, next := input.pending[prefix.frameCount], input.pending[prefix.frameCount+1]
-		if source.Data == nil || next.Keyframe || !next.follows(source) || next.DecodeTime+c.session.offset >= head+media.MinPartDuration-timestampTolerance {
+		if source.Data == nil || next.Keyframe || !next.follows(source) || next.findPosition() >= head+media.MinPartDuration-media.TimestampTolerance {
 			break
 		}
 		if prefix.frameCount == 0 {
 			// Unused capacity stays in memory for as long as the part does.
-			laterCount := min(max(media.MaxPartDuration/max(input.frameInterval, 1)-1, 0), maxVideoFramesPerSlot)
+			laterCount := min(max(media.MaxPartDuration/max(input.frameInterval, 1)-1, 0), maxFramesPerPart)
 			expectedSize := min(len(source.Data)+int(laterCount)*(input.deltaFrameSize*17/16+16)+128, publish.MaxVideoFrameSize)
 			*prefix = videoEncoder{payload: make([]byte, 0, expectedSize), nextTicks: toVideoTicks(head)}
 		}
@@ -91,10 +85,12 @@ func (c *Cutter) extendPrefix(input *input) {
 	}
 }
 
-// isDecodable reports whether a live viewer can decode the track's first pending frame.
-func (c *Cutter) isDecodable(input *input) bool {
-	first := input.pending[0]
-	return first.Keyframe || c.wasPresent(input.track) && first.Number == input.nextUnassigned && first.Number > 0 && first.format.isSame(c.layout[input.track])
+// isDecodable reports whether a live viewer can decode first at the start of the next part.
+func (c *Cutter) isDecodable(first *frame) bool { return first.Keyframe || c.continuesPart(first) }
+
+// continuesPart reports whether next follows the last picture that live viewers have got.
+func (c *Cutter) continuesPart(next *frame) bool {
+	return c.wasPresent(next.Track) && next.Number == next.input.nextInPart && next.Number > 0 && next.format.isSame(c.layout[next.Track])
 }
 
 // wasPresent reports whether the latest entry has the host's media on track.
@@ -106,7 +102,10 @@ func (c *Cutter) wasPresent(track media.Track) bool {
 	return trackEntry.Present
 }
 
-// follows reports whether f can come directly after previous in one part.
-func (f *frame) follows(previous *frame) bool {
-	return f.Number == previous.Number+1 && f.format.isSame(previous.format)
+// getStoredData returns the data of f as a part or a backlog record holds it.
+func (f *frame) getStoredData() []byte {
+	if f.Keyframe && f.Track.IsVideo() {
+		return f.format.addParameterSets(f.Data)
+	}
+	return f.Data
 }

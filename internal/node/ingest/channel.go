@@ -20,6 +20,8 @@ const (
 	claimTimeout = 3 * time.Second
 	// maxClockError is how far in the future a host's session may seem to start.
 	maxClockError = 5 * time.Second
+	// backlogPollInterval is a quarter of the interval between entries.
+	backlogPollInterval = 50 * time.Millisecond
 )
 
 // channel is a channel that has a host connected to this node, or its origin here.
@@ -87,7 +89,7 @@ func (c *channel) sendRoute(host *connection) {
 	if host.hello.Lane != publish.LaneControl {
 		return
 	}
-	route, origin := publish.Route{SelfURL: c.service.env.Self.PublishURL}, c.service.env.Self.Name
+	route, origin := publish.Route{SelfURL: c.service.env.Self.PublishURL, Version: publish.Version}, c.service.env.Self.Name
 	if c.show != nil {
 		route.IsOrigin, route.Term = true, c.show.term
 	} else {
@@ -115,13 +117,7 @@ func (c *channel) startOrigin(origin *replica.Origin, recordRefreshed <-chan str
 			c.show.handleSaved(notice)
 		}
 	})
-	started, err := newShow(c.service, origin, recordRefreshed)
-	if err != nil {
-		c.service.env.Logger.Error("cannot continue the channel's timeline", "channel", c.id, "error", err)
-		go origin.Release()
-		return
-	}
-	c.replaceShow(started)
+	c.replaceShow(newShow(c.service, origin, recordRefreshed))
 }
 
 func (c *channel) stopOrigin(origin *replica.Origin) {
@@ -160,6 +156,12 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for host.hello.Lane == publish.LaneVideo && c.show != nil && c.show.cutter.IsBacklogFull() && ctx.Err() == nil {
+		// The next entries take the queued frames. Until then, TCP's flow control holds the host back.
+		c.mutex.Unlock()
+		time.Sleep(backlogPollInterval)
+		c.mutex.Lock()
+	}
 	if _, isAttached := c.connections[host]; !isAttached {
 		return nil
 	}
@@ -249,7 +251,9 @@ func (c *channel) startSession(host *connection) error {
 	} else if host.start.Session == current {
 		return nil
 	}
-	show.cutter.Start(host.start, now)
+	if show.cutter.Start(host.start, now); host == show.host {
+		host.send(publish.Resume{Term: show.term}, 0)
+	}
 	return nil
 }
 
@@ -281,7 +285,7 @@ func (c *channel) claimOrigin(ctx context.Context, host *connection, claim publi
 	defer c.mutex.Unlock()
 	host.isClaiming = false
 	if notOrigin.Origin != "" && c.show == nil {
-		host.send(publish.Route{SelfURL: c.service.env.Self.PublishURL, URLs: c.service.listPublishURLs(c.id, notOrigin.Origin)}, 0)
+		host.send(publish.Route{SelfURL: c.service.env.Self.PublishURL, URLs: c.service.listPublishURLs(c.id, notOrigin.Origin), Version: publish.Version}, 0)
 	}
 }
 

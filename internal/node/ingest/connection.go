@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -37,6 +38,8 @@ type connection struct {
 	isClaiming bool
 	// answeredAt is when the node last sent a Route or a Pong. channel.mutex guards it.
 	answeredAt time.Time
+	// backlogConfigs apply to the frames on a video lane. channel.mutex guards them.
+	backlogConfigs [media.TrackCount]media.TrackConfig
 
 	mutex  sync.Mutex // guards the fields below
 	outbox []byte

@@ -12,9 +12,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/replica"
 )
 
-// minOverflowDelay is just below the age at which a host discards unacknowledged frames.
-const minOverflowDelay = 5*time.Minute - 10*time.Second
-
 // logReader is implemented by replica.Reader.
 type logReader interface {
 	ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error]
@@ -26,7 +23,7 @@ type logReader interface {
 // previous precedes next in a scan, or is nil if next is the first record.
 func (s *Service) followsLostEntries(ctx context.Context, channel string, previous, next *media.IndexRecord) (bool, error) {
 	switch entry := &next.Entry; {
-	case startsGeneration(entry) && entry.CutDelay >= minOverflowDelay:
+	case startsGeneration(entry) && entry.CutDelay >= replica.MinOverflowDelay:
 		return false, nil // The host has discarded the missing frames before an origin could save them.
 	case previous == nil && startsGeneration(entry):
 		return s.isEarlierGenerationLost(ctx, channel, next)

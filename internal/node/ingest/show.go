@@ -49,7 +49,7 @@ type show struct {
 	closed chan struct{}
 }
 
-func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan struct{}) (*show, error) {
+func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan struct{}) *show {
 	now, tail, nextIndex := service.env.Transport.Now(), origin.Tail(), origin.NextIndex()
 	s := &show{
 		service: service, origin: origin, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
@@ -73,10 +73,10 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {
-		return nil, err
+		service.env.Logger.Error("part of the channel's timeline is unreadable, so the show continues after a discontinuity", "channel", origin.Channel(), "error", err)
 	}
 	service.metrics.shows.WithLabelValues(string(s.state)).Inc()
-	return s, nil
+	return s
 }
 
 func (s *show) setLastSaved(entry *media.IndexEntry) {
@@ -105,11 +105,9 @@ func (s *show) close() {
 
 // handleMessage takes a message of the current session.
 func (s *show) handleMessage(from *connection, message publish.Message) error {
-	if fragment, isFragment := message.(publish.Fragment); isFragment {
-		s.service.metrics.videoBytes.Add(float64(len(fragment.Data)))
-		return s.cutter.AddVideoData(fragment.Track, fragment.Number, fragment.Data)
-	}
-	if from != s.host {
+	if from.hello.Lane == publish.LaneVideo {
+		return s.handleVideoLaneMessage(from, message)
+	} else if from != s.host {
 		return nil
 	}
 	s.hostHeardAt = s.service.env.Transport.Now()
@@ -129,6 +127,20 @@ func (s *show) handleMessage(from *connection, message publish.Message) error {
 	return nil
 }
 
+func (s *show) handleVideoLaneMessage(from *connection, message publish.Message) error {
+	switch message := message.(type) {
+	case publish.Fragment:
+		s.service.metrics.videoBytes.Add(float64(len(message.Data)))
+		return s.cutter.AddVideoData(message.Track, message.Number, message.Data)
+	case publish.Config:
+		from.backlogConfigs[message.Track] = media.TrackConfig(message)
+	case publish.Frame:
+		s.service.metrics.audioBytes.Add(float64(len(message.Data)))
+		return s.cutter.AddBacklogFrame(message, from.backlogConfigs[message.Track], s.service.env.Transport.Now())
+	}
+	return nil
+}
+
 func (s *show) echoFinish() {
 	if s.finish != nil && s.host != nil && s.cutter.IsSettled() {
 		s.host.send(*s.finish, 0)
@@ -137,9 +149,7 @@ func (s *show) echoFinish() {
 }
 
 func (s *show) acknowledge(acknowledgement publish.Acknowledgement) {
-	if !acknowledgement.Saved && s.origin.IsTailTruncated() {
-		return // The host sends these frames again, to an origin that has their entries.
-	} else if !acknowledgement.Saved {
+	if !acknowledgement.Saved {
 		s.service.metrics.discardedFrames.Add(float64(acknowledgement.FrameCount))
 	}
 	if s.host != nil {

@@ -49,7 +49,7 @@ func TestTrackThatStartsInAnOutageIsSavedAtItsCaptureTimes(t *testing.T) {
 			}
 			s.publish(tracks...)
 			require.Equal(t, noFrames, s.finish(true).discardedCount)
-			assert.Less(t, s.measureCaptureError(), 2*oneFrame)
+			assert.Less(t, s.checkFrames().maxCaptureError, 2*oneFrame)
 		})
 	}
 }

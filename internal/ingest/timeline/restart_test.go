@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // publishAfterRestart publishes a session until 3 s, and a second one whose uplink is down until connectTime.
@@ -25,28 +24,6 @@ func (s *simulation) publishAfterRestart(restartTime, connectTime time.Duration,
 	s.configuresBeforeResend = true
 	s.publishDeclared(tracks...)
 	return s.finish(true)
-}
-
-// measureCaptureError returns the largest difference between a saved frame's program time and its capture time.
-func (s *simulation) measureCaptureError() (maxError time.Duration) {
-	for _, record := range s.declareLateTracks() {
-		entry := &record.Entry
-		for _, track := range entry.Tracks {
-			payload := s.payloads[media.PartKey{Channel: "ch0", Track: track.Track, Index: entry.Index}]
-			if payload == nil && track.Track == media.TrackAudio {
-				payload = record.Audio
-			}
-			frames, err := media.DecodeFrames(nil, payload)
-			require.NoError(s.t, err)
-			for _, frame := range frames {
-				if id, found := readStamp(frame.Data); found {
-					position := media.TicksToDuration(frame.DecodeTime+frame.CompositionOffset, track.Timescale)
-					maxError = max(maxError, (entry.CaptureTime.Sub(testStart) + position - entry.Start - s.allFrames[id].capturedAt).Abs())
-				}
-			}
-		}
-	}
-	return maxError
 }
 
 func TestSessionThatStartsInAnOutageSavesItsBacklogAtItsCaptureTimes(t *testing.T) {
@@ -63,15 +40,13 @@ func TestSessionThatStartsInAnOutageSavesItsBacklogAtItsCaptureTimes(t *testing.
 			}
 			summary := s.publishAfterRestart(restartTime, connectTime, []int{2, 100}[s.random.IntN(2)], []int{48000, 44100}[s.random.IntN(2)], time.Duration(s.random.IntN(2))*time.Second)
 			require.Equal(t, noFrames, summary.discardedCount)
-			assert.Less(t, s.measureCaptureError(), 2*oneFrame)
+			assert.Less(t, s.checkFrames().maxCaptureError, 2*oneFrame)
 		})
 	}
 }
 
-func TestSessionFromBeforeTheOutageIsSavedFromItsNextKeyframe(t *testing.T) {
-	summary := newSimulation(t).publishAfterRestart(1500*time.Millisecond, 9*time.Second, 100, 48000, 0)
-	assert.Equal(t, 60, summary.discardedCount[media.TrackVideo0], "the frames from 1.5 to 3.5 s")
-	assert.InDelta(t, 71, summary.discardedCount[media.TrackAudio], 1, "the frames from 1.5 to 3 s")
+func TestSessionFromBeforeTheOutageIsSavedWhole(t *testing.T) {
+	assert.Equal(t, noFrames, newSimulation(t).publishAfterRestart(1500*time.Millisecond, 9*time.Second, 100, 48000, 0).discardedCount)
 }
 
 func TestSessionThatConnectsPromptlyDuringAHoldIsLiveFromItsFirstFrame(t *testing.T) {
@@ -89,34 +64,37 @@ func TestSessionWithAConstantDelayThatStartsDuringAHoldIsLive(t *testing.T) {
 	}
 }
 
-func TestPicturesAfterADiscardedKeyframeAreNotAcknowledgedAsSaved(t *testing.T) {
-	checkPicturesAfterDiscardedKeyframe(t, newSimulation(t))
-}
-
-func TestPicturesAfterADiscardedKeyframeAreNotSavedByTheNextOrigin(t *testing.T) {
-	checkPicturesAfterDiscardedKeyframe(t, newSimulation(t), 7*time.Second)
-}
-
-func TestPicturesThatAnEarlierReleaseResendsAfterADiscardedKeyframeAreNotSaved(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", func(t *testing.T) {
-		s := newSimulation(t)
-		s.resendsAllPictures = true
-		checkPicturesAfterDiscardedKeyframe(t, s, 7*time.Second)
-	})
-}
-
-func checkPicturesAfterDiscardedKeyframe(t *testing.T, s *simulation, failovers ...time.Duration) {
+func TestPicturesFromBeforeASwitchOfHostsAreSavedWithTheirKeyframe(t *testing.T) {
 	const switchTime, keyframeInterval = 6 * time.Second, 120
-	s.publish(generateAudio(48000, 0, switchTime), generateVideo(30, 30, 0, switchTime))
-	s.finish(false)
-	audio, video := generateAudio(48000, 4*time.Second, showLength), generateVideo(30, keyframeInterval, 4*time.Second, showLength)
-	for _, frame := range slices.Concat(audio, video) {
-		frame.sendAt = max(frame.sendAt, switchTime+testEncoderDelay+frame.sendAt/100)
+	for _, failovers := range [][]time.Duration{nil, {7 * time.Second}} {
+		for _, isEarlierRelease := range []bool{false, true} {
+			s := newSimulation(t)
+			s.isLegacyHost, s.resendsAllPictures = isEarlierRelease, isEarlierRelease
+			s.publish(generateAudio(48000, 0, switchTime), generateVideo(30, 30, 0, switchTime))
+			s.finish(false)
+			audio, video := generateAudio(48000, 4*time.Second, showLength), generateVideo(30, keyframeInterval, 4*time.Second, showLength)
+			for _, frame := range slices.Concat(audio, video) {
+				frame.sendAt = max(frame.sendAt, switchTime+testEncoderDelay+frame.sendAt/100)
+			}
+			s.failovers = failovers
+			s.publish(audio, video)
+			summary := s.finish(true)
+			assert.Equal(t, noFrames, summary.discardedCount)
+			assert.Equal(t, keyframeInterval, summary.lateCount[media.TrackVideo0])
+		}
 	}
-	s.failovers = failovers
-	s.publish(audio, video)
+}
+
+func TestPicturesAfterAKeyframeThatIsTooOldAreDiscarded(t *testing.T) {
+	s := newSimulation(t)
+	s.maxLiveAge = time.Second
+	video := generateVideo(30, 120, 0, 8*time.Second)
+	for _, frame := range video {
+		frame.sendAt = maxLateFrameAge + time.Second
+	}
+	s.publish(video)
 	s.finish(true)
 	for number, frame := range video {
-		require.Equal(t, number >= keyframeInterval, frame.outcome.Saved, "picture %d", number)
+		require.Equal(t, number >= 120, frame.outcome.Saved, "picture %d", number)
 	}
 }

@@ -7,9 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestFailoverAfterAJumpOfAnyLengthInABacklogLosesNoFrame(t *testing.T) {
@@ -30,18 +27,6 @@ func TestFailoverAfterAJumpOfAnyLengthInABacklogLosesNoFrame(t *testing.T) {
 	}
 }
 
-func TestOriginStateKeepsShiftChangesAndLags(t *testing.T) {
-	record := &media.IndexRecord{Entry: media.IndexEntry{Tracks: []media.TrackEntry{{Track: media.TrackAudio}, {Track: media.TrackVideo0}}}}
-	expected := originState{session: 1, isAnchored: true, ranges: make([]frameRange, 2), shiftChanges: []shiftChange{
-		{track: media.TrackVideo0, firstNumber: 7, shift: -time.Hour, captureOffset: time.Microsecond, offset: -time.Second},
-	}}
-	expected.lags[media.TrackVideo0] = time.Second
-	record.OriginState = expected.encode(&record.Entry)
-	actual, err := decodeOriginState(record)
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-}
-
 func TestFailoverInABacklogOfAudioBetweenTwoGridPositionsLosesNoFrame(t *testing.T) {
 	discontinuityCase{
 		frameRate: 12, jump: -1375 * time.Millisecond, audioLag: 2569 * time.Millisecond,
@@ -57,10 +42,10 @@ func TestTwoFailoversAfterAJumpInABacklogLoseNoFrame(t *testing.T) {
 }
 
 func TestFailoverAtTheFirstFrameAfterASmallBackwardJumpLosesNoFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-10", discontinuityCase{
+	discontinuityCase{
 		frameRate: 12, jump: -1012 * time.Millisecond, videoLag: 1559 * time.Millisecond, stallStart: 3917 * time.Millisecond, stallEnd: 7723 * time.Millisecond,
 		speed: 2, dataDelay: 1915 * time.Millisecond, failovers: []time.Duration{8053 * time.Millisecond, 9457 * time.Millisecond},
-	}.checkNoFrameIsLost)
+	}.checkNoFrameIsLost(t)
 }
 
 func TestFailoverInABacklogOfAudioWithDriftOrJitterLosesNoFrame(t *testing.T) {

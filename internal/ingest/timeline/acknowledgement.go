@@ -1,0 +1,142 @@
+package timeline
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+const (
+	// resendWindow is how long a host keeps a frame that is not acknowledged.
+	resendWindow = 5 * time.Minute
+	// acknowledgementLifetime is how long a saved range's acknowledgement can be repeated.
+	acknowledgementLifetime = time.Minute
+	// expiryInterval is how often both are applied.
+	expiryInterval = 5 * time.Second
+)
+
+// slot names a payload of the channel. Audio that is on time is in a slot of media.TrackIndex.
+type slot struct {
+	track media.Track
+	index uint64
+}
+
+// frameRange is consecutive frames of one track that an entry names.
+type frameRange struct {
+	input *input
+	slot  slot
+	first uint64
+	count int
+	// part is nil unless the frames belong to a video part that is not yet encoded.
+	part    *videoPart
+	isSaved bool
+	// hash is that of the audio in an index record. For another slot it is set with isSaved.
+	hash uint64
+	// backlogBytes is the size of the frames if they are in a backlog record of this origin.
+	backlogBytes int
+	// changedAt is when the range was named, or saved.
+	changedAt time.Time
+}
+
+func (r *frameRange) end() uint64 { return r.first + uint64(r.count) }
+
+func (i *input) countRangesUpTo(number uint64) int {
+	return sort.Search(len(i.ranges), func(index int) bool { return i.ranges[index].first > number })
+}
+
+// findRange returns the range that has the frame with number, or nil.
+func (i *input) findRange(number uint64) *frameRange {
+	if count := i.countRangesUpTo(number); count > 0 && number < i.ranges[count-1].end() {
+		return i.ranges[count-1]
+	}
+	return nil
+}
+
+func (i *input) addRange(added *frameRange) {
+	added.input, i.ranges = i, slices.Insert(i.ranges, i.countRangesUpTo(added.first), added)
+	if !added.isSaved {
+		i.session.unsaved[added.slot] = append(i.session.unsaved[added.slot], added)
+	}
+}
+
+// settleSlot acknowledges the frames that notice covers. The slot's content may be that of an earlier origin.
+func (c *Cutter) settleSlot(notice media.SaveNotice) {
+	key := slot{notice.Track, notice.Index}
+	for _, saved := range c.session.unsaved[key] {
+		if saved.release(); notice.Track != media.TrackIndex {
+			saved.hash = notice.Hash
+		}
+		saved.isSaved, saved.changedAt = true, c.tickedAt
+		c.acknowledgeRange(saved)
+	}
+	delete(c.session.unsaved, key)
+}
+
+// release frees what the origin holds for r.
+func (r *frameRange) release() {
+	for number := r.first; r.part != nil && number < r.end(); number++ {
+		r.input.releaseFrame(number)
+	}
+	r.input.session.backlogBytes -= r.backlogBytes
+	r.part, r.backlogBytes = nil, 0
+}
+
+func (c *Cutter) acknowledgeRange(saved *frameRange) {
+	c.options.Acknowledge(publish.Acknowledgement{
+		Track: saved.input.track, FirstFrame: saved.first, FrameCount: saved.count, Saved: true, PartIndex: saved.slot.index, Hash: saved.hash,
+		IsBacklog: saved.slot.track == media.GetBacklogTrack(saved.input.track),
+	})
+}
+
+func (c *Cutter) repeatAcknowledgements(start publish.Start) {
+	for track, input := range c.session.inputs {
+		if input == nil {
+			continue
+		}
+		for _, named := range input.ranges {
+			if named.isSaved && named.end() > start.FirstUnacknowledged[track] {
+				c.acknowledgeRange(named)
+			}
+		}
+	}
+}
+
+// discardFrame tells the host that discarded will never be saved. It stays held, so that a duplicate has the same outcome.
+func (c *Cutter) discardFrame(discarded *frame) {
+	discarded.releaseData()
+	discarded.isDiscarded = true
+	c.options.Acknowledge(publish.Acknowledgement{Track: discarded.Track, FirstFrame: discarded.Number, FrameCount: 1})
+}
+
+// expire forgets the frames that the host no longer has, and the acknowledgements that it must have received by heardAt.
+func (s *session) expire(now, heardAt time.Time) {
+	if now.Sub(s.expiredAt) < expiryInterval {
+		return
+	}
+	s.expiredAt = now
+	isExpired := func(named *frameRange) bool {
+		return named.isSaved && heardAt.Sub(named.changedAt) > acknowledgementLifetime || !named.isSaved && now.Sub(named.changedAt) > resendWindow
+	}
+	maps.DeleteFunc(s.unsaved, func(_ slot, ranges []*frameRange) bool { return isExpired(ranges[0]) })
+	for _, input := range s.inputs {
+		if input == nil {
+			continue
+		}
+		input.ranges = slices.DeleteFunc(input.ranges, func(named *frameRange) bool {
+			if isExpired(named) {
+				named.release()
+			}
+			return isExpired(named)
+		})
+		for number, held := range input.held {
+			isWaiting := held.format == nil || held.isDiscarded || held.isLate && held.Data == nil
+			if isWaiting && now.Sub(held.arrivedAt) > resendWindow {
+				input.releaseFrame(number)
+			}
+		}
+	}
+}

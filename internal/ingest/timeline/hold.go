@@ -1,0 +1,107 @@
+package timeline
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// HoldDelay is how long a host is silent before hold entries start.
+	HoldDelay = 2 * time.Second
+	// holdMargin keeps hold entries behind the position at which a host would resume.
+	holdMargin = targetPartDuration
+	// maxFillerDuration is the longest time without frames that entries cover at once. The timeline
+	// leaves out a longer one with a discontinuity, because its first entries would be too old to list.
+	maxFillerDuration = 3500 * time.Millisecond
+	// maxLiveLateness is how far behind the timeline a host may be for hold entries to stop.
+	maxLiveLateness = time.Second
+	// closingHoldDuration is the length of an entry that only ends a show or carries backlog records.
+	closingHoldDuration = 40 * time.Millisecond
+)
+
+// recordProgress takes the arrival of a live frame of a mapped session.
+func (c *Cutter) recordProgress(now time.Time) {
+	session := c.session
+	c.progressAt, c.progressPosition = now, session.lead+session.offset+c.measureBacklog(now.Sub(session.findLeadCaptureTime()))
+}
+
+// measureBacklog takes the delay of the session's lead, and returns how much media hold
+// entries must cover before they are current. A delay that the host has always had is no backlog.
+func (c *Cutter) measureBacklog(delay time.Duration) time.Duration {
+	if c.session.minDelay = min(c.session.minDelay, delay); delay+c.lag <= maxFillerDuration {
+		return 0
+	}
+	return min(delay-c.session.minDelay, resendWindow)
+}
+
+// pauseHolds lets a host with a constant delay reach the end of the timeline.
+func (c *Cutter) pauseHolds(now time.Time) { c.progressAt, c.progressPosition = now, c.findHead() }
+
+// planHold returns a hold entry of at most duration.
+func (c *Cutter) planHold(duration time.Duration) cut {
+	next := cut{start: c.findHead(), isHold: true, layout: c.layout, audioStart: c.audioStart}
+	if next.layout == (layout{}) {
+		next.layout = c.findDeclaredLayout()
+		next.audioStart = c.findAudioStart(next.layout[media.TrackAudio])
+	}
+	next.setEnd(min(next.start+duration, next.findLatestEnd()))
+	return next
+}
+
+// writeDueHolds advances the timeline to where the host would be if it had not fallen silent.
+func (c *Cutter) writeDueHolds(now time.Time) {
+	findMissingDuration := func() time.Duration {
+		return c.progressPosition + now.Sub(c.progressAt) - holdMargin - c.lag - c.findHead()
+	}
+	for findMissingDuration() >= targetPartDuration {
+		next := c.planHold(targetPartDuration)
+		if missing := findMissingDuration(); missing > maxFillerDuration {
+			next.skippedDuration, next.isDiscontinuous = missing-targetPartDuration, true
+			c.progressPosition -= next.skippedDuration
+			c.session.state = stateUnmapped
+		}
+		c.writeEntry(next, now)
+	}
+}
+
+// openShow writes a hold entry as the first of the generation, unless no track is known.
+func (c *Cutter) openShow(now time.Time) {
+	if next := c.planHold(targetPartDuration); next.layout != (layout{}) {
+		c.writeEntry(next, now)
+		c.pauseHolds(now)
+	}
+}
+
+// endShow writes the last entry, after hold entries up to the time of the last waiting event.
+func (c *Cutter) endShow(now time.Time) {
+	// The limit applies after a forward step of cluster time.
+	for limit := c.findHead() + resendWindow; c.hasEventFrom(findCaptureEnd(c.last).Add(closingHoldDuration)) && c.findHead() < limit; {
+		c.writeEntry(c.planHold(targetPartDuration), now)
+	}
+	c.writeClosingHold(now)
+}
+
+func (c *Cutter) writeClosingHold(now time.Time) {
+	next := c.planHold(closingHoldDuration)
+	next.endsShow = true
+	c.writeEntry(next, now)
+}
+
+// carryBacklog writes an entry for the late frames that wait while no show is live.
+func (c *Cutter) carryBacklog(now time.Time) {
+	switch finish := c.session.finish; {
+	case !c.backlog.hasFrames():
+	case c.last == nil && (finish == nil || !finish.EndShow):
+		c.openShow(now)
+	case !now.Before(c.backlog.carrierDueAt):
+		c.writeClosingHold(now)
+	}
+}
+
+// scheduleCarrier takes each entry that ends a show or follows one. Viewers get HoldDelay to play a show to its end.
+func (c *Cutter) scheduleCarrier(now time.Time) {
+	if c.backlog.carrierDueAt = now.Add(targetPartDuration); c.IsLive() {
+		c.backlog.carrierDueAt = now.Add(HoldDelay)
+	}
+}

@@ -1,0 +1,73 @@
+package timeline
+
+import (
+	"cmp"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// layout has the format of each track of an entry, and nil for the other tracks.
+type layout [media.TrackCount]*format
+
+// startCut returns the next entry of a mapped session, without its end. The layout changes only
+// at a discontinuity, which a frame starts that has another format or a higher discontinuity number.
+func (c *Cutter) startCut() cut {
+	session := c.session
+	next := cut{start: c.findHead(), layout: c.layout, isDiscontinuous: session.state == stateAnchored, discontinuity: session.discontinuity}
+	for input := range session.listInputs() {
+		if len(input.pending) > 0 && input.pending[0].findPosition() < next.start+maxEdgeMismatch && !next.accepts(input.pending[0]) {
+			next.isDiscontinuous = true
+		}
+	}
+	for track, input := range session.inputs {
+		// A removed track ends with the first discontinuity after its last frame.
+		if next.layout[track] != nil && input != nil && input.format == nil && len(input.pending) == 0 && input.latest.Discontinuity < next.discontinuity && session.hasPendingFrames() {
+			next.isDiscontinuous = true
+		}
+	}
+	if next.isDiscontinuous {
+		next.layout = layout{}
+		for input := range session.listInputs() {
+			if next.layout[input.track] = input.format; len(input.pending) > 0 {
+				next.layout[input.track], next.discontinuity = input.pending[0].format, max(next.discontinuity, input.pending[0].Discontinuity)
+			}
+		}
+	}
+	next.audioStart = c.findAudioStart(next.layout[media.TrackAudio])
+	return next
+}
+
+// accepts reports whether candidate can be in the entry without a further discontinuity.
+func (n *cut) accepts(candidate *frame) bool {
+	return candidate.Discontinuity <= n.discontinuity && candidate.format.isSame(n.layout[candidate.Track])
+}
+
+// findDeclaredLayout returns the tracks that the session has declared, or has late frames of.
+func (c *Cutter) findDeclaredLayout() (declared layout) {
+	for track := range declared {
+		if input := c.findInput(media.Track(track)); input != nil {
+			declared[track] = input.format
+		}
+	}
+	for _, queue := range c.backlog.queues {
+		for _, late := range queue {
+			declared[late.Track] = cmp.Or(declared[late.Track], late.format)
+		}
+	}
+	return declared
+}
+
+// findAudioStart returns the position of the next audio part in samples, if it has format.
+// At a new sample rate, the grid of audio frames passes through the first pending one.
+func (c *Cutter) findAudioStart(format *format) int64 {
+	if format == nil || format.hasSameTimescale(c.layout[media.TrackAudio]) {
+		return c.audioStart
+	}
+	sampleRate := format.description.Timescale
+	start := media.DurationToTicks(c.findHead(), sampleRate)
+	if audio := c.findInput(media.TrackAudio); audio != nil && len(audio.pending) > 0 {
+		position := audio.pending[0].findPosition()
+		return media.DurationToTicks(position, sampleRate) - max(media.FindAudioFrameIndex(position, start, sampleRate), 0)*media.AudioFrameSamples
+	}
+	return start
+}

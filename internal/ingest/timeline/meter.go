@@ -1,0 +1,77 @@
+package timeline
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// bitrateDecay gives measured bitrates a time constant of 50 parts.
+const bitrateDecay = 0.98
+
+// trackMeter measures the live frames of one track.
+type trackMeter struct {
+	// lastDecodeTime is valid if hasFrames is true.
+	hasFrames      bool
+	lastDecodeTime time.Duration
+	// frameInterval is the mean of the last regularCount intervals, which were about equal.
+	frameInterval time.Duration
+	regularCount  int
+	// longestInterval is a decaying maximum of the frame intervals. It is 0 until the second frame.
+	longestInterval time.Duration
+	// isReordered is true once a frame had a composition offset.
+	isReordered bool
+	// deltaFrameSize is a moving average of the sizes of frames other than keyframes.
+	deltaFrameSize                   int
+	lag                              lagMeter
+	lastKeyframeAt, keyframeInterval time.Duration
+	// recentBits and recentSeconds are decaying sums over the track's parts.
+	recentBits, recentSeconds float64
+}
+
+// addFrame takes a frame and the session's largest decode time.
+func (m *trackMeter) addFrame(added *frame, lead time.Duration) {
+	if !m.hasFrames {
+		m.hasFrames, m.lastDecodeTime, m.lastKeyframeAt = true, added.DecodeTime, added.DecodeTime
+	}
+	// A recovered lastDecodeTime is an estimate, which may be later than the frame.
+	m.lastDecodeTime = min(m.lastDecodeTime, added.DecodeTime)
+	m.lag.addFrame(lead, added.DecodeTime, m.lastDecodeTime)
+	if m.isReordered = m.isReordered || added.CompositionOffset != 0; !added.Keyframe {
+		m.deltaFrameSize += (added.Size - m.deltaFrameSize) / 4
+	}
+	interval := added.DecodeTime - m.lastDecodeTime
+	if interval == 0 {
+		return
+	}
+	if (interval - m.frameInterval).Abs() > media.TimestampTolerance {
+		m.regularCount = 0
+	}
+	m.regularCount = min(m.regularCount+1, 32)
+	m.frameInterval += (interval - m.frameInterval) / time.Duration(m.regularCount)
+	m.lastDecodeTime = added.DecodeTime
+	m.addInterval(interval)
+	if sinceKeyframe := added.DecodeTime - m.lastKeyframeAt; added.Track.IsVideo() && added.Keyframe {
+		m.keyframeInterval, m.lastKeyframeAt = sinceKeyframe, added.DecodeTime
+	} else if added.Track.IsVideo() {
+		m.keyframeInterval = max(m.keyframeInterval, sinceKeyframe)
+	}
+}
+
+func (m *trackMeter) addInterval(interval time.Duration) {
+	m.longestInterval = max(interval, m.longestInterval*7/8)
+}
+
+func (m *trackMeter) addPart(frames []*frame, duration time.Duration) {
+	m.recentBits, m.recentSeconds = m.recentBits*bitrateDecay, m.recentSeconds*bitrateDecay+duration.Seconds()
+	for _, source := range frames {
+		m.recentBits += float64(8 * source.Size)
+	}
+}
+
+func (m *trackMeter) measureBitrate() int {
+	if m.recentSeconds == 0 {
+		return 0
+	}
+	return int(m.recentBits / m.recentSeconds)
+}

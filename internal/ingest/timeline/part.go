@@ -1,0 +1,104 @@
+package timeline
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+)
+
+// videoPart is a video part that an entry names, until it is encoded. Every origin builds the same payload for it.
+type videoPart struct {
+	*frameRange
+	named                media.PartFrames
+	startTicks, endTicks int64
+	// offset is that of the entry.
+	offset time.Duration
+	// frames has nil for each frame whose header has not arrived.
+	frames []*frame
+	prefix videoEncoder
+}
+
+// addVideoPart registers the part of the entry at index, which has count frames of the host.
+func (i *input) addVideoPart(index uint64, trackEntry media.TrackEntry, named media.PartFrames, count int, now time.Time) *videoPart {
+	part := &videoPart{
+		frameRange: &frameRange{input: i, slot: slot{i.track, index}, first: named.First, count: count, changedAt: now},
+		named:      named, startTicks: trackEntry.StartTicks, endTicks: trackEntry.StartTicks + trackEntry.DurationTicks, offset: i.session.offset,
+	}
+	if part.part = part; !named.IsRepeat {
+		i.addRange(part.frameRange)
+	} else if named.Repeat == nil {
+		i.repeater.waitingParts = append(i.repeater.waitingParts, part)
+	}
+	return part
+}
+
+// fillPart takes a frame that the host resent and that an earlier origin named.
+func (c *Cutter) fillPart(part *videoPart, added *frame) {
+	index := added.Number - part.first
+	if len(part.named.DecodeTimes) > 0 {
+		added.DecodeTime = part.named.DecodeTimes[index]
+	}
+	part.frames[index], added.part = added, part
+	c.saveIfComplete(part)
+}
+
+// saveIfComplete appends part if it has all its frames, with their data.
+func (c *Cutter) saveIfComplete(part *videoPart) {
+	switch {
+	case part.named.IsRepeat:
+		if part.named.Repeat != nil {
+			c.appendSlot(part.slot.track, part.slot.index, encodeRepeat(part))
+		}
+	case slices.ContainsFunc(part.frames, func(source *frame) bool { return source == nil || source.Data == nil }):
+	case part.named.Digest != 0 && (computeDigest(part.frames) != part.named.Digest || slices.ContainsFunc(part.frames, (*frame).isCorrupt)):
+		c.abandonPart(part)
+	default:
+		c.appendSlot(part.slot.track, part.slot.index, encodeVideo(part))
+		c.takeLastPicture(part)
+		part.release()
+	}
+}
+
+// abandonPart leaves the slot of part empty, because its frames are not those that the entry names.
+func (c *Cutter) abandonPart(part *videoPart) {
+	part.input.ranges = slices.DeleteFunc(part.input.ranges, func(named *frameRange) bool { return named == part.frameRange })
+	delete(c.session.unsaved, part.slot)
+	for _, source := range part.frames {
+		source.part = nil
+		c.markLate(source)
+	}
+}
+
+func (f *frame) isCorrupt() bool { return f.Checksum != 0 && media.HashPayload(f.Data) != f.Checksum }
+
+// computeDigest covers all that the host contributes to a video part. It returns 0 unless each frame has a checksum.
+func computeDigest(frames []*frame) uint32 {
+	digests := make([]byte, 0, 128)
+	for _, source := range frames {
+		if source.Checksum == 0 {
+			return 0
+		}
+		fields := wire.AppendBool(make([]byte, 0, 40), source.Keyframe)
+		for _, value := range [...]uint64{source.Checksum, source.format.dataHash, uint64(source.DecodeTime), uint64(source.CompositionOffset)} {
+			fields = binary.BigEndian.AppendUint64(fields, value)
+		}
+		digests = binary.BigEndian.AppendUint64(digests, media.HashPayload(fields)|1)
+	}
+	return uint32(media.HashPayload(digests)) | 1
+}
+
+// IsPartDetermined reports whether every origin builds the same payload for the slot of track at record, or none, whatever a host sends.
+func IsPartDetermined(record *media.IndexRecord, track media.Track) bool {
+	state, _, err := readState(record)
+	switch {
+	case err != nil:
+		return false
+	case !track.IsVideo():
+		return slices.ContainsFunc(state.Backlog, func(frames media.BacklogRange) bool { return media.GetBacklogTrack(frames.Track) == track })
+	}
+	named := state.FindPart(track)
+	return named != nil && (named.Digest != 0 || named.Repeat != nil)
+}
