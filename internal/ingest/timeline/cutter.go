@@ -129,7 +129,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 		c.session = newSession(start.Session, now)
 	}
 	if start.Version < publish.Version && c.session.legacyHost == nil {
-		c.session.legacyHost = &legacyHost{}
+		c.session.legacyHost = newLegacyHost(c.session)
 	}
 	if c.last == nil && start.IsResumed() {
 		c.resumedAt, c.session.firstUnacknowledged = now, start.FirstUnacknowledged

@@ -57,9 +57,10 @@ func (c *Cutter) writeDueHolds(now time.Time) {
 	for findMissingDuration() >= targetPartDuration {
 		next := c.planHold(targetPartDuration)
 		if missing := findMissingDuration(); missing > maxFillerDuration {
-			next.skippedDuration, next.isDiscontinuous = missing-targetPartDuration, true
-			c.progressPosition -= next.skippedDuration
-			c.session.state = stateUnmapped
+			// After a burst, capture times are less far behind than positions.
+			next.skippedDuration = max(min(missing, now.Sub(findCaptureEnd(c.last))-holdMargin)-targetPartDuration, 0)
+			next.isDiscontinuous, c.session.state = true, stateUnmapped
+			c.progressPosition -= missing - targetPartDuration
 		}
 		c.writeEntry(next, now)
 	}

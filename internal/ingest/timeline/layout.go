@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -9,21 +10,22 @@ import (
 // layout has the format of each track of an entry, and nil for the other tracks.
 type layout [media.TrackCount]*format
 
-// startCut returns the next entry of a mapped session, without its end. The layout changes only
-// at a discontinuity, which a frame starts that has another format or a higher discontinuity number.
+// startCut returns the next entry of a session with an offset, without its end. The layout changes only at a discontinuity.
+// A frame with another format starts one, and so does a higher discontinuity number once no track continues with a lower one.
 func (c *Cutter) startCut() cut {
 	session := c.session
 	next := cut{start: c.findHead(), layout: c.layout, isDiscontinuous: session.state == stateAnchored, discontinuity: session.discontinuity}
+	var lowest *frame
 	for input := range session.listInputs() {
-		if len(input.pending) > 0 && input.pending[0].findPosition() < next.start+maxEdgeMismatch && !next.accepts(input.pending[0]) {
-			next.isDiscontinuous = true
+		if len(input.pending) > 0 && input.pending[0].findPosition() < next.start+maxEdgeMismatch {
+			first := input.pending[0]
+			if next.isDiscontinuous = next.isDiscontinuous || !next.hasFormatOf(first); lowest == nil || first.Discontinuity < lowest.Discontinuity {
+				lowest = first
+			}
 		}
 	}
-	for track, input := range session.inputs {
-		// A removed track ends with the first discontinuity after its last frame.
-		if next.layout[track] != nil && input != nil && input.format == nil && len(input.pending) == 0 && input.latest.Discontinuity < next.discontinuity && session.hasPendingFrames() {
-			next.isDiscontinuous = true
-		}
+	if lowest != nil && (lowest.Discontinuity > next.discontinuity || c.hasRemovedTrack(lowest.Discontinuity)) {
+		next.isDiscontinuous = true
 	}
 	if next.isDiscontinuous {
 		next.layout = layout{}
@@ -37,9 +39,15 @@ func (c *Cutter) startCut() cut {
 	return next
 }
 
-// accepts reports whether candidate can be in the entry without a further discontinuity.
-func (n *cut) accepts(candidate *frame) bool {
-	return candidate.Discontinuity <= n.discontinuity && candidate.format.isSame(n.layout[candidate.Track])
+// hasRemovedTrack reports whether the layout has a track that the host removed before discontinuity.
+func (c *Cutter) hasRemovedTrack(discontinuity uint32) bool {
+	return slices.ContainsFunc(c.session.inputs[:], func(input *input) bool {
+		return input != nil && c.layout[input.track] != nil && input.format == nil && len(input.pending) == 0 && input.latest.Discontinuity < discontinuity
+	})
+}
+
+func (n *cut) hasFormatOf(candidate *frame) bool {
+	return candidate.format.isSame(n.layout[candidate.Track])
 }
 
 // findDeclaredLayout returns the tracks that the session has declared, or has late frames of.

@@ -17,6 +17,15 @@ type legacyHost struct {
 	firstDiscontinuity uint32
 }
 
+// newLegacyHost starts with the tracks that an earlier origin has left to continued.
+func newLegacyHost(continued *session) *legacyHost {
+	host := &legacyHost{}
+	for input := range continued.listInputs() {
+		host.sequencer.Configure(input.format.config)
+	}
+	return host
+}
+
 // stampFrame is timing.Sequencer.Stamp for a live frame of input.
 func (h *legacyHost) stampFrame(input *input, header publish.Frame) (stamped publish.Frame, isSurplus bool) {
 	if session := input.session; !h.isStarted && session.hasFrames {

@@ -92,14 +92,15 @@ func (s *session) checkRate(added *frame, isLate bool, now time.Time) error {
 // bitrateLimiter is a leaky bucket in media time, so a backlog may arrive at any speed.
 type bitrateLimiter struct {
 	excessBytes float64
-	// decodeTime is that of the latest frame of addLateFrame.
+	// decodeTime and arrivedAt are those of the latest frame of addLateFrame.
 	decodeTime time.Duration
+	arrivedAt  time.Time
 }
 
 // addLateFrame takes the late frames of one track, in any order.
 func (l *bitrateLimiter) addLateFrame(added *frame) error {
-	elapsed := (added.DecodeTime - l.decodeTime).Abs()
-	l.decodeTime = added.DecodeTime
+	elapsed := max((added.DecodeTime - l.decodeTime).Abs(), added.arrivedAt.Sub(l.arrivedAt))
+	l.decodeTime, l.arrivedAt = added.DecodeTime, added.arrivedAt
 	return l.addFrame(added.Size, elapsed)
 }
 

@@ -34,7 +34,7 @@ func TestVideoDataMustHaveTheDeclaredSize(t *testing.T) {
 	require.NoError(t, s.cutter.AddFrame(header, testStart))
 	require.ErrorContains(t, s.cutter.AddVideoData(header.Track, 0, make([]byte, 100)), "declares 1")
 	require.NoError(t, s.cutter.AddVideoData(header.Track, 1, make([]byte, 100)))
-	header.Number++
+	header.Number, header.DecodeTime = 1, time.Millisecond
 	require.ErrorContains(t, s.cutter.AddFrame(header, testStart), "declares 1")
 }
 
@@ -61,7 +61,7 @@ func TestStuckVideoTimestampsGivePartsThatFitALinkMessage(t *testing.T) {
 		s.now = audio.DecodeTime
 		require.NoError(t, s.cutter.AddFrame(audio, s.getTime()))
 		if number >= lagCount {
-			require.NoError(t, s.cutter.AddFrame(publish.Frame{Track: media.TrackVideo0, Number: number - lagCount, Size: frameSize}, s.getTime()))
+			require.NoError(t, s.cutter.AddFrame(publish.Frame{Track: media.TrackVideo0, Number: number - lagCount, DecodeTime: time.Duration(number-lagCount) * time.Microsecond, Size: frameSize}, s.getTime()))
 			require.NoError(t, s.cutter.AddVideoData(media.TrackVideo0, number-lagCount, make([]byte, frameSize)))
 		}
 	}

@@ -23,7 +23,7 @@ type cut struct {
 	layout     layout
 	// audioStart is the position of the audio part, in samples.
 	audioStart int64
-	// discontinuity is the highest number that a frame in the entry may have.
+	// discontinuity is the highest number that has started an entry, this one included.
 	discontinuity   uint32
 	isDiscontinuous bool
 	// isHold marks an entry without parts. skippedDuration is the capture time that the timeline leaves out before it.
@@ -146,7 +146,8 @@ func (c *Cutter) findForcedCut(input *input, next *cut) time.Duration {
 	for index, pending := range input.pending[:min(len(input.pending), maxFramesPerPart)] {
 		position := pending.findPosition()
 		switch {
-		case position > next.start+media.MaxPartDuration, !next.mayAppend(input, index):
+		case position > next.start+media.MaxPartDuration, !next.mayAppend(input, index),
+			index == 0 && pending.Discontinuity > next.discontinuity && position >= next.start+maxEdgeMismatch:
 			return position
 		case !input.track.IsVideo() || !pending.Keyframe || position < next.start+minCutDuration:
 		case index == 0:
@@ -164,7 +165,7 @@ func (c *Cutter) findForcedCut(input *input, next *cut) time.Duration {
 func (n *cut) mayAppend(input *input, index int) bool {
 	candidate := input.pending[index]
 	if index == 0 {
-		return n.accepts(candidate)
+		return n.hasFormatOf(candidate)
 	}
 	previous := input.pending[index-1]
 	return candidate.follows(previous) && (input.track.IsVideo() || n.findAudioIndex(candidate.findPosition()) > n.findAudioIndex(previous.findPosition()))

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 func TestShowContinuesFromTheLastRecordAlone(t *testing.T) {
@@ -54,7 +56,7 @@ func TestFramesResentToANewGenerationAreSavedButNotLive(t *testing.T) {
 		switch capturedAt := entry.CaptureTime.Sub(testStart); {
 		case capturedAt < resumedAt:
 			require.True(t, entry.Hold && !entry.Tracks[0].Present && !entry.Tracks[1].Present, "entry at %s", capturedAt)
-		case capturedAt > resumedAt+900*time.Millisecond && !entry.EndOfShow:
+		case capturedAt > resumedAt+time.Second-media.TimestampTolerance && !entry.EndOfShow:
 			require.True(t, !entry.Hold && entry.Tracks[0].Present && entry.Tracks[1].Present, "entry at %s", capturedAt)
 		}
 	}
