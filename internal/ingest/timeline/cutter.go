@@ -188,7 +188,7 @@ func (c *Cutter) observeTime(now time.Time) {
 		instants = append(instants, &c.events[index].addedAt)
 	}
 	if c.session != nil {
-		instants = append(instants, &c.session.startedAt, &c.session.burstAt, &c.session.expiredAt)
+		instants = append(instants, &c.session.startedAt, &c.session.burstAt, &c.session.expiredAt, &c.session.pingedAt)
 		for input := range c.session.listInputs() {
 			instants = append(instants, &input.starvedAt)
 		}

@@ -186,7 +186,9 @@ func (c *frameChecker) checkPart(record *media.IndexRecord, state *media.OriginS
 		c.failUnless(position > 0 || !track.Present || track.Keyframe == frame.Keyframe, entry, "keyframe flag is wrong")
 		ticks += frame.Duration
 		if _, found := readStamp(frame.Data); !found {
-			c.summary.silentCount++
+			if !track.Track.IsVideo() {
+				c.summary.silentCount++
+			}
 			continue
 		}
 		source := c.checkIdentity(entry, key, state.Session, restored[0], track.InitVersion)

@@ -132,15 +132,13 @@ func TestBitrateAboveTheLimitIsRefused(t *testing.T) {
 }
 
 func TestReorderedVideoAtALowFrameRateIsLive(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-12", func(t *testing.T) {
-		video := generateVideo(1, 250, 0, 15*time.Second)
-		for _, frame := range video {
-			frame.isPSlice, frame.CompositionOffset = true, 2*time.Second
-		}
-		s := newSimulation(t)
-		s.publish(generateAudio(48000, 0, 15*time.Second), video)
-		assert.Equal(t, len(video), s.finish(true).liveCount[media.TrackVideo0])
-	})
+	video := generateVideo(1, 250, 0, 15*time.Second)
+	for _, frame := range video {
+		frame.isPSlice, frame.CompositionOffset = true, 2*time.Second
+	}
+	s := newSimulation(t)
+	s.publish(generateAudio(48000, 0, 15*time.Second), video)
+	assert.Equal(t, len(video), s.finish(true).liveCount[media.TrackVideo0])
 }
 
 func TestAudioIsAtMostTwoSecondsOldWhileVideoLags(t *testing.T) {

@@ -19,8 +19,6 @@ type trackMeter struct {
 	regularCount  int
 	// longestInterval is a decaying maximum of the frame intervals. It is 0 until the second frame.
 	longestInterval time.Duration
-	// isReordered is true once a frame had a composition offset.
-	isReordered bool
 	// deltaFrameSize is a moving average of the sizes of frames other than keyframes.
 	deltaFrameSize                   int
 	lag                              lagMeter
@@ -37,7 +35,7 @@ func (m *trackMeter) addFrame(added *frame, lead time.Duration) {
 	// A recovered lastDecodeTime is an estimate, which may be later than the frame.
 	m.lastDecodeTime = min(m.lastDecodeTime, added.DecodeTime)
 	m.lag.addFrame(lead, added.DecodeTime, m.lastDecodeTime)
-	if m.isReordered = m.isReordered || added.CompositionOffset != 0; !added.Keyframe {
+	if !added.Keyframe {
 		m.deltaFrameSize += (added.Size - m.deltaFrameSize) / 4
 	}
 	interval := added.DecodeTime - m.lastDecodeTime

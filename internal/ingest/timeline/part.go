@@ -57,7 +57,7 @@ func (c *Cutter) saveIfComplete(part *videoPart) {
 		c.abandonPart(part)
 	default:
 		c.appendSlot(part.slot.track, part.slot.index, encodeVideo(part))
-		c.takeLastPicture(part)
+		c.takePictures(part)
 		part.release()
 	}
 }

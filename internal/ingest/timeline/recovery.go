@@ -93,7 +93,7 @@ func (c *Cutter) recoverPart(record *media.IndexRecord, trackEntry media.TrackEn
 		input.addInterval(record.Entry.Duration / time.Duration(count))
 	} else if input.addInterval(minFreezeDuration); named.Repeat != nil {
 		// The repeat of a frame that the host will not resend is known only from such a part.
-		input.repeater.isExact, input.repeater.nextNumber, input.repeater.accessUnit = true, named.First, named.Repeat
+		input.repeater.nextNumber, input.repeater.accessUnit = named.First, named.Repeat
 	}
 	saved := &frameRange{slot: slot{named.Track, index}, first: named.First, count: count, isSaved: true, changedAt: now}
 	if !named.Track.IsVideo() {

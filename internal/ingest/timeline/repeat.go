@@ -20,30 +20,33 @@ const (
 
 // repeater is a video track's state for repeating its last picture.
 type repeater struct {
-	// order follows the frame before nextNumber, which is the latest that is in a complete part. isExact is false if a repeat would show another picture.
-	order      bitstream.PictureOrder
-	isExact    bool
+	// history ends with the frame before nextNumber, which is the latest that is in a complete part.
+	history    bitstream.PictureHistory
 	nextNumber uint64
-	// accessUnit is the encoded repeat, or nil until it is needed.
+	// accessUnit is the repeat after that frame, or nil until it is needed.
 	accessUnit []byte
 	// waitingParts repeat a picture whose data has not arrived.
 	waitingParts []*videoPart
 }
 
-// takeLastPicture lets the parts after source, which is complete, repeat its last picture.
-func (c *Cutter) takeLastPicture(source *videoPart) {
-	last, state := source.frames[len(source.frames)-1], &source.input.repeater
-	sps := last.format.description.SequenceSet
-	if !bitstream.CanRepeat(sps) {
-		return
+func (r *repeater) hasRepeat() bool { return r.accessUnit != nil || r.history.HasReference() }
+
+// takePictures lets the parts after source, which is complete, repeat a picture.
+func (c *Cutter) takePictures(source *videoPart) {
+	state := &source.input.repeater
+	var history bitstream.PictureHistory
+	if source.first == state.nextNumber {
+		history = state.history
 	}
-	order, isExact := bitstream.FindRepeatOrder(last.Data, sps)
-	if source.end() >= state.nextNumber {
-		state.order, state.isExact, state.nextNumber, state.accessUnit = order, isExact, source.end(), nil
+	for _, picture := range source.frames {
+		history.AddPicture(picture.Data, picture.format.description.SequenceSet, picture.DecodeTime, picture.CompositionOffset)
+	}
+	if source.first >= state.nextNumber {
+		state.history, state.nextNumber, state.accessUnit = history, source.end(), nil
 	}
 	state.waitingParts = slices.DeleteFunc(state.waitingParts, func(waiting *videoPart) bool {
-		if waiting.first == source.end() {
-			waiting.named.Repeat = bitstream.EncodeRepeat(order, sps)
+		if waiting.first == source.end() && history.HasReference() {
+			waiting.named.Repeat = history.EncodeRepeat()
 			c.saveIfComplete(waiting)
 		}
 		return waiting.first == source.end() || c.tickedAt.Sub(waiting.changedAt) > resendWindow
@@ -56,7 +59,7 @@ func (i *input) findRepeat() []byte {
 	if state.nextNumber != i.nextInPart {
 		return nil
 	} else if state.accessUnit == nil {
-		state.accessUnit = bitstream.EncodeRepeat(state.order, i.format.description.SequenceSet)
+		state.accessUnit = state.history.EncodeRepeat()
 	}
 	return state.accessUnit
 }
@@ -78,39 +81,48 @@ func (c *Cutter) isFrozen(video *input) bool {
 // canRepeat reports whether the next part of input can show its last picture again.
 func (c *Cutter) canRepeat(input *input) bool {
 	state := &input.repeater
-	if !input.track.IsVideo() || input.isReordered || !c.wasPresent(input.track) || c.session.state != stateMapped ||
+	if !input.track.IsVideo() || !c.wasPresent(input.track) || c.session.state != stateMapped ||
 		!input.format.isSame(c.layout[input.track]) || c.measurePictureAge(input) >= maxRepeatDuration {
 		return false
 	}
 	if state.nextNumber == input.nextInPart {
-		return state.isExact
+		return state.hasRepeat()
 	}
 	// The last picture's data is on its way, and is probably like that of the one before it.
 	last := input.findRange(input.nextInPart - 1)
-	return (state.isExact || state.nextNumber == 0 && input.isSparse()) && bitstream.CanRepeat(input.format.description.SequenceSet) && last != nil && last.part != nil
+	return (state.hasRepeat() || state.nextNumber == 0 && input.isSparse()) && bitstream.CanRepeat(input.format.description.SequenceSet) && last != nil && last.part != nil
 }
 
-// isIdle reports whether input has a low frame rate and no further picture before end.
+// isIdle reports whether input has a low frame rate or a static picture, and no further picture before end.
 // idleTime is how long the session has sent nothing.
 func (c *Cutter) isIdle(input *input, end, idleTime time.Duration) bool {
-	return input.isSparse() && (len(input.pending) > 0 || c.canRepeat(input)) &&
-		c.session.lead+c.session.offset+idleTime >= end+max(input.lag.latest, input.lag.findReported())+maxEdgeMismatch
+	return (input.isSparse() || idleTime >= HoldDelay) && (len(input.pending) > 0 || c.canRepeat(input)) &&
+		c.session.lead+c.session.offset+max(idleTime-trackLagMargin, 0) >= end+max(input.lag.latest, input.lag.findReported())+maxEdgeMismatch
 }
 
-// cutIdleTracks advances a show that has only video at a low frame rate, in
-// which no other track marks the time. It reports whether the show is one.
+// HandlePing takes a ping on the control lane of the current session, which shows that no frame is queued there.
+func (c *Cutter) HandlePing(now time.Time) { c.session.pingedAt = now }
+
+// isStatic reports whether the host is connected, and has nothing to send.
+func (c *Cutter) isStatic(now time.Time) bool {
+	return c.session.finish == nil && now.Sub(c.heardAt) >= HoldDelay && now.Sub(c.session.pingedAt) < HoldDelay/2
+}
+
+// cutIdleTracks advances a show that has only video, in which no other track marks the
+// time, at a low frame rate or with a static picture. It reports whether the show is one.
 func (c *Cutter) cutIdleTracks(now time.Time) bool {
 	for c.updateMapping(false) && !c.isInFirstBurst(now) {
-		isSparse := false
+		isIdle := false
 		for input := range c.session.listInputs() {
-			if isSparse = input.isSparse() && (len(input.pending) > 0 || c.canRepeat(input) && !c.isFrozen(input)); !isSparse {
+			hasPicture, isOverdue := len(input.pending) > 0 || c.canRepeat(input), !input.isSparse() || len(input.pending) == 0 && c.isFrozen(input)
+			if isIdle = input.track.IsVideo() && hasPicture && (!isOverdue || c.isStatic(now)); !isIdle {
 				break
 			}
 		}
-		if !isSparse {
+		if !isIdle {
 			break
 		}
-		next, isReady := c.planCut(false, now.Sub(c.progressAt)-trackLagMargin)
+		next, isReady := c.planCut(false, now.Sub(c.progressAt))
 		if !isReady {
 			return now.Sub(c.progressAt) < maxRepeatDuration
 		}

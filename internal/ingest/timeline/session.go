@@ -48,6 +48,7 @@ type session struct {
 	burstAt time.Time
 	// receivedUntil is the latest capture time of the frames that this origin has received.
 	receivedUntil time.Time
+	pingedAt      time.Time
 
 	// startedAt and cutDuration bound how fast the session may advance the timeline.
 	startedAt   time.Time

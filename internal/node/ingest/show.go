@@ -117,6 +117,8 @@ func (s *show) handleMessage(from *connection, message publish.Message) error {
 		return s.cutter.AddFrame(message, s.hostHeardAt)
 	case publish.Config:
 		return s.cutter.Configure(media.TrackConfig(message))
+	case publish.Ping:
+		s.cutter.HandlePing(s.hostHeardAt)
 	case publish.Standbys:
 		s.origin.SetReachable(findNodeNames(s.service.env.Directory.Members(), message.URLs))
 	case publish.Finish:

@@ -1,0 +1,139 @@
+package bitstream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+const (
+	// repeatPictureSetID is the PPS of repeat pictures. Encoders count theirs from 0.
+	repeatPictureSetID = 255
+	// maxHistoryLength is twice the pictures that a decoder can hold.
+	maxHistoryLength = 32
+)
+
+// CanRepeat reports whether a PictureHistory supports sps.
+func CanRepeat(sps *h264.SPS) bool {
+	return sps.FrameMbsOnlyFlag && !sps.SeparateColourPlaneFlag && sps.PicOrderCntType != 1 && max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) <= 12
+}
+
+// PictureHistory follows consecutive pictures in decoding order, so that it can encode a repeat:
+// a picture that copies an earlier one, and after which the stream decodes as without it.
+// The zero value has no pictures.
+type PictureHistory struct {
+	sps *h264.SPS
+	// pictures start after the latest IDR picture at the earliest.
+	pictures []picture
+}
+
+type picture struct {
+	decodeTime, presentationTime time.Duration
+	// frameNumber is frame_num, and orderCount is pic_order_cnt_lsb.
+	frameNumber, orderCount      uint64
+	isReference, isBidirectional bool
+}
+
+// AddPicture takes the next access unit. One that it cannot parse empties the history.
+func (h *PictureHistory) AddPicture(accessUnit []byte, sps *h264.SPS, decodeTime, compositionOffset time.Duration) {
+	added, isIDR, isValid := parsePicture(accessUnit, sps)
+	if h.sps = sps; isIDR || !isValid {
+		h.pictures = h.pictures[:0]
+	} else if len(h.pictures) == maxHistoryLength {
+		h.pictures = slices.Delete(h.pictures, 0, maxHistoryLength/2)
+	}
+	if added.decodeTime, added.presentationTime = decodeTime, decodeTime+compositionOffset; isValid {
+		h.pictures = append(h.pictures, added)
+	}
+}
+
+func parsePicture(accessUnit []byte, sps *h264.SPS) (parsed picture, isIDR, isValid bool) {
+	for unit := range NALUnits(accessUnit) {
+		if !HasSliceHeader(unit) || !CanRepeat(sps) {
+			continue
+		}
+		reader := newHeaderReader(unit)
+		header := reader.readSliceHeader()
+		parsed.frameNumber = reader.readBits(sps.Log2MaxFrameNumMinus4 + 4)
+		if isIDR = GetUnitType(unit) == h264.NALUTypeIDR; isIDR {
+			reader.readGolomb("idr_pic_id", 1<<16-1)
+		}
+		if sps.PicOrderCntType == 0 {
+			parsed.orderCount = reader.readBits(sps.Log2MaxPicOrderCntLsbMinus4 + 4)
+		}
+		parsed.isReference, parsed.isBidirectional = unit[0]&0x60 != 0, header.Type == SliceB
+		return parsed, isIDR, reader.err == nil && header.PictureSetID != repeatPictureSetID
+	}
+	return parsed, false, false
+}
+
+// HasReference reports whether EncodeRepeat has a picture to copy.
+func (h *PictureHistory) HasReference() bool {
+	return slices.ContainsFunc(h.pictures, func(candidate picture) bool { return candidate.isReference })
+}
+
+// findShown returns the picture that is on screen at the latest decode time. No later picture precedes it in
+// output order. If that is from before the history, the result only has a time and an order count before all of it.
+func (h *PictureHistory) findShown() picture {
+	var minOffset time.Duration
+	earliest := h.pictures[0]
+	for _, candidate := range h.pictures {
+		if minOffset = min(minOffset, candidate.presentationTime-candidate.decodeTime); candidate.presentationTime < earliest.presentationTime {
+			earliest = candidate
+		}
+	}
+	// The tolerance covers timestamps that are rounded to milliseconds.
+	limit := h.pictures[len(h.pictures)-1].decodeTime + minOffset + 2*time.Millisecond
+	shown := picture{presentationTime: min(limit, earliest.presentationTime-1), orderCount: earliest.orderCount - 2}
+	for index, isFound := 0, false; index < len(h.pictures); index++ {
+		if candidate := h.pictures[index]; candidate.presentationTime <= limit && (!isFound || candidate.presentationTime > shown.presentationTime) {
+			shown, isFound = candidate, true
+		}
+	}
+	return shown
+}
+
+// selectReference returns the latest reference picture, and the one nearest to shown that the decoder still has.
+// Encoders drop a B reference picture early, so only the latest reference may be one.
+func (h *PictureHistory) selectReference(shown picture) (latest, nearest picture) {
+	referenceCount := uint32(0)
+	for _, candidate := range slices.Backward(h.pictures) {
+		if !candidate.isReference {
+			continue
+		}
+		// A tie goes to the later picture, so that the content never moves backward.
+		distance := (candidate.presentationTime - shown.presentationTime).Abs() - (nearest.presentationTime - shown.presentationTime).Abs()
+		if referenceCount++; referenceCount == 1 {
+			latest, nearest = candidate, candidate
+		} else if referenceCount <= h.sps.MaxNumRefFrames && !candidate.isBidirectional && distance < -2*time.Millisecond {
+			nearest = candidate
+		}
+	}
+	return latest, nearest
+}
+
+// EncodeRepeat returns an access unit to present directly after the picture on screen. It shows that picture
+// again or, if the decoder has not kept it, the nearest one that it has. It requires HasReference.
+func (h *PictureHistory) EncodeRepeat() []byte {
+	shown, sps := h.findShown(), h.sps
+	latest, copied := h.selectReference(shown)
+	frameNumberBits := int(sps.Log2MaxFrameNumMinus4 + 4)
+	slice := writer{buffer: []byte{byte(h264.NALUTypeNonIDR)}}
+	slice.writeGolomb(0, int(SliceP), repeatPictureSetID)
+	slice.writeBits(latest.frameNumber+1, frameNumberBits)
+	if sps.PicOrderCntType == 0 {
+		slice.writeBits(shown.orderCount+1, int(sps.Log2MaxPicOrderCntLsbMinus4+4))
+	}
+	if copied == latest {
+		slice.writeBits(0, 2) // no reference count override or list modification
+	} else {
+		// The list starts with copied: modification_of_pic_nums_idc 0, abs_diff_pic_num_minus1, and 3 to end (H.264, 7.3.3.1).
+		slice.writeBits(1, 2)
+		slice.writeGolomb(0, int((latest.frameNumber-copied.frameNumber)&(1<<frameNumberBits-1)), 3)
+	}
+	slice.writeGolomb(0, 1) // slice_qp_delta, deblocking off
+	// mb_skip_run covers the picture.
+	slice.writeGolomb(int(sps.PicWidthInMbsMinus1+1) * int(sps.PicHeightInMapUnitsMinus1+1))
+	return AppendNALUnit(AppendNALUnit(nil, encodePictureSet(repeatPictureSetID, int(sps.ID))), finishNALUnit(&slice))
+}
