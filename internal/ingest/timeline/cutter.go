@@ -64,8 +64,6 @@ type Cutter struct {
 	lag time.Duration
 	// layout is that of the current segment.
 	layout layout
-	// audioStart is the position of the next audio part, in samples.
-	audioStart int64
 	// unsaved is the entries that are not yet saved, in order.
 	unsaved           []*media.IndexEntry
 	events            []queuedEvent

@@ -154,7 +154,7 @@ func (i *input) takePending(count int, duration time.Duration, named *media.Part
 func (c *Cutter) cutAudio(audio *input, next *cut, trackEntry *media.TrackEntry, named *media.PartFrames, now time.Time) []byte {
 	length, count := next.measureAudio(audio)
 	trackEntry.StartTicks, trackEntry.DurationTicks = next.audioStart, length*media.AudioFrameSamples
-	if c.audioStart = trackEntry.StartTicks + trackEntry.DurationTicks; count == 0 {
+	if count == 0 {
 		return nil
 	}
 	trackEntry.Present, trackEntry.Keyframe = true, true

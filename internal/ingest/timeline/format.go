@@ -108,11 +108,6 @@ func (f *format) isSame(other *format) bool {
 	return f == other || f != nil && other != nil && f.version == other.version
 }
 
-// hasSameTimescale accepts nil for other.
-func (f *format) hasSameTimescale(other *format) bool {
-	return other != nil && f.description.Timescale == other.description.Timescale
-}
-
 // addParameterSets returns a keyframe that has the SPS and PPS in-band, so that
 // it decodes after a slate under the same initialization segment.
 func (f *format) addParameterSets(accessUnit []byte) []byte {

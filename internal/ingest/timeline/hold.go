@@ -40,11 +40,11 @@ func (c *Cutter) pauseHolds(now time.Time) { c.progressAt, c.progressPosition = 
 
 // planHold returns a hold entry of at most duration.
 func (c *Cutter) planHold(duration time.Duration) cut {
-	next := cut{start: c.findHead(), isHold: true, layout: c.layout, audioStart: c.audioStart}
+	next := cut{start: c.findHead(), isHold: true, layout: c.layout}
 	if next.layout == (layout{}) {
 		next.layout = c.findDeclaredLayout()
-		next.audioStart = c.findAudioStart(next.layout[media.TrackAudio])
 	}
+	next.audioStart = c.findAudioStart(next.layout[media.TrackAudio])
 	next.setEnd(min(next.start+duration, next.findLatestEnd()))
 	return next
 }

@@ -68,14 +68,26 @@ func (c *Cutter) findDeclaredLayout() (declared layout) {
 // findAudioStart returns the position of the next audio part in samples, if it has format.
 // At a new sample rate, the grid of audio frames passes through the first pending one.
 func (c *Cutter) findAudioStart(format *format) int64 {
-	if format == nil || format.hasSameTimescale(c.layout[media.TrackAudio]) {
-		return c.audioStart
+	if format == nil {
+		return 0
 	}
 	sampleRate := format.description.Timescale
+	if end, isContinuous := c.findAudioEnd(sampleRate); isContinuous {
+		return end
+	}
 	start := media.DurationToTicks(c.findHead(), sampleRate)
 	if audio := c.findInput(media.TrackAudio); audio != nil && len(audio.pending) > 0 {
 		position := audio.pending[0].findPosition()
 		return media.DurationToTicks(position, sampleRate) - max(media.FindAudioFrameIndex(position, start, sampleRate), 0)*media.AudioFrameSamples
 	}
 	return start
+}
+
+// findAudioEnd returns the end of the latest entry's audio in samples, if that has sampleRate.
+func (c *Cutter) findAudioEnd(sampleRate uint32) (end int64, found bool) {
+	if c.last == nil {
+		return 0, false
+	}
+	audio, _ := c.last.FindTrack(media.TrackAudio)
+	return audio.StartTicks + audio.DurationTicks, audio.Timescale == sampleRate
 }

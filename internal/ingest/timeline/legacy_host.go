@@ -30,7 +30,7 @@ func newLegacyHost(continued *session) *legacyHost {
 func (h *legacyHost) stampFrame(input *input, header publish.Frame) (stamped publish.Frame, isSurplus bool) {
 	if session := input.session; !h.isStarted && session.hasFrames {
 		step := header.CaptureOffset - session.captureOffset
-		jumpsNow := header.Number >= input.nextRecovered && min(step.Abs(), (header.DecodeTime-session.lead).Abs()) > publish.MaxContinuousStep
+		jumpsNow := header.Number >= input.nextRecovered && min(step.Abs(), (header.DecodeTime-session.lead).Abs()) > targetPartDuration
 		if h.firstDiscontinuity = session.discontinuity; session.discontinuity > 0 || jumpsNow {
 			h.shift = step
 		}

@@ -33,10 +33,10 @@ func (c *Cutter) hasLostTime(added *frame) bool {
 
 // precedesHead reports whether added, which would be the first pending frame of its track, is too late for the next entry.
 func (c *Cutter) precedesHead(added *frame) bool {
-	lateness, current := c.findHead()-added.findPosition(), c.layout[added.Track]
-	switch {
-	case !added.Track.IsVideo() && added.format.hasSameTimescale(current):
-		return media.FindAudioFrameIndex(added.findPosition(), c.audioStart, current.description.Timescale) < 0
+	lateness, timescale := c.findHead()-added.findPosition(), added.format.description.Timescale
+	switch audioEnd, isOnGrid := c.findAudioEnd(timescale); {
+	case !added.Track.IsVideo() && isOnGrid:
+		return media.FindAudioFrameIndex(added.findPosition(), audioEnd, timescale) < 0
 	case !added.Track.IsVideo():
 		return lateness > maxEdgeMismatch
 	case c.continuesPart(added):

@@ -117,9 +117,6 @@ func (c *Cutter) recoverLayout(segmentStart *media.IndexEntry) (err error) {
 			return err
 		}
 	}
-	if audio, found := c.last.FindTrack(media.TrackAudio); found {
-		c.audioStart = audio.StartTicks + audio.DurationTicks
-	}
 	c.layout = recovered
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -24,8 +23,6 @@ const (
 	testReconnectWindow = 10 * time.Second
 	stampSize           = 9
 )
-
-var usesLegacyHosts = flag.Bool("legacy-hosts", false, "simulate hosts of protocol version 1")
 
 var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
@@ -147,6 +144,7 @@ type simulation struct {
 	stampedConfigs [media.TrackCount]*media.TrackConfig
 	// maxLiveAge makes the host send each older frame with IsBacklog, if it is not 0.
 	maxLiveAge time.Duration
+	sendsPings bool
 	// omitsChecksums makes the host one of an earlier release.
 	omitsChecksums bool
 	// declarationWindow is how early in a session a track must start to be declared with it.
@@ -156,7 +154,7 @@ type simulation struct {
 func newSimulation(t *testing.T) *simulation {
 	s := &simulation{
 		t: t, payloads: map[media.PartKey][]byte{}, saved: map[media.PartKey]media.SaveNotice{}, prefixes: map[media.PartKey][]byte{},
-		random: rand.New(rand.NewPCG(1, 2)), declarationWindow: time.Second, isLegacyHost: *usesLegacyHosts,
+		random: rand.New(rand.NewPCG(1, 2)), declarationWindow: time.Second,
 	}
 	s.startCutter()
 	return s
@@ -229,6 +227,9 @@ func (s *simulation) advance(target time.Duration) {
 			s.cutter.HandleSaved(s.markSaved(key))
 		}
 		if s.now%tickInterval == 0 {
+			if s.sendsPings && s.session != 0 {
+				s.cutter.HandlePing(s.getTime())
+			}
 			s.cutter.Tick(s.getTime())
 		}
 		if len(s.failovers) > 0 && s.failovers[0] <= s.now {

@@ -1,0 +1,75 @@
+package timeline
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// generatePausedVideo returns video with one keyframe, and no picture for pause from 2.2 s on.
+func generatePausedVideo(pause, end time.Duration) []*hostFrame {
+	video := removeFrames(generateVideo(30, 1000, 0, end), 2200*time.Millisecond, 2200*time.Millisecond+pause)
+	for _, frame := range video {
+		frame.isPSlice = true
+	}
+	return video
+}
+
+func isFrozen(entry *media.IndexEntry) bool {
+	return slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return track.IsFrozen })
+}
+
+func TestPicturesAfterAGapAreLive(t *testing.T) {
+	for _, pause := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1400 * time.Millisecond, 9 * time.Second} {
+		for _, isReordered := range []bool{false, true} {
+			t.Run(fmt.Sprint(pause, " reordered=", isReordered), func(t *testing.T) {
+				video := generatePausedVideo(pause, 14*time.Second)
+				for index, frame := range video {
+					if isReordered {
+						frame.CompositionOffset = [...]time.Duration{167, 67, 0, 33}[index%4] * time.Millisecond
+					}
+				}
+				s := newSimulation(t)
+				s.publish(generateAudio(48000, 0, 14*time.Second), video)
+				requireAllLive(t, s.finish(true))
+				assert.Less(t, s.findLongestPause(), 400*time.Millisecond)
+				assert.Equal(t, pause > time.Second, s.countEntries(isFrozen) > 0)
+			})
+		}
+	}
+}
+
+func TestVideoThatStopsGivesTheSlate(t *testing.T) {
+	s := newSimulation(t)
+	s.publish(generateAudio(48000, 0, 14*time.Second), generatePausedVideo(time.Minute, 14*time.Second))
+	s.finish(false)
+	assert.False(t, s.records[len(s.records)-1].Entry.Tracks[1].Present)
+}
+
+func TestStaticPictureWithoutAudioIsLiveOnlyWhileItsHostIsConnected(t *testing.T) {
+	for _, isConnected := range []bool{true, false} {
+		s := newSimulation(t)
+		s.sendsPings = isConnected
+		s.publish(generatePausedVideo(4*time.Second, 8*time.Second))
+		summary := s.finish(true)
+		assert.Equal(t, isConnected, summary.lateCount == noFrames)
+		assert.Equal(t, isConnected, s.countEntries(isHold) == 0)
+	}
+}
+
+// The timestamps omit each pause, as when a phone switches to a headset's microphone.
+func TestAudioWhoseLagGrowsInStepsIsLive(t *testing.T) {
+	audio := generateAudio(48000, 0, showLength)
+	for _, start := range []int{100, 200, 300} {
+		addLag(audio[start:], 500*time.Millisecond)
+	}
+	s := newSimulation(t)
+	s.publish(audio, generateVideo(30, 30, 0, showLength+2*time.Second))
+	summary := s.finish(true)
+	requireAllLive(t, summary)
+}
