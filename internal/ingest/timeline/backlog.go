@@ -30,6 +30,17 @@ type backlog struct {
 
 func (b *backlog) hasFrames() bool { return b.queuedBytes > 0 }
 
+func (b *backlog) findLatestCaptureTime() (latest time.Time) {
+	for _, queue := range b.queues {
+		for _, late := range queue {
+			if late.findCaptureTime().After(latest) {
+				latest = late.findCaptureTime()
+			}
+		}
+	}
+	return latest
+}
+
 // IsBacklogFull reports whether late frames arrive faster than entries take them. The caller should then stop reading video data.
 func (c *Cutter) IsBacklogFull() bool { return c.backlog.queuedBytes > maxQueuedBytes }
 

@@ -80,10 +80,6 @@ func (c *Cutter) endShow(now time.Time) {
 	for limit := c.findHead() + resendWindow; c.hasEventFrom(findCaptureEnd(c.last).Add(closingHoldDuration)) && c.findHead() < limit; {
 		c.writeEntry(c.planHold(targetPartDuration), now)
 	}
-	c.writeClosingHold(now)
-}
-
-func (c *Cutter) writeClosingHold(now time.Time) {
 	next := c.planHold(closingHoldDuration)
 	next.endsShow = true
 	c.writeEntry(next, now)
@@ -96,7 +92,12 @@ func (c *Cutter) carryBacklog(now time.Time) {
 	case c.last == nil && (finish == nil || !finish.EndShow):
 		c.openShow(now)
 	case !now.Before(c.backlog.carrierDueAt):
-		c.writeClosingHold(now)
+		// Readers look for a record among the entries that were captured around or after its frames.
+		next := c.planHold(closingHoldDuration)
+		if next.endsShow = true; c.last != nil {
+			next.skippedDuration = max(c.backlog.findLatestCaptureTime().Sub(findCaptureEnd(c.last)), 0)
+		}
+		c.writeEntry(next, now)
 	}
 }
 

@@ -196,6 +196,11 @@ func (s *Sequencer) startDiscontinuity(track *sequencedTrack, timestamp, offset 
 		added.shift = track.mapping.shift
 		return s.addMapping(added)
 	}
+	if track.mapping == nil && (offset-s.newest.offset).Abs() <= publish.MaxContinuousStep {
+		// A track that starts on the clock of the others keeps its alignment with them.
+		added.shift = s.newest.shift
+		return s.addMapping(added)
+	}
 	minShift := s.lead + jumpMargin - timestamp
 	maxShift := minShift + maxJumpGap
 	if track.mapping != nil && timestamp > track.timestamp {

@@ -10,12 +10,15 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
 func TestEventIDIsUnknownAfterEveryCopyOfTheShowWasLost(t *testing.T) {
 	f := newFixture(t)
 	lane := f.openControlLane()
-	require.NoError(t, lane.startSession(time.Now().Add(-time.Second)))
+	start := publish.Start{Term: lane.term, Session: uint64(time.Now().Add(-time.Second).UnixMicro())}
+	start.FirstUnacknowledged[media.TrackAudio] = 10
+	lane.sendMessages(start)
 	lane.sendAudio(10, 20)
 	f.waitUntil(func() bool { return f.getStatus().PartIndex > 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)

@@ -27,6 +27,9 @@ type memoryLog struct {
 }
 
 func (l *memoryLog) Append(part media.Part) {
+	if part.Track != media.TrackIndex {
+		return
+	}
 	record, err := media.DecodeIndexRecord(part.Payload)
 	require.NoError(l, err)
 	l.records = append(l.records, record)

@@ -26,6 +26,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/webhook"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
@@ -199,27 +200,50 @@ func (f *fixture) finishHost(started *testHost) {
 	stats := started.publisher.Load().Stats()
 	require.Equal(f, stats.WrittenFrames, stats.SavedFrames)
 	for _, acknowledgement := range started.acknowledgements {
-		readPart := f.reader.ReadPart
-		if acknowledgement.Track == media.TrackAudio {
-			readPart = f.reader.ReadAudio
-		}
-		payload, err := readPart(f.Context(), media.PartKey{Channel: testChannel, Track: acknowledgement.Track, Index: acknowledgement.PartIndex})
-		require.NoError(f, err)
-		require.Equal(f, acknowledgement.Hash, media.HashPayload(payload))
-		frames, err := media.DecodeFrames(nil, payload)
-		require.NoError(f, err)
+		frames := f.readAcknowledgedSlot(acknowledgement)
 		readStamp, number := synthetic.ReadAudioStamp, acknowledgement.FirstFrame
 		if acknowledgement.Track.IsVideo() {
 			readStamp = synthetic.ReadVideoStamp
 		}
-		for _, frame := range frames {
-			if stamp, found := readStamp(frame.Data); found {
+		for _, data := range frames {
+			if stamp, found := readStamp(data); found {
 				require.Equal(f, number, stamp.Index)
 				number++
 			}
 		}
 		require.EqualValues(f, acknowledgement.FrameCount, number-acknowledgement.FirstFrame)
 	}
+}
+
+// readAcknowledgedSlot returns the data of the frames of a part, or that of the acknowledged frames in a backlog record.
+func (f *fixture) readAcknowledgedSlot(acknowledgement publish.Acknowledgement) (data [][]byte) {
+	key, readPart := media.PartKey{Channel: testChannel, Track: acknowledgement.Track, Index: acknowledgement.PartIndex}, f.reader.ReadPart
+	if acknowledgement.IsBacklog {
+		key.Track = media.GetBacklogTrack(key.Track)
+	} else if key.Track == media.TrackAudio {
+		readPart = f.reader.ReadAudio
+	}
+	payload, err := readPart(f.Context(), key)
+	require.NoError(f, err)
+	require.Equal(f, acknowledgement.Hash, media.HashPayload(payload))
+	if !acknowledgement.IsBacklog {
+		frames, err := media.DecodeFrames(nil, payload)
+		require.NoError(f, err)
+		for _, frame := range frames {
+			data = append(data, frame.Data)
+		}
+		return data
+	}
+	record, err := media.DecodeBacklogRecord(payload)
+	require.NoError(f, err)
+	for _, run := range record.Runs {
+		for _, frame := range run.Frames {
+			if run.Config.Track == acknowledgement.Track && frame.Number-acknowledgement.FirstFrame < uint64(acknowledgement.FrameCount) {
+				data = append(data, frame.Data)
+			}
+		}
+	}
+	return data
 }
 
 func (f *fixture) readEntries() (entries []media.IndexEntry) {
