@@ -57,9 +57,10 @@ func (r *IndexRecord) decodeEnvelope(parent *wire.Reader) {
 		return
 	}
 	for field := range parent.ReadFields(reader.ReadRemaining()) {
-		if field.Number == fieldOriginState {
+		switch field.Number {
+		case fieldOriginState:
 			r.OriginState = field.Bytes
-		} else if field.Number == fieldEntryExtension {
+		case fieldEntryExtension:
 			if err := r.Entry.DecodeExtension(field.Bytes); err != nil {
 				parent.Fail(err)
 			}

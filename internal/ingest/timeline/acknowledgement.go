@@ -79,7 +79,9 @@ func (c *Cutter) settleSlot(notice media.SaveNotice) {
 // release frees what the origin holds for r.
 func (r *frameRange) release() {
 	for number := r.first; r.part != nil && number < r.end(); number++ {
-		r.input.releaseFrame(number)
+		if held := r.input.held[number]; held != nil && !held.isLate {
+			r.input.releaseFrame(number)
+		}
 	}
 	r.input.session.backlogBytes -= r.backlogBytes
 	r.part, r.backlogBytes = nil, 0
@@ -108,8 +110,9 @@ func (c *Cutter) repeatAcknowledgements(start publish.Start) {
 // discardFrame tells the host that discarded will never be saved. It stays held, so that a duplicate has the same outcome.
 func (c *Cutter) discardFrame(discarded *frame) {
 	discarded.releaseData()
-	discarded.isDiscarded = true
-	c.options.Acknowledge(publish.Acknowledgement{Track: discarded.Track, FirstFrame: discarded.Number, FrameCount: 1})
+	if discarded.isDiscarded = true; !c.session.isReplaced {
+		c.options.Acknowledge(publish.Acknowledgement{Track: discarded.Track, FirstFrame: discarded.Number, FrameCount: 1})
+	}
 }
 
 // expire forgets the frames that the host no longer has, and the acknowledgements that it must have received by heardAt.

@@ -121,6 +121,7 @@ func (c *Cutter) IsSettled() bool { return len(c.unsaved) == 0 }
 func (c *Cutter) Start(start publish.Start, now time.Time) {
 	if c.observeTime(now); start.Session != c.Session() {
 		if c.session != nil {
+			c.session.isReplaced = true
 			c.session.dropIncompleteFrames()
 			c.cutPendingFrames(now, false)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -59,9 +60,13 @@ func (c *Cutter) recoverEntry(record *media.IndexRecord, state *media.OriginStat
 		// If the record is not saved, the host resends its frames.
 		track := media.GetBacklogTrack(frames.Track)
 		if notice, isSaved := c.options.Log.FindSaved(track, entry.Index); isSaved && frames.Session == session.id {
-			session.getInput(frames.Track).addRange(&frameRange{
-				slot: slot{track, entry.Index}, first: frames.First, count: frames.Count, isSaved: true, hash: notice.Hash, changedAt: now,
+			input := session.getInput(frames.Track)
+			saved := &frameRange{slot: slot{track, entry.Index}, first: frames.First, count: frames.Count, isSaved: true, hash: notice.Hash, changedAt: now}
+			// The host will not resend these frames, so a part that lacks them can never be complete.
+			input.ranges = slices.DeleteFunc(input.ranges, func(named *frameRange) bool {
+				return named.part != nil && named.first < saved.end() && saved.first < named.end()
 			})
+			input.addRange(saved)
 		}
 	}
 	if session.state = stateUnmapped; state.Session != session.id {

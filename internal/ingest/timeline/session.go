@@ -28,6 +28,8 @@ type session struct {
 	inputs [media.TrackCount]*input
 	// legacyHost is nil if the host has protocol version 2.
 	legacyHost *legacyHost
+	// isReplaced suppresses acknowledgements, which would reach the next session's host.
+	isReplaced bool
 	// finish is the host's Finish, until it sends another live frame.
 	finish *publish.Finish
 	// firstUnacknowledged is that of the Start with which the session reached this generation.

@@ -56,9 +56,10 @@ func (r *Reader) ReadFields(message []byte) iter.Seq[Field] {
 			}
 			_, _, tagSize := protowire.ConsumeTag(message)
 			field := Field{Number: number}
-			if kind == protowire.VarintType {
+			switch kind {
+			case protowire.VarintType:
 				field.Uint, _ = protowire.ConsumeVarint(message[tagSize:])
-			} else if kind == protowire.BytesType {
+			case protowire.BytesType:
 				field.Bytes, _ = protowire.ConsumeBytes(message[tagSize:size:size])
 			}
 			if message = message[size:]; !yield(field) {
