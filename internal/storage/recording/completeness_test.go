@@ -104,7 +104,7 @@ func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
 				}
 			}
 			defer func() {
-				cutter.Finish(true, showStart.Add(max(schedule.end+schedule.pause+slices.Max(schedule.lags[:]), schedule.outageEnd)))
+				finishSession(cutter, true, showStart.Add(max(schedule.end+schedule.pause+slices.Max(schedule.lags[:]), schedule.outageEnd)))
 			}()
 		}
 		for ; elapsed+50*time.Millisecond < arrivalTime; elapsed += 50 * time.Millisecond {
@@ -118,17 +118,38 @@ func (s *cutStore) runSchedule(generation uint32, schedule hostSchedule) {
 	}
 }
 
+// finishSession is Cutter.Finish and the ticks in which entries take the backlog.
+func finishSession(cutter *timeline.Cutter, endsShow bool, now time.Time) {
+	cutter.Finish(endsShow, now)
+	for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += 50 * time.Millisecond {
+		cutter.Tick(now.Add(elapsed))
+	}
+}
+
+// deleteVideo removes the video part and the video backlog record of the entry at index.
+func (s *cutStore) deleteVideo(index uint64) {
+	delete(s.payloads, media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: index})
+	delete(s.payloads, media.PartKey{Channel: "ch0", Track: media.TrackVideoBacklog, Index: index})
+}
+
 // listDecodableFrames returns the indexes of the video and audio frames that are saved, as are all that they depend on.
 func (s *cutStore) listDecodableFrames() (indexes [2][]int) {
 	for position, track := range []media.Track{media.TrackVideo0, media.TrackAudio} {
 		isKeyframe := map[int]bool{}
 		for _, record := range s.records {
 			payload := s.payloads[media.PartKey{Channel: "ch0", Track: track, Index: record.Entry.Index}]
-			if track == media.TrackAudio && len(record.Audio) > 0 {
+			if track == media.TrackAudio {
 				payload = record.Audio
 			}
 			frames, err := media.DecodeFrames(nil, payload)
 			require.NoError(s.t, err)
+			if backlog, err := media.DecodeBacklogRecord(s.payloads[media.PartKey{Channel: "ch0", Track: media.GetBacklogTrack(track), Index: record.Entry.Index}]); err == nil {
+				for _, run := range backlog.Runs {
+					for _, frame := range run.Frames {
+						frames = append(frames, media.Frame{Keyframe: frame.Keyframe, Data: frame.Data})
+					}
+				}
+			}
 			for _, frame := range frames {
 				if stamp, found := stampReaders[position](frame.Data); found {
 					isKeyframe[int(stamp.Index)] = frame.Keyframe
@@ -185,7 +206,7 @@ func TestExportHasEveryDecodableFrameOfOverlappingGenerations(t *testing.T) {
 					holeEnd := len(store.records) - random.IntN(10)
 					for _, record := range store.records[holeEnd-random.IntN(20) : holeEnd] {
 						if random.IntN(4) > 0 {
-							delete(store.payloads, media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index})
+							store.deleteVideo(record.Entry.Index)
 						}
 					}
 					for position, indexes := range store.listDecodableFrames() {
@@ -249,7 +270,11 @@ func TestExportOfLateMedia(t *testing.T) {
 		require.Empty(t, manifest.Gaps)
 	})
 	t.Run("omits what depends on an unsaved part", func(t *testing.T) {
-		delete(store.payloads, media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: 51})
+		for key, payload := range store.payloads {
+			if record, err := media.DecodeBacklogRecord(payload); err == nil && key.Track == media.TrackVideoBacklog && record.Runs[0].Frames[0].Number < 100 {
+				store.deleteVideo(key.Index)
+			}
+		}
 		actual, _ := store.exportHostFrames(time.Time{})
 		require.Equal(t, store.listDecodableFrames(), actual)
 		require.Less(t, len(actual[0]), 27*30-6)
@@ -293,7 +318,7 @@ func (s *expiringStore) ReadPart(_ context.Context, key media.PartKey) ([]byte, 
 	if s.hasExpired.Load() && key.Index < s.expiredCount {
 		return nil, replica.ErrRemoved
 	}
-	return media.Frame{DecodeTime: int64(key.Index) * 18000, Duration: 18000, Keyframe: true, Data: make([]byte, mp4file.BufferSize/4)}.AppendTo(nil), nil
+	return buildLargePart(key.Index, mp4file.BufferSize/4), nil
 }
 
 func (s *expiringStore) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {

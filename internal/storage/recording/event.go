@@ -93,11 +93,13 @@ func (s *indexSummary) scanEvents(ctx context.Context) iter.Seq2[*timedEvent, er
 // isBefore reports whether e happened before limit, which is a capture time near that of frame.
 // Across a backward step of cluster time, the order of their entries decides.
 func (e *timedEvent) isBefore(limit time.Time, frame *source.Frame) bool {
-	followsClockStep := frame != nil && e.entry.Index > frame.Entry.Index && frame.CaptureTime.Sub(getEndTime(e.entry)) > minClockStep
+	followsClockStep := frame != nil && e.entry.Index > frame.Entry.Index && frame.CaptureTime.Sub(getWriteTime(e.entry)) > minClockStep
 	return e.time.Before(limit) && !followsClockStep
 }
 
 // precedesClockStep reports whether cluster time has stepped back between e and frame.
 func (e *timedEvent) precedesClockStep(frame *source.Frame) bool {
-	return !frame.IsBacklog && e.entry.Index < frame.Entry.Index && e.time.Sub(frame.CaptureTime) > minClockStep
+	return e.entry.Index < frame.Entry.Index && e.time.Sub(getWriteTime(frame.Entry)) > minClockStep
 }
+
+func getWriteTime(entry *media.IndexEntry) time.Time { return getEndTime(entry).Add(entry.CutDelay) }

@@ -13,7 +13,7 @@ import (
 
 // exportTakeover returns the offsets of two events from 5.5 s, which are added before and after a takeover at 6 s.
 // The first host's media ends at firstEnd, and the second host's starts at 5.1 s.
-func exportTakeover(t *testing.T, firstEnd time.Duration) (offsets []float64, secondStart float64) {
+func exportTakeover(t *testing.T, firstEnd time.Duration) (offsets []float64) {
 	const switchTime, secondTime, eventTime = 6 * time.Second, 5100 * time.Millisecond, 5500 * time.Millisecond
 	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
 	cutter, err := timeline.NewCutter(timeline.Options{Channel: "ch0", Log: store, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, showStart)
@@ -23,7 +23,6 @@ func exportTakeover(t *testing.T, firstEnd time.Duration) (offsets []float64, se
 	cutter.Tick(showStart.Add(switchTime + 100*time.Millisecond))
 	publishBacklog(t, cutter, showStart, firstEnd, switchTime+100*time.Millisecond, func(publish.Frame) bool { return true })
 	require.NoError(t, cutter.AddEvent(media.Event{ID: "delayed", Type: "bid"}, showStart.Add(eventTime)))
-	secondStart = (store.records[len(store.records)-1].Entry.End() - store.records[0].Entry.Start).Seconds()
 	publishBacklog(t, cutter, showStart.Add(secondTime), 3*time.Second, time.Second, func(publish.Frame) bool { return true })
 	_, manifest := store.exportHostFrames(time.Time{})
 	for _, event := range manifest.Events {
@@ -31,15 +30,15 @@ func exportTakeover(t *testing.T, firstEnd time.Duration) (offsets []float64, se
 		offsets = append(offsets, event.Offset)
 	}
 	require.Len(t, offsets, 2)
-	return offsets, secondStart
+	return offsets
 }
 
 func TestEventsInTheOverlapOfTwoHostsPointAtTheHostThatWasOnAir(t *testing.T) {
-	offsets, _ := exportTakeover(t, 5750*time.Millisecond)
+	offsets := exportTakeover(t, 5750*time.Millisecond)
 	require.InDeltaSlice(t, []float64{5.5, 5.5}, offsets, (25 * time.Millisecond).Seconds())
 }
 
 func TestEventsInTheOverlapPointAtTheNewHostIfTheReplacedOneHasNoMedia(t *testing.T) {
-	offsets, secondStart := exportTakeover(t, 5300*time.Millisecond)
-	require.InDeltaSlice(t, []float64{secondStart + 0.4, secondStart + 0.4}, offsets, (25 * time.Millisecond).Seconds())
+	offsets := exportTakeover(t, 5300*time.Millisecond)
+	require.InDeltaSlice(t, []float64{5.3 + 0.4, 5.3 + 0.4}, offsets, (25 * time.Millisecond).Seconds())
 }

@@ -31,7 +31,7 @@ func checkResendAcrossShowEnd(t *testing.T, seed uint64) {
 	for _, track := range exportedTracks {
 		for _, record := range store.records[20+random.IntN(len(store.records)-20):] {
 			if record.Entry.Hold {
-				delete(store.payloads, media.PartKey{Channel: "ch0", Track: track, Index: record.Entry.Index})
+				delete(store.payloads, media.PartKey{Channel: "ch0", Track: media.GetBacklogTrack(track), Index: record.Entry.Index})
 			}
 		}
 	}
@@ -79,9 +79,9 @@ func TestPauseAtANewGenerationIsAGap(t *testing.T) {
 		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
 		schedule := hostSchedule{options: synthetic.Options{AudioBitrate: 32_000}, end: 8 * time.Second, pauseStart: 4 * time.Second, pause: pause}
 		store.runSchedule(0, schedule)
-		store.records = slices.DeleteFunc(store.records, func(record *media.IndexRecord) bool {
-			return getEndTime(&record.Entry).Add(record.Entry.CutDelay).Sub(showStart) >= schedule.pauseStart+pause
-		})
+		store.records = store.records[:slices.IndexFunc(store.records, func(record *media.IndexRecord) bool {
+			return getWriteTime(&record.Entry).Sub(showStart) >= schedule.pauseStart+pause-time.Second
+		})]
 		for position, indexes := range store.listDecodableFrames() {
 			schedule.firstNumbers[exportedTracks[position]] = uint64(len(indexes))
 		}
@@ -146,6 +146,7 @@ func TestResendOfABacklogInTheHoldsOfAnotherSessionHasEachFrameOnce(t *testing.T
 			start := showStart.Add(restartTime)
 			cutter.Tick(start.Add(delay))
 			publishBacklog(t, cutter, start, time.Duration(test.sentSeconds*float64(time.Second)), delay, func(publish.Frame) bool { return true })
+			finishSession(cutter, false, start.Add(max(delay, time.Duration(test.sentSeconds*float64(time.Second)))))
 			options.NextIndex = media.FirstIndex(1)
 			cutter, err = timeline.NewCutter(options, start.Add(24*time.Second))
 			require.NoError(t, err)
@@ -174,9 +175,5 @@ func TestResendOfABacklogInTheHoldsOfAnotherSessionHasEachFrameOnce(t *testing.T
 func TestLostEntriesAreNotReportedAsOffAir(t *testing.T) {
 	store := newMemoryStore(t)
 	store.records = slices.Delete(store.records, 7, 10)
-	_, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
-	require.Len(t, manifest.Gaps, 2)
-	for _, gap := range manifest.Gaps {
-		require.Equal(t, Gap{Track: gap.Track, From: showStart.Add(7 * partDuration), To: showStart.Add(10 * partDuration), Offset: 1.4, Cause: CauseNotSaved}, gap)
-	}
+	requireOneGap(t, store, CauseNotSaved, 7*partDuration, 10*partDuration)
 }

@@ -18,17 +18,24 @@ import (
 // largePartSize is 200 ms at 100 Mbit/s.
 const largePartSize = 2_500_000
 
-// largeStore gives every video slot one large keyframe. It is also the output of an export.
+// buildLargePart returns the six pictures that memoryStore names at index, with size bytes together.
+func buildLargePart(index uint64, size int) (payload []byte) {
+	for number := 6 * int64(index); number < 6*int64(index+1); number++ {
+		payload = media.Frame{DecodeTime: number * 3000, Duration: 3000, Keyframe: number%6 == 0, Data: make([]byte, size/6)}.AppendTo(payload)
+	}
+	return payload
+}
+
+// largeStore gives every video slot a large part. It is also the output of an export.
 type largeStore struct {
 	*memoryStore
-	payload []byte
 	// heldBytes is what has been read and not written.
 	heldBytes, maxHeldBytes atomic.Int64
 }
 
-func (s *largeStore) ReadPart(context.Context, media.PartKey) ([]byte, error) {
+func (s *largeStore) ReadPart(_ context.Context, key media.PartKey) ([]byte, error) {
 	s.heldBytes.Add(largePartSize)
-	return s.payload, nil
+	return buildLargePart(key.Index, largePartSize), nil
 }
 
 func (s *largeStore) Write(data []byte) (int, error) {
@@ -39,7 +46,7 @@ func (s *largeStore) Write(data []byte) (int, error) {
 
 func TestExportsAreBoundedInMemoryBandwidthAndNumber(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &largeStore{memoryStore: newMemoryStore(t), payload: media.Frame{Duration: 18000, Keyframe: true, Data: make([]byte, largePartSize)}.AppendTo(nil)}
+		store := &largeStore{memoryStore: newMemoryStore(t)}
 		limiter, startedAt := NewLimiter(store), time.Now()
 		require.NoError(t, limiter.Run(func(paced Store) error {
 			export, err := Plan(t.Context(), paced, Range{Rendition: media.TrackVideo0})

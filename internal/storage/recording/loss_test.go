@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"io"
 	"testing"
 	"time"
 
@@ -14,10 +13,7 @@ import (
 
 // requireOneGap requires each track to have one gap, whose ends from and to are relative to showStart.
 func requireOneGap(t *testing.T, store Store, cause string, from, to time.Duration) {
-	export, err := Plan(t.Context(), store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
-	require.NoError(t, err)
-	manifest, err := export.Write(t.Context(), io.Discard)
-	require.NoError(t, err)
+	manifest := writeManifest(t, store)
 	require.Len(t, manifest.Gaps, 2)
 	for _, gap := range manifest.Gaps {
 		require.Equal(t, cause, gap.Cause)
@@ -34,7 +30,7 @@ func TestEntriesLostAtTheEndOfAGenerationAreReportedAsNotSaved(t *testing.T) {
 		start.FirstUnacknowledged[track] = store.countFrames(track, 20)
 	}
 	store.records = store.records[:10]
-	store.cutGeneration(1, start, 6*time.Second, 8*time.Second).Finish(true, showStart.Add(8*time.Second))
+	finishSession(store.cutGeneration(1, start, 6*time.Second, 8*time.Second), true, showStart.Add(8*time.Second))
 	requireOneGap(t, store, CauseNotSaved, 2*time.Second, 4*time.Second)
 }
 

@@ -7,19 +7,14 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/recording/legacy"
 	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
 
-const (
-	// blockSize is the number of entries for each element of trackSummary.minKeys.
-	blockSize = 64
-	// maxAudioFrameDuration is how long before the start of an export a frame can begin and still last beyond it.
-	maxAudioFrameDuration = 64 * time.Millisecond
-)
+// blockSize is the number of entries for each element of trackSummary.minKeys.
+const blockSize = 64
 
 // maxKey is after every frame.
 var maxKey = frameKey{era: math.MaxInt}
@@ -90,7 +85,7 @@ func (t *trackSummary) findStartKeyframe(ctx context.Context) error {
 		}
 		for _, frame := range slices.Backward(loaded.frames) {
 			if frame.Keyframe && !frame.CaptureTime.Add(frame.CompositionOffset).After(t.index.selection.From) {
-				t.startKey, t.index.startTime = &frameKey{loaded.key.era, loaded.Session, frame.Number}, frame.CaptureTime
+				t.firstRange, t.startKey, t.index.startTime = loaded.frameRange, &frameKey{loaded.key.era, loaded.Session, frame.Number}, frame.CaptureTime
 				return nil
 			}
 		}
@@ -175,20 +170,21 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 					next.number = 0
 				}
 			}
-			if last := loaded.First + uint64(loaded.Count) - 1; len(loaded.frames) == 0 && last >= next.number && (missing == nil || last > missing.Number) {
-				missing = &source.Frame{Run: loaded.run, FollowsLoss: true, IsMissing: true, SourceFrame: media.SourceFrame{
-					Number: last, Discontinuity: loaded.Discontinuity, DecodeTime: loaded.LastDecodeTime, CaptureTime: loaded.getCaptureTime(loaded.LastDecodeTime),
-				}}
+			if len(loaded.frames) == 0 {
+				if last := t.describeLastFrame(loaded); last.Number >= next.number && (missing == nil || last.Number > missing.Number) {
+					missing = last
+				}
 			}
 			for _, saved := range loaded.frames {
-				if saved.Number < next.number || loaded.isBacklog && !t.index.isBeforeEnd(saved.CaptureTime) {
+				if saved.Number < next.number {
 					continue
 				}
 				frame := &source.Frame{SourceFrame: saved, Run: loaded.run, FollowsLoss: saved.Number > next.number}
 				if next.number = saved.Number + 1; missing != nil && missing.Number < next.number {
 					missing = nil
 				}
-				if hasStarted = hasStarted || saved.CaptureTime.Add(maxAudioFrameDuration).After(t.index.startTime); hasStarted && !yield(frame, nil) {
+				hasStarted = hasStarted || !saved.CaptureTime.Before(t.index.startTime)
+				if hasStarted && (!loaded.isBacklog || t.index.isBeforeEnd(saved.CaptureTime)) && !yield(frame, nil) {
 					return
 				}
 			}
@@ -202,4 +198,16 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 	}
 	selection := Range{Channel: t.index.selection.Channel, From: t.index.startTime, To: t.index.selection.To, Rendition: t.config.Track}
 	return legacy.InsertLateFrames(ctx, t.index.store, selection, t.index.configsByVersion, frames)
+}
+
+// describeLastFrame returns the marker for the last frame of an empty slot. If that frame is after
+// the range, it returns the first one, because the export does not read other copies of later frames.
+func (t *trackSummary) describeLastFrame(absent loadedRange) *source.Frame {
+	number, decodeTime := absent.First+uint64(absent.Count)-1, absent.LastDecodeTime
+	if !t.index.isBeforeEnd(absent.getCaptureTime(decodeTime)) {
+		number, decodeTime = absent.First, absent.FirstDecodeTime
+	}
+	return &source.Frame{Run: absent.run, FollowsLoss: true, IsMissing: true, SourceFrame: media.SourceFrame{
+		Number: number, Discontinuity: absent.Discontinuity, DecodeTime: decodeTime, CaptureTime: absent.getCaptureTime(decodeTime),
+	}}
 }

@@ -90,13 +90,9 @@ func (s *cutStore) cutGeneration(generation uint32, start publish.Start, resumed
 // countFrames returns the number of frames of track in the first partCount parts.
 func (s *cutStore) countFrames(track media.Track, partCount int) (count uint64) {
 	for _, record := range s.records[:partCount] {
-		payload := record.Audio
-		if track.IsVideo() {
-			payload = s.payloads[media.PartKey{Channel: "ch0", Track: track, Index: record.Entry.Index}]
-		}
-		frames, err := media.DecodeFrames(nil, payload)
+		state, err := record.DecodeOriginState()
 		require.NoError(s.t, err)
-		count += uint64(len(frames))
+		count += uint64(len(state.FindPart(track).DecodeTimes))
 	}
 	return count
 }
@@ -116,7 +112,7 @@ func TestResendWithEarlierCaptureTimesIsExportedOnce(t *testing.T) {
 					first.Tick(showStart.Add(5 * time.Second))
 				}
 				store.captureOffset = -1700 * time.Millisecond
-				store.cutGeneration(1, start, 6*time.Second, 8*time.Second).Finish(true, showStart.Add(8*time.Second))
+				finishSession(store.cutGeneration(1, start, 6*time.Second, 8*time.Second), true, showStart.Add(8*time.Second))
 
 				indexes, manifest := exportFrames(t, store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
 				for track, expectedCount := range []int{240, 375} {
@@ -147,7 +143,7 @@ func TestFramesThatTwoGenerationsHaveAreExportedOnce(t *testing.T) {
 				first.Tick(showStart.Add(5 * time.Second))
 			}
 			maps.DeleteFunc(store.payloads, func(key media.PartKey, _ []byte) bool { return key.Index >= uint64(test.savedVideo) })
-			store.cutGeneration(1, start, 6*time.Second, 8*time.Second).Finish(true, showStart.Add(8*time.Second))
+			finishSession(store.cutGeneration(1, start, 6*time.Second, 8*time.Second), true, showStart.Add(8*time.Second))
 
 			indexes, manifest := exportFrames(t, store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
 			for track, expectedCount := range []int{240, 375} {

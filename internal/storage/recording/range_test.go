@@ -45,7 +45,7 @@ func (s *cutStore) runNextGeneration(random *rand.Rand, schedule *hostSchedule) 
 	last := &s.records[len(s.records)-1].Entry
 	for _, record := range s.records[len(s.records)-random.IntN(8):] {
 		if random.IntN(2) == 0 {
-			delete(s.payloads, media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index})
+			s.deleteVideo(record.Entry.Index)
 		}
 	}
 	for position, indexes := range s.listDecodableFrames() {

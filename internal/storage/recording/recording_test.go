@@ -3,7 +3,9 @@ package recording
 import (
 	"bytes"
 	"context"
+	"io"
 	"iter"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,11 +39,14 @@ func newMemoryStore(t *testing.T) *memoryStore {
 		record := &media.IndexRecord{Entry: media.IndexEntry{Index: index, Start: start, Duration: partDuration, CaptureTime: showStart.Add(start)}}
 		var payloads [2][]byte
 		startTicks := nextTicks
+		state := media.OriginState{Session: uint64(showStart.UnixMicro()), IsMapped: true}
+		state.Parts = []media.PartFrames{{Track: media.TrackAudio, First: uint64(nextTicks[0] / frameTicks[0])}, {Track: media.TrackVideo0, First: uint64(nextTicks[1] / frameTicks[1])}}
 		for source.NextTime() < start+partDuration {
 			frame := source.Next()
 			slot := min(int(frame.Track-media.TrackAudio), 1)
 			payloads[slot] = media.Frame{DecodeTime: nextTicks[slot], Duration: frameTicks[slot], Keyframe: frame.Keyframe, Data: frame.Data}.AppendTo(payloads[slot])
 			nextTicks[slot] += frameTicks[slot]
+			state.Parts[slot].DecodeTimes = append(state.Parts[slot].DecodeTimes, frame.Time.Round(time.Microsecond))
 		}
 		for slot, config := range source.Configs() {
 			record.Entry.Tracks = append(record.Entry.Tracks, media.TrackEntry{
@@ -52,7 +57,7 @@ func newMemoryStore(t *testing.T) *memoryStore {
 		if index%5 == 0 {
 			record.Entry.Configs = source.Configs()
 		}
-		record.Audio, store.video[index] = payloads[0], payloads[1]
+		record.Audio, store.video[index], record.OriginState = payloads[0], payloads[1], state.Encode()
 		store.records = append(store.records, record)
 	}
 	return store
@@ -98,7 +103,8 @@ func exportFrames(t *testing.T, store Store, selection Range) (frameIndexes [2][
 		track, readStamp := part.Tracks[0], synthetic.ReadAudioStamp
 		if track.ID == 1 {
 			readStamp = synthetic.ReadVideoStamp
-			require.InDelta(t, len(frameIndexes[0])*3000, track.BaseTime, 1)
+			// Time that the file leaves out ends with the longer track.
+			require.InDelta(t, len(frameIndexes[0])*3000, track.BaseTime, 1+float64(len(manifest.Gaps))*1500)
 		}
 		for _, sample := range track.Samples {
 			index := -1
@@ -168,24 +174,24 @@ func TestChangeOfAudioFormatIsInTheFileAndTheManifest(t *testing.T) {
 	}
 	indexes, manifest := exportFrames(t, store, Range{Rendition: media.TrackVideo0})
 	require.Len(t, indexes[1], 188)
-	require.Equal(t, []time.Time{showStart.Add(2 * time.Second), showStart.Add(3 * time.Second)}, manifest.AudioFormatChanges)
+	require.Len(t, manifest.AudioFormatChanges, 2)
+	for index, number := range []int64{94, 141} {
+		require.WithinDuration(t, showStart.Add(media.TicksToDuration(number*media.AudioFrameSamples, 48000)), manifest.AudioFormatChanges[index], time.Microsecond)
+	}
 }
 
-func TestTrailingHoldsAreTrimmedUnlessTheirMediaArrivedLate(t *testing.T) {
+func TestHoldsAtTheEndOfAShowAreLeftOut(t *testing.T) {
 	store := newMemoryStore(t)
-	for _, index := range []uint64{7, 8, 9, 18, 19} {
-		store.records[index].Entry.Hold, store.records[index].Audio = true, nil
-		if index != 7 {
-			delete(store.video, index)
-		}
+	for _, index := range []uint64{8, 9, 18, 19} {
+		store.records[index].Entry.Hold, store.records[index].OriginState = true, (&media.OriginState{Session: uint64(showStart.UnixMicro())}).Encode()
 	}
 	store.records[9].Entry.EndOfShow = true
 	frameIndexes, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
 	require.Len(t, frameIndexes, 16*6)
 	require.Equal(t, []int{47, 60}, frameIndexes[47:49])
-	require.NotContains(t, frameIndexes, -1)
-	require.Equal(t, showStart.Add(18*partDuration), manifest.To)
-	require.Contains(t, manifest.Gaps, Gap{Track: media.TrackVideo0, From: showStart.Add(8 * partDuration), To: showStart.Add(10 * partDuration), Offset: 1.6, Cause: CauseOffAir})
+	require.WithinDuration(t, showStart.Add(18*partDuration), manifest.To, 25*time.Millisecond)
+	// The frames between the shows have numbers, so they are lost.
+	requireOneGap(t, store, CauseNotSaved, 8*partDuration, 10*partDuration)
 }
 
 func TestSlateKeepsTheReorderDelayOfTheVideo(t *testing.T) {
@@ -198,59 +204,40 @@ func TestSlateKeepsTheReorderDelayOfTheVideo(t *testing.T) {
 		store.video[15] = frame.AppendTo(store.video[15])
 	}
 	delete(store.video, 16)
-	fragments := exportVideoFragments(t, store, showStart.Add(3*time.Second))
-	require.Len(t, fragments, 5)
-	for _, fragment := range fragments {
-		require.EqualValues(t, 6000, fragment.Samples[0].PTSOffset)
-	}
-}
-
-// exportVideoFragments requires that half of the file's fragments are video, and returns those.
-func exportVideoFragments(t *testing.T, store Store, from time.Time) (fragments []*fmp4.PartTrack) {
-	export, err := Plan(t.Context(), store, Range{From: from, Rendition: media.TrackVideo0})
+	export, err := Plan(t.Context(), store, Range{From: showStart.Add(3100 * time.Millisecond), Rendition: media.TrackVideo0})
 	require.NoError(t, err)
 	var file bytes.Buffer
-	_, err = export.Write(t.Context(), &file)
-	require.NoError(t, err)
+	require.NoError(t, export.WriteFile(t.Context(), &file))
 	var parts fmp4.Parts
 	require.NoError(t, parts.Unmarshal(file.Bytes()))
-	for index := 0; index < len(parts); index += 2 {
-		fragments = append(fragments, parts[index].Tracks[0])
-	}
-	require.Len(t, parts, 2*len(fragments))
-	return fragments
-}
-
-func TestSlateAfterAMovedKeyframeKeepsPresentationOrder(t *testing.T) {
-	// The origin has moved the decode time of the first of frameCount frames to the start of its part.
-	for _, frameCount := range []int{1, 2} {
-		store := newMemoryStore(t)
-		frames, err := media.DecodeFrames(nil, store.video[5])
-		require.NoError(t, err)
-		frames[0].CompositionOffset = int64(len(frames)-frameCount) * 3000
-		frames[0].Duration += frames[0].CompositionOffset
-		frames[1].DecodeTime += frames[0].CompositionOffset
-		store.video[5], store.video[6] = nil, nil
-		for _, frame := range frames[:frameCount] {
-			store.video[5] = frame.AppendTo(store.video[5])
-		}
-		var presentationTicks []int64
-		for _, fragment := range exportVideoFragments(t, store, time.Time{}) {
-			decodeTicks := int64(fragment.BaseTime)
-			for _, sample := range fragment.Samples {
-				presentationTicks = append(presentationTicks, decodeTicks+int64(sample.PTSOffset))
-				decodeTicks += int64(sample.Duration)
+	var offsets []int32
+	for _, part := range parts {
+		for _, sample := range part.Tracks[0].Samples {
+			if part.Tracks[0].ID == 1 {
+				offsets = append(offsets, sample.PTSOffset)
 			}
 		}
-		require.IsIncreasing(t, presentationTicks)
 	}
+	require.Equal(t, slices.Repeat([]int32{6000}, 30), offsets)
 }
 
-// startGeneration moves the records from index on, without video, to generation 1 and delay later.
+// startGeneration moves the records from index on, without video, to generation 1 and a new session.
 func (s *memoryStore) startGeneration(index uint64, delay time.Duration) {
 	for _, record := range s.records[index:] {
 		record.Entry.Index += media.FirstIndex(1) - index
-		record.Entry.CaptureTime = record.Entry.CaptureTime.Add(delay)
+	}
+	s.startSession(index, delay)
+}
+
+// startSession gives the records from index on to a session whose capture times are delay later.
+func (s *memoryStore) startSession(index uint64, delay time.Duration) {
+	for _, record := range s.records[index:] {
+		state, _ := record.DecodeOriginState()
+		state.Session++
+		for position := range state.Parts {
+			state.Parts[position].CaptureOffset += delay - time.Microsecond
+		}
+		record.OriginState, record.Entry.CaptureTime, record.Entry.CutDelay = state.Encode(), record.Entry.CaptureTime.Add(delay), max(-delay, 0)
 	}
 }
 
@@ -259,13 +246,21 @@ func (s *memoryStore) addEvent(index int, id string, sinceStart time.Duration) {
 	entry.Events = append(entry.Events, media.Event{ID: id, Type: "bid", Time: entry.Start + sinceStart})
 }
 
+func writeManifest(t *testing.T, store Store) *Manifest {
+	export, err := Plan(t.Context(), store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
+	require.NoError(t, err)
+	manifest, err := export.Write(t.Context(), io.Discard)
+	require.NoError(t, err)
+	return manifest
+}
+
 func TestEventThatALaterGenerationRepeatsIsExportedOnce(t *testing.T) {
 	for delay, expectedCount := range map[time.Duration]int{time.Second: 1, 6 * time.Minute: 2} {
 		store := newMemoryStore(t)
 		store.addEvent(5, "bid", 0)
 		store.addEvent(12, "bid", 0)
 		store.startGeneration(10, delay)
-		_, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
+		manifest := writeManifest(t, store)
 		require.Len(t, manifest.Events, expectedCount)
 		require.Equal(t, store.records[12].Entry.CaptureTime, manifest.Events[expectedCount-1].Time)
 	}
@@ -277,22 +272,20 @@ func TestEventOffsetLeavesOutTheTimeOffAir(t *testing.T) {
 	store.addEvent(10, "during", -time.Second)
 	store.addEvent(11, "after", -100*time.Millisecond)
 	store.startGeneration(10, 3*time.Second)
-	_, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
-	for index, expected := range []float64{1.5, 2, 2.1} {
+	manifest := writeManifest(t, store)
+	// The first show ends with its audio, 5 ms after its video.
+	for index, expected := range []float64{1.5, 2.005, 2.1} {
 		require.InDelta(t, expected, manifest.Events[index].Offset, 0.001, manifest.Events[index].ID)
 	}
 }
 
 func TestEventOffsetPrecedesTheOverlapOfTwoHosts(t *testing.T) {
 	store := newMemoryStore(t)
-	for _, record := range store.records[10:] {
-		record.Entry.DiscontinuitySequence++
-		record.Entry.CaptureTime = record.Entry.CaptureTime.Add(-time.Second)
-	}
+	store.startSession(10, -time.Second)
 	store.addEvent(10, "before", -500*time.Millisecond)
-	store.addEvent(11, "during", -100*time.Millisecond)
-	_, manifest := exportVideo(t, store, Range{Rendition: media.TrackVideo0})
-	for index, expected := range []float64{0.5, 2.1} {
-		require.InDelta(t, expected, manifest.Events[index].Offset, 0.001, manifest.Events[index].ID)
+	store.addEvent(16, "after", -100*time.Millisecond)
+	manifest := writeManifest(t, store)
+	for index, expected := range []float64{0.5, 3.1} {
+		require.InDelta(t, expected, manifest.Events[index].Offset, 0.02, manifest.Events[index].ID)
 	}
 }

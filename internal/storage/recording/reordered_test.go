@@ -23,7 +23,7 @@ func TestReorderedPicturesAtALowFrameRateKeepTheirOrderAcrossGenerations(t *test
 					for _, track := range []media.Track{media.TrackAudio, media.TrackVideo0} {
 						start.FirstUnacknowledged[track] = store.countFrames(track, len(store.records)-resentCount)
 					}
-					store.cutGeneration(1, start, 6*time.Second, 8*time.Second).Finish(true, showStart.Add(8*time.Second))
+					finishSession(store.cutGeneration(1, start, 6*time.Second, 8*time.Second), true, showStart.Add(8*time.Second))
 					indexes, _ := store.exportHostFrames(time.Time{})
 					require.Len(t, indexes[0], 8*frameRate)
 					require.IsIncreasing(t, indexes[0])

@@ -189,7 +189,12 @@ func (t *trackWriter) reportGap(endTicks int64, cause string) {
 		t.flush()
 	}
 	t.isInGap = true
-	t.timeline.file.ExtendGap(t.Track, t.timeline.getCaptureTime(t.getEnd()), t.timeline.getCaptureTime(t.toDuration(endTicks)), t.getEnd(), cause)
+	from, to := t.timeline.getCaptureTime(t.getEnd()), t.timeline.getCaptureTime(t.toDuration(endTicks))
+	if next := t.frames.next; hasSameClock(t.last, next) {
+		// After a short jump of the host's timestamps, less capture time has passed than the file has.
+		from, to = getEarlier(from, next.CaptureTime), getEarlier(to, next.CaptureTime)
+	}
+	t.timeline.file.ExtendGap(t.Track, from, to, t.getEnd(), cause)
 }
 
 // appendSilence reports a gap unless cause is empty.

@@ -2,7 +2,6 @@ package recording
 
 import (
 	"context"
-	"io"
 	"slices"
 	"testing"
 
@@ -26,15 +25,8 @@ func (s sealedStore) ReadPart(ctx context.Context, key media.PartKey) ([]byte, e
 }
 
 func TestUnsavedPartIsInTheFileAndNotInTheManifest(t *testing.T) {
-	writeManifest := func(store Store) *Manifest {
-		export, err := Plan(t.Context(), store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
-		require.NoError(t, err)
-		manifest, err := export.Write(t.Context(), io.Discard)
-		require.NoError(t, err)
-		return manifest
-	}
 	store := newMemoryStore(t)
-	expected, actual := writeManifest(store), writeManifest(sealedStore{store})
+	expected, actual := writeManifest(t, store), writeManifest(t, sealedStore{store})
 	require.Equal(t, expected.SHA256, actual.SHA256)
 	require.Equal(t, slices.DeleteFunc(expected.Parts, func(part Part) bool { return part.Index == unsavedIndex && part.Track.IsVideo() }), actual.Parts)
 }

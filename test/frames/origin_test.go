@@ -1,0 +1,274 @@
+package frames
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+)
+
+// origin connects a timeline.Cutter to its node and its host, as package node/ingest does. It implements timeline.Log.
+type origin struct {
+	node   *node
+	stream replication.StreamID
+	term   publish.Term
+	cutter *timeline.Cutter
+	// host is the control lane of the current session, and finish its Finish until that is echoed.
+	host   *connection
+	finish *publish.Finish
+}
+
+// updateOrigin makes n.origin agree with the machine.
+func (n *node) updateOrigin() {
+	stream, previous := n.getStream(), n.origin
+	status := n.machine.GetStatus(stream)
+	term := publish.Term{Generation: stream.Generation, Epoch: media.FirstIndex(stream.Generation) + status.Epoch}
+	if n.origin != nil && (!status.Leading || n.origin.term != term) {
+		n.origin = nil
+	}
+	if n.origin == nil && status.Leading {
+		n.startOrigin(stream, term, status)
+	}
+	for lane := range n.connections {
+		if n.origin != previous {
+			n.sendRoute(lane)
+		}
+	}
+}
+
+func (n *node) startOrigin(stream replication.StreamID, term publish.Term, status replication.Status) {
+	// A tail can be short, so that resent frames precede it.
+	var tail []*media.IndexRecord
+	for payload, length := status.Top.Payload, []int{25, 150, 1500}[n.random.IntN(3)]; payload != nil && len(tail) < length; {
+		record, err := media.DecodeIndexRecord(payload)
+		if err != nil {
+			n.t.Fatal(err)
+		}
+		tail = append(tail, record)
+		if payload, _ = n.readSlot(media.PartKey{Channel: channelID, Index: record.Entry.Index - 1}); record.Entry.Index == media.FirstIndex(stream.Generation) {
+			break
+		}
+	}
+	slices.Reverse(tail)
+	n.logf("%s becomes the origin at index %d of generation %d, with a tail of %d", n.name, uint32(status.NextIndex), stream.Generation, len(tail))
+	started := &origin{node: n, stream: stream, term: term}
+	var err error
+	n.origin = started
+	started.cutter, err = timeline.NewCutter(timeline.Options{
+		Channel: channelID, Log: started, NextIndex: status.NextIndex, Tail: tail, ReconnectWindow: n.reconnectWindow, ContinuesShow: stream.Generation > 0,
+		Acknowledge: func(acknowledgement publish.Acknowledgement) { started.host.send(acknowledgement) },
+		OnEntrySaved: func(entry *media.IndexEntry) {
+			for _, event := range entry.Events {
+				n.savedEvents[event.ID] = entry.CaptureTime.Add(event.Time - entry.Start)
+			}
+		},
+	}, time.Now())
+	if err != nil {
+		n.t.Error(err)
+	}
+}
+
+func (o *origin) tick() {
+	if o.cutter.Tick(time.Now()); o.finish != nil && o.host != nil && o.cutter.IsSettled() {
+		o.host.send(*o.finish)
+		o.finish = nil
+	}
+}
+
+func (o *origin) Append(part media.Part) {
+	_, slot := replication.SplitKey(part.PartKey)
+	record := replication.NewRecord(slot, part.Payload, time.Now().UnixMilli())
+	if decoded, err := media.DecodeIndexRecord(part.Payload); slot.IsEntry() && err == nil {
+		record.EndsShow = decoded.Entry.EndOfShow
+	}
+	o.node.machine.Append(o.stream, uint64(uint32(o.term.Epoch)), record)
+}
+
+func (*origin) AppendPrefix(media.PartKey, []byte) {}
+
+func (o *origin) FindSaved(track media.Track, index uint64) (media.SaveNotice, bool) {
+	slot, machine := replication.Slot{Index: index, Track: track}, o.node.machine
+	record, isStored := o.node.records[o.stream.Key(slot)]
+	isSaved := isStored && machine.GetSlotState(o.stream, slot) == replication.SlotSaved && !machine.IsUnconfirmed(o.stream, slot)
+	return media.SaveNotice{PartKey: o.stream.Key(slot), Size: record.Size, Hash: record.Hash}, isSaved
+}
+
+// uplink is the hosts' path to the cluster.
+type uplink struct {
+	// Nothing passes until cutUntil, and no video data until videoCutUntil.
+	cutUntil, videoCutUntil time.Time
+}
+
+// connection is a node's end of one lane.
+type connection struct {
+	conn        net.Conn
+	lane        publish.Lane
+	start       publish.Start
+	claimsUntil time.Time
+	// configs apply to the frames on a video lane.
+	configs [media.TrackCount]media.TrackConfig
+	// outbox is nil once the connection is closed.
+	outbox chan queuedMessage
+}
+
+type queuedMessage struct {
+	dueAt   time.Time
+	encoded []byte
+}
+
+func (c *connection) send(message publish.Message) {
+	if c != nil && c.outbox != nil {
+		c.outbox <- queuedMessage{time.Now().Add(roundTrip / 2), publish.Append(nil, message)}
+	}
+}
+
+func (c *connection) close() {
+	if c.conn.Close(); c.outbox != nil {
+		close(c.outbox)
+		c.outbox = nil
+	}
+}
+
+func formatURL(name string) string { return publish.Scheme + "://" + name + ":1" }
+
+// connect is client.PublisherOptions.Connect.
+func (c *cluster) connect(address string) net.Conn {
+	// The handshake takes a round trip.
+	time.Sleep(roundTrip)
+	c.waitForUplink(false)
+	hostEnd, nodeEnd := net.Pipe()
+	go c.findNode(strings.TrimSuffix(address, ":1")).serveConnection(&connection{conn: nodeEnd, outbox: make(chan queuedMessage, 1<<12)})
+	return hostEnd
+}
+
+func (c *cluster) waitForUplink(isVideo bool) {
+	for {
+		c.mutex.Lock()
+		delay := time.Until(c.uplink.cutUntil)
+		if isVideo {
+			delay = max(delay, time.Until(c.uplink.videoCutUntil))
+		}
+		c.mutex.Unlock()
+		if delay <= 0 {
+			return
+		}
+		time.Sleep(delay)
+	}
+}
+
+func (n *node) serveConnection(lane *connection) {
+	go func(outbox <-chan queuedMessage) {
+		for message := range outbox {
+			time.Sleep(time.Until(message.dueAt))
+			n.waitForUplink(false)
+			_, _ = lane.conn.Write(message.encoded) // A failure shows in the next read.
+		}
+	}(lane.outbox)
+	reader := publish.NewReader(lane.conn)
+	hello, err := reader.ReadHello()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if lane.lane = hello.Lane; err == nil && n.machine != nil {
+		n.connections[lane] = true
+		n.sendRoute(lane)
+	}
+	for n.connections[lane] && err == nil {
+		n.mutex.Unlock()
+		var message publish.Message
+		message, err = reader.Read()
+		n.waitForUplink(lane.lane == publish.LaneVideo)
+		if n.mutex.Lock(); err == nil && lane.outbox != nil {
+			n.handleMessage(lane, message)
+		}
+	}
+	if n.origin != nil && n.origin.host == lane {
+		n.origin.host = nil
+	}
+	delete(n.connections, lane)
+	lane.close()
+}
+
+func (n *node) sendRoute(lane *connection) {
+	route := publish.Route{SelfURL: formatURL(n.name), Version: publish.Version}
+	for _, name := range nodeNames {
+		route.URLs = append(route.URLs, formatURL(name))
+	}
+	if position := slices.Index(nodeNames, n.machine.GetStatus(n.getStream()).Origin); position > 0 {
+		route.URLs[0], route.URLs[position] = route.URLs[position], route.URLs[0]
+	}
+	if n.origin != nil {
+		route.IsOrigin, route.Term = true, n.origin.term
+	}
+	if lane.lane == publish.LaneControl {
+		lane.send(route)
+	}
+}
+
+func (n *node) handleMessage(lane *connection, message publish.Message) {
+	if *tracesMessages {
+		n.logf("%s receives on lane %d: %.200s", n.name, lane.lane, fmt.Sprintf("%T%+v", message, message))
+	}
+	switch message := message.(type) {
+	case publish.Ping:
+		lane.send(publish.Pong{Value: message.Value, Time: time.Now()})
+	case publish.Claim:
+		lane.claimsUntil = time.Now().Add(time.Second)
+	case publish.Start:
+		if lane.start = message; n.origin != nil && message.Term == n.origin.term {
+			n.origin.startSession(lane)
+		}
+	}
+	if o := n.origin; o != nil && lane.start.Term == o.term && lane.start.Session == o.cutter.Session() && (lane == o.host || lane.lane == publish.LaneVideo) {
+		if err := o.handleMessage(lane, message); err != nil {
+			n.t.Errorf("the origin refuses the host: %v", err)
+		}
+	}
+}
+
+func (o *origin) startSession(lane *connection) {
+	replaced, current := publish.Refusal{Code: publish.CodeReplaced, Reason: client.ErrReplaced.Error()}, o.cutter.Session()
+	if lane.start.Session < cmp.Or(current, o.node.previousSession) {
+		lane.send(replaced)
+		return
+	}
+	if o.node.previousSession = lane.start.Session; o.host != nil && o.host.start.Session != lane.start.Session {
+		o.host.send(replaced)
+		o.host = nil
+	}
+	if lane.lane == publish.LaneControl {
+		o.host, o.finish = lane, nil
+	} else if lane.start.Session == current {
+		return
+	}
+	if o.cutter.Start(lane.start, time.Now()); lane == o.host {
+		lane.send(publish.Resume{Term: o.term})
+	}
+}
+
+func (o *origin) handleMessage(lane *connection, message publish.Message) error {
+	switch message := message.(type) {
+	case publish.Fragment:
+		return o.cutter.AddVideoData(message.Track, message.Number, message.Data)
+	case publish.Config:
+		if lane.configs[message.Track] = media.TrackConfig(message); lane.lane == publish.LaneControl {
+			return o.cutter.Configure(media.TrackConfig(message))
+		}
+	case publish.Frame:
+		if lane.lane == publish.LaneVideo {
+			return o.cutter.AddBacklogFrame(message, lane.configs[message.Track], time.Now())
+		}
+		return o.cutter.AddFrame(message, time.Now())
+	case publish.Finish:
+		o.finish = &message
+		o.cutter.Finish(message.EndShow, time.Now())
+	}
+	return nil
+}
