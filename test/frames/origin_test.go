@@ -64,6 +64,9 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 	n.origin = started
 	started.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: channelID, Log: started, NextIndex: status.NextIndex, Tail: tail, ReconnectWindow: n.reconnectWindow, ContinuesShow: stream.Generation > 0,
+		IsSlotLost: func(track media.Track, index uint64) bool {
+			return n.machine.GetSlotState(stream, replication.Slot{Index: index, Track: track}) == replication.SlotLost
+		},
 		Acknowledge: func(acknowledgement publish.Acknowledgement) { started.host.send(acknowledgement) },
 		OnEntrySaved: func(entry *media.IndexEntry) {
 			for _, event := range entry.Events {

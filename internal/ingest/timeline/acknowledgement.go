@@ -15,7 +15,7 @@ const (
 	resendWindow = 5 * time.Minute
 	// acknowledgementLifetime is how long a saved range's acknowledgement can be repeated.
 	acknowledgementLifetime = time.Minute
-	// expiryInterval is how often both are applied.
+	// expiryInterval is how often both are applied, and lost slots are looked for.
 	expiryInterval = 5 * time.Second
 )
 
@@ -117,9 +117,6 @@ func (c *Cutter) discardFrame(discarded *frame) {
 
 // expire forgets the frames that the host no longer has, and the acknowledgements that it must have received by heardAt.
 func (s *session) expire(now, heardAt time.Time) {
-	if now.Sub(s.expiredAt) < expiryInterval {
-		return
-	}
 	s.expiredAt = now
 	isExpired := func(named *frameRange) bool {
 		return named.isSaved && heardAt.Sub(named.changedAt) > acknowledgementLifetime || !named.isSaved && now.Sub(named.changedAt) > resendWindow

@@ -24,9 +24,9 @@ func (n *cut) countAudioFrames(end time.Duration) int64 {
 }
 
 // measureAudio returns the length of the entry's audio part in frames, and how many pending frames of audio it takes.
-// The part ends with the last pending frame, so that the next one is on time. audio may be nil.
+// The part ends with the last pending frame, so that the next one is on time.
 func (n *cut) measureAudio(audio *input) (length int64, frameCount int) {
-	if length = n.countAudioFrames(n.end); audio == nil {
+	if length = n.countAudioFrames(n.end); n.isHold {
 		return length, 0
 	}
 	for frameCount < len(audio.pending) && n.mayAppend(audio, frameCount) && n.findAudioIndex(audio.pending[frameCount].findPosition()) < length {

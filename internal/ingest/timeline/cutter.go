@@ -45,6 +45,8 @@ type Options struct {
 	TimelineOffset time.Duration
 	// GetAccessVersion, if set, returns the AccessVersion of the next entry.
 	GetAccessVersion func() uint64
+	// IsSlotLost, if set, reports whether a slot of an earlier origin's entry can never be saved.
+	IsSlotLost func(track media.Track, index uint64) bool
 	// Acknowledge passes an outcome to the current session's host.
 	Acknowledge func(publish.Acknowledgement)
 	// OnEntrySaved reports each entry that this Cutter wrote, in order.
@@ -138,7 +140,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 
 // Finish cuts every frame that the session has sent. If endShow is true, the last entry ends the show.
 func (c *Cutter) Finish(endShow bool, now time.Time) {
-	if c.session != nil {
+	if c.observeTime(now); c.session != nil {
 		c.session.finish = &publish.Finish{EndShow: endShow}
 	}
 	c.cutPendingFrames(now, endShow)
@@ -157,7 +159,11 @@ func (c *Cutter) Tick(now time.Time) {
 	if c.observeTime(now); c.session == nil {
 		return
 	}
-	if c.session.expire(now, c.heardAt); c.cutIdleTracks(now) {
+	if now.Sub(c.session.expiredAt) >= expiryInterval {
+		c.session.expire(now, c.heardAt)
+		c.rescueLostParts()
+	}
+	if c.cutIdleTracks(now) {
 		return
 	}
 	isSilent := now.Sub(c.progressAt) >= HoldDelay

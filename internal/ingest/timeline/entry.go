@@ -197,6 +197,9 @@ func (c *Cutter) cutVideo(video *input, next *cut, trackEntry *media.TrackEntry,
 
 // countVideoFrames returns how many pending frames the entry takes.
 func (c *Cutter) countVideoFrames(video *input, next *cut) int {
+	if next.isHold {
+		return 0
+	}
 	size := 0
 	for index, pending := range video.pending {
 		end := next.end - media.TimestampTolerance

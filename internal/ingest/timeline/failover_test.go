@@ -230,6 +230,7 @@ func TestTimelineSkipsTheTimeInWhichNoOriginRan(t *testing.T) {
 		assert.Equal(t, noFrames, s.finish(true).discardedCount)
 		assert.Less(t, len(s.records), int(11*time.Second/targetPartDuration), "host delay %s", hostDelay)
 		assert.False(t, frames[len(frames)-1].outcome.IsBacklog)
+		assert.Positive(t, s.countEntries(isHold))
 	}
 }
 
@@ -242,4 +243,34 @@ func TestHostThatBreaksItsPromisesIsRefused(t *testing.T) {
 	assert.ErrorContains(t, s.cutter.AddFrame(header, s.getTime()), "must exceed")
 	assert.ErrorContains(t, s.cutter.AddBacklogFrame(header, media.TrackConfig{}, s.getTime()), "precedes the track's configuration")
 	assert.ErrorContains(t, s.cutter.Configure(media.TrackConfig{Track: media.TrackAudio, Codec: 1, Data: []byte{1}}), "codec 1 of track audio is not supported")
+}
+
+func TestJumpToLiveFollowsAHoldEntry(t *testing.T) {
+	frames := removeFrames(generateAudio(48000, 0, 10*time.Second), 3*time.Second, 8*time.Second)
+	sentCount := slices.IndexFunc(frames, func(frame *hostFrame) bool { return frame.capturedAt >= 8*time.Second })
+	s := newSimulation(t)
+	s.publish(frames[:sentCount])
+	s.now = frames[sentCount].sendAt
+	s.sendFrames(frames[sentCount:])
+	requireAllLive(t, s.finish(true))
+	position := slices.IndexFunc(s.records, func(record *media.IndexRecord) bool { return record.Entry.DiscontinuitySequence > 0 })
+	assert.True(t, s.records[position-1].Entry.Hold)
+	assert.Equal(t, 1, s.countEntries(isHold))
+}
+
+func TestFramesOfALostSlotAreSavedInTheBacklog(t *testing.T) {
+	s, video := newSimulation(t), generateVideo(30, 30, 0, 2*time.Second)
+	for _, frame := range video {
+		frame.dataDelay = time.Second
+	}
+	s.publish(generateAudio(48000, 0, 2*time.Second), video)
+	s.advance(s.now + testSaveDelay)
+	s.lostSlot = media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: s.records[8].Entry.Index}
+	s.failOver()
+	s.advance(s.now + expiryInterval + time.Second)
+	s.checkEntries()
+	for number, frame := range video {
+		require.True(t, frame.outcome.Saved)
+		require.Equal(t, number/6 == 8, frame.outcome.IsBacklog, "picture %d", number)
+	}
 }

@@ -16,7 +16,7 @@ const (
 	maxFillerDuration = 3500 * time.Millisecond
 	// maxLiveLateness is how far behind the timeline a host may be for hold entries to stop.
 	maxLiveLateness = time.Second
-	// closingHoldDuration is the length of an entry that only ends a show or carries backlog records.
+	// closingHoldDuration is the length of an entry that only ends a show, carries backlog records or precedes a jump.
 	closingHoldDuration = 40 * time.Millisecond
 )
 

@@ -54,7 +54,9 @@ func (n *cut) hasFormatOf(candidate *frame) bool {
 func (c *Cutter) findDeclaredLayout() (declared layout) {
 	for track := range declared {
 		if input := c.findInput(media.Track(track)); input != nil {
-			declared[track] = input.format
+			if declared[track] = input.format; len(input.pending) > 0 {
+				declared[track] = input.pending[0].format
+			}
 		}
 	}
 	for _, queue := range c.backlog.queues {
@@ -76,7 +78,7 @@ func (c *Cutter) findAudioStart(format *format) int64 {
 		return end
 	}
 	start := media.DurationToTicks(c.findHead(), sampleRate)
-	if audio := c.findInput(media.TrackAudio); audio != nil && len(audio.pending) > 0 {
+	if audio := c.findInput(media.TrackAudio); audio != nil && len(audio.pending) > 0 && c.session.state != stateUnmapped {
 		position := audio.pending[0].findPosition()
 		return media.DurationToTicks(position, sampleRate) - max(media.FindAudioFrameIndex(position, start, sampleRate), 0)*media.AudioFrameSamples
 	}

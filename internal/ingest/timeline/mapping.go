@@ -62,8 +62,16 @@ func (c *Cutter) updateMapping(isFinal bool) bool {
 	if first == nil {
 		return session.state != stateUnmapped
 	}
-	if session.state == stateMapped && (!c.IsLive() || first.findPosition()-c.findHead() > maxFillerDuration+c.lag) {
+	// A hold entry tells viewers that the timeline leaves out frames, here or before the generation.
+	switch {
+	case c.last == nil && !c.resumedAt.IsZero():
+		c.openShow(c.tickedAt)
+	case session.state != stateMapped:
+	case !c.IsLive():
 		session.state = stateUnmapped
+	case first.findPosition()-c.findHead() > maxFillerDuration+c.lag:
+		session.state = stateUnmapped
+		c.writeEntry(c.planHold(closingHoldDuration), c.tickedAt)
 	}
 	if session.state == stateUnmapped && (isFinal || !c.awaitsTrack(first)) {
 		c.anchorSession(first)

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -19,6 +20,9 @@ type videoPart struct {
 	// frames has nil for each frame whose header has not arrived.
 	frames []*frame
 	prefix videoEncoder
+	// isInherited is true if an earlier origin wrote the entry. payload is then kept until the part is saved.
+	isInherited bool
+	payload     []byte
 }
 
 // addVideoPart registers the part of the entry at index, which has count frames of the host.
@@ -54,15 +58,38 @@ func (c *Cutter) saveIfComplete(part *videoPart) {
 		}
 	case slices.ContainsFunc(part.frames, func(source *frame) bool { return source == nil || source.Data == nil }):
 	case part.named.Digest != 0 && (computeDigest(part.frames) != part.named.Digest || slices.ContainsFunc(part.frames, (*frame).isCorrupt)):
-		c.abandonPart(part)
+		c.abandonPart(part) // The frames are not those that the entry names.
 	default:
-		c.appendSlot(part.slot.track, part.slot.index, encodeVideo(part))
+		payload := encodeVideo(part)
+		c.appendSlot(part.slot.track, part.slot.index, payload)
 		c.takePictures(part)
-		part.release()
+		if part.release(); part.isInherited && c.options.IsSlotLost != nil {
+			part.payload, c.session.refilledParts = payload, append(c.session.refilledParts, part)
+		}
 	}
 }
 
-// abandonPart leaves the slot of part empty, because its frames are not those that the entry names.
+// rescueLostParts moves the frames of each refilled part into the backlog if overlapping faults have closed its slot.
+func (c *Cutter) rescueLostParts() {
+	session := c.session
+	session.refilledParts = slices.DeleteFunc(session.refilledParts, func(part *videoPart) bool {
+		if session.unsaved[part.slot] != nil && c.options.IsSlotLost(part.slot.track, part.slot.index) {
+			stored, _ := media.DecodeFrames(nil, part.payload) // encodeVideo has written it.
+			for index, source := range part.frames {
+				source.Data, source.Size, source.Checksum = bytes.Clone(stored[index].Data), len(stored[index].Data), 0
+				part.input.held[source.Number] = source
+				session.heldBytes += source.Size
+			}
+			c.abandonPart(part)
+		}
+		if session.unsaved[part.slot] == nil {
+			part.payload, part.frames = nil, nil
+		}
+		return part.payload == nil
+	})
+}
+
+// abandonPart leaves the slot of part empty, and makes its frames late.
 func (c *Cutter) abandonPart(part *videoPart) {
 	part.input.ranges = slices.DeleteFunc(part.input.ranges, func(named *frameRange) bool { return named == part.frameRange })
 	delete(c.session.unsaved, part.slot)

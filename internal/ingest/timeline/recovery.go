@@ -109,7 +109,7 @@ func (c *Cutter) recoverPart(record *media.IndexRecord, trackEntry media.TrackEn
 		input.addRange(saved)
 	} else if !isSaved && (len(named.DecodeTimes) > 0 || named.Digest != 0 || named.IsRepeat) {
 		part := input.addVideoPart(index, trackEntry, named, count, now)
-		part.frames = make([]*frame, count)
+		part.frames, part.isInherited = make([]*frame, count), true
 		c.saveIfComplete(part)
 	}
 }

@@ -61,6 +61,8 @@ type session struct {
 	// unsaved has the ranges that wait for a save notice.
 	unsaved   map[slot][]*frameRange
 	expiredAt time.Time
+	// refilledParts are the parts of earlier origins' entries that this origin has appended, until they are saved.
+	refilledParts []*videoPart
 }
 
 // frame is a host's frame from its arrival until it is encoded.

@@ -144,6 +144,8 @@ type simulation struct {
 	stampedConfigs [media.TrackCount]*media.TrackConfig
 	// maxLiveAge makes the host send each older frame with IsBacklog, if it is not 0.
 	maxLiveAge time.Duration
+	// lostSlot takes no content.
+	lostSlot   media.PartKey
 	sendsPings bool
 	// omitsChecksums makes the host one of an earlier release.
 	omitsChecksums bool
@@ -167,13 +169,18 @@ func (s *simulation) startCutter() {
 	s.cutter, err = NewCutter(Options{
 		Channel: "ch0", Log: s, NextIndex: media.FirstIndex(1) + uint64(len(s.records)), Tail: s.records[max(0, len(s.records)-150):],
 		ReconnectWindow: testReconnectWindow, Acknowledge: s.acknowledge,
+		IsSlotLost: func(track media.Track, index uint64) bool {
+			return track == s.lostSlot.Track && index == s.lostSlot.Index
+		},
 		OnEntrySaved: func(entry *media.IndexEntry) { s.savedEntries = append(s.savedEntries, entry) },
 	}, s.getTime())
 	require.NoError(s.t, err)
 }
 
 func (s *simulation) Append(part media.Part) {
-	if s.payloads[part.PartKey] != nil {
+	if part.PartKey == s.lostSlot {
+		return
+	} else if s.payloads[part.PartKey] != nil {
 		s.t.Fatalf("slot %s is written twice", part.PartKey)
 	}
 	if part.Track == media.TrackIndex {

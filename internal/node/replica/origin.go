@@ -108,6 +108,14 @@ func (o *Origin) IsSaved(track media.Track, index uint64) bool {
 	return s.machine.GetSlotState(o.stream, slot) == replication.SlotSaved && !s.machine.IsUnconfirmed(o.stream, slot)
 }
 
+// IsSlotLost reports whether a slot may have been saved and has no copy left, so that it takes no content.
+func (o *Origin) IsSlotLost(track media.Track, index uint64) (isLost bool) {
+	o.withLock(func(s *Service) {
+		isLost = s.machine.GetSlotState(o.stream, replication.Slot{Index: index, Track: track}) == replication.SlotLost
+	})
+	return isLost
+}
+
 // FindSaved returns the notice of a slot for which IsSaved holds.
 func (o *Origin) FindSaved(track media.Track, index uint64) (notice media.SaveNotice, found bool) {
 	notice.PartKey = o.stream.Key(replication.Slot{Index: index, Track: track})
