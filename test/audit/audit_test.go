@@ -34,7 +34,7 @@ var (
 	viewersFlag       = flag.Int("viewers", 1, "viewers of each protocol and channel")
 	bitrateFlag       = flag.Int("bitrate", 200_000, "bit/s of a native host's top rendition")
 	binaryFlag        = flag.String("binary", os.Getenv("LIVEDGE_TEST_BINARY"), "livedge binary (default: build one)")
-	releaseFlag       = flag.String("release", "", "binary of an earlier release that starts the cluster, which the fault upgrade replaces")
+	releaseFlag       = flag.String("release", "", "binary of an earlier release that starts the cluster, which the fault upgrade or rolling-upgrade replaces")
 	logsFlag          = flag.String("logs", "", "directory that receives the nodes' logs after a failure")
 	clusterFlag       = flag.String("cluster", "", `cluster.json of a running cluster, such as one from "livedge init", into which the caller injects the faults`)
 	durationFlag      = flag.Duration("duration", time.Minute, "duration of a run with -cluster")
@@ -189,7 +189,7 @@ func waitForVideo(t *testing.T, shows []*show) {
 func selectFaults(t *testing.T, random *rand.Rand) (selected []fault) {
 	if *faultsFlag == "all" || *faultsFlag == "single" {
 		for _, index := range random.Perm(len(faults)) {
-			if (*faultsFlag == "all" || faults[index].severity != severityBeyondModel) && faults[index].name != upgradeFault && (*spareRegionFlag || !faults[index].needsSpareRegion) {
+			if (*faultsFlag == "all" || faults[index].severity != severityBeyondModel) && !strings.HasSuffix(faults[index].name, upgradeFault) && (*spareRegionFlag || !faults[index].needsSpareRegion) {
 				selected = append(selected, faults[index])
 			}
 		}

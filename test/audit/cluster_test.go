@@ -90,9 +90,19 @@ func startCluster(t *testing.T, extraSites string) *cluster {
 			running.keepLogs(t)
 		}
 	})
-	running.startLauncher(t, cmp.Or(*releaseFlag, binary))
+	running.startLauncher(t, running.installBinary(t, cmp.Or(*releaseFlag, binary)))
 	running.readDescription(t, filepath.Join(running.stateDirectory, "cluster.json"))
 	return running
+}
+
+// installBinary puts binary at the path from which the launcher starts nodes, and returns that path.
+func (c *cluster) installBinary(t *testing.T, binary string) string {
+	path := filepath.Join(c.stateDirectory, "..", "installed-livedge")
+	content, err := os.ReadFile(binary)
+	require.NoError(t, err)
+	// A running executable cannot be overwritten.
+	require.NoError(t, errors.Join(os.WriteFile(path+".new", content, 0o700), os.Rename(path+".new", path)))
+	return path
 }
 
 // checkLogs finds a crash that a fault's restart has hidden, and a data race if -binary has the race detector.

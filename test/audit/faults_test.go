@@ -37,8 +37,11 @@ type fault struct {
 // defaultFaults is the schedule of a run without -faults.
 const defaultFaults = "old-disk,inbound-partition,torn-disk,edge-kill,corrupt-disk,empty-disk-and-partition"
 
-// upgradeFault restarts the whole cluster on -binary.
-const upgradeFault = "upgrade"
+// upgradeFault restarts the whole cluster on -binary, and rollingUpgradeFault one node at a time.
+const (
+	upgradeFault        = "upgrade"
+	rollingUpgradeFault = "rolling-" + upgradeFault
+)
 
 var faults = slices.Concat(siteFaults, linkFaults, clockFaults, speedFaults, replicaFaults)
 
@@ -139,6 +142,27 @@ var siteFaults = []fault{
 		f.waitForRandomDuration()
 		f.stopLauncher(f.t)
 		f.startLauncher(f.t, f.binary)
+	}},
+	{name: rollingUpgradeFault, run: func(f faultTarget) {
+		f.installBinary(f.t, f.binary)
+		var upgradedNames []string
+		for _, index := range f.random.Perm(len(f.Nodes)) {
+			name := f.Nodes[index].Name
+			f.record.logEvent("upgrade %s", name)
+			f.runFault(f.t, "stop node/%s", name)
+			f.runFault(f.t, "restart node/%s", name)
+			if f.waitForRepair(f.t); f.Nodes[index].Role != "regional" {
+				continue
+			}
+			// Each regional node takes shows from the next one that stops. A crash then returns them to a node of either release.
+			f.waitForRandomDuration()
+			upgradedNames = append(upgradedNames, name)
+			for _, upgraded := range upgradedNames {
+				f.record.logEvent("kill %s", upgraded)
+				f.applyTemporarily("kill node/"+upgraded, "restart node/"+upgraded)
+				f.waitForRepair(f.t)
+			}
+		}
 	}},
 	// The third region saves parts with the first. Then the first loses them, and only the second is reachable.
 	{name: "empty-disk-and-partition", severity: severityBeyondModel, run: func(f faultTarget) {

@@ -50,13 +50,14 @@ type Export struct {
 	offAirSpans []offAirSpan
 	// lastIndex is that of the last entry with frames or events of the range.
 	lastIndex uint64
-	// sections are in the order of the log. Each is an *indexSummary, or a *legacy.Export for sessions that only earlier releases have stored.
+	// sections are in the order of the log.
 	sections []section
 }
 
-type section interface {
-	// Configs returns the first configuration of each track that the section has.
-	Configs() []media.TrackConfig
+// section is the part of a range that one reader exports: summary, or old for sessions that only earlier releases have stored.
+type section struct {
+	summary *indexSummary
+	old     *legacy.Export
 }
 
 // Plan reads the index of selection. The export starts at the last keyframe at or before From.
@@ -66,15 +67,11 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 		return nil, err
 	}
 	export := &Export{store: store, selection: selection, offAirSpans: whole.offAirSpans, lastIndex: whole.lastIndex}
-	for _, span := range whole.formatSpans {
-		planned, err := planSection(ctx, whole, span)
-		if errors.Is(err, ErrEmpty) {
-			continue
-		} else if err != nil {
+	spans := whole.formats.ListSpans()
+	for _, span := range spans {
+		if err := export.addSection(ctx, whole, span, len(spans) == 1); err != nil && !errors.Is(err, ErrEmpty) {
 			return nil, err
 		}
-		export.sections = append(export.sections, planned)
-		export.configs = append(export.configs, planned.Configs()...)
 	}
 	if len(export.sections) == 0 {
 		return nil, fmt.Errorf("%w of channel %s in the range", ErrEmpty, selection.Channel)
@@ -88,16 +85,30 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 	return export, nil
 }
 
-func planSection(ctx context.Context, whole *indexSummary, span formatSpan) (_ section, err error) {
-	store, summary := &spanStore{whole.store, span}, whole
-	if span.isLegacy {
-		return legacy.Plan(ctx, store, whole.selection)
-	} else if len(whole.formatSpans) > 1 {
-		if summary, err = summarizeIndex(ctx, store, whole.selection); err != nil {
-			return nil, err
+func (e *Export) addSection(ctx context.Context, summary *indexSummary, span legacy.Span, isWhole bool) (err error) {
+	if span.IsLegacy {
+		old, err := legacy.Plan(ctx, span.Restrict(e.store), e.selection)
+		if err == nil {
+			e.sections, e.configs = append(e.sections, section{old: old}), append(e.configs, old.Configs()...)
+		}
+		return err
+	} else if !isWhole {
+		if summary, err = summarizeIndex(ctx, span.Restrict(e.store), e.selection); err != nil {
+			return err
 		}
 	}
-	return summary, summary.prepare(ctx)
+	if !summary.hasMedia {
+		return nil
+	}
+	for _, track := range summary.tracks {
+		if err := track.prepare(ctx); err != nil {
+			return err
+		} else if track.config.Data != nil {
+			e.configs = append(e.configs, track.config)
+		}
+	}
+	e.sections = append(e.sections, section{summary: summary})
+	return nil
 }
 
 // Write writes the file to output, and returns its manifest. Filler replaces frames that are not saved.
@@ -136,11 +147,10 @@ func (e *Export) writeWithRetries(ctx context.Context, output io.Writer, omitsLi
 func (e *Export) writeSections(ctx context.Context, file *mp4file.Writer) (err error) {
 	writer := newTimelineWriter(file, e.offAirSpans)
 	for _, planned := range e.sections {
-		switch planned := planned.(type) {
-		case *indexSummary:
-			err = writer.writeSection(ctx, planned)
-		case *legacy.Export:
-			err = writer.writeLegacySection(ctx, planned)
+		if planned.old != nil {
+			err = writer.writeLegacySection(ctx, planned.old)
+		} else {
+			err = writer.writeSection(ctx, planned.summary)
 		}
 		if err != nil {
 			return err

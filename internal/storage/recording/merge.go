@@ -59,6 +59,7 @@ func (t *trackSummary) addRecord(record *media.IndexRecord) error {
 	return err
 }
 
+// prepare completes minKeys, and finds the start of the file and the track's configuration.
 func (t *trackSummary) prepare(ctx context.Context) error {
 	for block := len(t.minKeys) - 2; block >= 0; block-- {
 		t.minKeys[block] = slices.MinFunc(t.minKeys[block:block+2], compareKeys)
@@ -84,8 +85,12 @@ func (t *trackSummary) findStartKeyframe(ctx context.Context) error {
 			return err
 		}
 		for _, frame := range slices.Backward(loaded.frames) {
-			if frame.Keyframe && !frame.CaptureTime.Add(frame.CompositionOffset).After(t.index.selection.From) {
-				t.firstRange, t.startKey, t.index.startTime = loaded.frameRange, &frameKey{loaded.key.era, loaded.Session, frame.Number}, frame.CaptureTime
+			if !frame.Keyframe || frame.CaptureTime.After(t.index.selection.From) {
+				continue
+			}
+			t.firstRange, t.startKey, t.index.startTime = loaded.frameRange, &frameKey{loaded.key.era, loaded.Session, frame.Number}, frame.CaptureTime
+			// If B-frames delay the keyframe beyond Range.From, the picture at that time needs the previous one, if there is any.
+			if !frame.CaptureTime.Add(frame.CompositionOffset).After(t.index.selection.From) {
 				return nil
 			}
 		}
@@ -193,7 +198,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 			yield(missing, nil)
 		}
 	}
-	if !t.index.hasLegacy {
+	if !t.index.formats.HasLegacy {
 		return frames
 	}
 	selection := Range{Channel: t.index.selection.Channel, From: t.index.startTime, To: t.index.selection.To, Rendition: t.config.Track}

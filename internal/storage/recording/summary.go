@@ -20,7 +20,7 @@ const maxOutage = time.Minute
 // indexSummary is what an export keeps of its first scan of the index. It
 // has one element for each show and for each blockSize entries, and none for an entry.
 type indexSummary struct {
-	formatSplitter
+	formats   legacy.Splitter
 	store     Store
 	selection Range
 	// scanFrom and scanTo are the arguments of every scan.
@@ -28,7 +28,6 @@ type indexSummary struct {
 	// indexSpans has the scanned indexes. lastIndex is the last that has frames or events of the range.
 	indexSpans []replication.IndexSpan
 	lastIndex  uint64
-	hasLegacy  bool
 	// hasMedia is true if a part, a frame or an event is after Range.From.
 	hasMedia    bool
 	offAirSpans []offAirSpan
@@ -71,17 +70,16 @@ func summarizeIndex(ctx context.Context, store Store, selection Range) (*indexSu
 	if previous != nil && previous.Entry.EndOfShow {
 		summary.addOffAirSpan(offAirSpan{previous.Entry.CaptureTime, getEndTime(&previous.Entry), CauseOffAir})
 	}
-	summary.endSession()
 	return summary, nil
 }
 
 // addRecord takes the record after previous, which is nil for the first.
 func (s *indexSummary) addRecord(previous, record *media.IndexRecord) error {
 	entry := &record.Entry
-	if session := record.FindSession(); session != 0 && session < s.session {
+	if session := record.FindSession(); session != 0 && previous != nil && session < previous.FindSession() {
 		s.era++
 	}
-	s.formatSplitter.addRecord(record)
+	s.formats.AddRecord(record)
 	if previous == nil || entry.Index != previous.Entry.Index+1 {
 		s.indexSpans = append(s.indexSpans, replication.IndexSpan{First: entry.Index})
 	}
@@ -100,7 +98,6 @@ func (s *indexSummary) addRecord(previous, record *media.IndexRecord) error {
 	} else if isInRange && !entry.EndOfShow && s.firstHoldTime.IsZero() {
 		s.firstHoldTime = entry.CaptureTime
 	}
-	s.hasLegacy = s.hasLegacy || legacy.IsLegacy(record)
 	s.addEvents(entry)
 	for _, track := range s.tracks {
 		if err := track.addRecord(record); err != nil {
@@ -149,29 +146,6 @@ func (s *indexSummary) isBeforeEnd(captureTime time.Time) bool {
 	return s.selection.To.IsZero() || captureTime.Before(s.selection.To)
 }
 
-// prepare finds the start of the file and the configuration of each track.
-func (s *indexSummary) prepare(ctx context.Context) error {
-	if !s.hasMedia {
-		return ErrEmpty
-	}
-	for _, track := range s.tracks {
-		if err := track.prepare(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Configs implements section.
-func (s *indexSummary) Configs() (configs []media.TrackConfig) {
-	for _, track := range s.tracks {
-		if track.config.Data != nil {
-			configs = append(configs, track.config)
-		}
-	}
-	return configs
-}
-
 // scanAgain iterates over the records of the first scan up to lastIndex. It ends with source.ErrRemoved if one of them has expired.
 func (s *indexSummary) scanAgain(ctx context.Context) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
@@ -192,4 +166,20 @@ func (s *indexSummary) scanAgain(ctx context.Context) iter.Seq2[*media.IndexReco
 		}
 		yield(nil, fmt.Errorf("read entry %d: %w", expectedIndex, source.ErrRemoved))
 	}
+}
+
+func getEndTime(entry *media.IndexEntry) time.Time { return entry.CaptureTime.Add(entry.Duration) }
+
+func getEarlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func getLater(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }

@@ -23,18 +23,21 @@ import (
 // has written with that release's origin, and the checksums of that release's exports of them.
 type storedLog struct {
 	Name, Channel string
-	Parts         []struct {
-		Track     media.Track
-		Index     uint64
-		Payload   string
-		IsUnsaved bool `json:"is_unsaved"`
-	}
-	Exports []struct {
+	Parts         []storedPart
+	Exports       []struct {
 		From, To  time.Time
 		Rendition media.Track
 		// ManifestSHA256 is that of the manifest's JSON, which has the checksum of the file.
 		ManifestSHA256 string `json:"manifest_sha256"`
 	}
+}
+
+type storedPart struct {
+	Track media.Track
+	Index uint64
+	// Payload is hexadecimal.
+	Payload   string
+	IsUnsaved bool `json:"is_unsaved"`
 }
 
 func (l *storedLog) ReadPart(_ context.Context, key media.PartKey) ([]byte, error) {
@@ -66,21 +69,27 @@ func (l *storedLog) ScanIndex(_ context.Context, _ string, from, to time.Time) i
 	}
 }
 
-func TestExportsAreThoseOfTheLastReleaseThatWroteTheFormat(t *testing.T) {
+func readLogs(t *testing.T) (logs []*storedLog) {
 	file, err := os.Open("testdata/logs.jsonl.zst")
 	require.NoError(t, err)
 	defer file.Close()
 	lines, err := zstd.NewReader(file)
 	require.NoError(t, err)
 	defer lines.Close()
-	exportCount := 0
 	for decoder := json.NewDecoder(lines); decoder.More(); {
-		var log storedLog
-		require.NoError(t, decoder.Decode(&log))
+		logs = append(logs, &storedLog{})
+		require.NoError(t, decoder.Decode(logs[len(logs)-1]))
+	}
+	return logs
+}
+
+func TestExportsAreThoseOfTheLastReleaseThatWroteTheFormat(t *testing.T) {
+	exportCount := 0
+	for _, log := range readLogs(t) {
 		exportCount += len(log.Exports)
 		t.Run(log.Name, func(t *testing.T) {
 			for _, expected := range log.Exports {
-				export, err := recording.Plan(t.Context(), &log, recording.Range{Channel: log.Channel, From: expected.From, To: expected.To, Rendition: expected.Rendition})
+				export, err := recording.Plan(t.Context(), log, recording.Range{Channel: log.Channel, From: expected.From, To: expected.To, Rendition: expected.Rendition})
 				require.NoError(t, err)
 				checksum := sha256.New()
 				manifest, err := export.Write(t.Context(), checksum)
