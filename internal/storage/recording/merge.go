@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/recording/legacy"
@@ -139,7 +140,7 @@ func (t *trackSummary) sortRanges(ctx context.Context) iter.Seq2[*frameRange, er
 				return
 			}
 			for _, named := range ranges {
-				if t.startKey == nil || compareKeys(frameKey{named.key.era, named.Session, named.First + uint64(named.Count)}, *t.startKey) > 0 {
+				if t.startKey == nil || compareKeys(frameKey{named.key.era, named.Session, named.First + uint64(named.Count)}, *t.startKey) >= 0 {
 					waiting = slices.Insert(waiting, sort.Search(len(waiting), func(position int) bool { return compareKeys(waiting[position].key, named.key) > 0 }), named)
 				}
 			}
@@ -157,6 +158,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 		// next is the frame after the last saved one, and missing the last frame of its session if that is named and not saved.
 		var next frameKey
 		var missing *source.Frame
+		var lastDecodeTime *time.Duration
 		hasStarted := t.startKey != nil
 		if hasStarted {
 			next = *t.startKey
@@ -171,7 +173,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 					return
 				}
 				isFirst := next.session == 0
-				if missing, next = nil, loaded.key; !isFirst {
+				if missing, lastDecodeTime, next = nil, nil, loaded.key; !isFirst {
 					next.number = 0
 				}
 			}
@@ -181,10 +183,16 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 				}
 			}
 			for _, saved := range loaded.frames {
+				frame := &source.Frame{SourceFrame: saved, Run: loaded.run, FollowsLoss: saved.Number > next.number}
+				if saved.Number == next.number && lastDecodeTime != nil {
+					frame.Interval = max(saved.DecodeTime-*lastDecodeTime, 0)
+				}
+				if saved.Number+1 >= next.number {
+					lastDecodeTime = &frame.DecodeTime
+				}
 				if saved.Number < next.number {
 					continue
 				}
-				frame := &source.Frame{SourceFrame: saved, Run: loaded.run, FollowsLoss: saved.Number > next.number}
 				if next.number = saved.Number + 1; missing != nil && missing.Number < next.number {
 					missing = nil
 				}

@@ -25,9 +25,9 @@ type trackWriter struct {
 	*mp4file.Track
 	timeline *timelineWriter
 	frames   cursor[*source.Frame]
-	// last is the latest frame, and lastPosition its position. interval is its distance from the previous one, or 0.
-	last                   *source.Frame
-	lastPosition, interval time.Duration
+	// last is the latest frame, and lastPosition its position.
+	last         *source.Frame
+	lastPosition time.Duration
 	// isDecodable reports that the track ends with last, and isInGap that it ends with reported filler.
 	isDecodable, isInGap bool
 	// fragment has the samples that are not written yet, in ticks of timescale. They end at endTicks.
@@ -61,7 +61,7 @@ func (t *trackWriter) getMinPosition() time.Duration {
 // getRestartPosition returns the earliest position of the next frame if it is on another clock. Presentation times must also rise.
 func (t *trackWriter) getRestartPosition() time.Duration {
 	if t.flush(); t.Audio == nil && t.endTicks > 0 && t.frames.next.Keyframe {
-		return max(t.getEnd(), t.toDuration(t.MaxPresentationTicks+1)+cmp.Or(min(t.interval, minOutage), defaultFrameInterval)/2-t.frames.next.CompositionOffset)
+		return max(t.getEnd(), t.toDuration(t.MaxPresentationTicks)+defaultFrameInterval/2-t.frames.next.CompositionOffset)
 	}
 	return t.getEnd()
 }
@@ -81,9 +81,6 @@ func (t *trackWriter) appendFrame(frame *source.Frame, position time.Duration) {
 		t.timeline.keepError(t.timeline.file.ListPart(t.Config.Track, frame.Entry, max(position+frame.Entry.CaptureTime.Sub(frame.CaptureTime), 0), frame.Part.Payload))
 	}
 	isContinuous := t.last != nil && t.last.Session == frame.Session && !frame.FollowsLoss
-	if isContinuous {
-		t.interval = position - t.lastPosition
-	}
 	t.last, t.lastPosition = frame, position
 	if t.Audio != nil {
 		t.appendAudio(frame, position)
@@ -104,12 +101,12 @@ func (t *trackWriter) appendFrame(frame *source.Frame, position time.Duration) {
 
 // measurePicture returns the duration of frame, which is the time until the next one unless a gap follows.
 func (t *trackWriter) measurePicture(frame *source.Frame) time.Duration {
-	duration := min(cmp.Or(t.interval, defaultFrameInterval), fragmentDuration)
+	duration := min(cmp.Or(frame.Interval, defaultFrameInterval), fragmentDuration)
 	next := t.frames.next
 	if !hasSameClock(frame, next) || next.DecodeTime <= frame.DecodeTime {
 		return duration
 	}
-	distance, limit := next.DecodeTime-frame.DecodeTime, min(max(3*cmp.Or(t.interval, maxStillDuration), minStillDuration), maxStillDuration)
+	distance, limit := next.DecodeTime-frame.DecodeTime, min(max(3*cmp.Or(frame.Interval, maxStillDuration), minStillDuration), maxStillDuration)
 	if next.FollowsLoss {
 		return min(duration, distance/2)
 	} else if next.Discontinuity != frame.Discontinuity && next.Keyframe {
@@ -190,7 +187,7 @@ func (t *trackWriter) reportGap(endTicks int64, cause string) {
 	}
 	t.isInGap = true
 	from, to := t.timeline.getCaptureTime(t.getEnd()), t.timeline.getCaptureTime(t.toDuration(endTicks))
-	if next := t.frames.next; hasSameClock(t.last, next) {
+	if next := t.frames.next; hasSameClock(t.timeline.reference, next) {
 		// After a short jump of the host's timestamps, less capture time has passed than the file has.
 		from, to = getEarlier(from, next.CaptureTime), getEarlier(to, next.CaptureTime)
 	}

@@ -12,6 +12,8 @@ type Frame struct {
 	*Run
 	// FollowsLoss is true if the track's previous frame in the session is not saved.
 	FollowsLoss bool
+	// Interval is the decode time since the previous frame, or 0 if that is unknown.
+	Interval time.Duration
 	// IsMissing marks the last frame of a track in a session, if it is named and not saved. It has only its times.
 	IsMissing bool
 }
