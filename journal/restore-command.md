@@ -42,4 +42,6 @@ The [argument](bugs/sec-2-peer-permissions.md) that a missed removal has no fix 
 
 The first version crashed on a data directory without a log, because an empty Raft storage has no hard state. The first run on real processes showed it.
 
+A recovering member asked each other member once. If all had replied with empty logs, and its directory then showed that the registry had entries, it waited for ever. `TestRecoveryQuorumFollowsTheGrownRegistry` failed in 1 of 59 runs once the poll for a restore no longer delayed the start, and in 0 of 60 before. That this wait was the cause is inferred from the code. A member in that state now asks again. `TestMembersWithoutTheRestoredLogStartNoRegistry` produces the wait every time.
+
 A replica moved after the backup, and the restore had no regional directory. A surviving disk then had a later version of the replica set than the registry and refused it, and a node on a new disk was still catching up after 30 s. Without a regional directory, the command now raises the version of every set by the generation floor. The disks are then older than their sets, and the [search](bugs/loss-15-backup-while-replicas-move.md) finds the history. In the same run, the sampled parts from before and after the move read back. The cost is that recordings wait until every regional node has started or is removed. Recordings of generations after the backup still need a regional directory.

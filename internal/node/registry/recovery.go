@@ -228,6 +228,8 @@ func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 	defer cancel()
 	self := r.service.env.Self.Name
 	replies, isCalled := make(chan fenceReply), map[string]bool{self: true}
+	// repliesSinceRetry has the members whose last call has ended.
+	var repliesSinceRetry []string
 	for responders := []string(nil); !r.newest.hasRecoveryQuorum(self, responders) || r.isSoleLogInDoubt() || r.isFirstStartInDoubt(); {
 		for _, member := range slices.AppendSeq(r.service.listKnownMembers(), maps.Values(r.newest.names)) {
 			if !isCalled[member] && r.service.isRaftPeer(member) {
@@ -245,8 +247,16 @@ func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 			if err := r.applyReply(reply); err != nil {
 				return err
 			}
-			responders = append(responders, reply.member)
+			if !slices.Contains(responders, reply.member) {
+				responders = append(responders, reply.member)
+			}
+			repliesSinceRetry = append(repliesSinceRetry, reply.member)
 		case <-time.After(recoveryRetryInterval):
+			// Only a log with entries ends this doubt, and a member that has replied without one may have one now.
+			if r.isFirstStartInDoubt() {
+				maps.DeleteFunc(isCalled, func(member string, _ bool) bool { return slices.Contains(repliesSinceRetry, member) })
+				repliesSinceRetry = nil
+			}
 		case <-ctx.Done():
 			return errors.Join(errRecovering, ctx.Err())
 		}

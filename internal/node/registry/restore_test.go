@@ -166,7 +166,7 @@ func TestMemberWithAnEmptyDiskReusesNoGenerationAfterARestore(t *testing.T) {
 func TestMembersWithoutTheRestoredLogStartNoRegistry(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
-	c.writeRestoredLogs(c.takeBackup())
+	restoredLog := c.writeRestoredLogs(c.takeBackup())
 	c.requireRefusal("m0", "is from before the restore")
 	c.eraseData()
 	for _, node := range c.Membership.Nodes {
@@ -175,6 +175,12 @@ func TestMembersWithoutTheRestoredLogStartNoRegistry(t *testing.T) {
 	member := c.members["m0"]
 	require.Never(t, func() bool { return member.CheckLeader() == nil }, 40*tickInterval, tickInterval)
 	require.ErrorContains(t, member.CheckLeader(), RestoredLogName)
+
+	// The other members have already had a reply from m1, with an empty log.
+	c.Stop("m1")
+	require.NoError(t, os.WriteFile(c.getLogPath("m1")+".restored", restoredLog, 0o600))
+	c.startServices(c.RestartWithMembers("m1", c.Membership))
+	c.waitForMembers("earlier")
 }
 
 func TestMemberRefusesAMembersFileFromBeforeItsRestore(t *testing.T) {
