@@ -27,8 +27,8 @@ func (f *fixture) restartAllReplicas() {
 	}
 }
 
-// strandVideo returns a part that only the origin had when its stream was sealed. Its entry has originState.
-func (f *fixture) strandVideo(originState []byte) media.Part {
+// saveTentatively returns a part of track that only the origin had when its stream was sealed. Its entry has originState.
+func (f *fixture) saveTentatively(originState []byte, track media.Track) media.Part {
 	origin := f.acquire("a")
 	entry := buildEntry(origin, media.FirstIndex(1))
 	record, err := media.DecodeIndexRecord(entry.Payload)
@@ -39,6 +39,7 @@ func (f *fixture) strandVideo(originState []byte) media.Part {
 	f.dropMessages("b", hasVideo)
 	f.dropMessages("c", hasVideo)
 	late := buildVideo(origin, media.FirstIndex(1))
+	late.Track = track
 	origin.Append(late)
 	f.waitUntil(func() bool {
 		_, _, isFlushed := origin.service.store.Describe(late.PartKey)
@@ -58,7 +59,7 @@ func TestUncommittedPartIsSavedOnlyIfItsEntryHasADigest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, nil, "a", "b", "c")
-			uncommitted := f.strandVideo(testCase.originState)
+			uncommitted := f.saveTentatively(testCase.originState, media.TrackVideo0)
 			var payload []byte
 			var err error
 			f.waitUntil(func() bool {
@@ -74,7 +75,7 @@ func TestUncommittedPartIsSavedOnlyIfItsEntryHasADigest(t *testing.T) {
 func TestLatePartOfASealedGenerationIsReadAsUnsaved(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil, "a", "b", "c")
-	late := f.strandVideo(nil)
+	late := f.saveTentatively(nil, media.TrackVideo0)
 	payload, err := f.reader.ReadPart(t.Context(), late.PartKey)
 	require.ErrorIs(t, err, ErrUnsaved)
 	require.Equal(t, late.Payload, payload)
