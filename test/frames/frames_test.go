@@ -59,7 +59,7 @@ func checkSchedule(t *testing.T, random *rand.Rand) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { c.run(ctx) })
-	h := &host{cluster: c}
+	h := &host{cluster: c, maxBacklogBytes: drawOne(random, 0, 0, 0, 0, 20_000)}
 	h.publish(runs)
 	// The replicas restart and repair, and the connections that wait for the uplink end.
 	time.Sleep(15 * time.Second)
@@ -262,13 +262,17 @@ func (h *host) checkEvents(t *testing.T, name string, frames []exportedFrame, se
 	}
 }
 
-// checkGaps requires that no gap has a frame of its track in it, that the file reports each wait of over a second, and that it reports a loss only after one.
+// checkGaps requires that no gap has a frame of its track in it, that the file reports each loss and each wait of over a second, and that it reports a loss only after one.
 func (h *host) checkGaps(t *testing.T, name string, runs []encoderRun, tracks [][]exportedFrame, manifest *recording.Manifest) {
 	const edge = 4 * maxSkew
-	mayHaveLoss := slices.ContainsFunc(runs[1:], func(run encoderRun) bool { return run.Transition == replaceHost })
+	mayHaveLoss := h.maxBacklogBytes > 0 || slices.ContainsFunc(runs[1:], func(run encoderRun) bool { return run.Transition == replaceHost })
 	for _, frames := range tracks {
 		for index, frame := range frames {
-			isReported := index == 0 || frame.CaptureTime.Sub(frames[index-1].CaptureTime) < time.Second+2*edge
+			maxWait := time.Second + 2*edge
+			if index > 0 && frames[index-1].runIndex == frame.runIndex && frames[index-1].Index+1 != frame.Index {
+				maxWait = 2 * edge
+			}
+			isReported := index == 0 || frame.CaptureTime.Sub(frames[index-1].CaptureTime) < maxWait
 			for _, gap := range manifest.Gaps {
 				if gap.Track == frame.Track && frame.CaptureTime.After(gap.From.Add(edge)) && frame.CaptureTime.Before(gap.To.Add(-edge)) {
 					t.Fatalf("%s has %s in the gap %+v", name, frame, gap)
@@ -284,7 +288,7 @@ func (h *host) checkGaps(t *testing.T, name string, runs []encoderRun, tracks []
 		require.True(t, mayHaveLoss || gap.Cause == recording.CauseHostOutage || gap.Cause == recording.CauseOffAir, "%s has the gap %+v although every frame is saved", name, gap)
 	}
 	// The publisher takes a short forward jump of the timestamps for a pause, and a last bid extends the file.
-	if len(runs) == 1 && (runs[0].Jump <= 0 || runs[0].Jump > 2*time.Second) && len(manifest.Gaps) > 0 {
+	if len(runs) == 1 && !mayHaveLoss && (runs[0].Jump <= 0 || runs[0].Jump > 2*time.Second) && len(manifest.Gaps) > 0 {
 		require.Greater(t, manifest.Gaps[0].From.Sub(h.cluster.startTime), runs[0].Duration-edge, "%s has gaps: %+v", name, manifest.Gaps)
 	}
 }

@@ -99,14 +99,16 @@ type writtenFrame struct {
 	isSettling bool
 	// isSaved is set by an acknowledgement, and isDiscarded by the opposite one.
 	isSaved, isDiscarded bool
-	// mayBeLost is true for the frames of a host that was replaced.
+	// mayBeLost is true for the frames of a host that was replaced, or that has a small backlog.
 	mayBeLost bool
 }
 
 // host runs encoders and real publishers. mutex guards frames.
 type host struct {
 	cluster *cluster
-	mutex   sync.Mutex
+	// maxBacklogBytes, unless it is 0, is so small that the publisher discards frames in an outage.
+	maxBacklogBytes int
+	mutex           sync.Mutex
 	// frames has each track's frames in the order of their capture.
 	frames    [media.TrackCount][]*writtenFrame
 	publisher *client.Publisher
@@ -118,7 +120,7 @@ type host struct {
 func (h *host) startPublisher() {
 	frames := &[media.TrackCount][]*writtenFrame{}
 	publisher, err := client.NewPublisher(client.PublisherOptions{
-		URLs: []string{formatURL("a"), formatURL("b"), formatURL("c")}, Channel: channelID, StreamKey: "key", Connect: h.cluster.connect,
+		URLs: []string{formatURL("a"), formatURL("b"), formatURL("c")}, Channel: channelID, StreamKey: "key", Connect: h.cluster.connect, MaxBacklogBytes: h.maxBacklogBytes,
 		OnAcknowledgement: func(acknowledgement client.Acknowledgement) {
 			h.mutex.Lock()
 			defer h.mutex.Unlock()
@@ -192,7 +194,7 @@ func (h *host) runEncoder(runIndex int, run encoderRun, firstDecodeTime time.Dur
 	var frames []*writtenFrame
 	var sinceKeyframe [media.TrackCount]int
 	for source.NextTime() < run.Duration {
-		frame := &writtenFrame{Frame: source.Next(), runIndex: runIndex, period: 2 * runIndex}
+		frame := &writtenFrame{Frame: source.Next(), runIndex: runIndex, period: 2 * runIndex, mayBeLost: h.maxBacklogBytes > 0}
 		if sinceKeyframe[frame.Track]++; frame.Keyframe {
 			sinceKeyframe[frame.Track] = 0
 		}
