@@ -35,10 +35,12 @@ Chromium with a canvas and an oscillator, one run each of 12 s:
 | One layer, 5% loss each way, no delay | 1,202 ms | 16 ms; the last two flashes were 39 and 63 ms late |
 | Two layers, the same loss | 723 ms | 2 ms |
 
+One run of 10 minutes with one layer ended at 7 ms.
+
 Waiting for the audio track's configuration raised the time to go on air from 370 ms. In a network namespace with only loopback, Chromium did not connect until the page had the microphone's permission.
 
 The two libraries, with smaller changes beside them, raised the binary from 36 to 45 MB, and the resident memory of `livedge --version` from 18.7 to 21.2 MB.
 
 ## Not done
 
-A capped uplink, ten minutes, layers that stop or change size, limits on ffmpeg's CPU and memory, and ICE over TCP.
+A capped uplink, layers that stop or change size, limits on ffmpeg's CPU and memory, and ICE over TCP.
