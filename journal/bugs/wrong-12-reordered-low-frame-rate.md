@@ -17,4 +17,8 @@
 
 It was withdrawn, because it trades hls.js's audio for the picture. A B-frame that is no reference cannot be copied, nor can a picture from before an IDR picture. Their presentation times therefore leave holes in the buffer, which is the likely cause of the stalls. Filling those needs a transcoder.
 
-**Tests.** Expected to fail: `TestReorderedVideoAtALowFrameRateIsLive`.
+**Fix.** An encoder's decode times are its presentation times in order, delayed. A gap in decode time therefore follows the picture whose presentation time is the last decode time, and no later picture precedes that one. The repeat takes the next order count after it and is presented in its own part, so the buffer has no holes. If the decoder has not kept that picture, the repeat copies the nearest reference picture, the later one on a tie.
+
+**Cost.** A repeat can show a neighbouring picture: at most two away with three B-frames, and four with eight. In the two frame intervals before an IDR picture it shows that picture early.
+
+**Tests.** `TestReorderedVideoAtALowFrameRateIsLive`, and `TestRepeatsLeaveEveryPictureOfTheEncoderIntactAndInOrder`, which decodes ten x264 settings with ffmpeg.

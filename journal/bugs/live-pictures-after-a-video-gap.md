@@ -1,0 +1,20 @@
+# Live media that arrived in time was replaced by filler
+
+**Found by** the encoders tester, a model, with inputs that model public bug reports.
+
+**Causes.** A part without a picture gives the slate, and the pictures after a slate cannot be decoded until the next keyframe. The origin repeated a picture only for a second, never between B-frames, and never in a silent show without audio. A cut waited only 150 ms beyond its usual lag for audio.
+
+**Fixes.** Each row is from one run on real processes.
+
+| Input | Fix | Live before | Live after |
+|---|---|--:|--:|
+| Three static pauses of 1.4 s | Repeat for 10 s. The entry marks an overdue picture as frozen, so the state still becomes `degraded` | 18 of 180 pictures | 180 |
+| Four gaps of 0.6 s with B-frames | [Repeats between reordered pictures](wrong-12-reordered-low-frame-rate.md) | 103 of 228 pictures | 228 |
+| A static pause of 4 s without audio | Repeat instead of holding while the host's pings arrive | Not recorded | 180 of 180 pictures |
+| Three microphone switches of 300 ms | Wait 700 ms for audio that was present | 359 of 423 frames | 423 |
+
+**Cost.** When audio really stops, video waits once: the longest pause between entries grows from under 400 ms to 810 ms. A camera that stops shows its last picture for 10 s instead of 1 s. A show without audio whose RTMP uplink stalls is `degraded` for 10 s before it is `reconnecting`.
+
+**Not chosen.** Repeats without a limit would keep a stopped camera's last picture on screen for good. A picture that is static for over 10 s therefore still needs a keyframe.
+
+**Tests.** `TestPicturesAfterAGapAreLive`, `TestStaticPictureWithoutAudioIsLiveOnlyWhileItsHostIsConnected` and `TestAudioWhoseLagGrowsInStepsIsLive`.
