@@ -1,0 +1,87 @@
+# Journal
+
+Each entry records a design decision: the problem, the options with their numbers, and what failed. Entries describe their own time, and [docs/](../docs) describes the present. [bugs/](bugs) has an entry for each bug, named by its ID where it has one.
+
+## Ingest
+
+| Entry | Result |
+|---|---|
+| [Cutting the timeline](timeline.md) | The origin cuts from audio and the headers of video, so an entry never waits for video data |
+| [Repairing encoders' streams](ingest-repair.md) | The gateway repairs a stream once. Before, 16 of 27 inputs from public bug reports lost media or the connection |
+| [The host's uplink](host-uplink.md) | Separate connections do not keep audio timely, so the publisher limits its own video |
+| [SRT and WHIP](srt-and-whip.md) | One source interface. SRT needs a latency of 300 ms to lose nothing at 5% loss |
+| [CPU cost of ingest](ingest-cpu.md) | Batching saves about 3%, and reusing buffers 8% of memory |
+| [Show state, events and webhooks](show-records.md) | An event over the rate is refused, not queued |
+| [Event sequence numbers](event-sequence.md) | Players order and recover events by number |
+
+## Storage
+
+| Entry | Result |
+|---|---|
+| [Replication](replication.md) | The origin flushes before it sends, so every record on a follower is saved |
+| [A replica's history](replica-history.md) | What a replica may answer after losses and replacements |
+| [Replication under overload](replica-load.md) | One copy of the audio crosses a cap, and repair yields to live media |
+| [Priority on the disk](disk-priority.md) | The disk queue has the order of the links |
+| [The part log's CPU](part-log.md) | Commits that are 5 and 10 ms apart save about 8% of regional CPU |
+| [Memory of a regional node](regional-memory.md) | The collector's headroom follows the memory that it scans |
+| [Clocks and retention](clocks-and-retention.md) | Each region has one vote on cluster time |
+
+## Links and distribution
+
+| Entry | Result |
+|---|---|
+| [The datagram link](datagram-link.md) | Encrypted UDP with one order of priorities replaces five kinds of TCP connection |
+| [Transport](transport.md), [rate control](link-rate-control.md) | The TCP link that it replaced, and failure detection |
+| [Distribution](distribution.md) | One hub serves every hop |
+| [Verdicts, leases and probes](distribution-trials.md) | A route is tried with real media, at a priority that yields |
+| [The cuts on one backhaul](distribution-cuts.md) | On a healthy link they differ by about 1 ms |
+
+## Edges
+
+| Entry | Result |
+|---|---|
+| [The HTTP server](edge-http-server.md) | Event loops carry three to seven times the viewers of `net/http` |
+| [The edge's CPU](edge-cpu.md) | System calls are at their minimum. The kernel takes about 40% and the cipher 20% |
+| [Viewers per core on a site's mix](edge-loop-groups.md), [on 20 channels](edge-capacity.md) | A real mix costs about five times the benchmark of 20 channels |
+| [Admission](edge-admission.md) | An edge admits by the load of its event loops |
+| [Playlists and age limits](edge-playlists.md) | Entries are unlisted at 4.5 s, since 4.8 s broke the limit of 5 s |
+| [Stock players](stock-players.md) | Segments stay at 1 s |
+| [Withdrawal of access](access-withdrawal.md) | It is in force once two replicas have it on disk |
+
+## Players
+
+| Entry | Result |
+|---|---|
+| [Audio as the master clock](audio-clock.md) | No stage and no player re-times audio |
+| [The ladder](viewer-ladder.md) | The steps from a first ladder that failed on mobile links |
+| [The playout target](playout-target.md) | The target follows the path |
+| [One push response or two](push-responses.md) | Two, because one misses the limit on audio gaps |
+| [Failover](viewer-failover.md) | Hedges are bounded, so they do not amplify an overload |
+| [Distant viewers](distant-viewers.md) | A request's timeout starts after the handshakes |
+
+## Control
+
+| Entry | Result |
+|---|---|
+| [The registry](registry.md) | etcd's Raft library, with a recovery step at every start |
+| [The restore command](restore-command.md) | A restore writes a new cluster ID, which every handshake checks |
+| [The solver](placement-solver.md) | Dantzig-Wolfe decomposition, compared with an exact solver |
+| [Stability](placement-stability.md) | The gain of each safeguard against stampedes and flapping |
+| [The cuts, as viewers see them](placement-cuts.md) | They differ little in delay |
+| [Scarce capacity](placement-scarcity.md), [its runs](placement-runs.md) | Rendition caps and steering bring the gain |
+| [Fair baselines](placement-baselines.md) | Fixed strategies with the same caps and steering come close to the controller |
+| [Status](status.md) | The status follows what players report |
+| [Late viewers by cause](late-viewers-by-cause.md) | Only a fault of the delivery degrades a site |
+
+## Testing
+
+| Entry | Result |
+|---|---|
+| [The promises as checks](promise-checks.md) | Delay and health come from the frames and the fault schedule, never from the system's reports |
+| [The audit](audit.md) | A second checker, written from the docs |
+| [The emulator](emulator.md) | A TCP proxy by default, and real packets as an option |
+| [The load generator](load-generator.md) | Schedules are functions of the seed, so shards need no communication |
+| [The cluster simulation](cluster-simulation.md) | The decision packages run together in virtual time |
+| [1,000 processes on one machine](wake-ups.md) | The number of threads follows the load |
+| [Separate machines](scale.md) | How 1.5 million viewers were fitted on them |
+| [The baseline](baseline.md), [early scenario runs](scenario-runs.md), [changed tests](changed-tests.md) | Records of runs and reviews |
