@@ -274,3 +274,17 @@ func TestFramesOfALostSlotAreSavedInTheBacklog(t *testing.T) {
 		require.Equal(t, number/6 == 8, frame.outcome.IsBacklog, "picture %d", number)
 	}
 }
+
+func TestSkippedFramesThatFollowAStartOnTheControlLaneAreSaved(t *testing.T) {
+	s, audio := newSimulation(t), generateAudio(48000, 0, 3*time.Second)
+	s.publish(audio[:50])
+	s.skipsFrames = true
+	s.sendFrames(audio[50:80])
+	s.skipsFrames = false
+	s.sendFrames(audio[80:100])
+	s.resumeSession()
+	s.sendFrames(audio[100:])
+	summary := s.finish(true)
+	assert.Equal(t, 30, summary.lateCount[media.TrackAudio])
+	assert.Zero(t, summary.duplicateCount)
+}

@@ -28,10 +28,14 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	c.observeTime(now)
 	session := c.session
 	input := session.getInput(header.Track)
-	if header.Number < input.nextHeader {
+	switch {
+	case header.Number < input.nextHeader && session.legacyHost != nil:
 		return nil
-	} else if input.format == nil {
+	case input.format == nil:
 		return fmt.Errorf("frame %d of track %s precedes the track's configuration", header.Number, header.Track)
+	case header.Number < input.nextHeader:
+		// After a Start, the live frames can begin among those that an earlier connection skipped.
+		return c.AddBacklogFrame(header, input.format.config, now)
 	}
 	isSurplus := false
 	if session.legacyHost != nil {

@@ -144,6 +144,8 @@ type simulation struct {
 	stampedConfigs [media.TrackCount]*media.TrackConfig
 	// maxLiveAge makes the host send each older frame with IsBacklog, if it is not 0.
 	maxLiveAge time.Duration
+	// skipsFrames makes the host keep its frames for a later Start.
+	skipsFrames bool
 	// lostSlot takes no content.
 	lostSlot   media.PartKey
 	sendsPings bool
@@ -297,7 +299,9 @@ func (s *simulation) sendConfig(config *media.TrackConfig) {
 }
 
 func (s *simulation) sendFrame(frame *hostFrame) {
-	if s.awaitsKeyframe[frame.Track] && !frame.Keyframe && frame.Number-1 < uint64(len(s.sent[frame.Track])) {
+	if s.skipsFrames {
+		return
+	} else if s.awaitsKeyframe[frame.Track] && !frame.Keyframe && frame.Number-1 < uint64(len(s.sent[frame.Track])) {
 		if previous := s.sent[frame.Track][frame.Number-1].outcome; previous != nil && !previous.Saved {
 			frame.outcome = &publish.Acknowledgement{}
 			return
