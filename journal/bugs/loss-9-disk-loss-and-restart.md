@@ -66,3 +66,11 @@ The API can read an unacknowledged entry or late part from a lone replica. If th
 
 - It must serve it. Parts on any running replica are served while two replicas are down. The origin may have received the follower's last message and acknowledged the host, and the follower's state is the same either way. More round trips only move that last message.
 - The entry then cannot be restored. Once the follower's disk is empty, the origin's tentative copy is all that remains. The three disks are the same if a later epoch saved another entry there and the origin returned on an old disk. Serving the copy would give that URL a second content.
+
+## A lone replica's answer could be lost with its disk
+
+A replica that reaches no peer cannot know whether it has the only mark of an entry. Withholding the entry would break P1, since the silent origin may have acknowledged it. The answer now says so: the API sets `Livedge-Provisional`.
+
+The list of unconfirmed slots is not stored, so after a restart a replica treats the end of its log as provisional until the log advances, and all of it until its repair. Storing the list would cost a write for each entry. The reader asks the other replicas first, so the mark appears only if none has the slot, and such a read takes 400 ms longer.
+
+**Tests.** `TestEntryThatALoneReplicaServedIsProvisionalOrSurvivesTheLossOfItsDisk`, and `TestReadIsProvisionalOnlyWhileOneDiskIsKnownToHaveIt` with real links and disks.

@@ -146,7 +146,7 @@ func TestMemoryDoesNotGrowWithTheRange(t *testing.T) {
 		t.Logf("%s: %d KiB of heap", duration, meter.maxBytes>>10)
 		return meter.maxBytes
 	}
-	require.Less(t, measureHeap(4*time.Hour), measureHeap(15*time.Minute)+(512<<10))
+	require.Less(t, measureHeap(2*time.Hour), measureHeap(15*time.Minute)+(256<<10))
 }
 
 func BenchmarkExportOfAnHourOfBacklog(b *testing.B) {

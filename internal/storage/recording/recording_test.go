@@ -289,3 +289,24 @@ func TestEventOffsetPrecedesTheOverlapOfTwoHosts(t *testing.T) {
 		require.InDelta(t, expected, manifest.Events[index].Offset, 0.02, manifest.Events[index].ID)
 	}
 }
+
+func TestWrongTimesOfAHostCannotMakeAFileOfFiller(t *testing.T) {
+	const step = 24 * time.Hour
+	for name, captureStep := range map[string]time.Duration{"decode times": -step, "decode and capture times": 0} {
+		store := newMemoryStore(t)
+		for _, record := range store.records[10:] {
+			state, err := record.DecodeOriginState()
+			require.NoError(t, err)
+			state.Offset -= step
+			for position := range state.Parts {
+				part := &state.Parts[position]
+				for index := range part.DecodeTimes {
+					part.DecodeTimes[index] += step
+				}
+				part.CaptureOffset += captureStep
+			}
+			record.OriginState = state.Encode()
+		}
+		require.Less(t, writeManifest(t, store).Size, int64(100_000), name)
+	}
+}

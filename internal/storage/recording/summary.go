@@ -68,7 +68,9 @@ func summarizeIndex(ctx context.Context, store Store, selection Range) (*indexSu
 		}
 	}
 	if previous != nil && previous.Entry.EndOfShow {
-		summary.addOffAirSpan(offAirSpan{previous.Entry.CaptureTime, getEndTime(&previous.Entry), CauseOffAir})
+		summary.addOffAirSpan(offAirSpan{previous.Entry.CaptureTime, maxTime, CauseOffAir})
+	} else if previous != nil {
+		summary.addOffAirSpan(offAirSpan{previous.Entry.CaptureTime.Add(maxOutage), maxTime, CauseOffAir})
 	}
 	return summary, nil
 }

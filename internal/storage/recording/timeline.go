@@ -148,8 +148,12 @@ func (w *timelineWriter) endSection() {
 // hasSameClock reports whether the decode times of two frames are comparable. The publisher's
 // clock continues across a discontinuity, but the clock of a host of an earlier release jumps.
 func hasSameClock(a, b *source.Frame) bool {
-	return a != nil && b != nil && a.Session == b.Session &&
-		(a.Discontinuity == b.Discontinuity && !a.IsLegacy && !b.IsLegacy || (a.GetCaptureOffset()-b.GetCaptureOffset()).Abs() <= publish.MaxContinuousStep)
+	if a == nil || b == nil || a.Session != b.Session {
+		return false
+	}
+	// Within a discontinuity number, the capture offset drifts while a host sends faster than real time.
+	drift := (a.GetCaptureOffset() - b.GetCaptureOffset()).Abs()
+	return drift <= publish.MaxContinuousStep || drift <= maxOutage && a.Discontinuity == b.Discontinuity && !a.IsLegacy && !b.IsLegacy
 }
 
 // isMapped reports whether the current shift applies to the next frame of track.

@@ -1,11 +1,13 @@
 package legacy_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io"
 	"iter"
 	"os"
 	"testing"
@@ -69,23 +71,28 @@ func (l *storedLog) ScanIndex(_ context.Context, _ string, from, to time.Time) i
 	}
 }
 
-func readLogs(t *testing.T) (logs []*storedLog) {
+// readLogs returns the logs whose lines contain text.
+func readLogs(t *testing.T, text string) (logs []*storedLog) {
 	file, err := os.Open("testdata/logs.jsonl.zst")
 	require.NoError(t, err)
 	defer file.Close()
 	lines, err := zstd.NewReader(file)
 	require.NoError(t, err)
 	defer lines.Close()
-	for decoder := json.NewDecoder(lines); decoder.More(); {
-		logs = append(logs, &storedLog{})
-		require.NoError(t, decoder.Decode(logs[len(logs)-1]))
+	content, err := io.ReadAll(lines)
+	require.NoError(t, err)
+	for line := range bytes.Lines(content) {
+		if bytes.Contains(line, []byte(text)) {
+			logs = append(logs, &storedLog{})
+			require.NoError(t, json.Unmarshal(line, logs[len(logs)-1]))
+		}
 	}
 	return logs
 }
 
 func TestExportsAreThoseOfTheLastReleaseThatWroteTheFormat(t *testing.T) {
 	exportCount := 0
-	for _, log := range readLogs(t) {
+	for _, log := range readLogs(t, "") {
 		exportCount += len(log.Exports)
 		t.Run(log.Name, func(t *testing.T) {
 			for _, expected := range log.Exports {

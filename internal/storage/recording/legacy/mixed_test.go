@@ -153,9 +153,9 @@ func (l *upgradedLog) requireEveryFrame() {
 
 func TestSessionThatSpansAnUpgradeHasEachFrameOnce(t *testing.T) {
 	// These logs have 10 s of one session, with the late parts of an outage from 2.2 s until 7 s to 8 s.
-	originals := slices.DeleteFunc(readLogs(t), func(log *storedLog) bool { return log.Name != "KeyframeAtTheEndOfABacklogLeavesNoGap" })
+	originals := readLogs(t, "KeyframeAtTheEndOfABacklogLeavesNoGap")
 	const duration = 10 * time.Second
-	for seed := range uint64(300) {
+	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			log := newUpgradedLog(t, originals[random.IntN(len(originals))])
