@@ -52,9 +52,11 @@ func (r *eventRange) parse(query []byte, now time.Time) *failure {
 	if !isValid || !hasFromSequence && (!hasFrom || hasToSequence) {
 		return failureInvalidEventRange
 	}
-	*r = eventRange{from: time.UnixMicro(max(int64(from), now.Add(-push.MaxEventAge).UnixMicro())), to: time.UnixMicro(int64(to)), toSequence: toSequence}
+	// A block of the far future would expire the others in the cache.
+	from, to = max(from, uint64(now.Add(-push.MaxEventAge).UnixMicro())), min(to, uint64(now.Add(ingest.EventBlockDuration).UnixMicro()))
+	*r = eventRange{from: time.UnixMicro(int64(from)), to: time.UnixMicro(int64(to)), toSequence: toSequence}
 	if hasFromSequence {
-		r.fromSequence = max(fromSequence, 1)
+		r.fromSequence, r.to = max(fromSequence, 1), now
 	}
 	return nil
 }

@@ -219,3 +219,13 @@ func TestEventsThatTheReplicasCannotReadAreUnavailable(t *testing.T) {
 	f.advanceClock(requestTimeout)
 	assert.Equal(t, http.StatusServiceUnavailable, (<-response).status)
 }
+
+func TestRequestForEventsOfTheFarFutureReadsNoBlockThere(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.showStatus.Store(&ingest.ShowStatus{State: ingest.StateEnded})
+	sequences, readCount := f.saveNumberedEvents(10, func(int, *media.IndexEntry, *uint64) {})
+	f.advanceClock(f.service.limits.unlist)
+	assert.Equal(t, http.StatusOK, f.get("events?from_us=%d&to_us=%d", 1<<52, 1<<52+1).status)
+	assert.Zero(t, readCount.Load())
+	assert.Equal(t, sequences, f.listSequences(1, "&to_us="+strconv.Itoa(1<<52)))
+}

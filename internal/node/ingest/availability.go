@@ -55,7 +55,7 @@ func (w *watchedShow) observe(now time.Time, reports []showReport, replicaCount 
 		}
 	}
 	// One replica that returns can have a few more entries than the others had.
-	if hasGrown && (w.outage == nil || len(reports) > replicaCount/2) || w.latest.NotifiedState == StateEnded && w.latest.NotifiedIndex >= w.latest.LastIndex {
+	if hasGrown && (w.outage == nil || len(reports) > replicaCount/2) || w.latest.NotifiedState == StateEnded {
 		state = cmp.Or(state, w.latest.NotifiedState)
 	}
 	if state != "" || w.availableAt.IsZero() {

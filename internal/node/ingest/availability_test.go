@@ -32,7 +32,7 @@ func TestWatchedShowReportsAnOutageAndTheStateAfterIt(t *testing.T) {
 		"they are about to report one":        {[]phase{{reportLive(10)}, {{State: StateReconnecting}, {State: StateReconnecting}}}, []string{"channel.unavailable 10"}},
 		"an interrupted show with a quorum":   {[]phase{{interrupted, interrupted}}, nil},
 		"an interrupted show without one":     {[]phase{{interrupted}, {interrupted, interrupted}}, []string{"channel.unavailable 10", "channel.reconnecting 10"}},
-		"an ended show without a quorum":      {[]phase{{{LastIndex: 10, NotifiedState: StateEnded, NotifiedIndex: 10}}, {}}, nil},
+		"an ended show without a quorum":      {[]phase{{{LastIndex: 12, NotifiedState: StateEnded, NotifiedIndex: 10}}, {}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var show watchedShow
