@@ -6,6 +6,7 @@
 |---|---|---|
 | Every copy of some recent entries is lost | The origin checked only the first record of its scan, and compared only sessions | It checks every pair of records for a hole in the indexes or in the host's frame numbers. An unknown `id` then gets 503 |
 | With a `retention` under 310 s, a second disk is lost before the survivors have copied each other | A restarted node assumed that the copy had finished | Each node records which copies it finished after a loss, and tells the restarted one. Without that, the archive is incomplete. The write to the third replica is no longer cancelled |
+| A request arrives before the new generation's first entry, which is the evidence | Its read of the log was cached for five minutes | The origin reads again after that entry, and accepts no event before it |
 | A restart changes `retention` across 310 s | The archive followed only the current setting | A node with a short retention archives its entries' events before it expires them. A node reads the archives for as long as it has an `events` directory |
 | The same, onto empty disks | A node with a long retention copied nothing | It copies once from each peer that still has an archive. `/readyz` does not wait for that |
 

@@ -138,26 +138,28 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 		request.ReceivedAt = s.env.Transport.Now()
 	}
 	var current *show
+	var key historyKey
 	var needsHistory, precedesGeneration bool
 	if !s.withShow(request.Channel, func(show *show) {
-		current, needsHistory, precedesGeneration = show, show.mayLackEvent(request), show.precedesGeneration(request.ReceivedAt)
+		current, key = show, show.getHistoryKey()
+		needsHistory, precedesGeneration = show.mayLackEvent(request), show.precedesGeneration(request.ReceivedAt)
 	}) {
 		return s.findEventWithoutOrigin(ctx, request)
 	}
 	if needsHistory {
-		if reply.Result, err = s.findEarlierEvent(ctx, historyKey{request.Channel, current.firstIndex}, request); reply.Result != nil || err != nil {
+		if reply.Result, err = s.findEarlierEvent(ctx, key, request); reply.Result != nil || err != nil {
 			return reply, err
 		}
 	}
 	var history *eventLog
 	if precedesGeneration {
-		if history, err = s.loadEventHistory(historyKey{request.Channel, current.firstIndex}); err != nil {
+		if history, err = s.loadEventHistory(key); err != nil {
 			return reply, err
 		}
 	}
 	var record *eventRecord
 	s.withShow(request.Channel, func(show *show) {
-		if show != current {
+		if show != current || show.getHistoryKey() != key {
 			return
 		}
 		if record, err = show.addEvent(request, history); errors.Is(err, ErrNotLive) && (!show.cutter.IsLive() || show.findState() == StateEnded) {
@@ -213,7 +215,7 @@ func (s *Service) findEventWithoutOrigin(ctx context.Context, request appendEven
 	} else if state == StateEnded {
 		reply.State = state
 	}
-	key := historyKey{request.Channel, media.FirstIndex(log.Generation)}
+	key := historyKey{request.Channel, media.FirstIndex(log.Generation), log.Last != nil}
 	if log.Last != nil {
 		key.nextIndex = log.Last.Index + 1
 	}
@@ -247,6 +249,8 @@ func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRe
 	case s.findState() == StateEnded, receivedAt.Before(s.liveSince) && !now.Before(s.liveSince) && (!s.mayContinueShow || !s.continuesShowOf(history, receivedAt)):
 		// Until a show's first entry is saved, the other replicas can tell the caller that there is none.
 		return nil, ErrNotLive
+	case s.lastSaved == nil:
+		return nil, nil // The generation's first entry may yet show that the entries with this ID are lost.
 	}
 	arrival := newEventArrival(event, time.Now().Add(receivedAt.Sub(now)))
 	if !s.eventLimiter.hasRoom(arrival) {

@@ -95,6 +95,12 @@ func (l *eventLog) expire(now time.Time) {
 type historyKey struct {
 	channel   string
 	nextIndex uint64
+	// hasEntry is true once the generation has a saved entry. Its first one is the only evidence of a loss before it.
+	hasEntry bool
+}
+
+func (s *show) getHistoryKey() historyKey {
+	return historyKey{s.origin.Channel(), s.firstIndex, s.lastSaved != nil}
 }
 
 // continuesShowOf reports whether a show of the earlier generations in history was open at receivedAt, and is the current one.

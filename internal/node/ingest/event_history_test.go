@@ -28,6 +28,23 @@ func TestEventIDIsUnknownAfterEveryCopyOfTheShowWasLost(t *testing.T) {
 	require.Empty(t, f.listEventIDs())
 }
 
+func TestRequestBeforeAGenerationsFirstEntryDoesNotHideALoss(t *testing.T) {
+	f := newFixture(t)
+	lane := f.openControlLane()
+	_, err := f.appendEvent("early", 10)
+	require.ErrorIs(t, err, ErrNotLive)
+	start := publish.Start{Term: lane.term, Session: uint64(time.Now().Add(-time.Second).UnixMicro())}
+	start.FirstUnacknowledged[media.TrackAudio] = 10
+	lane.sendMessages(start)
+	lane.sendAudio(10, 20)
+	f.waitUntil(func() bool { return f.getStatus().PartIndex > 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	_, err = AppendEvent(ctx, f.cluster.Node("d").Environment, testChannel, media.Event{ID: "maybe-saved", Type: "bid"})
+	require.ErrorIs(t, err, ErrUnknownOutcome)
+	require.Empty(t, f.listEventIDs())
+}
+
 func TestRepeatedEventIDReturnsTheCopyOfTheLatestGeneration(t *testing.T) {
 	history := newEventLog()
 	for generation := range uint32(2) {

@@ -105,7 +105,7 @@ func (l *memoryLog) checkUnknownID() error {
 	}
 	nodes.PutChannel(record)
 	hosts := &Service{env: nodes.Node("a").Environment, reader: l, archive: &eventArchive{}}
-	_, err := hosts.findEarlierEvent(l.Context(), historyKey{testChannel, nextIndex}, appendEventRequest{Event: media.Event{ID: "bid"}, ReceivedAt: l.now})
+	_, err := hosts.findEarlierEvent(l.Context(), historyKey{testChannel, nextIndex, true}, appendEventRequest{Event: media.Event{ID: "bid"}, ReceivedAt: l.now})
 	return err
 }
 

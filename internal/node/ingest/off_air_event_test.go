@@ -79,7 +79,7 @@ func TestEventBeforeTheFirstShowIsNotSavedInItsNextGeneration(t *testing.T) {
 	service := f.startServices(f.cluster.Restart("d"))
 	var history *eventLog
 	f.waitUntil(func() bool {
-		history, _ = service.readEventHistory(historyKey{testChannel, media.FirstIndex(2)})
+		history, _ = service.readEventHistory(historyKey{testChannel, media.FirstIndex(2), true})
 		return history != nil
 	})
 	require.True(t, history.earlierShowStartedAt.After(beforeShow))
