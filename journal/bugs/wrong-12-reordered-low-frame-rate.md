@@ -19,6 +19,8 @@ It was withdrawn, because it trades hls.js's audio for the picture. A B-frame th
 
 **Fix.** An encoder's decode times are its presentation times in order, delayed. A gap in decode time therefore follows the picture whose presentation time is the last decode time, and no later picture precedes that one. The repeat takes the next order count after it and is presented in its own part, so the buffer has no holes. If the decoder has not kept that picture, the repeat copies the nearest reference picture, the later one on a tie.
 
+hls.js still lost over 1 s of audio in 7 of 12 runs at 1 to 4 fps in Chromium, where our player had no silence. Below 5 fps, such parts are therefore marked for the push stream only, and stock players get the slate.
+
 **Cost.** A repeat can show a neighbouring picture: at most two away with three B-frames, and four with eight. In the two frame intervals before an IDR picture it shows that picture early.
 
 **Tests.** `TestReorderedVideoAtALowFrameRateIsLive`, and `TestRepeatsLeaveEveryPictureOfTheEncoderIntactAndInOrder`, which decodes ten x264 settings with ffmpeg.

@@ -179,12 +179,12 @@ func (c *Cutter) cutVideo(video *input, next *cut, trackEntry *media.TrackEntry,
 		if next.isHold || !c.canRepeat(video) || !video.format.isSame(next.layout[video.track]) || video.checkStarved(now) {
 			return nil
 		}
-		trackEntry.Present, trackEntry.IsFrozen = true, c.isFrozen(video)
+		trackEntry.Present, trackEntry.IsFrozen, trackEntry.IsPushOnly = true, c.isFrozen(video), video.isPushOnly()
 		named.First, named.IsRepeat, named.Repeat = video.nextInPart, true, video.findRepeat()
 		return video.addVideoPart(c.nextIndex, *trackEntry, *named, 0, now)
 	}
 	trackEntry.Present = !video.checkStarved(now) && c.isDecodable(video.pending[0])
-	trackEntry.Keyframe = trackEntry.Present && video.pending[0].Keyframe
+	trackEntry.Keyframe, trackEntry.IsPushOnly = trackEntry.Present && video.pending[0].Keyframe, trackEntry.Present && video.isPushOnly()
 	frames := video.takePending(count, trackEntry.Duration(), named)
 	named.Digest = computeDigest(frames)
 	part := video.addVideoPart(c.nextIndex, *trackEntry, *named, count, now)

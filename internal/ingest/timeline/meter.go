@@ -6,8 +6,12 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// bitrateDecay gives measured bitrates a time constant of 50 parts.
-const bitrateDecay = 0.98
+const (
+	// bitrateDecay gives measured bitrates a time constant of 50 parts.
+	bitrateDecay = 0.98
+	// minLongIntervalCount distinguishes a low frame rate from one gap.
+	minLongIntervalCount = 2
+)
 
 // trackMeter measures the live frames of one track.
 type trackMeter struct {
@@ -19,6 +23,12 @@ type trackMeter struct {
 	regularCount  int
 	// longestInterval is a decaying maximum of the frame intervals. It is 0 until the second frame.
 	longestInterval time.Duration
+	// isReordered is true once a frame had a composition offset.
+	isReordered bool
+	// longIntervalCount is the number of latest intervals that were longer than a part.
+	longIntervalCount int
+	// isRecovered is true while lastDecodeTime is an estimate from an earlier origin's entry.
+	isRecovered bool
 	// deltaFrameSize is a moving average of the sizes of frames other than keyframes.
 	deltaFrameSize                   int
 	lag                              lagMeter
@@ -31,11 +41,16 @@ type trackMeter struct {
 func (m *trackMeter) addFrame(added *frame, lead time.Duration) {
 	if !m.hasFrames {
 		m.hasFrames, m.lastDecodeTime, m.lastKeyframeAt = true, added.DecodeTime, added.DecodeTime
+		// An encoder delays its first picture by a frame interval for each level of B-frames, which are at most two.
+		m.longIntervalCount = int(added.CompositionOffset / targetPartDuration)
+	} else if added.DecodeTime-m.lastDecodeTime > targetPartDuration {
+		m.longIntervalCount++
+	} else if !m.isRecovered {
+		m.longIntervalCount = 0
 	}
-	// A recovered lastDecodeTime is an estimate, which may be later than the frame.
-	m.lastDecodeTime = min(m.lastDecodeTime, added.DecodeTime)
+	m.lastDecodeTime, m.isRecovered = min(m.lastDecodeTime, added.DecodeTime), false
 	m.lag.addFrame(lead, added.DecodeTime, m.lastDecodeTime)
-	if !added.Keyframe {
+	if m.isReordered = m.isReordered || added.CompositionOffset != 0; !added.Keyframe {
 		m.deltaFrameSize += (added.Size - m.deltaFrameSize) / 4
 	}
 	interval := added.DecodeTime - m.lastDecodeTime
@@ -54,6 +69,11 @@ func (m *trackMeter) addFrame(added *frame, lead time.Duration) {
 	} else if added.Track.IsVideo() {
 		m.keyframeInterval = max(m.keyframeInterval, sinceKeyframe)
 	}
+}
+
+// isPushOnly reports whether the track is reordered at a low frame rate. hls.js stalls on its repeats, which stops the audio too.
+func (m *trackMeter) isPushOnly() bool {
+	return m.isReordered && m.longIntervalCount >= minLongIntervalCount
 }
 
 func (m *trackMeter) addInterval(interval time.Duration) {

@@ -134,8 +134,11 @@ func (c *Cutter) recoverProgress(now time.Time) {
 		if input := session.getInput(trackEntry.Track); session.state == stateMapped {
 			input.format = c.layout[trackEntry.Track]
 			if input.lag.allowance += maxTrackJitter / 4; trackEntry.Present {
-				input.hasFrames, input.lastDecodeTime = true, session.lead-maxEdgeMismatch
+				input.hasFrames, input.isRecovered, input.lastDecodeTime = true, true, session.lead-maxEdgeMismatch
 				input.lastKeyframeAt = input.lastDecodeTime
+			}
+			if trackEntry.IsPushOnly {
+				input.isReordered, input.longIntervalCount = true, minLongIntervalCount
 			}
 		}
 	}

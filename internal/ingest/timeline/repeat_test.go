@@ -38,6 +38,7 @@ func TestPicturesAfterAGapAreLive(t *testing.T) {
 				s.publish(generateAudio(48000, 0, 14*time.Second), video)
 				requireAllLive(t, s.finish(true))
 				assert.Less(t, s.findLongestPause(), 400*time.Millisecond)
+				assert.Zero(t, s.countEntries(isPushOnly))
 				assert.Equal(t, pause > time.Second, s.countEntries(isFrozen) > 0)
 			})
 		}
@@ -72,4 +73,25 @@ func TestAudioWhoseLagGrowsInStepsIsLive(t *testing.T) {
 	s.publish(audio, generateVideo(30, 30, 0, showLength+2*time.Second))
 	summary := s.finish(true)
 	requireAllLive(t, summary)
+}
+
+func isPushOnly(entry *media.IndexEntry) bool { return entry.Tracks[1].IsPushOnly }
+
+func TestOnlyReorderedVideoAtALowFrameRateIsPushOnly(t *testing.T) {
+	for _, frameRate := range []time.Duration{1, 2, 4, 6} {
+		for _, delay := range []time.Duration{0, 2} {
+			video := generateVideo(float64(frameRate), 8, 0, showLength)
+			for _, frame := range video {
+				frame.isPSlice, frame.CompositionOffset = true, (delay * time.Second / frameRate).Round(time.Millisecond)
+			}
+			s := newSimulation(t)
+			s.failovers = []time.Duration{5700 * time.Millisecond}
+			s.publish(generateAudio(48000, 0, showLength), video)
+			expectedCount := 0
+			if delay > 0 && frameRate < 5 {
+				expectedCount = s.countEntries(func(entry *media.IndexEntry) bool { return entry.Tracks[1].Present })
+			}
+			assert.Equal(t, expectedCount, s.countEntries(isPushOnly), "%d fps, a delay of %d frames", frameRate, delay)
+		}
+	}
 }

@@ -58,6 +58,9 @@ func (i *input) listWarnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the keyframe interval is %.1f s or more, and viewers who join wait for a keyframe: "+
 			"set it to 1 or 2 s (OBS: Settings > Output > Output Mode: Advanced > Keyframe Interval)", i.keyframeInterval.Seconds()))
 	}
+	if i.isPushOnly() {
+		warnings = append(warnings, "below 5 frames a second, stock HLS players get a slate for pictures that are reordered: turn off B-frames")
+	}
 	if lag := i.lag.findReported(); lag > 0 {
 		warnings = append(warnings, fmt.Sprintf("the track arrives %d ms after the others, which adds to the delay: "+
 			"turn off the encoder's lookahead and buffering (x264: tune zerolatency)", lag.Milliseconds()))
