@@ -278,10 +278,8 @@ func (p *Publisher) reportDiscards() {
 func (p *Publisher) flushFrames() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if hasVideo := p.batcher.takeBatch(); p.active != nil {
-		if p.active.wake(publish.LaneControl); hasVideo {
-			p.active.wake(publish.LaneVideo)
-		}
+	if p.batcher.isScheduled = false; p.active != nil {
+		p.active.wake(publish.LaneControl)
 	}
 }
 

@@ -7,8 +7,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// maxBacklogAge is how long a frame waits for its acknowledgement. An origin
-// keeps unfilled slots for as long.
+// maxBacklogAge is how long a frame waits for its acknowledgement. An origin accepts late frames for as long.
 const maxBacklogAge = 5 * time.Minute
 
 // queuedFrame is a frame in the backlog. Times are relative to the Publisher's start.
@@ -24,7 +23,7 @@ type queuedFrame struct {
 	isDiscarded bool
 	// order counts frames across all tracks.
 	order uint64
-	// sentInStream is the videoSender.stream that last sent the frame's data.
+	// sentInStream is the sender.stream that last sent the frame's data.
 	sentInStream uint64
 }
 
@@ -43,8 +42,6 @@ type trackQueue struct {
 	awaitsKeyframe bool
 	// savedUntil is the writtenAt of the newest saved frame.
 	savedUntil time.Duration
-	// savedDiscontinuity is that frame's number, and savedGeneration that of its part.
-	savedDiscontinuity, savedGeneration uint32
 }
 
 // end returns the number of the next frame to be written.
@@ -68,6 +65,8 @@ type backlog struct {
 	frameCount      uint64
 	// heldBytes is the size of the written frames that the frameIntake still has.
 	heldBytes int
+	// resumedAt is the writtenAt from which the origin gets frames live. It owes no prompt acknowledgement for earlier ones.
+	resumedAt time.Duration
 }
 
 func (b *backlog) isEmpty() bool { return b.bytes+b.heldBytes == 0 }
@@ -95,10 +94,7 @@ func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowl
 		b.bytes -= len(frame.Data)
 		frame.Data, frame.isDiscarded = nil, !acknowledgement.Saved
 		if acknowledgement.Saved {
-			if queue.savedCount++; frame.writtenAt >= queue.savedUntil {
-				queue.savedUntil, queue.savedDiscontinuity = frame.writtenAt, frame.discontinuity
-				queue.savedGeneration = media.GenerationOf(acknowledgement.PartIndex)
-			}
+			queue.savedCount, queue.savedUntil = queue.savedCount+1, max(queue.savedUntil, frame.writtenAt)
 		} else {
 			queue.discardedCount++
 		}
@@ -153,6 +149,11 @@ func (b *backlog) enforceLimits(now time.Duration) (discarded []Acknowledgement)
 			count++
 		}
 		if count > 0 {
+			// No origin can save the pictures that depend on a discarded one.
+			for track.IsVideo() && count < len(queue.frames) && !queue.frames[count].Keyframe {
+				count++
+			}
+			queue.awaitsKeyframe = queue.awaitsKeyframe || track.IsVideo() && count == len(queue.frames)
 			discarded = b.acknowledge(discarded, Acknowledgement{Track: track, FirstFrame: queue.first, FrameCount: count})
 		}
 	}

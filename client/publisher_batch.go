@@ -18,7 +18,7 @@ const (
 // it cuts. Audio therefore goes with the next video frame's header, unless a
 // cut is likely to be waiting for it.
 type batcher struct {
-	isScheduled, hasVideo bool
+	isScheduled bool
 	// videoWrittenAt is zero until the first video frame.
 	videoWrittenAt, keyframeTime time.Duration
 }
@@ -26,7 +26,7 @@ type batcher struct {
 // addFrame reports whether the caller must schedule a flush.
 func (b *batcher) addFrame(frame queuedFrame) bool {
 	if frame.Track.IsVideo() {
-		if b.hasVideo, b.videoWrittenAt = true, frame.writtenAt; frame.Keyframe {
+		if b.videoWrittenAt = frame.writtenAt; frame.Keyframe {
 			b.keyframeTime = frame.DecodeTime
 		}
 	} else if sinceCut := (frame.DecodeTime - b.keyframeTime) % cutInterval; sinceCut >= 0 && sinceCut < cutInterval-urgentAudioSpan &&
@@ -41,10 +41,4 @@ func (b *batcher) scheduleFlush() bool {
 	wasScheduled := b.isScheduled
 	b.isScheduled = true
 	return !wasScheduled
-}
-
-func (b *batcher) takeBatch() (hasVideo bool) {
-	hasVideo = b.hasVideo
-	b.isScheduled, b.hasVideo = false, false
-	return hasVideo
 }

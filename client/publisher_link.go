@@ -38,8 +38,7 @@ type linkState struct {
 	route            publish.Route
 	startedTerm      publish.Term
 	hasClaimed       bool
-	control          controlSender
-	video            videoSender
+	sender           sender
 	window           videoWindow
 	reportedStandbys []string
 
@@ -206,18 +205,18 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 }
 
 func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane) []byte {
+	now := time.Since(p.startTime)
 	if lane == publish.LaneControl {
-		buffer = link.control.appendMessages(buffer, &p.backlog, cmp.Or(p.finish, p.flushRequest))
-		if pacer := &link.control.pacer; pacer.isFull() && pacer.sentAt.IsZero() {
-			pacer.sentAt = time.Now()
-			p.sendPing(link, pacer.sentAt)
+		hasSkipped, hasVideo := link.sender.skipToLivePoint(&p.backlog, now), false
+		if buffer, hasVideo = link.sender.appendControlLane(buffer, &p.backlog, cmp.Or(p.finish, p.flushRequest)); hasVideo || hasSkipped {
+			link.wake(publish.LaneVideo)
 		}
-		if len(buffer) >= maxBatchSize || link.control.isDeferring {
+		if len(buffer) >= maxBatchSize {
 			link.controlBackloggedAt, link.window.size = time.Now(), min(link.window.size, maxBatchSize)
 		}
 		return buffer
 	}
-	if link.control.isDeferring || link.pongSentAt.Before(link.controlBackloggedAt) {
+	if link.pongSentAt.Before(link.controlBackloggedAt) {
 		// Live audio is at the end of that backlog, and video would take half of a slow uplink.
 		return buffer
 	}
@@ -226,8 +225,11 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 	if !link.awaitingSince.IsZero() && time.Since(link.awaitingSince) > roundTrip+2*max(maxQueueDelay, findRetransmissionTime(roundTrip)) {
 		link.window.startDrain(link.awaitingSince.Sub(p.startTime))
 	}
-	window, initialSize, now := &link.window, len(buffer), time.Since(p.startTime)
-	buffer = link.video.appendMessages(buffer, &p.backlog, now, min(window.batchSize, window.size/4, window.countAvailable(now)))
+	window, initialSize := &link.window, len(buffer)
+	buffer = link.sender.appendVideoLane(buffer, &p.backlog, now, min(window.batchSize, window.size/4, window.countAvailable(now)))
+	if byteCount := link.sender.planCreditRequest(&p.backlog); byteCount > 0 {
+		link.enqueue(publish.LaneControl, publish.CreditRequest{Bytes: byteCount})
+	}
 	if window.addSent(len(buffer) - initialSize) {
 		buffer = publish.Append(buffer, publish.Ping{Value: window.sent})
 	}
@@ -281,6 +283,12 @@ func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lan
 		if message.Saved || link == p.active {
 			reports = p.backlog.acknowledge(reports, message)
 		}
+	case publish.Resume:
+		link.sender.isResumed = link.sender.isResumed || message.Term == link.startedTerm
+		link.wake(publish.LaneVideo)
+	case publish.Credit:
+		link.sender.addCredit(message)
+		link.wake(publish.LaneVideo)
 	case publish.Finish:
 		p.isFinishEchoed = p.isFinishEchoed || p.finish != nil && *p.finish == message
 	}

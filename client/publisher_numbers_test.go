@@ -59,7 +59,7 @@ func TestResendIsIdenticalAfterTheClockEstimateChanges(t *testing.T) {
 		encodeBacklog := func() []byte {
 			publisher.mutex.Lock()
 			defer publisher.mutex.Unlock()
-			return new(controlSender).appendMessages(nil, &publisher.backlog, nil)
+			return new(sender).takeControlLane(&publisher.backlog, nil)
 		}
 		for number := range frameCount {
 			if number == frameCount/2 {

@@ -42,7 +42,7 @@ func checkAudioBatchesAreSaved(t *testing.T, period time.Duration) {
 		return bitstream.AppendNALUnit(nil, []byte{0x41, 0xff})
 	}
 	synctest.Test(t, func(t *testing.T) {
-		publisher, sender, log := newOfflinePublisher(t, PublisherOptions{}), controlSender{}, &memoryLog{}
+		publisher, lanes, log := newOfflinePublisher(t, PublisherOptions{}), &sender{}, &memoryLog{}
 		writtenCounts, savedCounts, discardedCounts := map[Track]int{}, map[Track]int{}, map[Track]int{}
 		cutter, err := timeline.NewCutter(timeline.Options{
 			Channel: "show", Log: log, NextIndex: media.FirstIndex(1), ReconnectWindow: time.Minute, OnEntrySaved: func(*media.IndexEntry) {},
@@ -61,7 +61,7 @@ func checkAudioBatchesAreSaved(t *testing.T, period time.Duration) {
 		}
 		advanceOneInterval := func() {
 			publisher.mutex.Lock()
-			reader := publish.NewReader(bytes.NewReader(sender.appendMessages(nil, &publisher.backlog, nil)))
+			reader := publish.NewReader(bytes.NewReader(lanes.takeControlLane(&publisher.backlog, nil)))
 			publisher.mutex.Unlock()
 			for message, err := reader.Read(); err == nil; message, err = reader.Read() {
 				if frame, isFrame := message.(publish.Frame); isFrame {
@@ -90,7 +90,7 @@ func checkAudioBatchesAreSaved(t *testing.T, period time.Duration) {
 			}
 			advanceOneInterval()
 		}
-		for range 2 * maxTrackLag / tickInterval {
+		for range 2 * (maxVideoLag + time.Second) / tickInterval {
 			advanceOneInterval()
 		}
 		cutter.Finish(true, time.Now())

@@ -155,8 +155,8 @@ func (p *Publisher) handleRoute(link *nodeLink, route publish.Route) {
 	}
 }
 
-// selectOrigin makes the origin with the latest term active, and restarts
-// sending from the oldest unacknowledged frames if that is a change. It never
+// selectOrigin makes the origin with the latest term active, and starts
+// to send it the unacknowledged frames if that is a change. It never
 // returns to an earlier generation, which cannot know what a later one has saved.
 func (p *Publisher) selectOrigin() {
 	var origin *nodeLink
@@ -185,7 +185,10 @@ func (p *Publisher) selectOrigin() {
 	if p.term = start.Term; p.hasChangedGeneration {
 		start.FirstUnacknowledged[media.TrackIndex] = 1
 	}
-	origin.control, origin.video = controlSender{generation: start.Term.Generation}, videoSender{stream: uint64(time.Since(p.startTime))}
+	origin.sender = newSender(uint64(time.Since(p.startTime)), origin.route)
+	if now := time.Since(p.startTime); origin.sender.skipToLivePoint(&p.backlog, now) {
+		p.backlog.resumedAt = now - resumeLag
+	}
 	origin.window, origin.reportedStandbys = newVideoWindow(origin.window.sent, time.Since(p.startTime)), nil
 	if isUplinkSlow {
 		// A full video window would keep audio late, and so cause the next change of origin.
@@ -236,9 +239,6 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 	}
 	if link.pongSentAt = p.startTime.Add(sentAt); link.roundTrip-link.minRoundTrip > maxQueueDelay {
 		link.queuedAt = now
-	}
-	if link.control.pacer.handlePong(link.pongSentAt, link.roundTrip-link.minRoundTrip) {
-		link.wake(publish.LaneControl)
 	}
 	// The minimum rises slowly, so that it follows a change of route.
 	link.minRoundTrip += time.Millisecond / 2

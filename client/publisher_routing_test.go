@@ -48,7 +48,7 @@ func TestPicturesAfterADiscardedOneAreNotSentToTheNextOrigin(t *testing.T) {
 		for _, isKeyframe := range []bool{false, true, false} {
 			assert.NoError(t, publisher.WriteFrame(HostFrame{Track: track, Keyframe: isKeyframe, Data: []byte{1}}))
 		}
-		sent := decodeSentFrames(link.control.appendMessages(nil, &publisher.backlog, nil))
+		sent := decodeSentFrames(link.sender.takeControlLane(&publisher.backlog, nil))
 		if isSaved {
 			assert.Len(t, sent, 4)
 			assert.Empty(t, publisher.discards)

@@ -10,54 +10,81 @@ import (
 const (
 	// maxBatchSize is the size at which a sender stops adding messages to one write.
 	maxBatchSize = 32 << 10
-	// maxLiveLag is how far a rendition may fall behind before its newest
-	// keyframe is sent ahead of the older frames.
+	// maxLiveLag is how long a frame may wait before it is of no use to viewers, and later frames overtake it.
 	maxLiveLag = 2 * time.Second
+	// resumeLag is the wait of the first frames that are then sent live.
+	resumeLag = 200 * time.Millisecond
 )
 
-// controlSender sends audio frames and the headers of video frames, in the
-// order in which they were written, except for the headers that it defers.
-type controlSender struct {
-	// generation is that of the origin.
-	generation uint32
-	// isDeferring is true while old headers are unsent.
-	isDeferring bool
-	pacer       resendPacer
-	next        [media.TrackCount]uint64
-	sentConfigs [media.TrackCount]*TrackConfig
-	sentFinish  *publish.Finish
+// sender decides what one origin is sent, from a Start on. Live frames go first: audio, and then the renditions from the lowest
+// up. Frames that they have overtaken are sent against the origin's credit. Times are relative to the Publisher's start.
+type sender struct {
+	// stream is unique to each Start of the publisher.
+	stream uint64
+	// isInOrder is true for an origin of protocol version 1, which needs every header in order and grants no credit.
+	isInOrder bool
+	tracks    [media.TrackCount]trackSender
+	// renditionCount is publish.Credit.RenditionCount.
+	renditionCount int
+	sentFinish     *publish.Finish
+	creditState
 }
 
-// appendMessages appends unsent frames to buffer.
-func (s *controlSender) appendMessages(buffer []byte, frames *backlog, finish *publish.Finish) []byte {
-	for len(buffer) < maxBatchSize {
-		var oldest, deferred *queuedFrame
-		for track := range frames.tracks {
-			queue := &frames.tracks[track]
-			frame, number := queue.findUnacknowledged(s.next[track])
-			s.next[track] = number
-			config := queue.config
-			if frame != nil {
-				config = frame.config
-			}
-			if frame != nil {
-				candidate := &oldest
-				if s.canDefer(frame, frames) {
-					candidate = &deferred
-				}
-				if *candidate == nil || frame.order < (*candidate).order {
-					*candidate = frame
-				}
-			}
-			if config != s.sentConfigs[track] {
-				s.sentConfigs[track] = config
-				buffer = publish.Append(buffer, publish.Config(*config))
-			}
+// trackSender has a track's cursors, for which nextBacklog <= nextData <= nextHeader.
+type trackSender struct {
+	// nextHeader is the next live frame for the control lane, which has left out frames before firstLive.
+	nextHeader, firstLive uint64
+	// nextData is the next live frame for the video lane. The unsent frames before it are backlog, and nextBacklog finds them.
+	nextData, nextBacklog uint64
+	// awaitsKeyframe is true if the frame before nextData was left out.
+	awaitsKeyframe bool
+	// sentConfigs has the last configuration on each publish.Lane.
+	sentConfigs [2]*TrackConfig
+	// partial is the frame in progress, with Data cut to what is unsent.
+	partial publish.Fragment
+}
+
+func newSender(stream uint64, route publish.Route) sender {
+	return sender{stream: stream, isInOrder: route.Version < publish.Version, renditionCount: media.MaxRenditions}
+}
+
+func (t *trackSender) appendConfig(buffer []byte, lane publish.Lane, config *TrackConfig) []byte {
+	if config == t.sentConfigs[lane] {
+		return buffer
+	}
+	t.sentConfigs[lane] = config
+	return publish.Append(buffer, publish.Config(*config))
+}
+
+// skipToLivePoint leaves the waiting frames to the backlog if one of them is older than maxLiveLag, and reports whether it did.
+func (s *sender) skipToLivePoint(frames *backlog, now time.Duration) (hasSkipped bool) {
+	for track := range s.tracks {
+		frame, _ := frames.tracks[track].findUnacknowledged(s.tracks[track].nextHeader)
+		hasSkipped = hasSkipped || frame != nil && now-frame.writtenAt > maxLiveLag && !s.isInOrder
+	}
+	for track := 0; hasSkipped && track < len(s.tracks); track++ {
+		cursors, queue := &s.tracks[track], &frames.tracks[track]
+		for frame, number := queue.findUnacknowledged(cursors.nextHeader); frame != nil && now-frame.writtenAt > resumeLag; frame, number = queue.findUnacknowledged(number + 1) {
+			cursors.nextHeader, cursors.firstLive = number+1, number+1
 		}
-		if s.isDeferring = deferred != nil; s.isDeferring && !s.pacer.isFull() {
-			oldest = deferred
-		} else if s.isDeferring && (oldest == nil || !s.mayOvertake(oldest, frames)) {
-			break
+	}
+	return hasSkipped
+}
+
+// appendControlLane appends live audio frames and the headers of live video frames, in the order in which they were written.
+func (s *sender) appendControlLane(buffer []byte, frames *backlog, finish *publish.Finish) (extended []byte, hasVideo bool) {
+	for len(buffer) < maxBatchSize {
+		var oldest *queuedFrame
+		for track := range s.tracks {
+			cursors, queue := &s.tracks[track], &frames.tracks[track]
+			frame, number := queue.findUnacknowledged(cursors.nextHeader)
+			config := queue.config
+			if cursors.nextHeader = number; frame != nil {
+				if config = frame.config; oldest == nil || frame.order < oldest.order {
+					oldest = frame
+				}
+			}
+			buffer = cursors.appendConfig(buffer, publish.LaneControl, config)
 		}
 		if oldest == nil {
 			if finish != nil && finish != s.sentFinish && frames.heldBytes == 0 {
@@ -66,67 +93,76 @@ func (s *controlSender) appendMessages(buffer []byte, frames *backlog, finish *p
 			}
 			break
 		}
-		initialSize := len(buffer)
-		if buffer = publish.Append(buffer, oldest.buildHeader(s.next[oldest.Track])); oldest == deferred {
-			s.pacer.usedBytes += len(buffer) - initialSize
+		cursors := &s.tracks[oldest.Track]
+		buffer = publish.Append(buffer, oldest.buildHeader(cursors.nextHeader))
+		if cursors.nextHeader++; oldest.Track.IsVideo() {
+			hasVideo = true
+		} else {
+			oldest.sentInStream = s.stream
 		}
-		s.next[oldest.Track]++
 	}
-	return buffer
+	s.tracks[TrackAudio].nextData = s.tracks[TrackAudio].nextHeader
+	return buffer, hasVideo
 }
 
-// videoSender sends the data of video frames: live frames before older ones,
-// and lower renditions before higher ones.
-type videoSender struct {
-	// stream is unique to each Start of the publisher.
-	stream uint64
-	// nextLive and nextOld are cursors. Frames before nextLive that are still
-	// unsent were skipped, and nextOld finds them.
-	nextLive, nextOld [media.TrackCount]uint64
-	// partial holds each track's frame in progress, with Data cut to what is unsent.
-	partial [media.TrackCount]publish.Fragment
-}
-
-// appendMessages appends fragments until buffer has at least limit bytes or nothing is unsent.
-func (s *videoSender) appendMessages(buffer []byte, frames *backlog, now time.Duration, limit int) []byte {
+// appendVideoLane appends messages until buffer has at least limit bytes or nothing may be sent.
+func (s *sender) appendVideoLane(buffer []byte, frames *backlog, now time.Duration, limit int) []byte {
 	for len(buffer) < limit {
-		partial := s.selectFrame(frames, now)
-		if partial == nil {
+		if partial := s.selectLiveData(frames, now); partial != nil {
+			fragment := *partial
+			fragment.Data = partial.Data[:min(len(partial.Data), publish.MaxFragmentSize, max(limit, minVideoWindow/2))]
+			buffer = publish.Append(buffer, fragment)
+			partial.Data, partial.Offset = partial.Data[len(fragment.Data):], partial.Offset+len(fragment.Data)
+		} else if frame, number := s.selectBacklogFrame(frames); frame != nil {
+			buffer = s.startBacklogFrame(buffer, frame, number)
+		} else {
 			break
 		}
-		fragment := *partial
-		fragment.Data = partial.Data[:min(len(partial.Data), publish.MaxFragmentSize, max(limit, minVideoWindow/2))]
-		buffer = publish.Append(buffer, fragment)
-		partial.Data, partial.Offset = partial.Data[len(fragment.Data):], partial.Offset+len(fragment.Data)
 	}
 	return buffer
 }
 
-func (s *videoSender) selectFrame(frames *backlog, now time.Duration) *publish.Fragment {
-	for _, cursors := range [...]*[media.TrackCount]uint64{&s.nextLive, &s.nextOld} {
-		for track := media.Track(media.TrackCount - 1); track.IsVideo(); track-- {
-			partial, queue := &s.partial[track], &frames.tracks[track]
-			if len(partial.Data) > 0 {
-				return partial
-			}
-			frame, number := s.findUnsent(queue, cursors[track])
-			if cursors == &s.nextLive && frame != nil && now-frame.writtenAt > maxLiveLag && queue.lastKeyframe > number {
-				frame, number = s.findUnsent(queue, queue.lastKeyframe)
-			}
-			if cursors[track] = number; frame != nil {
-				frame.sentInStream = s.stream
-				*partial = publish.Fragment{Track: track, Number: number, Size: len(frame.Data), Data: frame.Data}
-				return partial
-			}
+// selectLiveData returns the unsent data of the lowest rendition that has a frame in progress or a live one.
+func (s *sender) selectLiveData(frames *backlog, now time.Duration) *publish.Fragment {
+	rank := 0
+	for track := media.Track(media.TrackCount - 1); track.IsVideo(); track-- {
+		cursors, queue := &s.tracks[track], &frames.tracks[track]
+		if len(cursors.partial.Data) > 0 {
+			return &cursors.partial
+		}
+		if frame, number := cursors.takeLiveFrame(queue, now, rank >= s.renditionCount); frame != nil {
+			s.startData(frame, number)
+			return &cursors.partial
+		}
+		if queue.config != nil && len(queue.config.Data) > 0 {
+			rank++
 		}
 	}
 	return nil
 }
 
-func (s *videoSender) findUnsent(queue *trackQueue, from uint64) (*queuedFrame, uint64) {
-	frame, number := queue.findUnacknowledged(from)
-	for frame != nil && frame.sentInStream == s.stream {
-		frame, number = queue.findUnacknowledged(number + 1)
+// takeLiveFrame advances nextData past the next frame whose header is sent and that viewers can use, or returns nil.
+func (t *trackSender) takeLiveFrame(queue *trackQueue, now time.Duration, isWithheld bool) (*queuedFrame, uint64) {
+	if t.nextData < t.firstLive {
+		t.nextData, t.awaitsKeyframe = t.firstLive, true
 	}
-	return frame, number
+	for {
+		frame, number := queue.findUnacknowledged(t.nextData)
+		if frame == nil || number >= t.nextHeader {
+			return nil, 0
+		}
+		isOvertaken := now-frame.writtenAt > maxLiveLag && number < queue.lastKeyframe
+		t.nextData, t.awaitsKeyframe = number+1, isWithheld || isOvertaken || t.awaitsKeyframe && !frame.Keyframe
+		if isOvertaken && queue.lastKeyframe < t.nextHeader {
+			t.nextData = queue.lastKeyframe
+		}
+		if !t.awaitsKeyframe {
+			return frame, number
+		}
+	}
+}
+
+func (s *sender) startData(frame *queuedFrame, number uint64) {
+	frame.sentInStream = s.stream
+	s.tracks[frame.Track].partial = publish.Fragment{Track: frame.Track, Number: number, Size: len(frame.Data), Data: frame.Data}
 }

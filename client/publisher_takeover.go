@@ -75,7 +75,13 @@ func (s *takeoverState) observeDelay(delay time.Duration, now time.Time) bool {
 	return delay >= suspectDelay && now.Sub(s.originChangedAt) >= s.takeoverDwell
 }
 
-// measureAudioDelay returns the span of the unacknowledged audio, without the end
+// findLiveStart returns the writtenAt from which the frames of track, which must have some, wait for a prompt acknowledgement.
+func (b *backlog) findLiveStart(track Track) time.Duration {
+	queue := &b.tracks[track]
+	return max(queue.frames[0].writtenAt, queue.savedUntil, b.resumedAt)
+}
+
+// measureAudioDelay returns the span of the unacknowledged live audio, without the end
 // of it that an origin cannot cut because the video for it is not written yet.
 func (b *backlog) measureAudioDelay() time.Duration {
 	audio := b.tracks[TrackAudio].frames
@@ -89,14 +95,14 @@ func (b *backlog) measureAudioDelay() time.Duration {
 			videoLag = max(videoLag, last.DecodeTime-frames[len(frames)-1].DecodeTime)
 		}
 	}
-	return last.writtenAt - audio[0].writtenAt - min(videoLag, maxVideoLag)
+	return last.writtenAt - b.findLiveStart(TrackAudio) - min(videoLag, maxVideoLag)
 }
 
 // measureVideoDelay returns the span of the frames after the newest saved one, on the rendition where it is shortest.
 func (b *backlog) measureVideoDelay() (delay time.Duration) {
 	for track := media.TrackVideo0; int(track) < media.TrackCount; track++ {
 		if frames := b.tracks[track].frames; len(frames) > 0 {
-			span := frames[len(frames)-1].writtenAt - max(b.tracks[track].savedUntil, frames[0].writtenAt)
+			span := frames[len(frames)-1].writtenAt - b.findLiveStart(track)
 			delay = min(cmp.Or(delay, span), span)
 		}
 	}

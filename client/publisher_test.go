@@ -63,7 +63,7 @@ func TestBacklogReportsEachSavedPartWholeAndOnce(t *testing.T) {
 func TestFullBacklogDiscardsTheTopRenditionFirst(t *testing.T) {
 	frames := fillBacklog(4, TrackAudio, VideoTrack(0), VideoTrack(1))
 	frames.maxBytes = 7000
-	assert.Equal(t, []Acknowledgement{{Track: VideoTrack(0), FrameCount: 4}, {Track: VideoTrack(1), FrameCount: 1}}, frames.enforceLimits(0))
+	assert.Equal(t, []Acknowledgement{{Track: VideoTrack(0), FrameCount: 4}, {Track: VideoTrack(1), FrameCount: 2}}, frames.enforceLimits(0), "up to a keyframe")
 	assert.Equal(t, []Acknowledgement{{Track: TrackAudio, FrameCount: 1}}, frames.enforceLimits(maxBacklogAge+1))
 }
 
@@ -71,18 +71,19 @@ func TestControlLaneResendsUnacknowledgedFramesInOrder(t *testing.T) {
 	frames := fillBacklog(3, VideoTrack(0), TrackAudio)
 	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: 1, Saved: true})
 	frames.acknowledge(nil, Acknowledgement{Track: VideoTrack(0), FirstFrame: 1, FrameCount: 1, Saved: true})
-	var sender controlSender
-	buffer := sender.appendMessages(nil, frames, nil)
+	var lanes sender
+	buffer := lanes.takeControlLane(frames, nil)
 	assert.Equal(t, []sentFrame{{VideoTrack(0), 0}, {TrackAudio, 1}, {VideoTrack(0), 2}, {TrackAudio, 2}}, decodeSentFrames(buffer))
 	assert.Less(t, len(buffer), 2200, "video data must not be on the control lane")
-	assert.Empty(t, sender.appendMessages(nil, frames, nil))
+	assert.Empty(t, lanes.takeControlLane(frames, nil))
 }
 
 func TestVideoLaneSendsLiveFramesOfLowRenditionsFirst(t *testing.T) {
 	top, low := VideoTrack(0), VideoTrack(1)
-	sender := videoSender{stream: 1}
+	lanes, frames := newSender(1, publish.Route{}), fillBacklog(4, top, low)
+	lanes.takeControlLane(frames, nil)
 	assert.Equal(t, []sentFrame{{low, 2}, {low, 3}, {top, 2}, {top, 3}, {low, 0}, {low, 1}, {top, 0}, {top, 1}},
-		decodeSentFrames(sender.appendMessages(nil, fillBacklog(4, top, low), 2500*time.Millisecond, maxBatchSize)))
+		decodeSentFrames(lanes.appendVideoLane(nil, frames, 2500*time.Millisecond, maxBatchSize)))
 }
 
 func TestVideoWindowTellsAQueueFromALongerRoute(t *testing.T) {
@@ -151,7 +152,7 @@ func TestOnlyTheAudioBeforeACutIsSentWithoutVideo(t *testing.T) {
 	var batch batcher
 	isFlushed := func(track Track, milliseconds time.Duration) bool {
 		at := milliseconds * time.Millisecond
-		defer batch.takeBatch()
+		batch.isScheduled = false
 		return batch.addFrame(queuedFrame{HostFrame: HostFrame{Track: track, DecodeTime: at, Keyframe: milliseconds == 1000}, writtenAt: at})
 	}
 	assert.True(t, isFlushed(TrackAudio, 990), "there is no video yet")

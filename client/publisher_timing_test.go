@@ -35,11 +35,11 @@ type sentHeader struct {
 func runWriteSchedule(t *testing.T, getDelay func(track Track, decodeTime time.Duration) time.Duration) map[Track][]sentHeader {
 	sent := map[Track][]sentHeader{}
 	synctest.Test(t, func(t *testing.T) {
-		publisher, sender, nextTimes := newOfflinePublisher(t, PublisherOptions{}), controlSender{}, map[Track]time.Duration{}
+		publisher, lanes, nextTimes := newOfflinePublisher(t, PublisherOptions{}), &sender{}, map[Track]time.Duration{}
 		collectHeaders := func() {
 			publisher.mutex.Lock()
 			defer publisher.mutex.Unlock()
-			reader := publish.NewReader(bytes.NewReader(sender.appendMessages(nil, &publisher.backlog, nil)))
+			reader := publish.NewReader(bytes.NewReader(lanes.takeControlLane(&publisher.backlog, nil)))
 			for message, err := reader.Read(); err == nil; message, err = reader.Read() {
 				if frame, isFrame := message.(publish.Frame); isFrame {
 					sent[frame.Track] = append(sent[frame.Track], sentHeader{frame, time.Since(publisher.startTime)})
@@ -56,7 +56,7 @@ func runWriteSchedule(t *testing.T, getDelay func(track Track, decodeTime time.D
 			time.Sleep(scheduleInterval)
 			synctest.Wait()
 		}
-		time.Sleep(2 * maxTrackLag)
+		time.Sleep(2 * (maxVideoLag + time.Second))
 		collectHeaders()
 		for _, track := range scheduledTracks {
 			require.Len(t, sent[track], int(nextTimes[track]/scheduleInterval), "sent frames of track %s", track)
@@ -207,7 +207,7 @@ func TestPacingEndsWithoutADiscontinuityAfterTheLastBatch(t *testing.T) {
 func TestPacedFramesPrecedeFinishAndAreNotLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const period, frameCount = 2 * time.Second, int(4 * time.Second / scheduleInterval)
-		publisher, sender := newOfflinePublisher(t, PublisherOptions{}), controlSender{}
+		publisher, lanes := newOfflinePublisher(t, PublisherOptions{}), &sender{}
 		for number := range frameCount {
 			if number == frameCount/2 {
 				time.Sleep(period)
@@ -217,14 +217,14 @@ func TestPacedFramesPrecedeFinishAndAreNotLate(t *testing.T) {
 		sentCount := 0
 		for elapsed := time.Duration(0); sentCount < frameCount; elapsed += scheduleInterval {
 			require.Less(t, elapsed, period+catchUpTimeout)
-			require.Nil(t, sender.sentFinish)
+			require.Nil(t, lanes.sentFinish)
 			time.Sleep(scheduleInterval)
 			publisher.mutex.Lock()
-			sentCount += len(decodeSentFrames(sender.appendMessages(nil, &publisher.backlog, &publish.Finish{})))
+			sentCount += len(decodeSentFrames(lanes.takeControlLane(&publisher.backlog, &publish.Finish{})))
 			audioDelay := publisher.backlog.measureAudioDelay()
 			publisher.mutex.Unlock()
 			require.LessOrEqual(t, audioDelay, period+elapsed+scheduleInterval)
 		}
-		require.NotNil(t, sender.sentFinish)
+		require.NotNil(t, lanes.sentFinish)
 	})
 }

@@ -13,7 +13,8 @@ import (
 
 func TestVideoWritesAreSmallAtTheStartAndAfterASlowOne(t *testing.T) {
 	publisher := &Publisher{startTime: time.Now(), backlog: *fillBacklog(1000, VideoTrack(0))}
-	link := &nodeLink{linkState: linkState{video: videoSender{stream: 1}, window: newVideoWindow(0, 0)}}
+	link := &nodeLink{linkState: linkState{sender: newSender(1, publish.Route{Version: publish.Version}), window: newVideoWindow(0, 0)}}
+	link.sender.takeControlLane(&publisher.backlog, nil)
 	writeBatch := func(duration time.Duration) int {
 		size := len(publisher.appendMedia(nil, link, publish.LaneVideo))
 		link.window.observeWrite(size, duration)

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -75,19 +74,11 @@ func TestDefaultCaptureTimeLeavesOutTheLagOfATrack(t *testing.T) {
 
 func TestVideoWaitsUntilALongResendIsDelivered(t *testing.T) {
 	publisher := &Publisher{startTime: time.Now(), backlog: *fillBacklog(100, TrackAudio, VideoTrack(0))}
-	link := &nodeLink{linkState: linkState{video: videoSender{stream: 1}, window: newVideoWindow(0, 0)}}
+	link := &nodeLink{linkState: linkState{connection: &linkConnection{}, sender: newSender(1, publish.Route{Version: publish.Version}), window: newVideoWindow(0, 0)}}
 	require.NotEmpty(t, publisher.appendMedia(nil, link, publish.LaneControl))
 	require.Empty(t, decodeSentFrames(publisher.appendMedia(nil, link, publish.LaneVideo)))
 	link.pongSentAt = time.Now().Add(time.Millisecond)
 	require.NotEmpty(t, publisher.appendMedia(nil, link, publish.LaneVideo))
-}
-
-func TestAudioDoesNotWaitForTheHeadersOfAVideoBacklog(t *testing.T) {
-	const frameCount = 500
-	frames := fillBacklog(frameCount, VideoTrack(0), TrackAudio)
-	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: frameCount - 1, Saved: true})
-	sent := decodeSentFrames(new(controlSender).appendMessages(nil, frames, nil))
-	require.Contains(t, sent[:min(len(sent), frameCount/10)], sentFrame{TrackAudio, frameCount - 1})
 }
 
 func TestWriteFrameInACallbackDoesNotDeadlock(t *testing.T) {
@@ -111,29 +102,5 @@ func TestSilentVideoLaneOfTheOriginIsDetectedWithinFourSeconds(t *testing.T) {
 		require.Less(t, link.heardAt.Sub(start), 4*time.Second)
 		publisher.sendPing(link, link.heardAt)
 		link.awaitingSince = time.Time{}
-	}
-}
-
-func TestDeferredHeadersArePacedAndSentInOrder(t *testing.T) {
-	const frameCount = 2000
-	frames := fillBacklog(frameCount, VideoTrack(0), TrackAudio)
-	frames.acknowledge(nil, Acknowledgement{Track: TrackAudio, FrameCount: frameCount - 1, Saved: true, PartIndex: media.FirstIndex(1)})
-	newGeneration := controlSender{generation: 2}
-	require.Equal(t, sentFrame{VideoTrack(0), 0}, decodeSentFrames(newGeneration.appendMessages(nil, frames, nil))[0], "a new generation has no entry for them")
-
-	sender, nextNumber := controlSender{generation: 1}, uint64(0)
-	for nextNumber < frameCount {
-		buffer := sender.appendMessages(nil, frames, nil)
-		require.NotEmpty(t, buffer)
-		require.Less(t, len(buffer), 2*minResendBatch)
-		for _, sent := range decodeSentFrames(buffer) {
-			if sent.track.IsVideo() {
-				require.Equal(t, nextNumber, sent.number)
-				nextNumber++
-			}
-		}
-		require.Empty(t, sender.appendMessages(nil, frames, nil), "the next batch waits for a pong")
-		sender.pacer.sentAt = time.Unix(1, 0)
-		require.True(t, sender.pacer.handlePong(sender.pacer.sentAt, time.Second))
 	}
 }

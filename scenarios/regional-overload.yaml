@@ -1,10 +1,9 @@
-# The regional nodes lack the CPU time for all renditions. Every channel keeps its audio, and the rest is saved after the show.
-# cpu_cores makes the steady load 120% on the machine of docs/replication.md. Elsewhere, scale it by tiers.regional.cpu_cores.
+# From 10 s to 70 s the regional nodes need 120% of the CPU time that they get. Every channel keeps its audio.
 seed: 1
-duration: 60s
+duration: 90s
 read_back_share: 0.01
 topology:
-  regions: [{name: washington, cpu_cores: 0.22}, {name: dallas, cpu_cores: 0.22}, {name: frankfurt, cpu_cores: 0.22}]
+  regions: [{name: washington}, {name: dallas}, {name: frankfurt}]
   round_trips:
     - {from: washington, to: dallas, ms: 31}
     - {from: washington, to: frankfurt, ms: 91}
@@ -16,7 +15,10 @@ channels:
   - {name: shows, count: 40, drain_timeout: 2m, network: {round_trip: 30ms}}
 viewers:
   - {name: push, count: 100, ramp: 3s, popularity: {distribution: uniform}}
+faults:
+  - {at: 10s, for: 60s, kind: cpu_limit, target: role/regional, cpu_share: 0.83}
 thresholds:
+  - {figure: out_of_budget_share, max: 0.01, from: 80s, every_second: true}
   - {figure: audio_gap_ms.max, max: 1999}
   - {figure: origin_starts.max_per_channel, max: 3}
   - {figure: frames.lost, max: 0}

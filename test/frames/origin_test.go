@@ -24,6 +24,9 @@ type origin struct {
 	// host is the control lane of the current session, and finish its Finish until that is echoed.
 	host   *connection
 	finish *publish.Finish
+	// Until shedsUntil, the host may send only renditionCount renditions live.
+	shedsUntil     time.Time
+	renditionCount int
 }
 
 // updateOrigin makes n.origin agree with the machine.
@@ -80,9 +83,30 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 }
 
 func (o *origin) tick() {
+	o.grantCredit()
 	if o.cutter.Tick(time.Now()); o.finish != nil && o.host != nil && o.cutter.IsSettled() {
 		o.host.send(*o.finish)
 		o.finish = nil
+	}
+}
+
+// grantCredit draws a shortage of CPU time about every 15 s, which withholds renditions and credit for up to 5 s.
+func (o *origin) grantCredit() {
+	if o.host == nil {
+		return
+	}
+	credit := publish.Credit{RenditionCount: media.MaxRenditions}
+	if o.node.random.IntN(600) == 0 {
+		o.shedsUntil, o.renditionCount = time.Now().Add(time.Duration(o.node.random.IntN(5000))*time.Millisecond), o.node.random.IntN(media.MaxRenditions)
+	}
+	if time.Now().Before(o.shedsUntil) {
+		credit.RenditionCount = o.renditionCount
+	} else if o.host.requestedBytes > 0 {
+		credit.Bytes = o.node.machine.TakeBacklogCredit(o.stream, o.host.requestedBytes)
+	}
+	if o.host.requestedBytes -= credit.Bytes; credit != o.host.sentCredit || credit.Bytes > 0 {
+		o.host.sentCredit = credit
+		o.host.send(credit)
 	}
 }
 
@@ -116,6 +140,9 @@ type connection struct {
 	lane        publish.Lane
 	start       publish.Start
 	claimsUntil time.Time
+	// requestedBytes of credit are not granted yet.
+	requestedBytes int
+	sentCredit     publish.Credit
 	// configs apply to the frames on a video lane.
 	configs [media.TrackCount]media.TrackConfig
 	// outbox is nil once the connection is closed.
@@ -225,7 +252,7 @@ func (n *node) handleMessage(lane *connection, message publish.Message) {
 	case publish.Claim:
 		lane.claimsUntil = time.Now().Add(time.Second)
 	case publish.Start:
-		if lane.start = message; n.origin != nil && message.Term == n.origin.term {
+		if lane.start, lane.requestedBytes, lane.sentCredit = message, 0, (publish.Credit{}); n.origin != nil && message.Term == n.origin.term {
 			n.origin.startSession(lane)
 		}
 	}
@@ -269,6 +296,8 @@ func (o *origin) handleMessage(lane *connection, message publish.Message) error 
 			return o.cutter.AddBacklogFrame(message, lane.configs[message.Track], time.Now())
 		}
 		return o.cutter.AddFrame(message, time.Now())
+	case publish.CreditRequest:
+		lane.requestedBytes += message.Bytes
 	case publish.Finish:
 		o.finish = &message
 		o.cutter.Finish(message.EndShow, time.Now())

@@ -184,7 +184,7 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 			c.sendRoute(host)
 		}
 	case publish.Start:
-		host.start = message
+		host.start, host.credit = message, creditState{}
 		return c.startSession(host)
 	}
 	if c.show == nil || host.start.Term != c.show.term || host.start.Session == 0 || host.start.Session != c.show.cutter.Session() {

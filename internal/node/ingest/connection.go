@@ -38,6 +38,7 @@ type connection struct {
 	isClaiming bool
 	// answeredAt is when the node last sent a Route or a Pong. channel.mutex guards it.
 	answeredAt time.Time
+	credit     creditState
 	// backlogConfigs apply to the frames on a video lane. channel.mutex guards them.
 	backlogConfigs [media.TrackCount]media.TrackConfig
 
@@ -99,6 +100,10 @@ func (s *Service) readMessages(ctx context.Context, host *connection, reader *pu
 		}
 		if ping, isPing := message.(publish.Ping); isPing {
 			host.send(publish.Pong{Value: ping.Value, Time: s.env.Transport.Now()}, 0)
+		}
+		// Only this goroutine writes host.start.
+		if frame, isFragment := message.(publish.Fragment); isFragment && host.start.Version < publish.Version {
+			channel.waitForLegacyCredit(ctx, host, frame)
 		}
 		if err := channel.handleMessage(ctx, host, message); err != nil {
 			return err

@@ -119,6 +119,8 @@ func (s *show) handleMessage(from *connection, message publish.Message) error {
 		return s.cutter.Configure(media.TrackConfig(message))
 	case publish.Ping:
 		s.cutter.HandlePing(s.hostHeardAt)
+	case publish.CreditRequest:
+		from.credit.addRequest(message)
 	case publish.Standbys:
 		s.origin.SetReachable(findNodeNames(s.service.env.Directory.Members(), message.URLs))
 	case publish.Finish:
@@ -188,6 +190,7 @@ func (s *show) tick() bool {
 	now := s.service.env.Transport.Now()
 	s.applyEnd(now)
 	s.cutter.Tick(now)
+	s.grantCredit()
 	s.events.expire(now)
 	if s.host != nil || s.cutter.IsLive() || !s.cutter.IsSettled() {
 		s.neededAt = now

@@ -22,8 +22,6 @@ type Origin struct {
 	isClosed bool
 	// renditions are those of the last entry.
 	renditions media.TrackSet
-	// truncatedTail is nil unless Tail has returned fewer records than the host may need.
-	truncatedTail []*media.IndexRecord
 }
 
 // updateOrigin makes s.origins agree with the machine after a status change of stream.
@@ -144,7 +142,7 @@ func (o *Origin) Append(part media.Part) {
 			o.renditions = stage.ListRenditions(entry)
 		}
 		record.Rank = replication.RankTrack(slot.Track, o.renditions)
-		if o.mayHoldOlderFrames(slot) || !s.machine.Append(o.stream, o.epoch, record) {
+		if !s.machine.Append(o.stream, o.epoch, record) {
 			s.metrics.refusedParts.Inc()
 		}
 	})

@@ -47,7 +47,7 @@ func TestSavedPartsReadBack(t *testing.T) {
 	require.ErrorIs(t, err, ErrAbsent)
 }
 
-func TestTailReachesBackToUnsavedVideo(t *testing.T) {
+func TestUnsavedVideoDoesNotLengthenTheTail(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil, "a", "b", "c")
 	origin := f.acquire("a")
@@ -55,7 +55,7 @@ func TestTailReachesBackToUnsavedVideo(t *testing.T) {
 	withoutVideo := buildEntry(origin, origin.NextIndex())
 	f.save(origin, withoutVideo)
 	f.publish(origin, 2*tailLength)
-	require.Equal(t, withoutVideo.Index-tailLength, origin.Tail()[0].Entry.Index)
+	require.Len(t, origin.Tail(), tailLength)
 }
 
 func TestAcquireTakesOnlyAReleasedOrigin(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/replication"
 )
@@ -16,7 +15,7 @@ const (
 	// tailLength is the number of records, about 30 s, that Origin.Tail normally returns.
 	tailLength = 150
 	// Without the newest minTailLength records, about 5 s, the cutter would cut the host's resent frames
-	// a second time. Without an older one, some are saved later, so audio waits only olderRecordTimeout for it.
+	// a second time. Without an older one, some are saved twice, so audio waits only olderRecordTimeout for it.
 	minTailLength      = 25
 	olderRecordTimeout = 600 * time.Millisecond
 )
@@ -27,70 +26,38 @@ type tailRecord struct {
 	isAbsent bool
 }
 
-// Tail returns consecutive saved records that end with the last one, oldest
-// first: up to 5 minutes whose media a host may yet resend, and the 30 s
-// before. After retention only the last is left. It is empty in a new generation.
+// Tail returns consecutive saved records that end with the last one, oldest first: the hold entries of up to 5 minutes,
+// and the 30 s before, in which a host may have missed acknowledgements. It ends early at a record that cannot be
+// read in time. After retention only the last is left. It is empty in a new generation.
 func (o *Origin) Tail() []*media.IndexRecord {
 	status := o.service.getStatus(o.stream)
 	last, err := media.DecodeIndexRecord(status.Top.Payload)
 	if err != nil {
 		return nil
 	}
-	length := tailLength
-	o.withLock(func(s *Service) {
-		length += s.machine.MeasureUnsavedTail(o.stream, stage.ListRenditions(&last.Entry))
-	})
 	end := status.Top.Index
 	findFirst := func(length int) uint64 {
 		return min(end, max(end, status.FirstIndex+uint64(length-1))-uint64(length-1))
 	}
-	records, isTruncated := []*media.IndexRecord{last}, false
-	for _, stored := range slices.Backward(o.readTailRecords(findFirst(tailLength+replication.ResendWindow), findFirst(length), end)) {
+	records := []*media.IndexRecord{last}
+	for _, stored := range slices.Backward(o.readTailRecords(findFirst(tailLength+replication.ResendWindow), findFirst(tailLength), end)) {
 		record, err := media.DecodeIndexRecord(stored.payload)
 		if err != nil {
-			isTruncated = stored.payload == nil && !stored.isAbsent
 			break
 		}
 		records = append(records, record)
 	}
 	slices.Reverse(records)
-	o.withLock(func(s *Service) {
-		if o.truncatedTail = nil; isTruncated {
-			o.truncatedTail = records
-			s.machine.RequestResend(o.stream)
-		}
-	})
 	return records
 }
 
-// IsTailTruncated reports that Tail could not read some older records in time. The host must
-// then keep the frames that are not saved: it sends them to a later Origin, which has those records.
-func (o *Origin) IsTailTruncated() (isTruncated bool) {
-	o.withLock(func(*Service) { isTruncated = o.truncatedTail != nil })
-	return isTruncated
-}
-
-// mayHoldOlderFrames reports whether slot is an open one of a truncated tail. A
-// cutter would fill it with the frames that belong to the records before the tail.
-func (o *Origin) mayHoldOlderFrames(slot replication.Slot) bool {
-	if o.truncatedTail == nil {
-		return false
-	}
-	position := slot.Index - o.truncatedTail[0].Entry.Index
-	if position >= uint64(len(o.truncatedTail)) {
-		return false
-	}
-	track, _ := o.truncatedTail[position].Entry.FindTrack(slot.Track)
-	return !track.Present
-}
-
 // readTailRecords returns the records from index first to before end. It goes back further, as far as
-// lowest, until tailLength records precede the first open slot, which may be of any track.
+// lowest, until tailLength records precede the first hold entry.
 func (o *Origin) readTailRecords(lowest, first, end uint64) []tailRecord {
 	deadline := time.Now().Add(olderRecordTimeout)
 	records := o.readRecords(first, end, minTailLength, olderRecordTimeout)
 	for first > lowest {
-		position := slices.IndexFunc(records[:min(len(records), tailLength)], o.hasOpenSlot)
+		position := slices.IndexFunc(records[:min(len(records), tailLength)], isHoldEntry)
 		if position < 0 {
 			break
 		}
@@ -100,12 +67,9 @@ func (o *Origin) readTailRecords(lowest, first, end uint64) []tailRecord {
 	return records
 }
 
-// hasOpenSlot reports whether stored was cut without the media of a track, and that media is not saved yet.
-func (o *Origin) hasOpenSlot(stored tailRecord) bool {
+func isHoldEntry(stored tailRecord) bool {
 	record, err := media.DecodeIndexRecord(stored.payload)
-	return err == nil && slices.ContainsFunc(record.Entry.Tracks, func(track media.TrackEntry) bool {
-		return !track.Present && !o.IsSaved(track.Track, record.Entry.Index)
-	})
+	return err == nil && record.Entry.Hold
 }
 
 // readRecords returns the records from index first to before end. It reads the newest pageSize that this replica

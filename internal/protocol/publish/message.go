@@ -56,6 +56,8 @@ const (
 	typeStandbys
 	typeResume
 	typeTargetBitrate
+	typeCreditRequest
+	typeCredit
 )
 
 // Message is one of the message types of this package, by value.

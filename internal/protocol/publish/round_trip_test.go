@@ -56,6 +56,7 @@ func drawMessages(t *rapid.T) []Message {
 		draw[Refusal](t), draw[Ping](t), Pong{Value: draw[uint64](t), Time: time.UnixMicro(draw[int64](t))}, draw[Claim](t), start, draw[Resume](t),
 		Config{Track: track, Codec: draw[media.Codec](t), Data: drawData(t, MaxConfigSize), Bitrate: drawSize(t, math.MaxInt32)},
 		frame, Fragment{Track: video, Number: draw[uint64](t), Size: len(data), Data: data}, acknowledgement, draw[Finish](t),
+		CreditRequest{Bytes: drawSize(t, math.MaxInt32)}, Credit{Bytes: drawSize(t, math.MaxInt32), RenditionCount: drawSize(t, media.MaxRenditions)},
 		TargetBitrate{Bitrate: drawSize(t, math.MaxInt32)},
 	}
 }

@@ -146,6 +146,10 @@ func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 		return Resume{Term: readTerm(reader)}
 	case typeTargetBitrate:
 		return TargetBitrate{Bitrate: readSize(reader, math.MaxInt32)}
+	case typeCreditRequest:
+		return CreditRequest{Bytes: readSize(reader, math.MaxInt32)}
+	case typeCredit:
+		return readCredit(reader)
 	case typeFinish:
 		return Finish{EndShow: reader.ReadBool()}
 	}

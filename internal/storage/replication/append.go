@@ -80,12 +80,3 @@ func (s *stream) hasRoomForResend() bool {
 	return !m.declinesLeadership() && !m.node.DiskBehind && m.deferredBytes < maxDeferredBytes/2 && len(s.origin.deferred)+len(s.origin.unsaved) == 0 &&
 		len(s.log.pending) < backlogLimit/2 && !slices.ContainsFunc(s.log.listGaps(ResendWindow), func(slot Slot) bool { return !s.isLost(slot) })
 }
-
-// RequestResend says that the origin ignores frames of its host, because it lacks their
-// entries. Once it has them, a new epoch follows, so that the host sends the frames again.
-func (m *Machine) RequestResend(id StreamID) {
-	if s := m.streams[id]; s != nil && s.origin != nil {
-		s.origin.needsResend = true
-		s.scheduleRepair(0)
-	}
-}

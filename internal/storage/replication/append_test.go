@@ -38,18 +38,6 @@ func TestOriginSavesResentPartsOfEntriesThatItDoesNotHoldYet(t *testing.T) {
 	require.Zero(t, s.findNode("a").machine.deferredBytes)
 }
 
-func TestResendFollowsTheRepairOfTheEntries(t *testing.T) {
-	s := startQuietStream(t)
-	s.returnOriginBeforeItsRepair(t)
-	epoch := s.getStatus("a").Epoch
-	s.findNode("a").machine.RequestResend(simulatedStream)
-	s.advance(time.Second)
-	require.Equal(t, epoch, s.getStatus("a").Epoch)
-	s.advance(8 * time.Second)
-	require.Equal(t, "a", s.findOrigin().name)
-	require.Equal(t, s.config.getNextEpoch(epoch, "a"), s.getStatus("a").Epoch)
-}
-
 func TestPartsThatTheDiskRefusesAreSavedLaterOrResent(t *testing.T) {
 	s := startQuietStream(t)
 	origin, epoch := s.findNode("a"), s.getStatus("a").Epoch

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxUtilization is the share of its cores up to which a node takes background work and origins.
+	// maxUtilization is the share of its cores up to which a node takes further origins.
 	maxUtilization = 0.9
 	// cpuSmoothing is the time constant of the averages in cpuMeter.
 	cpuSmoothing = 500 * time.Millisecond
@@ -52,12 +52,14 @@ func (c *cpuMeter) update(node *NodeState, elapsed time.Duration) {
 	c.cpuTime, c.liveCount, c.backgroundCount = node.CPUTime, 0, 0
 }
 
-// getLiveUtilization returns the utilization without background work, which yields to live media.
+// getLiveUtilization returns a lower bound of the utilization by live media, whose parts cost more than others.
 func (c *cpuMeter) getLiveUtilization() float64 {
 	return c.utilization * (c.liveRate + 1) / (c.liveRate + c.backgroundRate + 1)
 }
 
-// getSpareRate returns the further parts a second at which the node would reach maxUtilization. It is negative above that.
+// getSpareRate returns the further parts a second at which background work would take half of the CPU time that live media
+// leaves. It is negative above that. The other half is for bursts, such as a garbage collection, which takes a quarter of the cores.
 func (c *cpuMeter) getSpareRate() float64 {
-	return (c.liveRate + c.backgroundRate + 1) * (maxUtilization/max(c.utilization, 1e-6) - 1)
+	target := (1 + c.getLiveUtilization()) / 2
+	return (c.liveRate + c.backgroundRate + 1) * (target/max(c.utilization, 1e-6) - 1)
 }

@@ -78,15 +78,15 @@ func (n *loadedNode) becomeOrigin() *stream {
 	return s
 }
 
-func TestBackgroundWorkGetsTheCPUTimeThatLiveMediaLeaves(t *testing.T) {
-	for _, liveUtilization := range []float64{0.5, 0.7, 0.85} {
+func TestBackgroundWorkGetsHalfOfTheCPUTimeThatLiveMediaLeaves(t *testing.T) {
+	for _, liveUtilization := range []float64{0.5, 0.7, 0.9} {
 		n := newLoadedNode()
 		n.run(5*time.Second, liveUtilization, false)
 		for range 50 {
 			n.run(timerInterval, liveUtilization, true)
-			require.Less(t, n.machine.cpu.utilization, maxUtilization+0.02)
+			require.Less(t, n.machine.cpu.utilization, (1+liveUtilization)/2+0.02)
 		}
-		assert.InDelta(t, maxUtilization, n.machine.cpu.utilization, 0.02)
+		assert.InDelta(t, (1+liveUtilization)/2, n.machine.cpu.utilization, 0.02)
 	}
 	n := newLoadedNode()
 	n.run(5*time.Second, 0.98, true)
@@ -96,11 +96,29 @@ func TestBackgroundWorkGetsTheCPUTimeThatLiveMediaLeaves(t *testing.T) {
 func TestNodeAcceptsOnlyTheOriginsThatItHasRoomFor(t *testing.T) {
 	for liveUtilization, expectedCount := range map[float64]int{0.2: loadedStreamCount, 0.5: 16, 0.7: 5, 0.89: 0} {
 		n := newLoadedNode()
-		n.run(5*time.Second, liveUtilization, true)
+		n.run(5*time.Second, liveUtilization, false)
 		n.offerAllOrigins(flagOptional)
 		assert.InDelta(t, expectedCount, len(n.campaigns), 1, liveUtilization)
 		n.offerAllOrigins(0)
 		assert.Len(t, n.campaigns, loadedStreamCount, "an origin that cannot continue is always succeeded")
+	}
+}
+
+func TestBackgroundWorkYieldsToAnOfferedOrigin(t *testing.T) {
+	n := newLoadedNode()
+	n.run(5*time.Second, 0.7, true)
+	for range 4 {
+		n.offerAllOrigins(flagOptional)
+		n.run(handOverRetryInterval, 0.7, true)
+	}
+	require.InDelta(t, 5, len(n.campaigns), 2)
+}
+
+func TestWritesThatWaitForTheCPUAreNoStalledDisk(t *testing.T) {
+	machine := newLoadedNode().machine
+	for lag, expected := range map[time.Duration]bool{0: true, 2 * overloadLag: false} {
+		machine.SetNode(NodeState{EntryLag: 2 * stalledDiskLag, Lag: lag})
+		require.Equal(t, expected, machine.mustGiveUpOrigins())
 	}
 }
 

@@ -66,6 +66,8 @@ type loadState struct {
 	shedder
 	// transferShare is the part of the largest transfer rate that lag permits, and spareRate the rate that the CPU does.
 	transferShare, spareRate float64
+	// yieldsUntil is when background work continues after it may have taken the room for an origin.
+	yieldsUntil time.Duration
 	// transferCredit is the number of background writes that may start in this tick, and backlogCredit that of parts from hosts.
 	transferCredit, backlogCredit float64
 	updatedAt                     time.Duration
@@ -143,7 +145,7 @@ func (m *Machine) updateTransferRate(elapsed time.Duration) {
 	// Reads, fetches and hosts each get spareRate, so one that has been idle starts with only half of what is left.
 	spareRate := m.cpu.getSpareRate()
 	m.spareRate = min(m.spareRate+spareRate*elapsed.Seconds()/cpuSmoothing.Seconds(), m.cpu.backgroundRate+spareRate/2, m.getMaxTransferRate())
-	if m.spareRate < 0 || m.isShedding() {
+	if m.spareRate < 0 || m.isShedding() || m.now < m.yieldsUntil {
 		m.spareRate = 0
 	}
 	partCount := m.GetTransferRate() * elapsed.Seconds()
@@ -169,9 +171,12 @@ func (m *Machine) isOverloaded() bool { return m.overloadShare > 0.5 }
 // isSaturated reports whether the node has recently shed video for lack of CPU time.
 func (m *Machine) isSaturated() bool { return m.now < m.saturatedUntil }
 
+// isDiskStalled is false if the writes wait for the CPU and not for the disk.
+func (m *Machine) isDiskStalled() bool { return m.node.EntryLag > stalledDiskLag+m.getSlack() }
+
 // mustGiveUpOrigins reports whether this node can save nothing in time, now or soon.
 func (m *Machine) mustGiveUpOrigins() bool {
-	return m.node.Leaving || m.node.DiskFull || m.node.EntryLag > stalledDiskLag
+	return m.node.Leaving || m.node.DiskFull || m.isDiskStalled()
 }
 
 // declinesLeadership reports whether this node should be an origin only as a last resort.

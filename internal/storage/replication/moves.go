@@ -102,7 +102,7 @@ func (s *stream) tickMove() {
 	}
 	if successors, limiter := s.selectMove(); len(successors) > 0 && (limiter == nil || m.allowMove(limiter)) {
 		// The previous successor may have refused. A slow node would be slow to vote, too.
-		isSlow := m.isOverloaded() || m.node.EntryLag > stalledDiskLag
+		isSlow := m.isOverloaded() || m.isDiskStalled()
 		s.handOver(successors[origin.moveCount%len(successors)], selectFlag(isSlow, flagForced)|selectFlag(!m.mustGiveUpOrigins(), flagOptional))
 		origin.moveAt = m.now + handOverRetryInterval
 		origin.moveCount++
@@ -130,9 +130,11 @@ func (s *stream) reserveRoom() bool {
 			shareCount++
 		}
 	}
-	utilization := m.cpu.getLiveUtilization()
+	utilization := m.cpu.utilization
 	cost := (originWeight - 1) * utilization / float64(shareCount)
 	if utilization+m.cpu.reservedUtilization+cost > maxUtilization {
+		// The origin asks again, when the measurement is that of live media alone.
+		m.yieldsUntil = m.now + saturationMemory
 		return false
 	}
 	m.cpu.reservedUtilization += cost

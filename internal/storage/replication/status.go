@@ -4,8 +4,6 @@ import (
 	"iter"
 	"math"
 	"time"
-
-	"github.com/sobel-market/livedge/internal/media"
 )
 
 // Status is a snapshot of one stream on one node.
@@ -139,21 +137,6 @@ func (m *Machine) FindUncopiedRange(id StreamID, unixMilliseconds int64) (firstM
 		}
 	}
 	return firstMissing, s.log.findOlderEnd(unixMilliseconds)
-}
-
-// MeasureUnsavedTail returns the number of saved entries, at most ResendWindow, from the
-// first one for which this replica lacks one of tracks.
-func (m *Machine) MeasureUnsavedTail(id StreamID, tracks media.TrackSet) int {
-	s := m.streams[id]
-	if s == nil {
-		return 0
-	}
-	nextIndex := s.log.getNextIndex()
-	index := max(nextIndex, s.log.floor+ResendWindow) - ResendWindow
-	for index < nextIndex && media.TrackSet(s.log.getBlock(index).saved[index%blockSize])&tracks == tracks {
-		index++
-	}
-	return int(max(nextIndex, index) - index)
 }
 
 // HasStream reports whether the machine has restored or configured the stream.

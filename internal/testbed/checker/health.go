@@ -11,6 +11,9 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
+// audioCPUShare is the part of a regional node's CPU time that audio takes in shows with three renditions.
+const audioCPUShare = 0.25
+
 // path is what the scenario's schedule says about the way from a host to a viewer.
 type path struct {
 	// unhealthy is when a fault is on the path, or the path recovers from one.
@@ -139,6 +142,12 @@ func (h *health) addFault(fault scenario.Fault, traffic *scenario.Traffic) {
 	if fault.WriteMbps+fault.WriteShare > 0 && fault.Target == scenario.NewTarget(scenario.TargetRole, string(cluster.RoleRegional)) {
 		located.limit = h.findDiskLimit(fault)
 	}
+	if located.isSlowTier() {
+		located.limit = limitLowestRendition
+		if fault.CPUShare < 2*audioCPUShare {
+			located.limit = limitNothing
+		}
+	}
 	for index, node := range h.nodes {
 		if !fault.Target.Contains(node.Node) {
 			continue
@@ -195,6 +204,11 @@ func (f locatedFault) isLoss() bool {
 func (f locatedFault) isSlowNode() bool {
 	kind, _ := f.Target.Split()
 	return f.Kind == scenario.FaultCPULimit && kind == scenario.TargetNode
+}
+
+// isSlowTier reports whether f leaves every regional node less CPU time than it needs.
+func (f locatedFault) isSlowTier() bool {
+	return f.CPUShare > 0 && f.CPUShare < 1 && f.Target == scenario.NewTarget(scenario.TargetRole, string(cluster.RoleRegional))
 }
 
 // listUnhealthy returns when f makes a path unhealthy. If other nodes can replace
@@ -328,7 +342,7 @@ func (h *health) hasDetour(fault locatedFault, site topology.Site, channel scena
 	if kind, _ := fault.Peer.Split(); fault.Peer != "" && kind != scenario.TargetRole {
 		return true
 	}
-	if fault.Kind == scenario.FaultSlowDisk && fault.limit > 0 {
+	if fault.Kind == scenario.FaultSlowDisk && fault.limit > 0 || fault.isSlowTier() {
 		return false
 	}
 	kind, name := fault.Target.Split()

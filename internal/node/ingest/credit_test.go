@@ -1,0 +1,78 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/host"
+)
+
+func TestOriginGrantsTheRequestedCreditAfterItsResume(t *testing.T) {
+	const requestedBytes = 3 << 20
+	lane := newFixture(t).openControlLane()
+	lane.sendMessages(publish.Start{Term: lane.term, Session: uint64(time.Now().UnixMicro()), Version: publish.Version})
+	_, err := readMessage[publish.Resume](lane)
+	require.NoError(t, err)
+	lane.sendMessages(publish.CreditRequest{Bytes: requestedBytes})
+	grantedBytes := 0
+	for grantedBytes < requestedBytes {
+		credit, err := readMessage[publish.Credit](lane)
+		require.NoError(t, err)
+		require.Equal(t, media.MaxRenditions, credit.RenditionCount)
+		grantedBytes += credit.Bytes
+	}
+	require.Equal(t, requestedBytes, grantedBytes)
+}
+
+func TestLiveAudioIsSavedBeforeTheBacklogOfAnOutage(t *testing.T) {
+	f := newFixture(t)
+	uplink := emulator.NewLastMile(emulator.Profile{})
+	started := f.startHost(func(options *host.Options) { options.Publisher.Dial = uplink.DialContext })
+	f.waitForParts(3)
+	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	started.publisher.Load().Reconnect()
+	time.Sleep(3 * time.Second)
+	outageEnd := started.publisher.Load().Stats().WrittenFrames[media.TrackAudio]
+	uplink.SetProfile(emulator.Profile{})
+	f.waitUntil(func() bool { return started.publisher.Load().Stats().SavedFrames[media.TrackAudio] > outageEnd+100 })
+	f.finishHost(started)
+
+	backlogCount, firstLiveIndex := 0, uint64(0)
+	for _, acknowledgement := range started.acknowledgements {
+		switch {
+		case acknowledgement.Track != media.TrackAudio:
+		case acknowledgement.IsBacklog:
+			backlogCount += acknowledgement.FrameCount
+		case firstLiveIndex == 0 && acknowledgement.FirstFrame >= outageEnd:
+			firstLiveIndex = acknowledgement.PartIndex
+		}
+	}
+	require.Greater(t, backlogCount, 100)
+	require.NotZero(t, firstLiveIndex)
+}
+
+func TestHostOfVersion1WaitsForCreditOnlyWithItsBacklog(t *testing.T) {
+	f := newFixture(t)
+	service := f.startServices(f.cluster.Restart("a"))
+	f.waitUntil(func() bool { return f.cluster.Node("a").CheckReady() == nil })
+	lane := f.openControlLane()
+	require.NoError(t, lane.startSession(time.Now()))
+	channel := service.findChannel(testChannel)
+	videoLane := &connection{start: publish.Start{Term: lane.term}}
+	spend := func(number uint64, size int, isOverdue bool) bool {
+		return channel.spendLegacyCredit(videoLane, publish.Fragment{Track: media.TrackVideo0, Number: number, Data: make([]byte, size)}, isOverdue)
+	}
+	require.True(t, spend(1000, 1, false))
+	backlogCount := 0
+	for spend(0, legacyRequestBytes, false) {
+		backlogCount++
+		require.Less(t, backlogCount, 1000, "the backlog is not limited")
+	}
+	require.True(t, spend(1001, legacyRequestBytes, false), "a live frame needs no credit")
+	require.True(t, spend(1, 1, true), "the lane is read before the host finds it silent")
+}
