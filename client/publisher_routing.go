@@ -186,9 +186,7 @@ func (p *Publisher) selectOrigin() {
 		start.FirstUnacknowledged[media.TrackIndex] = 1
 	}
 	origin.sender = newSender(uint64(time.Since(p.startTime)), origin.route)
-	if now := time.Since(p.startTime); origin.sender.skipToLivePoint(&p.backlog, now) {
-		p.backlog.resumedAt = now - resumeLag
-	}
+	origin.sender.start(&p.backlog, time.Since(p.startTime))
 	origin.window, origin.reportedStandbys = newVideoWindow(origin.window.sent, time.Since(p.startTime)), nil
 	if isUplinkSlow {
 		// A full video window would keep audio late, and so cause the next change of origin.

@@ -20,7 +20,8 @@ const (
 // up. Frames that they have overtaken are sent against the origin's credit. Times are relative to the Publisher's start.
 type sender struct {
 	// stream is unique to each Start of the publisher.
-	stream uint64
+	stream    uint64
+	startedAt time.Duration
 	// isInOrder is true for an origin of protocol version 1, which needs every header in order and grants no credit.
 	isInOrder bool
 	tracks    [media.TrackCount]trackSender
@@ -56,19 +57,47 @@ func (t *trackSender) appendConfig(buffer []byte, lane publish.Lane, config *Tra
 	return publish.Append(buffer, publish.Config(*config))
 }
 
-// skipToLivePoint leaves the waiting frames to the backlog if one of them is older than maxLiveLag, and reports whether it did.
-func (s *sender) skipToLivePoint(frames *backlog, now time.Duration) (hasSkipped bool) {
-	for track := range s.tracks {
-		frame, _ := frames.tracks[track].findUnacknowledged(s.tracks[track].nextHeader)
-		hasSkipped = hasSkipped || frame != nil && now-frame.writtenAt > maxLiveLag && !s.isInOrder
+// start leaves to the backlog the frames that viewers cannot use. If the last origin has saved
+// frames lately, those after them continue the show without a gap, whatever else is unsaved.
+func (s *sender) start(frames *backlog, now time.Duration) {
+	if s.startedAt = now; s.isInOrder {
+		return
 	}
-	for track := 0; hasSkipped && track < len(s.tracks); track++ {
+	if frames.hasLostLivePoint(now) {
+		frames.resumedAt = now - resumeLag
+	}
+	s.skipFrames(frames, max(now-maxLiveLag, frames.resumedAt))
+}
+
+// hasLostLivePoint reports whether every track that has frames has waited maxLiveLag for an acknowledgement.
+func (b *backlog) hasLostLivePoint(now time.Duration) bool {
+	for track := range b.tracks {
+		if queue := &b.tracks[track]; len(queue.frames) > 0 && now-b.findLiveStart(Track(track)) <= maxLiveLag || queue.savedCount > 0 && now-queue.savedUntil <= maxLiveLag {
+			return false
+		}
+	}
+	return b.bytes > 0
+}
+
+// skipToLivePoint leaves the waiting frames to the backlog if the control lane has delayed one by maxLiveLag, and reports whether it did.
+func (s *sender) skipToLivePoint(frames *backlog, now time.Duration) bool {
+	for track := range s.tracks {
+		if frame, _ := frames.tracks[track].findUnacknowledged(s.tracks[track].nextHeader); frame != nil && !s.isInOrder && now-max(frame.writtenAt, s.startedAt) > maxLiveLag {
+			s.skipFrames(frames, now-resumeLag)
+			return true
+		}
+	}
+	return false
+}
+
+// skipFrames leaves the frames that were written before end to the backlog.
+func (s *sender) skipFrames(frames *backlog, end time.Duration) {
+	for track := range s.tracks {
 		cursors, queue := &s.tracks[track], &frames.tracks[track]
-		for frame, number := queue.findUnacknowledged(cursors.nextHeader); frame != nil && now-frame.writtenAt > resumeLag; frame, number = queue.findUnacknowledged(number + 1) {
+		for frame, number := queue.findUnacknowledged(cursors.nextHeader); frame != nil && frame.writtenAt < end; frame, number = queue.findUnacknowledged(number + 1) {
 			cursors.nextHeader, cursors.firstLive = number+1, number+1
 		}
 	}
-	return hasSkipped
 }
 
 // appendControlLane appends live audio frames and the headers of live video frames, in the order in which they were written.
@@ -150,6 +179,10 @@ func (t *trackSender) takeLiveFrame(queue *trackQueue, now time.Duration, isWith
 		frame, number := queue.findUnacknowledged(t.nextData)
 		if frame == nil || number >= t.nextHeader {
 			return nil, 0
+		}
+		if number > t.nextData {
+			// Viewers have the saved frames before this one.
+			t.awaitsKeyframe = false
 		}
 		isOvertaken := now-frame.writtenAt > maxLiveLag && number < queue.lastKeyframe
 		t.nextData, t.awaitsKeyframe = number+1, isWithheld || isOvertaken || t.awaitsKeyframe && !frame.Keyframe

@@ -34,6 +34,7 @@ func TestHostResumesAtTheLivePointAndSendsItsBacklogAgainstCredit(t *testing.T) 
 	const frameCount, now = 501, 250 * time.Second
 	top, low := VideoTrack(0), VideoTrack(1)
 	frames, lanes := fillBacklog(frameCount, top, low, TrackAudio), newSender(1, currentRoute)
+	lanes.start(frames, now)
 	control, video := lanes.takeFrames(frames, now)
 	require.Equal(t, []sentFrame{{top, 500}, {low, 500}, {TrackAudio, 500}}, control)
 	require.Equal(t, []sentFrame{{low, 500}, {top, 500}}, video)
@@ -51,14 +52,29 @@ func TestHostResumesAtTheLivePointAndSendsItsBacklogAgainstCredit(t *testing.T) 
 }
 
 func TestFramesOfAShortFailoverStayLive(t *testing.T) {
-	lanes := newSender(1, currentRoute)
-	control, _ := lanes.takeFrames(fillBacklog(4, TrackAudio), maxLiveLag)
+	frames, lanes := fillBacklog(4, TrackAudio), newSender(1, currentRoute)
+	lanes.start(frames, maxLiveLag)
+	control, _ := lanes.takeFrames(frames, maxLiveLag+time.Millisecond)
 	require.Len(t, control, 4)
 }
 
+func TestFailoverWithABacklogLeavesNoGapInTheLiveFrames(t *testing.T) {
+	const now = 50 * time.Second
+	video := VideoTrack(0)
+	frames, lanes := fillBacklog(100, video, TrackAudio), newSender(1, currentRoute)
+	for _, track := range []Track{video, TrackAudio} {
+		frames.acknowledge(nil, Acknowledgement{Track: track, FirstFrame: 50, FrameCount: 47, Saved: true})
+	}
+	lanes.start(frames, now)
+	control, data := lanes.takeFrames(frames, now)
+	require.Equal(t, []sentFrame{{video, 97}, {TrackAudio, 97}, {video, 98}, {TrackAudio, 98}, {video, 99}, {TrackAudio, 99}}, control)
+	require.Equal(t, []sentFrame{{video, 97}, {video, 98}, {video, 99}}, data)
+}
+
 func TestOriginOfVersion1GetsEveryFrameInOrderWithoutCredit(t *testing.T) {
-	lanes := newSender(1, publish.Route{})
-	control, video := lanes.takeFrames(fillBacklog(100, VideoTrack(0)), time.Minute)
+	frames, lanes := fillBacklog(100, VideoTrack(0)), newSender(1, publish.Route{})
+	lanes.start(frames, time.Minute)
+	control, video := lanes.takeFrames(frames, 2*time.Minute)
 	require.Len(t, control, 100)
 	require.Equal(t, sentFrame{VideoTrack(0), 0}, control[0])
 	require.ElementsMatch(t, control, video)

@@ -10,6 +10,8 @@ const (
 	maxUtilization = 0.9
 	// cpuSmoothing is the time constant of the averages in cpuMeter.
 	cpuSmoothing = 500 * time.Millisecond
+	// capacityDoublingTime is how fast a capacity that a node has run into is forgotten.
+	capacityDoublingTime = 30 * time.Second
 	// partBytes is the size up to which the cost of a part hardly depends on it. A larger one counts as several.
 	partBytes = 64 << 10
 	// moveSettlingTime is the time constant with which the cost of a new origin shows in the measurement.
@@ -20,6 +22,9 @@ const (
 type cpuMeter struct {
 	// utilization is the share of NodeState.Cores in use, and reservedUtilization the cost of origins that it lacks so far.
 	utilization, reservedUtilization float64
+	// capacity is the highest utilization that the node is likely to get. It is
+	// below 1 after it was saturated at a lower one, as on a machine that it shares.
+	capacity float64
 	// liveRate and backgroundRate are parts a second. The counts are those since the last update.
 	liveRate, backgroundRate, liveCount, backgroundCount float64
 	cpuTime                                              time.Duration
@@ -49,6 +54,7 @@ func (c *cpuMeter) update(node *NodeState, elapsed time.Duration) {
 	addSample(&c.liveRate, c.liveCount)
 	addSample(&c.backgroundRate, c.backgroundCount)
 	c.reservedUtilization *= math.Exp(-elapsed.Seconds() / moveSettlingTime.Seconds())
+	c.capacity = min(max(c.capacity*math.Exp2(elapsed.Seconds()/capacityDoublingTime.Seconds()), c.utilization), 1)
 	c.cpuTime, c.liveCount, c.backgroundCount = node.CPUTime, 0, 0
 }
 

@@ -104,6 +104,20 @@ func TestNodeAcceptsOnlyTheOriginsThatItHasRoomFor(t *testing.T) {
 	}
 }
 
+func TestNodeRemembersTheLoadAtWhichItWasSaturated(t *testing.T) {
+	n := newLoadedNode()
+	n.state.Lag = 2 * overloadLag
+	n.run(3*time.Second, 0.25, false)
+	n.state.Lag = 0
+	n.run(4*time.Second, 0.25, false)
+	require.False(t, n.machine.isShedding())
+	n.offerAllOrigins(flagOptional)
+	require.Empty(t, n.campaigns)
+	n.run(2*capacityDoublingTime, 0.25, false)
+	n.offerAllOrigins(flagOptional)
+	require.Len(t, n.campaigns, loadedStreamCount)
+}
+
 func TestBackgroundWorkYieldsToAnOfferedOrigin(t *testing.T) {
 	n := newLoadedNode()
 	n.run(5*time.Second, 0.7, true)

@@ -73,7 +73,9 @@ type loadState struct {
 	updatedAt                     time.Duration
 }
 
-func newLoadState() loadState { return loadState{transferShare: 1, shedder: shedder{cutoff: NoCutoff}} }
+func newLoadState() loadState {
+	return loadState{transferShare: 1, cpu: cpuMeter{capacity: 1}, shedder: shedder{cutoff: NoCutoff}}
+}
 
 // SetNode updates the state of this node. It takes effect at the next Tick.
 func (m *Machine) SetNode(state NodeState) { m.node = state }
@@ -110,6 +112,7 @@ func (m *Machine) updateLoad() {
 		}
 		m.saturatedUntil = m.now + saturationMemory
 		m.shed(m.node.Lag, elapsed)
+		m.cpu.capacity = m.cpu.utilization
 	} else {
 		m.restore(m.cpu.utilization, elapsed)
 	}

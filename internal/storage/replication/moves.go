@@ -11,7 +11,7 @@ const (
 	handOverRetryInterval = 400 * time.Millisecond
 	// urgentMoveRate limits, per second and node, the handovers from an overloaded node and the takeovers.
 	urgentMoveRate = 100
-	// optionalMoveRate limits the elections for late video, for a resend and to return home.
+	// optionalMoveRate limits the elections for shed or late video, for a resend and to return home.
 	optionalMoveRate = 2
 	// originWeight bounds the CPU time of an origin, in multiples of a follower's. It is about 2.2 with three renditions.
 	originWeight = 3
@@ -83,9 +83,13 @@ func (s *stream) selectMove() ([]*peer, *rate.Limiter) {
 	}
 	isReachable := func(other *peer) bool { return slices.Contains(origin.reachable, other.name) }
 	age := m.now - origin.electedAt
-	switch {
-	case (m.isOverloaded() || m.isSaturated() && m.isBusy() && m.now > m.saturatedAt+overloadTakeOverDelay) && (age > overloadDwell || !origin.hasInheritedShow):
+	isShortOfCPU := m.isSaturated() && m.isBusy() && m.now > m.saturatedAt+overloadTakeOverDelay
+	switch hasDwellEnded := age > overloadDwell || !origin.hasInheritedShow; {
+	case hasDwellEnded && (m.isOverloaded() || isShortOfCPU && m.cutoff <= 1):
 		return selectSuccessors(func(*peer) bool { return true }), m.urgentMoves
+	case hasDwellEnded && isShortOfCPU:
+		// Viewers still have video, and a few moves may suffice.
+		return selectSuccessors(func(*peer) bool { return true }), m.optionalMoves
 	case age > lateVideoDwell && origin.getVideoLateness(m.now) > lateVideoDelay:
 		return selectSuccessors(isReachable), m.optionalMoves
 	case age > returnDwell && origin.hasInheritedShow && origin.home != nil && m.now > origin.home.impairedAt+returnDwell:
@@ -132,7 +136,7 @@ func (s *stream) reserveRoom() bool {
 	}
 	utilization := m.cpu.utilization
 	cost := (originWeight - 1) * utilization / float64(shareCount)
-	if utilization+m.cpu.reservedUtilization+cost > maxUtilization {
+	if utilization+m.cpu.reservedUtilization+cost > maxUtilization*m.cpu.capacity {
 		// The origin asks again, when the measurement is that of live media alone.
 		m.yieldsUntil = m.now + saturationMemory
 		return false
