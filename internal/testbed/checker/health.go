@@ -18,7 +18,7 @@ const audioCPUShare = 0.25
 type path struct {
 	// unhealthy is when a fault is on the path, or the path recovers from one.
 	unhealthy intervals
-	// followerUnhealthy is the same for a follower or a slow node through which the media may pass. It explains a gap, and excuses nothing else.
+	// followerUnhealthy is the same for a follower through which the media may pass. It explains a gap, and excuses nothing else.
 	followerUnhealthy intervals
 	// noVideo is when the lowest rendition has no path, and noAudio when twice
 	// the audio bitrate has none.
@@ -296,7 +296,6 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 		isReplaceable := limit != limitNothing
 		if fault.isSlowNode() {
 			isReplaceable = !fault.touches(site.Name) || site.Nodes > 1
-			p.followerUnhealthy = p.followerUnhealthy.with(fault.listUnhealthy(false)...)
 		}
 		p.unhealthy = p.unhealthy.with(fault.listUnhealthy(isReplaceable)...)
 		if isAtOrigin && len(origins) == 1 {

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
@@ -29,9 +28,7 @@ func TestSlowNodeExcusesItsSiteOnlyUntilOthersMustHaveReplacedIt(t *testing.T) {
 }
 
 func TestSlowNodeExplainsNoGapAfterOthersMustHaveReplacedIt(t *testing.T) {
-	knownbug.ExpectFailure(t, "K80", func(t *testing.T) {
-		s, err := scenario.Load("../../../scenarios/slow-edge.yaml", func(*scenario.Scenario) {})
-		require.NoError(t, err)
-		assert.False(t, newHealth(s).derivePath(0, s.ListChannels()[0], false).followerUnhealthy.overlaps(26*second, 39*second))
-	})
+	s, err := scenario.Load("../../../scenarios/slow-edge.yaml", func(*scenario.Scenario) {})
+	require.NoError(t, err)
+	assert.False(t, newHealth(s).derivePath(0, s.ListChannels()[0], false).followerUnhealthy.overlaps(26*second, 39*second))
 }
