@@ -70,6 +70,6 @@ A tester, a model, compared the playlists with the HLS draft and Apple's authori
 
 **The start offset.** The media playlist's `EXT-X-START` took seven values in one show, which §6.2.1 forbids. A constant offset from the end was rejected on paper: video.js counts the open segment as complete, so the offset needs a timed join, which had failed above, or 2.5 s, which adds up to 1 s of delay. Serving the tag by `User-Agent` would give one URL two contents in a cache. The tag now needs `?start=1`, which only `index.m3u8` for a script in a page adds. Those scripts still get the deviation.
 
-**Three target durations.** With a video lag of 0.8 s, playlists were 2.6 to 2.8 s long, because a segment was unlisted at 4.5 s of age. P2 allows 5 s. Raising the limit for all would use up the margin in every fault, so it rises only by the host's own delay, to at most 4.85 s, and only for a segment that the playlist needs. The same input now gives at least 3.00 s in 13 of 13 versions (one run). A longer lag still gives shorter playlists, since P2 comes first.
+**Three target durations.** With a video lag of 0.8 s, playlists were 2.6 to 2.8 s long, because a segment was unlisted at 4.5 s of age. P2 allows 5 s. Raising the limit for all would use up the margin in every fault, so it rises only by the host's own delay, to at most 4.85 s, and only for a segment that the playlist needs. The same input now gives at least 3.00 s in 13 of 13 versions (one run). The first version took the newest entry's delay, and so also listed longer for an overloaded origin. It now takes the least delay of the listed entries. A longer lag still gives shorter playlists, since P2 comes first.
 
 **Frame rate.** It comes from the SPS. Counting frames would need the video of every rendition at a join, which a cold edge does not have.

@@ -43,10 +43,8 @@ type channel struct {
 	signal httpserver.Signal
 	view   atomic.Pointer[view]
 	usage  usage
-	// renderMutex lets one exchange at a time render a playlist. It guards unlistedUntil,
-	// the capture time up to which each track's playlist has dropped its slots for their age.
+	// renderMutex lets one exchange at a time render a playlist.
 	renderMutex      sync.Mutex
-	unlistedUntil    [media.TrackCount]time.Time
 	subscriptionTime time.Time
 	showChecker      showChecker
 	events           eventCache

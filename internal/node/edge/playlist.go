@@ -80,14 +80,19 @@ func (w window) newPlaylistVersion(playlist hls.Playlist, last *slot, limits age
 }
 
 // extendListing returns the capture time after which the playlist that ends at last lists its slots.
-// That is earliest, unless the host lags so much that the playlist needs one more segment.
+// That is earliest, unless the host lags so much that the playlist needs one more segment. Only the
+// delay that every listed entry has is the host's: one that varies means overload, which needs the margin.
 func (w window) extendListing(last *slot, earliest time.Time) time.Time {
-	limit := earliest.Add(-min(max(last.entry.CutDelay-coveredCutDelay, 0), maxListingExtension))
+	hostDelay := last.entry.CutDelay
 	for _, slot := range slices.Backward(w.slice(0, last.entry.Index)) {
-		if entry := slot.entry; entry.PartInSegment == 0 && last.entry.End()-entry.Start >= hls.MinPlaylistDuration {
-			if entry.CaptureTime.After(limit) && !entry.CaptureTime.After(earliest) {
-				return entry.CaptureTime.Add(-1)
-			}
+		entry := slot.entry
+		if hostDelay = min(hostDelay, entry.CutDelay); entry.PartInSegment != 0 {
+			continue
+		}
+		if excess := earliest.Sub(entry.CaptureTime); 0 <= excess && excess < min(hostDelay-coveredCutDelay, maxListingExtension) {
+			return entry.CaptureTime.Add(-1)
+		}
+		if last.entry.End()-entry.Start >= hls.MinPlaylistDuration {
 			break
 		}
 	}
@@ -105,13 +110,7 @@ func (c *channel) loadPlaylist(current *view, track media.Track, last *slot, now
 	}
 	c.renderMutex.Lock()
 	defer c.renderMutex.Unlock()
-	// The media sequence number must not decrease when the host's lag grows.
-	if extended := current.extendListing(last, earliest); extended.After(c.unlistedUntil[track]) {
-		c.unlistedUntil[track] = extended
-	}
-	if earliest.After(c.unlistedUntil[track]) {
-		earliest = c.unlistedUntil[track]
-	}
+	earliest = current.extendListing(last, earliest)
 	if version := cached.Load(); version != nil && version.oldestCaptureTime.After(earliest) {
 		return version
 	}

@@ -36,15 +36,17 @@ func (f *fixture) findFirstListed(last *media.IndexEntry) *media.IndexEntry {
 }
 
 func TestPlaylistOfALaggingHostKeepsThreeTargetDurationsWithinTheAgeLimit(t *testing.T) {
-	for _, cutDelay := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 950 * time.Millisecond, 1500 * time.Millisecond} {
+	for _, cutDelay := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 950 * time.Millisecond, 1700 * time.Millisecond} {
 		t.Run(fmt.Sprint(cutDelay), func(t *testing.T) {
 			f := newFixture(t, servicetest.Options{})
 			for range 20 {
 				f.putLateEntry(cutDelay)
 			}
+			first := f.timeline.Entries[0]
 			for range 10 {
-				last := f.putLateEntry(cutDelay)
-				first := f.findFirstListed(last)
+				last, previousIndex := f.putLateEntry(cutDelay), first.Index
+				first = f.findFirstListed(last)
+				assert.GreaterOrEqual(t, first.Index, previousIndex, "a segment is listed again")
 				assert.Less(t, f.service.now().Sub(first.CaptureTime), 4850*time.Millisecond)
 				if cutDelay < time.Second {
 					assert.GreaterOrEqual(t, last.End()-first.Start, hls.MinPlaylistDuration)

@@ -89,7 +89,7 @@ func (e *exchange) isAnsweredBy(current *view, last *slot, now time.Time) bool {
 func (e *exchange) isAnsweredByEnd(current *view, now time.Time) bool {
 	last := current.newest()
 	return e.reload.hasSegment && hls.CountSegmentsAfter(e.reload.sequenceNumber, last.entry.Segment) <= 0 ||
-		!last.cutTime().Before(e.startTime) || e.continuity.isContinuous || e.confirmShowEnd(current, now)
+		e.continuity.isContinuous || e.confirmShowEnd(current, now)
 }
 
 // hasVideoOutcome reports whether the playlist of some rendition can list s.

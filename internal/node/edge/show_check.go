@@ -98,7 +98,10 @@ func (c *channel) checkShow() {
 // confirmShowEnd reports whether the origin has said, since the request began, that
 // no show is live. If necessary it starts a check, whose end wakes the exchange.
 func (e *exchange) confirmShowEnd(current *view, now time.Time) bool {
-	switch {
+	switch newest := current.newest(); {
+	case newest != nil && newest.entry.EndOfShow && !newest.cutTime().Before(e.startTime):
+		// The entries that carry a backlog after the end would reset every check.
+		return true
 	case current.showCheck.time.Before(e.startTime):
 		e.channel.requireShowCheck(current, e.startTime, now)
 	case current.showCheck.result != showEnded:

@@ -146,3 +146,24 @@ func TestOnlyAConfirmedEndIsReported(t *testing.T) {
 		})
 	}
 }
+
+func TestShowStaysEndedWhileEntriesCarryItsBacklog(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	missed := f.putParts(6)
+	f.advanceClock(10 * time.Second)
+	// The origin writes five of these a second, each of which resets a check. Their capture times are those of the late frames.
+	putCarrier := func() {
+		f.advanceClock(200 * time.Millisecond)
+		carrier := f.timeline.Next()
+		carrier.Hold, carrier.EndOfShow, carrier.CutDelay = true, true, f.service.now().Sub(carrier.CaptureTime)-carrier.Duration
+		f.putEntry(carrier)
+	}
+	putCarrier()
+	f.advanceClock(time.Millisecond)
+	stream, join := f.openPush("push?tracks=audio&from=%d", missed.Index), f.startGet("index.m3u8?")
+	putCarrier()
+	stream.expect("end end_of_show")
+	assert.Contains(t, f.get("session").body, `"position":null`)
+	f.advanceClock(requestTimeout)
+	assert.Equal(t, http.StatusNotFound, (<-join).status)
+}
