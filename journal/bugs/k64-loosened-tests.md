@@ -20,7 +20,7 @@ No promise requires the limits that stay open, and no fix was tried for them:
 - **K66.** Silence is detected after 325 ms, so no failover can meet 280 ms. Only a permanent second copy of all audio can. P4 allows 2 s.
 - **K69.** Two assertions require the baseline to lack the entry rule and steering, which [made the comparison unfair](../placement-baselines.md). The baseline now also keeps the solver's reserve of backhaul.
 
-**K80.** A slow node now excuses its site's delay and admission only for 5 s, as a lost one does. It still explains gaps, because it can be the owner that feeds the others, which the schedule does not show. `TestSlowNodeExcusesItsSiteOnlyUntilOthersMustHaveReplacedIt`, and the expected failure `TestSlowNodeExplainsNoGapAfterOthersMustHaveReplacedIt`.
+**K80.** A slow node now excuses its site's delay and admission only for 5 s, as a lost one does. It first still explained gaps, because it can be the owner that feeds the others. It no longer does: `slow-edge` with 40% of its viewers and half of its payload had no such gap in one run. `TestSlowNodeExcusesItsSiteOnlyUntilOthersMustHaveReplacedIt` and `TestSlowNodeExplainsNoGapAfterOthersMustHaveReplacedIt`.
 
 **K78.** The six steadied tests were read again, and none asserts less. Five changed the order of their own steps or how they sample. `TestStatusFollowsTheViewers` waits 3 s before it kills a controller, because the timeline promises nothing for a lost controller's last second.
 

@@ -132,7 +132,8 @@ func (g *Generator) get(ctx context.Context, event *history.Event, url, token st
 	}
 	event.Requested = g.readClock()
 	response, err := g.httpClient.Do(request)
-	if event.Time = g.readClock(); err != nil {
+	event.Time = g.readClock()
+	if event.Lag = g.lag.findLag(event.Time); err != nil {
 		return nil, nil, err
 	}
 	defer response.Body.Close()
