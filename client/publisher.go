@@ -210,7 +210,9 @@ func (p *Publisher) Configure(config TrackConfig) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.intake.configs[config.Track] = &config
+	if p.intake.configs[config.Track] = &config; config.Track == TrackAudio {
+		p.intake.audioDuration = timing.FindFrameDuration(config)
+	}
 	p.releaseFrames(time.Since(p.startTime))
 	return p.Err()
 }
@@ -235,7 +237,9 @@ func (p *Publisher) WriteFrame(frame HostFrame) error {
 	case config == nil || len(config.Data) == 0:
 		return fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
 	}
-	p.intake.numbers[frame.Track].writtenCount++
+	if p.intake.numbers[frame.Track].writtenCount++; frame.Track == TrackAudio {
+		times.Duration = p.intake.audioDuration
+	}
 	p.intake.estimator.AddFrame(timing.Frame[queuedFrame]{Times: times, Payload: queuedFrame{HostFrame: frame, config: config}})
 	p.backlog.heldBytes += len(frame.Data)
 	if p.releaseFrames(time.Since(p.startTime)); p.backlog.heldBytes > p.backlog.maxBytes/maxHeldFraction {

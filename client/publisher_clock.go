@@ -1,9 +1,16 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// clockDriftBound is the assumed bound on the relative rate error of two clocks, as a divisor.
-const clockDriftBound = 2000
+const (
+	// clockDriftBound is the assumed bound on the relative rate error of two clocks, as a divisor.
+	clockDriftBound = 2000
+	// maxFirstClockError is the error bound up to which one sample is enough.
+	maxFirstClockError = 250 * time.Millisecond
+)
 
 // clockEstimator maps the publisher's monotonic clock to cluster time. It keeps
 // the sample with the smallest error bound: half its round trip, plus the drift since.
@@ -11,6 +18,9 @@ type clockEstimator struct {
 	// start is the cluster time of the publisher's start.
 	start                 time.Time
 	errorBound, sampledAt time.Duration
+	// isSettled is false while the only samples may have waited in one outage. firstPongAt is when that ended.
+	isSettled   bool
+	firstPongAt time.Duration
 }
 
 // addSample takes a ping's send and receive times, relative to the publisher's
@@ -21,6 +31,8 @@ func (c *clockEstimator) addSample(sentAt, receivedAt time.Duration, clusterTime
 	currentBound := c.errorBound + (receivedAt-c.sampledAt)/clockDriftBound
 	// Disjoint intervals mean that a clock has stepped, as after a suspend.
 	if c.start.IsZero() || errorBound <= currentBound || start.Sub(c.start).Abs() > errorBound+currentBound {
-		*c = clockEstimator{start: start, errorBound: errorBound, sampledAt: receivedAt}
+		c.start, c.errorBound, c.sampledAt = start, errorBound, receivedAt
 	}
+	c.firstPongAt = cmp.Or(c.firstPongAt, receivedAt)
+	c.isSettled = c.isSettled || errorBound <= maxFirstClockError || sentAt >= c.firstPongAt
 }

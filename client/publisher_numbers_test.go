@@ -45,6 +45,18 @@ func TestEachWrittenFrameGetsOneOutcomeUnderItsOwnNumber(t *testing.T) {
 	})
 }
 
+func TestClockIsNotSettledByPongsThatWaitedInAnOutage(t *testing.T) {
+	var clock clockEstimator
+	start := time.Unix(1_800_000_000, 0)
+	for sentAt := time.Duration(0); sentAt < time.Second; sentAt += 100 * time.Millisecond {
+		clock.addSample(sentAt, 3*time.Second, start.Add(3*time.Second))
+		require.False(t, clock.isSettled)
+	}
+	clock.addSample(3*time.Second, 3800*time.Millisecond, start.Add(3400*time.Millisecond))
+	require.True(t, clock.isSettled)
+	require.Equal(t, start, clock.start)
+}
+
 func TestResendIsIdenticalAfterTheClockEstimateChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const frameCount, fastInterval = 500, media.AudioFrameSamples * time.Second / 48480
@@ -65,7 +77,7 @@ func TestResendIsIdenticalAfterTheClockEstimateChanges(t *testing.T) {
 			if number == frameCount/2 {
 				addClockSample(time.Hour)
 			}
-			require.NoError(t, publisher.WriteFrame(HostFrame{Track: TrackAudio, DecodeTime: time.Duration(number) * fastInterval, Data: []byte{1}}))
+			require.NoError(t, publisher.WriteFrame(HostFrame{Track: TrackAudio, DecodeTime: time.Duration(number) * fastInterval, CaptureTime: time.Now(), Data: []byte{1}}))
 			time.Sleep(fastInterval)
 		}
 		sent := encodeBacklog()

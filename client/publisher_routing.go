@@ -246,7 +246,7 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 	if link == p.active {
 		link.minRoundTrip = link.window.adjust(sentAt, link.roundTrip, link.minRoundTrip)
 	}
-	if p.session == 0 {
+	if p.session == 0 && p.clock.isSettled {
 		p.session = uint64(p.clock.start.UnixMicro())
 		p.selectOrigin()
 	}

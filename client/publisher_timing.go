@@ -15,10 +15,12 @@ const maxHeldFraction = 2
 // frameIntake holds written frames until their times are final. Only then do they enter the backlog, where they never change.
 type frameIntake struct {
 	// configs are the latest arguments of Configure. The backlog gets each after the frames that precede it.
-	configs   [media.TrackCount]*TrackConfig
-	estimator timing.Estimator[queuedFrame]
-	sequencer timing.Sequencer
-	numbers   [media.TrackCount]frameNumbering
+	configs [media.TrackCount]*TrackConfig
+	// audioDuration is that of a frame in the latest audio configuration.
+	audioDuration time.Duration
+	estimator     timing.Estimator[queuedFrame]
+	sequencer     timing.Sequencer
+	numbers       [media.TrackCount]frameNumbering
 }
 
 // releaseFrames moves the frames that are due at dueTime into the backlog.

@@ -28,7 +28,9 @@ type Gateway struct {
 	OnRefused func(source.Request, error)
 	// OnDefect, if set, reports each packet that is dropped or repaired.
 	OnDefect func(Defect)
-	Logger   *slog.Logger
+	// FindReconnectURL, if set, returns the URL of another node once the RTMP encoders of channel should move there, and otherwise "".
+	FindReconnectURL func(channel string, isEncrypted bool) string
+	Logger           *slog.Logger
 	// RefusesUnsavedMedia disconnects an encoder once its frames are discarded for lack of an origin, so that it can try another node.
 	RefusesUnsavedMedia bool
 
@@ -132,6 +134,9 @@ func relayPackets(ctx context.Context, connection source.Connection, stream *str
 			err = stream.writePacket(packet)
 		} else if malformed, isMalformed := errors.AsType[source.MalformedError](err); isMalformed {
 			err = stream.dropMessage(malformed, time.Now())
+		}
+		if pinger, canPing := connection.(source.Pinger); canPing && stream.output.estimator.TakePingRequest() {
+			pinger.Ping()
 		}
 		if now := time.Now(); err == nil && now.Sub(checkedAt) > time.Second {
 			checkedAt, err = now, monitor.checkSaves(now)

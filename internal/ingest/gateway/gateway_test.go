@@ -16,6 +16,7 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/ingest/source"
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
@@ -23,6 +24,7 @@ import (
 )
 
 var (
+	testStart    = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	keyframeUnit = bitstream.AppendNALUnit(nil, []byte{0x65, 0xb8})
 	deltaUnit    = bitstream.AppendNALUnit(nil, []byte{0x41, 0xe2})
 )
@@ -48,7 +50,7 @@ func (w *recordingWriter) WriteFrame(frame client.HostFrame) error {
 type rtmpStream struct {
 	*stream
 	converter rtmpConverter
-	uplink    source.Uplink
+	uplink    timing.Uplink
 }
 
 func newRTMPStream(writer frameWriter, onDefect func(Defect, error)) *rtmpStream {
@@ -74,6 +76,18 @@ func writePackets(packets ...rtmp.Packet) (*recordingWriter, error) {
 
 func newConfigPacket(trackID uint8, width int) rtmp.Packet {
 	return rtmp.Packet{IsVideo: true, IsConfig: true, TrackID: trackID, Data: bitstream.NewVideoWriter(width, 160).EncodeConfig()}
+}
+
+func TestRTMPTimestampsAreUnwrapped(t *testing.T) {
+	for name, test := range map[string]struct{ first, mask uint32 }{
+		"extended timestamp": {1<<24 - 5000, 1<<32 - 1}, "wrap at 2^31": {1<<31 - 5000, 1<<31 - 1}, "wrap at 2^32": {1<<32 - 5000, 1<<32 - 1},
+	} {
+		var converter rtmpConverter
+		start := converter.convertPacket(rtmp.Packet{Timestamp: test.first}, testStart).DecodeTime
+		for elapsed := time.Duration(0); elapsed < 12*time.Second; elapsed += 20 * time.Millisecond {
+			require.Equal(t, start+elapsed, converter.convertPacket(rtmp.Packet{Timestamp: (test.first + uint32(elapsed.Milliseconds())) & test.mask}, testStart).DecodeTime, name)
+		}
+	}
 }
 
 func TestRenditionsAreOrderedByPictureSize(t *testing.T) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 const (
@@ -31,6 +31,10 @@ type uplinkCase struct {
 	jitter, jitterPeriod time.Duration
 	// hasEqualSizes gives all pictures one size, and isAudioOnly omits them.
 	hasEqualSizes, isAudioOnly bool
+	// answersPings is true if the encoder answers a ping before its next packet. hidesSaturation models a proxy that forwards whole messages.
+	answersPings, hidesSaturation bool
+	// sendBufferSize, unless it is 0, limits the bytes between the encoder and the gateway.
+	sendBufferSize int
 }
 
 func (c uplinkCase) generatePackets() (packets []rtmp.Packet, bytesPerSecond float64) {
@@ -57,32 +61,62 @@ func (c uplinkCase) generatePackets() (packets []rtmp.Packet, bytesPerSecond flo
 	return packets, bytesPerSecond
 }
 
-type discardingWriter struct{}
+// offsetWriter keeps the latest frame's capture time minus its decode time, relative to testStart.
+type offsetWriter struct{ offset time.Duration }
 
-func (discardingWriter) Configure(client.TrackConfig) error { return nil }
-func (discardingWriter) WriteFrame(client.HostFrame) error  { return nil }
+func (*offsetWriter) Configure(client.TrackConfig) error { return nil }
+
+func (w *offsetWriter) WriteFrame(frame client.HostFrame) error {
+	w.offset = frame.CaptureTime.Sub(testStart) - frame.DecodeTime
+	return nil
+}
+
+func computeJitter(size, period, elapsed time.Duration) time.Duration {
+	return time.Duration(float64(size/2) * (1 + math.Cos(2*math.Pi*elapsed.Seconds()/period.Seconds())))
+}
 
 // measureResumeDelay returns how long after the silence the capture times have moved by half of it. found is false if they never do.
 func (c uplinkCase) measureResumeDelay(t *testing.T) (delay time.Duration, found bool) {
-	converter := newRTMPStream(discardingWriter{}, func(Defect, error) {})
+	writer := &offsetWriter{}
+	converter := newRTMPStream(writer, func(Defect, error) {})
 	require.NoError(t, converter.writeRTMPPacket(newConfigPacket(0, 320), testStart))
 	require.NoError(t, converter.writeRTMPPacket(rtmp.Packet{IsConfig: true, Data: []byte{0x11, 0x90}}, testStart))
 	packets, bytesPerSecond := c.generatePackets()
-	var sentAt, arrivedAt time.Duration
-	for _, packet := range packets {
+	var sentAt, arrivedAt, pingedAt time.Duration
+	var departures []time.Duration
+	for index, packet := range packets {
 		timestamp := time.Duration(packet.Timestamp) * time.Millisecond
 		converter.uplink.ReadSize = len(packet.Data)
+		encodedAt := timestamp
 		if sentAt, arrivedAt = max(sentAt, timestamp), max(arrivedAt, timestamp); timestamp >= silenceStart {
 			if sentAt = max(sentAt, silenceStart+silenceDuration); c.isPause {
-				sentAt = max(sentAt, timestamp+silenceDuration)
+				encodedAt += silenceDuration
+				sentAt = max(sentAt, encodedAt)
 			}
 			transferTime := time.Duration(float64(len(packet.Data)) / bytesPerSecond / c.capacity * float64(time.Second))
 			sentAt += transferTime
-			converter.uplink.BusyTime = transferTime
+			if !c.hidesSaturation {
+				converter.uplink.BusyTime = transferTime
+			}
 			arrivedAt = max(arrivedAt, sentAt+computeJitter(c.jitter, max(c.jitterPeriod, time.Second), timestamp-silenceStart))
 		}
+		departures = append(departures, sentAt)
+		for queuedSize, earlier := 0, index; c.sendBufferSize > 0 && earlier >= 0 && queuedSize <= c.sendBufferSize; earlier-- {
+			if queuedSize += len(packets[earlier].Data); queuedSize > c.sendBufferSize {
+				encodedAt = max(encodedAt, departures[earlier])
+			}
+		}
+		converter.uplink.RoundTrip, converter.uplink.PingAge = 0, 0
+		if pingedAt > 0 && c.answersPings && encodedAt > pingedAt {
+			converter.uplink.RoundTrip, pingedAt = arrivedAt-pingedAt, 0
+		} else if pingedAt > 0 {
+			converter.uplink.PingAge = arrivedAt - pingedAt
+		}
 		require.NoError(t, converter.writeRTMPPacket(packet, testStart.Add(arrivedAt)))
-		if converter.clock.zeroAt.Sub(testStart) > silenceDuration/2 {
+		if converter.output.estimator.TakePingRequest() && pingedAt == 0 {
+			pingedAt = arrivedAt
+		}
+		if writer.offset > silenceDuration/2 {
 			return arrivedAt - silenceStart - silenceDuration - c.jitter, true
 		}
 	}
@@ -126,14 +160,31 @@ func TestPauseIsFollowedOnAnUplinkWithLittleSpareCapacity(t *testing.T) {
 	}
 }
 
-// Each case has the arrival times of the other value of isPause, so no rule passes with both values.
+// Each case has the arrival times of the other value of isPause, so only the pings differ.
 func TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-7", func(t *testing.T) {
-		for _, test := range []uplinkCase{{isAudioOnly: true, capacity: 0.999}, {frameRate: 30, capacity: 0.95}} {
-			for _, test.isPause = range []bool{false, true} {
-				_, found := test.measureResumeDelay(t)
-				assert.Equal(t, test.isPause, found, "%+v", test)
+	t.Parallel()
+	for _, test := range []uplinkCase{{isAudioOnly: true, capacity: 0.999}, {frameRate: 30, capacity: 0.95}, {frameRate: 30, capacity: 1}} {
+		test.answersPings = true
+		for _, test.isPause = range []bool{false, true} {
+			for _, test.hidesSaturation = range []bool{false, true} {
+				for _, test.sendBufferSize = range []int{0, 96 << 10} {
+					delay, found := test.measureResumeDelay(t)
+					assert.Equal(t, test.isPause, found, "%+v", test)
+					assert.Less(t, delay, 3500*time.Millisecond, "%+v", test)
+				}
 			}
 		}
-	})
+	}
+}
+
+func TestPingsDoNotDelayTheEndOfAPause(t *testing.T) {
+	t.Parallel()
+	for _, frameRate := range []int{2, 30} {
+		for _, jitter := range []time.Duration{0, 200 * time.Millisecond, 500 * time.Millisecond, 1500 * time.Millisecond} {
+			test := uplinkCase{frameRate: frameRate, isPause: true, capacity: 20, jitter: jitter, jitterPeriod: 5900 * time.Millisecond, answersPings: true}
+			delay, found := test.measureResumeDelay(t)
+			require.True(t, found, "%+v", test)
+			assert.Less(t, delay, test.jitterPeriod/2+2500*time.Millisecond, "%+v", test)
+		}
+	}
 }

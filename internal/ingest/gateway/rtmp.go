@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/ingest/source"
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
@@ -29,6 +31,9 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 		g.Logger.Debug("RTMP connection ended before publishing", "remote_address", request.RemoteAddress, "error", err)
 		return
 	}
+	if _, isEncrypted := conn.(*tls.Conn); g.FindReconnectURL != nil {
+		encoder.findReconnectURL = func() string { return g.FindReconnectURL(request.Channel, isEncrypted) }
+	}
 	g.serveSource(ctx, request, encoder, markAuthenticated)
 }
 
@@ -40,6 +45,8 @@ type rtmpSource struct {
 	isInterrupted atomic.Bool
 	// extendedAt is when the deadline of conn was last moved.
 	extendedAt time.Time
+	// findReconnectURL is nil once the encoder has been asked to move.
+	findReconnectURL func() string
 }
 
 func (s *rtmpSource) Accept() error { return s.server.Accept() }
@@ -51,6 +58,8 @@ func (s *rtmpSource) ReadPacket() (source.Packet, error) {
 			return source.Packet{}, err
 		} else if s.isInterrupted.Load() {
 			return source.Packet{}, net.ErrClosed // The new deadline may have replaced that of Interrupt.
+		} else if err := s.requestReconnect(); err != nil {
+			return source.Packet{}, err
 		}
 	}
 	packet, err := s.server.ReadPacket()
@@ -58,9 +67,22 @@ func (s *rtmpSource) ReadPacket() (source.Packet, error) {
 		return source.Packet{}, err
 	}
 	converted := s.converter.convertPacket(packet, time.Now())
-	converted.Uplink = source.Uplink{BusyTime: s.server.TakeBusyTime(), ReadSize: s.server.TakeReadSize()}
+	converted.Uplink = timing.Uplink{BusyTime: s.server.TakeBusyTime(), ReadSize: s.server.TakeReadSize()}
+	converted.Uplink.RoundTrip, converted.Uplink.PingAge = s.server.TakeRoundTrip()
 	return converted, nil
 }
+
+func (s *rtmpSource) requestReconnect() error {
+	if s.findReconnectURL != nil {
+		if url := s.findReconnectURL(); url != "" {
+			s.findReconnectURL = nil
+			return s.server.RequestReconnect(url)
+		}
+	}
+	return nil
+}
+
+func (s *rtmpSource) Ping() { s.server.Ping() }
 
 func (s *rtmpSource) Interrupt() {
 	s.isInterrupted.Store(true)

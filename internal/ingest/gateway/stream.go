@@ -12,7 +12,7 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/ingest/source"
-	"github.com/sobel-market/livedge/internal/ingest/timeline"
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -23,22 +23,15 @@ const (
 	maxSliceDistance = 100 * time.Millisecond
 )
 
-// frameWriter is the part of client.Publisher that a stream uses.
-type frameWriter interface {
-	Configure(client.TrackConfig) error
-	WriteFrame(client.HostFrame) error
-}
-
 // stream converts one encoder's packets to well-formed frames with continuous times.
 type stream struct {
-	writer frameWriter
+	output timedOutput
 	// onDefect takes each defect, with its cause or nil.
 	onDefect func(Defect, error)
 	// isByteStream is that of source.Request.
 	isByteStream bool
 	// now is when the current packet arrived.
 	now   time.Time
-	clock encoderClock
 	audio audioTrack
 	// renditions are in track order once isRanked is true.
 	renditions []*rendition
@@ -57,11 +50,9 @@ type lossStreak struct {
 }
 
 type audioTrack struct {
-	reader  aacReader
-	clock   trackClock
-	retimer audioRetimer
-	late    lateTrack
-	// declared is the configuration that the writer has.
+	reader        aacReader
+	frameDuration time.Duration
+	// declared is the configuration that the output has.
 	declared mpeg4audio.AudioSpecificConfig
 	losses   lossStreak
 }
@@ -70,17 +61,17 @@ type audioTrack struct {
 type rendition struct {
 	trackID   uint8
 	assembler *pictureAssembler
-	retimer   videoRetimer
-	late      lateTrack
-	// declared is the configuration that the writer has.
+	order     decodeOrder
+	// declared is the configuration that the output has.
 	declared []byte
 	losses   lossStreak
-	// leadAtSlice is the clock's lead when the track's latest packet arrived.
+	// leadAtSlice is the output's lead when the track's latest packet arrived.
 	leadAtSlice time.Duration
 }
 
 func newStream(writer frameWriter, onDefect func(Defect, error)) *stream {
-	s := &stream{writer: writer, onDefect: onDefect}
+	s := &stream{output: timedOutput{writer: writer, onDefect: onDefect}, onDefect: onDefect}
+	s.output.estimator.HasUplink = true
 	s.audio.reader.report = func(defect Defect, cause error) { s.report(&s.audio.losses, defect, cause) }
 	return s
 }
@@ -103,7 +94,7 @@ func (s *stream) dropMessage(bad source.MalformedError, now time.Time) error {
 	s.now = now
 	streak, isDeclared := &s.audio.losses, s.audio.declared.SampleRate != 0
 	if bad.IsVideo {
-		streak, isDeclared = &s.videoLosses, len(s.clock.tracks) > 0 && len(s.renditions) > 0
+		streak, isDeclared = &s.videoLosses, s.isRanked && len(s.renditions) > 0
 	}
 	// Another codec in a running track is more likely one damaged byte.
 	if !isDeclared && errors.As(bad, new(source.UnsupportedCodecError)) {
@@ -113,7 +104,9 @@ func (s *stream) dropMessage(bad source.MalformedError, now time.Time) error {
 	return s.refusal
 }
 
-func (s *stream) convertPacket(packet source.Packet) (err error) {
+// writePacket returns an error if the encoder must be refused.
+func (s *stream) writePacket(packet source.Packet) (err error) {
+	s.output.observeUplink(packet)
 	if s.now = packet.ArrivedAt; !packet.IsConfig && !s.isRanked {
 		err = s.rankRenditions()
 	}
@@ -127,92 +120,48 @@ func (s *stream) convertPacket(packet source.Packet) (err error) {
 		err = s.writeAudio(packet)
 	}
 	for rank, video := range s.renditions {
-		if err == nil && video.assembler.open != nil && s.clock.lead-video.leadAtSlice > maxSliceDistance {
+		if err == nil && video.assembler.open != nil && s.output.lead-video.leadAtSlice > maxSliceDistance {
 			video.assembler.flush()
 			err = s.writePictures(rank)
 		}
 	}
-	return cmp.Or(err, s.refusal)
-}
-
-// writePacket returns an error if the encoder must be refused.
-func (s *stream) writePacket(packet source.Packet) error {
-	s.clock.delays.busyTime += packet.Uplink.BusyTime
-	err := s.holdOrConvertPacket(packet)
-	s.clock.delays.pacing.addPacket(packet.Uplink.ReadSize, s.clock.lead, packet.ArrivedAt)
-	return err
+	return cmp.Or(err, s.output.writeFrames(s.now), s.refusal)
 }
 
 // flush writes the frames that wait for a next packet.
-func (s *stream) flush() error {
-	err := s.releasePackets(&s.audio.late)
-	s.audio.retimer.flush()
-	err = cmp.Or(err, s.writeAudioFrames())
+func (s *stream) flush() (err error) {
 	for rank, video := range s.renditions {
-		err = cmp.Or(err, s.releasePackets(&video.late))
 		video.assembler.flush()
 		err = cmp.Or(err, s.writePictures(rank))
 	}
-	return err
-}
-
-func (s *stream) configureTrack(track media.Track, data []byte) error {
-	config := client.TrackConfig{Track: track, Data: data}
-	if err := timeline.ValidateConfig(config); err != nil {
-		return err
-	}
-	return s.writer.Configure(config)
-}
-
-func (s *stream) writeFrame(frame client.HostFrame) error {
-	frame.CaptureTime = s.clock.findCaptureTime(frame.DecodeTime)
-	return s.writer.WriteFrame(frame)
+	return cmp.Or(err, s.output.flush(s.now))
 }
 
 func (s *stream) writeAudio(packet source.Packet) error {
 	audio := &s.audio
 	frames, err := audio.reader.readPacket(packet)
 	if config := audio.reader.config; err == nil && config != audio.declared {
-		audio.retimer.flush()
-		err = cmp.Or(s.writeAudioFrames(), s.declareAudio(config))
+		err = s.declareAudio(config)
 	}
 	if err != nil || len(frames) == 0 {
 		return err
 	}
-	timestamp, hasJumped := s.clock.convert(&audio.clock, packet.DecodeTime, s.now, false)
-	videoTime := timestamp
-	if len(s.renditions) > 0 && s.renditions[0].retimer.pictureCount > 0 {
-		videoTime = s.clock.findPresentTime(&s.renditions[0].retimer.clock, s.now)
-	}
-	if hasJumped || audio.clock.interval == 0 && audio.retimer.isBunched {
-		s.onDefect(DefectTimestamp, nil)
-	}
 	for index, data := range frames {
-		audio.retimer.addFrame(data, timestamp+time.Duration(index)*audio.retimer.frameDuration, videoTime)
+		times := timing.Times{Track: media.TrackAudio, DecodeTime: packet.DecodeTime + time.Duration(index)*audio.frameDuration, Duration: audio.frameDuration}
+		s.output.addFrame(times, packet.ArrivedAt, client.HostFrame{Keyframe: true, Data: data})
 	}
 	audio.losses = lossStreak{}
-	return s.writeAudioFrames()
+	return nil
 }
 
-func (s *stream) declareAudio(config mpeg4audio.AudioSpecificConfig) error {
-	data, err := config.Marshal()
-	if err == nil {
-		err = s.configureTrack(media.TrackAudio, data)
+func (s *stream) declareAudio(parsed mpeg4audio.AudioSpecificConfig) error {
+	data, err := parsed.Marshal()
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		s.audio.declared = config
-		s.audio.retimer = audioRetimer{frameDuration: media.TicksToDuration(media.AudioFrameSamples, uint32(config.SampleRate))}
-	}
-	return err
-}
-
-func (s *stream) writeAudioFrames() (err error) {
-	retimer := &s.audio.retimer
-	for _, frame := range retimer.released {
-		err = cmp.Or(err, s.writeFrame(client.HostFrame{Track: media.TrackAudio, Keyframe: true, DecodeTime: frame.decodeTime, Data: frame.data}))
-	}
-	retimer.released = retimer.released[:0]
-	return err
+	config := client.TrackConfig{Track: media.TrackAudio, Data: data}
+	s.audio.declared, s.audio.frameDuration = parsed, timing.FindFrameDuration(config)
+	return s.output.configureTrack(config)
 }
 
 // rankRenditions orders the video tracks that are declared before the first
@@ -245,7 +194,7 @@ func (s *stream) writeVideo(packet source.Packet) error {
 		added.assembler.splitter.isByteStream = s.isByteStream
 		s.renditions = append(s.renditions, added)
 	}
-	s.renditions[rank].leadAtSlice = s.clock.lead
+	s.renditions[rank].leadAtSlice = s.output.lead
 	if err := s.renditions[rank].assembler.addPacket(packet); err != nil || !s.isRanked {
 		return err
 	}
@@ -257,17 +206,17 @@ func (s *stream) writePictures(rank int) (err error) {
 	video, track := s.renditions[rank], media.VideoTrack(rank)
 	declare := func(config []byte) {
 		if err == nil && !bytes.Equal(config, video.declared) {
-			video.declared, err = config, s.configureTrack(track, config)
+			video.declared, err = config, s.output.configureTrack(client.TrackConfig{Track: track, Data: config})
 		}
 	}
 	for _, completed := range video.assembler.completed {
-		declare(completed.config)
-		frame := client.HostFrame{Track: track, Keyframe: completed.isJoinPoint, Data: completed.encode()}
-		var isRepaired bool
-		if frame.DecodeTime, frame.CompositionOffset, isRepaired = video.retimer.retime(&s.clock, completed); isRepaired {
-			s.onDefect(DefectTimestamp, nil)
+		if declare(completed.config); err != nil {
+			break
 		}
-		video.losses, err = lossStreak{}, cmp.Or(err, s.writeFrame(frame))
+		decodeTime, compositionOffset := video.order.findDecodeTime(completed)
+		times := timing.Times{Track: track, DecodeTime: decodeTime, IsIrregular: video.order.mayBeReordered(), IsRepaired: decodeTime != completed.packet.DecodeTime}
+		s.output.addFrame(times, completed.packet.ArrivedAt, client.HostFrame{Keyframe: completed.isJoinPoint, CompositionOffset: compositionOffset, Data: completed.encode()})
+		video.losses = lossStreak{}
 	}
 	video.assembler.completed = video.assembler.completed[:0]
 	declare(video.assembler.config)

@@ -5,6 +5,8 @@ package source
 import (
 	"fmt"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 )
 
 // Request is what an encoder states before it sends media.
@@ -31,6 +33,12 @@ type Connection interface {
 	Close(reason error)
 }
 
+// Pinger is a Connection whose encoder may answer pings behind its queued media. Packet.Uplink carries the results.
+type Pinger interface {
+	// Ping does nothing while a ping is unanswered.
+	Ping()
+}
+
 // Packet is a decoder configuration or coded media of H.264 or AAC.
 type Packet struct {
 	IsVideo bool
@@ -48,14 +56,7 @@ type Packet struct {
 	// Data is NAL units with lengths or start codes, one raw AAC frame, or ADTS frames.
 	Data []byte
 	// Uplink is zero if the protocol has no queue on the uplink that can hold seconds of media.
-	Uplink Uplink
-}
-
-// Uplink is evidence of a queue between the encoder and the gateway. It covers the time since the previous packet.
-type Uplink struct {
-	// BusyTime is how long the connection has been inside a message, and ReadSize how many bytes have arrived.
-	BusyTime time.Duration
-	ReadSize int
+	Uplink timing.Uplink
 }
 
 // MalformedError reports media that was lost or could not be parsed.

@@ -39,6 +39,18 @@ func (g *audioGrid) configure(config media.TrackConfig) {
 	}
 }
 
+// FindFrameDuration returns the duration of each frame of an audio track, or 0 for video and for a configuration that cannot be parsed.
+func FindFrameDuration(config media.TrackConfig) time.Duration {
+	var grid audioGrid
+	if config.Track == media.TrackAudio {
+		grid.configure(config)
+	}
+	if grid.sampleRate == 0 {
+		return 0
+	}
+	return media.TicksToDuration(grid.frameSamples, grid.sampleRate)
+}
+
 // restart moves position 0 to decodeTime, or to the end of the latest frame if that is later.
 func (g *audioGrid) restart(decodeTime time.Duration) {
 	if g.nextIndex > 0 {

@@ -143,7 +143,8 @@ func (s *Sequencer) precedesNewAudio(video *sequencedTrack, timestamp time.Durat
 
 // isContinuous reports whether a frame follows the track's previous one without a jump.
 func (t *sequencedTrack) isContinuous(timestamp, offset time.Duration) bool {
-	return t.mapping == nil || timestamp >= t.timestamp-maxBackwardStep && min((offset-t.offset).Abs(), (offset-t.mapping.offset).Abs()) <= publish.MaxContinuousStep
+	hasSteppedBack := timestamp < t.timestamp-maxBackwardStep || timestamp < t.timestamp && offset > t.offset+maxBackwardStep
+	return t.mapping == nil || !hasSteppedBack && min((offset-t.offset).Abs(), (offset-t.mapping.offset).Abs()) <= publish.MaxContinuousStep
 }
 
 // selectMapping returns the mapping of the track's next frame.
@@ -202,6 +203,10 @@ func (s *Sequencer) startDiscontinuity(track *sequencedTrack, timestamp, offset 
 		return s.addMapping(added)
 	}
 	minShift := s.lead + jumpMargin - timestamp
+	if track.mapping != nil && track.mapping.discontinuity == s.newest.discontinuity && track.decodeTime < s.lead-maxInterleaveLag {
+		// The tracks that lead have passed this frame's capture time, so it cannot follow them.
+		minShift = track.decodeTime + jumpMargin - timestamp
+	}
 	maxShift := minShift + maxJumpGap
 	if track.mapping != nil && timestamp > track.timestamp {
 		minShift = min(minShift, track.mapping.shift)

@@ -30,20 +30,14 @@ const (
 	Hold
 	// Realign means that the timestamps paused before the first held frame.
 	Realign
-	// Rejoin means that a realigned track was only delayed, and has caught up. The frames need the same shift.
-	Rejoin
 )
 
 // Frame is the timing of one frame.
 type Frame struct {
 	// Lag is how far the other tracks lead the frame when it arrives.
 	MediaTime, Lag time.Duration
-	// Delay is the frame's arrival time minus MediaTime, plus any constant.
-	Delay time.Duration
 	// IsLate is true if Lag is more than an origin absorbs, and the caller can hold the frame.
 	IsLate, IsVideo bool
-	// FollowsRealignedTrack is true if Realign has moved another track further than this one.
-	FollowsRealignedTrack bool
 }
 
 // PauseDetector takes the frames of one track. The zero value is ready to use.
@@ -54,18 +48,10 @@ type PauseDetector struct {
 	maxLagChange time.Duration
 	// decisionTime is the media time of the next test for paused timestamps.
 	decisionTime time.Duration
-	// timelyDelay is the Delay of the latest frame whose Lag was at most MaxLag.
-	timelyDelay time.Duration
 }
 
 // AddFrame takes the track's next frame.
 func (d *PauseDetector) AddFrame(frame Frame) Decision {
-	if frame.Lag <= MaxLag {
-		d.timelyDelay = frame.Delay
-	} else if frame.IsLate && frame.FollowsRealignedTrack && frame.Delay-d.timelyDelay < minLagStep {
-		d.samples, d.earlier = nil, nil
-		return Rejoin
-	}
 	mayHavePaused := frame.IsLate && d.testPause(frame)
 	d.samples = append(d.samples, lagSample{frame.MediaTime, frame.Lag})
 	switch {

@@ -84,7 +84,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 		outbox: webhook.NewOutbox(env), registry: registry.NewClient(env), archive: newEventArchive(env), channels: map[string]*channel{},
 	}
 	s.relay = gateway.Gateway{
-		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect, RefusesUnsavedMedia: true,
+		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect, RefusesUnsavedMedia: true, FindReconnectURL: s.findReconnectURL,
 		OnRefused: func(request source.Request, _ error) { s.metrics.refusals.WithLabelValues(request.Protocol).Inc() },
 	}
 	var err error

@@ -27,6 +27,8 @@ const (
 	amfUnsupported = 0x0d
 	amfXML         = 0x0f
 	amfTypedObject = 0x10
+	// amfSwitchToAMF3 precedes one AMF3 value (section 3.1).
+	amfSwitchToAMF3 = 0x11
 
 	maxAMFDepth = 16
 )
@@ -36,10 +38,11 @@ type object = map[string]any
 
 // decodeAMF returns the values of body as float64, bool, string, object, []any or nil.
 func decodeAMF(body []byte) ([]any, error) {
-	reader := wire.NewReader(body)
+	source := wire.NewReader(body)
+	reader := &amf3Reader{Reader: &source}
 	var values []any
 	for reader.Len() > 0 {
-		values = append(values, readAMFValue(&reader, 0))
+		values = append(values, readAMFValue(reader, 0))
 	}
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode %d bytes of AMF0: %w", len(body), err)
@@ -47,7 +50,7 @@ func decodeAMF(body []byte) ([]any, error) {
 	return values, nil
 }
 
-func readAMFValue(reader *wire.Reader, depth int) any {
+func readAMFValue(reader *amf3Reader, depth int) any {
 	if depth > maxAMFDepth {
 		reader.Fail(fmt.Errorf("nesting depth exceeds the limit %d", maxAMFDepth))
 	}
@@ -57,20 +60,20 @@ func readAMFValue(reader *wire.Reader, depth int) any {
 	case amfBoolean:
 		return reader.ReadBool()
 	case amfString:
-		return readAMFString(reader, 2)
+		return readAMFString(reader.Reader, 2)
 	case amfLongString, amfXML:
-		return readAMFString(reader, 4)
+		return readAMFString(reader.Reader, 4)
 	case amfObject:
 		return readAMFProperties(reader, depth)
 	case amfECMAArray:
 		reader.ReadFixed(4)
 		return readAMFProperties(reader, depth)
 	case amfTypedObject:
-		readAMFString(reader, 2)
+		readAMFString(reader.Reader, 2)
 		return readAMFProperties(reader, depth)
 	case amfStrictArray:
 		var elements []any
-		for count := readBigEndian(reader, 4); count > 0 && reader.Err() == nil; count-- {
+		for count := readBigEndian(reader.Reader, 4); count > 0 && reader.Err() == nil; count-- {
 			elements = append(elements, readAMFValue(reader, depth+1))
 		}
 		return elements
@@ -78,6 +81,8 @@ func readAMFValue(reader *wire.Reader, depth int) any {
 		reader.ReadFixed(10)
 	case amfReference:
 		reader.ReadFixed(2)
+	case amfSwitchToAMF3:
+		return reader.readValue(depth)
 	case amfNull, amfUndefined, amfUnsupported:
 	default:
 		reader.Fail(fmt.Errorf("type marker %#x is not supported", marker))
@@ -85,13 +90,13 @@ func readAMFValue(reader *wire.Reader, depth int) any {
 	return nil
 }
 
-func readAMFProperties(reader *wire.Reader, depth int) object {
+func readAMFProperties(reader *amf3Reader, depth int) object {
 	properties := object{}
 	// Some encoders omit the end marker of the last ECMA array in a message.
 	for reader.Len() > 0 {
-		name := readAMFString(reader, 2)
-		if rest := *reader; name == "" && rest.ReadUint8() == amfObjectEnd {
-			*reader = rest
+		name := readAMFString(reader.Reader, 2)
+		if rest := *reader.Reader; name == "" && rest.ReadUint8() == amfObjectEnd {
+			*reader.Reader = rest
 			break
 		}
 		properties[name] = readAMFValue(reader, depth+1)

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,13 +24,15 @@ const (
 	typePeerBandwidth   = 6
 	typeAudio           = 8
 	typeVideo           = 9
+	typeDataAMF3        = 15
 	typeCommandAMF3     = 17
+	typeData            = 18
 	typeCommand         = 20
 	typeAggregate       = 22
 )
 
 const (
-	// maxCommandSize limits every message other than media, and every message before authentication.
+	// maxCommandSize limits every message other than media and metadata, and every message before authentication.
 	maxCommandSize = 16 << 10
 	// maxMediaSize limits one media message, and half of all incomplete messages together.
 	maxMediaSize    = 4<<20 + 64
@@ -38,6 +41,8 @@ const (
 	defaultChunkSize  = 128
 	outgoingChunkSize = 65536
 	extendedTimestamp = 0xffffff
+	// minNegativeDelta is -65,536 ms in 24 bits. Some encoders write such a delta when their tracks share a chunk stream.
+	minNegativeDelta = 0xff0000
 	// Chunk streams of outgoing messages.
 	controlChunkStream = 2
 	commandChunkStream = 3
@@ -65,7 +70,8 @@ type chunkStream struct {
 	message
 	size           int
 	timestampField uint32
-	isExtended     bool
+	// isAbsolute is true if timestampField is from a header of format 0, and not a delta.
+	isExtended, isAbsolute bool
 }
 
 // chunkConn exchanges messages and handles the protocol control messages.
@@ -80,6 +86,7 @@ type chunkConn struct {
 	idleTime time.Duration
 	// transferTime is the result of findTransferTime.
 	transferTime *time.Duration
+	pings        pingState
 	// Byte counts are modulo 2^32, like the sequence number of an acknowledgement.
 	receivedBytes, acknowledgedBytes, windowSize uint32
 
@@ -128,7 +135,10 @@ func (c *chunkConn) handleControl(received message) error {
 	case typeWindowSize:
 		c.windowSize = readBigEndian(&reader, 4)
 	case typeUserControl:
-		if readBigEndian(&reader, 2) == userControlPingRequest {
+		switch readBigEndian(&reader, 2) {
+		case userControlPingResponse:
+			c.pings.handleResponse(readBigEndian(&reader, 4), time.Now())
+		case userControlPingRequest:
 			return c.writeMessage(message{kind: typeUserControl, body: append([]byte{0, userControlPingResponse}, reader.ReadFixed(4)...)})
 		}
 	}
@@ -235,7 +245,7 @@ func (c *chunkConn) skipRepeatedTimestamp(stream *chunkStream) error {
 func (c *chunkConn) startMessage(stream *chunkStream, format uint8, header wire.Reader) error {
 	if format <= 2 {
 		stream.timestampField = readBigEndian(&header, 3)
-		stream.isExtended = stream.timestampField == extendedTimestamp
+		stream.isExtended, stream.isAbsolute = stream.timestampField == extendedTimestamp, format == 0
 	}
 	if format <= 1 {
 		stream.size, stream.kind = int(readBigEndian(&header, 3)), header.ReadUint8()
@@ -250,11 +260,13 @@ func (c *chunkConn) startMessage(stream *chunkStream, format uint8, header wire.
 		}
 		stream.timestampField = readBigEndian(&field, 4)
 	}
-	stream.timestamp += stream.timestampField
+	if stream.timestamp += stream.timestampField; !stream.isAbsolute && stream.timestampField >= minNegativeDelta && stream.timestampField <= extendedTimestamp {
+		stream.timestamp -= extendedTimestamp + 1
+	}
 
 	sizeLimit, bufferLimit := maxCommandSize, 2*maxCommandSize
 	if c.isMediaAllowed {
-		if bufferLimit = 2 * maxMediaSize; stream.kind == typeAudio || stream.kind == typeVideo || stream.kind == typeAggregate {
+		if bufferLimit = 2 * maxMediaSize; slices.Contains([]uint8{typeAudio, typeVideo, typeAggregate, typeData, typeDataAMF3}, stream.kind) {
 			sizeLimit = maxMediaSize
 		}
 	}
@@ -312,7 +324,7 @@ func decodeCommand(received message) ([]any, error) {
 	case received.kind == typeCommand:
 		return decodeAMF(received.body)
 	case received.kind == typeCommandAMF3 && len(received.body) > 0:
-		// The body is a format selector followed by AMF0.
+		// The body is a format selector followed by AMF0, whose values may switch to AMF3.
 		return decodeAMF(received.body[1:])
 	}
 	return nil, nil

@@ -22,8 +22,11 @@ const (
 	mediaBufferSize       = 32 << 10
 	// application is the first element of every publish URL's path.
 	application = "live"
-	// capabilityMultitrackAndModEx is the capsEx of Enhanced RTMP v2.
-	capabilityMultitrackAndModEx = 0x02 | 0x04
+	// The flags of capsEx and of a FourCC's capabilities in Enhanced RTMP v2.
+	capabilityReconnect  = 0x01
+	capabilityMultitrack = 0x02
+	capabilityModEx      = 0x04
+	fourCCCanForward     = 0x04
 )
 
 var errBadStreamName = errors.New("the URL must have the form rtmp://host/" + application + "/{channel}?key={stream_key}")
@@ -36,6 +39,8 @@ type ServerConn struct {
 	limiter     *io.LimitedReader
 	packets     []Packet
 	busyTakenAt time.Time
+	// canReconnect is true if the client has stated that it follows a reconnect request.
+	canReconnect bool
 	// takenBytes is the sum of the results of TakeReadSize, modulo 2^32.
 	takenBytes uint32
 }
@@ -69,6 +74,8 @@ func (s *ServerConn) readRequest() (channel, streamKey string, err error) {
 		switch transaction := getValue[float64](command, 1); getValue[string](command, 0) {
 		case "connect":
 			path, _ = getValue[object](command, 2)["app"].(string)
+			capabilities, _ := getValue[object](command, 2)["capsEx"].(float64)
+			s.canReconnect = int(capabilities)&capabilityReconnect != 0
 			err = s.answerConnect(transaction)
 		case "createStream":
 			err = s.chunks.writeCommand(0, "_result", transaction, nil, publishStreamID)
@@ -132,7 +139,10 @@ func (s *ServerConn) answerConnect(transaction float64) error {
 		s.chunks.writeControl(typeWindowSize, acknowledgementWindow),
 		s.chunks.writeControl(typePeerBandwidth, acknowledgementWindow, dynamicLimit),
 		s.chunks.writeCommand(0, "_result", transaction,
-			object{"fmsVer": "FMS/3,0,1,123", "capabilities": 31, "capsEx": capabilityMultitrackAndModEx},
+			object{
+				"fmsVer": "FMS/3,0,1,123", "capabilities": 31, "capsEx": capabilityReconnect | capabilityMultitrack | capabilityModEx,
+				"videoFourCcInfoMap": object{fourCCAVC: fourCCCanForward}, "audioFourCcInfoMap": object{fourCCAAC: fourCCCanForward},
+			},
 			object{"level": "status", "code": "NetConnection.Connect.Success", "description": "Connection succeeded.", "objectEncoding": 0}),
 	)
 }
@@ -161,6 +171,18 @@ const (
 func (s *ServerConn) Refuse(code RefusalCode, reason error) {
 	// The connection is closed next, whether or not the client is told.
 	_ = s.writeStatus("error", string(code), reason.Error())
+}
+
+// RequestReconnect asks a client that supports it to continue at serverURL, such as rtmp://host:1935 (Enhanced
+// RTMP v2, Reconnect Request). The client moves at its next keyframe. It may be called concurrently with ReadPacket.
+func (s *ServerConn) RequestReconnect(serverURL string) error {
+	if !s.canReconnect {
+		return nil
+	}
+	return s.chunks.writeCommand(0, "onStatus", 0, nil, object{
+		"level": "status", "code": "NetConnection.Connect.ReconnectRequest", "description": "The node is draining.",
+		"tcUrl": serverURL + "/" + application,
+	})
 }
 
 func (s *ServerConn) writeStatus(level, code, description string) error {

@@ -4,14 +4,13 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/media/tracklag"
 )
 
 // A writer that relays segments always writes in batches. If each batch were dated as a queue, its first frames would be too old for
 // live viewers. The first frame of a batch therefore counts as captured when it is written, and the others are sent in real time.
 
 const (
-	maxPacingDelay = tracklag.MaxLag
+	maxPacingDelay = MaxTrackLag
 	// The pacing delay falls by 1/pacingDecayDivisor of real time, so it ends without a discontinuity.
 	pacingDecayDivisor = 20
 )

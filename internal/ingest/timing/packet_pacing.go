@@ -1,4 +1,4 @@
-package gateway
+package timing
 
 import (
 	"math"
@@ -32,17 +32,20 @@ type packetBatch struct{ interval, advance, size float64 }
 // pacingMeter compares the intervals between packets with their timestamps and their sizes. The zero value is ready to use.
 type pacingMeter struct {
 	batches   []packetBatch
-	arrivedAt time.Time
+	arrivedAt time.Duration
 	lead      time.Duration
 }
 
-// addPacket takes the largest media time after a packet, with which size bytes have arrived.
-func (m *pacingMeter) addPacket(size int, lead time.Duration, now time.Time) {
-	if interval := now.Sub(m.arrivedAt); interval >= minBatchInterval && len(m.batches) < maxBatchCount || len(m.batches) == 0 {
+// addPacket takes a packet with which size bytes have arrived. lead is the largest media time before it.
+func (m *pacingMeter) addPacket(size int, lead time.Duration, now time.Duration) {
+	if len(m.batches) > 0 {
+		m.batches[len(m.batches)-1].advance += (lead - m.lead).Seconds()
+	}
+	if interval := now - m.arrivedAt; interval >= minBatchInterval && len(m.batches) < maxBatchCount || len(m.batches) == 0 {
 		m.batches, m.arrivedAt = append(m.batches, packetBatch{interval: interval.Seconds()}), now
 	}
-	last := &m.batches[len(m.batches)-1]
-	last.advance, last.size, m.lead = last.advance+(lead-m.lead).Seconds(), last.size+float64(size), lead
+	m.batches[len(m.batches)-1].size += float64(size)
+	m.lead = lead
 }
 
 // takePacing returns the pacing since the last call. It is known only if one explanation has under half the error of the other.

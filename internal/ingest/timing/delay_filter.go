@@ -1,4 +1,4 @@
-package gateway
+package timing
 
 import (
 	"slices"
@@ -37,13 +37,17 @@ const (
 
 // delayFilter tells the two causes of a lasting arrival delay apart. A backlog on the
 // uplink keeps its capture times. An encoder whose timestamps paused or run slowly does not.
+// Pings decide if the encoder answers them. Otherwise the trend of the delay and the pacing of the packets do.
 type delayFilter struct {
-	windowStart time.Time
+	windowStart time.Duration
 	// minDelay and previousMinDelay are the smallest delays of this window and the last.
 	minDelay, previousMinDelay time.Duration
+	// firstDelay is the first of this window.
+	firstDelay time.Duration
 	// busyTime is how long the connection has been inside a message in this window.
 	busyTime time.Duration
 	pacing   pacingMeter
+	pings    roundTripMeter
 	// unqueuedCount is the number of latest windows with pacingTimestamps, and queuedCount of those without idle time.
 	unqueuedCount, queuedCount int
 	// backlogCount is the number of further windows in which the delay counts as a backlog.
@@ -65,10 +69,16 @@ type windowDelay struct {
 	isSaturated bool
 }
 
+func (f *delayFilter) addEvidence(uplink Uplink, lead, now time.Duration) {
+	f.busyTime += uplink.BusyTime
+	f.pacing.addPacket(uplink.ReadSize, lead, now)
+	f.pings.addEvidence(uplink)
+}
+
 // addDelay takes a frame's delay, which is not negative, and returns how much later the capture times must be.
-func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment time.Duration) {
-	windowLength := now.Sub(f.windowStart)
-	if windowLength < delayWindow {
+func (f *delayFilter) addDelay(delay time.Duration, now time.Duration) (adjustment time.Duration) {
+	windowLength := now - f.windowStart
+	if f.pings.addDelay(delay, now); windowLength < delayWindow {
 		f.minDelay = min(f.minDelay, delay)
 		return 0
 	}
@@ -86,15 +96,16 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 	if isShrinking || f.lowestDelay == 0 || f.minDelay > f.lowestDelay+minStallDuration {
 		f.lowestDelay, f.hasShrunk = f.minDelay, isShrinking
 	}
-	switch {
-	case f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay:
+	isFalling := f.minDelay <= f.previousMinDelay-maxDelayNoise
+	mayBePause := (delay - f.firstDelay).Abs() <= maxSteadyDelay
+	if f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay {
 		adjustment = min(f.minDelay, maxSlewPerWindow)
-	case f.backlogCount <= 0 || f.steadyCount >= steadyWindowCount,
-		// Only the encoder itself can still have a backlog, which would shrink.
-		f.unqueuedCount >= minUnqueuedCount && f.minDelay > f.previousMinDelay-maxDelayNoise:
-		adjustment = min(f.minDelay, delay)
-	default:
-		adjustment = min(f.findConstantDelay(), delay)
+	} else {
+		adjustment = f.inferPause(isFalling)
+		if mayBePause = mayBePause || adjustment > 0; f.pings.isAnswering(f.minDelay) {
+			adjustment = f.verifyPause(adjustment, now, isFalling, isSaturated)
+		}
+		adjustment = min(adjustment, f.minDelay, delay)
 	}
 	if f.minDelay-adjustment <= maxSteadyDelay {
 		f.backlogCount, f.lowestDelay, f.history = 0, 0, f.history[:0]
@@ -102,8 +113,29 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Time) (adjustment t
 	for index := range f.history {
 		f.history[index].delay = max(f.history[index].delay-adjustment, 0)
 	}
+	f.pings.endWindow(f.minDelay-adjustment, adjustment, now, mayBePause)
 	f.windowStart, f.previousMinDelay, f.minDelay, f.busyTime = now, f.minDelay-adjustment, max(delay-adjustment, 0), 0
+	f.firstDelay = f.minDelay
 	return adjustment
+}
+
+// inferPause returns the share of the delay that its trend and the pacing of the packets show to be a pause.
+func (f *delayFilter) inferPause(isFalling bool) time.Duration {
+	// With packets that follow their timestamps, only the encoder itself can still have a backlog, which would shrink.
+	if f.backlogCount <= 0 || f.steadyCount >= steadyWindowCount || f.unqueuedCount >= minUnqueuedCount && !isFalling {
+		return f.minDelay
+	}
+	return f.findConstantDelay()
+}
+
+// verifyPause returns the share that pings show to be a pause. They only confirm inferred if the uplink may block the encoder.
+func (f *delayFilter) verifyPause(inferred, now time.Duration, isFalling, isSaturated bool) time.Duration {
+	if pause := f.pings.findPause(f.windowStart, now, isFalling); pause > maxSteadyDelay {
+		return pause
+	} else if isSaturated || !f.pings.showsShortQueue() {
+		return 0
+	}
+	return inferred
 }
 
 // countPacing ends a window in which the connection was between two messages for idleTime.

@@ -1,4 +1,4 @@
-package gateway
+package timing
 
 import (
 	"math"
@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 )
 
 const (
@@ -19,47 +18,48 @@ const (
 	maxJumpError      = 50 * time.Millisecond
 )
 
-var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+// uplinkEstimator is an Estimator whose payloads are the frames' true media times.
+type uplinkEstimator struct{ Estimator[time.Duration] }
 
-// convertStream passes 12 s of two tracks through an encoderClock, and calls check for each frame.
+func newUplinkEstimator() *uplinkEstimator {
+	return &uplinkEstimator{Estimator[time.Duration]{HasUplink: true}}
+}
+
+// passFrame adds a frame, and returns those whose times have become final.
+func (e *uplinkEstimator) passFrame(track media.Track, elapsed, timestamp, arrivedAt time.Duration) (frames []Frame[time.Duration]) {
+	e.AddFrame(Frame[time.Duration]{Times{Track: track, DecodeTime: timestamp, ArrivedAt: arrivedAt}, elapsed})
+	e.Advance(arrivedAt)
+	for frame, found := e.TakeFrame(arrivedAt); found; frame, found = e.TakeFrame(arrivedAt) {
+		frames = append(frames, frame)
+	}
+	return frames
+}
+
+// convertStream passes 12 s of two tracks through an Estimator, and calls check for each frame.
 func convertStream(
-	getTimestamp func(media.Track, time.Duration) uint32, getArrival func(time.Duration) time.Duration,
+	getTimestamp func(media.Track, time.Duration) time.Duration, getArrival func(time.Duration) time.Duration,
 	check func(track media.Track, elapsed, decodeTime, captureTime time.Duration),
 ) {
-	var clock encoderClock
-	var tracks [media.TrackCount]trackClock
-	var converter rtmpConverter
+	estimator := newUplinkEstimator()
 	for elapsed := time.Duration(0); elapsed < showLength; elapsed += clockTestInterval {
 		for _, track := range []media.Track{media.TrackAudio, media.TrackVideo0} {
-			decodeTime, _ := clock.convert(&tracks[track], converter.convertPacket(rtmp.Packet{Timestamp: getTimestamp(track, elapsed)}, testStart).DecodeTime, testStart.Add(getArrival(elapsed)), false)
-			check(track, elapsed, decodeTime, clock.findCaptureTime(decodeTime).Sub(testStart)+assumedEncoderDelay)
+			for _, frame := range estimator.passFrame(track, elapsed, getTimestamp(track, elapsed), getArrival(elapsed)) {
+				check(frame.Track, frame.Payload, frame.DecodeTime, frame.CapturedAt)
+			}
 		}
 	}
 }
 
 func arriveOnTime(elapsed time.Duration) time.Duration { return elapsed }
 
-func countMilliseconds(_ media.Track, elapsed time.Duration) uint32 {
-	return uint32(elapsed.Milliseconds())
-}
-
-func TestEncoderClockUnwrapsTimestamps(t *testing.T) {
-	for name, test := range map[string]struct{ first, mask uint32 }{
-		"extended timestamp": {1<<24 - 5000, 1<<32 - 1}, "wrap at 2^31": {1<<31 - 5000, 1<<31 - 1}, "wrap at 2^32": {1<<32 - 5000, 1<<32 - 1},
-	} {
-		convertStream(func(track media.Track, elapsed time.Duration) uint32 {
-			return (test.first + countMilliseconds(track, elapsed)) & test.mask
-		}, arriveOnTime, func(_ media.Track, elapsed, decodeTime, captureTime time.Duration) {
-			assert.Equal(t, elapsed, decodeTime, name)
-			assert.Equal(t, elapsed, captureTime, name)
-		})
-	}
+func countMilliseconds(_ media.Track, elapsed time.Duration) time.Duration {
+	return elapsed.Truncate(time.Millisecond)
 }
 
 func TestEncoderClockRebasesJumpsThatTracksMakeAtDifferentTimes(t *testing.T) {
 	for _, jump := range []time.Duration{time.Hour, 3 * time.Second, -6 * time.Second} {
 		var audioTime time.Duration
-		convertStream(func(track media.Track, elapsed time.Duration) uint32 {
+		convertStream(func(track media.Track, elapsed time.Duration) time.Duration {
 			if elapsed >= 6*time.Second+time.Duration(track.Rendition()+2)*clockTestInterval {
 				elapsed += jump
 			}
@@ -115,13 +115,13 @@ func TestEncoderClockKeepsTheCaptureTimesOfASlowBacklog(t *testing.T) {
 
 func TestGrowingDelayIsABacklogOnlyOnASaturatedConnection(t *testing.T) {
 	for _, isSaturated := range []bool{true, false} {
-		filter := delayFilter{windowStart: testStart}
+		filter := delayFilter{}
 		var adjustment time.Duration
 		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += clockTestInterval {
 			if isSaturated {
 				filter.busyTime += clockTestInterval
 			}
-			adjustment += filter.addDelay(elapsed/5-adjustment, testStart.Add(elapsed))
+			adjustment += filter.addDelay(elapsed/5-adjustment, elapsed)
 		}
 		if isSaturated {
 			assert.Less(t, adjustment, maxJumpError)
@@ -135,14 +135,14 @@ func TestPauseIsFollowedOnAPathWhoseDelayVaries(t *testing.T) {
 	const pause = 8 * time.Second
 	for _, isSaturated := range []bool{false, true} {
 		for period := 2 * time.Second; period < 12*time.Second; period += 700 * time.Millisecond {
-			filter := delayFilter{windowStart: testStart}
+			filter := delayFilter{}
 			var adjustment time.Duration
 			for elapsed := time.Duration(0); elapsed < 15*time.Second; elapsed += clockTestInterval {
 				if isSaturated {
 					filter.busyTime += clockTestInterval
 				}
 				variation := time.Duration(float64(100*time.Millisecond) * (1 + math.Cos(2*math.Pi*elapsed.Seconds()/period.Seconds())))
-				adjustment += filter.addDelay(max(pause+variation-adjustment, 0), testStart.Add(elapsed))
+				adjustment += filter.addDelay(max(pause+variation-adjustment, 0), elapsed)
 			}
 			assert.GreaterOrEqual(t, adjustment, pause, "period %s, saturated %t", period, isSaturated)
 		}
@@ -152,22 +152,22 @@ func TestPauseIsFollowedOnAPathWhoseDelayVaries(t *testing.T) {
 func TestPauseIsFollowedOnAPathWhoseDelayVariesWidely(t *testing.T) {
 	const pause = 8 * time.Second
 	for period := 2 * time.Second; period < 12*time.Second; period += 700 * time.Millisecond {
-		filter := delayFilter{windowStart: testStart}
+		filter := delayFilter{}
 		var adjustment time.Duration
 		for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += clockTestInterval {
 			variation := time.Duration(float64(400*time.Millisecond) * (1 + math.Cos(2*math.Pi*elapsed.Seconds()/period.Seconds())))
-			adjustment += filter.addDelay(max(pause+variation-adjustment, 0), testStart.Add(elapsed))
+			adjustment += filter.addDelay(max(pause+variation-adjustment, 0), elapsed)
 		}
 		assert.GreaterOrEqual(t, adjustment, pause, "period %s", period)
 	}
 }
 
-// measureCaptureErrors passes 90 s of 48 kHz audio and of video through an encoderClock. getDelay returns the delay
+// measureCaptureErrors passes 90 s of 48 kHz audio and of video through an Estimator. getDelay returns the delay
 // of the frames from 4 s on. The result has the estimated capture time minus the timestamp, for each second.
 func measureCaptureErrors(frameRate int, isSaturated func(elapsed time.Duration) bool, getDelay func(elapsed time.Duration) time.Duration) (errors []time.Duration) {
 	const delayStart = 4 * time.Second
-	var clock encoderClock
-	var tracks [2]trackClock
+	estimator := newUplinkEstimator()
+	clock := &estimator.tracks.capture
 	var nextTimes [2]time.Duration
 	var arrivedAt time.Duration
 	for elapsed := time.Duration(0); elapsed < 90*time.Second; elapsed += time.Millisecond {
@@ -178,14 +178,14 @@ func measureCaptureErrors(frameRate int, isSaturated func(elapsed time.Duration)
 		if isSaturated(elapsed - delayStart) {
 			clock.delays.busyTime += arrivedAt - previous
 		}
-		for index, interval := range []time.Duration{audioFrameDuration, time.Second / time.Duration(frameRate)} {
+		for index, interval := range []time.Duration{audioInterval, time.Second / time.Duration(frameRate)} {
 			if elapsed >= nextTimes[index] {
 				nextTimes[index] += interval
-				clock.convert(&tracks[index], elapsed.Truncate(time.Millisecond), testStart.Add(arrivedAt), false)
+				estimator.passFrame(testTracks[index], elapsed, elapsed, arrivedAt)
 			}
 		}
 		if elapsed >= delayStart && elapsed%time.Second == 0 {
-			errors = append(errors, clock.findCaptureTime(clock.lead).Sub(testStart)-clock.lead+assumedEncoderDelay)
+			errors = append(errors, clock.offset)
 		}
 	}
 	return errors
@@ -236,29 +236,32 @@ func TestBacklogWithJitterOrFurtherStallsKeepsItsCaptureTimes(t *testing.T) {
 
 func TestClockStepReachesALaggingTrackAtTheSameMediaTime(t *testing.T) {
 	const lag, pauseStart, pause = 400 * time.Millisecond, 4 * time.Second, 3 * time.Second
-	var clock encoderClock
-	var audio, video trackClock
-	captureTimes := map[time.Duration]time.Time{}
+	estimator, captureTimes := newUplinkEstimator(), map[time.Duration]time.Duration{}
 	for elapsed := time.Duration(0); elapsed < showLength; elapsed += clockTestInterval {
-		arrivedAt := testStart.Add(elapsed + min(elapsed/pauseStart, 1)*pause)
-		mediaTime, _ := clock.convert(&audio, elapsed.Truncate(time.Millisecond), arrivedAt, false)
-		if captureTimes[mediaTime] = clock.findCaptureTime(mediaTime); elapsed >= lag {
-			mediaTime, _ = clock.convert(&video, elapsed-lag, arrivedAt, false)
-			require.WithinDuration(t, captureTimes[mediaTime], clock.findCaptureTime(mediaTime), maxJumpError, "media time %s", mediaTime)
+		arrivedAt := elapsed + min(elapsed/pauseStart, 1)*pause
+		frames := estimator.passFrame(media.TrackAudio, elapsed, elapsed, arrivedAt)
+		if elapsed >= lag {
+			frames = append(frames, estimator.passFrame(media.TrackVideo0, elapsed-lag, elapsed-lag, arrivedAt)...)
+		}
+		for _, frame := range frames {
+			if frame.Track == media.TrackAudio {
+				captureTimes[frame.Payload] = frame.CapturedAt
+			}
+			require.InDelta(t, captureTimes[frame.Payload], frame.CapturedAt, float64(maxJumpError), "media time %s", frame.Payload)
 		}
 	}
 }
 
 func TestPauseIsFollowedAfterTheLeadingTrackHasStopped(t *testing.T) {
 	const audioEnd, pauseStart, pause, interval = 4 * time.Second, 9 * time.Second, 4 * time.Second, 200 * time.Millisecond
-	var clock encoderClock
-	var audio, video trackClock
+	estimator := newUplinkEstimator()
+	var frames []Frame[time.Duration]
 	for elapsed := time.Duration(0); elapsed < pauseStart+3*time.Second; elapsed += interval {
-		arrivedAt := testStart.Add(elapsed + min(elapsed/pauseStart, 1)*pause)
+		arrivedAt := elapsed + min(elapsed/pauseStart, 1)*pause
 		if elapsed < audioEnd {
-			clock.convert(&audio, elapsed.Truncate(time.Millisecond), arrivedAt, false)
+			estimator.passFrame(media.TrackAudio, elapsed, elapsed, arrivedAt)
 		}
-		clock.convert(&video, elapsed.Truncate(time.Millisecond), arrivedAt, false)
+		frames = estimator.passFrame(media.TrackVideo0, elapsed, elapsed, arrivedAt)
 	}
-	assert.WithinDuration(t, testStart.Add(clock.lead+pause-assumedEncoderDelay), clock.findCaptureTime(clock.lead), maxJumpError)
+	assert.InDelta(t, frames[0].Payload+pause, frames[0].CapturedAt, float64(maxJumpError))
 }

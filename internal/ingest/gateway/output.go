@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/ingest/source"
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
+	"github.com/sobel-market/livedge/internal/ingest/timing"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+const (
+	// assumedEncoderDelay is subtracted from capture times, which are estimated from arrivals.
+	assumedEncoderDelay = 100 * time.Millisecond
+	// maxHeldBytes limits the frames that wait for their times.
+	maxHeldBytes = 32 << 20
+)
+
+// frameWriter is the part of client.Publisher that a stream uses.
+type frameWriter interface {
+	Configure(client.TrackConfig) error
+	WriteFrame(client.HostFrame) error
+}
+
+// timedOutput passes a stream's frames through a timing.Estimator to its writer.
+type timedOutput struct {
+	writer    frameWriter
+	onDefect  func(Defect, error)
+	estimator timing.Estimator[configuredFrame]
+	// startedAt is the zero of the estimator's clock.
+	startedAt time.Time
+	// configs are the latest ones, and written those that the writer has.
+	configs, written [media.TrackCount]*client.TrackConfig
+	heldBytes        int
+	// lead is how far the written frames have advanced, from firstDecodeTime if hasFrames is true.
+	lead, firstDecodeTime time.Duration
+	hasFrames             bool
+}
+
+type configuredFrame struct {
+	client.HostFrame
+	config *client.TrackConfig
+}
+
+// observeUplink takes each packet before its frames.
+func (o *timedOutput) observeUplink(packet source.Packet) {
+	o.startedAt = cmp.Or(o.startedAt, packet.ArrivedAt)
+	o.estimator.ObserveUplink(packet.Uplink, packet.ArrivedAt.Sub(o.startedAt))
+}
+
+// configureTrack applies config to the track's further frames.
+func (o *timedOutput) configureTrack(config client.TrackConfig) error {
+	if err := timeline.ValidateConfig(config); err != nil {
+		return err
+	}
+	if o.configs[config.Track] = &config; o.estimator.HasFrames(config.Track) {
+		return nil
+	}
+	return o.writeConfig(&config)
+}
+
+func (o *timedOutput) writeConfig(config *client.TrackConfig) error {
+	if config == o.written[config.Track] {
+		return nil
+	}
+	o.written[config.Track] = config
+	return o.writer.Configure(*config)
+}
+
+// addFrame takes a frame of a configured track. Its track and decode time are those of times.
+func (o *timedOutput) addFrame(times timing.Times, arrivedAt time.Time, frame client.HostFrame) {
+	times.ArrivedAt, o.heldBytes = arrivedAt.Sub(o.startedAt), o.heldBytes+len(frame.Data)
+	o.estimator.AddFrame(timing.Frame[configuredFrame]{Times: times, Payload: configuredFrame{frame, o.configs[times.Track]}})
+}
+
+// flush writes all frames.
+func (o *timedOutput) flush(now time.Time) error {
+	o.estimator.Flush()
+	return o.writeFrames(now)
+}
+
+// writeFrames writes the frames whose times are final at now.
+func (o *timedOutput) writeFrames(now time.Time) (err error) {
+	if o.estimator.Advance(now.Sub(o.startedAt)); o.heldBytes > maxHeldBytes {
+		o.estimator.Flush()
+	}
+	for err == nil {
+		// Nothing behind an uplink is paced, so every frame is due.
+		timed, found := o.estimator.TakeFrame(math.MaxInt64)
+		if !found {
+			break
+		}
+		frame := timed.Payload.HostFrame
+		frame.Track, frame.DecodeTime, frame.CaptureTime = timed.Track, timed.DecodeTime, o.startedAt.Add(timed.CapturedAt-assumedEncoderDelay)
+		if !o.hasFrames {
+			o.hasFrames, o.firstDecodeTime = true, frame.DecodeTime
+		}
+		if o.lead, o.heldBytes = max(o.lead, frame.DecodeTime-o.firstDecodeTime), o.heldBytes-len(frame.Data); timed.IsRepaired {
+			o.onDefect(DefectTimestamp, nil)
+		}
+		if err = o.writeConfig(timed.Payload.config); err == nil {
+			err = o.writer.WriteFrame(frame)
+		}
+	}
+	return err
+}

@@ -1,0 +1,82 @@
+package timing
+
+import "time"
+
+const (
+	// minGapFrames is the error, in frames, from which audio follows a gap without waiting for a run of errors.
+	minGapFrames = 2.5
+	// gapTimeout limits the wait for the frame after one that seems to end a gap.
+	gapTimeout = 100 * time.Millisecond
+)
+
+// audioGap holds audio that seems to follow a gap. The next frames tell a gap from one wrong timestamp, and from an
+// encoder that gives all frames of a buffer one timestamp: in those cases the error falls. A buffer arrives at once.
+type audioGap struct {
+	// held has the frames whose errors have fallen from firstError to lastError.
+	held                  []Times
+	firstError, lastError time.Duration
+	// isStart is true if held starts the track, so that no error is known to be 0.
+	isStart bool
+}
+
+// addAudioFrame times frame by the sample count, unless it follows a gap.
+func (s *trackSet) addAudioFrame(audio *track, frame Times, isFirst bool) {
+	clock, gap, minGap := &audio.clock, &audio.gap, time.Duration(minGapFrames*float64(frame.Duration))
+	findError := func() time.Duration {
+		return clock.convertTimestamp(frame.DecodeTime) - clock.predictTime() - time.Duration(len(gap.held))*clock.interval
+	}
+	switch {
+	case len(gap.held) == 0:
+	case findError() > gap.lastError-frame.Duration/2 || len(gap.held) == maxBurstFrames || frame.Duration != clock.interval:
+		s.confirmGap(audio)
+	case findError() > minGap || gap.isStart:
+		gap.lastError = findError()
+		gap.held = append(gap.held, frame)
+		return
+	default:
+		s.releaseGapFrames(audio)
+	}
+	if frame.Duration != clock.interval {
+		// A new format starts a new sample count.
+		next := clock.predictTime()
+		if findError().Abs() <= maxUnsupportedGap {
+			next += findError()
+		}
+		clock.interval = frame.Duration
+		clock.moveTo(next - frame.Duration)
+	}
+	limit := s.findGapLimit(audio, frame)
+	s.revertStep(audio, frame, limit)
+	if size := findError(); isFirst && s.capture.hasUplink || size > minGap+max(findMedian(clock.usualErrors), 0) && size < 2*limit.support && limit.allowsGap(size) {
+		*gap = audioGap{held: append(gap.held, frame), firstError: size, lastError: size, isStart: isFirst}
+		return
+	}
+	if pause := clock.findPause(frame, limit); pause > 0 {
+		clock.moveTo(clock.recent[0] + pause)
+	}
+	s.placeFrame(audio, frame, clock.predictTime(), limit)
+}
+
+// confirmGap releases the held frames after a gap. A buffer has the timestamp of its
+// last frame, unless the video that arrived with it shows that it has that of its first.
+func (s *trackSet) confirmGap(audio *track) {
+	gap, size := &audio.gap, audio.gap.lastError
+	last := gap.held[len(gap.held)-1]
+	for _, video := range s.started {
+		videoLead := s.findPresentTime(video, last.ArrivedAt) - audio.clock.convertTimestamp(last.DecodeTime)
+		if video != audio && last.DecodeTime-gap.held[0].DecodeTime >= 0 && videoLead > (gap.firstError-gap.lastError)/2 {
+			size = gap.firstError
+		}
+	}
+	if audio.clock.moveTo(audio.clock.recent[0] + size); gap.isStart {
+		audio.latest += min(size, 0)
+	}
+	s.releaseGapFrames(audio)
+}
+
+func (s *trackSet) releaseGapFrames(audio *track) {
+	for _, frame := range audio.gap.held {
+		s.placeFrame(audio, frame, audio.clock.predictTime(), s.findGapLimit(audio, frame))
+	}
+	audio.gap.held = audio.gap.held[:0]
+}

@@ -1,0 +1,197 @@
+package timing
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/property"
+)
+
+const encoderShowLength = 30 * time.Second
+
+// encoderShow is audio and one video track on a path with jitter. Its frames' positions are their true capture times.
+type encoderShow struct {
+	hasUplink     bool
+	videoInterval time.Duration
+	lags          map[media.Track]time.Duration
+	arrivalJitter time.Duration
+	// audioDrift is how much longer an audio frame lasts than its samples state, as a fraction.
+	audioDrift float64
+	random     *rand.Rand
+}
+
+func drawShow(t *rapid.T) encoderShow {
+	show := encoderShow{
+		hasUplink: true, videoInterval: time.Second / rapid.SampledFrom([]time.Duration{15, 24, 30, 60}).Draw(t, "frame rate"),
+		arrivalJitter: drawDuration(t, 0, 30*time.Millisecond, "arrival jitter"), random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+	}
+	show.lags = map[media.Track]time.Duration{drawTrack(t): drawDuration(t, 0, time.Second, "lag")}
+	return show
+}
+
+func drawTrack(t *rapid.T) media.Track { return rapid.SampledFrom(testTracks[:2]).Draw(t, "track") }
+
+func (s encoderShow) drawBetween(minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(s.random.Int64N(int64(maximum-minimum)+1))
+}
+
+// run passes the show through an Estimator and a Sequencer. findError returns the error of a frame's timestamp.
+func (s encoderShow) run(t require.TestingT, findError func(track media.Track, number int, position time.Duration) time.Duration) (frames []hostFrame) {
+	for index, interval := range []time.Duration{time.Duration(float64(audioInterval) * (1 + s.audioDrift)), s.videoInterval} {
+		track, writtenAt := testTracks[index], time.Duration(0)
+		for number, position := 0, time.Duration(0); position < encoderShowLength; number, position = number+1, position+interval {
+			writtenAt = max(writtenAt, position+s.lags[track]+s.drawBetween(0, s.arrivalJitter))
+			timestamp := (time.Hour + position + findError(track, number, position)).Truncate(time.Millisecond)
+			frames = append(frames, hostFrame{track: track, position: position, timestamp: timestamp, writtenAt: writtenAt})
+		}
+	}
+	slices.SortStableFunc(frames, func(a, b hostFrame) int { return cmp.Compare(a.writtenAt, b.writtenAt) })
+	estimator, sequencer, takenCount := Estimator[*hostFrame]{HasUplink: s.hasUplink}, Sequencer{}, 0
+	sequencer.Configure(audio48kHz)
+	for index := range frames {
+		times := Times{Track: frames[index].track, DecodeTime: frames[index].timestamp, ArrivedAt: frames[index].writtenAt}
+		if times.Track == media.TrackAudio {
+			times.Duration = audioInterval
+		}
+		estimator.AddFrame(Frame[*hostFrame]{times, &frames[index]})
+		if estimator.Advance(times.ArrivedAt); index == len(frames)-1 {
+			estimator.Flush()
+		}
+		for frame, found := estimator.TakeFrame(times.ArrivedAt); found; frame, found = estimator.TakeFrame(times.ArrivedAt) {
+			frame.Payload.stamped, frame.Payload.isSurplus = sequencer.Stamp(publish.Frame{Track: frame.Track, DecodeTime: frame.DecodeTime, CaptureOffset: frame.CapturedAt - frame.DecodeTime})
+			takenCount++
+		}
+	}
+	require.Len(t, frames, takenCount)
+	requireInvariants(t, listStamped(frames))
+	return frames
+}
+
+// requireAligned checks that, in each second from start on, the tracks' median shifts differ by at most maxError.
+func requireAligned(t require.TestingT, frames []hostFrame, start, maxError time.Duration) {
+	shifts := map[media.Track]map[time.Duration][]time.Duration{media.TrackAudio: {}, media.TrackVideo0: {}}
+	for _, frame := range frames {
+		if frame.stamped.Discontinuity != 0 {
+			require.Fail(t, "a repair must not be a discontinuity", "%+v", frame)
+		}
+		if second := frame.position.Truncate(time.Second); !frame.isSurplus {
+			shifts[frame.track][second] = append(shifts[frame.track][second], frame.stamped.DecodeTime-frame.position)
+		}
+	}
+	for second := start; second < encoderShowLength; second += time.Second {
+		audio, video := slices.Sorted(slices.Values(shifts[media.TrackAudio][second])), slices.Sorted(slices.Values(shifts[media.TrackVideo0][second]))
+		require.LessOrEqual(t, (audio[len(audio)/2] - video[len(video)/2]).Abs(), maxError, "misalignment at %s", second)
+	}
+}
+
+func countSurplus(frames []hostFrame) int { return len(frames) - len(listStamped(frames)) }
+
+func TestJitterOfEveryTimestampDoesNotAccumulate(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		show, jitter := drawShow(t), drawDuration(t, 0, 45*time.Millisecond, "jitter")
+		frames := show.run(t, func(media.Track, int, time.Duration) time.Duration { return show.drawBetween(-jitter, jitter) })
+		requireAligned(t, frames, 0, 100*time.Millisecond)
+	})
+}
+
+func TestShortRunsOfWrongTimestampsChangeNothing(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		show, faulty := drawShow(t), drawTrack(t)
+		show.hasUplink = rapid.Bool().Draw(t, "has uplink")
+		period, length := rapid.IntRange(12, 60).Draw(t, "period"), rapid.IntRange(1, maxOutlierCount).Draw(t, "length")
+		maxSize := rapid.SampledFrom([]time.Duration{40 * time.Millisecond, 500 * time.Millisecond, time.Hour}).Draw(t, "size")
+		frames := show.run(t, func(track media.Track, number int, _ time.Duration) time.Duration {
+			if track == faulty && number >= period && number%period < length {
+				return show.drawBetween(-maxSize, maxSize)
+			}
+			return 0
+		})
+		requireAligned(t, frames, 0, 33*time.Millisecond)
+		require.Zero(t, countSurplus(frames))
+	})
+}
+
+func TestStepsThatReturnDoNotAccumulate(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		show, faulty := drawShow(t), drawTrack(t)
+		const maxSize = 40 * time.Millisecond
+		var size, end time.Duration
+		frames := show.run(t, func(track media.Track, _ int, position time.Duration) time.Duration {
+			if track != faulty {
+				return 0
+			}
+			if position >= end {
+				size, end = show.drawBetween(-maxSize, maxSize), position+show.drawBetween(0, time.Second)
+			}
+			return size
+		})
+		requireAligned(t, frames, 0, 100*time.Millisecond)
+	})
+}
+
+func TestWrongFirstTimestampDoesNotMisalignTheShow(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		show, faulty := drawShow(t), drawTrack(t)
+		size := drawDuration(t, -time.Hour, time.Hour, "size")
+		frames := show.run(t, func(track media.Track, number int, _ time.Duration) time.Duration {
+			if track == faulty && number == 0 {
+				return size
+			}
+			return 0
+		})
+		requireAligned(t, frames, time.Second, 33*time.Millisecond)
+	})
+}
+
+func TestLastingStepsOfOneOrBothTracksKeepTheAlignment(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		show := drawShow(t)
+		show.hasUplink = rapid.Bool().Draw(t, "has uplink")
+		stepped := rapid.SampledFrom([][]media.Track{testTracks[:1], testTracks[1:2], testTracks[:2]}).Draw(t, "stepped tracks")
+		positions := []time.Duration{drawDuration(t, 3*time.Second, 10*time.Second, "first"), drawDuration(t, 15*time.Second, 25*time.Second, "second")}
+		sizes := []time.Duration{drawDuration(t, 200*time.Millisecond, time.Hour, "size"), drawDuration(t, 200*time.Millisecond, time.Hour, "size")}
+		sign := rapid.SampledFrom([]time.Duration{-1, 1}).Draw(t, "sign")
+		frames := show.run(t, func(track media.Track, _ int, position time.Duration) (sum time.Duration) {
+			for index, size := range sizes {
+				if slices.Contains(stepped, track) && position >= positions[index] {
+					sum += sign * size
+				}
+			}
+			return sum
+		})
+		requireAligned(t, frames, 0, 33*time.Millisecond)
+		require.Zero(t, countSurplus(frames))
+	})
+}
+
+func TestDriftingAudioStaysAligned(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		show, jitter := drawShow(t), drawDuration(t, 0, 10*time.Millisecond, "jitter")
+		show.audioDrift = rapid.Float64Range(-0.02, 0.02).Draw(t, "drift")
+		frames := show.run(t, func(media.Track, int, time.Duration) time.Duration { return show.drawBetween(-jitter, jitter) })
+		requireAligned(t, frames, 0, 33*time.Millisecond+jitter)
+	})
+}
+
+// The encoder counts samples, and steps back whenever its fast audio clock has gained period.
+func TestAudioThatItsEncoderResynchronizesStaysAligned(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		show, period := drawShow(t), drawDuration(t, 35*time.Millisecond, 60*time.Millisecond, "period")
+		show.audioDrift = -0.005
+		frames := show.run(t, func(track media.Track, number int, position time.Duration) time.Duration {
+			if track == media.TrackAudio {
+				return (time.Duration(number)*audioInterval - position) % period
+			}
+			return 0
+		})
+		requireAligned(t, frames, 0, 100*time.Millisecond)
+	})
+}
