@@ -45,8 +45,8 @@ func (c *captureClock) measureLag(frame Times) time.Duration {
 	return max(c.lead+c.leadLag+min(frame.ArrivedAt-c.leadArrivedAt, c.leadInterval)-frame.DecodeTime, 0)
 }
 
-// addFrame returns the capture time of frame, which belongs to source, one of tracks.
-func (c *captureClock) addFrame(source *track, frame Times, tracks []*track) time.Duration {
+// addFrame takes a frame of source, one of tracks.
+func (c *captureClock) addFrame(source *track, frame Times, tracks []*track) {
 	// A track's constant lag says nothing about the clock, also while it is the only one that sends.
 	arrival, delay := &source.arrival, frame.ArrivedAt-c.offset-frame.DecodeTime
 	earliest := slices.MinFunc(tracks, func(a, b *track) int { return cmp.Compare(a.arrival.delay, b.arrival.delay) })
@@ -69,7 +69,6 @@ func (c *captureClock) addFrame(source *track, frame Times, tracks []*track) tim
 	capturedAt := c.findCaptureTime(frame.DecodeTime)
 	arrival.delay = min(max(frame.ArrivedAt-capturedAt, 0), arrival.delay+max(frame.DecodeTime-arrival.latest, 0)/delayGrowthDivisor)
 	arrival.latest = frame.DecodeTime
-	return min(capturedAt, frame.ArrivedAt)
 }
 
 func (c *captureClock) findCaptureTime(decodeTime time.Duration) time.Duration {

@@ -30,6 +30,8 @@ type Times struct {
 	IsIrregular bool
 	// IsRepaired is set if the timestamp was wrong.
 	IsRepaired bool
+	// isAhead is true if DecodeTime may be too late, and so is no evidence for other frames.
+	isAhead bool
 	// dueAt is when the caller gets the frame, and pacingDelay is added to its capture time.
 	dueAt, pacingDelay time.Duration
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxBackwardStep is the largest decrease of a track's timestamps that is no discontinuity.
-	maxBackwardStep = 100 * time.Millisecond
+	// maxStep is the largest step of a track's timestamps against its capture times that is no discontinuity.
+	maxStep = 100 * time.Millisecond
 	// minFrameInterval separates frames whose timestamps do not rise. It exceeds one tick of every timescale.
 	minFrameInterval = 100 * time.Microsecond
 	// jumpMargin is the least gap at a timestamp jump. It leaves room for the other tracks' last frames before the jump.
@@ -62,6 +62,8 @@ type sequencedTrack struct {
 	// mapping is nil until the first frame. timestamp, offset and decodeTime belong to the latest frame.
 	mapping                       *mapping
 	timestamp, offset, decodeTime time.Duration
+	// interval is the distance of its timestamp from the one before, or 0 after a change of mapping.
+	interval time.Duration
 	// minDiscontinuity is the least number of the next frame.
 	minDiscontinuity uint32
 	// hasOutlier is true if the latest frame's capture time was ignored.
@@ -112,6 +114,9 @@ func (s *Sequencer) Stamp(frame publish.Frame) (stamped publish.Frame, isSurplus
 		}
 		decodeTime, isSurplus = s.grid.placeFrame(timestamp + selected.shift)
 	}
+	if track.interval = 0; selected == track.mapping {
+		track.interval = timestamp - track.timestamp
+	}
 	if track.mapping, track.timestamp, track.offset = selected, timestamp, offset; !isSurplus {
 		track.decodeTime, s.lead = decodeTime, max(s.lead, decodeTime)
 	}
@@ -143,8 +148,11 @@ func (s *Sequencer) precedesNewAudio(video *sequencedTrack, timestamp time.Durat
 
 // isContinuous reports whether a frame follows the track's previous one without a jump.
 func (t *sequencedTrack) isContinuous(timestamp, offset time.Duration) bool {
-	hasSteppedBack := timestamp < t.timestamp-maxBackwardStep || timestamp < t.timestamp && offset > t.offset+maxBackwardStep
-	return t.mapping == nil || !hasSteppedBack && min((offset-t.offset).Abs(), (offset-t.mapping.offset).Abs()) <= publish.MaxContinuousStep
+	hasSteppedBack := timestamp < t.timestamp-maxStep || timestamp < t.timestamp && offset > t.offset+maxStep
+	// In a burst the capture times do not advance, so a gap there is no jump.
+	advance, fall := timestamp-t.timestamp, t.offset-offset
+	hasSteppedAhead := t.interval > 0 && min(advance-t.interval, fall) > maxStep && advance-fall >= t.interval/2
+	return t.mapping == nil || !hasSteppedBack && !hasSteppedAhead && min((offset-t.offset).Abs(), (offset-t.mapping.offset).Abs()) <= publish.MaxContinuousStep
 }
 
 // selectMapping returns the mapping of the track's next frame.
@@ -163,7 +171,7 @@ func (s *Sequencer) selectMapping(track *sequencedTrack, timestamp, offset time.
 	if joined := s.findSharedMapping(track, timestamp, offset, max(due.discontinuity, track.minDiscontinuity)); joined != nil {
 		return joined
 	}
-	if isContinuous && due.discontinuity >= track.minDiscontinuity {
+	if isContinuous && due.discontinuity >= track.minDiscontinuity && (offset-due.offset).Abs() > publish.MaxContinuousStep {
 		// The track has a clock of its own, so only its capture times can align it.
 		shift := offset - due.offset + due.shift
 		if track.mapping != nil {
@@ -182,7 +190,7 @@ func (s *Sequencer) findSharedMapping(track *sequencedTrack, timestamp, offset t
 		maxDistance += MaxTrackLag
 	}
 	for _, candidate := range s.mappings {
-		isRising := track.mapping == nil || candidate != track.mapping && timestamp+candidate.shift >= track.decodeTime-maxBackwardStep
+		isRising := track.mapping == nil || candidate != track.mapping && timestamp+candidate.shift >= track.decodeTime-maxStep
 		if distance := (offset - candidate.offset).Abs(); candidate.discontinuity >= minDiscontinuity && isRising && distance <= maxDistance {
 			shared, maxDistance = candidate, distance-1
 		}
@@ -193,8 +201,8 @@ func (s *Sequencer) findSharedMapping(track *sequencedTrack, timestamp, offset t
 // startDiscontinuity returns a mapping with a new number, for the first frame of a track after a jump or a change of format.
 func (s *Sequencer) startDiscontinuity(track *sequencedTrack, timestamp, offset time.Duration) *mapping {
 	added := mapping{discontinuity: s.newest.discontinuity + 1, offset: offset, startsAt: timestamp + offset}
-	if track.mapping != nil && track.isContinuous(timestamp, offset) && track.mapping.discontinuity == s.newest.discontinuity {
-		added.shift = track.mapping.shift
+	if track.mapping != nil && track.isContinuous(timestamp, offset) && (offset-s.newest.offset).Abs() <= publish.MaxContinuousStep {
+		added.shift = max(track.mapping.shift, s.newest.shift)
 		return s.addMapping(added)
 	}
 	if track.mapping == nil && (offset-s.newest.offset).Abs() <= publish.MaxContinuousStep {

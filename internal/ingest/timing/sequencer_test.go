@@ -123,13 +123,15 @@ func TestEachJumpOrPauseIsOneDiscontinuityOnAllTracks(t *testing.T) {
 		var jumps []jump
 		for index := range rapid.IntRange(1, 3).Draw(t, "jump count") {
 			added := jump{position: time.Duration(index+1)*5*time.Second + drawDuration(t, 0, time.Second, "position")}
-			switch size := drawDuration(t, 2*time.Second, 10*time.Minute, "size"); rapid.IntRange(0, 3).Draw(t, "kind") {
+			switch size := drawDuration(t, 2*time.Second, 10*time.Minute, "size"); rapid.IntRange(0, 4).Draw(t, "kind") {
 			case 0:
 				added.timestampStep = size
 			case 1:
 				added.timestampStep = 1800*time.Millisecond - size
 			case 2:
 				added.pause = size
+			case 3:
+				added.timestampStep = drawDuration(t, 110*time.Millisecond, 2*time.Second, "small size") * rapid.SampledFrom([]time.Duration{-1, 1}).Draw(t, "sign")
 			default:
 				added.timestampStep, added.pause = -added.position, size
 			}

@@ -85,7 +85,7 @@ func (c *trackClock) findPause(frame Times, limit gapLimit) time.Duration {
 }
 
 // placeVideo returns the time of frame, which is its timestamp if that is plausible.
-func (c *trackClock) placeVideo(frame Times, limit gapLimit) time.Duration {
+func (c *trackClock) placeVideo(frame *Times, limit gapLimit) time.Duration {
 	// A frame that was ahead must not make the next ones seem early.
 	previous := c.recent[0]
 	for index, earlier := range c.recent {
@@ -97,11 +97,12 @@ func (c *trackClock) placeVideo(frame Times, limit gapLimit) time.Duration {
 	}
 	placed := c.convertTimestamp(frame.DecodeTime)
 	if placed > earliest && frame.DecodeTime != c.timestamp && limit.allowsGap(placed-c.predictTime()) {
+		frame.isAhead = c.isRegular && placed-previous-c.interval > limit.support+timestampTolerance
 		c.addInterval(placed - c.recent[0])
 		return placed
 	}
 	arrivalInterval := max(frame.ArrivedAt-c.arrivedAt, time.Millisecond)
-	switch pause := c.findPause(frame, limit); {
+	switch pause := c.findPause(*frame, limit); {
 	case pause > 0:
 		c.moveTo(c.recent[0] + pause)
 		return c.predictTime()
@@ -127,7 +128,7 @@ func (c *trackClock) addInterval(interval time.Duration) {
 			sum, count = sum+candidate, count+1
 		}
 	}
-	c.interval, c.isRegular = sum/count, count >= historyLength-maxOutlierCount && interval <= median+maxUnsupportedGap
+	c.interval, c.isRegular = sum/count, count >= historyLength-maxOutlierCount && interval <= median+maxArrivalJitter
 }
 
 // addFrame records that frame has the time placed. It returns the step of the timestamps that frame confirms, or 0.

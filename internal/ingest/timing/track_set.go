@@ -43,7 +43,8 @@ func (s *trackSet) addFrame(frame Times) {
 	default:
 		limit := s.findGapLimit(target, frame)
 		s.revertStep(target, frame, limit)
-		s.placeFrame(target, frame, target.clock.placeVideo(frame, limit), limit)
+		placed := target.clock.placeVideo(&frame, limit)
+		s.placeFrame(target, frame, placed, limit)
 	}
 }
 
@@ -103,6 +104,7 @@ func (s *trackSet) findGapLimit(source *track, frame Times) gapLimit {
 func (s *trackSet) placeFrame(target *track, frame Times, placed time.Duration, limit gapLimit) {
 	frame.IsRepaired = frame.IsRepaired || (target.clock.convertTimestamp(frame.DecodeTime)-placed).Abs() > frame.Duration/2
 	step := target.clock.addFrame(frame, placed, limit)
+	frame.isAhead = frame.isAhead || placed < target.latest
 	frame.DecodeTime = max(placed, target.latest+time.Millisecond)
 	target.latest, target.othersLatest = frame.DecodeTime, s.findOthersLatest(target)
 	if s.addTimedFrame(target, frame); step != 0 {
@@ -112,9 +114,12 @@ func (s *trackSet) placeFrame(target *track, frame Times, placed time.Duration, 
 
 // finishFrame takes a frame whose decode time is final.
 func (s *trackSet) finishFrame(target *track, frame Times) {
-	frame.CapturedAt = s.capture.addFrame(target, frame, s.started) + frame.pacingDelay
+	if !frame.isAhead {
+		s.capture.addFrame(target, frame, s.started)
+		s.alignment.addFrame(frame)
+	}
+	frame.CapturedAt = min(s.capture.findCaptureTime(frame.DecodeTime), frame.ArrivedAt) + frame.pacingDelay
 	target.ready = append(target.ready, frame)
-	s.alignment.addFrame(frame)
 }
 
 func (s *trackSet) advance(now time.Duration) {
