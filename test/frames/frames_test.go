@@ -185,8 +185,12 @@ func (h *host) listExpectedFrames(track media.Track, selection recording.Range) 
 	isDecodable := false
 	for _, frame := range h.frames[track] {
 		isDecodable = frame.isSaved && (frame.Keyframe || isDecodable)
-		// The publisher's capture times follow the host's to within its rounding to the audio grid.
-		if isDecodable && !frame.CaptureTime.Before(selection.From.Add(maxSkew)) && (selection.To.IsZero() || frame.CaptureTime.Before(selection.To.Add(-maxSkew))) {
+		// The publisher's capture times follow the host's to within its rounding to the audio grid, and its filter for jitter.
+		margin := maxSkew
+		if frame.isSettling {
+			margin *= 4
+		}
+		if isDecodable && !frame.CaptureTime.Before(selection.From.Add(margin)) && (selection.To.IsZero() || frame.CaptureTime.Before(selection.To.Add(-margin))) {
 			expected = append(expected, frame)
 		}
 	}
