@@ -1,4 +1,4 @@
-# From 10 s to 70 s the regional nodes need 120% of the CPU time that they get. Every channel keeps its audio.
+# The regional nodes need 120% of the CPU time that they get, and later 150%. Every channel keeps its audio.
 seed: 1
 duration: 90s
 read_back_share: 0.01
@@ -16,7 +16,8 @@ channels:
 viewers:
   - {name: push, count: 100, ramp: 3s, popularity: {distribution: uniform}}
 faults:
-  - {at: 10s, for: 60s, kind: cpu_limit, target: role/regional, cpu_share: 0.83}
+  - {at: 10s, for: 25s, kind: cpu_limit, target: role/regional, cpu_share: 0.83}
+  - {at: 45s, for: 25s, kind: cpu_limit, target: role/regional, cpu_share: 0.65}
 thresholds:
   - {figure: out_of_budget_share, max: 0.01, from: 80s, every_second: true}
   - {figure: audio_gap_ms.max, max: 1999}

@@ -89,7 +89,7 @@ func TestBackgroundWorkGetsHalfOfTheCPUTimeThatLiveMediaLeaves(t *testing.T) {
 		assert.InDelta(t, (1+liveUtilization)/2, n.machine.cpu.utilization, 0.02)
 	}
 	n := newLoadedNode()
-	n.run(5*time.Second, 0.98, true)
+	n.run(5*time.Second, 1, true)
 	require.InDelta(t, minSpareShare*loadedPartRate, n.machine.GetTransferRate(), 1)
 }
 

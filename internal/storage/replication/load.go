@@ -30,7 +30,7 @@ const (
 	minTransferRate       = 1000
 	// minTransferShare of that rate remains on a node whose event loop or disk is late. One that live media
 	// fills keeps minSpareShare of its live rate, and at least minSpareRate. So every repair ends.
-	minTransferShare, minSpareShare, minSpareRate = 1.0 / 8, 1.0 / 64, 4
+	minTransferShare, minSpareShare, minSpareRate = 1.0 / 8, 1.0 / 256, 1
 	// transferRecoveryTime is the time in which the share grows from 0 to 1.
 	transferRecoveryTime = 5 * time.Second
 )

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ const (
 	idleRepairInterval   = 2 * time.Minute
 	// minRepairInterval separates two passes.
 	minRepairInterval = time.Second
-	// fetchBatchSize is the number of slots in one typeFetch.
+	// fetchBatchSize is the largest number of slots in one typeFetch.
 	fetchBatchSize = 32
 )
 
@@ -256,7 +257,7 @@ func (s *stream) fetchMissing() {
 		round.deadline = now + transferTimeout + round.source.RoundTrip
 	}
 	for len(round.source.fetches)+fetchBatchSize <= round.source.getTransferWindow() && s.machine.transferCredit > 0 && round.source.hasTransferCredit() {
-		slots := s.takeMissing(round)
+		slots := s.takeMissing(round, s.getFetchSize(round.source))
 		if len(slots) == 0 {
 			break
 		}
@@ -285,10 +286,16 @@ func (s *stream) fetchMissing() {
 	}
 }
 
-// takeMissing removes about fetchBatchSize slots that this replica lacks from the round's inventory.
-func (s *stream) takeMissing(round *repairRound) (slots []Slot) {
+// getFetchSize returns the number of slots in one typeFetch: at most a second of either node's transfer rate.
+func (s *stream) getFetchSize(source *peer) int {
+	rate := min(s.machine.GetTransferRate(), cmp.Or(source.transferRate, fetchBatchSize))
+	return min(max(int(rate), media.TrackCount), fetchBatchSize)
+}
+
+// takeMissing removes up to maxCount slots that this replica lacks from the round's inventory.
+func (s *stream) takeMissing(round *repairRound, maxCount int) (slots []Slot) {
 	indexCount := len(round.blocks) * blockSize
-	for ; round.examinedCount < 2*indexCount && len(slots) <= fetchBatchSize-media.TrackCount; round.examinedCount++ {
+	for ; round.examinedCount < 2*indexCount && len(slots) <= maxCount-media.TrackCount; round.examinedCount++ {
 		position := indexCount - 1 - round.examinedCount%indexCount
 		summary, offset := &round.blocks[position/blockSize], position%blockSize
 		if offset >= len(summary.saved) {
@@ -306,7 +313,7 @@ func (s *stream) takeMissing(round *repairRound) (slots []Slot) {
 			}
 		}
 	}
-	for ; len(round.tentative) > 0 && len(slots) < fetchBatchSize; round.tentative = round.tentative[1:] {
+	for ; len(round.tentative) > 0 && len(slots) < maxCount; round.tentative = round.tentative[1:] {
 		slot := round.tentative[0]
 		if pending := s.log.pending[slot]; !s.log.isSaved(slot) && (pending == nil || !pending.isUndetermined) {
 			slots = append(slots, slot)
