@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
@@ -72,10 +75,43 @@ func TestWebhookReportsTheLossOfAQuorumAndTheStateAfterIt(t *testing.T) {
 	}
 }
 
+func (c *apiClient) findRegistryLeader() string {
+	var listed struct {
+		Nodes []struct {
+			Name     string
+			IsLeader bool `json:"registry_leader"`
+		}
+	}
+	require.NoError(c.t, json.Unmarshal(c.call(200, "GET /v1/nodes", ""), &listed))
+	for _, node := range listed.Nodes {
+		if node.IsLeader {
+			return node.Name
+		}
+	}
+	require.FailNow(c.t, "no node is the registry's leader")
+	return ""
+}
+
+func TestStateAfterAnOutageIsPostedAlthoughItsReporterIsLost(t *testing.T) {
+	t.Parallel()
+	api := newAPIClient(t, startCluster(t, launcher.Options{ConfigureNode: func(_ cluster.Node, node *config.Node) { node.ReconnectWindow = 5 * time.Minute }}))
+	notifications, _ := receiveWebhooks(api, "auction")
+	publisher := startHost(t, api.Cluster, createChannel(t, api.Cluster, "auction", "east"), useLowBitrates)
+	waitForNotification(t, notifications, "channel.live")
+	// Without a host, the replicas have no change to post after the outage.
+	require.NoError(t, publisher.stop())
+	waitForNotification(t, notifications, "channel.reconnecting")
+	leader, heal := api.findRegistryLeader(), api.partition("role/regional", "role/regional")
+	waitForNotification(t, notifications, "channel.unavailable")
+	require.NoError(t, api.Kill(t.Context(), leader))
+	heal()
+	waitForNotification(t, notifications, "channel.reconnecting")
+}
+
 func TestShowThatGoesOnBehindAPartitionIsNotReportedAsUnavailable(t *testing.T) {
 	t.Parallel()
 	api, notifications := startWatchedShow(t)
-	for _, cut := range [][2]string{{"node/north-regional-0", ""}, {"node/east-regional-0", "role/registry"}} {
+	for _, cut := range [][2]string{{"node/north-regional-0", ""}, {"node/east-regional-0", "role/registry"}, {"node/" + api.findRegistryLeader(), "role/regional"}} {
 		heal := api.partition(cut[0], cut[1])
 		time.Sleep(8 * time.Second)
 		heal()

@@ -6,7 +6,7 @@
 
 **No replica can report it.** The remaining one receives the same messages if it is cut off alone while the other two continue the show. A notification would then be false, and could take the `part_index` of another change. `GET /v1/channels/{id}/show` answers 503 for the same reason.
 
-**Fix.** Each registry member asks every regional node once a second for the shows that it leads, or that have no origin. If a show's log has not grown for 5 s, and no majority of its replicas says that it needs no origin, the leader posts `channel.unavailable`. Afterwards the same member posts the state, unless the replicas have a later change. It keeps that duty on disk. The webhook came 4.3 s after two followers were paused, and 6.4 s after all three replicas were killed.
+**Fix.** Each registry member asks every regional node once a second for the shows that it leads, or that have no origin. If a show's log has not grown for 5 s, and no majority of its replicas says that it needs no origin, the leader posts `channel.unavailable`. Afterwards the same member posts the state, unless the replicas have a later change. It keeps that duty on disk. In one run each, with two followers paused and with all three replicas killed, the webhook came after 6.0 s and 8.7 s.
 
 | Option, rejected by reasoning | Why not |
 |---|---|
@@ -15,8 +15,10 @@
 | Put the notification into the replicas' outbox | It has one notification for each index, and earlier releases would take the new type for a show's state |
 | Only the leader watches | A leader that is lost with all three replicas would leave nobody who knows that the show was live |
 
+**A mistake in the first version.** The leader decided alone, and only it knew of the outage. The control tester, a model, cut it off from the regional nodes, and 5 of 5 healthy shows were reported. After the loss of that leader they stayed `unavailable`. An outage now needs a majority of the members, and none that sees the show available. The leader tells them before it posts, and they take over the follow-up if it is silent for 5 s.
+
 **Cost.** With a webhook set, one call a second from each member to each regional node, with about 100 bytes for each show.
 
-**Limits.** It needs a registry quorum. Without one, the running nodes may be the minority of a partition. If the posting member is lost for good before the follow-up, and no other leader has seen the outage, the state is posted only at its next change.
+**Limits.** It needs a registry quorum. Without one, the running nodes may be the minority of a partition.
 
 **Tests.** `availability_test.go` and `test/show_state_test.go`.

@@ -29,69 +29,108 @@ type showReport struct {
 	NotifiedCause string    `json:"notified_cause,omitempty"`
 }
 
+// showView is what one member knows of a show, for the others.
+type showView struct {
+	Latest showReport `json:"latest"`
+	// State is set if the show was available in the member's last round.
+	State ShowState `json:"state,omitempty"`
+	// IsStalled is true if it has not been for half of unavailableDelay.
+	IsStalled bool `json:"stalled,omitempty"`
+}
+
 // watchedShow is a show that has not ended. It is available while its log grows, or a majority of its replicas expects no origin.
 type watchedShow struct {
-	// latest has the highest indexes that any replica has reported.
-	latest      showReport
-	availableAt time.Time
-	// outage is the channel.unavailable that this node has posted and not yet followed up, or nil.
+	// view has what the replicas have told this member. Its Latest has the highest indexes of their reports.
+	view showView
+	// hadGrown is true if the log grew in the last round.
+	hadGrown bool
+	// confirmedAt is when the replicas last showed this member that the show is available, and availableAt when they showed any member.
+	confirmedAt, availableAt time.Time
+	// outage is the channel.unavailable that this node must follow up, or nil.
 	outage *webhook.Notification
 	// outageCount is the number of outages since the log last grew.
 	outageCount int64
 }
 
-// observe takes the reports of the replicas that have answered, of replicaCount. It returns the show's state, or "" if it is not known to be available.
-func (w *watchedShow) observe(now time.Time, reports []showReport, replicaCount int) (state ShowState) {
-	hasGrown, counts := false, map[ShowState]int{}
+// merge raises the indexes of r to those of other.
+func (r *showReport) merge(other showReport) {
+	r.LastIndex = max(r.LastIndex, other.LastIndex)
+	if other.NotifiedState != "" && other.NotifiedIndex >= r.NotifiedIndex {
+		r.NotifiedState, r.NotifiedIndex, r.NotifiedCause = other.NotifiedState, other.NotifiedIndex, other.NotifiedCause
+	}
+}
+
+// observeReplicas takes the reports of the replicas that have answered, of replicaCount.
+func (w *watchedShow) observeReplicas(now time.Time, reports []showReport, replicaCount int) {
+	latest, previousIndex, counts := &w.view.Latest, w.view.Latest.LastIndex, map[ShowState]int{}
+	w.view.State = ""
 	for _, report := range reports {
-		if report.LastIndex > w.latest.LastIndex {
-			w.latest.LastIndex, w.outageCount, hasGrown = report.LastIndex, 0, true
-		}
-		if report.NotifiedState != "" && report.NotifiedIndex >= w.latest.NotifiedIndex {
-			w.latest.NotifiedState, w.latest.NotifiedIndex, w.latest.NotifiedCause = report.NotifiedState, report.NotifiedIndex, report.NotifiedCause
-		}
+		latest.merge(report)
 		if counts[report.State]++; report.State != "" && counts[report.State] > replicaCount/2 {
-			state = report.State
+			w.view.State = report.State
 		}
 	}
 	// One replica that returns can have a few more entries than the others had.
-	if hasGrown && (w.outage == nil || len(reports) > replicaCount/2) || w.latest.NotifiedState == StateEnded {
-		state = cmp.Or(state, w.latest.NotifiedState)
+	hasGrown := latest.LastIndex > previousIndex
+	if hasGrown && (w.hadGrown || len(reports) > replicaCount/2) || latest.NotifiedState == StateEnded {
+		w.view.State = cmp.Or(w.view.State, latest.NotifiedState)
 	}
-	if state != "" || w.availableAt.IsZero() {
-		w.availableAt = now
+	if w.hadGrown = hasGrown; hasGrown {
+		w.outageCount = 0
 	}
-	return state
+	if w.view.State != "" || w.confirmedAt.IsZero() {
+		w.confirmedAt, w.availableAt = now, now
+	}
+	w.view.IsStalled = now.Sub(w.confirmedAt) >= unavailableDelay/2
 }
 
-// update takes the result of observe, and returns the notification to post, if any. Only with mayStartOutage is that channel.unavailable.
-func (w *watchedShow) update(channel string, now, clusterTime time.Time, state ShowState, mayStartOutage bool) (_ webhook.Notification, found bool) {
+// availabilityRound is what applies to every show in one round.
+type availabilityRound struct {
+	now, clusterTime time.Time
+	memberCount      int
+	isLeader         bool
+}
+
+// update follows observeReplicas, and takes the views of the other members. It returns the notification to post, if any.
+// An outage needs a majority of the members and no contradiction, since this one may only be cut off from the replicas.
+func (w *watchedShow) update(channel string, round availabilityRound, others []showView) (_ webhook.Notification, found bool) {
+	known, stalledCount := w.view, 1
+	for _, other := range others {
+		known.Latest.merge(other.Latest)
+		if known.State = cmp.Or(known.State, other.State); other.IsStalled {
+			stalledCount++
+		}
+	}
 	switch {
-	case state != "":
-		return w.endOutage(state, clusterTime)
-	case mayStartOutage && w.outage == nil && now.Sub(w.availableAt) >= unavailableDelay:
-		return w.startOutage(channel, clusterTime), true
+	case known.State != "":
+		w.availableAt = round.now
+		return w.endOutage(known, round.clusterTime)
+	case round.isLeader && w.outage == nil && round.now.Sub(w.availableAt) >= unavailableDelay && stalledCount > round.memberCount/2:
+		return w.startOutage(channel, known.Latest, round.clusterTime), true
 	}
 	return webhook.Notification{}, false
 }
 
 // startOutage returns the channel.unavailable for the current outage. Every member that knows the same entries gives it the same Webhook-Id.
-func (w *watchedShow) startOutage(channel string, clusterTime time.Time) webhook.Notification {
-	outage := newNotification(channel, stateUnavailable, max(w.latest.LastIndex, w.latest.NotifiedIndex), clusterTime)
+func (w *watchedShow) startOutage(channel string, latest showReport, clusterTime time.Time) webhook.Notification {
+	outage := newNotification(channel, stateUnavailable, max(latest.LastIndex, latest.NotifiedIndex), clusterTime)
 	w.outageCount++
 	outage.CauseTime, w.outage = w.outageCount, &outage
 	return outage
 }
 
-// endOutage takes a state that observe has returned. It returns the notification that restores
-// that state, unless the replicas post a change that follows the outage.
-func (w *watchedShow) endOutage(state ShowState, clusterTime time.Time) (_ webhook.Notification, isNeeded bool) {
+// endOutage takes the view of an available show. It returns the notification that restores its state, which
+// has the same Webhook-Id on every member, unless the replicas post a change that follows the outage.
+func (w *watchedShow) endOutage(view showView, clusterTime time.Time) (_ webhook.Notification, isNeeded bool) {
 	outage := w.outage
 	w.outage = nil
-	if outage == nil || state == StateEnded || state != w.latest.NotifiedState || w.latest.NotifiedIndex > outage.PartIndex {
+	if outage == nil || view.State == StateEnded || view.State != view.Latest.NotifiedState || view.Latest.NotifiedIndex > outage.PartIndex {
 		return webhook.Notification{}, false
 	}
-	notification := newNotification(outage.Channel, state, max(w.latest.LastIndex, outage.PartIndex), clusterTime)
-	notification.Cause, notification.CauseTime = w.latest.NotifiedCause, outage.CauseTime
+	notification := newNotification(outage.Channel, view.State, outage.PartIndex, clusterTime)
+	if view.Latest.LastIndex > outage.PartIndex {
+		notification.PartIndex++
+	}
+	notification.Cause, notification.CauseTime = view.Latest.NotifiedCause, outage.CauseTime
 	return notification, true
 }

@@ -26,7 +26,7 @@ func TestWatchedShowReportsAnOutageAndTheStateAfterIt(t *testing.T) {
 		phases   []phase
 		expected []string
 	}{
-		"paused followers":                    {[]phase{{reportLive(10)}, {reportLive(15), reportLive(15)}}, []string{"channel.unavailable 10", "channel.live 15"}},
+		"paused followers":                    {[]phase{{reportLive(10)}, {reportLive(15), reportLive(15)}}, []string{"channel.unavailable 10", "channel.live 11"}},
 		"a lone replica returns with more":    {[]phase{{reportLive(10)}, {reportLive(11)}}, []string{"channel.unavailable 10"}},
 		"the replicas report the next change": {[]phase{{reportLive(10)}, {reportLive(15), {LastIndex: 15, NotifiedState: StateDegraded, NotifiedIndex: 12}}}, []string{"channel.unavailable 10"}},
 		"they are about to report one":        {[]phase{{reportLive(10)}, {{State: StateReconnecting}, {State: StateReconnecting}}}, []string{"channel.unavailable 10"}},
@@ -42,7 +42,8 @@ func TestWatchedShowReportsAnOutageAndTheStateAfterIt(t *testing.T) {
 				roundCount := map[bool]int{true: 7, false: 1}[position == 0]
 				for range roundCount {
 					now = now.Add(availabilityInterval)
-					if notification, found := show.update(testChannel, now, now, show.observe(now, reports, 3), true); found {
+					show.observeReplicas(now, reports, 3)
+					if notification, found := show.update(testChannel, availabilityRound{now, now, 1, true}, nil); found {
 						posted = append(posted, fmt.Sprint(notification.Type, " ", notification.PartIndex))
 					}
 				}
@@ -50,6 +51,25 @@ func TestWatchedShowReportsAnOutageAndTheStateAfterIt(t *testing.T) {
 			require.Equal(t, test.expected, posted)
 		})
 	}
+}
+
+func TestOutageNeedsAMajorityOfTheMembersAndNoContradiction(t *testing.T) {
+	stalled, available := showView{IsStalled: true}, showView{Latest: showReport{LastIndex: 99, NotifiedState: StateLive}, State: StateLive}
+	show, now := watchedShow{}, time.Unix(1000, 0)
+	runRounds := func(others ...showView) (posted []string) {
+		for range 7 {
+			now = now.Add(availabilityInterval)
+			show.observeReplicas(now, nil, 3)
+			if notification, found := show.update(testChannel, availabilityRound{now, now, 5, true}, others); found {
+				posted = append(posted, notification.Type)
+			}
+		}
+		return posted
+	}
+	require.Empty(t, runRounds(stalled, stalled, stalled, available))
+	require.Empty(t, runRounds(stalled))
+	require.Equal(t, []string{"channel.unavailable"}, runRounds(stalled, stalled))
+	require.Equal(t, []string{"channel.live"}, runRounds(available), "this member is still cut off from the replicas")
 }
 
 // startAvailabilityMonitor runs a monitor on node as the registry's leader.
@@ -75,7 +95,7 @@ func TestRestartedMonitorPostsTheStateAfterItsOutage(t *testing.T) {
 	f.expectStates(StateLive)
 	node := f.cluster.Node(registryName)
 	path := filepath.Join(node.Config.DataDirectory, outageFileName)
-	outage := (&watchedShow{latest: showReport{LastIndex: f.getStatus().PartIndex}}).startOutage(testChannel, f.getTime())
+	outage := new(watchedShow).startOutage(testChannel, showReport{LastIndex: f.getStatus().PartIndex}, f.getTime())
 	require.NoError(t, statefile.Write(path, map[string]webhook.Notification{testChannel: outage}))
 	f.startAvailabilityMonitor(node)
 	f.expectStates(StateLive)
@@ -87,7 +107,7 @@ func TestRestartedMonitorPostsTheStateAfterItsOutage(t *testing.T) {
 
 func TestShowReportsAndOutagesRoundTrip(t *testing.T) {
 	type document struct {
-		Reports map[string]showReport
+		Views   map[string]showView
 		Outages map[string]webhook.Notification
 	}
 	path := filepath.Join(t.TempDir(), outageFileName)
@@ -95,7 +115,7 @@ func TestShowReportsAndOutagesRoundTrip(t *testing.T) {
 		channel := rapid.StringMatching("[a-z0-9][a-z0-9_-]{0,62}").Draw(t, "channel")
 		outage := newNotification(channel, stateUnavailable, rapid.Uint64().Draw(t, "index"), time.UnixMicro(rapid.Int64Range(0, 1<<53).Draw(t, "time")))
 		outage.Cause = rapid.SampledFrom([]string{"", causeLateMedia, causeMissingTrack}).Draw(t, "cause")
-		expected := document{map[string]showReport{channel: rapid.Make[showReport]().Draw(t, "report")}, map[string]webhook.Notification{channel: outage}}
+		expected := document{map[string]showView{channel: rapid.Make[showView]().Draw(t, "view")}, map[string]webhook.Notification{channel: outage}}
 		require.NoError(t, statefile.Write(path, expected))
 		actual, err := statefile.Read[document](path)
 		require.NoError(t, err)

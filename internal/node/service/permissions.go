@@ -39,6 +39,7 @@ var Permissions = transport.Permissions{
 		"ingest.ListEventEntries":    edgeRoles,
 		"ingest.ListEventEntries.v2": edgeRoles,
 		"ingest.ReportShows":         apiRoles,
+		"ingest.ExchangeShowViews":   raftRoles,
 		"ingest.AppendEvent":         apiRoles,
 		"ingest.RequestHandover":     regionalRoles,
 		"ingest.ArchiveEvents":       regionalRoles,
