@@ -132,8 +132,8 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 	if start.Version < publish.Version && c.session.legacyHost == nil {
 		c.session.legacyHost = newLegacyHost(c.session)
 	}
-	if c.last == nil && start.IsResumed() {
-		c.resumedAt, c.session.firstUnacknowledged = now, start.FirstUnacknowledged
+	if c.session.firstUnacknowledged = start.FirstUnacknowledged; c.last == nil && start.IsResumed() {
+		c.resumedAt = now
 	}
 	c.repeatAcknowledgements(start)
 }

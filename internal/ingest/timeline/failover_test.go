@@ -288,3 +288,17 @@ func TestSkippedFramesThatFollowAStartOnTheControlLaneAreSaved(t *testing.T) {
 	assert.Equal(t, 30, summary.lateCount[media.TrackAudio])
 	assert.Zero(t, summary.duplicateCount)
 }
+
+func TestHostThatSkipsToLiveHasABacklogUntilItsSkippedFramesArrive(t *testing.T) {
+	s, audio := newSimulation(t), generateAudio(48000, 0, 3*time.Second)
+	s.publish(audio[:50])
+	s.skipsFrames = true
+	s.sendFrames(audio[50:100])
+	s.skipsFrames = false
+	s.sendFrames(audio[100:])
+	end := testStart.Add(2 * time.Second)
+	assert.True(t, s.cutter.HasBacklog(end, s.getTime()))
+	s.maxLiveAge = time.Nanosecond
+	s.resumeSession()
+	assert.False(t, s.cutter.HasBacklog(end, s.getTime()))
+}

@@ -32,7 +32,7 @@ type session struct {
 	isReplaced bool
 	// finish is the host's Finish, until it sends another live frame.
 	finish *publish.Finish
-	// firstUnacknowledged is that of the Start with which the session reached this generation.
+	// firstUnacknowledged is that of the latest Start.
 	firstUnacknowledged [media.TrackCount]uint64
 
 	state mappingState

@@ -68,16 +68,31 @@ func (i *input) listWarnings() (warnings []string) {
 	return warnings
 }
 
-// HasBacklog reports whether the session has yet to send frames from before end, or the data of video that is older than HoldDelay.
+// HasBacklog reports whether the session has yet to send frames from before end, frames that it skipped, or the data of video that is older than HoldDelay.
 func (c *Cutter) HasBacklog(end, now time.Time) bool {
 	if c.session == nil || c.session.receivedUntil.Before(end) {
 		return true
 	}
 	for input := range c.session.listInputs() {
+		if input.hasSkippedFrames() {
+			return true
+		}
 		for _, held := range input.held {
 			if held.Data == nil && !held.isDiscarded && now.Sub(held.findCaptureTime()) > HoldDelay {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// hasSkippedFrames reports whether a frame that was unacknowledged at the latest Start is missing before the newest live one.
+func (i *input) hasSkippedFrames() bool {
+	for number := i.session.firstUnacknowledged[i.track]; number < i.nextHeader; number++ {
+		if named := i.findRange(number); named != nil {
+			number = named.end() - 1
+		} else if i.held[number] == nil {
+			return true
 		}
 	}
 	return false
