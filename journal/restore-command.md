@@ -45,3 +45,11 @@ The first version crashed on a data directory without a log, because an empty Ra
 A recovering member asked each other member once. If all had replied with empty logs, and its directory then showed that the registry had entries, it waited for ever. `TestRecoveryQuorumFollowsTheGrownRegistry` failed in 1 of 59 runs once the poll for a restore no longer delayed the start, and in 0 of 60 before. That this wait was the cause is inferred from the code. A member in that state now asks again. `TestMembersWithoutTheRestoredLogStartNoRegistry` produces the wait every time.
 
 A replica moved after the backup, and the restore had no regional directory. A surviving disk then had a later version of the replica set than the registry and refused it, and a node on a new disk was still catching up after 30 s. Without a regional directory, the command now raises the version of every set by the generation floor. The disks are then older than their sets, and the [search](bugs/loss-15-backup-while-replicas-move.md) finds the history. In the same run, the sampled parts from before and after the move read back. The cost is that recordings wait until every regional node has started or is removed. Recordings of generations after the backup still need a regional directory.
+
+## Finds of the control tester, a model
+
+| Find | Cause | Change |
+|---|---|---|
+| Two regional nodes stayed unready after a restore with a regional directory | A channel whose replicas had moved and that was then deleted kept the backup's set, whose version the surviving disks refuse | Every set that no surviving record supplies gets the raised version |
+| `GET /show` answered 503 until the next show, and no `channel.ended` followed | The webhook file had a generation from after the backup, which read as an outdated record | A generation between the record's and the floor can never appear, so its show ends |
+| The report said that deleted recordings stay deleted, and they were served | A deletion hides parts until they expire | The report and the manual say so |

@@ -92,10 +92,11 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		if channels = append(channels, &channel); channel.Deleted {
 			continue
 		}
+		hasCurrentSets := result.HasRegionalDirectory
 		if result.HasNewerDirectory {
-			mergeNewerRecord(&channel, newer.GetChannelRecord(channel.ID), result)
+			hasCurrentSets = mergeNewerRecord(&channel, newer.GetChannelRecord(channel.ID), result)
 		}
-		if !result.HasRegionalDirectory {
+		if !hasCurrentSets {
 			raiseReplicaVersions(&channel, result.GenerationFloor)
 		}
 		channel.StreamKeySuspended = channel.StreamKeySuspended || !in.keepStreamKeys && channel.StreamKeyHash != ""
@@ -138,18 +139,19 @@ func raiseReplicaVersions(channel *cluster.Channel, floor uint32) {
 }
 
 // mergeNewerRecord gives channel the replica sets of newer, which describe the surviving disks, and its withdrawals of viewers' access.
-func mergeNewerRecord(channel *cluster.Channel, newer cluster.Channel, result *Result) {
+// It reports whether newer has those sets, which a deletion removes.
+func mergeNewerRecord(channel *cluster.Channel, newer cluster.Channel, result *Result) (hasCurrentSets bool) {
 	if newer.Revision == 0 {
-		return
+		return false
 	}
-	isSameChannel := newer.GetFirstGeneration() == channel.GetFirstGeneration()
-	if newer.Deleted || !isSameChannel {
+	if hasCurrentSets = !newer.Deleted && newer.GetFirstGeneration() == channel.GetFirstGeneration(); !hasCurrentSets {
 		result.UndeletedChannels = append(result.UndeletedChannels, channel.ID)
 	} else {
 		channel.ReplicaSet, channel.EarlierSets, channel.FirstGeneration = newer.ReplicaSet, newer.EarlierSets, newer.FirstGeneration
 	}
 	channel.Private, channel.AccessVersion = channel.Private || newer.Private, max(channel.AccessVersion, newer.AccessVersion)
 	channel.RevokedSubjects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.RevokedSubjects, newer.RevokedSubjects))))
+	return hasCurrentSets
 }
 
 // buildMembership returns the nodes of listed, the members file, apart from those that backup has

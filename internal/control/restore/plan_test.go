@@ -71,3 +71,17 @@ func TestRestoreRaisesTheIDAndTheFloorWithAnEarlierClock(t *testing.T) {
 	_, _, err = buildPlan(in)
 	require.ErrorContains(t, err, "generation floor")
 }
+
+func TestSetOfAChannelThatWasDeletedAfterTheBackupSupersedesLaterSets(t *testing.T) {
+	for name, later := range map[string]cluster.Channel{
+		"deleted":       {Deleted: true, ReplicaSet: cluster.ReplicaSet{Generation: 5, ReplicaVersion: 2}},
+		"created again": {ReplicaSet: cluster.ReplicaSet{Generation: 6}},
+	} {
+		in := newSoleMemberInputs()
+		later.ID, later.Revision = "show", 9
+		in.survivors = []cluster.Update{{Revision: 9, Membership: in.backup.Membership, Channels: []*cluster.Channel{&later}}}
+		state, result, err := buildPlan(in)
+		require.NoError(t, err)
+		require.EqualValues(t, result.GenerationFloor, state.Channels[0].ReplicaVersion, name)
+	}
+}

@@ -36,7 +36,7 @@ func (r *Result) FormatReport() string {
 	report.WriteString("\n")
 	writeList("Channels", r.Channels, "")
 	writeList("Suspended stream keys", r.SuspendedChannels, "Hosts are refused until POST /v1/channels/ID/stream-key sets a key.")
-	writeList("Channels that were deleted after the backup, and exist again", r.UndeletedChannels, "Their recordings stay deleted, unless the backup's parts are put back.")
+	writeList("Channels that were deleted after the backup, and exist again", r.UndeletedChannels, "Their recordings are readable again, as far as the disks still have the parts. Delete them again if that is not intended.")
 	writeList("Channels that were created after the backup, and are dropped", r.DroppedChannels, "To keep them, restore from a regional node's directory.v1.json.gz.")
 	writeList("Nodes at new addresses", r.MovedNodes, "")
 	writeList("Nodes that only members.json has, now members", r.AddedNodes, "")

@@ -161,7 +161,7 @@ func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) 
 	isRunning := log.Last != nil && !log.Last.EndOfShow
 	var last showPosition
 	switch {
-	case !found:
+	case !found, hasLatest && log.Generation == record.Generation && s.isUndoneByRestore(latest):
 		return StateEnded
 	case !log.IsCaughtUp, hasLatest && media.GenerationOf(latest.PartIndex) > log.Generation:
 		return ""

@@ -175,6 +175,9 @@ func (m *showMonitor) checkChannels(ctx context.Context) {
 	for _, latest := range m.outbox.ListLatest() {
 		record := m.env.Directory.GetChannelRecord(latest.Channel)
 		if record.Revision == 0 || record.Generation < media.GenerationOf(latest.PartIndex) {
+			if m.isUndoneByRestore(latest) {
+				m.endUndoneShow(latest)
+			}
 			continue
 		}
 		isRetained := m.wasDeletedWithin(&record, maxDeletionAge+recoveryTimeout) && media.GenerationOf(latest.PartIndex) <= record.LastDeletion.Generation
