@@ -31,3 +31,16 @@ func TestPlayerShowsBFramesAtALowFrameRate(t *testing.T) {
 		})
 	}
 }
+
+func TestHLSJSKeepsAudioWithBFramesAtALowFrameRate(t *testing.T) {
+	for _, frameRate := range chooseLength([]int{1}, []int{1, 2, 4}) {
+		for _, player := range chooseLength([]string{"hls.js-default"}, []string{"hls.js", "hls.js-default"}) {
+			t.Run(fmt.Sprint(frameRate, " fps ", player), func(t *testing.T) {
+				recording := watchBFrames(t, frameRate, "player="+player)
+				t.Logf("longest silence %.0f ms", recording.findLongestSilence())
+				assert.Positive(t, recording.SlateCount)
+				assert.Less(t, recording.findLongestSilence(), 2000.0)
+			})
+		}
+	}
+}

@@ -24,3 +24,5 @@ hls.js still lost over 1 s of audio in 7 of 12 runs at 1 to 4 fps in Chromium, w
 **Cost.** A repeat can show a neighbouring picture: at most two away with three B-frames, and four with eight. In the two frame intervals before an IDR picture it shows that picture early.
 
 **Tests.** `TestReorderedVideoAtALowFrameRateIsLive`, and `TestRepeatsLeaveEveryPictureOfTheEncoderIntactAndInOrder`, which decodes ten x264 settings with ffmpeg.
+
+**With repeats that leave no holes.** The players were tried again in Chromium at 1, 2 and 4 fps. The browser player showed 67 to 76 pictures and repeats in 15 s over push, with no silence. hls.js lost over 1 s of audio in 7 of 12 runs, and never started in two; without B-frames it lost at most 0.65 s in three. The edge therefore gives LL-HLS the slate for parts that are marked push-only. hls.js then had no silence in five of six runs of 8 s, and 0.9 s in one. `TestPlayerShowsBFramesAtALowFrameRate` and `TestHLSJSKeepsAudioWithBFramesAtALowFrameRate`.
