@@ -3,13 +3,13 @@ package timeline
 import (
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/timing"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/media/tracklag"
 )
 
 const (
 	// MaxTrackLag is the longest constant lag of one track behind another that is absorbed as delay.
-	MaxTrackLag = tracklag.MaxLag
+	MaxTrackLag = timing.MaxTrackLag
 	// maxTrackJitter is the longest that a cut waits for a track beyond its constant lag, in media time.
 	maxTrackJitter = 700 * time.Millisecond
 	// trackLagMargin is how long a cut waits for a track beyond its usual lag.

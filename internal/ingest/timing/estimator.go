@@ -4,12 +4,11 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/media/tracklag"
 )
 
 const (
 	// MaxTrackLag is the longest constant lag of one track behind another that an origin absorbs as delay.
-	MaxTrackLag = tracklag.MaxLag
+	MaxTrackLag = 3 * time.Second
 	// AdvanceInterval is how often a waiting Estimator needs the time.
 	AdvanceInterval = catchUpTimeout / 4
 )

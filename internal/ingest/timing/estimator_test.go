@@ -133,7 +133,7 @@ func TestStepsThatReturnDoNotAccumulate(t *testing.T) {
 			}
 			return size
 		})
-		requireAligned(t, frames, 0, 100*time.Millisecond)
+		requireAligned(t, frames, 0, 3*maxSize)
 	})
 }
 

@@ -1,10 +1,6 @@
 package timing
 
-import (
-	"time"
-
-	"github.com/sobel-market/livedge/internal/media/tracklag"
-)
+import "time"
 
 // lateTimeout limits the wait for the next frame of a late track.
 const lateTimeout = MaxTrackLag + minOffsetStep
@@ -13,7 +9,7 @@ const lateTimeout = MaxTrackLag + minOffsetStep
 // origin absorbs. Either they were delayed, or its timestamps paused and it must move.
 type lateQueue struct {
 	held     []Times
-	detector tracklag.PauseDetector
+	detector pauseDetector
 	// minLag is the held frames' smallest lag, and usualLag is the lag before them.
 	minLag, usualLag time.Duration
 	// wasTimely is false for a track that has always been late, and so has had no pause.
@@ -24,18 +20,18 @@ type lateQueue struct {
 func (s *trackSet) addTimedFrame(target *track, frame Times) {
 	queue, lag := &target.late, s.capture.measureLag(frame)
 	if queue.minLag = min(queue.minLag, lag); len(queue.held) == 0 && lag > MaxTrackLag {
-		queue.minLag, queue.usualLag = lag, queue.detector.FindUsualLag()
+		queue.minLag, queue.usualLag = lag, queue.detector.findUsualLag()
 	}
 	queue.held, queue.wasTimely = append(queue.held, frame), queue.wasTimely || lag <= MaxTrackLag
-	switch queue.detector.AddFrame(tracklag.Frame{MediaTime: frame.DecodeTime, Lag: lag, IsLate: lag > MaxTrackLag && queue.wasTimely, IsVideo: frame.Track.IsVideo()}) {
-	case tracklag.Hold:
+	switch queue.detector.addFrame(laggedFrame{mediaTime: frame.DecodeTime, lag: lag, isLate: lag > MaxTrackLag && queue.wasTimely, isVideo: frame.Track.IsVideo()}) {
+	case decisionHold:
 		return
-	case tracklag.Realign:
+	case decisionRealign:
 		pause := queue.minLag - queue.usualLag
 		queue.held[0].IsRepaired = true
 		s.moveTrack(target, pause)
 		s.shareShift(target, pause)
-	case tracklag.Release:
+	case decisionRelease:
 	}
 	s.releaseLateFrames(target)
 }
@@ -45,5 +41,5 @@ func (s *trackSet) releaseLateFrames(source *track) {
 		s.finishFrame(source, frame)
 	}
 	source.late.held = source.late.held[:0]
-	source.late.detector.ReleaseFrames()
+	source.late.detector.releaseFrames()
 }

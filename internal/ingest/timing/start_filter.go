@@ -11,6 +11,8 @@ const (
 	startFrameCount = 4
 	// startTimeout limits the wait for each of them.
 	startTimeout = 100 * time.Millisecond
+	// maxFirstGap is less than any gap that a trackClock could take for a step.
+	maxFirstGap = maxUnsupportedGap / 2
 )
 
 // startFilter holds each track's first frame until the second agrees with it.
@@ -52,7 +54,7 @@ func (f *startFilter) release(track media.Track, tracks *trackSet) {
 // isSuspect reports whether the timestamps of two frames fall, or are further apart than interval and than their arrivals.
 func isSuspect(first, second Times, interval time.Duration) bool {
 	distance := second.DecodeTime - first.DecodeTime
-	return distance < 0 || distance > max(interval, second.ArrivedAt-first.ArrivedAt)+maxUnsupportedGap
+	return distance < 0 || distance > max(interval, second.ArrivedAt-first.ArrivedAt)+maxFirstGap
 }
 
 // repairFirstTimestamp puts first one interval before the later frames, if those agree with each other and not with it.

@@ -9,7 +9,7 @@ const (
 	// timestampTolerance covers the rounding of timestamps to milliseconds.
 	timestampTolerance = 2 * time.Millisecond
 	// maxUnsupportedGap is how far a timestamp may lead both real time and the other tracks, and still end a gap.
-	// maxIrregularGap applies to a track without a regular interval, or without other tracks.
+	// maxIrregularGap applies to a track without a regular interval, or in a burst without other tracks.
 	maxUnsupportedGap = 100 * time.Millisecond
 	maxIrregularGap   = time.Second
 	// maxVideoJitter is how far the timestamps of video without a regular interval may move back.

@@ -88,7 +88,8 @@ func (s *trackSet) findOthersLatest(source *track) time.Duration {
 // findGapLimit compares with the other tracks too, because real time does not advance in a burst.
 func (s *trackSet) findGapLimit(source *track, frame Times) gapLimit {
 	limit := gapLimit{tolerance: maxIrregularGap}
-	if len(s.started) > 1 && !frame.IsIrregular && (frame.Duration > 0 || source.clock.isRegular) {
+	hasEvidence := len(s.started) > 1 || frame.ArrivedAt-source.clock.arrivedAt > source.clock.interval/4
+	if hasEvidence && !frame.IsIrregular && (frame.Duration > 0 || source.clock.isRegular) {
 		limit.tolerance = maxUnsupportedGap
 	}
 	limit.support = max(s.findPresentTime(source, frame.ArrivedAt)-source.clock.predictTime(), 0)
@@ -118,7 +119,7 @@ func (s *trackSet) finishFrame(target *track, frame Times) {
 		s.capture.addFrame(target, frame, s.started)
 		s.alignment.addFrame(frame)
 	}
-	frame.CapturedAt = min(s.capture.findCaptureTime(frame.DecodeTime), frame.ArrivedAt) + frame.pacingDelay
+	frame.CapturedAt = s.capture.findCaptureTime(frame.DecodeTime) + frame.pacingDelay
 	target.ready = append(target.ready, frame)
 }
 

@@ -1,4 +1,4 @@
-package tracklag
+package timing
 
 import (
 	"math"
