@@ -131,6 +131,10 @@ func TestAudioBurstsLoseNoFrame(t *testing.T) {
 			cases[fmt.Sprintf("%d frames stamped as %d", count, stamped)] = test
 		}
 	}
+	cases["after a first burst of all tracks"] = pipelineCase{
+		rewrites:    []rewrite{bunchAudio(6, 5), modify(isFrame, func(_ int, a *arrival) { a.at = max(a.at, 1400*time.Millisecond+a.at/1000) })},
+		expectation: expectation{maxDelay: 150 * time.Millisecond, defects: timestampDefect},
+	}
 	cases["jitter"] = pipelineCase{
 		rewrites: []rewrite{modify(arrival.isAudioFrame, func(index int, a *arrival) {
 			jitter := rand.New(rand.NewPCG(uint64(index/3), 0)).Int64N(40)

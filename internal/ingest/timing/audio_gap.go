@@ -17,6 +17,9 @@ type audioGap struct {
 	firstError, lastError time.Duration
 	// isStart is true if held starts the track, so that no error is known to be 0.
 	isStart bool
+	// videoLead is how far the video was ahead of the last held frame when that arrived, if hasVideoLead is true.
+	videoLead    time.Duration
+	hasVideoLead bool
 }
 
 // addAudioFrame times frame by the sample count, unless it follows a gap.
@@ -32,6 +35,7 @@ func (s *trackSet) addAudioFrame(audio *track, frame Times, isFirst bool) {
 	case findError() > minGap || gap.isStart:
 		gap.lastError = findError()
 		gap.held = append(gap.held, frame)
+		s.measureVideoLead(audio)
 		return
 	default:
 		s.releaseGapFrames(audio)
@@ -61,17 +65,28 @@ func (s *trackSet) addAudioFrame(audio *track, frame Times, isFirst bool) {
 // last frame, unless the video that arrived with it shows that it has that of its first.
 func (s *trackSet) confirmGap(audio *track) {
 	gap, size := &audio.gap, audio.gap.lastError
-	last := gap.held[len(gap.held)-1]
-	for _, video := range s.started {
-		videoLead := s.findPresentTime(video, last.ArrivedAt) - audio.clock.convertTimestamp(last.DecodeTime)
-		if video != audio && last.DecodeTime-gap.held[0].DecodeTime >= 0 && videoLead > (gap.firstError-gap.lastError)/2 {
-			size = gap.firstError
-		}
+	if !gap.hasVideoLead {
+		s.measureVideoLead(audio)
+	}
+	if gap.videoLead > (gap.firstError-gap.lastError)/2 {
+		size = gap.firstError
 	}
 	if audio.clock.moveTo(audio.clock.recent[0] + size); gap.isStart {
 		audio.latest += min(size, 0)
 	}
 	s.releaseGapFrames(audio)
+}
+
+// measureVideoLead has a result only for frames with one timestamp, and once a video track has started.
+func (s *trackSet) measureVideoLead(audio *track) {
+	gap := &audio.gap
+	last := gap.held[len(gap.held)-1]
+	gap.videoLead, gap.hasVideoLead = 0, false
+	for _, video := range s.started {
+		if video != audio && last.DecodeTime >= gap.held[0].DecodeTime {
+			gap.videoLead, gap.hasVideoLead = s.findPresentTime(video, last.ArrivedAt)-audio.clock.convertTimestamp(last.DecodeTime), true
+		}
+	}
 }
 
 func (s *trackSet) releaseGapFrames(audio *track) {
