@@ -291,8 +291,8 @@ func (h *host) checkGaps(t *testing.T, name string, runs []encoderRun, tracks []
 	for _, gap := range manifest.Gaps {
 		require.True(t, mayHaveLoss || gap.Cause == recording.CauseHostOutage || gap.Cause == recording.CauseOffAir, "%s has the gap %+v although every frame is saved", name, gap)
 	}
-	// The publisher takes a short forward jump of the timestamps for a pause, and a last bid extends the file.
-	if len(runs) == 1 && !mayHaveLoss && (runs[0].Jump <= 0 || runs[0].Jump > 2*time.Second) && len(manifest.Gaps) > 0 {
+	// A last bid extends the file.
+	if len(runs) == 1 && !mayHaveLoss && len(manifest.Gaps) > 0 {
 		require.Greater(t, manifest.Gaps[0].From.Sub(h.cluster.startTime), runs[0].Duration-edge, "%s has gaps: %+v", name, manifest.Gaps)
 	}
 }

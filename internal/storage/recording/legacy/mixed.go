@@ -182,20 +182,34 @@ func (i *lateFrameInserter) precedes(a, b *source.Frame) bool {
 	return distance+b.CompositionOffset-a.CompositionOffset > frameTolerance && (i.selection.Rendition.IsVideo() || distance > edgeTolerance*3/4)
 }
 
-// appendFrame yields frame. Next to a late frame, the data decides whether a frame is lost.
+// appendFrame yields frame. A late frame gets the lowest number that it can have.
 func (i *lateFrameInserter) appendFrame(frame *source.Frame, isLate bool) bool {
 	if last := i.last; last != nil && (isLate || i.isLate) && !frame.IsMissing {
-		switch {
-		case last.Run == frame.Run || isLate && i.isLate && frame.Entry.Index == last.Entry.Index+1:
-			frame.FollowsLoss = false
-		case i.selection.Rendition.IsVideo() && !frame.Keyframe:
-			frame.FollowsLoss = last.IsMissing || !isNextPicture(i.lastKeyframe, last.Data, frame.Data)
-		default:
-			frame.FollowsLoss = measureDistance(last, frame) > media.MaxPartDuration
+		if frame.FollowsLoss = !i.isContinuedBy(frame, isLate); isLate {
+			frame.Number = last.Number + 1
+		}
+		if !frame.FollowsLoss {
+			frame.Interval = measureDistance(last, frame)
 		}
 	}
 	if i.last, i.isLate = frame, isLate; frame.Keyframe {
 		i.lastKeyframe = frame.Data
 	}
 	return i.yield(frame, nil)
+}
+
+// isContinuedBy reports whether no frame is lost between i.last and next, of which at least one is late.
+func (i *lateFrameInserter) isContinuedBy(next *source.Frame, isLate bool) bool {
+	last, distance := i.last, measureDistance(i.last, next)
+	switch {
+	case last.IsMissing:
+		return false
+	case last.Entry == next.Entry && isLate, !isLate && next.Number == last.Number+1, distance <= last.Interval+frameTolerance:
+		return true
+	case next.Entry.Index == last.Entry.Index+1 && !last.IsBacklog && !next.IsBacklog:
+		return true
+	case i.selection.Rendition.IsVideo() && !next.Keyframe:
+		return isNextPicture(i.lastKeyframe, last.Data, next.Data)
+	}
+	return distance <= media.MaxPartDuration
 }

@@ -3,6 +3,7 @@ package legacy_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
@@ -29,12 +30,23 @@ type upgradedLog struct {
 	frames   []publish.Frame
 	configs  []media.TrackConfig
 	session  uint64
+	// hidesPictureNumbers makes frame_num unreadable, so that only times and indexes show which pictures are consecutive.
+	hidesPictureNumbers bool
 	// isSaved has the frames of Parts, by track and number.
 	isSaved map[[2]uint64]bool
 }
 
 func (l *upgradedLog) Append(part media.Part) {
 	l.Parts = append(l.Parts, storedPart{Track: part.Track, Index: part.Index, Payload: hex.EncodeToString(part.Payload)})
+}
+
+func (l *upgradedLog) ReadPart(ctx context.Context, key media.PartKey) ([]byte, error) {
+	payload, err := l.storedLog.ReadPart(ctx, key)
+	if l.hidesPictureNumbers && key.Track == media.TrackVideo0 {
+		// The first bytes of the synthetic sequence parameter set become those of filler data.
+		payload = bytes.ReplaceAll(payload, []byte{0x67, 0x42, 0xc0}, []byte{0x0c, 0x42, 0xc0})
+	}
+	return payload, err
 }
 
 func (*upgradedLog) AppendPrefix(media.PartKey, []byte) {}
@@ -159,6 +171,7 @@ func TestSessionThatSpansAnUpgradeHasEachFrameOnce(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			log := newUpgradedLog(t, originals[random.IntN(len(originals))])
+			log.hidesPictureNumbers = seed%2 == 0
 			var tail []*media.IndexRecord
 			var start time.Duration
 			var nextIndex uint64
