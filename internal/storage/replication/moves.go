@@ -19,9 +19,10 @@ const (
 	overloadDwell = 3 * time.Second
 	// overloadTakeOverDelay is how long an overloaded origin has to hand over by itself.
 	overloadTakeOverDelay = time.Second
-	// An origin moves once its video has been late for lateVideoDelay, but not within lateVideoDwell of its election.
+	// An origin moves once its video has been late for lateVideoDelay.
 	lateVideoDelay = 5 * time.Second
-	lateVideoDwell = 30 * time.Second
+	// optionalDwell is how long after its election an origin does not move for late video or shed higher renditions.
+	optionalDwell = 30 * time.Second
 	// returnDwell is how long a show stays away from home, and how long the way back must have been healthy.
 	returnDwell = time.Minute
 	// deepQueueDelay exceeds the queue of a link whose rate has been cut, unless its buffer holds seconds.
@@ -84,13 +85,13 @@ func (s *stream) selectMove() ([]*peer, *rate.Limiter) {
 	isReachable := func(other *peer) bool { return slices.Contains(origin.reachable, other.name) }
 	age := m.now - origin.electedAt
 	isShortOfCPU := m.isSaturated() && m.isBusy() && m.now > m.saturatedAt+overloadTakeOverDelay
-	switch hasDwellEnded := age > overloadDwell || !origin.hasInheritedShow; {
-	case hasDwellEnded && (m.isOverloaded() || isShortOfCPU && m.cutoff <= 1):
+	switch {
+	case (age > overloadDwell || !origin.hasInheritedShow) && (m.isOverloaded() || isShortOfCPU && m.cutoff <= 1):
 		return selectSuccessors(func(*peer) bool { return true }), m.urgentMoves
-	case hasDwellEnded && isShortOfCPU:
+	case isShortOfCPU && (age > optionalDwell || !origin.hasInheritedShow):
 		// Viewers still have video, and a few moves may suffice.
 		return selectSuccessors(func(*peer) bool { return true }), m.optionalMoves
-	case age > lateVideoDwell && origin.getVideoLateness(m.now) > lateVideoDelay:
+	case age > optionalDwell && origin.getVideoLateness(m.now) > lateVideoDelay:
 		return selectSuccessors(isReachable), m.optionalMoves
 	case age > returnDwell && origin.hasInheritedShow && origin.home != nil && m.now > origin.home.impairedAt+returnDwell:
 		return selectSuccessors(func(other *peer) bool { return other == origin.home }), m.optionalMoves
