@@ -178,7 +178,7 @@ paths:
           content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}, id: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/parts/{track}/{index}:
-    parameters: &partParameters
+    parameters:
       - $ref: "#/components/parameters/id"
       - {name: track, in: path, required: true, schema: {$ref: "#/components/schemas/Track"}}
       - {name: index, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
@@ -187,22 +187,11 @@ paths:
       description: 404 means that the part is not saved or is past retention. 503 means that too few replicas answered to tell, or that the part may have been saved and has lost every copy, as may any part that a sealed generation lacks.
       responses:
         "200":
-          description: The part's canonical bytes, the same as at an edge.
+          description: The part's canonical bytes, the same as at an edge. The index in an acknowledgement of late frames gives one fragment for each run of consecutive frames, with the publisher's timestamps.
           headers: &provisionalHeader
             Livedge-Provisional:
               description: Present if only one disk is known to hold some of the content as saved, so that it can be lost with that disk.
               schema: {type: string, enum: ["true"]}
-          content: {video/iso.segment: {}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/channels/{id}/backlog/{track}/{index}:
-    parameters: *partParameters
-    get:
-      summary: Read the late frames of one track that were saved with an entry
-      description: A publisher's acknowledgement of late frames names this index. The errors are those of a part.
-      responses:
-        "200":
-          description: One fragment for each run of consecutive frames, with the publisher's timestamps.
-          headers: *provisionalHeader
           content: {video/iso.segment: {}}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/recording.mp4:

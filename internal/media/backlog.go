@@ -26,6 +26,9 @@ const (
 	// BacklogReach bounds the time from the capture of a frame in a backlog record until its entry is written.
 	BacklogReach = 6 * time.Minute
 
+	// backlogIndexFlag is above the entries of any generation, which would take 13 years to reach it.
+	backlogIndexFlag = 1 << (generationShift - 1)
+
 	backlogFormatVersion = 1
 	// backlogMarker is a varint that overflows, so DecodeFrames fails on a backlog record.
 	backlogMarker = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x7f"
@@ -37,6 +40,15 @@ func GetBacklogTrack(track Track) Track {
 		return TrackVideoBacklog
 	}
 	return TrackAudioBacklog
+}
+
+// ToBacklogIndex returns the part index under which acknowledgements and the
+// API name the late frames of the entry at index. It is in the entry's generation.
+func ToBacklogIndex(index uint64) uint64 { return index | backlogIndexFlag }
+
+// SplitPartIndex returns the entry of a part index, and whether that is a result of ToBacklogIndex.
+func SplitPartIndex(partIndex uint64) (index uint64, isBacklog bool) {
+	return partIndex &^ backlogIndexFlag, partIndex&backlogIndexFlag != 0
 }
 
 // BacklogRecord is late frames. It needs no entry to be understood.

@@ -209,3 +209,13 @@ func FuzzDecodeOriginStateAndBacklogRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestBacklogIndexNamesNoEntryAndKeepsItsGeneration(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		entryIndex := FirstIndex(draw[uint32](t)) + rapid.Uint64Range(0, backlogIndexFlag-1).Draw(t, "entry")
+		for partIndex, expected := range map[uint64]bool{entryIndex: false, ToBacklogIndex(entryIndex): true} {
+			index, isBacklog := SplitPartIndex(partIndex)
+			require.Equal(t, []any{entryIndex, expected, GenerationOf(entryIndex)}, []any{index, isBacklog, GenerationOf(partIndex)})
+		}
+	})
+}

@@ -36,9 +36,6 @@ type manifest struct {
 }
 
 func formatPartPath(s *show, saved savedPart) string {
-	if saved.IsBacklog {
-		return fmt.Sprintf("/v1/channels/%s/backlog/%s/%d", s.ID, formatTrack(int(saved.Track)), saved.PartIndex)
-	}
 	return s.formatPath(partKey{int(saved.Track), saved.PartIndex})
 }
 

@@ -41,6 +41,9 @@ func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if _, isBacklog := media.SplitPartIndex(key.Index); isBacklog {
+		return s.getLateFrames(w, r, key)
+	}
 	readPart := s.parts.ReadPart
 	if key.Track == media.TrackAudio {
 		readPart = s.parts.ReadAudio
@@ -48,7 +51,7 @@ func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
 	ctx, isProvisional := replica.WatchProvisional(r.Context())
 	payload, err := readPart(ctx, key)
 	if err != nil {
-		return describeReadError("part", key, err)
+		return describeReadError(key, err)
 	}
 	part, err := fmp4.EncodePart(key.Index, payload)
 	if err == nil {
@@ -57,13 +60,11 @@ func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-func (s *Server) getBacklogRecord(w http.ResponseWriter, r *http.Request) error {
-	key, err := s.readPartKey(r)
-	if err != nil {
-		return err
-	}
+// getLateFrames serves the frames of one track in a backlog record.
+func (s *Server) getLateFrames(w http.ResponseWriter, r *http.Request, key media.PartKey) error {
+	index, _ := media.SplitPartIndex(key.Index)
 	ctx, isProvisional := replica.WatchProvisional(r.Context())
-	payload, err := s.parts.ReadPart(ctx, media.PartKey{Channel: key.Channel, Track: media.GetBacklogTrack(key.Track), Index: key.Index})
+	payload, err := s.parts.ReadPart(ctx, media.PartKey{Channel: key.Channel, Track: media.GetBacklogTrack(key.Track), Index: index})
 	var fragments []byte
 	if err == nil && media.IsBacklogRecord(payload) {
 		fragments, err = fmp4.EncodeBacklog(payload, key.Track)
@@ -72,17 +73,17 @@ func (s *Server) getBacklogRecord(w http.ResponseWriter, r *http.Request) error 
 		err = replica.ErrAbsent
 	}
 	if err != nil {
-		return describeReadError("backlog record", key, err)
+		return describeReadError(key, err)
 	}
 	writeFragments(w, fragments, isProvisional())
 	return nil
 }
 
-func describeReadError(kind string, key media.PartKey, err error) error {
+func describeReadError(key media.PartKey, err error) error {
 	if errors.Is(err, replica.ErrLost) {
-		return httpjson.Errorf(http.StatusServiceUnavailable, "%s %s may have been saved, and no replica has a copy", kind, key)
+		return httpjson.Errorf(http.StatusServiceUnavailable, "part %s may have been saved, and no replica has a copy", key)
 	}
-	return addStatus(fmt.Errorf("read %s %s: %w", kind, key, err))
+	return addStatus(fmt.Errorf("read part %s: %w", key, err))
 }
 
 func markProvisional(w http.ResponseWriter, isProvisional bool) {

@@ -103,11 +103,10 @@ func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
 			"DELETE /v1/channels/{id}/revoked-subjects/{subject}": s.setSubjectRevoked,
 		},
 		auth.ScopeRecordings: {
-			"GET /v1/channels/{id}/parts/{track}/{index}":   s.getPart,
-			"GET /v1/channels/{id}/backlog/{track}/{index}": s.getBacklogRecord,
-			"GET /v1/channels/{id}/recording.mp4":           s.getRecording,
-			"GET /v1/channels/{id}/recording.json":          s.getRecordingManifest,
-			"POST /v1/channels/{id}/recording-links":        s.createRecordingLink,
+			"GET /v1/channels/{id}/parts/{track}/{index}": s.getPart,
+			"GET /v1/channels/{id}/recording.mp4":         s.getRecording,
+			"GET /v1/channels/{id}/recording.json":        s.getRecordingManifest,
+			"POST /v1/channels/{id}/recording-links":      s.createRecordingLink,
 		},
 		auth.ScopePlacement: {},
 		auth.ScopeCluster: {

@@ -88,10 +88,13 @@ func (r *frameRange) release() {
 }
 
 func (c *Cutter) acknowledgeRange(saved *frameRange) {
-	c.options.Acknowledge(publish.Acknowledgement{
+	acknowledgement := publish.Acknowledgement{
 		Track: saved.input.track, FirstFrame: saved.first, FrameCount: saved.count, Saved: true, PartIndex: saved.slot.index, Hash: saved.hash,
-		IsBacklog: saved.slot.track == media.GetBacklogTrack(saved.input.track),
-	})
+	}
+	if saved.slot.track == media.GetBacklogTrack(saved.input.track) {
+		acknowledgement.IsBacklog, acknowledgement.PartIndex = true, media.ToBacklogIndex(saved.slot.index)
+	}
+	c.options.Acknowledge(acknowledgement)
 }
 
 func (c *Cutter) repeatAcknowledgements(start publish.Start) {

@@ -113,7 +113,7 @@ func (s *simulation) checkFrames() result {
 		}
 		key := media.PartKey{Channel: "ch0", Track: source.Track, Index: outcome.PartIndex}
 		if outcome.IsBacklog {
-			key.Track = media.GetBacklogTrack(source.Track)
+			key.Track, key.Index = media.GetBacklogTrack(source.Track), key.Index-media.ToBacklogIndex(0)
 		} else if !source.Track.IsVideo() {
 			key.Track = media.TrackIndex
 		}

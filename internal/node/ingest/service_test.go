@@ -219,7 +219,7 @@ func (f *fixture) finishHost(started *testHost) {
 func (f *fixture) readAcknowledgedSlot(acknowledgement publish.Acknowledgement) (data [][]byte) {
 	key, readPart := media.PartKey{Channel: testChannel, Track: acknowledgement.Track, Index: acknowledgement.PartIndex}, f.reader.ReadPart
 	if acknowledgement.IsBacklog {
-		key.Track = media.GetBacklogTrack(key.Track)
+		key.Track, key.Index = media.GetBacklogTrack(key.Track), key.Index-media.ToBacklogIndex(0)
 	} else if key.Track == media.TrackAudio {
 		readPart = f.reader.ReadAudio
 	}

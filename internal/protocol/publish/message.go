@@ -341,8 +341,8 @@ type Acknowledgement struct {
 	PartIndex uint64
 	// Hash is the XXH64 of the saved part's payload.
 	Hash uint64
-	// IsBacklog is true if the frames were late. PartIndex and Hash are then those
-	// of a media.BacklogRecord, in a slot of media.GetBacklogTrack(Track).
+	// IsBacklog is true if the frames were late. PartIndex is then a result of
+	// media.ToBacklogIndex, and Hash is that of the whole media.BacklogRecord.
 	IsBacklog bool
 }
 

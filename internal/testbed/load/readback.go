@@ -115,11 +115,10 @@ func (g *Generator) readBack(ctx context.Context, part acknowledgedPart) bool {
 	if event.Node == history.UnknownNode {
 		return true
 	}
-	collection := "parts"
 	if part.isBacklog {
-		collection, event.Flags = "backlog", history.FlagBacklog
+		event.Flags = history.FlagBacklog
 	}
-	url := fmt.Sprintf("%s/v1/channels/%s/%s/%s/%d", g.nodes[event.Node].APIURL, channel.ID, collection, part.track, part.index)
+	url := fmt.Sprintf("%s/v1/channels/%s/parts/%s/%d", g.nodes[event.Node].APIURL, channel.ID, part.track, part.index)
 	body, _, err := g.get(ctx, &event, url, g.Cluster.APIToken, readBackTimeout)
 	switch event.Time = g.readClock(); {
 	case ctx.Err() != nil:
