@@ -37,6 +37,7 @@ The time and the size are from `go test ./internal/ingest/timeline -bench Cutter
 - **A discontinuity at the first frame with a higher number.** With a lagging track, that gave two discontinuities 10 ms apart. It now starts once no track continues with a lower number.
 - **A skipped gap as long in capture time as on the timeline.** After a burst, hold entries got capture times 5 s in the future.
 - **An inherited slot can always be filled.** Seed 3727 of `test/frames` restarts two replicas in turn, which makes a slot lost for good. Its frames were never acknowledged. They now go into the backlog.
+- **An acknowledgement of late frames can name their entry.** A program that read that index from the parts route got 404, or the entry's live frames. Backlog records now have an index range of their own there.
 - **A jump to the live point needs no hold entry.** The checker reported frames that viewers skipped without a signal.
 
 ## Limits
