@@ -23,3 +23,5 @@ The table has a Go viewer's seconds without audio and without video, in 36 s, fr
 **Tests.** `TestBatchesAreSentInRealTimeAndWithoutAge`, `TestPacingEndsWithoutADiscontinuityAfterTheLastBatch`, `TestPacedFramesPrecedeFinishAndAreNotLate`.
 
 **Open.** If only audio is written in batches of 4 s, beside steady video, the origin discards 47 audio frames on real processes. `TestAudioInLongBatchesBesideSteadyVideoLosesNoFrame` is an expected failure that discards the same number. It has batches of 4.1 s, because exactly 4 s loses no frame in simulated time. `TestAudioInShortBatchesBesideSteadyVideoLosesNoFrame` is its control.
+
+**Closed.** Only the first batch lost frames: a track's first frame was never taken for a buffered one, which gave two false discontinuities. A frame is now dated by [when the earliest track reached it](../track-clock.md). Batches of 4.1, 7 and 13 s lose no frame, and the test is an ordinary one.

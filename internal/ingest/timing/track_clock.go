@@ -16,7 +16,7 @@ const (
 	maxVideoJitter = 100 * time.Millisecond
 	// maxArrivalJitter is how much later than usual a frame may arrive without a pause of its encoder.
 	maxArrivalJitter = 250 * time.Millisecond
-	// stepFrameCount is the number of consecutive timestamps that confirm a step. Drift needs historyLength of them.
+	// stepFrameCount is the number of consecutive timestamps that confirm a step. Slow drift needs historyLength of them.
 	stepFrameCount = 5
 	// maxDriftError is the most by which those fall behind the clock through drift. More is a step.
 	maxDriftError = 30 * time.Millisecond
@@ -52,6 +52,8 @@ type trackClock struct {
 	runEdge          time.Duration
 	// driftEdge is runEdge of the latest errors, from the one that could have confirmed a step.
 	driftEdge time.Duration
+	// hasRepeats is true if a timestamp repeats in the run. Such timestamps belong to buffers, and jitter more.
+	hasRepeats bool
 }
 
 // gapLimit is the evidence for a gap before a frame.
@@ -145,6 +147,7 @@ func (c *trackClock) addFrame(frame Times, placed time.Duration, limit gapLimit)
 	if len(c.run) < stepFrameCount || frameError.Abs() < c.driftEdge.Abs() {
 		c.driftEdge = frameError
 	}
+	c.hasRepeats = isRepeated || c.hasRepeats && len(c.run) > 0
 	if c.repeatCount++; !isRepeated {
 		c.repeatCount = 0
 		c.run = append(c.run, frameError)
@@ -163,11 +166,11 @@ func (c *trackClock) addFrame(frame Times, placed time.Duration, limit gapLimit)
 		}
 		c.shift -= step
 		c.endRun(step)
+	case c.driftEdge.Abs() > c.interval*3/4 && !c.hasRepeats:
+		c.moveTo(placed + c.driftEdge)
+		c.endRun(c.driftEdge)
 	case len(c.run) == historyLength:
-		drift := c.driftEdge
-		if drift.Abs() < c.interval {
-			drift = max(drift-jitter, 0) + min(drift+jitter, 0)
-		}
+		drift := max(c.driftEdge-jitter, 0) + min(c.driftEdge+jitter, 0)
 		c.moveTo(placed + drift)
 		c.endRun(drift)
 	}
