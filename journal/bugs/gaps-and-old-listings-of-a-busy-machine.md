@@ -21,8 +21,6 @@ A run of `control-plane-outage` whose generator paused for 221 ms had five listi
 
 **Wrong guess.** The edge's cluster time was suspected. An independent process polled `/time` on six edges while an overloaded generator reported 1,963 old listings. No clock was off, and no response took over 23 ms from its timestamp to the poller. Inside the generator, a pipe took up to 1.1 s to deliver in the seconds of the first violations.
 
-**Cause.** The checker took the time at which the generator read a response for its arrival.
+**Probable cause.** The checker takes the time at which the generator reads a response for its arrival.
 
-**Fix.** A listing records the generator's timer lag, during a pause and for twice as long after it, and the checker subtracts that. Without lag the check is unchanged. The kernel's receive timestamp would be exact, but the emulated last mile is inside the generator too. The original run was not repeated at full size.
-
-**Tests.** `TestLagCoversOnlyAPauseAndItsBacklog` and `TestManifests`.
+**Tried and undone.** Commit f1470d3 subtracted the generator's timer lag from a listing's age. That made a promise's check more lenient, changed the format of history files, and would not explain the original run, whose pause was 221 ms of the 516 ms. The kernel's receive timestamp would be exact, but the emulated last mile is inside the generator too. The check is as strict as before.

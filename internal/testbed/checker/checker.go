@@ -212,7 +212,7 @@ func (c *Checker) checkProbe(event *history.Event) {
 	switch isOK := event.Status == http.StatusOK; {
 	case c.isNodeDown(event.Node, event.Requested, event.Time):
 	case event.Flags.Has(history.FlagPlaylist):
-		if age -= min(event.Lag, elapsed); isOK && age >= maxListedAge {
+		if isOK && age >= maxListedAge {
 			c.report(RuleListedAge, event, "%s lists media that is %s old", event.Text, round(age))
 		}
 	case isOK && event.Size > 0 && event.Requested-event.Capture > maxContentAge:

@@ -110,12 +110,6 @@ func TestManifests(t *testing.T) {
 		{"old entry", nil, func(f *fixture) {
 			f.change(selectEvents(history.KindListing, 50, 50), func(event *history.Event) { event.Capture = event.Time - 5*second })
 		}, []Rule{RuleListedAge}},
-		{"entry that waited for the generator", nil, func(f *fixture) {
-			f.change(selectEvents(history.KindListing, 50, 50), func(event *history.Event) { event.Capture, event.Lag = event.Time-5*second, 1 })
-		}, nil},
-		{"entry that is old beyond the generator's lag", nil, func(f *fixture) {
-			f.change(selectEvents(history.KindListing, 50, 50), func(event *history.Event) { event.Capture, event.Lag = event.Time-6*second, second })
-		}, []Rule{RuleListedAge}},
 		{"old playlist", nil, addProbe(5*second, http.StatusOK, history.FlagPlaylist), []Rule{RuleListedAge}},
 		{"listed part is missing", nil, failPart(0), []Rule{RuleFetchable}},
 		{"hinted part is missing", nil, failPart(history.FlagHinted), nil},

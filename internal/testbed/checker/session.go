@@ -210,7 +210,7 @@ func (s *session) isLastMileClean(from, to time.Duration) bool {
 // edge started the response that event arrived in.
 func (s *session) findResponseStart(event *history.Event) time.Duration {
 	if from := event.Time - maxContentAge; s.isLastMileClean(from, event.Time) && !s.checker.isNodeDown(event.Node, from, event.Time) {
-		return max(event.Requested, event.Time-s.transit-event.Lag)
+		return max(event.Requested, event.Time-s.transit)
 	}
 	return event.Requested
 }

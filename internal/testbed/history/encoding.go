@@ -51,7 +51,7 @@ func (c *codec) codeEvent(e *Event) {
 	codeIntegers(c, &e.Track)
 	codeIntegers(c, &e.Viewer, &e.Index, &e.LastIndex, &e.Hash)
 	codeIntegers(c, &e.Channel, &e.Node, &e.Status, &e.Size)
-	codeIntegers(c, &e.Time, &e.End, &e.Requested, &e.Lag, &e.Capture, &e.LastCapture, &e.MediaStart, &e.MediaEnd)
+	codeIntegers(c, &e.Time, &e.End, &e.Requested, &e.Capture, &e.LastCapture, &e.MediaStart, &e.MediaEnd)
 	c.codeString(&e.Text)
 	switch e.Kind {
 	case KindPart, KindProbe:

@@ -110,11 +110,9 @@ type Event struct {
 	// Viewer identifies the session, and is 0 outside one.
 	Viewer uint64
 	// Channel is a channel number, and Node an index in the topology's nodes.
-	Channel, Node int
-	Time, End     time.Duration
-	Requested     time.Duration
-	// Lag is how long a listing or a playlist's probe may have waited for its generator to run.
-	Lag              time.Duration
+	Channel, Node    int
+	Time, End        time.Duration
+	Requested        time.Duration
 	Index, LastIndex uint64
 	// Status is the HTTP status, or 0 after a network error.
 	Status               int

@@ -114,7 +114,6 @@ type Generator struct {
 	egressLinks map[int]*emulator.LastMile
 
 	viewerCount  atomic.Int64
-	lag          lagMeter
 	sessions     activeSessions
 	acknowledged acknowledgedParts
 }
@@ -249,4 +248,11 @@ func SleepUntil(ctx context.Context, deadline time.Time) bool {
 
 func (g *Generator) invalidate(format string, arguments ...any) {
 	g.Recorder.Record(&history.Event{Kind: history.KindInvalid, Time: g.readClock(), Text: fmt.Sprintf(format, arguments...)})
+}
+
+// measureLag records how late this process wakes up, which delays every client in it.
+func (g *Generator) measureLag(ctx context.Context) {
+	for at := time.Duration(0); g.sleepUntil(ctx, at); at += 20 * time.Millisecond {
+		g.Recorder.Record(&history.Event{Kind: history.KindLag, Requested: at, Time: g.readClock()})
+	}
 }

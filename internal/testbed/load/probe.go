@@ -132,8 +132,7 @@ func (g *Generator) get(ctx context.Context, event *history.Event, url, token st
 	}
 	event.Requested = g.readClock()
 	response, err := g.httpClient.Do(request)
-	event.Time = g.readClock()
-	if event.Lag = g.lag.findLag(event.Time); err != nil {
+	if event.Time = g.readClock(); err != nil {
 		return nil, nil, err
 	}
 	defer response.Body.Close()

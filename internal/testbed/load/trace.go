@@ -73,9 +73,9 @@ func (t *sessionTrace) handleResponse(response client.ViewerResponse) {
 
 func (t *sessionTrace) handleEntry(edgeURL string, entry *client.IndexEntry) {
 	t.encodedEntry = entry.AppendTo(t.encodedEntry[:0])
-	capture, now := t.toOffset(entry.CaptureTime), t.generator.readClock()
+	capture := t.toOffset(entry.CaptureTime)
 	t.emit(history.Event{
-		Kind: history.KindListing, Node: t.generator.findNode(edgeURL), Track: media.TrackIndex, Requested: t.joined, Time: now, Lag: t.generator.lag.findLag(now),
+		Kind: history.KindListing, Node: t.generator.findNode(edgeURL), Track: media.TrackIndex, Requested: t.joined, Time: t.generator.readClock(),
 		Index: entry.Index, LastIndex: entry.Index, Capture: capture, LastCapture: capture, Hash: xxhash.Sum64(t.encodedEntry),
 	})
 }
@@ -86,7 +86,7 @@ func (t *sessionTrace) handlePlaylist(edgeURL string, track media.Track, text []
 	if parsed := g.readPlaylist(t.channel.Number, node, track, text); parsed != nil {
 		newest := parsed.parts[len(parsed.parts)-1]
 		t.emit(history.Event{
-			Kind: history.KindListing, Node: node, Track: track, Requested: t.requested[track], Time: now, Lag: g.lag.findLag(now),
+			Kind: history.KindListing, Node: node, Track: track, Requested: t.requested[track], Time: now,
 			Index: parsed.parts[0].number, LastIndex: newest.number, Capture: t.toOffset(parsed.oldestCapture), LastCapture: t.toOffset(newest.capture),
 		})
 	}
