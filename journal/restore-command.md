@@ -50,6 +50,6 @@ A replica moved after the backup, and the restore had no regional directory. A s
 
 | Find | Cause | Change |
 |---|---|---|
-| Two regional nodes stayed unready after a restore with a regional directory | A channel whose replicas had moved and that was then deleted kept the backup's set, whose version the surviving disks refuse | Every set that no surviving record supplies gets the raised version |
+| Two regional nodes stayed unready after a restore with a regional directory | A channel whose replicas had moved and that was then deleted kept the backup's set, whose version the surviving disks refuse | Every set gets the raised version. A first fix spared the sets of a regional directory, but an outdated directory then stopped 7 of 7 channels, and the command cannot know which is the newest |
 | `GET /show` answered 503 until the next show, and no `channel.ended` followed | The webhook file had a generation from after the backup, which read as an outdated record | A generation between the record's and the floor can never appear, so its show ends |
 | The report said that deleted recordings stay deleted, and they were served | A deletion hides parts until they expire | The report and the manual say so |

@@ -41,6 +41,8 @@ Waiting for the audio track's configuration raised the time to go on air from 37
 
 The two libraries, with smaller changes beside them, raised the binary from 36 to 45 MB, and the resident memory of `livedge --version` from 18.7 to 21.2 MB.
 
+The media tester, a model, detached the microphone for 5 s, and the picture then ran up to 1.6 s ahead. Wrong guess: that RTP timestamps always advance with time. Chromium's audio timestamps stop. The gateway moved the audio forward by the pause, and the next sender report moved the video back by it too. The pause now moves the audio before the gateway sees it.
+
 ## Not done
 
 A capped uplink, layers that stop or change size, limits on ffmpeg's CPU and memory, and ICE over TCP.

@@ -92,13 +92,10 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		if channels = append(channels, &channel); channel.Deleted {
 			continue
 		}
-		hasCurrentSets := result.HasRegionalDirectory
 		if result.HasNewerDirectory {
-			hasCurrentSets = mergeNewerRecord(&channel, newer.GetChannelRecord(channel.ID), result)
+			mergeNewerRecord(&channel, newer.GetChannelRecord(channel.ID), result)
 		}
-		if !hasCurrentSets {
-			raiseReplicaVersions(&channel, result.GenerationFloor)
-		}
+		raiseReplicaVersions(&channel, result.GenerationFloor)
 		channel.StreamKeySuspended = channel.StreamKeySuspended || !in.keepStreamKeys && channel.StreamKeyHash != ""
 		result.addChannel(&channel, members)
 	}
@@ -128,7 +125,7 @@ func (r *Result) addChannel(channel *cluster.Channel, members *cluster.Members) 
 	}
 }
 
-// raiseReplicaVersions puts each set of channel above the versions that a surviving disk may have seen since the backup, because
+// raiseReplicaVersions puts each set of channel above the versions that a surviving disk may have seen, because
 // such a disk refuses an earlier set. The replicas of a set that is newer than their disks search every regional node for its history.
 func raiseReplicaVersions(channel *cluster.Channel, floor uint32) {
 	channel.ReplicaVersion += uint64(floor)
@@ -139,19 +136,17 @@ func raiseReplicaVersions(channel *cluster.Channel, floor uint32) {
 }
 
 // mergeNewerRecord gives channel the replica sets of newer, which describe the surviving disks, and its withdrawals of viewers' access.
-// It reports whether newer has those sets, which a deletion removes.
-func mergeNewerRecord(channel *cluster.Channel, newer cluster.Channel, result *Result) (hasCurrentSets bool) {
+func mergeNewerRecord(channel *cluster.Channel, newer cluster.Channel, result *Result) {
 	if newer.Revision == 0 {
-		return false
+		return
 	}
-	if hasCurrentSets = !newer.Deleted && newer.GetFirstGeneration() == channel.GetFirstGeneration(); !hasCurrentSets {
+	if newer.Deleted || newer.GetFirstGeneration() != channel.GetFirstGeneration() {
 		result.UndeletedChannels = append(result.UndeletedChannels, channel.ID)
 	} else {
 		channel.ReplicaSet, channel.EarlierSets, channel.FirstGeneration = newer.ReplicaSet, newer.EarlierSets, newer.FirstGeneration
 	}
 	channel.Private, channel.AccessVersion = channel.Private || newer.Private, max(channel.AccessVersion, newer.AccessVersion)
 	channel.RevokedSubjects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.RevokedSubjects, newer.RevokedSubjects))))
-	return hasCurrentSets
 }
 
 // buildMembership returns the nodes of listed, the members file, apart from those that backup has

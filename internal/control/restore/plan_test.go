@@ -72,10 +72,11 @@ func TestRestoreRaisesTheIDAndTheFloorWithAnEarlierClock(t *testing.T) {
 	require.ErrorContains(t, err, "generation floor")
 }
 
-func TestSetOfAChannelThatWasDeletedAfterTheBackupSupersedesLaterSets(t *testing.T) {
+func TestRestoredSetSupersedesThoseOfSurvivingDisks(t *testing.T) {
 	for name, later := range map[string]cluster.Channel{
-		"deleted":       {Deleted: true, ReplicaSet: cluster.ReplicaSet{Generation: 5, ReplicaVersion: 2}},
-		"created again": {ReplicaSet: cluster.ReplicaSet{Generation: 6}},
+		"deleted":            {Deleted: true, ReplicaSet: cluster.ReplicaSet{Generation: 5, ReplicaVersion: 2}},
+		"outdated directory": {ReplicaSet: cluster.ReplicaSet{Generation: 5}},
+		"created again":      {ReplicaSet: cluster.ReplicaSet{Generation: 6}},
 	} {
 		in := newSoleMemberInputs()
 		later.ID, later.Revision = "show", 9

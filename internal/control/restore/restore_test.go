@@ -220,6 +220,8 @@ func TestRegionalDirectoryIsABackupAndLocatesLaterRecordings(t *testing.T) {
 
 	result, state := runRestore(t, options)
 	restored := state.GetChannelRecord("show")
+	show.ReplicaVersion += uint64(result.GenerationFloor)
+	show.EarlierSets[0].ReplicaVersion += uint64(result.GenerationFloor)
 	require.Equal(t, show.ReplicaSet, restored.ReplicaSet)
 	require.Equal(t, show.EarlierSets, restored.EarlierSets)
 	require.True(t, restored.Private)

@@ -12,6 +12,10 @@ const (
 	initialTime = time.Minute
 	// slewDivisor limits a correction to that fraction of the track's progress, so decode times keep rising.
 	slewDivisor = 10
+	// minAudioPause exceeds the jitter between audio and video, which share one transport.
+	minAudioPause = 200 * time.Millisecond
+	// maxReportDrift exceeds the drift and the jitter between two sender reports.
+	maxReportDrift = 100 * time.Millisecond
 )
 
 // sessionClock puts the tracks of one session on one clock. It does no I/O.
@@ -19,16 +23,28 @@ const (
 // Each track's RTP timestamps start at a random value. A track is first aligned by its arrival, so that
 // the show starts at once, and then by the sender reports, which relate it to the host's wall clock
 // (RFC 3550, 6.4.1). The reference track keeps its timestamps, and the others move gradually.
+//
+// A browser's audio timestamps stop while it has no microphone, and continue without a gap. The reference track
+// moves forward by that pause: at once if video has advanced in it, and otherwise at its next sender report.
 type sessionClock struct {
 	mutex     sync.Mutex // guards all fields, and those of every trackClock
 	startedAt time.Time
 	// reference is the audio track, whose samples must stay contiguous, or without audio the first track.
 	reference *trackClock
+	// wallOffset is the host's wall clock minus the decode time, if hasWallOffset is true.
+	wallOffset    time.Duration
+	hasWallOffset bool
+	// lead is the greatest decode time of any track.
+	lead time.Duration
 }
 
 type trackClock struct {
 	session *sessionClock
 	rate    uint32
+	isAudio bool
+	// arrivedAt and lead are the arrival of the track's latest frame, and the session's lead after it.
+	arrivedAt time.Time
+	lead      time.Duration
 	// ticks is the latest RTP timestamp without its wraps, if hasTicks is true.
 	ticks    int64
 	hasTicks bool
@@ -43,9 +59,9 @@ type trackClock struct {
 func (s *sessionClock) addTrack(rate uint32, isAudio bool) *trackClock {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added := &trackClock{session: s, rate: rate}
+	added := &trackClock{session: s, rate: rate, isAudio: isAudio}
 	if isAudio || s.reference == nil {
-		s.reference = added
+		s.reference, s.hasWallOffset = added, false
 	}
 	return added
 }
@@ -66,7 +82,18 @@ func (c *trackClock) addSenderReport(ntpTime uint64, timestamp uint32) {
 	if ntpTime != 0 {
 		wallTime := time.Duration(ntpTime>>32)*time.Second + time.Duration(ntpTime&(1<<32-1)*uint64(time.Second)>>32)
 		c.wallOffset, c.hasReport = wallTime-c.unwrap(timestamp), true
+		if c == c.session.reference && c.hasStarted {
+			c.updateSessionWallOffset()
+		}
 	}
+}
+
+func (c *trackClock) updateSessionWallOffset() {
+	session := c.session
+	if step := c.wallOffset - c.offset - session.wallOffset; session.hasWallOffset && step > maxReportDrift {
+		c.offset += step
+	}
+	session.wallOffset, session.hasWallOffset = c.wallOffset-c.offset, true
 }
 
 // convert returns the decode time of a frame.
@@ -77,14 +104,20 @@ func (c *trackClock) convert(timestamp uint32, arrivedAt time.Time) time.Duratio
 	if session.startedAt.IsZero() {
 		session.startedAt = arrivedAt
 	}
-	rtpTime, reference := c.unwrap(timestamp), session.reference
-	if !c.hasStarted {
-		c.offset, c.latestTime, c.hasStarted = initialTime+arrivedAt.Sub(session.startedAt)-rtpTime, rtpTime, true
+	rtpTime := c.unwrap(timestamp)
+	progress := rtpTime - c.latestTime
+	switch {
+	case !c.hasStarted:
+		c.offset, c.hasStarted = initialTime+arrivedAt.Sub(session.startedAt)-rtpTime, true
+	case c.isAudio:
+		if pause := arrivedAt.Sub(c.arrivedAt) - progress; pause > minAudioPause && session.lead-c.lead-progress > pause/2 {
+			c.offset += pause
+		}
+	case c != session.reference && c.hasReport && session.hasWallOffset:
+		limit := max(progress, 0) / slewDivisor
+		c.offset += min(max(c.wallOffset-session.wallOffset-c.offset, -limit), limit)
 	}
-	if c.hasReport && reference.hasReport && reference.hasStarted {
-		limit := max(rtpTime-c.latestTime, 0) / slewDivisor
-		c.offset += min(max(reference.offset+c.wallOffset-reference.wallOffset-c.offset, -limit), limit)
-	}
-	c.latestTime = rtpTime
+	session.lead = max(session.lead, rtpTime+c.offset)
+	c.latestTime, c.arrivedAt, c.lead = rtpTime, arrivedAt, session.lead
 	return rtpTime + c.offset
 }

@@ -117,3 +117,33 @@ func TestSenderReportsAlignVideoWithDriftingAudio(t *testing.T) {
 		}
 	})
 }
+
+// Chromium's audio timestamps do not advance while a page has detached the microphone.
+func TestAudioThatResumesFromItsOldTimestampStaysAligned(t *testing.T) {
+	const pauseStart = 8 * time.Second
+	for _, pause := range []time.Duration{140 * time.Millisecond, 800 * time.Millisecond, 5 * time.Second} {
+		var clock sessionClock
+		video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
+		for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += 20 * time.Millisecond {
+			audioElapsed := elapsed
+			if elapsed >= pauseStart+pause {
+				audioElapsed -= pause
+			}
+			videoTimestamp, audioTimestamp := uint32(elapsed.Milliseconds()*90), uint32(audioElapsed.Milliseconds()*48)
+			if elapsed%(5*time.Second) == time.Second {
+				ntpTime := uint64(4_000_000_000+elapsed/time.Second) << 32
+				video.addSenderReport(ntpTime, videoTimestamp)
+				audio.addSenderReport(ntpTime, audioTimestamp)
+			}
+			videoTime := video.convert(videoTimestamp, testStart.Add(elapsed))
+			require.InDelta(t, initialTime+elapsed, videoTime, float64(time.Millisecond), "video after %s, with a pause of %s", elapsed, pause)
+			if elapsed >= pauseStart && elapsed < pauseStart+pause {
+				continue
+			}
+			// Only a sender report shows a pause that is shorter than minAudioPause.
+			if audioTime := audio.convert(audioTimestamp, testStart.Add(elapsed)); pause > minAudioPause || elapsed >= 11*time.Second {
+				require.InDelta(t, videoTime, audioTime, float64(time.Millisecond), "audio after %s, with a pause of %s", elapsed, pause)
+			}
+		}
+	}
+}
