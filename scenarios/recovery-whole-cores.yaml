@@ -12,7 +12,7 @@ topology:
     - {name: new-york, region: washington, round_trip_ms: 8}
     - {name: london, region: frankfurt, round_trip_ms: 14}
 channels:
-  - {name: shows, count: 150, ladder_kbps: [600, 300, 120], drain_timeout: 2m, network: {round_trip: 30ms}}
+  - {name: shows, count: 240, ladder_kbps: [600, 300, 120], drain_timeout: 2m, network: {round_trip: 30ms}}
 viewers:
   - {name: push, count: 100, ramp: 3s, popularity: {distribution: uniform}}
 faults:

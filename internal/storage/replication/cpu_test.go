@@ -29,6 +29,7 @@ const (
 func newLoadedNode() *loadedNode {
 	n := &loadedNode{state: NodeState{Cores: 1}, campaigns: map[StreamID]bool{}, resignations: map[StreamID]bool{}}
 	n.machine = NewMachine("a", 1, n)
+	n.machine.SetNodes([]string{"a", "b", "c", "d"})
 	for number := range loadedStreamCount {
 		id := StreamID{Channel: fmt.Sprint("ch", number)}
 		n.machine.Configure(id, Config{Replicas: []string{"a", "b", "c"}}, true)
@@ -200,6 +201,7 @@ func TestOverloadedNodeShedsFromTheTopRenditionDownAndRestoresAll(t *testing.T) 
 		require.Zero(t, counts[3]*(counts[1]+counts[0])+counts[2]*counts[0], "renditions by channel: %v", counts)
 	}
 	require.Equal(t, loadedStreamCount, countChannels()[0])
+	require.InDelta(t, 3, n.machine.MeasureShedRenditions(), 0)
 	require.InDelta(t, minSpareShare*loadedPartRate, n.machine.GetTransferRate(), 1)
 	n.state.Lag = 0
 	n.run(4*time.Second, 0.7, false)

@@ -60,7 +60,7 @@ type loadState struct {
 	lastTickInterval            time.Duration
 	// pause is the length of the last gap between ticks that is not yet made up for, at resumedAt.
 	pause, resumedAt time.Duration
-	// unsettledUntil is when the measured utilization will be that of all the node's live media, after a pause or isolation.
+	// unsettledUntil is when the measured utilization will be that of all the node's live media, after a pause.
 	unsettledUntil time.Duration
 	cpu            cpuMeter
 	shedder
@@ -99,7 +99,7 @@ func (m *Machine) updateLoad() {
 	hasSlowTicks := m.isBusy() && min(interval, m.lastTickInterval) > slowTickInterval
 	m.updatedAt, m.lastTickInterval = m.now, interval
 	m.cpu.update(&m.node, interval)
-	m.observeInterruption(interval)
+	m.observePause(interval)
 	sample := 0.0
 	if m.node.Lag > overloadLag || hasSlowTicks || m.node.EntryLag > slowDiskLag || m.node.VideoLag > videoSaveBudget {
 		sample = 1
@@ -119,19 +119,15 @@ func (m *Machine) updateLoad() {
 	m.updateTransferRate(elapsed)
 }
 
-// observeInterruption takes the time since the last update.
-func (m *Machine) observeInterruption(interval time.Duration) {
+// observePause takes the time since the last update.
+func (m *Machine) observePause(interval time.Duration) {
 	if m.now >= m.resumedAt+min(m.pause, saturationMemory) {
 		m.pause = 0
 	}
 	if interval > max(stallTimeout, m.pause) && interval < m.now {
 		m.pause, m.resumedAt = interval, m.now
 	}
-	isHeard := len(m.peers) == 0
-	for _, other := range m.peers {
-		isHeard = isHeard || !other.Silent && other.name != m.self
-	}
-	if !isHeard || m.pause > 0 {
+	if m.pause > 0 {
 		m.unsettledUntil = m.now + saturationMemory
 	}
 }

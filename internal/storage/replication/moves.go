@@ -122,7 +122,9 @@ func (s *stream) tickMove() {
 // the CPU time. The host's backlog adds nothing, since it gets only what is left.
 func (s *stream) reserveRoom() bool {
 	m := s.machine
-	if m.declinesLeadership() || m.isBusy() || m.isSaturated() || m.isShedding() || m.now < m.unsettledUntil {
+	// A node that has just returned from a partition or a pause only looks idle.
+	wasIsolated := !slices.ContainsFunc(s.peers, func(other *peer) bool { return other.staleUntil == 0 || m.now > other.staleUntil+saturationMemory })
+	if m.declinesLeadership() || m.isBusy() || m.isSaturated() || m.isShedding() || wasIsolated || m.now < m.unsettledUntil {
 		return false
 	} else if m.now < s.handOverUntil {
 		return true

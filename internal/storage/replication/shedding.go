@@ -58,3 +58,8 @@ func (s *shedder) restore(utilization float64, elapsed time.Duration) {
 
 // GetCutoff returns the live video that this node has the CPU time to take from hosts.
 func (m *Machine) GetCutoff() Cutoff { return m.cutoff }
+
+// MeasureShedRenditions returns the number of renditions, with a fraction for a part of the channels, that are outside the cutoff.
+func (m *Machine) MeasureShedRenditions() float64 {
+	return max(float64(m.rankCount)-float64(m.cutoff), 0)
+}
