@@ -97,17 +97,18 @@ func (e *Export) addSection(ctx context.Context, summary *indexSummary, span leg
 			return err
 		}
 	}
-	if !summary.hasMedia {
-		return nil
-	}
+	var configs []media.TrackConfig
 	for _, track := range summary.tracks {
 		if err := track.prepare(ctx); err != nil {
 			return err
 		} else if track.config.Data != nil {
-			e.configs = append(e.configs, track.config)
+			configs = append(configs, track.config)
 		}
 	}
-	e.sections = append(e.sections, section{summary: summary})
+	if !summary.hasMedia {
+		return nil
+	}
+	e.sections, e.configs = append(e.sections, section{summary: summary}), append(e.configs, configs...)
 	return nil
 }
 

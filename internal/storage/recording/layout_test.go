@@ -80,7 +80,7 @@ func TestPauseAtANewGenerationIsAGap(t *testing.T) {
 		schedule := hostSchedule{options: synthetic.Options{AudioBitrate: 32_000}, end: 8 * time.Second, pauseStart: 4 * time.Second, pause: pause}
 		store.runSchedule(0, schedule)
 		store.records = store.records[:slices.IndexFunc(store.records, func(record *media.IndexRecord) bool {
-			return getWriteTime(&record.Entry).Sub(showStart) >= schedule.pauseStart+pause-time.Second
+			return getWriteTime(&record.Entry).Sub(showStart) >= schedule.pauseStart+pause
 		})]
 		for position, indexes := range store.listDecodableFrames() {
 			schedule.firstNumbers[exportedTracks[position]] = uint64(len(indexes))

@@ -75,23 +75,33 @@ func (t *trackSummary) prepare(ctx context.Context) error {
 }
 
 // findStartKeyframe moves the start of the export back to the last saved keyframe at or before Range.From.
+// If B-frames delay that keyframe beyond Range.From, the picture at that time needs the previous one, if there is any.
 func (t *trackSummary) findStartKeyframe(ctx context.Context) error {
-	ranges := t.leadingRanges
-	t.leadingRanges = nil
+	ranges, summary := t.leadingRanges, t.index
+	if t.leadingRanges = nil; summary.formats.HasLegacy {
+		// The index does not name the late frames of an earlier release, so they are read from the start of the scan.
+		startTime := summary.startTime
+		summary.startTime = summary.scanFrom
+		start, err := legacy.FindStart(t.mergeFrames(ctx), summary.selection.From)
+		if summary.startTime = startTime; start.Keyframe != nil && t.config.Track.IsVideo() {
+			summary.startTime = start.Keyframe.CaptureTime
+		}
+		summary.hasMedia = summary.hasMedia || start.HasLaterFrames
+		return err
+	}
 	slices.SortStableFunc(ranges, func(a, b *frameRange) int { return compareKeys(b.key, a.key) })
-	for loaded, err := range source.ReadAhead(ctx, source.ListRequests(ranges), t.index.readRange) {
+	for loaded, err := range source.ReadAhead(ctx, source.ListRequests(ranges), summary.readRange) {
 		if errors.Is(err, source.ErrRemoved) {
 			break
 		} else if err != nil {
 			return err
 		}
 		for _, frame := range slices.Backward(loaded.frames) {
-			if !frame.Keyframe || frame.CaptureTime.After(t.index.selection.From) {
+			if !frame.Keyframe || frame.CaptureTime.After(summary.selection.From) {
 				continue
 			}
-			t.firstRange, t.startKey, t.index.startTime = loaded.frameRange, &frameKey{loaded.key.era, loaded.Session, frame.Number}, frame.CaptureTime
-			// If B-frames delay the keyframe beyond Range.From, the picture at that time needs the previous one, if there is any.
-			if !frame.CaptureTime.Add(frame.CompositionOffset).After(t.index.selection.From) {
+			t.firstRange, t.startKey, summary.startTime = loaded.frameRange, &frameKey{loaded.key.era, loaded.Session, frame.Number}, frame.CaptureTime
+			if !frame.CaptureTime.Add(frame.CompositionOffset).After(summary.selection.From) {
 				return nil
 			}
 		}
@@ -101,10 +111,12 @@ func (t *trackSummary) findStartKeyframe(ctx context.Context) error {
 
 // findFirstConfig reads frames only if no entry states the configuration, as for a track that is all backlog.
 func (t *trackSummary) findFirstConfig(ctx context.Context) (media.TrackConfig, error) {
-	if t.firstRange != nil {
+	if t.firstRange != nil && !t.index.formats.HasLegacy {
 		if config, isKnown := t.index.configsByVersion[t.firstRange.InitVersion]; isKnown {
 			return config, nil
 		}
+	}
+	if t.firstRange != nil || t.index.formats.HasLegacy {
 		for frame, err := range t.mergeFrames(ctx) {
 			if err != nil {
 				return media.TrackConfig{}, err

@@ -103,8 +103,7 @@ func exportFrames(t *testing.T, store Store, selection Range) (frameIndexes [2][
 		track, readStamp := part.Tracks[0], synthetic.ReadAudioStamp
 		if track.ID == 1 {
 			readStamp = synthetic.ReadVideoStamp
-			// Time that the file leaves out ends with the longer track.
-			require.InDelta(t, len(frameIndexes[0])*3000, track.BaseTime, 1+float64(len(manifest.Gaps))*1500)
+			require.InDelta(t, len(frameIndexes[0])*3000, track.BaseTime, 1)
 		}
 		for _, sample := range track.Samples {
 			index := -1
@@ -283,10 +282,12 @@ func TestEventOffsetPrecedesTheOverlapOfTwoHosts(t *testing.T) {
 	store := newMemoryStore(t)
 	store.startSession(10, -time.Second)
 	store.addEvent(10, "before", -500*time.Millisecond)
+	store.addEvent(11, "during", -100*time.Millisecond)
 	store.addEvent(16, "after", -100*time.Millisecond)
 	manifest := writeManifest(t, store)
-	for index, expected := range []float64{0.5, 3.1} {
-		require.InDelta(t, expected, manifest.Events[index].Offset, 0.02, manifest.Events[index].ID)
+	// The first host was on air during the overlap.
+	for index, expected := range []float64{0.5, 1.1, 3.1} {
+		require.InDelta(t, expected, manifest.Events[index].Offset, 0.001, manifest.Events[index].ID)
 	}
 }
 
@@ -308,5 +309,32 @@ func TestWrongTimesOfAHostCannotMakeAFileOfFiller(t *testing.T) {
 			record.OriginState = state.Encode()
 		}
 		require.Less(t, writeManifest(t, store).Size, int64(100_000), name)
+	}
+}
+
+// An origin of an earlier release can date a picture, or some audio, before the previous one.
+func TestFrameThatOverlapsItsTrackKeepsTheTracksInSync(t *testing.T) {
+	for position, overlap := range []time.Duration{70 * time.Millisecond, 40 * time.Millisecond} {
+		store := newMemoryStore(t)
+		state, err := store.records[10].DecodeOriginState()
+		require.NoError(t, err)
+		state.Offset, state.Parts = overlap, state.Parts[position:position+1]
+		for index := range state.Parts[0].DecodeTimes {
+			state.Parts[0].DecodeTimes[index] -= overlap
+		}
+		moved := *store.records[10]
+		moved.OriginState = state.Encode()
+		// The moved copy of the part comes first, in an entry of its own.
+		store.records = slices.Insert(store.records, 10, &moved)
+		for index, record := range slices.Backward(store.records[11:]) {
+			store.video[record.Entry.Index+1], record.Entry.Index = store.video[record.Entry.Index], uint64(11+index)
+		}
+		offsets := map[uint64][]float64{}
+		for _, part := range writeManifest(t, store).Parts {
+			offsets[part.Index] = append(offsets[part.Index], part.Offset)
+		}
+		require.Len(t, offsets[20], 2)
+		require.InDelta(t, offsets[20][0], offsets[20][1], 0.001)
+		require.InDelta(t, 19*partDuration.Seconds(), offsets[20][0], 0.1)
 	}
 }

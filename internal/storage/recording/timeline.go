@@ -174,18 +174,24 @@ func (w *timelineWriter) selectTrack() (first *trackWriter) {
 
 func (w *timelineWriter) compareNextFrames(first, second *trackWriter) int {
 	a, b := first.frames.next, second.frames.next
-	switch isFirstMapped := w.isMapped(first); {
+	switch {
 	case a.Session != b.Session:
 		return compareKeys(frameKey{era: w.eras[a.Session], session: a.Session}, frameKey{era: w.eras[b.Session], session: b.Session})
-	case isFirstMapped != w.isMapped(second):
-		if isFirstMapped {
-			return -1
-		}
+	case !hasSameClock(a, b) && !a.IsLegacy && !b.IsLegacy && a.Discontinuity != b.Discontinuity:
+		return cmp.Compare(a.Discontinuity, b.Discontinuity)
+	case w.endsClockBefore(first, second):
+		return -1
+	case w.endsClockBefore(second, first):
 		return 1
 	case hasSameClock(a, b):
 		return cmp.Compare(a.DecodeTime, b.DecodeTime)
 	}
 	return a.CaptureTime.Compare(b.CaptureTime)
+}
+
+// endsClockBefore reports whether other has left the current clock, and track has yet to reach the position at which it did.
+func (w *timelineWriter) endsClockBefore(track, other *trackWriter) bool {
+	return w.isMapped(track) && !w.isMapped(other) && track.frames.next.DecodeTime+w.shift < other.getEnd()
 }
 
 // writeFrame appends the next frame of track, after the filler and the events that precede it.

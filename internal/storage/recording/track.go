@@ -28,6 +28,8 @@ type trackWriter struct {
 	// last is the latest frame, and lastPosition its position.
 	last         *source.Frame
 	lastPosition time.Duration
+	// minTicks is after the decode time of the latest picture.
+	minTicks int64
 	// isDecodable reports that the track ends with last, and isInGap that it ends with reported filler.
 	isDecodable, isInGap bool
 	// fragment has the samples that are not written yet, in ticks of timescale. They end at endTicks.
@@ -55,7 +57,8 @@ func (t *trackWriter) getMinPosition() time.Duration {
 	} else if t.last == nil {
 		return 0
 	}
-	return t.lastPosition + 1
+	// An origin of an earlier release has moved the first picture of each part to the part's start.
+	return t.lastPosition - media.MaxPartDuration
 }
 
 // getRestartPosition returns the earliest position of the next frame if it is on another clock. Presentation times must also rise.
@@ -81,12 +84,12 @@ func (t *trackWriter) appendFrame(frame *source.Frame, position time.Duration) {
 		t.timeline.keepError(t.timeline.file.ListPart(t.Config.Track, frame.Entry, max(position+frame.Entry.CaptureTime.Sub(frame.CaptureTime), 0), frame.Part.Payload))
 	}
 	isContinuous := t.last != nil && t.last.Session == frame.Session && !frame.FollowsLoss
-	t.last, t.lastPosition = frame, position
+	presentationTicks, startTicks := t.toTicks(position)+t.toTicks(frame.CompositionOffset), max(t.toTicks(position), t.minTicks)
+	t.last, t.lastPosition, t.minTicks = frame, position, startTicks+1
 	if t.Audio != nil {
 		t.appendAudio(frame, position)
 		return
 	}
-	startTicks := t.toTicks(position)
 	endTicks := max(t.toTicks(position+t.measurePicture(frame)), startTicks+1)
 	switch {
 	case frame.IsMissing:
@@ -95,7 +98,7 @@ func (t *trackWriter) appendFrame(frame *source.Frame, position time.Duration) {
 		t.appendSlate(endTicks, CauseNoKeyframe)
 	default:
 		t.isDecodable = true
-		t.appendSample(media.Frame{DecodeTime: startTicks, Duration: endTicks - startTicks, CompositionOffset: t.toTicks(frame.CompositionOffset), Keyframe: frame.Keyframe, Data: frame.Data}, false)
+		t.appendSample(media.Frame{DecodeTime: startTicks, Duration: endTicks - startTicks, CompositionOffset: presentationTicks - startTicks, Keyframe: frame.Keyframe, Data: frame.Data}, false)
 	}
 }
 

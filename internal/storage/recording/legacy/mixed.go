@@ -73,6 +73,27 @@ func RestoreFrames(record *media.IndexRecord, track media.Track, run *source.Run
 	return frames, err
 }
 
+// Start describes the frames of a track around a capture time.
+type Start struct {
+	// Keyframe is the last one that is presented at or before that time, the first one that is captured by then, or nil.
+	Keyframe       *source.Frame
+	HasLaterFrames bool
+}
+
+// FindStart reads frames up to the first that was captured after from.
+func FindStart(frames iter.Seq2[*source.Frame, error], from time.Time) (start Start, _ error) {
+	for frame, err := range frames {
+		if err != nil {
+			return start, err
+		} else if start.HasLaterFrames = frame.CaptureTime.After(from); start.HasLaterFrames {
+			break
+		} else if frame.Keyframe && (start.Keyframe == nil || !frame.CaptureTime.Add(frame.CompositionOffset).After(from)) {
+			start.Keyframe = frame
+		}
+	}
+	return start, nil
+}
+
 // lateFrameInserter is the state of InsertLateFrames.
 type lateFrameInserter struct {
 	store            source.Store
@@ -156,6 +177,9 @@ func (i *lateFrameInserter) readLatePart(ctx context.Context, record *media.Inde
 			}
 			frame.Data = frame.Data[bitstream.ADTSHeaderSize:]
 		}
+		if track.IsVideo() && frame.Keyframe && run.Config.Data == nil {
+			run.Config = media.TrackConfig{Track: track, Data: bitstream.ReadInBandConfig(frame.Data)}
+		}
 		frames = append(frames, &source.Frame{SourceFrame: frame, Run: run})
 	}
 	return frames, len(run.Part.Payload), err
@@ -191,6 +215,9 @@ func (i *lateFrameInserter) appendFrame(frame *source.Frame, isLate bool) bool {
 		if !frame.FollowsLoss {
 			frame.Interval = measureDistance(last, frame)
 		}
+	} else if last == nil && frame.CaptureTime.Sub(i.selection.From) < minOutage {
+		// The previous frame is before the range, and may be in a late part.
+		frame.FollowsLoss = false
 	}
 	if i.last, i.isLate = frame, isLate; frame.Keyframe {
 		i.lastKeyframe = frame.Data

@@ -139,9 +139,10 @@ func (l *upgradedLog) runNewOrigin(nextIndex uint64, tail []*media.IndexRecord, 
 	}
 }
 
-// requireEveryFrame requires the export to have each frame once, in order and at its time, without a gap.
-func (l *upgradedLog) requireEveryFrame() {
-	export, err := recording.Plan(l.t.Context(), l, recording.Range{Rendition: media.TrackVideo0})
+// requireEveryFrame requires the export of [from, to) to have each frame once, in order and at its time, without a gap.
+func (l *upgradedLog) requireEveryFrame(from, to time.Duration) {
+	getTime := media.GetSessionStart(l.session).Add
+	export, err := recording.Plan(l.t.Context(), l, recording.Range{Rendition: media.TrackVideo0, From: getTime(from), To: getTime(to)})
 	require.NoError(l.t, err)
 	var file bytes.Buffer
 	manifest, err := export.Write(l.t.Context(), &file)
@@ -154,12 +155,18 @@ func (l *upgradedLog) requireEveryFrame() {
 		track, timescale, ticks := []media.Track{media.TrackVideo0, media.TrackAudio}[fragment.ID-1], []uint32{media.VideoTimescale, 48000}[fragment.ID-1], int64(fragment.BaseTime)
 		for _, sample := range fragment.Samples {
 			stamp, _ := readStamp(track, sample.Payload)
+			if _, hasFrames := counts[track]; !hasFrames {
+				counts[track] = stamp.Index
+				require.True(l.t, stamp.CaptureTime.Before(getTime(from+25*time.Millisecond)), "track %s starts at frame %d", track, stamp.Index)
+			}
 			require.Equal(l.t, counts[track], stamp.Index, "track %s with the gaps %+v", track, manifest.Gaps)
 			require.WithinDuration(l.t, stamp.CaptureTime, manifest.From.Add(media.TicksToDuration(ticks+int64(sample.PTSOffset), timescale)), 25*time.Millisecond)
 			counts[track], ticks = counts[track]+1, ticks+int64(sample.Duration)
 		}
 	}
-	require.EqualValues(l.t, len(l.frames), counts[media.TrackVideo0]+counts[media.TrackAudio])
+	for _, frame := range l.frames {
+		require.True(l.t, frame.DecodeTime >= to-25*time.Millisecond || frame.Number < counts[frame.Track], "the export ends before frame %d of track %s", frame.Number, frame.Track)
+	}
 	require.Empty(l.t, manifest.Gaps)
 }
 
@@ -191,7 +198,9 @@ func TestSessionThatSpansAnUpgradeHasEachFrameOnce(t *testing.T) {
 				log.runNewOrigin(nextIndex, tail, start, end)
 				log.copyOldEntries(2, uint64((end-time.Second)/(200*time.Millisecond)), 1000, func() bool { return true })
 			}
-			log.requireEveryFrame()
+			log.requireEveryFrame(0, duration)
+			from := time.Duration(random.Int64N(int64(duration - time.Second)))
+			log.requireEveryFrame(from, from+time.Second)
 		})
 	}
 }
