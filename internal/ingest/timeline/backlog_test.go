@@ -30,7 +30,7 @@ func TestTimestampJumpInABacklogLosesNoFrame(t *testing.T) {
 			summary := newSimulation(t).publishWithOutage(audio, video)
 			assert.Equal(t, noFrames, summary.discardedCount)
 			assert.Less(t, summary.maxMisalignment, oneFrame)
-			assert.Less(t, summary.maxCaptureError, media.TimestampTolerance)
+			assert.Less(t, summary.maxCaptureError, 2*oneFrame)
 		})
 	}
 }

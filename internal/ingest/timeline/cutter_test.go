@@ -126,8 +126,8 @@ func TestGapInOneTrackDoesNotStopTheOther(t *testing.T) {
 			otherTrack, maxPause := media.TrackAudio, 400*time.Millisecond
 			if gapTrack == media.TrackAudio {
 				audio, otherTrack = removeFrames(audio, 4100*time.Millisecond, 8*time.Second), media.TrackVideo0
-				// Until maxTrackJitter has passed, a gap in the audio looks like a change of its device.
-				maxPause = maxTrackJitter + targetPartDuration
+				// Until maxAudioPause has passed, a gap in the audio looks like a change of its device.
+				maxPause = 700 * time.Millisecond
 			} else {
 				video = removeFrames(video, 4100*time.Millisecond, 7990*time.Millisecond)
 			}

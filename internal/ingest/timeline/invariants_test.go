@@ -23,7 +23,7 @@ type result struct {
 	discontinuityCount int
 	// duplicateCount is the number of further copies of saved frames.
 	duplicateCount int
-	// maxCaptureError is the largest difference between a frame's saved and true capture times.
+	// maxCaptureError is the largest difference between a frame's true capture time and its saved one, or its program time in a part.
 	maxCaptureError time.Duration
 }
 
@@ -197,6 +197,8 @@ func (c *frameChecker) checkPart(record *media.IndexRecord, state *media.OriginS
 		statedCaptureTime := media.GetSessionStart(source.session).Add(source.header.DecodeTime + source.header.CaptureOffset)
 		c.failUnless(min(entry.CaptureTime.Sub(testStart.Add(source.capturedAt)), entry.CaptureTime.Sub(statedCaptureTime)) < media.MaxPartDuration, entry, "entry understates the age of its media")
 		shift := media.TicksToDuration(frame.DecodeTime+frame.CompositionOffset, track.Timescale) - source.DecodeTime - source.CompositionOffset
+		programTime := entry.CaptureTime.Add(shift + source.DecodeTime - entry.Start)
+		c.summary.maxCaptureError = max(c.summary.maxCaptureError, (programTime.Sub(testStart) - source.capturedAt).Abs())
 		c.addShift([2]uint64{entry.DiscontinuitySequence, uint64(restored[0].Discontinuity)}, shift)
 		c.lastID[track.Track], c.isLive[source.id], restored = source.id+1, track.Present, restored[1:]
 	}

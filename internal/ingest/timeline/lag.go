@@ -14,6 +14,9 @@ const (
 	maxTrackJitter = 700 * time.Millisecond
 	// trackLagMargin is how long a cut waits for a track beyond its usual lag.
 	trackLagMargin = 150 * time.Millisecond
+	// maxAudioPause is how long a cut waits for audio that stops. It covers a change of
+	// the audio device of 500 ms, and viewers' buffers cover it if the audio has a gap instead.
+	maxAudioPause = maxTrackJitter - trackLagMargin
 	// lagWindow is the media time in which a lag must recur to count as constant.
 	lagWindow = 1500 * time.Millisecond
 	// A show's first cut waits until its capture offset has not fallen by
@@ -86,7 +89,7 @@ func (c *Cutter) isStalled(input *input, end time.Duration) bool {
 	lead, timeout := c.session.lead, input.lag.allowance+trackLagMargin
 	if input.track == media.TrackAudio && c.wasPresent(input.track) {
 		// A change of the audio device delays all later audio, which must not be replaced by silence.
-		timeout = max(timeout, input.lag.latest+maxTrackJitter)
+		timeout = max(timeout, input.lag.latest+maxAudioPause)
 	}
 	// Cuts keep a constant lag during a gap, or the track's next keyframe would miss its part.
 	return !input.hasFrames || input.format == nil || lead-input.lastDecodeTime > timeout && lead+c.session.offset >= end+input.lag.findReported()-maxEdgeMismatch

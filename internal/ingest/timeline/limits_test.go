@@ -53,6 +53,7 @@ func TestHeadersOfAFullBacklogAtAHighFrameRateAreAccepted(t *testing.T) {
 func TestStuckVideoTimestampsGivePartsThatFitALinkMessage(t *testing.T) {
 	const frameSize, frameCount = 1 << 20, 70
 	s := newSimulation(t)
+	s.isLegacyHost = true
 	s.startVideoSession()
 	s.sendConfig(newAudioConfig(16000))
 	const lagCount = 60
@@ -61,7 +62,7 @@ func TestStuckVideoTimestampsGivePartsThatFitALinkMessage(t *testing.T) {
 		s.now = audio.DecodeTime
 		require.NoError(t, s.cutter.AddFrame(audio, s.getTime()))
 		if number >= lagCount {
-			require.NoError(t, s.cutter.AddFrame(publish.Frame{Track: media.TrackVideo0, Number: number - lagCount, DecodeTime: time.Duration(number-lagCount) * time.Microsecond, Size: frameSize}, s.getTime()))
+			require.NoError(t, s.cutter.AddFrame(publish.Frame{Track: media.TrackVideo0, Number: number - lagCount, Size: frameSize}, s.getTime()))
 			require.NoError(t, s.cutter.AddVideoData(media.TrackVideo0, number-lagCount, make([]byte, frameSize)))
 		}
 	}

@@ -56,8 +56,10 @@ func TestFramesResentToANewGenerationAreSavedButNotLive(t *testing.T) {
 		switch capturedAt := entry.CaptureTime.Sub(testStart); {
 		case capturedAt < resumedAt:
 			require.True(t, entry.Hold && !entry.Tracks[0].Present && !entry.Tracks[1].Present, "entry at %s", capturedAt)
-		case capturedAt > resumedAt+time.Second-media.TimestampTolerance && !entry.EndOfShow:
-			require.True(t, !entry.Hold && entry.Tracks[0].Present && entry.Tracks[1].Present, "entry at %s", capturedAt)
+		case capturedAt > resumedAt+900*time.Millisecond && !entry.EndOfShow:
+			// The first keyframe after the failover is at 4 s.
+			hasPicture := capturedAt+entry.Duration > 4*time.Second+media.TimestampTolerance
+			require.True(t, !entry.Hold && entry.Tracks[0].Present && entry.Tracks[1].Present == hasPicture, "entry at %s", capturedAt)
 		}
 	}
 }
