@@ -24,3 +24,5 @@ Four backlogs on uplinks of 0.99 to 1.02 times the bitrate now hold until the up
 **Open, with no possible fix.** Let an uplink without spare capacity be silent for a time, and then never idle. Each later packet arrives once the bytes before it are sent, whenever it was encoded. An encoder that paused and one whose uplink stalled therefore deliver the same bytes at the same instants, and RTMP has no capture time. Any rule is wrong for one of them. The gateway holds if the delay varies or the sizes show a queue, and otherwise assumes a pause. A proxy that forwards whole messages hides the saturation in the same way. The gateway beside the encoder has neither problem.
 
 **Tests.** `TestPauseOnAPathWithJitterIsFollowedOnceTheDelayStopsFalling`, `TestBacklogOnAnUplinkThatMatchesTheBitrateKeepsItsCaptureTimes`, `TestPauseIsFollowedOnAnUplinkWithLittleSpareCapacity`. Expected to fail: `TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity`.
+
+[Pings](../rtmp-pings.md) have since resolved this for encoders that answer them, and that test is an ordinary one.

@@ -97,12 +97,12 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Duration) (adjustme
 		f.lowestDelay, f.hasShrunk = f.minDelay, isShrinking
 	}
 	isFalling := f.minDelay <= f.previousMinDelay-maxDelayNoise
-	mayBePause := (delay - f.firstDelay).Abs() <= maxSteadyDelay
+	trend := delayTrend{hasStepped: f.minDelay > f.previousMinDelay+2*maxSteadyDelay, isSteady: (delay - f.firstDelay).Abs() <= maxSteadyDelay}
 	if f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay {
 		adjustment = min(f.minDelay, maxSlewPerWindow)
 	} else {
 		adjustment = f.inferPause(isFalling)
-		if mayBePause = mayBePause || adjustment > 0; f.pings.isAnswering(f.minDelay) {
+		if trend.seemsPause = adjustment > 0; f.pings.isAnswering(f.minDelay) {
 			adjustment = f.verifyPause(adjustment, now, isFalling, isSaturated)
 		}
 		adjustment = min(adjustment, f.minDelay, delay)
@@ -113,7 +113,8 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Duration) (adjustme
 	for index := range f.history {
 		f.history[index].delay = max(f.history[index].delay-adjustment, 0)
 	}
-	f.pings.endWindow(f.minDelay-adjustment, adjustment, now, mayBePause)
+	trend.minDelay, trend.wasAdjusted = f.minDelay-adjustment, adjustment > maxSlewPerWindow
+	f.pings.endWindow(trend, now)
 	f.windowStart, f.previousMinDelay, f.minDelay, f.busyTime = now, f.minDelay-adjustment, max(delay-adjustment, 0), 0
 	f.firstDelay = f.minDelay
 	return adjustment

@@ -11,9 +11,9 @@ const (
 	pingTimeout = 5 * time.Second
 	// baselinePingCount is the number of prompt responses, without a delay of the media, after which an encoder's responses count.
 	baselinePingCount = 2
-	// A delay that a ping has shown to be a backlog gets the next ping once it has changed by minPingedDelayChange, or after maxPingInterval.
-	minPingedDelayChange = 500 * time.Millisecond
-	maxPingInterval      = 30 * time.Second
+	// A delay that a ping has shown to be a backlog gets the next ping once it has fallen by minPingedDelayFall, or after maxPingInterval.
+	minPingedDelayFall = 500 * time.Millisecond
+	maxPingInterval    = 30 * time.Second
 )
 
 // Uplink is the evidence of a queue between an encoder and its receiver, for the time since the previous packet.
@@ -30,9 +30,11 @@ type Uplink struct {
 // roundTripMeter splits a delay into the uplink's share, which pings have too, and the encoder's. The zero value is ready to use.
 //
 // It asks for few pings. An encoder that closes its socket with a ping unread, or gets one afterwards,
-// resets the connection and loses the media that it has not sent. So a backlog that drains gets none.
+// resets the connection and loses the media that it has not sent. So a backlog that grows gradually or drains gets none.
 type roundTripMeter struct {
 	needsPing bool
+	// mayHavePaused is true from a step of the delay until a response shows that the uplink has caused it.
+	mayHavePaused bool
 	// baselineCount responses have come without a delay of the media, the fastest after minRoundTrip.
 	baselineCount         int
 	minRoundTrip, pingAge time.Duration
@@ -86,12 +88,26 @@ func (m *roundTripMeter) showsShortQueue() bool {
 	return m.latest.receivedAt > 0 && m.latest.queueDelay <= minPingQueueDelay && m.pingAge <= m.minRoundTrip+minPingQueueDelay
 }
 
-// endWindow takes the delay that remains after the window's adjustment. mayBePause is false if it is evidently a backlog.
-func (m *roundTripMeter) endWindow(minDelay, adjustment, now time.Duration, mayBePause bool) {
-	if m.readSize = 0; minDelay <= maxSteadyDelay || adjustment > maxSlewPerWindow {
-		m.latest, m.previous, m.needsPing = pingResponse{}, pingResponse{}, minDelay <= maxSteadyDelay && m.baselineCount < baselinePingCount
+// delayTrend describes the delay that remains at the end of a window.
+type delayTrend struct {
+	minDelay time.Duration
+	// hasStepped is true if it has grown at once, and isSteady if it has hardly changed within the window.
+	hasStepped, isSteady bool
+	// seemsPause is true if the other signs show a pause. wasAdjusted is true if the capture times have followed one.
+	seemsPause, wasAdjusted bool
+}
+
+// endWindow decides whether to ask for a ping.
+func (m *roundTripMeter) endWindow(trend delayTrend, now time.Duration) {
+	if m.readSize = 0; trend.minDelay <= maxSteadyDelay || trend.wasAdjusted || trend.hasStepped {
+		m.latest, m.previous, m.mayHavePaused = pingResponse{}, pingResponse{}, trend.hasStepped
+	}
+	if trend.minDelay <= maxSteadyDelay {
+		m.needsPing = m.baselineCount < baselinePingCount
 		return
 	}
-	hasChanged := (minDelay-m.latest.queueDelay-m.latest.encoderDelay).Abs() > minPingedDelayChange || now-m.latest.receivedAt > maxPingInterval
-	m.needsPing = m.isAnswering(minDelay) && mayBePause && (m.latest.receivedAt == 0 || m.showsShortQueue() || hasChanged)
+	hasResponse := m.latest.receivedAt > 0
+	m.mayHavePaused = m.mayHavePaused && (!hasResponse || m.latest.encoderDelay > maxSteadyDelay)
+	isStale := m.latest.queueDelay+m.latest.encoderDelay-trend.minDelay > minPingedDelayFall || now-m.latest.receivedAt > maxPingInterval
+	m.needsPing = m.isAnswering(trend.minDelay) && (trend.seemsPause || m.mayHavePaused && trend.isSteady) && (!hasResponse || m.showsShortQueue() || isStale)
 }

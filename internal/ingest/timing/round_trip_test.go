@@ -1,0 +1,70 @@
+package timing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// runPingedShow passes 40 s of one track through an uplink. From 5 s on, frames have pause plus the result of findQueueDelay.
+// The encoder answers pings until answerEnd. The result has the pings after the first 5 s, and the capture clock's total adjustment.
+func runPingedShow(pause, answerEnd time.Duration, isSaturated bool, findQueueDelay func(elapsed time.Duration) time.Duration) (pingCount int, adjustment time.Duration) {
+	const faultTime = 5 * time.Second
+	estimator := newUplinkEstimator()
+	var arrivedAt, pingedAt time.Duration
+	for elapsed := time.Duration(0); elapsed < 40*time.Second; elapsed += clockTestInterval {
+		sentAt, previous := elapsed, arrivedAt
+		if arrivedAt = elapsed; elapsed >= faultTime {
+			sentAt += pause
+			arrivedAt = max(previous, sentAt+findQueueDelay(elapsed-faultTime))
+		}
+		uplink := Uplink{ReadSize: 2000}
+		if isSaturated && elapsed >= faultTime {
+			uplink.BusyTime = arrivedAt - previous
+		}
+		if pingedAt > 0 && sentAt > pingedAt && sentAt < answerEnd {
+			uplink.RoundTrip, pingedAt = arrivedAt-pingedAt, 0
+		} else if pingedAt > 0 {
+			uplink.PingAge = arrivedAt - pingedAt
+		}
+		estimator.ObserveUplink(uplink, arrivedAt)
+		estimator.passFrame(media.TrackVideo0, elapsed, elapsed, arrivedAt)
+		if estimator.TakePingRequest() && pingedAt == 0 {
+			if pingedAt = arrivedAt; elapsed >= faultTime {
+				pingCount++
+			}
+		}
+	}
+	return pingCount, estimator.tracks.capture.offset
+}
+
+func TestBacklogThatGrowsOrDrainsGetsNoPing(t *testing.T) {
+	for name, findQueueDelay := range map[string]func(time.Duration) time.Duration{
+		"grows slowly": func(elapsed time.Duration) time.Duration { return elapsed / 5 },
+		"grows fast":   func(elapsed time.Duration) time.Duration { return elapsed / 2 },
+		"drains":       func(elapsed time.Duration) time.Duration { return max(10*time.Second-elapsed/2, 0) },
+	} {
+		pingCount, adjustment := runPingedShow(0, time.Hour, true, findQueueDelay)
+		assert.Zero(t, pingCount, name)
+		assert.Less(t, adjustment, maxJumpError, name)
+	}
+}
+
+func TestSteadyBacklogBehindAProxyKeepsItsCaptureTimes(t *testing.T) {
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 8 * time.Second, 20 * time.Second} {
+		pingCount, adjustment := runPingedShow(0, time.Hour, false, func(time.Duration) time.Duration { return delay })
+		assert.LessOrEqual(t, pingCount, 2, "delay %s", delay)
+		assert.Less(t, adjustment, maxJumpError, "delay %s", delay)
+	}
+}
+
+func TestPauseIsFollowedWheneverTheEncoderStopsAnswering(t *testing.T) {
+	const pause = 4 * time.Second
+	for _, answerEnd := range []time.Duration{0, 1500 * time.Millisecond, 4 * time.Second, time.Hour} {
+		_, adjustment := runPingedShow(pause, answerEnd, false, func(time.Duration) time.Duration { return 0 })
+		assert.InDelta(t, pause, adjustment, float64(maxJumpError), "answers until %s", answerEnd)
+	}
+}
