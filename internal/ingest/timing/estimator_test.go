@@ -195,3 +195,44 @@ func TestAudioThatItsEncoderResynchronizesStaysAligned(t *testing.T) {
 		requireAligned(t, frames, 0, 100*time.Millisecond)
 	})
 }
+
+func TestEveryFrameIsReturnedInOrderForAnyTimes(t *testing.T) {
+	steps := []time.Duration{0, 20 * time.Millisecond, 20 * time.Millisecond, 70 * time.Millisecond, -50 * time.Millisecond, 400 * time.Millisecond, 4 * time.Second, -4 * time.Second, time.Hour}
+	property.Check(t, func(t *rapid.T) {
+		estimator := Estimator[int]{HasUplink: rapid.Bool().Draw(t, "has uplink")}
+		random, faultPercent := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), rapid.IntRange(0, 100).Draw(t, "fault percent")
+		drawStep := func() time.Duration {
+			if random.IntN(100) < faultPercent {
+				return steps[random.IntN(len(steps))]
+			}
+			return audioInterval
+		}
+		var timestamps, decodeTimes [media.TrackCount]time.Duration
+		var addedCounts, takenCounts [media.TrackCount]int
+		takeFrames := func(now time.Duration) {
+			for frame, found := estimator.TakeFrame(now); found; frame, found = estimator.TakeFrame(now) {
+				if frame.Payload != takenCounts[frame.Track] || frame.Payload > 0 && frame.DecodeTime <= decodeTimes[frame.Track] {
+					t.Fatalf("expected frame %d after decode time %s, got %+v", takenCounts[frame.Track], decodeTimes[frame.Track], frame)
+				}
+				takenCounts[frame.Track], decodeTimes[frame.Track] = frame.Payload+1, frame.DecodeTime
+			}
+		}
+		var now time.Duration
+		for range 2000 {
+			track := testTracks[random.IntN(len(testTracks))]
+			now, timestamps[track] = now+max(drawStep(), 0)/3, timestamps[track]+drawStep()
+			times := Times{Track: track, DecodeTime: timestamps[track], ArrivedAt: now}
+			if track == media.TrackAudio {
+				times.Duration = audioInterval
+			}
+			estimator.AddFrame(Frame[int]{times, addedCounts[track]})
+			addedCounts[track]++
+			estimator.Advance(now)
+			takeFrames(now)
+		}
+		estimator.Flush()
+		takeFrames(now + maxPacingDelay)
+		require.Equal(t, addedCounts, takenCounts)
+		require.False(t, estimator.IsWaiting())
+	})
+}
