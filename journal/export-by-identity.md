@@ -31,7 +31,15 @@ Frames are ordered by number and not by decode time, because the hosts and entri
 
 Before the change, the export tests of 65ef63e recorded their logs and results. 194 logs with 251 exports are kept, and every file and manifest is still identical. Almost nothing could be cut from the old reader: each branch serves something that a released origin writes.
 
-**Size.** The old package had 1,997 lines. The new one has about 1,850 with its input and output packages, which the old reader shares. That is a smaller gain than expected: about 1,100 lines of inference went, and streaming, filler by frame and the handover between the two readers came.
+The first version of the mixed reader had three faults, which no synthetic test showed:
+
+| Fault | Found by | Fix |
+|---|---|---|
+| Late pictures counted as following a loss unless their `frame_num` was readable | The audit's rolling upgrade after a host's stall | Numbers, times and adjacent entries decide first |
+| An old origin dates a part's first picture before the previous one. That track then waited for the other to leave the clock too, so video followed all the audio, up to 40 s late | The media tester, a model | A picture that overlaps by less than a part keeps its presentation time. A track waits only until the other reaches its position |
+| A range inside old late parts was empty, or lacked its keyframe | The media tester | In such a session, the search reads the merged frames |
+
+**Size.** The old package had 1,997 lines. The new one has 1,411, or 1,887 with its input and output packages, which the old reader shares. That is a smaller gain than expected: about 1,100 lines of inference went, and streaming, filler by frame and the handover between the two readers came.
 
 ## The test
 
