@@ -4,7 +4,7 @@
 // its cores into groups, splits each package into shards, and runs one job at a time
 // on each group. It needs taskset, and starts in the module's root directory:
 //
-//	go run ./test/runner [-race] [-run PATTERN] [PACKAGE...]
+//	go run ./test/runner [-race] [-isolate] [-run PATTERN] [PACKAGE...]
 package main
 
 import (
@@ -20,6 +20,7 @@ import (
 func main() {
 	var settings options
 	flag.BoolVar(&settings.hasRaceDetector, "race", false, "enable the race detector")
+	flag.BoolVar(&settings.isolatesNetwork, "isolate", false, "give each job its own network namespace, so that tests with fixed ports cannot collide (needs root)")
 	flag.BoolVar(&settings.isVerbose, "v", false, "print the output of tests that pass")
 	flag.IntVar(&settings.coresPerGroup, "cores", 4, "cores for each job")
 	pattern := flag.String("run", "", "run only the top-level tests that match this regular expression")
@@ -39,10 +40,10 @@ func main() {
 }
 
 type options struct {
-	hasRaceDetector, isVerbose bool
-	coresPerGroup              int
-	testPattern                *regexp.Regexp
-	packagePatterns            []string
+	hasRaceDetector, isolatesNetwork, isVerbose bool
+	coresPerGroup                               int
+	testPattern                                 *regexp.Regexp
+	packagePatterns                             []string
 }
 
 func runTests(ctx context.Context, settings options) error {
@@ -62,5 +63,5 @@ func runTests(ctx context.Context, settings options) error {
 	if err != nil {
 		return err
 	}
-	return runJobs(ctx, jobs, splitEvenly(cores, max(len(cores)/settings.coresPerGroup, 1)), settings.isVerbose)
+	return runJobs(ctx, jobs, splitEvenly(cores, max(len(cores)/settings.coresPerGroup, 1)), settings)
 }

@@ -32,7 +32,7 @@ func listCores() ([]string, error) {
 }
 
 // runJobs starts jobs in order, each on the next free element of coreGroups. It returns an error for each job that failed.
-func runJobs(ctx context.Context, jobs []job, coreGroups [][]string, isVerbose bool) error {
+func runJobs(ctx context.Context, jobs []job, coreGroups [][]string, settings options) error {
 	if len(jobs) == 0 {
 		return errors.New("no test matches")
 	}
@@ -48,13 +48,13 @@ func runJobs(ctx context.Context, jobs []job, coreGroups [][]string, isVerbose b
 		workers.Go(func() {
 			for next := range queue {
 				startedAt := time.Now()
-				output, err := next.run(ctx, cores, isVerbose)
+				output, err := next.run(ctx, cores, settings)
 				mutex.Lock()
 				result := "ok  "
 				if err != nil {
 					result, failures = "FAIL", append(failures, fmt.Errorf("FAIL %s: %w", next, err))
 				}
-				if err != nil || isVerbose {
+				if err != nil || settings.isVerbose {
 					fmt.Printf("%s", output)
 				}
 				fmt.Printf("%s %6.1fs %s\n", result, time.Since(startedAt).Seconds(), next)
@@ -66,9 +66,14 @@ func runJobs(ctx context.Context, jobs []job, coreGroups [][]string, isVerbose b
 	return errors.Join(failures...)
 }
 
-func (j job) run(ctx context.Context, cores []string, isVerbose bool) ([]byte, error) {
-	command := exec.CommandContext(ctx, "taskset", "--cpu-list", strings.Join(cores, ","), j.binary, "-test.paniconexit0",
-		"-test.timeout="+jobTimeout.String(), "-test.v="+strconv.FormatBool(isVerbose), "-test.run=^("+strings.Join(j.testNames, "|")+")$")
+func (j job) run(ctx context.Context, cores []string, settings options) ([]byte, error) {
+	arguments := []string{"--cpu-list", strings.Join(cores, ",")}
+	if settings.isolatesNetwork {
+		arguments = append(arguments, "unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh")
+	}
+	arguments = append(arguments, j.binary, "-test.paniconexit0", "-test.timeout="+jobTimeout.String(),
+		"-test.v="+strconv.FormatBool(settings.isVerbose), "-test.run=^("+strings.Join(j.testNames, "|")+")$")
+	command := exec.CommandContext(ctx, "taskset", arguments...)
 	command.Dir, command.Env = j.directory, append(os.Environ(), j.environment...)
 	// A process that a failed test leaves behind must not keep the output open.
 	command.WaitDelay = 10 * time.Second

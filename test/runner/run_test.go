@@ -27,7 +27,7 @@ func TestOneFailedJobFailsTheRunAndTheOthersStillRun(t *testing.T) {
 	err = runJobs(t.Context(), []job{
 		{importPath: "failing", directory: directory, binary: script, testNames: []string{"TestA"}, environment: []string{"STATUS=1"}},
 		{importPath: "passing", directory: directory, binary: script, testNames: []string{"TestB"}, environment: []string{"STATUS=0"}},
-	}, [][]string{cores}, false)
+	}, [][]string{cores}, options{})
 	require.EqualError(t, err, "FAIL failing TestA and 0 more: exit status 1")
 	calls, err := os.ReadFile(filepath.Join(directory, "calls"))
 	require.NoError(t, err)
