@@ -37,11 +37,25 @@ func (r *frameRange) getCaptureTime(decodeTime time.Duration) time.Time {
 	return media.GetSessionStart(r.Session).Add(decodeTime + r.CaptureOffset)
 }
 
+// findStart returns the capture time of the first frame, which for a part is that of any track of its entry. A range thus ends with a whole entry.
+func (r *frameRange) findStart() time.Time {
+	start := r.getCaptureTime(r.FirstDecodeTime)
+	if r.state == nil || r.isBacklog {
+		return start
+	}
+	for _, part := range r.state.Parts {
+		if len(part.DecodeTimes) > 0 {
+			start = getEarlier(start, media.GetSessionStart(r.Session).Add(part.DecodeTimes[0]+part.CaptureOffset))
+		}
+	}
+	return start
+}
+
 // listRanges returns the frames of track that record names, except those outside the scanned capture times.
 func (s *indexSummary) listRanges(record *media.IndexRecord, track media.Track) (ranges []*frameRange, _ error) {
 	addRange := func(frames media.BacklogRange, state *media.OriginState, isBacklog bool) {
 		added := &frameRange{BacklogRange: frames, record: record, state: state, isBacklog: isBacklog}
-		if frames.Track != track || frames.Count == 0 || added.getCaptureTime(frames.LastDecodeTime).Before(s.scanFrom) || !s.isBeforeEnd(added.getCaptureTime(frames.FirstDecodeTime)) {
+		if frames.Track != track || frames.Count == 0 || added.getCaptureTime(frames.LastDecodeTime).Before(s.scanFrom) || !s.isBeforeEnd(added.findStart()) {
 			return
 		}
 		if _, isKnown := s.eras[frames.Session]; !isKnown {

@@ -171,7 +171,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 		var next frameKey
 		var missing *source.Frame
 		var lastDecodeTime *time.Duration
-		hasStarted := t.startKey != nil
+		hasStarted, hasEnded := t.startKey != nil, false
 		if hasStarted {
 			next = *t.startKey
 		}
@@ -189,7 +189,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 					next.number = 0
 				}
 			}
-			if len(loaded.frames) == 0 {
+			if len(loaded.frames) == 0 && t.index.isBeforeEnd(loaded.getCaptureTime(loaded.FirstDecodeTime)) {
 				if last := t.describeLastFrame(loaded); last.Number >= next.number && (missing == nil || last.Number > missing.Number) {
 					missing = last
 				}
@@ -209,7 +209,9 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 					missing = nil
 				}
 				hasStarted = hasStarted || !saved.CaptureTime.Before(t.index.startTime)
-				if hasStarted && (!loaded.isBacklog || t.index.isBeforeEnd(saved.CaptureTime)) && !yield(frame, nil) {
+				// After the range, only the rest of the last entry's part is exported.
+				hasEnded = !t.index.isBeforeEnd(saved.CaptureTime) && (hasEnded || loaded.isBacklog || frame.FollowsLoss)
+				if hasStarted && !hasEnded && !yield(frame, nil) {
 					return
 				}
 			}

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -152,5 +153,23 @@ func TestGenerationWithAnEarlierClockDoesNotReplaceABacklog(t *testing.T) {
 		}
 		actual, _ := store.exportHostFrames(time.Time{})
 		require.Equal(t, store.listDecodableFrames(), actual)
+	}
+}
+
+func TestRangeFromTheStartIsAPrefixOfTheWholeFile(t *testing.T) {
+	for _, frameRate := range []float64{15, 25, 30, 60} {
+		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+		store.runSchedule(0, hostSchedule{options: synthetic.Options{FrameRate: frameRate, AudioBitrate: 32_000}, end: 4 * time.Second})
+		writeFile := func(to time.Duration) []byte {
+			export, err := Plan(t.Context(), store, Range{Channel: "ch0", Rendition: media.TrackVideo0, To: showStart.Add(to)})
+			require.NoError(t, err)
+			var file bytes.Buffer
+			require.NoError(t, export.WriteFile(t.Context(), &file))
+			return file.Bytes()
+		}
+		whole := writeFile(time.Hour)
+		for to := 5 * time.Millisecond; to < 3*time.Second; to += 5 * time.Millisecond {
+			require.True(t, bytes.HasPrefix(whole, writeFile(to)), "until %s at %v fps", to, frameRate)
+		}
 	}
 }

@@ -270,7 +270,7 @@ func (w *timelineWriter) fillTracks(position time.Duration, isOutage bool) {
 // coverEvents extends the file over the events before limit, which happened while the show waited for its host.
 func (w *timelineWriter) coverEvents(limit time.Time) {
 	for event := w.events.next; event != nil && event.isBefore(limit, w.reference); event = w.events.next {
-		if position := w.getPosition(event.time); position >= w.getEnd() {
+		if position := w.getPosition(event.time); position-w.getEnd() >= minOutage {
 			w.fillTracks(position+minOutage, true)
 		}
 		w.writeNextEvent(w.getEnd())

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// fragmentDuration is the length at which a fragment ends.
+	// fragmentDuration is the length at which a fragment of filler or late frames ends. A part is one fragment.
 	fragmentDuration = 200 * time.Millisecond
 	// A picture lasts until the next one for up to three times the previous frame interval, within these limits. A longer wait is a gap.
 	minStillDuration = time.Second
@@ -82,6 +82,9 @@ func (t *trackWriter) restart() {
 func (t *trackWriter) appendFrame(frame *source.Frame, position time.Duration) {
 	if (t.last == nil || t.last.Run != frame.Run) && !frame.IsBacklog && frame.Part.IsSaved {
 		t.timeline.keepError(t.timeline.file.ListPart(t.Config.Track, frame.Entry, max(position+frame.Entry.CaptureTime.Sub(frame.CaptureTime), 0), frame.Part.Payload))
+	}
+	if next := t.frames.next; next == nil || next.Run != frame.Run {
+		defer t.flush()
 	}
 	isContinuous := t.last != nil && t.last.Session == frame.Session && !frame.FollowsLoss
 	presentationTicks, startTicks := t.toTicks(position)+t.toTicks(frame.CompositionOffset), max(t.toTicks(position), t.minTicks)
@@ -228,7 +231,7 @@ func (t *trackWriter) appendSample(sample media.Frame, isFiller bool) {
 		t.flush()
 	}
 	t.fragment, t.isFiller, t.endTicks = append(t.fragment, sample), isFiller, sample.DecodeTime+sample.Duration
-	if t.isInGap = t.isInGap && isFiller; t.toDuration(t.endTicks-t.fragment[0].DecodeTime) >= fragmentDuration {
+	if t.isInGap = t.isInGap && isFiller; (isFiller || t.last == nil || t.last.IsBacklog) && t.toDuration(t.endTicks-t.fragment[0].DecodeTime) >= fragmentDuration {
 		t.flush()
 	}
 }
