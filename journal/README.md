@@ -7,6 +7,9 @@ Each entry records a design decision: the problem, the options with their number
 | Entry | Result |
 |---|---|
 | [Cutting the timeline](timeline.md) | The origin cuts from audio and the headers of video, so an entry never waits for video data |
+| [Frame identity](frame-identity.md) | The publisher fixes each frame's number and times, and late frames are appended. The origin infers nothing |
+| [Track clocks](track-clock.md) | One estimator predicts each track's timestamps, and ignores single steps |
+| [RTMP pings](rtmp-pings.md) | Their answers tell a backlog from a pause |
 | [Repairing encoders' streams](ingest-repair.md) | The gateway repairs a stream once. Before, 16 of 27 inputs from public bug reports lost media or the connection |
 | [The host's uplink](host-uplink.md) | Separate connections do not keep audio timely, so the publisher limits its own video |
 | [SRT and WHIP](srt-and-whip.md) | One source interface. SRT needs a latency of 300 ms to lose nothing at 5% loss |
@@ -19,6 +22,7 @@ Each entry records a design decision: the problem, the options with their number
 | Entry | Result |
 |---|---|
 | [Replication](replication.md) | The origin flushes before it sends, so every record on a follower is saved |
+| [Export by identity](export-by-identity.md) | Recordings merge frames by session and number. A frozen reader handles earlier data |
 | [A replica's history](replica-history.md) | What a replica may answer after losses and replacements |
 | [Replication under overload](replica-load.md) | One copy of the audio crosses a cap, and repair yields to live media |
 | [Priority on the disk](disk-priority.md) | The disk queue has the order of the links |
@@ -57,6 +61,7 @@ Each entry records a design decision: the problem, the options with their number
 | [The playout target](playout-target.md) | The target follows the path |
 | [One push response or two](push-responses.md) | Two, because one misses the limit on audio gaps |
 | [Failover](viewer-failover.md) | Hedges are bounded, so they do not amplify an overload |
+| [Return to the join's site](return-to-the-join-site.md) | A viewer that a fault has moved goes back |
 | [Distant viewers](distant-viewers.md) | A request's timeout starts after the handshakes |
 
 ## Control
