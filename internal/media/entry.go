@@ -62,8 +62,8 @@ type TrackEntry struct {
 	Keyframe bool
 	// IsPushOnly marks a present video part that stock HLS players cannot play, and get the slate for.
 	IsPushOnly bool
-	// IsFrozen marks a present video part that repeats a picture although the next one is overdue.
-	IsFrozen bool
+	// IsBlank marks a present video part with a grey picture of the origin's, because the host's next one is overdue.
+	IsBlank bool
 }
 
 // Event is a timed event, such as a bid or a question.

@@ -21,7 +21,7 @@ const (
 	fieldTrackNumber     = 1
 	fieldTrackCodec      = 2
 	fieldTrackIsPushOnly = 3
-	fieldTrackIsFrozen   = 4
+	fieldTrackIsBlank    = 4
 )
 
 // AppendExtension appends the fields of e that AppendTo leaves out. It appends nothing if all are zero.
@@ -38,11 +38,11 @@ func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
 		buffer = buffer[:eventsStart]
 	}
 	for _, track := range e.Tracks {
-		if track.Codec != CodecDefault || track.IsPushOnly || track.IsFrozen {
+		if track.Codec != CodecDefault || track.IsPushOnly || track.IsBlank {
 			fields := wire.AppendUintField(scratch[:0], fieldTrackNumber, uint64(track.Track))
 			fields = wire.AppendUintField(fields, fieldTrackCodec, uint64(track.Codec))
 			fields = wire.AppendBoolField(fields, fieldTrackIsPushOnly, track.IsPushOnly)
-			buffer = wire.AppendBytesField(buffer, fieldTrack, wire.AppendBoolField(fields, fieldTrackIsFrozen, track.IsFrozen))
+			buffer = wire.AppendBytesField(buffer, fieldTrack, wire.AppendBoolField(fields, fieldTrackIsBlank, track.IsBlank))
 		}
 	}
 	return buffer
@@ -83,7 +83,7 @@ func (e *Event) readExtension(reader *wire.Reader, message []byte) {
 func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 	var track Track
 	var codec Codec
-	var isPushOnly, isFrozen bool
+	var isPushOnly, isBlank bool
 	for field := range reader.ReadFields(message) {
 		switch field.Number {
 		case fieldTrackNumber:
@@ -92,13 +92,13 @@ func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 			codec = Codec(field.Uint)
 		case fieldTrackIsPushOnly:
 			isPushOnly = field.Uint != 0
-		case fieldTrackIsFrozen:
-			isFrozen = field.Uint != 0
+		case fieldTrackIsBlank:
+			isBlank = field.Uint != 0
 		}
 	}
 	for position := range e.Tracks {
 		if target := &e.Tracks[position]; target.Track == track {
-			target.Codec, target.IsPushOnly, target.IsFrozen = codec, isPushOnly, isFrozen
+			target.Codec, target.IsPushOnly, target.IsBlank = codec, isPushOnly, isBlank
 		}
 	}
 	for position := range e.Configs {

@@ -8,13 +8,13 @@
 
 | Input | Fix | Live before | Live after |
 |---|---|--:|--:|
-| Three static pauses of 1.4 s | Repeat for 10 s. The entry marks an overdue picture as frozen, so the state still becomes `degraded` | 18 of 180 pictures | 180 |
+| Three static pauses of 1.4 s | After the second of repeats, 6 s of grey pictures that are no references, so decoding continues after them. The state still becomes `degraded` | 18 of 180 pictures | 180 |
 | Four gaps of 0.6 s with B-frames | [Repeats between reordered pictures](wrong-12-reordered-low-frame-rate.md) | 103 of 228 pictures | 228 |
 | A static pause of 4 s without audio | Repeat instead of holding while the host's pings arrive | Not recorded | 180 of 180 pictures |
 | Three microphone switches of 300 ms | Wait 550 ms for audio that was present | 359 of 423 frames | 423 |
 
-**Cost.** When audio really stops, video waits once: the longest pause between entries grows from under 400 ms to under 700 ms. The first wait was 700 ms, with which 2 and 4 of 12 viewers stalled for 0.1 s at a mute of 1 and 4 s. With 550 ms none did, in one run. A camera that stops shows its last picture for 10 s instead of 1 s. A show without audio whose RTMP uplink stalls is `degraded` for 10 s before it is `reconnecting`.
+**Cost.** When audio really stops, video waits once: the longest pause between entries grows from under 400 ms to under 700 ms. The first wait was 700 ms, with which 2 and 4 of 12 viewers stalled for 0.1 s at a mute of 1 and 4 s. With 550 ms none did, in one run. A grey picture has a byte for each macroblock: 144 kbit/s at 720p. A show without audio whose RTMP uplink stalls is `degraded` at first, and `reconnecting` only after 7 s.
 
-**Not chosen.** Repeats without a limit would keep a stopped camera's last picture on screen for good. A picture that is static for over 10 s therefore still needs a keyframe.
+**Failed attempt.** The first fix repeated the last picture for 10 s. `TestFFmpegKeepsAudioWhileVideoIsLost` failed, and rightly: a stopped camera's picture misleads bidders. Weighted prediction would make a grey picture of a few bytes, but the Baseline profile lacks it. A picture that is static for over 7 s still needs a keyframe.
 
 **Tests.** `TestPicturesAfterAGapAreLive`, `TestStaticPictureWithoutAudioIsLiveOnlyWhileItsHostIsConnected` and `TestAudioWhoseLagGrowsInStepsIsLive`.

@@ -179,9 +179,13 @@ func (c *Cutter) cutVideo(video *input, next *cut, trackEntry *media.TrackEntry,
 		if next.isHold || !c.canRepeat(video) || !video.format.isSame(next.layout[video.track]) || video.checkStarved(now) {
 			return nil
 		}
-		trackEntry.Present, trackEntry.IsFrozen, trackEntry.IsPushOnly = true, c.isFrozen(video), video.isPushOnly()
+		trackEntry.Present, trackEntry.IsBlank, trackEntry.IsPushOnly = true, c.measureOverdue(video) >= 0, video.isPushOnly()
 		named.First, named.IsRepeat, named.Repeat = video.nextInPart, true, video.findRepeat()
-		return video.addVideoPart(c.nextIndex, *trackEntry, *named, 0, now)
+		part := video.addVideoPart(c.nextIndex, *trackEntry, *named, 0, now)
+		if trackEntry.IsBlank {
+			part.blankFormat = video.format
+		}
+		return part
 	}
 	trackEntry.Present = !video.checkStarved(now) && c.isDecodable(video.pending[0])
 	trackEntry.Keyframe, trackEntry.IsPushOnly = trackEntry.Present && video.pending[0].Keyframe, trackEntry.Present && video.isPushOnly()

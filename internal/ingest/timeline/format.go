@@ -108,6 +108,9 @@ func (f *format) isSame(other *format) bool {
 	return f == other || f != nil && other != nil && f.version == other.version
 }
 
+// hasVersion accepts nil for f.
+func (f *format) hasVersion(version uint32) bool { return f != nil && f.version == version }
+
 // addParameterSets returns a keyframe that has the SPS and PPS in-band, so that
 // it decodes after a slate under the same initialization segment.
 func (f *format) addParameterSets(accessUnit []byte) []byte {

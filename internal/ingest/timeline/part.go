@@ -20,6 +20,8 @@ type videoPart struct {
 	// frames has nil for each frame whose header has not arrived.
 	frames []*frame
 	prefix videoEncoder
+	// blankFormat is the format of a blank repeat, and nil for any other part.
+	blankFormat *format
 	// isInherited is true if an earlier origin wrote the entry. payload is then kept until the part is saved.
 	isInherited bool
 	payload     []byte

@@ -20,13 +20,20 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 	c.session = newSession(tail[len(tail)-1].FindSession(), now)
 	var segmentStart *media.IndexEntry
 	for _, record := range tail {
+		if record.Entry.PartInSegment == 0 {
+			segmentStart = &record.Entry
+		}
+	}
+	if segmentStart != nil {
+		c.segmentStart, c.segmentHasKeyframe = segmentStart.Start, startsWithKeyframe(segmentStart)
+		err = c.recoverLayout(segmentStart)
+	}
+	for _, record := range tail {
 		entry := &record.Entry
 		if c.updateShowStart(entry); c.last != nil {
 			c.excludeDowntime(findWriteTime(entry).Sub(findWriteTime(c.last)))
 		}
-		if c.last = entry; entry.PartInSegment == 0 {
-			segmentStart = entry
-		}
+		c.last = entry
 		state, counts, stateErr := readState(record)
 		if err = cmp.Or(err, stateErr); stateErr != nil {
 			state = &media.OriginState{}
@@ -37,10 +44,6 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 		c.recoverEntry(record, state, counts, now)
 	}
 	c.excludeDowntime(now.Sub(findWriteTime(c.last)))
-	if segmentStart != nil {
-		c.segmentStart, c.segmentHasKeyframe = segmentStart.Start, startsWithKeyframe(segmentStart)
-		err = errors.Join(err, c.recoverLayout(segmentStart))
-	}
 	if c.layout == (layout{}) {
 		// Retention or an incomplete repair has left no segment start, so the track formats are unknown. The host starts a new show.
 		last := *c.last
@@ -96,7 +99,7 @@ func (c *Cutter) recoverPart(record *media.IndexRecord, trackEntry media.TrackEn
 	}
 	if input.nextInPart = named.First + uint64(count); count > 0 {
 		input.addInterval(record.Entry.Duration / time.Duration(count))
-	} else if input.addInterval(minFreezeDuration); named.Repeat != nil {
+	} else if input.addInterval(minRepeatDuration); named.Repeat != nil {
 		// The repeat of a frame that the host will not resend is known only from such a part.
 		input.repeater.nextNumber, input.repeater.accessUnit = named.First, named.Repeat
 	}
@@ -107,9 +110,11 @@ func (c *Cutter) recoverPart(record *media.IndexRecord, trackEntry media.TrackEn
 	} else if notice, isSaved := c.options.Log.FindSaved(named.Track, index); isSaved && count > 0 {
 		saved.hash = notice.Hash
 		input.addRange(saved)
-	} else if !isSaved && (len(named.DecodeTimes) > 0 || named.Digest != 0 || named.IsRepeat) {
+	} else if !isSaved && (len(named.DecodeTimes) > 0 || named.Digest != 0 || named.IsRepeat && (!trackEntry.IsBlank || c.layout[named.Track].hasVersion(trackEntry.InitVersion))) {
 		part := input.addVideoPart(index, trackEntry, named, count, now)
-		part.frames, part.isInherited = make([]*frame, count), true
+		if part.frames, part.isInherited = make([]*frame, count), true; trackEntry.IsBlank {
+			part.blankFormat = c.layout[named.Track]
+		}
 		c.saveIfComplete(part)
 	}
 }

@@ -9,13 +9,15 @@ import (
 )
 
 // Every part needs a sample, and the slate interrupts decoding until the next
-// keyframe. A part for which the host has no picture therefore repeats the last one.
+// keyframe. A part for which the host has no picture therefore repeats the last one. Once the
+// next picture is overdue, the repeat is blank: it looks like the slate, and decoding continues after it.
 
 const (
-	// maxRepeatDuration is how long a picture is repeated before viewers get the slate.
+	// A picture is overdue after three times the track's recent longest frame interval, within these limits.
+	minRepeatDuration = time.Second
 	maxRepeatDuration = 10 * time.Second
-	// A repeated picture is frozen after three times the track's recent longest frame interval, or after minFreezeDuration.
-	minFreezeDuration = time.Second
+	// maxBlankDuration is how long repeats are blank before viewers get the slate, which costs no bitrate.
+	maxBlankDuration = 6 * time.Second
 )
 
 // repeater is a video track's state for repeating its last picture.
@@ -69,20 +71,20 @@ func (i *input) isSparse() bool {
 	return i.track.IsVideo() && (i.longestInterval == 0 || i.longestInterval > targetPartDuration)
 }
 
-func (c *Cutter) measurePictureAge(video *input) time.Duration {
-	return c.findHead() - (video.lastDecodeTime + c.session.offset)
-}
-
-// isFrozen reports whether the next picture of video is overdue.
-func (c *Cutter) isFrozen(video *input) bool {
-	return video.longestInterval > 0 && c.measurePictureAge(video) >= max(3*video.longestInterval, minFreezeDuration)
+// measureOverdue returns how long the next picture of video has been overdue at the end of the timeline. It is negative before that.
+func (c *Cutter) measureOverdue(video *input) time.Duration {
+	limit := maxRepeatDuration
+	if video.longestInterval > 0 {
+		limit = min(max(3*video.longestInterval, minRepeatDuration), maxRepeatDuration)
+	}
+	return c.findHead() - (video.lastDecodeTime + c.session.offset) - limit
 }
 
 // canRepeat reports whether the next part of input can show its last picture again.
 func (c *Cutter) canRepeat(input *input) bool {
 	state := &input.repeater
 	if !input.track.IsVideo() || !c.wasPresent(input.track) || c.session.state != stateMapped ||
-		!input.format.isSame(c.layout[input.track]) || c.measurePictureAge(input) >= maxRepeatDuration {
+		!input.format.isSame(c.layout[input.track]) || c.measureOverdue(input) >= maxBlankDuration {
 		return false
 	}
 	if state.nextNumber == input.nextInPart {
@@ -114,7 +116,7 @@ func (c *Cutter) cutIdleTracks(now time.Time) bool {
 	for c.updateMapping(false) && !c.isInFirstBurst(now) {
 		isIdle := false
 		for input := range c.session.listInputs() {
-			hasPicture, isOverdue := len(input.pending) > 0 || c.canRepeat(input), !input.isSparse() || len(input.pending) == 0 && c.isFrozen(input)
+			hasPicture, isOverdue := len(input.pending) > 0 || c.canRepeat(input), !input.isSparse() || len(input.pending) == 0 && c.measureOverdue(input) >= 0
 			if isIdle = input.track.IsVideo() && hasPicture && (!isOverdue || c.isStatic(now)); !isIdle {
 				break
 			}
@@ -124,7 +126,7 @@ func (c *Cutter) cutIdleTracks(now time.Time) bool {
 		}
 		next, isReady := c.planCut(false, now.Sub(c.progressAt))
 		if !isReady {
-			return now.Sub(c.progressAt) < maxRepeatDuration
+			return now.Sub(c.progressAt) < maxRepeatDuration+maxBlankDuration
 		}
 		c.writeEntry(next, now)
 	}
@@ -132,5 +134,9 @@ func (c *Cutter) cutIdleTracks(now time.Time) bool {
 }
 
 func encodeRepeat(part *videoPart) []byte {
-	return media.Frame{DecodeTime: part.startTicks, Duration: part.endTicks - part.startTicks, Data: part.named.Repeat}.AppendTo(nil)
+	data := part.named.Repeat
+	if part.blankFormat != nil {
+		data = bitstream.EncodeBlank(data, part.blankFormat.description.SequenceSet)
+	}
+	return media.Frame{DecodeTime: part.startTicks, Duration: part.endTicks - part.startTicks, Data: data}.AppendTo(nil)
 }

@@ -20,12 +20,12 @@ func generatePausedVideo(pause, end time.Duration) []*hostFrame {
 	return video
 }
 
-func isFrozen(entry *media.IndexEntry) bool {
-	return slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return track.IsFrozen })
+func isBlank(entry *media.IndexEntry) bool {
+	return slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return track.IsBlank })
 }
 
 func TestPicturesAfterAGapAreLive(t *testing.T) {
-	for _, pause := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1400 * time.Millisecond, 9 * time.Second} {
+	for _, pause := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1400 * time.Millisecond, 6 * time.Second} {
 		for _, isReordered := range []bool{false, true} {
 			t.Run(fmt.Sprint(pause, " reordered=", isReordered), func(t *testing.T) {
 				video := generatePausedVideo(pause, 14*time.Second)
@@ -39,17 +39,24 @@ func TestPicturesAfterAGapAreLive(t *testing.T) {
 				requireAllLive(t, s.finish(true))
 				assert.Less(t, s.findLongestPause(), 400*time.Millisecond)
 				assert.Zero(t, s.countEntries(isPushOnly))
-				assert.Equal(t, pause > time.Second, s.countEntries(isFrozen) > 0)
+				assert.Equal(t, pause > time.Second, s.countEntries(isBlank) > 0)
 			})
 		}
 	}
 }
 
-func TestVideoThatStopsGivesTheSlate(t *testing.T) {
+func TestVideoThatStopsIsBlankAfterASecondAndThenGivesTheSlate(t *testing.T) {
 	s := newSimulation(t)
 	s.publish(generateAudio(48000, 0, 14*time.Second), generatePausedVideo(time.Minute, 14*time.Second))
 	s.finish(false)
-	assert.False(t, s.records[len(s.records)-1].Entry.Tracks[1].Present)
+	for _, record := range s.records {
+		video, age := record.Entry.Tracks[1], record.Entry.CaptureTime.Sub(testStart.Add(2167*time.Millisecond))
+		assert.Equal(t, age < 7*time.Second, video.Present, "age %s", age)
+		if payload := s.payloads[media.PartKey{Channel: "ch0", Track: video.Track, Index: record.Entry.Index}]; video.Present && age > 0 {
+			const macroblockCount = 20 * 12
+			assert.Equal(t, [2]bool{age > time.Second, age > time.Second}, [2]bool{video.IsBlank, len(payload) > macroblockCount}, "age %s", age)
+		}
+	}
 }
 
 func TestStaticPictureWithoutAudioIsLiveOnlyWhileItsHostIsConnected(t *testing.T) {

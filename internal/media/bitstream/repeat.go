@@ -12,11 +12,14 @@ const (
 	repeatPictureSetID = 255
 	// maxHistoryLength is twice the pictures that a decoder can hold.
 	maxHistoryLength = 32
+	// maxMacroblockCount is the picture size of level 6.2, and bounds the size of a blank picture.
+	maxMacroblockCount = 139264
 )
 
 // CanRepeat reports whether a PictureHistory supports sps.
 func CanRepeat(sps *h264.SPS) bool {
-	return sps.FrameMbsOnlyFlag && !sps.SeparateColourPlaneFlag && sps.PicOrderCntType != 1 && max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) <= 12
+	return sps.FrameMbsOnlyFlag && !sps.SeparateColourPlaneFlag && sps.PicOrderCntType != 1 && max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) <= 12 &&
+		max(sps.PicWidthInMbsMinus1, sps.PicHeightInMapUnitsMinus1) < maxMacroblockCount && countMacroblocks(sps) <= maxMacroblockCount
 }
 
 // PictureHistory follows consecutive pictures in decoding order, so that it can encode a repeat:
@@ -31,14 +34,14 @@ type PictureHistory struct {
 type picture struct {
 	decodeTime, presentationTime time.Duration
 	// frameNumber is frame_num, and orderCount is pic_order_cnt_lsb.
-	frameNumber, orderCount      uint64
-	isReference, isBidirectional bool
+	frameNumber, orderCount                uint64
+	isReference, isBidirectional, isRepeat bool
 }
 
 // AddPicture takes the next access unit. One that it cannot parse empties the history.
 func (h *PictureHistory) AddPicture(accessUnit []byte, sps *h264.SPS, decodeTime, compositionOffset time.Duration) {
 	added, isIDR, isValid := parsePicture(accessUnit, sps)
-	if h.sps = sps; isIDR || !isValid {
+	if h.sps, isValid = sps, isValid && !added.isRepeat; isIDR || !isValid {
 		h.pictures = h.pictures[:0]
 	} else if len(h.pictures) == maxHistoryLength {
 		h.pictures = slices.Delete(h.pictures, 0, maxHistoryLength/2)
@@ -63,7 +66,8 @@ func parsePicture(accessUnit []byte, sps *h264.SPS) (parsed picture, isIDR, isVa
 			parsed.orderCount = reader.readBits(sps.Log2MaxPicOrderCntLsbMinus4 + 4)
 		}
 		parsed.isReference, parsed.isBidirectional = unit[0]&0x60 != 0, header.Type == SliceB
-		return parsed, isIDR, reader.err == nil && header.PictureSetID != repeatPictureSetID
+		parsed.isRepeat = header.PictureSetID == repeatPictureSetID
+		return parsed, isIDR, reader.err == nil
 	}
 	return parsed, false, false
 }
@@ -119,12 +123,7 @@ func (h *PictureHistory) EncodeRepeat() []byte {
 	shown, sps := h.findShown(), h.sps
 	latest, copied := h.selectReference(shown)
 	frameNumberBits := int(sps.Log2MaxFrameNumMinus4 + 4)
-	slice := writer{buffer: []byte{byte(h264.NALUTypeNonIDR)}}
-	slice.writeGolomb(0, int(SliceP), repeatPictureSetID)
-	slice.writeBits(latest.frameNumber+1, frameNumberBits)
-	if sps.PicOrderCntType == 0 {
-		slice.writeBits(shown.orderCount+1, int(sps.Log2MaxPicOrderCntLsbMinus4+4))
-	}
+	slice := startRepeat(SliceP, latest.frameNumber+1, shown.orderCount+1, sps)
 	if copied == latest {
 		slice.writeBits(0, 2) // no reference count override or list modification
 	} else {
@@ -134,6 +133,41 @@ func (h *PictureHistory) EncodeRepeat() []byte {
 	}
 	slice.writeGolomb(0, 1) // slice_qp_delta, deblocking off
 	// mb_skip_run covers the picture.
-	slice.writeGolomb(int(sps.PicWidthInMbsMinus1+1) * int(sps.PicHeightInMapUnitsMinus1+1))
-	return AppendNALUnit(AppendNALUnit(nil, encodePictureSet(repeatPictureSetID, int(sps.ID))), finishNALUnit(&slice))
+	slice.writeGolomb(countMacroblocks(sps))
+	return finishRepeat(&slice, sps)
+}
+
+// EncodeBlank returns a grey picture that takes the place of repeat, a result of EncodeRepeat. It has about a byte for each macroblock.
+func EncodeBlank(repeat []byte, sps *h264.SPS) []byte {
+	order, _, _ := parsePicture(repeat, sps)
+	slice := startRepeat(SliceI, order.frameNumber, order.orderCount, sps)
+	slice.writeGolomb(0, 1) // slice_qp_delta, deblocking off
+	// I_16x16 with DC prediction is followed by one bit for each of these: the chroma prediction
+	// mode of 4:2:0 and 4:2:2, mb_qp_delta, and the empty DC block of luma, or of each plane in 4:4:4.
+	const intraDC = 3
+	bitCount := [...]int{2, 3, 3, 4}[sps.ChromaFormatIdc&3]
+	for range countMacroblocks(sps) {
+		slice.writeGolomb(intraDC)
+		slice.writeBits(1<<bitCount-1, bitCount)
+	}
+	return finishRepeat(&slice, sps)
+}
+
+func countMacroblocks(sps *h264.SPS) int {
+	return int(sps.PicWidthInMbsMinus1+1) * int(sps.PicHeightInMapUnitsMinus1+1)
+}
+
+// startRepeat writes the slice header of a picture that is no reference, up to pic_order_cnt_lsb.
+func startRepeat(sliceType SliceType, frameNumber, orderCount uint64, sps *h264.SPS) writer {
+	slice := writer{buffer: []byte{byte(h264.NALUTypeNonIDR)}}
+	slice.writeGolomb(0, int(sliceType), repeatPictureSetID)
+	slice.writeBits(frameNumber, int(sps.Log2MaxFrameNumMinus4+4))
+	if sps.PicOrderCntType == 0 {
+		slice.writeBits(orderCount, int(sps.Log2MaxPicOrderCntLsbMinus4+4))
+	}
+	return slice
+}
+
+func finishRepeat(slice *writer, sps *h264.SPS) []byte {
+	return AppendNALUnit(AppendNALUnit(nil, encodePictureSet(repeatPictureSetID, int(sps.ID))), finishNALUnit(slice))
 }

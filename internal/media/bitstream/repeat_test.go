@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func appendAnnexB(stream, accessUnit []byte) []byte {
 	return stream
 }
 
-// insertRepeats returns the video of an FLV file as it is, and with repeatCount repeats after each picture.
+// insertRepeats returns the video of an FLV file as it is, and with repeatCount repeats after each picture, the last of which is blank.
 func insertRepeats(t *testing.T, file []byte, repeatCount int) (original, repeated []byte, sps h264.SPS) {
 	const videoTag = 9
 	var history PictureHistory
@@ -67,9 +68,10 @@ func insertRepeats(t *testing.T, file []byte, repeatCount int) (original, repeat
 		original, repeated, parameterSets = appendAnnexB(original, accessUnit), appendAnnexB(repeated, accessUnit), nil
 		history.AddPicture(accessUnit, &sps, time.Duration(timestamp)*time.Millisecond, time.Duration(offset)*time.Millisecond)
 		require.True(t, history.HasReference())
-		for range repeatCount {
+		for range repeatCount - 1 {
 			repeated = appendAnnexB(repeated, history.EncodeRepeat())
 		}
+		repeated = appendAnnexB(repeated, EncodeBlank(history.EncodeRepeat(), &sps))
 	}
 	return original, repeated, sps
 }
@@ -79,6 +81,10 @@ func TestRepeatsLeaveEveryPictureOfTheEncoderIntactAndInOrder(t *testing.T) {
 	const repeatCount, keyframeInterval = 3, 30
 	for options, maxDistance := range map[string]int{
 		"-tune zerolatency":                        0,
+		"-preset ultrafast":                        0,
+		"-tune zerolatency -pix_fmt yuv444p":       0,
+		"-tune zerolatency -pix_fmt yuv422p10le":   0,
+		"-tune zerolatency -pix_fmt gray":          0,
 		"-bf 1 -b_strategy 0":                      1,
 		"-bf 2 -b_strategy 0 -b-pyramid none":      1,
 		"-bf 2 -b_strategy 0":                      2,
@@ -95,6 +101,14 @@ func TestRepeatsLeaveEveryPictureOfTheEncoderIntactAndInOrder(t *testing.T) {
 			original, repeated, sps := insertRepeats(t, file, repeatCount)
 			expected, actual := decodeChecksums(t, original), decodeChecksums(t, repeated)
 			require.Len(t, actual, len(expected)*(1+repeatCount))
+			blankCount := 0
+			for _, checksum := range actual {
+				if !slices.Contains(expected, checksum) {
+					blankCount++
+				}
+			}
+			require.Equal(t, len(expected), blankCount)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(actual))), len(expected)+1, "all blank pictures are equal")
 			// As many pictures are decoded before the first is presented, so their repeats precede it.
 			delay := int(sps.VUI.BitstreamRestriction.MaxNumReorderFrames)
 			for index := range len(expected) - delay {
