@@ -41,6 +41,7 @@ The comparison of lags makes the third column worse, because it sometimes restor
 | Correcting by the smallest error of eight frames | At 8.8% drift, a wrong sample rate in the header, with 9 ms of jitter, audio was 72 ms off. The latest errors count now, and large ones after five frames: 45 ms |
 | Letting an accepted early timestamp move the capture clock | Real time then seemed further ahead, so the next outlier was accepted too |
 | Reading the video's lead when an audio buffer is released | After a first burst it had changed, and audio was 107 ms late. A comparison of recordings with release 65ef63e found this, and no test did |
+| Assuming that a track keeps its lag across a gap | WHIP's audio converter starts up to 0.9 s late. After a mute in the first second, the media tester, a model, found sound that far ahead for the whole show. It is now within 0.08 s |
 
 Holding suspect frames until later ones explain them would be exact, and was not built: it delays the cut by five frames at each step.
 

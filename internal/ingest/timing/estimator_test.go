@@ -236,3 +236,33 @@ func TestEveryFrameIsReturnedInOrderForAnyTimes(t *testing.T) {
 		require.False(t, estimator.IsWaiting())
 	})
 }
+
+// A converter that starts slowly delivers the audio before the gap late, and that after it in time.
+func TestGapInWhichATracksLagEndsKeepsItsTimestamps(t *testing.T) {
+	for _, lag := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second} {
+		for _, gapped := range testTracks[:2] {
+			const gapStart, gapEnd = 700 * time.Millisecond, 3700 * time.Millisecond
+			estimator := newUplinkEstimator()
+			var frames []Frame[time.Duration]
+			for index, interval := range []time.Duration{audioInterval, videoInterval} {
+				for position := time.Duration(0); position < 8*time.Second; position += interval {
+					times := Times{Track: testTracks[index], DecodeTime: position, ArrivedAt: position, Duration: audioInterval * time.Duration(1-index)}
+					if times.Track == gapped && position < gapStart {
+						times.ArrivedAt += lag
+					} else if times.Track == gapped && position < gapEnd {
+						continue
+					}
+					frames = append(frames, Frame[time.Duration]{times, position})
+				}
+			}
+			slices.SortStableFunc(frames, func(a, b Frame[time.Duration]) int { return cmp.Compare(a.ArrivedAt, b.ArrivedAt) })
+			for _, added := range frames {
+				estimator.AddFrame(added)
+				estimator.Advance(added.ArrivedAt)
+				for frame, found := estimator.TakeFrame(added.ArrivedAt); found; frame, found = estimator.TakeFrame(added.ArrivedAt) {
+					require.Equal(t, frame.Payload, frame.DecodeTime, "track %s after a lag of %s on track %s", frame.Track, lag, gapped)
+				}
+			}
+		}
+	}
+}

@@ -98,6 +98,10 @@ func (s *trackSet) findGapLimit(source *track, frame Times) gapLimit {
 			limit.support = max(limit.support, other.latest-source.othersLatest-max(source.clock.interval, other.clock.interval))
 		}
 	}
+	if limit.support > maxArrivalJitter {
+		// The track's lag may have ended in a real gap.
+		limit.support += source.arrival.delay
+	}
 	return limit
 }
 
