@@ -199,11 +199,14 @@ func (i *lateFrameInserter) precedes(a, b *source.Frame) bool {
 		return true
 	}
 	distance := measureDistance(a, b)
-	if !bytes.Equal(a.Data, b.Data) {
-		return distance > 0
+	presentationDistance := distance + b.CompositionOffset - a.CompositionOffset
+	if bytes.Equal(a.Data, b.Data) {
+		// Consecutive frames of silence or of a still picture have the same data.
+		return presentationDistance > frameTolerance && (i.selection.Rendition.IsVideo() || distance > edgeTolerance*3/4)
 	}
-	// Consecutive frames of silence or of a still picture have the same data.
-	return distance+b.CompositionOffset-a.CompositionOffset > frameTolerance && (i.selection.Rendition.IsVideo() || distance > edgeTolerance*3/4)
+	// The origin has moved a part's first picture to the start of the part, which can be at or before the previous picture.
+	isNextInLog := a.IsLegacy && b.IsLegacy && (a.Entry == b.Entry || a.Entry.Index+1 == b.Entry.Index)
+	return distance > 0 || isNextInLog || distance > -frameTolerance && presentationDistance > frameTolerance
 }
 
 // appendFrame yields frame. A late frame gets the lowest number that it can have.
