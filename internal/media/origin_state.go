@@ -76,7 +76,7 @@ type PartFrames struct {
 	Track Track
 	// First is the number of the first frame. Without frames, it is the first that could still be on time.
 	First uint64
-	// Discontinuity is that of every frame in the part.
+	// Discontinuity is that of every frame in the part. Without frames, it is that of the track's latest frame, or higher.
 	Discontinuity uint32
 	// DecodeTimes has the publisher's decode time of each frame. If it is empty and IsRepeat is
 	// false, the part never exists. A part can have frames although its track is not Present.

@@ -42,7 +42,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 		}
 		input := session.getInput(media.Track(track))
 		trackEntry := media.TrackEntry{Track: input.track, Codec: format.config.Codec, Timescale: format.description.Timescale, InitVersion: format.version}
-		named := media.PartFrames{Track: input.track, First: input.findNextUnnamed(), Lag: input.lag.findReported()}
+		named := media.PartFrames{Track: input.track, First: input.findNextUnnamed(), Discontinuity: max(input.latest.Discontinuity, session.recoveredDiscontinuity), Lag: input.lag.findReported()}
 		if c.last == nil {
 			named.FirstUnacknowledged = session.firstUnacknowledged[track]
 		}

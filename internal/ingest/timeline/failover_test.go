@@ -302,3 +302,31 @@ func TestHostThatSkipsToLiveHasABacklogUntilItsSkippedFramesArrive(t *testing.T)
 	s.resumeSession()
 	assert.False(t, s.cutter.HasBacklog(end, s.getTime()))
 }
+
+// The host sends its newest audio first, and then video from before the jump whose data the earlier origin lacks.
+func TestHostOfVersion1StaysAlignedAcrossAJumpAndAFailover(t *testing.T) {
+	for _, jump := range []time.Duration{-2 * time.Second, 500 * time.Millisecond, 2 * time.Second, time.Hour} {
+		for _, outageStart := range []time.Duration{4 * time.Second, time.Minute} {
+			audio, video := generateAudio(48000, 0, 16*time.Second), generateVideo(30, 30, 0, 16*time.Second)
+			addTimestampJump(jump, audio, video)
+			for _, frame := range video[150:330] {
+				frame.dataDelay = time.Minute
+			}
+			frames := slices.Concat(delayFrames(audio, outageStart, 9*time.Second), delayFrames(video, outageStart, 9*time.Second))
+			slices.SortStableFunc(frames, func(a, b *hostFrame) int { return cmp.Compare(a.sendAt, b.sendAt) })
+			sentCount := slices.IndexFunc(frames, func(frame *hostFrame) bool { return frame.sendAt > 11*time.Second })
+			s := newSimulation(t)
+			s.isLegacyHost, s.configuresBeforeResend = true, true
+			s.publish(frames[:sentCount])
+			for _, frame := range video {
+				frame.dataDelay = 0
+			}
+			slices.SortStableFunc(s.sentInOrder, func(a, b *hostFrame) int { return cmp.Compare(a.Track, b.Track) })
+			s.failOver()
+			s.sendFrames(frames[sentCount:])
+			summary := s.finish(true)
+			assert.Equal(t, noFrames, summary.discardedCount)
+			assert.Less(t, summary.maxDecodeTimeError, maxCaptureError, "jump %s, outage from %s", jump, outageStart)
+		}
+	}
+}

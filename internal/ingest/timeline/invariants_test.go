@@ -25,6 +25,8 @@ type result struct {
 	duplicateCount int
 	// maxCaptureError is the largest difference between a frame's true capture time and its saved one, or its program time in a part.
 	maxCaptureError time.Duration
+	// maxDecodeTimeError is the largest difference between a saved decode time and the time of capture since testStart.
+	maxDecodeTimeError time.Duration
 }
 
 func (s *simulation) failUnless(condition bool, entry *media.IndexEntry, violation string) {
@@ -143,6 +145,7 @@ func (c *frameChecker) checkIdentity(entry *media.IndexEntry, key media.PartKey,
 		c.failUnless(len(slices.Collect(bitstream.NALUnits(saved.Data))) == 3, entry, "keyframe lacks in-band parameter sets")
 	}
 	c.summary.maxCaptureError = max(c.summary.maxCaptureError, (saved.CaptureTime.Sub(testStart) - source.capturedAt).Abs())
+	c.summary.maxDecodeTimeError = max(c.summary.maxDecodeTimeError, (saved.DecodeTime - source.capturedAt).Abs())
 	return source
 }
 

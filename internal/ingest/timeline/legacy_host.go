@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/ingest/timing"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -15,11 +16,14 @@ type legacyHost struct {
 	// shift and firstDiscontinuity continue the decode times and the numbers of the earlier origins.
 	shift              time.Duration
 	firstDiscontinuity uint32
+	// captureOffset is that of the earlier origins' decode times. resendShifts apply to each track's frames that those have received.
+	captureOffset time.Duration
+	resendShifts  [media.TrackCount]time.Duration
 }
 
 // newLegacyHost starts with the tracks that an earlier origin has left to continued.
 func newLegacyHost(continued *session) *legacyHost {
-	host := &legacyHost{}
+	host := &legacyHost{captureOffset: continued.captureOffset, firstDiscontinuity: continued.recoveredDiscontinuity}
 	for input := range continued.listInputs() {
 		host.sequencer.Configure(input.format.config)
 	}
@@ -28,15 +32,21 @@ func newLegacyHost(continued *session) *legacyHost {
 
 // stampFrame is timing.Sequencer.Stamp for a live frame of input.
 func (h *legacyHost) stampFrame(input *input, header publish.Frame) (stamped publish.Frame, isSurplus bool) {
-	if session := input.session; !h.isStarted && session.hasFrames {
-		step := header.CaptureOffset - session.captureOffset
-		jumpsNow := header.Number >= input.nextRecovered && min(step.Abs(), (header.DecodeTime-session.lead).Abs()) > targetPartDuration
-		if h.firstDiscontinuity = session.discontinuity; session.discontinuity > 0 || jumpsNow {
-			h.shift = step
+	session, step := input.session, header.CaptureOffset-h.captureOffset
+	hasJumped := session.hasFrames && session.recoveredDiscontinuity > 0
+	if header.Number < input.nextRecovered {
+		// The tracks resume at different times, on either side of a jump, so only capture times can align these frames.
+		shift := &h.resendShifts[header.Track]
+		if hasJumped && (step-*shift).Abs() > maxCaptureError {
+			*shift = step
 		}
-		if jumpsNow && session.discontinuity == 0 {
-			h.firstDiscontinuity++
+		if header.DecodeTime, header.CaptureOffset = header.DecodeTime+*shift, header.CaptureOffset-*shift; *shift != 0 {
+			header.Discontinuity = session.recoveredDiscontinuity
 		}
+		return header, false
+	}
+	if jumpsNow := min(step.Abs(), (header.DecodeTime-session.lead).Abs()) > targetPartDuration; !h.isStarted && session.hasFrames && (hasJumped || jumpsNow) {
+		h.shift, h.firstDiscontinuity = step, max(h.firstDiscontinuity, 1)
 	}
 	h.isStarted = true
 	stamped, isSurplus = h.sequencer.Stamp(header)

@@ -94,7 +94,7 @@ func (c *Cutter) recoverEntry(record *media.IndexRecord, state *media.OriginStat
 func (c *Cutter) recoverPart(record *media.IndexRecord, trackEntry media.TrackEntry, named media.PartFrames, count int, now time.Time) {
 	input, index := c.session.getInput(named.Track), record.Entry.Index
 	input.nextRecovered, input.lag = max(input.nextRecovered, named.First+uint64(count)), newLagMeter(named.Lag, c.session.lead)
-	if count == 0 && !named.IsRepeat {
+	if c.session.recoveredDiscontinuity = max(c.session.recoveredDiscontinuity, named.Discontinuity); count == 0 && !named.IsRepeat {
 		return
 	}
 	if input.nextInPart = named.First + uint64(count); count > 0 {

@@ -40,6 +40,8 @@ type session struct {
 	offset time.Duration
 	// discontinuity is the highest number that has started an entry.
 	discontinuity uint32
+	// recoveredDiscontinuity is the highest number that earlier origins have received.
+	recoveredDiscontinuity uint32
 	// lead is the largest decode time, and captureOffset belongs to the latest
 	// frame with that discontinuity. Both are valid if hasFrames is true.
 	hasFrames           bool
