@@ -24,8 +24,8 @@ The publisher fixes each frame's number, decode time, capture time and discontin
 
 | | 65ef63e | Now |
 |---|--:|--:|
-| Lines in `timeline`, without tests | 3,642 | 3,024 |
-| Named durations there | 31 | 26 |
+| Lines in `timeline`, without tests | 3,642 | 3,107 |
+| Named durations there | 31 | 27 |
 | Cutter time for a second of a 4.26 Mbit/s ladder, three runs on a busy machine | 470 to 496 µs | 406 to 627 µs |
 | Index record of that ladder | 1,889 bytes | 1,961 bytes |
 | Expected failures of LOSS-10 in `timeline` | 2 | 0 |
@@ -38,6 +38,7 @@ The time and the size are from `go test ./internal/ingest/timeline -bench Cutter
 - **A skipped gap as long in capture time as on the timeline.** After a burst, hold entries got capture times 5 s in the future.
 - **An inherited slot can always be filled.** Seed 3727 of `test/frames` restarts two replicas in turn, which makes a slot lost for good. Its frames were never acknowledged. They now go into the backlog.
 - **An acknowledgement of late frames can name their entry.** A program that read that index from the parts route got 404, or the entry's live frames. Backlog records now have an index range of their own there.
+- **A new origin can give all resent frames of an old host to the sequencer.** Its tracks resume on either side of a jump, and 1 to 2 of 50 such recordings were out of sync by its length. Frames that an earlier origin has received are now placed by capture time, and none of the same 100 was.
 - **A jump to the live point needs no hold entry.** The checker reported frames that viewers skipped without a signal.
 
 ## Limits
