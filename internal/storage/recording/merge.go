@@ -89,6 +89,10 @@ func (t *trackSummary) findStartKeyframe(ctx context.Context) error {
 		summary.hasMedia = summary.hasMedia || start.HasLaterFrames
 		return err
 	}
+	// Where two hosts overlap, the range starts with the first one.
+	ranges = slices.DeleteFunc(ranges, func(leading *frameRange) bool {
+		return t.firstRange != nil && leading.Session != t.firstRange.Session && compareKeys(leading.key, t.firstRange.key) > 0
+	})
 	slices.SortStableFunc(ranges, func(a, b *frameRange) int { return compareKeys(b.key, a.key) })
 	for loaded, err := range source.ReadAhead(ctx, source.ListRequests(ranges), summary.readRange) {
 		if errors.Is(err, source.ErrRemoved) {

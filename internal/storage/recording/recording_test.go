@@ -338,3 +338,46 @@ func TestFrameThatOverlapsItsTrackKeepsTheTracksInSync(t *testing.T) {
 		require.InDelta(t, 19*partDuration.Seconds(), offsets[20][0], 0.1)
 	}
 }
+
+// retentionStore leaves one more of the oldest entries out of each scan, as the replicas do while a show expires.
+type retentionStore struct {
+	*memoryStore
+	scanCount int
+}
+
+func (s *retentionStore) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
+	s.scanCount++
+	return (&memoryStore{records: s.records[s.scanCount-1:]}).ScanIndex(ctx, channel, from, to)
+}
+
+func TestExportStartsAtTheEdgeOfRetention(t *testing.T) {
+	for _, isLegacy := range []bool{false, true} {
+		store := &retentionStore{memoryStore: newMemoryStore(t)}
+		for _, record := range store.records {
+			if isLegacy {
+				record.OriginState = nil
+			}
+		}
+		manifest := writeManifest(t, store)
+		require.WithinRange(t, manifest.From, showStart.Add(time.Millisecond), showStart.Add(3*partDuration))
+		require.EqualValues(t, 19, manifest.Parts[len(manifest.Parts)-1].Index)
+		require.Equal(t, 3, store.scanCount)
+	}
+}
+
+func TestRangeThatStartsInTheOverlapOfTwoHostsHasTheFirstHostsPictures(t *testing.T) {
+	store := newMemoryStore(t)
+	store.startSession(10, -time.Second)
+	export, err := Plan(t.Context(), store, Range{From: showStart.Add(1500 * time.Millisecond), Rendition: media.TrackVideo0})
+	require.NoError(t, err)
+	manifest, err := export.Write(t.Context(), io.Discard)
+	require.NoError(t, err)
+	var indexes []uint64
+	for _, part := range manifest.Parts {
+		if part.Track.IsVideo() {
+			indexes = append(indexes, part.Index)
+		}
+	}
+	require.Len(t, indexes, 15)
+	require.EqualValues(t, 5, indexes[0])
+}

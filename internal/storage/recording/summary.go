@@ -28,6 +28,8 @@ type indexSummary struct {
 	// indexSpans has the scanned indexes. lastIndex is the last that has frames or events of the range.
 	indexSpans []replication.IndexSpan
 	lastIndex  uint64
+	// followsOutput is true once the file has media before this section.
+	followsOutput bool
 	// hasMedia is true if a part, a frame or an event is after Range.From.
 	hasMedia    bool
 	offAirSpans []offAirSpan
@@ -148,13 +150,18 @@ func (s *indexSummary) isBeforeEnd(captureTime time.Time) bool {
 	return s.selection.To.IsZero() || captureTime.Before(s.selection.To)
 }
 
-// scanAgain iterates over the records of the first scan up to lastIndex. It ends with source.ErrRemoved if one of them has expired.
+// scanAgain iterates over the records of the first scan up to lastIndex. It ends with source.ErrRemoved if one of them
+// has expired, except at the start of the file: at the edge of retention, each scan starts later than the one before.
 func (s *indexSummary) scanAgain(ctx context.Context) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
 		spans := s.indexSpans
-		expectedIndex := spans[0].First
+		expectedIndex, maySkip := spans[0].First, !s.followsOutput
 		for record, err := range s.store.ScanIndex(ctx, s.selection.Channel, s.scanFrom, s.scanTo) {
-			if err == nil && record.Entry.Index < expectedIndex {
+			if err == nil && maySkip && record.Entry.Index <= s.lastIndex {
+				spans = spans[slices.IndexFunc(spans, func(span replication.IndexSpan) bool { return span.Next > record.Entry.Index }):]
+				expectedIndex = max(spans[0].First, record.Entry.Index)
+			}
+			if maySkip = false; err == nil && record.Entry.Index < expectedIndex {
 				continue
 			} else if err == nil && record.Entry.Index > expectedIndex {
 				break

@@ -82,6 +82,7 @@ func (w *timelineWriter) getEndTime() time.Time { return w.getCaptureTime(w.getE
 
 // writeSection appends the frames and the events of summary.
 func (w *timelineWriter) writeSection(ctx context.Context, summary *indexSummary) error {
+	summary.followsOutput = w.getEnd() > 0
 	stop, err := w.events.open(summary.scanEvents(ctx))
 	defer stop()
 	w.keepError(err)

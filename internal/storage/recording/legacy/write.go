@@ -11,6 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/filler"
 	"github.com/sobel-market/livedge/internal/storage/recording/mp4file"
+	"github.com/sobel-market/livedge/internal/storage/recording/source"
 )
 
 // fileWriter is the state of one Export.Write.
@@ -47,6 +48,13 @@ func (e *Export) Write(ctx context.Context, file *mp4file.Writer, position time.
 		return endTime, err
 	}
 	records := slices.Clone(e.records)
+	if position == 0 {
+		// At the edge of retention, each scan starts later than the one before.
+		if records = slices.DeleteFunc(records, func(record fileRecord) bool { return record.Entry.Index < audio.current.Entry.Index }); len(records) == 0 {
+			return endTime, source.ErrRemoved
+		}
+		file.Manifest.From = records[0].Entry.CaptureTime.UTC()
+	}
 	origin := getEarliestStart(&records[0].Entry) + records[0].shift - position
 	records[0].offAirSince = time.Time{}
 	for index, record := range records {

@@ -151,7 +151,8 @@ func (w *Writer) ExtendGap(track *Track, from, to time.Time, offset time.Duratio
 		w.Manifest.Gaps = append(w.Manifest.Gaps, Gap{Track: track.Config.Track, From: from.UTC(), Offset: offset.Seconds(), Cause: cause})
 		track.openGap = len(w.Manifest.Gaps)
 	}
-	w.Manifest.Gaps[track.openGap-1].To = to.UTC()
+	gap := &w.Manifest.Gaps[track.openGap-1]
+	gap.To = slices.MaxFunc([]time.Time{gap.From, to.UTC()}, time.Time.Compare)
 }
 
 // OmitTime reports that the file leaves out the capture times [from, to) at the position offset.
