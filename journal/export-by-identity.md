@@ -17,6 +17,8 @@ With every tenth entry a minute late, the live heap was 3,486 KiB for 15 minutes
 
 Each track scans the index on its own. One shared scan would buffer the audio for as long as the video is silent. The price is up to four scans of the index in place of two, and 6 minutes of entries after `to` in place of one.
 
+A first version required every later scan to find the first one's entries. At the edge of retention each scan starts later, so such an export failed at every attempt. A reproduction case with 30 s of retention showed it. A scan may now skip entries at the start of the file.
+
 ## Time
 
 Frames are ordered by number and not by decode time, because the hosts and entries of earlier releases have decode times that jump. For the same reason a frame keeps the file's shift while its capture offset stays within the protocol's 1.5 s, whatever its discontinuity number. That check selects a position. It never decides whether two frames are the same.
@@ -31,15 +33,16 @@ Frames are ordered by number and not by decode time, because the hosts and entri
 
 Before the change, the export tests of 65ef63e recorded their logs and results. 194 logs with 251 exports are kept, and every file and manifest is still identical. Almost nothing could be cut from the old reader: each branch serves something that a released origin writes.
 
-The first version of the mixed reader had three faults, which no synthetic test showed:
+The first version of the mixed reader had four faults, which no synthetic test showed:
 
 | Fault | Found by | Fix |
 |---|---|---|
 | Late pictures counted as following a loss unless their `frame_num` was readable | The audit's rolling upgrade after a host's stall | Numbers, times and adjacent entries decide first |
 | An old origin dates a part's first picture before the previous one. That track then waited for the other to leave the clock too, so video followed all the audio, up to 40 s late | The media tester, a model | A picture that overlaps by less than a part keeps its presentation time. A track waits only until the other reaches its position |
+| A picture was dropped if its successor had been moved to its decode time | The media tester | Adjacent old entries are in order |
 | A range inside old late parts was empty, or lacked its keyframe | The media tester | In such a session, the search reads the merged frames |
 
-**Size.** The old package had 1,997 lines. The new one has 1,411, or 1,887 with its input and output packages, which the old reader shares. That is a smaller gain than expected: about 1,100 lines of inference went, and streaming, filler by frame and the handover between the two readers came.
+**Size.** The old package had 1,997 lines. The new one has 1,442, or 1,919 with its input and output packages, which the old reader shares. That is almost no gain, against the plan: about 1,100 lines of inference went, and streaming, filler by frame and the handover between the two readers came.
 
 ## The test
 
@@ -55,6 +58,8 @@ The first version of the mixed reader had three faults, which no synthetic test 
 | After a backlog overflow, the rest of a named part was never acknowledged | Publisher |
 
 The ported unit tests found two more. A bid was taken for one before a clock step when a new generation cut old frames on time, so entries' write times now decide that. A range in a pause of the video had no picture.
+
+The media tester found a range that started in the overlap of two hosts at the second one's keyframe, since the test's hosts never overlap. An end-to-end test required an excerpt to be a prefix of the whole file, so each part is one fragment and a range ends with a whole entry.
 
 Wrong guesses: the first version of the test had no network delay, and its publisher then sent no video at all. It also required exact positions around a step of the timestamps, which the publisher filters as jitter for up to half a second.
 
