@@ -1,0 +1,71 @@
+# Recovery from overload
+
+## Problem
+
+After a fault of a minute, regional nodes with a steady load of 70% could stay collapsed for good ([HANG-21](bugs/hang-21-cpu-starvation.md)). Hosts resent their
+backlog to each new origin, the lag moved origins, and each move restarted the resend.
+
+The target was that 99% of viewers are within budget 10 s after a partition, pause or starvation of 60 s at 70% load, and 30 s after it at 90%, with at most 3 origin
+starts for a channel and no acknowledged frame lost. At 120%, every channel keeps its audio.
+
+## Reproduction
+
+| Where | Result |
+|---|---|
+| 65ef63e, 40 channels, partition of a region, 0.45 cores a node (58% load) | Recovered |
+| The same with 0.36 cores (72%) | Not recovered after 60 s: 663 origin starts, 22 for one channel, 132,857 frames unsaved |
+| 65ef63e, 50 channels, 15 s at 0.05 cores, 0.3 cores otherwise | Recovered in 4 s. The steady load was not recorded |
+| The simulation as it was | Could not collapse: bytes cost no CPU time, and its hosts had no backlog |
+| The simulation with both (commit "Simulate the CPU cost of ingest, a host's backlog and pauses"), 70% load | Not recovered 60 s after a partition, a pause or starvation: 451, 456 and 715 origin starts, and a growing backlog |
+
+## Design
+
+[docs/replication.md](../docs/replication.md#overload) has the rules. They are all in the replication machine, so the simulation runs the real ones.
+
+No constant states the speed of a machine. The node divides its CPU time by the parts that it handles, which gives both the spare rate and the cost of a further origin.
+
+The target of a move decides, and no load is gossiped. It knows its own load exactly, it can reserve what it has just accepted, and an older origin
+simply lacks the flag that makes a handover optional.
+
+## Each change's gain
+
+The simulation, with 40 channels, the busiest node at 90% and one change removed at a time. A cell has the origin starts, and the seconds after the
+fault in which over 1% of the viewers were out of budget, of 60. The partition's failover accounts for 14 starts.
+
+| Without | Partition | Pause | Starvation |
+|---|--:|--:|--:|
+| Nothing | 17, 8 s | 0, 3 s | 0, 3 s |
+| Credit for hosts | 126, 36 s | 0, 19 s | 271, 60 s |
+| The transfer rate from the measured CPU time | 63, 41 s | 0, 38 s | 22, 25 s |
+| The peer's rate in acknowledgements | 20, 25 s | 0, 3 s | 0, 4 s |
+| The target's check for room | 17, 8 s | 0, 3 s | 470, 4 s |
+| Shedding at the hosts | 24, 11 s | 1, 7 s | 101, 12 s |
+| Timeouts that grow with lag and pauses | 17, 8 s | 36, 5 s | 0, 3 s |
+
+Every row has hosts that resume at the live point. Real processes with the machine's changes alone, and hosts that resent everything in order, still had 3 to 7
+elections a second 25 s after a partition and after starvation. I stopped those two runs.
+
+RESULTS
+
+## What failed
+
+| Attempt | What happened | Instead |
+|---|---|---|
+| Shed and move as soon as a node is late at over 90% | 27 origins moved in the second after a partition, to a node that had been idle in it | A node that shed must stay short for 1 s, and a node that has returned accepts nothing for 2.5 s |
+| An origin costs two followers, as measured | The target took 24 of 27 origins and was overloaded itself. 220 starts | Three followers, so each step fills about half of the room. 26 starts |
+| Background work up to 90% of the CPU | A garbage collection of 160 ms on 0.38 cores put 17% of the viewers out of budget, 20 s after the recovery | Half of what live media leaves |
+| Room from the live share of the measured load | A background part costs about a sixth of a live one, so a node at 70% estimated 30% | Room is checked against the whole load, and a refusal pauses background work for the next request |
+| Room against the declared cores only | Under a limit that no node knew of, all had room: 218 starts, 6 for a channel | A node remembers the load at which it shed. 19 starts, 1 for a channel, in a harsher run |
+| A least rate of 16 parts a second, then of 1/64 of the live rate | Five kinds of background work each took it, in batches of 32 parts, and saturated a simulated node at 90% | 1/256, and batches of one second |
+| An entry that waits 700 ms means a stalled disk | Under starvation it waited for the CPU, and every node handed all its origins to the others, with no check for room | The limit grows with the lag |
+| Skip to the live point at a Start if any frame is 2 s old | With a withheld rendition that was every Start, and viewers missed 5 to 8 audio frames at each move | Skip only if nothing was saved for 2 s |
+| Hosts ask with their pings | Not built: pings have fixed phases, so the same host would always take a tick's credit | The origin's tick visits the channels in random order |
+
+## Limits
+
+- At 90% load the backlog drains slowly. In the simulation, a tenth of a minute's backlog of the whole tier was saved in 60 s, so hosts would discard their top rendition after 5 minutes.
+- A node sheds only the video of its own hosts. At 180% load, one node took no video from its hosts while it still followed the top renditions of another. Its links shed those only
+  once they had a queue. Audio continued, but 25 viewers lacked video for over 6 s.
+- A host of version 1 has its live video behind its backlog in one connection. Reading and dropping the backlog would keep that video live, but the host resends only after a
+  reconnect, and then everything.
+- With a fifth of the CPU time, nodes cannot carry even the audio, which takes about a quarter.
