@@ -45,8 +45,6 @@ fault in which over 1% of the viewers were out of budget, of 60. The partition's
 Every row has hosts that resume at the live point. Real processes with the machine's changes alone, and hosts that resent everything in order, still had 3 to 7
 elections a second 25 s after a partition and after starvation. I stopped those two runs.
 
-RESULTS
-
 ## What failed
 
 | Attempt | What happened | Instead |

@@ -94,6 +94,7 @@ func (n *node) addRegionalServices() error {
 		return err
 	}
 	plans.AddSource(hosts.FillReport)
+	plans.AddSource(replicas.FillReport)
 	n.admin.describeWork = func() health.Work {
 		work := hosts.DescribeWork()
 		work.UnlistedChannelCount = replicas.CountUnlistedChannels() + hosts.CountUnreportedDeletions()

@@ -46,6 +46,8 @@ type Planner struct {
 	// exhaustedUntil is when the region stops steering as if a backhaul were exhausted.
 	exhaustedUntil time.Time
 	isBraking      bool
+	// sheddingNodeCount is RegionStatus.SheddingNodes.
+	sheddingNodeCount int
 }
 
 // RoundResult is the outcome of one round.

@@ -56,10 +56,14 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 		}
 	}
 	maps.DeleteFunc(p.sites, func(_ string, site *siteState) bool { return site.sample.nodeCount == 0 })
+	p.sheddingNodeCount = 0
 	for _, node := range members.InRegion(cluster.RoleRegional, p.region) {
 		report, found := p.reports[node.Name]
 		if !found {
 			continue
+		}
+		if report.Degraded {
+			p.sheddingNodeCount++
 		}
 		regionalCPU.Limit += findCPULimit(node, report.Report)
 		regionalCPU.Used += report.CPUTime.Seconds() / report.Interval.Seconds()

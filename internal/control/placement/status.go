@@ -18,10 +18,12 @@ type RegionStatus struct {
 	SolverGap float64 `json:"solver_gap"`
 	// PredictionError and ForecastError are mean absolute errors of the p99 age at
 	// which sites can serve a part: for cuts in use, and for cuts when they were chosen.
-	PredictionError float64      `json:"prediction_error_ms"`
-	ForecastError   float64      `json:"forecast_error_ms"`
-	RegionalCPU     Resource     `json:"regional_cpu"`
-	Sites           []SiteStatus `json:"sites"`
+	PredictionError float64  `json:"prediction_error_ms"`
+	ForecastError   float64  `json:"forecast_error_ms"`
+	RegionalCPU     Resource `json:"regional_cpu"`
+	// SheddingNodes is the number of regional nodes that shed video for lack of CPU time.
+	SheddingNodes int          `json:"shedding_nodes,omitempty"`
+	Sites         []SiteStatus `json:"sites"`
 }
 
 // The states of a site.
@@ -126,7 +128,7 @@ func roundTenth(value float64) float64 { return math.Round(value*10) / 10 }
 func (p *Planner) DescribeRegion() RegionStatus {
 	status := RegionStatus{
 		PlanVersion: p.plan.Version, Braking: p.isBraking, SolverGap: p.decision.Solution.Gap(), RegionalCPU: p.snapshot.RegionalCPU,
-		PredictionError: roundTenth(p.predictionError.value), ForecastError: roundTenth(p.forecastError.value), Sites: []SiteStatus{},
+		PredictionError: roundTenth(p.predictionError.value), ForecastError: roundTenth(p.forecastError.value), Sites: []SiteStatus{}, SheddingNodes: p.sheddingNodeCount,
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.sites)) {
 		status.Sites = append(status.Sites, p.describeSite(p.sites[name]))

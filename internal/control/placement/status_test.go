@@ -212,3 +212,14 @@ func TestSizedDelayAgreesWithLateViewers(t *testing.T) {
 		}
 	}
 }
+
+func TestRegionalNodeThatShedsVideoIsCounted(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, cluster.Capacity{}, config.Testing{})
+	for _, expected := range []int{1, 0} {
+		s.now = s.now.Add(RoundInterval)
+		s.planner.Observe(s.now, regionalNode, &plan.Report{Interval: time.Second, Degraded: expected > 0})
+		s.planner.RunRound(s.now, s.inputs)
+		require.Equal(t, expected, s.planner.DescribeRegion().SheddingNodes)
+	}
+}

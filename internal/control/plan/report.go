@@ -17,7 +17,7 @@ type Report struct {
 	MemoryBytes int64
 	// CoreCount is the number of cores that the process may use, or 0 if it is unknown.
 	CoreCount int
-	// Degraded is the state that an edge node signals to its viewers.
+	// Degraded is the state that an edge node signals to its viewers. A regional node sets it while it sheds video for lack of CPU time.
 	Degraded bool
 	// Links are the node's links with regional and edge nodes of other sites.
 	Links    []LinkReport

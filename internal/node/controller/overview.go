@@ -137,6 +137,9 @@ func (o *RegionOverview) updateState(members *cluster.Members, reportingNodes []
 	if silentCount > 0 {
 		addProblem("%d of %d regional nodes do not report", silentCount, len(nodes))
 	}
+	if o.SheddingNodes > 0 {
+		addProblem("%d of %d regional nodes shed video for lack of CPU time", o.SheddingNodes, len(nodes))
+	}
 	for _, site := range o.Sites {
 		if site.State != placement.StateHealthy {
 			addProblem("%s is %s", site.Name, site.State)

@@ -60,3 +60,12 @@ func TestTimelineHasTheFaultOfASiteAndItsViewersLeaving(t *testing.T) {
 		require.Equal(t, step.expected, events, "round %d", round)
 	}
 }
+
+func TestRegionWhoseRegionalNodeShedsVideoIsDegraded(t *testing.T) {
+	node := cluster.Node{Name: "east-regional-0", Role: cluster.RoleRegional, Region: "east", Site: "east"}
+	overview := RegionOverview{Name: "east"}
+	overview.SheddingNodes = 1
+	overview.updateState(cluster.NewDirectory(cluster.Membership{Nodes: []cluster.Node{node}}).Members(), []string{node.Name}, nil)
+	require.Equal(t, placement.StateDegraded, overview.State)
+	require.Equal(t, []string{"1 of 1 regional nodes shed video for lack of CPU time"}, overview.Problems)
+}

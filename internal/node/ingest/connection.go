@@ -50,6 +50,9 @@ type connection struct {
 }
 
 func (s *Service) serveNative(ctx context.Context, conn net.Conn, markAuthenticated func()) {
+	if isAbandoned(conn) {
+		return
+	}
 	reader := publish.NewReader(conn)
 	hello, err := reader.ReadHello()
 	if err != nil {

@@ -63,9 +63,9 @@ func (c *cpuMeter) getLiveUtilization() float64 {
 	return c.utilization * (c.liveRate + 1) / (c.liveRate + c.backgroundRate + 1)
 }
 
-// getSpareRate returns the further parts a second at which background work would take half of the CPU time that live media
-// leaves. It is negative above that. The other half is for bursts, such as a garbage collection, which takes a quarter of the cores.
+// getSpareRate returns the further parts a second that background work may take, which is negative if it takes too much. It leaves a
+// quarter of the cores for bursts, as a garbage collection needs, or half of what live media leaves if that is less.
 func (c *cpuMeter) getSpareRate() float64 {
-	target := (1 + c.getLiveUtilization()) / 2
+	target := 1 - min((1-c.getLiveUtilization())/2, 0.25)
 	return (c.liveRate + c.backgroundRate + 1) * (target/max(c.utilization, 1e-6) - 1)
 }

@@ -94,6 +94,12 @@ func TestBackgroundWorkGetsHalfOfTheCPUTimeThatLiveMediaLeaves(t *testing.T) {
 	require.InDelta(t, minSpareShare*loadedPartRate, n.machine.GetTransferRate(), 1)
 }
 
+func TestBackgroundWorkLeavesAQuarterOfALightlyLoadedNode(t *testing.T) {
+	n := newLoadedNode()
+	n.run(10*time.Second, 0.4, true)
+	require.InDelta(t, 0.75, n.machine.cpu.utilization, 0.02)
+}
+
 func TestNodeAcceptsOnlyTheOriginsThatItHasRoomFor(t *testing.T) {
 	for liveUtilization, expectedCount := range map[float64]int{0.2: loadedStreamCount, 0.5: 16, 0.7: 5, 0.89: 0} {
 		n := newLoadedNode()

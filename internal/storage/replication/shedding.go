@@ -63,3 +63,6 @@ func (m *Machine) GetCutoff() Cutoff { return m.cutoff }
 func (m *Machine) MeasureShedRenditions() float64 {
 	return max(float64(m.rankCount)-float64(m.cutoff), 0)
 }
+
+// IsShortOfCPU reports whether the node sheds video, or has had to in the last seconds.
+func (m *Machine) IsShortOfCPU() bool { return m.isShedding() || m.isSaturated() }
