@@ -1,6 +1,7 @@
 package timing
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -68,6 +69,6 @@ func repairFirstTimestamp(first *Times, later []Times) {
 		interval = previous
 	}
 	if isSuspect(*first, later[0], interval) && (len(later) > 1 || first.DecodeTime > later[0].DecodeTime) {
-		first.DecodeTime, first.IsRepaired = later[0].DecodeTime-interval, true
+		first.DecodeTime, first.IsRepaired = later[0].DecodeTime-cmp.Or(first.Duration, interval), true
 	}
 }
