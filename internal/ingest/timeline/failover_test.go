@@ -330,3 +330,23 @@ func TestHostOfVersion1StaysAlignedAcrossAJumpAndAFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestDiscontinuityNumberOfAHostOfVersion1RisesInANewGeneration(t *testing.T) {
+	audio := generateAudio(48000, 0, showLength)
+	addTimestampJump(-5*time.Second, audio)
+	s := newSimulation(t)
+	s.isLegacyHost = true
+	s.publish(audio[:400])
+	findDiscontinuity := func() uint32 {
+		state, err := s.records[len(s.records)-1].DecodeOriginState()
+		require.NoError(t, err)
+		return state.Parts[0].Discontinuity
+	}
+	earlier := findDiscontinuity()
+	require.Positive(t, earlier)
+	s.records, s.saves, s.hasChangedGeneration = nil, nil, true
+	clear(s.payloads)
+	s.failOver()
+	s.sendFrames(audio[400:])
+	require.Greater(t, findDiscontinuity(), earlier)
+}

@@ -21,9 +21,14 @@ type legacyHost struct {
 	resendShifts  [media.TrackCount]time.Duration
 }
 
-// newLegacyHost starts with the tracks that an earlier origin has left to continued.
-func newLegacyHost(continued *session) *legacyHost {
+// newLegacyHost continues what an earlier origin has left of the session that start names.
+func newLegacyHost(continued *session, start publish.Start, now time.Time) *legacyHost {
 	host := &legacyHost{captureOffset: continued.captureOffset, firstDiscontinuity: continued.recoveredDiscontinuity}
+	if start.IsResumed() && !continued.hasFrames {
+		// The earlier decode times are unknown, as in a new generation. Readers order such clocks by their numbers,
+		// so this one starts above all that the session can have had, at one discontinuity for each part.
+		host.firstDiscontinuity = max(host.firstDiscontinuity+1, uint32(max(now.Sub(media.GetSessionStart(start.Session)), 0)/targetPartDuration))
+	}
 	for input := range continued.listInputs() {
 		host.sequencer.Configure(input.format.config)
 	}
@@ -40,12 +45,10 @@ func (h *legacyHost) stampFrame(input *input, header publish.Frame) (stamped pub
 		if hasJumped && (step-*shift).Abs() > maxCaptureError {
 			*shift = step
 		}
-		if header.DecodeTime, header.CaptureOffset = header.DecodeTime+*shift, header.CaptureOffset-*shift; *shift != 0 {
-			header.Discontinuity = session.recoveredDiscontinuity
-		}
+		header.DecodeTime, header.CaptureOffset, header.Discontinuity = header.DecodeTime+*shift, header.CaptureOffset-*shift, h.firstDiscontinuity
 		return header, false
 	}
-	if jumpsNow := min(step.Abs(), (header.DecodeTime-session.lead).Abs()) > targetPartDuration; !h.isStarted && session.hasFrames && (hasJumped || jumpsNow) {
+	if jumpsNow := min(step.Abs(), (header.DecodeTime-session.lead).Abs()) > targetPartDuration; !h.isStarted && session.hasFrames && (hasJumped && step.Abs() > maxCaptureError || jumpsNow) {
 		h.shift, h.firstDiscontinuity = step, max(h.firstDiscontinuity, 1)
 	}
 	h.isStarted = true
