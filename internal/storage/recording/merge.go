@@ -174,6 +174,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 		// next is the frame after the last saved one, and missing the last frame of its session if that is named and not saved.
 		var next frameKey
 		var missing *source.Frame
+		var duplicates []*source.Run
 		var lastDecodeTime *time.Duration
 		hasStarted, hasEnded := t.startKey != nil, false
 		if hasStarted {
@@ -198,6 +199,9 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 					missing = last
 				}
 			}
+			if count := len(loaded.frames); count > 0 && loaded.frames[count-1].Number < next.number && hasStarted && (t.startKey == nil || next != *t.startKey) {
+				duplicates = append(duplicates, loaded.run)
+			}
 			for _, saved := range loaded.frames {
 				frame := &source.Frame{SourceFrame: saved, Run: loaded.run, FollowsLoss: saved.Number > next.number}
 				if saved.Number == next.number && lastDecodeTime != nil {
@@ -209,6 +213,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 				if saved.Number < next.number {
 					continue
 				}
+				frame.Duplicates, duplicates = duplicates, nil
 				if next.number = saved.Number + 1; missing != nil && missing.Number < next.number {
 					missing = nil
 				}

@@ -381,3 +381,16 @@ func TestRangeThatStartsInTheOverlapOfTwoHostsHasTheFirstHostsPictures(t *testin
 	require.Len(t, indexes, 15)
 	require.EqualValues(t, 5, indexes[0])
 }
+
+// An origin of an earlier release cuts the frames again that its predecessor has saved and not acknowledged.
+func TestManifestListsAPartWhoseFramesAnotherPartHas(t *testing.T) {
+	store := newMemoryStore(t)
+	expected, duplicate := writeManifest(t, store), *store.records[10]
+	store.records = slices.Insert(store.records, 10, &duplicate)
+	for index, record := range slices.Backward(store.records[11:]) {
+		store.video[record.Entry.Index+1], record.Entry.Index = store.video[record.Entry.Index], uint64(11+index)
+	}
+	actual := writeManifest(t, store)
+	require.Equal(t, expected.Size, actual.Size)
+	require.Len(t, actual.Parts, len(expected.Parts)+2)
+}

@@ -80,8 +80,10 @@ func (t *trackWriter) restart() {
 
 // appendFrame appends frame at position, or filler if it is missing or undecodable. t.frames has advanced past it.
 func (t *trackWriter) appendFrame(frame *source.Frame, position time.Duration) {
-	if (t.last == nil || t.last.Run != frame.Run) && !frame.IsBacklog && frame.Part.IsSaved {
-		t.timeline.keepError(t.timeline.file.ListPart(t.Config.Track, frame.Entry, max(position+frame.Entry.CaptureTime.Sub(frame.CaptureTime), 0), frame.Part.Payload))
+	for _, run := range append(frame.Duplicates, frame.Run) {
+		if (t.last == nil || t.last.Run != run) && !run.IsBacklog && run.Part.IsSaved {
+			t.timeline.keepError(t.timeline.file.ListPart(t.Config.Track, run.Entry, max(position+run.Entry.CaptureTime.Sub(frame.CaptureTime), 0), run.Part.Payload))
+		}
 	}
 	if next := t.frames.next; next == nil || next.Run != frame.Run {
 		defer t.flush()

@@ -14,6 +14,8 @@ type Frame struct {
 	FollowsLoss bool
 	// Interval is the decode time since the previous frame, or 0 if that is unknown.
 	Interval time.Duration
+	// Duplicates has the runs since the previous frame whose frames all came from other runs.
+	Duplicates []*Run
 	// IsMissing marks the last frame of a track in a session, if it is named and not saved. It has only its times.
 	IsMissing bool
 }
