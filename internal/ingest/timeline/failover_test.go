@@ -350,3 +350,30 @@ func TestDiscontinuityNumberOfAHostOfVersion1RisesInANewGeneration(t *testing.T)
 	s.sendFrames(audio[400:])
 	require.Greater(t, findDiscontinuity(), earlier)
 }
+
+func TestHostOfVersion1KeepsItsDecodeTimesAfterATailWithoutAnOffset(t *testing.T) {
+	audio, video := generateAudio(48000, 0, showLength), generateVideo(30, 30, 0, showLength)
+	frames := slices.Concat(delayFrames(audio, 0, 6*time.Second), delayFrames(video, 0, 6*time.Second))
+	slices.SortStableFunc(frames, func(a, b *hostFrame) int { return cmp.Compare(a.sendAt, b.sendAt) })
+	for _, frame := range video {
+		frame.dataDelay = time.Minute
+	}
+	s := newSimulation(t)
+	s.isLegacyHost, s.hasChangedGeneration, s.configuresBeforeResend = true, true, true
+	s.publish(frames[:300])
+	s.advance(s.now + time.Second)
+	for _, frame := range video {
+		frame.dataDelay = 0
+	}
+	// The host defers its old video until the live frames have started.
+	deferred := s.sentInOrder
+	s.sentInOrder = nil
+	s.failOver()
+	s.sendFrames(slices.DeleteFunc(frames[300:], func(frame *hostFrame) bool { return frame.Track.IsVideo() }))
+	for _, frame := range deferred {
+		if frame.outcome == nil {
+			s.sendFrame(frame)
+		}
+	}
+	assert.Less(t, s.finish(true).maxDecodeTimeError, maxCaptureError)
+}

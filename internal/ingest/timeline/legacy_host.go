@@ -18,12 +18,14 @@ type legacyHost struct {
 	firstDiscontinuity uint32
 	// captureOffset is that of the earlier origins' decode times. resendShifts apply to each track's frames that those have received.
 	captureOffset time.Duration
-	resendShifts  [media.TrackCount]time.Duration
+	// hasCaptureOffset is false if no entry of the tail has an offset.
+	hasCaptureOffset bool
+	resendShifts     [media.TrackCount]time.Duration
 }
 
 // newLegacyHost continues what an earlier origin has left of the session that start names.
 func newLegacyHost(continued *session, start publish.Start, now time.Time) *legacyHost {
-	host := &legacyHost{captureOffset: continued.captureOffset, firstDiscontinuity: continued.recoveredDiscontinuity}
+	host := &legacyHost{captureOffset: continued.captureOffset, hasCaptureOffset: continued.hasFrames, firstDiscontinuity: continued.recoveredDiscontinuity}
 	if start.IsResumed() && !continued.hasFrames {
 		// The earlier decode times are unknown, as in a new generation. Readers order such clocks by their numbers,
 		// so this one starts above all that the session can have had, at one discontinuity for each part.
@@ -38,7 +40,7 @@ func newLegacyHost(continued *session, start publish.Start, now time.Time) *lega
 // stampFrame is timing.Sequencer.Stamp for a live frame of input.
 func (h *legacyHost) stampFrame(input *input, header publish.Frame) (stamped publish.Frame, isSurplus bool) {
 	session, step := input.session, header.CaptureOffset-h.captureOffset
-	hasJumped := session.hasFrames && session.recoveredDiscontinuity > 0
+	hasJumped := h.hasCaptureOffset && session.recoveredDiscontinuity > 0
 	if header.Number < input.nextRecovered {
 		// The tracks resume at different times, on either side of a jump, so only capture times can align these frames.
 		shift := &h.resendShifts[header.Track]
@@ -48,7 +50,7 @@ func (h *legacyHost) stampFrame(input *input, header publish.Frame) (stamped pub
 		header.DecodeTime, header.CaptureOffset, header.Discontinuity = header.DecodeTime+*shift, header.CaptureOffset-*shift, h.firstDiscontinuity
 		return header, false
 	}
-	if jumpsNow := min(step.Abs(), (header.DecodeTime-session.lead).Abs()) > targetPartDuration; !h.isStarted && session.hasFrames && (hasJumped && step.Abs() > maxCaptureError || jumpsNow) {
+	if jumpsNow := min(step.Abs(), (header.DecodeTime-session.lead).Abs()) > targetPartDuration; !h.isStarted && h.hasCaptureOffset && (hasJumped && step.Abs() > maxCaptureError || jumpsNow) {
 		h.shift, h.firstDiscontinuity = step, max(h.firstDiscontinuity, 1)
 	}
 	h.isStarted = true
