@@ -39,6 +39,7 @@ The time and the size are from `go test ./internal/ingest/timeline -bench Cutter
 - **An inherited slot can always be filled.** Seed 3727 of `test/frames` restarts two replicas in turn, which makes a slot lost for good. Its frames were never acknowledged. They now go into the backlog.
 - **An acknowledgement of late frames can name their entry.** A program that read that index from the parts route got 404, or the entry's live frames. Backlog records now have an index range of their own there.
 - **A new origin can give all resent frames of an old host to the sequencer.** Its tracks resume on either side of a jump, and 1 to 2 of 50 such recordings were out of sync by its length. Frames that an earlier origin has received are now placed by capture time, and none of the same 100 was.
+- **An old host's discontinuity numbers order its frames.** A new generation has no tail, and numbers from 0 again. After any earlier jump, 18 of 50 recordings were up to 24 s out of sync. Starting each generation at a higher number broke the export of resends with other capture times. The export now compares numbers only within a generation.
 - **A jump to the live point needs no hold entry.** The checker reported frames that viewers skipped without a signal.
 
 ## Limits

@@ -331,26 +331,6 @@ func TestHostOfVersion1StaysAlignedAcrossAJumpAndAFailover(t *testing.T) {
 	}
 }
 
-func TestDiscontinuityNumberOfAHostOfVersion1RisesInANewGeneration(t *testing.T) {
-	audio := generateAudio(48000, 0, showLength)
-	addTimestampJump(-5*time.Second, audio)
-	s := newSimulation(t)
-	s.isLegacyHost = true
-	s.publish(audio[:400])
-	findDiscontinuity := func() uint32 {
-		state, err := s.records[len(s.records)-1].DecodeOriginState()
-		require.NoError(t, err)
-		return state.Parts[0].Discontinuity
-	}
-	earlier := findDiscontinuity()
-	require.Positive(t, earlier)
-	s.records, s.saves, s.hasChangedGeneration = nil, nil, true
-	clear(s.payloads)
-	s.failOver()
-	s.sendFrames(audio[400:])
-	require.Greater(t, findDiscontinuity(), earlier)
-}
-
 func TestHostOfVersion1KeepsItsDecodeTimesAfterATailWithoutAnOffset(t *testing.T) {
 	audio, video := generateAudio(48000, 0, showLength), generateVideo(30, 30, 0, showLength)
 	frames := slices.Concat(delayFrames(audio, 0, 6*time.Second), delayFrames(video, 0, 6*time.Second))

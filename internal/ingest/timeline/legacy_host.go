@@ -23,14 +23,9 @@ type legacyHost struct {
 	resendShifts     [media.TrackCount]time.Duration
 }
 
-// newLegacyHost continues what an earlier origin has left of the session that start names.
-func newLegacyHost(continued *session, start publish.Start, now time.Time) *legacyHost {
+// newLegacyHost continues what an earlier origin has left of continued.
+func newLegacyHost(continued *session) *legacyHost {
 	host := &legacyHost{captureOffset: continued.captureOffset, hasCaptureOffset: continued.hasFrames, firstDiscontinuity: continued.recoveredDiscontinuity}
-	if start.IsResumed() && !continued.hasFrames {
-		// The earlier decode times are unknown, as in a new generation. Readers order such clocks by their numbers,
-		// so this one starts above all that the session can have had, at one discontinuity for each part.
-		host.firstDiscontinuity = max(host.firstDiscontinuity+1, uint32(max(now.Sub(media.GetSessionStart(start.Session)), 0)/targetPartDuration))
-	}
 	for input := range continued.listInputs() {
 		host.sequencer.Configure(input.format.config)
 	}

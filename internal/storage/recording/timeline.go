@@ -178,7 +178,8 @@ func (w *timelineWriter) compareNextFrames(first, second *trackWriter) int {
 	switch {
 	case a.Session != b.Session:
 		return compareKeys(frameKey{era: w.eras[a.Session], session: a.Session}, frameKey{era: w.eras[b.Session], session: b.Session})
-	case !hasSameClock(a, b) && !a.IsLegacy && !b.IsLegacy && a.Discontinuity != b.Discontinuity:
+	case !hasSameClock(a, b) && !a.IsLegacy && !b.IsLegacy && a.Discontinuity != b.Discontinuity && media.GenerationOf(a.Entry.Index) == media.GenerationOf(b.Entry.Index):
+		// For a host of an earlier release, each generation numbers from 0.
 		return cmp.Compare(a.Discontinuity, b.Discontinuity)
 	case w.endsClockBefore(first, second):
 		return -1
