@@ -45,13 +45,40 @@ fault in which over 1% of the viewers were out of budget, of 60. The partition's
 Every row has hosts that resume at the live point. Real processes with the machine's changes alone, and hosts that resent everything in order, still had 3 to 7
 elections a second 25 s after a partition and after starvation. I stopped those two runs.
 
+## Real processes
+
+Forty channels at full payload on three regional nodes, unless stated. "Before" is 65ef63e's node and host code under the new bench. The machine was shared with builds and other
+clusters, so the same scenario used 0.28 to 0.35 cores a node. "After" spans the last commits, not one build. A time is the last second after the fault with over 1% out of budget.
+
+| Scenario | Before | Origin starts | After | Origin starts |
+|---|---|--:|---|--:|
+| `recovery-partition` | over 40 s; 10 s | 343; 100 | 3 s; 0 s; 25 s, with the generator 43 ms late at p99 | 20; 21; 24 |
+| `recovery-pause` | over 40 s, 279,569 frames unsaved | 434 | 6 s; 18 s, for 1.4% in one second; 22 s, in an invalid run | 0; 14; 13 |
+| The same, once abandoned connections got no TLS handshake | | | 4 s; over 40 s for 2 channels; 3 s | 0; 0; 0 |
+| `recovery-starvation` | over 40 s, 293,522 frames unsaved | 570 | 5 s in three runs | 19; 0; 0 |
+| `recovery-busy-nodes` | over 50 s, 104,802 frames unsaved | 327 | 3 s; 31 s; 30 s | 22; 64; 65 |
+| `recovery-whole-cores`, 240 channels at reduced payload | not run | | over 40 s with all processes on 6 cores; 14 s on 9 | 226; 155 |
+| `recovery-partition` with hosts of version 1 | | | The viewers of the 14 cut-off hosts had no video for the remaining 40 s | 18 |
+
+The last two runs of `recovery-busy-nodes` ran at the same time, and the machine's disk stalled for 5.5 s in both. One run of `recovery-starvation` had 4,980 frames unsaved 2 minutes
+after its shows, while background work could use only half of an idle node. That limit is now 75%, and the scenario was not repeated with it.
+
+At 120% nothing was shed in one run, because a throttled process batches more and needs less. The longest audio gap was 137 ms at 150% and 979 ms at 180%.
+
+| Failover scenario | Before | After |
+|---|---|---|
+| `slow-regional`, half the channels: viewer-seconds out of budget | 153; 224 | 205, with a P5 violation; 120; 137 |
+| `capped-regional-site` | Misses its threshold | Misses it too, and 2 viewers lacked video for over 6 s |
+| `lossy-host-uplink` | Passes | Passes |
+| `site-loss`, `rolling-restart`, a fifth of the channels | not run | Pass |
+
 ## What failed
 
 | Attempt | What happened | Instead |
 |---|---|---|
 | Shed and move as soon as a node is late at over 90% | 27 origins moved in the second after a partition, to a node that had been idle in it | A node that shed must stay short for 1 s, and a node that has returned accepts nothing for 2.5 s |
 | An origin costs two followers, as measured | The target took 24 of 27 origins and was overloaded itself. 220 starts | Three followers, so each step fills about half of the room. 26 starts |
-| Background work up to 90% of the CPU | A garbage collection of 160 ms on 0.38 cores put 17% of the viewers out of budget, 20 s after the recovery | Half of what live media leaves |
+| Background work up to 90% of the CPU | A garbage collection of 160 ms on 0.38 cores put 17% of the viewers out of budget, 20 s after the recovery | Up to 75%, or half of what live media leaves |
 | Room from the live share of the measured load | A background part costs about a sixth of a live one, so a node at 70% estimated 30% | Room is checked against the whole load, and a refusal pauses background work for the next request |
 | Room against the declared cores only | Under a limit that no node knew of, all had room: 218 starts, 6 for a channel | A node remembers the load at which it shed. 19 starts, 1 for a channel, in a harsher run |
 | A least rate of 16 parts a second, then of 1/64 of the live rate | Five kinds of background work each took it, in batches of 32 parts, and saturated a simulated node at 90% | 1/256, and batches of one second |

@@ -26,8 +26,8 @@ const (
 type creditState struct {
 	// requestedBytes are not granted yet.
 	requestedBytes int
-	// withheldCount is media.MaxRenditions minus the last Credit.RenditionCount.
-	withheldCount int
+	// lastCredit is nil until the first Credit, which overrides any that was in transit at the Start.
+	lastCredit *publish.Credit
 
 	// The fields below are for the video lane of a host of protocol version 1. nextNumbers follow
 	// the newest frame of each track in renditions, and creditBytes are granted and unused.
@@ -55,8 +55,8 @@ func (s *show) grantCredit() {
 	}
 	state := &s.host.credit
 	credit := publish.Credit{Bytes: s.takeCredit(state.requestedBytes), RenditionCount: s.origin.CountLiveRenditions()}
-	if withheldCount := media.MaxRenditions - credit.RenditionCount; credit.Bytes > 0 || withheldCount != state.withheldCount {
-		state.requestedBytes, state.withheldCount = state.requestedBytes-credit.Bytes, withheldCount
+	if credit.Bytes > 0 || state.lastCredit == nil || credit.RenditionCount != state.lastCredit.RenditionCount {
+		state.requestedBytes, state.lastCredit = state.requestedBytes-credit.Bytes, new(credit)
 		s.host.send(credit, 0)
 	}
 }

@@ -18,6 +18,9 @@ func TestOriginGrantsTheRequestedCreditAfterItsResume(t *testing.T) {
 	lane.sendMessages(publish.Start{Term: lane.term, Session: uint64(time.Now().UnixMicro()), Version: publish.Version})
 	_, err := readMessage[publish.Resume](lane)
 	require.NoError(t, err)
+	first, err := readMessage[publish.Credit](lane)
+	require.NoError(t, err)
+	require.Equal(t, publish.Credit{RenditionCount: media.MaxRenditions}, first, "it replaces a Credit from before the Start")
 	lane.sendMessages(publish.CreditRequest{Bytes: requestedBytes})
 	grantedBytes := 0
 	for grantedBytes < requestedBytes {
