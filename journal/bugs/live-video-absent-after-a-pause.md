@@ -1,6 +1,6 @@
 # Two channels had no video after a pause of the regional tier (open)
 
-**Found by** the overload developer, a model, in 1 of 10 runs with a pause of 60 s (`recovery-pause` and variants of it).
+**Found by** the overload developer, a model, in 1 of 12 runs with a pause of 60 s (`recovery-pause` and variants of it).
 
 All 8 viewers of 2 of the 40 channels, at both edge sites, played only audio for the remaining 40 s. Both channels had the same origin, which was at about 90% of its CPU, and it had not changed.
 The one state change that I read, for one of the channels, was to `live` 5 s after the pause, and no channel changed to `degraded` later. Every frame was saved.
