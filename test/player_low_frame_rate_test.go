@@ -7,6 +7,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // watchBFrames plays a show with x264's pyramid of three B-frames on the watch page, and returns 8 s from after the join.
@@ -43,4 +46,14 @@ func TestHLSJSKeepsAudioWithBFramesAtALowFrameRate(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPlaylistsShowReorderedVideoAtALowFrameRate(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-12", func(t *testing.T) {
+		running := startIngestCluster(t)
+		channel, clip := createChannel(t, running, "ch0", "east"), encodeClip(t, "4", "-preset", "veryfast", "-g", "8", "-x264-params", "bframes=2:b-adapt=0")
+		stopObserving := observeTracks(t, running.InSite("west-1")[0].HTTPURL, channel.ID, "v0")
+		publishClip(t, clip, channel.RTMPURLs[0])
+		require.Greater(t, stopObserving()["v0"].countFrames(), 3*clipSeconds)
+	})
 }
