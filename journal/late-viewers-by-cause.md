@@ -28,3 +28,7 @@ A fault between a site and the internet looks like many slow last miles. `Livedg
 - **A save of 0.00 ms.** Only a region's relay measures the save. Without one, the estimate was clamped. An unmeasured hop now joins the next one: with us-east stopped, miami shows 247 ms for the save and both links. The hops use smoothed maxima instead of extrapolated p99s, whose variance terms can put them out of order.
 - **No hops at a degraded site.** The site measured only watched video. It now also reports the age of entries.
 - **`unreachable` after a controller's restart.** Each node changes its controller by itself, and the API used one controller's answer. It now takes each site from the controller that hears it. Delaying the new controller's first round was rejected: it would delay every takeover after a site's loss by 3 s. In 3 restarts, polled every 100 ms, no site was `unreachable`. The fault had shown in 1 of 4.
+
+## Shedding at the origin
+
+The control tester, a model, limited every regional node to 0.03 cores, and 11 to 15 of 15 late viewers were attributed to their hosts: a shed rendition and one that the host fails to send gave the same entry. An entry now states that its origin sheds, which counts as `delivery` and gives the show the cause `overload`.

@@ -42,6 +42,8 @@ type IndexEntry struct {
 	Events  []Event
 	// NextEventSequence is the Sequence of the channel's first event after this entry, or 0 if it is unknown.
 	NextEventSequence uint64
+	// IsShed is true if the origin, for lack of CPU time, had the host withhold some of Tracks.
+	IsShed bool
 }
 
 // TrackEntry describes one track of an IndexEntry. The time range is always

@@ -13,7 +13,8 @@ const (
 	// fieldEvent occurs once for each of Events, in order, or not at all.
 	fieldEvent = 2
 	// fieldTrack occurs for each track that has a field other than its default.
-	fieldTrack = 3
+	fieldTrack  = 3
+	fieldIsShed = 4
 
 	fieldEventSequence = 1
 	fieldEventPriority = 2
@@ -27,6 +28,7 @@ const (
 // AppendExtension appends the fields of e that AppendTo leaves out. It appends nothing if all are zero.
 func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
 	buffer = wire.AppendUintField(buffer, fieldNextEventSequence, e.NextEventSequence)
+	buffer = wire.AppendBoolField(buffer, fieldIsShed, e.IsShed)
 	var scratch [24]byte
 	eventsStart, hasEventFields := len(buffer), false
 	for _, event := range e.Events {
@@ -56,6 +58,8 @@ func (e *IndexEntry) DecodeExtension(extension []byte) error {
 		switch {
 		case field.Number == fieldNextEventSequence:
 			e.NextEventSequence = field.Uint
+		case field.Number == fieldIsShed:
+			e.IsShed = field.Uint != 0
 		case field.Number == fieldEvent && len(events) > 0:
 			events[0].readExtension(&reader, field.Bytes)
 			events = events[1:]

@@ -45,6 +45,8 @@ type Options struct {
 	TimelineOffset time.Duration
 	// GetAccessVersion, if set, returns the AccessVersion of the next entry.
 	GetAccessVersion func() uint64
+	// CountLiveRenditions, if set, returns how many renditions the origin takes live.
+	CountLiveRenditions func() int
 	// IsSlotLost, if set, reports whether a slot of an earlier origin's entry can never be saved.
 	IsSlotLost func(track media.Track, index uint64) bool
 	// Acknowledge passes an outcome to the current session's host.

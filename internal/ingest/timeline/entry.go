@@ -86,6 +86,10 @@ func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time
 	if c.options.GetAccessVersion != nil {
 		entry.AccessVersion = c.options.GetAccessVersion()
 	}
+	if c.options.CountLiveRenditions != nil && len(entry.Tracks) > 0 {
+		lowest := entry.Tracks[len(entry.Tracks)-1].Track
+		entry.IsShed = lowest.IsVideo() && c.options.CountLiveRenditions() <= lowest.Rendition()
+	}
 }
 
 // findCaptureTime follows the host's capture clock, and moves backward only with a new offset or discontinuity number.

@@ -80,7 +80,9 @@ func (v *view) findShortfall(entryCount int) plan.Shortfall {
 		return plan.ShortfallDelivery
 	}
 	var declared, present media.TrackSet
+	var isShed bool
 	for _, slot := range recent {
+		isShed = isShed || slot.entry.IsShed
 		for _, trackEntry := range slot.entry.Tracks {
 			if trackEntry.Track.IsVideo() {
 				if declared = declared.With(trackEntry.Track); trackEntry.Present {
@@ -90,6 +92,8 @@ func (v *view) findShortfall(entryCount int) plan.Shortfall {
 		}
 	}
 	switch {
+	case isShed && !recent.newest().entry.Hold:
+		return plan.ShortfallDelivery
 	case recent.newest().entry.Hold || declared != 0 && present == 0:
 		return plan.ShortfallHost
 	case declared != 0 && declared&v.available == 0 || v.hasOverdueVideo():

@@ -66,6 +66,7 @@ func TestShortfallFollowsWhatReachesTheNode(t *testing.T) {
 		}, plan.ShortfallNone},
 		"the host is silent":      {changeSlots(func(s *slot) { s.entry.Hold = true }), plan.ShortfallHost},
 		"the host sends no video": {changeSlots(func(s *slot) { s.entry.Tracks[0].Present = false }), plan.ShortfallHost},
+		"the origin sheds video":  {changeSlots(func(s *slot) { s.entry.Tracks[0].Present, s.entry.IsShed = false, true }), plan.ShortfallDelivery},
 		"video is withheld":       {func(current *view) { current.available = 0 }, plan.ShortfallDelivery},
 		"video does not arrive":   {changeSlots(func(s *slot) { s.tracks[media.TrackVideo0].part.Store(nil) }), plan.ShortfallDelivery},
 		"no entry arrives":        {func(current *view) { current.window = nil }, plan.ShortfallDelivery},

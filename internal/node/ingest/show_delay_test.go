@@ -60,6 +60,7 @@ func TestDegradedShowNamesItsCause(t *testing.T) {
 	for cause, entry := range map[string]*media.IndexEntry{
 		causeLateMedia:    {CutDelay: 10789 * time.Millisecond, Tracks: []media.TrackEntry{{Present: true}}},
 		causeMissingTrack: {Tracks: []media.TrackEntry{{}}},
+		causeOverload:     {IsShed: true, Tracks: []media.TrackEntry{{}}},
 	} {
 		tracker := stateTracker{state: StateLive}
 		require.Empty(t, tracker.listWarnings(entry))
@@ -67,6 +68,6 @@ func TestDegradedShowNamesItsCause(t *testing.T) {
 			tracker.observeEntry(entry)
 		}
 		require.Equal(t, cause, tracker.describeChange(testChannel, entry).Cause)
-		require.Contains(t, tracker.listWarnings(entry)[0], map[string]string{causeLateMedia: "10.8 s", causeMissingTrack: "slate"}[cause])
+		require.Contains(t, tracker.listWarnings(entry)[0], map[string]string{causeLateMedia: "10.8 s", causeMissingTrack: "slate", causeOverload: "CPU"}[cause])
 	}
 }

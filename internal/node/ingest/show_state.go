@@ -24,6 +24,7 @@ const (
 const (
 	causeLateMedia    = "late_media"
 	causeMissingTrack = "missing_track"
+	causeOverload     = "overload"
 )
 
 // ShowState is the state of a channel's show, as its saved entries give it.
@@ -68,6 +69,8 @@ func (t *stateTracker) observeEntry(entry *media.IndexEntry) (hasChanged bool) {
 	switch {
 	case isLate:
 		t.cause = causeLateMedia
+	case hasFiller(entry) && entry.IsShed:
+		t.cause = causeOverload
 	case hasFiller(entry):
 		t.cause = causeMissingTrack
 	default:
@@ -103,6 +106,8 @@ func (t *stateTracker) listWarnings(last *media.IndexEntry) []string {
 	switch {
 	case t.state != StateDegraded:
 		return nil
+	case t.cause == causeOverload:
+		return []string{"the origin lacks CPU time, so the host withholds renditions and sends them later for the recording: add regional capacity"}
 	case t.cause == causeLateMedia:
 		return []string{fmt.Sprintf("the host's media arrives %.1f s after its capture, and viewers hold: the uplink or the encoder "+
 			"is slower than the stream, so lower the bitrate or use a faster connection", last.CutDelay.Seconds())}
