@@ -205,7 +205,7 @@ func (c *Cutter) cutVideo(video *input, next *cut, trackEntry *media.TrackEntry,
 
 // countVideoFrames returns how many pending frames the entry takes.
 func (c *Cutter) countVideoFrames(video *input, next *cut) int {
-	if next.isHold {
+	if next.isHold || c.startsAfterSkip(video, next) {
 		return 0
 	}
 	size := 0

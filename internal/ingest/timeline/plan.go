@@ -146,6 +146,10 @@ func (c *Cutter) findForcedCut(input *input, next *cut) time.Duration {
 	for index, pending := range input.pending[:min(len(input.pending), maxFramesPerPart)] {
 		position := pending.findPosition()
 		switch {
+		case index > 0 && pending.skipsFramesAfter(input.pending[index-1]):
+			return input.pending[index-1].findEnd()
+		case index == 0 && c.startsAfterSkip(input, next):
+			return position
 		case position > next.start+media.MaxPartDuration, !next.mayAppend(input, index),
 			index == 0 && pending.Discontinuity > next.discontinuity && position >= next.start+maxEdgeMismatch:
 			return position
@@ -198,10 +202,12 @@ func (c *Cutter) findMediaEnd() time.Duration {
 }
 
 // findPendingEnd returns the position at which the last pending frame ends.
-func (i *input) findPendingEnd() time.Duration {
-	last := i.pending[len(i.pending)-1]
-	if i.track.IsVideo() {
-		return last.findPosition() + min(max(i.frameInterval, minCutDuration), maxEdgeMismatch)
+func (i *input) findPendingEnd() time.Duration { return i.pending[len(i.pending)-1].findEnd() }
+
+// findEnd returns the position at which f ends.
+func (f *frame) findEnd() time.Duration {
+	if f.Track.IsVideo() {
+		return f.findPosition() + min(max(f.input.frameInterval, minCutDuration), maxEdgeMismatch)
 	}
-	return last.findPosition() + media.TicksToDuration(media.AudioFrameSamples, last.format.description.Timescale)
+	return f.findPosition() + media.TicksToDuration(media.AudioFrameSamples, f.format.description.Timescale)
 }
