@@ -31,10 +31,11 @@ func (v *Viewer) newPlanner(now time.Duration) ladder.Planner {
 	case isPlaying:
 		planner.Playhead = int64(index)
 	case planner.HasStarted:
-		planner.Playhead = int64(v.nextAudio) + int64(max(0, now-v.lastAudio.Captured-ladder.MaxDelay)/ladder.PartDuration)
+		// Elapsed time does not predict an index: a paused origin writes no entries.
+		planner.Playhead = int64(v.nextAudio)
 	default:
-		// The join's audio may wait behind its video, so the clock predicts both indexes.
-		planner.Newest = int64(v.joinIndex) + int64((now-v.joinTime)/ladder.PartDuration)
+		// The join's audio may wait behind its video, so the clock predicts both indexes, for as long as audio can be late.
+		planner.Newest = max(planner.Newest, int64(v.joinIndex)+int64(min(now-v.joinTime, ladder.MaxDelay)/ladder.PartDuration))
 		oldest := math.Floor(float64(now-ladder.MaxTarget-v.joinCaptured) / float64(ladder.PartDuration))
 		planner.Playhead = min(int64(v.joinIndex)+int64(oldest), planner.Newest)
 	}

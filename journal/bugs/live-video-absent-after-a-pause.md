@@ -1,12 +1,16 @@
-# Two channels had no video after a pause of the regional tier (open)
+# Viewers had no video after a pause of the regional tier (fixed)
 
-**Found by** the overload developer, a model, in 1 of 12 runs with a pause of 60 s (`recovery-pause` and variants of it).
+**Found by** the overload developer, a model, in 3 of 21 runs with a pause of 60 s (`recovery-pause` and variants of it). Viewers of one or two channels played only audio for the remaining 40 s. Every frame was saved.
 
-All 8 viewers of 2 of the 40 channels, at both edge sites, played only audio for the remaining 40 s. Both channels had the same origin, which was at about 90% of its CPU, and it had not changed.
-The one state change that I read, for one of the channels, was to `live` 5 s after the pause, and no channel changed to `degraded` later. Every frame was saved.
+**Cause.** Both players. A viewer that was not playing predicted its playhead's index from the age of its last audio. That holds when the viewer is cut off, but a paused origin writes no entries: it continues at the next index, with a discontinuity. A video request made before the first new audio therefore asked for `video_from` about 290 parts ahead, and the edge correctly waited for that part. One status message with other renditions was enough to cause the request, which is why all viewers of a channel could be hit together.
 
-**Cause.** Unknown. The run recorded no history. Both sites were affected, so the cutter, the origin's replica hub and the host's video lane are the suspects.
+**Wrong guesses.**
+- The cutter, the replica's hub and the host's video lane, because both sites were affected.
+- Parts that did not reach the site, because two reports had about 200 gaps with the cause `upstream`. The report counts a run of gaps once, so that number was unrelated.
+- Thirteen runs with dumps of every hub's state showed only shedding under overload. The cause came from reading the code for a state that lasts about as long as the pause.
 
-Two of three later runs, with state on tmpfs and four cores each, had it for one and two viewers, each of a different channel. Their reports had 200 and 178 gaps with the cause `upstream`, which is about one for each part of 40 s. That suggests entries that state present video which does not reach the site. Six runs at once with `--history` did not show it. They failed `P4.silence` or `P5.delay`, with 6 to 26 `P3.gap_cause` violations each, and one had 7 of `P3.skip`.
+The viewer's mock edge could not show it, because its index is a function of time.
 
-**Test.** There is none. Three further runs with `--history` did not show it.
+**Fix.** A started viewer that is not playing continues at its next audio part. A join predicts at most 1.8 s ahead. After a viewer's own outage audio resumes first, so the prediction had saved at most four parts of video.
+
+**Tests.** `TestViewerRequestsNoVideoFarAheadOfItsEntriesWhileTheOriginIsPaused` asked for part 205 against a newest of 62. `scenarios/reconnect-during-pause.yaml` had 12 of 12 viewers without video before the fix, and passes with it, in one run each.

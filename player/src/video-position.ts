@@ -37,12 +37,11 @@ export class VideoPosition {
     let playhead: number;
     if (lastAudio && playout.hasStarted) {
       newest = lastAudio.index;
-      const excessAge = Math.max(0, clock.measureAge(now, lastAudio.captureTime) - MAX_DELAY);
-      playhead =
-        newest + (playout.isPlaying ? playout.videoDeadline - lastAudio.start : PART_DURATION + excessAge) / PART_DURATION;
+      // Elapsed time does not predict an index: a paused origin writes no entries.
+      playhead = newest + (playout.isPlaying ? (playout.videoDeadline - lastAudio.start) / PART_DURATION : 1);
     } else {
-      // The join's audio may wait behind its video, so the clock predicts both indexes.
-      newest = join.index + Math.floor((now - this.joinTime) / PART_DURATION);
+      // The join's audio may wait behind its video, so the clock predicts both indexes, for as long as audio can be late.
+      newest = Math.max(lastAudio?.index ?? 0, join.index + Math.floor(Math.min(now - this.joinTime, MAX_DELAY) / PART_DURATION));
       playhead = Math.min(join.index + (clock.measureAge(now, join.capture_time_us / 1000) - MAX_TARGET) / PART_DURATION, newest);
     }
     return new Planner({
