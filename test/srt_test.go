@@ -15,8 +15,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // startLossyRelay forwards the datagrams of one client to destination and back. It delays each by delay,
@@ -126,12 +124,10 @@ func TestSRTOrdersRenditionsBySizeAndRefusesAWrongKey(t *testing.T) {
 }
 
 func TestRenditionThatStartsLateIsOrderedBySize(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-13", func(t *testing.T) {
-		running := startIngestCluster(t)
-		channel, small, large := createChannel(t, running, "ch0", "east"), encodeClip(t, "30", "-t", "5"), encodeClip(t, "30", "-t", "3", "-s", "384x216")
-		runFFmpeg(t, "-re", "-i", small, "-itsoffset", "2", "-i", large, "-map", "0", "-map", "1:v", "-c", "copy", "-f", "mpegts", channel.SRTURLs[0])
-		var show struct{ Tracks []struct{ Width int } }
-		require.NoError(t, running.CallAPI(t.Context(), http.MethodGet, "/v1/channels/ch0/show", nil, &show))
-		require.Equal(t, []struct{ Width int }{{0}, {384}, {192}}, show.Tracks)
-	})
+	running := startIngestCluster(t)
+	channel, small, large := createChannel(t, running, "ch0", "east"), encodeClip(t, "30", "-t", "5"), encodeClip(t, "30", "-t", "3", "-s", "384x216")
+	runFFmpeg(t, "-re", "-i", small, "-itsoffset", "2", "-i", large, "-map", "0", "-map", "1:v", "-c", "copy", "-f", "mpegts", channel.SRTURLs[0])
+	var show struct{ Tracks []struct{ Width int } }
+	require.NoError(t, running.CallAPI(t.Context(), http.MethodGet, "/v1/channels/ch0/show", nil, &show))
+	require.Equal(t, []struct{ Width int }{{0}, {384}, {192}}, show.Tracks)
 }

@@ -25,16 +25,18 @@ type frameWriter interface {
 	WriteFrame(client.HostFrame) error
 }
 
-// timedOutput passes a stream's frames through a timing.Estimator to its writer.
+// timedOutput passes a stream's frames through a timing.Estimator and a renditionRouter to its writer.
+// The Track of each frame and configuration that it takes is a source of the router.
 type timedOutput struct {
 	writer    frameWriter
 	onDefect  func(Defect, error)
 	estimator timing.Estimator[configuredFrame]
 	// startedAt is the zero of the estimator's clock.
 	startedAt time.Time
-	// configs are the latest ones, and written those that the writer has.
+	// configs are the latest ones of each source, and written those that the writer has for each track.
 	configs, written [media.TrackCount]*client.TrackConfig
 	heldBytes        int
+	router           renditionRouter
 	// lead is how far the written frames have advanced, from firstDecodeTime if hasFrames is true.
 	lead, firstDecodeTime time.Duration
 	hasFrames             bool
@@ -56,18 +58,34 @@ func (o *timedOutput) configureTrack(config client.TrackConfig) error {
 	if err := timeline.ValidateConfig(config); err != nil {
 		return err
 	}
-	if o.configs[config.Track] = &config; o.estimator.HasFrames(config.Track) {
+	if o.configs[config.Track] = &config; o.estimator.HasFrames(config.Track) || o.router.isRerouted(config.Track) {
 		return nil
 	}
-	return o.writeConfig(&config)
+	return o.writeConfig(config.Track, &config)
 }
 
-func (o *timedOutput) writeConfig(config *client.TrackConfig) error {
-	if config == o.written[config.Track] {
+func (o *timedOutput) writeConfig(track media.Track, config *client.TrackConfig) error {
+	if config == o.written[track] {
 		return nil
 	}
-	o.written[config.Track] = config
-	return o.writer.Configure(*config)
+	routed := *config
+	o.written[track], routed.Track = config, track
+	return o.writer.Configure(routed)
+}
+
+// writeRoutedFrames writes the frames that the router has released.
+func (o *timedOutput) writeRoutedFrames() (err error) {
+	for _, frame := range o.router.released {
+		if err == nil {
+			err = o.writeConfig(frame.Track, frame.config)
+		}
+		if err == nil {
+			err = o.writer.WriteFrame(frame.HostFrame)
+		}
+	}
+	clear(o.router.released)
+	o.router.released = o.router.released[:0]
+	return err
 }
 
 // addFrame takes a frame of a configured track. Its track and decode time are those of times.
@@ -79,7 +97,9 @@ func (o *timedOutput) addFrame(times timing.Times, arrivedAt time.Time, frame cl
 // flush writes all frames.
 func (o *timedOutput) flush(now time.Time) error {
 	o.estimator.Flush()
-	return o.writeFrames(now)
+	err := o.writeFrames(now)
+	o.router.flush()
+	return cmp.Or(err, o.writeRoutedFrames())
 }
 
 // writeFrames writes the frames whose times are final at now.
@@ -101,9 +121,8 @@ func (o *timedOutput) writeFrames(now time.Time) (err error) {
 		if o.lead, o.heldBytes = max(o.lead, frame.DecodeTime-o.firstDecodeTime), o.heldBytes-len(frame.Data); timed.IsRepaired {
 			o.onDefect(DefectTimestamp, nil)
 		}
-		if err = o.writeConfig(timed.Payload.config); err == nil {
-			err = o.writer.WriteFrame(frame)
-		}
+		o.router.addFrame(configuredFrame{frame, timed.Payload.config})
+		err = o.writeRoutedFrames()
 	}
 	return err
 }

@@ -33,7 +33,7 @@ type stream struct {
 	// now is when the current packet arrived.
 	now   time.Time
 	audio audioTrack
-	// renditions are in track order once isRanked is true.
+	// renditions are in the order of their source numbers once isRanked is true.
 	renditions []*rendition
 	isRanked   bool
 	// videoLosses covers the video messages that cannot be assigned to a rendition.
@@ -65,6 +65,8 @@ type rendition struct {
 	// declared is the configuration that the output has.
 	declared []byte
 	losses   lossStreak
+	// hasStarted is true once the output has a picture.
+	hasStarted bool
 	// leadAtSlice is the output's lead when the track's latest packet arrived.
 	leadAtSlice time.Duration
 }
@@ -164,23 +166,40 @@ func (s *stream) declareAudio(parsed mpeg4audio.AudioSpecificConfig) error {
 	return s.output.configureTrack(config)
 }
 
-// rankRenditions orders the video tracks that are declared before the first
-// frame by picture size. Later ones follow in order of arrival.
+func (r *rendition) countPixels() int {
+	if sps := r.assembler.configured; sps != nil {
+		return sps.Parsed.Width() * sps.Parsed.Height()
+	}
+	return 0
+}
+
+// compareRenditions orders by picture size, the largest first.
+func compareRenditions(a, b *rendition) int {
+	return cmp.Or(b.countPixels()-a.countPixels(), cmp.Compare(a.trackID, b.trackID))
+}
+
+// rankRenditions numbers the video tracks that are declared before the first frame.
 func (s *stream) rankRenditions() (err error) {
 	s.isRanked = true
-	countPixels := func(video *rendition) int {
-		if sps := video.assembler.configured; sps != nil {
-			return sps.Parsed.Width() * sps.Parsed.Height()
-		}
-		return 0
-	}
-	slices.SortFunc(s.renditions, func(a, b *rendition) int {
-		return cmp.Or(countPixels(b)-countPixels(a), cmp.Compare(a.trackID, b.trackID))
-	})
+	slices.SortFunc(s.renditions, compareRenditions)
 	for rank := range s.renditions {
 		err = cmp.Or(err, s.writePictures(rank))
 	}
 	return err
+}
+
+// routeRenditions assigns the tracks of the renditions that have started to those renditions, by picture size.
+func (s *stream) routeRenditions() {
+	var numbers []int
+	for number, video := range s.renditions {
+		if video.hasStarted {
+			numbers = append(numbers, number)
+		}
+	}
+	bySize := slices.SortedFunc(slices.Values(numbers), func(a, b int) int { return compareRenditions(s.renditions[a], s.renditions[b]) })
+	for rank, number := range bySize {
+		s.output.router.setSource(media.VideoTrack(numbers[rank]), media.VideoTrack(number))
+	}
 }
 
 func (s *stream) writeVideo(packet source.Packet) error {
@@ -212,6 +231,10 @@ func (s *stream) writePictures(rank int) (err error) {
 	for _, completed := range video.assembler.completed {
 		if declare(completed.config); err != nil {
 			break
+		}
+		if !video.hasStarted {
+			video.hasStarted = true
+			s.routeRenditions()
 		}
 		decodeTime, compositionOffset := video.order.findDecodeTime(completed)
 		times := timing.Times{Track: track, DecodeTime: decodeTime, IsIrregular: video.order.mayBeReordered(), IsRepaired: decodeTime != completed.packet.DecodeTime}

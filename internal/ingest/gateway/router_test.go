@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+	"github.com/sobel-market/livedge/internal/testbed/property"
+)
+
+const testPictureInterval = 40 * time.Millisecond
+
+// testRendition sends the pictures from firstIndex until endIndex, each lag after its timestamp.
+type testRendition struct {
+	width, firstIndex, endIndex int
+	lag                         time.Duration
+}
+
+type writtenPicture struct {
+	width, index int
+	isKeyframe   bool
+}
+
+// pictureWriter keeps the pictures of each track. It expects timestamps that start at 0.
+type pictureWriter struct {
+	recordingWriter
+	pictures [media.TrackCount][]writtenPicture
+}
+
+func (w *pictureWriter) WriteFrame(frame client.HostFrame) error {
+	index := int(frame.DecodeTime.Round(testPictureInterval) / testPictureInterval)
+	w.pictures[frame.Track] = append(w.pictures[frame.Track], writtenPicture{w.widths[frame.Track], index, frame.Keyframe})
+	return nil
+}
+
+// publishRenditions returns the pictures of each video track. Each rendition has a keyframe every 25 pictures.
+func publishRenditions(t require.TestingT, renditions []testRendition) [][]writtenPicture {
+	type timedPacket struct {
+		packet    rtmp.Packet
+		arrivesAt time.Duration
+	}
+	var packets []timedPacket
+	for trackID, source := range renditions {
+		for index := source.firstIndex; index < source.endIndex; index++ {
+			timestamp := time.Duration(index) * testPictureInterval
+			packet := rtmp.Packet{IsVideo: true, TrackID: uint8(trackID), Timestamp: uint32(timestamp.Milliseconds()), Data: slices.Clone(deltaUnit)}
+			if (index-source.firstIndex)%25 == 0 {
+				packet.Data = slices.Clone(keyframeUnit)
+			}
+			if index == source.firstIndex {
+				config := newConfigPacket(uint8(trackID), source.width)
+				config.Timestamp = packet.Timestamp
+				packets = append(packets, timedPacket{config, timestamp + source.lag})
+			}
+			packets = append(packets, timedPacket{packet, timestamp + source.lag})
+		}
+	}
+	slices.SortStableFunc(packets, func(a, b timedPacket) int { return cmp.Compare(a.arrivesAt, b.arrivesAt) })
+	writer := &pictureWriter{}
+	converter := newRTMPStream(writer, func(Defect, error) {})
+	for _, timed := range packets {
+		require.NoError(t, converter.writeRTMPPacket(timed.packet, testStart.Add(timed.arrivesAt)))
+	}
+	require.NoError(t, converter.flush())
+	return writer.pictures[media.TrackVideo0:][:len(renditions)]
+}
+
+// requireContinuity checks that a track has one picture for each index, and changes its source only at keyframes.
+func requireContinuity(t require.TestingT, pictures []writtenPicture) {
+	for position := 1; position < len(pictures); position++ {
+		previous, picture := pictures[position-1], pictures[position]
+		if picture.index != previous.index+1 || picture.width != previous.width && !picture.isKeyframe {
+			require.Fail(t, "the track is not continuous", "%+v follows %+v", picture, previous)
+		}
+	}
+}
+
+func TestLateRenditionsTakeTheirRanksWithinOneKeyframeInterval(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		const endIndex, lastStart = 250, 150
+		hasAlignedKeyframes := rapid.Bool().Draw(t, "aligned keyframes")
+		widths := rapid.Permutation([]int{1280, 960, 640, 480, 320}).Draw(t, "widths")[:rapid.IntRange(2, media.MaxRenditions).Draw(t, "count")]
+		renditions := []testRendition{{width: widths[0], endIndex: endIndex}}
+		for _, width := range widths[1:] {
+			firstIndex := rapid.IntRange(25, lastStart).Draw(t, "first index")
+			if hasAlignedKeyframes {
+				firstIndex -= firstIndex % 25
+			}
+			renditions = append(renditions, testRendition{width, firstIndex, endIndex, time.Duration(rapid.IntRange(0, 400).Draw(t, "lag")) * time.Millisecond})
+		}
+		tracks := publishRenditions(t, renditions)
+		slices.SortFunc(widths, func(a, b int) int { return b - a })
+		written := map[[2]int]bool{}
+		for rank, pictures := range tracks {
+			requireContinuity(t, pictures)
+			require.Equal(t, endIndex-1, pictures[len(pictures)-1].index)
+			for _, picture := range pictures {
+				if written[[2]int{picture.width, picture.index}] = true; picture.index >= lastStart+25+10 && picture.width != widths[rank] {
+					t.Fatalf("track v%d has %+v, expected the width %d", rank, picture, widths[rank])
+				}
+			}
+		}
+		for _, source := range renditions {
+			lostCount := 0
+			for index := source.firstIndex; index < endIndex; index++ {
+				if !written[[2]int{source.width, index}] {
+					lostCount++
+				}
+			}
+			require.LessOrEqual(t, lostCount, 25*(len(renditions)-1), "pictures of the width %d that no track has", source.width)
+		}
+	})
+}
+
+func TestHandoverAtAlignedKeyframesLosesNoPicture(t *testing.T) {
+	for _, lags := range [][2]time.Duration{{0, 0}, {0, 300 * time.Millisecond}, {300 * time.Millisecond, 0}} {
+		tracks := publishRenditions(t, []testRendition{{320, 0, 150, lags[0]}, {1280, 50, 150, lags[1]}})
+		written := map[writtenPicture]bool{}
+		for _, picture := range slices.Concat(tracks...) {
+			written[picture] = true
+		}
+		require.Len(t, written, 150+100, "lags %v", lags)
+		require.Equal(t, []int{1280, 320}, []int{tracks[0][100].width, tracks[1][50].width})
+	}
+}
+
+func TestTrackContinuesIfItsNextSourceStops(t *testing.T) {
+	tracks := publishRenditions(t, []testRendition{{320, 0, 150, 0}, {1280, 60, 70, 300 * time.Millisecond}})
+	requireContinuity(t, tracks[0])
+	require.Len(t, tracks[0], 150)
+}
