@@ -17,3 +17,17 @@ That rule compared single packets with a tolerance of 100 ms. It took a track th
 **After a wrong decision.** The fixer, a model, found that the tracks stayed 3.5 or 4 s apart for the rest of the show if a realigned track had only been delayed, and caught up gradually. The other track was then over 3 s behind, and never live. A track that falls that far behind a realigned one, without a delay of its own, now gets the same shift. `TestTracksAreAlignedAgainAfterAConstantDelayEnds` fails in 16 of its 20 cases without this.
 
 **Open, with no possible fix.** A track that is delayed by a constant time sends the same bytes at the same instants as one whose timestamps paused for that time. Any rule is therefore wrong for one of them. The gateway assumes a lag up to 3 s, and a pause beyond. Waiting longer does not help: for any timeout there is a longer delay, and paused audio is silent until the timeout. The tracks are misaligned for as long as the delay lasts. `TestStalledTrackThatCatchesUpLaterKeepsItsTimestamps` is the expected failure.
+
+**A further attempt** looked for evidence other than timestamps and arrivals. None separates the two inputs.
+
+| Evidence | Why it fails |
+|---|---|
+| `frame_num`, picture order counts, AAC frames | They count coded frames. Neither input omits a coded frame: a pause omits frames that were never captured |
+| SEI picture timing and timecodes | x264 writes none by default, and derives them from the frame count when it does |
+| RTMP pings, the uplink's queue | The other track is on time on the same connection, so both inputs show an empty queue |
+| SRT's PCR | The muxer derives it from the timestamps |
+| RTCP sender reports, `CaptureTime` | These do decide it, and WHIP and the Go API already use them |
+| The end of the delay | It is the first difference, 7 s after the step in the test and arbitrarily late in general. Holding the track until then keeps paused audio silent for the rest of the show, which is the original bug |
+| Content, by lip synchronization | It needs decoders and a model in the gateway, and a visible speaker |
+
+Correcting the recording once the delay has ended would change times that are saved, and that viewers have played. The expected failure stays. With a delay of over 3 s the track could not be live in either reading, so the wrong decision affects only its alignment until it catches up.

@@ -30,8 +30,24 @@ func TestTimestampJumpInABacklogLosesNoFrame(t *testing.T) {
 			summary := newSimulation(t).publishWithOutage(audio, video)
 			assert.Equal(t, noFrames, summary.discardedCount)
 			assert.Less(t, summary.maxMisalignment, oneFrame)
-			assert.Less(t, summary.maxCaptureError, 2*oneFrame)
+			assert.Less(t, summary.maxCaptureError, media.TimestampTolerance)
 		})
+	}
+}
+
+func TestTimestampJumpKeepsAudioOnItsGrid(t *testing.T) {
+	for _, sampleRate := range []int{16000, 44100, 48000} {
+		for jumpAt := 3 * time.Second; jumpAt < 3100*time.Millisecond; jumpAt += 10 * time.Millisecond {
+			audio, video := generateAudio(sampleRate, 0, 6*time.Second), generateVideo(30, 30, 0, 6*time.Second)
+			for _, frame := range slices.Concat(audio, video) {
+				if frame.capturedAt >= jumpAt {
+					frame.DecodeTime += time.Hour
+				}
+			}
+			s := newSimulation(t)
+			s.publish(audio, video)
+			assert.Less(t, s.finish(true).maxMisalignment, 3*time.Millisecond, "%d Hz, jump at %s", sampleRate, jumpAt)
+		}
 	}
 }
 

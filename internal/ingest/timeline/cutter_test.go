@@ -123,11 +123,9 @@ func TestGapInOneTrackDoesNotStopTheOther(t *testing.T) {
 		t.Run(gapTrack.String(), func(t *testing.T) {
 			s := newSimulation(t)
 			audio, video := generateAudio(48000, 0, showLength), generateVideo(30, 30, 0, showLength)
-			otherTrack, maxPause := media.TrackAudio, 400*time.Millisecond
+			otherTrack := media.TrackAudio
 			if gapTrack == media.TrackAudio {
 				audio, otherTrack = removeFrames(audio, 4100*time.Millisecond, 8*time.Second), media.TrackVideo0
-				// Until maxAudioPause has passed, a gap in the audio looks like a change of its device.
-				maxPause = 700 * time.Millisecond
 			} else {
 				video = removeFrames(video, 4100*time.Millisecond, 7990*time.Millisecond)
 			}
@@ -135,9 +133,19 @@ func TestGapInOneTrackDoesNotStopTheOther(t *testing.T) {
 			summary := s.finish(true)
 			requireAllLive(t, summary)
 			assert.Len(t, s.sent[otherTrack], summary.liveCount[otherTrack])
-			assert.Less(t, s.findLongestPause(), maxPause)
+			assert.Less(t, s.findLongestPause(), 400*time.Millisecond)
 			assert.Zero(t, s.countEntries(isHold))
 		})
+	}
+}
+
+// Until maxAudioPause has passed, a gap in the audio looks like a change of its device.
+func TestOnlyMediaAfterTheStartOfAnAudioGapWaits(t *testing.T) {
+	for gapStart := 4 * time.Second; gapStart < 4200*time.Millisecond; gapStart += 20 * time.Millisecond {
+		s := newSimulation(t)
+		s.publish(removeFrames(generateAudio(48000, 0, showLength), gapStart, 8*time.Second), generateVideo(30, 30, 0, showLength))
+		requireAllLive(t, s.finish(true))
+		assert.Less(t, s.findLongestPause(), 600*time.Millisecond, "gap from %s", gapStart)
 	}
 }
 

@@ -87,8 +87,9 @@ func (s *session) findLag() (lag time.Duration) {
 // isStalled reports whether the entry that ends at end should not wait for input any longer.
 func (c *Cutter) isStalled(input *input, end time.Duration) bool {
 	lead, timeout := c.session.lead, input.lag.allowance+trackLagMargin
-	if input.track == media.TrackAudio && c.wasPresent(input.track) {
+	if input.track == media.TrackAudio && c.wasPresent(input.track) && len(input.pending) == 0 {
 		// A change of the audio device delays all later audio, which must not be replaced by silence.
+		// An entry that ends with the pending audio has no silence, so it does not wait.
 		timeout = max(timeout, input.lag.latest+maxAudioPause)
 	}
 	// Cuts keep a constant lag during a gap, or the track's next keyframe would miss its part.

@@ -63,6 +63,15 @@ func (g *audioGrid) findDecodeTime(index int64) time.Duration {
 	return g.start + media.TicksToDuration(index*g.frameSamples, g.sampleRate).Round(time.Microsecond)
 }
 
+// roundUp returns the shortest whole number of frames that lasts for duration, or duration if there is no audio.
+func (g *audioGrid) roundUp(duration time.Duration) time.Duration {
+	if g.sampleRate == 0 {
+		return duration
+	}
+	frameCount := (media.DurationToTicks(duration, g.sampleRate) + g.frameSamples - 1) / g.frameSamples
+	return media.TicksToDuration(frameCount*g.frameSamples, g.sampleRate).Round(time.Microsecond)
+}
+
 // placeFrame returns the decode time of the next frame, which has timestamp on the session's media clock.
 func (g *audioGrid) placeFrame(timestamp time.Duration) (decodeTime time.Duration, isSurplus bool) {
 	difference := (timestamp - g.findDecodeTime(g.nextIndex)).Seconds() * float64(g.sampleRate) / float64(g.frameSamples)

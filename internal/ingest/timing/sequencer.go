@@ -215,11 +215,17 @@ func (s *Sequencer) startDiscontinuity(track *sequencedTrack, timestamp, offset 
 		// The tracks that lead have passed this frame's capture time, so it cannot follow them.
 		minShift = track.decodeTime + jumpMargin - timestamp
 	}
+	// captureShift advances the decode times by the elapsed capture time. A margin
+	// beyond it is whole audio frames, or the origin would round the audio but not the video.
+	captureShift := offset - s.newest.offset + s.newest.shift
+	if minShift > captureShift {
+		minShift = captureShift + s.grid.roundUp(minShift-captureShift)
+	}
 	maxShift := minShift + maxJumpGap
 	if track.mapping != nil && timestamp > track.timestamp {
 		minShift = min(minShift, track.mapping.shift)
 	}
-	added.shift = max(min(offset-s.newest.offset+s.newest.shift, maxShift), minShift)
+	added.shift = max(min(captureShift, maxShift), minShift)
 	added.startsAt = max(added.startsAt, s.lead+s.newest.offset-s.newest.shift) + jumpMargin
 	return s.addMapping(added)
 }

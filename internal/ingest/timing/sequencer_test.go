@@ -118,6 +118,7 @@ func TestWellFormedFramesKeepTheirTimes(t *testing.T) {
 }
 
 func TestEachJumpOrPauseIsOneDiscontinuityOnAllTracks(t *testing.T) {
+	const roundedMargin = (jumpMargin/audioInterval + 1) * audioInterval
 	property.Check(t, func(t *rapid.T) {
 		type jump struct{ position, timestampStep, pause time.Duration }
 		var jumps []jump
@@ -154,7 +155,7 @@ func TestEachJumpOrPauseIsOneDiscontinuityOnAllTracks(t *testing.T) {
 			expected := slices.IndexFunc(append(jumps, jump{position: time.Hour}), func(made jump) bool { return frame.position < made.position })
 			captureError := frame.stamped.DecodeTime + frame.stamped.CaptureOffset - frame.capturedAt
 			if frame.isSurplus || int(frame.stamped.Discontinuity) != expected || captureError.Abs() > time.Millisecond ||
-				(frame.stamped.DecodeTime-frame.capturedAt).Abs() > time.Duration(expected)*jumpMargin+time.Millisecond {
+				(frame.stamped.DecodeTime-frame.capturedAt).Abs() > time.Duration(expected)*roundedMargin+time.Millisecond {
 				t.Fatalf("expected discontinuity %d and the host's capture time, got %+v", expected, frame)
 			}
 		}
