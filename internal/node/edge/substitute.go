@@ -51,6 +51,6 @@ func (e *exchange) applySubstitute(output *httpserver.Output, current *view, pos
 	e.channel.usage.pushResponses[e.track].Add(-1)
 	e.channel.usage.pushResponses[track].Add(1)
 	e.track, e.push.videoInit = track, nil
-	output.Write(push.Switch{Track: track}.AppendTo(nil))
+	output.Write(push.Switch{Track: track, Reason: push.SwitchAvailability, Index: slot.entry.Index}.AppendTo(nil))
 	return e.channel.requireVideo(current, track, slot.entry.Index, now)
 }

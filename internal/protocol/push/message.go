@@ -36,9 +36,12 @@ const (
 	TypeMove
 	TypeEnd
 	TypeSwitch
+	TypeChunk
+	// TypePadding has a body without meaning. An edge measures the path with it.
+	TypePadding
 )
 
-// Message is one of Status, Entry, Init, Part, Gap, Switch, Move and End.
+// Message is one of Status, Entry, Init, Part, Chunk, Gap, Switch, Move and End.
 type Message interface {
 	// AppendTo appends the framed message.
 	AppendTo(buffer []byte) []byte
@@ -72,7 +75,8 @@ type Init struct {
 	Data  []byte
 }
 
-// Part is the fMP4 fragment that the part's URL also returns.
+// Part is the fMP4 fragment that the part's URL also returns. Data is empty if
+// chunks have delivered the part's frames.
 type Part struct {
 	Track media.Track
 	Index uint64
@@ -80,7 +84,9 @@ type Part struct {
 }
 
 // Gap states that this response omits indexes [From, To) of Track. A gap on
-// media.TrackIndex omits the entries and the parts of all tracks.
+// media.TrackIndex omits the entries and the parts of all tracks. Chunks of
+// those indexes that were sent remain valid. If From equals To, the track's next
+// Chunk skips frames.
 type Gap struct {
 	Track    media.Track
 	From, To uint64
@@ -88,8 +94,36 @@ type Gap struct {
 }
 
 // Switch announces that the response's video continues on Track, with a keyframe
-// or a gap. It needs Request.AllowsSubstitute.
-type Switch struct{ Track media.Track }
+// or a gap. It needs Request.AllowsSubstitute or Request.MaxRendition.
+type Switch struct {
+	// Track is media.TrackAudio if the response carries no video until the next Switch.
+	Track media.Track
+	// Reason is 0 from an edge of an earlier release, which omits the other fields too.
+	Reason SwitchReason
+	// Index is that of the next Part or Gap of Track. The viewer may already
+	// have it, and later ones, of the previous track.
+	Index uint64
+	// Bandwidth is the edge's estimate for the path in bit/s, or 0 if it has none.
+	Bandwidth int
+}
+
+// SwitchReason is the reason for a Switch.
+type SwitchReason uint8
+
+const (
+	// SwitchAvailability means that the renditions that the edge offers have changed.
+	SwitchAvailability SwitchReason = 1 + iota
+	// SwitchStart names the first video track of a response with Request.MaxRendition.
+	SwitchStart
+	// SwitchCongestion means that the path does not carry the previous track.
+	SwitchCongestion
+	// SwitchHeadroom means that the path carries a higher rendition.
+	SwitchHeadroom
+)
+
+func (r SwitchReason) String() string {
+	return findName(uint8(r), "availability", "start", "congestion", "headroom")
+}
 
 // Move asks the viewer to continue at another edge. The response goes on until
 // the viewer closes it or the edge stops.
@@ -189,7 +223,8 @@ func (g Gap) AppendTo(buffer []byte) []byte {
 
 // AppendTo implements Message.
 func (s Switch) AppendTo(buffer []byte) []byte {
-	return appendFrame(buffer, TypeSwitch, []byte{byte(s.Track)})
+	body := append(make([]byte, 0, 24), byte(s.Track), byte(s.Reason))
+	return appendFrame(buffer, TypeSwitch, binary.AppendUvarint(binary.AppendUvarint(body, s.Index), uint64(s.Bandwidth)))
 }
 
 // AppendTo implements Message.

@@ -31,7 +31,7 @@ func drawMilliseconds(t *rapid.T, label string) time.Duration {
 
 // drawMessage omits Entry, whose body has the encoding and the property test of media.IndexEntry.
 func drawMessage(t *rapid.T) Message {
-	switch track := tracks.Draw(t, "track"); rapid.SampledFrom([]Type{TypeStatus, TypeInit, TypePart, TypeGap, TypeMove, TypeEnd, TypeSwitch}).Draw(t, "type") {
+	switch track := tracks.Draw(t, "track"); rapid.SampledFrom([]Type{TypeStatus, TypeInit, TypePart, TypeGap, TypeMove, TypeEnd, TypeSwitch, TypeChunk}).Draw(t, "type") {
 	case TypeStatus:
 		status := rapid.Make[struct {
 			Degraded, Isolated bool
@@ -51,8 +51,44 @@ func drawMessage(t *rapid.T) Message {
 		return rapid.Make[Move]().Draw(t, "move")
 	case TypeEnd:
 		return rapid.Make[End]().Draw(t, "end")
+	case TypeChunk:
+		return Chunk{
+			Track: track, Keyframe: rapid.Bool().Draw(t, "keyframe"), Index: indexes.Draw(t, "index"), DiscontinuitySequence: indexes.Draw(t, "discontinuity"),
+			Session: indexes.Draw(t, "session"), FirstFrame: indexes.Draw(t, "first frame"), FrameCount: indexes.Draw(t, "frame count"),
+			Start: time.Duration(rapid.Int64().Draw(t, "start")), Duration: time.Duration(rapid.Int64().Draw(t, "duration")),
+			CaptureTime: time.UnixMicro(rapid.Int64Range(0, maxIndex).Draw(t, "capture time")), Data: payloads.Draw(t, "data"),
+		}
 	default:
-		return Switch{Track: track}
+		return Switch{
+			Track: track, Reason: rapid.Make[SwitchReason]().Draw(t, "reason"), Index: indexes.Draw(t, "index"), Bandwidth: rapid.IntRange(0, maxIndex).Draw(t, "bandwidth"),
+		}
+	}
+}
+
+func drawFramePosition(t *rapid.T) FramePosition {
+	return FramePosition{
+		Session: indexes.Draw(t, "session"), NextFrame: indexes.Draw(t, "next frame"), End: time.Duration(indexes.Draw(t, "end")) * time.Microsecond,
+	}
+}
+
+func TestSwitchOfAnEarlierReleaseHasOnlyItsTrack(t *testing.T) {
+	message, err := DecodeMessage(TypeSwitch, []byte{byte(media.TrackVideo0)})
+	require.NoError(t, err)
+	require.Equal(t, Switch{Track: media.TrackVideo0}, message)
+}
+
+func TestInvalidStreamingParametersAreNamed(t *testing.T) {
+	for query, expected := range map[string]string{
+		"tracks=audio&from=1&chunks=1&audio_after=1.2":     `audio_after "1.2" must be`,
+		"tracks=audio&from=1&chunks=1&video_after=1.2.3.4": `video_after "1.2.3.4" must be`,
+		"tracks=audio&chunks=1&audio_after=1.2.3":          "require from and chunks=1",
+		"tracks=audio&adapt=audio":                         `adapt "audio" must be a rendition`,
+		"tracks=slate&adapt=v0":                            "cannot be combined with the track slate",
+	} {
+		values, err := url.ParseQuery(query)
+		require.NoError(t, err)
+		_, err = ParseRequest(values)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
@@ -96,6 +132,12 @@ func TestEveryRequestRoundTrips(t *testing.T) {
 		}
 		if video := tracks.Draw(t, "video"); video.IsVideo() || video == media.TrackSlate {
 			expected.Tracks = expected.Tracks.With(video)
+		}
+		if expected.AllowsChunks = rapid.Bool().Draw(t, "chunks"); expected.AllowsChunks && expected.Resume {
+			expected.AudioAfter, expected.VideoAfter = drawFramePosition(t), drawFramePosition(t)
+		}
+		if highest := tracks.Draw(t, "highest rendition"); highest.IsVideo() && !expected.Tracks.Contains(media.TrackSlate) {
+			expected.MaxRendition = highest
 		}
 		if expected.Resume {
 			expected.From, expected.VideoFrom = indexes.Draw(t, "from"), indexes.Draw(t, "video from")

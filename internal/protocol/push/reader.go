@@ -15,8 +15,8 @@ import (
 
 // Reader decodes the body of a push response.
 type Reader struct {
-	// ReuseBuffer makes Part.Data valid only until the next ReadMessage, which
-	// saves one allocation per part.
+	// ReuseBuffer makes Part.Data and Chunk.Data valid only until the next
+	// ReadMessage, which saves one allocation for each.
 	ReuseBuffer bool
 
 	source *bufio.Reader
@@ -56,7 +56,7 @@ func (r *Reader) readBody(messageType Type) ([]byte, error) {
 		return nil, fmt.Errorf("size %d exceeds the limit %d", size, MaxMessageSize)
 	}
 	var body []byte
-	if r.ReuseBuffer && messageType == TypePart {
+	if r.ReuseBuffer && (messageType == TypePart || messageType == TypeChunk || messageType == TypePadding) {
 		r.buffer = slices.Grow(r.buffer[:0], int(size))
 		body = r.buffer[:size]
 	} else {
@@ -91,7 +91,9 @@ func DecodeMessage(messageType Type, body []byte) (Message, error) {
 	case TypeGap:
 		message = Gap{Track: media.ReadTrack(&reader), Cause: Cause(reader.ReadUint8()), From: reader.ReadUvarint(), To: reader.ReadUvarint()}
 	case TypeSwitch:
-		message = Switch{Track: media.ReadTrack(&reader)}
+		message = readSwitch(&reader)
+	case TypeChunk:
+		message = readChunk(&reader)
 	case TypeMove:
 		move := Move{URL: reader.ReadString()}
 		if reader.Len() > 0 {
@@ -115,6 +117,14 @@ func DecodePart(body []byte) (Part, error) {
 		return Part{}, fmt.Errorf("decode a %d-byte part message: %w", len(body), err)
 	}
 	return part, nil
+}
+
+func readSwitch(reader *wire.Reader) Switch {
+	message := Switch{Track: media.ReadTrack(reader)}
+	if reader.Len() > 0 {
+		message.Reason, message.Index, message.Bandwidth = SwitchReason(reader.ReadUint8()), reader.ReadUvarint(), int(reader.ReadUvarint())
+	}
+	return message
 }
 
 func readPart(reader *wire.Reader) Part {

@@ -37,6 +37,15 @@ type Request struct {
 	// MaxBacklog, unless 0, starts audio at most this far behind the edge's newest
 	// entry. It needs Resume.
 	MaxBacklog time.Duration
+	// AllowsChunks lets the edge send frames in Chunk messages, ahead of their entry.
+	AllowsChunks bool
+	// AudioAfter and VideoAfter make the edge omit the frames that the viewer has from chunks.
+	// They need Resume and AllowsChunks. VideoAfter belongs to the video track in Tracks.
+	AudioAfter, VideoAfter FramePosition
+	// MaxRendition, unless 0, lets the edge choose among this rendition, the lower ones
+	// and audio only, by what the path carries. It implies AllowsSubstitute. With Resume
+	// the response starts on the video track in Tracks, or without video if there is none.
+	MaxRendition media.Track
 }
 
 // VideoTrack returns the rendition or slate in Tracks.
@@ -60,6 +69,12 @@ func (r Request) Encode() string {
 	if r.AllowsSilence {
 		query += "&fallback=silence"
 	}
+	if r.AllowsChunks {
+		query += "&chunks=1"
+	}
+	if r.MaxRendition != 0 {
+		query += "&adapt=" + r.MaxRendition.String()
+	}
 	if !r.Resume {
 		return query + "&delay=" + strconv.FormatInt(r.Delay.Milliseconds(), 10)
 	}
@@ -72,6 +87,12 @@ func (r Request) Encode() string {
 	}
 	if r.AlignToKeyframe {
 		query += "&align=keyframe"
+	}
+	if r.AudioAfter != (FramePosition{}) {
+		query += "&audio_after=" + r.AudioAfter.String()
+	}
+	if r.VideoAfter != (FramePosition{}) {
+		query += "&video_after=" + r.VideoAfter.String()
 	}
 	return query
 }
@@ -112,7 +133,36 @@ func ParseRequest(query url.Values) (Request, error) {
 	request.IsVideoFromZero = query.Has("video_from") && request.VideoFrom == 0
 	request.Delay = time.Duration(delayMilliseconds) * time.Millisecond
 	request.MaxBacklog = time.Duration(backlogMilliseconds) * time.Millisecond
-	return request, nil
+	return request, errors.Join(request.parseChunkParameters(query), request.parseMaxRendition(query))
+}
+
+func (r *Request) parseChunkParameters(query url.Values) (err error) {
+	r.AllowsChunks = query.Get("chunks") == "1"
+	if query.Has("audio_after") {
+		r.AudioAfter, err = parseFramePosition("audio_after", query.Get("audio_after"))
+	}
+	if query.Has("video_after") && err == nil {
+		r.VideoAfter, err = parseFramePosition("video_after", query.Get("video_after"))
+	}
+	if err == nil && (query.Has("audio_after") || query.Has("video_after")) && (!r.Resume || !r.AllowsChunks) {
+		return errors.New("parameters audio_after and video_after require from and chunks=1")
+	}
+	return err
+}
+
+func (r *Request) parseMaxRendition(query url.Values) error {
+	if !query.Has("adapt") {
+		return nil
+	}
+	track, err := media.ParseTrack(query.Get("adapt"))
+	if err != nil || !track.IsVideo() {
+		return fmt.Errorf("adapt %.40q must be a rendition from v0 to v4", query.Get("adapt"))
+	}
+	if r.Tracks.Contains(media.TrackSlate) {
+		return errors.New("parameter adapt cannot be combined with the track slate")
+	}
+	r.MaxRendition = track
+	return nil
 }
 
 // ChannelURL returns the URL, with a trailing slash, under which the edge at
