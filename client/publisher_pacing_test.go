@@ -21,8 +21,6 @@ func (l *memoryLog) Append(part media.Part) {
 	l.notices = append(l.notices, media.SaveNotice{PartKey: part.PartKey, Size: len(part.Payload), Hash: media.HashPayload(part.Payload)})
 }
 
-func (*memoryLog) AppendPrefix(media.PartKey, []byte) {}
-
 func (*memoryLog) FindSaved(media.Track, uint64) (media.SaveNotice, bool) {
 	return media.SaveNotice{}, false
 }

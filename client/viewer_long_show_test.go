@@ -42,8 +42,7 @@ type longShow struct {
 	maxMisalignment time.Duration
 }
 
-func (s *longShow) Append(part media.Part)           { s.appended = append(s.appended, part) }
-func (*longShow) AppendPrefix(media.PartKey, []byte) {}
+func (s *longShow) Append(part media.Part) { s.appended = append(s.appended, part) }
 func (*longShow) FindSaved(media.Track, uint64) (media.SaveNotice, bool) {
 	return media.SaveNotice{}, false
 }

@@ -44,6 +44,10 @@ type IndexEntry struct {
 	NextEventSequence uint64
 	// IsShed is true if the origin, for lack of CPU time, had the host withhold some of Tracks.
 	IsShed bool
+	// Session is the host session whose frames Tracks name. It is 0 in an entry of an earlier release, which names none.
+	Session uint64
+	// IsHandoverDue is true if the origin will soon pass the channel to another node, which pauses the media.
+	IsHandoverDue bool
 }
 
 // TrackEntry describes one track of an IndexEntry. The time range is always
@@ -66,6 +70,10 @@ type TrackEntry struct {
 	IsPushOnly bool
 	// IsBlank marks a present video part with a grey picture of the origin's, because the host's next one is overdue.
 	IsBlank bool
+	// FirstFrame and FrameCount name the host's frames in the part, also if it is not Present. An audio part may have silence
+	// between them. Without frames, as in a repeat, FirstFrame is the number of the first frame that a later part can have.
+	FirstFrame uint64
+	FrameCount int
 }
 
 // Event is a timed event, such as a bid or a question.

@@ -2,6 +2,7 @@ package media
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
@@ -13,8 +14,10 @@ const (
 	// fieldEvent occurs once for each of Events, in order, or not at all.
 	fieldEvent = 2
 	// fieldTrack occurs for each track that has a field other than its default.
-	fieldTrack  = 3
-	fieldIsShed = 4
+	fieldTrack         = 3
+	fieldIsShed        = 4
+	fieldSession       = 5
+	fieldIsHandoverDue = 6
 
 	fieldEventSequence = 1
 	fieldEventPriority = 2
@@ -23,13 +26,16 @@ const (
 	fieldTrackCodec      = 2
 	fieldTrackIsPushOnly = 3
 	fieldTrackIsBlank    = 4
+	fieldTrackFirstFrame = 5
+	fieldTrackFrameCount = 6
 )
 
 // AppendExtension appends the fields of e that AppendTo leaves out. It appends nothing if all are zero.
 func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
 	buffer = wire.AppendUintField(buffer, fieldNextEventSequence, e.NextEventSequence)
 	buffer = wire.AppendBoolField(buffer, fieldIsShed, e.IsShed)
-	var scratch [24]byte
+	buffer = wire.AppendBoolField(wire.AppendUintField(buffer, fieldSession, e.Session), fieldIsHandoverDue, e.IsHandoverDue)
+	var scratch [32]byte
 	eventsStart, hasEventFields := len(buffer), false
 	for _, event := range e.Events {
 		fields := wire.AppendUintField(scratch[:0], fieldEventSequence, event.Sequence)
@@ -40,10 +46,11 @@ func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
 		buffer = buffer[:eventsStart]
 	}
 	for _, track := range e.Tracks {
-		if track.Codec != CodecDefault || track.IsPushOnly || track.IsBlank {
+		if track.Codec != CodecDefault || track.IsPushOnly || track.IsBlank || track.FirstFrame != 0 || track.FrameCount != 0 {
 			fields := wire.AppendUintField(scratch[:0], fieldTrackNumber, uint64(track.Track))
 			fields = wire.AppendUintField(fields, fieldTrackCodec, uint64(track.Codec))
 			fields = wire.AppendBoolField(fields, fieldTrackIsPushOnly, track.IsPushOnly)
+			fields = wire.AppendUintField(wire.AppendUintField(fields, fieldTrackFirstFrame, track.FirstFrame), fieldTrackFrameCount, uint64(track.FrameCount))
 			buffer = wire.AppendBytesField(buffer, fieldTrack, wire.AppendBoolField(fields, fieldTrackIsBlank, track.IsBlank))
 		}
 	}
@@ -60,6 +67,10 @@ func (e *IndexEntry) DecodeExtension(extension []byte) error {
 			e.NextEventSequence = field.Uint
 		case field.Number == fieldIsShed:
 			e.IsShed = field.Uint != 0
+		case field.Number == fieldSession:
+			e.Session = field.Uint
+		case field.Number == fieldIsHandoverDue:
+			e.IsHandoverDue = field.Uint != 0
 		case field.Number == fieldEvent && len(events) > 0:
 			events[0].readExtension(&reader, field.Bytes)
 			events = events[1:]
@@ -88,6 +99,7 @@ func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 	var track Track
 	var codec Codec
 	var isPushOnly, isBlank bool
+	var firstFrame, frameCount uint64
 	for field := range reader.ReadFields(message) {
 		switch field.Number {
 		case fieldTrackNumber:
@@ -98,11 +110,16 @@ func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 			isPushOnly = field.Uint != 0
 		case fieldTrackIsBlank:
 			isBlank = field.Uint != 0
+		case fieldTrackFirstFrame:
+			firstFrame = field.Uint
+		case fieldTrackFrameCount:
+			frameCount = field.Uint
 		}
 	}
 	for position := range e.Tracks {
 		if target := &e.Tracks[position]; target.Track == track {
 			target.Codec, target.IsPushOnly, target.IsBlank = codec, isPushOnly, isBlank
+			target.FirstFrame, target.FrameCount = firstFrame, int(frameCount&math.MaxInt32)
 		}
 	}
 	for position := range e.Configs {

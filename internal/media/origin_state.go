@@ -283,16 +283,6 @@ func readBacklogRange(reader *wire.Reader, message []byte, baseSession uint64) (
 	return frames
 }
 
-// ComputeCompositionShift returns what a video part adds to the composition offset of a
-// frame that belongs at position and is decoded at decodeTicks, to keep its presentation time.
-func ComputeCompositionShift(position time.Duration, decodeTicks int64) int64 {
-	shift := DurationToTicks(position, VideoTimescale) - decodeTicks
-	if max(shift, -shift) <= DurationToTicks(TimestampTolerance, VideoTimescale) {
-		return 0
-	}
-	return shift
-}
-
 // FindAudioFrameIndex returns the index of the frame nearest to position, on the
 // grid of audio frames that has index 0 at startTicks. It is negative for an earlier frame.
 func FindAudioFrameIndex(position time.Duration, startTicks int64, sampleRate uint32) int64 {
@@ -327,7 +317,7 @@ func (s *OriginState) RestoreFrames(trackEntry TrackEntry, payload []byte) ([]So
 			CaptureTime: GetSessionStart(s.Session).Add(decodeTime + part.CaptureOffset), Keyframe: frame.Keyframe, Data: frame.Data,
 		}
 		if part.Track.IsVideo() {
-			ticks := frame.CompositionOffset - ComputeCompositionShift(decodeTime+s.Offset, frame.DecodeTime)
+			ticks := frame.CompositionOffset - computeCompositionShift(DurationToTicks(decodeTime+s.Offset, VideoTimescale), frame.DecodeTime)
 			frames[index].CompositionOffset = TicksToDuration(ticks, VideoTimescale).Round(time.Microsecond)
 		}
 	}

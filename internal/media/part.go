@@ -78,8 +78,7 @@ type Frame struct {
 	Data     []byte
 }
 
-// AppendTo appends the encoding of f to a part's payload. A payload grows only
-// at its end, so a prefix can travel before the part is complete.
+// AppendTo appends the encoding of f to a part's payload.
 func (f Frame) AppendTo(payload []byte) []byte {
 	payload = binary.AppendVarint(payload, f.DecodeTime)
 	payload = binary.AppendVarint(payload, f.Duration)

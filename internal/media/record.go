@@ -25,7 +25,8 @@ type IndexRecord struct {
 	Entry IndexEntry
 	// OriginState is an encoded OriginState, for a new origin and for the recording. Viewers do not need it.
 	OriginState []byte
-	// Audio is the entry's encoded audio frames, or empty if audio is not present.
+	// Audio is the entry's encoded audio frames, or empty if audio is not present. It is the
+	// end of the payload, so a record without it plus the result of RebuildPayload is the whole payload.
 	Audio []byte
 }
 

@@ -119,8 +119,6 @@ func (o *origin) Append(part media.Part) {
 	o.node.machine.Append(o.stream, uint64(uint32(o.term.Epoch)), record)
 }
 
-func (*origin) AppendPrefix(media.PartKey, []byte) {}
-
 func (o *origin) FindSaved(track media.Track, index uint64) (media.SaveNotice, bool) {
 	slot, machine := replication.Slot{Index: index, Track: track}, o.node.machine
 	record, isStored := o.node.records[o.stream.Key(slot)]

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
@@ -13,6 +14,24 @@ import (
 
 // DefaultBudget is the p99 capture-to-playout delay that a channel is allowed.
 const DefaultBudget = 1500 * time.Millisecond
+
+// Release is the policy that decides when push viewers may get a frame.
+type Release string
+
+const (
+	// ReleaseSaved releases a frame once two regions have flushed it. It is the default.
+	ReleaseSaved Release = "saved"
+	// ReleaseImmediate releases a frame on arrival if its host can resend it.
+	ReleaseImmediate Release = "immediate"
+)
+
+// Validate returns an error unless r is a known policy or empty.
+func (r Release) Validate() error {
+	if r != "" && r != ReleaseSaved && r != ReleaseImmediate {
+		return fmt.Errorf("release %.80q must be %q or %q", string(r), ReleaseSaved, ReleaseImmediate)
+	}
+	return nil
+}
 
 // Channel is the registry's record of a channel. Treat a Channel from a
 // Directory as immutable.
@@ -42,6 +61,8 @@ type Channel struct {
 	Deleted  bool          `json:"deleted,omitempty"`
 	Budget   time.Duration `json:"budget"`
 	Priority int           `json:"priority,omitempty"`
+	// Release is empty for the default. See GetRelease.
+	Release Release `json:"release,omitempty"`
 	// LastDeletion is set once a channel with this ID has been deleted.
 	LastDeletion *Deletion `json:"last_deletion,omitempty"`
 	// ReplicaSet holds the current generation.
@@ -51,6 +72,9 @@ type Channel struct {
 	// FirstGeneration is set once the record no longer has the set of the channel's first generation.
 	FirstGeneration *uint32 `json:"first_generation,omitempty"`
 }
+
+// GetRelease returns the channel's release policy.
+func (c *Channel) GetRelease() Release { return cmp.Or(c.Release, ReleaseSaved) }
 
 // GetFirstGeneration returns the generation in which the channel was created. Earlier ones are of other channels with its ID.
 func (c *Channel) GetFirstGeneration() uint32 {

@@ -331,6 +331,12 @@ func (h *Hub) reportInvalid(origin string, err error) {
 	})
 }
 
+// OnChunk implements replica.Observer for TierReplica.
+func (h *Hub) OnChunk(*media.Chunk) {}
+
+// OnChunksSaved implements replica.Observer for TierReplica.
+func (h *Hub) OnChunksSaved(*media.ChunkNotice) {}
+
 // OnPrefix implements replica.Observer for TierReplica.
 func (h *Hub) OnPrefix(key media.PartKey, epoch uint64, prefix []byte) {
 	h.updateRow(key, func(s *stream, r *row) { s.putPrefix(r, key.Track, epoch, prefix) })

@@ -176,8 +176,6 @@ func (p *pipeline) Append(part media.Part) {
 	}
 }
 
-func (*pipeline) AppendPrefix(media.PartKey, []byte) {}
-
 func (*pipeline) FindSaved(media.Track, uint64) (notice media.SaveNotice, found bool) {
 	return notice, false
 }

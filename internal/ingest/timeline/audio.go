@@ -40,17 +40,13 @@ func (n *cut) measureAudio(audio *input) (length int64, frameCount int) {
 
 // encodeAudio returns the payload of the entry's audio part, with silence at each position that has no frame.
 func (n *cut) encodeAudio(frames []*frame, trackEntry media.TrackEntry) []byte {
-	size := 0
-	for _, source := range frames {
-		size += len(source.Data) + 16
-	}
-	payload := make([]byte, 0, size)
+	stored := make([]media.Frame, 0, 24)
 	for index := range trackEntry.DurationTicks / media.AudioFrameSamples {
 		data := n.layout[media.TrackAudio].silentFrame
 		if len(frames) > 0 && n.findAudioIndex(frames[0].findPosition()) == index {
 			data, frames = frames[0].Data, frames[1:]
 		}
-		payload = media.Frame{DecodeTime: n.audioStart + index*media.AudioFrameSamples, Duration: media.AudioFrameSamples, Keyframe: true, Data: data}.AppendTo(payload)
+		stored = append(stored, media.Frame{Keyframe: true, Data: data})
 	}
-	return payload
+	return media.BuildPayload(trackEntry, stored)
 }

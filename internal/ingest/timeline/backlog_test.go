@@ -211,8 +211,8 @@ func TestFailoverInASlowlyDeliveredBurstLosesNoFrame(t *testing.T) {
 	assert.Zero(t, summary.discontinuityCount)
 }
 
-func TestPartAfterAnEmptyOneDoesNotContinueItsPrefix(t *testing.T) {
-	// The format change makes a short entry without video after the prefix has started.
+func TestPartAfterAnEmptyOneStartsAtItsOwnEntry(t *testing.T) {
+	// The format change makes a short entry without video while video frames are pending.
 	audio := slices.Concat(generateAudio(48000, 0, 6*time.Second), generateAudio(44100, 6*time.Second, 15*time.Second))
 	summary := newSimulation(t).publishWithOutage(addLag(audio, 90*time.Millisecond), generateVideo(30, 4, 0, 15*time.Second))
 	assert.Equal(t, noFrames, summary.discardedCount)

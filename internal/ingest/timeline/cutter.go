@@ -23,9 +23,6 @@ const initialPosition = time.Second
 type Log interface {
 	// Append starts to save part. The Cutter expects a call of HandleSaved.
 	Append(part media.Part)
-	// AppendPrefix offers the start of a video part. The part that is appended
-	// later begins with prefix, unless the cut comes earlier than predicted.
-	AppendPrefix(key media.PartKey, prefix []byte)
 	FindSaved(track media.Track, index uint64) (media.SaveNotice, bool)
 }
 

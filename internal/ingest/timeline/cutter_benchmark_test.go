@@ -23,8 +23,6 @@ func (l *instantLog) Append(part media.Part) {
 	}
 }
 
-func (*instantLog) AppendPrefix(media.PartKey, []byte) {}
-
 func (*instantLog) FindSaved(media.Track, uint64) (notice media.SaveNotice, found bool) {
 	return notice, false
 }

@@ -41,7 +41,6 @@ func TestEveryFrameRateAndSampleRateIsCutLegally(t *testing.T) {
 				requireAllLive(t, summary)
 				assert.Zero(t, summary.silentCount)
 				assert.Zero(t, summary.discontinuityCount)
-				assert.Zero(t, s.brokenPrefixCount)
 				assert.Equal(t, 6, s.countEntries(func(entry *media.IndexEntry) bool { return entry.Tracks[1].Keyframe && entry.PartInSegment == 0 }))
 			})
 		}
@@ -63,7 +62,6 @@ func TestLadderIsCutWithoutDelay(t *testing.T) {
 		assert.LessOrEqual(t, record.Entry.CutDelay, testEncoderDelay)
 		assert.WithinDuration(t, testStart.Add(time.Duration(position)*200*time.Millisecond), record.Entry.CaptureTime, 2*time.Millisecond)
 		assert.LessOrEqual(t, len(record.OriginState), 144)
-		assert.NotEmpty(t, s.prefixes[media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index}])
 	}
 	assert.True(t, s.records[60].Entry.EndOfShow)
 }

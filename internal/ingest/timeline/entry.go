@@ -24,7 +24,7 @@ const (
 // writeEntry appends the entry that next describes, its backlog records, and each of its parts that is complete.
 func (c *Cutter) writeEntry(next cut, now time.Time) {
 	session := c.session
-	record := &media.IndexRecord{Entry: media.IndexEntry{Index: c.nextIndex, Start: next.start, Duration: next.end - next.start, Hold: next.isHold}}
+	record := &media.IndexRecord{Entry: media.IndexEntry{Index: c.nextIndex, Start: next.start, Duration: next.end - next.start, Hold: next.isHold, Session: session.id}}
 	entry := &record.Entry
 	entry.CaptureTime = c.findCaptureTime(&next, now).Truncate(time.Microsecond)
 	if !next.isHold {
@@ -51,6 +51,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 		} else if part := c.cutVideo(input, &next, &trackEntry, &named, now); part != nil {
 			parts = append(parts, part)
 		}
+		trackEntry.FirstFrame, trackEntry.FrameCount = named.First, len(named.DecodeTimes)
 		entry.Tracks, state.Parts = append(entry.Tracks, trackEntry), append(state.Parts, named)
 	}
 	c.completeEntry(entry, &next, now)
@@ -175,9 +176,6 @@ func (c *Cutter) cutAudio(audio *input, next *cut, trackEntry *media.TrackEntry,
 func (c *Cutter) cutVideo(video *input, next *cut, trackEntry *media.TrackEntry, named *media.PartFrames, now time.Time) *videoPart {
 	trackEntry.StartTicks = toVideoTicks(next.start)
 	trackEntry.DurationTicks = toVideoTicks(next.end) - trackEntry.StartTicks
-	// A prefix starts at this entry's position, so no later part can continue it.
-	prefix := video.prefix
-	video.prefix = videoEncoder{}
 	count := c.countVideoFrames(video, next)
 	if count == 0 {
 		if next.isHold || !c.canRepeat(video) || !video.format.isSame(next.layout[video.track]) || video.checkStarved(now) {
@@ -199,7 +197,7 @@ func (c *Cutter) cutVideo(video *input, next *cut, trackEntry *media.TrackEntry,
 	for _, source := range frames {
 		source.part = part
 	}
-	part.frames, part.prefix = frames, prefix
+	part.frames = frames
 	return part
 }
 

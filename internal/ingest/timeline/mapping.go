@@ -111,9 +111,6 @@ func (c *Cutter) anchorSession(first *frame) {
 			session.captureOffset = later.CaptureOffset
 		}
 	}
-	for input := range session.listInputs() {
-		input.prefix = videoEncoder{}
-	}
 	c.progressPosition = session.lead + session.offset
 }
 

@@ -28,9 +28,7 @@ type trackMeter struct {
 	// longIntervalCount is the number of latest intervals that were longer than a part.
 	longIntervalCount int
 	// isRecovered is true while lastDecodeTime is an estimate from an earlier origin's entry.
-	isRecovered bool
-	// deltaFrameSize is a moving average of the sizes of frames other than keyframes.
-	deltaFrameSize                   int
+	isRecovered                      bool
 	lag                              lagMeter
 	lastKeyframeAt, keyframeInterval time.Duration
 	// recentBits and recentSeconds are decaying sums over the track's parts.
@@ -50,9 +48,7 @@ func (m *trackMeter) addFrame(added *frame, lead time.Duration) {
 	}
 	m.lastDecodeTime, m.isRecovered = min(m.lastDecodeTime, added.DecodeTime), false
 	m.lag.addFrame(lead, added.DecodeTime, m.lastDecodeTime)
-	if m.isReordered = m.isReordered || added.CompositionOffset != 0; !added.Keyframe {
-		m.deltaFrameSize += (added.Size - m.deltaFrameSize) / 4
-	}
+	m.isReordered = m.isReordered || added.CompositionOffset != 0
 	interval := added.DecodeTime - m.lastDecodeTime
 	if interval == 0 {
 		return

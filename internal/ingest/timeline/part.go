@@ -13,13 +13,12 @@ import (
 // videoPart is a video part that an entry names, until it is encoded. Every origin builds the same payload for it.
 type videoPart struct {
 	*frameRange
-	named                media.PartFrames
-	startTicks, endTicks int64
+	named      media.PartFrames
+	trackEntry media.TrackEntry
 	// offset is that of the entry.
 	offset time.Duration
 	// frames has nil for each frame whose header has not arrived.
 	frames []*frame
-	prefix videoEncoder
 	// blankFormat is the format of a blank repeat, and nil for any other part.
 	blankFormat *format
 	// isInherited is true if an earlier origin wrote the entry. payload is then kept until the part is saved.
@@ -31,7 +30,7 @@ type videoPart struct {
 func (i *input) addVideoPart(index uint64, trackEntry media.TrackEntry, named media.PartFrames, count int, now time.Time) *videoPart {
 	part := &videoPart{
 		frameRange: &frameRange{input: i, slot: slot{i.track, index}, first: named.First, count: count, changedAt: now},
-		named:      named, startTicks: trackEntry.StartTicks, endTicks: trackEntry.StartTicks + trackEntry.DurationTicks, offset: i.session.offset,
+		named:      named, trackEntry: trackEntry, offset: i.session.offset,
 	}
 	if part.part = part; !named.IsRepeat {
 		i.addRange(part.frameRange)

@@ -137,8 +137,6 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 		c.queueLateFrame(held)
 	case held.part != nil:
 		c.saveIfComplete(held.part)
-	case held.format != nil:
-		c.extendPrefix(input)
 	}
 	return nil
 }
@@ -170,7 +168,6 @@ func (c *Cutter) addLiveFrame(added *frame, now time.Time) error {
 	case session.lead+session.offset > c.findHead()-maxLiveLateness:
 		c.recordProgress(now)
 		c.cutReadyEntries(now)
-		c.extendPrefix(input)
 	}
 	return nil
 }

@@ -138,5 +138,5 @@ func encodeRepeat(part *videoPart) []byte {
 	if part.blankFormat != nil {
 		data = bitstream.EncodeBlank(data, part.blankFormat.description.SequenceSet)
 	}
-	return media.Frame{DecodeTime: part.startTicks, Duration: part.endTicks - part.startTicks, Data: data}.AppendTo(nil)
+	return media.BuildPayload(part.trackEntry, []media.Frame{{DecodeTime: part.trackEntry.StartTicks, Data: data}})
 }

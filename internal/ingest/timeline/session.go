@@ -106,7 +106,6 @@ type input struct {
 	ranges []*frameRange
 
 	starvedAt   time.Time
-	prefix      videoEncoder
 	repeater    repeater
 	lateLimiter bitrateLimiter
 	trackMeter

@@ -114,19 +114,17 @@ type simulation struct {
 	records  []*media.IndexRecord
 	payloads map[media.PartKey][]byte
 	saved    map[media.PartKey]media.SaveNotice
-	prefixes map[media.PartKey][]byte
 	// saves are the appended parts that are not yet saved, and deliveries the video data in flight.
-	saves             []timedItem[media.PartKey]
-	deliveries        []timedItem[*hostFrame]
-	brokenPrefixCount int
-	savedEntries      []*media.IndexEntry
-	allFrames         []*hostFrame
-	session           uint64
-	sent              [media.TrackCount][]*hostFrame
-	sentInOrder       []*hostFrame
-	configs           [media.TrackCount]*media.TrackConfig
-	failovers         []time.Duration
-	random            *rand.Rand
+	saves        []timedItem[media.PartKey]
+	deliveries   []timedItem[*hostFrame]
+	savedEntries []*media.IndexEntry
+	allFrames    []*hostFrame
+	session      uint64
+	sent         [media.TrackCount][]*hostFrame
+	sentInOrder  []*hostFrame
+	configs      [media.TrackCount]*media.TrackConfig
+	failovers    []time.Duration
+	random       *rand.Rand
 	// hasChangedGeneration makes the host resume a session of an earlier generation.
 	hasChangedGeneration bool
 	// resumesAtNextFrame makes a stalled host reach a new origin only when its stall ends.
@@ -157,7 +155,7 @@ type simulation struct {
 
 func newSimulation(t *testing.T) *simulation {
 	s := &simulation{
-		t: t, payloads: map[media.PartKey][]byte{}, saved: map[media.PartKey]media.SaveNotice{}, prefixes: map[media.PartKey][]byte{},
+		t: t, payloads: map[media.PartKey][]byte{}, saved: map[media.PartKey]media.SaveNotice{},
 		random: rand.New(rand.NewPCG(1, 2)), declarationWindow: time.Second,
 	}
 	s.startCutter()
@@ -192,14 +190,9 @@ func (s *simulation) Append(part media.Part) {
 	} else if part.Index >= media.FirstIndex(1)+uint64(len(s.records)) {
 		s.t.Fatalf("slot %s precedes its entry", part.PartKey)
 	}
-	if !bytes.HasPrefix(part.Payload, s.prefixes[part.PartKey]) {
-		s.brokenPrefixCount++
-	}
 	s.payloads[part.PartKey] = part.Payload
 	s.saves = append(s.saves, timedItem[media.PartKey]{s.now + testSaveDelay, part.PartKey})
 }
-
-func (s *simulation) AppendPrefix(key media.PartKey, prefix []byte) { s.prefixes[key] = prefix }
 
 func (s *simulation) FindSaved(track media.Track, index uint64) (media.SaveNotice, bool) {
 	notice, found := s.saved[media.PartKey{Channel: "ch0", Track: track, Index: index}]
@@ -260,7 +253,6 @@ func (s *simulation) failOver() {
 		}
 	}
 	s.records, s.saves, s.deliveries = s.records[:nextIndex-media.FirstIndex(1)], nil, nil
-	clear(s.prefixes)
 	s.startCutter()
 	if s.isResumePending = s.resumesAtNextFrame; !s.isResumePending {
 		s.resumeSession()

@@ -35,8 +35,6 @@ func (l *memoryLog) Append(part media.Part) {
 	l.records = append(l.records, record)
 }
 
-func (*memoryLog) AppendPrefix(media.PartKey, []byte) {}
-
 func (*memoryLog) FindSaved(media.Track, uint64) (media.SaveNotice, bool) {
 	return media.SaveNotice{}, false
 }

@@ -13,7 +13,8 @@ import (
 type eventKind uint8
 
 const (
-	eventPrefix eventKind = iota
+	eventChunk eventKind = iota
+	eventChunksSaved
 	eventPart
 	eventSaved
 	eventDurable
@@ -21,11 +22,13 @@ const (
 
 // event is a callback that must run without Service.mutex.
 type event struct {
-	kind    eventKind
-	notice  media.SaveNotice
-	epoch   uint64
-	payload []byte
-	origin  *Origin
+	kind        eventKind
+	notice      media.SaveNotice
+	epoch       uint64
+	payload     []byte
+	origin      *Origin
+	chunk       *media.Chunk
+	chunkNotice *media.ChunkNotice
 }
 
 // pendingEffects collects what the machine decides while Service.mutex is held.
@@ -100,8 +103,10 @@ func (s *Service) dispatchEvent(e *event) {
 	}
 	for _, observer := range s.observers {
 		switch e.kind {
-		case eventPrefix:
-			observer.OnPrefix(e.notice.PartKey, e.epoch, e.payload)
+		case eventChunk:
+			observer.OnChunk(e.chunk)
+		case eventChunksSaved:
+			observer.OnChunksSaved(e.chunkNotice)
 		case eventPart:
 			observer.OnPart(media.Part{PartKey: e.notice.PartKey, Payload: e.payload}, e.epoch)
 		default:

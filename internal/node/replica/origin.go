@@ -148,16 +148,6 @@ func (o *Origin) Append(part media.Part) {
 	})
 }
 
-// AppendPrefix passes the open video part so far to the observers, from media.MinChunkBytes on.
-func (o *Origin) AppendPrefix(key media.PartKey, prefix []byte) {
-	if len(prefix) < media.MinChunkBytes {
-		return
-	}
-	o.submit(func(s *Service) {
-		s.events = append(s.events, event{kind: eventPrefix, notice: media.SaveNotice{PartKey: key}, epoch: o.Epoch(), payload: prefix})
-	})
-}
-
 // OnSaved sets the function that is called for each slot that becomes saved from
 // now on, inherited ones included. It runs on another goroutine and must not block.
 func (o *Origin) OnSaved(callback func(media.SaveNotice)) { o.onSaved.Store(&callback) }

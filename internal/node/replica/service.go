@@ -47,8 +47,11 @@ type Registry interface {
 // Observer receives the live parts of every channel that this node replicates.
 // Calls come from one goroutine and must not block.
 type Observer interface {
-	// OnPrefix reports the open video part so far, on the origin only.
-	OnPrefix(key media.PartKey, epoch uint64, prefix []byte)
+	// OnChunk reports a chunk that may not be saved. On the origin, it precedes the OnPart
+	// of its frames. A follower may miss chunks, or report them twice or out of order.
+	OnChunk(chunk *media.Chunk)
+	// OnChunksSaved reports that streamed frames are saved. A follower may not have reported them all.
+	OnChunksSaved(notice *media.ChunkNotice)
 	// OnPart reports a part that this node holds and that may not be saved.
 	OnPart(part media.Part, epoch uint64)
 	// OnSaved reports a saved part, after its OnPart if there is one. A follower

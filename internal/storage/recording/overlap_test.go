@@ -37,8 +37,6 @@ func (s *cutStore) Append(part media.Part) {
 	}
 }
 
-func (*cutStore) AppendPrefix(media.PartKey, []byte) {}
-
 func (*cutStore) FindSaved(media.Track, uint64) (media.SaveNotice, bool) {
 	return media.SaveNotice{}, false
 }

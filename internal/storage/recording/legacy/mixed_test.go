@@ -49,8 +49,6 @@ func (l *upgradedLog) ReadPart(ctx context.Context, key media.PartKey) ([]byte, 
 	return payload, err
 }
 
-func (*upgradedLog) AppendPrefix(media.PartKey, []byte) {}
-
 func (*upgradedLog) FindSaved(media.Track, uint64) (media.SaveNotice, bool) {
 	return media.SaveNotice{}, false
 }

@@ -1,0 +1,144 @@
+package media
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+)
+
+// Chunk is a run of consecutive frames of one track that leaves the origin before their part is complete.
+// It only accelerates the part: the entry that later names the frames remains the authority.
+//
+// The origin streams a track only while it continues the latest entry: the same session and format,
+// an offset that is saved, and the next frame number. The frames that it streams of a part are therefore
+// always the part's first frames. After a failover, a frame can be streamed again, or never be in a part.
+// Session, Track and the frame number identify its content wherever it appears.
+type Chunk struct {
+	Channel string
+	Track   Track
+	// Epoch is that of the origin. It also increases from one generation to the next.
+	Epoch uint64
+	// AccessVersion is as in IndexEntry.
+	AccessVersion uint64
+	// IsImmediate is true if viewers may get the chunk before it is saved: the
+	// channel has the release policy "immediate", and its host can resend.
+	IsImmediate bool
+	Session     uint64
+	// FirstFrame is the number of the first frame, and FrameCount is at least 1.
+	FirstFrame uint64
+	FrameCount int
+	// Index is the lowest index of a part that can have the first frame.
+	Index uint64
+	// DiscontinuitySequence is that of the entry before Index. The part can have a
+	// higher one if another track changes. The frames keep their positions then.
+	DiscontinuitySequence uint64
+	// InitVersion is TrackConfig.Version.
+	InitVersion uint32
+	Timescale   uint32
+	// StartTicks is the decode time of the first frame, and DurationTicks runs to the end of the last one.
+	StartTicks, DurationTicks int64
+	// CaptureTime is the cluster time at which the host captured StartTicks, on the clock of the entries.
+	CaptureTime time.Time
+	// Keyframe is true if the first frame is a keyframe. No later video frame of a chunk is one.
+	Keyframe bool
+	// Payload is a concatenation of encoded frames, like that of a part. Each video frame has the host's
+	// decode time on the timeline and a predicted duration, so the next one can start before or after its end.
+	Payload []byte
+}
+
+// EndFrame returns the number after the chunk's last frame.
+func (c *Chunk) EndFrame() uint64 { return c.FirstFrame + uint64(c.FrameCount) }
+
+// Start returns the position of the first frame on the timeline.
+func (c *Chunk) Start() time.Duration { return TicksToDuration(c.StartTicks, c.Timescale) }
+
+// End returns the position at which the last frame is predicted to end.
+func (c *Chunk) End() time.Duration {
+	return TicksToDuration(c.StartTicks+c.DurationTicks, c.Timescale)
+}
+
+// AppendHeader appends the encoding of every field except Payload. CaptureTime keeps microseconds.
+func (c *Chunk) AppendHeader(buffer []byte) []byte {
+	buffer = append(wire.AppendBytes(buffer, c.Channel), byte(c.Track), packFlags(c.IsImmediate, c.Keyframe))
+	for _, value := range [...]uint64{
+		c.Epoch, c.AccessVersion, c.Session, c.FirstFrame, uint64(c.FrameCount), c.Index, c.DiscontinuitySequence, uint64(c.InitVersion), uint64(c.Timescale),
+	} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	for _, value := range [...]int64{c.StartTicks, c.DurationTicks, c.CaptureTime.UnixMicro()} {
+		buffer = binary.AppendVarint(buffer, value)
+	}
+	return buffer
+}
+
+// ReadChunkHeader is the inverse of Chunk.AppendHeader.
+func ReadChunkHeader(reader *wire.Reader) *Chunk {
+	chunk := &Chunk{Channel: reader.ReadString(), Track: ReadTrack(reader)}
+	chunk.IsImmediate, chunk.Keyframe = unpackFlags(reader.ReadUint8())
+	chunk.Epoch, chunk.AccessVersion, chunk.Session = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	chunk.FirstFrame, chunk.FrameCount = reader.ReadUvarint(), int(reader.ReadUvarint()&math.MaxInt32)
+	chunk.Index, chunk.DiscontinuitySequence = reader.ReadUvarint(), reader.ReadUvarint()
+	chunk.InitVersion, chunk.Timescale = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
+	chunk.StartTicks, chunk.DurationTicks, chunk.CaptureTime = reader.ReadVarint(), reader.ReadVarint(), time.UnixMicro(reader.ReadVarint())
+	if chunk.Timescale == 0 || chunk.FrameCount == 0 {
+		reader.Fail(fmt.Errorf("timescale %d and frame count %d of a chunk must be positive", chunk.Timescale, chunk.FrameCount))
+	}
+	return chunk
+}
+
+// AppendTo appends the encoding of c with its payload.
+func (c *Chunk) AppendTo(buffer []byte) []byte {
+	return wire.AppendBytes(c.AppendHeader(buffer), c.Payload)
+}
+
+// ReadChunk is the inverse of Chunk.AppendTo. The payload aliases the input.
+func ReadChunk(reader *wire.Reader) *Chunk {
+	chunk := ReadChunkHeader(reader)
+	chunk.Payload = reader.ReadBytes()
+	return chunk
+}
+
+// FrameRange is the frame numbers from First to before End.
+type FrameRange struct{ First, End uint64 }
+
+// ChunkNotice states that frames which the origin of Epoch has streamed are flushed in two regions.
+type ChunkNotice struct {
+	Channel string
+	Epoch   uint64
+	Session uint64
+	// Frames has a range for each track, which may be empty. It starts and ends at edges of the origin's chunks.
+	Frames [TrackCount]FrameRange
+}
+
+// Covers reports whether n states that every frame of chunk, which is of its channel, is saved.
+func (n *ChunkNotice) Covers(chunk *Chunk) bool {
+	frames := n.Frames[chunk.Track]
+	return n.Epoch == chunk.Epoch && n.Session == chunk.Session && frames.First <= chunk.FirstFrame && chunk.EndFrame() <= frames.End
+}
+
+// AppendTo appends the encoding of n.
+func (n *ChunkNotice) AppendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(wire.AppendBytes(buffer, n.Channel), n.Epoch), n.Session)
+	tracksAt := len(buffer)
+	buffer = append(buffer, 0)
+	for track, frames := range n.Frames {
+		if frames != (FrameRange{}) {
+			buffer[tracksAt] = byte(TrackSet(buffer[tracksAt]).With(Track(track)))
+			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, frames.First), frames.End-frames.First)
+		}
+	}
+	return buffer
+}
+
+// ReadChunkNotice is the inverse of ChunkNotice.AppendTo.
+func ReadChunkNotice(reader *wire.Reader) ChunkNotice {
+	notice := ChunkNotice{Channel: reader.ReadString(), Epoch: reader.ReadUvarint(), Session: reader.ReadUvarint()}
+	for track := range TrackSet(reader.ReadUint8()).All() {
+		first := reader.ReadUvarint()
+		notice.Frames[track] = FrameRange{First: first, End: first + reader.ReadUvarint()}
+	}
+	return notice
+}

@@ -1,0 +1,71 @@
+package media
+
+// frameHeaderSize is an upper estimate of the bytes that Frame.AppendTo adds to a frame's data.
+const frameHeaderSize = 16
+
+// BuildPayload returns the canonical payload of the part that trackEntry describes: a video part,
+// or IndexRecord.Audio. frames is all frames of the part, as chunks have them. Their durations are ignored.
+//
+// A part covers exactly its time range. The first video frame is decoded at the start of the range, and the
+// last one lasts until its end. Composition offsets absorb the difference, so presentation times stay the host's.
+func BuildPayload(trackEntry TrackEntry, frames []Frame) []byte {
+	size := 0
+	for _, frame := range frames {
+		size += len(frame.Data) + frameHeaderSize
+	}
+	payload, nextTicks := make([]byte, 0, size), trackEntry.StartTicks
+	for index, frame := range frames {
+		endTicks := nextTicks + AudioFrameSamples
+		if trackEntry.Track.IsVideo() {
+			if endTicks = trackEntry.StartTicks + trackEntry.DurationTicks - int64(len(frames)-1-index); index+1 < len(frames) {
+				endTicks = min(endTicks, max(frames[index+1].DecodeTime, nextTicks+1))
+			}
+			frame.CompositionOffset += computeCompositionShift(frame.DecodeTime, nextTicks)
+		}
+		frame.DecodeTime, frame.Duration = nextTicks, endTicks-nextTicks
+		payload, nextTicks = frame.AppendTo(payload), endTicks
+	}
+	return payload
+}
+
+// computeCompositionShift returns what a video part adds to the composition offset of a frame
+// that belongs at positionTicks and is decoded at decodeTicks, to keep its presentation time.
+func computeCompositionShift(positionTicks, decodeTicks int64) int64 {
+	shift := positionTicks - decodeTicks
+	if max(shift, -shift) <= DurationToTicks(TimestampTolerance, VideoTimescale) {
+		return 0
+	}
+	return shift
+}
+
+// HasOnlyHostFrames reports whether the part has frames of the host, and no repeat or silence. Only such a part can be rebuilt from chunks.
+func (t TrackEntry) HasOnlyHostFrames() bool {
+	return t.FrameCount > 0 && (t.Track.IsVideo() || t.DurationTicks == int64(t.FrameCount)*AudioFrameSamples)
+}
+
+// EndFrame returns the number after the part's last frame of the host.
+func (t TrackEntry) EndFrame() uint64 { return t.FirstFrame + uint64(t.FrameCount) }
+
+// RebuildPayload is BuildPayload for the frames of session in chunks. It returns false unless they have the whole part.
+// chunks must be in ascending order of FirstFrame, and may overlap and have other frames. The caller checks the result's hash.
+func RebuildPayload(session uint64, trackEntry TrackEntry, chunks []*Chunk) (payload []byte, isComplete bool) {
+	if !trackEntry.HasOnlyHostFrames() {
+		return nil, false
+	}
+	var frameBuffer, chunkBuffer [16]Frame
+	frames, next := frameBuffer[:0], trackEntry.FirstFrame
+	for _, chunk := range chunks {
+		if chunk.Session != session || chunk.Track != trackEntry.Track || next < chunk.FirstFrame || next >= chunk.EndFrame() {
+			continue
+		}
+		decoded, err := DecodeFrames(chunkBuffer[:0], chunk.Payload)
+		if err != nil || len(decoded) != chunk.FrameCount {
+			return nil, false
+		}
+		end := min(chunk.EndFrame(), trackEntry.EndFrame())
+		if frames, next = append(frames, decoded[next-chunk.FirstFrame:end-chunk.FirstFrame]...), end; next == trackEntry.EndFrame() {
+			return BuildPayload(trackEntry, frames), true
+		}
+	}
+	return nil, false
+}
