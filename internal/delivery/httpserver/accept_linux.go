@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -69,9 +68,10 @@ func (s *server) acceptConnections(ctx context.Context, listener Listener) error
 	if err != nil {
 		return err
 	}
-	tlsConfig := listener.TLS.Clone()
-	if tlsConfig != nil {
-		tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{http2.NextProtoTLS, "http/1.1"}, true
+	var tlsConfig *tlssession.Config
+	if base := listener.TLS.Clone(); base != nil {
+		base.NextProtos, base.DynamicRecordSizingDisabled = []string{http2.NextProtoTLS, "http/1.1"}, true
+		tlsConfig = tlssession.NewConfig(base)
 	}
 	for count := 1; ctx.Err() == nil; count++ {
 		if count%acceptsPerTurn == 0 {
@@ -97,7 +97,7 @@ func (s *server) acceptConnections(ctx context.Context, listener Listener) error
 	return nil
 }
 
-func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig *tls.Config) {
+func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig *tlssession.Config) {
 	if s.connectionCount.Add(1) > int64(s.options.MaxConnections) {
 		s.closeSocket(descriptor)
 		return

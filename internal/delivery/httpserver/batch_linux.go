@@ -26,21 +26,19 @@ type batch struct {
 	sealedSize int
 	// room is the number of body bytes that may still be added.
 	room int
-	// isContiguous copies every chunk, because TLS encrypts from one buffer.
-	isContiguous bool
 	// spare alternates with scratch as the buffer of the ciphertext.
 	spare []byte
 }
 
-func (b *batch) reset(room int, isContiguous bool) {
+func (b *batch) reset(room int) {
 	clear(b.chunks)
 	b.scratch, b.chunks, b.isShared, b.sealedSize = b.scratch[:0], b.chunks[:0], b.isShared[:0], 0
-	b.room, b.isContiguous = room, isContiguous
+	b.room = room
 }
 
 // appendShared adds an immutable chunk of a body.
 func (b *batch) appendShared(chunk []byte) {
-	if b.room -= len(chunk); b.isContiguous || len(chunk) < minSharedBytes {
+	if b.room -= len(chunk); len(chunk) < minSharedBytes {
 		b.scratch = append(b.scratch, chunk...)
 		return
 	}
@@ -48,9 +46,11 @@ func (b *batch) appendShared(chunk []byte) {
 	b.chunks, b.isShared = append(b.chunks, chunk), append(b.isShared, true)
 }
 
-// encrypt replaces the content of a contiguous batch with the output of session.
+// encrypt replaces the content of b with the output of session.
 func (b *batch) encrypt(session *tlssession.Session) error {
-	ciphertext, err := session.Seal(b.spare[:0], b.scratch)
+	b.seal()
+	ciphertext, err := session.Seal(b.spare[:0], b.chunks...)
+	b.reset(b.room)
 	b.scratch, b.spare = ciphertext, b.scratch
 	return err
 }

@@ -250,13 +250,13 @@ func (c *connection) flush() {
 		return
 	}
 	batch := &c.loop.batch
-	batch.reset(c.batchBytes, c.tls != nil)
+	batch.reset(c.batchBytes)
 	hasMore := c.protocol.produce(batch)
 	c.sendBatch(batch)
 	if !hasMore && c.isClosing && !c.isClosed {
 		if c.tls != nil {
 			c.tls.EndOutput()
-			batch.reset(c.batchBytes, true)
+			batch.reset(c.batchBytes)
 			c.sendBatch(batch)
 		}
 		c.isLingering, c.idleDeadline, hasMore = true, c.loop.now.Add(lingerTimeout), true

@@ -1,45 +1,69 @@
-// Package tlssession runs the server side of crypto/tls on an event loop's
-// buffers. It performs no I/O and never blocks.
+// Package tlssession runs the server side of TLS on an event loop's buffers. It
+// performs no I/O and never blocks.
+//
+// crypto/tls performs every handshake. After one of TLS 1.3 with AES-GCM, this
+// package frames the records itself, and encrypts them with crypto/cipher. Other
+// sessions stay in crypto/tls. journal/edge-cost.md has the gain.
 package tlssession
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"iter"
-	"net"
-	"syscall"
-	"time"
 )
 
-// maxReplyBytes bounds the replies to a peer that does not read them.
-const maxReplyBytes = 128 << 10
-
 // maxRecordBytes of plaintext make a record that fits a TCP segment of any path. A client gets a record only whole,
-// so larger ones hide from a player how fast its bytes arrive, and whether any do.
-const maxRecordBytes = 1170
+// so larger ones hide from a player how fast its bytes arrive, and whether any do. With the content type they
+// are a multiple of the 128 bytes that crypto/cipher encrypts at once.
+const maxRecordBytes = 9*128 - 1
 
-// errWouldBlock is temporary, so crypto/tls resumes the same record at the next Read.
-var errWouldBlock net.Error = syscall.EAGAIN
+// Config is the configuration of a listener's sessions.
+type Config struct{ tls *tls.Config }
+
+// NewConfig returns a Config with a copy of base. The sessions do not use its KeyLogWriter.
+func NewConfig(base *tls.Config) *Config {
+	shared, selectConfig := base.Clone(), base.GetConfigForClient
+	// The session ticket keys remain those of shared.
+	shared.GetConfigForClient = func(hello *tls.ClientHelloInfo) (selected *tls.Config, err error) {
+		if selectConfig != nil {
+			selected, err = selectConfig(hello)
+		}
+		selected = cmp.Or(selected, shared).Clone()
+		selected.KeyLogWriter = &hello.Conn.(*buffers).keys
+		return selected, err
+	}
+	return &Config{shared}
+}
 
 // Session is one connection. It must not be used concurrently, and it must be closed.
-//
-// crypto/tls cannot resume a handshake after a Read has failed, so the handshake
-// is a coroutine that yields when it needs input.
 type Session struct {
+	// Exactly one of records and library is set.
+	records     *recordLayer
+	library     *librarySession
+	protocol    string
+	hasAnswered bool
+}
+
+// librarySession is a session in crypto/tls. That cannot resume a handshake after
+// a Read has failed, so the handshake is a coroutine that yields when it needs input.
+type librarySession struct {
 	tls     *tls.Conn
 	buffers buffers
 	// resume and stop are set while the coroutine runs.
-	resume                     func() (struct{}, bool)
-	stop                       func()
-	handshakeErr               error
-	hasAnswered, isEstablished bool
+	resume        func() (struct{}, bool)
+	stop          func()
+	handshakeErr  error
+	isEstablished bool
+	// record is the memory of one record's plaintext.
+	record []byte
 }
 
 // New returns a session that awaits a ClientHello.
-func New(config *tls.Config) *Session {
-	s := &Session{}
-	s.tls = tls.Server(&s.buffers, config)
-	return s
+func New(config *Config) *Session {
+	library := &librarySession{}
+	library.tls = tls.Server(&library.buffers, config.tls)
+	return &Session{library: library}
 }
 
 // HasAnswered reports whether the session has answered a ClientHello, which is
@@ -47,21 +71,29 @@ func New(config *tls.Config) *Session {
 func (s *Session) HasAnswered() bool { return s.hasAnswered }
 
 // Protocol returns the result of ALPN. It requires that application data has arrived.
-func (s *Session) Protocol() string { return s.tls.ConnectionState().NegotiatedProtocol }
+func (s *Session) Protocol() string { return s.protocol }
 
-// Receive decrypts input into scratch, and passes the application data to
-// deliver, which must not call Receive. An error ends the input: it is io.EOF
+// Receive decrypts input in place or into scratch, and passes the application data
+// to deliver, which must not call Receive. An error ends the input: it is io.EOF
 // for close_notify. Seal may have output after any call.
 func (s *Session) Receive(input, scratch []byte, deliver func([]byte)) error {
-	s.buffers.input = input
-	defer func() { s.buffers.input = nil }()
-	if !s.isEstablished {
-		if s.continueHandshake(); !s.isEstablished {
-			return s.handshakeErr
+	if s.records != nil {
+		return s.records.receive(input, deliver)
+	}
+	library := s.library
+	library.buffers.input = input
+	defer func() { library.buffers.input = nil }()
+	if !library.isEstablished {
+		library.continueHandshake()
+		if s.hasAnswered = s.hasAnswered || len(library.buffers.output) > 0; !library.isEstablished {
+			return library.handshakeErr
+		}
+		if s.completeHandshake(); s.records != nil {
+			return s.records.receive(library.buffers.input, deliver)
 		}
 	}
 	for {
-		count, err := s.tls.Read(scratch)
+		count, err := library.tls.Read(scratch)
 		if count > 0 {
 			deliver(scratch[:count])
 		}
@@ -74,80 +106,60 @@ func (s *Session) Receive(input, scratch []byte, deliver func([]byte)) error {
 }
 
 // continueHandshake runs the handshake until it ends or needs more input.
-func (s *Session) continueHandshake() {
-	if s.resume == nil {
-		s.resume, s.stop = iter.Pull(func(yield func(struct{}) bool) {
-			s.buffers.yield = yield
-			s.handshakeErr = s.tls.Handshake()
-			s.buffers.yield, s.isEstablished = nil, s.handshakeErr == nil
+func (l *librarySession) continueHandshake() {
+	if l.resume == nil {
+		l.resume, l.stop = iter.Pull(func(yield func(struct{}) bool) {
+			l.buffers.yield = yield
+			l.handshakeErr = l.tls.Handshake()
+			l.buffers.yield, l.isEstablished = nil, l.handshakeErr == nil
 		})
 	}
-	if _, isRunning := s.resume(); !isRunning {
-		s.resume, s.stop = nil, nil
+	if _, isRunning := l.resume(); !isRunning {
+		l.resume, l.stop = nil, nil
 	}
-	s.hasAnswered = s.hasAnswered || len(s.buffers.output) > 0
 }
 
-// Seal appends the session's own messages and the records of plaintext to
-// output. plaintext must be empty until application data has arrived.
-func (s *Session) Seal(output, plaintext []byte) (sealed []byte, err error) {
-	s.buffers.output = append(output, s.buffers.output...)
-	for s.buffers.isSealing = true; len(plaintext) > 0 && err == nil; {
-		size := min(len(plaintext), maxRecordBytes)
-		_, err = s.tls.Write(plaintext[:size])
-		plaintext = plaintext[size:]
+// completeHandshake takes the session out of crypto/tls if its suite allows that.
+func (s *Session) completeHandshake() {
+	state, buffers := s.library.tls.ConnectionState(), &s.library.buffers
+	if s.protocol = state.NegotiatedProtocol; state.CipherSuite == tls.TLS_AES_128_GCM_SHA256 || state.CipherSuite == tls.TLS_AES_256_GCM_SHA384 {
+		// With GODEBUG=fips140=only, AES-GCM is available only inside crypto/tls.
+		if records, err := buffers.keys.newRecordLayer(); err == nil {
+			s.records, s.library, records.handshakeOutput = records, nil, buffers.output
+		}
 	}
-	sealed, s.buffers.output, s.buffers.isSealing = s.buffers.output, nil, false
+	buffers.keys = keyLog{}
+}
+
+// Seal appends the session's own messages and the records of the concatenated
+// chunks to output. chunks must be empty until application data has arrived.
+func (s *Session) Seal(output []byte, chunks ...[]byte) (sealed []byte, err error) {
+	plaintext := newChunkReader(chunks)
+	if s.records != nil {
+		return s.records.seal(output, &plaintext)
+	}
+	library, buffers := s.library, &s.library.buffers
+	buffers.output = append(output, buffers.output...)
+	for buffers.isSealing = true; plaintext.size > 0 && err == nil; {
+		library.record = plaintext.appendTo(library.record[:0], min(plaintext.size, maxRecordBytes))
+		_, err = library.tls.Write(library.record)
+	}
+	sealed, buffers.output, buffers.isSealing = buffers.output, nil, false
 	return sealed, err
 }
 
 // EndOutput makes the next Seal send close_notify.
 func (s *Session) EndOutput() {
-	_ = s.tls.CloseWrite() // It fails only if there is no output to end.
+	if s.records != nil {
+		s.records.endOutput()
+	} else {
+		_ = s.library.tls.CloseWrite() // It fails only if there is no output to end.
+	}
 }
 
 // Close abandons an incomplete handshake.
 func (s *Session) Close() {
-	if s.stop != nil {
-		s.stop()
+	if s.library != nil && s.library.stop != nil {
+		s.library.stop()
 	}
 }
-
-// buffers is the net.Conn under crypto/tls.
-type buffers struct {
-	// input is the ciphertext that crypto/tls has not read yet. output has its
-	// replies or, while isSealing, is the caller's buffer.
-	input, output []byte
-	isSealing     bool
-	// yield is set during the handshake.
-	yield func(struct{}) bool
-}
-
-func (b *buffers) Read(buffer []byte) (int, error) {
-	for len(b.input) == 0 {
-		if b.yield == nil {
-			return 0, errWouldBlock
-		}
-		if !b.yield(struct{}{}) {
-			return 0, net.ErrClosed
-		}
-	}
-	count := copy(buffer, b.input)
-	b.input = b.input[count:]
-	return count, nil
-}
-
-func (b *buffers) Write(records []byte) (int, error) {
-	if !b.isSealing && len(b.output) >= maxReplyBytes {
-		return 0, errors.New("the peer does not read the replies to its TLS messages")
-	}
-	b.output = append(b.output, records...)
-	return len(records), nil
-}
-
-func (*buffers) Close() error                     { return nil }
-func (*buffers) LocalAddr() net.Addr              { return &net.TCPAddr{} }
-func (*buffers) RemoteAddr() net.Addr             { return &net.TCPAddr{} }
-func (*buffers) SetDeadline(time.Time) error      { return nil }
-func (*buffers) SetReadDeadline(time.Time) error  { return nil }
-func (*buffers) SetWriteDeadline(time.Time) error { return nil }

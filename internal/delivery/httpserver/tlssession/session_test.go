@@ -30,7 +30,7 @@ type loopback struct {
 func (l *loopback) Write(input []byte) (int, error) {
 	for chunk := range slices.Chunk(input, l.readSize) {
 		if l.err == nil {
-			l.err = l.session.Receive(chunk, l.scratch[:], func(data []byte) { l.received = append(l.received, data...) })
+			l.err = l.session.Receive(bytes.Clone(chunk), l.scratch[:], func(data []byte) { l.received = append(l.received, data...) })
 		}
 	}
 	return len(input), l.send(nil)
@@ -58,7 +58,7 @@ func newConfigs() (server, client *tls.Config) {
 	return &tls.Config{Certificates: certificates.TLS.Certificates, NextProtos: client.NextProtos}, client
 }
 
-func newLoopback(t testing.TB, server, client *tls.Config, readSize int) *loopback {
+func newLoopback(t testing.TB, server *Config, client *tls.Config, readSize int) *loopback {
 	l := &loopback{session: New(server), readSize: readSize}
 	l.Conn, _ = net.Pipe() // It supplies the addresses and deadlines.
 	l.client = tls.Client(l, client)
@@ -92,14 +92,16 @@ func TestDataResumptionAndClosure(t *testing.T) {
 			server, client := newConfigs()
 			client.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 			configure(server, client)
+			config := NewConfig(server)
 			for attempt, readSize := range []int{1 << 20, 1, 1000} {
-				l := newLoopback(t, server, client, readSize)
+				l := newLoopback(t, config, client, readSize)
 				assert.False(t, l.session.HasAnswered())
 				for _, size := range []int{1, 16383, 16384, 16385, 32768, 100_000} {
 					l.exchangeData(t, size)
 				}
 				state := l.client.ConnectionState()
 				assert.True(t, l.session.HasAnswered())
+				assert.Equal(t, state.Version == tls.VersionTLS13 && state.CipherSuite != tls.TLS_CHACHA20_POLY1305_SHA256, l.session.records != nil)
 				assert.Equal(t, "h2", l.session.Protocol())
 				assert.Equal(t, attempt > 0 && !server.SessionTicketsDisabled, state.DidResume)
 
@@ -117,7 +119,7 @@ func TestDataResumptionAndClosure(t *testing.T) {
 func TestEverySegmentOfAResponseYieldsPlaintext(t *testing.T) {
 	const segmentSize, responseSize = 1200, 40_000
 	server, client := newConfigs()
-	l := newLoopback(t, server, client, segmentSize)
+	l := newLoopback(t, NewConfig(server), client, segmentSize)
 	l.exchangeData(t, 1)
 	sealed, err := l.session.Seal(nil, make([]byte, responseSize))
 	require.NoError(t, err)
@@ -130,11 +132,11 @@ func TestEverySegmentOfAResponseYieldsPlaintext(t *testing.T) {
 
 func TestCloseEndsAnIncompleteHandshake(t *testing.T) {
 	server, _ := newConfigs()
-	session := New(server)
+	session := New(NewConfig(server))
 	require.NoError(t, session.Receive([]byte("\x16\x03"), nil, nil))
 	assert.False(t, session.HasAnswered())
 	session.Close()
-	assert.ErrorIs(t, session.handshakeErr, net.ErrClosed)
+	assert.ErrorIs(t, session.library.handshakeErr, net.ErrClosed)
 }
 
 // FuzzInput checks that input without the keys never yields data.
@@ -144,7 +146,7 @@ func FuzzInput(f *testing.F) {
 	f.Add([]byte("\x17\x03\x03\x00\x11seventeen bytes.."), true)
 	server, client := newConfigs()
 	f.Fuzz(func(t *testing.T, input []byte, isEstablished bool) {
-		l := newLoopback(t, server, client, 7)
+		l := newLoopback(t, NewConfig(server), client, 7)
 		if isEstablished {
 			require.NoError(t, l.client.Handshake())
 		}
