@@ -21,6 +21,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/system/descriptor"
 	"github.com/sobel-market/livedge/internal/system/gcpacing"
+	"github.com/sobel-market/livedge/internal/system/hugepages"
 	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
@@ -63,6 +64,9 @@ func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error
 		adaptRuntime = gcpacing.AdaptOnEdge
 	}
 	group.Go(func() error { adaptRuntime(servicesCtx); return nil })
+	if role := n.env.Self.Role; role == cluster.RoleRegional || role == cluster.RoleEdge {
+		group.Go(func() error { hugepages.Advise(servicesCtx); return nil })
+	}
 	n.env.Logger.Info("node started", "role", n.env.Self.Role, "region", n.env.Self.Region, "site", n.env.Self.Site)
 	select {
 	case <-servicesCtx.Done():
