@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,7 @@ type Directory struct {
 
 	mutex              sync.RWMutex // guards the fields below
 	membershipRevision int64
+	changeLog          changeLog
 	settings           map[string]Setting
 	changed            chan struct{}
 }
@@ -140,7 +142,7 @@ func (d *Directory) Changed() <-chan struct{} {
 }
 
 // ChangesSince returns everything newer than revision, tombstones included.
-// ChangesSince(0) is the whole directory.
+// ChangesSince(0) is the whole directory. Its cost is that of the changes.
 func (d *Directory) ChangesSince(revision int64) Update {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -148,11 +150,7 @@ func (d *Directory) ChangesSince(revision int64) Update {
 	if d.membershipRevision > revision {
 		update.Membership, update.MembershipRevision = &d.Members().Membership, d.membershipRevision
 	}
-	for _, value := range d.channels.Range {
-		if channel := value.(*Channel); channel.Revision > revision {
-			update.Channels = append(update.Channels, channel)
-		}
-	}
+	update.Channels = d.changeLog.listSince(revision)
 	for _, setting := range d.settings {
 		if setting.Revision > revision {
 			update.Settings = append(update.Settings, setting)
@@ -169,9 +167,10 @@ func (d *Directory) Apply(update Update) {
 		d.membershipRevision = update.MembershipRevision
 		d.members.Store(NewMembers(*update.Membership))
 	}
-	for _, channel := range update.Channels {
+	for _, channel := range slices.SortedStableFunc(slices.Values(update.Channels), compareRevisions) {
 		if current := d.findRecord(channel.ID); current == nil || channel.Revision > current.Revision {
 			d.channels.Store(channel.ID, channel)
+			d.changeLog.replace(current, channel)
 		}
 	}
 	for _, setting := range update.Settings {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -91,7 +92,10 @@ func readBackup(path string) (state cluster.Update, digest string, err error) {
 }
 
 func readRegionalDirectory(path string) (cluster.Update, error) {
-	state, err := statefile.Read[cluster.Update](path)
+	state, err := directory.ReadFile(path)
+	if errors.Is(err, io.ErrUnexpectedEOF) && state.Revision > 0 {
+		err = nil // The file was copied during an append.
+	}
 	if err == nil && (state.Revision == 0 || state.Membership == nil) {
 		err = errors.New("it has no copy of the registry, which only regional nodes save")
 	}
@@ -111,7 +115,7 @@ func readSurvivors(options Options, nodes []cluster.Node) (survivors []cluster.U
 		survivors = append(survivors, state)
 	}
 	for _, node := range nodes {
-		// The node too ignores a file that is missing or damaged.
+		// A file that is missing or damaged is no evidence.
 		if state, err := readRegionalDirectory(filepath.Join(provision.GetDataDirectory(options.StateDirectory, node.Name), directory.FileName)); err == nil {
 			survivors = append(survivors, state)
 		}

@@ -32,5 +32,5 @@ func AnnounceMembership(ctx context.Context, env *service.Environment) {
 
 func (s *Service) handlePutMembership(_ context.Context, _ string, update cluster.Update) (struct{}, error) {
 	s.env.Directory.Apply(cluster.Update{Membership: update.Membership, MembershipRevision: update.MembershipRevision})
-	return struct{}{}, s.save()
+	return struct{}{}, s.file.save()
 }

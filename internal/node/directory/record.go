@@ -45,7 +45,7 @@ func (s *Service) handlePutRecord(ctx context.Context, _ string, request putRequ
 		return putRecord(ctx, s.env, names, request), nil
 	}
 	if request.IsDurable && s.env.Self.Role == cluster.RoleRegional {
-		return nil, s.save()
+		return nil, s.file.save()
 	}
 	return nil, nil
 }

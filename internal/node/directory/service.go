@@ -4,14 +4,10 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +17,6 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
-	"github.com/sobel-market/livedge/internal/node/statefile"
 	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
@@ -36,11 +31,8 @@ const (
 	currentDuration = 3 * pollTimeout
 	// minPollInterval batches a burst of changes.
 	minPollInterval = 50 * time.Millisecond
-	saveInterval    = time.Second
 	// preferredSourceInterval is how often a node tries its nearest source again.
 	preferredSourceInterval = 30 * time.Second
-	// FileName is the saved copy in the node's data directory.
-	FileName = "directory.v1.json.gz"
 )
 
 type pollResponse struct {
@@ -56,49 +48,25 @@ type Service struct {
 	checkRegistry func() error
 	connected     atomic.Bool
 	// refusal is the answer of a source that does not know this node, unless another has answered since.
-	refusal        atomic.Pointer[transport.RemoteError]
-	loadedRevision int64
-	// saveMutex keeps an older copy from replacing a newer one.
-	saveMutex sync.Mutex
-	// saveCount numbers the calls of save. The last write covered those up to
-	// savedCount and returned saveError, both of which saveMutex guards.
-	saveCount  atomic.Uint64
-	savedCount uint64
-	saveError  error
+	refusal atomic.Pointer[transport.RemoteError]
+	file    *savedCopy
 }
 
 // New loads the node's saved copy. On a registry node, checkRegistry
 // reports whether the member has a quorum; elsewhere it is nil.
 func New(env *service.Environment, checkRegistry func() error) (*Service, error) {
-	s := &Service{env: env, checkRegistry: checkRegistry}
 	env.Directory.SetCurrentFor(0)
-	saved, err := s.load()
+	file, err := loadSavedCopy(env)
 	if err != nil {
 		return nil, err
 	}
-	env.Directory.Apply(saved)
-	s.loadedRevision = max(saved.Revision, saved.MembershipRevision)
+	s := &Service{env: env, checkRegistry: checkRegistry, file: file}
 	transport.Serve(env.Transport, methodPoll, s.handlePoll)
 	transport.Serve(env.Transport, methodPutRecord, s.handlePutRecord)
 	transport.Serve(env.Transport, methodGetRecord, s.handleGetRecord)
 	transport.Serve(env.Transport, methodPutMembership, s.handlePutMembership)
 	env.Ready("directory", s.checkReady)
 	return s, nil
-}
-
-// load returns the saved copy, or an empty update if it is missing, damaged or from before a restore.
-func (s *Service) load() (cluster.Update, error) {
-	saved, err := statefile.Read[cluster.Update](s.getPath())
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			s.env.Logger.Warn("ignoring a damaged copy of the directory", "path", s.getPath(), "error", err)
-		}
-		return cluster.Update{}, nil
-	}
-	if savedID := saved.GetClusterID(); savedID != s.env.Directory.Members().ClusterID {
-		return cluster.Update{}, s.env.ArchiveStateFile(s.getPath(), savedID)
-	}
-	return saved, nil
 }
 
 func (s *Service) checkReady() error {
@@ -121,7 +89,7 @@ func (s *Service) checkReady() error {
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var group errgroup.Group
-	group.Go(func() error { s.saveChanges(ctx); return nil })
+	group.Go(func() error { s.file.saveChanges(ctx); return nil })
 	group.Go(func() error { s.discoverMembers(ctx); return nil })
 	if isSourceRole(s.env.Self.Role) {
 		group.Go(func() error { periodic.Run(ctx, followerDialInterval, s.dialFollowers); return nil })
@@ -212,57 +180,3 @@ func selectSources(members *cluster.Members, follower cluster.Node) (sources []c
 	}
 	return sources
 }
-
-func (s *Service) saveChanges(ctx context.Context) {
-	savedRevision := s.loadedRevision
-	for ticker, isStopping := time.NewTicker(saveInterval), false; !isStopping; {
-		select {
-		case <-ctx.Done():
-			isStopping = true
-		case <-ticker.C:
-		}
-		revision := s.getRevisionToSave()
-		if revision == savedRevision {
-			continue
-		}
-		if err := s.save(); err != nil {
-			s.env.Logger.Warn("cannot save the directory", "error", err)
-			continue
-		}
-		savedRevision = revision
-	}
-}
-
-// getRevisionToSave returns the revision of what save writes, or 0 if the members file has all of it.
-func (s *Service) getRevisionToSave() int64 {
-	if s.env.Self.Role == cluster.RoleRegional {
-		return s.env.Directory.Revision()
-	}
-	if _, revision := s.env.Directory.GetMembership(); revision > 1 {
-		return revision
-	}
-	return 0
-}
-
-// save flushes a regional node's directory, or another node's membership, from
-// which it finds its sources after a restart. Concurrent calls share one write.
-func (s *Service) save() error {
-	number := s.saveCount.Add(1)
-	s.saveMutex.Lock()
-	defer s.saveMutex.Unlock()
-	if number <= s.savedCount {
-		return s.saveError
-	}
-	s.savedCount = s.saveCount.Load()
-	membership, revision := s.env.Directory.GetMembership()
-	content := cluster.Update{Membership: &membership, MembershipRevision: revision}
-	if s.env.Self.Role == cluster.RoleRegional {
-		content = s.env.Directory.ChangesSince(0)
-		// The membership has the cluster ID. That of the members file has revision 0, and so is never applied.
-		content.Membership = cmp.Or(content.Membership, &membership)
-	}
-	s.saveError = statefile.Write(s.getPath(), content)
-	return s.saveError
-}
-
-func (s *Service) getPath() string { return filepath.Join(s.env.Config.DataDirectory, FileName) }

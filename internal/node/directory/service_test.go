@@ -35,25 +35,25 @@ func TestConcurrentWithdrawalsShareWrites(t *testing.T) {
 	const recordCount = 200
 	_, s := startService(t, cluster.RoleRegional)
 	// All requests arrive during one write.
-	s.saveMutex.Lock()
+	s.file.mutex.Lock()
 	var group errgroup.Group
 	files := make([]os.FileInfo, recordCount)
 	for index := range recordCount {
 		group.Go(func() error {
 			_, err := s.handlePutRecord(t.Context(), "a", putRequest{Channel: &cluster.Channel{ID: fmt.Sprint("ch", index), Revision: 2}, IsDurable: true})
 			if err == nil {
-				files[index], err = os.Stat(s.getPath())
+				files[index], err = os.Stat(s.file.path)
 			}
 			return err
 		})
 	}
-	require.Eventually(t, func() bool { return s.saveCount.Load() == recordCount }, time.Minute, time.Millisecond)
-	s.saveMutex.Unlock()
+	require.Eventually(t, func() bool { return s.file.saveCount.Load() == recordCount }, time.Minute, time.Millisecond)
+	s.file.mutex.Unlock()
 	require.NoError(t, group.Wait())
 	for _, file := range files {
-		require.True(t, os.SameFile(files[0], file), "the file was written more than once")
+		require.True(t, os.SameFile(files[0], file) && files[0].Size() == file.Size(), "the file was written more than once")
 	}
-	saved, err := statefile.Read[cluster.Update](s.getPath())
+	saved, err := statefile.Read[cluster.Update](s.file.path)
 	require.NoError(t, err)
 	require.Len(t, saved.Channels, recordCount)
 }

@@ -21,10 +21,9 @@ const (
 	kindRaft transport.Kind = 128
 	// electionTicks gives an election timeout of 1 to 2 s, three times the longest round trip or more.
 	electionTicks = 10
-	// compactionEntries is the number of applied entries that causes a snapshot.
+	// Either compactionEntries or compactionBytes of applied entries cause a snapshot, once they are as large as the last one.
 	compactionEntries = 2000
-	// compactionBytes is the size of applied entries that causes one, unless the last snapshot is larger.
-	compactionBytes = 4 << 20
+	compactionBytes   = 4 << 20
 	// initialIndex is the index of a new cluster's snapshot.
 	initialIndex = 1
 )
@@ -121,14 +120,14 @@ func (s *Service) handleReady(ready raft.Ready) error {
 		}
 		return read.Index <= s.appliedIndex
 	})
-	if firstIndex, _ := s.log.FirstIndex(); s.appliedIndex < firstIndex+compactionEntries && s.bytesUntilCompaction > 0 {
+	if firstIndex, _ := s.log.FirstIndex(); s.appliedBytes < s.snapshotBytes || s.appliedIndex < firstIndex+compactionEntries && s.appliedBytes < compactionBytes {
 		return nil
 	}
 	state, err := json.Marshal(s.state.ChangesSince(0))
 	if err != nil {
 		return err
 	}
-	s.bytesUntilCompaction = max(compactionBytes, len(state))
+	s.snapshotBytes, s.appliedBytes = len(state), 0
 	return s.log.compact(s.appliedIndex, s.voters, state)
 }
 
@@ -179,14 +178,14 @@ func (s *Service) applySnapshot(snapshot *raftpb.Snapshot) error {
 	}
 	s.appliedIndex = snapshot.GetMetadata().GetIndex()
 	s.setVoters(snapshot.GetMetadata().GetConfState())
-	s.bytesUntilCompaction = max(compactionBytes, len(snapshot.GetData()))
+	s.snapshotBytes, s.appliedBytes = len(snapshot.GetData()), 0
 	s.history.start = max(s.history.start, int64(s.appliedIndex))
 	return nil
 }
 
 func (s *Service) applyEntry(entry *raftpb.Entry) error {
 	s.appliedIndex = entry.GetIndex()
-	s.bytesUntilCompaction -= len(entry.GetData())
+	s.appliedBytes += len(entry.GetData())
 	change, voterChange, err := decodeEntry(entry)
 	switch {
 	case err != nil:

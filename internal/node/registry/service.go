@@ -71,13 +71,14 @@ type Service struct {
 	appliedIndex uint64
 	voters       *raftpb.ConfState
 	// voterChangeIndex is at least the index of the last change of voters in the log.
-	voterChangeIndex     uint64
-	deferredProposals    []*raftpb.Message
-	reads                []raft.ReadState // confirmed by a quorum, waiting for appliedIndex
-	waiters              map[uint64]chan struct{}
-	history              requestHistory
-	claims               priorityClaims
-	bytesUntilCompaction int
+	voterChangeIndex  uint64
+	deferredProposals []*raftpb.Message
+	reads             []raft.ReadState // confirmed by a quorum, waiting for appliedIndex
+	waiters           map[uint64]chan struct{}
+	history           requestHistory
+	claims            priorityClaims
+	// appliedBytes is the size of the entries since the last snapshot, which has snapshotBytes.
+	appliedBytes, snapshotBytes int
 }
 
 // New opens the log in the node's data directory.

@@ -1,5 +1,5 @@
 // Package statefile keeps a value on disk as JSON in gzip. The gzip is for its
-// checksum: damage can turn JSON into other valid JSON.
+// checksum: damage can turn JSON into other valid JSON. A file can have several values, each in a gzip member of its own.
 package statefile
 
 import (
@@ -17,14 +17,34 @@ import (
 // syncDirectory is a variable so that a test can observe the flush.
 var syncDirectory = (*os.File).Sync
 
-// Write replaces the file at path with value, atomically.
-func Write(path string, value any) error {
+func encodeMember(value any) ([]byte, error) {
 	var content bytes.Buffer
 	compressor, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // It fails only for an invalid level.
-	if err := errors.Join(json.NewEncoder(compressor).Encode(value), compressor.Close()); err != nil {
+	err := errors.Join(json.NewEncoder(compressor).Encode(value), compressor.Close())
+	return content.Bytes(), err
+}
+
+// Write replaces the file at path with value, atomically.
+func Write(path string, value any) error {
+	content, err := encodeMember(value)
+	if err != nil {
 		return err
 	}
-	return WriteBytes(path, content.Bytes())
+	return WriteBytes(path, content)
+}
+
+// Append adds value to the existing file at path, and flushes it. After an error or a crash, the file can end in an incomplete value.
+func Append(path string, value any) error {
+	content, err := encodeMember(value)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // WriteBytes replaces the file at path with content, atomically, and flushes the rename.
@@ -40,21 +60,38 @@ func WriteBytes(path string, content []byte) error {
 	return syncDirectory(directory)
 }
 
-// Read returns the value in the file at path, or the zero Value with any error.
-func Read[Value any](path string) (Value, error) {
-	var zero, value Value
+// Read returns the first value in the file at path, or the zero Value with any error.
+func Read[Value any](path string) (value Value, err error) {
+	values, err := ReadAll[Value](path)
+	if err != nil {
+		return value, err
+	}
+	return values[0], nil
+}
+
+// ReadAll returns the values in the file at path. With an error, it returns those before the first
+// damaged one. The error of a file that is only cut short is io.ErrUnexpectedEOF.
+func ReadAll[Value any](path string) (values []Value, err error) {
 	compressed, err := os.ReadFile(path)
 	if err != nil {
-		return zero, err
+		return nil, err
 	}
-	decompressor, err := gzip.NewReader(bytes.NewReader(compressed))
-	if err != nil {
-		return zero, err
+	var decompressor gzip.Reader
+	for input := bytes.NewReader(compressed); input.Len() > 0 || len(values) == 0; {
+		if err := decompressor.Reset(input); err != nil {
+			return values, err
+		}
+		decompressor.Multistream(false)
+		// Only a read to the end verifies the checksum.
+		content, err := io.ReadAll(&decompressor)
+		if err != nil {
+			return values, err
+		}
+		var value Value
+		if err := json.Unmarshal(content, &value); err != nil {
+			return values, err
+		}
+		values = append(values, value)
 	}
-	// Only a read to the end verifies the checksum.
-	content, err := io.ReadAll(decompressor)
-	if err := errors.Join(err, json.Unmarshal(content, &value)); err != nil {
-		return zero, err
-	}
-	return value, nil
+	return values, nil
 }
