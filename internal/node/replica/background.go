@@ -24,7 +24,7 @@ type backgroundMessage struct {
 	deadline time.Time
 }
 
-// backgroundSender reads the payloads of backlog and repair from the store, as fast
+// backgroundSender reads the payloads of backlog and of single copies from the store, as fast
 // as the machine's transfer rate and the spare capacity of each link allow.
 type backgroundSender struct {
 	service *Service
@@ -59,7 +59,7 @@ func (b *backgroundSender) takeMessages() map[string]backgroundMessage {
 		for len(queue) > 0 && links.Now().After(queue[0].deadline) {
 			queue = queue[1:]
 		}
-		if len(queue) > 0 && links.Peer(to).QueuedBulkBytes < maxQueuedBulkBytes {
+		if len(queue) > 0 && links.Peer(to).QueuedBulkBytes < maxQueuedBulkBytes+b.service.ranges.getQueueAllowance(to) {
 			taken[to], queue = queue[0], queue[1:]
 		}
 		if b.queues[to] = queue; len(queue) == 0 {

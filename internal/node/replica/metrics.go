@@ -14,7 +14,8 @@ var (
 	originsMetric  = prometheus.NewDesc("livedge_replica_origins", "Channels of which this node is the origin.", nil, nil)
 	unsavedMetric  = prometheus.NewDesc("livedge_replica_unsaved_parts", "Parts held here that are not known to be saved.", nil, nil)
 	shedMetric     = prometheus.NewDesc("livedge_replica_shed_renditions", "Top renditions that this node's hosts withhold because it lacks CPU time.", nil, nil)
-	transferMetric = prometheus.NewDesc("livedge_replica_transfer_rate", "Parts a second that this node permits for backlog and repair.", nil, nil)
+	transferMetric = prometheus.NewDesc("livedge_replica_transfer_rate", "Parts a second that this node permits for backlog.", nil, nil)
+	repairMetric   = prometheus.NewDesc("livedge_replica_repair_rate", "Bytes a second that this node permits for repair, with 8 KiB added for each part.", nil, nil)
 	usedMetric     = prometheus.NewDesc("livedge_store_used_bytes", "Size of the part log.", nil, nil)
 	capacityMetric = prometheus.NewDesc("livedge_store_capacity_bytes", "Size to which the part log may grow.", nil, nil)
 	fullMetric     = prometheus.NewDesc("livedge_store_full", "1 while the part log refuses video for lack of space.", nil, nil)
@@ -78,7 +79,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, collector := range m.collectors {
 		collector.Describe(descriptions)
 	}
-	for _, description := range []*prometheus.Desc{streamsMetric, originsMetric, unsavedMetric, shedMetric, transferMetric, usedMetric, capacityMetric, fullMetric, lagMetric} {
+	for _, description := range []*prometheus.Desc{streamsMetric, originsMetric, unsavedMetric, shedMetric, transferMetric, repairMetric, usedMetric, capacityMetric, fullMetric, lagMetric} {
 		descriptions <- description
 	}
 }
@@ -90,7 +91,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 	m.service.lock()
 	counts, originCount := m.service.countStreams(), len(m.service.origins)
-	shedRenditions, transferRate := m.service.machine.MeasureShedRenditions(), m.service.machine.GetTransferRate()
+	shedRenditions, transferRate, repairRate := m.service.machine.MeasureShedRenditions(), m.service.machine.GetTransferRate(), m.service.machine.GetRepairRate()
 	m.service.unlock()
 	addGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
@@ -102,6 +103,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	addGauge(originsMetric, float64(originCount))
 	addGauge(shedMetric, shedRenditions)
 	addGauge(transferMetric, transferRate)
+	addGauge(repairMetric, repairRate)
 	addGauge(unsavedMetric, float64(counts.pendingSlots))
 
 	health, isFull := m.service.store.GetHealth(), 0.0

@@ -78,6 +78,7 @@ type Service struct {
 	// videoCutoff has the bits of the machine's Cutoff, which every host's connection reads.
 	videoCutoff  atomic.Uint64
 	background   *backgroundSender
+	ranges       *rangeSender
 	eventsQueued chan struct{}
 	queue        actionQueue
 	// baselineChannels is true for the channels that listed this node when hasBaseline was set.
@@ -127,6 +128,8 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	s.videoCutoff.Store(math.Float64bits(float64(replication.NoCutoff)))
 	s.background = newBackgroundSender(s)
 	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
+	s.ranges = newRangeSender(s)
+	s.machine.SetRangeSender(s.ranges)
 	var err error
 	s.store, err = store.Open(store.Options{
 		Directory: filepath.Join(env.Config.DataDirectory, "parts"), MaxBytes: env.Config.MaxDiskBytes, Retention: env.Config.Retention,
@@ -191,7 +194,7 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) {
 			periodic.Run(ctx, maintenanceInterval, func() { s.releaseUnlistedStreams(ctx) })
 		},
-		s.dispatchEvents, s.serveActions, s.background.run, s.maintainReplicaSets, s.followPeerCutoffs, s.scrubStore,
+		s.dispatchEvents, s.serveActions, s.background.run, s.ranges.run, s.maintainReplicaSets, s.followPeerCutoffs, s.scrubStore,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -217,6 +220,7 @@ func (s *Service) tick() {
 	})
 	s.machine.Tick(time.Since(s.startedAt))
 	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))
+	s.ranges.limiter.SetLimit(rate.Limit(s.machine.GetRepairRate()))
 	s.videoCutoff.Store(math.Float64bits(float64(s.machine.GetCutoff())))
 }
 

@@ -46,7 +46,7 @@ func (c *cpuMeter) update(node *NodeState, elapsed time.Duration) {
 	if elapsed <= 0 {
 		return
 	}
-	weight := 1 - math.Exp(-elapsed.Seconds()/cpuSmoothing.Seconds())
+	weight := getWeight(elapsed, cpuSmoothing)
 	addSample := func(average *float64, amount float64) { *average += weight * (amount/elapsed.Seconds() - *average) }
 	if node.Cores > 0 {
 		addSample(&c.utilization, (node.CPUTime-c.cpuTime).Seconds()/node.Cores)
@@ -63,9 +63,12 @@ func (c *cpuMeter) getLiveUtilization() float64 {
 	return c.utilization * (c.liveRate + 1) / (c.liveRate + c.backgroundRate + 1)
 }
 
-// getSpareRate returns the further parts a second that background work may take, which is negative if it takes too much. It leaves a
-// quarter of the cores for bursts, as a garbage collection needs, or half of what live media leaves if that is less.
+// getIdleTarget returns the share of the cores that background work leaves for bursts,
+// as a garbage collection needs: a quarter, or half of what live media leaves if that is less.
+func (c *cpuMeter) getIdleTarget() float64 { return min((1-c.getLiveUtilization())/2, 0.25) }
+
+// getSpareRate returns the further parts a second that background work may take, which is negative if it takes too much.
 func (c *cpuMeter) getSpareRate() float64 {
-	target := 1 - min((1-c.getLiveUtilization())/2, 0.25)
+	target := 1 - c.getIdleTarget()
 	return (c.liveRate + c.backgroundRate + 1) * (target/max(c.utilization, 1e-6) - 1)
 }

@@ -64,6 +64,7 @@ type loadState struct {
 	unsettledUntil time.Duration
 	cpu            cpuMeter
 	shedder
+	repairPacer
 	// transferShare is the part of the largest transfer rate that lag permits, and spareRate the rate that the CPU does.
 	transferShare, spareRate float64
 	// yieldsUntil is when background work continues after it may have taken the room for an origin.
@@ -74,7 +75,7 @@ type loadState struct {
 }
 
 func newLoadState() loadState {
-	return loadState{transferShare: 1, cpu: cpuMeter{capacity: 1}, shedder: shedder{cutoff: NoCutoff}}
+	return loadState{transferShare: 1, cpu: cpuMeter{capacity: 1}, shedder: shedder{cutoff: NoCutoff}, repairPacer: newRepairPacer()}
 }
 
 // SetNode updates the state of this node. It takes effect at the next Tick.
@@ -83,7 +84,7 @@ func (m *Machine) SetNode(state NodeState) { m.node = state }
 // GetTransferShare returns the part of its largest rate, above 0 and at most 1, at which background work may run.
 func (m *Machine) GetTransferShare() float64 { return m.GetTransferRate() / m.getMaxTransferRate() }
 
-// GetTransferRate returns the number of parts a second that the node may read for backlog and repair. It may fetch as many, and take as many from hosts.
+// GetTransferRate returns the number of parts a second that the node may read for backlog and single copies. It may fetch as many, and take as many from hosts.
 func (m *Machine) GetTransferRate() float64 {
 	return min(m.transferShare*m.getMaxTransferRate(), max(m.spareRate, minSpareShare*m.cpu.liveRate, minSpareRate))
 }
@@ -117,6 +118,7 @@ func (m *Machine) updateLoad() {
 		m.restore(m.cpu.utilization, elapsed)
 	}
 	m.updateTransferRate(elapsed)
+	m.updateRepairRate(elapsed)
 }
 
 // observePause takes the time since the last update.

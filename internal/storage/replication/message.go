@@ -40,7 +40,7 @@ const (
 	typeOffer
 	// typeSync has the digests of the sender's Blocks.
 	typeSync
-	// typeInventory answers typeSync with the Blocks that differ, and tentative Slots on request.
+	// typeInventory answers typeSync with the Blocks that differ, and tentative Slots on request. Index is 1 if the sender serves ranges.
 	typeInventory
 	// typeFetch asks for the receiver's copies of Slots.
 	typeFetch

@@ -43,6 +43,7 @@ type peer struct {
 	transferRate, transferCredit float64
 	// backlog and fetches have the deadline of each background transfer.
 	backlog, fetches map[media.PartKey]time.Duration
+	ranges           rangeWindow
 }
 
 // isImpaired reports whether saves through the peer take longer than usual.

@@ -35,6 +35,10 @@ var plantedBugs = []plantedBug{
 	{"take a replicaIndex from its predecessor twice", "catchup.go", " && (s.transfer.nonce == 0 || s.transfer.nonce == request.message.nonce)", ""},
 	{"count a promise from a voter's earlier process", "catchup.go", "\t\ts.campaign = nil\n", ""},
 	{"skip tentative slots in repair", "repair.go", "if message.hasFlag(flagIncomplete) {", "if false {"},
+	{"count a range as copied before its flush", "range_fetch.go", "if fetch.unflushedCount == 0 {", "if true {"},
+	{"forget the slots that a range omits", "range_fetch.go", "omitted = append(omitted, slot)", "omitted = nil"},
+	{"take an empty range as proof of absence", "range_fetch.go", "round.singles = append(round.singles, omitted...)", ""},
+	{"serve a tentative record in a range", "range_source.go", "if s.log.isSaved(slot) {", "if s.log.isSaved(slot) || s.log.pending[slot] != nil {"},
 	{"announce a slot that one disk marks as saved", "confirmation.go", "isMarkedElsewhere || record.isMarkedElsewhere", "isMarkedElsewhere || true"},
 }
 
@@ -67,7 +71,7 @@ func runSimulationProcess(t *testing.T, testName string, scheduleCount int, buil
 }
 
 func TestSimulationOfManySchedules(t *testing.T) {
-	for _, testName := range []string{"TestSimulation", "TestLongOutages", "TestSimulationOfUncommittedParts", "TestSimulationWithoutSpares"} {
+	for _, testName := range []string{"TestSimulation", "TestLongOutages", "TestSimulationOfUncommittedParts", "TestSimulationWithoutSpares", "TestSimulationOfGracefulStops"} {
 		output, err := runSimulationProcess(t, testName, 3000)
 		require.NoError(t, err, "%s", output)
 	}

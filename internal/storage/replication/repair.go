@@ -58,9 +58,15 @@ type repairRound struct {
 	blocks        []blockSummary
 	examinedCount int
 	tentative     []Slot
-	// fetching has the requested slots until they are flushed: true until the copy arrives.
+	// fetching has the slots that are requested singly, until they are flushed: true until the copy arrives.
 	fetching map[Slot]bool
+	rangeRound
 }
+
+func (r *repairRound) isExamined() bool { return r.examinedCount == 2*len(r.blocks)*blockSize }
+
+// isCopied reports whether each saved slot of the inventory is flushed here, or left to typeFetch.
+func (r *repairRound) isCopied() bool { return r.isExamined() && len(r.ranges)+len(r.omitted) == 0 }
 
 func (s *stream) isRepaired() bool {
 	return s.isVoter() && len(s.repair.unsynced) == 0 && !s.isSearching() && (!s.isConfigAdopted || s.hasWholeHistory())
@@ -125,7 +131,7 @@ func (s *stream) scheduleRepair(delay time.Duration) {
 func (s *stream) tickRepair() {
 	state, now := &s.repair, s.machine.now
 	if round := state.round; round != nil {
-		if round.source.Silent || now >= round.deadline {
+		if round.source.Silent || now >= round.deadline || !s.expireRanges(round) {
 			s.abortRound()
 		} else if round.listed {
 			s.fetchMissing()
@@ -215,7 +221,7 @@ func (s *stream) handleSync(from *peer, message *Message) {
 		digests[summary.number] = summary.digest
 	}
 	answer := Message{kind: typeInventory, Priority: PriorityBackground, nonce: message.nonce, flags: selectFlag(s.ambiguous && s.isRepaired(), flagRepaired)}
-	answer.process = s.machine.process
+	answer.process, answer.index = s.machine.process, s.machine.getRangeVersion()
 	for _, held := range s.log.blocks {
 		if digests[held.number] != xxhash.Sum64(held.saved[:]) {
 			answer.blocks = append(answer.blocks, blockSummary{number: held.number, saved: slices.Clone(held.saved[:])})
@@ -231,6 +237,9 @@ func (s *stream) handleInventory(message *Message) {
 	if round := s.repair.round; round != nil && round.nonce == message.nonce && !round.listed {
 		round.listed, round.blocks, round.tentative, round.fetching = true, message.blocks, message.slots, map[Slot]bool{}
 		round.isSourceRepaired = message.hasFlag(flagRepaired)
+		if min(message.index, s.machine.getRangeVersion()) > 0 {
+			round.suppliers, round.flushing = []*peer{round.source}, map[Slot]*rangeFetch{}
+		}
 		s.noteProcess(round.source, message.process)
 		s.fetchMissing()
 	}
@@ -249,13 +258,14 @@ func (s *stream) noteProcess(source *peer, process uint64) {
 	state.processes[source] = process
 }
 
-// fetchMissing requests the next slots as far as the source's window allows, and
+// fetchMissing requests the next slots as far as the windows allow, and
 // ends the round when all are flushed.
 func (s *stream) fetchMissing() {
 	round, now := s.repair.round, s.machine.now
 	if len(round.fetching) == 0 {
 		round.deadline = now + transferTimeout + round.source.RoundTrip
 	}
+	s.fetchRanges(round)
 	for len(round.source.fetches)+fetchBatchSize <= round.source.getTransferWindow() && s.machine.transferCredit > 0 && round.source.hasTransferCredit() {
 		slots := s.takeMissing(round, s.getFetchSize(round.source))
 		if len(slots) == 0 {
@@ -268,7 +278,7 @@ func (s *stream) fetchMissing() {
 		}
 		s.send(round.source, Message{kind: typeFetch, Priority: PriorityBackground, nonce: round.nonce, slots: slots})
 	}
-	if len(round.fetching)+len(round.tentative) == 0 && round.examinedCount == 2*len(round.blocks)*blockSize {
+	if len(round.fetching)+len(round.singles)+len(round.tentative) == 0 && round.isCopied() {
 		if s.repair.round = nil; round.exhaustive {
 			s.setSynced(round.source)
 			if round.isSourceRepaired && s.ambiguous {
@@ -292,26 +302,35 @@ func (s *stream) getFetchSize(source *peer) int {
 	return min(max(int(rate), media.TrackCount), fetchBatchSize)
 }
 
-// takeMissing removes up to maxCount slots that this replica lacks from the round's inventory.
-func (s *stream) takeMissing(round *repairRound, maxCount int) (slots []Slot) {
+// examineIndex appends to slots what this replica lacks of the next index in the round's inventory.
+func (s *stream) examineIndex(round *repairRound, slots []Slot) []Slot {
 	indexCount := len(round.blocks) * blockSize
-	for ; round.examinedCount < 2*indexCount && len(slots) <= maxCount-media.TrackCount; round.examinedCount++ {
-		position := indexCount - 1 - round.examinedCount%indexCount
-		summary, offset := &round.blocks[position/blockSize], position%blockSize
-		if offset >= len(summary.saved) {
-			continue
+	position, isEntryPass := indexCount-1-round.examinedCount%indexCount, round.examinedCount < indexCount
+	round.examinedCount++
+	summary, offset := &round.blocks[position/blockSize], position%blockSize
+	if offset >= len(summary.saved) {
+		return slots
+	}
+	index := summary.number*blockSize + uint64(offset)
+	for track := range media.TrackSet(summary.saved[offset] &^ s.log.getBlock(index).saved[offset]).All() {
+		slot := Slot{index, track}
+		switch {
+		case slot.IsEntry() != isEntryPass || index < s.log.floor:
+		case round.exhaustive || !s.mayArriveLive(slot):
+			slots = append(slots, slot)
+		default:
+			s.scheduleRepair(2 * activeRepairInterval)
 		}
-		index := summary.number*blockSize + uint64(offset)
-		for track := range media.TrackSet(summary.saved[offset] &^ s.log.getBlock(index).saved[offset]).All() {
-			slot := Slot{index, track}
-			switch {
-			case slot.IsEntry() != (round.examinedCount < indexCount) || index < s.log.floor:
-			case round.exhaustive || !s.mayArriveLive(slot):
-				slots = append(slots, slot)
-			default:
-				s.scheduleRepair(2 * activeRepairInterval)
-			}
-		}
+	}
+	return slots
+}
+
+// takeMissing removes from the round up to maxCount slots that this replica lacks and that no range brings.
+func (s *stream) takeMissing(round *repairRound, maxCount int) (slots []Slot) {
+	count := min(len(round.singles), maxCount)
+	slots, round.singles = slices.Clone(round.singles[:count]), round.singles[count:]
+	for len(round.suppliers) == 0 && !round.isExamined() && len(slots) <= maxCount-media.TrackCount {
+		slots = s.examineIndex(round, slots)
 	}
 	for ; len(round.tentative) > 0 && len(slots) < maxCount; round.tentative = round.tentative[1:] {
 		slot := round.tentative[0]
@@ -383,6 +402,9 @@ func (s *stream) onCopyFlushed(slot Slot) {
 		if awaitsCopy, found := round.fetching[slot]; found && !awaitsCopy {
 			s.finishFetch(slot)
 		}
+	}
+	if round := s.repair.round; round != nil {
+		s.onRangeRecordFlushed(round, slot)
 	}
 }
 

@@ -58,6 +58,9 @@ func (n *simulatedNode) isRepaired() bool {
 func (n *simulatedNode) start(isNew bool) {
 	n.trace("%s starts", n.name)
 	n.machine, n.hostEpoch = NewMachine(n.name, n.random.Uint64(), n), 0
+	if !n.happens(n.oldReleaseRate) {
+		n.machine.SetRangeSender(n)
+	}
 	for _, write := range slices.Concat(n.disk[0], n.disk[1]) {
 		write.Payload = nil
 		n.machine.Restore(write)

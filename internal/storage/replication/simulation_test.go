@@ -93,6 +93,8 @@ type profile struct {
 	// A message of amnesiaType is delayed, at amnesiaRate, while its sender loses its disk and returns.
 	amnesiaType MessageType
 	amnesiaRate float64
+	// A process serves and fetches no ranges at oldReleaseRate, and a range omits a record at omissionRate.
+	oldReleaseRate, omissionRate float64
 	// hasConcurrentRestarts lets a replica crash while another has not caught up, which seals the stream.
 	hasConcurrentRestarts bool
 	// hasManyLosses lets any number of replicas lose data before a repair.
@@ -134,8 +136,9 @@ func newSimulation(seed uint64) *simulation {
 		faultInterval: choose(s, []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, time.Second}),
 		maxFlushDelay: choose(s, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond, 300 * time.Millisecond}),
 		dropRate:      choose(s, []float64{0, 0.02, 0.2}), duplicateRate: choose(s, []float64{0, 0.1}), stallRate: choose(s, []float64{0, 0.05, 0.3}),
-		amnesiaType:           choose(s, []MessageType{typeAccept, typeAcknowledge, typePrepare, typePromise, typePromise, typeReport, typeState}),
-		amnesiaRate:           choose(s, []float64{0, 0.05, 0.5}),
+		amnesiaType:    choose(s, []MessageType{typeAccept, typeAcknowledge, typePrepare, typePromise, typePromise, typeReport, typeState, typeRange}),
+		amnesiaRate:    choose(s, []float64{0, 0.05, 0.5}),
+		oldReleaseRate: choose(s, []float64{0, 0, 0.5}), omissionRate: choose(s, []float64{0, 0.1, 0.9}),
 		hasConcurrentRestarts: s.random.IntN(4) == 0, hasManyLosses: s.random.IntN(3) == 0,
 	}
 	s.drawDirectoryDelay = s.drawOutage

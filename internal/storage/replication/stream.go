@@ -127,6 +127,10 @@ func (s *stream) receive(from *peer, message *Message) {
 		s.handleSync(from, message)
 	case typeFetch:
 		s.handleFetch(from, message)
+	case typeFetchRange:
+		s.handleFetchRange(from, message)
+	case typeRange:
+		s.handleRange(from, message)
 	case typeInventory:
 		s.handleInventory(message)
 	case typeCopy:
