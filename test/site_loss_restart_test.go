@@ -40,3 +40,25 @@ func TestReplicasRestartInTurnWhileTheThirdIsLost(t *testing.T) {
 		})
 	}
 }
+
+// A graceful stop leaves a recovery snapshot although the third replica does not count as lost yet.
+func TestReplicaRestartsGracefullySoonAfterTheLossOfASite(t *testing.T) {
+	t.Parallel()
+	api := newAPIClient(t, startCluster(t, launcher.Options{}))
+	ended := startHost(t, api.Cluster, createChannel(t, api.Cluster, "ended", "east"), endShowOnStop)
+	endedParts := api.waitForParts("ended", media.TrackVideo0, 5)
+	require.NoError(t, ended.stop())
+	require.NoError(t, api.Kill(t.Context(), "north-regional-0"))
+	time.Sleep(2 * time.Second)
+
+	for _, name := range []string{"west-regional-0", "east-regional-0"} {
+		require.NoError(t, api.ApplyFault(t.Context(), launcher.NodeFault{Node: name, Action: launcher.ActionStop}))
+		require.NoError(t, api.Restart(t.Context(), name, ""))
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		t.Cleanup(cancel)
+		require.NoError(t, api.WaitUntilReady(ctx, name))
+		require.Equal(t, endedParts, api.waitForParts("ended", media.TrackVideo0, 5))
+	}
+	status, body := api.send("GET /v1/channels/ended/recording.json", "")
+	require.Equal(t, 200, status, "%.200s", body)
+}

@@ -37,6 +37,8 @@ type exclusionState struct {
 	rejoinDeadline time.Duration
 	// hasRejoined reports that the replica has caught up with a recovery snapshot, and has received none since.
 	hasRejoined bool
+	// isStopping reports a call of Machine.LeaveRecoverySnapshots.
+	isStopping bool
 }
 
 type exclusion struct {
@@ -93,7 +95,7 @@ func (s *stream) tickExclusion() {
 		state.retryAt = now + state.partner.RoundTrip + catchUpRetryInterval
 		s.send(state.partner, Message{kind: typeReadmit, nonce: state.nonce})
 	}
-	if !s.hasLostPeer() && s.exclusion == nil && !s.awaitsRecoverySnapshot() {
+	if !s.hasLostPeer() && s.exclusion == nil && !s.awaitsRecoverySnapshot() && !s.isStopping {
 		s.recoverySnapshotRequestAt = 0
 	} else if now >= s.recoverySnapshotRequestAt {
 		if s.recoverySnapshotRequestAt != 0 {
@@ -109,7 +111,7 @@ func (s *stream) requestRecoverySnapshot() {
 		return
 	}
 	for _, partner := range s.peers {
-		if third := s.findThirdPeer(partner); third != nil && third.Silent && !partner.Silent && (third.Lost || s.isExcluded(third) || s.awaitsRecoverySnapshot()) {
+		if third := s.findThirdPeer(partner); third != nil && third.Silent && !partner.Silent && (third.Lost || s.isExcluded(third) || s.awaitsRecoverySnapshot() || s.isStopping) {
 			if s.recoverySnapshotNonce == 0 {
 				s.recoverySnapshotNonce = s.machine.random.Uint64() | 1
 			}
@@ -128,6 +130,7 @@ func (s *stream) handleExclude(from *peer, message *Message) {
 	if third == nil || !third.Silent || message.config.Version != s.config.Version {
 		return
 	}
+	isFirst := s.exclusion == nil
 	s.exclusion = &exclusion{excluded: third, partner: from, nonce: s.machine.random.Uint64(), silentAt: s.machine.now}
 	if s.config.getOwner(s.promised) == third.name {
 		s.follower.parked = nil
@@ -136,6 +139,9 @@ func (s *stream) handleExclude(from *peer, message *Message) {
 		s.unansweredPrepare = nil
 	}
 	s.send(from, s.describeState(Message{kind: typeRecoverySnapshot, nonce: message.nonce}))
+	if isFirst {
+		s.onExclusionStarted()
+	}
 }
 
 func (s *stream) handleRecoverySnapshot(from *peer, message *Message) {
